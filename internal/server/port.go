@@ -52,6 +52,7 @@ func (s *server) listen(ctx context.Context, own string, options Options) (liste
 func tune(socket *net.TCPListener) {
 	transport.AwaitHellos(socket)
 	transport.DelayAcks(socket)
+	transport.LimitSegments(socket)
 }
 
 // namePoll is how often a replica looks its own name up.

@@ -97,6 +97,8 @@ const (
 	SlowLinkPatience = 20
 	// LinkDialLimit ends a dial, with its handshake.
 	LinkDialLimit = 5 * time.Second
+	// NarrowDialLimit and three round trips end a dial that is to show whether short packets get through.
+	NarrowDialLimit = 500 * time.Millisecond
 	// The pause between two dials doubles from the first of these to the second.
 	// It stays short, because a replica that has restarted waits for its peers.
 	LeastRedial = 25 * time.Millisecond

@@ -9,6 +9,6 @@
 **Fix.** Links between replicas have packets of at most 1,280 bytes, in both directions.
 Our first attempt had a leader hand over after three runs that no relay ended. It passed in the simulator, and failed on real processes: there each run looked like one on a slow line for 20 s, and such a leader must stay. We took it out.
 
-**Cost.** About 1% more bytes, and a fifth more packets for long messages. A path that carries less than 1,280 bytes, and does not say so, still stops a leader's runs until it is switched off.
+**Cost.** About 1% more bytes, and a fifth more packets for long messages. [Narrower paths](path-below-1280-bytes.md) and [voters' paths](voters-long-packets-lost.md) were mended later.
 
 **Test.** `transport.TestBothEndsOfALinkSendPacketsThatEveryPathCarries`.

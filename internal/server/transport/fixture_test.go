@@ -34,7 +34,9 @@ type network struct {
 func newNetwork(t testing.TB, spec federationtest.Spec) *network {
 	n := &network{t: t, listeners: map[federation.ReplicaID]net.Listener{}}
 	spec.Address = func(id federation.ReplicaID) string {
-		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		var config net.ListenConfig
+		config.SetMultipathTCP(false) // as a replica's port
+		listener := must.Get(config.Listen(t.Context(), "tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { _ = listener.Close() })
 		n.listeners[id] = listener
 		return listener.Addr().String()

@@ -37,6 +37,17 @@ func unreachable(conn net.Conn, d time.Duration) (lost bool) {
 	return lost
 }
 
+// jammed reports whether the kernel has sent the same bytes to conn again and again, in packets that could be shorter.
+// It also returns the round trip.
+func jammed(conn net.Conn) (is bool, roundTrip time.Duration) {
+	WithSocket(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			is, roundTrip = info.Retransmits >= jamTimeouts && info.Snd_mss > narrowSegment, time.Duration(info.Rtt)*time.Microsecond
+		}
+	})
+	return is, roundTrip
+}
+
 // overdue reports whether something that was sent to conn should have been acknowledged by now, given when its
 // last two packets were written. The kernel's own time of sending moves on with a probe for a lost packet.
 func overdue(conn net.Conn, wrote [2]time.Time) (late bool) {

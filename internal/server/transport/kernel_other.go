@@ -20,6 +20,8 @@ func DelayAcks(*net.TCPListener) {}
 
 func unreachable(net.Conn, time.Duration) bool { return false }
 
+func jammed(net.Conn) (bool, time.Duration) { return false, 0 }
+
 func overdue(net.Conn, [2]time.Time) bool { return false }
 
 func ackNow(net.Conn) {}

@@ -92,8 +92,15 @@ func (l *link) dial(wait time.Duration) {
 		return
 	case <-time.After(wait):
 	}
-	conn, err := l.open()
+	if l.accepted.Load() != nil {
+		l.endDial(nil, errReplaced)
+		return
+	}
+	l.endDial(l.open(l.peers.ctx, timing.LinkDialLimit))
+}
 
+// endDial serves the connection that a dial has made, or reports its failure.
+func (l *link) endDial(conn *tls.Conn, err error) {
 	l.mu.Lock()
 	l.redial = min(max(2*l.redial, timing.LeastRedial), timing.MostRedial)
 	l.nextDial = time.Now().Add(l.redial)
@@ -110,11 +117,8 @@ func (l *link) dial(wait time.Duration) {
 	}
 }
 
-func (l *link) open() (*tls.Conn, error) {
-	if l.accepted.Load() != nil {
-		return nil, errReplaced
-	}
-	ctx, cancel := context.WithTimeout(l.peers.ctx, timing.LinkDialLimit)
+func (l *link) open(ctx context.Context, limit time.Duration) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	id := l.peers.identity
 	config := id.peerTLS(l.peer)

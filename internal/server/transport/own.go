@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/netip"
@@ -30,14 +31,27 @@ const safeSegment = 1220
 // OwnDialer returns the dialer of replicas and officials, which no gate keeps out.
 // TCP's keep-alive holds an unused link open through a firewall.
 func OwnDialer() *net.Dialer {
-	return &net.Dialer{KeepAlive: time.Minute, Control: func(_, address string, raw syscall.RawConn) error {
+	return &net.Dialer{KeepAlive: time.Minute, ControlContext: func(ctx context.Context, _, address string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) {
 			markOwn(int(fd))
-			if to, err := netip.ParseAddrPort(address); err == nil && !to.Addr().IsLoopback() {
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, safeSegment) // a failure leaves the usual size
+			if ctx.Value(narrowly{}) != nil {
+				limitSegments(int(fd), narrowSegment)
+			} else if to, err := netip.ParseAddrPort(address); err == nil && !to.Addr().IsLoopback() {
+				limitSegments(int(fd), safeSegment)
 			}
 		})
 	}}
+}
+
+// LimitSegments sets safeSegment for all who call a port, in both directions. That includes browsers, which cannot ask for it.
+func LimitSegments(port *net.TCPListener) {
+	if at, ok := port.Addr().(*net.TCPAddr); ok && !at.IP.IsLoopback() {
+		WithSocket(port, func(fd int) { limitSegments(fd, safeSegment) })
+	}
+}
+
+func limitSegments(fd, size int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG, size) // a failure leaves the usual size
 }
 
 // MarkOwn marks the answers on a link that another replica has dialled.

@@ -28,12 +28,13 @@ var errSilent = errors.New("the peer does not answer")
 // A peerConn is one connection of a link.
 type peerConn struct {
 	*stream
-	peers   *Peers
+	link    *link
 	process *x509.Certificate // at the other end; each process makes its own
 	ended   chan struct{}
 	long    *underWay // nil within an office
 	timed   bool      // the peer's gate goes by its round trip
 	worked  bool      // the peer has sent something; for the reader only
+	doubted bool      // a narrow connection has been tried in its place; under the link's mu
 
 	wrote    atomic.Bool  // since the last pulse
 	owes     atomic.Bool  // a message, or part of one, has come since the last write
@@ -43,7 +44,7 @@ type peerConn struct {
 
 func (l *link) newConn(conn *tls.Conn) *peerConn {
 	c := &peerConn{
-		peers: l.peers, stream: newStream(conn, l.limits.backlog), process: conn.ConnectionState().PeerCertificates[0], ended: make(chan struct{}),
+		link: l, stream: newStream(conn, l.limits.backlog), process: conn.ConnectionState().PeerCertificates[0], ended: make(chan struct{}),
 		timed: !l.bulk && l.peer.Office == l.peers.identity.self.Office,
 	}
 	if l.peer.Office != l.peers.identity.self.Office {
@@ -81,7 +82,7 @@ func (c *peerConn) send(m Message) {
 
 func (c *peerConn) pulse() {
 	patience := int32(timing.LinkPatience)
-	if c.long != nil && c.peers.slowFor.Load() > 0 {
+	if c.long != nil && c.link.peers.slowFor.Load() > 0 {
 		patience = timing.SlowLinkPatience
 	}
 	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience {

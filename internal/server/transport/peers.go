@@ -155,6 +155,7 @@ func (p *Peers) watch(pulse time.Duration) {
 			}
 			for _, c := range p.conns() {
 				c.pulse()
+				c.link.checkPath(c)
 			}
 		}
 	}

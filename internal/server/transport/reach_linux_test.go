@@ -87,7 +87,7 @@ func TestBothEndsOfALinkSendPacketsThatEveryPathCarries(t *testing.T) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	asIfFar := net.Dialer{Control: func(network, _ string, raw syscall.RawConn) error {
-		return OwnDialer().Control(network, "192.0.2.7:443", raw)
+		return OwnDialer().ControlContext(t.Context(), network, "192.0.2.7:443", raw)
 	}}
 	for _, conn := range []net.Conn{must.Get(asIfFar.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())} {
 		defer conn.Close()
