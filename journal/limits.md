@@ -71,6 +71,8 @@ With three offices the loss could be confined to times when one of them is gone,
 **Witnesses that change places** (*returned-witness-is-not-counted*). If an office may restart on the word of replicas 1 and 2 of a witness office, a note that only 0 and 2 hold can be missed, since 2 may be on an old disk.
 So either the restart waits while 0 is dead, or the note waits when 0 comes back as 1 fails. We chose the second, which takes two faults at once in [each witness office](bugs/returned-witness.md).
 
+**Witness offices that change places** (*returned-witness-office-is-not-counted*). The same choice, for whole offices: either a restart waits for an office that has long been gone, or a note waits when that office comes back after another has gone. [Both ways out were tried](bugs/returned-witness-office.md).
+
 **An extension that the parent has missed** (*extended-town-cut-off*). The parent must be able to record a failure without the town. So to rule this out, the town must not serve an extension until every office above has it.
 It cannot tell a parent that is down from one that is cut off. One outage at the top would then take the extension, and with it the vote, from every town. We judged that worse than this, which takes a cut from the parent, officials who reach neither the town nor its holders, and a declaration after `extend` has failed.
 
@@ -92,7 +94,7 @@ A time signed by another office [does not help](roll-call.md#why-a-time-signed-b
 
 **A voter who reaches only the leader** gets no final "not saved" once it has answered a run. That word would be the leader's alone, which is the lie that seconding stops. It goes on asking.
 
-**A hung read, and a full disk.** Each stops one replica, as a crash does, and the office goes on. The log cannot be compacted, since the audit needs every transcript.
+**A hung read, and a full disk.** Each stops one replica, as a crash does, and the office goes on, as `server.TestAnOfficeGoesOnWhenItsLeadersReadHangsOrItsDiskIsFull` shows on processes. No promise is broken. The log cannot be compacted, since the audit needs every transcript.
 
 **Two offices that collude** (*two-offices-collude*). Each secret is split in two: the link between an office and its relay, and the key between an office and its holders. Whoever has both halves has the secret, by theft or on a [shared host](bugs/shared-hosts.md).
 The fifth promise is about one office.

@@ -153,14 +153,22 @@ func (r *Replica) inReach(s panelist) bool {
 func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNow()) }
 
 func (r *Replica) describeWitnesses() string {
-	var offices []string
+	var silent, back []string
+	out := r.log.lists.roster().either
 	for _, s := range r.panel.panelists {
-		if !r.inReach(s) {
-			offices = append(offices, r.signer.Manifest().Offices[s.id.Office].ID)
+		switch office := r.signer.Manifest().Offices[s.id.Office].ID; {
+		case !r.inReach(s):
+			silent = append(silent, office)
+		case r.hasAnsweredLately(s) && (out.offices.has(s.office) || out.witnesses.has(s.place)):
+			back = append(back, office)
 		}
 	}
-	return fmt.Sprintf("only %d of the office's %d witnesses answer, and the silent ones are in the offices %v",
-		r.witnessesInReach(), len(r.panel.panelists), slices.Compact(offices))
+	text := fmt.Sprintf("only %d of the office's %d witnesses answer, and the silent ones are in the offices %v",
+		r.witnessesInReach(), len(r.panel.panelists), slices.Compact(silent))
+	if back != nil {
+		text += fmt.Sprintf(". Witnesses in %v were left out while they were away, and count again only once the office can write", slices.Compact(back))
+	}
+	return text
 }
 
 func (r *Replica) describeLoss(best position) string {

@@ -20,6 +20,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a reading needs no office in full", "quorum.go", "s.all && d.metBy(s.full, of) ||", "s.all ||", "TestOneOldDiskInEveryOffice"},
 	{"a reading leaves an office out", "quorum.go", "s.most|of.both.offices == s.all && d.metBy(s.full", "d.metBy(s.full", "TestRestoreThatOnly"},
 	{"an office that is left out holds a note", "quorum.go", "return d.metBy(s.full, of) ||", "return s.full.len() >= int(d) ||", "TestOfficeRestartsWithout"},
+	{"an office that is back stands in for one of two", "quorum.go", "return d.metBy(s.full, of) ||", "return shallow.metBy(s.full, of) && s.full.len() >= int(d) ||", "TestEntryDoesNotCountOn"},
 	{"no witness is left out", "lists.go", ">= int(p.depthFor(false))", ">= 0", "TestMinorityDead"},
 	{"a witness that is left out holds a note", "quorum.go", " && !of.either.witnesses.has(w.place)", "", "TestWitnessThatIsLeftOut"},
 	{"a witness that answers late is not believed", "restore.go", "counted.index > 0", "counted.index > 1<<60", "TestFalselyVouched"},

@@ -465,6 +465,34 @@ func TestEntryOutlivesTheRestoreOfAWitnessOffice(t *testing.T) {
 	}
 }
 
+// The office has left out a witness office, and lacks replica 2. The witness office comes back as another is cut off.
+// Then replica 0 is away, and replica 1 and the third witness office are restored. Those who answer now look just as
+// after a power cut, so they go on, and must not have lost an entry that counted.
+func TestEntryDoesNotCountOnAWitnessOfficeThatARestartDoesWithout(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	returning, cutOff, third := g.witnesses[:3], g.witnesses[3:6], g.witnesses[6:]
+	cutPower(returning...)
+	g.keepBusy(10 * time.Second)
+	g.settle()
+	g.machines[2].CutPower()
+	restore, mend := backUp(slices.Concat(g.machines[1:2], third)...), g.sever(g.machines, cutOff)
+	start(returning...)
+	g.propose(0, "saved")
+	g.Run(10 * time.Second)
+	said := g.node(0).Status().Waiting
+
+	g.machines[0].CutPower()
+	cutPower(returning...)
+	restore()
+	g.machines[2].Start()
+	mend()
+	g.expectService(10 * time.Second)
+	if want := "the offices [M2]. Witnesses in [M1] were left out"; !strings.Contains(said, want) {
+		t.Errorf("the leader said %q, without %q", said, want)
+	}
+}
+
 // One witness office is all that is left, and the leader's uplink fails.
 func TestWholeOfficeNeedsOneWitnessOfficeAndAMajorityTwo(t *testing.T) {
 	g := newGroup(t, 1, 3)
