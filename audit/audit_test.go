@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -217,4 +218,20 @@ func TestVerdictThatStandsTwice(t *testing.T) {
 	o := n.Offices[village]
 	o.Change(func() { o.Judged = slices.Repeat(o.Judged, 2) })
 	wantFindings(t, recount(t, n.Client()), "invalid: office VILLAGE: *has two verdicts")
+}
+
+// The town answers only for its second question, as the last replica of an office does that failed in the first.
+func TestASealThatCannotBeHadHidesNoOther(t *testing.T) {
+	n := finishedVote(t, townRuns()[0])
+	wrapOffice(n, town, func(r *http.Request) bool { return !strings.Contains(r.URL.Path, "/federal/") })
+	const lacking = "unreachable: office TOWN, referendum federal:"
+	wantFindings(t, recount(t, n.Client()), lacking)
+	dir := t.TempDir()
+	for range 2 { // the second time, only the archive has it
+		wantFindings(t, must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{})), lacking)
+		n.StopOffice(town)
+	}
+	if proven := provenIn(recount(t, must.Get(audit.OpenArchive(dir)))); !slices.Contains(proven, "local/TOWN=19") {
+		t.Errorf("the archive proves only %v", proven)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,20 +55,26 @@ func (w *walker) fetchSeals(ctx context.Context, offices []int) {
 	}
 }
 
+// fetchSealsOf asks for every seal, since that one cannot be had says nothing of the others.
+// It waits for a dead office once, and never for a seal that no total needs.
 func (w *walker) fetchSealsOf(ctx context.Context, office int) map[place]fetchedSeal {
-	if w.excused(place{office, noReferendum}) {
-		ctx = remote.WithoutPatience(ctx)
-	}
-	seals := map[place]fetchedSeal{}
-	// A dead office is waited for once. But that an archive lacks one seal says
-	// nothing of the others.
-	_, offline := w.source.(*Archive)
-	var last fetchedSeal
-	for _, referendum := range w.referendaOf(office) {
-		if offline || !errors.Is(last.err, api.ErrUnreachable) {
-			last.seal, last.err = w.readSeal(ctx, place{office, referendum})
+	referenda := w.referendaOf(office)
+	fetched := make([]fetchedSeal, len(referenda))
+	var hasty sync.WaitGroup
+	waited := false
+	for i, referendum := range referenda {
+		at, own := place{office, referendum}, &fetched[i]
+		if waited || w.excused(at) {
+			hasty.Go(func() { own.seal, own.err = w.readSeal(remote.WithoutPatience(ctx), at) })
+			continue
 		}
-		seals[place{office, referendum}] = last
+		own.seal, own.err = w.readSeal(ctx, at)
+		waited = errors.Is(own.err, api.ErrUnreachable)
+	}
+	hasty.Wait()
+	seals := map[place]fetchedSeal{}
+	for i, referendum := range referenda {
+		seals[place{office, referendum}] = fetched[i]
 	}
 	return seals
 }
