@@ -17,6 +17,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/officials/clerk"
 	"referendum/record"
+	"referendum/sig"
 )
 
 type cancelCmd struct {
@@ -140,7 +141,24 @@ func (c *cancelCmd) prepare(ctx context.Context, d *desk, rows []clerk.Row, sent
 			return nil
 		})
 	}
-	return all, lookups.Wait()
+	if err := lookups.Wait(); err != nil {
+		return nil, err
+	}
+	refuseRepeats(all)
+	return all, nil
+}
+
+// refuseRepeats leaves one order for each credential. A resident's id and that of her replacement
+// lead to the same, and the office would confirm the one order to both.
+func refuseRepeats(all []cancellation) {
+	first := map[sig.PublicKey]clerk.Row{}
+	for i, one := range all {
+		if row, repeated := first[one.Credential]; repeated {
+			all[i].err = fmt.Errorf("the credential is that of resident %v, who is on the list too", row)
+		} else {
+			first[one.Credential] = one.Row
+		}
+	}
 }
 
 func (c *cancelCmd) paperLanes(d *desk) (federation.Lanes, error) {

@@ -165,3 +165,15 @@ func TestAClerkWhoRunsCancelAgainLearnsWhatTheFirstRunDid(t *testing.T) {
 		t.Errorf("the third run says: %s", printed)
 	}
 }
+
+// Two ids lead to one credential, as a resident's does with that of the letter which replaced hers.
+func TestAListHandsOutOnePaperBallotForOneCredential(t *testing.T) {
+	c := newCounter(t)
+	key := federation.PublicKeys(c.Credentials[livetest.Home][:1])[0]
+	book := c.write("twice.csv", fmt.Sprintf("id,name,key\n0,Anna Rossi,%x\nreserve-1,,%[1]x\n", key[:]))
+	printed, status := newShell(t).try(fmt.Sprintf("referendum cancel --list %s --cause paper --office %s --poll-book %s --manifest %s --key %s --key %s",
+		c.write("list.csv", "id\n0\nreserve-1\n"), c.home, book, c.ManifestFile, c.keys[0], c.keys[1]))
+	if status == 0 || strings.Count(printed, "Hand out the paper ballot for rail") != 1 || !strings.Contains(printed, "NOT DONE") {
+		t.Errorf("it exits with %d, and prints:\n%s", status, printed)
+	}
+}
