@@ -56,7 +56,7 @@ It [cannot close early](bugs/early-close.md), so the vote is still open when off
 ## Ruled out by the design
 
 **An office that never comes back.** A parent gets commitments and never ballots, so only the office has them. The total must either wait for good or leave them out, and the brief lets officials choose the second.
-The same holds for a majority of disks that are destroyed. If that is the top office, nobody stands above it to record the failure. A seal that comes after the declaration stays out, since a total never changes. Paper ballots never enter the system, so a seal can only count their voters.
+The same holds for a majority of disks that are destroyed. If that is the top office, nobody stands above it to record the failure (*restored-top-office*). It could ask its children for their seals again, but not for the declarations that it has lost, so it might sign a second total. A seal that comes after the declaration stays out, since a total never changes. Paper ballots never enter the system, so a seal can only count their voters.
 
 **Every record of a roll is lost.** [Any one of them](bugs/corrections-past-the-record.md) refuses a second manifest. Without them all, the offices have the very bytes of a federation that never froze the first.
 The manifest does not show the parts of a shared box, so a village that moves to another has only the organiser's record (*moved-village-keeps-its-roll*). That one could be mended, by a manifest that lists the parts. No program of 0.7.0 could then read any vote with a shared box, so we did not.
