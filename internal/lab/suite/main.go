@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"referendum/internal/base/bulk/ifma"
 	"referendum/internal/lab/rehearsal/proc"
 )
 
@@ -84,7 +85,7 @@ func (o *options) try(t trial, cores []int) (passed bool) {
 		fmt.Printf("FAIL %s: %v\n", t.name, err)
 		return false
 	}
-	verdict, faults := "ok  ", t.judge(r)
+	verdict, faults := "ok  ", t.judge(r, ifma.Supported)
 	if len(faults) > 0 {
 		verdict = "FAIL"
 	} else if err := os.RemoveAll(o.path(t, "")); err != nil {

@@ -15,7 +15,7 @@ import (
 	"referendum/internal/lab/rehearsal/scenario"
 )
 
-const header = "scenario,cores,pinned,watch,served_percent,failed,may_fail,audit_s,total_s"
+const header = "scenario,cores,pinned,watch,served_percent,failed,may_fail,served_without_ifma,total_s"
 
 // A trial is a row of the table: how to rehearse a scenario, and what must come of it.
 type trial struct {
@@ -25,8 +25,8 @@ type trial struct {
 	watch      bool
 
 	served          int // the least percentage
+	servedSlow      int // the same on a processor without AVX-512 IFMA
 	failed, mayFail []string
-	audit           int // if not zero, a slow processor need save only the ballots that it audits in so many CPU-seconds
 	total           int // if not zero, the most seconds from a close to its total
 
 	replicas int
@@ -57,14 +57,14 @@ func readTable(path string) ([]trial, error) {
 
 func readTrial(dir string, row []string) (trial, error) {
 	t := trial{name: row[0], file: filepath.Join(dir, row[0]+".json"), pinned: row[2], failed: strings.Fields(row[5]), mayFail: strings.Fields(row[6])}
-	var errCores, errWatch, errServed, errAudit, errTotal error
+	var errCores, errWatch, errServed, errSlow, errTotal error
 	t.cores, errCores = strconv.Atoi(row[1])
 	t.watch, errWatch = strconv.ParseBool(row[3])
 	t.served, errServed = strconv.Atoi(row[4])
-	t.audit, errAudit = strconv.Atoi(cmp.Or(row[7], "0"))
+	t.servedSlow, errSlow = strconv.Atoi(cmp.Or(row[7], row[4]))
 	t.total, errTotal = strconv.Atoi(cmp.Or(row[8], "0"))
 	source, errSource := scenario.Read(t.file)
-	if err := errors.Join(errCores, errWatch, errServed, errAudit, errTotal, errSource); err != nil {
+	if err := errors.Join(errCores, errWatch, errServed, errSlow, errTotal, errSource); err != nil {
 		return t, err
 	}
 	if t.cores < 1 {
@@ -92,15 +92,19 @@ func named(trials []trial, names []string) (chosen []trial, _ error) {
 	return chosen, nil
 }
 
-// judge returns the ways in which a report is not what must come.
-func (t trial) judge(r *report.Report) (faults []string) {
+// judge returns the ways in which a report is not what must come. The processor is fast if it has AVX-512 IFMA.
+func (t trial) judge(r *report.Report, fast bool) (faults []string) {
 	for _, lines := range [][]string{r.Problems, r.Violations} {
 		if len(lines) > 0 {
 			faults = append(faults, fmt.Sprintf("%s (1 of %d)", lines[0], len(lines)))
 		}
 	}
-	if floor := t.floor(r); 100*served(r) < floor {
-		faults = append(faults, fmt.Sprintf("at least %.3g%% of those who stayed must be served; unserved: %v", floor, r.Voters.Unserved))
+	floor := t.servedSlow
+	if fast {
+		floor = t.served
+	}
+	if 100*served(r) < float64(floor) {
+		faults = append(faults, fmt.Sprintf("at least %d%% of those who stayed must be served; unserved: %v", floor, r.Voters.Unserved))
 	}
 	if t.total > 0 && r.Total > float64(t.total) {
 		faults = append(faults, fmt.Sprintf("the total must come within %d s, and took %.1f s", t.total, r.Total))
@@ -110,18 +114,6 @@ func (t trial) judge(r *report.Report) (faults []string) {
 		faults = append(faults, fmt.Sprintf("%v must be recorded as failed, and %v are", t.failed, r.FailedOffices))
 	}
 	return faults
-}
-
-// floor returns the least percentage to be served. An overloaded office spends most of its time on checking
-// ballots, as the audit does, so the audit's rate tells a slow processor from time that was wasted.
-// It cannot tell one from checks that have become slower, and so takes away half of the floor at most.
-func (t trial) floor(r *report.Report) float64 {
-	floor := float64(t.served)
-	if t.audit == 0 || r.Ballots.Saved == 0 || r.Audit.BallotsPerCPUSecond == 0 {
-		return floor
-	}
-	percentPerBallot := 100 * served(r) / float64(r.Ballots.Saved)
-	return min(max(float64(t.audit)*r.Audit.BallotsPerCPUSecond*percentPerBallot, floor/2), floor)
 }
 
 // served returns the share who voted, of those who came in time and stayed.

@@ -46,35 +46,30 @@ func TestAReportMustBeWhatTheTableSays(t *testing.T) {
 			Voters:        report.Voters{Arrived: 110, Voted: 90, Unserved: map[string]int64{"dropped_out": 10}},
 		}
 		test.change(r)
-		if faults := row.judge(r); len(faults) != test.faults {
+		if faults := row.judge(r, true); len(faults) != test.faults {
 			t.Errorf("%s: %q", name, faults)
 		}
 	}
 }
 
-func TestAnOverloadedOfficeIsHeldToWhatItsProcessorCanDo(t *testing.T) {
-	row := must.Get(named(must.Get(readTable(scenarios+"/expected.csv")), []string{"faults/overload-32"}))[0]
+func TestAnOverloadedOfficeMustServeHalfOnAnyProcessor(t *testing.T) {
+	trials := must.Get(readTable(scenarios + "/expected.csv"))
 	for name, test := range map[string]struct {
-		voted        int64
-		audit, total float64
-		faults       int
+		row    string
+		voted  int64 // of 1,000
+		fast   bool
+		total  float64
+		faults int
 	}{
-		"all, on a fast processor":        {11_000, 15_500, 31, 0},
-		"half, on a fast one":             {5_500, 15_500, 31, 1},
-		"under half, on a slow one":       {4_900, 4_400, 34, 0},
-		"a slow one that wastes its time": {4_200, 4_400, 34, 1},
-		"a total that is late":            {6_800, 4_400, 51, 1},
-		"checks that have become slow":    {3_000, 2_000, 34, 1},
-		"no audit":                        {4_900, 0, 34, 1},
-		"nobody":                          {0, 4_400, 34, 1},
+		"enough, on a fast processor": {"faults/overload-32", 600, true, 45, 0},
+		"too few, on a fast one":      {"faults/overload-32", 599, true, 31, 1},
+		"half, on a slow one":         {"faults/overload-32", 500, false, 45, 0},
+		"under half, on a slow one":   {"faults/overload-32", 499, false, 31, 1},
+		"a total that is late":        {"faults/overload-32", 1000, false, 46, 1},
+		"a row with only one floor":   {"checks/overload", 949, false, 31, 1},
 	} {
-		r := &report.Report{
-			Voters:  report.Voters{Arrived: 11_000, Voted: test.voted},
-			Ballots: report.Ballots{Saved: 32 * test.voted},
-			Audit:   report.Audit{BallotsPerCPUSecond: test.audit},
-			Total:   test.total,
-		}
-		if faults := row.judge(r); len(faults) != test.faults {
+		r := &report.Report{Voters: report.Voters{Arrived: 1000, Voted: test.voted}, Total: test.total}
+		if faults := must.Get(named(trials, []string{test.row}))[0].judge(r, test.fast); len(faults) != test.faults {
 			t.Errorf("%s: %q", name, faults)
 		}
 	}
