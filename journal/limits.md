@@ -89,6 +89,7 @@ If the overtime is shorter than the way back, the office closes before it can kn
 A time signed by another office [does not help](roll-call.md#why-a-time-signed-by-another-office-does-not-help): honest voters whose network failed lack it too, and a liar who plans ahead has it.
 
 **Floods.** A dial shows no credential before its handshake, and many honest voters share an address. An office that cannot tell whom it turned away must wait for them, until the hard stop.
+A dial has also crossed the link before the office can drop it (*dials-fill-the-links*), so only a filter upstream would help. [The gate](gate.md) has what was tried. The test is a model of the link around the gate's real rules, and has no proxy.
 
 **A majority of wrong clocks.** An office has no other source of the time than its machines and its witnesses. If witnesses could overrule it, other offices could close its vote.
 

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"referendum/internal/lab/known"
 )
 
 // An office is a model, in which voters flow like water. One takes a second while the
@@ -11,6 +13,7 @@ import (
 type office struct {
 	network, processors float64 // the voters a second that each carries
 	deep                bool    // the network queues before it drops
+	refusal             float64 // what a dial that is dropped takes of the network, as a share of what a voter does
 	noise               symptoms
 
 	window      window
@@ -33,14 +36,15 @@ func (o *office) run(offered float64, span time.Duration) (served, dropped float
 		seen.accepted, seen.dropped = int(came*o.share), int(came*(1-o.share))
 		seen.State = State{Load: int(math.Ceil(o.load)), Passed: int64(passed), Wait: o.wait}
 
-		excess, room := max(o.load/o.network-1, 0), 0.0
+		network := max(o.network-o.refusal*offered*(1-o.share), 1)
+		excess, room := max(o.load/network-1, 0), 0.0
 		if o.deep {
 			room = 0.2
 			seen.queue += time.Duration(min(excess, room) * float64(time.Second))
 		}
 		loss := max(excess-room, 0) / (1 + excess)
 		seen.packets.add(count{200, int(200 * loss)})
-		done := min(o.load, o.network) * (1 - loss) * (1 - loss) * tick.Seconds()
+		done := min(o.load, network) * (1 - loss) * (1 - loss) * tick.Seconds()
 		o.load, served, dropped = o.load-done, served+done, dropped+came*(1-o.share)
 		o.window.take(seen)
 		o.share = o.pace.next(seen)
@@ -71,6 +75,16 @@ func TestThreeTimesCapacityIsServedNearCapacityAndTheGateOpensAgain(t *testing.T
 		if o.run(0.6*capacity, 20*time.Second); o.share != 1 || o.window.size != unlimited || o.pace.limiting {
 			t.Errorf("%s: after the surge %.2f of the dials pass, into a window of %.0f", name, o.share, o.window.size)
 		}
+	}
+}
+
+// A dial has crossed the link before it is dropped. By journal/gate.md a refused voter sends 16 packets, and a served one takes 90.
+func TestAFloodOfDialsLeavesTheNetworkToThoseWhoAreServed(t *testing.T) {
+	known.Bug(t, "dials-fill-the-links", "were served in the flood")
+	o := open(office{network: 400, processors: 1e6, deep: true, refusal: 16.0 / 90})
+	o.run(200, 30*time.Second)
+	if served, _ := o.run(3*o.network, 30*time.Second); served < 0.8*o.network {
+		t.Errorf("%.0f a second were served in the flood, of %.0f", served, o.network)
 	}
 }
 
