@@ -29,13 +29,15 @@ const (
 // behind reports whether work in progress needs the processors. Jobs that wait for
 // a turn are not runnable, so they are counted apart. So are those of runs, which
 // take milliseconds each.
-func (t *turns) behind() bool {
-	return self.Runnable()+int(t.waiting.Load()+maxBacklog*t.queued.Load()) > maxBacklog*runtime.GOMAXPROCS(0)
+func (t *turns) behind() bool { return t.behindWith(t.queued.Load()) }
+
+func (t *turns) behindWith(queued int32) bool {
+	return self.Runnable()+int(t.waiting.Load()+maxBacklog*queued) > maxBacklog*runtime.GOMAXPROCS(0)
 }
 
-// crowded reports whether work in progress needs the processors or the network.
+// crowded reports whether work in progress needs the processors or the network, so that the next newcomer must wait.
 func (s *server) crowded() bool {
-	return s.limits.load() >= s.window() || len(s.firstForSeat) > 0 || s.turns.behind()
+	return s.limits.load() >= s.window() || len(s.firstForSeat) > 0 || s.turns.behind() && !s.trickles()
 }
 
 // A lobby holds newcomers back while the server is crowded. There they are not ahead

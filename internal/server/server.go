@@ -64,6 +64,7 @@ type server struct {
 	moves        func(context.Context) []string // where it would listen now; nil if that cannot change
 	window       func() int                     // the most voters that the network carries at once
 	lobby        *lobby
+	trickle      trickle
 	firstForSeat chan struct{} // holds the join that is next for the window
 	overloaded   []byte        // a refusal, signed once so that saying no is cheap
 

@@ -51,6 +51,15 @@ func (t *turns) status(age time.Duration) api.Status {
 	return status
 }
 
+// follows reports whether another replica led when the status was last read. It does not wait.
+func (t *turns) follows() bool {
+	r, now := t.snapshot.last.Load(), t.Now()
+	if r == nil || now-r.at > time.Second {
+		t.orderReading(now)
+	}
+	return r != nil && r.status.Leader >= 0 && r.status.Leader != t.self.Replica
+}
+
 func (t *turns) orderReading(now time.Duration) (read <-chan struct{}, ordered time.Duration) {
 	s := &t.snapshot
 	s.mu.Lock()

@@ -60,7 +60,7 @@ type turns struct {
 	entrySteps                     [replica.Steps]histogram
 	snapshot                       snapshot
 	voterInbox                     voterInbox
-	queued                         atomic.Int32 // len(jobs), for the lobby
+	queued                         atomic.Int32 // jobs.len(), for the lobby
 	waiting                        atomic.Int32 // goroutines and voters' events, for a turn
 
 	mu         sync.Mutex
@@ -75,7 +75,7 @@ type turns struct {
 	alarm      *time.Timer   // calls ring
 	alarmAt    time.Duration // what the alarm is set for, if not zero
 	processors processors
-	jobs       []job // that wait for a processor, oldest first
+	jobs       jobs // that wait for a processor
 	computing  int
 }
 

@@ -12,21 +12,45 @@ func (t *turns) Work(work, done func()) {
 	})
 }
 
-// A job is a call of Compute.
+// A job is a call of Compute or Check.
 type job struct {
 	work, done func()
 	asked      time.Duration
 }
 
-func (t *turns) Compute(work, done func()) { t.jobs = append(t.jobs, job{work, done, t.began}) }
+// jobs are two queues, oldest first, which are served in turn.
+type jobs struct {
+	steps, checks []job
+	checked       bool // the last one taken was a check
+}
+
+func (j *jobs) len() int { return len(j.steps) + len(j.checks) }
+
+// take must not be called without a job.
+func (j *jobs) take() job {
+	queue := &j.steps
+	if j.checked = len(j.steps) == 0 || len(j.checks) > 0 && !j.checked; j.checked {
+		queue = &j.checks
+	}
+	next := (*queue)[0]
+	(*queue)[0], *queue = job{}, (*queue)[1:]
+	return next
+}
+
+func (t *turns) Compute(work, done func()) {
+	t.jobs.steps = append(t.jobs.steps, job{work, done, t.began})
+}
+
+func (t *turns) Check(work, done func()) {
+	t.jobs.checks = append(t.jobs.checks, job{work, done, t.began})
+}
 
 // startJobs ends a turn, by running at most one job for each processor. Go would
 // share the processors among any number. Every message and timer would then wait
 // behind them all, and voters would take a busy replica for a dead one.
 func (t *turns) startJobs() {
-	for len(t.jobs) > 0 && t.node != nil && t.computing < runtime.GOMAXPROCS(0) {
-		next := t.jobs[0]
-		t.jobs[0], t.jobs = job{}, t.jobs[1:]
+	for t.jobs.len() > 0 && t.node != nil && t.computing < runtime.GOMAXPROCS(0) {
+		next := t.jobs.take()
 		t.computing++
 		t.jobWaits.observe(t.began - next.asked)
 		t.Work(func() {
@@ -39,5 +63,5 @@ func (t *turns) startJobs() {
 			next.done()
 		})
 	}
-	t.queued.Store(int32(len(t.jobs)))
+	t.queued.Store(int32(t.jobs.len()))
 }

@@ -39,3 +39,20 @@ func TestJobsWaitForAProcessorAndHoldNewcomersBack(t *testing.T) {
 		await(t, done)
 	}
 }
+
+func TestARunsStepDoesNotWaitForAllChecks(t *testing.T) {
+	var got string
+	turns := new(turns)
+	for _, name := range "abcd" {
+		turns.Check(func() { got += string(name) }, nil)
+	}
+	for _, name := range "12" {
+		turns.Compute(func() { got += string(name) }, nil)
+	}
+	for turns.jobs.len() > 0 {
+		turns.jobs.take().work()
+	}
+	if want := "a1b2cd"; got != want {
+		t.Errorf("the jobs ran in the order %s, want %s", got, want)
+	}
+}

@@ -49,6 +49,9 @@ type Host interface {
 	// Compute is Work for the cryptography of runs, of which there may be far more
 	// than the processors can do. Each job waits until earlier ones leave it a processor.
 	Compute(work, done func())
+	// Check is Compute for the checks of the log's entries, which come many at a time. The two
+	// kinds take turns, so that a run's step does not wait for the entries of all earlier runs.
+	Check(work, done func())
 
 	// Rand returns the source of all randomness.
 	Rand() io.Reader

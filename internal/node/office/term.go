@@ -25,6 +25,9 @@ func (t *term) Work(work, done func()) { t.Host.Work(work, t.guard(done)) }
 // Compute implements host.Host.
 func (t *term) Compute(work, done func()) { t.Host.Compute(work, t.guard(done)) }
 
+// Check implements host.Host.
+func (t *term) Check(work, done func()) { t.Host.Check(work, t.guard(done)) }
+
 func (t *term) guard(fn func()) func() {
 	return func() {
 		if !t.over {

@@ -62,7 +62,7 @@ func (r *Replica) examineAhead(budget int) (size int) {
 		finding, checks := r.examiner(entryOf(stored))
 		next.finding, next.running = finding, len(checks)
 		for _, check := range checks {
-			r.host.Compute(check, func() {
+			r.host.Check(check, func() {
 				if next.running--; next.running == 0 {
 					r.took(Examination, next.began)
 				}

@@ -219,6 +219,8 @@ func (p *process) After(d time.Duration, fn func()) func() {
 // Compute never waits, since a simulated machine has processors enough.
 func (p *process) Compute(work, done func()) { p.Work(work, done) }
 
+func (p *process) Check(work, done func()) { p.Work(work, done) }
+
 // Work does the work at one moment and reports it at a later one, so that a
 // crash can come before, between or after.
 func (p *process) Work(work, done func()) {

@@ -52,7 +52,7 @@ func (l *Line) hasRoom() bool {
 			backlog += b.lanes.Len()
 		}
 	}
-	return running < maxRunning && backlog < maxBacklog
+	return running < maxBusy || running < maxRunning && backlog < busyBacklog
 }
 
 // nextBatch returns the plan of a batch, if one is due. A lane whose final batch may start goes

@@ -34,14 +34,15 @@ import (
 const (
 	// MaxWaiting voters fill the line. More are refused, with a time to retry.
 	MaxWaiting = 32_768
-	// The next two count a run once for each of its lanes, as its bytes and its work do.
+	// The next three count a run once for each of its lanes, as its bytes and its work do.
 
 	// maxRunning bounds the memory of the runs under way, and the answers that a
 	// door may have to pass on at once.
 	maxRunning = 640
-	// maxBacklog is how many may be past their answers and not yet issued. No batch
-	// starts while so many are, so under overload the line grows and runs stay quick.
-	maxBacklog = 256
+	// A leader is busy while busyBacklog are past their answers and not yet issued. It then
+	// keeps to maxBusy under way, so under overload the line grows and runs stay quick.
+	busyBacklog = 64
+	maxBusy     = 256
 )
 
 // A Log is what a Line needs of its replica.
