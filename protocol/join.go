@@ -29,6 +29,9 @@ type Join struct {
 	Unsure bool
 	// Wary is set if the voter wants a [Confirmation] while it waits.
 	Wary bool
+	// Page is set by a web page, which carries its vote on by itself after a reload. Shared is set if other
+	// votes wait on that page too. Its browser opens their connections one after another.
+	Page, Shared bool
 	// Term is that of the last run that it answered, if it has not heard how that ended.
 	// The leader of an earlier term cannot know either.
 	Term uint64
@@ -58,10 +61,16 @@ func (j *Join) Append(b []byte) []byte {
 	if j.Wary {
 		flags |= flagWary
 	}
+	if j.Page {
+		flags |= flagPage
+	}
+	if j.Shared {
+		flags |= flagShared
+	}
 	return wire.AppendU64(wire.AppendU8(b, flags), j.Term)
 }
 
-const flagUnsure, flagWary = 1, 2
+const flagUnsure, flagWary, flagPage, flagShared = 1, 2, 4, 8
 
 // Frame encodes j.
 func (j *Join) Frame() []byte { return j.Append(append(make([]byte, 0, 320), byte(KindJoin))) }
@@ -75,9 +84,10 @@ func ParseJoin(body []byte) (j Join, err error) {
 	r.Fill(j.Signature[:])
 	j.Work, j.Waited, j.Ticket = r.Duration(), r.Duration(), ReadTicket(r)
 	flags := r.U8()
-	if flags > flagUnsure|flagWary {
+	if flags > flagUnsure|flagWary|flagPage|flagShared {
 		r.Fail("a join has the unknown flags %d", flags)
 	}
+	j.Page, j.Shared = flags&flagPage != 0, flags&flagShared != 0
 	j.Unsure, j.Wary, j.Term = flags&flagUnsure != 0, flags&flagWary != 0, r.U64()
 	return j, r.Done()
 }

@@ -39,6 +39,14 @@ type Browser struct {
 	failures map[federation.ReplicaID]int  // in a row
 	fetched  map[federation.ReplicaID]bool // the browser may have kept that connection
 	dials    []*browserDial                // under way, the oldest first
+	opened   time.Time                     // when the last one succeeded
+}
+
+// SinceOpened returns how long ago a dial last succeeded.
+func (b *Browser) SinceOpened() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Since(b.opened)
 }
 
 type browserDial struct {
@@ -93,6 +101,7 @@ func (b *Browser) end(dial *browserDial, to federation.ReplicaID, err error) {
 	defer b.mu.Unlock()
 	b.dials = slices.DeleteFunc(b.dials, func(other *browserDial) bool { return other == dial })
 	if err == nil {
+		b.opened = time.Now()
 		clear(b.failures) // those at other replicas may have been this line's own
 	} else if errors.Is(err, ErrNoReason) {
 		if b.failures == nil {

@@ -45,6 +45,9 @@ type Config struct {
 	// Work is how long this device computes for its answer to an invitation. A
 	// slow device declares it so that the office waits long enough.
 	Work time.Duration
+	// Household is set by a web page that carries its votes on after a reload. Near last call the
+	// office then waits out a reload, and the browser's queue of connections.
+	Household func() Household
 	// Preparation, if set, has done the arithmetic before Cast, and the session takes it over.
 	// It is nil by default, as it needs idle time. Set it if a person is choosing. See journal/page-floor.md.
 	Preparation *Preparation

@@ -85,6 +85,7 @@ func (s *Session) joinFrame() []byte {
 		s.told, s.trust.mark = false, protocol.MarkOf(c.Manifest, new(s.join.Request(c.Manifest)))
 	}
 	s.join.Waited, s.join.Ticket = s.now-s.started, s.wallet.Ticket
+	s.join.Page, s.join.Shared = c.Household != nil, c.household().Votes > 1
 	return s.join.Frame()
 }
 

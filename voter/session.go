@@ -186,6 +186,7 @@ func (s *Session) Closed(now time.Duration, link Link, cause error) []Effect {
 // Timer says that the time of the last SetTimer has come.
 func (s *Session) Timer(now time.Duration) []Effect {
 	s.now, s.timer = now, never
+	s.dialer.allowForQueue(now, s.config.household())
 	for c := s.dialer.overdue(now); c != nil; c = s.dialer.overdue(now) {
 		if c == s.dialer.chosen {
 			s.silences++

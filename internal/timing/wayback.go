@@ -77,3 +77,15 @@ func WayBack(trouble time.Duration, office Office) time.Duration {
 func Detour(roundTrip time.Duration) time.Duration {
 	return 4 * max(min(roundTrip, MostPause)-Reach/4, 0)
 }
+
+// Housemate returns how long after one vote of a page has joined the next has. A browser opens one
+// connection to an address at a time, and a dial that has run out in that queue must be made again.
+func Housemate(roundTrip time.Duration, office Office) time.Duration {
+	return WayBack(Unnoticed, office) + Detour(roundTrip)
+}
+
+// Reload returns how long after a page has hung up for a reload it has joined again. It asks
+// for its files in several rounds, starts its client, dials and enquires.
+func Reload(roundTrip time.Duration) time.Duration {
+	return 3*time.Second + 10*min(roundTrip, MostPause)
+}

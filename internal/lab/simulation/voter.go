@@ -34,6 +34,7 @@ type Plan struct {
 	Later         voter.Choices // are added on another visit, Returns after the first has its answers
 	Arrives       time.Duration // from now
 	RoundTrip     time.Duration
+	Household     func() voter.Household // is set for a web page
 
 	// Dropout is the chance that the device dies in place of its answer. As in a
 	// rehearsal it has three such chances in its first run, and two in a rerun.
@@ -88,7 +89,7 @@ func (v *Voter) arrive() {
 	s := v.sim
 	session, err := voter.NewSession(voter.Config{
 		Manifest: s.Manifest, Office: v.Office, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo,
-		Keys: s.Keys(v.Office),
+		Keys: s.Keys(v.Office), Household: v.Household,
 	}, v.Wallet)
 	if err != nil {
 		s.violate(ErrStuck, "voter %d cannot start: %v", v.Number, err)
@@ -111,6 +112,16 @@ func (v *Voter) Vanish() {
 		v.leave(v.Silent)
 		v.sim.After(v.Returns, v.arrive)
 	}
+}
+
+// Reload has the device say goodbye, and return as planned.
+func (v *Voter) Reload() {
+	if v.visit != nil {
+		for _, id := range slices.Sorted(maps.Keys(v.visit.links)) {
+			v.visit.links[id].Goodbye()
+		}
+	}
+	v.Vanish()
 }
 
 // Quit closes the device for good, with no final answer.

@@ -106,6 +106,14 @@ func (l *Link) Close() {
 	l.carry(&l.up, func() { l.carry(&l.up, l.closeServer) }) // behind the handshakes, if they are under way
 }
 
+// Goodbye is Close by a client that says that it has chosen to go.
+func (l *Link) Goodbye() {
+	if l.ending == host.Broken {
+		l.ending = host.Goodbye
+	}
+	l.Close()
+}
+
 // Abandon leaves the connection open, with nobody at the client's end.
 func (l *Link) Abandon() {
 	l.clientClosed = true

@@ -14,7 +14,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	v := &voter{
 		stay: at, index: a.Voter, request: a.Request(l.manifest), lanes: a.Lanes & l.office.Lanes(), offer: &a.Offer, unsure: a.Unsure, wary: a.Wary,
 		asked: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), waited: a.Waited, joined: l.Host.Now(), since: l.now().Add(-a.Waited),
-		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)},
+		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)}, page: a.Page, shared: a.Shared,
 	}
 	if !l.timed { // its own clock must neither open a lane nor let a latecomer in
 		l.stays[at] = v
@@ -34,6 +34,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	// Anyone can name an earlier term, so only a voter's first join of this one is owed a rerun for it.
 	v.rerun = v.rerun || a.Term > 0 && a.Term < l.Runs.Term && l.seen.Bit(v.index) == 0
 	l.admit(v)
+	l.awaitHousemate(v)
 }
 
 // readmit queues those of some voters who are still connected, or has them join again if

@@ -15,9 +15,9 @@ type absence struct {
 	restarted bool // it was told to join again, through no fault of its own
 }
 
-// await keeps the final batch and the close waiting for a voter, for no longer than d.
+// await keeps the final batch and the close waiting for a voter, for no longer than d or its reload.
 func (l *Line) await(v *voter, d time.Duration) {
-	l.awaited[v.index] = absence{voter: v, until: l.Host.Now() + d}
+	l.awaited[v.index] = absence{voter: v, until: max(l.Host.Now()+d, v.reloadBy)}
 }
 
 // awaitRejoin is await for one who has been told to join again. It may have every ballot to make anew.
@@ -36,7 +36,7 @@ func (l *Line) awaits() (lanes federation.Lanes) {
 	if lanes != 0 {
 		l.wakeIn(next - now)
 	}
-	return lanes
+	return lanes | l.awaitsHousemate()
 }
 
 // forgetAbsent lets go of those who are not coming back.

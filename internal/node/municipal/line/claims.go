@@ -109,7 +109,7 @@ func (l *Line) register(v *voter) {
 	l.ledger.met[v.index] |= l.office.Lanes() &^ l.barred()
 	c := claim{request: v.request, asked: v.asked, lanes: v.lanes, logBy: l.Host.Now() + timing.Forgotten}
 	due := l.due(v.index, c)
-	if due&l.ledger.rolled != 0 {
+	if due&l.ledger.rolled != 0 || v.shared && l.nearsLastCall() { // a housemate may be back only after the next leader has heard everyone
 		c.logBy = l.Host.Now()
 	}
 	claims := slices.DeleteFunc(l.ledger.claims[v.index], func(earlier claim) bool {

@@ -205,11 +205,14 @@ func (l *Line) timeLeft(lanes federation.Lanes, now time.Time) time.Duration {
 	return left
 }
 
-// stayed returns the lanes whose last call a voter's present visit made. One who has left run
-// after run unfinished has had its second chance.
+// stayed returns the lanes whose last call a voter's present visit made. A page's visit outlasts a
+// reload, so its ticket dates it. One who has left run after run unfinished has had its second chance.
 func (l *Line) stayed(v *voter) federation.Lanes {
 	if l.unreliable(v) {
 		return 0
+	}
+	if v.page {
+		return l.inTime(v)
 	}
 	return l.calledBy(v.began, v.lanes)
 }

@@ -88,6 +88,7 @@ type Line struct {
 	blackout   blackout
 	lateness   lateness
 	calendar   calendar
+	pages      pages
 
 	offset   time.Time     // turns the host's steady clock into the office's time
 	timed    bool          // it has been agreed in this term
@@ -108,7 +109,7 @@ func New(config Config) *Line {
 		stays: map[stay]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{},
 		awaited: map[int]absence{}, confirming: map[string]confirmation{},
 		byID: map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
-		policy: newPolicy(m.Mixing), queue: newQueue(),
+		policy: newPolicy(m.Mixing), queue: newQueue(), pages: pages{reloads: map[int]int{}, housemates: map[int]int{}},
 		offset: config.Host.Wall().Add(-config.Host.Now()), offsetAt: config.Host.Now() - time.Hour, stale: true,
 	}
 	now := l.Host.Now()

@@ -145,7 +145,7 @@ func (l *Line) end(b *batch, e run.Ended) {
 	for _, v := range slices.Concat(followers, cleared) {
 		v.offer, v.rerun = e.Next[v.position], e.Void
 		l.noteEnd(v, e)
-		if e.Void && l.connected(v) {
+		if e.Void && (l.connected(v) || l.Host.Now() < v.reloadBy) {
 			l.await(v, timing.Grace)
 		}
 	}

@@ -49,6 +49,10 @@ type voter struct {
 	reopened federation.Lanes // extended after it may have been refused them
 	told     federation.Lanes // those whose receipts it has been sent
 
+	page     bool          // it carries on by itself after a reload
+	shared   bool          // with other votes
+	reloadBy time.Duration // when it is back, if its goodbye was for one
+
 	wary      bool         // it wants confirmations
 	confirmed confirmation // the last that it was sent, without the voters
 }
@@ -82,6 +86,7 @@ func (l *Line) Note(from int, note door.Note) {
 			if v.quit = string(note.Body) == door.Goodbye; v.state != seated || v.bound { // or else its run drops it
 				l.lose(v)
 			}
+			l.awaitReload(v)
 			l.leave(v)
 		case note.Kind == door.Answered && v.state == seated:
 			v.bound = true

@@ -22,9 +22,10 @@ var errOwnOffice = errors.New("this page comes from the voter's own office")
 
 type client struct {
 	network
-	transport voter.Transport
+	transport *voter.Browser
 	shelf     js.Value
 	booth     *visit // of the voter who is at the screen, from the code until Cast
+	voting    int    // how many votes are under way
 	engine    engine
 	work      time.Duration // what an answer takes this device, once a dry run has shown it
 	scratch   js.Value

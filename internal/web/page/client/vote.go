@@ -73,6 +73,11 @@ func (c *client) vote(args []js.Value) (any, error) {
 	defer v.foyer.Close()
 	v.wallet, v.choices, v.refused = v.wallet.on(shelf), v.choices.on(shelf), v.refused.on(shelf)
 	v.config.Work, v.config.Keep = cmp.Or(c.work, unknownWork)*time.Duration(household), v.choices.Save
+	v.config.Household = func() voter.Household {
+		return voter.Household{Votes: max(household, c.voting), Opened: c.transport.SinceOpened()}
+	}
+	c.voting++
+	defer func() { c.voting-- }()
 	ctx, stop := contextOf(signal)
 	defer stop()
 	results, err := v.recall()
