@@ -35,6 +35,20 @@ func TestNoAnswerIsABallotThatAddsToNoTurnout(t *testing.T) {
 	}
 }
 
+// The whole roll is in line, but some cast before the second question had opened.
+func TestAWholeRollKeepsAReserveForAQuestionThatSomeHaveYetToAnswer(t *testing.T) {
+	t.Parallel()
+	const opens, closes = 10 * time.Second, 2 * time.Minute
+	s := townWith(t, 1, 50, hours{0, closes}, hours{opens, closes})
+	for _, v := range addHonest(s, 15, time.Second, 2*time.Second) {
+		v.Later, v.Returns = voter.Choices{1: v.Choices[1]}, 30*time.Second
+		delete(v.Choices, 1)
+	}
+	addHonest(s, 35, opens+time.Second, opens+2*time.Second)
+	expectSaved(t, s, s.Voters)
+	expectSeal(t, s, 1, 50, 0)
+}
+
 // Too few come back to make a batch of their own, and nobody waits longer than they would have.
 func TestVotersWhoComeBackForALaterQuestionGoWithEveryoneElse(t *testing.T) {
 	t.Parallel()

@@ -137,16 +137,16 @@ func (l *Line) absent(lane int) int {
 	return max(l.Box.Electorate()-int(l.Box.Tokens(lane))-len(l.present), 0)
 }
 
-// absentExactly allows for those who have both, as they are here for another lane.
+// absentExactly allows for those who are here for another lane, with a token in this one or without.
 func (l *Line) absentExactly(lane int) int {
 	absent := l.Box.Electorate() - int(l.Box.Tokens(lane)) - len(l.present)
-	for index := range l.present {
-		if l.Box.Spent(index).Has(lane) {
+	for index, v := range l.present {
+		if !(v.lanes &^ l.Box.Spent(index)).Has(lane) {
 			absent++
 		}
 	}
 	return max(absent, 0)
 }
 
-// allHaveCome reports whether everyone on the roll has a token in a lane or a join.
+// allHaveCome reports whether everyone on the roll has a token in a lane or a join for it.
 func (l *Line) allHaveCome(lane int) bool { return l.absent(lane) == 0 && l.absentExactly(lane) == 0 }
