@@ -19,7 +19,8 @@ Punctual voters who are cut from a batch that needs its latecomers are stranded,
 An outage that begins just as a batch is sent its receipts goes unseen, since a door does not watch a connection that it has closed. That could be mended.
 And no word holds past the closing time unless those who give it outnumber the line, or a few liars could let every latecomer in.
 
-**The last joins before a failover** (*failover-forgets-last-joins*). To forget nobody, every join would have to be in the log before its voter is told that it waits. That is a signed request for each voter, where most are served within seconds and need none. It was not built.
+**The last joins before a failover** (*failover-forgets-last-joins*). Every join is now proposed for the log within 0.8 s. No wait can be short enough: a door has a join before the log can, and an office that dies just then is to that voter one that was down. If she never asks again, nothing is left to count her by.
+The leader could keep back its "waiting for other voters" until the log has her. She would be in no count all the same, and a slow log would make her take the join for lost and dial again. That was not built.
 
 ## One liar among three replicas
 

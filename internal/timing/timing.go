@@ -29,6 +29,8 @@ const (
 	// Forgotten is how long a voter goes without any word from the leader before it
 	// takes its join for lost.
 	Forgotten = 5 * QueuedEvery
+	// Unlogged is how long joins may wait for each other before the log gets their claims.
+	Unlogged = 4 * Tick
 	// ConfirmEvery is how often two replicas sign that word for a voter, and Unconfirmed is how
 	// long the voter stays at a door without that.
 	ConfirmEvery = 3 * QueuedEvery

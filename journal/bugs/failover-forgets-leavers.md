@@ -6,9 +6,13 @@
 
 **Cause.** To save entries, a claim stayed in the leader's memory until its voter had been gone for 10 to 20 s. That of a voter who stayed was not logged before last call.
 
-**Fix.** Each claim has a time by which it is logged: at once if its voter leaves the line, 2 s after it drops out of a run, and otherwise 10 s after its join. Entries are at least 0.2 s apart.
+**Fix.** A claim is logged at once if its voter leaves the line. Entries are at least 0.2 s apart. Our first fix left other claims for up to 10 s, so those who gave up while the office was down were still forgotten. Now every claim is logged within 0.8 s, and none has a time of its own.
 
-**What is left.** A leader that dies takes the claims of its last moments with it. They are lost only if their voters never ask again, as are those of voters who give up while the office is down.
+That broke `TestALeaderThatReachesNoRelayHandsOver`: a new leader took any claim in the log for a voter who had been sent home, and kept a reserve for her. It now does so only while such a voter is owed a token and has not joined again.
+
+**Cost.** While voters arrive, one more entry every 0.8 s, with 136 bytes for each who is not yet served.
+
+**What is left.** A leader that dies takes the claims of its last second with it. They are lost only if their voters never ask again, as are those of voters who give up while the office is down.
 To log each join before it is answered would only move that moment, since a voter can leave before the answer too.
 
-**Test.** `TestAFailoverForgetsNobodyWhoLeftTheLine`.
+**Test.** `TestAFailoverForgetsNobodyWhoLeftTheLine` and `TestAFailoverForgetsNobodyWhoHadJustJoined`. `TestAFailoverForgetsNobodyWhoJoinedInItsLastSecond` is expected to fail.

@@ -209,13 +209,22 @@ func TestAFailoverForgetsNobodyWhoLeftTheLine(t *testing.T) {
 	}
 }
 
-// They give up while the office is down, and its log has yet to hear of them.
 func TestAFailoverForgetsNobodyWhoHadJustJoined(t *testing.T) {
-	known.Bug(t, "failover-forgets-last-joins", "0 voters not served, want 0 and 12")
 	t.Parallel()
+	failAfterJoins(t, 2*time.Second)
+}
+
+func TestAFailoverForgetsNobodyWhoJoinedInItsLastSecond(t *testing.T) {
+	known.Bug(t, "failover-forgets-last-joins", "voters not served, want 0 and 12")
+	t.Parallel()
+	failAfterJoins(t, 300*time.Millisecond)
+}
+
+// failAfterJoins kills an office soon after the last of twelve has begun. They give up while it is down.
+func failAfterJoins(t *testing.T, after time.Duration) {
 	const closes, fails = 5 * time.Minute, 20 * time.Second
 	s := newTown(t, 1, 200, closes)
-	for _, v := range addHonest(s, 12, fails-3*time.Second, fails-2*time.Second) {
+	for _, v := range addHonest(s, 12, fails-after-time.Second, fails-after) {
 		s.After(fails+time.Second, v.Quit)
 	}
 	s.Pass(fails)

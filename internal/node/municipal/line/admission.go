@@ -86,6 +86,7 @@ func (l *Line) admit(v *voter) {
 		l.hearNewcomer(v)
 	}
 	l.become(v, waiting)
+	delete(l.calendar.away, v.index)
 	if l.calendar.quiet {
 		l.tellWait(v) // at once, before the voter puts the phone away
 	}

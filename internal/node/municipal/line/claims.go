@@ -13,7 +13,7 @@ import (
 // This file keeps two invariants.
 //
 //   - Whoever has asked in time is served or listed. Its claim does not expire, and goes into the
-//     log as soon as the voter leaves the line, or has long been in it.
+//     log within timing.Unlogged, or at once if the voter leaves the line.
 //   - A voter's word for when it began gets it in only until the closing time, or until the office
 //     has heard everyone who began by last call, if that is later. Then the office knows who
 //     they are, and a roll call in the log tells the next leader.
@@ -24,7 +24,6 @@ type claim struct {
 	asked   time.Time
 	lanes   federation.Lanes
 	logged  federation.Lanes
-	logBy   time.Duration // when the log is to have it, if it is still due
 	left    time.Duration // when its voter went, or zero
 	home    bool          // it had been given a time to come back
 	lost    time.Duration // until when its voter may be on the way back from a broken connection
@@ -39,7 +38,7 @@ type ledger struct {
 	missed map[int]federation.Lanes // the same: the closed lanes whose gathering the voter missed
 
 	heardTo  time.Time          // the last call by which everyone who began has been heard
-	rolled   federation.Lanes   // in which all claims are logged, and not only those of voters who have gone
+	rolled   federation.Lanes   // in which each claim is logged at once
 	logged   ballotbox.RollCall // as last proposed, without the claims
 	loggedAt time.Duration
 	logBy    time.Duration // no claim is to be logged before it
@@ -107,11 +106,8 @@ func (l *Line) isOwed(index int) bool {
 // register notes a new join's claim. It takes the place of those that it covers.
 func (l *Line) register(v *voter) {
 	l.ledger.met[v.index] |= l.office.Lanes() &^ l.barred()
-	c := claim{request: v.request, asked: v.asked, lanes: v.lanes, logBy: l.Host.Now() + timing.Forgotten}
+	c := claim{request: v.request, asked: v.asked, lanes: v.lanes}
 	due := l.due(v.index, c)
-	if due&l.ledger.rolled != 0 || v.shared && l.nearsLastCall() { // a housemate may be back only after the next leader has heard everyone
-		c.logBy = l.Host.Now()
-	}
 	claims := slices.DeleteFunc(l.ledger.claims[v.index], func(earlier claim) bool {
 		covered := l.due(v.index, earlier)&^due == 0
 		if covered {
@@ -120,7 +116,18 @@ func (l *Line) register(v *voter) {
 		return covered
 	})
 	l.ledger.claims[v.index] = append(claims[:min(len(claims), maxClaims-1)], c)
-	l.ledger.logBy = min(l.ledger.logBy, c.logBy)
+	l.logSoon(due&^c.logged, v.shared && l.nearsLastCall()) // a housemate may be back only after the next leader has heard everyone
+}
+
+// logSoon has the claims logged if one is new in some lanes. Those that are in no hurry share an entry.
+func (l *Line) logSoon(unlogged federation.Lanes, hurry bool) {
+	if unlogged == 0 {
+		return
+	}
+	g := &l.ledger
+	if g.logBy, l.stale = min(g.logBy, g.loggedAt+timing.Unlogged), true; hurry || unlogged&g.rolled != 0 {
+		g.logBy = 0
+	}
 }
 
 // miss notes that a voter has gone. It has no claim to a lane that has yet to open.
@@ -133,15 +140,8 @@ func (l *Line) miss(v *voter) {
 		}
 		c.lanes, c.home, c.left = c.lanes&l.hours.opened, v.state == waiting && l.sentHome(v), now
 		l.calendar.sent = l.calendar.sent || c.home
-		switch unlogged := l.due(v.index, *c) &^ c.logged; {
-		case unlogged == 0:
-		case v.state == waiting || unlogged&l.hours.called != 0:
-			c.logBy, l.stale = now, true
-		case v.state != joining:
-			c.logBy = min(c.logBy, now+timing.QueuedEvery) // most who drop out of a run are back by then
-			l.wakeIn(timing.QueuedEvery)
-		}
-		l.ledger.logBy = min(l.ledger.logBy, c.logBy)
+		unlogged := l.due(v.index, *c) &^ c.logged
+		l.logSoon(unlogged, v.state == waiting || unlogged&l.hours.called != 0)
 	}
 	if claims = slices.DeleteFunc(claims, func(c claim) bool { return l.due(v.index, c) == 0 }); len(claims) > 0 {
 		l.ledger.claims[v.index] = claims
@@ -207,7 +207,7 @@ func (l *Line) callRoll(now time.Time) {
 		}
 		return
 	}
-	ripe, next := l.unloggedClaims()
+	ripe, next := l.unloggedClaims(), never
 	if len(ripe) > ballotbox.MaxRequests {
 		if ripe, next = ripe[:ballotbox.MaxRequests], 0; c.HeardTo.After(g.logged.HeardTo) {
 			c.HeardTo = g.logged.HeardTo
@@ -237,21 +237,16 @@ type ripeClaim struct {
 	lanes federation.Lanes
 }
 
-// unloggedClaims returns those whose time has come or nearly so, which share an entry. It also returns when the next one's will.
-func (l *Line) unloggedClaims() (ripe []ripeClaim, next time.Duration) {
-	now, next := l.Host.Now(), never
+// unloggedClaims returns all that it lacks, in an order that a simulation can replay.
+func (l *Line) unloggedClaims() (ripe []ripeClaim) {
 	for index, claims := range l.ledger.claims {
 		for i := range claims {
 			c := &claims[i]
-			switch due := l.due(index, *c) & l.ledger.met[index] & l.hours.opened &^ (c.logged | l.hours.closing); {
-			case due == 0:
-			case due&l.ledger.rolled != 0 || c.logBy <= now+timing.QueuedEvery:
+			if due := l.due(index, *c) & l.ledger.met[index] & l.hours.opened &^ (c.logged | l.hours.closing); due != 0 {
 				ripe = append(ripe, ripeClaim{index, c, due})
-			default:
-				next = min(next, c.logBy)
 			}
 		}
 	}
 	slices.SortStableFunc(ripe, func(a, b ripeClaim) int { return a.index - b.index })
-	return ripe, next
+	return ripe
 }

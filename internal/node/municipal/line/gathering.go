@@ -29,6 +29,8 @@ type calendar struct {
 	at    time.Time // zero if it is too late in the day
 	quiet bool
 	sent  bool // somebody has gone home with that time
+	// away are the voters, by place on the roll, whom an earlier leader may have sent home, until they join again.
+	away map[int]bool
 }
 
 // A day is what a calendar is fitted to.
@@ -72,7 +74,7 @@ func (c *calendar) plan(p *policy, d day, now time.Time) bool {
 	default:
 		c.at = d.lastCall.Add(-timing.Gather)
 	}
-	c.quiet, c.sent = needed > rate*timing.LongWait.Seconds(), false
+	c.quiet, c.sent, c.away = needed > rate*timing.LongWait.Seconds(), false, nil
 	return c.quiet
 }
 
@@ -115,7 +117,7 @@ func (c *calendar) expects(nextLastCall, now time.Time) bool {
 	if c.ends().Equal(nextLastCall) {
 		early = lastStretch
 	}
-	return c.sent && now.Before(c.ends()) && !now.Before(c.at.Add(-early))
+	return (c.sent || len(c.away) > 0) && now.Before(c.ends()) && !now.Before(c.at.Add(-early))
 }
 
 // keepCalendar fits the calendar to the open lane whose last call is next. The log
@@ -139,12 +141,18 @@ func (l *Line) keepCalendar(now time.Time) {
 	}
 }
 
-// inheritCalendar returns the last gathering in the log, unless it is over.
-func inheritCalendar(box *ballotbox.Box, now time.Time) calendar {
-	if c := (calendar{at: box.Gathering(), quiet: true, sent: len(box.RollCall().Claims) > 0}); now.Before(c.ends()) {
-		return c
+// inheritCalendar keeps the last gathering in the log, unless it is over. It needs the ledger.
+func (l *Line) inheritCalendar() {
+	c := calendar{at: l.Box.Gathering(), quiet: true, away: map[int]bool{}}
+	if !l.now().Before(c.ends()) {
+		return
 	}
-	return calendar{}
+	for index := range l.ledger.claims {
+		if l.isOwed(index) {
+			c.away[index] = true
+		}
+	}
+	l.calendar = c
 }
 
 // tellWait tells some voters how the line stands, and those in it who need one a time.

@@ -115,9 +115,9 @@ func New(config Config) *Line {
 	now := l.Host.Now()
 	l.troubles = troubles{own: door.Trouble{Began: now, Ended: now}, asked: now, flushed: now}
 	l.hours.opened, l.hours.logged, l.hours.calls = l.Box.Clock().Opened, l.Box.Clock(), l.sharedCalls()
-	l.calendar = inheritCalendar(l.Box, l.now())
 	l.disturb(now)
 	l.inheritLedger()
+	l.inheritCalendar()
 	l.inheritBlackout()
 	return l
 }
