@@ -165,7 +165,7 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 			s.reportJoined()
 		}
 	}
-	patience := timing.Silence(s.now-c.dialled)<<min(s.silences, 5) + s.reach/6 + max(s.reach-timing.Stagger, 0)
+	patience := timing.Silence(s.now-c.dialled)<<min(s.silences, 5) + timing.Allowance(s.reach)
 	c.deadline = s.now + min(patience, max(timing.MostSilence, min(s.dialer.searched(s.now), timing.DialLimit)))
 	if kind == protocol.KindTicket {
 		s.dialer.joined = true

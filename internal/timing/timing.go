@@ -52,6 +52,9 @@ func Beat(age time.Duration) time.Duration { return min(max(age/4, LeastBeat), M
 // Silence returns how long a voter waits for a frame before it turns to another door.
 func Silence(age time.Duration) time.Duration { return Beat(age) + DoorLook + Tick }
 
+// Allowance returns how much longer it waits on a connection that took so long to open, up to MostSilence in all.
+func Allowance(opening time.Duration) time.Duration { return opening/6 + max(opening-Stagger, 0) }
+
 // A door is busy while its notes to the leader come less than BusyGap apart, and
 // then lets them wait up to Linger for each other.
 const (

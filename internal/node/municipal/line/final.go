@@ -41,8 +41,10 @@ func (l *Line) awaitDropped(v *voter, cut bool) {
 	}
 	wait := timing.WayBack(0, l.breadth())
 	if cut {
-		now := l.Host.Now()
-		wait = v.batch.began + max(timing.Silence(now-v.joined)+timing.Reach, l.thinAnswer(v)) - now
+		// Its own door may have died, and it may try others that have.
+		now, dead := l.Host.Now(), max(l.breadth().MayBeDead()-1, l.deadReplicas())
+		notices := min(timing.Silence(now-v.joined)+timing.Allowance(3*v.pace.RoundTrip), timing.MostSilence)
+		wait = v.batch.began + max(notices+time.Duration(dead)*timing.Stagger+timing.Reach, l.thinAnswer(v)) - now
 	}
 	l.await(v, max(wait, timing.Resent+v.pace.RoundTrip, v.rivalBy-l.Host.Now())+timing.Detour(v.pace.RoundTrip))
 }

@@ -39,6 +39,7 @@ type hours struct {
 	drainedTo  time.Time // the latest about which all have answered, and whoever a failing door had turned away has joined
 	unheard    int       // a bit for each door that has yet to answer
 	down       int       // and for each whose link has broken since its last note
+	dead       int       // the most replicas that have seemed so at once since a last call
 }
 
 // A sharedCall is the last call of some lanes. Most have the same, and a long line is often asked who made it.
@@ -132,8 +133,10 @@ func (l *Line) keepHours(now time.Time) {
 	l.keepTime(now)
 	h := &l.hours
 	if h.complete, h.settled, h.sure, h.final = 0, 0, 0, 0; h.called == 0 {
+		h.dead = 0
 		return
 	}
+	h.dead = max(h.dead, l.deadReplicas())
 	l.wakeIn(timing.Tick) // which also shows at once if this process is held up
 	reached := func(t time.Time) bool { return l.reached(t, now) }
 	awaited := l.awaits()
@@ -158,12 +161,27 @@ func (l *Line) keepHours(now time.Time) {
 // dialTimes returns how long after last call the doors are asked who is still connecting: for the
 // final batch to start, and for its entry. Whoever comes between the two has it run again.
 func (l *Line) dialTimes() (start, entry time.Duration) {
-	return timing.DialTime, max(min(timing.SlowDialTime, l.manifest.Mixing.LastCall), timing.DialTime)
+	return timing.DialTime, max(min(l.slowDialTime(), l.manifest.Mixing.LastCall), timing.DialTime)
+}
+
+// slowDialTime allows for a voter who tries the dead replicas first.
+func (l *Line) slowDialTime() time.Duration {
+	return timing.SlowDialTime + time.Duration(l.hours.dead)*timing.Stagger
+}
+
+// deadReplicas counts those that are down or slow to answer, up to as many as a serving office can lack.
+func (l *Line) deadReplicas() (dead int) {
+	for at, since := range l.hours.silent[:len(l.office.Replicas)] {
+		if l.hours.down&(1<<at) != 0 || since != 0 && l.Host.Now()-since >= timing.Stall {
+			dead++
+		}
+	}
+	return min(dead, len(l.office.Replicas)/2)
 }
 
 // awaitsSlow reports whether a voter whom a door had seen by the second of those times is still connecting.
 func (l *Line) awaitsSlow(lane int, now time.Time) bool {
-	return l.hours.dialling != 0 && l.Host.Now()-l.hours.dialling < 2*timing.Tick && now.Sub(l.lastCall(lane)) < timing.SlowDialTime+timing.SlowJoin
+	return l.hours.dialling != 0 && l.Host.Now()-l.hours.dialling < 2*timing.Tick && now.Sub(l.lastCall(lane)) < l.slowDialTime()+timing.SlowJoin
 }
 
 // settle reports whether all whom a door had seen some time after a last call have joined. It asks
@@ -173,7 +191,7 @@ func (l *Line) settle(lastCall time.Time, after time.Duration, reached func(time
 	if l.addedDoorsTurnAway(lastCall) {
 		return false
 	}
-	if reached(lastCall.Add(time.Duration(1+min(len(l.office.Doors), timing.DoorsTried))*timing.Unheard + timing.Reach)) {
+	if reached(lastCall.Add(max(time.Duration(1+min(len(l.office.Doors), timing.DoorsTried))*timing.Unheard, after) + timing.Reach)) {
 		return true // a door that is silent or cut off has lost its voters to the others
 	}
 	// One that is known to be down will not answer, and holds a voter up no longer than a silent one.

@@ -1,0 +1,64 @@
+package simulation_test
+
+// This file has voters who must get past dead replicas in time for the final batch.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/voter"
+)
+
+func newTownOf(t *testing.T, replicas int) *simulation.Simulation {
+	return newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+		Seed: 1, Replicas: replicas, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
+		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
+	})})
+}
+
+func TestASlowVoterWhoTriesDeadReplicasFirstIsServed(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{3, 5} {
+		for name, fault := range map[string]func(*world.Machine){"killed": (*world.Machine).Kill, "off": (*world.Machine).CutPower} {
+			t.Run(fmt.Sprint(replicas/2, " ", name), func(t *testing.T) {
+				s := newTownOf(t, replicas)
+				addFinalBatch(s)
+				arriving(s, townLastCall-100*time.Millisecond, slowLine)
+				s.Pass(sec)
+				each(s.Offices[leaf][:replicas/2], fault)
+				expectSaved(t, s, s.Voters)
+			})
+		}
+	}
+}
+
+// Replica 1 of five has long been off. Replica 0 has the line, and goes off when all but two have answered.
+func TestAMemberWhoseDoorDiesIsAwaitedPastAnotherDeadOne(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{sec / 4, sec / 3, sec / 2, 2 * sec / 3, sec} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			s := newTownOf(t, 5)
+			town := s.Offices[leaf]
+			for _, v := range addHonest(s, 38, 10*sec, 12*sec) {
+				v.RoundTrip = sec / 100
+			}
+			far, off := arriving(s, 10*sec, roundTrip), false
+			arriving(s, 10*sec, roundTrip)
+			far.Watch = func(_ *simulation.Voter, p voter.Progress) {
+				if p.Stage == voter.Invited && !off {
+					off = true
+					s.After(0, town[0].CutPower)
+				}
+			}
+			s.Pass(sec)
+			town[1].CutPower()
+			s.After(3*sec, outages["kill"](town[0]))
+			expectSaved(t, s, s.Voters)
+		})
+	}
+}
