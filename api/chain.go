@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -88,21 +89,35 @@ func (c *Chain) Climb(ctx context.Context, source Source, offices []int) (failur
 			break
 		}
 		c.Climbed = max(c.Climbed, slices.Index(c.Offices, office)+1)
-		var upper *Chain
-		err := source.Read(ctx, office, func(r Reader) (err error) {
-			upper, err = r.Chain(c.Referendum)
-			return err
-		})
-		if err == nil {
-			c.Merge(upper)
-			if upper.Current {
-				break
-			}
-		} else if failure == nil {
-			failure = err
+		current, err := c.ask(ctx, source, office)
+		if failure = cmp.Or(failure, err); current {
+			break
 		}
 	}
 	return failure
+}
+
+// ask merges the chain of one office, and reports whether that is current. A replica that is cut off
+// from its peers knows no seal of its own, so it takes a majority to say that there is none.
+func (c *Chain) ask(ctx context.Context, source Source, office int) (current bool, _ error) {
+	m, answers := source.Manifest(), 0
+	err := source.Read(ctx, office, func(r Reader) error {
+		upper, err := r.Chain(c.Referendum)
+		if err != nil {
+			return err
+		}
+		c.Merge(upper)
+		if answers++; upper.Seals[0] == nil && !c.Settled(m) && answers < m.Offices[office].Majority() {
+			c.Current = false
+			return ErrNotSealed
+		}
+		current = upper.Current
+		return nil
+	})
+	if answers > 0 {
+		return current, nil
+	}
+	return false, err
 }
 
 // fitting leaves out the upper seals for which an answer has no room. Their offices can be asked.

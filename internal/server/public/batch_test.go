@@ -111,3 +111,27 @@ func askAllAtOnce(t *testing.T) {
 		t.Errorf("the top office was asked %d times, want at most once by each replica of the province", got)
 	}
 }
+
+// Whichever replica of the parent is cut off from its peers, and whichever is asked first.
+func TestAStaleReplicaHidesNoSealAbove(t *testing.T) {
+	for stale := range 3 {
+		n := publictest.Start(t, federationtest.New(federationtest.Tree(300, 1, 1)))
+		town, province, top := n.Office("O-0-0"), n.Office("O-0"), n.Manifest.Top
+		unsealed := api.NewChain(n.Manifest, top, federal)
+		unsealed.Current = true
+		n.Wrap(replica(top, stale), func(http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(unsealed.Append(nil)) })
+		})
+		log, _ := fill(n.Federation, town, 300)
+		n.SealLog(log)
+		n.SealParent(province, federal)
+		n.SealParent(top, federal)
+		client := n.Client()
+		for range 3 {
+			chain := api.NewChain(n.Manifest, top, federal)
+			if err := chain.Climb(t.Context(), client, chain.Offices); err != nil || chain.Seals[0] == nil {
+				t.Errorf("with replica %d stale the total is missing: %v", stale, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# `verify` believed one cut-off replica of the parent
+
+**Found by** a model that ran `verify` against separate processes.
+
+**How it showed.** One replica of the parent was cut off from its peers, which sealed the total. Ten seconds later, 7 of 24 checks said that the parent had no seal so far. No ballot was called counted falsely.
+
+**Cause.** The same as in [one stale replica](one-replica-says-nothing-there.md), for chains: the first replica that answered was believed, and its town passed that on as current.
+
+**Fix.** It takes a majority of an office to say that it has no seal. With fewer answers the chain is not current.
+
+**Cost.** Until a parent has sealed, its children's replicas ask it twice as often, and three times as often if it has five replicas.
+
+**Weighed.** A replica without a leader could call its chain not current. It learns that only after some seconds, and a follower that is merely behind never does.
+
+**Test.** `public.TestAStaleReplicaHidesNoSealAbove`.
