@@ -198,8 +198,8 @@ func (d *dialer) dial(now time.Duration, first func() []byte) {
 func (d *dialer) beginRound(now time.Duration) {
 	if !d.searching {
 		d.searching, d.since = true, now
-	} else if len(d.calls) == 0 && d.round.plain == 0 {
-		d.next = d.after(d.next) // so that each replica in turn gets the long dial
+	} else if len(d.calls) == 0 && d.round.plain == 0 && d.round.tried >= len(d.replicas) {
+		d.next = d.after(d.next) // so that each in turn gets the long dial; after a short round this one has yet to be tried
 	}
 	d.round = round{began: now, search: now - d.since, luck: d.random()}
 }

@@ -24,7 +24,7 @@ func (o outage) search(office timing.Office, rng *rand.Rand) (joined time.Durati
 	const step, roundTrip = 10 * time.Millisecond, 200 * time.Millisecond
 	replicas := office.Replicas + office.Doors
 	d := dialer{office: office, out: new(outbox), random: rng.Uint64, replicas: make([]federation.ReplicaID, replicas), next: rng.IntN(replicas)}
-	for now := time.Duration(0); ; now += step {
+	for now := time.Duration(0); now < o.ends+time.Hour; now += step {
 		for c := d.overdue(now); c != nil; c = d.overdue(now) {
 			d.drop(c, now)
 		}
@@ -43,6 +43,7 @@ func (o outage) search(office timing.Office, rng *rand.Rand) (joined time.Durati
 			}
 		}
 	}
+	return never, packets
 }
 
 func TestAVoterIsBackWithinTheTimeThatTheOfficeMakesUp(t *testing.T) {
@@ -82,5 +83,18 @@ func TestAVoterWhomALargeOfficeDropsSoonFallsQuiet(t *testing.T) {
 	// The last is that of the dial which gets in.
 	if _, packets := (outage{ends: 12 * time.Second, silent: true}).search(timing.Office{Replicas: 3, Large: true}, rng); packets > 11+1 {
 		t.Errorf("%d packets in 12 s", packets)
+	}
+}
+
+// More doors are silent to this voter than may be dead, so no time is promised.
+func TestAVoterWhoReachesOnlyOneReplicaFindsIt(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for _, office := range []timing.Office{{Replicas: 3}, {Replicas: 5}, {Replicas: 3, Large: true}, {Replicas: 3, Doors: 1, Large: true}, {Replicas: 3, Doors: 2, Large: true}, {Replicas: 5, Doors: 1, Large: true}} {
+		for range 100 {
+			o := outage{ends: time.Duration(rng.Int64N(int64(time.Minute))), silent: true, dead: rng.Perm(office.Replicas + office.Doors)[1:]}
+			if joined, _ := o.search(office, rng); joined > o.ends+2*timing.WayBack(time.Hour, office) {
+				t.Fatalf("%+v, of %+v: joined %v after its end", o, office, joined-o.ends)
+			}
+		}
 	}
 }
