@@ -11,7 +11,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
@@ -25,6 +28,25 @@ type fullDisk struct{ voter.Memory }
 var errFullDisk = errors.New("the disk is full")
 
 func (*fullDisk) Save([]byte) error { return errFullDisk }
+
+// awaitTotals returns once every replica of the top office has them. One can be moments behind another.
+func awaitTotals(t *testing.T, m *federation.Manifest) {
+	client := remote.NewClient(m, remote.ClientConfig{})
+	defer client.Close()
+	for referendum := range m.Referenda {
+		for until := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			err := errors.Join(client.ReadEach(t.Context(), m.Top, func(r api.Reader) error {
+				_, err := r.Seal(referendum)
+				return err
+			})...)
+			if err == nil {
+				break
+			} else if time.Now().After(until) {
+				t.Fatal(err)
+			}
+		}
+	}
+}
 
 func TestVoteAndVerify(t *testing.T) {
 	f := livetest.Start(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
@@ -115,6 +137,7 @@ func TestVoteAndVerify(t *testing.T) {
 	stopNeighbours()
 	f.CloseVote()
 	exits(0, "verify", "--wait", "2m", "--proofs", in("proofs"), in("bob.receipts"))
+	awaitTotals(t, f.Manifest)
 	exits(0, "verify", in("proofs/rail.proof"))
 	exits(exitFailure, "verify", in("bob"))
 	config := must.Get(voter.NewConfig(f.Manifest, bob))
