@@ -1,9 +1,12 @@
 # One backup of 0.7.0 said that it served its seals, and served none
 
-**Found by** a check of backups across an upgrade, on real processes, which a model ran.
+**Found by** a model that followed the guides to backups and upgrades on real processes.
 
-**How it showed.** One sealed directory of 0.7.0 was started beside two replacements. It said "serving only its seals", for which the guide said to do nothing, and answered "not sealed yet" for good.
+**How it showed.** Beside two replacements, the replica said "serving only its seals", and answered "not sealed yet" for good.
 
-**Cause.** A seal needs a majority's signatures. [This release keeps them](one-backup-cannot-serve.md) in `proofs`, but 0.7.0 did not, and empty peers give none.
+**Cause.** [One backup](one-backup-cannot-serve.md) serves a majority's signatures from `proofs`. A disk of 0.7.0 has no such file, and empty disks sign nothing.
 
-**Fix.** Only in the guide, which now says to `vouch` for that replica. The peers then copy its log and sign, as we saw on real processes. The replica's own words still mislead, and there is no test.
+**Fix.** A replica retires only if it has proofs, or a majority's disks are whole. Otherwise it is not ready, and says that a majority of disks is lost and that an official can vouch for it. It then serves the seals.
+It cannot do so by itself, since the other signatures are on no disk that is left.
+
+**Test.** `TestOneBackupWithoutProofsAsksForAnOfficialsWordAndThenServesItsSeal`.

@@ -69,7 +69,7 @@ func (f *effectFile) last() (last position, err error) {
 // replayIfSound has a replica that cannot recover apply its saved effects, to see whether its office has finished.
 // They are all of entries that have counted.
 func (r *Replica) replayIfSound() {
-	if r.finished == nil || r.effects.replay != unread || r.describeRestore(r.log.history) != "" {
+	if r.finished == nil || r.effects.replay != unread || !r.mayHaveSignatures() || r.describeRestore(r.log.history) != "" {
 		return
 	}
 	last, err := r.effects.last()
@@ -77,6 +77,16 @@ func (r *Replica) replayIfSound() {
 	if r.effects.replay = unsound; r.log.history.holds(last) {
 		r.replayOnce()
 	}
+}
+
+// mayHaveSignatures reports whether a majority's signatures of the seals can be had without recovering:
+// from the proofs, which a disk of 0.7.0 or earlier lacks, or else from a majority's disks.
+func (r *Replica) mayHaveSignatures() bool {
+	var whole set
+	for i, a := range r.recovery.answers {
+		whole = whole.with(i, a != nil && a.whole)
+	}
+	return r.proofs.end > r.proofs.file.label.size() || whole.len() >= r.majority()
 }
 
 // replayOnce sees to it that the saved effects are applied, and that a recovered replica then joins Raft.
