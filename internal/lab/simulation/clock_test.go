@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
+	"referendum/internal/lab/simulation"
 	"referendum/protocol"
 )
 
@@ -24,5 +26,41 @@ func TestASlowClockDoesNotTakeOverAtARestart(t *testing.T) {
 		for _, v := range late {
 			expectRefusal(t, v, 0, protocol.Closed)
 		}
+	}
+}
+
+func TestALeapOfTheLeadersTimeSourceOpensNothingEarly(t *testing.T) {
+	t.Parallel()
+	s := townWith(t, 1, 600, hours{0, 2 * time.Hour}, hours{30 * time.Minute, 2 * time.Hour})
+	addHonest(s, 200, 4*time.Second, 6*time.Second)
+	for _, m := range s.Offices[leaf] {
+		m.Lag = 20 * time.Millisecond
+	}
+	s.Pass(5 * time.Second)
+	s.Offices[leaf][0].Leap(time.Hour)
+	s.Pass(10 * time.Second)
+	if later := simulation.NodeOn(s.Offices[leaf][1]).Status().Referenda[1]; later.TokensIssued > 0 || later.Phase == api.Open {
+		t.Errorf("the later question is %+v", later)
+	}
+}
+
+// Voters keep coming, so some join in the moment before the replica has heard its peers again.
+func TestALeapOfOneTimeSourceCostsNoVote(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		const closes = 70 * time.Second
+		s := newTown(t, seed, 600, closes)
+		voters := addHonest(s, 200, 4*time.Second, 6*time.Second)
+		for _, m := range s.Offices[leaf] {
+			m.Lag = 20 * time.Millisecond
+		}
+		if seed >= 2 {
+			s.Offices[leaf][2].Kill()
+		}
+		s.Pass(5 * time.Second)
+		s.Offices[leaf][seed%2].Leap(time.Hour)
+		voters = append(voters, addHonest(s, 60, 20*time.Second, 25*time.Second)...)
+		s.Run(closes + time.Minute)
+		expectSaved(t, s, voters)
 	}
 }

@@ -24,13 +24,36 @@ type reading struct {
 	// to the peer echo that clock, so that it can tell how long they took there and back.
 	steady time.Duration
 	timed  bool // whether that is known
+	// echoed is the latest time of this host's steady clock that the peer has shown it knows of.
+	echoed time.Duration
 }
+
+// A gap on the steady clock is a pause, or a leap of the machine's time source, and nothing here tells which.
+// A leap carries every origin along with it, so after a gap the time is found anew, as at a start.
+type gap struct {
+	seen time.Duration // the steady clock, when last looked at
+	end  time.Duration // of the last gap
+	open bool          // the time has not been agreed since
+}
+
+// steadyNow reads the steady clock, and takes note of a gap.
+func (r *Replica) steadyNow() time.Duration {
+	now := r.host.Now()
+	if now-r.gap.seen > lately {
+		r.gap.end, r.gap.open, r.peak = now, r.HasAgreed(), peak{}
+	}
+	r.gap.seen = now
+	return now
+}
+
+// isCurrent reports whether a reading rests on a message from after the last gap.
+func (r *Replica) isCurrent(c reading) bool { return c.echoed >= r.gap.end }
 
 // stamps are the clocks in a message, as origins.
 type stamps struct {
-	own, agreed time.Time // the sender's, and the majority's or the zero time
-	latest      time.Time // the sender's, had the message taken all of a round trip; or the zero time
-	steady      time.Duration
+	own, agreed  time.Time // the sender's, and the majority's or the zero time
+	latest       time.Time // the sender's, had the message taken all of a round trip; or the zero time
+	steady, echo time.Duration
 }
 
 // take notes a message. A late one makes a clock look slow, so the origin goes back only
@@ -39,18 +62,20 @@ func (c *reading) take(s stamps) {
 	if s.own.After(c.origin) || c.origin.After(s.latest) {
 		c.origin = s.own
 	}
-	c.steady, c.timed = s.steady, true
+	c.steady, c.timed, c.echoed = s.steady, true, max(c.echoed, s.echo)
 }
 
 // Clock returns a time that the clocks of a majority of the replicas have
 // reached, so that no minority can move it past the truth. It reports false if
 // too few were heard lately; only a leader hears them all.
 func (r *Replica) Clock() (time.Time, bool) {
-	now := r.host.Now()
+	now := r.steadyNow()
 	own := r.host.Wall().Round(0).Add(-now)
 	origins := []time.Time{own}
 	for _, p := range r.heardLately() {
-		origins = append(origins, p.clock.origin)
+		if r.isCurrent(p.clock) {
+			origins = append(origins, p.clock.origin)
+		}
 	}
 	if len(origins) < r.majority() {
 		return time.Time{}, false
@@ -60,12 +85,19 @@ func (r *Replica) Clock() (time.Time, bool) {
 	// that a slow clock does not take over when a right one falls silent. If none
 	// was agreed, the witnesses' clocks say which is right.
 	slices.SortFunc(origins, time.Time.Compare)
-	origin := slices.MaxFunc([]time.Time{r.origin, r.peak.origin, origins[len(origins)-r.majority()]}, time.Time.Compare)
-	if origin.Before(origins[r.majority()-1]) {
+	earliest, latest := origins[len(origins)-r.majority()], origins[r.majority()-1]
+	if r.gap.open {
+		if witnessed, _ := r.witnessedOrigins(); witnessed.IsZero() && min(latest.Sub(earliest), r.origin.Sub(earliest)) > clockSlip {
+			return time.Time{}, false
+		}
+		r.agree(earliest)
+	}
+	origin := slices.MaxFunc([]time.Time{r.origin, r.peak.origin, earliest}, time.Time.Compare)
+	if origin.Before(latest) {
 		witnessed, _ := r.witnessedOrigins()
 		origin = slices.MaxFunc([]time.Time{origin, witnessed}, time.Time.Compare)
 	}
-	if latest := origins[r.majority()-1]; !r.believes(latest, own) {
+	if !r.believes(latest, own) {
 		origin = r.origin
 	} else if origin.After(latest) {
 		origin = latest
@@ -112,7 +144,7 @@ type peak struct {
 
 // agree takes an origin for the majority's.
 func (r *Replica) agree(origin time.Time) {
-	r.origin = origin
+	r.origin, r.gap.open = origin, false
 	switch now, p := r.host.Now(), &r.peak; {
 	case origin.After(p.origin) || p.fell != 0 && now-p.fell > peakLife:
 		*p = peak{origin: origin}
@@ -120,6 +152,13 @@ func (r *Replica) agree(origin time.Time) {
 		p.fell = 0
 	case p.fell == 0:
 		p.fell = now
+	}
+}
+
+// followLeader takes the majority's time from a leader's message, for when this replica leads and that one is gone.
+func (r *Replica) followLeader(c reading, agreed time.Time) {
+	if !agreed.IsZero() && r.isCurrent(c) && (r.gap.open || r.believes(agreed, r.host.Wall().Round(0).Add(-r.host.Now()))) {
+		r.agree(agreed)
 	}
 }
 
@@ -147,9 +186,9 @@ func (r *Replica) believes(origin, own time.Time) bool {
 
 // appendStamps appends this replica's own time, the majority's or 0, its steady clock, and the receiver's or 0.
 func (r *Replica) appendStamps(b []byte, to reading) []byte {
-	now := r.host.Now()
+	now := r.steadyNow()
 	var agreed, echo int64
-	if !r.origin.IsZero() {
+	if r.HasAgreed() && !r.gap.open {
 		agreed = r.origin.Add(now).UnixMicro()
 	}
 	if to.timed {
@@ -162,10 +201,10 @@ func (r *Replica) appendStamps(b []byte, to reading) []byte {
 }
 
 func (r *Replica) readStamps(in *wire.Reader) stamps {
-	now := r.host.Now()
+	now := r.steadyNow()
 	s := stamps{own: r.readClock(in), agreed: r.readClock(in), steady: time.Duration(in.U64()) - now}
 	if echo := time.Duration(in.U64()); echo != 0 {
-		s.latest = s.own.Add(now - echo + time.Microsecond)
+		s.latest, s.echo = s.own.Add(now-echo+time.Microsecond), min(echo, now)
 	}
 	return s
 }

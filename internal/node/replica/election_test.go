@@ -194,6 +194,35 @@ func TestClockIgnoresAMinority(t *testing.T) {
 	}
 }
 
+// The leap is seen by the leader of the moment, and by whoever follows it.
+func TestLeapOfOneTimeSourceNeverMovesTheClock(t *testing.T) {
+	for seed := range uint64(48) {
+		g, leaper, dead := newGroup(t, seed, 3), int(seed%2), seed/2%2 == 1
+		if g.settle(); dead {
+			g.machines[2].Kill()
+		}
+		g.Run(g.Between(3*time.Second, 4*time.Second))
+		g.machines[leaper].Leap([]time.Duration{3 * time.Second, time.Minute, time.Hour}[seed%3])
+		watch := func() {
+			for range 3000 {
+				if i := g.leader(); i != replica.NoLeader {
+					if now, ok := g.node(i).Clock(); ok && g.Wall().Sub(now).Abs() > 10*time.Millisecond {
+						t.Fatalf("seed %d: replica %d is %v ahead", seed, i, now.Sub(g.Wall()))
+					}
+				}
+				g.Run(time.Millisecond)
+			}
+			if _, ok := g.node(g.awaitLeader()).Clock(); !ok {
+				t.Fatalf("seed %d: the leader does not know the time", seed)
+			}
+		}
+		if watch(); !dead {
+			g.machines[g.leader()].Kill()
+			watch()
+		}
+	}
+}
+
 func TestNewLeaderInheritsTheClock(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		for slow := 1; slow < size; slow++ {

@@ -187,8 +187,8 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	if from == r.status.Leader && (r.applied >= r.chase.index || says.applied < r.chase.index) {
 		r.chase = chase{index: says.applied, since: r.host.Now()}
 	}
-	if agreed := stamps.agreed; from == r.status.Leader && !agreed.IsZero() && r.believes(agreed, r.host.Wall().Round(0).Add(-r.host.Now())) {
-		r.agree(agreed) // for when this replica leads, and that one is gone
+	if from == r.status.Leader {
+		r.followLeader(p.clock, stamps.agreed)
 	}
 	switch kind {
 	case kindRaft:

@@ -138,6 +138,7 @@ type Replica struct {
 	origin   time.Time // of the majority's clock
 	peak     peak
 	doubted  time.Duration // since when the clocks have been far behind it, or 0
+	gap      gap
 
 	recovery   *recovery     // nil once the log is known to be current
 	node       *raft.RawNode // nil until the saved effects are replayed

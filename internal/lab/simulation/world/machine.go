@@ -122,6 +122,13 @@ func (m *Machine) Pause() (resume func()) {
 	}
 }
 
+// Leap has the time of day and the running process's steady clock jump ahead together, as when their source fails.
+func (m *Machine) Leap(by time.Duration) {
+	m.Note("has its clocks leap by %v", by)
+	m.Skew, m.outdatable = m.Skew+by, true
+	m.process.born -= by
+}
+
 // Turn gives fn a turn in the running process, if there is one.
 func (m *Machine) Turn(fn func()) {
 	if m.process != nil {

@@ -108,7 +108,8 @@ func (l *Line) keepTime(now time.Time) {
 	h.called, h.overdue, h.stopped = 0, 0, 0
 	for lane := range (l.office.Lanes() &^ l.Box.Closed()).All() {
 		bit := federation.Lane(lane)
-		if l.reached(l.opens(lane), now) {
+		// An opening is for good, and a time that was agreed long ago may have leapt with this machine's clocks.
+		if l.reached(l.opens(lane), now) && l.Host.Now()-l.offsetAt < timing.LeaderSilence {
 			h.opened |= bit
 		}
 		if !l.reached(l.lastCall(lane), now) {
