@@ -40,4 +40,12 @@ referendum manifest freeze plan.toml --entries entries --key chair.key` + rolls)
 	for _, with := range []string{"--keys lv/keys", "--secrets lv/run/replica-0/secrets", "--keys isle/keys --roll far/isle --roll far/hamlet"} {
 		v.expectFailure(fmt.Sprintf("referendum init far/run %s --fingerprint '%s'", with, v.fingerprint), "a corrected manifest is a new vote")
 	}
+
+	// With new rolls it goes through, on the same keys.
+	const newRolls = " --roll isle-2/roll --roll hamlet-2/roll"
+	v.fingerprint = exampleFingerprint.FindString(v.run(`referendum roll import residents.csv --office ISLE --out isle-2 >/dev/null
+referendum roll import residents.csv --office HAMLET --out hamlet-2 >/dev/null
+rm manifest && referendum manifest freeze plan.toml --entries entries --key chair.key` + newRolls))
+	v.expect(v.run(fmt.Sprintf("referendum init lv/run-2 --keys lv/keys --fingerprint '%s'", v.fingerprint)), "is replica LV/0")
+	v.expect(v.run(fmt.Sprintf("referendum init isle/run-2 --keys isle/keys --fingerprint '%s'%s", v.fingerprint, newRolls)), "is replica ISLE/0")
 }

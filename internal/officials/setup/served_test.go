@@ -77,6 +77,28 @@ func TestARecordKeepsTheRollsOfEarlierVotes(t *testing.T) {
 	wantError(t, old.CheckUnserved(key), spent)
 }
 
+// The manifest has only the root of their shared box.
+func TestABoxsRecordKnowsABareCopyOfAVillagesRoll(t *testing.T) {
+	first, second := twoManifests(0)
+	for i := range second.Manifest.Offices {
+		second.Manifest.Offices[i].RollRoot[0]++
+	}
+	keys := t.TempDir()
+	must.Do(NoteServing(first.Manifest, namedRolls{{1}: filepath.Join(t.TempDir(), "roll")}, keys))
+	wantError(t, NoteServing(second.Manifest, namedRolls{{1}: filepath.Join(t.TempDir(), "roll")}, keys), spent)
+	must.Do(NoteServing(second.Manifest, namedRolls{{2}: filepath.Join(t.TempDir(), "roll")}, keys))
+}
+
+func TestALinkToARollHasItsRecordAndItsRefusalSpendsNoOtherRoll(t *testing.T) {
+	first, second := twoManifests(0)
+	rolls, file := bareCopy(t, first)
+	must.Do(NoteServing(first.Manifest, rolls, t.TempDir()))
+	keys, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	must.Do(os.Symlink(file, link))
+	wantError(t, NoteServing(second.Manifest, namedRolls{first.Rolls[0].Root(): link}, keys), spent)
+	must.Do(NoteServing(first.Manifest, rolls, keys))
+}
+
 func TestAnOldReplicasDirectoryRefusesItsRolls(t *testing.T) {
 	first, second := twoManifests(0)
 	d := Directory{Path: t.TempDir()}

@@ -70,6 +70,7 @@ func TestWhatBreaksNoPromiseIsNoViolation(t *testing.T) {
 			v.add(history.Event{At: 40, What: history.Retrying})
 			v.uncounted = 78
 		}},
+		"a latecomer who is dated early":     {0, func(v *vote) { v.beginLast(lastCall+slack+0.74, 1500) }},
 		"no count of a latecomer":            {0, func(v *vote) { v.notServed, v.voters[members].Began = nil, lastCall+0.001 }},
 		"no count of one who came back late": {0, func(v *vote) { v.leaveLast(lastCall + 1) }},
 		"no count in a failed town":          {0, func(v *vote) { v.notServed, v.failed = nil, true }},
@@ -173,6 +174,7 @@ var refusalBreaches = []breach{
 	{punctual, "in no count", func(v *vote) { v.notServed, v.uncounted, v.Faults = nil, 79, killed }},
 	{punctual, "calls 78 voters uncounted", func(v *vote) { v.uncounted, v.Faults = 78, killed }},
 	{told, "refused as no_relay", func(v *vote) { v.refuseLast(protocol.NoRelay, hardStop) }},
+	{told, "refused as stranded", func(v *vote) { v.beginLast(lastCall+slack+0.76, 1500) }},
 	{told, "refused as closed", func(v *vote) { v.refuseLast(protocol.Closed, 29) }},
 	{told, "refused as hard_stop", func(v *vote) { v.refuseLast(protocol.HardStop, hardStop-1) }},
 	{counted, "no ballot of theirs", func(v *vote) { v.refuseLast(protocol.Served, 9); v.notServed = nil }},

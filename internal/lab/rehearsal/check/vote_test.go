@@ -125,6 +125,12 @@ func (v *vote) strandFloor() {
 	}
 }
 
+// beginLast has the voter without a token begin at another time, on another line.
+func (v *vote) beginLast(at, roundTripMS float64) {
+	last := v.voters[members]
+	last.Began, last.Events[joined].At, last.RoundTripMS = at, at+3, roundTripMS
+}
+
 // joinFirst has the voter without a token stand in line long before the run.
 func (v *vote) joinFirst() {
 	v.voters[members].Began, v.voters[members].Events[joined].At = opens, opens
