@@ -57,7 +57,7 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | Was | Is | Reason |
 | --- | --- | --- |
 | officials.md: a corrected manifest is allowed until the opening | Only with new rolls | It undid every order |
-| protocol.md: after the closing time a voter's word on when it began is taken | Only until everyone has been heard. Others are refused and counted | Latecomers lied, and voted |
+| protocol.md: after the closing time a voter's word on when it began is taken | Only until everyone has been heard. Others are refused and counted, even the honest voters of *household-casts-in-outage* | Latecomers lied, and voted |
 | protocol.md: the office takes a voter's word on when it began | A door dates a voter up to half a round trip early, so one who began that much after last call is in time. A rehearsal's checker allows as much | [Voters on slow uplinks were dated late](bugs/punctual-voters-dated-late.md) |
 | api.md: `signed` has each run's receipts | Only at a replica without a closing, and sorted | [It gave away the order of batches](bugs/proof-of-a-fork.md) |
 | api.md: seals, chains, checkpoints, the status and declarations never queue, so auditors cannot delay a total | They never queue for an official's command or a replica. Anyone else's waits up to 1 s, and only while the cores are behind | The two halves contradicted each other: [readers of a seal or the status who never queued](bugs/readers-hold-the-close.md) delayed a total by 44 s. `declare-failed`, the monitor and a seal's way to its parent wait for nothing |
@@ -68,5 +68,5 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 
 A leader can hide unserved voters. A peer's well-formed lie can stop a replica. Voters who desert the reserve strand the rest. A voter can use random numbers that a buyer knows.
 Two officials can issue the reserve in secret, so only an order that the office carries out is in its log. A waiting browser has the code. Three voters who are a fifth of the line can feign an outage, and so can any who outnumber it. Nobody can record the top office as failed.
-An extended town that is cut off can be recorded as failed. A line that turns slow can void the runs on it. Two devices with one code can lose a question. Dials can fill a small link. A leader that dies forgets its last joins. A household on a slow line can be refused after an outage. A village that is moved with its old roll can lose its cancellations.
+An extended town that is cut off can be recorded as failed. A line that turns slow can void the runs on it. Two devices with one code can lose a question. Dials can fill a small link. A leader that dies forgets its last joins. A village that is moved with its old roll can lose its cancellations.
 Any door, and not only an added one, can hold its office open until the hard stop, since each may now report a blackout. That one is new.

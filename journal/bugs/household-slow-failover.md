@@ -17,3 +17,4 @@
 **What is left** (*household-casts-in-outage*). Votes that were cast while the office was down have never been met. The final batch waits for them, but those who get through after the closing time, and after the office has heard everyone else, are refused as unheard. To take their word for longer, the office would have to take that of every latecomer who sets the flag, so that was not done.
 
 **Tests.** `simulation.TestAHouseholdOnASlowLineIsServedThroughAFailover`, `TestAPageThatKeepsReloadingHoldsNoOfficeOpen`, and `voter.TestEachOfAHouseholdIsBackWhileTheOfficeWaits`. The last replaces a test that wanted the whole household back within one way back, which no queue allows. `TestAHouseholdThatCastsInAnOutageIsServed` is expected to fail.
+Another model checked that one reloading or shared page strands nobody, even with 2 s of overtime.

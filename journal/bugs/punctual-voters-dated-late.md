@@ -11,4 +11,6 @@
 | *No relay* became *hard stop* after a failover | Only the leader knew it | The close has it. A turn also proposes only one long list, since 32 of them had deposed the leader |
 | An added door signed *not on the roll*, which no client accepts | It shares the replicas' code | It hangs up |
 
+Another model checked the rehearsal's checker against that of 0.7.0, and found one rule looser: a latecomer may be told *stranded* for that half round trip, whose edge `check_test.go` now holds.
+
 **Tests.** `simulation/reopen_test.go` and `told_test.go`, `door/date_test.go`, `TestAVoterGivesUpOnAnOfficeThatClosedWithoutKeys`, `TestAnAddedDoorHangsUpOnAStrangerAndSignsNothing`.

@@ -13,6 +13,7 @@
 No assertion changed, and each step still has its minute. The two tests of the guides sleep until the close, so they take 33 to 51 s longer.
 
 A third model checked these changes, and found three weaker. The standing clock hid a replica that does not wait at all, so `TestAReplicaWaitsForASlowOfficeAbove` is new. The extra voters would have hidden an inflated need, so they are capped. And the total of `TestElectionDay` had gained 15 s, which it has lost again.
+Another model checked those three, and found two bounds still looser than in 0.7.0: a need that is inflated by half passes the overloaded office, though not `line.TestTheSmallestBatchGrowsWithDropouts`, and `TestElectionDay` leaves an empty town's seal 25 s for 7, which only the simulator holds to 2.3 s.
 
 **Wrong guesses.** Load alone did not make the first three fail: 600, 66 and 32 runs passed beside it. Stopping all of the overloaded office's voters at once did nothing either, since a run then waits for them.
 
