@@ -22,7 +22,7 @@ A model that had written none of them read each change to a test, harness or che
 | The simulator's deaf voter (`70cda62`) | Yes, no stream goes on with a hole | As strict, by reading. Neither form has a connection that outlives the outage and delivers late |
 | A backlog of messages that differ (`cd6466f`) | Yes, it could spin for good | The same assertion, which a planted fault fails |
 | Neighbours (`7fb0caf`), dead relays (`b2000a7`), the rehearsal's checker | The first could lack a batch; the others only add | As strict or stricter, by reading |
-| [The floor of `overload-32`](bugs/overload-floor.md) | Yes. 0.7.0 fell on either side of it without IFMA | Stricter with IFMA, and on the total's time. **Looser without**: 39 to 46% in place of 50. Worked out from eight stored reports, it fails the broken leader and passes the rest. On a busy machine without IFMA it passes 44 to 46%, where one run of 0.7.0 served 52% |
+| [The floor of `overload-32`](bugs/overload-floor.md) | No. The office wasted time, which is mended | It was **looser without IFMA**: 39 to 46% in place of 50. That floor is back, and the test stays stricter with IFMA and on the total's time |
 | The shuffle's, the relay's and the box's tests, for the new exchange | The protocol changed | As strict, by reading |
 
 ## A second reading (release 0.7.0)

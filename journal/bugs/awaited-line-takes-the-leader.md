@@ -12,4 +12,4 @@ We had guessed that a close checks each listed request once for each lane, and b
 
 **Fix.** A join only moves the lanes on by the time. Who is awaited is worked out when a turn ends, once for all lanes, and lanes that share a last call are compared with it once (`line/hours.go`).
 
-**Test.** `faults/overload-32`, which fails without the fix on both kinds of processor. [Its floor](overload-floor.md) has the figures.
+**Test.** `faults/overload-32`, which fails without the fix on both kinds of processor. In single runs with IFMA it served 29.5 and 44.7% before, and 100 and 99.8% after. [Its floor](overload-floor.md) has a later fix.

@@ -1,38 +1,41 @@
-# The floor of `overload-32` measured the processor
+# The floor of `overload-32` was lowered, and the office wasted its time
 
-**Found by** a model that ran the scenario on processors without AVX-512 IFMA.
+**Found by** a model that ran the scenario on processors without AVX-512 IFMA, and one that read what had been done about it.
 
-**How it showed.** With IFMA an office serves everyone. Without, its leader's core is busy until the hard stop, and 0.7.0 served 44 to 57%, against a floor of 50.
+**How it showed.** With IFMA an office serves everyone. Without, 0.7.0 served 44 to 57%, against a floor of 50, and so failed now and then.
 
-**Cause.** The test was wrong. On one kind of processor it failed right products, and on the other it passed one that was twice as slow. On neither did it mind a total that was a minute late.
+**A wrong fix.** We first blamed the test, since the leader's core looked busy until the hard stop. The floor became a number of ballots that followed the audit's speed, and could be as low as 30%.
+That let runs of 44 to 46% pass, and hid the following. It is undone.
 
-**Fix.** The scenario, its seed and its cores are the same. It now has three conditions:
+**Cause.** A replica's lobby let nobody in while any checks of entries were waiting. An entry of 32 referenda takes half a second, so all three doors were shut for seconds on end, and the gate then dropped nearly all dials.
+Thousands waited outside, and the line was nearly empty:
 
-- 60% must be served.
-- A processor that is too slow for that must save as many ballots as the same run's audit checks in 34 CPU-seconds, and serve at least 30%. The leader has 52 s, and checking ballots is over half of its work.
-- The total must come within 45 s of the close, which is 15 s after the hard stop.
+- The leader idled for 4 of its 52 s.
+- A batch started as soon as 100 waited, and left a reserve behind. So it had about 50, with the fixed costs of a full one.
+- In the last 5 s a batch started as soon as 30 waited. One dropout voids that, and most did.
 
-These are single runs on 32 cores of one AMD EPYC with IFMA, which `GODEBUG=cpu.avx512dq=off` turned off. *Busy* means that other work brought the load to about twice the cores.
-*Before* is without [the fix to the leader](awaited-line-takes-the-leader.md).
+A run's steps also waited behind the checks of all earlier entries, so those begun in the last seconds never reached the log.
 
-| code | IFMA | machine | served, % | worth in seconds of audit | total, s | verdict |
-| --- | --- | --- | --- | --- | --- | --- |
-| before | yes | quiet | 29.5 | 12.5 | 87 | fails twice |
-| before | yes | busy | 44.7 | 13.3 | 84 | fails twice |
-| before | no | busy | 36.1 | 29.9 | 38 | fails |
-| after | yes | less busy, busy | 100, 99.8 | 23.7, 23.1 | 31, 31 | passes |
-| after | no | busy | 43.5, 44.0, 46.4, 49.2 | 38.2, 36.0, 38.2, 42.0 | 33 to 34 | passes |
-| after | no | less busy | 61.9, 58.1 | 45.7, 43.0 | 31, 32 | passes |
-| 0.7.0 | no | busy, less busy | 52.4, 58.7 | 44.8, 51.0 | 38, 31 | passes |
+**Fix.**
 
-The runs of 58.1 and 58.7% followed each other. In their profiles the leader's turns took 6.2 s, and 4.7 s in 0.7.0. On a busy machine the new code may serve a tenth fewer; one run of 0.7.0 cannot settle that.
-On quiet machines that have no IFMA, 0.7.0's ballots were worth 38 to 45 s, with a total after 33 s. The code before the fix served 34 to 38% there, with a total after 51 to 97 s.
+- A follower that is only busy with such jobs lets in a newcomer every 6 ms, until it has 1,000 voters in hand (`server/trickle.go`).
+- Steps and checks take turns (`Host.Check`).
+- A leader with a backlog counts the runs that are being answered towards its limit (`line.hasRoom`).
 
-**What it no longer catches.** Without IFMA, the old floor would have failed any loss of a tenth, as it now and then failed none. The new one takes about a fifth.
-Checks of ballots that become slower slow the audit too, so only the 30% catches those.
+The floor is 50% without IFMA and 60% with it, and the total must come within 45 s of the close. The scenario, its seed and its cores are the same. Another model checked the table against that of 0.7.0, and found no floor lower.
 
-**Not taken.** A bound on void runs: right products had 1 to 33, mostly from simulated voters who lag, and the wrong one 2 to 20. The same 34 s on every processor: with IFMA, all the ballots are worth only 23.
+These runs alternated on a quiet AMD EPYC with 32 cores and no IFMA.
 
-The other overloads pass without IFMA as they are. The nearest to its floor of 75% is `surge-across-close`: 92.0% beside 0.7.0's 88.7%, and 80.4% on a busy machine.
+| code | served, % | void runs | total, s |
+| --- | --- | --- | --- |
+| 0.7.0 | 52.6, 54.0, 53.5 | 18, 18, 11 | 36.0, 32.1, 34.1 |
+| with the fix | 60.6, 61.3, 60.8 | 3, 2, 2 | 35.8, 36.2, 36.8 |
 
-**Test.** `TestAnOverloadedOfficeIsHeldToWhatItsProcessorCanDo`.
+That is 1.14 times as many. We had aimed at 1.25, and seen 1.3 in single runs on 12 crowded cores with lighter simulated voters. Four fifths of the leader's time are now the cryptography of runs and ballots.
+
+**Cost.** The total comes about 2 s later, since more entries have yet to be checked at the hard stop. No token comes from a run that ended after it.
+
+**What failed.** With the trickle alone, a long line started 13 runs at once whenever the backlog had room for one. Each then took over 14 s, and the last 13 went void together.
+Letting the two limits on runs share one room still allowed 14 under way, which could bring the total near 45 s. Such a burst remains possible if the backlog empties while the line is long.
+
+**Tests.** `faults/overload-32`, `TestOnlyAFollowerLetsNewcomersInWhileChecksWait`, `TestARunsStepDoesNotWaitForAllChecks`, `TestABusyLeaderCountsTheRunsThatAreBeingAnswered` and `TestAnOverloadedOfficeMustServeHalfOnAnyProcessor`.
