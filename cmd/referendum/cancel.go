@@ -104,6 +104,13 @@ func (c *cancelCmd) openRows() (*desk, []clerk.Row, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	others, err := list.KeepBook(c.PollBook)
+	if err != nil {
+		return nil, nil, err
+	}
+	if others > 0 {
+		fmt.Printf("Passed over: %d of the residents in %s, who are in other poll books. Run this with each of those too.\n", others, c.List)
+	}
 	d, err := c.open(list.IDs()...)
 	if err != nil {
 		return nil, nil, err

@@ -15,9 +15,11 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/livetest"
 	"referendum/internal/officials/clerk"
 	"referendum/record"
+	"referendum/sig"
 )
 
 // A counter is a clerk's files, at a running office with two questions.
@@ -175,5 +177,52 @@ func TestAListHandsOutOnePaperBallotForOneCredential(t *testing.T) {
 		c.write("list.csv", "id\n0\nreserve-1\n"), c.home, book, c.ManifestFile, c.keys[0], c.keys[1]))
 	if status == 0 || strings.Count(printed, "Hand out the paper ballot for rail") != 1 || !strings.Contains(printed, "NOT DONE") {
 		t.Errorf("it exits with %d, and prints:\n%s", status, printed)
+	}
+}
+
+// The town and the village each number their residents from 0, and have one family name.
+func TestAListOfASharedBoxCancelsInEachPollBookOnlyItsOwn(t *testing.T) {
+	first, second := newCounter(t), newCounter(t)
+	s := newShell(t)
+	desk := func(c *counter) (list, cancel string) {
+		keys := federation.PublicKeys(c.Credentials[livetest.Home])
+		for place, keys := range map[string][]sig.PublicKey{"town": keys[3:], "village": keys[:3]} {
+			book := "id,name,key\n"
+			for i, key := range keys {
+				book += fmt.Sprintf("%d,%s Rossi,%x\n", i, place, key[:])
+			}
+			s.write(place, book)
+		}
+		flags := fmt.Sprintf(" --office %s --manifest %s", c.home, c.ManifestFile)
+		return "referendum list died --referendum rail --poll-book town --poll-book village" + flags,
+			fmt.Sprintf("referendum cancel --cause died --sent %s/sent --key %s --key %s", c.dir, c.keys[0], c.keys[1]) + flags
+	}
+	list, cancel := desk(first)
+	s.run(cancel + " --poll-book town 1\n" + cancel + " --poll-book village 2\n" + list + " --out died.csv")
+	_, cancel = desk(second)
+	if printed, status := s.try("mkdir desk && cp village desk/town && cd desk && " + cancel + " --list ../died.csv --poll-book town"); status == 0 || !strings.Contains(printed, "and not of") {
+		t.Errorf("the town's line was taken for the village: %s", printed)
+	}
+	for book, want := range map[string]string{"town": `resident 1, "town Rossi"`, "./village": `resident 2, "village Rossi"`} {
+		if printed := s.run(cancel + " --list died.csv --poll-book " + book); strings.Count(printed, "has cancelled") != 1 || !strings.Contains(printed, want) {
+			t.Errorf("with %s: %s", book, printed)
+		}
+	}
+}
+
+// A step of the correction is left out, so the register still has a resident whose letter was cancelled.
+func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
+	known.Bug(t, "correction-forgets-orders", "the dead resident has a new letter")
+	c, s := newCounter(t), newShell(t)
+	if !c.succeeds(fmt.Sprintf("cancel 1 --cause died --office %s --poll-book %s/pollbook.csv", c.home, c.dir)) {
+		t.Fatal("the credential was not cancelled")
+	}
+	register := "id,name,office\n"
+	for i := range c.Credentials[livetest.Home] {
+		register += fmt.Sprintf("%d,Anna Rossi,%s\n", i, c.home)
+	}
+	s.run(fmt.Sprintf("referendum roll import %s --office %s --out voters", c.write("residents.csv", register), c.home))
+	if s.succeeds("grep -q ^1, voters/letters.csv") {
+		t.Error("the dead resident has a new letter")
 	}
 }

@@ -111,5 +111,5 @@ func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll) 
 	for i, roll := range rolls {
 		files[roll.Root()] = c.Roll[i]
 	}
-	return setup.NoteServing(m, files, cmp.Or(c.Keys, filepath.Dir(c.Secrets)))
+	return setup.NoteServing(m, files, cmp.Or(c.Keys, filepath.Dir(c.Secrets)), filepath.Dir(c.Manifest))
 }

@@ -17,7 +17,7 @@ import (
 )
 
 type listCmd struct {
-	Who        clerk.Part    `arg:"" enum:"voted,not-served,paper,not-voted" help:"One of ${enum}."`
+	Who        clerk.Part    `arg:"" enum:"voted,not-served,paper,not-voted,died,other" help:"One of ${enum}."`
 	Office     string        `required:"" placeholder:"ID" help:"The residents' office."`
 	Referendum string        `required:"" placeholder:"ID" help:"The referendum."`
 	PollBook   []string      `default:"pollbook.csv" placeholder:"FILE" sep:"none" help:"The office's poll book (default: ${default}). Repeat it for each place that shares its box."`
@@ -29,25 +29,36 @@ type listCmd struct {
 
 func (c *listCmd) Run(ctx context.Context) error {
 	var residents []clerk.Row
+	var books []string // each resident's
 	for _, file := range c.PollBook {
 		book, err := clerk.ReadPollBook(file)
 		if err != nil {
 			return err
 		}
-		residents = append(residents, book.Residents()...)
+		for _, resident := range book.Residents() {
+			residents, books = append(residents, resident), append(books, file)
+		}
 	}
 	parts, err := c.parts(ctx, residents)
 	if err != nil {
 		return err
 	}
-	listed := 0
+	var listed [][]string
+	for i, resident := range residents {
+		if on, err := parts[i].On(c.Who); err != nil {
+			return fmt.Errorf("resident %v: %w", resident, err)
+		} else if on {
+			listed = append(listed, []string{resident.ID, resident.Name, books[i]})
+		}
+	}
+	header := []string{"id", "name"}
+	if len(c.PollBook) > 1 { // each place may number its own residents
+		header = append(header, clerk.BookColumn)
+	}
 	write := func(out *spreadsheet.Writer) error {
-		_ = out.Write("id", "name") // Flush reports every error
-		for i, resident := range residents {
-			if parts[i] == c.Who {
-				listed++
-				_ = out.Write(resident.ID, resident.Name)
-			}
+		_ = out.Write(header...) // Flush reports every error
+		for _, cells := range listed {
+			_ = out.Write(cells[:len(header)]...)
 		}
 		return out.Flush()
 	}
@@ -57,7 +68,7 @@ func (c *listCmd) Run(ctx context.Context) error {
 		err = durable.Create(c.Out, durable.Secret, func(w io.Writer) error { return write(spreadsheet.NewMarkedWriter(w)) })
 	}
 	if err == nil {
-		fmt.Fprintf(os.Stderr, "%s in %s: %d of the %d residents of %s.\n", c.Who, c.Referendum, listed, len(residents), c.Office)
+		fmt.Fprintf(os.Stderr, "%s in %s: %d of the %d residents of %s.\n", c.Who, c.Referendum, len(listed), len(residents), c.Office)
 	}
 	return err
 }

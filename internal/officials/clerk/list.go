@@ -2,6 +2,7 @@ package clerk
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"unicode"
@@ -9,6 +10,9 @@ import (
 	"referendum/internal/base/spreadsheet"
 	"referendum/internal/officials/residents"
 )
+
+// BookColumn has the path of each resident's poll book, in a list of a shared box.
+const BookColumn = "poll_book"
 
 // A List is a table with a column id, which a clerk keeps.
 type List struct {
@@ -20,6 +24,24 @@ type List struct {
 func ReadList(path string) (*List, error) {
 	l := &List{path: path}
 	return l, residents.VisitFile(path, "", []string{"id"}, func(line residents.Line) { l.lines = append(l.lines, line) })
+}
+
+// KeepBook drops the lines that name another poll book than this one, and returns their number.
+func (l *List) KeepBook(path string) (dropped int, _ error) {
+	before := len(l.lines)
+	l.lines = slices.DeleteFunc(l.lines, func(line residents.Line) bool {
+		book := bookOf(line)
+		return book != "" && len(line.Inner) == 0 && filepath.Clean(book) != filepath.Clean(path)
+	})
+	if dropped = before - len(l.lines); dropped > 0 && !slices.ContainsFunc(l.lines, func(line residents.Line) bool { return !line.Title }) {
+		return 0, fmt.Errorf("%s lists nobody of %s: if that poll book has moved, put its new path in the column %s", l.path, path, BookColumn)
+	}
+	return dropped, nil
+}
+
+func bookOf(line residents.Line) string {
+	book, _ := line.Under(BookColumn)
+	return spreadsheet.Plain(strings.TrimSpace(book))
 }
 
 // IDs returns every cell that may be an id, so also those above the header and within a cell of several lines.
@@ -56,7 +78,8 @@ func (l *List) Rows(book *PollBook) (rows []Row, titles []int, _ error) {
 		case err != nil:
 		case first[row.ID] != 0:
 			err = fmt.Errorf("the id %q is also on line %d", row.ID, first[row.ID])
-		case name != "" && !shareAWord(name, row.Name):
+		case name != "" && !shareAWord(name, row.Name),
+			bookOf(line) != "" && !strings.EqualFold(spreadsheet.Plain(name), row.Name): // at another desk, the path may be another place's
 			err = fmt.Errorf("the id %q is that of %q in the poll book, and not of %q", row.ID, row.Name, name)
 		case longer[row.ID] != "" && !strings.EqualFold(spreadsheet.Plain(name), row.Name):
 			err = fmt.Errorf("the id %q is also what a spreadsheet leaves of %q: if %q is meant, say so in a column name", row.ID, longer[row.ID], row.Name)

@@ -27,7 +27,21 @@ const (
 	NotServed Part = "not-served"
 	OnPaper   Part = "paper"
 	NotVoted  Part = "not-voted"
+	Died      Part = Part(record.Died)
+	Other     Part = Part(record.Other)
+
+	// somePaper is a vote on paper, at an office that does not say for which referenda.
+	somePaper Part = "some-paper"
 )
+
+// On reports whether a resident with this part belongs on a list. It fails if the office's answer does not show that.
+func (p Part) On(list Part) (bool, error) {
+	if p == somePaper && (list == OnPaper || list == NotVoted) {
+		return false, errors.New("the office has cancelled the credential for paper, but does not say for which questions: " +
+			"upgrade its replicas if they run an earlier release, and ask again")
+	}
+	return p == list || list == NotVoted && (p == Died || p == Other), nil
+}
 
 // ResidentsAtOnce bounds the load that a list puts on an office that is taking votes.
 const ResidentsAtOnce = 16
@@ -80,7 +94,7 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 			case c.Cause == record.Paper:
 				known[c.Credential] = OnPaper
 			default:
-				known[c.Credential] = NotVoted
+				known[c.Credential] = Part(c.Cause)
 			}
 		},
 	})
@@ -120,15 +134,12 @@ func PresentParts(ctx context.Context, client *remote.Client, office, referendum
 		lookups.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
+			id := client.Manifest().Referenda[referendum].ID
 			s, err := Look(ctx, client, office, residents[i].Key)
-			switch id := client.Manifest().Referenda[referendum].ID; {
-			case slices.Contains(s.Voted, id):
-				parts[i] = Voted
-			case slices.Contains(s.Paper, id):
-				parts[i] = OnPaper
-			default:
-				parts[i] = NotVoted
+			if err == nil && s.part(id) == somePaper { // the order may have come between two of the answers
+				s, err = Look(ctx, client, office, residents[i].Key)
 			}
+			parts[i] = s.part(id)
 			return err
 		})
 	}
@@ -139,4 +150,18 @@ func PresentParts(ctx context.Context, client *remote.Client, office, referendum
 		return nil, context.Cause(ctx)
 	}
 	return parts, nil
+}
+
+func (s *Standing) part(referendum string) Part {
+	switch cause, _ := s.Ended(); {
+	case slices.Contains(s.Voted, referendum):
+		return Voted
+	case slices.Contains(s.Paper, referendum):
+		return OnPaper
+	case cause == record.Paper && len(s.Paper) == 0: // an order is carried out for one referendum at least
+		return somePaper
+	case cause == record.Died || cause == record.Other:
+		return Part(cause)
+	}
+	return NotVoted
 }

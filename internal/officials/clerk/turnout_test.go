@@ -9,6 +9,7 @@ import (
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	"referendum/record/recordtest"
+	"referendum/sig"
 )
 
 func TestThoseWhoWereNotServedAreFoundThroughTheirReplacements(t *testing.T) {
@@ -19,8 +20,8 @@ func TestThoseWhoWereNotServedAreFoundThroughTheirReplacements(t *testing.T) {
 		residents = append(residents, Row{Key: roll.Key(place)})
 	}
 	for counted, want := range map[bool][]Part{
-		true:  {NotServed, OnPaper, NotVoted, NotServed, NotVoted},
-		false: {NotServed, OnPaper, NotVoted, NotServed, NotServed},
+		true:  {NotServed, OnPaper, Died, NotServed, NotVoted},
+		false: {NotServed, OnPaper, Died, NotServed, NotServed},
 	} {
 		n, box := publictest.Start(t, f), record.NewBox(m, 0, 0)
 		for place, c := range []record.Cancellation{{Cause: record.Lost, Replacement: roll.Key(5)}, {Cause: record.Paper}, {Cause: record.Died}} {
@@ -33,6 +34,28 @@ func TestThoseWhoWereNotServedAreFoundThroughTheirReplacements(t *testing.T) {
 		n.SealLog(box.Seal())
 		if got, _, err := SealedParts(t.Context(), n.Client(), 0, 0, residents); !slices.Equal(got, want) {
 			t.Errorf("got %v and %v, want %v", got, err, want)
+		}
+	}
+}
+
+func TestAListIsRefusedIfTheOfficeDoesNotSayWhoIsOnIt(t *testing.T) {
+	for _, c := range []struct {
+		cause       record.Cause
+		paper       []string
+		on, refused []Part
+	}{
+		{record.Paper, nil, nil, []Part{OnPaper, NotVoted}}, // as 0.7.0 answers
+		{record.Paper, []string{"rail"}, []Part{OnPaper}, nil},
+		{record.Paper, []string{"park"}, []Part{NotVoted}, nil},
+		{record.Died, nil, []Part{NotVoted, Died}, nil},
+		{record.Other, nil, []Part{NotVoted, Other}, nil},
+	} {
+		key := sig.PublicKey{1}
+		s := Standing{Credential: key, Paper: c.paper, Cancellations: []*record.Order{{Cancel: &record.Cancellation{Credential: key, Cause: c.cause}}}}
+		for _, list := range []Part{Voted, OnPaper, NotVoted, Died, Other} {
+			if on, err := s.part("rail").On(list); on != slices.Contains(c.on, list) || (err != nil) != slices.Contains(c.refused, list) {
+				t.Errorf("%s for %v, on the list %s: %v, %v", c.cause, c.paper, list, on, err)
+			}
 		}
 	}
 }

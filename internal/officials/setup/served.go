@@ -58,7 +58,8 @@ func (a *Assembly) CheckUnserved(organiserKeyFile string) error {
 
 // NoteServing comes before an office's replicas are made. It refuses a manifest with a roll that has served
 // another, and otherwise records its rolls. The office's own are given with their files by their roots.
-func NoteServing(m *federation.Manifest, files map[merkle.Hash]string, secretsDir string) error {
+// If the keys are on a read-only medium, the office's record is beside the manifest.
+func NoteServing(m *federation.Manifest, files map[merkle.Hash]string, secretsDir, manifestDir string) error {
 	all := rollsOf(m)
 	maps.Copy(all, files) // a shared box's root does not show its parts
 	if err := checkOldReplica(secretsDir, m, all); err != nil {
@@ -69,19 +70,31 @@ func NoteServing(m *federation.Manifest, files map[merkle.Hash]string, secretsDi
 			return err
 		}
 	}
-	keysErr := noteServed(filepath.Join(secretsDir, "rolls"), m, all)
-	if keysErr != nil && !unwritable(keysErr) {
-		return keysErr
+	if err := noteInFolder(noteServed, m, all, secretsDir, manifestDir); err != nil {
+		return err
 	}
 	for root, file := range files {
-		switch err := noteServed(file, m, namedRolls{root: file}); {
-		case unwritable(err) && keysErr != nil:
-			return fmt.Errorf("it cannot be recorded that %s has served: keep the roll in a folder that can be written: %w", file, err)
-		case err != nil && !unwritable(err):
+		if err := noteServed(file, m, namedRolls{root: file}); err != nil && !unwritable(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+// noteInFolder asks the record of each folder, and adds to the first that can be written.
+func noteInFolder(note func(string, *federation.Manifest, namedRolls) error, m *federation.Manifest, rolls namedRolls, dirs ...string) (err error) {
+	const name = "rolls"
+	for _, dir := range dirs {
+		if _, _, err := tryServed(filepath.Join(dir, name), m, rolls); err != nil {
+			return err
+		}
+	}
+	for _, dir := range dirs {
+		if err = note(filepath.Join(dir, name), m, rolls); !unwritable(err) {
+			return err
+		}
+	}
+	return fmt.Errorf("it cannot be recorded that these rolls have served: keep the keys or the manifest in a folder that can be written: %w", err)
 }
 
 func unwritable(err error) bool {
@@ -144,7 +157,17 @@ func servedPath(beside string) string {
 
 // tryServed returns a record as it would be with these rolls, and whether it lacks any.
 func tryServed(beside string, m *federation.Manifest, rolls namedRolls) (_ ledger, lacks bool, _ error) {
-	l, err := parseFile(servedPath(beside), maxServedBytes, parseServed)
+	// 0.7.0 kept the record beside a symbolic link, and not beside its target.
+	if old := beside + servedSuffix; old != servedPath(beside) {
+		if _, _, err := tryRecord(old, m, rolls); err != nil {
+			return nil, false, err
+		}
+	}
+	return tryRecord(servedPath(beside), m, rolls)
+}
+
+func tryRecord(path string, m *federation.Manifest, rolls namedRolls) (_ ledger, lacks bool, _ error) {
+	l, err := parseFile(path, maxServedBytes, parseServed)
 	if errors.Is(err, fs.ErrNotExist) {
 		l = ledger{}
 	} else if err != nil {

@@ -2,6 +2,7 @@ package setup
 
 import (
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -39,11 +40,11 @@ func TestAnyOneRecordRefusesASecondManifest(t *testing.T) {
 		original, _ := bareCopy(t, first)
 		for record, take := range map[string]func(*federation.Manifest) error{
 			"the organiser's":  func(m *federation.Manifest) error { return (&Assembly{m, rollsOf(m)}).NoteFrozen(key) },
-			"the roll's":       func(m *federation.Manifest) error { return NoteServing(m, original, t.TempDir()) },
-			"another office's": func(m *federation.Manifest) error { return NoteServing(m, nil, otherKeys) },
+			"the roll's":       func(m *federation.Manifest) error { return NoteServing(m, original, t.TempDir(), t.TempDir()) },
+			"another office's": func(m *federation.Manifest) error { return NoteServing(m, nil, otherKeys, t.TempDir()) },
 			"the town's": func(m *federation.Manifest) error {
 				rolls, _ := bareCopy(t, first)
-				return NoteServing(m, rolls, townKeys)
+				return NoteServing(m, rolls, townKeys, t.TempDir())
 			},
 		} {
 			t.Run(fmt.Sprint(record, later), func(t *testing.T) {
@@ -60,11 +61,11 @@ func TestAnyOneRecordRefusesASecondManifest(t *testing.T) {
 func TestARecordThatIsPutBackStillRefuses(t *testing.T) {
 	first, second := twoManifests(0)
 	rolls, file := bareCopy(t, first)
-	must.Do(NoteServing(first.Manifest, rolls, t.TempDir()))
+	must.Do(NoteServing(first.Manifest, rolls, t.TempDir(), t.TempDir()))
 	must.Do(os.Link(file+servedSuffix, file+".snapshot"))
-	must.Do(NoteServing(second.Manifest, namedRolls{{1}: file}, t.TempDir()))
+	must.Do(NoteServing(second.Manifest, namedRolls{{1}: file}, t.TempDir(), t.TempDir()))
 	must.Do(os.Rename(file+".snapshot", file+servedSuffix))
-	wantError(t, NoteServing(second.Manifest, rolls, t.TempDir()), spent)
+	wantError(t, NoteServing(second.Manifest, rolls, t.TempDir(), t.TempDir()), spent)
 }
 
 func TestARecordKeepsTheRollsOfEarlierVotes(t *testing.T) {
@@ -84,19 +85,19 @@ func TestABoxsRecordKnowsABareCopyOfAVillagesRoll(t *testing.T) {
 		second.Manifest.Offices[i].RollRoot[0]++
 	}
 	keys := t.TempDir()
-	must.Do(NoteServing(first.Manifest, namedRolls{{1}: filepath.Join(t.TempDir(), "roll")}, keys))
-	wantError(t, NoteServing(second.Manifest, namedRolls{{1}: filepath.Join(t.TempDir(), "roll")}, keys), spent)
-	must.Do(NoteServing(second.Manifest, namedRolls{{2}: filepath.Join(t.TempDir(), "roll")}, keys))
+	must.Do(NoteServing(first.Manifest, namedRolls{{1}: filepath.Join(t.TempDir(), "roll")}, keys, t.TempDir()))
+	wantError(t, NoteServing(second.Manifest, namedRolls{{1}: filepath.Join(t.TempDir(), "roll")}, keys, t.TempDir()), spent)
+	must.Do(NoteServing(second.Manifest, namedRolls{{2}: filepath.Join(t.TempDir(), "roll")}, keys, t.TempDir()))
 }
 
 func TestALinkToARollHasItsRecordAndItsRefusalSpendsNoOtherRoll(t *testing.T) {
 	first, second := twoManifests(0)
 	rolls, file := bareCopy(t, first)
-	must.Do(NoteServing(first.Manifest, rolls, t.TempDir()))
+	must.Do(NoteServing(first.Manifest, rolls, t.TempDir(), t.TempDir()))
 	keys, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 	must.Do(os.Symlink(file, link))
-	wantError(t, NoteServing(second.Manifest, namedRolls{first.Rolls[0].Root(): link}, keys), spent)
-	must.Do(NoteServing(first.Manifest, rolls, keys))
+	wantError(t, NoteServing(second.Manifest, namedRolls{first.Rolls[0].Root(): link}, keys, t.TempDir()), spent)
+	must.Do(NoteServing(first.Manifest, rolls, keys, t.TempDir()))
 }
 
 func TestAnOldReplicasDirectoryRefusesItsRolls(t *testing.T) {
@@ -104,8 +105,8 @@ func TestAnOldReplicasDirectoryRefusesItsRolls(t *testing.T) {
 	d := Directory{Path: t.TempDir()}
 	must.Do(os.WriteFile(d.ManifestFile(), first.Frozen, 0o600))
 	must.Do(os.Mkdir(d.DataDir(), 0o700))
-	wantError(t, NoteServing(second.Manifest, nil, d.Path), spent)
-	must.Do(NoteServing(first.Manifest, nil, d.Path))
+	wantError(t, NoteServing(second.Manifest, nil, d.Path, t.TempDir()), spent)
+	must.Do(NoteServing(first.Manifest, nil, d.Path, t.TempDir()))
 }
 
 // The other rolls are new, and the organiser, who has lost its record, moves the village to another box.
@@ -117,9 +118,9 @@ func TestAVillageThatMovesIsKnownWithoutTheOrganiser(t *testing.T) {
 	}
 	village := func() namedRolls { return namedRolls{{1}: filepath.Join(t.TempDir(), "roll")} }
 	oldBox, newBox := t.TempDir(), t.TempDir()
-	must.Do(NoteServing(first.Manifest, village(), oldBox))
-	must.Do(NoteServing(first.Manifest, nil, newBox))
-	if NoteServing(second.Manifest, nil, oldBox) == nil && NoteServing(second.Manifest, village(), newBox) == nil {
+	must.Do(NoteServing(first.Manifest, village(), oldBox, t.TempDir()))
+	must.Do(NoteServing(first.Manifest, nil, newBox, t.TempDir()))
+	if NoteServing(second.Manifest, nil, oldBox, t.TempDir()) == nil && NoteServing(second.Manifest, village(), newBox, t.TempDir()) == nil {
 		t.Error("no office refuses")
 	}
 }
@@ -129,7 +130,32 @@ func TestARecordOfRelease7StillRefusesItsRoll(t *testing.T) {
 	rolls, file := bareCopy(t, f)
 	root := f.Rolls[0].Root()
 	must.Do(os.WriteFile(file+servedSuffix, fmt.Appendf(nil, "referendum served rolls v1\n%x 0b 1 2\n", root[:]), 0o600))
-	wantError(t, NoteServing(f.Manifest, rolls, t.TempDir()), spent)
+	wantError(t, NoteServing(f.Manifest, rolls, t.TempDir(), t.TempDir()), spent)
+}
+
+func TestARecordOfRelease7BesideALinkStillRefuses(t *testing.T) {
+	first, second := twoManifests(0)
+	_, file := bareCopy(t, first)
+	link, root := filepath.Join(t.TempDir(), "link"), first.Rolls[0].Root()
+	must.Do(os.Symlink(file, link))
+	must.Do(os.WriteFile(link+servedSuffix, fmt.Appendf(nil, "referendum served rolls v1\n%x %x 1 2\n", root[:], first.Manifest.Hash), 0o600))
+	wantError(t, (&Assembly{second.Manifest, rollsOf(second.Manifest)}).NoteFrozen(link), spent)
+	wantError(t, NoteServing(second.Manifest, namedRolls{root: link}, t.TempDir(), t.TempDir()), spent)
+	must.Do(NoteServing(first.Manifest, namedRolls{root: link}, t.TempDir(), t.TempDir()))
+}
+
+func TestAnOfficeWithReadOnlyKeysRecordsBesideTheManifest(t *testing.T) {
+	first, second := twoManifests(0)
+	keys, folder := t.TempDir(), t.TempDir()
+	note := func(beside string, m *federation.Manifest, rolls namedRolls) error {
+		if filepath.Dir(beside) == keys { // a folder's mode would not stop root
+			return fs.ErrPermission
+		}
+		return noteServed(beside, m, rolls)
+	}
+	wantError(t, noteInFolder(note, first.Manifest, rollsOf(first.Manifest), keys, keys), "cannot be recorded")
+	must.Do(noteInFolder(note, first.Manifest, rollsOf(first.Manifest), keys, folder))
+	wantError(t, NoteServing(second.Manifest, nil, keys, folder), spent)
 }
 
 func FuzzParseServed(f *testing.F) {
