@@ -12,7 +12,7 @@ That would take back the promise that any one holder will do, for a lie by a who
 
 **A line that turns slow.** Runs that are already on it share it, and may all be void. Only a limit on every fast line would prevent that, and a city needs hundreds of runs at once. See [slow-uplink.md](bugs/slow-uplink.md).
 
-**Two devices with a question each** (*two-devices-different-questions*). A credential has one seat in a run. To serve both, the final batch would have to run once for each question. Each further run risks a dropout that voids it for everyone, and one voter could ask for 32, so it was not built.
+**Two devices with a question each** (*two-devices-different-questions*). A credential has one seat in a run. To serve both, the final batch would have to run once for each question. Each further run risks a dropout that voids it for everyone, and one voter could ask for 32, so it was not built. No client can mend it alone: neither device has the other's choice, and a ballot without one would be final.
 
 **What the random close still finds** (*rare-closes-strand*). The known causes need the voters' network to fail near last call.
 Punctual voters who are cut from a batch that needs its latecomers are stranded, since that batch cannot be run again after the closing time. To keep the latecomers for it would let voters in whom the closing time has refused.
