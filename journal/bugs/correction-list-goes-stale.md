@@ -12,4 +12,4 @@ The dead are left out of the new roll, so there is nothing to do before the open
 **What is left** (*correction-forgets-orders*). These are steps for officials, and no command checks them. The program never sees a paper ballot.
 `roll import` could ask the old office for the dead, but it is not told that it makes a correction, and those replicas may be broken. To stop the old office from taking orders needs a new kind of order. We tried neither.
 
-**Test.** `referendum.TestAListOfASharedBoxCancelsInEachPollBookOnlyItsOwn` runs `list died`. `TestACorrectionGivesTheDeadNoLetter` is expected to fail.
+**Test.** `referendum.TestAListOfASharedBoxCancelsInEachPollBookOnlyItsOwn` runs `list died`. `TestACorrectionGivesTheDeadNoLetter` is expected to fail. The new steps were followed once on real processes. The script that showed the bug follows the old ones, and still ends as it did.
