@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"referendum/api"
@@ -242,12 +244,20 @@ func (t *turns) Slow(peer federation.ReplicaID) {
 	t.take(func(n node) { n.Peer(peer, host.KindSlow, nil) })
 }
 
+// A routed node wants to know if it was the network that failed a link, and not the peer.
+type routed interface {
+	NoRoute(peer federation.ReplicaID)
+}
+
 // LinkDown implements transport.Receiver.
 func (t *turns) LinkDown(peer federation.ReplicaID, cause error) {
 	t.take(func(n node) {
 		if !t.down[peer] {
 			t.down[peer] = true
 			t.log.Warn("link down", "peer", t.manifest.ReplicaName(peer), "cause", cause)
+		}
+		if r, ok := n.(routed); ok && (errors.Is(cause, syscall.ENETUNREACH) || errors.Is(cause, syscall.EHOSTUNREACH) || errors.Is(cause, syscall.ENETDOWN)) {
+			r.NoRoute(peer)
 		}
 		n.LinkDown(peer)
 	})

@@ -15,6 +15,7 @@ import (
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
+	"referendum/internal/node/office"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/voter"
@@ -240,6 +241,31 @@ func TestANeighbourThatIsBackFirstEndsNoOutage(t *testing.T) {
 			expectSaved(t, s, s.Voters)
 		})
 	}
+}
+
+// The new leader's calls fail at once, since the router says that it has no route.
+func TestAnUplinkWithoutARouteIsNoHangingUp(t *testing.T) {
+	t.Parallel()
+	const fails, mended = townLastCall - 6*sec, townCloses + 40*sec
+	s := newTownAmongTwo(t)
+	addHonest(s, 40, fails, townLastCall)
+	cutVoters(s, fails, mended)
+	s.Pass(fails)
+	far := slices.Concat(s.Offices[2:]...)
+	cutApart(s, slices.Concat(s.Offices[:2]...), far, mended-fails)
+	s.Pass(6 * sec)
+	s.After(4*sec, s.Leader(leaf).Pause())
+	for ; s.Now() < mended; s.Pass(sec / 2) {
+		for _, m := range s.Offices[leaf] {
+			m.Turn(func() {
+				for _, other := range far {
+					m.Program().(*office.Node).NoRoute(other.ID)
+					simulation.NodeOn(m).LinkDown(other.ID)
+				}
+			})
+		}
+	}
+	expectSaved(t, s, s.Voters)
 }
 
 // The line is back for a moment, in which only one of the far offices answers.

@@ -192,6 +192,13 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	}
 }
 
+// NoRoute comes just before a LinkDown for which the network has given the reason, and not that replica.
+func (n *Node) NoRoute(peer federation.ReplicaID) {
+	if n.municipal != nil {
+		n.municipal.outside.noRoute(peer)
+	}
+}
+
 // LinkDown says that the link to a replica broke, or could not be made.
 func (n *Node) LinkDown(peer federation.ReplicaID) {
 	if n.manifest.IsDoor(peer) { // which links only to its own office

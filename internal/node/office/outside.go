@@ -119,7 +119,7 @@ func (o *outside) notice() {
 }
 
 // linkDown takes an office that has hung up out of the count. It has if it refuses the next call too.
-// A line that is cut only falls silent, though a link may break as it comes back.
+// A line that is cut falls silent or has no route, though a link may break as it comes back.
 func (o *outside) linkDown(id federation.ReplicaID) {
 	n, now := o.neighbourAt(id.Office), o.host.Now()
 	if n == nil || n.last != id || n.silent {
@@ -127,6 +127,13 @@ func (o *outside) linkDown(id federation.ReplicaID) {
 	}
 	if n.broke = cmp.Or(n.broke, now); now-n.broke >= timing.Tick {
 		n.counts = false
+	}
+}
+
+// noRoute keeps the call that has just failed from passing for a refused one.
+func (o *outside) noRoute(id federation.ReplicaID) {
+	if n := o.neighbourAt(id.Office); n != nil && n.last == id {
+		n.broke = 0
 	}
 }
 
