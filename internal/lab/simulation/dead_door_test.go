@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/voter"
@@ -35,6 +36,24 @@ func TestASlowVoterWhoTriesDeadReplicasFirstIsServed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The office is well, and cannot know that this voter's packets to replica 0 are lost.
+func TestASlowVoterWhoCannotReachTheFirstReplicaIsServed(t *testing.T) {
+	known.Bug(t, "slow-voter-cannot-reach-first-replica", "1 of 41 voters have no receipt")
+	t.Parallel()
+	s := newTownOf(t, 3)
+	addFinalBatch(s)
+	slow := arriving(s, townLastCall-100*time.Millisecond, slowLine)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		lost := map[voter.Link]bool{}
+		return edited{session, func(e *voter.Effect) {
+			if v == slow && e.Action == voter.Dial && e.To.Replica == 0 || e.Action == voter.Close && lost[e.Link] {
+				e.Action, lost[e.Link] = 0, true
+			}
+		}}
+	}
+	expectSaved(t, s, s.Voters)
 }
 
 // Replica 1 of five has long been off. Replica 0 has the line, and goes off when all but two have answered.
