@@ -56,7 +56,7 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 
 | Was | Is | Reason |
 | --- | --- | --- |
-| officials.md: a corrected manifest is allowed until the opening | Only with new rolls | It undid every order |
+| officials.md: a corrected manifest is allowed until the opening | Only with new rolls, and with steps that no command checks (*correction-forgets-orders*) | It undid every order |
 | protocol.md: after the closing time a voter's word on when it began is taken | Only until everyone has been heard. Others are refused and counted, even the honest voters of *household-casts-in-outage* | Latecomers lied, and voted |
 | protocol.md: the office takes a voter's word on when it began | A door dates a voter up to half a round trip early, so one who began that much after last call is in time. A rehearsal's checker allows as much | [Voters on slow uplinks were dated late](bugs/punctual-voters-dated-late.md) |
 | api.md: `signed` has each run's receipts | Only at a replica without a closing, and sorted | [It gave away the order of batches](bugs/proof-of-a-fork.md) |

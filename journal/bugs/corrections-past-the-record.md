@@ -18,7 +18,7 @@ Homes, times of birth, pins, deadlines, `roll confirm`, version 5 of the manifes
 The cost is that a typing error which `--preview` did not catch has every town import and hand in again, which 0.7.0 did not ask. Letters that were printed already had the wrong fingerprint anyway. Clerks cancel again on the new roll. An office's record grows by 152 bytes for each town of a vote.
 
 **Test.** `setup.TestAnyOneRecordRefusesASecondManifest`, `TestARecordThatIsPutBackStillRefuses`, `TestAnOldReplicasDirectoryRefusesItsRolls` and `referendum.TestASmallFederationNeedsNoTree`.
-Another model checked the replaced tests with eleven planted faults, and added cases for four of the five that passed (a village's root, a link, a refusal that spends other rolls, an early cancellation) and for a correction with new rolls; a record that cannot be written has no test.
+Another model checked the replaced tests with eleven planted faults, and five passed, which now have cases: a village's root, a link, a refusal that spends other rolls, an early cancellation and a record that cannot be written.
 
 **What we dropped.**
 
