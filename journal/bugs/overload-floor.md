@@ -18,7 +18,7 @@ A run's steps also waited behind the checks of all earlier entries, so those beg
 
 **Fix.**
 
-- A follower that is only busy with such jobs lets in a newcomer every 6 ms, until it has 1,000 voters in hand (`server/trickle.go`).
+- At an office with eight or more referenda, a follower that is only busy with such jobs lets in a newcomer every 6 ms, until it has 1,000 voters in hand (`server/trickle.go`).
 - Steps and checks take turns (`Host.Check`).
 - A leader with a backlog counts the runs that are being answered towards its limit (`line.hasRoom`).
 
@@ -37,5 +37,6 @@ That is 1.14 times as many. We had aimed at 1.25, and seen 1.3 in single runs on
 
 **What failed.** With the trickle alone, a long line started 13 runs at once whenever the backlog had room for one. Each then took over 14 s, and the last 13 went void together.
 Letting the two limits on runs share one room still allowed 14 under way, which could bring the total near 45 s. Such a burst remains possible if the backlog empties while the line is long.
+The trickle was at first for every office. `surge-across-close`, with three referenda and no IFMA, then served 68% on crowded cores, beside 91% without the whole fix. Those were single runs, and may show only the crowding.
 
-**Tests.** `faults/overload-32`, `TestOnlyAFollowerLetsNewcomersInWhileChecksWait`, `TestARunsStepDoesNotWaitForAllChecks`, `TestABusyLeaderCountsTheRunsThatAreBeingAnswered` and `TestAnOverloadedOfficeMustServeHalfOnAnyProcessor`.
+**Tests.** `faults/overload-32`, `TestOnlyAFollowerWithManyReferendaLetsNewcomersInWhileChecksWait`, `TestARunsStepDoesNotWaitForAllChecks`, `TestABusyLeaderCountsTheRunsThatAreBeingAnswered` and `TestAnOverloadedOfficeMustServeHalfOnAnyProcessor`.
