@@ -22,6 +22,8 @@ And no word holds past the closing time unless those who give it outnumber the l
 **The last joins before a failover** (*failover-forgets-last-joins*). Every join is now proposed for the log within 0.8 s. No wait can be short enough: a door has a join before the log can, and an office that dies just then is to that voter one that was down. If she never asks again, nothing is left to count her by.
 The leader could keep back its "waiting for other voters" until the log has her. She would be in no count all the same, and a slow log would make her take the join for lost and dial again. That was not built.
 
+**A line that gives up in a restart** (*leavers-pass-for-an-outage*) [cannot be told from one that is kept out](bugs/leavers-pass-for-an-outage.md).
+
 ## One liar among three replicas
 
 An office has three replicas and goes on with any two, and a waiting voter talks to one of them. Each paragraph says what that rules out, and what is only not built.

@@ -152,10 +152,8 @@ func (l *Line) miss(v *voter) {
 	}
 }
 
-// sentHome reports whether a voter has a time to come back at.
-func (l *Line) sentHome(v *voter) bool {
-	return l.calendar.timeFor(v.since, l.firstLastCall(v.lanes), l.now()).After(l.now())
-}
+// sentHome reports whether a voter has a time to come back at. It may go by one that has since been called off.
+func (l *Line) sentHome(v *voter) bool { return v.given.After(l.now()) }
 
 // joinedTwice reports whether a voter's join is in the line by another door.
 func (l *Line) joinedTwice(v *voter) bool {

@@ -161,7 +161,7 @@ func (l *Line) tellWait(voters ...*voter) {
 	now := l.now()
 	for _, v := range voters {
 		if v.state == waiting && !l.calendar.timeFor(v.since, l.firstLastCall(v.lanes), now).IsZero() {
-			timed = append(timed, v)
+			timed, v.given = append(timed, v), l.calendar.at
 		} else {
 			others = append(others, v)
 		}

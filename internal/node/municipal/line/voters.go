@@ -34,6 +34,7 @@ type voter struct {
 	waited  time.Duration // by its word, before the join
 	joined  time.Duration // when the leader got the join
 	since   time.Time     // from when it counts as waiting
+	given   time.Time     // the last time to come back at that it was told
 	turn    uint64        // orders those in the queue who have waited equally long
 	rerun   bool          // its last run came to nothing through no fault of its own
 	rivalBy time.Duration // when another device that was refused its place will have asked again

@@ -1,0 +1,34 @@
+package simulation_test
+
+// This file has voters who go of their own accord, and whom the office may take for those of an outage.
+
+import (
+	"testing"
+	"time"
+
+	"referendum/internal/lab/known"
+)
+
+// A new leader names a gathering for the later questions. The line's return then looks like a rush, which calls it off.
+func TestVotersWhoGoByATimeThatWasCalledOffShowNoOutage(t *testing.T) {
+	t.Parallel()
+	const seed = 702945
+	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
+}
+
+func TestALineThatLeavesDuringARestartShowsNoOutage(t *testing.T) {
+	known.Bug(t, "leavers-pass-for-an-outage", "q0:false-uncounted")
+	t.Parallel()
+	e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute})
+	people := e.add(10, e.Day-9*sec, e.Day-8*sec)
+	e.After(e.Day-3*sec, func() {
+		for _, start := range e.fail("restart") {
+			e.After(2*sec, start)
+		}
+		for _, p := range people[2:] {
+			p.quits = true
+			p.Quit()
+		}
+	})
+	e.expectNoBreach()
+}
