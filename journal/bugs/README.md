@@ -13,14 +13,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A batch was chosen for one question, and spent all](batch-chosen-for-one-question.md)
 - [A blackout went unseen if a door failed with it](blackout-with-a-dead-door.md)
 - [A browser that was ended, or discarded a tab, lost its waiting vote](browser-lost-waiting-vote.md)
+- [Voters who went home passed for an outage](called-off-gathering.md)
 - [`check` passed what it had not checked](check-passes-what-it-did-not-check.md)
 - [Clerks' commands did not pass an overloaded office's gate](clerks-held-at-the-gate.md)
 - [A replica whose clock had fallen to 1970 never joined](clock-at-1970.md)
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
+- [The steps for a correction handed out a second paper ballot](correction-hands-out-second-paper.md)
+- [The steps for a correction lost a late paper ballot](correction-list-goes-stale.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
 - [Three ways for a correction to pass a roll's record](corrections-past-the-record.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
+- [A dead replica made a slow voter miss the final batch](dead-replica-before-the-final-batch.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
 - [One leader could close a vote at any time](early-close.md)
@@ -31,13 +35,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An extension took the second chance from a final batch](extension-in-the-final-batch.md)
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
 - [A relay and one voter could find out whose a token is](failed-ballot-recast.md)
+- [A town that failed in one question was left out of the archive in the others](failed-question-hides-sealed-one.md)
 - [A failover forgot voters who had left the line](failover-forgets-leavers.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [Receipts and proofs were replaced unseen](files-replaced-unseen.md)
 - [A final run was given up with too little overtime left](final-run-staked-on-short-overtime.md)
 - [An added door that kept failing let lying latecomers in](flapping-door-lets-liars-in.md)
-- [A line that is back for a moment hides the rest of its outage](flapping-line.md)
+- [A line that was back for a moment hid the rest of its outage](flapping-line.md)
 - [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
@@ -46,7 +51,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A holder that was not ready hid its record](holder-hides-its-record.md)
 - [Honest voters were cut from run after run](honest-voters-cut.md)
 - [A silent name server, or a name's second address, stopped an office](host-names.md)
-- [A household on a slow line loses votes when a replica dies at last call](household-slow-failover.md)
+- [A household on a slow line did not get in while one replica hung](household-never-gets-in.md)
+- [A household on a slow line lost votes when a replica died at last call](household-slow-failover.md)
 - [A housemate's Cast at last call cost those in line their votes](housemate-ends-my-join.md)
 - [After a full disk, `init` refused its own half-made directory](init-cannot-be-repeated.md)
 - [An interrupted `cancel` left residents with no ballot](interrupted-cancel.md)
@@ -58,26 +64,33 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
+- [A leader whose time source leapt ahead closed its town's vote](leap-of-one-time-source.md)
+- [A line that leaves during a restart passes for an outage](leavers-pass-for-an-outage.md)
 - [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
 - [Two limits before a join were not the documented ones](limits-before-the-join.md)
+- [A record of 0.7.0 beside a symbolic link was not read](linked-key-loses-old-record.md)
+- [`list paper` named nobody at an office of 0.7.0](list-paper-empty-at-old-office.md)
 - [Lists of results still disagreed with an office's own](lists-disagree-with-own-results.md)
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
 - [A neighbour behind the same line ended a silence](neighbour-ends-the-silence.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
+- [A line without a route passed for offices that had hung up](no-route-taken-for-hanging-up.md)
 - [The upgrade notes let an old vote be ended for good](no-way-back.md)
 - [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
+- [One backup of 0.7.0 said that it served its seals, and served none](old-backup-serves-nothing.md)
 - [One try long ago made a late voter punctual](old-cast-made-voter-punctual.md)
 - [A wallet of 0.7.0 was told "not known yet" after the seal](old-wallet-never-known.md)
 - [One sealed backup, or a prompt one, served nothing](one-backup-cannot-serve.md)
 - [One broken link to the leader](one-broken-link-to-the-leader.md)
+- [`cancel --list` handed out two paper ballots for one credential](one-credential-two-paper-ballots.md)
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
 - [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
 - [An office that was stopped while it wrote counted as crashed](orderly-stop-not-noted.md)
 - [Commands succeeded though their output was lost](output-lost-with-status-0.md)
-- [The floor of `overload-32` measured the processor](overload-floor.md)
+- [The floor of `overload-32` was lowered, and the office wasted its time](overload-floor.md)
 - [Without CAP_NET_ADMIN, an overloaded office served little](overload-without-the-capability.md)
 - [The page said what it did not know, and kept a choice on the screen](page-said-what-it-did-not-know.md)
 - [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
@@ -85,15 +98,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A cancellation was refused, and then carried out](paper-refused-then-done.md)
 - [An audit of a part passed without its parent](part-audit-passes.md)
 - [Voters on another network hid a blackout](partial-blackout.md)
+- [A path that carried less than 1,280 bytes stopped every run](path-below-1280-bytes.md)
 - [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
 - [Punctual voters were dated late, or given a false reason](punctual-voters-dated-late.md)
 - [A message could leave before its flush](raft-overtakes-a-backlog.md)
 - [About one random close in 500 stranded voters](rare-closes.md)
+- [`init` recorded nothing beside read-only keys](read-only-keys-record-nothing.md)
 - [Readers of a seal shut voters out](readers-hold-the-close.md)
 - [Replicas answered before they had caught up](ready-before-catching-up.md)
 - [A city with many paper voters never got its record](record-never-finishes.md)
 - [`recover` failed when the holders were off](recover-times-out.md)
-- [A reload just before last call costs the final batch](reload-at-last-call.md)
+- [A reload just before last call cost the final batch](reload-at-last-call.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
 - [A replica had to be restarted by hand, or could not be stopped](replica-needs-an-operator.md)
 - [A poll book or `letters.csv` that was saved again meant something else](resaved-files.md)
@@ -105,14 +120,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
+- [`cancel --list` could not take a shared box's list](shared-box-list-fits-no-book.md)
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
-- [With a short last call, the close comes before a cut uplink is noticed](short-last-call.md)
+- [With a short last call, the close came before a cut uplink was noticed](short-last-call.md)
 - [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
 - [A slow uplink was filled with repeats](slow-uplink.md)
 - [A voter on a slow line who began just before last call was stranded](slow-voter-at-last-call.md)
+- [A slow voter who cannot reach a sound replica misses the final batch](slow-voter-cannot-reach-first-replica.md)
 - [A replica called its sound disk old, or did not name the witnesses that it lacked](status-blames-the-wrong-thing.md)
 - [A run of 0.7.0 got another bundle after the upgrade](stored-bundle-judged-anew.md)
 - [A voter was blamed for a door that kept failing](strikes-for-a-failing-door.md)
@@ -120,19 +137,24 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
 - [Five tests failed now and then on a busy machine](tests-that-failed-under-load.md)
 - [The wrong one of two twins gave way, or both did](the-wrong-twin-gives-way.md)
+- [After a silence, a voter never dialled one of three replicas again](third-replica-never-dialled.md)
 - [Two replicas exchanged tickets without end](tickets-without-end.md)
 - ["Try again" dropped the receipts on the screen](try-again-dropped-receipts.md)
+- [A member of the final run was not awaited past a second dead replica](two-dead-doors-in-the-final-run.md)
 - [A sound address of two lines was refused as stray quotation marks](two-line-address-refused.md)
 - [An office had one state in a list, and another on its own page](two-states-of-one-office.md)
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
 - [The second verifier could not hold a large roll](verifier-and-large-rolls.md)
+- [`verify` believed one cut-off replica of the parent](verify-believes-cut-off-parent.md)
 - [`verify` passed half a file, missed a failure, and gave up on a narrow line](verify-gave-up-or-passed.md)
 - [One voter could void the final batch until its members left](voids-drive-off-the-final-batch.md)
 - [Small faults of `vote`, `page` and `letters`](vote-command-faults.md)
+- [A door that lost long packets served its voters late](voters-long-packets-lost.md)
 - [An office closed while its voters' network was down](voters-network-down.md)
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
 - [A stalled log, disk or client held a replica up without end](waits-without-end.md)
 - [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)
 - [A voter who stumbled in the run of a whole roll was stranded](whole-roll-has-no-second-chance.md)
+- [The run of a whole roll spent a question that some had yet to answer](whole-roll-spends-a-question-not-asked.md)
 - [An entry was lost with the one witness office that knew of it](witness-office-restored-too.md)
 - [The office believed the wrong voters about an outage](word-of-a-lull.md)
