@@ -37,6 +37,7 @@ That is 1.14 times as many. We had aimed at 1.25, and seen 1.3 in single runs on
 
 **What failed.** With the trickle alone, a long line started 13 runs at once whenever the backlog had room for one. Each then took over 14 s, and the last 13 went void together.
 Letting the two limits on runs share one room still allowed 14 under way, which could bring the total near 45 s. Such a burst remains possible if the backlog empties while the line is long.
-The trickle was at first for every office. `surge-across-close`, with three referenda and no IFMA, then served 68% on crowded cores, beside 91% without the whole fix. Those were single runs, and may show only the crowding.
+The trickle was at first for every office. `surge-across-close`, with three referenda and no IFMA, then served 68% on crowded cores, beside 91% without the whole fix, and 93% with the trickle limited. Those were single runs, the last on quieter cores, so they may show only the crowding.
+The table is from before that limit, which does not touch an office with 32.
 
 **Tests.** `faults/overload-32`, `TestOnlyAFollowerWithManyReferendaLetsNewcomersInWhileChecksWait`, `TestARunsStepDoesNotWaitForAllChecks`, `TestABusyLeaderCountsTheRunsThatAreBeingAnswered` and `TestAnOverloadedOfficeMustServeHalfOnAnyProcessor`.
