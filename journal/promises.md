@@ -51,6 +51,7 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | Only an office with a dead replica stalled without its witnesses | Any office saves nothing without one witness office in full, or a majority of each | What it saved meanwhile could be lost unnoticed |
 | An office that lacked a replica needed two thirds of its witnesses | It needs two witness offices in full, or a majority of each, and can have to wait when witnesses that it left out come back | [One witness office could be restored too](bugs/witness-office-restored-too.md) |
 | A whole office restarted with four of nine witnesses | It needs one witness office in full, and a majority of each; after an orderly stop, most in full will also do | Fewer can all have missed the last note |
+| After a restart the close waited one way back | It waits until half of the line is back, and so until the hard stop [if they have given up](bugs/leavers-pass-for-an-outage.md) | Voters whose network had failed too were in no count |
 
 ## Narrower, since the wider one did harm
 

@@ -15,8 +15,8 @@ import (
 	"referendum/sig"
 )
 
-// extendedBy leaves SOUTH's voters time to come after the manifest's close, and before their last call.
-const extendedBy = 25*time.Second + lastCall
+// extendedBy leaves SOUTH time for a batch and a last call after the manifest's close.
+const extendedBy = 15 * time.Second
 
 // TestElectionDay gives each order of docs/election-day.md to running offices.
 func TestElectionDay(t *testing.T) {
@@ -55,7 +55,6 @@ func TestElectionDay(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	time.Sleep(time.Until(closes.Add(extendedBy - 15*time.Second))) // which leaves the total 45 s of its minute
 	v.await("the total", func() bool { return v.succeeds("referendum audit --patience 0s") })
 	v.expect(v.run("referendum archive archive\nreferendum audit archive"), fmt.Sprintf(`%d +yes\s+%d +no`, saved, residentsPerTown),
 		fmt.Sprintf("NORTH: credentials cancelled: 1 lost and replaced, %d for a vote on paper, 1 for a death", 2+raced), fmt.Sprintf(`%d +vote on paper`, 2+raced),

@@ -2,7 +2,6 @@ package server
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"referendum/api"
@@ -256,7 +254,7 @@ func (t *turns) LinkDown(peer federation.ReplicaID, cause error) {
 			t.down[peer] = true
 			t.log.Warn("link down", "peer", t.manifest.ReplicaName(peer), "cause", cause)
 		}
-		if r, ok := n.(routed); ok && (errors.Is(cause, syscall.ENETUNREACH) || errors.Is(cause, syscall.EHOSTUNREACH) || errors.Is(cause, syscall.ENETDOWN)) {
+		if r, ok := n.(routed); ok && !transport.HungUp(cause) {
 			r.NoRoute(peer)
 		}
 		n.LinkDown(peer)

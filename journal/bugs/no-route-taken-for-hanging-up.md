@@ -6,8 +6,9 @@
 
 **Cause.** The new leader's dials failed at once, and `office/outside.go` took two failures for a hanging up, whatever their reason. We had assumed that a cut line only falls silent.
 
-**Fix.** The server tells the office when the network gave the reason, and such a failure is no refusal.
+**Fix.** Only a connection that the other machine has refused, reset or closed is a hanging up.
+We first listed the network's three errors instead. A second model then had the building's name server answer SERVFAIL, and the same 40 voters were lost.
 
 **What is left.** A firewall that answers for a cut line with "connection refused" cannot be told from an office that is switched off. That is part of *outage-without-a-trace*.
 
-**Test.** `simulation.TestAnUplinkWithoutARouteIsNoHangingUp`. The server's part was shown only on real processes.
+**Tests.** `simulation.TestAnUplinkWithoutARouteIsNoHangingUp`, `transport.TestOnlyThePeersOwnMachineHangsUp`.

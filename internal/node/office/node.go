@@ -192,7 +192,7 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	}
 }
 
-// NoRoute comes just before a LinkDown for which the network has given the reason, and not that replica.
+// NoRoute comes just before a LinkDown that was not the doing of that replica's machine.
 func (n *Node) NoRoute(peer federation.ReplicaID) {
 	if n.municipal != nil {
 		n.municipal.outside.noRoute(peer)
