@@ -15,6 +15,6 @@ We did not have followers depose a leader whose close they refuse. Its longer lo
 
 **Cost.** After a real pause, the time is unknown for one more round trip.
 
-**What remains.** A leap of under 2 s is not seen, which is within the skew that a close is allowed. A steady clock that runs fast without a gap can still carry the time along while another replica is down, which is two faulty replicas of three.
+**What remains.** A leap of under 2 s is not seen, which is within the skew that a close is allowed. A steady clock that runs fast without a gap was [mended later](fast-time-source.md).
 
 **Tests.** `replica.TestLeapOfOneTimeSourceNeverMovesTheClock`, `TestALeapOfOneTimeSourceCostsNoVote` and `TestALeapOfTheLeadersTimeSourceOpensNothingEarly`.

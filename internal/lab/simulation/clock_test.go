@@ -64,3 +64,17 @@ func TestALeapOfOneTimeSourceCostsNoVote(t *testing.T) {
 		expectSaved(t, s, voters)
 	}
 }
+
+// The leader's clocks gain 45 s in steps that are too short to be taken for a leap.
+func TestAFastTimeSourceCostsNoVoteWhileAReplicaIsDown(t *testing.T) {
+	t.Parallel()
+	const closes = 70 * time.Second
+	s := newTown(t, 1, 600, closes)
+	s.After(2*time.Second, s.Offices[leaf][2].Kill)
+	for step := range 45 {
+		s.After(5*time.Second+time.Duration(step)*time.Second/2, func() { s.Offices[leaf][0].Leap(time.Second) })
+	}
+	voters := addHonest(s, 60, 35*time.Second, 40*time.Second)
+	s.Run(closes + time.Minute)
+	expectSaved(t, s, voters)
+}

@@ -11,9 +11,6 @@ import (
 // clockSlip is how far the office's time goes back without waiting for fresh messages.
 const clockSlip = 200 * time.Millisecond
 
-// peakLife is how long the time stays back before that is taken for a correction of the clocks.
-const peakLife = time.Minute
-
 // Clocks are kept as origins: what each read when this host's steady clock read
 // 0. A message's time on the way is left out, so an origin never runs ahead.
 
@@ -40,7 +37,7 @@ type gap struct {
 func (r *Replica) steadyNow() time.Duration {
 	now := r.host.Now()
 	if now-r.gap.seen > lately {
-		r.gap.end, r.gap.open, r.peak = now, r.HasAgreed(), peak{}
+		r.gap.end, r.gap.open = now, r.HasAgreed()
 	}
 	r.gap.seen = now
 	return now
@@ -82,36 +79,44 @@ func (r *Replica) Clock() (time.Time, bool) {
 	}
 	// The truth lies between two of the clocks, which are the same one if all
 	// were heard. Within that range the time goes on as it was last agreed, so
-	// that a slow clock does not take over when a right one falls silent. If none
-	// was agreed, the witnesses' clocks say which is right.
+	// that a slow clock does not take over when a right one falls silent. It goes on by one
+	// steady clock, which may be wrong too, so the witnesses' clocks bound it from both sides.
 	slices.SortFunc(origins, time.Time.Compare)
 	earliest, latest := origins[len(origins)-r.majority()], origins[r.majority()-1]
 	if r.gap.open {
-		if witnessed, _ := r.witnessedOrigins(); witnessed.IsZero() && min(latest.Sub(earliest), r.origin.Sub(earliest)) > clockSlip {
+		if r.witnessedOrigins().reached.IsZero() && min(latest.Sub(earliest), r.origin.Sub(earliest)) > clockSlip {
 			return time.Time{}, false
 		}
 		r.agree(earliest)
 	}
-	origin := slices.MaxFunc([]time.Time{r.origin, r.peak.origin, earliest}, time.Time.Compare)
+	origin := slices.MaxFunc([]time.Time{r.origin, earliest}, time.Time.Compare)
 	if origin.Before(latest) {
-		witnessed, _ := r.witnessedOrigins()
-		origin = slices.MaxFunc([]time.Time{origin, witnessed}, time.Time.Compare)
+		origin = slices.MaxFunc([]time.Time{origin, r.witnessedOrigins().reached}, time.Time.Compare)
 	}
 	if !r.believes(latest, own) {
 		origin = r.origin
 	} else if origin.After(latest) {
 		origin = latest
 	}
+	if origin.Sub(earliest) > clockSlip {
+		if limit := r.witnessedOrigins().limit; !limit.IsZero() && origin.Sub(limit) > clockSlip {
+			origin = slices.MaxFunc([]time.Time{earliest, limit}, time.Time.Compare)
+		}
+	}
 	r.agree(origin)
 	return origin.Add(now), true
 }
 
-// witnessedOrigins goes by the witnesses' offices that have answered lately. An office has reached a time if a majority
+// witnessed is what the witnesses' offices say of the time. An office has reached a time if a majority
 // of its clocks has, and is short of it if a majority is. With a replica away and a wrong clock, it may say neither.
-//
-// It returns the latest time that no fewer offices have reached than are short of, and the earliest that
-// any is short of. Both are the zero time if no office has answered.
-func (r *Replica) witnessedOrigins() (reached, short time.Time) {
+type witnessed struct {
+	reached time.Time // the latest that no fewer offices have reached than are short of
+	limit   time.Time // beyond it, more are short than have reached
+	short   time.Time // beyond it, any is short
+}
+
+// witnessedOrigins goes by the offices that have answered lately. If none has, all are the zero time.
+func (r *Replica) witnessedOrigins() (w witnessed) {
 	var lower, upper []time.Time
 	for _, office := range r.panel.offices {
 		var origins []time.Time
@@ -129,31 +134,20 @@ func (r *Replica) witnessedOrigins() (reached, short time.Time) {
 	slices.SortFunc(upper, time.Time.Compare)
 	for i, t := range lower {
 		if behind, _ := slices.BinarySearchFunc(upper, t, time.Time.Compare); len(lower)-i >= behind {
-			reached, short = t, upper[0]
+			w.reached, w.short = t, upper[0]
 		}
 	}
-	return reached, short
-}
-
-// A peak is the latest origin that has been agreed. A late message sets the time back. While a
-// replica is missing and a clock is slow, nothing else would bring it forward again.
-type peak struct {
-	origin time.Time
-	fell   time.Duration // since when the time has been far behind it, or 0
+	for i, t := range upper {
+		if !lower[len(lower)-1-i].After(t) { // i+1 offices are short of what follows t, and at most i have reached it
+			w.limit = t
+			break
+		}
+	}
+	return w
 }
 
 // agree takes an origin for the majority's.
-func (r *Replica) agree(origin time.Time) {
-	r.origin, r.gap.open = origin, false
-	switch now, p := r.host.Now(), &r.peak; {
-	case origin.After(p.origin) || p.fell != 0 && now-p.fell > peakLife:
-		*p = peak{origin: origin}
-	case p.origin.Sub(origin) <= clockSlip:
-		p.fell = 0
-	case p.fell == 0:
-		p.fell = now
-	}
-}
+func (r *Replica) agree(origin time.Time) { r.origin, r.gap.open = origin, false }
 
 // followLeader takes the majority's time from a leader's message, for when this replica leads and that one is gone.
 func (r *Replica) followLeader(c reading, agreed time.Time) {

@@ -32,14 +32,14 @@ func (r *Replica) tooEarly(from int, entries []*pb.Entry) bool {
 		return false
 	}
 	r.callWitnesses(timing.Heartbeat)
-	origin, short := r.witnessedOrigins()
-	if origin.IsZero() {
+	w := r.witnessedOrigins()
+	if w.reached.IsZero() {
 		return !r.excused() // then every replica must agree, and the others' clocks speak
 	}
-	if !after(origin.Add(r.host.Now())) {
+	if !after(w.reached.Add(r.host.Now())) {
 		return false
 	}
-	if after(short.Add(r.host.Now())) {
+	if after(w.short.Add(r.host.Now())) {
 		r.earlyEntry = earliness{from, r.host.Now() + earlyAlarm}
 	}
 	return true

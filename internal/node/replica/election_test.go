@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
@@ -288,5 +289,52 @@ func TestCorrectedTimeIsForgotten(t *testing.T) {
 	}
 	if now, ok := g.node(0).Clock(); !ok || now.After(g.Wall()) {
 		t.Errorf("the time is %v and not %v (%v)", now, g.Wall(), ok)
+	}
+}
+
+// A time source that runs fast makes no gap. The third replica dies before that begins, or when it has gained a minute.
+func TestFastTimeSourceDoesNotCarryTheClockAlong(t *testing.T) {
+	for seed := range uint64(24) {
+		g, fast, diesAt := newGroup(t, seed, 3), int(seed%2), int(seed/2%2)*600
+		dies := 2 * (1 - fast) // the leader, unless that is the fast one
+		g.settle()
+		for step := range 900 {
+			if step == diesAt {
+				g.machines[dies].Kill()
+			}
+			g.machines[fast].Leap(100 * time.Millisecond)
+			g.Run(50 * time.Millisecond)
+			if i := g.leader(); i != replica.NoLeader {
+				if now, ok := g.node(i).Clock(); ok && g.Wall().Sub(now).Abs() > api.MaxSkew {
+					t.Fatalf("seed %d: replica %d is %v ahead", seed, i, now.Sub(g.Wall()))
+				}
+			}
+		}
+		if _, ok := g.node(g.awaitLeader()).Clock(); !ok {
+			t.Fatalf("seed %d: the leader does not know the time", seed)
+		}
+	}
+}
+
+// The leader's peer is slow, and so are all of one witness office, or one of the two that each has left.
+func TestSlowWitnessesDoNotHoldTheClockBack(t *testing.T) {
+	for _, whole := range []bool{true, false} {
+		g := newGroupIn(t, 1, newFederation(2, 3))
+		g.settle()
+		g.Run(time.Second)
+		for i, m := range g.witnesses {
+			if whole && i < 3 || !whole && i%3 == 0 {
+				m.Skew = -time.Hour
+			} else if !whole && i%3 == 1 {
+				m.Kill()
+			}
+		}
+		g.machines[1].Skew = -time.Hour
+		g.Run(time.Second)
+		g.machines[2].Kill()
+		g.Run(10 * time.Second)
+		if now, ok := g.node(g.awaitLeader()).Clock(); !ok || g.Wall().Sub(now).Abs() > 5*time.Millisecond {
+			t.Errorf("with a whole office slow (%v), the clock is %v behind (%v)", whole, g.Wall().Sub(now), ok)
+		}
 	}
 }

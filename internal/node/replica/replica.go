@@ -134,9 +134,8 @@ type Replica struct {
 	tenure   tenure // this process's
 	openedAt time.Duration
 	tenures  tenures
-	peers    []peer    // by replica number; this replica's own is unused
-	origin   time.Time // of the majority's clock
-	peak     peak
+	peers    []peer        // by replica number; this replica's own is unused
+	origin   time.Time     // of the majority's clock
 	doubted  time.Duration // since when the clocks have been far behind it, or 0
 	gap      gap
 
