@@ -3,6 +3,7 @@ package public_test
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"referendum/internal/server/public"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 )
 
@@ -132,6 +134,32 @@ func TestAStaleReplicaHidesNoSealAbove(t *testing.T) {
 			if err := chain.Climb(t.Context(), client, chain.Offices); err != nil || chain.Seals[0] == nil {
 				t.Errorf("with replica %d stale the total is missing: %v", stale, err)
 			}
+		}
+	}
+}
+
+// The replica that is asked first is a random one, so each is stale several times.
+func TestAStaleReplicaHidesNoFailureAbove(t *testing.T) {
+	for stale := range 15 {
+		n := publictest.Start(t, federationtest.New(federationtest.Tree(300, 1, 1)))
+		town, province, top := n.Office("O-0-0"), n.Office("O-0"), n.Manifest.Top
+		n.Wrap(replica(top, stale%3), func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, api.SlotsName) {
+					_, _ = w.Write(api.EncodeFillings(make([]record.Filling, 1)))
+				} else {
+					next.ServeHTTP(w, r)
+				}
+			})
+		})
+		n.Offices[top].Change(func() {
+			n.Offices[top].Referenda[federal].Fillings[0] = recordtest.Failed(n.Federation, federal, province, "flooded")
+		})
+		log, ballots := fill(n.Federation, town, 300)
+		n.SealLog(log)
+		n.SealParent(province, federal)
+		if batch, err := n.Client().Batch(t.Context(), town, federal, ballots[0].Run); err != nil || batch.Chain.Current {
+			t.Fatalf("with replica %d stale the chain sends nobody up to look: %v", stale%3, err)
 		}
 	}
 }
