@@ -3,7 +3,10 @@ package protocol
 import (
 	"time"
 
+	"referendum/elgamal"
 	"referendum/federation"
+	"referendum/internal/timing"
+	"referendum/record"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -52,6 +55,25 @@ func (b *Briefing) Frame() []byte {
 	f = appendTime(wire.AppendU8(appendTime(f, b.Clock), b.Leader+1), b.Gathering)
 	f = wire.AppendU32(wire.AppendU32(wire.AppendBool(f, b.OnRoll), int(b.Voted)), int(b.Open))
 	return wire.AppendBytes(wire.AppendList(f, b.Closes, appendTime), b.Keys)
+}
+
+// KeyTrips returns how many round trips longer a Briefing takes for an office's keys. On a new
+// connection TCP sends ten packets, and twice as many after each round trip. Most keys need none.
+func KeyTrips(m *federation.Manifest, office int) (trips int) {
+	const packet, besideParts = 1208, 2000 // the latter is for signatures, the rest of the frame and the HTTP answer
+	left := besideParts
+	for _, referendum := range m.Offices[office].Referenda {
+		left += 2 * elgamal.PartSize(record.Choices(m, referendum)) // the office's and the holders'
+	}
+	for window := 10 * packet; left > window; window *= 2 {
+		left, trips = left-window, trips+1
+	}
+	return trips
+}
+
+// KeyTime returns how long those take on the slowest line that is promised service.
+func KeyTime(m *federation.Manifest, office int) time.Duration {
+	return time.Duration(KeyTrips(m, office)) * timing.SlowLine
 }
 
 // ParseBriefing decodes the body of a frame.

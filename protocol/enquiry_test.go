@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/sig"
 )
 
@@ -29,4 +30,17 @@ func FuzzBriefing(f *testing.F) {
 			t.Errorf("%x came out as %+v", body, e)
 		}
 	})
+}
+
+func TestKeyTripsAreThoseOfSlowStart(t *testing.T) {
+	for _, c := range []struct{ questions, options, want int }{{1, 2, 0}, {20, 2, 0}, {27, 2, 1}, {6, 32, 1}, {9, 32, 2}, {32, 32, 3}} {
+		m := &federation.Manifest{Version: federation.KeysVersion, Offices: make([]federation.Office, 1)}
+		for i := range c.questions {
+			m.Referenda = append(m.Referenda, federation.Referendum{Options: make([]string, c.options)})
+			m.Offices[0].Referenda = append(m.Offices[0].Referenda, i)
+		}
+		if got := KeyTrips(m, 0); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
 }

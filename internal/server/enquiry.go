@@ -42,11 +42,21 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 		// A voter renews far more slowly than this.
 		tooMany := time.Duration(enquiries-1)*time.Second > t.Now()-c.accepted
 		enquiry, err := protocol.ParseEnquiry(body)
-		if err != nil || tooMany || !s.brief(socket, enquiry) {
+		if err != nil || tooMany {
+			return nil, opening
+		}
+		keyTrips := 0
+		if enquiry.WantsKeys {
+			keyTrips = protocol.KeyTrips(t.manifest, t.self.Office)
+		}
+		if keyTrips > 0 {
+			_ = socket.Flush() // the HTTP answer goes ahead, so that the voter waits for the rest; the briefing meets the same error
+		}
+		if !s.brief(socket, enquiry) {
 			return nil, opening
 		}
 		if enquiries == 0 {
-			c.joinBy.Store(int64(t.Now() + 2*roundTrip))
+			c.joinBy.Store(int64(t.Now() + time.Duration(2+keyTrips)*roundTrip))
 			// Closing the oldest to make room would take each voter's connection just before its use.
 			defer s.limits.enquirers.open.Add(-1)
 			if s.limits.enquirers.open.Add(1) > s.limits.enquirers.limit {

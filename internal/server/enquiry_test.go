@@ -1,10 +1,15 @@
 package server
 
 import (
+	"context"
+	"fmt"
+	"net"
 	"testing"
 	"time"
 
 	"referendum/api"
+	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/transport"
 	"referendum/protocol"
@@ -19,6 +24,8 @@ func (p *parrot) Voted(credential sig.PublicKey) ([]int, error) {
 	}
 	return []int{0}, nil
 }
+
+func (*parrot) Keys() ([]byte, error) { return nil, api.ErrNotReady }
 
 func (r *running) enquire(credential sig.PublicKey) (*transport.WebSocket, protocol.Briefing) {
 	t := r.cluster.t
@@ -113,4 +120,47 @@ func TestAFloodOfEnquiriesEndsItsConnection(t *testing.T) {
 		}
 	}
 	t.Error("all were answered")
+}
+
+// A lagging connection takes a while over each write.
+type lagging struct{ net.Conn }
+
+const lag = 100 * time.Millisecond
+
+func (c lagging) Write(b []byte) (int, error) {
+	time.Sleep(lag)
+	return c.Conn.Write(b)
+}
+
+func TestAVoterWhoWantsLongKeysIsAnsweredFirstAndAwaitedLonger(t *testing.T) {
+	spec := federationtest.Flat(40)
+	var options []string
+	for i := range federation.MaxOptions {
+		options = append(options, fmt.Sprint("o", i))
+	}
+	for i := range federation.MaxLanes {
+		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{ID: fmt.Sprint("q", i), Options: options})
+	}
+	r := newClusterOf(t, spec).start(0, 0)
+	r.enquire(onRoll) // the replica is serving
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return lagging{conn}, err
+	}
+	var socket *transport.WebSocket
+	var err error
+	var answered time.Duration
+	r.turn(func() { // which holds the briefing up
+		socket, err = transport.Dial(ctx, dial, r.replica, protocol.Enquiry{Credential: onRoll, WantsKeys: true}.Frame())
+		answered = r.host.Now()
+	})
+	if err != nil {
+		t.Fatal("the HTTP answer waits for the keys:", err)
+	}
+	defer socket.Close()
+	eventually(t, "its join is due after five round trips", func() bool {
+		return len(r.host.(*turns).limits.idleClients(func(c *client) bool { return c.joinBy.Load() >= int64(answered+5*lag) })) > 0
+	})
 }

@@ -90,6 +90,7 @@ const (
 	// SlowDialTime is the same on the slowest line that is promised service.
 	SlowDialTime = 3*SlowLine/2 + Slack
 	// SlowJoin is how long after that its door has its join, if it enquires first and tries the leader too.
+	// Long keys add to it.
 	SlowJoin = 2*SlowLine + time.Second + Resent
 	// Grace is the wait for voters on ordinary lines who were connecting at last call.
 	Grace = 2 * time.Second

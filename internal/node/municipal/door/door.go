@@ -299,10 +299,15 @@ func (d *Door) drain(term uint64, by time.Duration, body []byte) {
 	}
 }
 
+// SlowJoin returns how long after a door has seen a voter on the slowest line it has that voter's join.
+func SlowJoin(m *federation.Manifest, office int) time.Duration {
+	return timing.SlowJoin + protocol.KeyTime(m, office)
+}
+
 // awaitSlow looks after a while for those who take longer, and keeps the leader told of them.
 func (d *Door) awaitSlow(term uint64, by, after time.Duration) {
 	d.Host.After(after, func() {
-		if term == d.term && d.Host.Now() < by+timing.SlowJoin && d.connecting(by) {
+		if term == d.term && d.Host.Now() < by+SlowJoin(d.Signer.Manifest(), d.Signer.ID().Office) && d.connecting(by) {
 			d.tell(letter{Note: Note{Kind: Dialling}})
 			d.awaitSlow(term, by, timing.Tick)
 		}

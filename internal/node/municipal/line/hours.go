@@ -182,7 +182,8 @@ func (l *Line) deadReplicas() (dead int) {
 
 // awaitsSlow reports whether a voter whom a door had seen by the second of those times is still connecting.
 func (l *Line) awaitsSlow(lane int, now time.Time) bool {
-	return l.hours.dialling != 0 && l.Host.Now()-l.hours.dialling < 2*timing.Tick && now.Sub(l.lastCall(lane)) < l.slowDialTime()+timing.SlowJoin
+	return l.hours.dialling != 0 && l.Host.Now()-l.hours.dialling < 2*timing.Tick &&
+		now.Sub(l.lastCall(lane)) < l.slowDialTime()+door.SlowJoin(l.manifest, l.Signer.ID().Office)
 }
 
 // settle reports whether all whom a door had seen some time after a last call have joined. It asks
