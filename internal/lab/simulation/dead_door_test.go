@@ -56,6 +56,25 @@ func TestASlowVoterWhoCannotReachTheFirstReplicaIsServed(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 }
 
+// This voter joins at both leaders, and keeps the old one, which answers first and then refuses her.
+func TestASlowVoterWhomACutOffLeaderHoldsIsServed(t *testing.T) {
+	known.Bug(t, "cut-off-leader-holds-a-slow-voter", "1 of 41 voters have no receipt")
+	t.Parallel()
+	s := newTownOf(t, 3)
+	town := s.Offices[leaf]
+	for _, v := range addHonest(s, 40, townLastCall-9*sec, townLastCall-8*sec) {
+		v.RoundTrip = sec / 100
+	}
+	fetchesKeys(s, arriving(s, townLastCall-400*time.Millisecond, slowLine))
+	s.After(townLastCall-2*sec, func() {
+		for _, peer := range town[1:] {
+			s.After(20*sec, s.Cut(town[0], peer))
+			s.After(20*sec, s.Cut(peer, town[0]))
+		}
+	})
+	expectSaved(t, s, s.Voters)
+}
+
 // Replica 1 of five has long been off. Replica 0 has the line, and goes off when all but two have answered.
 func TestAMemberWhoseDoorDiesIsAwaitedPastAnotherDeadOne(t *testing.T) {
 	t.Parallel()

@@ -28,6 +28,42 @@ func (h slowStarter) Reply(conn host.Conn, frame []byte) {
 	h.After(late, func() { h.Host.Reply(conn, frame) })
 }
 
+// A redater has the node take a briefed connection to have begun a slow round trip before its join, as a server does.
+type redater struct {
+	simulation.Node
+	host    host.Host
+	briefed map[host.Conn]bool
+}
+
+func (r redater) Frame(conn host.Conn, frame []byte) {
+	if r.briefed[conn] {
+		r.Node.Disconnected(conn, host.Broken)
+		r.Connected(conn, host.Opening{Accepted: r.host.Now() - slowLine, Briefed: true})
+	}
+	kind, _ := protocol.Split(frame)
+	r.briefed[conn] = kind == protocol.KindEnquiry
+	r.Node.Frame(conn, frame)
+}
+
+// Disconnected takes each end for a goodbye, which a real client says when it drops a connection.
+func (r redater) Disconnected(conn host.Conn, _ host.Ending) { r.Node.Disconnected(conn, host.Goodbye) }
+
+// fetchesKeys has one voter, who is on a slow line, come without its office's keys.
+func fetchesKeys(s *simulation.Simulation, slow *simulation.Voter) {
+	s.WrapNode = func(_ federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
+		node = briefer{node, slowStarter{h}, func() []byte {
+			return (&protocol.Briefing{Manifest: s.Manifest.Hash, Keys: s.Keys(leaf).Encode()}).Frame()
+		}}
+		return redater{node, h, map[host.Conn]bool{}}
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v != slow {
+			return session
+		}
+		return must.Get(voter.NewSession(voter.Config{Manifest: s.Manifest, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo}, v.Wallet))
+	}
+}
+
 func TestASlowVoterWhoMustFetchLongKeysIsServed(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -55,17 +91,7 @@ func TestASlowVoterWhoMustFetchLongKeysIsServed(t *testing.T) {
 			for _, v := range s.Voters {
 				v.Choices = voter.Choices{0: 0}
 			}
-			s.WrapNode = func(_ federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
-				return briefer{node, slowStarter{h}, func() []byte {
-					return (&protocol.Briefing{Manifest: s.Manifest.Hash, Keys: s.Keys(leaf).Encode()}).Frame()
-				}}
-			}
-			s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
-				if v != slow {
-					return session
-				}
-				return must.Get(voter.NewSession(voter.Config{Manifest: s.Manifest, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo}, v.Wallet))
-			}
+			fetchesKeys(s, slow)
 			s.Pass(sec)
 			each(s.Offices[leaf][:c.dead], (*world.Machine).CutPower)
 			expectSaved(t, s, s.Voters)
