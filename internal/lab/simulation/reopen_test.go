@@ -12,7 +12,6 @@ import (
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"
-	"referendum/voter"
 )
 
 // An outage keeps the first question open. Twenty voters miss its last call and wait for the second,
@@ -63,26 +62,6 @@ func TestNoRelayIsStillTheReasonAfterAFailover(t *testing.T) {
 	s.Pass(2 * time.Second)
 	s.Leader(leaf).Kill()
 	expectUnserved(t, s, voters, protocol.NoRelay)
-}
-
-// To hold the run for a dropout would stake all its members on there being no failover.
-func TestAnOfficeWithLittleOvertimeGivesUpNoFinalRun(t *testing.T) {
-	t.Parallel()
-	mixing := townMixing
-	mixing.Overtime = time.Second
-	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
-		Seed: 1, Mixing: mixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
-		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
-	})})
-	voters := addFinalBatch(s)
-	voters[0].Silent, voters[0].Returns, voters[0].Watch = false, time.Hour, func(v *simulation.Voter, p voter.Progress) {
-		if p.Stage == voter.Invited {
-			v.Vanish()
-		}
-	}
-	if s.Pass(townLastCall + 1800*time.Millisecond); saved(s) != len(voters)-1 {
-		t.Errorf("%d are saved, and a failover now would outlast the hard stop", saved(s))
-	}
 }
 
 func TestANewLeaderWaitsForTheSlowLinesThatTheLastOneSaw(t *testing.T) {

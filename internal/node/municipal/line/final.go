@@ -174,7 +174,7 @@ func (l *Line) mayRerun(b *batch, now time.Time) bool {
 
 // canRerun reports whether there is time for another run even after a failover, and its members will all answer it.
 func (l *Line) canRerun(b *batch, now time.Time) bool {
-	return l.voids(b) < maxVoids && l.timeLeft(b.lanes, now) >= l.runTime()+timing.WayBack(timing.Unnoticed, l.breadth())
+	return l.voids(b) < maxVoids && l.timeLeft(b.lanes, now) >= l.safeRunTime()
 }
 
 // keepsFloor reports whether each lane of a run would do so without those whom the closing time sends away.

@@ -79,6 +79,11 @@ func (l *Line) runTime() time.Duration {
 	return timing.LastRun + timing.Detour(l.Outside.RoundTrip())
 }
 
+// safeRunTime is runTime, with room for a failover first.
+func (l *Line) safeRunTime() time.Duration {
+	return l.runTime() + timing.WayBack(timing.Unnoticed, l.breadth())
+}
+
 func (l *Line) firstLastCall(lanes federation.Lanes) (first time.Time) {
 	for lane := range lanes.All() {
 		first = earliest(first, l.lastCall(lane))
@@ -144,7 +149,9 @@ func (l *Line) keepHours(now time.Time) {
 	start, wait := l.dialTimes()
 	for lane := range h.called.All() {
 		bit := federation.Lane(lane)
-		if l.settle(l.lastCall(lane), start, reached) && l.madeUp() && !l.rumourHolds(lane) && !awaited.Has(lane) {
+		// All who are here would lose their batch to one failover, so it waits no longer for the few who are away.
+		pressed := reached(l.hardStop(lane).Add(-l.safeRunTime()))
+		if l.settle(l.lastCall(lane), start, reached) && l.madeUp() && !l.rumourHolds(lane) && (pressed || !awaited.Has(lane)) {
 			h.final |= bit
 		}
 		if l.settle(l.lastCall(lane), wait, reached) && l.served() && !l.awaitsSlow(lane, now) {

@@ -44,6 +44,8 @@ type party struct {
 	final    bool // that has passed, and all who asked by then have joined
 	// latecomers says that it is final, and that none of them asked by then.
 	latecomers bool
+	// filling is until when more are likely to join a final batch that time has forced, or zero.
+	filling time.Time
 }
 
 // needed returns the fewest voters with which a batch starts before last call.
@@ -94,6 +96,8 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 		return 0, due
 	case v.latecomers && v.waiting < need && v.reruns == 0 && now.Before(v.closes.Add(-timing.Grace)):
 		return 0, v.closes.Add(-timing.Grace) // they have time to wait for a batch that a dropout will not void
+	case v.waiting < need && now.Before(v.filling):
+		return 0, v.filling // one dropout would void it, and there may be no time for another
 	case v.final:
 		return p.evenShare(v.waiting, full, need), time.Time{}
 	case v.reruns >= need && !now.Before(due) && !v.scattered:

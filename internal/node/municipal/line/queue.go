@@ -103,6 +103,17 @@ func (q *queue) party(lane int) (p party) {
 	return p
 }
 
+// lastJoin returns when the leader got the latest join of those who want a lane.
+func (q *queue) lastJoin(lane int) (joined time.Duration) {
+	q.voters.Scan(func(v *voter) bool {
+		if v.lanes.Has(lane) {
+			joined = max(joined, v.joined)
+		}
+		return true
+	})
+	return joined
+}
+
 // first returns the first n who want any of some lanes.
 func (q *queue) first(lanes federation.Lanes, n int) []*voter {
 	voters := make([]*voter, 0, n)

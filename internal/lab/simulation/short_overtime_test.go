@@ -1,0 +1,69 @@
+package simulation_test
+
+// This file has an office whose hard stop leaves no room for a failover and another run.
+
+import (
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation"
+	"referendum/voter"
+)
+
+func townWithLittleOvertime(t *testing.T) *simulation.Simulation {
+	mixing := townMixing
+	mixing.Overtime = time.Second
+	return newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+		Seed: 1, Mixing: mixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
+		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
+	})})
+}
+
+func vanishesWhenInvited(v *simulation.Voter) {
+	v.Silent, v.Returns, v.Watch = false, time.Hour, func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Invited {
+			v.Vanish()
+		}
+	}
+}
+
+// To hold the run for a dropout would stake all its members on there being no failover.
+func TestAnOfficeWithLittleOvertimeGivesUpNoFinalRun(t *testing.T) {
+	t.Parallel()
+	s := townWithLittleOvertime(t)
+	voters := addFinalBatch(s)
+	vanishesWhenInvited(voters[0])
+	if s.Pass(townLastCall + 1800*time.Millisecond); saved(s) != len(voters)-1 {
+		t.Errorf("%d are saved, and a failover now would outlast the hard stop", saved(s))
+	}
+}
+
+// So would a wait for one before it starts.
+func TestAnOfficeWithLittleOvertimeStartsItsFinalRunWithoutThoseWhoAreAway(t *testing.T) {
+	t.Parallel()
+	s := townWithLittleOvertime(t)
+	voters := addFinalBatch(s)
+	voters[0].Silent, voters[0].Returns = false, time.Hour
+	s.After(townLastCall-100*time.Millisecond, voters[0].Vanish)
+	if s.Pass(townLastCall + 1800*time.Millisecond); saved(s) != len(voters)-1 {
+		t.Errorf("%d are saved, and a failover now would outlast the hard stop", saved(s))
+	}
+}
+
+func TestAnOfficeWithLittleOvertimeStartsNoBareFloorWhileVotersAreJoining(t *testing.T) {
+	t.Parallel()
+	s := townWithLittleOvertime(t)
+	voters, voided := addHonest(s, townMixing.Floor, townLastCall-3*time.Second, townLastCall-time.Second), false
+	for i := range 6 {
+		arriving(s, townLastCall+time.Duration(i+1)*200*time.Millisecond, 20*time.Millisecond)
+	}
+	for _, v := range voters[:5] {
+		vanishesWhenInvited(v)
+	}
+	voters[5].Watch = func(_ *simulation.Voter, p voter.Progress) { voided = voided || p.Stage == voter.Voided }
+	if s.Pass(townLastCall + 3*time.Second); voided || !hasVoted(voters[5]) {
+		t.Errorf("a run was void: %v, and %d are saved", voided, saved(s))
+	}
+}
