@@ -23,6 +23,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The steps for a correction lost a late paper ballot](correction-list-goes-stale.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
 - [Three ways for a correction to pass a roll's record](corrections-past-the-record.md)
+- [A leader that is cut off holds a slow voter until the final batch has gone](cut-off-leader-holds-a-slow-voter.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [A dead replica made a slow voter miss the final batch](dead-replica-before-the-final-batch.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
@@ -39,8 +40,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A failover forgot voters who had left the line](failover-forgets-leavers.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
+- [A leader whose time source ran fast closed the vote while a follower was down](fast-time-source.md)
 - [Receipts and proofs were replaced unseen](files-replaced-unseen.md)
 - [A final run was given up with too little overtime left](final-run-staked-on-short-overtime.md)
+- [With little overtime a final run started too late, or with too few](final-run-starts-too-late.md)
 - [An added door that kept failing let lying latecomers in](flapping-door-lets-liars-in.md)
 - [A line that was back for a moment hid the rest of its outage](flapping-line.md)
 - [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
@@ -72,6 +75,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`list paper` named nobody at an office of 0.7.0](list-paper-empty-at-old-office.md)
 - [Lists of results still disagreed with an office's own](lists-disagree-with-own-results.md)
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
+- [Long keys outlast a slow voter's dial](long-briefing-outlasts-the-dial.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
 - [A neighbour behind the same line ended a silence](neighbour-ends-the-silence.md)
@@ -130,6 +134,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A slow uplink was filled with repeats](slow-uplink.md)
 - [A voter on a slow line who began just before last call was stranded](slow-voter-at-last-call.md)
 - [A slow voter who cannot reach a sound replica misses the final batch](slow-voter-cannot-reach-first-replica.md)
+- [One stale replica of a parent hid a recorded failure from `verify`](stale-replica-hides-failure.md)
 - [A replica called its sound disk old, or did not name the witnesses that it lacked](status-blames-the-wrong-thing.md)
 - [A run of 0.7.0 got another bundle after the upgrade](stored-bundle-judged-anew.md)
 - [A voter was blamed for a door that kept failing](strikes-for-a-failing-door.md)
