@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
@@ -312,6 +313,24 @@ func TestFastTimeSourceDoesNotCarryTheClockAlong(t *testing.T) {
 		}
 		if _, ok := g.node(g.awaitLeader()).Clock(); !ok {
 			t.Fatalf("seed %d: the leader does not know the time", seed)
+		}
+	}
+}
+
+func TestFastTimeSourceDoesNotCarryTheClockAlongWithoutWitnesses(t *testing.T) {
+	known.Bug(t, "fast-clock-without-witnesses", "ahead")
+	g := newGroup(t, 1, 3)
+	g.settle()
+	fast := g.awaitLeader()
+	g.machines[(fast+1)%3].Kill()
+	for _, m := range g.witnesses {
+		m.Kill()
+	}
+	for range 450 {
+		g.machines[fast].Leap(100 * time.Millisecond)
+		g.Run(50 * time.Millisecond)
+		if now, ok := g.node(fast).Clock(); ok && now.Sub(g.Wall()) > 30*time.Second {
+			t.Fatalf("the leader is %v ahead", now.Sub(g.Wall()))
 		}
 	}
 }
