@@ -24,6 +24,8 @@ The leader could keep back its "waiting for other voters" until the log has her.
 
 **A line that gives up in a restart** (*leavers-pass-for-an-outage*) [cannot be told from one that is kept out](bugs/leavers-pass-for-an-outage.md).
 
+**What 6,500 more seeds left** were batches that left one to five voters behind, whom the seal listed: 801446 and 801691 after the voters' network failed, and 710132 and 801985 around an extension. Only 710132 was read. Its voter dropped out of a run that emptied the line long before last call, and nobody else came: *last-few-stranded*.
+
 ## One liar among three replicas
 
 An office has three replicas and goes on with any two, and a waiting voter talks to one of them. Each paragraph says what that rules out, and what is only not built.

@@ -63,6 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
 - [`roll confirm` took a correction after the opening](late-correction.md)
+- [Late answers of the witnesses set an office's time back for good](late-witnesses-set-the-time-back.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
 - [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)

@@ -55,9 +55,9 @@ func TestAnOfficeWithLittleOvertimeStartsItsFinalRunWithoutThoseWhoAreAway(t *te
 func TestAnOfficeWithLittleOvertimeStartsNoBareFloorWhileVotersAreJoining(t *testing.T) {
 	t.Parallel()
 	s := townWithLittleOvertime(t)
-	voters, voided := addHonest(s, townMixing.Floor, townLastCall-3*time.Second, townLastCall-time.Second), false
+	voters, voided := addHonest(s, townMixing.Floor-1, townLastCall-3*time.Second, townLastCall-time.Second), false
 	for i := range 6 {
-		arriving(s, townLastCall+time.Duration(i+1)*200*time.Millisecond, 20*time.Millisecond)
+		arriving(s, townLastCall+time.Duration(i+1)*100*time.Millisecond, 20*time.Millisecond)
 	}
 	for _, v := range voters[:5] {
 		vanishesWhenInvited(v)
@@ -65,5 +65,23 @@ func TestAnOfficeWithLittleOvertimeStartsNoBareFloorWhileVotersAreJoining(t *tes
 	voters[5].Watch = func(_ *simulation.Voter, p voter.Progress) { voided = voided || p.Stage == voter.Voided }
 	if s.Pass(townLastCall + 3*time.Second); voided || !hasVoted(voters[5]) {
 		t.Errorf("a run was void: %v, and %d are saved", voided, saved(s))
+	}
+}
+
+func TestVotersWhoKeepRejoiningDoNotHoldABareFloor(t *testing.T) {
+	t.Parallel()
+	s := townWithLittleOvertime(t)
+	voters := addHonest(s, townMixing.Floor+3, townLastCall-3*time.Second, townLastCall-2*time.Second)
+	for i := range 100 {
+		v := voters[i%3]
+		v.Silent, v.Returns, v.RoundTrip = false, 50*time.Millisecond, 20*time.Millisecond
+		s.After(townLastCall-time.Second+time.Duration(i)*100*time.Millisecond, func() {
+			if !v.Done {
+				v.Reload()
+			}
+		})
+	}
+	if s.Pass(townLastCall + 5*time.Second); saved(s) < townMixing.Floor {
+		t.Errorf("%d are saved", saved(s))
 	}
 }

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -332,6 +333,35 @@ func TestFastTimeSourceDoesNotCarryTheClockAlongWithoutWitnesses(t *testing.T) {
 		if now, ok := g.node(fast).Clock(); ok && now.Sub(g.Wall()) > 30*time.Second {
 			t.Fatalf("the leader is %v ahead", now.Sub(g.Wall()))
 		}
+	}
+}
+
+// Every office has a dead replica and a slow clock.
+func TestLateWitnessesDoNotSetTheClockBackForGood(t *testing.T) {
+	known.Bug(t, "late-witnesses-set-the-time-back", "behind")
+	g := newGroupIn(t, 1, newFederation(2, 3))
+	g.settle()
+	for i, m := range slices.Concat(g.machines, g.witnesses) {
+		if i%3 == 1 {
+			m.Skew = -30 * time.Second
+		}
+	}
+	for step := range 300 {
+		for i, m := range slices.Concat(g.machines, g.witnesses) {
+			if step == 20 && i%3 == 2 {
+				m.Kill()
+			}
+		}
+		for _, m := range g.witnesses {
+			if m.Lag = 0; step >= 50 && step < 150 {
+				m.Lag = 2 * time.Second
+			}
+		}
+		g.Run(100 * time.Millisecond)
+		g.node(0).Clock()
+	}
+	if now, ok := g.node(0).Clock(); ok && g.Wall().Sub(now) > time.Second {
+		t.Errorf("the clock is %v behind", g.Wall().Sub(now))
 	}
 }
 

@@ -97,7 +97,7 @@ func (l *Line) party(lane int, now time.Time) party {
 		p.absent = l.absentExactly(lane)
 	}
 	if stop := l.hardStop(lane); p.final && p.waiting >= l.manifest.Mixing.Floor && p.waiting < l.policy.needed() && stop.Sub(now) < l.safeRunTime() {
-		p.filling = earliest(l.timeOf(l.queue.lastJoin(lane)+timing.Resent), stop.Add(-timing.Slow))
+		p.filling = earliest(l.timeOf(l.queue.nthJoin(lane, l.manifest.Mixing.Floor)+timing.Regather), stop.Add(-timing.Slow))
 	}
 	p.expected = l.calendar.expects(l.firstLastCall(l.hours.opened&^(l.hours.called|l.Box.Closed())), now)
 	l.calendar.gather(&p, l.manifest.Mixing.Patience, now)

@@ -2,6 +2,7 @@ package line
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -103,15 +104,14 @@ func (q *queue) party(lane int) (p party) {
 	return p
 }
 
-// lastJoin returns when the leader got the latest join of those who want a lane.
-func (q *queue) lastJoin(lane int) (joined time.Duration) {
-	q.voters.Scan(func(v *voter) bool {
-		if v.lanes.Has(lane) {
-			joined = max(joined, v.joined)
-		}
-		return true
-	})
-	return joined
+// nthJoin returns since when n of those who want a lane have all been here. There must be so many.
+func (q *queue) nthJoin(lane, n int) time.Duration {
+	var joins []time.Duration
+	for _, v := range q.first(federation.Lane(lane), q.wanting[lane]) {
+		joins = append(joins, v.joined)
+	}
+	slices.Sort(joins)
+	return joins[n-1]
 }
 
 // first returns the first n who want any of some lanes.
