@@ -14,14 +14,6 @@ import (
 // MaxChainSize is the most bytes in a chain of seals, with a batch's range or without.
 const MaxChainSize = 32 << 20
 
-// A Source holds what the offices published.
-type Source interface {
-	Manifest() *federation.Manifest
-	// Read calls read with a Reader of each copy of an office's data in turn,
-	// until one succeeds.
-	Read(ctx context.Context, office int, read func(Reader) error) error
-}
-
 // A Chain is the seals of one referendum from an office up to the district, as
 // far as they are known.
 //
@@ -97,27 +89,24 @@ func (c *Chain) Climb(ctx context.Context, source Source, offices []int) (failur
 	return failure
 }
 
-// ask merges the chain of one office, and reports whether that is current. A replica that is cut off
-// from its peers knows no seal of its own, so it takes a majority to say that there is none.
+// ask merges the chain of one office, and reports whether that is current.
+// It is not if too few replicas have said that the office has no seal.
 func (c *Chain) ask(ctx context.Context, source Source, office int) (current bool, _ error) {
-	m, answers := source.Manifest(), 0
-	err := source.Read(ctx, office, func(r Reader) error {
+	answered := false
+	err := Search(ctx, source, office, func(r Reader) (found bool, _ error) {
 		upper, err := r.Chain(c.Referendum)
 		if err != nil {
-			return err
+			return false, err
 		}
 		c.Merge(upper)
-		if answers++; upper.Seals[0] == nil && !c.Settled(m) && answers < m.Offices[office].Majority() {
-			c.Current = false
-			return ErrNotSealed
-		}
-		current = upper.Current
-		return nil
+		answered, current = true, upper.Current
+		return upper.Seals[0] != nil || c.Settled(source.Manifest()), nil
 	})
-	if answers > 0 {
-		return current, nil
+	if err != nil && answered {
+		c.Current = false
+		return false, nil
 	}
-	return false, err
+	return current, err
 }
 
 // fitting leaves out the upper seals for which an answer has no room. Their offices can be asked.

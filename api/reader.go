@@ -30,6 +30,7 @@ func maxSlotsSize(parent *federation.Office) int {
 type Reader struct {
 	Manifest *federation.Manifest
 	Office   int
+	Replica  int       // whose copy it is; [Search] tells copies apart by this
 	Memo     *sig.Memo // may be nil
 	// Get returns the bytes under a name, which is a path of the API without
 	// Prefix. It fails if there are more than limit. If it cannot get them, its

@@ -173,7 +173,7 @@ func (w onWeb) Read(ctx context.Context, office int, read func(api.Reader) error
 }
 
 func (w onWeb) reader(ctx context.Context, id federation.ReplicaID) api.Reader {
-	return api.Reader{Manifest: w.manifest, Office: id.Office, Memo: w.memo, Get: func(name string, _ int) ([]byte, error) {
+	return api.Reader{Manifest: w.manifest, Office: id.Office, Replica: id.Replica, Memo: w.memo, Get: func(name string, _ int) ([]byte, error) {
 		return w.get(ctx, id, name)
 	}}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,5 +56,32 @@ func TestAStaleReplicaHidesNoFailure(t *testing.T) {
 		if inTurn[0].Empty() || atOnce[0].Empty() {
 			t.Fatal("the slot is called empty")
 		}
+	}
+}
+
+// A patient client asks the one replica that it reaches again and again.
+func TestAReplicaThatIsAskedTwiceIsNoMajority(t *testing.T) {
+	f := federationtest.New(federationtest.Flat(30, 30))
+	n, top := publictest.Start(t, f), f.Manifest.Top
+	const busyRounds = 3
+	var rounds atomic.Int32
+	n.Stop(federation.ReplicaID{Office: top, Replica: 2})
+	n.Wrap(federation.ReplicaID{Office: top, Replica: 1}, func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if rounds.Add(1) <= busyRounds {
+				w.WriteHeader(api.StatusOf(api.ErrBusy))
+			} else {
+				next.ServeHTTP(w, r)
+			}
+		})
+	})
+	client := remote.NewClient(f.Manifest, remote.ClientConfig{Dial: n.Dial, Patience: time.Minute})
+	defer client.Close()
+	chain := api.NewChain(f.Manifest, top, 0)
+	if err := chain.Climb(t.Context(), client, chain.Offices); err != nil || !chain.Current {
+		t.Fatalf("two replicas have no seal, and the chain is not current: %v", err)
+	}
+	if rounds.Load() <= busyRounds {
+		t.Error("the chain is called current on the word of one replica")
 	}
 }

@@ -109,7 +109,7 @@ func (c *Client) ReadEach(ctx context.Context, office int, read func(api.Reader)
 // reader returns a Reader of one replica, which may take up to wait to have
 // what is asked for.
 func (c *Client) reader(ctx context.Context, id federation.ReplicaID, wait time.Duration) api.Reader {
-	return api.Reader{Manifest: c.manifest, Office: id.Office, Memo: c.config.Memo, Get: func(name string, limit int) ([]byte, error) {
+	return api.Reader{Manifest: c.manifest, Office: id.Office, Replica: id.Replica, Memo: c.config.Memo, Get: func(name string, limit int) ([]byte, error) {
 		return c.exchange(ctx, request{to: id, name: name, wait: wait, limit: limit})
 	}}
 }

@@ -12,4 +12,7 @@
 
 **Weighed.** A replica without a leader could call its chain not current. It learns that only after some seconds, and a follower that is merely behind never does.
 
-**Test.** `public.TestAStaleReplicaHidesNoSealAbove`.
+**The first fix counted answers, not replicas.** A model that read it saw that a `remote.Client` with patience asks the one replica that it reaches again, and so makes a majority of it. Neither `verify` nor a replica climbs with such a client, so only other programs could meet this. Now a `Reader` names its replica, and `api.Search` holds the rule, for seals and for recorded failures. The other majorities of `api/remote` and its callers were read, and count each replica once.
+We did not make `Read` pass over a replica that has answered: one that is only behind may have the thing a moment later.
+
+**Tests.** `public.TestAStaleReplicaHidesNoSealAbove`, `remote.TestAReplicaThatIsAskedTwiceIsNoMajority`.

@@ -78,22 +78,17 @@ func (h *Handler) askAbove(a *above) {
 
 // seesFailure reports whether an office that was just asked has recorded a failure on the way, which no seal
 // shows yet. Nobody signs what a slot holds, so the chain cannot pass that on: it sends its readers up to look.
-// One replica may be behind, so it takes a majority to say that there is none.
 func (h *Handler) seesFailure(c *api.Chain) (seen bool) {
 	child := h.config.Signer.ID().Office
 	for i, parent := range c.Offices[:c.Climbed] {
 		if slot, _ := h.manifest.Offices[parent].Slot(child); c.Seals[i] == nil && !c.Settled(h.manifest) {
-			answers := 0
-			_ = h.upward.Read(h.open, parent, func(r api.Reader) error { // a busy office must not be sent every voter
+			_ = api.Search(h.open, h.upward, parent, func(r api.Reader) (found bool, _ error) { // a busy office must not be sent every voter
 				fillings, err := r.Fillings(c.Referendum)
 				if err != nil {
-					return err
+					return false, err
 				}
 				seen = seen || fillings[slot].Declaration != nil
-				if answers++; !seen && answers < h.manifest.Offices[parent].Majority() {
-					return api.ErrNotFound
-				}
-				return nil
+				return seen, nil
 			})
 		}
 		child = parent
