@@ -73,7 +73,7 @@ const (
 	Stall = 1500 * time.Millisecond
 	// Slow is the time for one answer from which a voter would hold up a batch.
 	Slow = time.Second
-	// Slowest is the most that a step waits for one member, but for slack.
+	// Slowest is the most that a step waits for one member, but for slack. One who was too slow before may get twice that.
 	Slowest = 8 * time.Second
 	// StepLimit ends a step, however late all its members are.
 	StepLimit = 2*Slowest + Stall

@@ -14,6 +14,6 @@
 **What is left.** Two devices that want different questions still take the place from each other, and the one that is away at the last run loses the questions that only it wanted. It is listed (`TestASecondDeviceWithFewerQuestionsCostsNoVote`).
 We did not let the device with more questions keep the place: its connection may be dead, and then the live one would miss the batch.
 
-**The thin line is not wholly mended.** A model ran its case twelve times on this release, and the voter was unserved once, on a heavily loaded machine. On 40717fc she was once in three. As before, she was told to stay away for leaving runs unfinished. The cause was not traced, and no fix was tried.
+The thin line took [a second fix](thin-line-loses-its-time.md).
 
 **Tests.** `line/testdata/cut.txt`, `TestOneOfTwoDevicesInTheFinalBatchVotes` and `TestAVoterWhoseAnswerWasLostIsToldTheGathering`.

@@ -49,11 +49,15 @@ func (l *Line) awaitDropped(v *voter, cut bool) {
 	l.await(v, max(wait, timing.Resent+v.pace.RoundTrip, v.rivalBy-l.Host.Now())+timing.Detour(v.pace.RoundTrip))
 }
 
-// thinAnswer returns how long a member's invitation and answer take on the thinnest line that is served.
-func (l *Line) thinAnswer(v *voter) time.Duration {
+// thinExchange returns how long the bytes of a member's invitation and answer take on the thinnest line that is served.
+func (l *Line) thinExchange(b *batch) time.Duration {
 	const bytesASecond = 4000
-	size := shuffle.ExchangeSize(l.manifest, l.Signer.ID().Office, len(v.batch.voters), v.batch.lanes)
-	return min(v.pace.Allowed()+time.Duration(size)*time.Second/bytesASecond, timing.Slowest)
+	return time.Duration(shuffle.ExchangeSize(l.manifest, l.Signer.ID().Office, len(b.voters), b.lanes)) * time.Second / bytesASecond
+}
+
+// thinAnswer returns how long a last run waits for the answer of a member on such a line.
+func (l *Line) thinAnswer(v *voter) time.Duration {
+	return min(v.pace.Allowed()+l.thinExchange(v.batch), timing.Slowest)
 }
 
 // A lastRun is what decides the fate of the last run that a lane has under way, after its last call or with its whole roll.

@@ -18,6 +18,7 @@ const freeStrikes = 2
 type past struct {
 	strikes   int                   // runs left unfinished
 	extra     time.Duration         // the time that it has shown to need for an answer, beyond its pace
+	exchange  time.Duration         // what the bytes of the last run that it was too slow for take on a thin line
 	cut       *cut                  // the last run that it was too slow for, until it is back
 	voids     int                   // runs that it has answered and the office has given up, since it was last served
 	doubts    *federation.ReplicaID // the relay that last called deposits of such a run spoilt
@@ -72,6 +73,7 @@ func (l *Line) strike(v *voter, tooSlow bool) {
 	}
 	if tooSlow {
 		p.cut, p.extra = &cut{v.batch.began, l.now(), v.door}, min(max(2*p.extra, timing.Leeway), timing.Slowest)
+		p.exchange = l.thinExchange(v.batch)
 	}
 	if over := p.strikes - freeStrikes; over > 0 {
 		p.notBefore = l.Host.Now() + min(timing.RetryAfter<<min(over-1, 6), timing.LongWait)
@@ -123,7 +125,13 @@ func (l *Line) remember(v *voter) {
 			l.lateness.seen()
 		}
 	}
-	p.cut, v.pace.Extra = nil, p.extra
+	extra := p.extra
+	if l.unreliable(v) {
+		// Its delay ends each connection, and with it what a late join has shown of its line. So it
+		// is taken to have the thinnest, with a quarter more for the packets' headers and a larger batch.
+		extra = max(extra, min(p.exchange+p.exchange/4, 2*timing.Slowest-v.pace.Allowed()))
+	}
+	p.cut, v.pace.Extra = nil, extra
 	v.rerun, p.rerun = p.rerun, false
 	if p.strikes > 0 {
 		v.since = l.now() // or with one long wait it could start batch after batch early
