@@ -108,7 +108,8 @@ func (r *Replica) Clock() (time.Time, bool) {
 }
 
 // witnessed is what the witnesses' offices say of the time. An office has reached a time if a majority
-// of its clocks has, and is short of it if a majority is. With a replica away and a wrong clock, it may say neither.
+// of its clocks has, and is short of it if a majority is, however late their answers were.
+// With a replica away and a wrong clock, it may say neither.
 type witnessed struct {
 	reached time.Time // the latest that no fewer offices have reached than are short of
 	limit   time.Time // beyond it, more are short than have reached
@@ -119,15 +120,16 @@ type witnessed struct {
 func (r *Replica) witnessedOrigins() (w witnessed) {
 	var lower, upper []time.Time
 	for _, office := range r.panel.offices {
-		var origins []time.Time
+		var origins, latest []time.Time
 		for _, s := range r.panel.panelists {
 			if s.id.Office == office && s.answered && r.host.Now()-s.heardAt <= lately {
-				origins = append(origins, s.origin)
+				origins, latest = append(origins, s.origin), append(latest, s.latest)
 			}
 		}
 		slices.SortFunc(origins, time.Time.Compare)
+		slices.SortFunc(latest, time.Time.Compare)
 		if majority := r.signer.Manifest().Offices[office].Majority(); len(origins) >= majority {
-			lower, upper = append(lower, origins[len(origins)-majority]), append(upper, origins[majority-1])
+			lower, upper = append(lower, origins[len(origins)-majority]), append(upper, latest[majority-1])
 		}
 	}
 	slices.SortFunc(lower, time.Time.Compare)

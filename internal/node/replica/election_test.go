@@ -338,7 +338,6 @@ func TestFastTimeSourceDoesNotCarryTheClockAlongWithoutWitnesses(t *testing.T) {
 
 // Every office has a dead replica and a slow clock.
 func TestLateWitnessesDoNotSetTheClockBackForGood(t *testing.T) {
-	known.Bug(t, "late-witnesses-set-the-time-back", "behind")
 	g := newGroupIn(t, 1, newFederation(2, 3))
 	g.settle()
 	for i, m := range slices.Concat(g.machines, g.witnesses) {
@@ -358,10 +357,9 @@ func TestLateWitnessesDoNotSetTheClockBackForGood(t *testing.T) {
 			}
 		}
 		g.Run(100 * time.Millisecond)
-		g.node(0).Clock()
-	}
-	if now, ok := g.node(0).Clock(); ok && g.Wall().Sub(now) > time.Second {
-		t.Errorf("the clock is %v behind", g.Wall().Sub(now))
+		if now, ok := g.node(0).Clock(); !ok || g.Wall().Sub(now).Abs() > 5*time.Millisecond {
+			t.Fatalf("at step %d the clock is %v behind (%v)", step, g.Wall().Sub(now), ok)
+		}
 	}
 }
 

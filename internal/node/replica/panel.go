@@ -34,6 +34,7 @@ type panelist struct {
 
 	heardAt time.Duration
 	origin  time.Time     // of its clock, by the answer heard then
+	latest  time.Time     // the same, had that answer taken all of the round trip
 	owes    bool          // an answer
 	since   time.Duration // when it began to
 	askedAt time.Duration // when it was last sent anything
@@ -67,12 +68,13 @@ func (r *Replica) answersWithin(limit time.Duration) func(panelist) bool {
 	return func(s panelist) bool { return !s.owes || now-s.since < limit }
 }
 
+// sendWitness ends a message with the steady clock, which the answer echoes.
 func (r *Replica) sendWitness(s *panelist, message []byte) {
 	if !s.owes {
 		s.owes, s.since = true, r.host.Now()
 	}
 	s.askedAt = r.host.Now()
-	r.host.Send(s.id, host.KindWitness, message)
+	r.host.Send(s.id, host.KindWitness, wire.AppendU64(message, uint64(s.askedAt)))
 }
 
 func (r *Replica) ask(s *panelist) { r.sendWitness(s, outsideHeader(kindAsk, r.life)) }
@@ -158,7 +160,7 @@ func (p *panel) learn(n note) {
 }
 
 func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire.Reader) error {
-	p, m, origin := &r.panel, readMemory(in), r.readClock(in)
+	p, m, origin, echo := &r.panel, readMemory(in), r.readClock(in), time.Duration(in.U64())
 	s := p.panelist(from)
 	if s == nil {
 		return errors.New("it is no witness of this office")
@@ -180,6 +182,7 @@ func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire
 	}
 	p.fence = max(p.fence, min(m.fence, p.term))
 	s.heardAt, s.origin, s.owes, s.broken = r.host.Now(), origin, false, false
+	s.latest = origin.Add(max(s.heardAt-echo, 0))
 	if !s.answered {
 		s.answered, s.counted = true, position{term: m.reached.term, index: m.reached.counted}
 		if r.node != nil && !r.noticeRestore() && p.told.term > 0 {

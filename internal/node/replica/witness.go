@@ -28,6 +28,7 @@ type witness struct {
 type asker struct {
 	id   federation.ReplicaID
 	life uint64
+	echo uint64 // its steady clock when it asked
 }
 
 func memoryRecord(office int, m memory) record {
@@ -98,7 +99,7 @@ func (r *Replica) Outside(from federation.ReplicaID, body []byte) {
 		if kind, life := in.U8(), in.U64(); kind == kindMemory {
 			err = r.receiveMemory(from, life, in)
 		} else {
-			err = r.witness.receive(r.signer.Manifest(), asker{from, life}, kind, in)
+			err = r.witness.receive(r.signer.Manifest(), asker{id: from, life: life}, kind, in)
 		}
 		if err != nil {
 			r.host.Log().Warn("dropped a message to or from a witness", "office", from.Office, "replica", from.Replica, "error", err)
@@ -122,6 +123,7 @@ func (w *witness) receive(m *federation.Manifest, from asker, kind int, in *wire
 	case kind != kindAsk:
 		in.Fail("unknown kind %d", kind)
 	}
+	from.echo = in.U64()
 	if err := in.Done(); err != nil {
 		return err
 	}
@@ -174,7 +176,8 @@ func (r *Replica) answerAskers() {
 		w.writing, w.writingCopy = false, false
 		for _, a := range askers {
 			m := memories[slices.Index(w.offices, a.id.Office)]
-			r.host.Send(a.id, host.KindWitness, wire.AppendU64(m.append(outsideHeader(kindMemory, a.life)), uint64(r.host.Wall().UnixMicro())))
+			b := wire.AppendU64(m.append(outsideHeader(kindMemory, a.life)), uint64(r.host.Wall().UnixMicro()))
+			r.host.Send(a.id, host.KindWitness, wire.AppendU64(b, a.echo))
 		}
 	}
 	if len(records) == 0 {
