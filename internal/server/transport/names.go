@@ -31,6 +31,7 @@ type directory struct {
 	mu      sync.Mutex
 	last    map[string][]netip.Addr
 	pending map[string]*lookUp
+	reached map[string]netip.Addr // by the last dial that had a choice, and got through
 }
 
 type lookUp struct {
@@ -42,7 +43,7 @@ type lookUp struct {
 var names = newDirectory(askNameServer)
 
 func newDirectory(ask func(ctx context.Context, host string, skip int) ([]netip.Addr, error)) *directory {
-	return &directory{ask: ask, last: map[string][]netip.Addr{}, pending: map[string]*lookUp{}}
+	return &directory{ask: ask, last: map[string][]netip.Addr{}, pending: map[string]*lookUp{}, reached: map[string]netip.Addr{}}
 }
 
 // LookUp returns the addresses of a host, in the order in which to try them.
@@ -152,13 +153,35 @@ func (d *directory) dialer(dial DialFunc) DialFunc {
 		if len(found) == 1 {
 			return try(ctx, 0)
 		}
+		best := -1
 		for a := range fan.InTurn(ctx, len(found), nextTry, try, func(spare net.Conn) { _ = spare.Close() }) {
 			if a.Err == nil {
+				d.reach(host, found[a.From])
 				return a.Value, nil
-			} else if err == nil {
-				err = a.Err
+			} else if weight := d.weight(host, found[a.From]); weight > best {
+				best, err = weight, a.Err
 			}
 		}
 		return nil, err
 	}
+}
+
+func (d *directory) reach(host string, address netip.Addr) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.reached[host] = address
+}
+
+// weight says how much a failure at one of a host's addresses tells of the host, for [HungUp].
+// IPv6 that has never worked may have no route here, or be refused by a firewall, whatever the host does.
+func (d *directory) weight(host string, address netip.Addr) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case address == d.reached[host]:
+		return 2
+	case address.Is4():
+		return 1
+	}
+	return 0
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,4 +93,40 @@ func TestADialGetsPastASilentAddress(t *testing.T) {
 			t.Error("the connection that came too late stays open")
 		}
 	})
+}
+
+func TestAFailedDialIsJudgedByTheAddressThatWorkedOrElseByIPv4(t *testing.T) {
+	four, six := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")
+	for _, c := range []struct{ worked, telling netip.Addr }{{netip.Addr{}, four}, {four, four}, {six, six}} {
+		for _, found := range [][]netip.Addr{{four, six}, {six, four}} {
+			for _, errs := range [][2]error{{syscall.ECONNREFUSED, syscall.ENETUNREACH}, {syscall.ENETUNREACH, syscall.ECONNREFUSED}} {
+				synctest.Test(t, func(t *testing.T) {
+					d := newDirectory(func(context.Context, string, int) ([]netip.Addr, error) { return found, nil })
+					dialWith := func(answer func(netip.Addr) error) error {
+						_, err := d.dialer(func(_ context.Context, _, address string) (net.Conn, error) {
+							conn, _ := net.Pipe()
+							return conn, answer(netip.MustParseAddrPort(address).Addr())
+						})(t.Context(), "tcp", "north.example:443")
+						return err
+					}
+					_ = dialWith(func(a netip.Addr) error {
+						if a == c.worked {
+							return nil
+						}
+						return errs[1]
+					})
+					err := dialWith(func(a netip.Addr) error {
+						if a == c.telling {
+							time.Sleep(2 * nextTry) // it comes last
+							return errs[0]
+						}
+						return errs[1]
+					})
+					if !errors.Is(err, errs[0]) || HungUp(err) != HungUp(errs[0]) {
+						t.Errorf("of %v, %v has worked and %v says %q, but the dial says %q", found, c.worked, c.telling, errs[0], err)
+					}
+				})
+			}
+		}
+	}
 }
