@@ -261,3 +261,37 @@ func TestAnOrderForPaperIsNeverRefusedAndThenCarriedOut(t *testing.T) {
 		t.Error("a late order is carried out")
 	}
 }
+
+// The extension of the first question is proposed before its closing time, and counts after it.
+// In between, a clerk sends an order for paper that leaves that question out.
+func TestAnOrderForPaperDoesNotSlipInBehindAnExtension(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+		Seed: 1, Mixing: heldFederation.Manifest.Mixing,
+		Offices:   []federationtest.Office{{ID: "M", Parent: "P", Voters: 24}, {ID: "N1", Parent: "P"}, {ID: "N2", Parent: "P"}, {ID: "P"}},
+		Referenda: []federation.DraftReferendum{hours{0, heldCloses}.referendum(0), hours{0, extendedCloses}.referendum(1)},
+	})})
+	c := record.Cancellation{Credential: federation.PublicKeys(s.Federation.Credentials[leaf])[0], Cause: record.Paper}
+	paper := func(lanes federation.Lanes) func(simulation.Node) (bool, error) {
+		order := recordtest.Signed(s.Federation, must.Get(record.NewCancellation(s.Manifest, leaf, c)))
+		order.Dispatch.Open = lanes
+		return func(n simulation.Node) (bool, error) { return n.Order(order) }
+	}
+	passUntil(s, heldCloses-time.Second/2)
+	s.Drop = func(e world.Event) bool {
+		return e.Message == host.KindWitness && e.Machine.Office == leaf && s.Now() < heldCloses+time.Second
+	}
+	for _, m := range s.Offices[leaf] {
+		m.Turn(func() { _, _ = simulation.NodeOn(m).Order(extensionOfM(s).Order) })
+	}
+	passUntil(s, heldCloses+time.Second/10)
+	if order, _ := simulation.NodeOn(s.Leader(leaf)).Extension(leaf, 0); order != nil {
+		t.Fatal("the extension was not held up")
+	}
+	if insist(t, s, leaf, paper(s.Manifest.Offices[leaf].LanesOf(1))) == nil {
+		t.Fatal("the resident has neither a code nor paper for the extended question")
+	}
+	if err := insist(t, s, leaf, paper(s.Manifest.Offices[leaf].Lanes())); err != nil {
+		t.Errorf("paper for both questions is refused: %v", err)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"referendum/internal/node/municipal/line"
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/node/replica"
+	"referendum/merkle"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -33,7 +34,8 @@ type municipal struct {
 	leading   *term
 	line      *line.Line
 	runs      *run.Runner
-	earlySize int // in bytes
+	extending map[merkle.Hash]*record.Order // proposed in this term. Those that still pass the box's check are not applied
+	earlySize int                           // in bytes
 	early     []earlyNote
 
 	ready       bool
@@ -129,7 +131,7 @@ func (m *municipal) Changed(status replica.Status) {
 	}
 	if m.leading != nil && (!status.Leading || status.Term != m.term) {
 		m.leading.over = true
-		m.leading, m.line, m.runs = nil, nil, nil
+		m.leading, m.line, m.runs, m.extending = nil, nil, nil, nil
 	}
 	leader := status.Leader
 	if leader == m.node.id.Replica && !status.Leading {
@@ -153,7 +155,7 @@ func (m *municipal) Changed(status replica.Status) {
 
 func (m *municipal) lead() {
 	n := m.node
-	m.leading = &term{Host: n.host}
+	m.leading, m.extending = &term{Host: n.host}, map[merkle.Hash]*record.Order{}
 	m.outside.forget()
 	m.runs = run.New(run.Config{Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Term: m.term, Far: m.outside.RoundTrip})
 	m.line = line.New(line.Config{

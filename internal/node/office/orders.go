@@ -23,10 +23,30 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	if entry != nil && n.municipal.leading != nil && n.replica.Propose(entry) != nil {
+	if entry == nil || n.municipal.leading == nil || n.municipal.awaitsExtension(order) {
+		return false, nil
+	}
+	if n.replica.Propose(entry) != nil {
 		return false, api.ErrNotReady
 	}
+	if order.Extend != nil {
+		n.municipal.extending[order.Hash()] = order
+	}
 	return false, nil
+}
+
+// awaitsExtension reports whether an order for paper leaves out a question whose extension is on its way into the log.
+// Behind that it would be carried out although every replica refuses it, and leave the resident no vote on the question.
+func (m *municipal) awaitsExtension(order *record.Order) bool {
+	if order.Cancel == nil || order.Dispatch.Open == 0 {
+		return false
+	}
+	for _, e := range m.extending {
+		if m.node.office().LanesOf(e.Extend.Referendum)&^order.Dispatch.Open != 0 && m.box.CheckOrder(e) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // Cancellation implements public.Source.
