@@ -8,10 +8,12 @@ import (
 
 	"referendum/api"
 	"referendum/api/remote"
-	"referendum/federation"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
+
+// leastLook outlasts the client's wait for a silent replica, so the look for an extension hears all that can be reached.
+const leastLook = 10 * time.Second
 
 type declareFailedCmd struct {
 	Office     string `arg:"" help:"The office that failed."`
@@ -37,19 +39,20 @@ func (c *declareFailedCmd) Run(ctx context.Context) error {
 	if complete, err := c.sign(m, &d.Document); !complete {
 		return err
 	}
-	return c.submit(ctx, m, d)
-}
-
-func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d *record.Declaration) error {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
 	client := remote.NewClient(m, remote.ClientConfig{Official: true, Patience: c.Timeout / 2})
 	defer client.Close()
-	office := &m.Offices[d.Office]
-	parent := m.Offices[office.Parent].ID
-	if err := checkNotExtended(ctx, client, d, min(c.Timeout/4, 2*time.Second)); err != nil {
+	return c.submit(ctx, client, d)
+}
+
+func (c *declareFailedCmd) submit(ctx context.Context, client *remote.Client, d *record.Declaration) error {
+	if err := checkNotExtended(ctx, client, d, max(c.Timeout, leastLook)); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	m := client.Manifest()
+	office := &m.Offices[d.Office]
+	parent := m.Offices[office.Parent].ID
 	filling, err := setup.SubmitDeclaration(ctx, m, client, d)
 	switch {
 	case errors.Is(err, api.ErrRefused):

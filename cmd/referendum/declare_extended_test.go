@@ -1,9 +1,15 @@
 package main
 
 import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
 	"testing"
 	"time"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -51,5 +57,25 @@ func TestATownsExtensionHoldsUpTheDeclarationOfItsProvince(t *testing.T) {
 	n.Offices[0].Change(func() { n.Offices[0].Extended = recordtest.Signed(f, order) })
 	if checkNotExtended(t.Context(), n.Client(), recordtest.Failed(f, 0, 1, "No word").Declaration, time.Minute) == nil {
 		t.Error("a province can be recorded as failed while its town is open")
+	}
+}
+
+func TestAnExtensionIsHeardOnASlowLineWhateverTheTimeout(t *testing.T) {
+	spec := federationtest.Flat(30, 30)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now()}}
+	f := federationtest.New(spec)
+	n := publictest.Start(t, f)
+	order := must.Get(record.NewExtension(f.Manifest, 0, record.Extension{Closes: time.Now().Add(time.Hour), Reason: "Snow"}))
+	n.Offices[0].Change(func() { n.Offices[0].Extended = recordtest.Signed(f, order) })
+	top := n.Offices[f.Manifest.Top]
+	top.Change(func() { top.OnDeclare = func([]byte) error { return api.ErrRefused } })
+	client := remote.NewClient(f.Manifest, remote.ClientConfig{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		time.Sleep(500 * time.Millisecond)
+		return n.Dial(ctx, network, address)
+	}})
+	defer client.Close()
+	c := declareFailedCmd{errand: errand{Timeout: 400 * time.Millisecond}}
+	if err := c.submit(t.Context(), client, recordtest.Failed(f, 0, 0, "No word").Declaration); !strings.Contains(fmt.Sprint(err), "is open until") {
+		t.Errorf("got %v", err)
 	}
 }
