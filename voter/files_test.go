@@ -98,6 +98,15 @@ func someReceipts() []byte {
 	return voter.EncodeReceipts(lanvale.Manifest, []voter.Result{{Receipt: receipt}, {}, {Receipt: receipt}})
 }
 
+func TestNoLostCharacterHidesAReceipt(t *testing.T) {
+	file := someReceipts()
+	for i := range file {
+		if got, err := voter.OpenReceipts(lanvale.Manifest, append(file[:i:i], file[i+1:]...)); err == nil && len(got) != 2 {
+			t.Fatalf("without byte %d, the file passes with %d receipts", i, len(got))
+		}
+	}
+}
+
 func TestReceiptsFile(t *testing.T) {
 	file := someReceipts()
 	mailed := append([]byte("My receipts:\r\n"), bytes.ReplaceAll(file, []byte("\n"), []byte("\r\n"))...)

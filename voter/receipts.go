@@ -69,9 +69,9 @@ func OpenReceipts(m *federation.Manifest, file []byte) ([]*record.Receipt, error
 		return nil, fmt.Errorf("%w: the file is too large", ErrReceipt)
 	}
 	// Decode skips a damaged block, and a voter must not take the rest for all.
-	begun := blocksBegun(file)
+	blocks := countBlocks(file)
 	if block, _ := pem.Decode(file); block != nil && block.Type == lockedBlock {
-		if begun > 1 {
+		if blocks > 1 {
 			return nil, errSeveralFiles
 		}
 		if err := checkBlock(m, block, lockedBlock); err != nil {
@@ -87,13 +87,16 @@ func OpenReceipts(m *federation.Manifest, file []byte) ([]*record.Receipt, error
 		}
 		receipts = append(receipts, receipt)
 	}
-	if len(receipts) == 0 || len(receipts) != begun {
+	if len(receipts) == 0 || len(receipts) != blocks {
 		return nil, fmt.Errorf("%w: the file is damaged, or holds something else", ErrReceipt)
 	}
 	return receipts, nil
 }
 
-func blocksBegun(file []byte) int { return bytes.Count(file, []byte("-----BEGIN ")) }
+// countBlocks also counts a block of which only the first or the last line is whole.
+func countBlocks(file []byte) int {
+	return max(bytes.Count(file, []byte("-----BEGIN ")), bytes.Count(file, []byte("-----END ")))
+}
 
 func openReceipt(m *federation.Manifest, block *pem.Block) (*record.Receipt, error) {
 	if err := checkBlock(m, block, receiptBlock); err != nil {
@@ -136,7 +139,7 @@ func (c *Config) UnlockReceipts(locked []byte) ([]byte, error) {
 	if block == nil || block.Headers["Version"] != "1" {
 		return nil, fmt.Errorf("%w: it is not a locked file of version 1", ErrReceipt)
 	}
-	if blocksBegun(locked) > 1 {
+	if countBlocks(locked) > 1 {
 		return nil, errSeveralFiles
 	}
 	file, err := c.Cipher(purposeReceiptsKey).Open(nil, nil, block.Bytes, nil)
