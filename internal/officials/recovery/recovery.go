@@ -18,6 +18,7 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/federation"
+	"referendum/internal/base/pause"
 	"referendum/record"
 )
 
@@ -110,16 +111,28 @@ func (c *Case) Recover(ctx context.Context, client *remote.Client, backup federa
 	if err != nil {
 		return nil, err
 	}
-	for {
-		if err := client.Recover(ctx, c.Closing.Office, c.Closing.Referendum, share); err != nil {
-			return nil, fmt.Errorf("the office did not take the share: %w", err)
-		}
-		waiting, cancel := context.WithTimeout(ctx, resubmitEvery)
-		seal, err := client.WaitSeal(waiting, c.Closing.Office, c.Closing.Referendum)
-		if cancel(); err == nil {
-			return seal, nil
-		} else if ctx.Err() != nil {
-			return nil, fmt.Errorf("the office has the share, and has not sealed yet; `referendum monitor` says what it waits for: %w", err)
-		}
+	return handOver(ctx, client, c.Closing.Office, c.Closing.Referendum, share)
+}
+
+// handOver sends a share again and again, beside one wait for the seal, which a slow line may need whole.
+func handOver(ctx context.Context, client *remote.Client, office, referendum int, share []byte) (*record.SignedSeal, error) {
+	if err := client.Recover(ctx, office, referendum, share); err != nil && (ctx.Err() != nil || api.Passing(err)) {
+		return nil, fmt.Errorf("it is not known whether the office has the share, and it is safe to run this again: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("the office did not take the share: %w", err)
 	}
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sender.Go(func() {
+		for pause.For(ctx, resubmitEvery) == nil {
+			_ = client.Recover(ctx, office, referendum, share) // only the seal tells how it went
+		}
+	})
+	seal, err := client.WaitSeal(ctx, office, referendum)
+	if err != nil {
+		return nil, fmt.Errorf("the office took the share, and has shown no seal yet; `referendum monitor` says what it waits for: %w", err)
+	}
+	return seal, nil
 }

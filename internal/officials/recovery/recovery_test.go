@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -87,5 +88,33 @@ func TestNothingIsDecryptedDuringAnExtension(t *testing.T) {
 		if cancel(); !strings.Contains(fmt.Sprint(err), "nothing was decrypted") {
 			t.Errorf("with the order at office %d: %v", knows, err)
 		}
+	}
+}
+
+func TestASealIsAwaitedOnASlowLine(t *testing.T) {
+	spec := federationtest.Flat(30, 30, 30, 30)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now().Add(-time.Minute)}}
+	f := federationtest.New(spec)
+	n, keys := publictest.Start(t, f), recordtest.KeySet(f, 0)
+	n.Offices[0].Change(func() { n.Offices[0].Referenda[0].Seal = recordtest.Sealed(f, 0, 0, 12, 8, 0).Seal })
+	for replica := range f.Manifest.Offices[0].Replicas {
+		n.Wrap(federation.ReplicaID{Replica: replica}, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodGet { // a share is taken at once
+					time.Sleep(1200 * time.Millisecond)
+					next.ServeHTTP(w, r)
+				}
+			})
+		})
+	}
+	found := recovery.Case{Keys: keys, Closing: recordtest.Warrant(f, keys, record.Closing{Size: 21, Saved: 20, Sum: elgamal.EmptySum(4)}).Closing}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := found.Recover(ctx, n.Client(), f.Secrets[keys.Dealer()][0]); err != nil {
+		t.Error(err)
+	}
+	n.StopOffice(0)
+	if _, err := found.Recover(ctx, n.Client(), f.Secrets[keys.Dealer()][0]); !strings.Contains(fmt.Sprint(err), "not known") {
+		t.Errorf("with no answer: %v", err)
 	}
 }
