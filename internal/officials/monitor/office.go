@@ -144,6 +144,9 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 	return o
 }
 
+// Heard reports whether any replica gave its status.
+func (o *Office) Heard() bool { return o.heard }
+
 // leads reports whether a replica that is named as the leader does not itself say that it cannot work.
 func leads(answers []answer, leader int) bool {
 	return leader >= 0 && (leader >= len(answers) || answers[leader].Err != nil || answers[leader].Ready)

@@ -23,8 +23,9 @@ import (
 const (
 	// askAtOnce is high enough that hundreds of silent replicas add one
 	// askTimeout to a round, and stays well below the usual limit of 1,024 files.
-	askAtOnce  = 256
-	askTimeout = 4 * time.Second
+	askAtOnce = 256
+	// askTimeout is the silence that a remote.Client allows, so nobody is called down whom other commands reach.
+	askTimeout = 5 * time.Second
 	// tryRelays is how long a replica needs to find out which relays it reaches.
 	tryRelays = time.Second
 )

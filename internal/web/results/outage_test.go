@@ -132,3 +132,30 @@ func TestALateSealIsNotCountedBecauseItsProvinceIsDown(t *testing.T) {
 		t.Errorf("%+v", top.Beneath[i])
 	}
 }
+
+// A farTown is sound, and its statuses take a while.
+type farTown struct {
+	*town
+	takes time.Duration
+}
+
+func (o farTown) Status(ctx context.Context, id federation.ReplicaID) (api.Status, error) {
+	select {
+	case <-time.After(o.takes):
+		return o.town.Status(ctx, id)
+	case <-ctx.Done():
+		return api.Status{}, api.ErrUnreachable
+	}
+}
+
+func TestATownOnASlowLineIsNotSaidToBeStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, spec := &town{closes: time.Now().Add(2 * time.Hour)}, federationtest.Tree(100, 1)
+		spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now().Add(time.Hour)}}
+		o.m = federationtest.New(spec).Manifest
+		far := farTown{o, 4500 * time.Millisecond}
+		wantWords(t, must.Get(results.NewReader(far).Read(t.Context(), 0, 1, results.Alone)), "!cannot take votes")
+		wantWords(t, must.Get(results.NewReader(far).Patient().Read(t.Context(), 0, 1, results.Alone)), "!cannot take votes", "It was extended here")
+		time.Sleep(time.Hour) // so that nothing is watched any more
+	})
+}

@@ -72,7 +72,7 @@ func NewReader(source Source) *Reader {
 
 // Patient makes a new Reader wait as long as its source does. A page cannot, but a command on a slow line must.
 func (r *Reader) Patient() *Reader {
-	r.seals.limit, r.fillings.limit = logTimeout, logTimeout
+	r.seals.limit, r.fillings.limit, r.glances.limit = logTimeout, logTimeout, logTimeout
 	return r
 }
 

@@ -109,7 +109,8 @@ func (r *Reader) noteStanding(a *Area, o *monitor.Office, referendum int, result
 		a.ExtendedUntil = hours.Closes
 	}
 	a.hoursKnown = a.hoursKnown || hours.Heard || hours.Closed
-	a.Stopped = o.Health == monitor.Down && a.State == NotSealed && result.at.Before(hours.Closes)
+	// An office that says "not sealed" has answered, so a glance that heard nobody shows only a slow line.
+	a.Stopped = o.Health == monitor.Down && o.Heard() && a.State == NotSealed && result.at.Before(hours.Closes)
 	if said := o.Says(result.Referendum.ID); said != nil {
 		for _, holder := range r.m.Holders(o.Index) {
 			if listed := &r.m.Offices[holder]; slices.Contains(said.Holders, listed.ID) {
