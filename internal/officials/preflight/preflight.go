@@ -55,7 +55,9 @@ type check struct {
 // Run checks some offices, with the relays, holders and parents that they depend on.
 func Run(ctx context.Context, m *federation.Manifest, offices []int, ask api.Ask) ([]Problem, error) {
 	c := &check{m: m, answers: askAll(ctx, involved(m, offices), ask)}
-	c.askAgain(ctx, ask)
+	// A status tells of pings that were sent before it, however long ago, and sends new ones. So the first counts for nothing.
+	c.askAgain(ctx, ask, func(a api.Reading) bool { return a.Err == nil })
+	c.askAgain(ctx, ask, unsure)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -156,17 +158,21 @@ func inParallel[T any](ids map[federation.ReplicaID]bool, ask func(federation.Re
 	return answers
 }
 
-// askAgain gives a second chance to replicas that miss a link or a confirmation. An idle replica
-// tries its links only when it is asked how it is, and knows a moment later.
-func (c *check) askAgain(ctx context.Context, ask api.Ask) {
-	unsure := make(map[federation.ReplicaID]bool)
+// unsure reports whether a replica misses a link or a confirmation, which may be on its way.
+func unsure(a api.Reading) bool {
+	return a.Peers.Short() || a.Relays.Short() || a.Holders.Short() || a.Parent.Short() || keysProblem(a.Keys) != ""
+}
+
+// askAgain replaces some answers, once their replicas have had time to try their links.
+func (c *check) askAgain(ctx context.Context, ask api.Ask, which func(api.Reading) bool) {
+	again := make(map[federation.ReplicaID]bool)
 	for id, a := range c.answers {
-		if a.Peers.Short() || a.Relays.Short() || a.Holders.Short() || a.Parent.Short() || keysProblem(a.Keys) != "" {
-			unsure[id] = true
+		if which(a) {
+			again[id] = true
 		}
 	}
-	if len(unsure) > 0 && pause.For(ctx, linkPause) == nil {
-		maps.Copy(c.answers, askAll(ctx, unsure, ask))
+	if len(again) > 0 && pause.For(ctx, linkPause) == nil {
+		maps.Copy(c.answers, askAll(ctx, again, ask))
 	}
 }
 

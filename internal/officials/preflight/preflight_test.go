@@ -27,7 +27,7 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 	spec.Offices[0].Doors = 1
 	m := federationtest.New(spec).Manifest
 	type status = api.Status
-	var asked atomic.Int32
+	var asked, pinged atomic.Int32
 	for name, c := range map[string]struct {
 		replica string
 		spoil   func(*status) // nil: it does not answer
@@ -49,6 +49,7 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 		"no leader":       {"M0/1", func(s *status) { s.Leader = -1 }, []Topic{Peers}},
 		"links missing":   {"M0/1", func(s *status) { s.Peers.Reachable, s.Relays.Reachable = 1, 2 }, []Topic{Peers, Relays}},
 		"links come late": {"M0/1", func(s *status) { s.Peers.Reachable = int(asked.Add(1)) }, nil},
+		"links just lost": {"M0/1", func(s *status) { s.Relays.Reachable = 3 / int(pinged.Add(1)) }, []Topic{Relays}},
 		"a token issued":  {"M0/1", func(s *status) { s.Referenda[0].TokensIssued = 30 }, []Topic{Box}},
 		"sealed already":  {"M0/1", func(s *status) { s.Referenda[0].Phase = api.Sealed }, []Topic{Box}},
 	} {
