@@ -85,3 +85,21 @@ func TestVotersWhoKeepRejoiningDoNotHoldABareFloor(t *testing.T) {
 		t.Errorf("%d are saved", saved(s))
 	}
 }
+
+func TestVotersWhoKeepRejoiningDoNotHoldAFloorThatNeedsOneOfThem(t *testing.T) {
+	t.Parallel()
+	s := townWithLittleOvertime(t)
+	voters := addHonest(s, townMixing.Floor+2, townLastCall-3*time.Second, townLastCall-2*time.Second)
+	for i := range 60 {
+		v := voters[i%3]
+		v.Silent, v.Returns, v.RoundTrip = false, 50*time.Millisecond, 20*time.Millisecond
+		s.After(townLastCall-time.Second+time.Duration(i)*200*time.Millisecond, func() {
+			if !v.Done {
+				v.Reload()
+			}
+		})
+	}
+	if s.Pass(townLastCall + 5*time.Second); saved(s) < townMixing.Floor-1 {
+		t.Errorf("%d are saved", saved(s))
+	}
+}

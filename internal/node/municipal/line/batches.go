@@ -27,6 +27,9 @@ func (l *Line) startBatches(now time.Time) {
 			return
 		}
 		l.start(next.voters, next.lanes, now)
+		for lane := range next.lanes.All() {
+			l.hours.filled[lane] = time.Time{}
+		}
 	}
 }
 
@@ -97,7 +100,8 @@ func (l *Line) party(lane int, now time.Time) party {
 		p.absent = l.absentExactly(lane)
 	}
 	if stop := l.hardStop(lane); p.final && p.waiting >= l.manifest.Mixing.Floor && p.waiting < l.policy.needed() && stop.Sub(now) < l.safeRunTime() {
-		p.filling = earliest(l.timeOf(l.queue.nthJoin(lane, l.manifest.Mixing.Floor)+timing.Regather), stop.Add(-timing.Slow))
+		l.hours.filled[lane] = earliest(l.hours.filled[lane], l.timeOf(l.queue.nthJoin(lane, l.manifest.Mixing.Floor)))
+		p.filling = earliest(l.hours.filled[lane].Add(timing.Regather), stop.Add(-timing.Slow))
 	}
 	p.expected = l.calendar.expects(l.firstLastCall(l.hours.opened&^(l.hours.called|l.Box.Closed())), now)
 	l.calendar.gather(&p, l.manifest.Mixing.Patience, now)

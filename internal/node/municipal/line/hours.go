@@ -29,6 +29,9 @@ type hours struct {
 	amended  bool             // the line has yet to be swept after an order
 	closing  federation.Lanes // their close has been proposed
 
+	// filled is when a final batch that lacks its margin first had its floor, since the lane's last run. No rejoin renews it.
+	filled [federation.MaxLanes]time.Time
+
 	calls  []sharedCall    // as the log has them
 	logged ballotbox.Clock // as last proposed
 
