@@ -100,3 +100,40 @@ func TestAMemberWhoseDoorDiesIsAwaitedPastAnotherDeadOne(t *testing.T) {
 		})
 	}
 }
+
+// The door goes on beating, so its voters notice nothing. It has answered all that the leader asked about last call.
+func TestMembersWhoseDoorIsCutOffInTheFinalRerunAreServed(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{sec / 10, sec / 5, sec / 4, sec / 2} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			s := newTownOf(t, 3)
+			town, invitations := s.Offices[leaf], 0
+			far := arriving(s, townLastCall-6*sec, roundTrip)
+			arriving(s, townLastCall-6*sec, roundTrip)
+			for _, v := range addHonest(s, 38, townLastCall-9*sec, townLastCall-8*sec) {
+				v.RoundTrip = sec / 100
+			}
+			arriving(s, townLastCall-sec/2, 1300*time.Millisecond)
+			s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+				if v.Number <= far.Number+1 {
+					return sideDoor(session, 1)
+				}
+				return session
+			}
+			s.Voters[2].Watch = func(_ *simulation.Voter, p voter.Progress) {
+				if p.Stage != voter.Invited {
+					return
+				}
+				if invitations++; invitations == 2 {
+					for _, peer := range []*world.Machine{town[0], town[2]} {
+						s.After(20*sec, s.Cut(town[1], peer))
+						s.After(20*sec, s.Cut(peer, town[1]))
+					}
+				}
+			}
+			if expectSaved(t, s, s.Voters); invitations < 2 {
+				t.Error("the final run was not repeated")
+			}
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
 )
 
@@ -13,6 +14,9 @@ type absence struct {
 	*voter
 	until     time.Duration
 	restarted bool // it was told to join again, through no fault of its own
+
+	asked  time.Duration // when its door was asked for a sign of life, or zero
+	sooner time.Duration // what until becomes if that comes promptly
 }
 
 // await keeps the final batch and the close waiting for a voter, for no longer than d or its reload.
@@ -22,7 +26,27 @@ func (l *Line) await(v *voter, d time.Duration) {
 
 // awaitRejoin is await for one who has been told to join again. It may have every ballot to make anew.
 func (l *Line) awaitRejoin(v *voter) {
-	l.awaited[v.index] = absence{v, l.Host.Now() + v.pace.Allowed() + timing.Slowest, true}
+	l.awaited[v.index] = absence{voter: v, until: l.Host.Now() + v.pace.Allowed() + timing.Slowest, restarted: true}
+}
+
+// doubtDoor prolongs the wait for a voter whose door may be cut off, unless that door answers. Such
+// a door goes on beating, so the voter's way back begins only when it lets go.
+func (l *Line) doubtDoor(v *voter) {
+	a, now := l.awaited[v.index], l.Host.Now()
+	a.asked, a.sooner = now, a.until
+	a.until = max(a.until, now+timing.Unheard+timing.Reach+timing.Detour(v.pace.RoundTrip))
+	l.awaited[v.index] = a
+	l.Outbox.Add(v.door, door.Note{Kind: door.Report})
+}
+
+// trustDoor takes that answer. One that is late may come from a door that has just let its voters go.
+func (l *Line) trustDoor(at int) {
+	for index, a := range l.awaited {
+		if a.door == at && a.asked != 0 && l.Host.Now()-a.asked < timing.Slow {
+			a.asked, a.until = 0, a.sooner
+			l.awaited[index] = a
+		}
+	}
 }
 
 // awaits returns the lanes for which somebody is awaited. It makes sure of a Flush when that changes.

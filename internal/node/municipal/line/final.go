@@ -47,6 +47,9 @@ func (l *Line) awaitDropped(v *voter, cut bool) {
 		wait = v.batch.began + max(notices+time.Duration(dead)*timing.Stagger+timing.Reach, l.thinAnswer(v)) - now
 	}
 	l.await(v, max(wait, timing.Resent+v.pace.RoundTrip, v.rivalBy-l.Host.Now())+timing.Detour(v.pace.RoundTrip))
+	if cut || v.orphaned {
+		l.doubtDoor(v)
+	}
 }
 
 // thinExchange returns how long the bytes of a member's invitation and answer take on the thinnest line that is served.

@@ -68,6 +68,7 @@ func (l *Line) Note(from int, note door.Note) {
 		l.hours.dialling = l.Host.Now()
 	case door.Troubled:
 		l.hearTrouble(from, note.Body)
+		l.trustDoor(from)
 	case door.Probe:
 		l.Outbox.Add(from, door.Note{Kind: door.Echo, Body: note.Body})
 	case door.Confirmed:
