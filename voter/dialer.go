@@ -56,6 +56,7 @@ type call struct {
 	replica  int
 	dialled  time.Duration
 	deadline time.Duration // to be given up at this time, unless it speaks
+	excused  bool          // it has had more time for a standstill, and not spoken since
 	briefed  bool          // it began with an enquiry, which has been answered
 }
 
@@ -218,6 +219,15 @@ func (d *dialer) patience() time.Duration {
 
 // renew gives a dial on which a frame has come the time for its next.
 func (c *call) renew(now time.Duration) { c.deadline = max(c.deadline, now+timing.LeastDial) }
+
+// catchUp gives each connection time to be read, after this device has stood still.
+func (d *dialer) catchUp(now time.Duration) {
+	for _, c := range d.calls {
+		if !c.excused {
+			c.deadline, c.excused = max(c.deadline, now+timing.CatchUp), true
+		}
+	}
+}
 
 // overdue returns a connection that has been silent for too long, or nil.
 func (d *dialer) overdue(now time.Duration) *call {

@@ -169,6 +169,7 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 		}
 	}
 	patience := timing.Silence(s.now-c.dialled)<<min(s.silences, 5) + timing.Allowance(s.reach)
+	c.excused = false
 	c.deadline = s.now + min(patience, max(timing.MostSilence, min(s.dialer.searched(s.now), timing.DialLimit)))
 	if kind == protocol.KindTicket {
 		s.dialer.joined = true
@@ -188,6 +189,9 @@ func (s *Session) Closed(now time.Duration, link Link, cause error) []Effect {
 
 // Timer says that the time of the last SetTimer has come.
 func (s *Session) Timer(now time.Duration) []Effect {
+	if late := now - s.timer; late >= timing.Standstill && late < timing.DialLimit { // after a longer one the door has hung up
+		s.dialer.catchUp(now)
+	}
 	s.now, s.timer = now, never
 	s.dialer.allowForQueue(now, s.config.household())
 	for c := s.dialer.overdue(now); c != nil; c = s.dialer.overdue(now) {

@@ -40,6 +40,10 @@ const (
 	// Unheard is how long a door keeps a voter while its leader sends it nothing. The
 	// door may be the one that is cut off, and others may be closing the vote.
 	Unheard = QueuedEvery + time.Second
+	// A voter, door or leader whose timer is Standstill late has stood still itself. It gives nobody
+	// up for CatchUp, since what it has missed may be waiting unread, and the others may have stood still too.
+	Standstill = time.Second
+	CatchUp    = 750 * time.Millisecond
 	// RetryAfter is the wait that a temporary refusal asks for.
 	RetryAfter = time.Second
 )

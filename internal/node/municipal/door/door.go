@@ -45,7 +45,8 @@ type Door struct {
 	byConn   map[host.Conn]*guest
 	byStay   map[Stay]*guest
 	lastStay Stay
-	ticking  bool
+	tickAt   time.Duration // when the next tick is due, or zero
+	caughtUp time.Duration // when it has, after a standstill
 
 	post
 	watch
@@ -112,15 +113,22 @@ func (d *Door) Follow(leader int, term uint64) {
 func (d *Door) Connected(conn host.Conn, opening host.Opening) {
 	g := &guest{conn: conn, accepted: opening.Accepted, held: opening.Held, briefed: opening.Briefed, asked: opening.Accepted, expect: protocol.KindJoin, unanswered: never}
 	d.guests, d.byConn[conn] = append(d.guests, g), g
-	if !d.ticking {
-		d.ticking = true
-		d.Host.After(timing.Tick, d.tick)
+	if d.tickAt == 0 {
+		d.tickIn(timing.Tick)
 	}
+}
+
+func (d *Door) tickIn(wait time.Duration) {
+	d.tickAt = d.Host.Now() + wait
+	d.Host.After(wait, d.tick)
 }
 
 // tick sends the beats, and turns away those whom the door cannot serve.
 func (d *Door) tick() {
 	now, next := d.Host.Now(), timing.Tick
+	if now-d.tickAt >= timing.Standstill && d.tickAt >= d.caughtUp {
+		d.caughtUp = now + timing.CatchUp
+	}
 	d.guests = slices.DeleteFunc(d.guests, func(g *guest) bool { return g.gone })
 	for _, g := range d.guests {
 		switch {
@@ -131,8 +139,7 @@ func (d *Door) tick() {
 			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
 		case g.undated && d.knowsTime():
 			d.restart(g, nil)
-		case g.undated && now-g.joined >= timing.Unheard, g.stay != 0 && now-max(d.heard, g.joined) >= timing.Unheard,
-			now-g.unanswered >= timing.Unheard:
+		case now >= d.caughtUp && d.unheard(g, now):
 			d.cutOff()
 			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
 		case now >= g.beatDue():
@@ -142,9 +149,15 @@ func (d *Door) tick() {
 		}
 	}
 	d.sendProbe()
-	if d.ticking = len(d.guests) > 0; d.ticking {
-		d.Host.After(max(next, timing.DoorLook), d.tick)
+	if d.tickAt = 0; len(d.guests) > 0 {
+		d.tickIn(max(next, timing.DoorLook))
 	}
+}
+
+// unheard reports whether the leader has left a guest without a word for too long.
+func (d *Door) unheard(g *guest, now time.Duration) bool {
+	return g.undated && now-g.joined >= timing.Unheard || g.stay != 0 && now-max(d.heard, g.joined) >= timing.Unheard ||
+		now-g.unanswered >= timing.Unheard
 }
 
 // Shut sends all voters to other doors.

@@ -161,7 +161,7 @@ func TestAConnectionThatSendsNoJoinGetsNoBeatAndIsClosed(t *testing.T) {
 	p.expectFrames(conn)
 	p.world.Run(2 * timing.Tick)
 	p.expectRefusal(conn, protocol.TimedOut)
-	if p.world.Run(time.Second); p.ticking || len(p.guests)+len(p.byConn)+len(p.byStay) > 0 {
+	if p.world.Run(time.Second); p.tickAt != 0 || len(p.guests)+len(p.byConn)+len(p.byStay) > 0 {
 		t.Error("the empty door keeps something")
 	}
 }

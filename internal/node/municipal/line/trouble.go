@@ -25,6 +25,7 @@ type troubles struct {
 	detoured time.Duration                        // when those who were at a door that failed, or dialling it, have joined
 	asked    time.Duration                        // when the doors were last asked to report
 	flushed  time.Duration                        // when the last turn ended
+	caughtUp time.Duration                        // when it has, after a standstill
 	broken   [federation.MaxServers]time.Duration // until when each link counts as just broken
 }
 
@@ -145,8 +146,12 @@ func (l *Line) watch() {
 // noticeStall takes a late timer to show that this process stood still for so long that
 // its voters have turned away.
 func (l *Line) noticeStall() {
-	if l.stopWake != nil && l.Host.Now()-l.wakeAt >= timing.Regather {
-		l.disturb(l.troubles.flushed)
+	t, now := &l.troubles, l.Host.Now()
+	if l.stopWake == nil || now-l.wakeAt < timing.Regather {
+		return
+	}
+	if l.disturb(t.flushed); now-l.wakeAt >= timing.Standstill && l.wakeAt >= t.caughtUp {
+		t.caughtUp = now + timing.CatchUp
 	}
 }
 
@@ -192,7 +197,11 @@ func (l *Line) cutOff(since time.Duration) {
 		return
 	}
 	refusal := protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}
-	if voters := l.connectedVoters(); len(voters) > 0 {
+	switch voters := l.connectedVoters(); {
+	case len(voters) == 0:
+	case l.Host.Now() < l.troubles.caughtUp: // it may yet hear one, so they keep their connections
+		l.endStay(door.Restart, nil, voters...)
+	default:
 		l.endStay(door.Dismiss, refusal.Frame(l.Signer), voters...)
 	}
 }
