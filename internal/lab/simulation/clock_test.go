@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
 )
 
@@ -77,4 +79,26 @@ func TestAFastTimeSourceCostsNoVoteWhileAReplicaIsDown(t *testing.T) {
 	voters := addHonest(s, 60, 35*time.Second, 40*time.Second)
 	s.Run(closes + time.Minute)
 	expectSaved(t, s, voters)
+}
+
+func TestALeaderWhoseClocksHaveJustLeaptSaysNothingIsClosed(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 600, 70*time.Second)
+	addHonest(s, 200, 4*time.Second, 6*time.Second)
+	for _, m := range s.Offices[leaf] {
+		m.Lag = 100 * time.Millisecond
+	}
+	closed := 0
+	s.Tap(func(e world.Event) {
+		if framed(world.FrameOut, protocol.KindRefusal)(e) {
+			if must.Get(protocol.CheckRefusal(s.Manifest, leaf, e.Body[1:], s.Memo)).Code == protocol.Closed {
+				closed++
+			}
+		}
+	})
+	s.Pass(5 * time.Second)
+	s.Leader(leaf).Leap(time.Hour)
+	if s.Pass(10 * time.Second); closed > 0 {
+		t.Errorf("%d voters were told that the vote has closed", closed)
+	}
 }

@@ -16,7 +16,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 		asked: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), waited: a.Waited, joined: l.Host.Now(), since: l.now().Add(-a.Waited),
 		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)}, page: a.Page, shared: a.Shared,
 	}
-	if !l.timed { // its own clock must neither open a lane nor let a latecomer in
+	if !l.timed || l.pastLastCall() && l.timeIsOld() { // its own clock must neither open a lane nor let a latecomer in
 		l.stays[at] = v
 		l.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter})
 		return

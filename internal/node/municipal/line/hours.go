@@ -94,6 +94,12 @@ func (l *Line) firstLastCall(lanes federation.Lanes) (first time.Time) {
 	return first
 }
 
+// pastLastCall reports whether an open lane is.
+func (l *Line) pastLastCall() bool {
+	open := l.office.Lanes() &^ l.Box.Closed()
+	return open != 0 && !l.firstLastCall(open).After(l.now())
+}
+
 // logClock keeps in the log what a restart must not undo: the opening.
 func (l *Line) logClock() {
 	h := &l.hours
@@ -116,8 +122,7 @@ func (l *Line) keepTime(now time.Time) {
 	h.called, h.overdue, h.stopped = 0, 0, 0
 	for lane := range (l.office.Lanes() &^ l.Box.Closed()).All() {
 		bit := federation.Lane(lane)
-		// An opening is for good, and a time that was agreed long ago may have leapt with this machine's clocks.
-		if l.reached(l.opens(lane), now) && l.Host.Now()-l.offsetAt < timing.LeaderSilence {
+		if l.reached(l.opens(lane), now) && !l.timeIsOld() { // an opening is for good
 			h.opened |= bit
 		}
 		if !l.reached(l.lastCall(lane), now) {

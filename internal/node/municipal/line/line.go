@@ -140,6 +140,9 @@ func (l *Line) clock() (now time.Time, agreed bool) {
 	return l.offset.Add(steady), agreed
 }
 
+// timeIsOld reports whether the time was agreed so long ago that it may have leapt with this machine's clocks.
+func (l *Line) timeIsOld() bool { return l.Host.Now()-l.offsetAt >= timing.LeaderSilence }
+
 // Flush ends a turn, by starting whatever the turn has made due.
 func (l *Line) Flush() {
 	l.watch()

@@ -193,7 +193,7 @@ func (l *Line) LinkDown(peer federation.ReplicaID) {
 // has passed it sends its voters away, since the others may have a new leader who will close.
 func (l *Line) cutOff(since time.Duration) {
 	l.disturb(since)
-	if l.firstLastCall(l.office.Lanes()&^l.Box.Closed()).After(l.now()) || l.Box.Closed() == l.office.Lanes() {
+	if !l.pastLastCall() {
 		return
 	}
 	refusal := protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}
