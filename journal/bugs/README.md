@@ -14,6 +14,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A blackout went unseen if a door failed with it](blackout-with-a-dead-door.md)
 - [A browser that was ended, or discarded a tab, lost its waiting vote](browser-lost-waiting-vote.md)
 - [Voters who went home passed for an outage](called-off-gathering.md)
+- [`check` passed a town that had just lost its uplink](check-believes-old-pings.md)
 - [`check` passed what it had not checked](check-passes-what-it-did-not-check.md)
 - [Clerks' commands did not pass an overloaded office's gate](clerks-held-at-the-gate.md)
 - [A replica whose clock had fallen to 1970 never joined](clock-at-1970.md)
@@ -23,8 +24,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The steps for a correction lost a late paper ballot](correction-list-goes-stale.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
 - [Three ways for a correction to pass a roll's record](corrections-past-the-record.md)
+- [A follower that was cut off in a late final run stranded its voters](cut-off-follower-in-the-rerun.md)
 - [A leader that is cut off holds a slow voter until the final batch has gone](cut-off-leader-holds-a-slow-voter.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
+- [`verify` skipped a receipt whose first line was damaged](damaged-receipt-is-skipped.md)
 - [A dead replica made a slow voter miss the final batch](dead-replica-before-the-final-batch.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
@@ -59,6 +62,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A housemate's Cast at last call cost those in line their votes](housemate-ends-my-join.md)
 - [After a full disk, `init` refused its own half-made directory](init-cannot-be-repeated.md)
 - [An interrupted `cancel` left residents with no ballot](interrupted-cancel.md)
+- [A name's IPv6 address hid that an office had hung up](ipv6-name-hides-a-hang-up.md)
 - [A join without keys was refused as malformed](keyless-join-was-malformed.md)
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
@@ -69,6 +73,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
 - [A leader whose time source leapt ahead closed its town's vote](leap-of-one-time-source.md)
+- [A leader whose clocks had just leapt said that voting had closed](leapt-leader-says-closed.md)
 - [A line that leaves during a restart passes for an outage](leavers-pass-for-an-outage.md)
 - [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
 - [Two limits before a join were not the documented ones](limits-before-the-join.md)
@@ -99,6 +104,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Without CAP_NET_ADMIN, an overloaded office served little](overload-without-the-capability.md)
 - [The page said what it did not know, and kept a choice on the screen](page-said-what-it-did-not-know.md)
 - [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
+- [An order for paper slipped in behind an extension](paper-behind-an-extension.md)
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
 - [A cancellation was refused, and then carried out](paper-refused-then-done.md)
 - [An audit of a part passed without its parent](part-audit-passes.md)
@@ -112,7 +118,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Readers of a seal shut voters out](readers-hold-the-close.md)
 - [Replicas answered before they had caught up](ready-before-catching-up.md)
 - [A city with many paper voters never got its record](record-never-finishes.md)
+- [On a slow line, `recover` denied that the office had taken its share](recover-denies-its-own-success.md)
 - [`recover` failed when the holders were off](recover-times-out.md)
+- [Voters who kept rejoining held a final batch whose floor needed one of them](rejoins-hold-a-bare-floor.md)
 - [A reload just before last call cost the final batch](reload-at-last-call.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
 - [A replica had to be restarted by hand, or could not be stopped](replica-needs-an-operator.md)
@@ -120,6 +128,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An office could make up a batch from its own reserve](reserve-as-company.md)
 - [A restored office went on without saved ballots](restored-office-goes-on.md)
 - [A `roll.served` from a backup allowed a correction that undid cancellations](restored-record-of-a-roll.md)
+- [On a slow line, `results` said that a sound office could not take votes](results-call-a-sound-office-stopped.md)
 - [A witness office that came back is not counted](returned-witness-office.md)
 - [A witness that came back was not counted](returned-witness.md)
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
@@ -132,10 +141,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
+- [On a slow line, `declare-failed` recorded an open town as failed](slow-official-fails-an-open-town.md)
 - [A slow uplink was filled with repeats](slow-uplink.md)
 - [A voter on a slow line who began just before last call was stranded](slow-voter-at-last-call.md)
 - [A slow voter who cannot reach a sound replica misses the final batch](slow-voter-cannot-reach-first-replica.md)
 - [One stale replica of a parent hid a recorded failure from `verify`](stale-replica-hides-failure.md)
+- [After a standstill of a few seconds, everyone gave everyone up](standstill-sends-everyone-away.md)
 - [A replica called its sound disk old, or did not name the witnesses that it lacked](status-blames-the-wrong-thing.md)
 - [A run of 0.7.0 got another bundle after the upgrade](stored-bundle-judged-anew.md)
 - [A voter was blamed for a door that kept failing](strikes-for-a-failing-door.md)
@@ -143,6 +154,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
 - [Five tests failed now and then on a busy machine](tests-that-failed-under-load.md)
 - [The wrong one of two twins gave way, or both did](the-wrong-twin-gives-way.md)
+- [A voter on a thin line lost her extra time with her connection](thin-line-loses-its-time.md)
 - [After a silence, a voter never dialled one of three replicas again](third-replica-never-dialled.md)
 - [Two replicas exchanged tickets without end](tickets-without-end.md)
 - ["Try again" dropped the receipts on the screen](try-again-dropped-receipts.md)

@@ -3,7 +3,7 @@
 **Found by** CI, in the scenario `checks/shared`. A model traced it.
 
 **How it showed.** 42% of the voters were served, against a floor of 95, and 32 who were punctual were in no count. The simulated voters of that scenario, and of another that ran beside it, were both 3.3 s late. So the whole machine had probably stood still.
-With every process stopped for 3.7 s, the same scenario served 86 to 99% in six runs, and five of them missed the floor. We never saw a run as bad as CI's, nor a voter in no count.
+With every process stopped for 3.7 s, the same scenario served 86 to 99% in six runs on a busy machine, and four of them missed the floor. We never saw a run as bad as CI's, nor a voter in no count.
 
 **Causes.**
 
@@ -16,6 +16,17 @@ With every process stopped for 3.7 s, the same scenario served 86 to 99% in six 
 Ballots are now made beforehand from 600 for each core, which on 32 cores is about the old number. The scenario, its seed, its cores and its floor are the same, and so is all that a replica is sent. Its peak is now 5.0 cores.
 
 With both, RESULT. With the second alone, one of two runs missed the floor.
+
+These runs alternated on a quiet AMD EPYC, each on six cores. There the old code kept the floor too. The stop came 16 s after the opening, and those runs had no `--watch`.
+
+| code | stop | `service_s` p99 | `total_s` | replicas' CPU, ms a voter |
+| --- | --- | --- | --- | --- |
+| before | none | 7.1, 7.5, 7.1 | 17.9, 17.5, 17.7 | 16.7, 17.8, 15.7 |
+| after | none | 8.8, 7.2, 6.5 | 18.2, 17.6, 17.5 | 16.5, 17.0, 16.3 |
+| before | 3.7 s | 12.4, 27.5, 11.7 | 28.7, 29.3, 28.6 | 15.6, 22.5, 14.1 |
+| after | 3.7 s | 7.4, 7.7, 8.2 | 25.2, 25.3, 25.5 | 14.5, 15.4, 14.6 |
+
+"Before" is c91aff6d. "After" is 47c2b985, which has a dozen other fixes too. One of its stopped runs stranded 34 voters, and the seals listed them.
 
 **Cost.** After a standstill of its own, a party is up to 0.75 s later to leave a peer that is really gone. A door that is paused and cut off together can so keep a voter for 3.75 s, where a close allows 3 s and the voter's way to another door. Most scenarios open 3 to 9 s later.
 
