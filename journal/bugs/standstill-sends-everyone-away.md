@@ -3,7 +3,7 @@
 **Found by** CI, in the scenario `checks/shared`. A model traced it.
 
 **How it showed.** 42% of the voters were served, against a floor of 95, and 32 who were punctual were in no count. The simulated voters of that scenario, and of another that ran beside it, were both 3.3 s late. So the whole machine had probably stood still.
-With every process stopped for 3.7 s, the same scenario served 86 to 99% in six runs on a busy machine, and four of them missed the floor. We never saw a run as bad as CI's, nor a voter in no count.
+With every process stopped for 3.7 s, the same scenario served 86 to 99% in six runs on a busy machine, and three of them missed the floor. We never saw a run as bad as CI's, nor a voter in no count.
 
 **Causes.**
 

@@ -48,7 +48,7 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 		"not ready":       {"M0/1", func(s *status) { s.Ready = false }, []Topic{Peers}},
 		"no leader":       {"M0/1", func(s *status) { s.Leader = -1 }, []Topic{Peers}},
 		"links missing":   {"M0/1", func(s *status) { s.Peers.Reachable, s.Relays.Reachable = 1, 2 }, []Topic{Peers, Relays}},
-		"links come late": {"M0/1", func(s *status) { s.Peers.Reachable = int(asked.Add(1)) }, nil},
+		"links come late": {"M0/1", func(s *status) { s.Peers.Reachable = int(asked.Add(1)) - 1 }, nil},
 		"links just lost": {"M0/1", func(s *status) { s.Relays.Reachable = 3 / int(pinged.Add(1)) }, []Topic{Relays}},
 		"a token issued":  {"M0/1", func(s *status) { s.Referenda[0].TokensIssued = 30 }, []Topic{Box}},
 		"sealed already":  {"M0/1", func(s *status) { s.Referenda[0].Phase = api.Sealed }, []Topic{Box}},
