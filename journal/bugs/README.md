@@ -175,4 +175,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A voter who stumbled in the run of a whole roll was stranded](whole-roll-has-no-second-chance.md)
 - [The run of a whole roll spent a question that some had yet to answer](whole-roll-spends-a-question-not-asked.md)
 - [An entry was lost with the one witness office that knew of it](witness-office-restored-too.md)
+- [A woken leader that was cut off had a slow voter join it again](woken-leader-recalls-a-slow-voter.md)
 - [The office believed the wrong voters about an outage](word-of-a-lull.md)

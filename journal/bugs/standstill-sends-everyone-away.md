@@ -11,7 +11,7 @@ With every process stopped for 3.7 s, the same scenario served 86 to 99% in six 
 2. The scenario had no room for that. It used 5.8 of its 6 cores at the peak, where 0.7.0 used 4.7. The fixes of this release write five times as many entries, each with its witnesses. Once the cores were full, dials ran out, and were made again, until the hard stop.
 3. Two fifths of the simulated voters' work was making ballots, for which real phones have their own processors. A rehearsal does that [before the vote](../generator.md), but did so only from 20,000 ballots up, however few its cores. This one has 16,000.
 
-**Fix.** A voter, door or leader whose own timer is a second late gives nobody up for 0.75 s. Such a leader has its voters join again on the connections that they have. A voter does so once for each silence, so a tab whose timers are always late still leaves a dead door. The time is made up at the close as before.
+**Fix.** A voter, door or leader whose own timer is a second late gives nobody up for 0.75 s. Such a leader has its voters join again on the connections that they have, [unless they are far](woken-leader-recalls-a-slow-voter.md). A voter does so once for each silence, so a tab whose timers are always late still leaves a dead door. The time is made up at the close as before.
 
 Ballots are now made beforehand from 600 for each core, which on 32 cores is about the old number. The scenario, its seed, its cores and its floor are the same, and so is all that a replica is sent. Its peak is now 5.0 cores.
 

@@ -87,3 +87,20 @@ func TestAVoterWhoStoodStillSoonGivesUpADeadDoor(t *testing.T) {
 		t.Errorf("only %d of %d voters have left it", len(gaveUp), len(s.Voters))
 	}
 }
+
+func TestAWokenLeaderThatIsCutOffHoldsNoSlowVoter(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{sec / 3, 2 * sec / 3, sec, 6 * sec / 5} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			s := newTownOf(t, 3)
+			town := s.Offices[leaf]
+			for _, v := range addHonest(s, 40, townLastCall-9*sec, townLastCall-8*sec) {
+				v.RoundTrip = sec / 100
+			}
+			fetchesKeys(s, arriving(s, townLastCall-4*roundTrip-sec/3, roundTrip))
+			s.After(townLastCall-1300*time.Millisecond, func() { cutApart(s, town[:1], town[1:], 20*sec) })
+			s.After(townLastCall-sec/10, func() { s.After(5*sec/4, town[0].Pause()) })
+			expectSaved(t, s, s.Voters)
+		})
+	}
+}

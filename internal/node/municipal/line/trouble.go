@@ -196,12 +196,12 @@ func (l *Line) cutOff(since time.Duration) {
 	if !l.pastLastCall() {
 		return
 	}
+	if l.Host.Now() < l.troubles.caughtUp {
+		// It may yet hear one, so those keep their connections whom a new join, of two round trips, does not hold for long.
+		l.endStay(door.Restart, nil, slices.DeleteFunc(l.connectedVoters(), func(v *voter) bool { return 2*v.pace.RoundTrip > timing.CatchUp })...)
+	}
 	refusal := protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}
-	switch voters := l.connectedVoters(); {
-	case len(voters) == 0:
-	case l.Host.Now() < l.troubles.caughtUp: // it may yet hear one, so they keep their connections
-		l.endStay(door.Restart, nil, voters...)
-	default:
+	if voters := l.connectedVoters(); len(voters) > 0 {
 		l.endStay(door.Dismiss, refusal.Frame(l.Signer), voters...)
 	}
 }
