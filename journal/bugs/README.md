@@ -145,6 +145,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A slow uplink was filled with repeats](slow-uplink.md)
 - [A voter on a slow line who began just before last call was stranded](slow-voter-at-last-call.md)
 - [A slow voter who cannot reach a sound replica misses the final batch](slow-voter-cannot-reach-first-replica.md)
+- [A split vote after an outage left an office without a leader for two seconds](split-vote-after-an-outage.md)
 - [One stale replica of a parent hid a recorded failure from `verify`](stale-replica-hides-failure.md)
 - [After a standstill of a few seconds, everyone gave everyone up](standstill-sends-everyone-away.md)
 - [A replica called its sound disk old, or did not name the witnesses that it lacked](status-blames-the-wrong-thing.md)

@@ -61,6 +61,10 @@ func (r *Replica) noteRole() {
 		r.setAlarm(timing.VoteWait, r.awaitVotes)
 	case now.term != was.term || was.state == raft.StateLeader:
 		r.setAlarm(r.jitter(timing.VoteWait+backOff(2*timing.CampaignRetry, e.tries, 5)), r.wake)
+	case was.state == raft.StateCandidate && now.state == raft.StateFollower:
+		// A majority has said no, so the campaigns that nobody heard are no reason to wait long.
+		e.tries = 0
+		r.setAlarm(r.jitter(timing.VoteWait), r.wake)
 	}
 }
 

@@ -385,3 +385,19 @@ func TestSlowWitnessesDoNotHoldTheClockBack(t *testing.T) {
 		}
 	}
 }
+
+// After many campaigns that nobody heard, all three stand at the same moment, and refuse each other.
+func TestASplitVoteAfterAnOutageIsSoonRepeated(t *testing.T) {
+	for seed := range uint64(20) {
+		g := newGroup(t, seed, 3)
+		g.settle()
+		g.After(8*time.Second, g.cutOff(0, 1, 2))
+		g.After(8*time.Second, g.cutOff(1, 2))
+		g.Run(7 * time.Second)
+		for _, m := range g.machines {
+			g.After(1100*time.Millisecond, m.Pause())
+		}
+		g.Run(1100 * time.Millisecond)
+		g.await("a leader", time.Second, func() bool { return g.leader() != replica.NoLeader })
+	}
+}
