@@ -8,8 +8,9 @@
 Two followers stood together, and the old leader, whose log was longer, refused both. All waited 1.5 s or more. With only that cut, on real processes, 2 of 12 recoveries took 1.7 s.
 
 **Fix.** A candidate whom a majority has refused knows that its links work, and starts its count anew. The longest of 14 such recoveries then took 0.6 s.
+The scenario served 69 to 93% in 28 runs.
 
-RESULT
+**What is left.** Its faults still come when the town has a leader, so any other slow election would fail it too.
 
 **Wrong guess.** We suspected the latest two changes to the final batch, and ran the scenario without each. What set the bad runs apart was the time of their faults.
 

@@ -14,8 +14,9 @@ With every process stopped for 3.7 s, the same scenario served 86 to 99% in six 
 **Fix.** A voter, door or leader whose own timer is a second late gives nobody up for 0.75 s. Such a leader has its voters join again on the connections that they have, [unless they are far](woken-leader-recalls-a-slow-voter.md). A voter does so once for each silence, so a tab whose timers are always late still leaves a dead door. The time is made up at the close as before.
 
 Ballots are now made beforehand from 600 for each core, which on 32 cores is about the old number. The scenario, its seed, its cores and its floor are the same, and so is all that a replica is sent. Its peak is now 5.0 cores.
+Another model read that change. It found the checks as strict, but the conditions easier, in some 26 scenarios: replicas are less often short of processor, and are some seconds older at the opening.
 
-With both, RESULT. With the second alone, one of two runs missed the floor.
+With both, three runs with a stop 13, 16 and 19 s after the opening each served over 99%. Ten with earlier forms of the fix, and stops from 7 to 37 s, all kept the floor. With the second alone, one of two runs missed the floor.
 
 These runs alternated on a quiet AMD EPYC, each on six cores. There the old code kept the floor too. The stop came 16 s after the opening, and those runs had no `--watch`.
 
