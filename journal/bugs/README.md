@@ -120,6 +120,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A city with many paper voters never got its record](record-never-finishes.md)
 - [On a slow line, `recover` denied that the office had taken its share](recover-denies-its-own-success.md)
 - [`recover` failed when the holders were off](recover-times-out.md)
+- [A refused candidate unseated winner after winner](refused-candidate-unseats-the-winner.md)
 - [Voters who kept rejoining held a final batch whose floor needed one of them](rejoins-hold-a-bare-floor.md)
 - [A reload just before last call cost the final batch](reload-at-last-call.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)

@@ -7,7 +7,7 @@
 **Cause.** The wait after a failed election doubles with each campaign, for the sake of slow links. Campaigns that nobody heard counted too, so after a cut of 4 s it was at its longest. Their requests then came all at once.
 Two followers stood together, and the old leader, whose log was longer, refused both. All waited 1.5 s or more. With only that cut, on real processes, 2 of 12 recoveries took 1.7 s.
 
-**Fix.** A candidate whom a majority has refused knows that its links work, and starts its count anew. The longest of 14 such recoveries then took 0.6 s.
+**Fix.** A candidate whom a majority has [promptly](refused-candidate-unseats-the-winner.md) refused knows that its links work, and starts its count anew. The longest of 14 such recoveries then took 0.6 s.
 The scenario served 69 to 93% in 28 runs.
 
 **What is left.** Its faults still come when the town has a leader, so any other slow election would fail it too.

@@ -21,6 +21,8 @@ type election struct {
 	heardAt   time.Duration // from the leader
 	excused   bool          // this silence has been put down to a stall once
 	tries     int           // campaigns since there was a leader
+	refused   bool          // one of them has lost a vote
+	stoodAt   time.Duration // in the last
 	canvass   *pb.Message   // the last request for a pre-vote that came while there was a leader
 	beatEarly bool          // the leader has sent an extra heartbeat since its last
 }
@@ -51,19 +53,21 @@ func (r *Replica) noteRole() {
 	case now == was:
 	case now.leader != NoLeader:
 		r.host.Log().Info("the office has a leader", "leader", now.leader, "term", now.term)
-		e.tries, r.doubtful = 0, false
+		e.tries, e.refused, r.doubtful = 0, false, false
 		if now.state == raft.StateLeader {
 			r.startPace()
 		} else {
 			r.setAlarm(r.silence(now.leader), r.wake)
 		}
 	case now.state == raft.StateCandidate: // it must show its voters that it waits, before they give up
+		e.stoodAt = r.host.Now()
 		r.setAlarm(timing.VoteWait, r.awaitVotes)
 	case now.term != was.term || was.state == raft.StateLeader:
 		r.setAlarm(r.jitter(timing.VoteWait+backOff(2*timing.CampaignRetry, e.tries, 5)), r.wake)
-	case was.state == raft.StateCandidate && now.state == raft.StateFollower:
-		// A majority has said no, so the campaigns that nobody heard are no reason to wait long.
-		e.tries = 0
+	case was.state == raft.StateCandidate && now.state == raft.StateFollower && !e.refused && r.host.Now()-e.stoodAt < timing.VoteWait/2:
+		// A majority has promptly said no, so the campaigns that nobody heard are no reason to wait long.
+		// Over slow links, or more than once, that would unseat winners who are waiting for far witnesses.
+		e.tries, e.refused = 0, true
 		r.setAlarm(r.jitter(timing.VoteWait), r.wake)
 	}
 }

@@ -401,3 +401,22 @@ func TestASplitVoteAfterAnOutageIsSoonRepeated(t *testing.T) {
 		g.await("a leader", time.Second, func() bool { return g.leader() != replica.NoLeader })
 	}
 }
+
+func TestRefusedCandidatesLetAWinnerReachFarWitnesses(t *testing.T) {
+	for seed := range uint64(20) {
+		g := newGroup(t, seed, 5)
+		g.settle()
+		for _, m := range g.machines {
+			m.Lag = 100 * time.Millisecond
+		}
+		for _, m := range g.witnesses {
+			m.Lag = 400 * time.Millisecond
+		}
+		g.Run(3 * time.Second)
+		for i := range 4 {
+			g.After(8*time.Second, g.cutOff(i, []int{1, 2, 3, 4}[i:]...))
+		}
+		g.Run(8 * time.Second)
+		g.await("a leader", 10*time.Second, func() bool { return g.leader() != replica.NoLeader })
+	}
+}
