@@ -53,6 +53,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
 - [A correction that was given up moved the deadline for the next](given-up-correction.md)
+- [A restarted replica gave a head start to a peer that could not win](head-start-for-a-loser.md)
 - [A hidden tab dialled once a minute, and missed the close](hidden-tab-misses-the-close.md)
 - [A holder that was not ready hid its record](holder-hides-its-record.md)
 - [Honest voters were cut from run after run](honest-voters-cut.md)

@@ -23,6 +23,7 @@ type election struct {
 	tries     int           // campaigns since there was a leader
 	refused   bool          // one of them has lost a vote
 	stoodAt   time.Duration // in the last
+	headStart bool          // it has just started, and lets lower numbers campaign first
 	canvass   *pb.Message   // the last request for a pre-vote that came while there was a leader
 	beatEarly bool          // the leader has sent an extra heartbeat since its last
 }
@@ -40,7 +41,7 @@ func (r *Replica) role() role {
 
 // awaitFirstLeader gives replica 0 a head start, since voters try it first.
 func (r *Replica) awaitFirstLeader() {
-	r.election.role = r.role()
+	r.election.role, r.election.headStart = r.role(), true
 	r.setAlarm(time.Duration(r.id.Replica)*timing.HeadStart, r.wake)
 }
 
@@ -48,7 +49,7 @@ func (r *Replica) awaitFirstLeader() {
 func (r *Replica) noteRole() {
 	e := &r.election
 	was, now := e.role, r.role()
-	e.role = now
+	e.role, e.headStart = now, e.headStart && now == was
 	switch {
 	case now == was:
 	case now.leader != NoLeader:
@@ -208,6 +209,10 @@ func (r *Replica) noteCanvass(from int, m *pb.Message) bool {
 			r.giveUpLeader(from)
 			return false
 		}
+	case e.headStart && m.GetIndex() < r.log.history.last().index && m.GetLogTerm() <= r.log.history.last().term:
+		// The peer lacks entries, so this replica will refuse it, and may be the only one that can win.
+		e.headStart = false
+		r.setAlarm(timing.CampaignGap, r.wake)
 	case now.state == raft.StatePreCandidate && e.tries <= politeTries && from > r.id.Replica:
 		// Two equals who each encouraged the other would split the vote.
 		theirs := position{term: m.GetLogTerm(), index: m.GetIndex()}

@@ -420,3 +420,15 @@ func TestRefusedCandidatesLetAWinnerReachFarWitnesses(t *testing.T) {
 		g.await("a leader", 10*time.Second, func() bool { return g.leader() != replica.NoLeader })
 	}
 }
+
+func TestTheOnlyReplicaThatCanWinGivesNoHeadStart(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	mend := g.cutOff(1, 0, 2)
+	g.commit("a")
+	mend()
+	g.machines[0].Kill()
+	g.machines[2].Kill()
+	g.machines[2].Start()
+	g.await("a leader", 900*time.Millisecond, func() bool { return g.leader() == 2 })
+}
