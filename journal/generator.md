@@ -25,7 +25,7 @@ and its agreement with the office's gateway key, and all of one voter's pads sha
 
 **The stock.** A process of voters fetches the offices' keys, which are dealt when the replicas start, and makes each voter's drafts until the first one signs in. Each voter has its own, of about
 1 kB each. A shared pool would run dry at the close, which is the worst moment. Drafts for a third run, or for a dropout's return, are still made when they are needed.
-On one machine a rehearsal of 600 ballots or more for each core opens later for this, `rush.json` by half a minute on 32 cores. On several, the voters use whatever time `--start` leaves.
+On one machine a rehearsal of over 20,000 ballots opens later for this, `rush.json` by half a minute on 32 cores. On several, the voters use whatever time `--start` leaves.
 **The work is moved, not saved:** the report's CPU for each voter still includes it. A simulated program, which is charged no times, now joins sooner by its drafts' millisecond or two.
 
 ## What failed

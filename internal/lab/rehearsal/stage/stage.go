@@ -130,22 +130,22 @@ func (s *Stage) standAlone(ctx context.Context) error {
 }
 
 // stockTime is how long the simulated voters get to make their ballots before the vote.
-// A crowd that is small for the machine gets none, and makes them as it comes.
+// A small crowd gets none, and makes them as it comes.
 func (s *Stage) stockTime() time.Duration {
 	const (
 		perBallot = 2500 * time.Microsecond // of one core, for its two drafts; a busy one takes 1.5 ms
 		forKeys   = 2 * time.Second
-		few       = 600 // for each core
+		few       = 20_000
 		longest   = time.Minute
 	)
 	ballots := 0
 	for office, arrivals := range s.Plan.Schedule {
 		ballots += len(arrivals) * len(s.Scenario.Offices[office].Referenda)
 	}
-	if ballots /= runtime.GOMAXPROCS(0); ballots < few {
+	if ballots < few {
 		return 0
 	}
-	return min(forKeys+perBallot*time.Duration(ballots), longest)
+	return min(forKeys+perBallot*time.Duration(ballots/runtime.GOMAXPROCS(0)), longest)
 }
 
 func (s *Stage) startBy(ctx context.Context, ready time.Time) error {
