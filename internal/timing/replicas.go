@@ -69,6 +69,8 @@ const (
 	LeaveOutWitness = 2 * time.Second
 	// IdleWitnesses is how often an idle leader calls its witnesses, to leave out an office that has gone.
 	IdleWitnesses = 30 * time.Second
+	// Unwitnessed is how long an entry that nobody waits for may go without a note.
+	Unwitnessed = 10 * time.Second
 	// Once a follower has been silent for PeerDoubt, the leader calls its witnesses. It writes a list only if enough have answered in that time.
 	PeerDoubt = time.Second
 )

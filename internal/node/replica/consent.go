@@ -180,7 +180,9 @@ func (r *Replica) lacksWitnessed() bool { return r.log.history.last().compare(r.
 
 func (r *Replica) settleEntries() {
 	t := &r.consent
-	r.noteMajority(r.inTerm(t.synced[r.id.Replica]))
+	if !r.noteCanWait() {
+		r.noteMajority(r.inTerm(t.synced[r.id.Replica]))
+	}
 	if all := slices.Min(t.synced); r.excused() {
 		t.firm = max(t.firm, all)
 	} else if all > t.firm {

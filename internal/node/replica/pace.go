@@ -15,6 +15,22 @@ type pace struct {
 	proposedAt time.Duration // the last entry, or the start of the term
 	brisk      bool
 	tickAt     time.Duration // when Raft's next heartbeat is due
+
+	unhurried uint64        // entries that were proposed so since the last note
+	noteBy    time.Duration // when the witnesses are to hear of them
+}
+
+func (r *Replica) putOffNote() {
+	if r.pace.unhurried++; r.pace.unhurried == 1 {
+		r.pace.noteBy = r.host.Now() + timing.Unwitnessed
+	}
+}
+
+// noteCanWait reports whether every entry beyond the last note is unhurried, and none is overdue.
+func (r *Replica) noteCanWait() bool {
+	p, told := &r.pace, r.panel.told
+	return p.unhurried > 0 && told.term == r.consent.term && told.index+p.unhurried == r.log.history.last().index &&
+		r.host.Now() < p.noteBy && !r.missesPeer()
 }
 
 func (r *Replica) startPace() {

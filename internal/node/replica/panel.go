@@ -98,7 +98,7 @@ func (r *Replica) askWitnesses() {
 
 // tellWitnesses sends a note that goes further than the last.
 func (r *Replica) tellWitnesses(n note) {
-	r.panel.told = n
+	r.panel.told, r.pace.unhurried = n, 0
 	r.panel.learn(n)
 	r.remindWitnesses()
 }

@@ -258,7 +258,13 @@ func (r *Replica) HasApplied() bool { return r.applied > 0 }
 
 // Propose appends an entry to the leader's log. It is never forwarded, so it is
 // committed in Status().Term or not at all. Nobody may change data afterwards.
-func (r *Replica) Propose(data []byte) (err error) {
+func (r *Replica) Propose(data []byte) error { return r.propose(data, false) }
+
+// ProposeUnhurried is Propose for an entry that only the next leader needs. The followers sync it at once, so
+// a failover keeps it. It counts along with the next other entry, or after [timing.Unwitnessed].
+func (r *Replica) ProposeUnhurried(data []byte) error { return r.propose(data, true) }
+
+func (r *Replica) propose(data []byte, unhurried bool) (err error) {
 	if !r.status.Leading || r.err != nil || r.role().term != r.status.Term || r.role().state != raft.StateLeader {
 		return ErrNotLeader
 	}
@@ -269,11 +275,14 @@ func (r *Replica) Propose(data []byte) (err error) {
 		return ErrEntryKind
 	}
 	r.guard(func() {
-		if r.node.Propose(data) != nil {
+		switch {
+		case r.node.Propose(data) != nil:
 			err = ErrBusy
-			return
+		case unhurried:
+			r.putOffNote()
+		default:
+			r.quicken()
 		}
-		r.quicken()
 	})
 	return errors.Join(err, r.err)
 }

@@ -197,7 +197,8 @@ func (l *Line) callRoll(now time.Time) {
 		HeardTo: g.heardTo, Silent: l.blackout.silent, Blackout: l.inBlackout(),
 		Awaited: l.awaitedByNext(g.logged.Awaited), Farthest: min(l.troubles.farthest, timing.MostPause),
 	}
-	changed := !c.HeardTo.Equal(g.logged.HeardTo) || !c.Silent.Equal(g.logged.Silent) || c.Blackout != g.logged.Blackout || c.Awaited != g.logged.Awaited ||
+	urgent := !c.HeardTo.Equal(g.logged.HeardTo) || !c.Silent.Equal(g.logged.Silent) || c.Blackout != g.logged.Blackout
+	changed := urgent || c.Awaited != g.logged.Awaited ||
 		timing.Detour(c.Farthest) > timing.Detour(g.logged.Farthest)+timing.Slow
 	if wait := max(g.logBy, g.loggedAt+timing.Tick) - l.Host.Now(); !changed && wait > 0 {
 		if g.logBy != never {
@@ -215,7 +216,11 @@ func (l *Line) callRoll(now time.Time) {
 		c.Claims = append(c.Claims, ballotbox.Claim{Lanes: r.lanes, Request: r.claim.request})
 	}
 	if changed || len(ripe) > 0 {
-		if l.Log.Propose(c.Entry()) != nil {
+		propose := l.Log.Propose
+		if !urgent && l.hours.called&^l.Box.Closed() == 0 { // only a new leader will read it
+			propose = l.Log.ProposeUnhurried
+		}
+		if propose(c.Entry()) != nil {
 			return
 		}
 		g.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Silent: c.Silent, Blackout: c.Blackout, Awaited: c.Awaited, Farthest: c.Farthest}

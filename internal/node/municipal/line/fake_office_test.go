@@ -203,6 +203,9 @@ func (o *office) Cosign(_ []byte, _ bool, done func([]federation.ReplicaSignatur
 	o.inTerm(hop, func() { done(nil) })
 }
 
+// ProposeUnhurried implements line.Log.
+func (o *office) ProposeUnhurried(entry []byte) error { return o.Propose(entry) }
+
 // Propose implements line.Log.
 func (o *office) Propose(entry []byte) error {
 	o.proposed = append(o.proposed, entry)

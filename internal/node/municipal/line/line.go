@@ -48,6 +48,7 @@ const (
 // A Log is what a Line needs of its replica.
 type Log interface {
 	Propose(entry []byte) error
+	ProposeUnhurried(entry []byte) error
 	Clock() (time.Time, bool)
 }
 
