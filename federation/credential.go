@@ -48,7 +48,7 @@ func NewCredential(officeID string, random io.Reader) (Credential, error) {
 }
 
 // ParseCredential reads a code as a person typed it. It ignores case, spaces,
-// dashes and the width of letters, and takes O for 0, and I and L for 1.
+// punctuation and the width of letters, and takes O for 0, and I and L for 1.
 func ParseCredential(code string) (Credential, error) {
 	if len(code) > maxTypedBytes {
 		return Credential{}, fmt.Errorf("%w: it is too long", ErrMistyped)
@@ -140,12 +140,13 @@ func spell(symbols, from []byte) {
 	}
 }
 
-// plainSymbol drops spaces, and the dashes, soft hyphens and zero-width spaces that
-// come with a code pasted from a word processor. It narrows the full-width letters
-// and digits of East Asian keyboards, which are ASCII at a fixed distance.
+// plainSymbol drops spaces, punctuation such as the full stop that a phone makes of two
+// spaces, and the soft hyphens and zero-width spaces that come with a code pasted from a
+// word processor. It narrows the full-width letters and digits of East Asian keyboards,
+// which are ASCII at a fixed distance.
 func plainSymbol(c rune) rune {
 	switch {
-	case unicode.IsSpace(c) || unicode.In(c, unicode.Dash, unicode.Cf) || c == 'ー': // a Japanese keyboard's dash key
+	case unicode.IsSpace(c) || unicode.In(c, unicode.Punct, unicode.Dash, unicode.Cf) || c == 'ー': // a Japanese keyboard's dash key
 		return -1
 	case '！' <= c && c <= '～':
 		return c - '！' + '!'

@@ -31,6 +31,9 @@ func TestCodesForgiveHowTheyAreTyped(t *testing.T) {
 		strings.ReplaceAll(exampleCode, "-", ""),
 		strings.ReplaceAll(exampleCode, "-", "\u2013\u200b"),
 		strings.Replace(exampleCode, "-01", "-Ol", 1),
+		exampleCode + ". ",
+		strings.ReplaceAll(exampleCode, "-", ". "),
+		"“" + exampleCode + "”。",
 	} {
 		if c, err := federation.ParseCredential(typed); err != nil || c.Code() != exampleCode {
 			t.Errorf("%q: %v", typed, err)
