@@ -36,6 +36,7 @@ type Spec struct {
 	Referenda []federation.DraftReferendum
 	Replicas  int                               // of each office; default 3
 	Mixing    federation.Mixing                 // default federation.DefaultMixing
+	Lodging   bool                              // sets Mixing.Lodging, whatever the rest of Mixing is
 	Address   func(federation.ReplicaID) string // default: names under .invalid
 }
 
@@ -105,6 +106,7 @@ type Federation struct {
 // breaks a rule of the manifest.
 func New(spec Spec) *Federation {
 	f := &Federation{Draft: federation.Draft{Name: "Test Federation", Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
+	f.Draft.Mixing.Lodging = f.Draft.Mixing.Lodging || spec.Lodging
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "federationtest ", spec.Seed)))
 	f.Organiser = sig.NewKey(sig.Random(random))
 	parents := make(map[string]bool)
@@ -124,7 +126,8 @@ func New(spec Spec) *Federation {
 	}
 	f.Frozen = must.Get(f.Draft.Freeze(f.Organiser))
 	f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
-	if spec.Version != 0 {
+	f.Manifest.Mixing.Lodging = f.Draft.Mixing.Lodging
+	if spec.Version != 0 && spec.Version != federation.Version {
 		f.Manifest.Version = spec.Version
 		f.Frozen = SignAnew(f.Organiser, f.Manifest.Encode())
 		f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
