@@ -17,6 +17,8 @@ const (
 	// To the office.
 	KindJoin   Kind = 1 // Join: first, and in answer to KindAgain
 	KindAnswer Kind = 2 // Answer
+	// KindLodgements answers KindLodge.
+	KindLodgements Kind = 3 // Lodgements
 	// KindEnquiry may come before the first join.
 	KindEnquiry Kind = 15 // Enquiry
 
@@ -30,6 +32,8 @@ const (
 	KindRefusal    Kind = 24 // a signed Refusal
 	// KindConfirmation goes only to a voter whose join is wary.
 	KindConfirmation Kind = 25 // a signed Confirmation
+	KindLodge        Kind = 26 // Lodge
+	KindLodged       Kind = 27 // see LodgedFrame
 	// KindBriefing answers KindEnquiry.
 	KindBriefing Kind = 31 // Briefing
 )

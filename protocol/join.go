@@ -24,14 +24,16 @@ type Join struct {
 	Waited time.Duration // since the voter first tried to reach the office
 
 	Ticket Ticket // zero, unless a door has given one
-	// Unsure is set if the voter may have answered a run that counted. The office first
-	// sends the receipts of any that did, and then queues the voter for what it has left.
+	// Unsure is set if the voter may have answered a run or lodged. The office first
+	// sends the receipts of whatever counted, and then queues the voter for what it has left.
 	Unsure bool
 	// Wary is set if the voter wants a [Confirmation] while it waits.
 	Wary bool
 	// Page is set by a web page, which carries its vote on by itself after a reload. Shared is set if other
 	// votes wait on that page too. Its browser opens their connections one after another.
 	Page, Shared bool
+	// Lodges is set by a voter who takes no seat in a run. Its offer is only a pad key.
+	Lodges bool
 	// Term is that of the last run that it answered, if it has not heard how that ended.
 	// The leader of an earlier term cannot know either.
 	Term uint64
@@ -67,10 +69,13 @@ func (j *Join) Append(b []byte) []byte {
 	if j.Shared {
 		flags |= flagShared
 	}
+	if j.Lodges {
+		flags |= flagLodges
+	}
 	return wire.AppendU64(wire.AppendU8(b, flags), j.Term)
 }
 
-const flagUnsure, flagWary, flagPage, flagShared = 1, 2, 4, 8
+const flagUnsure, flagWary, flagPage, flagShared, flagLodges = 1, 2, 4, 8, 16
 
 // Frame encodes j.
 func (j *Join) Frame() []byte { return j.Append(append(make([]byte, 0, 320), byte(KindJoin))) }
@@ -84,10 +89,10 @@ func ParseJoin(body []byte) (j Join, err error) {
 	r.Fill(j.Signature[:])
 	j.Work, j.Waited, j.Ticket = r.Duration(), r.Duration(), ReadTicket(r)
 	flags := r.U8()
-	if flags > flagUnsure|flagWary|flagPage|flagShared {
+	if flags > flagUnsure|flagWary|flagPage|flagShared|flagLodges {
 		r.Fail("a join has the unknown flags %d", flags)
 	}
-	j.Page, j.Shared = flags&flagPage != 0, flags&flagShared != 0
+	j.Page, j.Shared, j.Lodges = flags&flagPage != 0, flags&flagShared != 0, flags&flagLodges != 0
 	j.Unsure, j.Wary, j.Term = flags&flagUnsure != 0, flags&flagWary != 0, r.U64()
 	return j, r.Done()
 }

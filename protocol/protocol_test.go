@@ -24,7 +24,7 @@ var town = sync.OnceValue(func() *federationtest.Federation { return federationt
 func join() protocol.Join {
 	j := protocol.Join{
 		Lanes: 1, Offer: shuffle.Offer{Pad: sig.NewExchange([32]byte{1}).Public, Promise: shuffle.Promise{7}}, Salt: [16]byte{2}, Work: time.Second, Waited: time.Minute,
-		Ticket: protocol.Ticket{Lanes: 1, Asked: 3}, Unsure: true, Shared: true, Term: 6,
+		Ticket: protocol.Ticket{Lanes: 1, Asked: 3}, Unsure: true, Shared: true, Lodges: true, Term: 6,
 	}
 	j.Sign(town().Manifest, 0, new(town().Credentials[0][0].Key()))
 	return j

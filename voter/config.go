@@ -36,6 +36,14 @@ type Config struct {
 	// No other choice is ever cast. The visit also fetches the receipts of the wallet's
 	// earlier ballots, and for that alone Choices may be empty.
 	Choices Choices
+	// Lodge makes the voter lodge its ballots at once, where the office would have it wait for a run. It is
+	// off by default, as a run's keys are forgotten at once. Set it for a voter who will not wait. See journal/lodging-client.md.
+	Lodge bool
+	// StopWaiting, if set, has [Vote] call [Session.StopWaiting] once it can be received from.
+	StopWaiting <-chan struct{}
+	// Stay keeps a visit going while a ballot is [Held], until it is saved or refused. It is off by default,
+	// as that can take until the close, and a later visit does as well. Set it to time receipts. See journal/lodging-client.md.
+	Stay bool
 	// Cast and Tried, if set, are when the voter first cast these choices and when this device last tried to
 	// send them, by its clock. So a visit that carries on one which reached no door is dated as that one was,
 	// unless the voter had given up. See [Config.CastOver].

@@ -11,8 +11,8 @@ import (
 // A Stage is a point that a voter has reached.
 type Stage uint8
 
-// The stages, with the fields of Progress that each one sets. Run is set from
-// Invited on. The stages may start again at Joined, as after LeftOut or Voided.
+// The stages, with the fields of Progress that each one sets. Run is set from Invited
+// to Voided, and the last three have one of Referenda. The stages may start again at Joined, as after LeftOut or Voided.
 const (
 	Joined    Stage = iota + 1 // asked Replica for a place in a batch
 	Queued                     // Count voters are waiting, a batch needs Needed, and Gathering may be set
@@ -26,6 +26,10 @@ const (
 	Voided                     // Run is void, and the voter waits for another; Blame if it was jammed
 	Refused                    // Err is the office's protocol.Refusal, of Referenda if it names any
 	Retrying                   // gave up on Replica because of Err, and tries another after Wait
+
+	Lodging // sends Ballot, of Choice, in a lodgement, for the first time or again; it counts if the office logs it first
+	Pooled  // Ballot is [Held], and Receipt proves it
+	Lodged  // Ballot is saved in the pool, and Receipt proves it
 )
 
 // Progress tells the user what has just happened. It holds choices and tokens,

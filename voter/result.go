@@ -36,11 +36,14 @@ const (
 	NotKnown
 	// Saved means that a majority of the office's replicas signed a receipt.
 	Saved
+	// Held means that a majority has signed that it holds the voter's lodgement, in a pool that is still below its
+	// floor. The ballot is saved once enough others have lodged, whether or not the voter comes back.
+	Held
 )
 
 // String returns the words that the user is shown.
 func (s State) String() string {
-	return [...]string{"not saved", "not known yet", "saved"}[s]
+	return [...]string{"not saved", "not known yet", "saved", "held"}[s]
 }
 
 // A Result is what became of the voter's ballot in one referendum.
@@ -50,8 +53,8 @@ type Result struct {
 	// cannot be changed, so this can differ from the choice last asked for.
 	Choice  int
 	State   State
-	Receipt *record.Receipt // if Saved
-	Err     error           // why it is not Saved; nil if the visit was cut short
+	Receipt *record.Receipt // if Saved or Held; its Lodged is nil for a ballot of a run
+	Err     error           // why it is not Saved; nil if it is Held, or the visit was cut short
 }
 
 // Results says what has become of each ballot so far, in manifest order: those of the config's choices, and

@@ -37,6 +37,10 @@ const (
 	// Uncounted means that the ballot's office, or one above it, was recorded
 	// as failed, so that the total leaves the ballot out.
 	Uncounted
+	// Withdrawn means that officials cancelled the credential while its ballot was held, as they do for a paper ballot.
+	Withdrawn
+	// BelowFloor means that the ballot was held until the close, since too few others lodged to hide it among them.
+	BelowFloor
 )
 
 // A Verification is what [Verify] could prove.
