@@ -1,6 +1,7 @@
 // Package cores lets the heavy packages of one "go test" take turns on a small
 // machine. The town's rehearsal runs in real time and needs nearly two cores, so
-// beside a simulation on the same two it would only measure the shortage.
+// beside a simulation on the same two it would only measure the shortage. On a large
+// machine they run at once, and the simulations give way.
 package cores
 
 import (

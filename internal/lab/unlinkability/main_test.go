@@ -8,5 +8,6 @@ import (
 
 func TestMain(m *testing.M) {
 	defer cores.Take()()
+	cores.GiveWay()
 	m.Run()
 }
