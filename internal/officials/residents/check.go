@@ -101,8 +101,8 @@ type scan struct {
 	offices map[string]string // what officeOf made of each cell so far
 	spelt   map[string]string // the first spelling of each office, by federation.FoldID
 
-	firstID, lastID string
-	shortestID      int // in bytes, of the rows so far
+	firstID string
+	counts  counts
 
 	byID, faults sorter
 	faulty       bool
@@ -130,6 +130,9 @@ func (s *scan) run(ctx context.Context, visit func(resident, row) error) (*Summa
 	defer s.faults.close()
 	if err := s.readRows(ctx, visit); err != nil {
 		return nil, err
+	}
+	for _, fault := range s.counts.footers() {
+		s.report(fault)
 	}
 	if err := s.compareIDs(ctx); err != nil {
 		return nil, err

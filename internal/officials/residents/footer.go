@@ -1,6 +1,8 @@
 package residents
 
 import (
+	"cmp"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -27,17 +29,31 @@ func isText(id string) bool {
 	return strings.ContainsAny(id, "./-") && date.MatchString(id)
 }
 
+// lookForFooter reports a row that is a report's text, and remembers one that may be its count.
+func (s *scan) lookForFooter(person resident, r row) {
+	fault := func() Fault {
+		return Fault{r.line, fmt.Sprintf("the id %q with the name %q is unlike the rows above, whose first id is %q: this looks like a footer. "+
+			"Delete the line, or if it is a resident, give --any-id", person[columnID], person[columnName], s.firstID)}
+	}
+	switch {
+	case s.looksLikeFooter(person, r):
+		s.report(fault())
+	case s.counts.couldBe(person):
+		s.counts.suspect(fault())
+	default:
+		s.counts.add(person)
+	}
+}
+
 // looksLikeFooter finds the lines that a report prints under its pages.
 func (s *scan) looksLikeFooter(person resident, r row) bool {
 	id, name := person[columnID], person[columnName]
 	isSum := func(word string) bool { return strings.EqualFold(word, strings.TrimSuffix(name, ":")) }
 	switch {
-	case id == "":
-		return false
 	case slices.ContainsFunc(sums, isSum):
 		return true
 	case !isText(id):
-		return len(id) < s.shortestID && !follows(id, s.lastID) && s.isCount(id, person[columnOffice])
+		return false
 	case isText(s.firstID): // such as "AB 101", beside which only other words stand out
 		alike := func(a, b string) bool { return hasDigit(a) == hasDigit(b) }
 		return hasDigit(s.firstID) && !slices.EqualFunc(strings.Fields(id), strings.Fields(s.firstID), alike)
@@ -54,8 +70,47 @@ func follows(id, last string) bool {
 	return err == nil && lastErr == nil && this < before && this > before/2
 }
 
-// isCount reports whether an id is the number of residents above it, in all or in its office.
-func (s *scan) isCount(id, office string) bool {
-	rows := s.summary.Offices[federation.FoldID(office)]
-	return s.summary.Residents > 1 && id == strconv.Itoa(s.summary.Residents) || rows != nil && rows.Count > 1 && id == strconv.Itoa(rows.Count)
+// counts finds the lines on which a report gives the number of residents where an id belongs.
+// In a register that is numbered from 1, some resident's id is often that number by chance.
+// But a report that counts also ends with a count, and only then are such lines footers.
+type counts struct {
+	all        int
+	byOffice   map[string]int
+	lastID     string
+	shortestID int // in bytes
+
+	suspects      []Fault
+	lastIsSuspect bool
+}
+
+// couldBe reports whether an id is unlike those above, and is their number, in all or in its office.
+func (c *counts) couldBe(person resident) bool {
+	id := person[columnID]
+	if len(id) >= c.shortestID || follows(id, c.lastID) {
+		return false
+	}
+	is := func(count int) bool { return count > 1 && id == strconv.Itoa(count) }
+	return is(c.all) || is(c.byOffice[federation.FoldID(person[columnOffice])])
+}
+
+func (c *counts) suspect(f Fault) { c.suspects, c.lastIsSuspect = append(c.suspects, f), true }
+
+func (c *counts) add(person resident) {
+	if c.byOffice == nil {
+		c.byOffice = map[string]int{}
+	}
+	c.all++
+	if len(c.byOffice) <= federation.MaxOffices { // a list with more is refused anyway
+		c.byOffice[federation.FoldID(person[columnOffice])]++
+	}
+	id := person[columnID]
+	c.lastID, c.shortestID, c.lastIsSuspect = id, min(cmp.Or(c.shortestID, len(id)), len(id)), false
+}
+
+// footers is asked once the whole list has been read.
+func (c *counts) footers() []Fault {
+	if !c.lastIsSuspect {
+		return nil
+	}
+	return c.suspects
 }

@@ -39,11 +39,9 @@ func (s *scan) resident(r row) (person resident) {
 			person[column] = cell
 		}
 	}
-	if s.firstID = cmp.Or(s.firstID, person[columnID]); rowProblem == "" && !s.list.AnyID && s.looksLikeFooter(person, r) {
-		s.report(Fault{r.line, fmt.Sprintf("the id %q with the name %q is unlike the rows above, whose first id is %q: this looks like a footer. "+
-			"Delete the line, or if it is a resident, give --any-id", person[columnID], person[columnName], s.firstID)})
-	} else if length := len(person[columnID]); length > 0 {
-		s.lastID, s.shortestID = person[columnID], min(cmp.Or(s.shortestID, length), length)
+	s.firstID = cmp.Or(s.firstID, person[columnID])
+	if rowProblem == "" && person[columnID] != "" && !s.list.AnyID {
+		s.lookForFooter(person, r)
 	}
 	return person
 }

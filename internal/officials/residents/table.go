@@ -40,6 +40,7 @@ type table struct {
 	header     []string
 	headerLine int
 	columns    [len(columnNames)][]int // where the wanted headings stand
+	firstID    string                  // that of the first row below the header
 
 	// next returns the next row that is not empty. After a [Fault] there are more
 	// rows to read; after any other error, io.EOF included, there are not.
@@ -80,6 +81,7 @@ func openTable(list List) (*table, error) {
 		t.close()
 		return nil, err
 	}
+	t.lookAhead()
 	return t, nil
 }
 
@@ -172,18 +174,8 @@ func (t *table) kindOf(r row) (_ rowKind, problem string) {
 	return faultyRow, fmt.Sprintf("this is a second header, whose columns are not those of line %d", t.headerLine)
 }
 
-// readsAsData tells a title from a row that stands above the header because a sheet was sorted with it.
-func (t *table) readsAsData(r row) bool {
-	id := t.cell(r, columnID)
-	return id != "" && (!isText(id) || len(r.cells) >= t.needed()) || len(r.cells) == 0 // as a row of formulas without values does
-}
-
 // needed is the number of cells up to the last column that is read, and at least two.
 func (t *table) needed() int { return max(1, slices.Max(slices.Concat(t.columns[:]...))) + 1 }
-
-func (t *table) aboveHeader() string {
-	return fmt.Sprintf("this looks like a row of the table, but the header comes later, on line %d", t.headerLine)
-}
 
 func (t *table) noHeader(first string) error {
 	if first == "" {
