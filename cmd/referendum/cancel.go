@@ -115,9 +115,9 @@ func (c *cancelCmd) openRows() (*desk, []clerk.Row, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	rows, titles, err := list.Rows(d.book)
-	for _, line := range titles {
-		fmt.Printf("Passed over: line %d of %s, which stands above the header and is no resident's id.\n", line, c.List)
+	rows, notes, err := list.Rows(d.book)
+	for _, note := range notes {
+		fmt.Println(note)
 	}
 	return d, rows, err
 }

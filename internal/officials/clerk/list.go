@@ -1,11 +1,11 @@
 package clerk
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
-	"unicode"
 
 	"referendum/internal/base/spreadsheet"
 	"referendum/internal/officials/residents"
@@ -52,8 +52,10 @@ func (l *List) IDs() (ids []string) {
 	return ids
 }
 
-// Rows accounts for every line: it is one resident of the poll book, or a title, or the list is refused.
-func (l *List) Rows(book *PollBook) (rows []Row, titles []int, _ error) {
+// Rows accounts for every line: it is one resident of the poll book, or a title, or the list is refused,
+// with all its faulty lines. The notes are for the clerk to read.
+func (l *List) Rows(book *PollBook) (rows []Row, notes []string, _ error) {
+	var faults []error
 	first, longer := map[string]int{}, map[string]string{}
 	for _, row := range book.Rows {
 		if number := asNumber(row.ID); number != row.ID {
@@ -63,6 +65,7 @@ func (l *List) Rows(book *PollBook) (rows []Row, titles []int, _ error) {
 	for _, line := range l.lines {
 		row, err := book.Find(line.Cells[0])
 		name, _ := line.Under("name")
+		match := compareNames(name, row.Name)
 		inner := slices.IndexFunc(line.Inner, func(id string) bool {
 			_, err := book.Find(id)
 			return err == nil
@@ -71,34 +74,33 @@ func (l *List) Rows(book *PollBook) (rows []Row, titles []int, _ error) {
 		case inner >= 0:
 			err = fmt.Errorf("a quotation mark joins the line of resident %q to this one: take out the stray marks, or the line breaks", line.Inner[inner])
 		case line.Title && err != nil:
-			titles = append(titles, line.Number)
+			notes = append(notes, fmt.Sprintf("Passed over: line %d of %s, which stands above the header and is no resident's id.", line.Number, l.path))
 			continue
 		case line.Title:
 			err = fmt.Errorf("resident %v stands above the header", row)
 		case err != nil:
 		case first[row.ID] != 0:
 			err = fmt.Errorf("the id %q is also on line %d", row.ID, first[row.ID])
-		case name != "" && !shareAWord(name, row.Name),
+		case name != "" && match == otherName,
 			bookOf(line) != "" && !strings.EqualFold(spreadsheet.Plain(name), row.Name): // at another desk, the path may be another place's
 			err = fmt.Errorf("the id %q is that of %q in the poll book, and not of %q", row.ID, row.Name, name)
 		case longer[row.ID] != "" && !strings.EqualFold(spreadsheet.Plain(name), row.Name):
 			err = fmt.Errorf("the id %q is also what a spreadsheet leaves of %q: if %q is meant, say so in a column name", row.ID, longer[row.ID], row.Name)
 		}
 		if err != nil {
-			return nil, nil, fmt.Errorf("%s: line %d: %w", l.path, line.Number, err)
+			faults = append(faults, fmt.Errorf("%s: line %d: %w", l.path, line.Number, err))
+			continue
+		}
+		if match == partOfName {
+			notes = append(notes, fmt.Sprintf("Line %d of %s has %q, which is taken as short for %q.", line.Number, l.path, name, row.Name))
 		}
 		first[row.ID], rows = line.Number, append(rows, row)
+	}
+	if faults != nil {
+		return nil, nil, errors.Join(faults...)
 	}
 	if len(rows) == 0 {
 		return nil, nil, fmt.Errorf("%s lists nobody", l.path)
 	}
-	return rows, titles, nil
-}
-
-// shareAWord lets a clerk write a name in any order, or in part.
-func shareAWord(a, b string) bool {
-	words := func(name string) []string {
-		return strings.FieldsFunc(strings.ToLower(name), func(c rune) bool { return !unicode.IsLetter(c) })
-	}
-	return slices.ContainsFunc(words(a), func(word string) bool { return slices.Contains(words(b), word) })
+	return rows, notes, nil
 }

@@ -21,19 +21,21 @@ func TestAListNamesOnlyThoseWhoAreMeant(t *testing.T) {
 	}
 	book := write(strings.ReplaceAll("id,name,key\n007,Ann,K\n7,Bo,K\nabc,Cy,K\n", "K", strings.Repeat("07", 32)))
 	for text, want := range map[string]string{
-		"On paper\nid\n007\nabc\n":          `[007, "Ann" abc, "Cy"] [1] <nil>`,
+		"On paper\nid\n007\nabc\n":          `[007, "Ann" abc, "Cy"] [Passed over: line 1 of`,
 		"abc\nid\n007\n":                    "line 1: resident abc",
 		"id\n7\n":                           `what a spreadsheet leaves of "007"`,
 		"id,name\n7,Ann\n":                  `is that of "Bo"`,
-		"id,name\nabc,\"Holm, CY\"\n":       `[abc, "Cy"] [] <nil>`,
+		"id,name\nabc,\"Holm, CY\"\n":       `is that of "Cy"`,
+		"id,name\nabc,CY\n":                 `[abc, "Cy"] [] <nil>`,
+		"id,name\nabc,Di\n007,Ed\n":         `line 3: the id "007"`,
 		"id,name\n7,Bo\n":                   `[7, "Bo"] [] <nil>`,
 		"id\nabc\nabc\n":                    "also on line 2",
 		"id,note\nabc,\"x\n007, y\"\n":      `joins the line of resident "007"`,
 		"id,note\nabc,\"x\n12, High St\"\n": `[abc, "Cy"] [] <nil>`,
 	} {
 		list := must.Get(ReadList(write(text)))
-		rows, titles, err := list.Rows(must.Get(ReadPollBook(book, list.IDs()...)))
-		if got := fmt.Sprint(rows, titles, err); !strings.Contains(got, want) {
+		rows, notes, err := list.Rows(must.Get(ReadPollBook(book, list.IDs()...)))
+		if got := fmt.Sprint(rows, notes, err); !strings.Contains(got, want) {
 			t.Errorf("%q: got %s, want %s", text, got, want)
 		}
 	}
