@@ -9,6 +9,7 @@ import (
 	"referendum/api/remote"
 	"referendum/internal/officials/preflight"
 	"referendum/internal/officials/setup"
+	"referendum/internal/server/transport"
 )
 
 type checkCmd struct {
@@ -40,11 +41,13 @@ func (c *checkCmd) Run(ctx context.Context) error {
 		return err
 	}
 	refused, forBrowsers := preflight.BrowserCheck{Required: c.Browsers}.Run(ctx, m, offices)
-	if problems = append(problems, refused...); ctx.Err() != nil {
+	silent, unchecked := preflight.AddressCheck{LookUp: transport.LookUp}.Run(ctx, m, offices)
+	if problems = slices.Concat(problems, refused, silent); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	fmt.Fprintf(stdout, "%s, manifest %s\n", m.Name, m.Fingerprint())
 	printProblems(problems, forBrowsers)
+	warn(unchecked)
 	warn(preflight.SharedHosts(m, offices))
 	if len(problems) > 0 {
 		return errors.New("not ready to open")

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
-	"slices"
 	"syscall"
 	"time"
 
@@ -24,7 +22,7 @@ func (s *server) listen(ctx context.Context, own string, options Options) (liste
 	} else if listener = options.Listener; listener == nil {
 		addresses := []string{options.Listen}
 		if options.Listen == "" {
-			current := func(ctx context.Context) []string { return listenAddresses(ctx, own, transport.LookUp) }
+			current := func(ctx context.Context) []string { return listenAddresses(ctx, own, transport.LookUp, isLocal) }
 			if addresses = current(ctx); isName(own) {
 				s.moves = current
 			}
@@ -119,27 +117,4 @@ func (s *server) gateWindow() int {
 		return part
 	}
 	return min(s.gate.Window(), part)
-}
-
-// listenAddresses returns where a replica listens, given its address in the manifest.
-// Many machines resolve their own name to loopback, where nobody else could reach
-// them. Such a replica listens on every interface.
-func listenAddresses(ctx context.Context, own string, lookUp func(ctx context.Context, host string) ([]netip.Addr, error)) (addresses []string) {
-	if !isName(own) {
-		return []string{own}
-	}
-	host, port, _ := net.SplitHostPort(own)
-	found, _ := lookUp(ctx, host)
-	if len(found) == 0 {
-		return []string{own} // listening reports the failure
-	}
-	if slices.ContainsFunc(found, netip.Addr.IsLoopback) {
-		return []string{net.JoinHostPort("", port)}
-	}
-	for _, address := range found {
-		if address := net.JoinHostPort(address.String(), port); !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses
 }

@@ -15,9 +15,14 @@ import (
 	"referendum/internal/server/gate"
 )
 
-func TestAReplicaWhoseNameResolvesToLoopbackListensEverywhere(t *testing.T) {
-	hosts := map[string]string{"own.example": "127.0.1.1", "own6.example": "::1", "public.example": "192.0.2.7", "localhost": "127.0.0.1"}
+func TestAReplicaListensEverywhereIfCallsMayComeInElsewhere(t *testing.T) {
+	translated := netip.MustParseAddr("192.0.2.9")
+	isLocal := func(address netip.Addr) bool { return address != translated }
+	hosts := map[string]string{"own.example": "127.0.1.1", "own6.example": "::1", "public.example": "192.0.2.7", "localhost": "127.0.0.1", "other.example": translated.String()}
 	lookUp := func(_ context.Context, host string) ([]netip.Addr, error) {
+		if host == "cloud.example" {
+			return []netip.Addr{translated, netip.MustParseAddr("2001:db8::7")}, nil
+		}
 		if host == "both.example" {
 			return []netip.Addr{netip.MustParseAddr("192.0.2.7"), netip.MustParseAddr("2001:db8::7")}, nil
 		}
@@ -28,10 +33,12 @@ func TestAReplicaWhoseNameResolvesToLoopbackListensEverywhere(t *testing.T) {
 		"own6.example:443":   ":443",
 		"public.example:443": "192.0.2.7:443",
 		"both.example:443":   "192.0.2.7:443 [2001:db8::7]:443",
+		"cloud.example:443":  ":443",
+		"other.example:443":  "192.0.2.9:443",
 		"localhost:443":      "localhost:443",
 		"127.0.0.1:443":      "127.0.0.1:443",
 	} {
-		if got := strings.Join(listenAddresses(t.Context(), own, lookUp), " "); got != want {
+		if got := strings.Join(listenAddresses(t.Context(), own, lookUp, isLocal), " "); got != want {
 			t.Errorf("%s listens on %s, want %s", own, got, want)
 		}
 	}

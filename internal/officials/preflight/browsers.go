@@ -58,15 +58,7 @@ type shown struct {
 // offices themselves and of all above them. It also reports whether the vote is
 // meant for browsers at all.
 func (b BrowserCheck) Run(ctx context.Context, m *federation.Manifest, offices []int) (problems []Problem, meant bool) {
-	reached := make(map[federation.ReplicaID]bool)
-	for _, office := range offices {
-		for _, o := range append(m.Ancestors(office), office) {
-			for _, id := range servers(m, o) {
-				reached[id] = true
-			}
-		}
-	}
-	answers := inParallel(reached, func(id federation.ReplicaID) shown { return handshake(ctx, m.Replica(id).Address) })
+	answers := inParallel(reachedByVoters(m, offices), func(id federation.ReplicaID) shown { return handshake(ctx, m.Replica(id).Address) })
 	meant = b.Required
 	for id, answer := range answers {
 		meant = meant || answer.err == nil && !isPinned(answer.chain[0], m.Replica(id))
@@ -80,6 +72,19 @@ func (b BrowserCheck) Run(ctx context.Context, m *federation.Manifest, offices [
 		}
 	}
 	return c.problems, meant
+}
+
+// reachedByVoters returns the servers of some offices, and of all above them.
+func reachedByVoters(m *federation.Manifest, offices []int) map[federation.ReplicaID]bool {
+	reached := make(map[federation.ReplicaID]bool)
+	for _, office := range offices {
+		for _, o := range append(m.Ancestors(office), office) {
+			for _, id := range servers(m, o) {
+				reached[id] = true
+			}
+		}
+	}
+	return reached
 }
 
 func compareIDs(a, b federation.ReplicaID) int { return cmp.Or(a.Office-b.Office, a.Replica-b.Replica) }

@@ -28,6 +28,7 @@ type Topic string
 // The topics.
 const (
 	Keys     Topic = "keys"     // every replica answers with its pinned key, under this manifest
+	Network  Topic = "network"  // every server answers at each address of its name
 	Clocks   Topic = "clocks"   // every clock is within api.MaxSkew
 	Peers    Topic = "peers"    // every replica is ready, reaches the others and has a leader
 	Relays   Topic = "relays"   // every relay answers, and every replica reaches every relay
@@ -38,7 +39,7 @@ const (
 )
 
 // Topics lists all topics, in the order of a report.
-var Topics = []Topic{Keys, Clocks, Peers, Relays, Holders, Parent, Browsers, Box}
+var Topics = []Topic{Keys, Network, Clocks, Peers, Relays, Holders, Parent, Browsers, Box}
 
 // A Problem is one thing to mend before opening.
 type Problem struct {
