@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"referendum/internal/base/bulk"
+	"referendum/internal/base/group"
 	"referendum/sig"
 )
 
@@ -47,18 +48,16 @@ func (b Ballot) Token() [32]byte { return [32]byte(b) }
 // ballots of one secret and key, with different choices, show both to everyone.
 type Secret [32]byte
 
-func (s Secret) r() number { return hashNumber(s, "ballot secret") }
+func (s Secret) r() number { return group.HashNumber(s, "ballot secret") }
 
 // Token returns the token of the secret's ballot.
 func (s Secret) Token() [32]byte {
-	return bulk.CombineSecret([]bulk.Multiple{times(new(s.r()), bulk.Base)})[0]
+	return bulk.CombineSecret([]bulk.Multiple{group.Times(new(s.r()), bulk.Base)})[0]
 }
-
-func times(x *number, p *bulk.Fixed) bulk.Multiple { return bulk.Multiple{Of: p, Scalar: scalarOf(x)} }
 
 // once is times for an x that is 0 or 1.
 func once(x *number, p *bulk.Fixed) bulk.Multiple {
-	return bulk.Multiple{Of: p, Scalar: scalarOf(x), Bit: true}
+	return bulk.Multiple{Of: p, Scalar: group.ScalarOf(x), Bit: true}
 }
 
 // generators returns H, K₀, L₀, K₁, L₁ and so on, for so many choices.
@@ -72,7 +71,7 @@ func generators(choices int) []*bulk.Fixed {
 
 var generatorAt = func() (at [1 + 2*MaxChoices]func() *bulk.Fixed) {
 	for i := range at {
-		at[i] = sync.OnceValue(func() *bulk.Fixed { return bulk.NewFixed(hashPoint(fmt.Sprint("ballot ", i))) })
+		at[i] = sync.OnceValue(func() *bulk.Fixed { return bulk.NewFixed(group.HashPoint(fmt.Sprint("ballot ", i))) })
 	}
 	return at
 }()
@@ -80,55 +79,55 @@ var generatorAt = func() (at [1 + 2*MaxChoices]func() *bulk.Fixed) {
 // weight returns w, and the hash that it comes from.
 func (k *Key) weight(b Ballot) (number, sig.Digest) {
 	digest := sig.Hash(k.id, "ballot weight", b[:SumSize(k.Choices())])
-	return numberOf(digest), digest
+	return group.NumberOf(digest), digest
 }
 
 func (k *Key) challenge(weight sig.Digest, b Ballot) number {
-	return hashNumber(weight, "ballot challenge", b[SumSize(k.Choices()):ballotPoints(k.Choices())*size])
+	return group.HashNumber(weight, "ballot challenge", b[SumSize(k.Choices()):ballotPoints(k.Choices())*size])
 }
 
 // Encrypt makes the ballot of a choice below k.Choices. Its time and the memory that
 // it touches do not depend on the choice.
 func (k *Key) Encrypt(secret Secret, choice int) Ballot {
 	r := secret.r()
-	m, ciphertext := make([]number, k.Choices()), [][]bulk.Multiple{{times(&r, bulk.Base)}}
+	m, ciphertext := make([]number, k.Choices()), [][]bulk.Multiple{{group.Times(&r, bulk.Base)}}
 	for j, y := range k.points {
-		m[j] = *small(uint64(subtle.ConstantTimeEq(int32(j), int32(choice))))
-		ciphertext = append(ciphertext, []bulk.Multiple{times(&r, y), once(&m[j], bulk.Base)})
+		m[j] = *group.Small(uint64(subtle.ConstantTimeEq(int32(j), int32(choice))))
+		ciphertext = append(ciphertext, []bulk.Multiple{group.Times(&r, y), once(&m[j], bulk.Base)})
 	}
-	return k.prove(appendAll(make(Ballot, 0, BallotSize(len(m))), bulk.CombineSecret(ciphertext...)), &r, m, once)
+	return k.prove(group.AppendAll(make(Ballot, 0, BallotSize(len(m))), bulk.CombineSecret(ciphertext...)), &r, m, once)
 }
 
 // prove appends the proof to a ciphertext. It is false unless m is a choice. Only a
 // forger's m needs another timesM than once.
 func (k *Key) prove(b Ballot, r *number, m []number, timesM func(*number, *bulk.Fixed) bulk.Multiple) Ballot {
 	w, weight := k.weight(b)
-	seed := sig.Hash(weight, "ballot nonces", appendNumber(nil, r))
-	s, t := hashNumber(seed, "ballot nonce", []byte{0}), make([]number, len(m))
+	seed := sig.Hash(weight, "ballot nonces", group.AppendNumber(nil, r))
+	s, t := group.HashNumber(seed, "ballot nonce", []byte{0}), make([]number, len(m))
 	for j := 1; j < len(t); j++ {
-		t[j] = hashNumber(seed, "ballot nonce", []byte{byte(j)})
+		t[j] = group.HashNumber(seed, "ballot nonce", []byte{byte(j)})
 		t[0].Subtract(&t[0], &t[j])
 	}
 
 	// T and U are the terms with e, and without, of the third equation's right side.
-	all, one, power, onG := generators(len(m)), small(1), small(1), new(number)
-	inT, inU := []bulk.Multiple{times(r, all[0])}, []bulk.Multiple{times(&s, all[0])}
+	all, one, power, onG := generators(len(m)), group.Small(1), group.Small(1), new(number)
+	inT, inU := []bulk.Multiple{group.Times(r, all[0])}, []bulk.Multiple{group.Times(&s, all[0])}
 	var inB []bulk.Multiple
 	for j := range m {
 		cross, square := new(number).Add(&m[j], &m[j]), new(number).Multiply(&t[j], &t[j])
-		inT = append(inT, timesM(&m[j], all[1+2*j]), times(cross.Multiply(&t[j], cross.Subtract(one, cross)), all[2+2*j]))
-		inU = append(inU, times(&t[j], all[1+2*j]), times(square.Negate(square), all[2+2*j]))
-		inB = append(inB, times(new(number).Multiply(power, &s), k.points[j]))
+		inT = append(inT, timesM(&m[j], all[1+2*j]), group.Times(cross.Multiply(&t[j], cross.Subtract(one, cross)), all[2+2*j]))
+		inU = append(inU, group.Times(&t[j], all[1+2*j]), group.Times(square.Negate(square), all[2+2*j]))
+		inB = append(inB, group.Times(new(number).Multiply(power, &s), k.points[j]))
 		onG.Add(onG, new(number).Multiply(power, &t[j]))
 		power.Multiply(power, &w)
 	}
-	b = appendAll(b, bulk.CombineSecret(inT, []bulk.Multiple{times(&s, bulk.Base)}, append(inB, times(onG, bulk.Base)), inU))
+	b = group.AppendAll(b, bulk.CombineSecret(inT, []bulk.Multiple{group.Times(&s, bulk.Base)}, append(inB, group.Times(onG, bulk.Base)), inU))
 
 	e := k.challenge(weight, b)
 	var response number
-	b = appendNumber(b, response.Add(&s, response.Multiply(&e, r)))
+	b = group.AppendNumber(b, response.Add(&s, response.Multiply(&e, r)))
 	for j := 1; j < len(m); j++ {
-		b = appendNumber(b, response.Add(&t[j], response.Multiply(&e, &m[j])))
+		b = group.AppendNumber(b, response.Add(&t[j], response.Multiply(&e, &m[j])))
 	}
 	return b
 }
@@ -140,12 +139,12 @@ func (k *Key) Open(b Ballot, secret Secret) (choice int, ok bool) {
 	if len(b) != BallotSize(k.Choices()) || b.Token() != secret.Token() {
 		return 0, false
 	}
-	cs, ok := decodePoints(b[size:SumSize(k.Choices())])
+	cs, ok := group.DecodePoints(b[size:SumSize(k.Choices())])
 	r, ones, zeros := secret.r(), 0, 0
 	for j, c := range cs {
-		c.Sub(c, new(point).Mul(k.points[j].Point, factor(&r)))
-		chosen := c.Equal(base)
-		choice, ones, zeros = choice+j*chosen, ones+chosen, zeros+c.Equal(identity())
+		c.Sub(c, new(point).Mul(k.points[j].Point, group.Factor(&r)))
+		chosen := c.Equal(group.Base)
+		choice, ones, zeros = choice+j*chosen, ones+chosen, zeros+c.Equal(group.Identity())
 	}
 	if !ok || ones != 1 || zeros != len(cs)-1 {
 		return 0, false

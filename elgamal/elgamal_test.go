@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"referendum/internal/base/group"
 	"referendum/sig"
 )
 
@@ -89,9 +90,9 @@ func TestTheSumDecryptsToTheCounts(t *testing.T) {
 // plainSum returns a sum with any counts, and the r of a secret.
 func (q question) plainSum(secret Secret, counts []number) Sum {
 	r := secret.r()
-	sum := appendPoints(nil, timesBase(&r))
+	sum := group.AppendPoints(nil, group.TimesBase(&r))
 	for j, y := range q.points {
-		sum = appendPoints(sum, new(point).Add(new(point).Mul(y.Point, factor(&r)), timesBase(&counts[j])))
+		sum = group.AppendPoints(sum, new(point).Add(new(point).Mul(y.Point, group.Factor(&r)), group.TimesBase(&counts[j])))
 	}
 	return sum
 }
@@ -99,7 +100,7 @@ func (q question) plainSum(secret Secret, counts []number) Sum {
 func numbers(values ...int64) []number {
 	xs := make([]number, len(values))
 	for i, v := range values {
-		if xs[i] = *small(uint64(max(v, -v))); v < 0 {
+		if xs[i] = *group.Small(uint64(max(v, -v))); v < 0 {
 			xs[i].Negate(&xs[i])
 		}
 	}
@@ -133,7 +134,7 @@ func TestABallotHoldsExactlyOneChoice(t *testing.T) {
 	for _, m := range [][]int64{{0, 0, 0}, {1, 1, 0}, {2, 0, 0}, {2, -1, 0}, {1, 1, -1}, {0, 0, 1}} {
 		honest := slices.Equal(m, []int64{0, 0, 1}) // the control
 		for _, claimed := range [][]int64{m, {0, 0, 1}} {
-			b := q.prove(Ballot(q.plainSum(secret, numbers(m...))), &r, numbers(claimed...), times)
+			b := q.prove(Ballot(q.plainSum(secret, numbers(m...))), &r, numbers(claimed...), group.Times)
 			_, bad := q.Verify([]Ballot{b})
 			if _, opens := q.Open(b, secret); (bad == nil) != honest || opens != honest {
 				t.Errorf("%v, proved as %v: false ones %v, opens %t", m, claimed, bad, opens)
@@ -147,9 +148,9 @@ func TestACiphertextHidesNoGenerator(t *testing.T) {
 	r, m := secret.r(), numbers(1, 0, 0)
 	for at := range 4 {
 		for _, junk := range generators(3) {
-			points, _ := decodePoints(q.plainSum(secret, m))
+			points, _ := group.DecodePoints(q.plainSum(secret, m))
 			points[at].Add(points[at], junk.Point)
-			if _, bad := q.Verify([]Ballot{q.prove(appendPoints(nil, points...), &r, m, times)}); bad == nil {
+			if _, bad := q.Verify([]Ballot{q.prove(group.AppendPoints(nil, points...), &r, m, group.Times)}); bad == nil {
 				t.Errorf("point %d hides a generator", at)
 			}
 		}
@@ -189,7 +190,7 @@ func TestAPartCannotCancelTheOther(t *testing.T) {
 	q := newQuestion(t, testScope, 3)
 	var cancelling Part
 	for j, p := range q.parts[Holders].points {
-		cancelling = appendPoints(cancelling, new(point).Sub(q.parts[Office].points[j], p))
+		cancelling = group.AppendPoints(cancelling, new(point).Sub(q.parts[Office].points[j], p))
 	}
 	cancelling = q.office.appendProof(cancelling, possession(q.office.context, cancelling), nil)
 	for name, part := range map[string]Part{

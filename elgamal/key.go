@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"referendum/internal/base/bulk"
+	"referendum/internal/base/group"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -60,8 +61,8 @@ func Derive(secret [32]byte, scope sig.Digest, side Side, choices int) *SecretPa
 	p := &SecretPart{context: partContext(scope, side, choices), secrets: make([]number, choices)}
 	p.seed = sig.Hash(p.context, "key seed", secret[:])
 	for j := range p.secrets {
-		p.secrets[j] = hashNumber(p.seed, "key secret", []byte{byte(j)})
-		p.points = appendPoints(p.points, timesBase(&p.secrets[j]))
+		p.secrets[j] = group.HashNumber(p.seed, "key secret", []byte{byte(j)})
+		p.points = group.AppendPoints(p.points, group.TimesBase(&p.secrets[j]))
 	}
 	return p
 }
@@ -88,7 +89,7 @@ func checkPart(scope sig.Digest, side Side, choices int, part Part) (checkedPart
 		p := checkedPart{context: partContext(scope, side, choices), whole: slices.Clone(part)}
 		p.encoded = p.whole[:choices*size]
 		var ok bool
-		if p.points, ok = decodePoints(p.encoded); ok && proofHolds(part[choices*size:], possession(p.context, p.encoded), p.points, nil, nil) {
+		if p.points, ok = group.DecodePoints(p.encoded); ok && proofHolds(part[choices*size:], possession(p.context, p.encoded), p.points, nil, nil) {
 			return p, nil
 		}
 	}
@@ -119,7 +120,7 @@ func NewKey(scope sig.Digest, choices int, office, holders Part) (*Key, error) {
 	}
 	k.shared = sync.OnceValue(func() (encoded []bulk.Encoded) {
 		for _, p := range slices.Concat([]*bulk.Fixed{bulk.Base}, k.points, generators(choices)) {
-			encoded = append(encoded, encode(p.Point))
+			encoded = append(encoded, group.Encode(p.Point))
 		}
 		return encoded
 	})
@@ -135,3 +136,12 @@ func (k *Key) Part(side Side) Part { return k.parts[side].whole }
 
 // Choices returns the number of choices.
 func (k *Key) Choices() int { return len(k.points) }
+
+// Lodged returns the key for ballots that are lodged. It has the same points, so both kinds
+// add up to one sum. Its ID is another, so a ballot that was shown in a run cannot be lodged,
+// nor a lodged one be cast in a run.
+func (k *Key) Lodged() *Key {
+	lodged := *k
+	lodged.id = sig.Hash(k.id, "lodged key")
+	return &lodged
+}

@@ -3,6 +3,7 @@ package elgamal
 import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
+	"referendum/internal/base/group"
 	"referendum/sig"
 )
 
@@ -17,17 +18,17 @@ func (p *SecretPart) appendProof(b []byte, statement sig.Digest, r *point) []byt
 	nonces := make([]number, len(p.secrets))
 	var committed []byte
 	for j := range nonces {
-		nonces[j] = hashNumber(p.seed, "key nonce", statement[:], []byte{byte(j)})
-		committed = appendPoints(committed, timesBase(&nonces[j]))
+		nonces[j] = group.HashNumber(p.seed, "key nonce", statement[:], []byte{byte(j)})
+		committed = group.AppendPoints(committed, group.TimesBase(&nonces[j]))
 		if r != nil {
-			committed = appendPoints(committed, new(point).Mul(r, factor(&nonces[j])))
+			committed = group.AppendPoints(committed, new(point).Mul(r, group.Factor(&nonces[j])))
 		}
 	}
-	e := hashNumber(statement, "key challenge", committed)
-	b = appendNumber(b, &e)
+	e := group.HashNumber(statement, "key challenge", committed)
+	b = group.AppendNumber(b, &e)
 	for j := range nonces {
 		var z number
-		b = appendNumber(b, z.Add(&nonces[j], z.Multiply(&e, &p.secrets[j])))
+		b = group.AppendNumber(b, z.Add(&nonces[j], z.Multiply(&e, &p.secrets[j])))
 	}
 	return b
 }
@@ -35,18 +36,18 @@ func (p *SecretPart) appendProof(b []byte, statement sig.Digest, r *point) []byt
 // proofHolds checks what appendProof wrote, which has the right length.
 func proofHolds(proof []byte, statement sig.Digest, xs []*point, r *point, ds []*point) bool {
 	numbers := make([]number, 1+len(xs))
-	if !decodeNumbers(numbers, proof) {
+	if !group.DecodeNumbers(numbers, proof) {
 		return false
 	}
-	minusE := factor(new(number).Negate(&numbers[0]))
+	minusE := group.Factor(new(number).Negate(&numbers[0]))
 	var committed []byte
 	for j, x := range xs {
-		z := factor(&numbers[1+j])
-		committed = appendPoints(committed, new(point).DoubleScalarMulBasepointVartime(minusE, x, z))
+		z := group.Factor(&numbers[1+j])
+		committed = group.AppendPoints(committed, new(point).DoubleScalarMulBasepointVartime(minusE, x, z))
 		if r != nil {
-			committed = appendPoints(committed, new(point).MultiscalarMulVartime([]*scalar.Scalar{z, minusE}, []*point{r, ds[j]}))
+			committed = group.AppendPoints(committed, new(point).MultiscalarMulVartime([]*scalar.Scalar{z, minusE}, []*point{r, ds[j]}))
 		}
 	}
-	e := hashNumber(statement, "key challenge", committed)
+	e := group.HashNumber(statement, "key challenge", committed)
 	return e.Equal(&numbers[0]) == 1
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"referendum/internal/base/group"
 	"referendum/sig"
 )
 
@@ -25,7 +26,7 @@ func (p *SecretPart) Share(context sig.Digest, sum Sum) (Share, error) {
 	}
 	var share Share
 	for j := range p.secrets {
-		share = appendPoints(share, new(point).Mul(points[0], factor(&p.secrets[j])))
+		share = group.AppendPoints(share, new(point).Mul(points[0], group.Factor(&p.secrets[j])))
 	}
 	return p.appendProof(share, sharing(p.context, p.points, context, sum, share), points[0]), nil
 }
@@ -46,7 +47,7 @@ func (k *Key) CheckShare(side Side, context sig.Digest, sum Sum, share Share) er
 func (k *Key) checkShare(side Side, context sig.Digest, sum Sum, r *point, share Share) ([]*point, error) {
 	if part, n := &k.parts[side], k.Choices(); len(share) == ShareSize(n) {
 		statement := sharing(part.context, part.encoded, context, sum, share[:n*size])
-		if ds, ok := decodePoints(share[:n*size]); ok && proofHolds(share[n*size:], statement, part.points, r, ds) {
+		if ds, ok := group.DecodePoints(share[:n*size]); ok && proofHolds(share[n*size:], statement, part.points, r, ds) {
 			return ds, nil
 		}
 	}
@@ -96,7 +97,7 @@ func (k *Key) CheckCounts(context sig.Digest, sum Sum, counts []uint64, office, 
 		return err
 	}
 	for j, p := range plain {
-		if len(counts) != len(plain) || p.Equal(timesBase(small(counts[j]))) != 1 {
+		if len(counts) != len(plain) || p.Equal(group.TimesBase(group.Small(counts[j]))) != 1 {
 			return fmt.Errorf("the count of choice number %d is %w: the sum decrypts to another", j, ErrFalse)
 		}
 	}
@@ -107,15 +108,15 @@ func (k *Key) CheckCounts(context sig.Digest, sum Sum, counts []uint64, office, 
 // and giant steps. The counts share the giant steps, so all of them take 2·√total.
 func logarithms(points []*point, total uint64) (counts []uint64, ok bool) {
 	stride := uint64(math.Sqrt(float64(total))) + 1
-	babies, giant := make(map[[size]byte]uint64, stride), identity()
+	babies, giant := make(map[[size]byte]uint64, stride), group.Identity()
 	for i := range stride {
-		babies[encode(giant)] = i
-		giant.Add(giant, base)
+		babies[group.Encode(giant)] = i
+		giant.Add(giant, group.Base)
 	}
 	for _, p := range points {
 		var count uint64
-		baby, found := babies[encode(p)]
-		for ; !found && count < total; baby, found = babies[encode(p)] {
+		baby, found := babies[group.Encode(p)]
+		for ; !found && count < total; baby, found = babies[group.Encode(p)] {
 			count += stride
 			p.Sub(p, giant)
 		}

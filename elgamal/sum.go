@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"referendum/internal/base/bulk"
+	"referendum/internal/base/group"
 )
 
 // A Sum is the ciphertexts of some ballots, added up: R, and then each Cⱼ.
@@ -30,7 +31,7 @@ func Add(sums ...Sum) (Sum, error) {
 		if len(sum) != SumSize(choices) {
 			return nil, errSum
 		}
-		encoded = appendEach(encoded, sum)
+		encoded = group.AppendEach(encoded, sum)
 	}
 	list, bad := bulk.Decode(encoded)
 	if bad != nil {
@@ -48,14 +49,14 @@ func sumsOf(list bulk.List, choices, n int, first func(int) int) Sum {
 			sets[j][i] = first(i) + j
 		}
 	}
-	return appendAll(nil, list.Sums(sets...))
+	return group.AppendAll(nil, list.Sums(sets...))
 }
 
 var errSum = fmt.Errorf("the encrypted sum is %w", ErrFalse)
 
 func decodeSum(sum Sum, choices int) ([]*point, error) {
 	if len(sum) == SumSize(choices) {
-		if points, ok := decodePoints(sum); ok {
+		if points, ok := group.DecodePoints(sum); ok {
 			return points, nil
 		}
 	}

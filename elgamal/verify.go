@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"referendum/internal/base/bulk"
+	"referendum/internal/base/group"
 )
 
 // factorSize is the length of the random factor by which an equation is weighted. Its
@@ -40,7 +41,7 @@ func (k *Key) Verify(ballots []Ballot) (sum Sum, bad []int) {
 		room := numbers[i*(points+v.shared):]
 		c := claim{index: i, first: len(encoded), own: room[:points], shared: room[points:][:v.shared]}
 		if len(b) == BallotSize(n) && k.weigh(&c, b, random[i*3*factorSize:]) {
-			claims, encoded = append(claims, c), appendEach(encoded, b[:points*size])
+			claims, encoded = append(claims, c), group.AppendEach(encoded, b[:points*size])
 		} else {
 			v.bad = append(v.bad, i)
 		}
@@ -65,7 +66,7 @@ func (k *Key) weigh(c *claim, b Ballot, random []byte) bool {
 	n := k.Choices()
 	var room [MaxChoices]number
 	f := room[:n]
-	if !decodeNumbers(f, b[ballotPoints(n)*size:]) {
+	if !group.DecodeNumbers(f, b[ballotPoints(n)*size:]) {
 		return false
 	}
 	w, weight := k.weight(b)
@@ -81,7 +82,7 @@ func (k *Key) weigh(c *claim, b Ballot, random []byte) bool {
 		var short [size]byte
 		copy(short[:factorSize], random[i*factorSize:])
 		short[factorSize-1] >>= 2
-		factors[i] = numberOf(short)
+		factors[i] = group.NumberOf(short)
 	}
 	first, second, third := &factors[0], factors[1], &factors[2]
 	onR.Multiply(first, &e)
@@ -123,11 +124,11 @@ func (v *verifier) holds(claims []claim) bool {
 		for _, c := range claims {
 			shared[i].Subtract(&shared[i], &c.shared[i])
 		}
-		terms = append(terms, bulk.Term{At: i, Scalar: scalarOf(&shared[i])})
+		terms = append(terms, bulk.Term{At: i, Scalar: group.ScalarOf(&shared[i])})
 	}
 	for i := range points { // so that the short factors stand together
 		for _, c := range claims {
-			terms = append(terms, bulk.Term{At: c.first + i, Scalar: scalarOf(&c.own[i])})
+			terms = append(terms, bulk.Term{At: c.first + i, Scalar: group.ScalarOf(&c.own[i])})
 		}
 	}
 	return v.list.Combine(terms) == bulk.Encoded{}
