@@ -1,0 +1,43 @@
+package lodging
+
+import "referendum/wire"
+
+// A holder knows whose each envelope is, and can have a voter deposit a copy of one. If the copy
+// were opened, a ballot would show twice, and the holder would know whose it is. So an envelope
+// is opened once in a lane, in the first batch that has it. An altered copy is spoilt, since its
+// maker's proof is false.
+
+// A Repeat is an envelope that an earlier batch has opened.
+type Repeat struct {
+	Index int // among the faces of the holder's mix
+	First int // that earlier batch's [Batch.First]
+}
+
+// Opened is the envelopes that a lane's batches have opened, each with its batch's [Batch.First].
+// Offices and auditors both keep one, so both follow the same rule.
+type Opened map[Stub]int
+
+// Repeats returns the envelopes of a holder's mix that must stay shut. All earlier batches must have been added.
+func (o Opened) Repeats(deposits *Mix) (repeats []Repeat) {
+	for i, face := range deposits.Faces {
+		var stub Stub
+		copy(stub[:], face) // the mix may be unchecked
+		if first, opened := o[stub]; opened {
+			repeats = append(repeats, Repeat{i, first})
+		}
+	}
+	return repeats
+}
+
+// Add notes the envelopes that a checked transcript has opened.
+func (o Opened) Add(t *Transcript) {
+	for _, i := range t.fresh() {
+		o[Stub(t.Deposits.Faces[i])] = t.Batch.First
+	}
+}
+
+func appendRepeat(b []byte, r Repeat) []byte {
+	return wire.AppendU32(wire.AppendU16(b, r.Index), r.First)
+}
+
+func readRepeat(r *wire.Reader) Repeat { return Repeat{r.U16(), r.U32()} }
