@@ -100,6 +100,17 @@ type ReferendumStatus struct {
 	// Closes is the closing time in force at a municipal office. It is later than
 	// the manifest's if voting was extended there. An office above has one only if it was extended as a whole.
 	Closes time.Time `json:"closes,omitzero"`
+	// Pool is set at a municipal office of a vote with lodging.
+	Pool *PoolStatus `json:"pool,omitempty"`
+}
+
+// PoolStatus counts the lodgements of one referendum at one office.
+type PoolStatus struct {
+	Held    int `json:"held"`    // wait for the pool to reach the floor, and count only if it does
+	Unmixed int `json:"unmixed"` // are saved, and wait for their batch
+	Mixed   int `json:"mixed"`
+	// WaitsFor are the ids of the holders that a batch which is due still waits for.
+	WaitsFor []string `json:"waits_for_holders,omitempty"`
 }
 
 // Referendum returns what a status, which may be nil, says of a referendum, or else nil.

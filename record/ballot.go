@@ -153,13 +153,17 @@ func ReadSecret(r *wire.Reader) *Secret {
 	return s
 }
 
+func (s *Secret) key(m *federation.Manifest, office, referendum int) (*elgamal.Key, error) {
+	return elgamal.NewKey(elgamal.Scope(m.Hash, office, referendum), Choices(m, referendum), s.Office, s.Holders)
+}
+
 // Open returns the choice that a ballot of that office counts for. The device that
 // made the ballot and the secret cannot make it return another.
 func (s *Secret) Open(m *federation.Manifest, office int, b *Ballot) (int, error) {
 	if err := b.CheckForm(m, office); err != nil {
 		return 0, err
 	}
-	key, err := elgamal.NewKey(elgamal.Scope(m.Hash, office, b.Referendum), Choices(m, b.Referendum), s.Office, s.Holders)
+	key, err := s.key(m, office, b.Referendum)
 	if err != nil {
 		return 0, err
 	}

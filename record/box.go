@@ -7,6 +7,7 @@ import (
 
 	"referendum/elgamal"
 	"referendum/federation"
+	"referendum/lodging"
 	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -23,6 +24,7 @@ type Box struct {
 	saved    uint64
 	sum      elgamal.Sum // of the encrypted ballots
 	tokens   Tokens      // the same
+	opened   lodging.Opened
 
 	orders    [][]byte                 // entries, as they were carried out
 	notServed map[sig.PublicKey][]byte // entries, by credential
@@ -66,14 +68,14 @@ func NewBox(m *federation.Manifest, office, referendum int) *Box {
 			Tally: NewTally(m, referendum),
 		},
 		runs: make(map[shuffle.RunID]*lane), choices: Choices(m, referendum),
-		sum: elgamal.EmptySum(Choices(m, referendum)), tokens: Tokens{},
+		sum: elgamal.EmptySum(Choices(m, referendum)), tokens: Tokens{}, opened: lodging.Opened{},
 		notServed: make(map[sig.PublicKey][]byte),
 	}
 }
 
 // issue adds a new batch, with room for its ballots.
 func (b *Box) issue(batch Batch, choices int) *lane {
-	members, ahead := batch.Polynomial.Degree(), min(len(b.runs)/8, maxLanesAhead)
+	members, ahead := batch.Members(), min(len(b.runs)/8, maxLanesAhead)
 	l := &lane{Batch: batch, leaf: merkle.LeafHash(batch.Append(nil)), choices: choices}
 	l.slips, l.leaves = carve(&b.slips, members*l.slipSize(), ahead), carve(&b.leaves, members, ahead)
 	b.runs[batch.Run] = l

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 
 	"referendum/federation"
+	"referendum/lodging"
 	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/wire"
@@ -16,6 +17,7 @@ const (
 	entryBallot  = 2
 	entryOrder   = 3
 	entryRequest = 4
+	entryMixed   = 5
 )
 
 func readEntryHead(r *wire.Reader, want int) {
@@ -29,11 +31,29 @@ func readKind(r *wire.Reader, want int) {
 	}
 }
 
-// A Batch is the entry that issues a run's tokens for one referendum.
+// A Batch is the entry that issues a run's tokens for one referendum, or that
+// stands for a mixed batch of lodgements.
 type Batch struct {
 	Run        shuffle.RunID
 	Transcript merkle.Hash        // see HashTranscript
-	Polynomial shuffle.Polynomial // its degree is the number of members
+	Polynomial shuffle.Polynomial // of a run; its degree is the number of members
+
+	// Only a mixed batch has these. Its Run is that of [PoolRun].
+	Lodgements int
+	// Earlier are the batches, in ascending order, that had saved a token of this one's
+	// transcript already. Each takes a cheat.
+	Earlier []shuffle.RunID
+}
+
+// Mixed reports whether the batch is of lodgements.
+func (b *Batch) Mixed() bool { return b.Lodgements > 0 }
+
+// Members returns the number of entitlements that the batch has spent.
+func (b *Batch) Members() int {
+	if b.Mixed() {
+		return b.Lodgements
+	}
+	return b.Polynomial.Degree()
 }
 
 // HashTranscript returns the hash by which a batch names its encoded transcript.
@@ -41,15 +61,44 @@ func HashTranscript(encoded []byte) merkle.Hash { return sha256.Sum256(encoded) 
 
 // Append appends the batch as it stands in a sealed log.
 func (b *Batch) Append(to []byte) []byte {
-	to = append(append(to, version, entryBatch), b.Run[:]...)
-	return b.Polynomial.Append(append(to, b.Transcript[:]...))
+	if !b.Mixed() {
+		return b.Polynomial.Append(b.appendHead(to, entryBatch))
+	}
+	to = wire.AppendU16(b.appendHead(to, entryMixed), b.Lodgements)
+	return wire.AppendList(to, b.Earlier, func(to []byte, run shuffle.RunID) []byte { return append(to, run[:]...) })
 }
 
-func readBatch(r *wire.Reader) (b Batch) {
-	readEntryHead(r, entryBatch)
-	r.Fill(b.Run[:])
+func (b *Batch) appendHead(to []byte, kind byte) []byte {
+	return append(append(append(to, version, kind), b.Run[:]...), b.Transcript[:]...)
+}
+
+func readBatchHead(r *wire.Reader, kind int) *Batch {
+	readEntryHead(r, kind)
+	b := &Batch{Run: readRun(r)}
 	r.Fill(b.Transcript[:])
+	if _, _, pooled := PoolOf(b.Run); pooled != (kind == entryMixed) {
+		r.Fail("the id is that of another kind of batch")
+	}
+	return b
+}
+
+func readRun(r *wire.Reader) (run shuffle.RunID) {
+	r.Fill(run[:])
+	return run
+}
+
+func readBatch(r *wire.Reader) *Batch {
+	b := readBatchHead(r, entryBatch)
 	b.Polynomial = shuffle.ReadPolynomial(r)
+	return b
+}
+
+func readMixed(r *wire.Reader) *Batch {
+	b := readBatchHead(r, entryMixed)
+	if b.Lodgements = r.U16(); b.Lodgements < 1 || b.Lodgements > lodging.MaxBatch {
+		r.Fail("%d lodgements in one batch", b.Lodgements)
+	}
+	b.Earlier = wire.ReadList(r, b.Lodgements, readRun)
 	return b
 }
 
@@ -89,7 +138,9 @@ func ParseEntry(entry []byte) (Entry, error) {
 	var err error
 	switch kindOf(entry) {
 	case entryBatch:
-		e.Batch, err = parse("batch", entry, func(r *wire.Reader) *Batch { return new(readBatch(r)) })
+		e.Batch, err = parse("batch", entry, readBatch)
+	case entryMixed:
+		e.Batch, err = parse("mixed batch", entry, readMixed)
 	case entryOrder:
 		e.Order, err = parse("order", entry, readOrder)
 	case entryRequest:
@@ -108,7 +159,7 @@ func kindOf(entry []byte) byte {
 }
 
 // InTail reports whether an entry is of a kind that follows a log's last ballot.
-func InTail(entry []byte) bool { return kindOf(entry) > entryBallot }
+func InTail(entry []byte) bool { return kindOf(entry) == entryOrder || kindOf(entry) == entryRequest }
 
 // CompareRuns gives the order of the batches in a sealed log. Past the term, a
 // run's id is a hash, so the order says nothing about the time of day.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"referendum/elgamal"
-	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/lodging"
 	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -99,7 +99,7 @@ func ReadIntake(r *wire.Reader) (in Intake) {
 	choices := r.U8()
 	in.sum = r.Take(elgamal.SumSize(choices))
 	count := r.U16()
-	if count > federation.MaxBatch {
+	if count > lodging.MaxBatch {
 		r.Fail("%d ballots in one batch", count)
 	}
 	in.ballots = r.Take(count * elgamal.BallotSize(choices))

@@ -84,21 +84,29 @@ func (w *Warrant) checkRecords(m *federation.Manifest, memo *sig.Memo) error {
 	if w.Recovered {
 		purpose, check = PurposeRecovery, m.CheckSigned
 	}
-	hash, office := w.Closing.Hash(m), w.Closing.Office
-	var holders []int
-	for _, s := range w.Records {
-		if !m.HoldsFor(s.Office, office) || slices.Contains(holders, s.Office) || !bytes.Equal(s.Body, hash[:]) {
-			return inconsistent("a record is of another closing, or no holder's, or there twice")
-		}
-		if err := check(purpose, s, memo); err != nil {
-			return err
-		}
-		holders = append(holders, s.Office)
+	office := w.Closing.Office
+	holders, err := recorders(m, office, w.Closing.Hash(m), w.Records, func(s federation.Statement) error { return check(purpose, s, memo) })
+	if err != nil {
+		return err
 	}
 	if w.Recovered && len(holders) != 1 || !w.Recovered && !m.MostHolders(office, holders) {
 		return inconsistent("no majority of the holders has recorded the closing")
 	}
 	return nil
+}
+
+// recorders returns the holders of an office that have signed some records of one hash.
+func recorders(m *federation.Manifest, office int, hash sig.Digest, records []federation.Statement, check func(federation.Statement) error) (holders []int, _ error) {
+	for _, s := range records {
+		if !m.HoldsFor(s.Office, office) || slices.Contains(holders, s.Office) || !bytes.Equal(s.Body, hash[:]) {
+			return nil, inconsistent("a record is of something else, or no holder's, or there twice")
+		}
+		if err := check(s); err != nil {
+			return nil, err
+		}
+		holders = append(holders, s.Office)
+	}
+	return holders, nil
 }
 
 // Share returns the holders' share of the closing's sum, made with one holder's secrets.

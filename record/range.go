@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"referendum/federation"
+	"referendum/lodging"
 	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -14,7 +14,7 @@ import (
 
 // maxRangeEntries fits a batch with its ballots and, at each end, the rest of an
 // entry bundle.
-const maxRangeEntries = 1 + federation.MaxBatch + 2*TileWidth
+const maxRangeEntries = 1 + lodging.MaxBatch + 2*TileWidth
 
 // A Range is consecutive entries of a sealed log that are proven to include all
 // that the log has of one run. The proof is the entry on each side: the log is

@@ -159,13 +159,24 @@ type Receipt struct {
 	Path      merkle.Proof
 	Statement federation.Statement // of the bundle's body; it names the office
 	Secret    *Secret              // only in the voter's own
+
+	// Lodged is the whole receipt, if the ballot was lodged. Of the other fields, only
+	// Statement and the cast's referendum are then set.
+	Lodged *LodgedReceipt
 }
+
+// Held reports whether this is only the word that a lodgement waits for its pool to
+// reach the floor. Such a ballot is not saved yet.
+func (r *Receipt) Held() bool { return r.Lodged != nil && r.Lodged.Held() }
 
 // receiptWithSecret is the version of a receipt that ends with its secret.
 const receiptWithSecret = 2
 
 // Encode encodes the receipt.
 func (r *Receipt) Encode() []byte {
+	if r.Lodged != nil {
+		return r.Lodged.Encode()
+	}
 	b := r.Cast.Append(append(make([]byte, 0, 1536), version))
 	b = r.Statement.Append(merkle.AppendProof(wire.AppendU32(b, r.Index), r.Path))
 	if r.Secret != nil {
@@ -177,6 +188,9 @@ func (r *Receipt) Encode() []byte {
 
 // ParseReceipt decodes what Encode made. It checks no signature.
 func ParseReceipt(b []byte) (*Receipt, error) {
+	if IsLodgedReceipt(b) {
+		return parse("receipt", b, func(r *wire.Reader) *Receipt { return ReadLodgedReceipt(r).Receipt() })
+	}
 	return parse("receipt", b, func(r *wire.Reader) *Receipt {
 		version := r.VersionUpTo(receiptWithSecret)
 		receipt := &Receipt{Cast: ReadCast(r), Index: r.U32(), Path: merkle.ReadProof(r), Statement: federation.ReadStatement(r)}
@@ -190,6 +204,9 @@ func ParseReceipt(b []byte) (*Receipt, error) {
 // Evidence returns the receipt without its secret. That proves as much against the
 // office, and shows nobody an encrypted ballot's choice.
 func (r *Receipt) Evidence() *Receipt {
+	if r.Lodged != nil {
+		return r.Lodged.Evidence().Receipt()
+	}
 	evidence := *r
 	evidence.Secret = nil
 	return &evidence
@@ -202,6 +219,8 @@ var ErrNoSecret = errors.New("the receipt does not show its choice")
 // ballot counts. It does not take the word of the device that voted.
 func (r *Receipt) Choice(m *federation.Manifest) (int, error) {
 	switch {
+	case r.Lodged != nil:
+		return r.Lodged.Choice(m)
 	case r.Cast.Encrypted == "":
 		return r.Cast.Plain.Choice, nil
 	case r.Secret == nil:
@@ -214,6 +233,9 @@ func (r *Receipt) Choice(m *federation.Manifest) (int, error) {
 // cast. A voter must also compare the office and the cast with their own. The
 // memo may be nil.
 func (r *Receipt) Check(m *federation.Manifest, memo *sig.Memo) error {
+	if r.Lodged != nil {
+		return r.Lodged.Check(m, memo)
+	}
 	if err := r.Cast.CheckForm(m, r.Statement.Office); err != nil {
 		return fmt.Errorf("receipt: %w", err)
 	}

@@ -86,7 +86,8 @@ func (b *Box) Repeats(batch shuffle.Polynomial, in *Intake) (saved []Ballot) {
 	// It searches every batch, which spares each ballot an index that only cheats would use.
 	rest, first := batch.Without(own), map[shuffle.Tag]Ballot{}
 	for run, l := range b.runs {
-		if !l.Polynomial.Meets(rest) {
+		// Only a token's own maker can use it on both paths, so no honest voter's is in a mixed batch.
+		if l.Mixed() || !l.Polynomial.Meets(rest) {
 			continue
 		}
 		for at := range l.len() {
@@ -106,17 +107,28 @@ func (b *Box) Repeats(batch shuffle.Polynomial, in *Intake) (saved []Ballot) {
 func (b *Box) StoredRepeats(issued func(token sig.PublicKey) bool, cast Checked) (saved []Ballot) {
 	const most = 8
 	for _, ballot := range firstOfEachToken(slices.Clone(cast.ballots)) {
-		if len(saved) == most || !b.tokens.Has(ballot.Token()) || !issued(ballot.Token()) {
+		if len(saved) == most || !issued(ballot.Token()) {
 			continue
 		}
-		sought := markOf(ballot.Token())
-		for run, l := range b.runs {
-			if at, found := sort.Find(l.len(), func(i int) int { return bytes.Compare(sought[:], l.slip(i)[:len(sought)]) }); found {
-				saved = append(saved, ballotOf(run, b.seal.Referendum, l.slip(at)))
-			}
+		if earlier, found := b.find(ballot.Token()); found {
+			saved = append(saved, earlier)
 		}
 	}
 	return saved
+}
+
+// find returns the ballot that has used up a token.
+func (b *Box) find(token sig.PublicKey) (Ballot, bool) {
+	if !b.tokens.Has(token) {
+		return Ballot{}, false
+	}
+	sought := markOf(token)
+	for run, l := range b.runs {
+		if at, found := sort.Find(l.len(), func(i int) int { return bytes.Compare(sought[:], l.slip(i)[:len(sought)]) }); found {
+			return ballotOf(run, b.seal.Referendum, l.slip(at)), true
+		}
+	}
+	return Ballot{}, false
 }
 
 func (b *Box) tagOf(token sig.PublicKey) shuffle.Tag {

@@ -14,6 +14,9 @@ import (
 const MaxSealSize = 12 << 20
 
 func sealLabel(m *federation.Manifest) string {
+	if m.Mixing.Lodging {
+		return "referendum seal v4"
+	}
 	if countsPaper(m) {
 		return "referendum seal v3"
 	}
@@ -33,6 +36,9 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 	}
 	if countsPaper(m) {
 		text = fmt.Appendf(text, "paper %d\nuncounted %d\n", s.Paper, s.Uncounted)
+	}
+	if m.Mixing.Lodging {
+		text = fmt.Appendf(text, "lodged %d\nspoilt %d\n", s.Lodged, s.Spoilt)
 	}
 	if !s.Closed.IsZero() {
 		text = fmt.Appendf(text, "closed %s\n", s.Closed.Format(time.RFC3339))
@@ -62,6 +68,9 @@ func (s Slot) appendLine(text []byte, m *federation.Manifest) []byte {
 	}
 	if countsPaper(m) {
 		text = appendNumbers(text, s.Paper, s.Uncounted)
+	}
+	if m.Mixing.Lodging {
+		text = appendNumbers(text, s.Lodged, s.Spoilt)
 	}
 	return append(text, '\n')
 }
@@ -120,6 +129,9 @@ func readSeal(p *textParser) *Seal {
 	if countsPaper(p.m) {
 		s.Paper, s.Uncounted = p.key("paper").number(), p.key("uncounted").number()
 	}
+	if p.m.Mixing.Lodging {
+		s.Lodged, s.Spoilt = p.key("lodged").number(), p.key("spoilt").number()
+	}
 	for p.more() {
 		switch p.word() {
 		case "closed":
@@ -148,6 +160,9 @@ func readSealedSlot(p *textParser, options int) Slot {
 	}
 	if countsPaper(p.m) {
 		slot.Paper, slot.Uncounted = p.number(), p.number()
+	}
+	if p.m.Mixing.Lodging {
+		slot.Lodged, slot.Spoilt = p.number(), p.number()
 	}
 	return slot
 }

@@ -21,6 +21,11 @@ type Tally struct {
 	// Uncounted is all the other voters without a token, in the offices that came to their
 	// hard stop before they could count who was waiting. Any of them may have asked in time.
 	Uncounted uint64
+	// Lodged is those of the saved ballots that came through a pool. All others were shuffled jointly.
+	Lodged uint64
+	// Spoilt is the lodgements that gave no ballot: badly wrapped, false, or a copy of
+	// another. Only a cheat or a faulty client makes one. Each has spent a token.
+	Spoilt uint64
 }
 
 // NewTally returns a referendum's empty tally.
@@ -50,10 +55,16 @@ func (t Tally) Ballots() uint64 {
 // Saved is the number of ballots in the sealed logs, NoAnswer included.
 func (t Tally) Saved() uint64 { return t.Ballots() + t.NoAnswer }
 
+// Lodgements is the number of members of all mixed batches.
+func (t Tally) Lodgements() uint64 { return t.Lodged + t.Spoilt }
+
+// Joint is the number of saved ballots that their voters shuffled jointly.
+func (t Tally) Joint() uint64 { return t.Saved() - t.Lodged }
+
 // Equal reports whether both tallies hold the same numbers.
 func (t Tally) Equal(u Tally) bool {
 	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && t.Paper == u.Paper &&
-		t.Uncounted == u.Uncounted && slices.Equal(t.Counts, u.Counts)
+		t.Uncounted == u.Uncounted && t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && slices.Equal(t.Counts, u.Counts)
 }
 
 // Add adds a tally of the same referendum. After an error, t is of no use.
@@ -69,6 +80,8 @@ func (t *Tally) Add(u Tally) error {
 	add(&t.NotServed, u.NotServed)
 	add(&t.Paper, u.Paper)
 	add(&t.Uncounted, u.Uncounted)
+	add(&t.Lodged, u.Lodged)
+	add(&t.Spoilt, u.Spoilt)
 	for option, count := range u.Counts {
 		add(&t.Counts[option], count)
 	}
@@ -99,6 +112,9 @@ func (t Tally) check(electorate uint64) error {
 			return inconsistent("more ballots than the %d tokens issued", t.Tokens)
 		}
 		left -= count
+	}
+	if t.Lodged > t.Saved() || t.Spoilt > left {
+		return inconsistent("%d ballots lodged and %d spoilt, where %d tokens gave %d ballots", t.Lodged, t.Spoilt, t.Tokens, t.Saved())
 	}
 	return nil
 }
