@@ -71,3 +71,15 @@ A leader can hide unserved voters. A peer's well-formed lie can stop a replica. 
 Two officials can issue the reserve in secret, so only an order that the office carries out is in its log. A waiting browser has the code. Three voters who are a fifth of the line can feign an outage, and so can any who outnumber it. Nobody can record the top office as failed.
 An extended town that is cut off can be recorded as failed. A line that turns slow can void the runs on it. Two devices with one code can lose a question. Dials can fill a small link. A leader that dies forgets its last joins. A village that is moved with its old roll can lose its cancellations.
 Any door, and not only an added one, can hold its office open until the hard stop, since each may now report a blackout. That one is new.
+
+## Tests that 0.8.0 eased, and 0.9.0 put back
+
+A model compared the tests of 0.7.0 and 0.8.0, and ran the old forms on the new code.
+
+| Test | What 0.8.0 did | Now |
+| --- | --- | --- |
+| `TestAHolderServesAfterItsOwnSealAndAfterItsFailureIsRecorded` | An office that had been killed only missed the holders' messages | The original is back, and fails as *restart-waits-for-witness-office*. The eased form stays as `TestAHolderServesAfterItsOwnSealWhileAnotherIsOnlyAWitness` |
+| `TestRivalSealsFillOneSlot` | It waited until the dead office was left out as a witness | The same. The eased form is `TestRivalSealsFillOneSlotOnceTheDeadOfficeIsNoWitness` |
+| Every simulation | It excused a process that ended as outdated, on any machine that had ever had a twin or a wrong clock | No such end is excused |
+| `TestQueueDrainsWithDropoutsToTheEnd` | It allowed one voter without a receipt, where 0.7.0 allowed none with seed 1 | Seed 1 allows none. The other seeds are new in 0.8.0, and allow one who came back after last call |
+| `TestNoAnswerIsABallotThatAddsToNoTurnout` | Its roll grew from 200 to 1,000 | The roll is 200. The test tried a second answer with its first voter, whom so small an office holds in the line's reserve until last call. It now takes the first who has skipped the question and has a receipt |

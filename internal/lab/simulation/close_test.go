@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
@@ -189,6 +190,17 @@ func TestRepeatedAndConflictingSealsChangeNothing(t *testing.T) {
 
 func TestRivalSealsFillOneSlot(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "restart-waits-for-witness-office", "waiting to hear that its disk is not old")
+	offerRivalSeals(t, func(*simulation.Simulation) {})
+}
+
+func TestRivalSealsFillOneSlotOnceTheDeadOfficeIsNoWitness(t *testing.T) {
+	t.Parallel()
+	offerRivalSeals(t, func(s *simulation.Simulation) { s.Pass(closesAfter + 5*time.Second) })
+}
+
+// offerRivalSeals gives each replica of a parent another seal of a dead child, and kills one of those replicas.
+func offerRivalSeals(t *testing.T, beforeFinish func(*simulation.Simulation)) {
 	for delay := time.Duration(0); delay < 6*time.Millisecond; delay += time.Millisecond / 2 {
 		s, _ := newVote(t)
 		for i, m := range s.Offices[sibling] {
@@ -196,7 +208,7 @@ func TestRivalSealsFillOneSlot(t *testing.T) {
 			s.After(closesAfter+time.Second, func() { deliver(s.Offices[parent][i], sibling, otherSeal(sibling, uint64(i))) })
 		}
 		s.After(closesAfter+time.Second+delay, s.Offices[parent][0].Kill)
-		s.Pass(closesAfter + 5*time.Second) // until the others have left out the dead office as a witness
+		beforeFinish(s)
 		finish(t, s)
 		if got, want := s.Seal(top, 0).Ballots(), federation.MinFloor+s.Slot(sibling, 0).Seal.Ballots(); got != want {
 			t.Errorf("the total counts %d ballots, want %d", got, want)

@@ -29,7 +29,12 @@ func TestQueueDrainsWithJammersAndDropouts(t *testing.T) {
 
 func TestQueueDrainsWithDropoutsToTheEnd(t *testing.T) {
 	t.Parallel()
-	drainSeeds.Each(t, func(t *testing.T, seed uint64) { drainQueue(t, seed, false) })
+	drainSeeds.Each(t, func(t *testing.T, seed uint64) {
+		// Under other seeds, a dropout may come back after the final batch.
+		if left := drainQueue(t, seed, false); seed == 1 && len(left) > 0 {
+			t.Errorf("%d voters have no receipt", len(left))
+		}
+	})
 }
 
 // drainQueue returns the honest voters who have no receipt. It allows one, who came back after last call.

@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
@@ -155,6 +156,19 @@ func TestAnOfficeWaitsForTwoHoldersThatAreAwayAndSaysSo(t *testing.T) {
 
 func TestAHolderServesAfterItsOwnSealAndAfterItsFailureIsRecorded(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "restart-waits-for-witness-office", "waiting to hear that its disk is not old")
+	sealWithLateHolders(t, func(s *simulation.Simulation) { killOffice(s, 3) })
+}
+
+func TestAHolderServesAfterItsOwnSealWhileAnotherIsOnlyAWitness(t *testing.T) {
+	t.Parallel()
+	sealWithLateHolders(t, func(s *simulation.Simulation) {
+		s.Drop = func(e world.Event) bool { return e.Message == host.KindToHolder && e.Peer.Office == 3 }
+	})
+}
+
+// sealWithLateHolders restarts a town after one of its holders has sealed, another is recorded as failed, and the third is lost.
+func sealWithLateHolders(t *testing.T, loseThird func(*simulation.Simulation)) {
 	s := newHeldVote(t)
 	s.Pass(5 * time.Second)
 	killOffice(s, leaf)
@@ -165,7 +179,7 @@ func TestAHolderServesAfterItsOwnSealAndAfterItsFailureIsRecorded(t *testing.T) 
 	if s.Seal(1, 0) == nil || s.Slot(2, 0).Declaration == nil {
 		t.Fatal("N1 has not sealed, or N2 is not recorded as failed")
 	}
-	s.Drop = func(e world.Event) bool { return e.Message == host.KindToHolder && e.Peer.Office == 3 } // it is still a witness
+	loseThird(s)
 	each(slices.Concat(s.Offices[leaf], s.Offices[2]), (*world.Machine).Start)
 	expectSealWithin(t, s, 2*overtime)
 }

@@ -12,17 +12,18 @@ import (
 
 func TestNoAnswerIsABallotThatAddsToNoTurnout(t *testing.T) {
 	t.Parallel()
-	s := townWith(t, 1, 1000, hours{0, townCloses}, hours{0, townCloses})
+	s := townWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
 	voters := addHonest(s, 100, time.Second, 2*time.Second)
 	for _, v := range voters[:70] {
 		v.Choices[1] = voter.NoAnswer
 	}
 	// It is final: neither another device nor the same wallet can answer later.
-	again := voters[0].Plan
-	again.Arrives, again.Choices = 0, voter.Choices{1: 0}
 	s.Pass(townLastCall - 5*time.Second)
+	skipper := voters[slices.IndexFunc(voters[:70], hasVoted)] // some others are still held in the line's reserve
+	again := skipper.Plan
+	again.Arrives, again.Choices = 0, voter.Choices{1: 0}
 	otherDevice, sameWallet := s.AddVoter(again), s.AddVoter(again)
-	sameWallet.Wallet = voters[0].Wallet
+	sameWallet.Wallet = skipper.Wallet
 	expectSaved(t, s, voters)
 	expectRefusal(t, otherDevice, 1, protocol.Served)
 	if result := sameWallet.Results[1]; result.State != voter.Saved || result.Choice != voter.NoAnswer {

@@ -114,8 +114,7 @@ func (s *Simulation) addMachine(id federation.ReplicaID) *world.Machine {
 		return node, nil
 	})
 	m.Stopped = func(err error) {
-		outdated := errors.Is(err, replica.ErrOutdated) && m.MayBeOutdated()
-		if err != nil && !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) && !outdated {
+		if err != nil && !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) {
 			s.violate(ErrStopped, "%s: %v", s.Manifest.ReplicaName(id), err)
 		}
 	}
