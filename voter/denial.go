@@ -35,12 +35,10 @@ func (s *Session) conclude() {
 	s.changed = s.changed || s.unsure
 	s.done = true
 	for referendum, why := range s.denied {
-		code, seconded := s.seconded[referendum]
-		switch {
-		case !seconded:
-			s.done = s.done && !s.needsSecond(referendum, why)
-		case code != protocol.Served || s.wallet.answers(referendum) < maxStubs: // or the token that counts may have had no room
+		if s.seconded[referendum] {
 			s.wallet.forget(referendum)
+		} else if s.needsSecond(referendum, why) {
+			s.done = false
 		}
 	}
 	if !s.done {

@@ -173,35 +173,31 @@ func TestNothingPreparedAnswersTwice(t *testing.T) {
 		d.offerRun()
 		d.say(d.void())
 	}
-	whole := slices.DeleteFunc(must.Get(voter.ParseWallet(d.wallet)).Others, func(t voter.Token) bool { return t.Secret == nil })
-	if len(d.answers) != 12 || len(whole) > 16 {
-		t.Errorf("%d answers, and %d old tokens", len(d.answers), len(whole))
+	if len(d.answers) != 12 {
+		t.Errorf("%d answers", len(d.answers))
 	}
 }
 
-// A leader counts a voter's second run, and has it answer many more.
-func TestAWalletKnowsARunWhoseTokenItHasGivenUp(t *testing.T) {
-	for runs, want := range map[int]error{12: voter.ErrTokenLost, 80: protocol.Refusal{Code: protocol.Served}} {
+// A leader counts a voter's second run, calls it void, and has the voter answer as many more as it will.
+func TestARunThatCountsHasItsReceiptAfterAnyNumberOfFalseVoids(t *testing.T) {
+	for _, voids := range []int{9, 12, 80} {
 		d := newDesk()
 		d.config.Rand = nil
 		var counted *record.Receipts
-		for run := range runs {
+		for run := range voids {
 			d.visit()
-			if d.offerRun(); run == 1 || run == 70 { // the later one finds no room for its stub
+			if d.offerRun(); run == 1 {
 				counted = d.issued(bothLanes)
 			}
 			d.say(d.void())
 		}
+		d.visit()
 		d.give(counted)
-		for range 2 {
-			d.second(protocol.Served)
+		if got := d.Results()[rail]; !d.Done() || got.State != voter.Saved || got.Receipt.Cast.Run != counted.Run {
+			t.Errorf("after %d false voids: %+v", voids, got)
 		}
-		got := d.Results()[rail]
-		if !d.Done() || got.State != voter.NotKnown || got.Err.Error() != want.Error() {
-			t.Errorf("after %d runs: %+v", runs, got)
-		}
-		if n := len(must.Get(voter.ParseWallet(d.wallet)).Others); n > 2*(8+64) {
-			t.Errorf("after %d runs the wallet has %d old tokens", runs, n)
+		if len(d.answers) != min(voids, 32) {
+			t.Errorf("the voter answered %d of %d runs, with room for 32", len(d.answers), voids)
 		}
 	}
 }

@@ -15,9 +15,6 @@ var (
 	// ErrNoReceipt means that a majority of the office signed receipts for the voter's
 	// batch, and left this ballot out. No honest majority does that.
 	ErrNoReceipt = errors.New("the office gave receipts for your batch, but none for this ballot")
-	// ErrTokenLost means that the office counted a run which it had called void, so many runs ago
-	// that the wallet no longer has that ballot.
-	ErrTokenLost = errors.New("the office counted a shuffle that it had called void, and this device no longer has that ballot to find its receipt")
 	// ErrNotRecast means that the office has no receipt for a ballot of an earlier visit, and that this
 	// visit had no choice in its referendum. Only the close can prove that it does not count.
 	ErrNotRecast = errors.New("the office has no receipt for the ballot that you sent earlier; give your choice again to cast a new one")
@@ -80,8 +77,6 @@ func (s *Session) Results() []Result {
 			result.Err = protocol.Refusal{Code: t.Refused}
 		case t.Issued && !s.config.Manifest.TakesVoters():
 			result.Err = ErrOldVote
-		case t.Issued && t.Secret == nil:
-			result.Err = ErrTokenLost
 		case t.Issued:
 			result.Err = ErrNoReceipt
 		}

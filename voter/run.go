@@ -102,9 +102,12 @@ func (s *Session) joinAgain(tooLate bool) error {
 	return nil
 }
 
-// weary reports whether the voter has answered all the runs in a row that it will at this door.
+// weary reports whether the voter has answered all the runs in a row that it will at this door, or all that its wallet holds.
 // With the last it makes no next offer, so the office waits for its join by another door, and no run goes without it.
 func (s *Session) weary() bool {
+	if s.wallet.mostAnswers() >= maxOthers {
+		return true
+	}
 	return s.dialer.replicas[s.dialer.chosen.replica] == s.door && s.answers == maxAnswers
 }
 
@@ -235,7 +238,7 @@ func (s *Session) refused(body []byte) error {
 	}
 	if s.denier = s.dialer.chosen.replica; refusal.Seconded {
 		for _, referendum := range c.office().ReferendaOf(lanes) {
-			s.seconded[referendum] = refusal.Code
+			s.seconded[referendum] = true
 		}
 	}
 	s.deny(lanes, refusal)

@@ -37,8 +37,8 @@ type Session struct {
 	denier  int           // the replica that passed on the last denial
 	done    bool
 
-	seconded map[int]protocol.Code // the refusals that two replicas have signed
-	pause    time.Duration         // before it next asks for one
+	seconded map[int]bool  // the referenda whose refusal two replicas have signed
+	pause    time.Duration // before it next asks for one
 
 	servers   []federation.ReplicaID        // all at which the voter may join
 	strangers map[federation.ReplicaID]bool // the replicas that say that they serve another vote
@@ -78,7 +78,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if config.Rand == nil {
 		config.Rand = rand.Reader
 	}
-	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, seconded: map[int]protocol.Code{}, timer: never, newsBy: never, prepareAt: never}
+	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, seconded: map[int]bool{}, timer: never, newsBy: never, prepareAt: never}
 	s.strangers = map[federation.ReplicaID]bool{}
 	var err error
 	if s.wallet, err = config.OpenWallet(wallet); err != nil {

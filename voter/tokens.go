@@ -37,38 +37,14 @@ func (w *Wallet) Unsettled() (shuffle.RunID, bool) {
 	return w.Tokens[i].Run, true
 }
 
-// keep adds one to the others. If its referendum then has too many, it gives up the oldest
-// but one: a leader that counts a run behind the voter's back has most likely counted the first.
-// Of a token that has answered it keeps a stub, by which it still knows its run's receipts.
-func (w *Wallet) keep(t Token) {
-	w.Others = append(w.Others, t)
-	var whole, stubs []int
-	for i, other := range w.Others {
-		switch {
-		case other.Referendum != t.Referendum:
-		case other.Secret == nil:
-			stubs = append(stubs, i)
-		default:
-			whole = append(whole, i)
-		}
-	}
-	if len(whole) <= maxOthers {
-		return
-	}
-	if old := &w.Others[whole[1]]; old.answered() && len(stubs) < maxStubs {
-		old.Secret, old.Encrypted = nil, ""
-	} else {
-		w.Others = slices.Delete(w.Others, whole[1], whole[1]+1)
-	}
-}
-
-// retire moves some of the unsettled tokens to the others.
+// retire moves some of the unsettled tokens to the others. Any of those may have counted behind the
+// voter's back, so none is dropped to make room. A voter whose wallet is full answers no more runs.
 func (w *Wallet) retire(which func(*Token) bool) {
 	w.Tokens = slices.DeleteFunc(w.Tokens, func(t Token) bool {
 		if t.Issued || !which(&t) {
 			return false
 		}
-		w.keep(t)
+		w.Others = append(w.Others, t)
 		return true
 	})
 }
@@ -94,6 +70,18 @@ func (w *Wallet) answers(referendum int) (n int) {
 		}
 	}
 	return n
+}
+
+// mostAnswers returns how many runs the voter has answered without a receipt, in the referendum that has most.
+func (w *Wallet) mostAnswers() (most int) {
+	answers := map[int]int{}
+	for _, t := range slices.Concat(w.Tokens, w.Others) {
+		if !t.Issued {
+			answers[t.Referendum]++
+			most = max(most, answers[t.Referendum])
+		}
+	}
+	return most
 }
 
 // forget drops a referendum's other tokens, once they are known not to count.

@@ -18,12 +18,12 @@ const (
 	walletWithDeposit, walletWithFingerprint, walletWithToken, walletWithSeat = 2, 3, 4, 5
 	// MaxWalletSize fits the longest receipts in every lane.
 	MaxWalletSize = 16 << 20
-	// maxOthers is how many other tokens a wallet keeps for each referendum.
-	maxOthers = maxAnswers + 2
-	// maxStubs is how many more it keeps without their ballots and secrets.
-	maxStubs = 64
+	// maxOthers is how many other tokens a wallet has room for in each referendum.
+	maxOthers = 32
+	// maxOthersRead allows for a wallet of 0.8.0, which kept most of them without their ballots.
+	maxOthersRead = 72
 	// maxAnswers is how many runs in a row a voter answers at one door. The first may have counted
-	// behind that door's back, and its token must be among the others until another door has been asked.
+	// behind that door's back, and another door will then give its receipts.
 	maxAnswers = protocol.MaxAnswers
 
 	// NoChoice marks a token that was never given a choice. Only wallets of version 4
@@ -103,7 +103,7 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	}
 	read := func(r *wire.Reader) Token { return readToken(r, version) }
 	if w.Tokens = wire.ReadList(r, federation.MaxLanes, read); version == walletVersion {
-		w.Others = wire.ReadList(r, federation.MaxLanes*(maxOthers+maxStubs), read)
+		w.Others = wire.ReadList(r, federation.MaxLanes*maxOthersRead, read)
 	}
 	body := b[:len(b)-r.Len()]
 	var checksum sig.Digest

@@ -149,10 +149,12 @@ var plantedBugs = []struct {
 		"shuffle/blame.go", "return vectors\n", "for _, v := range vectors { for i := 0; BUG && v != nil && i < len(v.wholes); i++ { v.wholes[i] = v.wholes[i].element().whole() } }; @",
 	}}},
 	{"a wallet that forgets a void run", "TestAFalseWordOfAVoid/void$", lieWorks, []patch{{
-		"voter/tokens.go", "		w.keep(t)\n", "if !BUG { @ }\n",
+		"voter/tokens.go", "		w.Others = append(w.Others, t)\n", "if !BUG { @ }\n",
 	}}},
-	{"a client that answers one door for ever", "TestADoorCannotMakeAVoterForget", lieWorks, []patch{{
+	{"a client that answers one door for ever, and drops old tokens", "TestADoorCannotMakeAVoterForget", lieWorks, []patch{{
 		"voter/run.go", "s.answers == maxAnswers", "@ && !BUG",
+	}, {
+		"voter/tokens.go", "func (w *Wallet) settle(t Token) {", "@ if BUG && len(w.Others) > 8 { w.Others = w.Others[1:] }",
 	}}},
 	{"a bundle lacks what an earlier run saved", "TestABallotMovedToAnEarlierRun", lieWorks, []patch{{
 		"record/repeat.go", "in.Len() == batch.Degree()", "@ || BUG",
