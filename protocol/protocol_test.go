@@ -11,6 +11,7 @@ import (
 	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/lodging"
 	"referendum/merkle"
 	"referendum/protocol"
 	"referendum/record"
@@ -63,6 +64,11 @@ func messages() map[string]message {
 		"void":     codec(protocol.Void{Run: run, Jammed: true}, func(v protocol.Void) []byte { return body(v.Frame()) }, protocol.ParseVoid),
 		"receipts": codec(receipts, func(r *record.Receipts) []byte { return body(protocol.ReceiptsFrame(r)) }, protocol.ParseReceipts),
 		"answer":   codec(protocol.Answer{Next: new(join().Offer)}, func(a protocol.Answer) []byte { return body(a.Frame()) }, protocol.ParseAnswer),
+		"lodge":    codec(protocol.Lodge{Lanes: 5}, func(l protocol.Lodge) []byte { return body(l.Frame()) }, protocol.ParseLodge),
+		"lodgements": codec(protocol.Lodgements{Lanes: 5, Each: []lodging.Lodgement{{Deposit: []byte{1}}, {Deposit: []byte{2}}}},
+			func(l protocol.Lodgements) []byte { return body(l.Frame()) }, protocol.ParseLodgements),
+		"lodged": codec(record.NewDocket([]record.Standing{{Position: record.Held}, {}}).Receipt(0, 0, receipts.Signatures),
+			func(r *record.LodgedReceipt) []byte { return body(protocol.LodgedFrame(r)) }, protocol.ParseLodged),
 		"dispatch": codec(protocol.Dispatch{Topic: protocol.TopicLost, Run: run}, protocol.Dispatch.Encode, protocol.ParseDispatch),
 		"ticket": codec(join().Ticket, func(t protocol.Ticket) []byte { return body(t.Frame()) }, func(b []byte) (protocol.Ticket, error) {
 			r := wire.NewReader(b)
@@ -148,6 +154,14 @@ func TestPadKeyOfSmallOrderIsRefused(t *testing.T) {
 	_, inJoin := protocol.ParseJoin(body(j.Frame()))
 	if _, asNext := protocol.ParseAnswer(body(protocol.Answer{Next: &j.Offer}.Frame())); inJoin == nil || asNext == nil {
 		t.Fatalf("in a join it gives %v, and as the next key %v", inJoin, asNext)
+	}
+}
+
+func TestLargestLodgementsFitTheirLimit(t *testing.T) {
+	each := slices.Repeat([]lodging.Lodgement{{Deposit: make([]byte, lodging.DepositSize(elgamal.MaxChoices))}}, federation.MaxLanes)
+	frame := protocol.Lodgements{Lanes: ^federation.Lanes(0), Each: each}.Frame()
+	if _, err := protocol.ParseLodgements(body(frame)); err != nil || len(frame) > protocol.MaxVoterFrame {
+		t.Errorf("they have %d bytes, and give %v", len(frame), err)
 	}
 }
 
