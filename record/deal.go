@@ -100,3 +100,12 @@ func (d *deal) secretPart(m *federation.Manifest, lane, holder int, secrets fede
 	}
 	return part, nil
 }
+
+func (d *deal) confirm(m *federation.Manifest, holder int, secrets federation.Secrets) error {
+	for lane := range d.parts {
+		if _, err := d.secretPart(m, lane, holder, secrets); err != nil {
+			return err
+		}
+	}
+	return nil
+}

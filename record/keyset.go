@@ -126,6 +126,9 @@ func (k *KeySet) Hash() merkle.Hash { return k.hash }
 // Office returns the office whose ballots the keys are for.
 func (k *KeySet) Office() int { return k.signed.Office }
 
+// Deal returns the holders' side of the set, as its dealer signed it.
+func (k *KeySet) Deal() federation.Statement { return k.dealt }
+
 // Dealer returns the holder that dealt.
 func (k *KeySet) Dealer() int { return k.deal.dealer }
 
@@ -140,14 +143,4 @@ func (k *KeySet) lane(referendum int) int {
 // others would leave the count to the one replica that knows their secrets.
 func (k *KeySet) IsOwn(office federation.Secrets) bool {
 	return bytes.Equal(k.Body(), KeySetBody(k.manifest, k.Office(), k.dealt, office))
-}
-
-// Confirm returns [ErrFalseDeal] unless a holder's secrets give all the holders' parts.
-func (k *KeySet) Confirm(holder int, secrets federation.Secrets) error {
-	for lane := range k.keys {
-		if _, err := k.deal.secretPart(k.manifest, lane, holder, secrets); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -41,7 +41,7 @@ func TestTheOfficeAndAnyOneHolderDecrypt(t *testing.T) {
 		keys := recordtest.KeySetFrom(held, 0, dealer)
 		w := recordtest.Warrant(held, keys, closingOf(keys, 0, 1, 1, 3, 1))
 		for _, holder := range held.Manifest.Holders(0) {
-			must.Do(keys.Confirm(holder, held.Secrets[holder][2]))
+			must.Do(record.ConfirmDeal(held.Manifest, 0, keys.Deal(), holder, held.Secrets[holder][2], nil))
 			made := must.Get(w.Open(must.Get(w.Share(holder, held.Secrets[holder][1])), held.Secrets[0][2]))
 			if o := must.Get(record.OpenOpening(held.Manifest, made.Encode(), nil)); !slices.Equal(o.Counts, []uint64{1, 3, 0, 1}) {
 				t.Errorf("with %d's deal and %d's share the counts are %v", dealer, holder, o.Counts)
@@ -139,7 +139,7 @@ func TestAHolderNoticesASeedThatIsNotThatOfTheParts(t *testing.T) {
 	body[len(body)-1] ^= 1 // in the seed of the last holder
 	signed := held.Majority(1, record.PurposeDeal, body)
 	keys := must.Get(record.ParseKeySet(held.Manifest, 0, record.KeySetBody(held.Manifest, 0, signed, held.Secrets[0][0]), nil))
-	if keys.Confirm(2, held.Secrets[2][0]) != nil || !errors.Is(keys.Confirm(3, held.Secrets[3][0]), record.ErrFalseDeal) {
+	if record.ConfirmDeal(held.Manifest, 0, keys.Deal(), 2, held.Secrets[2][0], nil) != nil || !errors.Is(record.ConfirmDeal(held.Manifest, 0, keys.Deal(), 3, held.Secrets[3][0], nil), record.ErrFalseDeal) {
 		t.Error("only the last holder should refuse")
 	}
 }

@@ -77,34 +77,6 @@ func (d deafHolder) Peer(from federation.ReplicaID, kind host.Kind, body []byte)
 	}
 }
 
-func TestAnyOneHolderDealsAndTheOthersConfirmLater(t *testing.T) {
-	t.Parallel()
-	for _, dealer := range heldHolders {
-		s := newHeldVote(t)
-		others := slices.DeleteFunc(slices.Clone(heldHolders), func(office int) bool { return office == dealer })
-		s.WrapNode = func(id federation.ReplicaID, _ host.Host, node simulation.Node) simulation.Node {
-			return deafHolder{node, func() bool { return slices.Contains(others, id.Office) }}
-		}
-		status := func() (dealer string, unconfirmed int) {
-			m := s.Offices[leaf][1]
-			m.Turn(func() { simulation.NodeOn(m).Status() })
-			s.Pass(time.Second)
-			keys := simulation.NodeOn(m).Status().Keys
-			return keys.Dealer, len(keys.Unconfirmed) + len(keys.Refused)
-		}
-		s.Pass(time.Second)
-		if id, unconfirmed := status(); id != s.Manifest.Offices[dealer].ID || unconfirmed != 2 {
-			t.Errorf("with only office %d in reach, %q has dealt and %d have not confirmed", dealer, id, unconfirmed)
-		}
-		others = nil
-		s.Pass(time.Second)
-		if _, unconfirmed := status(); unconfirmed != 0 {
-			t.Errorf("%d holders have still not confirmed", unconfirmed)
-		}
-		expectSaved(t, s, s.Voters)
-	}
-}
-
 func TestNothingIsSaidOfKeysBetweenTheDealAndTheCloseOrAfterTheSeal(t *testing.T) {
 	t.Parallel()
 	s := newHeldVote(t)

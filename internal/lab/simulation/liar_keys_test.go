@@ -14,7 +14,6 @@ import (
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
-	"referendum/internal/node/municipal/keyring"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -112,7 +111,7 @@ func TestASecondKeySetChangesNothing(t *testing.T) {
 	s := newHeldVote(t)
 	f, follower := newForger(s), s.Offices[leaf][1]
 	s.Pass(time.Second / 2)
-	second := append([]byte{keyring.KeysMark}, otherSet(s.Federation, s.Keys(leaf)).Body()...)
+	second := adoptionOf(s.Federation, otherSet(s.Federation, s.Keys(leaf)).Body())
 	follower.Turn(func() { f.hosts[follower.ID].Send(s.Leader(leaf).ID, host.KindOffer, second) })
 	s.Pass(5 * time.Second)
 	follower.Kill()
@@ -130,7 +129,7 @@ func TestOneReplicaCannotKeepTheOfficesPartToItself(t *testing.T) {
 	s := newHeldVote(t)
 	f, follower, dealer := newForger(s), s.Offices[leaf][1], heldHolders[0]
 	deal := s.Federation.Majority(dealer, record.PurposeDeal, record.Deal(s.Manifest, leaf, dealer, s.Federation.Secrets[dealer][0]))
-	private := append([]byte{keyring.KeysMark}, record.KeySetBody(s.Manifest, leaf, deal, federation.Secrets{Shared: [32]byte{1}})...)
+	private := adoptionOf(s.Federation, record.KeySetBody(s.Manifest, leaf, deal, federation.Secrets{Shared: [32]byte{1}}))
 	s.RunUntil(time.Second, func() bool { return simulation.NodeOn(follower) != nil })
 	follower.Turn(func() { f.hosts[follower.ID].Send(s.Offices[leaf][0].ID, host.KindOffer, private) })
 	s.Pass(5 * time.Second)

@@ -9,14 +9,8 @@ import (
 	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/internal/lab/known"
-	"referendum/internal/lab/simulation/world"
-	holding "referendum/internal/node/holder"
-	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/protocol"
-	"referendum/record"
-	"referendum/sig"
-	"referendum/wire"
 )
 
 // These lies still work. journal/limits.md says what stands in the way of stopping each.
@@ -86,44 +80,5 @@ func TestHoldersOpenNoFalseClosing(t *testing.T) {
 	f.keepBegging(f.closingOf(s.Voters[:1]))
 	if s.Pass(5 * time.Second); f.shares > 0 {
 		t.Error("the holders have given their share of one voter's ballot")
-	}
-}
-
-// A lyingDealer locks false seeds for the other holders, and gives no share.
-type lyingDealer struct {
-	host.Host
-	signer *federation.Signer
-}
-
-func (d lyingDealer) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
-	switch m := topicOf(world.Event{Message: kind, Body: body}); {
-	case kind != host.KindFromHolder:
-	case m.Topic == holding.Deal:
-		deal := slices.Clone(federation.ReadStatement(wire.NewReader(m.Body)).Body)
-		clear(deal[len(deal)-2*(32+sig.LockOverhead):])
-		m.Body = d.signer.Statement(record.PurposeDeal, deal).Append(nil)
-		body = m.Encode()
-	case m.Topic != holding.Record:
-		return
-	}
-	d.Host.Send(to, kind, body)
-}
-
-// The liar's deal comes first, and nobody runs check.
-func TestBallotsAreCountedThoughTheDealerLies(t *testing.T) {
-	known.Bug(t, "lying-dealer", "24 voters have receipts, and the office cannot seal")
-	t.Parallel()
-	s, dealer := newHeldVote(t), heldHolders[0]
-	s.WrapHost = func(id federation.ReplicaID, h host.Host) host.Host {
-		if id.Office == dealer {
-			return lyingDealer{h, s.Federation.Signer(id.Office, id.Replica)}
-		}
-		return h
-	}
-	s.Drop = func(e world.Event) bool {
-		return e.Message == host.KindFromHolder && e.Machine.Office != dealer && topicOf(e).Topic == holding.Deal
-	}
-	if passUntil(s, heldCloses+15*time.Second); s.Seal(leaf, 0) == nil {
-		t.Errorf("%d voters have receipts, and the office cannot seal", saved(s))
 	}
 }

@@ -7,6 +7,7 @@
 package holder
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -93,11 +94,16 @@ func (h *Holder) answer(to federation.ReplicaID, q Message, body []byte) {
 	h.Host.Send(to, host.KindFromHolder, Message{q.Topic, q.Referendum, body}.Encode())
 }
 
+// confirm says whether a deal that its dealer has signed gives this holder the secrets.
 func (h *Holder) confirm(from federation.ReplicaID, q Message) error {
-	keys, err := record.OpenKeySet(h.m, from.Office, q.Body, h.Memo)
-	if err == nil {
-		err = keys.Confirm(h.self, h.Secrets)
-		h.answer(from, q, wire.AppendBool(nil, err == nil))
+	r := wire.NewReader(q.Body)
+	deal := federation.ReadStatement(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	err := record.ConfirmDeal(h.m, from.Office, deal, h.self, h.Secrets, h.Memo)
+	if err == nil || errors.Is(err, record.ErrFalseDeal) {
+		h.answer(from, q, h.Signer.Statement(record.PurposeConfirmation, record.Confirmation(h.m, deal, err == nil)).Append(nil))
 	}
 	return err
 }

@@ -10,7 +10,7 @@ type Topic uint8
 // The topics, each with the bodies of its question and its answer.
 const (
 	Deal    Topic = 1 // nothing; the deal, signed by the replica that answers
-	Confirm Topic = 2 // the signed key set; 1 if the holder knows the secrets of its parts, or else 0
+	Confirm Topic = 2 // another holder's deal; whether it gives this one the secrets, signed by the replica that answers
 	Record  Topic = 3 // the signed closing; the hash of the one recorded, signed by the replica that answers
 	Share   Topic = 4 // the warrant; the holders' share
 	// AnotherShare spares the line the key set, which can be large. It is answered as Share is, or

@@ -31,7 +31,7 @@ func (m *machine) guestOf(data []byte) guest {
 		return m.holder
 	case data[0] == extension.EntryMark:
 		return m.extensions
-	case m.keyring != nil && (data[0] == keyring.KeysMark || data[0] == keyring.OpeningMark):
+	case m.keyring != nil && (data[0] == keyring.KeysMark || data[0] == keyring.AdoptionMark || data[0] == keyring.OpeningMark):
 		return m.keyring
 	}
 	return nil

@@ -27,7 +27,7 @@ type count struct {
 
 	signing   bool
 	errand    *errand // once a majority has signed the closing
-	records   answers
+	records   *holder.Answers
 	warrant   *record.Warrant // once a majority of the holders has recorded the closing
 	lastHeard federation.ReplicaID
 	opening   bool // a true share has come
@@ -44,7 +44,8 @@ func (k *Keyring) Close(seal *record.Seal, saved uint64, sum elgamal.Sum) {
 	closing := &record.Closing{
 		Office: seal.Office, Referendum: seal.Referendum, Keys: k.keys.Hash(), Size: seal.Size, Root: seal.Root, Saved: saved, Sum: sum,
 	}
-	k.counts = append(k.counts, &count{seal: seal, closing: closing, hash: closing.Hash(k.m), records: answers{}})
+	records := holder.NewAnswers(k.m, k.self.Office, record.PurposeRecord, k.Memo)
+	k.counts = append(k.counts, &count{seal: seal, closing: closing, hash: closing.Hash(k.m), records: records})
 	k.advance()
 }
 
@@ -79,7 +80,7 @@ func (k *Keyring) askToCount(c *count) {
 	switch {
 	case c.opening:
 	case c.warrant == nil:
-		k.send(holder.Message{Topic: holder.Record, Referendum: c.closing.Referendum, Body: c.closing.Encode()}, c.records.lacks)
+		k.send(holder.Message{Topic: holder.Record, Referendum: c.closing.Referendum, Body: c.closing.Encode()}, c.records.Lacks)
 	default:
 		k.askForShare(c)
 	}
@@ -87,7 +88,7 @@ func (k *Keyring) askToCount(c *count) {
 
 // askForShare sends the key set to each of the holders' replicas with one referendum's warrant only.
 func (k *Keyring) askForShare(c *count) {
-	for id := range k.holdersReplicas {
+	for id := range holder.Replicas(k.m, k.self.Office) {
 		if !c.mayShare(id) {
 			continue
 		}
@@ -108,24 +109,14 @@ func (c *count) mayShare(id federation.ReplicaID) bool {
 	return (id.Replica+c.errand.asked)%leastReplicas == 0
 }
 
-// recorded returns the holders that have recorded the closing, and their records.
-func (k *Keyring) recorded(c *count) (holders []int, records []federation.Statement) {
-	for _, office := range k.holders {
-		if s := c.records.together(office, c.hash[:]); k.isMajority(s) {
-			holders, records = append(holders, office), append(records, s)
-		}
-	}
-	return holders, records
-}
-
 func (k *Keyring) takeRecord(c *count, from federation.ReplicaID, body []byte) error {
 	if c.warrant != nil {
 		return nil
 	}
-	if _, err := k.take(c.records, record.PurposeRecord, from, body); err != nil {
+	if _, err := c.records.Take(from, body); err != nil {
 		return err
 	}
-	holders, records := k.recorded(c)
+	holders, records := c.records.Saying(c.hash[:])
 	if !k.m.MostHolders(k.self.Office, holders) {
 		return nil
 	}
@@ -201,17 +192,14 @@ func (k *Keyring) WaitsFor(referendum int) (all, conflicting []string) {
 	if c == nil || c.counted || c.opening || !c.errand.overdue() {
 		return nil, nil // it has not asked, or the answers may be on their way
 	}
-	recorded, _ := k.recorded(c)
+	recorded, _ := c.records.Saying(c.hash[:])
 	for _, office := range k.holders {
 		if c.warrant == nil && slices.Contains(recorded, office) {
 			continue
 		}
 		all = append(all, k.m.Offices[office].ID)
-		for id, s := range c.records {
-			if id.Office == office && !slices.Equal(s.Body, c.hash[:]) && k.isMajority(c.records.together(office, s.Body)) {
-				conflicting = append(conflicting, k.m.Offices[office].ID)
-				break
-			}
+		if c.records.Contradicts(office, c.hash[:]) {
+			conflicting = append(conflicting, k.m.Offices[office].ID)
 		}
 	}
 	return all, conflicting

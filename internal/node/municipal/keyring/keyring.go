@@ -21,10 +21,11 @@ import (
 	"referendum/sig"
 )
 
-// The first bytes of the entries, which are also their own effects.
+// The first bytes of the entries and effects.
 const (
-	KeysMark    = 0x81 // the body of the key set follows
-	OpeningMark = 0x82 // an opening follows
+	KeysMark     = 0x81 // the body of the key set follows. Up to manifest 4 it was an entry, and now it is only an effect
+	OpeningMark  = 0x82 // an opening follows. The entry is its own effect
+	AdoptionMark = 0x84 // the entry whose effect is the key set; see [AdoptionEntry]
 )
 
 // Config is what a Keyring needs.
@@ -69,21 +70,33 @@ func New(c Config) *Keyring {
 		openings: map[merkle.Hash]*record.Opening{},
 		carriers: map[federation.ReplicaID]*count{},
 		backlog:  holder.Backlog[merkle.Hash]{Host: c.Host, Self: self, Propose: c.Propose},
-		dealing:  dealing{deals: answers{}, confirmed: map[federation.ReplicaID]bool{}},
+		dealing:  dealing{deals: holder.NewAnswers(m, self.Office, record.PurposeDeal, c.Memo)},
 	}
 }
 
-// open returns what an entry adds to the applied state, which is at most one of the two.
-// An opening need not be of this replica's closing, which it may not have worked out yet.
-func (k *Keyring) open(entry []byte) (*record.KeySet, *record.Opening) {
+// effectOf returns what an entry asks for, or nil if it lacks the holders' confirmations.
+func (k *Keyring) effectOf(entry []byte) []byte {
 	switch {
-	case entry[0] == KeysMark && k.keys == nil:
-		if keys, err := record.ParseKeySet(k.m, k.self.Office, entry[1:], k.Memo); err == nil && keys.IsOwn(k.Secrets) {
+	case entry[0] == AdoptionMark:
+		return k.effectOfAdoption(entry)
+	case entry[0] == KeysMark && k.m.Version > federation.KeysVersion:
+		return nil
+	}
+	return entry
+}
+
+// open returns what an effect adds to the applied state, which is at most one of the two.
+// An opening need not be of this replica's closing, which it may not have worked out yet.
+func (k *Keyring) open(effect []byte) (*record.KeySet, *record.Opening) {
+	switch {
+	case effect == nil:
+	case effect[0] == KeysMark && k.keys == nil:
+		if keys, err := record.ParseKeySet(k.m, k.self.Office, effect[1:], k.Memo); err == nil && keys.IsOwn(k.Secrets) {
 			return keys, nil
 		}
-	case entry[0] == OpeningMark && k.keys != nil:
-		o := k.rememberOpening(entry, func() *record.Opening {
-			o, _ := record.OpenOpening(k.m, entry[1:], k.Memo)
+	case effect[0] == OpeningMark && k.keys != nil:
+		o := k.rememberOpening(effect, func() *record.Opening {
+			o, _ := record.OpenOpening(k.m, effect[1:], k.Memo)
 			return o
 		})
 		if o != nil && o.Closing.Keys == k.keys.Hash() && k.openings[o.Closing.Hash(k.m)] == nil {
@@ -100,7 +113,7 @@ func (k *Keyring) rememberOpening(entry []byte, open func() *record.Opening) *re
 
 // Offer takes an entry that begins with one of the marks, and tries to get it into the log.
 func (k *Keyring) Offer(entry []byte) {
-	if keys, opening := k.open(entry); keys != nil {
+	if keys, opening := k.open(k.effectOf(entry)); keys != nil {
 		k.backlog.Offer(merkle.Hash{}, entry)
 	} else if opening != nil {
 		k.backlog.Offer(opening.Closing.Hash(k.m), entry)
@@ -109,10 +122,11 @@ func (k *Keyring) Offer(entry []byte) {
 
 // Judge implements replica.Machine.
 func (k *Keyring) Judge(e replica.Entry) []byte {
-	if keys, opening := k.open(e.Data); keys == nil && opening == nil {
+	effect := k.effectOf(e.Data)
+	if keys, opening := k.open(effect); keys == nil && opening == nil {
 		return nil
 	}
-	return e.Data
+	return effect
 }
 
 // Apply implements replica.Machine.
@@ -161,19 +175,9 @@ func (k *Keyring) advance() {
 // send puts a question to those of the holders' replicas that want picks.
 func (k *Keyring) send(q holder.Message, want func(federation.ReplicaID) bool) {
 	encoded := q.Encode()
-	for id := range k.holdersReplicas {
+	for id := range holder.Replicas(k.m, k.self.Office) {
 		if want(id) {
 			k.Host.Send(id, host.KindToHolder, encoded)
-		}
-	}
-}
-
-func (k *Keyring) holdersReplicas(yield func(federation.ReplicaID) bool) {
-	for _, office := range k.holders {
-		for i := range k.m.Offices[office].Replicas {
-			if !yield(federation.ReplicaID{Office: office, Replica: i}) {
-				return
-			}
 		}
 	}
 }
@@ -193,7 +197,7 @@ func (k *Keyring) Peer(from federation.ReplicaID, raw []byte) {
 	case a.Topic == holder.Deal:
 		err = k.takeDeal(from, a.Body)
 	case a.Topic == holder.Confirm:
-		k.takeConfirmation(from, a.Body)
+		err = k.takeConfirmation(from, a.Body)
 	case a.Topic == holder.AnotherShare:
 		delete(k.carriers, from)
 	case c == nil || c.counted || c.errand == nil:
