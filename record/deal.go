@@ -7,6 +7,7 @@ import (
 
 	"referendum/elgamal"
 	"referendum/federation"
+	"referendum/lodging"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -19,22 +20,25 @@ const lockedSeedSize = 32 + sig.LockOverhead
 // ErrFalseDeal means that a deal does not give a holder the secrets of its parts.
 var ErrFalseDeal = errors.New("the deal does not give this holder the secrets of the holders' parts")
 
-// A deal is the holders' side of one office's keys. All its parts come from one
+// A side is what the office, or its holders, make public of their secrets.
+type side struct {
+	parts      []elgamal.Part // by lane
+	lodgingKey lodging.Key    // zero before manifest 5
+}
+
+// A deal is the holders' side of one office's keys. All of it comes from one
 // seed, which the dealer derives and every other holder gets under lock.
 type deal struct {
 	office, dealer int
-	parts          []elgamal.Part // by lane
-	seeds          map[int][]byte // by holder
+	side
+	seeds map[int][]byte // by holder
 }
 
 // Deal returns the body of a holder's deal for an office. It draws nothing, so each
 // of the dealer's replicas makes the same one, and none needs to remember it.
 func Deal(m *federation.Manifest, office, dealer int, secrets federation.Secrets) []byte {
 	seed, exchange := dealersSeed(m, office, secrets), secrets.Exchange()
-	body := wire.AppendU32([]byte{version}, office)
-	for _, referendum := range m.Offices[office].Referenda {
-		body = append(body, derive(m, office, referendum, elgamal.Holders, seed).Public()...)
-	}
+	body := appendSide(wire.AppendU32([]byte{version}, office), m, office, elgamal.Holders, seed)
 	for _, holder := range m.Holders(office) {
 		if holder != dealer {
 			agreed, _ := exchange.Agree(m.Offices[holder].Exchange) // a key of small order is as if its holder told everyone
@@ -56,11 +60,28 @@ func derive(m *federation.Manifest, office, referendum int, side elgamal.Side, s
 	return elgamal.Derive(secret, elgamal.Scope(m.Hash, office, referendum), side, Choices(m, referendum))
 }
 
-func readParts(r *wire.Reader, m *federation.Manifest, office int) (parts []elgamal.Part) {
+func hasLodgingKeys(m *federation.Manifest) bool { return m.Version > federation.KeysVersion }
+
+// appendSide appends the side that a secret gives.
+func appendSide(b []byte, m *federation.Manifest, office int, whose elgamal.Side, secret [32]byte) []byte {
 	for _, referendum := range m.Offices[office].Referenda {
-		parts = append(parts, r.Take(elgamal.PartSize(Choices(m, referendum))))
+		b = append(b, derive(m, office, referendum, whose, secret).Public()...)
 	}
-	return parts
+	if hasLodgingKeys(m) {
+		key := lodging.Derive(secret, m, office, whose).Public()
+		b = append(b, key[:]...)
+	}
+	return b
+}
+
+func readSide(r *wire.Reader, m *federation.Manifest, office int) (s side) {
+	for _, referendum := range m.Offices[office].Referenda {
+		s.parts = append(s.parts, r.Take(elgamal.PartSize(Choices(m, referendum))))
+	}
+	if hasLodgingKeys(m) {
+		r.Fill(s.lodgingKey[:])
+	}
+	return s
 }
 
 // openDeal checks that a majority of one of the office's holders dealt this for it.
@@ -75,7 +96,7 @@ func openDeal(m *federation.Manifest, office int, s federation.Statement, memo *
 		if r.Version(version); r.U32() != office {
 			r.Fail("it is for another office")
 		}
-		d := &deal{office: office, dealer: s.Office, parts: readParts(r, m, office), seeds: map[int][]byte{}}
+		d := &deal{office: office, dealer: s.Office, side: readSide(r, m, office), seeds: map[int][]byte{}}
 		for _, holder := range m.Holders(office) {
 			if holder != d.dealer {
 				d.seeds[holder] = r.Take(lockedSeedSize)
@@ -85,27 +106,50 @@ func openDeal(m *federation.Manifest, office int, s federation.Statement, memo *
 	})
 }
 
-// secretPart returns what a holder knows of one lane's key.
-func (d *deal) secretPart(m *federation.Manifest, lane, holder int, secrets federation.Secrets) (*elgamal.SecretPart, error) {
+// seed returns what a holder takes for the deal's seed. A lock that does not open leaves a wrong one.
+func (d *deal) seed(m *federation.Manifest, holder int, secrets federation.Secrets) [32]byte {
 	seed := dealersSeed(m, d.office, secrets)
 	if holder != d.dealer {
 		exchange := secrets.Exchange()
 		agreed, _ := exchange.Agree(m.Offices[d.dealer].Exchange)
 		opened, _ := seedLock(m, d.office, d.dealer, holder, agreed).Unlock(m.Hash, d.seeds[holder])
-		copy(seed[:], opened) // a lock that does not open leaves a wrong seed
+		copy(seed[:], opened)
 	}
+	return seed
+}
+
+func (d *deal) errFalse(m *federation.Manifest) error {
+	return fmt.Errorf("the keys of %s, which %s dealt: %w", m.Offices[d.office].ID, m.Offices[d.dealer].ID, ErrFalseDeal)
+}
+
+// secretPart returns the holders' part of one lane's key, if the seed gives it.
+func (d *deal) secretPart(m *federation.Manifest, lane int, seed [32]byte) (*elgamal.SecretPart, error) {
 	part := derive(m, d.office, m.Offices[d.office].Referenda[lane], elgamal.Holders, seed)
 	if !bytes.Equal(part.Public(), d.parts[lane]) {
-		return nil, fmt.Errorf("the keys of %s, which %s dealt: %w", m.Offices[d.office].ID, m.Offices[d.dealer].ID, ErrFalseDeal)
+		return nil, d.errFalse(m)
 	}
 	return part, nil
 }
 
+// lodgingSecret returns the secret that opens deposits, if the seed gives it.
+func (d *deal) lodgingSecret(m *federation.Manifest, seed [32]byte) (*lodging.Secret, error) {
+	secret := lodging.Derive(seed, m, d.office, elgamal.Holders)
+	if secret.Public() != d.lodgingKey {
+		return nil, d.errFalse(m)
+	}
+	return secret, nil
+}
+
 func (d *deal) confirm(m *federation.Manifest, holder int, secrets federation.Secrets) error {
+	seed := d.seed(m, holder, secrets)
 	for lane := range d.parts {
-		if _, err := d.secretPart(m, lane, holder, secrets); err != nil {
+		if _, err := d.secretPart(m, lane, seed); err != nil {
 			return err
 		}
 	}
-	return nil
+	if !hasLodgingKeys(m) {
+		return nil
+	}
+	_, err := d.lodgingSecret(m, seed)
+	return err
 }

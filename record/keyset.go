@@ -8,6 +8,7 @@ import (
 
 	"referendum/elgamal"
 	"referendum/federation"
+	"referendum/lodging"
 	"referendum/merkle"
 	"referendum/sig"
 	"referendum/wire"
@@ -28,16 +29,13 @@ type KeySet struct {
 	hash     merkle.Hash
 	dealt    federation.Statement
 	deal     *deal
-	keys     []*elgamal.Key // by lane
+	keys     []*elgamal.Key  // by lane
+	lanes    []*lodging.Lane // none before manifest 5
 }
 
 // KeySetBody returns the body of the key set that adds an office's own parts to a deal.
 func KeySetBody(m *federation.Manifest, office int, deal federation.Statement, secrets federation.Secrets) []byte {
-	body := deal.Append([]byte{version})
-	for _, referendum := range m.Offices[office].Referenda {
-		body = append(body, derive(m, office, referendum, elgamal.Office, secrets.Shared).Public()...)
-	}
-	return body
+	return appendSide(deal.Append([]byte{version}), m, office, elgamal.Office, secrets.Shared)
 }
 
 // ParseKeySet verifies the body of a key set: who dealt, and that each side knows the
@@ -64,7 +62,7 @@ func parseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo
 	}
 	r := wire.NewReader(body)
 	r.Version(version)
-	dealt, own := federation.ReadStatement(r), readParts(r, m, office)
+	dealt, own := federation.ReadStatement(r), readSide(r, m, office)
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
@@ -74,13 +72,30 @@ func parseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo
 	}
 	k := &KeySet{manifest: m, signed: federation.Statement{Office: office, Body: body}, hash: sha256.Sum256(body), dealt: dealt, deal: d}
 	for lane, referendum := range m.Offices[office].Referenda {
-		key, err := elgamal.NewKey(elgamal.Scope(m.Hash, office, referendum), Choices(m, referendum), own[lane], d.parts[lane])
+		key, err := elgamal.NewKey(elgamal.Scope(m.Hash, office, referendum), Choices(m, referendum), own.parts[lane], d.parts[lane])
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", m.Referenda[referendum].ID, err)
 		}
 		k.keys = append(k.keys, key)
 	}
+	if hasLodgingKeys(m) {
+		if k.lanes, err = k.newLanes(own.lodgingKey); err != nil {
+			return nil, err
+		}
+	}
 	return k, nil
+}
+
+func (k *KeySet) newLanes(own lodging.Key) (lanes []*lodging.Lane, _ error) {
+	for _, referendum := range k.manifest.Offices[k.Office()].Referenda {
+		keys := lodging.Keys{Set: k.hash, Ballots: k.Key(referendum), Office: own, Holders: k.deal.lodgingKey}
+		lane, err := lodging.NewLane(k.manifest, k.Office(), referendum, keys)
+		if err != nil {
+			return nil, err
+		}
+		lanes = append(lanes, lane)
+	}
+	return lanes, nil
 }
 
 // OpenKeySet verifies all of what [KeySet.Encode] made. A majority signs a set only
@@ -143,4 +158,24 @@ func (k *KeySet) lane(referendum int) int {
 // others would leave the count to the one replica that knows their secrets.
 func (k *KeySet) IsOwn(office federation.Secrets) bool {
 	return bytes.Equal(k.Body(), KeySetBody(k.manifest, k.Office(), k.dealt, office))
+}
+
+// Lane returns what lodging in a referendum needs. It is nil if the office does not
+// hold that referendum, and under a manifest before version 5.
+func (k *KeySet) Lane(referendum int) *lodging.Lane {
+	if lane := k.lane(referendum); lane >= 0 && k.lanes != nil {
+		return k.lanes[lane]
+	}
+	return nil
+}
+
+// OfficeLodgingSecret returns the secret that opens envelopes. Like the office's parts, it comes
+// from the shared secret and the manifest, so it serves one vote, and a backup has it.
+func (k *KeySet) OfficeLodgingSecret(office federation.Secrets) *lodging.Secret {
+	return lodging.Derive(office.Shared, k.manifest, k.Office(), elgamal.Office)
+}
+
+// HoldersLodgingSecret returns the secret that opens deposits, or [ErrFalseDeal].
+func (k *KeySet) HoldersLodgingSecret(holder int, secrets federation.Secrets) (*lodging.Secret, error) {
+	return k.deal.lodgingSecret(k.manifest, k.deal.seed(k.manifest, holder, secrets))
 }

@@ -112,7 +112,7 @@ func recorders(m *federation.Manifest, office int, hash sig.Digest, records []fe
 // Share returns the holders' share of the closing's sum, made with one holder's secrets.
 func (w *Warrant) Share(holder int, secrets federation.Secrets) (elgamal.Share, error) {
 	m := w.Keys.manifest
-	part, err := w.Keys.deal.secretPart(m, w.Keys.lane(w.Closing.Referendum), holder, secrets)
+	part, err := w.Keys.deal.secretPart(m, w.Keys.lane(w.Closing.Referendum), w.Keys.deal.seed(m, holder, secrets))
 	if err != nil {
 		return nil, err
 	}
