@@ -23,7 +23,7 @@ var ErrFalseDeal = errors.New("the deal does not give this holder the secrets of
 // A side is what the office, or its holders, make public of their secrets.
 type side struct {
 	parts      []elgamal.Part // by lane
-	lodgingKey lodging.Key    // zero before manifest 5
+	lodgingKey lodging.Key    // zero under a manifest without lodging
 }
 
 // A deal is the holders' side of one office's keys. All of it comes from one
@@ -60,14 +60,12 @@ func derive(m *federation.Manifest, office, referendum int, side elgamal.Side, s
 	return elgamal.Derive(secret, elgamal.Scope(m.Hash, office, referendum), side, Choices(m, referendum))
 }
 
-func hasLodgingKeys(m *federation.Manifest) bool { return m.Version > federation.KeysVersion }
-
 // appendSide appends the side that a secret gives.
 func appendSide(b []byte, m *federation.Manifest, office int, whose elgamal.Side, secret [32]byte) []byte {
 	for _, referendum := range m.Offices[office].Referenda {
 		b = append(b, derive(m, office, referendum, whose, secret).Public()...)
 	}
-	if hasLodgingKeys(m) {
+	if m.Mixing.Lodging {
 		key := lodging.Derive(secret, m, office, whose).Public()
 		b = append(b, key[:]...)
 	}
@@ -78,7 +76,7 @@ func readSide(r *wire.Reader, m *federation.Manifest, office int) (s side) {
 	for _, referendum := range m.Offices[office].Referenda {
 		s.parts = append(s.parts, r.Take(elgamal.PartSize(Choices(m, referendum))))
 	}
-	if hasLodgingKeys(m) {
+	if m.Mixing.Lodging {
 		r.Fill(s.lodgingKey[:])
 	}
 	return s
@@ -147,7 +145,7 @@ func (d *deal) confirm(m *federation.Manifest, holder int, secrets federation.Se
 			return err
 		}
 	}
-	if !hasLodgingKeys(m) {
+	if !m.Mixing.Lodging {
 		return nil
 	}
 	_, err := d.lodgingSecret(m, seed)

@@ -30,7 +30,7 @@ type KeySet struct {
 	dealt    federation.Statement
 	deal     *deal
 	keys     []*elgamal.Key  // by lane
-	lanes    []*lodging.Lane // none before manifest 5
+	lanes    []*lodging.Lane // none under a manifest without lodging
 }
 
 // KeySetBody returns the body of the key set that adds an office's own parts to a deal.
@@ -78,7 +78,7 @@ func parseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo
 		}
 		k.keys = append(k.keys, key)
 	}
-	if hasLodgingKeys(m) {
+	if m.Mixing.Lodging {
 		if k.lanes, err = k.newLanes(own.lodgingKey); err != nil {
 			return nil, err
 		}
@@ -161,7 +161,7 @@ func (k *KeySet) IsOwn(office federation.Secrets) bool {
 }
 
 // Lane returns what lodging in a referendum needs. It is nil if the office does not
-// hold that referendum, and under a manifest before version 5.
+// hold that referendum, and under a manifest without lodging.
 func (k *KeySet) Lane(referendum int) *lodging.Lane {
 	if lane := k.lane(referendum); lane >= 0 && k.lanes != nil {
 		return k.lanes[lane]

@@ -1,9 +1,10 @@
 // Package holder is what every replica does for the offices whose keys its own
-// office holds: it deals, confirms, records one closing, and gives the share.
+// office holds: it deals and confirms, records and mixes batches of lodgements,
+// records one closing, and gives the share.
 //
-// A holder only answers. It has no timer, since the office asks until it has what
-// it needs, and it stores nothing but the closings in its log: the seed of a deal
-// is derived anew, or comes under lock with the question.
+// A holder repeats nothing, since the office asks until it has what it needs. It stores
+// only the batches and closings in its log: the seed of a deal is derived anew, or
+// comes under lock with the question.
 package holder
 
 import (
@@ -30,6 +31,8 @@ type Config struct {
 	Secrets federation.Secrets
 	Memo    *sig.Memo
 	Propose func(entry []byte) error
+	// Entry returns a function that reads an applied entry from the disk, outside any turn.
+	Entry func(index uint64) func() ([]byte, error)
 	// Clock returns a time that most of the office's clocks have reached.
 	Clock func() time.Time
 	// Closes returns an office's closing time, with any extension.
@@ -48,6 +51,10 @@ type Holder struct {
 	backlog  Backlog[subject]
 	askers   map[subject][]federation.ReplicaID       // wait for the record
 	warrants map[federation.ReplicaID]*record.Warrant // the last of each asker, for its key set
+
+	histories    map[subject]*history
+	batchBacklog Backlog[sig.Digest]
+	tasks        tasks
 }
 
 type subject struct{ office, referendum int }
@@ -59,6 +66,10 @@ func New(c Config) *Holder {
 		records: map[subject]*record.Closing{}, askers: map[subject][]federation.ReplicaID{},
 		warrants: map[federation.ReplicaID]*record.Warrant{},
 		backlog:  Backlog[subject]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
+
+		histories:    map[subject]*history{},
+		batchBacklog: Backlog[sig.Digest]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
+		tasks:        tasks{c.Host, map[source][]*task{}},
 	}
 }
 
@@ -76,6 +87,12 @@ func (h *Holder) Peer(from federation.ReplicaID, raw []byte) {
 		err = h.confirm(from, q)
 	case Record:
 		err = h.record(from, q)
+	case BatchRecord:
+		err = h.askedForRecord(from, q)
+	case Batch:
+		h.takeBatch(from, q.Body)
+	case Mix:
+		h.askedToMix(from, q)
 	case Share:
 		err = h.share(from, q.Body)
 	case AnotherShare:
@@ -168,9 +185,11 @@ func (h *Holder) open(entry []byte) (*record.Closing, subject) {
 	return closing, s
 }
 
-// Offer takes an entry that begins with EntryMark, and tries to get it into the log.
+// Offer takes an entry that begins with one of the marks, and tries to get it into the log.
 func (h *Holder) Offer(entry []byte) {
-	if closing, s := h.open(entry); closing != nil && h.due(closing) {
+	if entry[0] == BatchMark {
+		h.takeBatch(h.Signer.ID(), entry[1:])
+	} else if closing, s := h.open(entry); closing != nil && h.due(closing) {
 		h.backlog.Offer(s, entry)
 	}
 }
@@ -184,8 +203,11 @@ func (h *Holder) due(closing *record.Closing) bool {
 // Withdraw drops a closing that is on its way into the log, since the closing time has moved.
 func (h *Holder) Withdraw(office, referendum int) { h.backlog.Settle(subject{office, referendum}) }
 
-// Judge implements replica.Machine. The effect is the entry, since it is published.
+// Judge implements replica.Machine. The effect of a closing is its entry, since it is published.
 func (h *Holder) Judge(e replica.Entry) []byte {
+	if e.Data[0] == BatchMark {
+		return h.judgeBatch(e)
+	}
 	if closing, _ := h.open(e.Data); closing == nil {
 		return nil
 	}
@@ -193,8 +215,10 @@ func (h *Holder) Judge(e replica.Entry) []byte {
 }
 
 // Apply implements replica.Machine. It is the only place where a record is written.
-func (h *Holder) Apply(_ replica.Entry, effect []byte) {
-	if closing, s := h.open(effect); closing != nil {
+func (h *Holder) Apply(e replica.Entry, effect []byte) {
+	if effect[0] == BatchMark {
+		h.applyBatch(e.Index, effect)
+	} else if closing, s := h.open(effect); closing != nil {
 		h.records[s] = closing
 		h.backlog.Settle(s)
 		h.tell(s)

@@ -16,9 +16,19 @@ const (
 	// AnotherShare spares the line the key set, which can be large. It is answered as Share is, or
 	// with its own topic and no body by a replica that has not had a whole warrant from the asker.
 	AnotherShare Topic = 5 // the warrant's tail
+
+	// BatchRecord asks with a batch's id. The answer has that id, and then nothing if the replica lacks the
+	// batch, or else its signed record of that batch or of one that overlaps it.
+	BatchRecord Topic = 6
+	Batch       Topic = 7 // what [record.ShowCut] makes; it is answered as BatchRecord is
+	Mix         Topic = 8 // what [MixQuestion] makes; the batch's id, and the holders' mix
+
+	// Among holders, these two and Batch have the office's index before their bodies.
+	Mention Topic = 9  // the id of a batch that the sender has recorded; Fetch, from one that lacks it
+	Fetch   Topic = 10 // that id; Batch
 )
 
-// A Message is of host.KindToHolder or host.KindFromHolder.
+// A Message is of host.KindToHolder, host.KindFromHolder or host.KindAmongHolders.
 type Message struct {
 	Topic      Topic
 	Referendum int // zero for a deal and its confirmation

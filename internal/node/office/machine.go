@@ -18,6 +18,7 @@ type guest interface {
 // machine gives each entry of the log to the state machine that it is for.
 type machine struct {
 	main       replica.Machine
+	examine    replica.Examiner // of the main machine's entries; it may be nil
 	holder     *holder.Holder
 	extensions *extension.Ledger
 	keyring    *keyring.Keyring // nil above the municipal level
@@ -27,7 +28,7 @@ type machine struct {
 func (m *machine) guestOf(data []byte) guest {
 	switch {
 	case len(data) == 0:
-	case data[0] == holder.EntryMark:
+	case data[0] == holder.EntryMark || data[0] == holder.BatchMark:
 		return m.holder
 	case data[0] == extension.EntryMark:
 		return m.extensions
@@ -42,6 +43,17 @@ func (m *machine) ownerOf(data []byte) replica.Machine {
 		return g
 	}
 	return m.main
+}
+
+// Examine implements replica.Examiner.
+func (m *machine) Examine(e replica.Entry) (finding any, checks []func()) {
+	switch {
+	case len(e.Data) > 0 && e.Data[0] == holder.BatchMark:
+		return m.holder.Examine(e)
+	case m.examine != nil:
+		return m.examine(e)
+	}
+	return nil, nil
 }
 
 // Judge implements replica.Machine.

@@ -82,15 +82,18 @@ func Open(c Config) (*Node, error) {
 	})
 	n.holder = holder.New(holder.Config{
 		Memo: c.Memo, Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose, Clock: n.clock, Closes: n.extensions.Closes,
+		Entry: func(index uint64) func() ([]byte, error) { return n.replica.Entry(index) },
 	})
 
-	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine, Relays: &n.presence, Finished: n.finished, Timed: c.Timed}
+	config := replica.Config{
+		Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine, Examine: n.Examine, Relays: &n.presence, Finished: n.finished, Timed: c.Timed,
+	}
 	if n.office().Municipal() {
 		n.municipal = newMunicipal(n, c)
 		n.keyring = keyring.New(keyring.Config{
 			Host: c.Host, Secrets: c.Secrets, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Dealt: n.municipal.box.UseKeys, Counted: n.Publish,
 		})
-		n.main, config.Examine, config.Due = n.municipal, n.municipal.box.Examine, ballotbox.Due
+		n.main, n.examine, config.Due = n.municipal, n.municipal.box.Examine, ballotbox.Due
 	} else {
 		n.parent = rollup.NewParent(n.Publisher)
 		n.main, n.parent.Closes = n.parent, n.extensions.Closes
@@ -177,6 +180,8 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 		n.Publisher.Peer(from, body)
 	case kind == host.KindToHolder:
 		n.holder.Peer(from, body)
+	case kind == host.KindAmongHolders:
+		n.holder.FromHolder(from, body)
 	case kind == host.KindFromHolder && n.keyring != nil:
 		n.keyring.Peer(from, body)
 	case kind == host.KindOffer && colleague && n.guestOf(body) != nil:

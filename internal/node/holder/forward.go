@@ -1,0 +1,77 @@
+package holder
+
+import (
+	"errors"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// An office needs the records of only two holders, and could keep the third ignorant. If those two
+// were then lost, officials who stand in for them would find no record to compare with. So holders
+// pass their records on to each other. They try once, and no mix waits for that.
+
+// mentionAfter is the time that the office has to show a batch to the other holders itself.
+const mentionAfter = time.Second
+
+// mentionLater tells the replica of the same number in each other holder that a batch is recorded.
+func (h *Holder) mentionLater(s subject, id sig.Digest) {
+	h.Host.After(mentionAfter, func() {
+		for _, office := range h.m.Holders(s.office) {
+			if to := (federation.ReplicaID{Office: office, Replica: h.Signer.ID().Replica}); office != h.self && h.m.HasReplica(to) {
+				h.tellHolder(to, Mention, s, id[:])
+			}
+		}
+	})
+}
+
+func (h *Holder) tellHolder(to federation.ReplicaID, topic Topic, s subject, body []byte) {
+	h.Host.Send(to, host.KindAmongHolders, Message{topic, s.referendum, append(wire.AppendU32(nil, s.office), body...)}.Encode())
+}
+
+// FromHolder takes a message of host.KindAmongHolders.
+func (h *Holder) FromHolder(from federation.ReplicaID, raw []byte) {
+	if err := h.fromHolder(from, raw); err != nil {
+		h.Host.Log().Warn("dropped a stray message among holders", "from", h.m.ReplicaName(from), "error", err)
+	}
+}
+
+func (h *Holder) fromHolder(from federation.ReplicaID, raw []byte) error {
+	q, err := ParseMessage(raw)
+	r := wire.NewReader(q.Body)
+	s, body := subject{r.U32(), q.Referendum}, r.Rest()
+	switch {
+	case err != nil || r.Err() != nil:
+		return errors.Join(err, r.Err())
+	case !h.m.HoldsFor(h.self, s.office) || !h.m.HoldsFor(from.Office, s.office) || !h.m.Offices[s.office].Holds(s.referendum):
+		return errors.New("it is of no lane whose keys both hold")
+	case q.Topic == Batch:
+		h.takeBatch(from, body)
+	case len(body) != len(sig.Digest{}):
+		return errors.New("it names no batch")
+	case q.Topic == Mention:
+		if y, id := h.history(s), sig.Digest(body); !y.has(id) && !y.isPending(id) {
+			h.tellHolder(from, Fetch, s, body)
+		}
+	case q.Topic == Fetch:
+		h.forward(from, s, sig.Digest(body))
+	}
+	return nil
+}
+
+func (h *Holder) forward(to federation.ReplicaID, s subject, id sig.Digest) {
+	read := h.ShownCut(s.office, s.referendum, id)
+	if read == nil {
+		return
+	}
+	var shown []byte
+	var err error
+	h.tasks.add(source{to, Fetch}, task{id[:], func() { shown, err = read() }, func() {
+		if err == nil { // the replica itself acts on a damaged disk
+			h.tellHolder(to, Batch, s, shown)
+		}
+	}})
+}
