@@ -14,12 +14,12 @@ import (
 var ErrNoExchange = errors.New("it has no exchange key, as entries made before release 0.7.0 have none: " +
 	"run `referendum office` again for it, with the same officials and a new roll, and use the new entry and secrets")
 
-// check applies every rule but those on relays to a linked manifest.
+// check applies every rule but those on relays, holders and keepers to a linked manifest.
 func (m *Manifest) check() error {
 	if err := CheckText("federation's name", m.Name, MaxNameBytes); err != nil {
 		return err
 	}
-	if err := m.Mixing.check(m.Version); err != nil {
+	if err := cmp.Or(m.Mixing.check(m.Version), m.Zone.check()); err != nil {
 		return err
 	}
 	for i := range m.Offices {
@@ -28,6 +28,9 @@ func (m *Manifest) check() error {
 		}
 		if m.Version >= KeysVersion && m.Offices[i].Exchange == (sig.ExchangeKey{}) {
 			return fmt.Errorf("office %s: %w", m.Offices[i].ID, ErrNoExchange)
+		}
+		if m.Version >= LodgingVersion && !m.Offices[i].listsJoinedRoots() {
+			return fmt.Errorf("office %s: a shared box must list the root of each roll in it, and no other office any", m.Offices[i].ID)
 		}
 	}
 	for i := range m.Referenda {
@@ -81,6 +84,13 @@ func (o *Office) checkPlaces(municipal bool) error {
 		left -= uint64(place.Voters)
 	}
 	return nil
+}
+
+func (o *Office) listsJoinedRoots() bool {
+	if len(o.Places) == 0 {
+		return len(o.JoinedRoots) == 0
+	}
+	return len(o.JoinedRoots) == 1+len(o.Places)
 }
 
 func (ref *Referendum) check(version int) error {

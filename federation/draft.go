@@ -14,7 +14,9 @@ import (
 // their places in it as their indexes.
 type Draft struct {
 	Name      string
-	Mixing    Mixing // a zero Overtime or Largest stands for the default
+	Mixing    Mixing         // a zero Overtime or Largest stands for the default
+	Zone      *time.Location // in which people read the vote's times; may be nil
+	Replaces  [32]byte
 	Offices   []DraftOffice
 	Referenda []DraftReferendum
 }
@@ -28,13 +30,14 @@ type DraftOffice struct {
 	Exchange  sig.ExchangeKey // that of [Secrets.Exchange]
 
 	// Only for a municipal office.
-	RollSize int // without the reserve
-	Reserve  int
-	RollRoot merkle.Hash
-	Register uint64
-	Gateway  [32]byte
-	Doors    []Replica
-	Places   []Place // the roll must hold their voters too
+	RollSize    int // without the reserve
+	Reserve     int
+	RollRoot    merkle.Hash
+	Register    uint64
+	Gateway     [32]byte
+	Doors       []Replica
+	Places      []Place // the roll must hold their voters too
+	JoinedRoots []merkle.Hash
 }
 
 // Check applies the rules that an office must keep whatever the others are. It
@@ -53,7 +56,8 @@ func (o DraftOffice) Check() error {
 func (o DraftOffice) under(parent int) Office {
 	return Office{
 		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Doors: o.Doors, Officials: o.Officials, Exchange: o.Exchange,
-		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway, Places: o.Places,
+		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway,
+		Places: o.Places, JoinedRoots: o.JoinedRoots,
 	}
 }
 
@@ -69,7 +73,7 @@ type DraftReferendum struct {
 	Translations []Wording
 }
 
-// Freeze checks the draft, chooses every municipal office's relays, and returns
+// Freeze checks the draft, chooses relays, holders and keepers, and returns
 // the signed file for [ParseManifest], of the newest version. Equal drafts and
 // keys give equal files.
 func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
@@ -83,8 +87,10 @@ func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
 	if err := m.check(); err != nil {
 		return nil, err
 	}
+	m.Zone = zoneAround(d.Zone, m.Referenda) // whose times are now known to be in range
+	m.assignKeepers()
 	assignRelays(m.Offices)
-	if err := m.checkRelays(); err != nil {
+	if err := cmp.Or(m.Zone.check(), m.checkRelays()); err != nil {
 		return nil, err
 	}
 	m.Organiser = organiser.Public()
@@ -98,7 +104,7 @@ func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
 
 // resolve turns ids into indexes.
 func (d *Draft) resolve() (*Manifest, error) {
-	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing.withDefaults()}
+	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing.withDefaults(), Replaces: d.Replaces}
 	index := make(map[string]int, len(d.Offices))
 	for i, o := range d.Offices {
 		index[o.ID] = i

@@ -1,11 +1,15 @@
 package federation
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"time"
 
+	"referendum/merkle"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -19,8 +23,11 @@ const (
 	// KeysVersion is the first whose choices are encrypted, for keys that holders deal.
 	// It has an office's Exchange and Mixing.Largest.
 	KeysVersion = 4
+	// LodgingVersion is the first with Mixing.Lodging, a time zone, listed holders and keepers,
+	// the roll roots of places, the manifest that it replaces, and a [Part] for each office.
+	LodgingVersion = 5
 	// Version is that of a new manifest.
-	Version = 4
+	Version = 5
 
 	// The first versions with Mixing.Overtime, with an office's Reserve and Places,
 	// and with paragraphs and translations.
@@ -63,25 +70,47 @@ func parseManifest(data []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("it is larger than %d bytes", MaxManifestBytes)
 	}
 	r, version := readHeader(data, manifestHeader, Version)
-	m := readManifest(r, version)
+	m := readHead(r, version)
+	m.Offices = wire.ReadList(r, MaxOffices, m.readOffice)
+	m.Referenda = wire.ReadList(r, MaxReferenda, m.readReferendum)
+	var stated []byte
+	if version >= LodgingVersion {
+		stated = r.Take(trailerSize)
+	}
+	r.Fill(m.signature[:])
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
-	// One pass gives both the hash that is signed and the hash of the whole.
-	hash := sha256.New()
-	hash.Write(data[:len(data)-len(m.signature)])
-	if !m.Organiser.Verify(manifestDigest([32]byte(hash.Sum(nil))), m.signature) {
-		return nil, errors.New("the organiser's signature is false: the file was changed after it was frozen")
+	unsigned := sha256.New()
+	unsigned.Write(data[:len(data)-len(m.signature)])
+	if err := m.finishHash(unsigned); err != nil {
+		return nil, err
 	}
-	hash.Write(m.signature[:])
-	hash.Sum(m.Hash[:0])
 	if err := m.link(); err != nil {
 		return nil, err
 	}
-	if err := m.check(); err != nil {
+	if version < LodgingVersion {
+		m.assignKeepers()
+	}
+	if err := cmp.Or(m.check(), m.checkRelays(), m.checkKeepers()); err != nil {
 		return nil, err
 	}
-	return m, m.checkRelays()
+	if version >= LodgingVersion && !bytes.Equal(stated, trailer(m.recordTree().Root())) {
+		return nil, errors.New("the root at its end is not that of its records")
+	}
+	m.indexKept()
+	return m, nil
+}
+
+// finishHash takes a hash that has read all before the signature. One pass thus gives
+// both the hash that is signed and the hash of the whole.
+func (m *Manifest) finishHash(unsigned hash.Hash) error {
+	if !m.Organiser.Verify(manifestDigest([32]byte(unsigned.Sum(nil))), m.signature) {
+		return errors.New("the organiser's signature is false: the file was changed after it was frozen")
+	}
+	unsigned.Write(m.signature[:])
+	unsigned.Sum(m.Hash[:0])
+	return nil
 }
 
 func manifestDigest(unsignedHash [32]byte) sig.Digest { return sig.Hash(unsignedHash, purposeManifest) }
@@ -90,6 +119,16 @@ func manifestDigest(unsignedHash [32]byte) sig.Digest { return sig.Hash(unsigned
 func (m *Manifest) Encode() []byte { return append(m.encodeUnsigned(), m.signature[:]...) }
 
 func (m *Manifest) encodeUnsigned() []byte {
+	b := wire.AppendList(m.encodeHead(), m.Offices, m.appendOffice)
+	b = wire.AppendList(b, m.Referenda, m.appendReferendum)
+	if m.Version < LodgingVersion {
+		return b
+	}
+	return append(b, trailer(m.recordTree().Root())...)
+}
+
+// encodeHead returns all that stands before the offices.
+func (m *Manifest) encodeHead() []byte {
 	b := appendKey(appendText(header(manifestHeader, m.Version), m.Name), m.Organiser)
 	b = wire.AppendU16(wire.AppendU16(b, m.Mixing.Batch), m.Mixing.Floor)
 	b = wire.AppendDuration(b, m.Mixing.Patience)
@@ -100,11 +139,14 @@ func (m *Manifest) encodeUnsigned() []byte {
 	if m.Version >= KeysVersion {
 		b = wire.AppendU16(b, m.Mixing.Largest)
 	}
-	b = wire.AppendList(b, m.Offices, m.appendOffice)
-	return wire.AppendList(b, m.Referenda, m.appendReferendum)
+	if m.Version >= LodgingVersion {
+		b = append(appendZone(wire.AppendBool(b, m.Mixing.Lodging), m.Zone), m.Replaces[:]...)
+		b = questionGroups.appendEmpty(voterClasses.appendEmpty(b))
+	}
+	return b
 }
 
-func readManifest(r *wire.Reader, version int) *Manifest {
+func readHead(r *wire.Reader, version int) *Manifest {
 	m := &Manifest{
 		Version:   version,
 		Name:      readText(r),
@@ -123,9 +165,12 @@ func readManifest(r *wire.Reader, version int) *Manifest {
 	if version >= KeysVersion {
 		m.Mixing.Largest = r.U16()
 	}
-	m.Offices = wire.ReadList(r, MaxOffices, m.readOffice)
-	m.Referenda = wire.ReadList(r, MaxReferenda, m.readReferendum)
-	r.Fill(m.signature[:])
+	if version >= LodgingVersion {
+		m.Mixing.Lodging, m.Zone = r.Bool(), readZone(r)
+		r.Fill(m.Replaces[:])
+		voterClasses.readEmpty(r)
+		questionGroups.readEmpty(r)
+	}
 	return m
 }
 
@@ -135,6 +180,9 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 	b = wire.AppendList(b, o.Officials, appendKey)
 	if m.Version >= KeysVersion {
 		b = append(b, o.Exchange[:]...)
+	}
+	if m.Version >= LodgingVersion {
+		b = wire.AppendList(rootKeys.appendEmpty(b), o.Keepers, wire.AppendU16)
 	}
 	// Only a municipal office has relays, so their number says what follows.
 	b = wire.AppendList(b, o.Relays, func(b []byte, id ReplicaID) []byte {
@@ -150,9 +198,14 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 	if m.Version < placesVersion {
 		return b
 	}
-	return wire.AppendList(wire.AppendU32(b, int(o.Reserve)), o.Places, func(b []byte, place Place) []byte {
+	b = wire.AppendList(wire.AppendU32(b, int(o.Reserve)), o.Places, func(b []byte, place Place) []byte {
 		return wire.AppendU32(appendText(appendText(b, place.ID), place.Name), place.Voters)
 	})
+	if m.Version < LodgingVersion {
+		return b
+	}
+	b = wire.AppendList(b, o.JoinedRoots, func(b []byte, root merkle.Hash) []byte { return append(b, root[:]...) })
+	return voterClasses.appendEmpty(wire.AppendList(b, o.Holders, wire.AppendU16))
 }
 
 func (m *Manifest) readOffice(r *wire.Reader) Office {
@@ -164,6 +217,10 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	o.Officials = wire.ReadList(r, MaxOfficials, readKey)
 	if m.Version >= KeysVersion {
 		r.Fill(o.Exchange[:])
+	}
+	if m.Version >= LodgingVersion {
+		rootKeys.readEmpty(r)
+		o.Keepers = readIndexes(r, MaxKeepers)
 	}
 	o.Relays = wire.ReadList(r, MaxRelays, func(r *wire.Reader) ReplicaID {
 		return ReplicaID{Office: r.U16(), Replica: r.U8()}
@@ -183,6 +240,15 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 			return Place{ID: readText(r), Name: readText(r), Voters: r.U32()}
 		})
 	}
+	if m.Version < LodgingVersion {
+		return o
+	}
+	o.JoinedRoots = wire.ReadList(r, 1+MaxPlaces, func(r *wire.Reader) (root merkle.Hash) {
+		r.Fill(root[:])
+		return root
+	})
+	o.Holders = readIndexes(r, MaxHolders)
+	voterClasses.readEmpty(r)
 	return o
 }
 
@@ -191,6 +257,9 @@ func (m *Manifest) appendReferendum(b []byte, ref Referendum) []byte {
 	b = wire.AppendList(b, ref.Options, appendText)
 	b = wire.AppendU64(wire.AppendU64(b, uint64(ref.Opens.UnixMilli())), uint64(ref.Closes.UnixMilli()))
 	b = m.appendRule(b, ref.Rule)
+	if m.Version >= LodgingVersion {
+		b = voterClasses.appendEmpty(b)
+	}
 	if m.Version < wordingVersion {
 		return b
 	}
@@ -209,6 +278,9 @@ func (m *Manifest) readReferendum(r *wire.Reader) Referendum {
 		Closes:   time.UnixMilli(int64(r.U64())).UTC(),
 	}
 	ref.Rule = m.readRule(r, ref.District)
+	if m.Version >= LodgingVersion {
+		voterClasses.readEmpty(r)
+	}
 	if m.Version >= wordingVersion {
 		ref.Language = readText(r)
 		ref.Translations = wire.ReadList(r, MaxTranslations, func(r *wire.Reader) Wording {
@@ -223,6 +295,8 @@ func appendReplica(b []byte, replica Replica) []byte {
 }
 
 func readReplica(r *wire.Reader) Replica { return Replica{Address: readText(r), Key: readKey(r)} }
+
+func readIndexes(r *wire.Reader, limit int) []int { return wire.ReadList(r, limit, (*wire.Reader).U16) }
 
 func appendText(b []byte, text string) []byte { return wire.AppendBytes(b, []byte(text)) }
 

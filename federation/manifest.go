@@ -34,6 +34,7 @@ type Office struct {
 	Replicas   []Replica
 	Officials  []sig.PublicKey // OfficialsQuorum of them can record a child as failed
 	Exchange   sig.ExchangeKey // a dealer seals to it what the office is to know as a holder
+	Keepers    []int           // the other offices that remember its log; see [Manifest.WitnessOffices]
 	Electorate uint64          // the residents on its roll, or the sum beneath
 	Referenda  []int           // those it holds a log or slots for, ascending
 
@@ -43,8 +44,12 @@ type Office struct {
 	Register uint64   // see [Label]; for a shared box the exclusive or of all, and zero if unknown
 	Gateway  [32]byte // X25519 key to which envelopes are sealed, shared by its replicas
 	Relays   []ReplicaID
+	Holders  []int     // see [Manifest.Holders]
 	Doors    []Replica // added ones, which are no replicas
 	Places   []Place   // the others that share its ballot box
+	// JoinedRoots are those of the rolls that were joined into its own: first the one that it handed in,
+	// and then each place's. There are none without places, or in manifests of versions 1 to 4.
+	JoinedRoots []merkle.Hash
 }
 
 // A Place is a municipality that is counted with a neighbour. Its voters are on
@@ -141,11 +146,14 @@ type Manifest struct {
 	Name      string
 	Organiser sig.PublicKey
 	Mixing    Mixing
+	Zone      Zone
+	Replaces  [32]byte // the hash of the manifest that this one corrects, or zero
 	Offices   []Office
 	Referenda []Referendum
 	Top       int // the one office without a parent
 
 	signature sig.Signature
+	kept      [][]int        // for each office, those whose keeper it is
 	offices   map[string]int // by folded id, its own or that of a place which it counts
 	referenda map[string]int // by folded id
 }

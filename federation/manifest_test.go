@@ -60,19 +60,50 @@ func TestManifestDerivesTheTree(t *testing.T) {
 
 // If this fails, the format has changed: raise its version, and mend docs/manifest.md.
 func TestManifestFormatIsStable(t *testing.T) {
-	if m := uneven().Manifest; m.Version != 4 || m.Fingerprint() != "4bfd 4642 0fa9 a5f2 f2e1 b7d0 4e07 0d7d" {
+	if m := uneven().Manifest; m.Version != 5 || m.Fingerprint() != "027f c92c 02ea 0d51 5f39 b52a 7ffd a67a" {
 		t.Errorf("got version %d and %s", m.Version, m.Fingerprint())
 	}
 }
 
 func TestOldManifestsAreReadAndHaveNoOvertime(t *testing.T) {
-	for version, overtime := range map[int]time.Duration{1: 0, 2: 0, 3: 10 * time.Minute} {
+	for version, overtime := range map[int]time.Duration{1: 0, 2: 0, 3: 10 * time.Minute, 4: 10 * time.Minute} {
 		spec := federationtest.Flat(1)
 		spec.Version = version
 		f := federationtest.New(spec)
 		if m := f.Manifest; m.Version != version || m.Mixing.Overtime != overtime || !bytes.Equal(m.Encode(), f.Frozen) {
 			t.Errorf("version %d came back as %d, with %+v", version, m.Version, m.Mixing)
 		}
+	}
+}
+
+func TestVersion4KeepsItsBytesHoldersAndKeepersButTakesNoVoter(t *testing.T) {
+	f := uneven()
+	f.Manifest.Version = 4
+	m := must.Get(federation.ParseManifest(federationtest.SignAnew(f.Organiser, f.Manifest.Encode())))
+	if m.Fingerprint() != "4bfd 4642 0fa9 a5f2 f2e1 b7d0 4e07 0d7d" {
+		t.Errorf("the fingerprint is %s, and it takes voters: %v", m.Fingerprint(), m.TakesVoters())
+	}
+	got := fmt.Sprint(m.Holders(3), m.WitnessOffices(3), m.Witnessed(federation.ReplicaID{Office: 2}))
+	if want := "[4 0 1] [4 0 1 2] [1 0 4 3]"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestAManifestThatUsesAReservedListIsRefused(t *testing.T) {
+	f, refused := federationtest.New(federationtest.Flat(1)), map[string]bool{}
+	for i := range f.Frozen {
+		changed := slices.Clone(f.Frozen)
+		changed[i] ^= 1
+		if _, err := federation.ParseManifest(federationtest.SignAnew(f.Organiser, changed)); err != nil {
+			for _, list := range []string{"classes of voters", "groups of questions", "root keys of replicas"} {
+				if strings.Contains(err.Error(), list+", which this release does not support") {
+					refused[list] = true
+				}
+			}
+		}
+	}
+	if len(refused) != 3 {
+		t.Errorf("only these were refused by name: %v", refused)
 	}
 }
 
@@ -176,11 +207,19 @@ func TestFreezeRefusesABrokenDraft(t *testing.T) {
 
 func TestASignatureDoesNotExcuseABrokenRule(t *testing.T) {
 	for want, spoil := range map[string]func(*federation.Manifest){
-		"hides too little": func(m *federation.Manifest) { m.Mixing.Floor = 2 },
-		"of other offices": func(m *federation.Manifest) { m.Offices[0].Relays[0].Office = 0 },
-		"different":        func(m *federation.Manifest) { m.Offices[0].Relays[0] = m.Offices[0].Relays[1] },
-		"needs 3 relays":   func(m *federation.Manifest) { m.Offices[0].Relays = m.Offices[0].Relays[:1] },
-		"is no office":     func(m *federation.Manifest) { m.Offices[0].Parent = 99 },
+		"hides too little":        func(m *federation.Manifest) { m.Mixing.Floor = 2 },
+		"of other offices":        func(m *federation.Manifest) { m.Offices[0].Relays[0].Office = 0 },
+		"different":               func(m *federation.Manifest) { m.Offices[0].Relays[0] = m.Offices[0].Relays[1] },
+		"needs 3 relays":          func(m *federation.Manifest) { m.Offices[0].Relays = m.Offices[0].Relays[:1] },
+		"at least 3 other":        func(m *federation.Manifest) { m.Offices[0].Keepers = m.Offices[0].Keepers[:2] },
+		"other offices, each":     func(m *federation.Manifest) { m.Offices[0].Keepers[0] = 0 },
+		"parent must be among":    func(m *federation.Manifest) { m.Offices[0].Keepers = []int{1, 3, 4} },
+		"holders must be 3":       func(m *federation.Manifest) { m.Offices[0].Holders = m.Offices[0].Holders[:1] },
+		"3 of its keepers":        func(m *federation.Manifest) { m.Offices[0].Holders[0] = 4 },
+		"root of each roll":       func(m *federation.Manifest) { m.Offices[3].JoinedRoots = nil },
+		"time zone must":          func(m *federation.Manifest) { m.Zone.Name = "<b>" },
+		"not that of its records": func(m *federation.Manifest) { m.Offices[3].Referenda = []int{0} },
+		"is no office":            func(m *federation.Manifest) { m.Offices[0].Parent = 99 },
 	} {
 		f := uneven()
 		spoil(f.Manifest)

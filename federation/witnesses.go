@@ -1,21 +1,17 @@
 package federation
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
-// witnessOffices is how many offices, besides its parent, remember how far an office's log has come.
-const witnessOffices = 3
+// MaxKeepers bounds an office's keepers: as many as it has holders, and its parent.
+const MaxKeepers = MaxHolders + 1
 
-// WitnessOffices returns the other offices that remember how far an office's log has come: its
-// [Manifest.Holders] and its parent. The holders lie evenly spaced in the manifest, which usually lists
-// neighbours together, so that one outage or one restore strikes few of them.
-// The parent lets an office close when they are all gone.
-func (m *Manifest) WitnessOffices(office int) []int {
-	offices := m.Holders(office)
-	if parent := m.Offices[office].Parent; office != m.Top && !slices.Contains(offices, parent) {
-		offices = append(offices, parent)
-	}
-	return offices
-}
+// WitnessOffices returns an office's keepers: the other offices that remember how far its log has come.
+// Its [Manifest.Holders] are among them, and so is its parent, which lets it close when those are all gone.
+// The caller may change the list.
+func (m *Manifest) WitnessOffices(office int) []int { return slices.Clone(m.Offices[office].Keepers) }
 
 // Witnesses returns all replicas of an office's [Manifest.WitnessOffices].
 func (m *Manifest) Witnesses(office int) (witnesses []ReplicaID) {
@@ -28,28 +24,64 @@ func (m *Manifest) Witnesses(office int) (witnesses []ReplicaID) {
 }
 
 // Witnessed returns the offices that have a replica among their [Manifest.Witnesses].
-func (m *Manifest) Witnessed(witness ReplicaID) (offices []int) {
+func (m *Manifest) Witnessed(witness ReplicaID) []int {
 	if !m.HasReplica(witness) {
 		return nil
 	}
-	for _, step := range m.witnessSteps() {
-		offices = append(offices, (witness.Office+len(m.Offices)-step)%len(m.Offices))
-	}
-	held := len(offices)
-	for _, child := range m.Offices[witness.Office].Children {
-		if !slices.Contains(offices[:held], child) {
-			offices = append(offices, child)
-		}
-	}
-	return offices
+	return slices.Clone(m.kept[witness.Office])
 }
 
-// witnessSteps returns how many places after an office its holders come.
-func (m *Manifest) witnessSteps() (steps []int) {
-	for i := 1; i <= witnessOffices; i++ {
-		if step := i * len(m.Offices) / (witnessOffices + 1); step > 0 {
-			steps = append(steps, step)
+// indexKept turns the lists of keepers round. The offices that name a keeper first come first,
+// and so on, which is the order that Witnessed has had under every version.
+func (m *Manifest) indexKept() {
+	m.kept = make([][]int, len(m.Offices))
+	for position := range MaxKeepers {
+		for office := range m.Offices {
+			if keepers := m.Offices[office].Keepers; position < len(keepers) {
+				m.kept[keepers[position]] = append(m.kept[keepers[position]], office)
+			}
 		}
 	}
-	return slices.Compact(steps)
+}
+
+// assignKeepers spaces an office's holders evenly over the manifest, which usually lists neighbours
+// together, so that one outage or one restore strikes few of them. Manifests of versions 1 to 4
+// list neither holders nor keepers, and mean just this choice.
+func (m *Manifest) assignKeepers() {
+	for i := range m.Offices {
+		var spaced []int
+		for k := 1; k <= MaxHolders; k++ {
+			other := (i + k*len(m.Offices)/(MaxHolders+1)) % len(m.Offices)
+			if other != i && !slices.Contains(spaced, other) {
+				spaced = append(spaced, other)
+			}
+		}
+		office := &m.Offices[i]
+		office.Keepers = spaced
+		if office.Municipal() {
+			office.Holders = slices.Clone(spaced)
+		}
+		if i != m.Top && !slices.Contains(spaced, office.Parent) {
+			office.Keepers = append(office.Keepers, office.Parent)
+		}
+	}
+}
+
+// checkKeepers lets an organiser choose which offices hold and keep, but not that fewer do.
+func (m *Manifest) checkKeepers() error {
+	least := min(MaxHolders, len(m.Offices)-1)
+	for i := range m.Offices {
+		o := &m.Offices[i]
+		unfit := func(other int) bool { return !m.HasOffice(other) || other == i }
+		noKeeper := func(other int) bool { return !slices.Contains(o.Keepers, other) }
+		switch {
+		case len(o.Keepers) < least || repeats(o.Keepers) || slices.ContainsFunc(o.Keepers, unfit):
+			return fmt.Errorf("office %s: its keepers must be at least %d other offices, each named once", o.ID, least)
+		case i != m.Top && noKeeper(o.Parent):
+			return fmt.Errorf("office %s: its parent must be among its keepers", o.ID)
+		case o.Municipal() && (len(o.Holders) != least || repeats(o.Holders) || slices.ContainsFunc(o.Holders, noKeeper)):
+			return fmt.Errorf("office %s: its holders must be %d of its keepers, each named once", o.ID, least)
+		}
+	}
+	return nil
 }

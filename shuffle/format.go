@@ -39,7 +39,7 @@ func checkMunicipal(m *federation.Manifest, office int) error {
 // entitlements and binds ballots in its own way, so a manifest admits only one.
 func readVersion(m *federation.Manifest, r *wire.Reader) (int, error) {
 	got, want := r.VersionUpTo(version), 1
-	if m.TakesVoters() {
+	if m.Version >= federation.KeysVersion {
 		want = version
 	} else if m.Version >= federation.MixVersion {
 		want = 2

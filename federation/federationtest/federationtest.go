@@ -14,6 +14,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/merkle"
 	"referendum/sig"
 )
 
@@ -37,6 +38,8 @@ type Spec struct {
 	Replicas  int                               // of each office; default 3
 	Mixing    federation.Mixing                 // default federation.DefaultMixing
 	Lodging   bool                              // sets Mixing.Lodging, whatever the rest of Mixing is
+	Zone      *time.Location                    // default none
+	Replaces  [32]byte                          // the hash of a manifest that this one corrects
 	Address   func(federation.ReplicaID) string // default: names under .invalid
 }
 
@@ -106,6 +109,7 @@ type Federation struct {
 // breaks a rule of the manifest.
 func New(spec Spec) *Federation {
 	f := &Federation{Draft: federation.Draft{Name: "Test Federation", Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
+	f.Draft.Zone, f.Draft.Replaces = spec.Zone, spec.Replaces
 	f.Draft.Mixing.Lodging = f.Draft.Mixing.Lodging || spec.Lodging
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "federationtest ", spec.Seed)))
 	f.Organiser = sig.NewKey(sig.Random(random))
@@ -126,8 +130,7 @@ func New(spec Spec) *Federation {
 	}
 	f.Frozen = must.Get(f.Draft.Freeze(f.Organiser))
 	f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
-	f.Manifest.Mixing.Lodging = f.Draft.Mixing.Lodging
-	if spec.Version != 0 && spec.Version != federation.Version {
+	if spec.Version != 0 {
 		f.Manifest.Version = spec.Version
 		f.Frozen = SignAnew(f.Organiser, f.Manifest.Encode())
 		f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
@@ -176,6 +179,7 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 	if !parent {
 		roll, credentials = newRoll(office, random)
 		draft.RollSize, draft.Reserve, draft.RollRoot, draft.Gateway = roll.Electorate(), roll.Reserve(), roll.Root(), gateway.Public
+		draft.JoinedRoots = joinedRoots(roll, office.Places)
 	}
 	f.Draft.Offices = append(f.Draft.Offices, draft)
 	f.Secrets, f.Officials = append(f.Secrets, secrets), append(f.Officials, officials)
@@ -195,6 +199,24 @@ func newRoll(office Office, random *rand.ChaCha8) (*federation.Roll, []federatio
 		ordered[place] = drawn[i]
 	}
 	return roll, ordered
+}
+
+// joinedRoots splits a shared box's roll into the rolls that could have been handed in. The office's own has the reserve.
+func joinedRoots(roll *federation.Roll, places []federation.Place) []merkle.Hash {
+	if len(places) == 0 {
+		return nil
+	}
+	keys := make([]sig.PublicKey, roll.Len())
+	for i := range keys {
+		keys[i] = roll.Key(i)
+	}
+	voters, reserve := keys[:roll.Electorate()], keys[roll.Electorate():]
+	var roots []merkle.Hash
+	for _, place := range places {
+		roots = append(roots, must.Get(federation.NewRoll(voters[:place.Voters])).Root())
+		voters = voters[place.Voters:]
+	}
+	return slices.Insert(roots, 0, must.Get(federation.NewRoll(voters, reserve...)).Root())
 }
 
 func withDefaults(ref federation.DraftReferendum, top string) federation.DraftReferendum {

@@ -2,8 +2,9 @@
 import { digest, sha256, signed } from "./crypto.js";
 import { about, must } from "./fault.js";
 import { between, distinct } from "./lists.js";
+import { rootOf } from "./merkle.js";
 import { readRule } from "./rule.js";
-import { decode, plainText } from "./wire.js";
+import { decode, plainText, u16, u32 } from "./wire.js";
 
 /** @typedef {import("./wire.js").Reader} Reader */
 /**
@@ -21,9 +22,11 @@ import { decode, plainText } from "./wire.js";
  * @property {number} reserve The keys on its roll after those of the electorate.
  * @property {{id: string, name: string, voters: number}[]} places The others that it counts.
  * @property {number} electorate
+ * @property {number[]} keepers Empty before version 5.
+ * @property {number[]} holders Empty before version 5: see holdersOf.
  */
 /** @typedef {{index: number, id: string, question: string, district: Office, options: string[], closes: number, rule: import("./rule.js").Rule}} Referendum */
-/** @typedef {{version: number, hash: Buffer, floor: number, largest: number, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
+/** @typedef {{version: number, hash: Buffer, replaces?: Buffer, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 
 const largestBatch = 200;
 const noParent = 0xffff;
@@ -47,13 +50,14 @@ export const lanesOf = (m, office) => m.referenda.filter(({ district }) => withi
  * @param {Manifest} m
  * @param {Office} office
  */
-export function holdersOf({ offices }, office) {
+export function holdersOf({ version, offices }, office) {
+  if (version >= 5) return office.holders.map((holder) => offices[holder]);
   const spread = [1, 2, 3].map((k) => offices[(office.index + Math.floor((k * offices.length) / 4)) % offices.length]);
   return [...new Set(spread)].filter((holder) => holder !== office);
 }
 
 /** @param {Manifest} m It gives the version of its seals, transcripts and evidence. */
-export const runVersionOf = (m) => Math.max(1, m.version - 1);
+export const runVersionOf = (m) => Math.min(Math.max(1, m.version - 1), 3);
 
 /**
  * @param {Buffer} file
@@ -62,18 +66,99 @@ export const runVersionOf = (m) => Math.max(1, m.version - 1);
 export function parseManifest(file) {
   must(file.length <= 32 << 20, "the file is too large");
   return decode(file, (r) => {
-    const version = r.version("referendum manifest\n", 4);
+    const version = r.version("referendum manifest\n", 5);
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
     const mixing = readMixing(r, version);
-    const offices = r.list(() => readOffice(r, version));
+    const replaces = version >= 5 ? readRestOfHead(r) : undefined;
+    const records = [r.since(0)];
+    const offices = readRecords(r, records, () => readOffice(r, version));
     const top = linkTree(offices);
-    const referenda = r.list(() => readReferendum(r, offices, version)).map((referendum, index) => ({ ...referendum, index }));
+    const referenda = readRecords(r, records, () => readReferendum(r, offices, version)).map((referendum, index) => ({ ...referendum, index }));
     checkReferenda(referenda, offices);
+    if (version >= 5) {
+      for (const office of offices) about(`office ${office.id}`, () => checkKeepers(office, offices));
+      must(r.take(32).equals(rootOfRecords(records, offices, referenda)) && r.u8() === 0xff, "its root is not that of its records");
+    }
     const message = digest(sha256(r.since(0)), "manifest");
     must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
-    return { version, hash: sha256(file), ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
+    return { version, hash: sha256(file), replaces, ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
   });
+}
+
+/**
+ * Reads a list, and adds the bytes of each item to the records.
+ * @template T
+ * @param {Reader} r
+ * @param {Buffer[]} records
+ * @param {() => T} read
+ */
+function readRecords(r, records, read) {
+  return r.list(() => {
+    const start = r.offset;
+    const item = read();
+    records.push(r.since(start));
+    return item;
+  });
+}
+
+/**
+ * The root against which a voter's device checks its office's part.
+ * @param {Buffer[]} records The head, the offices and the referenda, as they stand in the file.
+ * @param {Office[]} offices
+ * @param {Referendum[]} referenda
+ */
+function rootOfRecords(records, offices, referenda) {
+  const cat = (/** @type {Buffer[]} */ ...parts) => Buffer.concat(parts);
+  const u64 = (/** @type {number} */ n) => cat(u32(Math.floor(n / 2 ** 32)), u32(n % 2 ** 32));
+  const indexes = (/** @type {{index: number}[]} */ items) => cat(u32(items.length), ...items.map(({ index }) => u16(index)));
+  const derived = (/** @type {Office} */ office) =>
+    cat(u64(office.electorate), indexes(office.children), indexes(referenda.filter(({ district }) => within(office, district))));
+  return rootOf([
+    cat(records[0], u32(offices.length), u32(referenda.length)),
+    ...offices.map((office) => cat(records[1 + office.index], derived(office))),
+    ...records.slice(1 + offices.length),
+  ]);
+}
+
+/**
+ * @param {Reader} r
+ * @param {string} what The list has its place in the format, but must be empty.
+ */
+const readReserved = (r, what) => must(r.u32() === 0, `it has ${what}, which this verifier does not support`);
+
+/**
+ * Checks the time zone, and gives the hash of the manifest that this one replaces, if any.
+ * @param {Reader} r
+ */
+function readRestOfHead(r) {
+  const zoneName = /^[\w/+-]{1,64}$/;
+  const name = r.bytes().toString("latin1");
+  const starts = r.list(() => {
+    const [from, offset] = [r.take(8).readBigInt64BE(), r.take(4).readInt32BE()];
+    must(zoneName.test(r.bytes().toString("latin1")) && Math.abs(offset) * 1000 < day, "a period of the time zone is malformed");
+    return from;
+  });
+  must(starts.length === 0 ? name === "" : zoneName.test(name), "the time zone is malformed");
+  must(starts.length <= 1024 && starts.every((from, i) => i === 0 || from > starts[i - 1]), "the time zone's periods are too many, or out of order");
+  const replaces = r.take(32);
+  readReserved(r, "classes of voters");
+  readReserved(r, "groups of questions");
+  return replaces.some((byte) => byte !== 0) ? replaces : undefined;
+}
+
+/**
+ * @param {Office} office
+ * @param {Office[]} offices
+ */
+function checkKeepers({ index, parent, children, keepers, holders }, offices) {
+  const least = Math.min(3, offices.length - 1);
+  must(between(keepers.length, least, 4) && distinct(keepers), "its keepers are too few or too many, or one stands twice");
+  must(keepers.every((keeper) => keeper !== index && keeper < offices.length), "a keeper is no other office");
+  must(parent === noParent || keepers.includes(parent), "its parent is not among its keepers");
+  if (children.length > 0) return;
+  must(holders.length === least && distinct(holders), "its holders are too few or too many, or one stands twice");
+  must(holders.every((holder) => keepers.includes(holder)), "a holder is not among its keepers");
 }
 
 /**
@@ -89,7 +174,7 @@ function readMixing(r, version) {
   const least = Math.min(Math.max(batch, Math.floor(2.5 * floor)), largestBatch);
   const largest = version < 4 ? largestBatch : r.u16();
   must(between(largest, least, largestBatch), "the largest batch is out of range");
-  return { floor, largest };
+  return { floor, largest, lodging: version >= 5 && r.flag() };
 }
 
 /**
@@ -124,6 +209,8 @@ function readOffice(r, version) {
   const replicas = r.list(readReplica);
   const officials = r.list(() => r.take(32));
   must(version < 4 || r.take(32).some((byte) => byte !== 0), "an exchange key is zero");
+  if (version >= 5) readReserved(r, "root keys of replicas");
+  const keepers = version >= 5 ? r.list(() => r.u16()) : [];
   const relays = r.list(() => ({ office: r.u16(), replica: r.u8() }));
   const roll = relays.length > 0 ? { size: r.u32(), root: r.take(32) } : undefined;
   must(!roll || r.take(32).some((byte) => byte !== 0), "a gateway key is zero");
@@ -131,16 +218,22 @@ function readOffice(r, version) {
   const doors = roll && version >= 4 ? r.list(readReplica) : [];
   must(doors.length <= 27, "an office has too many doors");
   const reserve = roll && version >= 3 ? r.u32() : 0;
-  const places = roll && version >= 3 ? readPlaces(r, roll.size) : [];
-  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, places, electorate: 0 };
+  const places = roll && version >= 3 ? readPlaces(r, version, roll.size) : [];
+  const holders = roll && version >= 5 ? r.list(() => r.u16()) : [];
+  if (roll && version >= 5) readReserved(r, "classes of voters");
+  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, places, electorate: 0, keepers, holders };
 }
 
 /**
  * @param {Reader} r
+ * @param {number} version
  * @param {number} rollSize
  */
-function readPlaces(r, rollSize) {
+function readPlaces(r, version, rollSize) {
   const places = r.list(() => ({ id: readId(r), name: plainText(r.bytes(), 200), voters: r.u32() }));
+  // Only officials have the rolls from before they were joined, so only the number of their roots can be checked.
+  const joined = places.length > 0 ? 1 + places.length : 0;
+  must(version < 5 || r.list(() => r.take(32)).length === joined, "the roots of a shared box do not fit its places");
   must(places.length <= 32, "an office counts too many places");
   must(places.reduce((sum, place) => sum + place.voters, 0) <= rollSize, "places have more voters than their office's roll");
   return places;
@@ -203,6 +296,7 @@ function readReferendum(r, offices, version) {
     const [opens, closes] = [r.u64(), r.u64()];
     must(opens < closes && closes < Date.UTC(2200, 0), "its times are out of order or range");
     const rule = readRule(r, version, offices, district, options.length);
+    if (version >= 5) readReserved(r, "classes of voters");
     if (version >= 3) checkTranslations(r, version, options.length);
     return { id, question, district, options, closes: Number(closes), rule };
   });

@@ -8,7 +8,7 @@ import (
 // Keys implements public.Source.
 func (n *Node) Keys() ([]byte, error) {
 	switch {
-	case n.keyring == nil || !n.manifest.TakesVoters():
+	case n.keyring == nil || !record.Encrypted(n.manifest):
 		return nil, api.ErrNotFound
 	case n.keyring.Keys() == nil:
 		return nil, api.ErrNotReady

@@ -87,7 +87,8 @@ func joinBox(host *federation.DraftOffice, entries []federation.DraftOffice, rol
 		if err != nil {
 			return err
 		}
-		if parts = append(parts, roll); i > 0 {
+		parts, host.JoinedRoots = append(parts, roll), append(host.JoinedRoots, roll.Root())
+		if i > 0 {
 			host.Places = append(host.Places, federation.Place{ID: sent.ID, Name: sent.Name, Voters: sent.RollSize})
 		}
 	}

@@ -64,7 +64,7 @@ func (k *Keyring) effectOfAdoption(entry []byte) []byte {
 
 // wantsKeys is false once all is closed: an office with no ballot seals without keys.
 func (k *Keyring) wantsKeys() bool {
-	return k.keys == nil && k.m.TakesVoters() && k.closed < len(k.m.Offices[k.self.Office].Referenda)
+	return k.keys == nil && record.Encrypted(k.m) && k.closed < len(k.m.Offices[k.self.Office].Referenda)
 }
 
 // seeksDeal is false while a key set is on its way into the log.
@@ -151,7 +151,7 @@ func (k *Keyring) Keys() []byte { return k.dealing.encoded }
 // asked unless somebody wants to know, since a holder needs to keep nothing.
 func (k *Keyring) Status() *api.KeyStatus {
 	d, status := &k.dealing, new(api.KeyStatus)
-	if !k.m.TakesVoters() || len(k.m.Offices[k.self.Office].Referenda) == 0 {
+	if !record.Encrypted(k.m) || len(k.m.Offices[k.self.Office].Referenda) == 0 {
 		return nil
 	}
 	if d.signed == nil {
