@@ -98,11 +98,11 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 	if event.Order != nil && m.leading != nil {
 		m.line.Amended(event.Order)
 	}
-	if event.Closed != nil {
-		m.seal(event.Closed)
-		if m.leading != nil {
-			m.line.Closed()
-		}
+	if event.Complete != nil {
+		m.seal(event.Complete)
+	}
+	if event.Closed != nil && m.leading != nil {
+		m.line.Closed()
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package ballotbox is the replicated state of a municipal office: who has
-// tokens, how each run ended, which ballots are saved, and what has closed.
+// tokens, how each run ended, what is lodged, which ballots are saved, and what has closed.
 //
 // It is a pure function of the office's log. Judge does an entry's
 // cryptography and Apply does its bookkeeping, so that a restart, which has
@@ -8,8 +8,9 @@
 // Invariants:
 //
 //   - A run is issued at most once, and only by an entry of its own term.
-//   - A voter is in at most one issued run of each lane, and a token is saved at most once.
-//   - A cancelled credential is in no issued run of a lane that was open then.
+//   - In each lane a voter has at most one issued run or lodgement, and a token is saved at most once.
+//   - A cancelled credential has neither in a lane that was open then.
+//   - A lane saves nothing until its pool has a floor, and is sealed only with every saved lodgement mixed.
 package ballotbox
 
 import (
@@ -48,6 +49,11 @@ type Box struct {
 	upgraded bool // a run has been issued since release 0.7.0
 	verdicts []record.Outcome
 
+	pools        []pool                   // one for each lane
+	held         map[int]federation.Lanes // by place on the roll
+	dockets      []*record.Docket         // in the order of the log
+	docketBodies map[string]bool
+
 	gathering  time.Time
 	clock      Clock
 	rollCall   RollCall
@@ -56,7 +62,8 @@ type Box struct {
 	lapsed     time.Time            // the last closing time that the log knows to have come
 	leftOut    []*record.Order      // orders for paper that left out a lane in its overtime
 
-	trusted map[shuffle.RunID]*finding // what this replica worked out as leader
+	trusted           map[shuffle.RunID]*finding // what this replica worked out as leader
+	trustedLodgements []byte                     // the entry that it last checked as leader
 }
 
 // A Stage is how far the log has taken a run.
@@ -86,9 +93,11 @@ func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]b
 		spent: make([]federation.Lanes, roll.Len()), cheats: map[int]bool{}, listed: map[int]federation.Lanes{},
 		amendments: record.NewAmendments(m, office, roll), orders: map[merkle.Hash]bool{},
 		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{},
+		held: map[int]federation.Lanes{}, docketBodies: map[string]bool{},
 	}
 	for _, referendum := range b.own().Referenda {
 		b.lanes = append(b.lanes, record.NewBox(m, office, referendum))
+		b.pools = append(b.pools, pool{places: map[int]place{}})
 	}
 	return b
 }
@@ -101,9 +110,14 @@ func (b *Box) lane(referendum int) (int, bool) {
 
 // An Event is what an entry changed.
 type Event struct {
-	Runs   []shuffle.RunID // have ended
-	Closed *record.Box     // a referendum has closed, and its box can be sealed
-	Order  *record.Order   // has been carried out
+	Runs     []shuffle.RunID // have ended
+	Closed   *record.Box     // its referendum has closed
+	Complete *record.Box     // is closed and has every saved ballot, so it can be sealed
+	Order    *record.Order   // has been carried out
+
+	Lodged bool             // the entry was one of lodgements
+	Docket *record.Docket   // says which of them stand, unless none does
+	Cut    federation.Lanes // have new batches to mix
 }
 
 // Judge returns an entry's effect, which is empty if the entry changes nothing.
@@ -121,6 +135,8 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeIssue(kind, e.Term, run, f.issue)
 	case kindVoid, kindVerdict:
 		return b.judgeVoid(run, f)
+	case kindLodge:
+		return b.judgeLodged(f.lodged)
 	case kindHoldV2, kindIssueV2, kindUnopenedV2:
 		return b.judgeV2(e)
 	case kindClose:
@@ -158,6 +174,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		b.void(run)
 	case kindVerdict:
 		b.applyVerdict(e.Index, r)
+	case kindLodge:
+		event = b.applyLodged(r)
 	case kindHoldV2:
 		b.applyHoldV2(e.Index, r)
 	case kindIssueV2:
@@ -212,22 +230,28 @@ func (b *Box) Entry(id shuffle.RunID, stage Stage) (uint64, bool) {
 // Closed returns the referenda that take no more ballots.
 func (b *Box) Closed() federation.Lanes { return b.closed }
 
-// Spent returns the referenda in which a voter has a token.
+// Spent returns the referenda in which a voter has a token, or a saved lodgement.
 func (b *Box) Spent(voter int) federation.Lanes { return b.spent[voter] }
+
+// Settled returns the referenda that take nothing more from a voter: the closed, the spent and the held.
+func (b *Box) Settled(voter int) federation.Lanes { return b.closed | b.spent[voter] | b.held[voter] }
 
 // Barred returns the referenda in which a voter has no token, and never will.
 func (b *Box) Barred(voter int) federation.Lanes {
+	over := b.closed
 	if b.Cancellation(voter) != nil {
-		return b.own().Lanes() &^ b.spent[voter]
+		over |= b.own().Lanes() &^ b.held[voter] // what the order has not withdrawn may still be saved
 	}
-	return b.closed &^ b.spent[voter]
+	return over &^ b.spent[voter]
 }
 
 // Cheated reports whether a verdict has named a voter.
 func (b *Box) Cheated(voter int) bool { return b.cheats[voter] }
 
-// Tokens returns the number of tokens issued in a lane.
-func (b *Box) Tokens(lane int) uint64 { return b.lanes[lane].Tokens() }
+// Tokens returns the number of tokens issued in a lane. Each saved lodgement is one.
+func (b *Box) Tokens(lane int) uint64 {
+	return b.lanes[lane].Tokens() + uint64(b.pools[lane].saved-b.pools[lane].mixed)
+}
 
 // Runs counts the runs that the log has issued, and those it has voided.
 func (b *Box) Runs() (issued, void uint64) {

@@ -89,19 +89,24 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	c := readClose(r)
 	lane, requests := c.Lane, c.Requests
 	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted, NoRelay: c.NoRelay}
-	event := Event{Closed: b.lanes[lane]}
 	b.closed |= federation.Lane(lane)
 	b.settleClaims()
 	requests = append(requests, b.closeV2(lane)...)
-	for i := range requests {
-		if q, voter := &requests[i], b.voterOf(&requests[i]); q.Lanes.Has(lane) && b.Entitled(voter) && !b.spent[voter].Has(lane) {
-			b.lanes[lane].NotServed(*q)
-			b.ends[lane].Left++
-			b.listed[voter] |= federation.Lane(lane)
+	for _, g := range b.pools[lane].held() {
+		b.list(g.voter, lane, b.lodgingLane(lane).Request(g.Member()))
+	}
+	for _, q := range requests {
+		if voter := b.voterOf(&q); q.Lanes.Has(lane) && b.Entitled(voter) && !b.spent[voter].Has(lane) {
+			b.list(voter, lane, q)
 		}
 	}
-	if b.manifest.TakesVoters() {
-		b.lanes[lane].Close(c.At, !c.Uncounted)
-	}
-	return event
+	cut := b.cut(lane)
+	return Event{Closed: b.lanes[lane], Cut: cut, Complete: b.complete(lane)}
+}
+
+// list counts a voter as not served in a lane.
+func (b *Box) list(voter, lane int, request federation.Request) {
+	b.lanes[lane].NotServed(request)
+	b.ends[lane].Left++
+	b.listed[voter] |= federation.Lane(lane)
 }

@@ -28,6 +28,7 @@ const (
 	kindLapse     = 12
 	kindIssueV3   = 16 // as release 0.7.0 wrote it; only its bundle differs
 	kindIssue     = 17
+	kindLodge     = 18
 )
 
 // maxField bounds any part of an entry or effect.

@@ -13,6 +13,7 @@ import (
 // field is nil unless the entry is of its kind and its proof holds.
 type finding struct {
 	issue   *issue
+	lodged  *lodged
 	verdict *record.Outcome
 	closing *Close
 	order   *record.Order
@@ -34,7 +35,7 @@ func (b *Box) finding(e replica.Entry) *finding {
 }
 
 // question returns an entry's finding, and the checks that are yet to fill it. It
-// returns neither for a run while the office's keys are not applied.
+// returns neither for a run or for lodgements while the office's keys are not applied.
 func (b *Box) question(e replica.Entry) (f *finding, checks []func()) {
 	kind, run, r := split(e.Data)
 	f, trusted := new(finding), b.trusted[run]
@@ -51,6 +52,11 @@ func (b *Box) question(e replica.Entry) (f *finding, checks []func()) {
 		return trusted, nil
 	case kind == kindVerdict:
 		return f, []func(){func() { f.verdict = b.checkVerdict(run, r.Rest()) }}
+	case kind == kindLodge && b.manifest.Mixing.Lodging:
+		if b.keys == nil {
+			return nil, nil
+		}
+		f.lodged, checks = b.questionLodged(e.Data, r)
 	case kind != kindIssue && kind != kindIssueV3:
 	case b.keys == nil:
 		return nil, nil

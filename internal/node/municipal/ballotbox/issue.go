@@ -142,11 +142,11 @@ func (b *Box) open(referendum int, envelopes []shuffle.Envelope, ciphers []sig.C
 	return ballots
 }
 
-// maySpend reports whether a run's lanes are open, and its members still entitled in them.
+// maySpend reports whether a run's lanes are open and have their floors, and its members still entitled in them.
 func (b *Box) maySpend(result *shuffle.Result) bool {
 	for i, referendum := range result.Lanes {
 		lane, _ := b.lane(referendum)
-		if b.closed.Has(lane) || slices.ContainsFunc(result.Voters[i], func(voter int) bool { return !b.Entitled(voter) || b.spent[voter].Has(lane) }) {
+		if (b.closed | b.BelowFloor()).Has(lane) || slices.ContainsFunc(result.Voters[i], func(voter int) bool { return !b.Entitled(voter) || b.spent[voter].Has(lane) }) {
 			return false
 		}
 	}

@@ -32,7 +32,8 @@ func sentHash(order *record.Order) merkle.Hash {
 //
 // An issued run has spent its members' entitlements, and a run with a cancelled member
 // is void. So whichever of the two entries comes first wins, and no resident gets a
-// token both for a credential and for its replacement.
+// token both for a credential and for its replacement. A saved lodgement bars the order
+// likewise. A held one may never count, so the order withdraws it.
 func (b *Box) CheckOrder(order *record.Order) error {
 	if err := b.amendments.Check(order); err != nil {
 		return err
@@ -86,10 +87,19 @@ func (b *Box) applyOrder(r *wire.Reader) Event {
 		order.Dispatch.Open = b.own().Lanes() &^ b.closed
 	}
 	for lane := range order.Dispatch.Open.All() {
-		b.lanes[lane].Order(order)
+		b.enforce(order, lane)
 	}
 	b.catchUpPaper(order)
 	return Event{Order: order}
+}
+
+// enforce makes an order stand in a lane.
+func (b *Box) enforce(order *record.Order, lane int) {
+	b.lanes[lane].Order(order)
+	if order.Cancel != nil {
+		voter, _ := b.roll.Index(order.Cancel.Credential)
+		b.withdraw(voter, lane)
+	}
 }
 
 // Entitled reports whether a place on the roll may vote: it is not cancelled, nor

@@ -32,7 +32,8 @@ func (b *Box) EntryFor(order *record.Order, now time.Time) ([]byte, error) {
 }
 
 // catchUpPaper takes each order that has been applied. A lane in overtime can still be extended, and whoever
-// has given up their code for the other lanes' paper ballots since its closing time is then owed its own too.
+// has given up their code for the other lanes' paper ballots since its closing time is then owed its own too,
+// unless their held lodgement has been saved there meanwhile.
 func (b *Box) catchUpPaper(order *record.Order) {
 	if order.Extend == nil {
 		if order.Dispatch.Open != b.own().Lanes()&^b.closed {
@@ -42,10 +43,12 @@ func (b *Box) catchUpPaper(order *record.Order) {
 	}
 	extended := b.own().LanesOf(order.Extend.Referendum)
 	for _, paper := range b.leftOut {
-		for lane := range (extended &^ paper.Dispatch.Open).All() {
-			b.lanes[lane].Order(paper)
+		voter, _ := b.roll.Index(paper.Cancel.Credential)
+		owed := extended &^ (paper.Dispatch.Open | b.spent[voter])
+		for lane := range owed.All() {
+			b.enforce(paper, lane)
 		}
-		paper.Dispatch.Open |= extended
+		paper.Dispatch.Open |= owed
 	}
 }
 

@@ -16,8 +16,14 @@ func (b *Box) Receipt(id shuffle.RunID) []byte {
 	return nil
 }
 
-// Says reports whether a body is this replica's [Box.Receipt] of the run that it names.
+// Says reports whether a body is this replica's [Box.Receipt] of the run that it names, or one of its dockets.
 func (b *Box) Says(purpose sig.Purpose, body []byte) bool {
-	id, err := record.RunOfBundle(body)
-	return purpose == record.PurposeReceipt && err == nil && bytes.Equal(b.Receipt(id), body)
+	switch purpose {
+	case record.PurposeReceipt:
+		id, err := record.RunOfBundle(body)
+		return err == nil && bytes.Equal(b.Receipt(id), body)
+	case record.PurposeDocket:
+		return b.docketBodies[string(body)]
+	}
+	return false
 }
