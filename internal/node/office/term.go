@@ -6,7 +6,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
-	"referendum/record"
+	"referendum/sig"
 )
 
 // A term is the host of what lasts only while this replica leads. Once it is over,
@@ -42,12 +42,12 @@ type termSigner struct {
 	term      *term
 }
 
-func (s termSigner) Cosign(body []byte, fresh bool, done func([]federation.ReplicaSignature)) {
+func (s termSigner) Cosign(purpose sig.Purpose, body []byte, fresh bool, done func([]federation.ReplicaSignature)) {
 	collect := s.collector.Ask
 	if fresh {
 		collect = s.collector.Collect
 	}
-	collect(record.PurposeReceipt, body, func(signed federation.Statement) {
+	collect(purpose, body, func(signed federation.Statement) {
 		if !s.term.over {
 			done(signed.Signatures)
 		}

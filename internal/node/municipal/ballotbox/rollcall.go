@@ -75,11 +75,11 @@ func (b *Box) applyRollCall(r *wire.Reader) Event {
 	return Event{}
 }
 
-// settleClaims forgets those that tokens and closes have dealt with.
+// settleClaims forgets those that tokens, lodgements and closes have dealt with.
 func (b *Box) settleClaims() {
 	b.rollCall.Claims = slices.DeleteFunc(b.rollCall.Claims, func(c Claim) bool {
 		voter, onRoll := b.roll.Index(c.Request.Credential)
-		return !onRoll || c.Lanes&^(b.closed|b.spent[voter]) == 0
+		return !onRoll || c.Lanes&^b.Settled(voter) == 0
 	})
 }
 

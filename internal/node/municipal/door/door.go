@@ -74,7 +74,7 @@ type guest struct {
 	cutIn      uint64        // the last term in which a broken link made it join again
 
 	voter  int              // on the roll
-	unsure bool             // it may have answered a run
+	unsure bool             // it may have answered a run, or lodged
 	told   federation.Lanes // in which it has been passed the receipts of the run that spent it
 }
 
@@ -283,8 +283,11 @@ func (d *Door) Note(note Note) {
 }
 
 func (d *Door) reply(g *guest, frame []byte) {
-	if kind, _ := protocol.Split(frame); kind == protocol.KindInvitation {
+	switch kind, _ := protocol.Split(frame); kind {
+	case protocol.KindInvitation:
 		g.expect = protocol.KindAnswer
+	case protocol.KindLodge:
+		g.expect = protocol.KindLodgements
 	}
 	g.spoke = d.Host.Now()
 	d.Host.Reply(g.conn, frame)

@@ -19,7 +19,7 @@ type Kind uint8
 const (
 	// To the leader, each of one stay.
 	Joined    Kind = 1 // an encoded Arrival
-	Answered  Kind = 2 // the voter's answer
+	Answered  Kind = 2 // the voter's answer or lodgements
 	Left      Kind = 3 // the voter's connection closed; nothing, or Goodbye
 	Drained   Kind = 4 // all who had connected before a Drain have joined or gone; its body, and no stay
 	Troubled  Kind = 5 // the door's last Trouble; no stay

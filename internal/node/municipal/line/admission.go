@@ -28,6 +28,10 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	if l.calm() {
 		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
 	}
+	if l.manifest.Mixing.Lodging {
+		slow := l.prospects.holdsUp(v)
+		v.lodges = a.Lodges || slow
+	}
 	l.remember(v)
 	l.stays[at], l.stale = v, true
 	l.giveUpEarlier(v)
@@ -38,14 +42,14 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 }
 
 // readmit queues those of some voters who are still connected, or has them join again if
-// they have made no next offer.
+// they need another run and have made no next offer.
 func (l *Line) readmit(voters []*voter) {
 	var unoffered []*voter
 	for _, v := range voters {
 		switch {
 		case !l.connected(v):
 			l.become(v, gone)
-		case v.offer == nil || v.reopened != 0:
+		case v.offer == nil && !l.mustLodge(v) || v.reopened != 0:
 			unoffered = append(unoffered, v)
 		default:
 			l.become(v, joining)
@@ -58,7 +62,8 @@ func (l *Line) readmit(voters []*voter) {
 
 // admit puts a voter in the line, or refuses it.
 func (l *Line) admit(v *voter) {
-	if l.recall(v) {
+	l.unhold(v)
+	if l.recall(v) || l.recallLodged(v) {
 		return
 	}
 	now, earlier := l.now(), l.present[v.index]
@@ -66,6 +71,7 @@ func (l *Line) admit(v *voter) {
 	if refusal := l.screen(v, earlier); refusal.Code != 0 {
 		if earlier != nil && refusal.RetryAfter == timing.RetryAfter {
 			earlier.rivalBy = l.Host.Now() + 2*timing.RetryAfter + timing.Detour(v.pace.RoundTrip)
+			l.expectRival(v)
 		}
 		l.dismiss(v, refusal)
 		return
@@ -76,19 +82,48 @@ func (l *Line) admit(v *voter) {
 	if earlier != nil && l.present[v.index] == earlier {
 		// The earlier connection may be dead, so the newer one gets the place.
 		l.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
+		l.expectRival(earlier)
 		v.since = earliest(v.since, earlier.since)
 	}
 	if l.seen.Bit(v.index) == 0 {
 		// Only once, or one voter could pass for a rush and so end the hold-back. One who
 		// comes back, to a gathering or to a new leader, is no new arrival either.
 		l.seen.SetBit(&l.seen, v.index, 1)
-		l.policy.forecast.observe(v.asked)
+		if l.manifest.Mixing.Lodging {
+			l.policy.forecast.observe(now) // whoever has been kept out is company all the same
+		} else {
+			l.policy.forecast.observe(v.asked)
+		}
 		l.hearNewcomer(v)
 	}
+	v.queued, v.hopeful = l.Host.Now(), false
 	l.become(v, waiting)
 	delete(l.calendar.away, v.index)
 	if l.calendar.quiet {
 		l.tellWait(v) // at once, before the voter puts the phone away
+	}
+}
+
+// mustLodge reports whether a voter is to lodge, whatever company it has.
+func (l *Line) mustLodge(v *voter) bool {
+	return l.manifest.Mixing.Lodging && (v.lodges || l.runsFail(v))
+}
+
+// sitsOut reports whether a voter is kept from the next batches.
+func (l *Line) sitsOut(v *voter) bool {
+	if l.manifest.Mixing.Lodging {
+		return l.mustLodge(v)
+	}
+	return v.pace.Allowed() >= timing.Slow && !v.rerun
+}
+
+// expectRival has a close wait for a device that has had to give way to another with its credential, and will ask again.
+func (l *Line) expectRival(v *voter) {
+	if !l.manifest.Mixing.Lodging || l.unreliable(v) {
+		return
+	}
+	for i, c := range l.ledger.claims[v.index] {
+		l.ledger.claims[v.index][i].lost = max(c.lost, l.Host.Now()+2*timing.RetryAfter+timing.Reach+timing.Detour(v.pace.RoundTrip))
 	}
 }
 
@@ -100,7 +135,7 @@ func (l *Line) screen(v, earlier *voter) protocol.Refusal {
 	case earlier != nil && earlier.request == v.request:
 		// One join has come by two doors, and its voter keeps the one that answered first.
 		return protocol.Refusal{Code: protocol.Reserved}
-	case earlier != nil && earlier.state == seated:
+	case earlier != nil && (earlier.state == seated || earlier.state == handedIn):
 		return protocol.Refusal{Code: protocol.Reserved, RetryAfter: timing.RetryAfter}
 	case earlier != nil && l.outranks(earlier, v):
 		return protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter}

@@ -54,7 +54,7 @@ func (l *Line) awaits() (lanes federation.Lanes) {
 	now, next := l.Host.Now(), never
 	for index, a := range l.awaited {
 		if now < a.until {
-			lanes, next = lanes|l.inTime(a.voter)&^l.Box.Spent(index), min(next, a.until)
+			lanes, next = lanes|l.inTime(a.voter)&^(l.Box.Spent(index)|l.Box.Held(index)), min(next, a.until)
 		}
 	}
 	if lanes != 0 {

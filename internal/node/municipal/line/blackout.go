@@ -107,6 +107,7 @@ func (l *Line) inBlackout() bool {
 // all who are known to get through, and a half to three quarters of the rest. The log's number stands while it is such.
 func (l *Line) awaitedByNext(logged int) int {
 	b, sure, half, present := &l.blackout, 0, 0, len(l.present)
+	present -= len(l.lodgers.next) + len(l.lodgers.entering)
 	for _, batch := range l.batches {
 		if batch.ended { // the log must not have a run's entry, and still expect those whom it serves
 			present -= batch.seated
@@ -155,7 +156,7 @@ const mostExcuses = 2
 
 // lose notes a voter who is gone unbidden, unless it has left unanswered a run that most have answered.
 func (l *Line) lose(v *voter) {
-	b, owed := &l.blackout, l.inTime(v)&^(l.Box.Closed()|l.Box.Spent(v.index))
+	b, owed := &l.blackout, l.inTime(v)&^l.Box.Settled(v.index)
 	if owed == 0 || v.quit || l.sentHome(v) || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
 		return
 	}
@@ -168,7 +169,7 @@ func (l *Line) lose(v *voter) {
 	for i := range l.ledger.claims[v.index] {
 		l.ledger.claims[v.index][i].lost = l.Host.Now() + wayBack
 	}
-	if v.state == waiting && l.stayed(v) != 0 {
+	if (v.state == waiting || v.state == asked) && l.stayed(v) != 0 {
 		l.await(v, wayBack)
 	}
 }
@@ -181,7 +182,7 @@ func (l *Line) loseRestarted() {
 	}
 	for index, a := range l.awaited {
 		if a.restarted && l.Host.Now() >= a.until {
-			if delete(l.awaited, index); l.inTime(a.voter)&^(l.Box.Closed()|l.Box.Spent(index)) != 0 {
+			if delete(l.awaited, index); l.inTime(a.voter)&^l.Box.Settled(index) != 0 {
 				l.countLoss(index, false)
 			}
 		}

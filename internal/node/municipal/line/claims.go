@@ -95,7 +95,7 @@ func (l *Line) due(index int, c claim) federation.Lanes {
 	if !l.Box.Entitled(index) || l.Box.Cheated(index) {
 		return 0
 	}
-	return l.calledBy(c.asked, c.lanes) &^ (l.Box.Spent(index) | l.Box.Closed())
+	return l.calledBy(c.asked, c.lanes) &^ l.Box.Settled(index)
 }
 
 // isOwed reports whether a voter has such a claim.
@@ -125,7 +125,11 @@ func (l *Line) logSoon(unlogged federation.Lanes, hurry bool) {
 		return
 	}
 	g := &l.ledger
-	if g.logBy, l.stale = min(g.logBy, g.loggedAt+timing.Unlogged), true; hurry || unlogged&g.rolled != 0 {
+	since := g.loggedAt
+	if l.manifest.Mixing.Lodging {
+		since = l.Host.Now() // a lone voter has lodged by then, and needs no entry of this kind
+	}
+	if g.logBy, l.stale = min(g.logBy, since+timing.Unlogged), true; hurry || unlogged&g.rolled != 0 {
 		g.logBy = 0
 	}
 }
@@ -141,7 +145,7 @@ func (l *Line) miss(v *voter) {
 		c.lanes, c.home, c.left = c.lanes&l.hours.opened, v.state == waiting && l.sentHome(v), now
 		l.calendar.sent = l.calendar.sent || c.home
 		unlogged := l.due(v.index, *c) &^ c.logged
-		l.logSoon(unlogged, v.state == waiting || unlogged&l.hours.called != 0)
+		l.logSoon(unlogged, v.state == waiting || v.state == asked || unlogged&l.hours.called != 0)
 	}
 	if claims = slices.DeleteFunc(claims, func(c claim) bool { return l.due(v.index, c) == 0 }); len(claims) > 0 {
 		l.ledger.claims[v.index] = claims

@@ -12,10 +12,10 @@ import (
 
 // A standing is all that decides whether a lane closes, once its closing time has passed.
 type standing struct {
-	running bool // a run of it has no entry in the log yet
+	running bool // a run or lodgement of it has no entry in the log yet
 	calm    bool // the office knows of everyone who asked in time
 	settled bool // whoever is trying to join has done so, and nobody else is expected
-	enough  bool // those who are here and asked in time make a batch
+	enough  bool // those who are here and asked in time make a batch, or can lodge
 	relay   bool // a relay has given keys
 	stopped bool // the hard stop has come
 }
@@ -86,6 +86,9 @@ func (l *Line) standing(lane int) standing {
 		running: slices.ContainsFunc(l.batches, func(b *batch) bool { return b.lanes.Has(lane) }),
 		calm:    l.counted(lane), settled: (l.hours.settled & l.heard()).Has(lane), relay: l.Runs.Ready(), stopped: l.hours.stopped.Has(lane),
 	}
+	if l.manifest.Mixing.Lodging {
+		s.running, s.relay = s.running || l.isLodging(lane), true // a lodgement needs no relay
+	}
 	if s.running {
 		return s // without the cost of counting
 	}
@@ -98,7 +101,7 @@ func (l *Line) standing(lane int) standing {
 		if l.owed(v, lane) && !l.unreliable(v) {
 			here[v.index] = true
 		}
-		if len(here) == l.manifest.Mixing.Floor {
+		if len(here) == l.fewestServed() {
 			s.enough = true
 			break
 		}
@@ -120,11 +123,19 @@ func (l *Line) batchIsComing(lane int, here map[int]bool) bool {
 			voters++
 		}
 	}
-	return voters >= l.manifest.Mixing.Floor
+	return voters >= l.fewestServed()
+}
+
+// fewestServed returns how many voters it takes for any of them to be served.
+func (l *Line) fewestServed() int {
+	if l.manifest.Mixing.Lodging {
+		return 1
+	}
+	return l.manifest.Mixing.Floor
 }
 
 func (l *Line) owed(v *voter, lane int) bool {
-	return (l.inTime(v) & l.ledger.met[v.index]).Has(lane) && !l.Box.Spent(v.index).Has(lane) && l.Box.Entitled(v.index) && !l.Box.Cheated(v.index)
+	return (l.inTime(v) & l.ledger.met[v.index]).Has(lane) && !l.Box.Settled(v.index).Has(lane) && l.Box.Entitled(v.index) && !l.Box.Cheated(v.index)
 }
 
 // Amended says that the log has carried out an officials' order.
@@ -134,7 +145,7 @@ func (l *Line) Amended(order *record.Order) {
 		l.hours.calls = l.sharedCalls()
 		l.hours.closing &^= lanes // a close that was proposed for the old time will change nothing
 		for _, v := range l.stays {
-			v.reopened |= lanes & l.hours.overdue &^ (v.lanes | l.Box.Spent(v.index))
+			v.reopened |= lanes & l.hours.overdue &^ (v.lanes | l.Box.Settled(v.index))
 		}
 	}
 	l.hours.amended, l.stale = true, true
@@ -147,6 +158,7 @@ func (l *Line) amend(now time.Time) {
 		l.hours.amended = false
 		l.restart(slices.DeleteFunc(l.queue.all(), func(v *voter) bool { return v.reopened == 0 }))
 		l.sweep(now)
+		l.wakeHeld()
 	}
 }
 
@@ -154,5 +166,6 @@ func (l *Line) amend(now time.Time) {
 // another leader might have served them.
 func (l *Line) Closed() {
 	l.sweep(l.now())
+	l.wakeHeld()
 	l.stale = true
 }

@@ -199,7 +199,7 @@ func (o *office) askRelay(id federation.ReplicaID, d protocol.Dispatch) (answer 
 func (o *office) Clock() (time.Time, bool) { return o.Wall(), !o.untimed }
 
 // Cosign implements line.Cosigner.
-func (o *office) Cosign(_ []byte, _ bool, done func([]federation.ReplicaSignature)) {
+func (o *office) Cosign(_ sig.Purpose, _ []byte, _ bool, done func([]federation.ReplicaSignature)) {
 	o.inTerm(hop, func() { done(nil) })
 }
 

@@ -36,7 +36,8 @@ func (l *Line) pace(v *voter, lossy bool) run.Pace {
 // awaitDropped gives a voter whom a run is dropping the time to come back, however many are. One
 // who has hung up must dial again. One who is silent may have yet to notice that, or have a thin line.
 func (l *Line) awaitDropped(v *voter, cut bool) {
-	if l.stayed(v) == 0 || v.lanes&l.hours.called == 0 && !v.batch.patient {
+	nearsClose := l.manifest.Mixing.Lodging && l.firstLastCall(v.lanes).Sub(l.now()) < timing.Slowest
+	if l.stayed(v) == 0 || v.lanes&l.hours.called == 0 && !v.batch.patient && !nearsClose {
 		return
 	}
 	wait := timing.WayBack(0, l.breadth())
@@ -52,10 +53,12 @@ func (l *Line) awaitDropped(v *voter, cut bool) {
 	}
 }
 
+// thinnestLine is that of a voter who is promised service, in bytes a second.
+const thinnestLine = 4000
+
 // thinExchange returns how long the bytes of a member's invitation and answer take on the thinnest line that is served.
 func (l *Line) thinExchange(b *batch) time.Duration {
-	const bytesASecond = 4000
-	return time.Duration(shuffle.ExchangeSize(l.manifest, l.Signer.ID().Office, len(b.voters), b.lanes)) * time.Second / bytesASecond
+	return time.Duration(shuffle.ExchangeSize(l.manifest, l.Signer.ID().Office, len(b.voters), b.lanes)) * time.Second / thinnestLine
 }
 
 // thinAnswer returns how long a last run waits for the answer of a member on such a line.
@@ -220,7 +223,7 @@ func (l *Line) stayed(v *voter) federation.Lanes {
 	if l.unreliable(v) {
 		return 0
 	}
-	if v.page {
+	if v.page || l.manifest.Mixing.Lodging {
 		return l.inTime(v)
 	}
 	return l.calledBy(v.began, v.lanes)

@@ -43,9 +43,27 @@ func (f *forecast) atLeast(now time.Time, span time.Duration, absent int) int {
 	if mean <= 0 {
 		return 0
 	}
-	// The variance is Poisson's, plus that of a rate estimated from so few.
-	deviation := math.Sqrt(mean + mean*mean/float64(len(f.times)))
-	return int(max(mean-caution*deviation, 0))
+	return int(max(mean-caution*f.deviation(mean), 0))
+}
+
+// A burst is the fewest arrivals that a rate is taken from. So few are often close together by
+// chance, so only a part of their rate is believed. That still notices a crowd after a lull.
+const burst, burstBelieved = 8, 0.25
+
+// expect returns how many arrivals the coming span will likely bring at least, and may at most, if a share of them count.
+func (f *forecast) expect(now time.Time, span time.Duration, share float64) (least, most int) {
+	if len(f.times) < burst {
+		return 0, 0
+	}
+	latest := forecast{f.times[len(f.times)-burst:]}
+	mean := max(f.rate(now), burstBelieved*latest.rate(now)) * span.Seconds() * share
+	deviation := f.deviation(mean)
+	return int(max(mean-deviation/2, 0)), int(mean + caution*deviation)
+}
+
+// deviation returns that of a number of arrivals. The variance is Poisson's, plus that of a rate estimated from so few.
+func (f *forecast) deviation(mean float64) float64 {
+	return math.Sqrt(mean + mean*mean/float64(len(f.times)))
 }
 
 // losses estimates the share of a run's voters who do not finish it.

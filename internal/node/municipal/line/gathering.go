@@ -144,7 +144,7 @@ func (l *Line) keepCalendar(now time.Time) {
 // inheritCalendar keeps the last gathering in the log, unless it is over. It needs the ledger.
 func (l *Line) inheritCalendar() {
 	c := calendar{at: l.Box.Gathering(), quiet: true, away: map[int]bool{}}
-	if !l.now().Before(c.ends()) {
+	if l.manifest.Mixing.Lodging || !l.now().Before(c.ends()) {
 		return
 	}
 	for index := range l.ledger.claims {

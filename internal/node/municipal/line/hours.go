@@ -75,11 +75,14 @@ func (l *Line) hardStop(lane int) time.Time {
 }
 
 // runTime returns how long before a hard stop the last run must start. It takes several round trips to a relay.
-func (l *Line) runTime() time.Duration {
+func (l *Line) runTime() time.Duration { return timing.LastRun + l.relayDetour() }
+
+// relayDetour returns how much longer things take because the relays are far.
+func (l *Line) relayDetour() time.Duration {
 	if l.Outside == nil {
-		return timing.LastRun
+		return 0
 	}
-	return timing.LastRun + timing.Detour(l.Outside.RoundTrip())
+	return timing.Detour(l.Outside.RoundTrip())
 }
 
 // safeRunTime is runTime, with room for a failover first.
@@ -137,6 +140,7 @@ func (l *Line) keepTime(now time.Time) {
 		}
 	}
 	if h.overdue&^overdue != 0 {
+		l.askLatecomers(h.overdue&^overdue, now)
 		l.sweep(now)
 	}
 }
@@ -288,6 +292,7 @@ func (l *Line) narrow(v *voter, now time.Time) bool {
 	if !l.manifest.TakesVoters() {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.Closed})
 	}
+	refuse(closed&l.Box.Held(v.index), protocol.Refusal{Code: protocol.Stranded})
 	refuse((closed|l.hours.overdue)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})
 	refuse(l.barred()&^l.ledger.met[v.index], protocol.Refusal{Code: protocol.Unheard})
 	var lost [len(losings)]federation.Lanes
@@ -319,6 +324,8 @@ func (l *Line) whyLost(v *voter, lane int) protocol.Code {
 	switch end := l.Box.End(lane); {
 	case !end.Uncounted && !l.Box.Listed(v.index).Has(lane):
 		return protocol.Unheard
+	case l.manifest.Mixing.Lodging:
+		return l.whyNotLodged(lane)
 	case l.ledger.missed[v.index].Has(lane) && l.Box.Tokens(lane) > 0: // it was away while others were served
 		return protocol.Closed
 	case end.NoRelay:
@@ -327,4 +334,15 @@ func (l *Line) whyLost(v *voter, lane int) protocol.Code {
 		return protocol.HardStop
 	}
 	return protocol.Stranded
+}
+
+// whyNotLodged is whyLost where voters can lodge. A lane that closes before its hard stop has served all who stayed.
+func (l *Line) whyNotLodged(lane int) protocol.Code {
+	switch {
+	case !l.Box.End(lane).At.Before(l.hardStop(lane)):
+		return protocol.HardStop
+	case l.Box.BelowFloor().Has(lane):
+		return protocol.Stranded
+	}
+	return protocol.Closed
 }

@@ -1,6 +1,7 @@
 // Package line is what the leader of a municipal office does for its voters: it admits
 // them, decides when a batch starts, hands it to package run, proposes the entry that
-// comes of it, tells its voters how it ended, and proposes the close.
+// comes of it, has those lodge who lack company, tells its voters what the log says of
+// them, and proposes the close.
 //
 // A Line lasts one term and stores nothing. A run that it had not got into
 // the log when the term ended is void, and its voters join again. It runs in host
@@ -8,11 +9,11 @@
 //
 // Each voter is in one [state]. A Line panics if one of these invariants breaks:
 //
-//   - A credential has at most one join that is waiting or seated. A run keeps its
-//     members seated until its entry is applied, so no two entries of one term spend
+//   - A credential has at most one join that is waiting, seated or lodging. It stays so until
+//     the entry of its run or lodgements is applied, so no two entries of one term spend
 //     the same entitlement.
-//   - Only a waiting voter is seated, so one who has answered a run is told how that
-//     ended first.
+//   - Only a waiting voter is seated or asked to lodge, so one who has answered a run is told
+//     how that ended first.
 //   - Every run ends with one entry, and a lane closes only when all of its runs have.
 package line
 
@@ -27,6 +28,7 @@ import (
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
+	"referendum/record"
 	"referendum/shuffle"
 )
 
@@ -73,7 +75,7 @@ type Line struct {
 	office   *federation.Office
 
 	stays      map[stay]*voter // those who are connected
-	present    map[int]*voter  // those who are waiting or seated, by place on the roll
+	present    map[int]*voter  // those who are waiting, seated or lodging, by place on the roll
 	awaited    map[int]absence // those who have gone, and for whom a close waits
 	ledger     ledger
 	pasts      map[int]*past
@@ -84,6 +86,9 @@ type Line struct {
 	byID       map[shuffle.RunID]*batch
 	audiences  map[shuffle.RunID]*audience
 	confirming map[string]confirmation // by its body
+	prospects  prospects
+	lodgers    lodgers
+	dockets    dockets
 	hours      hours
 	troubles   troubles
 	blackout   blackout
@@ -110,6 +115,7 @@ func New(config Config) *Line {
 		stays: map[stay]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{},
 		awaited: map[int]absence{}, confirming: map[string]confirmation{},
 		byID: map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
+		lodgers: lodgers{asks: map[int]int{}}, dockets: dockets{signing: map[*record.Docket][]*voter{}},
 		policy: newPolicy(m.Mixing), queue: newQueue(), pages: pages{reloads: map[int]int{}, housemates: map[int]int{}},
 		offset: config.Host.Wall().Add(-config.Host.Now()), offsetAt: config.Host.Now() - time.Hour, stale: true,
 	}
@@ -159,10 +165,17 @@ func (l *Line) Flush() {
 		l.keepHours(now)
 		l.logClock()
 		l.amend(now)
-		l.startBatches(now)
-		l.finishRuns(now)
-		l.obeyRuns()
-		l.keepCalendar(now)
+		if l.manifest.Mixing.Lodging {
+			l.serveLine(now)
+			l.endRuns()
+			l.obeyRuns()
+			l.enterLodgements()
+		} else {
+			l.startBatches(now)
+			l.finishRuns(now)
+			l.obeyRuns()
+			l.keepCalendar(now)
+		}
 		l.callRoll(now)
 		l.close(now)
 		l.tellQueued()

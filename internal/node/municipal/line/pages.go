@@ -19,7 +19,7 @@ type pages struct {
 
 // believes reports whether a wait for a voter's page may reach a last call that the voter made, and counts it.
 func (l *Line) believes(v *voter, wait time.Duration, times map[int]int) bool {
-	owed := l.inTime(v) &^ (l.Box.Closed() | l.Box.Spent(v.index))
+	owed := l.inTime(v) &^ l.Box.Settled(v.index)
 	if owed == 0 || l.firstLastCall(owed).Sub(l.now()) > wait || times[v.index] == mostExcuses {
 		return false
 	}
@@ -33,7 +33,7 @@ func (l *Line) awaitReload(v *voter) {
 	if !v.page || !v.quit || l.present[v.index] != v || !l.believes(v, wait, l.pages.reloads) {
 		return
 	}
-	if v.reloadBy = l.Host.Now() + wait; v.state == waiting {
+	if v.reloadBy = l.Host.Now() + wait; v.state == waiting || v.state == asked {
 		l.await(v, wait)
 	}
 }

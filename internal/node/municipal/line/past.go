@@ -57,10 +57,10 @@ func (l *Line) pastOf(v *voter) *past {
 	return l.pasts[v.index]
 }
 
-// unreliable reports whether a voter has left so many runs unfinished that nobody waits for it.
+// unreliable reports whether a voter has left so many runs or lodgements unfinished that nobody waits for it.
 func (l *Line) unreliable(v *voter) bool {
 	p := l.pasts[v.index]
-	return p != nil && p.strikes > freeStrikes
+	return p != nil && p.strikes > freeStrikes || l.lodgers.asks[v.index] > freeAsks
 }
 
 // strike notes that a voter did not finish a run. Silence proves nothing, so it
@@ -84,7 +84,7 @@ func (l *Line) strike(v *voter, tooSlow bool) {
 func (l *Line) noteEnd(v *voter, e run.Ended) {
 	if p := l.pasts[v.index]; p != nil && !e.Void {
 		p.voids, p.doubts, p.accuser = 0, nil, nil
-	} else if v.batch.abandoned || e.Doubted != nil {
+	} else if v.batch.abandoned || e.Doubted != nil || e.Void && l.manifest.Mixing.Lodging {
 		p = l.pastOf(v)
 		p.voids, p.doubts = p.voids+1, cmp.Or(e.Doubted, p.doubts)
 		if slices.Contains(e.Accused, v.position) {

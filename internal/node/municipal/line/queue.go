@@ -8,7 +8,6 @@ import (
 	"github.com/tidwall/btree"
 
 	"referendum/federation"
-	"referendum/internal/timing"
 )
 
 // A queue holds the voters who wait for a batch, whatever their lanes. A voter's
@@ -18,6 +17,7 @@ type queue struct {
 	wanting census
 	// aside are the slow, who sit out until the first of them is called and then all
 	// go together. They hold up one batch in each spell of patience, and not every batch.
+	// Where voters can lodge, they are those who are to do so.
 	aside *btree.BTreeG[*voter]
 	turns uint64
 }
@@ -56,10 +56,10 @@ func (q *queue) oldest() (since time.Time) {
 	return since
 }
 
-func (q *queue) add(v *voter) {
+func (q *queue) add(v *voter, aside bool) {
 	q.turns++
 	v.turn = q.turns
-	if v.pace.Allowed() >= timing.Slow && !v.rerun {
+	if aside {
 		q.aside.Set(v)
 	} else {
 		q.insert(v)

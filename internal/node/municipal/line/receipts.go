@@ -9,12 +9,13 @@ import (
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
-// A Cosigner gathers a majority's signatures on the body of a run's receipts. If the run
+// A Cosigner gathers a majority's signatures on the body of a run's receipts or of a docket. If that
 // is fresh in the log, the followers offer theirs unasked. It may never call done.
 type Cosigner interface {
-	Cosign(body []byte, fresh bool, done func([]federation.ReplicaSignature))
+	Cosign(purpose sig.Purpose, body []byte, fresh bool, done func([]federation.ReplicaSignature))
 }
 
 // An audience is the voters who wait to hear what the log makes of one run.
@@ -66,7 +67,7 @@ func (l *Line) tell(id shuffle.RunID, fresh bool) {
 	default:
 		a.asking = true
 		stop := l.Host.After(timing.MostPause, func() { l.askAgain(id, a) })
-		l.Cosign.Cosign(body, fresh, func(signatures []federation.ReplicaSignature) {
+		l.Cosign.Cosign(record.PurposeReceipt, body, fresh, func(signatures []federation.ReplicaSignature) {
 			if stop(); l.audiences[id] == a {
 				delete(l.audiences, id)
 				l.serve(&record.Receipts{Bundle: l.Box.Run(id).Bundle, Signatures: signatures}, a.voters)
@@ -101,7 +102,7 @@ func (l *Line) serve(receipts *record.Receipts, voters []*voter) {
 		if v.told |= lanes; v.member == receipts.Run {
 			v.lanes &^= lanes
 		}
-		if v.lanes == 0 {
+		if v.lanes|v.heldIn == 0 {
 			served = append(served, v)
 		} else {
 			rest = append(rest, v)

@@ -69,7 +69,9 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 			b.called |= federation.Lane(lane)
 		}
 	}
-	b.patient = lanes&(l.hours.called|b.called) != 0 || l.calendar.quiet
+	// Where voters can lodge no run is the last chance of its members.
+	mayBeLast := !l.manifest.Mixing.Lodging
+	b.patient = mayBeLast && (lanes&(l.hours.called|b.called) != 0 || l.calendar.quiet)
 	lossy := l.lateness.allows(len(voters)) && l.policy.forecast.rate(now)*timing.Resent.Seconds() < float64(l.manifest.Mixing.Batch)/2
 	for position, v := range voters {
 		l.become(v, seated)
@@ -81,7 +83,7 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 			seats[position].Doubts, seats[position].Accuser = p.doubts, p.accuser
 		}
 	}
-	again := lanes&l.hours.called != 0 && l.mayRerun(b, now)
+	again := mayBeLast && lanes&l.hours.called != 0 && l.mayRerun(b, now)
 	if again && lanes&^l.hours.called == 0 && l.policy.losses.seen {
 		for i := range seats {
 			seats[i].Pace.Alone = 0 // a silent member has more likely gone, and the entry waits in case it has not
@@ -151,6 +153,11 @@ func (l *Line) end(b *batch, e run.Ended) {
 	}
 	for _, v := range b.at(e.Blamed) {
 		l.dismiss(v, protocol.Refusal{Code: protocol.Blamed})
+	}
+	if l.manifest.Mixing.Lodging {
+		for _, v := range b.at(e.Restarted) {
+			l.noteEnd(v, e)
+		}
 	}
 	l.restart(b.at(e.Restarted))
 	l.readmit(cleared)

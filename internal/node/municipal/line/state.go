@@ -9,14 +9,23 @@ const (
 	joining   state = iota // it is being admitted or refused, within one turn
 	waiting                // in the queue
 	seated                 // in a batch whose run the log has yet to end, even if it has hung up
-	following              // it is to hear how a run ended
+	asked                  // it has been told to lodge
+	handedIn               // its lodgements are on their way into the log, even if it has hung up
+	following              // it is to hear how a run ended, or what the log says of its lodgements
+	held                   // it has heard that, and waits for a pool's floor
 	gone
 )
 
+// isPresent reports whether a voter in this state keeps other joins of its credential from casting.
+func (s state) isPresent() bool { return s == waiting || s == seated || s == asked || s == handedIn }
+
 // successors lists what each state may turn into.
 var successors = [...][]state{
-	joining:   {waiting, following, gone},
-	waiting:   {joining, seated, gone},
+	joining:   {waiting, following, held, gone},
+	waiting:   {joining, seated, asked, gone},
+	asked:     {joining, handedIn, gone},
+	handedIn:  {joining, gone},
+	held:      {joining, gone},
 	seated:    {joining, following, gone},
 	following: {joining, gone},
 	gone:      {gone},
@@ -29,22 +38,25 @@ func (l *Line) become(v *voter, next state) {
 	switch v.state {
 	case waiting:
 		l.queue.remove(v)
-		delete(l.present, v.index)
+	case asked:
+		v.stopAsking()
 	case seated:
 		v.batch.seated--
 		v.batch, v.bound = nil, false
+	}
+	if v.state.isPresent() {
 		delete(l.present, v.index)
 	}
 	if next == gone && v.state != gone {
 		l.miss(v)
 	}
 	v.state = next
-	if next == waiting || next == seated {
-		insist(l.present[v.index] == nil, "a credential has one join that is waiting or seated")
+	if next.isPresent() {
+		insist(l.present[v.index] == nil, "a credential has one join that is present")
 		l.present[v.index] = v
 	}
 	if next == waiting {
-		l.queue.add(v)
+		l.queue.add(v, l.sitsOut(v))
 		delete(l.awaited, v.index)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
@@ -42,6 +43,14 @@ type voter struct {
 	batch    *batch // while it is seated
 	position int    // in that batch
 	bound    bool   // it has answered that batch's run, and so may get a token from it
+
+	queued     time.Duration         // when it last entered the queue
+	hopeful    bool                  // a batch has seemed likely while it was at the front
+	lodges     bool                  // it is never to be seated
+	askedFor   federation.Lanes      // in which it was last asked to lodge, or has done so
+	stopAsking func()                // stops the wait for that
+	lodgements []ballotbox.Lodgement // from when they are handed in until they are checked
+	heldIn     federation.Lanes      // in which it has been told that it is held
 
 	member   shuffle.RunID    // the last run whose entry has it as a member
 	quit     bool             // it has said goodbye
@@ -94,6 +103,8 @@ func (l *Line) Note(from int, note door.Note) {
 			v.bound = true
 			l.hearVoter(v)
 			l.Runs.Answer(v.batch.id, v.position, note.Body)
+		case note.Kind == door.Answered && v.state == asked:
+			l.handIn(v, note.Body)
 		}
 	}
 }
@@ -116,9 +127,14 @@ func (l *Line) leave(v *voter) {
 		l.blackout.manned = l.Host.Now()
 	}
 	delete(l.stays, v.stay)
-	if v.state == seated {
+	switch v.state {
+	case seated:
 		l.Runs.Leave(v.batch.id, v.position)
-	} else {
+	case handedIn:
+	case asked:
+		l.become(v, gone)
+		l.stale = true // a pool may need another in its place
+	default:
 		l.become(v, gone)
 	}
 }
@@ -180,7 +196,19 @@ func (l *Line) tellQueued() {
 	if now-l.queuedAt >= timing.QueuedEvery {
 		l.queuedAt = now
 		// At a busy office nearly everyone has only just come, and is about to hear more.
-		l.tellWait(slices.DeleteFunc(l.connectedVoters(), func(v *voter) bool { return now-v.joined < timing.Stagger })...)
+		var inLine, inPool []*voter
+		for _, v := range l.connectedVoters() {
+			switch {
+			case now-v.joined < timing.Stagger:
+			case v.state == held:
+				l.tellPool(v)
+				inPool = append(inPool, v)
+			default:
+				inLine = append(inLine, v)
+			}
+		}
+		l.tellWait(inLine...)
+		l.confirm(inPool, time.Time{})
 		l.forgetAbsent()
 		l.forgetUnconfirmed()
 	}

@@ -1,0 +1,214 @@
+package line
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/timing"
+)
+
+// This file decides who shuffles and who lodges. A voter waits only for a batch that is likely to
+// come in time, and otherwise lodges. So no run need leave anybody behind, or wait for anybody.
+// A line that is long because the office is overloaded has company enough, and goes on waiting.
+
+// prospects are what a leader knows of its voters' chances of a run, besides its forecast.
+type prospects struct {
+	keyless time.Duration // since when a batch has waited for a relay's key with no run under way, or zero
+	slow    float64       // the share of slow voters among the latest
+}
+
+// serveLine starts the runs that are due, and asks those to lodge who will have none.
+func (l *Line) serveLine(now time.Time) {
+	if l.Box.Keys() == nil {
+		l.wakeIn(timing.Tick)
+		return
+	}
+	open := l.taking()
+	for _, v := range l.queue.aside.Items() {
+		l.ask(v, open)
+	}
+	l.fillPools(open)
+	shuffling := l.shuffling(open&^l.Box.BelowFloor(), now)
+	l.askFirst(open&^(shuffling|l.Box.BelowFloor()), MaxWaiting, open)
+	for l.hasRoom() && !l.Runs.Full() && l.Runs.Ready() {
+		voters, lanes := l.nextRun(shuffling, now)
+		if voters == nil {
+			break
+		}
+		l.start(voters, lanes, now)
+	}
+	l.askLonely(shuffling, open, now)
+}
+
+// taking returns the lanes that take ballots now.
+func (l *Line) taking() federation.Lanes {
+	return l.hours.opened &^ (l.hours.stopped | l.hours.closing | l.Box.Closed())
+}
+
+// askFirst has the first n who wait for each of some lanes lodge in all of theirs that are open.
+func (l *Line) askFirst(lanes federation.Lanes, n int, open federation.Lanes) {
+	for lane := range lanes.All() {
+		if wanting := min(n, l.queue.wanting[lane]); wanting > 0 {
+			for _, v := range l.queue.first(federation.Lane(lane), wanting) {
+				l.ask(v, open)
+			}
+		}
+	}
+}
+
+// fillPools asks just as many as each pool lacks of its floor. The rest of a crowd can then shuffle.
+func (l *Line) fillPools(open federation.Lanes) {
+	for lane := range l.queue.wanting.atLeast(1, open&l.Box.BelowFloor()).All() {
+		l.askFirst(federation.Lane(lane), l.manifest.Mixing.Floor-l.Box.Pool(lane).Held-l.coming(lane), open)
+	}
+}
+
+// shuffling returns those of some lanes in which a run can be had: a relay answers, and it would end before the hard stop.
+func (l *Line) shuffling(lanes federation.Lanes, now time.Time) federation.Lanes {
+	if !l.relayAnswers() {
+		return 0
+	}
+	for lane := range lanes.All() {
+		if l.reached(l.hardStop(lane).Add(-l.runTime()), now) {
+			lanes &^= federation.Lane(lane)
+		}
+	}
+	return lanes
+}
+
+// relayAnswers asks the relays for keys once a batch may need one. It reports false if none has come for long.
+func (l *Line) relayAnswers() bool {
+	c, now := &l.prospects, l.Host.Now()
+	needed := l.queue.len() >= l.manifest.Mixing.Floor || c.keyless != 0 && l.queue.len() > 0
+	if needed {
+		l.Runs.StockUp()
+	}
+	if l.Runs.Ready() || len(l.batches) > 0 {
+		c.keyless = 0
+	} else if needed && c.keyless == 0 {
+		c.keyless = now
+	}
+	if needed && !l.Runs.Ready() {
+		l.wakeIn(timing.Tick)
+	}
+	return c.keyless == 0 || now-c.keyless < timing.NoRelay+l.relayDetour()
+}
+
+// nextRun returns the voters and lanes of a batch that is due, if any. The most wanted
+// lane leads, and each other goes along that a floor of the batch want.
+func (l *Line) nextRun(shuffling federation.Lanes, now time.Time) ([]*voter, federation.Lanes) {
+	floor, wanting := l.manifest.Mixing.Floor, &l.queue.wanting
+	for _, lead := range slices.SortedStableFunc(wanting.atLeast(floor, shuffling).All(), func(a, b int) int { return wanting[b] - wanting[a] }) {
+		size := l.batchSize(lead, now)
+		if size == 0 {
+			continue
+		}
+		voters := l.queue.first(federation.Lane(lead), size)
+		var members census
+		for _, v := range voters {
+			members.add(v.lanes, 1)
+		}
+		return voters, members.atLeast(floor, shuffling)
+	}
+	return nil, 0
+}
+
+// batchSize returns how many of those who wait for a lane start a run now.
+func (l *Line) batchSize(lane int, now time.Time) int {
+	p, needed := l.queue.party(lane), l.policy.needed()
+	full := max(l.manifest.Mixing.Batch, needed)
+	switch regathered := l.reached(l.policy.regather, now); {
+	case p.reruns >= needed && regathered:
+		return l.policy.evenShare(p.reruns, full, needed) // by themselves, since a newcomer may jam them again
+	case p.waiting >= full:
+		return full
+	case !regathered:
+	case p.reruns >= l.manifest.Mixing.Floor:
+		return p.waiting // they have just shown that they answer
+	case p.waiting >= needed && (p.reruns > 0 || l.reached(l.policy.due(p.oldest, l.lastCall(lane)), now)):
+		return p.waiting
+	}
+	return 0
+}
+
+// askLonely has voters lodge from the front of the queue, until it comes to one whose batch is
+// likely. Those behind that one have more time.
+func (l *Line) askLonely(shuffling, open federation.Lanes, now time.Time) {
+	if !l.reached(l.policy.regather, now) {
+		return
+	}
+	for l.queue.wanting.atLeast(1, shuffling) != 0 {
+		v := l.queue.first(shuffling, 1)[0]
+		if v.hopeful = l.hasCompany(v, v.lanes&shuffling, now); v.hopeful {
+			l.wakeIn(timing.Tick) // the forecast falls while nobody comes
+			return
+		}
+		l.ask(v, open)
+	}
+}
+
+// hasCompany reports whether a batch of one of a voter's lanes is there, or is likely before the voter's
+// time is up. To wait in vain is worst, so it takes more to begin a wait than to go on with one.
+func (l *Line) hasCompany(v *voter, lanes federation.Lanes, now time.Time) bool {
+	wanting := &l.queue.wanting
+	lane := slices.MaxFunc(slices.Collect(lanes.All()), func(a, b int) int { return wanting[a] - wanting[b] })
+	lacking := l.policy.needed() - wanting[lane]
+	if lacking <= 0 {
+		return true
+	}
+	until := latest(l.policy.due(v.since, l.firstLastCall(lanes)), l.timeOf(v.queued+min(timing.Company, l.manifest.Mixing.Patience)))
+	if l.reached(until, now) || lacking > l.absent(lane) {
+		return false
+	}
+	share := float64(wanting[lane]) / float64(l.queue.len())
+	least, most := l.policy.forecast.expect(now, until.Sub(now), share)
+	return lacking <= least || v.hopeful && lacking <= most
+}
+
+// askLatecomers has those lodge who joined after last call, and are still waiting as the closing time of some lanes
+// comes. A leader that notices this late asks nobody, since other offices' counts may be out by then.
+func (l *Line) askLatecomers(lanes federation.Lanes, now time.Time) {
+	if !l.manifest.Mixing.Lodging || l.Box.Keys() == nil || now.Sub(l.firstLastCall(lanes)) > l.manifest.Mixing.LastCall+timing.Tick {
+		return
+	}
+	for _, v := range l.queue.all() {
+		if v.lanes&lanes&^l.inTime(v) != 0 {
+			l.ask(v, l.taking())
+		}
+	}
+}
+
+// slowShare is the share of slow voters from which they are each other's company, or the fault is the office's.
+const slowShare = 0.25
+
+// holdsUp takes each new join, and reports whether its voter would hold up a batch of quicker ones.
+func (c *prospects) holdsUp(v *voter) bool {
+	const weight = 1.0 / remembered
+	c.slow *= 1 - weight
+	if v.pace.Allowed() < timing.Slow {
+		return false
+	}
+	c.slow += weight
+	return c.slow < slowShare
+}
+
+// mostFailures is how many runs a voter may leave, and how many may be void, before it lodges.
+const mostFailures = 2
+
+// runsFail reports whether runs have shown themselves to be of no use to a voter.
+func (l *Line) runsFail(v *voter) bool {
+	p := l.pasts[v.index]
+	return p != nil && (p.extra > 0 || p.strikes >= mostFailures || p.voids >= mostFailures)
+}
+
+// endRuns proposes the entries of the runs that have ended. At a lane's hard stop it gives up the others.
+func (l *Line) endRuns() {
+	for _, b := range l.batches {
+		if b.outcome != nil {
+			l.end(b, *b.outcome)
+		} else if !b.ended && b.lanes&l.hours.stopped != 0 {
+			l.abandon(b)
+		}
+	}
+}

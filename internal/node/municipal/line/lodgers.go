@@ -1,0 +1,173 @@
+package line
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/timing"
+	"referendum/lodging"
+	"referendum/protocol"
+	"referendum/record"
+)
+
+// This file takes a voter from being asked to lodge until the log has its lodgements. The
+// voter is present all that time, so no run seats its credential, and no lodgement voids a run.
+
+// lodgers are those whose lodgements are on their way into the log. One entry is at a time.
+type lodgers struct {
+	next      []*voter      // wait for an entry
+	entering  []*voter      // are in the one that is being checked or has been proposed
+	enteredAt time.Duration // when the last was begun, or zero
+	behind    []*voter      // are to hear what the log makes of an earlier join's lodgements
+	asks      map[int]int   // by place on the roll: how often it has been asked since it last lodged
+}
+
+// freeAsks is how often a voter may be asked in vain, and still be waited for.
+const freeAsks = 4
+
+// ask tells a waiting voter to lodge in those of some lanes that it wants, if there are any.
+func (l *Line) ask(v *voter, open federation.Lanes) {
+	if v.lanes&open == 0 {
+		return
+	}
+	l.become(v, asked)
+	v.lodges, v.askedFor = true, v.lanes&open
+	l.note(door.Tell, protocol.Lodge{Lanes: v.askedFor}.Frame(), v)
+	v.stopAsking = l.Host.After(l.lodgingTime(v), func() { l.giveUpAsking(v) })
+	l.lodgers.asks[v.index]++
+}
+
+// lodgingTime returns how long a voter has for its lodgements. It holds nobody else up, so it is taken
+// to have the thinnest line, and it gets more each time.
+func (l *Line) lodgingTime(v *voter) time.Duration {
+	size := 0
+	for _, referendum := range l.office.ReferendaOf(v.askedFor) {
+		size += federation.RequestSize + lodging.DepositSize(record.Choices(l.manifest, referendum))
+	}
+	return v.pace.Allowed() + time.Duration(size)*time.Second/thinnestLine + timing.Stall<<min(l.lodgers.asks[v.index], freeAsks)
+}
+
+// giveUpAsking has a voter join again whose lodgements have not come. A frame may have been lost.
+func (l *Line) giveUpAsking(v *voter) {
+	if !l.unreliable(v) {
+		l.awaitRejoin(v)
+	}
+	l.endStay(door.Restart, nil, v)
+	l.stale = true
+}
+
+// coming counts the lodgements that a lane's pool can expect. One who has failed before is not relied on.
+func (l *Line) coming(lane int) (lodgements int) {
+	for _, v := range l.present {
+		if v.askedFor.Has(lane) && (v.state == handedIn || v.state == asked && l.lodgers.asks[v.index] == 1) {
+			lodgements++
+		}
+	}
+	return lodgements
+}
+
+// handIn takes the frame of a voter who has been asked. Its lodgements are checked with the next entry's.
+func (l *Line) handIn(v *voter, frame []byte) {
+	kind, body := protocol.Split(frame)
+	if kind != protocol.KindLodgements {
+		return // a link has repeated its answer to a run
+	}
+	sent, err := protocol.ParseLodgements(body)
+	foreign := slices.ContainsFunc(sent.Each, func(g lodging.Lodgement) bool { return g.Credential != v.request.Credential })
+	if err != nil || foreign || sent.Lanes&^v.askedFor != 0 {
+		l.dismiss(v, protocol.Refusal{Code: protocol.Malformed})
+		return
+	}
+	l.hearVoter(v)
+	l.keepTime(l.now())
+	v.lanes &^= v.askedFor &^ sent.Lanes
+	v.unsure, v.lodgements, l.stale = true, nil, true
+	for i, lane := range slices.Collect(sent.Lanes.All()) {
+		if l.taking().Has(lane) {
+			v.lodgements = append(v.lodgements, ballotbox.Lodgement{Lane: lane, Lodgement: sent.Each[i]})
+		}
+	}
+	if v.askedFor = sent.Lanes & l.taking(); v.askedFor == 0 {
+		l.readmit([]*voter{v})
+		return
+	}
+	l.become(v, handedIn)
+	l.lodgers.next = append(l.lodgers.next, v)
+}
+
+// enterLodgements begins an entry if one is due. Its lodgements are checked outside the turn, so that false ones take no room in the log.
+func (l *Line) enterLodgements() {
+	g := &l.lodgers
+	if len(g.next) == 0 || len(g.entering) > 0 {
+		return
+	}
+	// A crowd that waits for a pool's floor, a backlog and a close are each worth an entry at once.
+	hurry := l.queue.wanting.atLeast(1, l.Box.BelowFloor()) != 0 || len(g.next) >= l.manifest.Mixing.Batch || l.hours.overdue != 0
+	if wait := g.enteredAt + timing.LodgeGap - l.Host.Now(); wait > 0 && g.enteredAt != 0 && !hurry {
+		l.wakeIn(wait)
+		return
+	}
+	var lodgements []ballotbox.Lodgement
+	for len(g.next) > 0 && len(lodgements)+len(g.next[0].lodgements) <= ballotbox.MaxLodgements {
+		lodgements = append(lodgements, g.next[0].lodgements...)
+		g.entering, g.next = append(g.entering, g.next[0]), g.next[1:]
+	}
+	g.enteredAt = l.Host.Now()
+	var isTrue []bool
+	l.Host.Check(func() { isTrue = l.Box.CheckLodgements(lodgements) }, func() { l.proposeLodgements(isTrue) })
+}
+
+// proposeLodgements proposes those of the voters whose lodgements are all true, and refuses the others.
+func (l *Line) proposeLodgements(isTrue []bool) {
+	var honest []*voter
+	var lodgements []ballotbox.Lodgement
+	for _, v := range l.lodgers.entering {
+		own := isTrue[:len(v.lodgements)]
+		isTrue = isTrue[len(own):]
+		if slices.Contains(own, false) {
+			l.dismiss(v, protocol.Refusal{Code: protocol.Malformed})
+			l.become(v, gone)
+		} else {
+			honest, lodgements = append(honest, v), append(lodgements, v.lodgements...)
+		}
+		v.lodgements = nil
+	}
+	if l.lodgers.entering = honest; len(honest) == 0 {
+		l.Lodged(nil)
+		return
+	}
+	entry := ballotbox.LodgeEntry(lodgements)
+	l.Box.TrustLodgements(entry)
+	l.propose(entry)
+}
+
+// Lodged says that the log has the entry of lodgements that was on its way, with this docket or none.
+// Its voters are admitted anew, and so hear what the log says of them.
+func (l *Line) Lodged(docket *record.Docket) {
+	g := &l.lodgers
+	voters := slices.Concat(g.entering, g.behind)
+	for _, v := range g.entering {
+		delete(g.asks, v.index)
+	}
+	g.entering, g.behind = nil, nil
+	if docket != nil {
+		l.signDocket(docket, true)
+	}
+	l.readmit(voters)
+	l.wakeHeld()
+}
+
+// isLodging reports whether a lane's close would cut off a lodgement: one on its way into the log
+// or, before the hard stop, one that a voter has been asked for.
+func (l *Line) isLodging(lane int) bool {
+	for _, v := range l.present {
+		awaited := v.state == asked && !l.hours.stopped.Has(lane) && !l.unreliable(v)
+		if v.askedFor.Has(lane) && (v.state == handedIn || awaited) {
+			return true
+		}
+	}
+	return false
+}
