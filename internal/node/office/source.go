@@ -42,6 +42,9 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
 		status.Closes = n.municipal.box.Closes(lane)
 		status.Holders, status.OtherClosing = n.keyring.WaitsFor(referendum)
+		if pool := n.municipal.box.Pool(lane); n.manifest.Mixing.Lodging {
+			status.Pool = &api.PoolStatus{Held: pool.Held, Unmixed: pool.Saved - pool.Mixed, Mixed: pool.Mixed}
+		}
 	} else {
 		status.WaitsFor = n.parent.WaitsFor(referendum)
 		if order := n.extensions.Latest(referendum); order != nil && n.manifest.Covers(order.Office, n.id.Office) {
