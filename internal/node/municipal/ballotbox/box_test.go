@@ -2,6 +2,7 @@ package ballotbox
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -51,7 +52,9 @@ type log struct {
 	effects [][]byte
 }
 
-func newLog(t *testing.T) *log {
+func newLog(t *testing.T) *log { return newLogOf(t, newBox) }
+
+func newLogOf(t *testing.T, newBox func() *Box) *log {
 	l := &log{Box: newBox(), t: t, term: 1}
 	t.Cleanup(func() {
 		ahead, restarted := newBox(), newBox()
@@ -71,6 +74,9 @@ func newLog(t *testing.T) *log {
 		}
 		if !slices.Equal(restarted.spent, l.spent) || !reflect.DeepEqual(restarted.runs, l.runs) || !reflect.DeepEqual(restarted.spentIn, l.spentIn) {
 			t.Fatal("a restart gives another state")
+		}
+		if !reflect.DeepEqual(restarted.pools, l.pools) || !maps.Equal(restarted.held, l.held) || !maps.Equal(restarted.docketBodies, l.docketBodies) {
+			t.Fatal("a restart gives other pools")
 		}
 	})
 	return l
