@@ -21,7 +21,7 @@ func (s *Session) deny(lanes federation.Lanes, why error) {
 
 // conclude ends a visit that wants nothing more. One replica's word must not end a
 // ballot, so a voter who was refused first asks another. The leader speaks through every
-// door, so one who may have answered a run goes round the replicas until a refusal is seconded.
+// door, so one who may have sent a ballot goes round the replicas until a refusal is seconded.
 func (s *Session) conclude() {
 	d := &s.dialer
 	if d.close(); len(s.denied) > 0 && s.doubted == nil {
@@ -36,7 +36,7 @@ func (s *Session) conclude() {
 	s.done = true
 	for referendum, why := range s.denied {
 		if s.seconded[referendum] {
-			s.wallet.forget(referendum)
+			s.giveUp(referendum, why)
 		} else if s.needsSecond(referendum, why) {
 			s.done = false
 		}
@@ -49,11 +49,23 @@ func (s *Session) conclude() {
 	}
 }
 
+// giveUp acts on a refusal that two replicas have signed.
+func (s *Session) giveUp(referendum int, why error) {
+	refusal, _ := errors.AsType[protocol.Refusal](why)
+	switch g := s.wallet.lodgement(referendum); {
+	case g == nil || !g.held():
+		s.wallet.forget(referendum)
+	case refusal.Code != protocol.Served && refusal.Code != protocol.Blamed: // which are true of a lodgement that stands
+		g.Refused = refusal.Code // the voter keeps the word that it was held, to check against the sealed log
+	}
+}
+
 // needsSecond reports whether a refusal leaves a ballot that may count. A token of 0.7.0 may have been drawn
 // for a question that opens much later, and nobody seconds that refusal.
 func (s *Session) needsSecond(referendum int, why error) bool {
 	refusal, _ := errors.AsType[protocol.Refusal](why)
-	return s.wallet.answers(referendum) > 0 || s.wallet.othersMayCount(referendum) && refusal.Code != protocol.NotOpen
+	return s.wallet.answers(referendum) > 0 || s.wallet.lodgement(referendum) != nil ||
+		s.wallet.othersMayCount(referendum) && refusal.Code != protocol.NotOpen
 }
 
 func (s *Session) askAgain(pause time.Duration) {
@@ -61,7 +73,7 @@ func (s *Session) askAgain(pause time.Duration) {
 	s.dialer.found()
 }
 
-// mayCount reports whether a token may have answered a run in a referendum whose refusal is in doubt.
+// mayCount reports whether a ballot may have left in a referendum whose refusal is in doubt.
 func (s *Session) mayCount() bool {
 	for referendum, why := range s.doubted {
 		if s.needsSecond(referendum, why) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/protocol"
 	"referendum/record"
@@ -23,6 +24,7 @@ const (
 // their keys, so it can say what no honest server would.
 type desk struct {
 	*voter.Session
+	vote    *federationtest.Federation
 	config  voter.Config
 	rand    *rand.ChaCha8
 	now     time.Duration
@@ -34,11 +36,15 @@ type desk struct {
 	offer   *shuffle.Offer // the latest that the voter made, unless it has answered with it
 	run     shuffle.RunID  // the latest in which it answered, at place 0
 	answers []*shuffle.Answer
+	lodged  []protocol.Lodgements
 }
 
 // newDesk starts the same visit each time, in two referenda.
-func newDesk() *desk {
-	d := &desk{config: configOf(0), rand: rand.NewChaCha8([32]byte{1})}
+func newDesk() *desk { return deskOf(lanvale) }
+
+func deskOf(vote *federationtest.Federation) *desk {
+	d := &desk{vote: vote, config: must.Get(voter.NewConfig(vote.Manifest, vote.Credentials[home][0])), rand: rand.NewChaCha8([32]byte{1})}
+	d.config.Keys = recordtest.KeySet(vote, home)
 	d.config.Choices, d.config.Rand = voter.Choices{rail: yes, park: no}, rand.NewChaCha8([32]byte{2})
 	d.visit()
 	return d
@@ -61,6 +67,8 @@ func (d *desk) note(effects []voter.Effect) {
 			if d.offer = &d.join.Offer; e.Action == voter.Dial {
 				d.dial = e
 			}
+		case kind == protocol.KindLodgements:
+			d.lodged = append(d.lodged, must.Get(protocol.ParseLodgements(body)))
 		case kind == protocol.KindAnswer:
 			sent := must.Get(protocol.ParseAnswer(body))
 			d.offer, d.answers = sent.Next, append(d.answers, must.Get(shuffle.ParseAnswer(sent.Body)))
@@ -85,9 +93,9 @@ func (d *desk) event(effects []voter.Effect) []voter.Effect {
 	return effects
 }
 
-func relaySigner(position int) *federation.Signer {
-	id := lanvale.Manifest.Offices[home].Relays[position]
-	return lanvale.Signer(id.Office, id.Replica)
+func (d *desk) relaySigner(position int) *federation.Signer {
+	id := d.vote.Manifest.Offices[home].Relays[position]
+	return d.vote.Signer(id.Office, id.Replica)
 }
 
 // offerRun invites the voter to a run of both lanes, and returns those in which it answers.
@@ -99,11 +107,11 @@ func (d *desk) offerRun() federation.Lanes {
 		return 0
 	}
 	draft := shuffle.Draft{Term: 1, Lanes: bothLanes, KeySet: d.config.Keys.Hash(), Offers: []shuffle.Offer{*d.offer}}
-	draft.Key, _ = shuffle.NewRunKey(relaySigner(1), home, d.rand)
+	draft.Key, _ = shuffle.NewRunKey(d.relaySigner(1), home, d.rand)
 	for range batch - 1 {
 		draft.Offers = append(draft.Offers, shuffle.Offer{Pad: sig.NewExchange(sig.Random(d.rand)).Public})
 	}
-	roster, before := shuffle.NewRun(lanvale.Signer(home, 0), lanvale.Rolls[home], &draft).Roster(), len(d.answers)
+	roster, before := shuffle.NewRun(d.vote.Signer(home, 0), d.vote.Rolls[home], &draft).Roster(), len(d.answers)
 	if d.say(protocol.Frame(protocol.KindInvitation, roster.Encode())); len(d.answers) == before {
 		return 0
 	}
@@ -134,7 +142,7 @@ func choiceOf(ballot record.Ballot) int {
 
 // issued returns the honest end of the voter's run, which had a crowd in some lanes.
 func (d *desk) issued(lanes federation.Lanes) *record.Receipts {
-	return receiptsOf(lanvale, home, d.run, lanes, d.casts(lanes)...)
+	return receiptsOf(d.vote, home, d.run, lanes, d.casts(lanes)...)
 }
 
 func (d *desk) void() []byte { return protocol.Void{Run: d.run}.Frame() }
@@ -144,5 +152,5 @@ func (d *desk) give(receipts *record.Receipts) { d.say(protocol.ReceiptsFrame(re
 // refuse has the replica that the voter dialled last refuse it.
 func (d *desk) refuse(code protocol.Code, referenda ...int) {
 	refusal := protocol.Refusal{Code: code, Subject: d.config.Key.Public(), Referenda: referenda}
-	d.say(refusal.Frame(lanvale.Signer(home, d.dial.To.Replica)))
+	d.say(refusal.Frame(d.vote.Signer(home, d.dial.To.Replica)))
 }

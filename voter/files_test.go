@@ -166,6 +166,14 @@ func TestWalletsOfEveryVersionOpenWhole(t *testing.T) {
 	if got := must.Get(voter.ParseWallet(someWallet().Encode())); !reflect.DeepEqual(got, someWallet()) {
 		t.Errorf("the present version reads as %+v", got)
 	}
+	if got := must.Get(voter.ParseWallet(lodgersWallet())); len(got.Lodgements) != 2 || !bytes.Equal(got.Encode(), lodgersWallet()) {
+		t.Errorf("a lodger's reads as %+v", got)
+	}
+	const lodgementsAndChecksum = 4 + len(sig.Digest{}) // with which version 7 ends
+	sixth := append([]byte{6}, someWallet().Encode()[1:]...)
+	if got := must.Get(voter.ParseWallet(withChecksum(sixth[:len(sixth)-lodgementsAndChecksum]))); !reflect.DeepEqual(got, someWallet()) {
+		t.Errorf("version 6 reads as %+v", got)
+	}
 	old := lanvaleUnder(federation.MixVersion - 1)
 	config := must.Get(voter.NewConfig(old.Manifest, old.Credentials[home][0]))
 	want := oldWallet(config)
@@ -185,7 +193,7 @@ func TestWalletsOfEveryVersionOpenWhole(t *testing.T) {
 	if s.Start(0); !s.Done() || !errors.Is(s.Results()[0].Err, voter.ErrOldVote) {
 		t.Errorf("a new voter under an old manifest got %+v", s.Results())
 	}
-	if _, err := voter.ParseWallet(olderVersion(7, want)); !errors.Is(err, voter.ErrWallet) {
+	if _, err := voter.ParseWallet(olderVersion(8, want)); !errors.Is(err, voter.ErrWallet) {
 		t.Errorf("a later version gave %v", err)
 	}
 }
@@ -207,7 +215,7 @@ func TestAWalletMustFitItsVote(t *testing.T) {
 
 // FuzzParseWallet adds the checksum itself, or no change would get past that.
 func FuzzParseWallet(f *testing.F) {
-	seeds := [][]byte{someWallet().Encode(), new(voter.Wallet).Encode()}
+	seeds := [][]byte{someWallet().Encode(), new(voter.Wallet).Encode(), lodgersWallet()}
 	for version := range byte(4) {
 		seeds = append(seeds, olderVersion(version+1, oldWallet(configOf(0))))
 	}

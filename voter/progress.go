@@ -41,10 +41,11 @@ type Progress struct {
 	Count     int
 	Needed    int
 	Referenda []int
-	Ballot    *record.Ballot
-	Choice    int // an option's position, or record.NoAnswer
+	Ballot    *record.Ballot // of a lodged one, only the referendum and the token
+	Choice    int            // an option's position, or record.NoAnswer
 	Receipt   *record.Receipt
 	Blame     bool
+	OfPool    bool // Count and Needed are the lodgements in a pool, and its floor
 	Wait      time.Duration
 	Gathering time.Time // the time of the next batch, if the office will not fill one soon
 	Err       error

@@ -111,8 +111,8 @@ func TestARefusalMustBeTheOfficesAndThisVoters(t *testing.T) {
 
 // second has a refusal come with two signatures.
 func (d *desk) second(code protocol.Code) {
-	frame := protocol.Refusal{Code: code, Subject: d.config.Key.Public()}.Frame(lanvale.Signer(home, 0))
-	d.say(protocol.Second(lanvale.Signer(home, 1), frame, func(protocol.Refusal) bool { return true }))
+	frame := protocol.Refusal{Code: code, Subject: d.config.Key.Public()}.Frame(d.vote.Signer(home, 0))
+	d.say(protocol.Second(d.vote.Signer(home, 1), frame, func(protocol.Refusal) bool { return true }))
 }
 
 func TestAfterAnAnswerOnlyASecondedRefusalMeansNotSaved(t *testing.T) {

@@ -15,6 +15,9 @@ var (
 	// ErrNoReceipt means that a majority of the office signed receipts for the voter's
 	// batch, and left this ballot out. No honest majority does that.
 	ErrNoReceipt = errors.New("the office gave receipts for your batch, but none for this ballot")
+	// ErrHeldElsewhere comes with the refusal [protocol.Served], if another device has lodged for the
+	// credential and that ballot is [Held].
+	ErrHeldElsewhere = errors.New("the office holds that ballot until enough others have voted")
 	// ErrNotRecast means that the office has no receipt for a ballot of an earlier visit, and that this
 	// visit had no choice in its referendum. Only the close can prove that it does not count.
 	ErrNotRecast = errors.New("the office has no receipt for the ballot that you sent earlier; give your choice again to cast a new one")
@@ -26,7 +29,7 @@ var (
 type State uint8
 
 const (
-	// NotSaved means that the ballot does not count: it was never in a run, or two replicas have signed its refusal.
+	// NotSaved means that the ballot does not count: it was never sent, or at least two replicas have signed that.
 	NotSaved State = iota
 	// NotKnown means that the ballot may count, and no answer has come.
 	// Voting again with the same wallet finds out, even after the close.
@@ -48,10 +51,11 @@ type Result struct {
 	Referendum int
 	// Choice is the option on the ballot, or NoAnswer. While a ballot may count it
 	// cannot be changed, so this can differ from the choice last asked for.
-	Choice  int
-	State   State
-	Receipt *record.Receipt // if Saved or Held; its Lodged is nil for a ballot of a run
-	Err     error           // why it is not Saved; nil if it is Held, or the visit was cut short
+	Choice int
+	State  State
+	// Receipt is set if the ballot is Saved or Held, or was held before it was refused. Its Lodged is nil for a ballot of a run.
+	Receipt *record.Receipt
+	Err     error // why it is not Saved; nil if it is Held, or the visit was cut short
 }
 
 // Results says what has become of each ballot so far, in manifest order: those of the config's choices, and
@@ -59,16 +63,19 @@ type Result struct {
 func (s *Session) Results() []Result {
 	var results []Result
 	for _, referendum := range slices.Sorted(maps.Keys(s.choices)) {
-		result := Result{Referendum: referendum, Choice: s.choices[referendum], Err: s.denied[referendum]}
-		if result.Err == nil {
-			result.Err = s.doubted[referendum]
-		}
+		result := Result{Referendum: referendum, Choice: s.choices[referendum], Err: cmp.Or(s.taken[referendum], s.denied[referendum], s.doubted[referendum])}
 		if s.wallet.MayCount(referendum) {
 			result.State = NotKnown
 		}
 		_, chosen := s.config.Choices[referendum]
-		switch t := s.wallet.token(referendum); {
-		case t == nil && s.asked && !chosen:
+		switch t, g := s.wallet.token(referendum), s.wallet.lodgement(referendum); {
+		case g != nil && g.Refused != 0:
+			result.Receipt, result.Err = g.Receipt.Receipt(), cmp.Or[error](result.Err, protocol.Refusal{Code: g.Refused})
+		case g != nil && g.held():
+			result.State, result.Receipt, result.Err = Held, g.Receipt.Receipt(), nil
+		case g != nil && g.final():
+			result.State, result.Receipt, result.Err = Saved, g.Receipt.Receipt(), nil
+		case t == nil && s.asked&s.config.office().LanesOf(referendum) != 0 && !chosen:
 			result.Err = cmp.Or(result.Err, ErrNotRecast)
 		case t == nil || t.Choice == NoChoice:
 		case t.Receipt != nil:

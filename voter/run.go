@@ -33,6 +33,10 @@ func (s *Session) take(kind protocol.Kind, body []byte) error {
 		return s.takeReceipts(body)
 	case kind == protocol.KindVoid:
 		return s.takeVoid(body)
+	case kind == protocol.KindLodge && s.canLodge():
+		return s.lodge(body)
+	case kind == protocol.KindLodged && s.canLodge():
+		return s.takeLodged(body)
 	}
 	return unexpected(kind)
 }
@@ -76,9 +80,10 @@ func (s *Session) joinFrame() []byte {
 		salt := sig.Random(c.Rand)
 		last, _ := s.wallet.Unsettled()
 		s.join = &protocol.Join{Lanes: s.wanted(), Salt: [16]byte(salt[:]), Work: c.Work + s.disk, Unsure: s.unsure, Wary: true, Term: last.Term()}
-		if c.Keys != nil {
+		s.lodging = s.lodges()
+		if s.join.Lodges, s.member = s.lodging, nil; c.Keys != nil && !s.lodging {
 			s.join.Offer = s.offer(s.wanted())
-		} else { // it asks only for a refusal, but a door reads no join without a pad key
+		} else { // it will answer no run, but a door reads no join without a pad key
 			s.join.Offer.Pad = sig.NewExchange(sig.Random(c.Rand)).Public
 		}
 		s.join.Sign(c.Manifest, c.Office, &c.Key)
@@ -92,6 +97,7 @@ func (s *Session) joinFrame() []byte {
 func (s *Session) joinAgain(tooLate bool) error {
 	if tooLate {
 		s.leave(Progress{Stage: LeftOut})
+		s.config.Lodge = true // a voter who was too slow for one run may be for the next
 	}
 	if s.weary() {
 		return errManyRuns
@@ -128,28 +134,30 @@ func (s *Session) takeTicket(body []byte) error {
 
 func (s *Session) queued(body []byte) error {
 	queued, err := protocol.ParseQueued(body)
+	if err == nil && s.lodging {
+		s.reportQueued(queued) // it is of the pool
+		return nil
+	}
 	if err != nil || s.unsettled() && queued.Gathering.IsZero() {
 		return err // one who is in a run, or is to hear its end, is told this too, but is given no time
 	}
 	s.leave(Progress{Stage: LeftOut})
 	s.admitted()
-	switch narrowed := s.stopAsking(); {
+	switch narrowed := s.stopAsking(s.config.office().Lanes()); {
 	case s.wanted() == 0:
 		s.conclude()
 	case narrowed: // or the office would count on the voter in a lane that it will not answer
-		s.dialer.close()
-		s.dialer.found()
-		s.dialer.dialAt = s.now
+		s.redial()
 	default:
 		s.reportQueued(queued)
 	}
 	return nil
 }
 
-// stopAsking gives up the lanes that the voter has only asked about, and reports whether there were any.
-func (s *Session) stopAsking() bool {
+// stopAsking gives up those of some lanes that the voter has only asked about, and reports whether there were any.
+func (s *Session) stopAsking(lanes federation.Lanes) bool {
 	before := s.wanted()
-	s.asked = true
+	s.asked |= lanes
 	return s.wanted() != before
 }
 
@@ -179,7 +187,7 @@ func (s *Session) answer(invitation []byte) error {
 	if s.weary() {
 		return errManyRuns
 	}
-	if s.stopAsking(); s.wanted() == 0 {
+	if s.stopAsking(c.office().Lanes()); s.wanted() == 0 {
 		s.conclude()
 		return nil
 	}
@@ -203,7 +211,7 @@ func (s *Session) answer(invitation []byte) error {
 	s.settleChoices()
 	s.member, s.stakes, s.offered, s.unsure = nil, shuffle.Stakes{}, nil, true
 	answer := protocol.Answer{Body: body}
-	if !s.weary() && s.preparation().ready(s.wanted()) { // or else its batch would wait while it is made
+	if !s.weary() && !s.lodges() && s.preparation().ready(s.wanted()) { // or else its batch would wait while it is made
 		answer.Next = new(s.offer(s.wanted()))
 	}
 	s.save()
@@ -233,7 +241,7 @@ func (s *Session) refused(body []byte) error {
 	if refusal.Code.Temporary() && !tooEarly {
 		return refusal
 	}
-	if refusal.Code == protocol.Served && s.unsettled() && !s.told {
+	if refusal.Code == protocol.Served && (s.unsettled() || lanes&s.awaitsLodged() != 0) && !s.told {
 		return errUntold // the receipts come first, so they were lost on the way from the leader
 	}
 	if s.denier = s.dialer.chosen.replica; refusal.Seconded {

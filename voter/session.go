@@ -20,7 +20,7 @@ import (
 var (
 	errSilent    = errors.New("no answer")
 	errHungUp    = errors.New("the connection was closed")
-	errUntold    = errors.New("the office has not said how the voter's last shuffle ended")
+	errUntold    = errors.New("the office has not said what became of the voter's last ballot")
 	errManyRuns  = errors.New("too many shuffles in a row have given the voter nothing")
 	errForgotten = errors.New("the office's leader has said nothing for a long time")
 )
@@ -34,6 +34,7 @@ type Session struct {
 	choices Choices       // of every referendum that the visit casts in or asks about; see settleChoices
 	denied  map[int]error // why a referendum gets no token in this visit
 	doubted map[int]error // the same, as one replica had it, while another is asked
+	taken   map[int]error // the referenda in which a majority has signed for another device's lodgement
 	denier  int           // the replica that passed on the last denial
 	done    bool
 
@@ -63,8 +64,11 @@ type Session struct {
 	door    federation.ReplicaID // at which the voter last answered
 	answers int                  // there, in a row and without receipts
 
-	unsure  bool // a token of the wallet may have answered a run
-	asked   bool // the office has put the voter in line, so it has no receipts to give for the wallet's tokens
+	asked  federation.Lanes // in which the office has taken the voter on, so that it has no receipts to give for the wallet's ballots
+	pooled federation.Lanes // in which this visit has heard that the ballot is held
+
+	unsure  bool // a ballot of the wallet may have left it
+	lodging bool // the office knows that the voter of the last join takes no seat
 	told    bool // receipts have come since the last join, the voter's or not
 	served  bool // this visit has had receipts of its own
 	changed bool // the wallet has, since it was saved
@@ -79,12 +83,12 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 		config.Rand = rand.Reader
 	}
 	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, seconded: map[int]bool{}, timer: never, newsBy: never, prepareAt: never}
-	s.strangers = map[federation.ReplicaID]bool{}
+	s.strangers, s.taken = map[federation.ReplicaID]bool{}, map[int]error{}
 	var err error
 	if s.wallet, err = config.OpenWallet(wallet); err != nil {
 		return nil, err
 	}
-	s.unsure = s.unsettled() || len(s.wallet.Others) > 0
+	s.unsure = s.unsettled() || len(s.wallet.Others) > 0 || s.awaitsLodged() != 0
 	s.settleChoices()
 	if len(s.choices) == 0 {
 		return nil, ErrNoChoice
@@ -96,7 +100,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 }
 
 // settleChoices gives a choice to each referendum in which the config has one or the wallet has a
-// token. One whose run has counted, or has no known end, overrules the config.
+// ballot. One that is lodged, or whose run has counted or has no known end, overrules the config.
 func (s *Session) settleChoices() {
 	for _, t := range s.wallet.Others {
 		if t.Choice != NoChoice {
@@ -108,6 +112,9 @@ func (s *Session) settleChoices() {
 		if t.Choice != NoChoice {
 			s.choices[t.Referendum] = t.Choice
 		}
+	}
+	for _, g := range s.wallet.Lodgements {
+		s.choices[g.Referendum] = choiceOf(s.config.Manifest, g.Referendum, g.Secret.Choice)
 	}
 }
 
@@ -231,20 +238,36 @@ func (s *Session) flush() []Effect {
 	return s.out.take()
 }
 
-// wanted returns the lanes whose ballot is not issued and may still be. Only the config's choices are ever
-// cast. Any other lane in which a token may count is wanted until the office has been asked about it.
+// wanted returns the lanes in which the visit still waits for an answer. Only the config's choices are ever
+// cast. Any other lane in which a ballot may count is wanted until the office has been asked about it.
 func (s *Session) wanted() (lanes federation.Lanes) {
-	choices := s.choices
-	if s.asked {
-		choices = s.config.Choices
-	}
 	for lane, referendum := range s.config.office().Referenda {
-		_, chosen := choices[referendum]
-		if t := s.wallet.token(referendum); chosen && (t == nil || !t.Issued) && s.denied[referendum] == nil {
+		choices := s.choices
+		if s.asked.Has(lane) {
+			choices = s.config.Choices
+		}
+		if _, chosen := choices[referendum]; chosen && !s.hasAnswer(lane, referendum) {
 			lanes |= federation.Lane(lane)
 		}
 	}
 	return lanes
+}
+
+func (s *Session) hasAnswer(lane, referendum int) bool {
+	if t := s.wallet.token(referendum); t != nil && t.Issued {
+		return true
+	}
+	if g := s.wallet.lodgement(referendum); g != nil && g.final() {
+		return true
+	}
+	return s.denied[referendum] != nil || s.taken[referendum] != nil || s.pooled.Has(lane) && !s.config.Stay
+}
+
+// redial has the voter join again at once, on a new connection.
+func (s *Session) redial() {
+	s.dialer.close()
+	s.dialer.found()
+	s.dialer.dialAt = s.now
 }
 
 func (s *Session) save() {

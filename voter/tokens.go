@@ -19,11 +19,21 @@ func (w *Wallet) token(referendum int) *Token {
 }
 
 // number returns the token's choice as ballots and tallies number it.
-func (t *Token) number(m *federation.Manifest) int {
-	if t.Choice == NoAnswer {
-		return record.NoAnswer(m, t.Referendum)
+func (t *Token) number(m *federation.Manifest) int { return numberOf(m, t.Referendum, t.Choice) }
+
+func numberOf(m *federation.Manifest, referendum, choice int) int {
+	if choice == NoAnswer {
+		return record.NoAnswer(m, referendum)
 	}
-	return t.Choice
+	return choice
+}
+
+// choiceOf undoes numberOf.
+func choiceOf(m *federation.Manifest, referendum, number int) int {
+	if number == record.NoAnswer(m, referendum) {
+		return NoAnswer
+	}
+	return number
 }
 
 func (t *Token) answered() bool { return t.Run != shuffle.RunID{} }
@@ -55,6 +65,9 @@ func (w *Wallet) MayCount(referendum int) bool {
 	if t := w.token(referendum); t != nil {
 		return t.Receipt == nil && t.Refused == 0 && t.Choice != NoChoice
 	}
+	if g := w.lodgement(referendum); g != nil {
+		return !g.final()
+	}
 	return w.othersMayCount(referendum)
 }
 
@@ -84,14 +97,18 @@ func (w *Wallet) mostAnswers() (most int) {
 	return most
 }
 
-// forget drops a referendum's other tokens, once they are known not to count.
+// forget drops a referendum's other tokens and its lodgements, once they are known not to count.
 func (w *Wallet) forget(referendum int) {
 	w.Others = slices.DeleteFunc(w.Others, func(t Token) bool { return t.Referendum == referendum })
+	w.Lodgements = slices.DeleteFunc(w.Lodgements, func(g Lodgement) bool { return g.Referendum == referendum })
 }
 
 // settle makes t the token of its referendum, which has none that is issued.
 func (w *Wallet) settle(t Token) {
-	w.Others = slices.DeleteFunc(w.Others, func(other Token) bool { return other.Token == t.Token || t.Issued && other.Referendum == t.Referendum })
+	w.Others = slices.DeleteFunc(w.Others, func(other Token) bool { return other.Token == t.Token })
+	if t.Issued {
+		w.forget(t.Referendum)
+	}
 	w.Tokens = append(slices.DeleteFunc(w.Tokens, func(other Token) bool { return other.Referendum == t.Referendum }), t)
 }
 

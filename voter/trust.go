@@ -49,7 +49,7 @@ func (s *Session) reportQueued(q protocol.Queued) {
 		s.trust.withheld = &q
 		return
 	}
-	s.out.report(Progress{Stage: Queued, Count: q.Waiting, Needed: q.Needed, Gathering: q.Gathering})
+	s.out.report(Progress{Stage: Queued, Count: q.Waiting, Needed: q.Needed, Gathering: q.Gathering, OfPool: s.lodging})
 }
 
 // putOff returns where and when to ask again after a temporary refusal. That is at the same door

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	walletVersion = 6
-	// The earlier versions that brought a deposit's key, its fingerprint, the token beside its seed, and the seat.
-	walletWithDeposit, walletWithFingerprint, walletWithToken, walletWithSeat = 2, 3, 4, 5
+	walletVersion = 7
+	// The earlier versions that brought a deposit's key, its fingerprint, the token beside its seed, the seat, and encrypted ballots.
+	walletWithDeposit, walletWithFingerprint, walletWithToken, walletWithSeat, walletWithSecrets = 2, 3, 4, 5, 6
 	// MaxWalletSize fits the longest receipts in every lane.
 	MaxWalletSize = 16 << 20
 	// maxOthers is how many other tokens a wallet has room for in each referendum.
@@ -50,6 +50,9 @@ type Wallet struct {
 	// the office said had given the voter nothing. Release 0.7.0 also kept those that it offered in
 	// a join, which have no run, and may have answered one all the same.
 	Others []Token
+	// Lodgements are all that may have left the device, the last sent last. Each choice has at most one.
+	// Once one has a receipt, it is all that the wallet has of its referendum.
+	Lodgements []Lodgement
 }
 
 // A Token is the voter's own copy of a ballot. One from a wallet of version 5 or
@@ -69,6 +72,7 @@ type Token struct {
 func (w *Wallet) Encode() []byte {
 	b := append(wire.AppendU8(nil, walletVersion), w.Owner[:]...)
 	b = wire.AppendList(wire.AppendList(w.Ticket.Append(b), w.Tokens, appendToken), w.Others, appendToken)
+	b = wire.AppendList(b, w.Lodgements, appendLodgement)
 	checksum := sig.Hash([32]byte{}, purposeChecksum, b)
 	return append(b, checksum[:]...)
 }
@@ -102,8 +106,11 @@ func ParseWallet(b []byte) (*Wallet, error) {
 		}
 	}
 	read := func(r *wire.Reader) Token { return readToken(r, version) }
-	if w.Tokens = wire.ReadList(r, federation.MaxLanes, read); version == walletVersion {
+	if w.Tokens = wire.ReadList(r, federation.MaxLanes, read); version >= walletWithSecrets {
 		w.Others = wire.ReadList(r, federation.MaxLanes*maxOthersRead, read)
+	}
+	if version == walletVersion {
+		w.Lodgements = wire.ReadList(r, maxLodgements, readLodgement)
 	}
 	body := b[:len(b)-r.Len()]
 	var checksum sig.Digest
@@ -118,7 +125,7 @@ func ParseWallet(b []byte) (*Wallet, error) {
 }
 
 func readToken(r *wire.Reader, version int) (t Token) {
-	if version < walletVersion {
+	if version < walletWithSecrets {
 		t = readPlainToken(r, version)
 	} else {
 		if t.Ballot = record.ReadBallot(r); r.Bool() {
@@ -188,6 +195,11 @@ func (c *Config) OpenWallet(saved []byte) (*Wallet, error) {
 			return nil, fmt.Errorf("%w: a token does not fit the manifest", ErrWallet)
 		}
 	}
+	for _, g := range w.Lodgements {
+		if !c.office().Holds(g.Referendum) || g.Secret.Choice > record.NoAnswer(c.Manifest, g.Referendum) {
+			return nil, fmt.Errorf("%w: a lodgement does not fit the manifest", ErrWallet)
+		}
+	}
 	return w, nil
 }
 
@@ -203,14 +215,16 @@ func (c *Config) KeepReceipts(store Store, receipts []*record.Receipt) error {
 		return err
 	}
 	for _, receipt := range receipts {
-		t := Token{Ballot: receipt.Cast.Ballot, Secret: receipt.Secret, Issued: true, Receipt: receipt}
-		if t.Choice, err = receipt.Choice(c.Manifest); err != nil {
+		number, err := receipt.Choice(c.Manifest)
+		if err != nil {
 			return fmt.Errorf("%w: %w", ErrReceipt, err)
 		}
-		if t.Choice == record.NoAnswer(c.Manifest, t.Referendum) {
-			t.Choice = NoAnswer
+		if receipt.Lodged != nil {
+			w.stand(receipt.Lodged)
+			continue
 		}
-		w.settle(t)
+		choice := choiceOf(c.Manifest, receipt.Cast.Referendum, number)
+		w.settle(Token{Ballot: receipt.Cast.Ballot, Secret: receipt.Secret, Choice: choice, Issued: true, Receipt: receipt})
 	}
 	if err := store.Save(w.Encode()); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotKept, err)

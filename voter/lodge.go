@@ -1,0 +1,160 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/lodging"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// This file takes a voter from the office's request to lodge to a majority's word on each lodgement.
+
+// runsBeforeLodging is how many runs a voter answers without a receipt before it lodges.
+const runsBeforeLodging = 2
+
+// StopWaiting has the voter lodge, as [Config.Lodge] does. A run that it has already answered may still count first.
+func (s *Session) StopWaiting(now time.Duration) []Effect {
+	s.now, s.config.Lodge = now, true
+	if s.lodges() && !s.lodging {
+		// A voter who has been told to pause keeps to that.
+		if s.join = nil; len(s.dialer.calls) > 0 {
+			s.redial()
+		}
+	}
+	return s.flush()
+}
+
+// lodges reports whether the voter will take no more seats in runs.
+func (s *Session) lodges() bool {
+	hasSent := s.wanted()&s.awaitsLodged() != 0
+	return s.config.Manifest.Mixing.Lodging && (s.config.Lodge || hasSent || s.wallet.mostAnswers() >= runsBeforeLodging)
+}
+
+// awaitsLodged returns the lanes in which a lodgement has been sent or is held, and has no final answer.
+func (s *Session) awaitsLodged() (lanes federation.Lanes) {
+	for _, g := range s.wallet.Lodgements {
+		if !g.final() {
+			lanes |= s.config.office().LanesOf(g.Referendum)
+		}
+	}
+	return lanes
+}
+
+// canLodge reports whether the office takes lodgements, and the voter has its keys.
+func (s *Session) canLodge() bool { return s.config.Manifest.Mixing.Lodging && s.config.Keys != nil }
+
+// lodge answers the office's request. The wallet has each lodgement before it leaves, so one that the wallet lacks cannot count.
+func (s *Session) lodge(body []byte) error {
+	request, err := protocol.ParseLodge(body)
+	if err != nil {
+		return err
+	}
+	if request.Lanes&s.wanted() == 0 {
+		return unexpected(protocol.KindLodge)
+	}
+	s.leave(Progress{Stage: LeftOut})
+	s.admitted()
+	s.stopAsking(request.Lanes)
+	answer := protocol.Lodgements{Lanes: request.Lanes & s.wanted()}
+	switch {
+	case s.wanted() == 0:
+		s.conclude()
+		return nil
+	case answer.Lanes == 0:
+		s.redial()
+		return nil
+	}
+	for _, referendum := range s.config.office().ReferendaOf(answer.Lanes) {
+		answer.Each = append(answer.Each, s.wrap(referendum))
+	}
+	s.member, s.lodging, s.unsure = nil, true, true
+	if s.changed {
+		s.save()
+	}
+	s.dialer.send(answer.Frame())
+	return nil
+}
+
+// wrap returns the lodgement of the voter's choice, which has the same bytes each time. A voter who has
+// changed its mind gets another, and keeps the earlier one, since that may still reach the log first.
+func (s *Session) wrap(referendum int) lodging.Lodgement {
+	c := &s.config
+	number := numberOf(c.Manifest, referendum, c.Choices[referendum])
+	if g := s.wallet.lodgement(referendum); g != nil && g.held() {
+		number = g.Secret.Choice
+	}
+	seed, sentBefore := s.wallet.seedOf(referendum, number)
+	if !sentBefore {
+		seed = sig.Random(c.Rand)
+	}
+	wrapped, secret := record.Lodge(c.Keys.Lane(referendum), &c.Key, seed, number)
+	g := Lodgement{Referendum: referendum, Stub: wrapped.Deposit.Stub(), Secret: secret}
+	if s.wallet.noteSent(g) {
+		s.changed = true
+		s.settleChoices()
+	}
+	s.out.report(Progress{Stage: Lodging, Referenda: []int{referendum}, Ballot: g.ballot(), Choice: number})
+	return wrapped
+}
+
+// takeLodged takes a majority's word on which lodgement of the credential stands in a lane. That
+// names no token, so nothing that the voter does next can show the office which ballot is its own.
+func (s *Session) takeLodged(body []byte) error {
+	c := &s.config
+	receipt, err := protocol.ParseLodged(body)
+	if err != nil {
+		return err
+	}
+	if err := receipt.Check(c.Manifest, c.Memo); err != nil {
+		return err
+	}
+	if receipt.Statement.Office != c.Office || receipt.Credential != c.Key.Public() || receipt.Lane != c.Keys.Lane(receipt.Referendum).ID() {
+		return errors.New("a receipt meant for somebody else")
+	}
+	if s.wanted()&c.office().LanesOf(receipt.Referendum) == 0 {
+		return nil
+	}
+	if i := slices.IndexFunc(s.wallet.Lodgements, func(g Lodgement) bool { return g.Stub == receipt.Stub }); i >= 0 {
+		s.keepOwn(receipt, s.wallet.Lodgements[i])
+	} else {
+		s.yield(receipt)
+	}
+	if s.wanted() == 0 {
+		s.conclude()
+	}
+	return nil
+}
+
+// keepOwn takes the receipt of one of the wallet's lodgements.
+func (s *Session) keepOwn(receipt *record.LodgedReceipt, g Lodgement) {
+	lane, stage := s.config.office().LanesOf(g.Referendum), Lodged
+	if receipt.Held() {
+		if s.pooled&lane != 0 {
+			return // a voter who stays is told again at each door
+		}
+		s.pooled, stage = s.pooled|lane, Pooled
+	}
+	receipt.Secret = g.Secret
+	s.wallet.stand(receipt)
+	s.settleChoices()
+	s.served, s.changed = true, true
+	s.out.report(Progress{Stage: stage, Referenda: []int{g.Referendum}, Ballot: g.ballot(), Receipt: receipt.Receipt()})
+}
+
+// yield gives a referendum up to the lodgement of another device. A majority has signed for that, so no other replica is asked.
+func (s *Session) yield(other *record.LodgedReceipt) {
+	referenda := []int{other.Referendum}
+	var why error = protocol.Refusal{Code: protocol.Served, Subject: other.Credential, Referenda: referenda, Seconded: true}
+	if other.Held() {
+		why = fmt.Errorf("%w: %w", why, ErrHeldElsewhere)
+	}
+	s.wallet.disown(other.Referendum)
+	s.taken[other.Referendum], s.changed = why, true
+	s.out.report(Progress{Stage: Refused, Referenda: referenda, Err: why})
+}

@@ -1,0 +1,101 @@
+package voter
+
+import (
+	"slices"
+
+	"referendum/elgamal"
+	"referendum/federation"
+	"referendum/lodging"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/wire"
+)
+
+// This file is the part of a wallet that keeps lodgements.
+
+// maxLodgements allows one for each choice in each lane, so none is ever dropped to make room.
+const maxLodgements = federation.MaxLanes * elgamal.MaxChoices
+
+// A Lodgement is the voter's own note of a ballot that it has sent for the pool.
+type Lodgement struct {
+	Referendum int
+	Stub       lodging.Stub
+	Secret     *record.LodgedSecret // gives the same bytes again
+	// Receipt is set once a majority has signed that this one stands. It may say only that it is held.
+	Receipt *record.LodgedReceipt
+	// Refused is set once two replicas have signed that a held one will never count.
+	Refused protocol.Code
+}
+
+func (g *Lodgement) held() bool { return g.Receipt != nil && g.Receipt.Held() && g.Refused == 0 }
+
+// final reports whether the office can have no more to say of the lodgement.
+func (g *Lodgement) final() bool { return g.Receipt != nil && !g.held() }
+
+// ballot returns as much of the ballot as needs no encryption.
+func (g *Lodgement) ballot() *record.Ballot {
+	return &record.Ballot{Referendum: g.Referendum, Token: g.Secret.Token()}
+}
+
+func appendLodgement(b []byte, g Lodgement) []byte {
+	b = g.Secret.Append(append(wire.AppendU32(b, g.Referendum), g.Stub[:]...))
+	if b = wire.AppendBool(b, g.Receipt != nil); g.Receipt != nil {
+		b = wire.AppendU8(g.Receipt.Evidence().Append(b), int(g.Refused))
+	}
+	return b
+}
+
+func readLodgement(r *wire.Reader) (g Lodgement) {
+	g.Referendum = r.U32()
+	r.Fill(g.Stub[:])
+	if g.Secret = record.ReadLodgedSecret(r); r.Bool() {
+		g.Receipt, g.Refused = record.ReadLodgedReceipt(r), protocol.Code(r.U8())
+		g.Receipt.Secret = g.Secret
+	}
+	return g
+}
+
+// lodgement returns the one that stands in a referendum, or else the one that was sent last, or nil.
+func (w *Wallet) lodgement(referendum int) *Lodgement {
+	for i := range slices.Backward(w.Lodgements) {
+		if w.Lodgements[i].Referendum == referendum {
+			return &w.Lodgements[i]
+		}
+	}
+	return nil
+}
+
+// seedOf returns the seed with which a choice has been lodged before, if it has.
+func (w *Wallet) seedOf(referendum, number int) (elgamal.Secret, bool) {
+	for _, g := range w.Lodgements {
+		if g.Referendum == referendum && g.Secret.Choice == number {
+			return g.Secret.Seed, true
+		}
+	}
+	return elgamal.Secret{}, false
+}
+
+// noteSent makes a lodgement the last that was sent in its referendum, and reports whether that changed the wallet.
+func (w *Wallet) noteSent(g Lodgement) bool {
+	if last := w.lodgement(g.Referendum); last != nil && last.Stub == g.Stub {
+		return false
+	}
+	w.Lodgements = append(slices.DeleteFunc(w.Lodgements, func(other Lodgement) bool { return other.Stub == g.Stub }), g)
+	return true
+}
+
+// stand keeps a receipt, which has its secret. The first entry in the office's log
+// wins, so nothing else that the voter has sent in that referendum can count.
+func (w *Wallet) stand(receipt *record.LodgedReceipt) {
+	if g := w.lodgement(receipt.Referendum); g != nil && g.final() && receipt.Held() {
+		return // the word that it is held is the older one
+	}
+	w.disown(receipt.Referendum)
+	w.Lodgements = append(w.Lodgements, Lodgement{Referendum: receipt.Referendum, Stub: receipt.Stub, Secret: receipt.Secret, Receipt: receipt})
+}
+
+// disown drops all that may have counted in a referendum, once a majority has shown what does.
+func (w *Wallet) disown(referendum int) {
+	w.retire(func(t *Token) bool { return t.Referendum == referendum })
+	w.forget(referendum)
+}
