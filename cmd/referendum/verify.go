@@ -52,7 +52,7 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.File, err)
 		}
-		return printVerification(m, ballotWords(m, &record.Receipt{Cast: record.Cast{Ballot: proof.Ballot}}), proof.Seals[0].Office, found, nil)
+		return printVerification(m, &record.Receipt{Cast: record.Cast{Ballot: proof.Ballot}, Statement: proof.Seals[0]}, found, nil)
 	}
 	receipts, err := voter.OpenReceipts(m, file)
 	if errors.Is(err, voter.ErrLocked) {
@@ -107,7 +107,7 @@ func (c *verifyCmd) follow(ctx context.Context, m *federation.Manifest, archive 
 	}
 	var unwritten error
 	for i, found := range findings {
-		err := printVerification(m, ballotWords(m, receipts[i]), receipts[i].Statement.Office, found.Verification, found.Err)
+		err := printVerification(m, receipts[i], found.Verification, found.Err)
 		if verdict == nil || errors.Is(err, errNotCounted) {
 			verdict = err
 		}
@@ -146,10 +146,20 @@ func ballotWords(m *federation.Manifest, receipt *record.Receipt) string {
 	return choiceWords(referendum, choice)
 }
 
+func receiptWords(receipt *record.Receipt) string {
+	switch {
+	case receipt.Held():
+		return "lodged, and held"
+	case receipt.Lodged != nil:
+		return "lodged, and saved"
+	}
+	return "saved"
+}
+
 // printVerification returns nil if the ballot is counted.
-func printVerification(m *federation.Manifest, ballot string, office int, found voter.Verification, err error) error {
+func printVerification(m *federation.Manifest, receipt *record.Receipt, found voter.Verification, err error) error {
 	name := func(office int) string { return m.Offices[office].FullName() + " (" + m.Offices[office].ID + ")" }
-	fmt.Fprintf(stdout, "%s\n  saved by %s\n", ballot, name(office))
+	fmt.Fprintf(stdout, "%s\n  %s by %s\n", ballotWords(m, receipt), receiptWords(receipt), name(receipt.Statement.Office))
 	for _, seal := range found.Seals {
 		fmt.Fprintf(stdout, "  among the %d ballots of %s, seal %x\n", seal.Saved(), name(seal.Office), seal.Hash[:8])
 	}
@@ -159,6 +169,12 @@ func printVerification(m *federation.Manifest, ballot string, office int, found 
 		return errNotCounted
 	case found.Standing == voter.Uncounted:
 		fmt.Fprintf(stdout, "  not counted in the total: %s was recorded as failed\n", name(found.Office))
+		return errNotCounted
+	case found.Standing == voter.Withdrawn:
+		fmt.Fprintf(stdout, "  not counted: the sealed log of %s shows that officials cancelled this code, as they do for a paper ballot or a lost letter. If you did not ask for that, tell your office.\n", name(found.Office))
+		return errNotCounted
+	case found.Standing == voter.BelowFloor:
+		fmt.Fprintf(stdout, "  not counted: fewer than %d voted on this question at %s, so no ballot there could be kept secret. Its sealed log lists you as not served.\n", m.Mixing.Floor, name(found.Office))
 		return errNotCounted
 	case errors.Is(err, api.ErrOtherVote):
 		fmt.Fprintf(stdout, "  not known here: %v. Ask the organiser for the archive of this vote, and give it with --archive.\n", err)

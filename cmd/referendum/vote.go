@@ -24,7 +24,9 @@ import (
 
 type voteCmd struct {
 	Choices  []string      `arg:"" optional:"" placeholder:"REFERENDUM=OPTION" help:"Your choices, as in rail=yes. Give - to read them from standard input, one a line, after the code. Give none to list your questions, or to finish an earlier visit."`
-	NoAnswer []string      `placeholder:"REFERENDUM" help:"Cast a final ballot for no answer in these referenda. One that you only leave out stays open to you, but needs another batch."`
+	NoAnswer []string      `placeholder:"REFERENDUM" help:"Cast a final ballot for no answer in these referenda. One that you only leave out stays open to you."`
+	Lodge    bool          `help:"Lodge your ballots at once, and do not wait up to a few seconds to shuffle with other voters. A lodged ballot stays unlinked only while two offices keep their secrets apart."`
+	Stay     bool          `help:"If a ballot is held, wait until it is saved or refused. That can take until the close."`
 	Manifest string        `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
 	Code     string        `placeholder:"CODE" help:"The code on your letter. Without it, the code is read from standard input, where other users cannot see it."`
 	Wallet   string        `placeholder:"FILE" help:"Where to keep your tokens (default: a file for this code in your configuration directory)."`
@@ -32,16 +34,17 @@ type voteCmd struct {
 	Timeout  time.Duration `help:"Stop waiting after this long (default: wait until there is an answer)."`
 }
 
-// The exit statuses of vote and verify, for a sure no and for no answer.
+// The exit statuses of vote and verify, for a sure no, for no answer, and for a ballot that waits for others.
 const (
 	exitNo       = 2
 	exitNotKnown = 3
+	exitHeld     = 4
 )
 
 func (*voteCmd) Help() string {
-	return `Waits for a batch of other voters, gets tokens that nobody can trace to you, and casts your ballots. You may stop it at any moment: run it again and it carries on.
+	return `Casts ballots that nobody can trace to you. They are shuffled with those of other voters who are there, or else lodged with your office and mixed later. You may stop it at any moment: run it again and it carries on.
 
-Exits with 0 if every ballot is saved, 2 if one is not saved, and 3 if one may count and its fate is not known yet.`
+Exits with 0 if every ballot is saved, 2 if one is not saved, and 3 if one may count and its fate is not known yet. It exits with 4 if one is held: the office has it, and it is saved without you once enough others have voted.`
 }
 
 func (c *voteCmd) Run(ctx context.Context) error {
@@ -133,6 +136,7 @@ func (c *voteCmd) config(ctx context.Context) (config voter.Config, err error) {
 	if config, err = voterOf(ctx, m, c.Code); err != nil {
 		return config, err
 	}
+	config.Lodge, config.Stay = c.Lodge, c.Stay
 	if err := c.readChoices(ctx); err != nil {
 		return config, err
 	}
@@ -250,7 +254,7 @@ func (c *voteCmd) keepChoices(config *voter.Config) error {
 // conclude tells the voter the results, which the wallet may not have kept, and writes the receipts.
 func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept bool) error {
 	var verdict error
-	if !slices.ContainsFunc(results, func(r voter.Result) bool { return r.State != voter.Saved && r.Err == nil }) {
+	if !slices.ContainsFunc(results, func(r voter.Result) bool { return r.Receipt == nil && r.Err == nil }) {
 		_ = os.Remove(c.choicesFile()) // choices that are left over only lead to the same answers
 	}
 	for _, result := range results {
@@ -258,12 +262,16 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 		switch {
 		case result.State == voter.NotKnown:
 			verdict = exitError{"not known yet: run the same command again to find out, even after the close", exitNotKnown}
-		case result.State == voter.Saved || verdict != nil:
+		case result.State == voter.Saved || result.State == voter.Held || verdict != nil:
 		case result.Err == nil:
 			verdict = exitError{"not saved: your choices are kept, so run the command again before last call", exitNo}
 		default:
 			verdict = exitError{"not saved", exitNo}
 		}
+	}
+	if slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.Held }) {
+		printHeld(config.Manifest)
+		verdict = cmp.Or[error](verdict, exitError{"held: not saved until enough others have voted", exitHeld})
 	}
 	receipts := voter.EncodeReceipts(config.Manifest, results)
 	if receipts == nil {

@@ -36,6 +36,9 @@ func checkReceiptsFile(m *federation.Manifest, path string, wallet *voter.Wallet
 		return err
 	}
 	return checkReceipts(m, path, file, func(r *record.Receipt) bool {
+		if r.Lodged != nil {
+			return slices.ContainsFunc(wallet.Lodgements, func(g voter.Lodgement) bool { return g.Stub == r.Lodged.Stub })
+		}
 		return slices.ContainsFunc(slices.Concat(wallet.Tokens, wallet.Others), func(t voter.Token) bool { return t.Token == r.Cast.Token })
 	})
 }
@@ -47,11 +50,17 @@ func writeReceipts(m *federation.Manifest, path string, file []byte) error {
 	}
 	return native.UpdateFile(path, voter.MaxReceiptsSize, func(old []byte) ([]byte, error) {
 		return file, checkReceipts(m, path, old, func(old *record.Receipt) bool {
-			return slices.ContainsFunc(receipts, func(r *record.Receipt) bool {
-				return r.Cast.Ballot == old.Cast.Ballot && (r.Secret != nil || old.Secret == nil)
-			})
+			return slices.ContainsFunc(receipts, func(r *record.Receipt) bool { return replaces(r, old) })
 		})
 	})
+}
+
+// replaces reports whether a receipt shows all that another does.
+func replaces(r, old *record.Receipt) bool {
+	if r.Lodged == nil || old.Lodged == nil {
+		return r.Cast.Ballot == old.Cast.Ballot && (r.Secret != nil || old.Secret == nil)
+	}
+	return r.Lodged.Stub == old.Lodged.Stub && (r.Lodged.Secret != nil || old.Lodged.Secret == nil) && (!r.Held() || old.Held())
 }
 
 // writeProof leaves a proof of the same ballot in place if that shows more, and then reports true.

@@ -26,7 +26,7 @@ func choiceWords(r *federation.Referendum, choice int) string {
 	return r.ID + "=" + r.Options[choice]
 }
 
-// noteLeftOut names the open questions that this visit leaves for another batch.
+// noteLeftOut names the open questions that this visit leaves for another.
 // The office sees that too, so it may stand in a log.
 func noteLeftOut(w io.Writer, config voter.Config, wallet *voter.Wallet) {
 	if len(config.Choices) == 0 {
@@ -36,7 +36,7 @@ func noteLeftOut(w io.Writer, config voter.Config, wallet *voter.Wallet) {
 	for _, i := range config.Manifest.Offices[config.Office].Referenda {
 		voted := wallet.MayCount(i) || slices.ContainsFunc(wallet.Tokens, func(t voter.Token) bool { return t.Referendum == i })
 		if _, chosen := config.Choices[i]; !chosen && !voted && hours[i] == voter.Open {
-			fmt.Fprintf(w, "You leave out %[1]s. Answering it later needs another batch, which you may not find. To skip it for good, add --no-answer %[1]s.\n", config.Manifest.Referenda[i].ID)
+			fmt.Fprintf(w, "You leave out %[1]s. You can still answer it until its last call. To skip it for good, add --no-answer %[1]s.\n", config.Manifest.Referenda[i].ID)
 		}
 	}
 }
@@ -44,6 +44,9 @@ func noteLeftOut(w io.Writer, config voter.Config, wallet *voter.Wallet) {
 func printResult(config voter.Config, result voter.Result) {
 	referendum := &config.Manifest.Referenda[result.Referendum]
 	fmt.Fprintf(stdout, "%s: %s", choiceWords(referendum, result.Choice), result.State)
+	if result.State == voter.Saved && result.Receipt.Lodged != nil {
+		fmt.Fprint(stdout, " (lodged)")
+	}
 	if asked, chosen := config.Choices[result.Referendum]; chosen && asked != result.Choice {
 		fmt.Fprint(stdout, " (this is your earlier choice: a ballot cannot be changed)")
 	}
@@ -57,6 +60,12 @@ func printResult(config voter.Config, result voter.Result) {
 		fmt.Fprint(stdout, "\n  "+votedElsewhere)
 	}
 	fmt.Fprintln(stdout)
+}
+
+func printHeld(m *federation.Manifest) {
+	fmt.Fprintf(stdout, "Held means that your office has signed for your ballot, and that fewer than %[1]d have voted on that question there so far.\n"+
+		"It is saved as soon as %[1]d have, and you need not come back. If they never do, it is not counted, since it could not be kept secret.\n"+
+		"Until then your office can withdraw it and let you vote on paper. To see where it stands, run this command again.\n", m.Mixing.Floor)
 }
 
 // printQuestions also asks the office where this code stands.
@@ -136,8 +145,11 @@ func offerReminder(w io.Writer, m *federation.Manifest, at time.Time, path strin
 func describe(m *federation.Manifest, p voter.Progress) string {
 	switch p.Stage {
 	case voter.Joined:
-		return "Asked the office for a place in a batch."
+		return "Reached the office."
 	case voter.Queued:
+		if p.OfPool {
+			return fmt.Sprintf("Ballots are saved once %d have voted. So far: %d.", p.Needed, p.Count)
+		}
 		if !p.Gathering.IsZero() {
 			return "Few are voting now, so the next batch gathers on " + localTime(p.Gathering) + ". Nothing is saved until then.\n" +
 				"Leave this running, or stop it and run it again before that time. Your choices are kept."
@@ -151,6 +163,8 @@ func describe(m *federation.Manifest, p voter.Progress) string {
 		return fmt.Sprintf("Your tokens are hidden among those of %d voters.", p.Count)
 	case voter.Mixing:
 		return "Your sealed ballots are being mixed with the batch's."
+	case voter.Lodging:
+		return "Lodging your sealed ballots with the office, to be mixed with others later."
 	case voter.LeftOut, voter.Voided:
 		return "That shuffle gave you no token, and cost you nothing."
 	case voter.Retrying:
