@@ -28,6 +28,7 @@ var (
 	ErrEarlySeal    = errors.New("a seal came before the close")
 	ErrWrongTotal   = errors.New("a seal does not match what lies beneath it")
 	ErrLinked       = errors.New("a voter showed its office a token")
+	ErrBelowFloor   = errors.New("a pool was used below its floor")
 	ErrFalseBlame   = errors.New("an honest voter was blamed")
 	ErrFalseAnswer  = errors.New("a voter was told something untrue")
 	ErrStopped      = errors.New("a replica stopped with nothing wrong with its disk")
@@ -43,6 +44,9 @@ type promises struct {
 	tokens   map[entitlement]shuffle.RunID
 	cast     map[record.Ballot]int           // the choice
 	saved    map[sig.PublicKey]record.Ballot // by token
+
+	standings map[entitlement]record.Standing // the most that was said of each lodgement
+	positions map[position]int                // the voter
 }
 
 // A place is one referendum at one office.
@@ -59,6 +63,7 @@ func newPromises() promises {
 		seals:   map[place]*record.SignedSeal{}, slots: map[place]record.Filling{},
 		outcomes: map[shuffle.RunID]record.Kind{}, tokens: map[entitlement]shuffle.RunID{},
 		cast: map[record.Ballot]int{}, saved: map[sig.PublicKey]record.Ballot{},
+		standings: map[entitlement]record.Standing{}, positions: map[position]int{},
 	}
 }
 
@@ -154,13 +159,20 @@ func (s *Simulation) checkProgress(v *Voter, p voter.Progress) {
 		}
 	case voter.Voided:
 		s.checkOutcome(p.Run, record.Void)
-	case voter.Deposited:
+	case voter.Deposited, voter.Lodging:
 		s.promises.cast[*p.Ballot], v.Cast = p.Choice, append(v.Cast, *p.Ballot)
 	case voter.Receipted:
-		if bytes.Contains(v.said, p.Ballot.Token[:]) {
-			s.violate(ErrLinked, "voter %d", v.Number)
-		}
+		s.checkUnsaid(v, p.Ballot.Token)
 		s.checkReceipt(v, *p.Ballot)
+	case voter.Pooled, voter.Lodged:
+		s.checkUnsaid(v, p.Ballot.Token)
+		s.checkStanding(v, p.Receipt.Lodged.Standing)
+	}
+}
+
+func (s *Simulation) checkUnsaid(v *Voter, token sig.PublicKey) {
+	if bytes.Contains(v.said, token[:]) {
+		s.violate(ErrLinked, "voter %d", v.Number)
 	}
 }
 
@@ -171,24 +183,43 @@ func (s *Simulation) checkToken(e entitlement, run shuffle.RunID) {
 	s.promises.tokens[e] = run
 }
 
-func (s *Simulation) checkReceipt(v *Voter, ballot record.Ballot) {
+// checkSynced makes sure that a majority of the voter's office has some bytes on disk.
+func (s *Simulation) checkSynced(v *Voter, mark []byte) {
 	holders := 0
 	for _, m := range s.Offices[v.Office] {
-		if m.Disk.HasSynced(ballotbox.IssueHead(ballot.Run)) {
+		if m.Disk.HasSynced(mark) {
 			holders++
 		}
 	}
 	if holders < s.Manifest.Offices[v.Office].Majority() {
 		s.violate(ErrEarlyReceipt, "voter %d's is on %d disks", v.Number, holders)
 	}
+}
+
+func (s *Simulation) checkReceipt(v *Voter, ballot record.Ballot) {
+	s.checkSynced(v, ballotbox.IssueHead(ballot.Run))
 	if first, saved := s.promises.saved[ballot.Token]; saved && first != ballot {
 		s.violate(ErrCountedTwice, "voter %d has receipts for two ballots", v.Number)
 	}
 	s.promises.saved[ballot.Token] = ballot
 }
 
-// Expect notes a ballot that a colluder casts, which may then be in the sealed log.
-func (s *Simulation) Expect(ballot record.Ballot, choice int) { s.promises.cast[ballot] = choice }
+// Expect notes a ballot that a colluder casts or lodges, which may then be in the sealed log.
+func (s *Simulation) Expect(ballot record.Ballot, choice int) {
+	s.promises.cast[ballot], s.promises.cast[asLodged(ballot)] = choice, choice
+}
 
 // Choice returns the choice in a ballot that a voter or a colluder has cast.
-func (s *Simulation) Choice(ballot record.Ballot) int { return s.promises.cast[ballot] }
+func (s *Simulation) Choice(ballot record.Ballot) int { return s.promises.cast[asCast(ballot)] }
+
+// asCast returns a ballot of a sealed log as its voter reported it.
+func asCast(ballot record.Ballot) record.Ballot {
+	if isMixed(ballot.Run) {
+		return asLodged(ballot)
+	}
+	return ballot
+}
+
+func asLodged(ballot record.Ballot) record.Ballot {
+	return record.Ballot{Referendum: ballot.Referendum, Token: ballot.Token}
+}

@@ -63,7 +63,12 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 	}
 	tally := record.NewTally(s.Manifest, at.referendum)
 	counted := map[sig.PublicKey]record.Ballot{}
+	var lodgements uint64
 	for _, entry := range entries {
+		if entry.Batch != nil && isMixed(entry.Batch.Run) {
+			lodgements += uint64(s.recountMixed(at, entry.Batch.Run))
+			continue
+		}
 		if entry.Batch != nil {
 			tally.Tokens += uint64(s.recountBatch(at, entry.Batch.Run, transcripts))
 			continue
@@ -80,13 +85,17 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 		if _, twice := counted[ballot.Token]; twice {
 			s.violate(ErrCountedTwice, "in the log of %+v", at)
 		}
-		choice, cast := s.promises.cast[ballot]
+		choice, cast := s.promises.cast[asCast(ballot)]
 		if !cast {
 			s.violate(ErrWrongTotal, "%+v holds a ballot that nobody cast", at)
 		}
 		counted[ballot.Token] = ballot
-		tally.Count(choice)
+		if tally.Count(choice); isMixed(ballot.Run) {
+			tally.Lodged++
+		}
 	}
+	tally.Tokens, tally.Spoilt = tally.Tokens+lodgements, lodgements-tally.Lodged
+	s.checkPool(at, tally, entries)
 	tally.Uncounted = s.promises.seals[at].Uncounted // no log shows it
 	s.checkTally(at, tally)
 	s.checkMembers(at, counted)
@@ -171,9 +180,10 @@ func (s *Simulation) checkMembers(at place, counted map[sig.PublicKey]record.Bal
 	}
 }
 
-// counts reports whether a ballot is in the log, under any run.
+// counts reports whether a ballot is in the log, under any run. Of a lodged one only the token is known.
 func counts(b record.Ballot, counted map[sig.PublicKey]record.Ballot) bool {
-	return counted[b.Token].Encrypted == b.Encrypted
+	logged, found := counted[b.Token]
+	return found && (b.Encrypted == "" || b.Encrypted == logged.Encrypted)
 }
 
 // checkNotServed relies on a log's requests coming after its batches.
@@ -195,12 +205,16 @@ func (s *Simulation) checkVerdicts(office int) {
 	}
 }
 
-func (s *Simulation) checkTranscript(source public.Source, office int, run shuffle.RunID) (shuffle.Result, error) {
+func readTranscript(source public.Source, run shuffle.RunID) ([]byte, error) {
 	read, err := source.Transcript(run)
 	if err != nil {
-		return shuffle.Result{}, err
+		return nil, err
 	}
-	encoded, err := read()
+	return read()
+}
+
+func (s *Simulation) checkTranscript(source public.Source, office int, run shuffle.RunID) (shuffle.Result, error) {
+	encoded, err := readTranscript(source, run)
 	if err != nil {
 		return shuffle.Result{}, err
 	}
@@ -210,11 +224,20 @@ func (s *Simulation) checkTranscript(source public.Source, office int, run shuff
 // checkResult holds a voter's final answer against the sealed log.
 func (s *Simulation) checkResult(v *Voter, result voter.Result, log *record.SealedLog, counted map[sig.PublicKey]record.Ballot) {
 	at := place{v.Office, result.Referendum}
+	if result.State == voter.Held {
+		return // checkPool has seen to it
+	}
 	if result.State == voter.Saved {
 		ballot := result.Receipt.Cast.Ballot
+		if lodged := result.Receipt.Lodged; lodged != nil {
+			ballot = counted[lodged.Secret.Token()]
+		}
 		proof, found := log.Prove(ballot.Run, ballot.Token)
 		if !found || proof.Ballot != ballot || proof.Check(s.promises.seals[at].Seal) != nil {
 			s.violate(ErrBallotLost, "that of voter %d", v.Number)
+		}
+		if choice := s.Choice(ballot); choice != result.Choice && (result.Choice != voter.NoAnswer || choice != record.NoAnswer(s.Manifest, at.referendum)) {
+			s.violate(ErrFalseAnswer, "voter %d is told of another choice than the one that counts", v.Number)
 		}
 		return
 	}
@@ -227,6 +250,9 @@ func (s *Simulation) checkResult(v *Voter, result voter.Result, log *record.Seal
 		}
 	}
 	refusal, _ := errors.AsType[protocol.Refusal](result.Err)
+	if errors.Is(result.Err, voter.ErrHeldElsewhere) {
+		return // which promises no token
+	}
 	if _, issued := s.promises.tokens[entitlement{at, v.Place}]; refusal.Code == protocol.Served && !issued &&
 		slices.Contains(refusal.Referenda, result.Referendum) {
 		s.violate(ErrFalseAnswer, "voter %d has no token, and was refused as served", v.Number)

@@ -22,6 +22,7 @@ type Session interface {
 	Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect
 	Closed(now time.Duration, link voter.Link, cause error) []voter.Effect
 	Timer(now time.Duration) []voter.Effect
+	StopWaiting(now time.Duration) []voter.Effect
 	Done() bool
 	Results() []voter.Result
 }
@@ -35,6 +36,10 @@ type Plan struct {
 	Arrives       time.Duration // from now
 	RoundTrip     time.Duration
 	Household     func() voter.Household // is set for a web page
+
+	Lodge      bool          // lodges at once
+	Tires      time.Duration // if set, stops waiting so long after a visit began
+	LeavesHeld bool          // does not stay for the receipt of a ballot that is held
 
 	// Dropout is the chance that the device dies in place of its answer. As in a
 	// rehearsal it has three such chances in its first run, and two in a rerun.
@@ -56,7 +61,7 @@ type Voter struct {
 	Number     int // its place in Simulation.Voters, and its address in the tap
 	Credential sig.PrivateKey
 	Wallet     []byte          // as last saved
-	Cast       []record.Ballot // in all its runs
+	Cast       []record.Ballot // in all its runs and lodgements
 	Done       bool
 	Results    []voter.Result // once Done
 
@@ -89,7 +94,7 @@ func (v *Voter) arrive() {
 	s := v.sim
 	session, err := voter.NewSession(voter.Config{
 		Manifest: s.Manifest, Office: v.Office, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo,
-		Keys: s.Keys(v.Office), Household: v.Household,
+		Keys: s.Keys(v.Office), Household: v.Household, Lodge: v.Lodge, Stay: !v.LeavesHeld,
 	}, v.Wallet)
 	if err != nil {
 		s.violate(ErrStuck, "voter %d cannot start: %v", v.Number, err)
@@ -103,6 +108,13 @@ func (v *Voter) arrive() {
 		this.cheat = cheat.New(s.Manifest, v.Office, v.Credential, v.Offence)
 	}
 	v.visit = this
+	if v.Tires > 0 {
+		s.After(v.Tires, func() {
+			if v.visit == this {
+				v.carryOut(this, this.StopWaiting(s.Now()))
+			}
+		})
+	}
 	v.carryOut(this, this.Start(s.Now()))
 }
 
