@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"referendum/internal/base/durable"
 	"referendum/voter"
@@ -152,17 +151,5 @@ func ReplaceFile(path string, data []byte) error {
 	if err := checkRegular(path); err != nil {
 		return err
 	}
-	dir := filepath.Dir(path)
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithStaticPermissions(durable.Secret))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }() // it only removes a copy that was never put in place
-	if _, err := file.Write(data); err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return durable.SyncDir(dir)
+	return durable.Replace(path, durable.Secret, data)
 }

@@ -1,5 +1,5 @@
 // Package durable creates files and directories that survive a power cut, and
-// never replaces one: a key that is written over is lost for good.
+// but for [Replace] never replaces one: a key that is written over is lost for good.
 package durable
 
 import (

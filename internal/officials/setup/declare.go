@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/durable"
@@ -51,7 +49,7 @@ func SignDocuments(m *federation.Manifest, keys []sig.PrivateKey, file string, d
 	if file == "" {
 		return nil
 	}
-	return renameio.WriteFile(file, bytes.Join(texts, []byte("\n")), durable.Public)
+	return durable.Replace(file, durable.Public, bytes.Join(texts, []byte("\n")))
 }
 
 func takeSignatures(m *federation.Manifest, documents []*record.Document, file string) error {

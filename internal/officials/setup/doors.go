@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/sig"
@@ -47,8 +45,8 @@ func AddDoors(dir string, addresses []string) (files OfficeFiles, err error) {
 	if files.Entry, err = entryIn(dir); err != nil {
 		return files, err
 	}
-	if err := renameio.WriteFile(files.Entry, entry, durable.Public); err != nil {
+	if err := durable.Replace(files.Entry, durable.Public, entry); err != nil {
 		return files, fmt.Errorf("replacing the entry: %w", err)
 	}
-	return files, durable.SyncDir(dir)
+	return files, nil
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
@@ -194,10 +193,7 @@ func noteServed(beside string, m *federation.Manifest, rolls namedRolls) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(path, l.encode(), durable.Public, renameio.WithTempDir(dir)); err != nil {
-		return err
-	}
-	return durable.SyncDir(dir)
+	return durable.Replace(path, durable.Public, l.encode())
 }
 
 func (l ledger) encode() []byte {
