@@ -10,9 +10,9 @@ import (
 // StatusVersion is the version of the JSON form of [Status].
 const StatusVersion = 1
 
-// MaxStatusSize bounds the JSON of an office's status, in which each referendum may list every child.
+// MaxStatusSize bounds the JSON of an office's status, in which each referendum may list every child twice.
 func MaxStatusSize(o *federation.Office) int {
-	return 1<<20 + len(o.Referenda)*len(o.Children)*(federation.MaxIDBytes+len(`"",`))
+	return 1<<20 + len(o.Referenda)*len(o.Children)*(2*federation.MaxIDBytes+len(`"","":"2006-01-02T15:04:05+07:00",`))
 }
 
 // Status is one replica's own account of its health. It is unsigned and only
@@ -100,6 +100,8 @@ type ReferendumStatus struct {
 	// Closes is the closing time in force at a municipal office. It is later than
 	// the manifest's if voting was extended there. An office above has one only if it was extended as a whole.
 	Closes time.Time `json:"closes,omitzero"`
+	// Extended has, by the id of a child, the latest closing time at or beneath it, if that is an extension.
+	Extended map[string]time.Time `json:"extended,omitempty"`
 	// Pool is set at a municipal office of a vote with lodging.
 	Pool *PoolStatus `json:"pool,omitempty"`
 }

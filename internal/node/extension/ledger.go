@@ -42,6 +42,7 @@ type Ledger struct {
 	// The applied state.
 	known  map[subject]hours
 	latest map[int]record.Notice // of this office and those beneath it, by referendum
+	whole  map[int]time.Time     // the latest closing time of an order for all of this office, by referendum
 
 	offered map[subject]time.Time // the latest that has been on its way into the log
 	backlog holder.Backlog[subject]
@@ -61,7 +62,7 @@ type hours struct {
 // New returns the state before the first entry.
 func New(c Config) *Ledger {
 	return &Ledger{
-		Config: c, known: map[subject]hours{}, latest: map[int]record.Notice{}, offered: map[subject]time.Time{},
+		Config: c, known: map[subject]hours{}, latest: map[int]record.Notice{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
 		backlog: holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}, told: map[int]map[federation.ReplicaID]bool{},
 	}
 }
@@ -75,6 +76,18 @@ func (l *Ledger) Closes(office, referendum int) time.Time {
 
 // Latest returns the order that keeps this office, or one beneath it, open longest. It may be nil.
 func (l *Ledger) Latest(referendum int) *record.Order { return l.latest[referendum].Order }
+
+// Beneath returns until when this office was extended as a whole, if it was, and by id
+// the latest closing time of each child at or beneath which there is an extension.
+func (l *Ledger) Beneath(referendum int) (whole time.Time, children map[string]time.Time) {
+	children = map[string]time.Time{}
+	for _, child := range l.Manifest.Offices[l.Self.Office].Children {
+		if h, extended := l.known[subject{child, referendum}]; extended && h.late == "" {
+			children[l.Manifest.Offices[child].ID] = h.closes
+		}
+	}
+	return l.whole[referendum], children
+}
 
 // Of is like Latest for this office, a child, or one whose keys it holds.
 func (l *Ledger) Of(office, referendum int) *record.Order {
@@ -173,6 +186,9 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 // Extended takes a notice of this office or one beneath it, at its place in the log.
 func (l *Ledger) Extended(n record.Notice) {
 	e := n.Order.Extend
+	if l.Manifest.Covers(n.Order.Office, l.Self.Office) && e.Closes.After(l.whole[e.Referendum]) {
+		l.whole[e.Referendum] = e.Closes
+	}
 	if last := l.Latest(e.Referendum); last == nil || e.Closes.After(last.Extend.Closes) {
 		l.latest[e.Referendum], l.told[e.Referendum] = n, map[federation.ReplicaID]bool{}
 		l.tell()

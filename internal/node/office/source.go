@@ -47,9 +47,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		}
 	} else {
 		status.WaitsFor = n.parent.WaitsFor(referendum)
-		if order := n.extensions.Latest(referendum); order != nil && n.manifest.Covers(order.Office, n.id.Office) {
-			status.Closes = order.Extend.Closes
-		}
+		status.Closes, status.Extended = n.extensions.Beneath(referendum)
 	}
 	switch _, err := n.Seal(referendum); {
 	case err == nil:
