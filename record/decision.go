@@ -55,6 +55,18 @@ func (d Decision) Share() (float64, bool) {
 	return float64(d.For) / float64(d.For+d.Against), true
 }
 
+// AwaitsPaper is stated in place of a ground while paper ballots could change the outcome.
+const AwaitsPaper = "awaits_paper"
+
+// Stated returns what may be published. Paper ballots will be counted, unlike the others that a total
+// leaves out. So if they could turn it around, there is no outcome yet, and passed is nil.
+func (d Decision) Stated() (passed *bool, ground string) {
+	if d.PaperCouldChange {
+		return nil, AwaitsPaper
+	}
+	return &d.Passed, d.Ground.String()
+}
+
 // Decide applies the referendum's rule to a checked seal. No count exceeds the
 // electorate, which is below 2⁴⁰, so nothing here overflows.
 func Decide(m *federation.Manifest, s *Seal) Decision {

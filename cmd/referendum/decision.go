@@ -17,7 +17,9 @@ func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal) {
 		return
 	}
 	verdict := "CARRIED"
-	if !d.Passed {
+	if d.PaperCouldChange {
+		verdict = "UNDECIDED until the paper ballots are counted"
+	} else if !d.Passed {
 		verdict = fmt.Sprintf("NOT CARRIED (%s)", strings.ReplaceAll(d.Ground.String(), "_", " "))
 	}
 	fmt.Fprintf(w, "  Decision: %q is %s. It needs %v.\n", q.Options[q.Rule.Proposal], verdict, q.Rule)
@@ -56,8 +58,9 @@ func decisionsJSON(m *federation.Manifest, report *audit.Report) map[string]any 
 	decisions := map[string]any{}
 	for _, seal := range report.Proven() {
 		if d := record.Decide(m, seal.Seal); d.Binding {
+			carried, ground := d.Stated()
 			decisions[m.Referenda[seal.Referendum].ID] = map[string]any{
-				"carried": d.Passed, "ground": d.Ground.String(), "could_change": d.CouldChange,
+				"carried": carried, "ground": ground, "could_change": d.CouldChange,
 				"for": d.For, "against": d.Against, "for_needed": d.ForNeeded, "quorum_ballots": d.QuorumBallots,
 				"areas_won": d.Won, "areas_needed": d.AreasNeeded, "areas": d.Areas,
 			}

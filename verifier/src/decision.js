@@ -4,7 +4,7 @@ import { within } from "./manifest.js";
 
 /** @typedef {import("./rule.js").Rule} Rule */
 /** @typedef {import("./seal.js").Seal} Seal */
-/** @typedef {"pro" | "against"} Side */
+/** @typedef {{ side: "pro" | "against", onlyPaper: boolean }} Supposed That side gets the voters whom the total leaves out, or those on paper. */
 
 /**
  * @param {import("./rule.js").Share} share
@@ -21,18 +21,21 @@ function needs({ n, d, exceed }, whole) {
  */
 export function decide(rule, seal) {
   const decision = apply(rule, seal);
-  return { ...decision, could_change: apply(rule, seal, decision.carried ? "against" : "pro").carried !== decision.carried };
+  const side = decision.carried ? "against" : "pro";
+  const [byAll, byPaper] = [false, true].map((onlyPaper) => apply(rule, seal, { side, onlyPaper }).carried !== decision.carried);
+  const stated = byPaper ? { ...decision, carried: null, ground: "awaits_paper" } : decision;
+  return { ...stated, could_change: byAll };
 }
 
 /**
  * @param {Rule} rule
  * @param {Seal} seal
- * @param {Side} [side] It gets the voters whom the total leaves out.
+ * @param {Supposed} [supposed]
  */
-function apply(rule, seal, side) {
-  const { pro, against, blanks } = votesIn(rule, seal, seal.office, side);
+function apply(rule, seal, supposed) {
+  const { pro, against, blanks } = votesIn(rule, seal, seal.office, supposed);
   const won = rule.areas.filter(({ office }) => {
-    const votes = votesIn(rule, seal, office, side);
+    const votes = votesIn(rule, seal, office, supposed);
     return votes.pro > votes.against;
   });
   const [areas, areasWon] = [rule.areas, won].map((list) => sum(list.map(({ weight }) => weight)));
@@ -55,14 +58,15 @@ function apply(rule, seal, side) {
  * @param {Rule} rule
  * @param {Seal} seal
  * @param {import("./manifest.js").Office} office The district, or one of its areas.
- * @param {Side} [side]
+ * @param {Supposed} [supposed]
  */
-function votesIn(rule, seal, office, side) {
+function votesIn(rule, seal, office, supposed) {
   const total = office === seal.office ? seal : seal.quoted.get(office)?.total;
   const counts = total?.counts ?? [];
   const [pro, blanks] = [counts[rule.proposal] ?? 0, sum(counts.filter((_, option) => rule.blanks.includes(option)))];
   const votes = { pro, against: sum(counts) - pro - blanks, blanks };
   const missing = sum(seal.gaps.filter((gap) => within(gap, office)).map((gap) => gap.electorate));
-  if (side) votes[side] += total ? missing + total.notServed + total.uncounted + total.paper : office.electorate;
+  if (supposed?.onlyPaper) votes[supposed.side] += total?.paper ?? 0;
+  else if (supposed) votes[supposed.side] += total ? missing + total.notServed + total.uncounted + total.paper : office.electorate;
   return votes;
 }

@@ -72,7 +72,7 @@ function resultText(m, { referendum, seal, decision }) {
     seal.uncounted > 0 ? row(seal.uncounted, "may have been waiting at an office that could not count them") : "",
     seal.paper > 0 ? row(seal.paper, "vote on paper") : "",
     seal.gaps.length > 0 ? row(sum(seal.gaps.map((gap) => gap.electorate)), "voters are in offices recorded as failed") : "",
-    decision.carried ? "  The proposal is carried.\n" : `  The proposal is rejected: ${decision.ground}.\n`,
+    `  The proposal is ${outcomeText(decision)}.\n`,
     decision.could_change ? "  The voters whom the total leaves out could have changed that.\n" : "",
   ].join("");
 }
@@ -81,4 +81,10 @@ function resultText(m, { referendum, seal, decision }) {
 function findingText({ kind, office, referendum, entry, text }) {
   const where = Object.entries({ office, referendum, entry }).filter(([, value]) => value !== undefined);
   return `${kind}: ${where.map((pair) => pair.join(" ")).join(", ")}: ${text}`;
+}
+
+/** @param {{ carried: boolean | null, ground: string }} decision */
+function outcomeText({ carried, ground }) {
+  if (carried === null) return "undecided until the paper ballots are counted";
+  return carried ? "carried" : `rejected: ${ground}`;
 }
