@@ -10,6 +10,9 @@ import (
 // What the officials can do about each problem. docs/officials.md has the steps.
 const (
 	startReplica = "Start each silent replica, or mend its network. If its machine is lost, replace it with “referendum init --replace”."
+	startOffice  = "Start its replicas, or mend its network or its power. Keep their disks as they are: they hold its saved ballots."
+	deliverSeal  = "It has sealed, but the office above is not known to have the seal. The total waits until it is back."
+	awaitBatch   = "No run is under way. A batch starts only with some more voters than the floor, since a few may drop out."
 	startDoor    = "Start each added door that is silent, or mend its network. Until then its voters go to the others, which must bear that load."
 	freezeAnew   = "Nobody can vote under this manifest. Let it close with the ballots that it has, or set the vote up again. An earlier release cannot open these disks any more."
 	reachParent  = "It has sealed, and the office above does not have the seal. See that their replicas can reach each other."
@@ -18,6 +21,8 @@ const (
 	reachHolders = "Nobody can vote there until one of the offices that hold its keys has answered. “referendum check” names them."
 	saveStranded = "Ask more residents to vote before last call, or give them longer with “referendum extend”. " +
 		"If too few are left on the roll, those in line can still vote on paper, after “referendum cancel”."
+	fillPool = "Held ballots count only once there are a floor of them. Ask more residents to vote online, or give them longer with “referendum extend”. " +
+		"A voter whose ballot is held can still vote on paper, after “referendum cancel”."
 	useManifest  = "Give the monitor the manifest of the vote that is running, or start the replica from this vote's directory."
 	setClock     = "Set the clock of that machine, or of this one, from a time server."
 	openToRelays = "See that the office can reach its relays, which are replicas of other offices, and that those are running."
@@ -79,8 +84,10 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 	case inAll(func(p part) bool { return s.ends[p].failed }):
 		o.advice = nil
 	case o.Health != Down || slices.Contains(o.advice, useManifest):
-	case inAll(s.settled):
+	case inAll(s.delivered):
 		o.advice = []string{keepForChecks}
+	case inAll(s.settled):
+		o.advise(deliverSeal)
 	case slices.ContainsFunc(listed.Referenda, awaited):
 		o.advise(waitOrFail)
 	}

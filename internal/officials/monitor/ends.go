@@ -133,8 +133,17 @@ func (s *Snapshot) leftOut(p part, top int) bool {
 	return false
 }
 
-// settled reports whether no total waits for a part any more, because it or an
-// office above it has ended.
+// delivered reports whether no total waits for a part any more. Its own word that it has sealed
+// is not enough, since it may have fallen silent before its parent had the seal.
+func (s *Snapshot) delivered(p part) bool {
+	e, ended := s.ends[p]
+	if p.office == s.Manifest.Referenda[p.referendum].District {
+		return ended
+	}
+	return e.recorded || e.failed || s.settled(part{p.referendum, s.Manifest.Offices[p.office].Parent})
+}
+
+// settled reports whether a part, or an office above it, has ended.
 func (s *Snapshot) settled(p part) bool {
 	for ; p.office >= 0; p.office = s.Manifest.Offices[p.office].Parent {
 		if _, ended := s.ends[p]; ended {

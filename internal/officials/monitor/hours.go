@@ -38,11 +38,25 @@ func (o *Office) hearHours(m *federation.Manifest, before *Office) {
 	}
 }
 
+// hearParent adds what its parent has logged of the extensions of a municipal office, which may be silent itself.
+func (s *Snapshot) hearParent(o *Office) {
+	for referendum, h := range o.Hours {
+		said := s.offices[s.Manifest.Offices[o.Index].Parent].Says(s.Manifest.Referenda[referendum].ID)
+		if said != nil && said.Extended[o.ID].After(h.Closes) {
+			h.Closes = said.Extended[o.ID]
+			o.Hours[referendum] = h
+		}
+	}
+}
+
 // stranded returns how many voters are in a line that will not reach the floor
 // by a last call, and that last call. It takes voters to go on coming as they have
 // since the first in line came. A wait shorter than the patience says too little.
 func (o *Office) stranded(m *federation.Manifest, now time.Time) (voters uint64, lastCall time.Time) {
 	listed, floor := &m.Offices[o.Index], uint64(m.Mixing.Floor)
+	if m.Mixing.Lodging {
+		return 0, lastCall // those in line will lodge
+	}
 	if o.Queue == 0 || o.Queue >= floor || o.OldestWait < max(m.Mixing.Patience, time.Second) {
 		return 0, lastCall
 	}

@@ -189,10 +189,10 @@ func TestItSaysWhetherVotingGoesOnAndWhatToDo(t *testing.T) {
 		silent, noRelay string // the starts of replicas' names
 		want            []string
 	}{
-		{2 * time.Hour, "O-1", "-", []string{"Voting has not opened yet", "ready for it: 2 of 3", "O-1: Start each silent replica"}},
+		{2 * time.Hour, "O-1", "-", []string{"Voting has not opened yet", "ready for it: 2 of 3", "O-1: Start its replicas"}},
 		{time.Minute, "-", "-", []string{"Voting goes on.", "The next close is on", "Nothing needs to be done"}},
 		{time.Minute, "O-1/2", "-", []string{"Voting goes on.", "O-1: Start each silent replica"}},
-		{time.Minute, "TOP", "-", []string{"Voting goes on.", "TOP: Start each silent replica"}},
+		{time.Minute, "TOP", "-", []string{"offices that it needs are down", "TOP: Start its replicas"}},
 		{time.Minute, "O-1", "-", []string{"Voting has stopped at 1 of 3", "100 eligible voters cannot vote", "!declare-failed"}},
 		{time.Minute, "-", "O-", []string{"Voting has stopped.", "O-0, O-1, O-2: See that the office can reach its relays"}},
 		{time.Minute, "", "-", []string{"No replica answers.", "Check its own network"}},

@@ -60,7 +60,7 @@ type Sums struct {
 	Ready    uint64 `json:"ready"`
 
 	Queue      uint64        `json:"queue"`           // voters waiting for a batch
-	Stranded   uint64        `json:"about_to_strand"` // those of them whose line is too short for last call
+	Stranded   uint64        `json:"about_to_strand"` // held ballots, or voters in line, that are too few for the floor
 	OldestWait time.Duration `json:"-"`
 
 	InFlight uint64 `json:"runs_in_flight"`
@@ -114,9 +114,13 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 			led, relayed, keyed = led || leads(answers, a.Leader), relayed || !a.cutOffFromRelays(), keyed || a.Keys == nil || a.Keys.Dealer != ""
 		}
 	}
+	// A replica can be replaced only by copying from a majority that still has the log.
+	if i := slices.Index(o.advice, startReplica); i >= 0 && o.Ready < uint64(listed.Majority()) {
+		o.advice[i] = startOffice
+	}
 	if listed.Municipal() {
 		o.hearHours(m, before)
-		problems = append(problems, o.judgeLine(m, now)...)
+		problems = slices.Concat(problems, o.judgeLine(m, before, now), o.judgePools(m, now))
 	}
 	if o.awaitedHolders() != nil {
 		problems = slices.Insert(problems, 0, "it waits for its holders")
@@ -153,7 +157,7 @@ func leads(answers []answer, leader int) bool {
 }
 
 // judgeLine returns what is wrong with a municipal office's line of voters.
-func (o *Office) judgeLine(m *federation.Manifest, now time.Time) (problems []string) {
+func (o *Office) judgeLine(m *federation.Manifest, before *Office, now time.Time) (problems []string) {
 	var lastCall time.Time
 	if o.Stranded, lastCall = o.stranded(m, now); o.Stranded > 0 {
 		o.advise(saveStranded)
@@ -163,10 +167,13 @@ func (o *Office) judgeLine(m *federation.Manifest, now time.Time) (problems []st
 	if !o.waitsTooLong(m.Mixing) {
 		return nil
 	}
-	if o.Queue < uint64(m.Mixing.Floor) {
+	switch {
+	case o.Queue < uint64(m.Mixing.Floor):
 		o.advise(inviteVoters)
-	} else {
+	case o.InFlight > 0 || before != nil && o.Void > before.Void:
 		o.advise(lookAtRuns)
+	default:
+		o.advise(awaitBatch)
 	}
 	return []string{fmt.Sprintf("a voter has waited %v in a queue of %d", o.OldestWait, o.Queue)}
 }

@@ -93,6 +93,7 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 	}
 	for _, o := range s.under(root) {
 		s.hearSeals(o)
+		s.hearParent(o)
 	}
 	for _, o := range s.under(root) {
 		s.adviseAfterClose(o)

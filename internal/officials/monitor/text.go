@@ -38,9 +38,9 @@ func (v *View) WriteText(out io.Writer) error {
 		fmt.Fprintf(w, "%s\t%s\t%d/%d\t%d\t%d\t%d\t%v\t%d\t%s\t%s\n",
 			c.ID, c.Name, c.Ready, c.Replicas, c.Warnings, c.Down, c.Queue, c.OldestWait, c.Void, turnout, phase)
 	}
-	fmt.Fprintln(w, "\nreferendum\tat\tphase\tturnout\tmunicipal offices sealed")
+	fmt.Fprintln(w, "\nreferendum\tat\tphase\tturnout\tmunicipal offices sealed\tlodgements")
 	for _, p := range v.Referenda {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s of %s\n", p.ID, p.Office.ID, p.Phase, p.Turnout(), n(p.Sealed), n(p.Municipal))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s of %s\t%v\n", p.ID, p.Office.ID, p.Phase, p.Turnout(), n(p.Sealed), n(p.Municipal), p.Pools)
 	}
 	return w.Flush()
 }

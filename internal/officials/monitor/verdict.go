@@ -20,7 +20,9 @@ type Verdict struct {
 type census struct {
 	open, pending crowd
 	usual         bool      // some office is open by the manifest's hours
-	lastClose     time.Time // of the open offices
+	extended      uint64    // open offices that close later than the manifest says
+	lastClose     time.Time // of those
+	downAbove     uint64    // offices with children that are down
 	unsure        uint64    // offices that are silent past their close, and may have been extended
 }
 
@@ -46,9 +48,10 @@ func (c *crowd) add(o *Office, electorate uint64, moments []time.Time) {
 func (s *Snapshot) census(all []*Office) (c census) {
 	for _, o := range all {
 		var closes, opens []time.Time
-		unsure := false
+		unsure, extended := false, false
 		for referendum, h := range o.Hours {
-			switch q := &s.Manifest.Referenda[referendum]; {
+			q, open := &s.Manifest.Referenda[referendum], len(closes)
+			switch {
 			case s.At.Before(q.Opens):
 				opens = append(opens, q.Opens)
 			case s.At.Before(q.Closes):
@@ -59,11 +62,19 @@ func (s *Snapshot) census(all []*Office) (c census) {
 			case !h.Heard:
 				unsure = true
 			}
+			if len(closes) > open && h.Closes.After(q.Closes) {
+				extended, c.lastClose = true, slices.MaxFunc([]time.Time{c.lastClose, h.Closes}, time.Time.Compare)
+			}
 		}
 		electorate := s.Manifest.Offices[o.Index].Electorate
 		c.open.add(o, electorate, closes)
 		c.pending.add(o, electorate, opens)
-		c.lastClose = slices.MaxFunc(append(closes, c.lastClose), time.Time.Compare)
+		if extended {
+			c.extended++
+		}
+		if o.Health == Down && !s.Manifest.Offices[o.Index].Municipal() {
+			c.downAbove++
+		}
 		if unsure {
 			c.unsure++
 		}
@@ -95,6 +106,9 @@ func (s *Snapshot) verdict(v *View) Verdict {
 	default:
 		verdict = s.afterClose(v)
 	}
+	if c.downAbove > 0 && c.open.offices+c.pending.offices > 0 {
+		verdict.warn("Offices above the towns that are down: %s. No total passes through them, and a town saves no ballot while too many of its witnesses are down", figure.Count(c.downAbove))
+	}
 	for _, p := range v.Referenda {
 		if p.stuck && (!verdict.Alarm || c.open.offices+c.pending.offices > 0) {
 			verdict.warn("The total of %s is held up", p.ID)
@@ -103,7 +117,9 @@ func (s *Snapshot) verdict(v *View) Verdict {
 	if c.unsure > 0 {
 		verdict.warn("%s cannot say whether voting was extended there", figure.CountOf(c.unsure, "municipal office"))
 	}
-	if v.Stranded > 0 {
+	if v.Stranded > 0 && s.Manifest.Mixing.Lodging {
+		verdict.warn("%s will not be counted unless more voters come", figure.CountOf(v.Stranded, "held ballot"))
+	} else if v.Stranded > 0 {
 		verdict.warn("%s in line will be stranded unless more come", figure.CountOf(v.Stranded, "voter"))
 	}
 	return verdict
@@ -125,27 +141,33 @@ func unheard(all []*Office) Verdict {
 }
 
 func (c *census) extension() figure.Sentence {
-	return figure.Sentence{Words: "It was extended at " + figure.CountOf(c.open.offices, "municipal office") + ". The last close is on", At: c.lastClose}
+	return figure.Sentence{Words: "It was extended at " + figure.CountOf(c.extended, "municipal office") + ". The last close is on", At: c.lastClose}
 }
 
 func (c *census) whileOpen() Verdict {
-	closes := figure.Sentence{Words: "The next close is on", At: c.open.next}
-	if !c.usual {
-		closes = c.extension()
+	var closes []figure.Sentence
+	if c.usual {
+		closes = append(closes, figure.Sentence{Words: "The next close is on", At: c.open.next})
 	}
+	if c.extended > 0 {
+		closes = append(closes, c.extension())
+	}
+	lines := func(first ...figure.Sentence) []figure.Sentence { return append(first, closes...) }
 	cannot := figure.Say("%s cannot vote just now", figure.CountOf(c.open.voters, "eligible voter"))
 	switch {
 	case c.open.down == c.open.offices:
-		return Verdict{Headline: "Voting has stopped", Lines: []figure.Sentence{cannot, closes}, Alarm: true}
+		return Verdict{Headline: "Voting has stopped", Lines: lines(cannot), Alarm: true}
 	case c.open.down > 0:
 		return Verdict{
 			Headline: "Voting has stopped at " + figure.Count(c.open.down) + " of " + figure.CountOf(c.open.offices, "municipal office"),
-			Lines:    []figure.Sentence{cannot, figure.Say("Voting goes on at the others"), closes}, Alarm: true,
+			Lines:    lines(cannot, figure.Say("Voting goes on at the others")), Alarm: true,
 		}
 	case !c.usual:
-		return Verdict{Headline: "Voting goes on only where it was extended", Lines: []figure.Sentence{closes}}
+		return Verdict{Headline: "Voting goes on only where it was extended", Lines: closes}
+	case c.downAbove > 0:
+		return Verdict{Headline: "Voting is open, but offices that it needs are down", Lines: closes}
 	}
-	return Verdict{Headline: "Voting goes on", Lines: []figure.Sentence{figure.Say("Every municipal office here takes votes"), closes}}
+	return Verdict{Headline: "Voting goes on", Lines: lines(figure.Say("Every municipal office here takes votes"))}
 }
 
 func (s *Snapshot) afterClose(v *View) Verdict {

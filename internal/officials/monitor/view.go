@@ -51,7 +51,8 @@ type Progress struct {
 	Phase              string  // at that office
 	Tokens, Electorate uint64
 	Municipal, Sealed  uint64
-	Unheard            uint64              // municipal offices that the figures lack
+	Unheard            uint64 // municipal offices that the figures lack
+	Pools              Pools
 	Waits              figure.List[Holdup] // after the close
 
 	referendum int
@@ -151,6 +152,7 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 			continue
 		}
 		p.Municipal++
+		p.Pools.add(o.Says(q.ID))
 		town, most := part{referendum, o.Index}, m.Offices[o.Index].Electorate
 		e, ended := s.ends[town]
 		if r := o.status.Referendum(q.ID); ended && !e.failed {
