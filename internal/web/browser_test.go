@@ -161,6 +161,7 @@ func TestTheResultsInABrowser(t *testing.T) {
 	p.do(chromedp.Navigate(s.url + "rail/TOP"))
 	p.shows("waiting", "Voting has closed", "The total waits for:\n\nDun-sur-Aire")
 	p.until(`window.link = document.querySelector("#offices a[href=O-5]"), link.focus(), link.scrollIntoView({block: "center"}), window.before = link.getBoundingClientRect().top, scrollY > 0`)
+	p.until(`delete Map.groupBy && delete Object.groupBy && delete AbortSignal.timeout`) // as in an older browser
 	s.set(resultsOf(valley(t, now.Add(-time.Minute), "")))
 	p.until(`document.body.innerText.includes("Passed")`)
 	p.until(`document.activeElement === link && Math.abs(link.getBoundingClientRect().top - before) < 1`)
@@ -194,7 +195,7 @@ func TestTheMonitorInABrowser(t *testing.T) {
 	n.StopOffice(n.Office("O-3"))
 	p.until(`document.body.innerText.includes("Voting has stopped at 1 of 8")`)
 	p.until(`document.activeElement === table && table.scrollLeft == 60 && scrollY > 0`)
-	p.shows("monitor-down", "Dun-sur-Aire: Start each silent replica")
+	p.shows("monitor-down", "Dun-sur-Aire: Start its replicas")
 
 	s.set(http.NotFoundHandler())
 	p.until(`document.body.innerText.includes("may be out of date")`)

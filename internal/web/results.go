@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// unsealedRefresh is how often, in seconds, a page without a count is updated.
+	// unsealedRefresh is how often, in seconds, a page is updated while anything on it can change.
 	unsealedRefresh = 10
 	maxFound        = 50
 )
@@ -43,7 +43,7 @@ func (s resultsSite) index(a reply) {
 
 func refreshFor(shown ...*results.Result) int {
 	for _, result := range shown {
-		if o := result.Office; o.State == results.NotSealed || o.State == results.Failed || o.ExtensionsUnknown || result.UnreadAbove != nil ||
+		if o := result.Office; o.State == results.NotSealed || o.State == results.Failed || o.ExtensionsUnknown || result.UnreadAbove != nil || result.Awaited ||
 			o.State == results.Unknown && o.Cause != results.NotArchived {
 			return unsealedRefresh
 		}

@@ -186,3 +186,12 @@ func TestServeEndsWithItsContext(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestATownsPageIsUpdatedUntilNoFailureAboveCanLeaveItOut(t *testing.T) {
+	site := resultsOf(start(t, federationtest.New(closingIn(-time.Minute, federationtest.Tree(100, 2, 2))), "", "O-0-1"))
+	for town, want := range map[string]bool{"O-0-0": true, "O-1-0": false} {
+		if got := strings.Contains(get(site, "/federal/"+town).Body.String(), "data-refresh"); got != want {
+			t.Errorf("%s is updated: %v", town, got)
+		}
+	}
+}

@@ -37,17 +37,23 @@ func Percent(part, whole uint64) string {
 	return fmt.Sprintf("%d.%d%%", tenths/10, tenths%10)
 }
 
-// PercentNear is Percent for a share that is measured against a threshold. A
-// share that only rounds to the threshold says on which side of it it lies.
-func PercentNear(part, whole uint64, thresholdPercent int) string {
-	share, threshold := Percent(part, whole), uint64(thresholdPercent)
-	switch {
-	case share != Percent(threshold, 100) || 100*part == threshold*whole:
-		return share
-	case 100*part < threshold*whole:
-		return "<" + share
+// A Threshold is a fraction against which a share is measured. The zero Threshold is none.
+type Threshold struct{ Part, Whole uint64 }
+
+// PercentNear is Percent for a share that is measured against thresholds. A
+// share that only rounds to one says on which side of it it lies.
+func PercentNear(part, whole uint64, thresholds ...Threshold) string {
+	share := Percent(part, whole)
+	for _, t := range thresholds {
+		switch {
+		case share != Percent(t.Part, t.Whole):
+		case part*t.Whole < t.Part*whole:
+			return "<" + share
+		case part*t.Whole > t.Part*whole:
+			return ">" + share
+		}
 	}
-	return ">" + share
+	return share
 }
 
 // Moment spells a time in the zone that it carries, with seconds only if it has any.

@@ -14,7 +14,7 @@ func TestPercentIsNeverFalselyNoneOrAll(t *testing.T) {
 
 func TestAShareIsNeverRoundedOntoItsThreshold(t *testing.T) {
 	for want, part := range map[string]uint64{"49.9%": 49_940, "<50.0%": 49_999, "50.0%": 50_000, ">50.0%": 50_001} {
-		if got := PercentNear(part, 100_000, 50); got != want {
+		if got := PercentNear(part, 100_000, Threshold{1, 2}); got != want {
 			t.Errorf("%d of 100,000 is %s, want %s", part, got, want)
 		}
 	}

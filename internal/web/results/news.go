@@ -1,11 +1,11 @@
 package results
 
 import (
+	"slices"
 	"time"
 
 	"referendum/federation"
 	"referendum/internal/base/figure"
-	"referendum/record"
 )
 
 // A Voting says where a referendum stands at an office, by the clock.
@@ -74,30 +74,40 @@ func (r *Result) timetable() *News {
 	if !o.ExtendedUntil.IsZero() {
 		closes, extended = o.ExtendedUntil, ".extended"
 	}
-	willClose := say("time.closes"+extended, closes)
+	last, sure := r.lastClose(closes)
+	willClose := []figure.Sentence{say("time.closes"+extended, closes)}
+	if last.After(closes) {
+		willClose = append(willClose, say("time.extended", last))
+	}
 	switch {
 	case r.Voting == NotOpen:
-		return r.newNews("news.notOpen", say("time.opens", r.Referendum.Opens), willClose)
+		return r.newNews("news.notOpen", slices.Insert(willClose, 0, say("time.opens", r.Referendum.Opens))...)
 	case r.Voting == Open && o.municipal && o.Cause == NoReply:
-		return r.newNews("news.unreachable", willClose)
+		return r.newNews("news.unreachable", willClose...)
 	case r.Voting == Open:
-		return r.newNews(either(o.Stopped, "news.stopped", "news.open"), willClose, say("news.noCount", time.Time{}))
-	}
-	last, sure := closes, o.hoursKnown || !o.municipal && o.State == NotSealed
-	for _, a := range r.WaitsFor {
-		if sure = sure && a.hoursKnown; a.ExtendedUntil.After(last) {
-			last = a.ExtendedUntil
-		}
-	}
-	if r.at.Before(last) {
-		return r.newNews("news.extended", say("time.due", closes), say("time.extended", last))
+		return r.newNews(either(o.Stopped, "news.stopped", "news.open"), append(willClose, say("news.noCount", time.Time{}))...)
+	case r.at.Before(last):
+		return r.newNews("news.extended", say("time.due", closes), say(either(sure, "time.extended", "time.extended.atLeast"), last))
 	}
 	news := r.newNews("news.closed", say("time.closed"+extended, closes))
-	if !sure && r.at.Before(r.Referendum.Closes.Add(record.MaxExtension)) {
+	if !sure && r.mayBeOpen() {
 		news = r.newNews("news.unsure", say("time.due", closes), say("news.unsure.why", time.Time{}))
 	}
 	if stop := last.Add(r.m.Mixing.Overtime); o.State == NotSealed && o.Holders == nil && r.at.Before(stop) {
 		news.Lines = append(news.Lines, say("time.overtime", stop))
 	}
 	return news
+}
+
+// lastClose returns the latest closing time that is known at or beneath the office,
+// and whether all that have not ended have said theirs.
+func (r *Result) lastClose(own time.Time) (last time.Time, sure bool) {
+	o, q := &r.Office, &r.Referendum
+	last = q.later(own, o.ExtendedBeneath)
+	sure = o.hoursKnown || !o.municipal && o.State == NotSealed
+	for _, a := range r.WaitsFor {
+		last = q.later(q.later(last, a.ExtendedUntil), a.ExtendedBeneath)
+		sure = sure && a.hoursKnown
+	}
+	return last, sure
 }

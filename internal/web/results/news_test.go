@@ -119,3 +119,34 @@ func TestATownShowsItsExtensionBeforeTheFirstClosingTime(t *testing.T) {
 	wantWords(t, read(t, n, "O-0-1", results.Alone), "Voting is open", "It was extended here, and closes on")
 	wantWords(t, read(t, n, "O-1-1", results.Alone), "Voting is open", "!extended")
 }
+
+// say has an office tell how the referendum stands there.
+func say(n *publictest.Network, id string, status api.ReferendumStatus) {
+	office := n.Offices[n.Office(id)]
+	status.ID = "rail"
+	office.Change(func() { office.Standing = []api.ReferendumStatus{status} })
+}
+
+func TestThePagesAboveATownShowItsExtension(t *testing.T) {
+	n, all, town := closingIn(t, time.Minute), time.Now().Add(time.Hour), time.Now().Add(3*time.Hour)
+	say(n, "TOP", api.ReferendumStatus{Closes: all, Extended: map[string]time.Time{"O-0": town, "O-1": all}})
+	say(n, "O-0", api.ReferendumStatus{Closes: all, Extended: map[string]time.Time{"O-0-1": town}})
+	r := read(t, n, "TOP", results.Descendants)
+	if lines := r.News.Lines; !lines[0].At.Equal(all) || !lines[1].At.Equal(town) {
+		t.Errorf("the top's page says %v", lines)
+	}
+	if row := r.Beneath[2]; row.ID != "O-0-1" || !row.ExtendedUntil.Equal(town) {
+		t.Errorf("its row is %+v", row)
+	}
+}
+
+func TestASilentTownsExtensionIsKnownFromItsParent(t *testing.T) {
+	n, sooner, later := closingIn(t, -time.Minute), time.Now().Add(time.Hour), time.Now().Add(3*time.Hour)
+	say(n, "O-1-1", api.ReferendumStatus{Closes: sooner})
+	n.StopOffice(n.Office("O-0-1"))
+	wantWords(t, read(t, n, "TOP", results.Alone), "at least until")
+	say(n, "O-0", api.ReferendumStatus{Extended: map[string]time.Time{"O-0-1": later}})
+	if lines := read(t, n, "TOP", results.Alone).News.Lines; !lines[1].At.Equal(later) {
+		t.Errorf("the top's page says %v", lines)
+	}
+}

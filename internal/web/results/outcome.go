@@ -12,7 +12,7 @@ import (
 // An Outcome is what the rule makes of a count; see record.Decision.
 type Outcome struct {
 	Binding bool   `json:"binding"`
-	Passed  bool   `json:"passed"`
+	Passed  *bool  `json:"passed"` // nil while paper ballots could change it
 	Ground  string `json:"ground"` // see record.Ground
 	// Share is the proposal's part of the ballots for and against, or nil if there are none.
 	Share         *float64 `json:"share"`
@@ -35,12 +35,13 @@ func (o *Outcome) QuorumMissed() bool { return o.Ground == record.QuorumMissed.S
 
 func (r *Result) outcome() *Outcome {
 	d := record.Decide(r.m, r.Seal.Seal)
+	passed, ground := d.Stated()
 	o := &Outcome{
-		Binding: d.Binding, Passed: d.Passed, Ground: d.Ground.String(), QuorumBallots: d.QuorumBallots,
+		Binding: d.Binding && passed != nil, Passed: passed, Ground: ground, QuorumBallots: d.QuorumBallots,
 		CouldChange: d.CouldChange, GapsCouldChange: d.GapsCouldChange, NotServedCouldChange: d.NotServedCouldChange,
 		PaperCouldChange: d.PaperCouldChange,
 		// Below the district, only a simple majority is reported.
-		Headline: r.l.Say(either(d.Binding, "ground.", "local.") + d.Ground.String()), Detail: r.detail(d), Caveat: r.caveat(d),
+		Headline: r.l.Say(either(d.Binding, "ground.", "local.") + ground), Detail: r.detail(d), Caveat: r.caveat(d),
 	}
 	if share, found := d.Share(); found {
 		o.Share = &share
@@ -52,12 +53,15 @@ func (r *Result) detail(d record.Decision) string {
 	l, rule, seal := r.l, r.question().Rule, r.Seal
 	split := l.Say("detail.split", "for", d.For, "option", r.Referendum.Options[rule.Proposal], "against", d.Against)
 	quorum := l.Say("detail.quorum", "count", d.QuorumBallots, "share", r.share(rule.Quorum), "ballots", seal.Ballots(),
-		"percent", l.Decimals(figure.PercentNear(seal.Ballots(), seal.Electorate, percentOf(rule.Quorum))))
-	if d.Ground == record.QuorumMissed {
+		"percent", l.Decimals(figure.PercentNear(seal.Ballots(), seal.Electorate, threshold(rule.Quorum))))
+	if d.Ground == record.QuorumMissed && !d.PaperCouldChange {
 		return quorum + " " + l.Say("detail.moot", "split", split)
 	}
 	if d.For+d.Against > 0 {
-		split = l.Say("detail.share", "split", split, "percent", l.Decimals(figure.PercentNear(d.For, d.For+d.Against, percentOf(rule.Majority))))
+		split = l.Say("detail.share", "split", split, "percent", l.Decimals(figure.PercentNear(d.For, d.For+d.Against, threshold(rule.Majority))))
+	}
+	if d.PaperCouldChange {
+		split = l.Say("detail.online", "split", split)
 	}
 	if !d.Binding {
 		return split + ". " + l.Say("detail.local", "name", r.m.Offices[r.question().District].FullName())
@@ -75,12 +79,8 @@ func (r *Result) detail(d record.Decision) string {
 	return strings.Join(sentences, " ")
 }
 
-// percentOf returns a share as a whole percentage, or 0 if it is not one.
-func percentOf(s federation.Share) int {
-	if s.Denominator == 0 || 100*s.Numerator%s.Denominator != 0 {
-		return 0
-	}
-	return 100 * s.Numerator / s.Denominator
+func threshold(s federation.Share) figure.Threshold {
+	return figure.Threshold{Part: uint64(s.Numerator), Whole: uint64(s.Denominator)}
 }
 
 func (r *Result) caveat(d record.Decision) string {
@@ -95,9 +95,6 @@ func (r *Result) caveat(d record.Decision) string {
 	return r.l.Say("caveat", "groups", strings.Join(groups, r.l.Say("caveat.and"))) + " " +
 		r.l.Say(could, "what", r.l.Say(either(d.Binding, "caveat.outcome", "caveat.majority")))
 }
-
-// half is the percentage that a proposal must exceed.
-const half = 50
 
 // A Share is one option's part of the ballots that decide: those for and against.
 type Share struct {
@@ -120,7 +117,7 @@ func (q *Referendum) Shares(c *Count) []Share {
 	for option, n := range c.Options {
 		s := Share{Option: option, Name: q.Options[option], Count: n, Blank: slices.Contains(q.Blank, option), Percent: "–", Before: before}
 		if !s.Blank && deciding > 0 {
-			s.Percent, s.Fraction = figure.PercentNear(n, deciding, half), float64(n)/float64(deciding)
+			s.Percent, s.Fraction = figure.PercentNear(n, deciding, q.majority, threshold(federation.MoreThanHalf)), float64(n)/float64(deciding)
 		}
 		shares[option], before = s, before+s.Fraction
 	}

@@ -49,12 +49,16 @@ func TestAnOutcomeIsToldAsItIs(t *testing.T) {
 		"only both groups matter": {0, 0, &record.Tally{Counts: []uint64{45, 0, 0}, NotServed: 5}, nil, "TOP", []string{
 			"40 eligible voters in offices recorded as failed, and 5 voters", "Together they could have", `"gaps_could_change": false`,
 		}},
-		"blanks decide nothing": {0, 0, cast(43, 37, 10), cast(0, 0, 0), "TOP", []string{"Passed.", "53.8% in favour", "!47.8%", `"share": 0.5375`}},
-		"a missed quorum":       {0, 50, cast(40, 10, 0), cast(0, 0, 0), "TOP", []string{"too few people voted", "quorum is 70 ballots", "35.7%", "!Rejected"}},
-		"no ballots":            {0, 0, cast(0, 0, 0), cast(0, 0, 0), "TOP", []string{"no ballots were cast", "! tie", `"share": null`}},
-		"no ballots here":       {0, 0, cast(1, 0, 0), cast(0, 0, 0), "M1", []string{"No ballots here", "! tie"}},
-		"a shared box":          {0, 0, cast(1, 1, 0), cast(0, 0, 0), "M0", []string{"A tie, here", "at Office M0 + Isle", ",Office M0 + Isle,", `"id": "ISLE"`}},
-		"an older vote":         {2, 0, cast(2, 1, 0), cast(0, 0, 0), "TOP", []string{`"not_served": null`, ",,,carried,", "!not served"}},
+		"paper could meet the quorum": {0, 50, &record.Tally{Counts: []uint64{20, 10, 0}, Paper: 60}, cast(0, 0, 0), "TOP", []string{
+			"No outcome until the paper", `"binding": false`, `"passed": null`, ",awaits_paper,", "!Not passed", "!makes no difference",
+		}},
+		"too little paper to matter": {0, 0, &record.Tally{Counts: []uint64{20, 10, 0}, Paper: 9}, cast(0, 0, 0), "TOP", []string{"Passed.", `"binding": true`}},
+		"blanks decide nothing":      {0, 0, cast(43, 37, 10), cast(0, 0, 0), "TOP", []string{"Passed.", "53.8% in favour", "!47.8%", `"share": 0.5375`}},
+		"a missed quorum":            {0, 50, cast(40, 10, 0), cast(0, 0, 0), "TOP", []string{"too few people voted", "quorum is 70 ballots", "35.7%", "!Rejected"}},
+		"no ballots":                 {0, 0, cast(0, 0, 0), cast(0, 0, 0), "TOP", []string{"no ballots were cast", "! tie", `"share": null`}},
+		"no ballots here":            {0, 0, cast(1, 0, 0), cast(0, 0, 0), "M1", []string{"No ballots here", "! tie"}},
+		"a shared box":               {0, 0, cast(1, 1, 0), cast(0, 0, 0), "M0", []string{"A tie, here", "at Office M0 + Isle", ",Office M0 + Isle,", `"id": "ISLE"`}},
+		"an older vote":              {2, 0, cast(2, 1, 0), cast(0, 0, 0), "TOP", []string{`"not_served": null`, ",,,carried,", "!not served"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			spec := federationtest.Flat(100, 40)
@@ -90,4 +94,31 @@ func TestTheRuleIsWordedAsTheOrganiserSawIt(t *testing.T) {
 		n := publictest.Start(t, federationtest.New(spec))
 		wantWords(t, read(t, n, "TOP", results.Alone), "passes with "+n.Manifest.Referenda[0].Rule.String()+".")
 	}
+}
+
+func TestAShareThatMissesItsThresholdIsNotShownAsIt(t *testing.T) {
+	spec := federationtest.Flat(360, 40)
+	rule := federation.Rule{Majority: federation.AtLeastPercent(55), Quorum: federation.Share{Numerator: 1, Denominator: 3}, Blank: []int{2}}
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Rule: rule}}
+	n := publictest.Start(t, federationtest.New(spec))
+	n.RollUp(0, func(office int) record.Filling {
+		if office == n.Manifest.Top {
+			return record.Filling{}
+		}
+		return recordtest.Sealed(n.Federation, 0, office, [][]uint64{{61, 50, 22}, {0, 0, 0}}[office]...)
+	})
+	wantWords(t, read(t, n, "TOP", results.Alone), "<33.3%", "<55.0%", "! 33.3%", "! 55.0%")
+}
+
+func TestResultsGiveTheShareThatShuffledJointly(t *testing.T) {
+	spec := federationtest.Flat(100, 100)
+	spec.Lodging = true
+	n := publictest.Start(t, federationtest.New(spec))
+	n.RollUp(0, func(office int) record.Filling {
+		if office == n.Manifest.Top {
+			return record.Filling{}
+		}
+		return recordtest.SealedTally(n.Federation, 0, office, record.Tally{Counts: []uint64{50, 30, 0}, Lodged: 30})
+	})
+	wantWords(t, read(t, n, "TOP", results.Alone), "shuffled 62.5% of the ballots jointly", `"lodged": 60`, `"shuffled_jointly": 100`)
 }

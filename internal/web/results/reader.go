@@ -83,6 +83,9 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		return nil, fmt.Errorf("%s %w %s", r.m.Offices[office].ID, ErrNoPart, r.m.Referenda[referendum].ID)
 	}
 	result, here := newResult(r.m, referendum), key{referendum, office}
+	if office != r.m.Referenda[referendum].District && result.mayBeOpen() {
+		r.glances.start(key{office: r.m.Offices[office].Parent}) // so that a silent parent costs one wait
+	}
 	own, nearest := r.above(ctx, here, result)
 	seal, err := own.Seal, error(nil)
 	if seal == nil {
@@ -108,6 +111,9 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	if depth != Alone {
 		result.Beneath = r.beneath(ctx, branch{key: here, seal: seal, nearest: cmp.Or(seal, nearest), failure: result.Failure, depth: depth})
 	}
+	if !result.Office.ExtendedBeneath.IsZero() {
+		r.askParentsForHours(ctx, result, pointers(result.Beneath))
+	}
 	if result.Beneath != nil && !slices.ContainsFunc(result.Beneath, func(a Area) bool { return a.Count == nil && !a.declared }) {
 		result.Office.hoursKnown = true // even if it is silent, since all beneath it have ended
 	}
@@ -126,6 +132,7 @@ func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 		result.WaitsFor = r.waitsFor(ctx, here, result.Failure)
 	}
 	r.findDelays(ctx, here.referendum, result)
+	r.askParentsForHours(ctx, result, append(pointers(result.WaitsFor), o))
 	if result.at.Before(o.ExtendedUntil) {
 		result.Voting, result.WaitsFor = Open, nil
 	}
@@ -191,6 +198,8 @@ func (r *Reader) above(ctx context.Context, here key, result *Result) (own recor
 				result.Failure = new(r.failed(gap.Office, record.Filling{}))
 				return own, nearest
 			}
+		default:
+			result.Awaited = true
 		}
 		child = parent
 	}

@@ -56,6 +56,9 @@ type Result struct {
 	// News stands in for the count, and is nil if there is one.
 	News *News `json:"-"`
 
+	// Awaited says that an office above has yet to take this one into its total, or to record a failure that leaves it out.
+	Awaited bool `json:"-"`
+
 	m          *federation.Manifest
 	referendum int
 	at         time.Time // when it was read
@@ -74,7 +77,7 @@ type Referendum struct {
 	Opens        time.Time `json:"opens"`
 	Closes       time.Time `json:"closes"`
 
-	quorumPercent int
+	quorum, majority figure.Threshold
 }
 
 // A Wording is the question and its options in one language.
@@ -106,8 +109,10 @@ type Area struct {
 	// Reason is the officials' for the failure behind Failed or Excluded, or the error behind Unknown.
 	Reason string `json:"reason,omitempty"`
 	Cause  Cause  `json:"cause,omitempty"` // of Unknown
-	// ExtendedUntil is the later closing time of a municipal office, if it was asked and has one.
+	// ExtendedUntil is the later closing time of an office that was extended as a whole.
 	ExtendedUntil time.Time `json:"extended_until,omitzero"`
+	// ExtendedBeneath is the latest closing time of the offices beneath it, if any was extended.
+	ExtendedBeneath time.Time `json:"extended_beneath_until,omitzero"`
 	// Holders are those that a closed municipal office says it waits for, if any.
 	Holders []Holder `json:"waits_for_holders,omitempty"`
 	// Stopped says that a municipal office should be taking votes, and cannot.
@@ -150,13 +155,18 @@ type Count struct {
 	NotServed *uint64 `json:"not_served"` // voters who asked in time and got no token
 	Uncounted *uint64 `json:"uncounted"`  // the other non-voters of offices that could not count their line
 	Paper     *uint64 `json:"paper"`      // residents whose ballots are on paper
-	Seal      string  `json:"seal"`       // the seal's hash, in hex
+	// These three are nil in a vote without lodging. The first two add up to Ballots and NoAnswer.
+	Joint  *uint64 `json:"shuffled_jointly"` // ballots that their voters shuffled together
+	Lodged *uint64 `json:"lodged"`           // ballots that the office and a holder mixed
+	Spoilt *uint64 `json:"spoilt"`           // lodgements that held no valid ballot
+
+	Seal string `json:"seal"` // the seal's hash, in hex
 }
 
 // Turnout returns the ballots of an area with a Count as a share of its whole electorate.
 func (q *Referendum) Turnout(a Area) string {
-	if q.quorumPercent > 0 && a.ID == q.District {
-		return figure.PercentNear(a.Count.Ballots, a.Electorate, q.quorumPercent)
+	if a.ID == q.District {
+		return figure.PercentNear(a.Count.Ballots, a.Electorate, q.quorum)
 	}
 	return figure.Percent(a.Count.Ballots, a.Electorate)
 }
@@ -167,7 +177,7 @@ func newResult(m *federation.Manifest, referendum int) *Result {
 		Version: Version, Voting: Closed, Manifest: hex.EncodeToString(m.Hash[:]), m: m, referendum: referendum, at: time.Now(),
 		Referendum: Referendum{
 			ID: q.ID, District: m.Offices[q.District].ID, Opens: q.Opens, Closes: q.Closes,
-			Proposal: q.Rule.Proposal, Blank: q.Rule.Blank, quorumPercent: percentOf(q.Rule.Quorum),
+			Proposal: q.Rule.Proposal, Blank: q.Rule.Blank, quorum: threshold(q.Rule.Quorum), majority: threshold(q.Rule.Majority),
 		},
 	}
 }
@@ -199,6 +209,9 @@ func newCount(m *federation.Manifest, t record.Tally, missing uint64, seal [32]b
 	}
 	if m.Version >= closeVersion {
 		c.Uncounted, c.Paper = &t.Uncounted, &t.Paper
+	}
+	if m.Mixing.Lodging {
+		c.Joint, c.Lodged, c.Spoilt = new(t.Joint()), &t.Lodged, &t.Spoilt
 	}
 	return c
 }

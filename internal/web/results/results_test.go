@@ -68,7 +68,7 @@ func TestATotalShowsItsGapsAndWhetherTheyMatter(t *testing.T) {
 	r := read(t, start(t, "O-0-0", ""), "TOP", results.Descendants)
 	wantStates(t, r, "TOP sealed[90 60 0], O-0 sealed[30 20 0], O-0-0 failed, O-0-1 sealed[30 20 0], "+
 		"O-1 sealed[60 40 0], O-1-0 sealed[30 20 0], O-1-1 sealed[30 20 0]")
-	if !r.Outcome.Passed || !r.Outcome.CouldChange || !strings.Contains(r.Outcome.Caveat, "100 eligible voters") ||
+	if !*r.Outcome.Passed || !r.Outcome.CouldChange || !strings.Contains(r.Outcome.Caveat, "100 eligible voters") ||
 		len(r.Gaps) != 1 || r.Beneath[0].Count.Missing != 100 || r.Beneath[1].Reason != "=flooded" {
 		t.Errorf("%+v, with the gaps %v and beneath %+v", r.Outcome, r.Gaps, r.Beneath)
 	}

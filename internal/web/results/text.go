@@ -60,6 +60,9 @@ func (r *Result) writeOwn(w io.Writer) {
 	if c.Paper != nil {
 		fmt.Fprintf(w, "On paper: %s. Non-voters in offices that could not count their line: %s.\n", figure.Count(*c.Paper), figure.Count(*c.Uncounted))
 	}
+	if mixing := r.Mixing(); mixing != "" {
+		fmt.Fprintln(w, mixing)
+	}
 	for _, e := range r.Office.Extensions {
 		fmt.Fprintln(w, figure.Sentence{Words: r.l.Say("extension.until"), At: e.Closes}, r.l.Say("result.reason"), e.Reason)
 	}

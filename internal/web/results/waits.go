@@ -98,16 +98,17 @@ func (r *Reader) findDelays(ctx context.Context, referendum int, result *Result)
 }
 
 func (r *Reader) noteStanding(a *Area, o *monitor.Office, referendum int, result *Result) {
-	if !a.municipal { // which names a time only if it was extended as a whole
-		if said := o.Says(result.Referendum.ID); said != nil && said.Closes.After(result.Referendum.Closes) {
-			a.ExtendedUntil = said.Closes
+	if !a.municipal {
+		if said := o.Says(result.Referendum.ID); said != nil {
+			a.ExtendedUntil = result.Referendum.later(a.ExtendedUntil, said.Closes)
+			for _, closes := range said.Extended {
+				a.ExtendedBeneath = result.Referendum.later(a.ExtendedBeneath, closes)
+			}
 		}
 		return
 	}
 	hours := o.Hours[referendum]
-	if hours.Closes.After(result.Referendum.Closes) {
-		a.ExtendedUntil = hours.Closes
-	}
+	a.ExtendedUntil = result.Referendum.later(a.ExtendedUntil, hours.Closes)
 	a.hoursKnown = a.hoursKnown || hours.Heard || hours.Closed
 	// An office that says "not sealed" has answered, so a glance that heard nobody shows only a slow line.
 	a.Stopped = o.Health == monitor.Down && o.Heard() && a.State == NotSealed && result.at.Before(hours.Closes)

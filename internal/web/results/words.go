@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"referendum/federation"
+	"referendum/internal/base/figure"
 	"referendum/internal/base/must"
 	"referendum/internal/web/texts"
 )
@@ -138,4 +139,17 @@ func (r *Result) Figures() (figures []Figure) {
 	add("uncounted", c.Uncounted)
 	add("paper", c.Paper)
 	return figures
+}
+
+// Mixing says in which way the ballots were parted from their voters. It is empty if there is only one way, or no ballot.
+func (r *Result) Mixing() string {
+	c := r.Office.Count
+	if c.Joint == nil || *c.Joint+*c.Lodged == 0 {
+		return ""
+	}
+	words := r.l.Say("result.mixing", "percent", r.l.Decimals(figure.Percent(*c.Joint, *c.Joint+*c.Lodged)), "lodged", *c.Lodged)
+	if *c.Spoilt > 0 {
+		words += " " + r.l.Say("result.spoilt", "count", *c.Spoilt)
+	}
+	return words
 }

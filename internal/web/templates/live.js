@@ -45,7 +45,13 @@ function patch(old, fresh) {
   }
   for (const { name, value } of fresh.attributes) old.setAttribute(name, value);
 
-  const unused = Map.groupBy(old.childNodes, keyOf);
+  /** @type {Map<string, ChildNode[]>} */
+  const unused = new Map();
+  for (const child of old.childNodes) {
+    const alike = unused.get(keyOf(child)) ?? [];
+    alike.push(child);
+    unused.set(keyOf(child), alike);
+  }
   const children = [...fresh.childNodes].map((child) => {
     const kept = unused.get(keyOf(child))?.shift();
     if (kept) patch(kept, child);
@@ -81,7 +87,9 @@ function keepingPlace(main, change) {
 }
 
 async function fetchMain() {
-  const response = await fetch(location.href, { cache: "no-store", signal: AbortSignal.timeout(timeout) });
+  const limit = new AbortController();
+  setTimeout(() => limit.abort(), timeout);
+  const response = await fetch(location.href, { cache: "no-store", signal: limit.signal });
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
   if (!response.ok || !fresh) throw new Error(`the site answered ${response.status}`);
   return fresh;
@@ -91,11 +99,13 @@ async function fetchMain() {
 async function keepFresh(main, stale) {
   while (main.dataset.refresh) {
     await new Promise((wake) => setTimeout(wake, 1000 * Number(main.dataset.refresh)));
-    const fresh = await fetchMain().catch(() => null);
-    stale.hidden = fresh !== null;
-    if (fresh) {
+    try {
+      const fresh = await fetchMain();
       localise(fresh);
       keepingPlace(main, () => patch(main, fresh));
+      stale.hidden = true;
+    } catch {
+      stale.hidden = false; // whatever the cause, the reader must know that the page is old
     }
   }
 }
