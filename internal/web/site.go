@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/base/figure"
@@ -51,12 +52,12 @@ func newSite(m *federation.Manifest, searchable bool, languages map[string]texts
 		texts.OfferWordings(languages, m)
 	}
 	for _, tag := range slices.Sorted(maps.Keys(languages)) {
-		s.editions = append(s.editions, newEdition(texts.NewLanguage(languages, tag)))
+		s.editions = append(s.editions, newEdition(m, texts.NewLanguage(languages, tag)))
 	}
 	return s
 }
 
-func newEdition(l *texts.Language) edition {
+func newEdition(m *federation.Manifest, l *texts.Language) edition {
 	const colours = 6 // in style.css
 	return edition{l, template.Must(template.New("").Funcs(template.FuncMap{
 		"style":    func() template.CSS { return template.CSS(style) },
@@ -64,7 +65,7 @@ func newEdition(l *texts.Language) edition {
 		"say":      l.Say,
 		"count":    l.Count,
 		"decimals": l.Decimals,
-		"moment":   l.Moment,
+		"moment":   func(t time.Time) string { return l.Moment(m.Local(t)) },
 		"firstOf":  figure.FirstOf[results.Area],
 		"colour":   func(option int) string { return fmt.Sprint("c", option%colours) },
 		"length":   func(fraction float64) string { return fmt.Sprintf("%.2f%%", 100*fraction) },

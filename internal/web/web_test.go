@@ -17,6 +17,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/web"
 	"referendum/record"
@@ -192,6 +193,18 @@ func TestATownsPageIsUpdatedUntilNoFailureAboveCanLeaveItOut(t *testing.T) {
 	for town, want := range map[string]bool{"O-0-0": true, "O-1-0": false} {
 		if got := strings.Contains(get(site, "/federal/"+town).Body.String(), "data-refresh"); got != want {
 			t.Errorf("%s is updated: %v", town, got)
+		}
+	}
+}
+
+func TestTimesAndDatesAreThoseOfTheVotesZone(t *testing.T) {
+	spec, closes := federationtest.Tree(100, 2), time.Date(2031, 3, 29, 23, 30, 0, 0, time.UTC)
+	spec.Referenda = []federation.DraftReferendum{{ID: "federal", Opens: closes.Add(-time.Hour), Closes: closes}}
+	spec.Zone = must.Get(time.LoadLocation("Europe/Zurich"))
+	site := resultsOf(publictest.Start(t, federationtest.New(spec)))
+	for path, want := range map[string]string{"/": "30 March 2031, 00:30 CET", "/all.nist.json": "2031-03-30"} {
+		if body := get(site, path).Body.String(); !strings.Contains(body, want) {
+			t.Errorf("%s lacks %q:\n%s", path, want, body)
 		}
 	}
 }

@@ -49,7 +49,7 @@ func WriteNIST(w io.Writer, results ...*Result) error {
 		"GpUnit":             units(m),
 		"Election": []object{class("Election", object{
 			"Name": untranslated(m.Name), "Type": "other", "OtherType": "referendum", "ElectionScopeId": unitID(top.ID),
-			"StartDate": opens.UTC().Format(time.DateOnly), "EndDate": closes.UTC().Format(time.DateOnly), "Contest": contests,
+			"StartDate": m.Local(opens).Format(time.DateOnly), "EndDate": m.Local(closes).Format(time.DateOnly), "Contest": contests,
 		})},
 	}))
 }
