@@ -93,3 +93,11 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [measurement](measurement.md) | Measuring a vote | Current, with [honest-rehearsal](honest-rehearsal.md) |
 | [honest-rehearsal](honest-rehearsal.md) | A rehearsal that can fail | Current |
 | [baseline](baseline.md) | The commits that releases are timed against | Current |
+
+## Officials' answers, and CI
+
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [only-what-is-known](only-what-is-known.md) | Outcomes before paper, and closing times above a town | Current |
+| [fewer-guesses](fewer-guesses.md) | Names, titles, footers and addresses | Current |
+| [ci](ci.md) | Steps side by side, and every failure in one run | Current |

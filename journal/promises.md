@@ -83,3 +83,11 @@ A model compared the tests of 0.7.0 and 0.8.0, and ran the old forms on the new 
 | Every simulation | It excused a process that ended as outdated, on any machine that had ever had a twin or a wrong clock | No such end is excused |
 | `TestQueueDrainsWithDropoutsToTheEnd` | It allowed one voter without a receipt, where 0.7.0 allowed none with seed 1 | Seed 1 allows none. The other seeds are new in 0.8.0, and allow one who came back after last call |
 | `TestNoAnswerIsABallotThatAddsToNoTurnout` | Its roll grew from 200 to 1,000 | The roll is 200. The test tried a second answer with its first voter, whom so small an office holds in the line's reserve until last call. It now takes the first who has skipped the question and has a receipt |
+
+## Tests that expected a wrong answer, and were replaced in 0.9.0
+
+| Test | Expected | Expects |
+| --- | --- | --- |
+| `TestAListNamesOnlyThoseWhoAreMeant` | "Holm, CY" is taken for Cy | It is refused, since the poll book has no Holm |
+| `TestTheAuditSaysThatAWonVoteMissedItsAreas` | A rejection that three paper ballots could turn | The same with two. A new test has three, and no outcome |
+| `TestItSaysWhetherVotingGoesOnAndWhatToDo`, `TestTheMonitorInABrowser` | No alarm with the top office down, and advice to replace a whole office's replicas | An alarm, and advice to keep the disks |

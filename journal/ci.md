@@ -1,0 +1,14 @@
+# A CI that says all that is wrong, in one run
+
+Three of five runs had failed, each at its first failing step and up to half an hour in. No step is tried twice, since each of those failures showed a real fault.
+
+| Change | Reason |
+| --- | --- |
+| The page's client is checked first | One comment in any of 18 packages makes it stale |
+| A failing step stops no other, and the end lists each with its time | One run now shows every failure |
+| Four lanes of long tests, on cores of their own | They ran in turn, and most use fewer than eight cores |
+| Simulations lower their priority | `go test ./...` ran Chromium beside storms |
+
+Disjoint cores within `go test` were the other option for the last. Half of the machine would then idle whenever either kind had finished. A simulation loses nothing by waiting, so a priority protects the tests in real time at no cost.
+
+The client stays committed, since `go install` needs it.
