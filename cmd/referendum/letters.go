@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/officials/letters"
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
@@ -31,7 +32,7 @@ type lettersPrintCmd struct {
 	Roll     []string `placeholder:"FILE" sep:"none" help:"If the office shares a ballot box: each roll in the box."`
 	Template string   `placeholder:"FILE" help:"Your own template."`
 	Language string   `placeholder:"TAG" help:"The language of the questions, if the plan translates them."`
-	Zone     string   `default:"Local" placeholder:"NAME" help:"The time zone, such as Europe/Zurich (default: this machine's)."`
+	Zone     string   `placeholder:"NAME" help:"The time zone, such as Europe/Zurich (default: the plan's, or if it names none this machine's)."`
 	Out      string   `required:"" placeholder:"DIR" help:"A new directory for the letters."`
 }
 
@@ -52,11 +53,11 @@ func (c *lettersPrintCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	zone, err := time.LoadLocation(c.Zone)
+	local, err := c.localTime(m)
 	if err != nil {
 		return err
 	}
-	mailing, err := letters.NewMailing(m, office, own.Label().Office, c.Page, c.Language, zone)
+	mailing, err := letters.NewMailing(m, office, own.Label().Office, c.Page, c.Language, local)
 	if err != nil {
 		return err
 	}
@@ -76,4 +77,12 @@ func (c *lettersPrintCmd) Run(ctx context.Context) error {
 	fmt.Fprintf(stdout, "%s is secret: %d letters and %d spares, each with a code that the manifest holds.\n"+
 		"Print its files from a browser, and then delete it, %s and %s.\n", c.Out, len(voters), len(spares), residents.LettersName, residents.ReserveName)
 	return nil
+}
+
+func (c *lettersPrintCmd) localTime(m *federation.Manifest) (func(time.Time) time.Time, error) {
+	if c.Zone == "" {
+		return func(t time.Time) time.Time { return setup.LocalTime(m, t) }, nil
+	}
+	zone, err := time.LoadLocation(c.Zone)
+	return func(t time.Time) time.Time { return t.In(zone) }, err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
+	"referendum/internal/base/figure"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
@@ -62,7 +64,7 @@ func (c *manifestFreezeCmd) Run() error {
 		return err
 	}
 	printManifest(frozen.Manifest)
-	warn(setup.Warnings(frozen.Manifest, time.Now()))
+	warn(setup.Warnings(frozen.Manifest, time.Now(), frozen.OnlinePercent))
 	if c.Preview {
 		fmt.Fprintln(stdout, "\nThis is a preview. Nothing is frozen.")
 	}
@@ -81,7 +83,7 @@ func (c *manifestShowCmd) Run() error {
 		return err
 	}
 	printManifest(m)
-	warn(setup.Warnings(m, time.Now()))
+	warn(setup.Warnings(m, time.Now(), setup.UsualOnlinePercent))
 	if c.Entry == "" {
 		return nil
 	}
@@ -167,6 +169,7 @@ func printManifest(m *federation.Manifest) {
 	organiser, _ := m.Organiser.MarshalText() // never fails
 	fmt.Fprintf(stdout, "%s\nFingerprint: %s\nOrganiser:   %s\nVersion:     %d\n", m.Name, m.Fingerprint(), organiser, m.Version)
 	fmt.Fprintf(stdout, "Offices:     %d\nVoters:      %d\n", len(m.Offices), m.Offices[m.Top].Electorate)
+	fmt.Fprintf(stdout, "Time zone:   %s\n", cmp.Or(m.Zone.Name, "none in the plan, so these times are by this machine's"))
 	fmt.Fprintf(stdout, "Mixing:      batch %d, floor %d, largest %d, patience %v, last call %v, overtime %v\n",
 		m.Mixing.Batch, m.Mixing.Floor, m.Mixing.Largest, m.Mixing.Patience, m.Mixing.LastCall, m.Mixing.Overtime)
 	for _, office := range m.Offices {
@@ -183,7 +186,9 @@ func printManifest(m *federation.Manifest) {
 		district := &m.Offices[ref.District]
 		fmt.Fprintf(stdout, "\n%s: %s\n", ref.ID, strings.Join(ref.Wording().Paragraphs(), "\n  "))
 		fmt.Fprintf(stdout, "  district  %s (%s), %d voters\n", district.FullName(), district.ID, district.Electorate)
+		opens, closes := setup.LocalTime(m, ref.Opens), setup.LocalTime(m, ref.Closes)
 		fmt.Fprintf(stdout, "  open      from %s to %s\n", ref.Opens.Format(time.RFC3339), ref.Closes.Format(time.RFC3339))
+		fmt.Fprintf(stdout, "  that is   from %s to %s\n", figure.Moment(opens), figure.Moment(closes))
 		fmt.Fprintf(stdout, "  options   %s\n  needs     %v\n", describeOptions(ref.Options, ref.Rule), ref.Rule)
 		for _, area := range ref.Rule.Areas {
 			o := &m.Offices[area.Office]

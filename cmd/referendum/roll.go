@@ -193,7 +193,7 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	if summary.Reserve > 0 {
 		fmt.Fprintf(stdout, "%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), summary.Reserve)
 	}
-	if risk := setup.RollRisk(c.Office, voters, federation.DefaultMixing().Floor); risk != "" {
+	if risk := setup.NewOutlook(federation.DefaultMixing().Floor, setup.UsualOnlinePercent).Risk(c.Office, voters); risk != "" {
 		warn([]string{risk + ". Ask the organiser to count it with a neighbour; these letters stay good"})
 	}
 	return nil

@@ -36,10 +36,10 @@ func TestALetterHasAllThatAVoterNeeds(t *testing.T) {
 	voters, spares, err := Read(dir, roll, address)
 	must.Do(err)
 	m := federationtest.New(federationtest.Flat(2)).Manifest
-	if _, err := NewMailing(m, 0, "M0", "https://vote.example.org/", "de", time.UTC); err == nil {
+	if _, err := NewMailing(m, 0, "M0", "https://vote.example.org/", "de", time.Time.UTC); err == nil {
 		t.Error("the letters would be in another language than was asked for")
 	}
-	mailing, out := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.UTC)), filepath.Join(t.TempDir(), "letters")
+	mailing, out := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.Time.UTC)), filepath.Join(t.TempDir(), "letters")
 	for want, template := range map[string]string{
 		"must print":         "{{range .Letters}}{{.Code}}{{end}}",
 		`no column "county"`: `{{range .Letters}}{{.Column "county"}}{{.Code}}{{$.Fingerprint}}{{end}}`,

@@ -55,7 +55,8 @@ type Moment struct{ time.Time }
 func (m Moment) String() string { return figure.Moment(m.Time) }
 
 // NewMailing describes the vote at an office, or at a place that it counts, which has this folded id.
-func NewMailing(m *federation.Manifest, office int, id, page, language string, zone *time.Location) (Mailing, error) {
+// The function local puts a time into the readers' zone.
+func NewMailing(m *federation.Manifest, office int, id, page, language string, local func(time.Time) time.Time) (Mailing, error) {
 	address, err := url.Parse(page)
 	if err != nil || address.Hostname() == "" || address.Fragment != "" ||
 		address.Scheme != "https" && (address.Scheme != "http" || !slices.Contains([]string{"localhost", "127.0.0.1"}, address.Hostname())) {
@@ -74,7 +75,7 @@ func NewMailing(m *federation.Manifest, office int, id, page, language string, z
 		wording := ref.Wording(language)
 		translated = translated || primary(wording.Language) == primary(language)
 		mailing.Referenda = append(mailing.Referenda, Question{
-			ref.ID, wording.Paragraphs(), wording.Options, Moment{ref.Opens.In(zone)}, Moment{ref.Closes.In(zone)},
+			ref.ID, wording.Paragraphs(), wording.Options, Moment{local(ref.Opens)}, Moment{local(ref.Closes)},
 		})
 	}
 	if !translated {

@@ -24,6 +24,9 @@ type Papers struct {
 type Assembly struct {
 	*federation.Manifest
 	rolls map[merkle.Hash]string // whose each is, before any were joined
+
+	// OnlinePercent is the share of a roll that the plan expects to vote online.
+	OnlinePercent float64
 }
 
 // Freeze checks the papers against each other, and signs the manifest that they give.
@@ -50,7 +53,7 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Assembly{rolls: map[merkle.Hash]string{}}
+	a := &Assembly{rolls: map[merkle.Hash]string{}, OnlinePercent: *p.SmallRolls.OnlinePercent}
 	for _, o := range offices {
 		if hasRoll(o) {
 			a.rolls[o.RollRoot] = o.ID
@@ -104,8 +107,9 @@ func SameFingerprint(a, b string) bool {
 }
 
 // Warnings lists what a manifest allows, but its officials may not want.
-func Warnings(m *federation.Manifest, now time.Time) []string {
+func Warnings(m *federation.Manifest, now time.Time, onlinePercent float64) []string {
 	var warnings []string
+	outlook := NewOutlook(m.Mixing.Floor, onlinePercent)
 	if !m.TakesVoters() {
 		warnings = append(warnings, "this manifest is of an earlier release, and nobody can vote under it with this one")
 	}
@@ -121,7 +125,7 @@ func Warnings(m *federation.Manifest, now time.Time) []string {
 		case len(office.Referenda) == 0:
 			warnings = append(warnings, fmt.Sprintf("%s lies in no referendum's district, so its voters have nothing to vote on", office.ID))
 		default:
-			if risk := RollRisk(office.ID, int(office.Electorate), m.Mixing.Floor); risk != "" {
+			if risk := outlook.Risk(office.ID, int(office.Electorate)); risk != "" {
 				warnings = append(warnings, risk)
 			}
 			warnings = append(warnings, preflight.SharedHosts(m, []int{i})...)

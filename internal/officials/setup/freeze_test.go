@@ -152,8 +152,8 @@ func TestThePlanBecomesTheManifest(t *testing.T) {
 	if CheckFingerprint(m, strings.ToUpper(strings.ReplaceAll(m.Fingerprint(), " ", ""))) != nil || CheckFingerprint(m, m.Fingerprint()[:4]) == nil {
 		t.Error("a fingerprint must match in full, whatever its case and spaces")
 	}
-	warnings := strings.Join(Warnings(m, opens.AddDate(1, 0, 0)), "\n")
-	for _, want := range []string{"M0 has 19 voters, but no batch", "M1 has 39 voters, and none can vote unless", "rail has closed"} {
+	warnings := strings.Join(Warnings(m, opens.AddDate(1, 0, 0), UsualOnlinePercent), "\n")
+	for _, want := range []string{"M0 has 19 voters, but no batch", "M1 has 39 voters, and none is counted unless", "rail has closed"} {
 		if !strings.Contains(warnings, want) {
 			t.Errorf("no warning %q in:\n%s", want, warnings)
 		}
@@ -172,7 +172,7 @@ func TestFaultyPlansAreRefused(t *testing.T) {
 		{"opens =", "# opens =", "opens is missing"},
 		{"quorum_percent", "quorom", "quorom"},
 		{`"Lanvale"`, "Lanvale", "line 2"},
-		{"version = 2", "version = 4", "version = 3"},
+		{"version = 2", "version = 5", "version = 4"},
 		{"floor = 20", "floor = 40\nFloor = 20", "are one setting"},
 		{"floor = 20", "floor = 19", "hides too little"},
 		{"floor = 20", `patience = "10"`, "with its unit"},

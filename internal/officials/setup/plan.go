@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	planVersion = 3
+	planVersion = 4
+	// zonedPlanVersion is the first that must name its time zone, and whose rolls must suffice at the usual online share.
+	zonedPlanVersion = 4
 	// leastRunTime is what a run needs, with a rerun, for a voter who asks at last call.
 	leastRunTime = 10 * time.Second
 )
@@ -18,6 +20,7 @@ const (
 type plan struct {
 	Version    int                 `toml:"version"` // every version gives the newest manifest
 	Name       string              `toml:"name"`
+	TimeZone   string              `toml:"time_zone"`
 	Mixing     plannedMixing       `toml:"mixing"`
 	SmallRolls smallRolls          `toml:"small_rolls"`
 	Referenda  []plannedReferendum `toml:"referendum"`
@@ -41,7 +44,7 @@ func parsePlan(text []byte) (*plan, error) {
 	if p.Version < 1 || p.Version > planVersion {
 		return nil, fmt.Errorf("the plan must start with the line: version = %d", planVersion)
 	}
-	return p, nil
+	return p, p.SmallRolls.setDefaults(p.Version)
 }
 
 // draft returns the draft for offices that are in their final order.
@@ -50,9 +53,13 @@ func (p *plan) draft(offices []federation.DraftOffice) (*federation.Draft, error
 	if err != nil {
 		return nil, err
 	}
-	draft := &federation.Draft{Name: p.Name, Mixing: mixing, Offices: offices}
+	zone, err := p.zone()
+	if err != nil {
+		return nil, err
+	}
+	draft := &federation.Draft{Name: p.Name, Mixing: mixing, Zone: zone, Offices: offices}
 	for _, planned := range p.Referenda {
-		ref, err := planned.draft(mixing.LastCall, offices)
+		ref, err := planned.draft(mixing.LastCall, zone, offices)
 		if err != nil {
 			return nil, fmt.Errorf("referendum %q: %w", planned.ID, err)
 		}

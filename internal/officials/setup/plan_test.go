@@ -85,14 +85,6 @@ func TestOneVoterNeverSeesTwoQuestionsThatReadTheSame(t *testing.T) {
 	}
 }
 
-func TestARollMustReachTheFloorAtALowTurnout(t *testing.T) {
-	for voters, risky := range map[int]bool{29: true, 60: true, 149: true, 150: false} {
-		if risk := RollRisk("A", voters, 30); (risk != "") != risky {
-			t.Errorf("%d voters: %q", voters, risk)
-		}
-	}
-}
-
 func TestAVillageIsCountedWithItsNeighbour(t *testing.T) {
 	c := newCeremony(t)
 	m := must.Get(c.freeze(t, sharingPlan))

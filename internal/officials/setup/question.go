@@ -39,12 +39,12 @@ type translation struct {
 	Options map[string]string `toml:"options"`
 }
 
-func (p plannedReferendum) draft(lastCall time.Duration, offices []federation.DraftOffice) (ref federation.DraftReferendum, err error) {
+func (p plannedReferendum) draft(lastCall time.Duration, zone *time.Location, offices []federation.DraftOffice) (ref federation.DraftReferendum, err error) {
 	ref = federation.DraftReferendum{ID: p.ID, Question: paragraphs(p.Question), District: p.District, Options: p.Options}
-	if ref.Opens, err = zonedTime("opens", p.Opens); err != nil {
+	if ref.Opens, err = zonedTime("opens", p.Opens, zone); err != nil {
 		return ref, err
 	}
-	if ref.Closes, err = zonedTime("closes", p.Closes); err != nil {
+	if ref.Closes, err = zonedTime("closes", p.Closes, zone); err != nil {
 		return ref, err
 	}
 	if !ref.Opens.Before(ref.Closes.Add(-lastCall)) {
@@ -125,20 +125,6 @@ func (p plannedReferendum) translated(tag string) (w federation.Wording, err err
 		return w, fmt.Errorf("its options give no label for %q", p.Options[missing])
 	}
 	return w, checkOptionsDiffer(w.Options)
-}
-
-func zonedTime(name string, value any) (time.Time, error) {
-	switch v := value.(type) {
-	case time.Time:
-		return v, nil
-	case string:
-		if t, err := time.Parse(time.RFC3339, v); err == nil {
-			return t, nil
-		}
-	case nil:
-		return time.Time{}, fmt.Errorf("%s is missing", name)
-	}
-	return time.Time{}, fmt.Errorf("%s = %v must be a date and time with its zone, such as 2031-03-02T20:00:00+01:00", name, value)
 }
 
 func quoted(texts []string) string {

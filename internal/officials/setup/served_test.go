@@ -39,7 +39,7 @@ func TestAnyOneRecordRefusesASecondManifest(t *testing.T) {
 		key, townKeys, otherKeys := filepath.Join(t.TempDir(), "key"), t.TempDir(), t.TempDir()
 		original, _ := bareCopy(t, first)
 		for record, take := range map[string]func(*federation.Manifest) error{
-			"the organiser's":  func(m *federation.Manifest) error { return (&Assembly{m, rollsOf(m)}).NoteFrozen(key) },
+			"the organiser's":  func(m *federation.Manifest) error { return (&Assembly{Manifest: m, rolls: rollsOf(m)}).NoteFrozen(key) },
 			"the roll's":       func(m *federation.Manifest) error { return NoteServing(m, original, t.TempDir(), t.TempDir()) },
 			"another office's": func(m *federation.Manifest) error { return NoteServing(m, nil, otherKeys, t.TempDir()) },
 			"the town's": func(m *federation.Manifest) error {
@@ -71,10 +71,10 @@ func TestARecordThatIsPutBackStillRefuses(t *testing.T) {
 func TestARecordKeepsTheRollsOfEarlierVotes(t *testing.T) {
 	first, second := twoManifests(0)
 	key := filepath.Join(t.TempDir(), "key")
-	old := &Assembly{second.Manifest, rollsOf(second.Manifest)}
+	old := &Assembly{Manifest: second.Manifest, rolls: rollsOf(second.Manifest)}
 	must.Do(old.CheckUnserved(key))
-	must.Do((&Assembly{first.Manifest, rollsOf(first.Manifest)}).NoteFrozen(key))
-	must.Do((&Assembly{second.Manifest, namedRolls{{1}: "new"}}).NoteFrozen(key))
+	must.Do((&Assembly{Manifest: first.Manifest, rolls: rollsOf(first.Manifest)}).NoteFrozen(key))
+	must.Do((&Assembly{Manifest: second.Manifest, rolls: namedRolls{{1}: "new"}}).NoteFrozen(key))
 	wantError(t, old.CheckUnserved(key), spent)
 }
 
@@ -139,7 +139,7 @@ func TestARecordOfRelease7BesideALinkStillRefuses(t *testing.T) {
 	link, root := filepath.Join(t.TempDir(), "link"), first.Rolls[0].Root()
 	must.Do(os.Symlink(file, link))
 	must.Do(os.WriteFile(link+servedSuffix, fmt.Appendf(nil, "referendum served rolls v1\n%x %x 1 2\n", root[:], first.Manifest.Hash), 0o600))
-	wantError(t, (&Assembly{second.Manifest, rollsOf(second.Manifest)}).NoteFrozen(link), spent)
+	wantError(t, (&Assembly{Manifest: second.Manifest, rolls: rollsOf(second.Manifest)}).NoteFrozen(link), spent)
 	wantError(t, NoteServing(second.Manifest, namedRolls{root: link}, t.TempDir(), t.TempDir()), spent)
 	must.Do(NoteServing(first.Manifest, namedRolls{root: link}, t.TempDir(), t.TempDir()))
 }

@@ -9,16 +9,17 @@ import (
 	"referendum/federation"
 )
 
-// lowTurnoutPercent is the turnout at which a roll must still reach the floor.
-const lowTurnoutPercent = 20
-
-// smallRolls is what a plan says about rolls that may never fill a batch.
+// smallRolls is what a plan says about rolls that may never reach the floor.
 type smallRolls struct {
 	CountWith map[string]string `toml:"count_with"` // from a place to the office that counts it
 	// Accept lets small offices keep their own counts and local referenda. It is empty by default,
 	// because such an office loses every vote if fewer than the floor come. Name one where a
 	// separate count is required. See journal/manifest.md.
 	Accept []string `toml:"accept"`
+	// OnlinePercent is the share of a roll that is expected to vote online.
+	OnlinePercent *float64 `toml:"online_percent"`
+
+	lenient bool // the plan is from before that setting, so only the smallest rolls are refused
 }
 
 // share turns each office that is counted with a neighbour into a place of that
@@ -111,45 +112,6 @@ func rollOf(sent federation.DraftOffice, rolls []*federation.Roll) (*federation.
 		}
 	}
 	return nil, fmt.Errorf("%s shares a ballot box, so its roll is needed: give --roll for each roll in that box", sent.ID)
-}
-
-// check refuses every roll that is too small, unless the plan accepts it.
-func (s smallRolls) check(m *federation.Manifest) error {
-	accepted := make(map[int]bool)
-	for _, id := range s.Accept {
-		office, found := m.OfficeIndex(id)
-		if !found || !m.Offices[office].Municipal() {
-			return fmt.Errorf("the plan accepts the small roll of %q, but that is no office with a ballot box of its own", id)
-		}
-		accepted[office] = true
-	}
-	var faults []error
-	var small []string
-	for i := range m.Offices {
-		if o := &m.Offices[i]; o.Municipal() && len(o.Referenda) > 0 && !accepted[i] {
-			if risk := RollRisk(o.ID, int(o.Electorate), m.Mixing.Floor); risk != "" {
-				faults, small = append(faults, errors.New(risk)), append(small, o.ID)
-			}
-		}
-	}
-	if len(small) == 0 {
-		return nil
-	}
-	return errors.Join(append(faults, fmt.Errorf("under [small_rolls] in the plan, count each with a neighbour, as in count_with.%s = \"ID\", "+
-		"or accept that its votes may be lost: accept = [%s]", small[0], quoted(small)))...)
-}
-
-// RollRisk says why a roll may never fill a batch. It is empty for a roll that
-// reaches the floor at a low turnout.
-func RollRisk(office string, voters, floor int) string {
-	switch {
-	case voters < floor:
-		return fmt.Sprintf("%s has %d voters, but no batch runs with fewer than %d: NONE OF THEM CAN VOTE in a ballot box of their own", office, voters, floor)
-	case voters*lowTurnoutPercent < floor*100:
-		return fmt.Sprintf("%s has %d voters, and none can vote unless %d of them come, which takes a turnout of over %d%%",
-			office, voters, floor, lowTurnoutPercent)
-	}
-	return ""
 }
 
 // sharers lists all whose votes go into an office's box, itself first, each with
