@@ -48,7 +48,11 @@ func (r Reader) Closing(referendum int) (*record.Closing, error) {
 
 // Held returns the closing of another office that this one has recorded as its holder.
 func (r Reader) Held(office, referendum int) (*record.Closing, error) {
-	return r.closing(HeldDir+r.Manifest.Offices[office].ID+"/"+r.Manifest.Referenda[referendum].ID, office, referendum)
+	return r.closing(r.heldName(office, referendum), office, referendum)
+}
+
+func (r Reader) heldName(office, referendum int) string {
+	return HeldDir + r.Manifest.Offices[office].ID + "/" + r.Manifest.Referenda[referendum].ID
 }
 
 func (r Reader) closing(name string, office, referendum int) (*record.Closing, error) {

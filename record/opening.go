@@ -2,7 +2,6 @@ package record
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"referendum/elgamal"
@@ -201,19 +200,17 @@ func (o *Opening) CheckSeal(seal *Seal) error {
 // warrant but its officials' word. It returns that word, signed, and then the share.
 func Recover(keys *KeySet, closing *Closing, backup federation.Secrets) ([]byte, error) {
 	m := keys.manifest
-	id, err := m.CheckSecrets(backup)
-	switch {
-	case err != nil:
+	signer, err := holderOfBackup(m, closing.Office, backup)
+	if err != nil {
 		return nil, err
-	case !m.HoldsFor(id.Office, closing.Office):
-		return nil, fmt.Errorf("these are secrets of %s, which is no holder of %s", m.Offices[id.Office].ID, m.Offices[closing.Office].ID)
-	case keys.Hash() != closing.Keys || keys.Office() != closing.Office:
+	}
+	if keys.Hash() != closing.Keys || keys.Office() != closing.Office {
 		return nil, inconsistent("the closing names another key set")
 	}
-	share, err := (&Warrant{Keys: keys, Closing: closing}).Share(id.Office, backup)
+	share, err := (&Warrant{Keys: keys, Closing: closing}).Share(signer.ID().Office, backup)
 	if err != nil {
 		return nil, err
 	}
 	hash := closing.Hash(m)
-	return append(federation.NewSigner(m, id, backup.Key).Statement(PurposeRecovery, hash[:]).Append(nil), share...), nil
+	return append(signer.Statement(PurposeRecovery, hash[:]).Append(nil), share...), nil
 }

@@ -3,6 +3,7 @@ package record
 import (
 	"referendum/federation"
 	"referendum/lodging"
+	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -35,4 +36,19 @@ func OpenLane(m *federation.Manifest, office, referendum int, encodedKeys []byte
 		return nil, nil, inconsistent("%s takes no lodgements in referendum number %d", m.Offices[office].ID, referendum)
 	}
 	return keys, lane, nil
+}
+
+// CheckBatchID verifies that a batch is the one that was asked for.
+func CheckBatchID(lane *lodging.Lane, batch lodging.Batch, id sig.Digest) error {
+	if lane.BatchID(batch) != id {
+		return inconsistent("it is another batch than the one asked for")
+	}
+	return nil
+}
+
+// RunOfCut returns the [PoolRun] that a [CutBody] claims to be of. It checks nothing.
+func RunOfCut(body []byte) shuffle.RunID {
+	r := wire.NewReader(body)
+	r.Version(version)
+	return PoolRun(r.U32(), r.U32())
 }

@@ -10,13 +10,15 @@ import (
 	"referendum/federation"
 	"referendum/internal/officials/recovery"
 	"referendum/internal/officials/setup"
+	"referendum/record"
 )
 
 type recoverCmd struct {
 	Office     string `arg:"" help:"The office that waits for its holders."`
 	Referendum string `required:"" placeholder:"ID" help:"The referendum that it cannot count."`
-	Secrets    string `and:"share" placeholder:"FILE" help:"The backup of a .secrets file of any replica of one of its holders."`
-	Closing    string `and:"share" placeholder:"FINGERPRINT" help:"The closing that was announced. Without it, the command only shows the closing."`
+	Secrets    string `placeholder:"FILE" help:"The backup of a .secrets file of any replica of one of its holders."`
+	Batches    string `xor:"step" placeholder:"FINGERPRINT" help:"The list of batches that was announced, if some are still to be mixed. Without it, the command only shows the list."`
+	Closing    string `xor:"step" placeholder:"FINGERPRINT" help:"The closing that was announced. Without it, the command only shows the closing."`
 	// SecondSum gets a count for an office that has signed two closings. It is off because the
 	// two sums can be subtracted. Turn it on only if losing that office's ballots is judged worse
 	// than showing those in which the closings differ. See journal/holders.md.
@@ -27,6 +29,14 @@ type recoverCmd struct {
 func (*recoverCmd) Help() string {
 	return "Use it only if the holders will not come back, and for only one closing of an office in a referendum. " +
 		"The office publishes which holder's officials did it."
+}
+
+// Validate is called once the flags are read.
+func (c *recoverCmd) Validate() error {
+	if announced := c.Batches != "" || c.Closing != ""; announced != (c.Secrets != "") {
+		return errors.New("--secrets must be used together with --batches or --closing")
+	}
+	return nil
 }
 
 func (c *recoverCmd) Run(ctx context.Context) error {
@@ -43,17 +53,63 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Office, err)
 	}
-	fingerprint := federation.Fingerprint(found.Closing.Hash(m))
-	fmt.Fprintf(stdout, "%s has closed %s with %d ballots.\nClosing: %s\nHolders: %s\nSilent:  %s\n",
-		c.Office, c.Referendum, found.Closing.Saved, fingerprint, officeIDs(m, m.Holders(office)), officeIDs(m, found.Silent))
+	if found.List != nil {
+		return c.mix(ctx, client, found)
+	}
+	return c.decrypt(ctx, client, found)
+}
+
+func (c *recoverCmd) mix(ctx context.Context, client *remote.Client, found *recovery.Case) error {
+	m := client.Manifest()
+	fingerprint := federation.Fingerprint(found.List.Hash(m))
+	fmt.Fprintf(stdout, "%s has closed %s, and its lodged ballots are not all mixed.\nBatches: %s\n", c.Office, c.Referendum, fingerprint)
+	showHolders(m, found)
+	if c.Batches == "" && c.Closing == "" {
+		fmt.Fprintln(stdout, "Nothing was mixed. Announce this list of batches, and then give it with --batches, and a backup with --secrets.")
+		return nil
+	}
+	switch {
+	case c.Batches == "":
+		return errors.New("the office has no closing until its batches are mixed: give their list with --batches first")
+	case !setup.SameFingerprint(c.Batches, fingerprint):
+		return errors.New("this is not the list that you gave: if you typed it right, the office has signed two, and nothing was mixed")
+	}
+	backup, err := setup.ReadSecrets(c.Secrets)
+	if err != nil {
+		return err
+	}
+	closing, err := found.Mix(ctx, client, backup, c.Timeout)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Office, err)
+	}
+	fmt.Fprintln(stdout, "Every batch is mixed now.")
+	c.showClosing(m, closing)
+	fmt.Fprintln(stdout, announceClosing)
+	return nil
+}
+
+const announceClosing = "Nothing was decrypted. Announce this closing, and then give it with --closing, and a backup with --secrets."
+
+func (c *recoverCmd) showClosing(m *federation.Manifest, closing *record.Closing) {
+	fmt.Fprintf(stdout, "%s has closed %s with %d ballots.\nClosing: %s\n", c.Office, c.Referendum, closing.Saved, federation.Fingerprint(closing.Hash(m)))
+}
+
+func showHolders(m *federation.Manifest, found *recovery.Case) {
+	fmt.Fprintf(stdout, "Holders: %s\nSilent:  %s\n", officeIDs(m, m.Holders(found.Keys.Office())), officeIDs(m, found.Silent))
+}
+
+func (c *recoverCmd) decrypt(ctx context.Context, client *remote.Client, found *recovery.Case) error {
+	m := client.Manifest()
+	c.showClosing(m, found.Closing)
+	showHolders(m, found)
 	switch {
 	case found.Contradicting != nil && !c.SecondSum:
 		return fmt.Errorf("%s has signed two closings, and the other is recorded at %s: to decrypt both can show a voter's choice",
 			c.Office, officeIDs(m, found.Contradicting))
 	case c.Closing == "":
-		fmt.Fprintln(stdout, "Nothing was decrypted. Announce this closing, and then give it with --closing, and a backup with --secrets.")
+		fmt.Fprintln(stdout, announceClosing)
 		return nil
-	case !setup.SameFingerprint(c.Closing, fingerprint):
+	case !setup.SameFingerprint(c.Closing, federation.Fingerprint(found.Closing.Hash(m))):
 		return errors.New("this is not the closing that you gave: if you typed it right, the office has signed two, and nothing was decrypted")
 	}
 	backup, err := setup.ReadSecrets(c.Secrets)

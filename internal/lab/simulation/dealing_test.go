@@ -115,7 +115,7 @@ func TestOneReplicaCannotAdoptAnUnconfirmedDeal(t *testing.T) {
 	deal := s.Federation.Majority(dealer, record.PurposeDeal, withFalseSeeds(record.Deal(s.Manifest, leaf, dealer, s.Federation.Secrets[dealer][0])))
 	body := record.KeySetBody(s.Manifest, leaf, deal, s.Federation.Secrets[leaf][0])
 	yes, no := record.Confirmation(s.Manifest, deal, true), record.Confirmation(s.Manifest, deal, false)
-	entries := [][]byte{keyring.AdoptionEntry(body, nil)}
+	entries := [][]byte{append([]byte{keyring.KeysMark}, body...), keyring.AdoptionEntry(body, nil)}
 	for _, word := range []federation.Statement{
 		s.Federation.Majority(dealer, record.PurposeConfirmation, yes),
 		s.Federation.Majority(leaf, record.PurposeConfirmation, yes),

@@ -229,6 +229,7 @@ func (h *Holder) Apply(e replica.Entry, effect []byte) {
 func (h *Holder) Changed(status replica.Status) {
 	h.ready, h.follows = status.Ready, status.Leader != replica.NoLeader && status.Leader != h.Signer.ID().Replica
 	h.backlog.Changed(status)
+	h.batchBacklog.Changed(status)
 }
 
 // Recorded returns the closing that the log has for an office and referendum, or nil.

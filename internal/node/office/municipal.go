@@ -10,6 +10,7 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/line"
+	"referendum/internal/node/municipal/mixer"
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/node/replica"
 	"referendum/merkle"
@@ -24,6 +25,7 @@ type municipal struct {
 	node    *Node
 	roll    *federation.Roll
 	box     *ballotbox.Box
+	mixer   *mixer.Mixer
 	door    *door.Door
 	desk    annex.Desk
 	outside *outside
@@ -76,7 +78,7 @@ func newMunicipal(n *Node, c Config) *municipal {
 }
 
 // serves reports whether the replica takes new voters.
-func (m *municipal) serves() bool { return m.ready && !m.aside }
+func (m *municipal) serves() bool { return m.ready && !m.aside && m.mixer.Stopped() == "" }
 
 // Judge implements replica.Machine.
 func (m *municipal) Judge(e replica.Entry) []byte { return m.box.Judge(e) }
@@ -102,6 +104,9 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 	}
 	if event.Order != nil && m.leading != nil {
 		m.line.Amended(event.Order)
+	}
+	if event.Cut|event.Mixed != 0 {
+		m.mixer.PoolsChanged()
 	}
 	if event.Complete != nil {
 		m.seal(event.Complete)
@@ -131,6 +136,7 @@ func (m *municipal) seal(box *record.Box) {
 // Changed implements replica.Machine.
 func (m *municipal) Changed(status replica.Status) {
 	m.changed, m.aside = true, status.Aside
+	m.mixer.Changed(status)
 	if m.ready = status.Ready; m.ready {
 		m.node.Ready()
 	}
@@ -210,12 +216,14 @@ func (m *municipal) fromColleague(from int, body []byte) {
 }
 
 func (m *municipal) take(term uint64, from int, notes []door.Note) {
+	stopped := m.mixer.Stopped() != ""
 	for _, note := range notes {
 		switch {
 		case note.Kind.ForDoor():
 			if from == m.leader && term == m.term {
 				m.door.Note(note)
 			}
+		case stopped: // another door may still take voters, and no receipt could be kept
 		case m.leading != nil && term == m.term:
 			m.line.Note(from, note)
 		case m.earlySize < maxEarly:

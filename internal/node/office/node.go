@@ -17,6 +17,7 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/keyring"
+	"referendum/internal/node/municipal/mixer"
 	"referendum/internal/node/relay"
 	"referendum/internal/node/replica"
 	"referendum/internal/node/rollup"
@@ -92,6 +93,9 @@ func Open(c Config) (*Node, error) {
 		n.municipal = newMunicipal(n, c)
 		n.keyring = keyring.New(keyring.Config{
 			Host: c.Host, Secrets: c.Secrets, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Dealt: n.municipal.box.UseKeys, Counted: n.Publish,
+		})
+		n.municipal.mixer = mixer.New(mixer.Config{
+			Host: c.Host, Secrets: c.Secrets, Roll: c.Roll, Box: n.municipal.box, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Keys: n.keyring.Signed,
 		})
 		n.main, n.examine, config.Due = n.municipal, n.municipal.box.Examine, ballotbox.Due
 	} else {
@@ -183,11 +187,13 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	case kind == host.KindAmongHolders:
 		n.holder.FromHolder(from, body)
 	case kind == host.KindFromHolder && n.keyring != nil:
-		n.keyring.Peer(from, body)
+		n.fromHolder(from, body)
 	case kind == host.KindOffer && colleague && n.guestOf(body) != nil:
 		n.guestOf(body).Offer(body)
 	case kind == host.KindSlow && n.municipal != nil:
-		if n.keyring.Slow(from); n.municipal.runs != nil {
+		n.keyring.Slow(from)
+		n.municipal.mixer.Slow(from)
+		if n.municipal.runs != nil {
 			n.municipal.runs.Slow(from)
 		}
 	case kind == host.KindExtension:

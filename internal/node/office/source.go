@@ -25,6 +25,9 @@ func (n *Node) Status() api.Status {
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()
 		status.Keys = n.keyring.Status()
+		if why := m.mixer.Stopped(); why != "" {
+			status.Ready, status.Waiting, status.Alarm = false, why, why
+		}
 		if m.line != nil {
 			status.Queue, status.Runs.InFlight = m.line.Status()
 		}
@@ -43,7 +46,10 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.Closes = n.municipal.box.Closes(lane)
 		status.Holders, status.OtherClosing = n.keyring.WaitsFor(referendum)
 		if pool := n.municipal.box.Pool(lane); n.manifest.Mixing.Lodging {
-			status.Pool = &api.PoolStatus{Held: pool.Held, Unmixed: pool.Saved - pool.Mixed, Mixed: pool.Mixed}
+			status.Pool = &api.PoolStatus{Held: pool.Held, Unmixed: pool.Saved - pool.Mixed, Mixed: pool.Mixed, WaitsFor: n.municipal.mixer.WaitsFor(lane)}
+			if closed && status.Pool.WaitsFor != nil {
+				status.Holders = status.Pool.WaitsFor
+			}
 		}
 	} else {
 		status.WaitsFor = n.parent.WaitsFor(referendum)

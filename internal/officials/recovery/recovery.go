@@ -1,9 +1,10 @@
 // Package recovery gets an office its total when too few of its holders are left
-// to record the closing. The officials of any one holder stand in for them all,
-// with a backup of one replica's secrets.
+// to record its batches or its closing. The officials of any one holder stand in for
+// them all, with a backup of one replica's secrets.
 //
-// The holders' records are what keeps two sums from being decrypted and subtracted.
-// Here that falls to the officials, so the package looks for any other closing first.
+// The holders' records are what keeps overlapping batches from being mixed, and two sums
+// from being decrypted and subtracted. Here that falls to the officials, so the package
+// looks for every record that is left first.
 package recovery
 
 import (
@@ -30,32 +31,51 @@ var ErrSealed = errors.New("it has sealed already")
 
 // A Case is an office that waits for its holders in one referendum.
 type Case struct {
-	Keys    *record.KeySet
+	Keys *record.KeySet
+	// A case has a list while batches are left to mix, and after that a closing.
+	List    *record.BatchList
 	Closing *record.Closing
 	// Silent are the holders of which no majority answers, and Contradicting those that have
 	// recorded another closing.
 	Silent, Contradicting []int
 	// Extensions are the closing times that the holders and the parent have shown orders for.
 	Extensions []time.Time
+
+	batches *knownBatches
 }
 
-// Examine fetches an office's closing, and compares it with what its holders have recorded.
+// Examine fetches an office's closing or its list of batches, and what its holders have recorded.
 func Examine(ctx context.Context, client *remote.Client, office, referendum int) (*Case, error) {
-	m, c := client.Manifest(), new(Case)
 	if _, err := (remote.AtOnce{Client: client}).Seal(ctx, office, referendum); err == nil {
 		return nil, ErrSealed
 	}
-	err := client.Read(ctx, office, func(r api.Reader) (err error) {
-		if c.Closing, err = r.Closing(referendum); err == nil {
-			c.Keys, err = r.Keys()
-		}
-		return err
-	})
+	c := &Case{batches: newKnownBatches()}
+	err := client.Read(ctx, office, func(r api.Reader) error { return c.readOffice(r, referendum) })
 	if errors.Is(err, api.ErrNotSealed) {
 		return nil, errors.New("it has not closed yet")
 	} else if err != nil {
 		return nil, err
 	}
+	c.askHolders(ctx, client, office, referendum)
+	return c, ctx.Err()
+}
+
+func (c *Case) readOffice(r api.Reader, referendum int) (err error) {
+	c.List = nil
+	c.Closing, err = r.Closing(referendum)
+	if errors.Is(err, api.ErrNotSealed) {
+		if c.List, err = r.BatchList(referendum); errors.Is(err, api.ErrNotFound) {
+			return api.ErrNotSealed
+		}
+	}
+	if err == nil {
+		c.Keys, err = r.Keys()
+	}
+	return err
+}
+
+func (c *Case) askHolders(ctx context.Context, client *remote.Client, office, referendum int) {
+	m := client.Manifest()
 	holders := m.Holders(office)
 	differs, answers := make([]atomic.Bool, len(holders)), make([]atomic.Int32, len(holders))
 	var askers sync.WaitGroup
@@ -75,11 +95,11 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 	for i, holder := range holders { // side by side, since machines that are off take their time to say nothing
 		askers.Go(func() {
 			client.ReadEach(ctx, holder, func(r api.Reader) error {
-				held, err := r.Held(office, referendum)
-				if err == nil && held.Hash(m) != c.Closing.Hash(m) {
+				otherClosing, err := c.readRecords(r, office, referendum)
+				if otherClosing {
 					differs[i].Store(true)
 				}
-				if err == nil || errors.Is(err, api.ErrNotFound) {
+				if err == nil {
 					answers[i].Add(1)
 				}
 				if !errors.Is(err, api.ErrUnreachable) {
@@ -97,15 +117,34 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 			c.Silent = append(c.Silent, holder)
 		}
 	}
-	return c, ctx.Err()
+}
+
+// readRecords asks one replica of a holder for what bears on the office's next step.
+func (c *Case) readRecords(r api.Reader, office, referendum int) (otherClosing bool, _ error) {
+	if c.List != nil {
+		return false, c.batches.fetch(r, office, referendum)
+	}
+	held, err := r.Held(office, referendum)
+	if errors.Is(err, api.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && held.Hash(r.Manifest) != c.Closing.Hash(r.Manifest), err
+}
+
+// checkClosed goes by this machine's clock, since an office that wants its running count would say that it has closed.
+func (c *Case) checkClosed(m *federation.Manifest, referendum int) error {
+	closes := slices.MaxFunc(append([]time.Time{m.Referenda[referendum].Closes}, c.Extensions...), time.Time.Compare)
+	if time.Now().Before(closes) {
+		return fmt.Errorf("voting is open until %s, so nobody may stand in for the holders yet, and nothing was decrypted", closes.Local().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // Recover makes the holders' share of the case's closing, and hands it to the office
 // until that has sealed. The secrets never leave this machine.
 func (c *Case) Recover(ctx context.Context, client *remote.Client, backup federation.Secrets) (*record.SignedSeal, error) {
-	closes := slices.MaxFunc(append([]time.Time{client.Manifest().Referenda[c.Closing.Referendum].Closes}, c.Extensions...), time.Time.Compare)
-	if time.Now().Before(closes) {
-		return nil, fmt.Errorf("voting is open until %s, so no holder would record this closing, and nothing was decrypted", closes.Local().Format(time.RFC3339))
+	if err := c.checkClosed(client.Manifest(), c.Closing.Referendum); err != nil {
+		return nil, err
 	}
 	share, err := record.Recover(c.Keys, c.Closing, backup)
 	if err != nil {

@@ -167,6 +167,8 @@ func (h *Handler) route() {
 	get(referendum+api.ChainName, resource{chained: true, answer: serveChain})
 	get(referendum+api.SignedName, resource{bulk: true, answer: h.signed})
 	get(api.HeldDir+"{office}/{question}", resource{answer: h.held})
+	get(api.HeldDir+"{office}/{question}/"+api.BatchListName, resource{bulk: true, answer: h.heldBatches})
+	get(api.HeldDir+"{office}/{question}/"+api.BatchListName+"/{batch}", resource{bulk: true, cache: final, answer: h.heldBatch})
 	get(api.NoticeDir+"{office}/{question}", resource{contentType: plainText, answer: h.extension})
 	post(api.NoticeDir+"{office}", resource{contentType: jsonText, maxRequest: record.MaxDocumentSize, answer: h.notice})
 	if !h.office.Municipal() {
@@ -185,6 +187,9 @@ func (h *Handler) route() {
 	get(referendum+api.ClosedDir+"{run}", resource{bulk: true, answer: h.closedBatch})
 	get(referendum+api.OpeningName, resource{bulk: true, answer: h.opening})
 	post(referendum+api.OpeningName, resource{bulk: true, maxRequest: record.MaxRecoverySize, answer: h.recover})
+	get(referendum+api.BatchListName, resource{bulk: true, answer: h.batchList})
+	post(referendum+api.DepositsName, resource{bulk: true, maxRequest: record.MaxRecoverySize, answer: h.deposits})
+	post(referendum+api.MixName, resource{bulk: true, maxRequest: api.MaxMixRequest(h.manifest, h.config.Signer.ID().Office), answer: h.recoverMix})
 	get(api.VerdictsName, resource{bulk: true, answer: h.verdicts})
 	get(api.BlameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
 	get(referendum+api.CheckpointName, resource{contentType: plainText, answer: h.checkpoint})

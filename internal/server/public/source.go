@@ -13,6 +13,8 @@ import (
 // process's one lock, so they return at once, and with values that never change
 // afterwards. A referendum is always one of the office's own.
 type Source interface {
+	PoolSource
+
 	// OnSeal is called once, before any other method. From then on the replica
 	// calls notify, which does not block, whenever Seal may have a new answer:
 	// when a seal gets its majority, and when the replica becomes ready.

@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/officials/recovery"
 )
 
-// recoverSums plays the officials of an office's first holder, who decrypt from a backup
+// recoverSums plays the officials of an office's first holder, who mix and decrypt from a backup
 // each sum that it has closed and not sealed. They keep trying until it has sealed them all.
 func (f *Fleet) recoverSums(ctx context.Context, office int) {
 	const pause = 0.25 // seconds
+	const patience = 30 * time.Second
 	if f.Plan.Auditor(office) != f.Machine || !f.Manifest.Offices[office].Municipal() {
 		return
 	}
@@ -22,6 +24,9 @@ func (f *Fleet) recoverSums(ctx context.Context, office int) {
 		recovering.Go(func() {
 			for {
 				found, err := recovery.Examine(ctx, f.client, office, referendum)
+				if err == nil && found.List != nil {
+					found.Closing, err = found.Mix(ctx, f.client, backup, patience)
+				}
 				if err == nil {
 					_, err = found.Recover(ctx, f.client, backup)
 				}

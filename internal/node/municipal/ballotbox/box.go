@@ -53,6 +53,7 @@ type Box struct {
 	held         map[int]federation.Lanes // by place on the roll
 	dockets      []*record.Docket         // in the order of the log
 	docketBodies map[string]bool
+	mixed        [federation.MaxLanes][]mixedBatch // in the order of the pool
 
 	gathering  time.Time
 	clock      Clock
@@ -118,6 +119,7 @@ type Event struct {
 	Lodged bool             // the entry was one of lodgements
 	Docket *record.Docket   // says which of them stand, unless none does
 	Cut    federation.Lanes // have new batches to mix
+	Mixed  federation.Lanes // has the ballots of its next batch
 }
 
 // Judge returns an entry's effect, which is empty if the entry changes nothing.
@@ -137,6 +139,8 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeVoid(run, f)
 	case kindLodge:
 		return b.judgeLodged(f.lodged)
+	case kindMixed:
+		return b.judgeMixed(run, f.mix)
 	case kindHoldV2, kindIssueV2, kindUnopenedV2:
 		return b.judgeV2(e)
 	case kindClose:
@@ -176,6 +180,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		b.applyVerdict(e.Index, r)
 	case kindLodge:
 		event = b.applyLodged(r)
+	case kindMixed:
+		event = b.applyMixed(e.Index, run, r)
 	case kindHoldV2:
 		b.applyHoldV2(e.Index, r)
 	case kindIssueV2:
@@ -220,9 +226,12 @@ func (b *Box) Run(id shuffle.RunID) Run {
 	return Run{}
 }
 
-// Entry returns the index of the entry with the transcript of an issued run, or the
-// evidence of a void one. [Proof] finds either in it.
+// Entry returns the index of the entry with the transcript of an issued run or a mixed batch, or the
+// evidence of a void run. [Proof] finds either in it.
 func (b *Box) Entry(id shuffle.RunID, stage Stage) (uint64, bool) {
+	if lane, first, ofPool := b.laneOfPool(id); ofPool && stage == Issued {
+		return b.mixedEntry(lane, first)
+	}
 	run := b.Run(id)
 	return run.index, run.Stage == stage && run.index != 0
 }

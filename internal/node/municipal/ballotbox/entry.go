@@ -29,6 +29,7 @@ const (
 	kindIssueV3   = 16 // as release 0.7.0 wrote it; only its bundle differs
 	kindIssue     = 17
 	kindLodge     = 18
+	kindMixed     = 19
 )
 
 // maxField bounds any part of an entry or effect.

@@ -17,6 +17,7 @@ type finding struct {
 	verdict *record.Outcome
 	closing *Close
 	order   *record.Order
+	mix     *mix
 }
 
 // Examine implements replica.Examiner. It only saves time: Judge finds the same without it.
@@ -57,9 +58,11 @@ func (b *Box) question(e replica.Entry) (f *finding, checks []func()) {
 			return nil, nil
 		}
 		f.lodged, checks = b.questionLodged(e.Data, r)
-	case kind != kindIssue && kind != kindIssueV3:
+	case kind != kindIssue && kind != kindIssueV3 && kind != kindMixed:
 	case b.keys == nil:
 		return nil, nil
+	case kind == kindMixed:
+		return f, []func(){func() { f.mix = b.checkMixed(run, r.Rest()) }}
 	case trusted != nil && trusted.issue != nil:
 		f.issue, checks = b.questionIssue(r, trusted.issue.result)
 	default:

@@ -16,7 +16,7 @@ func (b *Box) Receipt(id shuffle.RunID) []byte {
 	return nil
 }
 
-// Says reports whether a body is this replica's [Box.Receipt] of the run that it names, or one of its dockets.
+// Says reports whether a body is this replica's [Box.Receipt] of the run that it names, or one of its dockets or cuts.
 func (b *Box) Says(purpose sig.Purpose, body []byte) bool {
 	switch purpose {
 	case record.PurposeReceipt:
@@ -24,6 +24,8 @@ func (b *Box) Says(purpose sig.Purpose, body []byte) bool {
 		return err == nil && bytes.Equal(b.Receipt(id), body)
 	case record.PurposeDocket:
 		return b.docketBodies[string(body)]
+	case record.PurposeCut:
+		return b.saysCut(body)
 	}
 	return false
 }

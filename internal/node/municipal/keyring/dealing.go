@@ -147,6 +147,9 @@ func (k *Keyring) signKeys() {
 // Keys returns the key set as it is published, or nil until a majority has signed it.
 func (k *Keyring) Keys() []byte { return k.dealing.encoded }
 
+// Signed returns the same set, decoded.
+func (k *Keyring) Signed() *record.KeySet { return k.dealing.signed }
+
 // Status says who has dealt and confirmed, and asks those who have yet to. Nobody is
 // asked unless somebody wants to know, since a holder needs to keep nothing.
 func (k *Keyring) Status() *api.KeyStatus {

@@ -1,0 +1,136 @@
+package mixer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"referendum/federation"
+	"referendum/internal/node/holder"
+	"referendum/record"
+)
+
+// recording is the part of a job that gets its batch signed and recorded.
+type recording struct {
+	shown   []byte // the batch as holders are shown it, once the office's majority has signed it
+	answers *holder.Answers
+	records []federation.Statement // once they are those of most holders
+
+	heard    map[federation.ReplicaID]bool // have answered since the last poll
+	shownTo  map[int]bool                  // holders
+	conflict string                        // says so, if the batch can never get its records
+}
+
+func (x *Mixer) newRecording() recording {
+	return recording{
+		answers: holder.NewAnswers(x.m, x.self.Office, record.PurposeCutRecord, x.Memo),
+		heard:   map[federation.ReplicaID]bool{}, shownTo: map[int]bool{},
+	}
+}
+
+func (x *Mixer) sign(j *job) {
+	keys := x.Keys()
+	if keys == nil {
+		return
+	}
+	x.Cosign.Ask(record.PurposeCut, record.CutBody(j.lane, j.batch), func(s federation.Statement) {
+		if j.shown != nil {
+			return
+		}
+		j.shown = record.ShowCut(keys, record.NewCut(j.lane, j.batch, x.Roll, x.Box.Replacements(j.batch.Credentials()), s.Signatures))
+		x.stepForward(j)
+		x.poll(j)
+	})
+}
+
+// poll asks every holder's replica for its record. The question is short, and the batch and its
+// deposits go only to one that has just answered. So nothing long is sent to a holder that is away.
+func (x *Mixer) poll(j *job) {
+	clear(j.heard)
+	for id := range holder.Replicas(x.m, x.self.Office) {
+		x.send(j, id, holder.BatchRecord, j.id[:])
+	}
+}
+
+func (x *Mixer) takeRecord(j *job, from federation.ReplicaID, signed []byte) {
+	again := j.heard[from]
+	j.heard[from] = true
+	switch {
+	case j.shown == nil || j.records != nil:
+	case len(signed) > 0:
+		x.addRecord(j, from, signed)
+	case !again:
+		x.show(j, from)
+	}
+	x.askToMix(j)
+}
+
+// show sends the batch to a replica that lacks it. At first one replica of each holder is enough, since it tells its leader.
+func (x *Mixer) show(j *job, to federation.ReplicaID) {
+	if j.rounds > 1 || !j.shownTo[to.Office] {
+		j.shownTo[to.Office] = true
+		x.send(j, to, holder.Batch, j.shown)
+	}
+}
+
+func (x *Mixer) addRecord(j *job, from federation.ReplicaID, signed []byte) {
+	if _, err := j.answers.Take(from, signed); err != nil {
+		x.Host.Log().Warn("refused a holder's record of a batch", "from", x.m.ReplicaName(from), "error", err)
+		return
+	}
+	if holders, records := j.answers.Saying(j.id[:]); x.m.MostHolders(x.self.Office, holders) {
+		j.records = records
+		x.stepForward(j)
+	}
+	before := j.conflict
+	if j.conflict = x.describeConflict(j); before == "" && j.conflict != "" {
+		x.Host.Log().Error(j.conflict)
+	}
+}
+
+// describeConflict is empty while enough holders are left to record the batch. So one of three cannot stop the office.
+func (x *Mixer) describeConflict(j *job) string {
+	var left []int
+	var refusing []string
+	for _, office := range x.m.Holders(x.self.Office) {
+		if j.answers.Contradicts(office, j.id[:]) {
+			refusing = append(refusing, x.m.Offices[office].ID)
+		} else {
+			left = append(left, office)
+		}
+	}
+	if x.m.MostHolders(x.self.Office, left) {
+		return ""
+	}
+	return fmt.Sprintf("this office has stopped taking votes: a batch of %s that its log lacks is recorded at %s, and overlaps the next. "+
+		"It has lost saved ballots, as after a restore, and cannot count the rest. Keep every disk",
+		x.m.Referenda[j.queue.referendum].ID, strings.Join(refusing, " and "))
+}
+
+// Stopped says why the office must give no more receipts, and is empty if it may.
+func (x *Mixer) Stopped() string {
+	for _, q := range x.queues {
+		for _, j := range q.jobs {
+			if j.conflict != "" {
+				return j.conflict
+			}
+		}
+	}
+	return ""
+}
+
+// WaitsFor returns the ids of the holders that keep a lane's next batch from being mixed.
+func (x *Mixer) WaitsFor(lane int) (ids []string) {
+	q := x.queues[lane]
+	if !q.isStuck() {
+		return nil
+	}
+	j := q.jobs[0]
+	recorded, _ := j.answers.Saying(j.id[:])
+	for _, office := range x.m.Holders(x.self.Office) {
+		if j.records != nil || !slices.Contains(recorded, office) {
+			ids = append(ids, x.m.Offices[office].ID)
+		}
+	}
+	return ids
+}
