@@ -30,9 +30,6 @@ The leader could keep back its "waiting for other voters" until the log has her.
 
 An office has three replicas and goes on with any two, and a waiting voter talks to one of them. Each paragraph says what that rules out, and what is only not built.
 
-**Runs in the form of 0.7.0** (*leader-keeps-old-bundles*). A replica must give [a stored run its signed bundle](bugs/stored-bundle-judged-anew.md), and no log says when an entry was written. One run of the new form ends the old rule for good.
-Followers could refuse the old form in their leader's own term, but a liar can label an entry with an earlier one. A manifest's version would settle it for new votes, and would shut out every voter's program of 0.7.0.
-
 **A short fork** (*short-fork*). Take a leader L and followers A and B. With B down, L and A must give receipts. With A down from some moment, L and B must close and seal the log that they have.
 A lying L plays the first to A and the second to B, while messages between A and B are late. Each follower then gets just what it gets in an honest case in which it must sign, so it signs.
 The witnesses do not help, since a note has a position and no content, and L gives both logs the same positions. Holders could ask all three replicas, but must go on without A, who may be dead.

@@ -8,6 +8,6 @@
 
 **Fix.** A run's entry has the new kind 17. One of kind 16 is judged as 0.7.0 did, until the log has a run of the new kind.
 
-**What is left.** A lying leader that never writes the new kind keeps the bound of eight: [*leader-keeps-old-bundles*](../limits.md).
+**What that left.** A lying leader that never wrote the new kind kept the bound of eight, since no log says when an entry was written. Followers could refuse the old form in their leader's own term, but a liar can label an entry with an earlier one. The manifest's version settles it: under version 5 an entry of kind 16 changes nothing, and a vote under an older one takes no voter.
 
-**Tests.** `ballotbox.TestAStoredRunKeepsItsBundle`, whose expectation also holds on the source of 0.7.0, and `ballotbox.TestALeaderCannotGoBackToTheStoredRule`.
+**Tests.** `ballotbox.TestAStoredRunKeepsItsBundle`, whose expectation also holds on the source of 0.7.0, `ballotbox.TestALeaderCannotGoBackToTheStoredRule` and `ballotbox.TestALeaderCannotKeepToTheStoredRule`.

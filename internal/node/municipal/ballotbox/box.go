@@ -131,6 +131,9 @@ func (b *Box) Judge(e replica.Entry) []byte {
 	}
 	switch kind, run, _ := split(e.Data); kind {
 	case kindIssue, kindIssueV3:
+		if kind == kindIssueV3 && b.manifest.Version >= federation.LodgingVersion {
+			return nil // release 0.7.0 has written nothing under such a manifest
+		}
 		if b.upgraded { // a lying leader cannot go back
 			kind = kindIssue
 		}

@@ -22,13 +22,15 @@ import (
 )
 
 // town has two referenda and the lowest floor. Their ballots differ in size.
-var town = sync.OnceValue(func() *federationtest.Federation {
+var town = sync.OnceValue(func() *federationtest.Federation { return townUnder(federation.LodgingVersion) })
+
+func townUnder(version int) *federationtest.Federation {
 	spec := federationtest.Flat(60, 40)
-	spec.Mixing = federation.DefaultMixing()
+	spec.Version, spec.Mixing = version, federation.DefaultMixing()
 	spec.Mixing.Floor = federation.MinFloor
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "park", Options: []string{"yes", "no", "a", "b", "c", "d", "e", "f"}}}
 	return federationtest.New(spec)
-})
+}
 
 const both federation.Lanes = 3
 
@@ -36,9 +38,11 @@ var memo = sig.NewMemo(1 << 14)
 
 var keys = sync.OnceValue(func() *record.KeySet { return recordtest.KeySet(town(), 0) })
 
-func newBox() *Box {
-	b := New(town().Manifest, 0, town().Rolls[0], town().Secrets[0][0].Gateway)
-	b.UseKeys(keys())
+func newBox() *Box { return boxOf(town(), keys()) }
+
+func boxOf(f *federationtest.Federation, keys *record.KeySet) *Box {
+	b := New(f.Manifest, 0, f.Rolls[0], f.Secrets[0][0].Gateway)
+	b.UseKeys(keys)
 	return b
 }
 
@@ -101,7 +105,11 @@ type run struct {
 }
 
 func newBatch(from, count int, referenda ...int) *shuffletest.Batch {
-	return shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(from + count)[from:], Lanes: referenda, Term: 1, Memo: memo})
+	return batchOf(town(), from, count, referenda...)
+}
+
+func batchOf(f *federationtest.Federation, from, count int, referenda ...int) *shuffletest.Batch {
+	return shuffletest.NewBatch(shuffletest.Config{Federation: f, Voters: shuffletest.First(from + count)[from:], Lanes: referenda, Term: 1, Memo: memo})
 }
 
 func mixed(b *shuffletest.Batch) *run { return &run{b, must.Get(b.Play()), b.Invite().Run} }
@@ -261,23 +269,23 @@ func TestLeaderCannotLeaveOutABallotWithAFalseCipher(t *testing.T) {
 }
 
 // restake has a seat stake any token and envelope in place of its ballots'.
-func restake(s *shuffletest.Seat, spoil func(record.Ballot) (sig.PublicKey, shuffle.Envelope)) {
+func restake(m *federation.Manifest, s *shuffletest.Seat, spoil func(record.Ballot) (sig.PublicKey, shuffle.Envelope)) {
 	s.Prepare()
 	for _, ballot := range s.Ballots {
 		token, envelope := spoil(ballot)
-		s.Stakes[ballot.Referendum] = shuffle.NewStake(town().Manifest, shuffle.TagIn(town().Manifest, 0, ballot.Referendum, token), rand.NewChaCha8(ballot.Token), memo)
+		s.Stakes[ballot.Referendum] = shuffle.NewStake(m, shuffle.TagIn(m, 0, ballot.Referendum, token), rand.NewChaCha8(ballot.Token), memo)
 		s.Stakes[ballot.Referendum].Enclose(envelope)
 	}
 }
 
-func seal(c record.Ballot) shuffle.Envelope {
-	return c.Envelope(town().Manifest, 0, sig.NewSealer(rand.NewChaCha8(c.Token), town().Manifest.Offices[0].Gateway))
+func seal(m *federation.Manifest, c record.Ballot) shuffle.Envelope {
+	return c.Envelope(m, 0, sig.NewSealer(rand.NewChaCha8(c.Token), m.Offices[0].Gateway))
 }
 
 // copying returns what a seat stakes that has another's ballots.
-func copying(victim *shuffletest.Seat) func(record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+func copying(m *federation.Manifest, victim *shuffletest.Seat) func(record.Ballot) (sig.PublicKey, shuffle.Envelope) {
 	return func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
-		return victim.Ballots[c.Referendum].Token, seal(victim.Ballots[c.Referendum])
+		return victim.Ballots[c.Referendum].Token, seal(m, victim.Ballots[c.Referendum])
 	}
 }
 
@@ -287,30 +295,35 @@ func TestBadEnvelopesCostOnlyTheirSendersBallots(t *testing.T) {
 	b.Seats[8].Prepare()
 	spoilers := []func(c record.Ballot) (sig.PublicKey, shuffle.Envelope){
 		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
-			return c.Token, make(shuffle.Envelope, len(seal(c)))
+			return c.Token, make(shuffle.Envelope, len(seal(town().Manifest, c)))
 		},
-		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) { return sig.PublicKey{1}, seal(c) },
+		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+			return sig.PublicKey{1}, seal(town().Manifest, c)
+		},
 		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
 			c.Encrypted = c.Encrypted[:32] + b.Seats[8].Ballots[c.Referendum].Encrypted[32:]
-			return c.Token, seal(c)
+			return c.Token, seal(town().Manifest, c)
 		},
 		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
 			c.Encrypted = string(keys().Key(c.Referendum).Encrypt(b.Seats[3].Secrets[c.Referendum], 200))
-			return c.Token, seal(c)
+			return c.Token, seal(town().Manifest, c)
 		},
-		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) { c.Referendum ^= 1; return c.Token, seal(c) },
+		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+			c.Referendum ^= 1
+			return c.Token, seal(town().Manifest, c)
+		},
 		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
 			c.Encrypted = string(recordtest.Key(town(), 1, c.Referendum).Encrypt(b.Seats[5].Secrets[c.Referendum], 0))
-			return c.Token, seal(c)
+			return c.Token, seal(town().Manifest, c)
 		},
 		// These two have the token of place 8 cast again, with one sharing its tag too.
 		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
-			return c.Token, seal(b.Seats[8].Ballots[c.Referendum])
+			return c.Token, seal(town().Manifest, b.Seats[8].Ballots[c.Referendum])
 		},
-		copying(b.Seats[8]),
+		copying(town().Manifest, b.Seats[8]),
 	}
 	for place, spoil := range spoilers {
-		restake(b.Seats[place], spoil)
+		restake(town().Manifest, b.Seats[place], spoil)
 	}
 	l, r := newLog(t), mixed(b)
 	l.add(r.issue())
@@ -320,7 +333,7 @@ func TestBadEnvelopesCostOnlyTheirSendersBallots(t *testing.T) {
 
 func TestOneTokenInTwoBatchesIsSavedOnce(t *testing.T) {
 	first, b := newRun(0, 20), newBatch(20, 20)
-	restake(b.Seats[0], copying(first.Seats[0]))
+	restake(town().Manifest, b.Seats[0], copying(town().Manifest, first.Seats[0]))
 	second := mixed(b)
 	for repeats, before := range map[int][]*run{2: {first}, 0: nil} {
 		l := newLog(t)
@@ -340,7 +353,7 @@ func TestOneTokenInTwoBatchesIsSavedOnce(t *testing.T) {
 func TestABundleCoversEveryRepeat(t *testing.T) {
 	first, b := newRun(0, 20), newBatch(20, 20)
 	for i := range b.Seats {
-		restake(b.Seats[i], copying(first.Seats[i]))
+		restake(town().Manifest, b.Seats[i], copying(town().Manifest, first.Seats[i]))
 	}
 	l, second := newLog(t), mixed(b)
 	l.add(first.issue())
@@ -356,8 +369,8 @@ func TestReceiptsDoNotShowWhetherATagFitsAnEnvelope(t *testing.T) {
 	guessed := first.Seats[0].Ballots
 	for owner := range 2 {
 		b := newBatch(20, 20)
-		restake(b.Seats[0], func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
-			return guessed[c.Referendum].Token, seal(first.Seats[owner].Ballots[c.Referendum])
+		restake(town().Manifest, b.Seats[0], func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+			return guessed[c.Referendum].Token, seal(town().Manifest, first.Seats[owner].Ballots[c.Referendum])
 		})
 		l, second := newLog(t), mixed(b)
 		l.add(first.issue())
@@ -383,7 +396,7 @@ func jammed() *run {
 // A leader can write evidence that shows any tag, so evidence must bar none.
 func TestEvidenceKeepsNoBallotOut(t *testing.T) {
 	l, dead, b := newLog(t), jammed(), newBatch(20, 20)
-	restake(b.Seats[0], copying(dead.Seats[0]))
+	restake(town().Manifest, b.Seats[0], copying(town().Manifest, dead.Seats[0]))
 	r := mixed(b)
 	l.add(VerdictEntry(dead.id, dead.Evidence))
 	if l.add(r.issue()); len(l.Run(r.id).Bundle.Leaves) != 40 {

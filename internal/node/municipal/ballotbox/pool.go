@@ -101,7 +101,7 @@ func (b *Box) complete(lane int) *record.Box {
 	if !b.closed.Has(lane) || len(b.pools[lane].cuts) > 0 {
 		return nil
 	}
-	if end := b.ends[lane]; b.manifest.TakesVoters() {
+	if end := b.ends[lane]; record.Encrypted(b.manifest) {
 		b.lanes[lane].Close(end.At, !end.Uncounted)
 	}
 	return b.lanes[lane]

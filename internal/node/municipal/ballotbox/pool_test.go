@@ -15,7 +15,6 @@ import (
 	"referendum/internal/node/replica"
 	"referendum/record"
 	"referendum/record/recordtest"
-	"referendum/shuffle/shuffletest"
 )
 
 const poolFloor, poolBatch, poolRoll = federation.MinFloor, federation.MinFloor + 5, 100
@@ -31,11 +30,7 @@ var poolTown = sync.OnceValue(func() *federationtest.Federation {
 
 var poolKeys = sync.OnceValue(func() *record.KeySet { return recordtest.KeySet(poolTown(), 0) })
 
-func newPoolBox() *Box {
-	b := New(poolTown().Manifest, 0, poolTown().Rolls[0], poolTown().Secrets[0][0].Gateway)
-	b.UseKeys(poolKeys())
-	return b
-}
+func newPoolBox() *Box { return boxOf(poolTown(), poolKeys()) }
 
 // lodgementOf returns what one device of a voter of some office lodges at office 0.
 func lodgementOf(office, voter, lane, device int) Lodgement {
@@ -78,10 +73,7 @@ func (l *log) paper(voter int, lanes federation.Lanes) bool {
 
 func (l *log) closeLane(lane int) Event { return l.add(CloseEntry(lane, l.Closes(lane), nil)) }
 
-func poolRun(from int) *run {
-	voters := shuffletest.First(from + poolFloor)[from:]
-	return mixed(shuffletest.NewBatch(shuffletest.Config{Federation: poolTown(), Voters: voters, Lanes: []int{0}, Term: 1, Memo: memo}))
-}
+func poolRun(from int) *run { return mixed(batchOf(poolTown(), from, poolFloor, 0)) }
 
 func (l *log) issues(r *run) bool {
 	l.add(l.IssueEntry(&r.Issue))

@@ -10,7 +10,7 @@ import (
 
 // Receipt returns the body that a replica signs for a run's receipts, or nil unless it is issued.
 func (b *Box) Receipt(id shuffle.RunID) []byte {
-	if run := b.Run(id); run.Stage == Issued && b.manifest.TakesVoters() {
+	if run := b.Run(id); run.Stage == Issued && record.Encrypted(b.manifest) {
 		return run.Bundle.Body()
 	}
 	return nil

@@ -3,39 +3,50 @@ package ballotbox
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"testing"
 
-	"referendum/internal/lab/known"
+	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/sig"
 )
 
-// issueV3 returns the run's entry as release 0.7.0 wrote it.
-func (r *run) issueV3() []byte {
-	entry := r.issue()
+// storedTown has the manifest's version of releases 0.7.0 and 0.8.0.
+var storedTown = sync.OnceValue(func() *federationtest.Federation { return townUnder(federation.KeysVersion) })
+
+func newStoredLog(t *testing.T) *log {
+	keys := recordtest.KeySet(storedTown(), 0)
+	return newLogOf(t, func() *Box { return boxOf(storedTown(), keys) })
+}
+
+// addV3 logs a run's entry as release 0.7.0 wrote it.
+func (l *log) addV3(r *run) {
+	entry := l.IssueEntry(&r.Issue)
 	entry[1] = kindIssueV3
-	return entry
+	l.add(entry)
 }
 
 // repeating returns two runs. The second has ten ballots of the first, and one more tag of it with another envelope.
-func repeating() (first, second *run) {
-	first, b := newRun(0, 20), newBatch(20, 20)
+func repeating(f *federationtest.Federation) (first, second *run) {
+	first, b := mixed(batchOf(f, 0, 20)), batchOf(f, 20, 20)
 	for i := range 10 {
-		restake(b.Seats[i], copying(first.Seats[i]))
+		restake(f.Manifest, b.Seats[i], copying(f.Manifest, first.Seats[i]))
 	}
-	restake(b.Seats[10], func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
-		return first.Seats[10].Ballots[c.Referendum].Token, seal(c)
+	restake(f.Manifest, b.Seats[10], func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+		return first.Seats[10].Ballots[c.Referendum].Token, seal(f.Manifest, c)
 	})
 	return first, mixed(b)
 }
 
 // A replica that has lost its effects judges the log again. Its office has signed the bundles of that release.
 func TestAStoredRunKeepsItsBundle(t *testing.T) {
-	l := newLog(t)
-	first, second := repeating()
-	l.add(first.issueV3())
-	l.add(second.issueV3())
+	l := newStoredLog(t)
+	first, second := repeating(storedTown())
+	l.addV3(first)
+	l.addV3(second)
 	var covered []record.Ballot
 	for lane := range both.All() {
 		var repeats []record.Ballot
@@ -54,28 +65,22 @@ func TestAStoredRunKeepsItsBundle(t *testing.T) {
 	}
 }
 
-func expectEveryRepeat(l *log, second *run) {
-	l.t.Helper()
+func TestALeaderCannotGoBackToTheStoredRule(t *testing.T) {
+	l := newStoredLog(t)
+	first, second := repeating(storedTown())
+	l.add(l.IssueEntry(&first.Issue))
+	l.addV3(second)
 	if leaves := len(l.Run(second.id).Bundle.Leaves); leaves != 40 {
-		l.t.Errorf("the bundle covers %d ballots, want 40", leaves)
+		t.Errorf("the bundle covers %d ballots, want 40", leaves)
 	}
 }
 
-func TestALeaderCannotGoBackToTheStoredRule(t *testing.T) {
-	l := newLog(t)
-	first, second := repeating()
-	l.add(first.issue())
-	l.add(second.issueV3())
-	expectEveryRepeat(l, second)
-}
-
-// A leader that has written every run can give them all the form of 0.7.0. This one differs
-// from the log of TestAStoredRunKeepsItsBundle only in when it was written, which no log says.
+// No log says when it was written, but no vote under today's manifest has a run of 0.7.0.
 func TestALeaderCannotKeepToTheStoredRule(t *testing.T) {
-	known.Bug(t, "leader-keeps-old-bundles", "the bundle covers 34 ballots")
 	l := newLog(t)
-	first, second := repeating()
-	l.add(first.issueV3())
-	l.add(second.issueV3())
-	expectEveryRepeat(l, second)
+	first, second := repeating(town())
+	for _, r := range []*run{first, second} {
+		l.addV3(r)
+		l.expect(r, Unknown, 0)
+	}
 }
