@@ -29,6 +29,18 @@ func (r Reader) Keys() (*record.KeySet, error) {
 	})
 }
 
+// SealedKeys returns the key set behind a municipal seal. That is the one in its opening, if it has ballots.
+func (r Reader) SealedKeys(seal *record.Seal) (*record.KeySet, error) {
+	if seal.Saved() == 0 {
+		return r.Keys()
+	}
+	opening, err := r.Opening(seal)
+	if err != nil {
+		return nil, err
+	}
+	return opening.Keys, nil
+}
+
 // Opening returns the proof that a seal's counts are those of its closing's sum.
 // Only a seal that names a closing has one.
 func (r Reader) Opening(seal *record.Seal) (*record.Opening, error) {

@@ -54,36 +54,14 @@ func (r Reader) Extension(office, referendum int) (*record.Order, error) {
 // which it carried them out. Orders lie between the ballots and the requests of the
 // voters who were not served, so it reads backward from there.
 func (r Reader) Extensions(seal *record.Seal) (extensions []record.Extension, _ error) {
-	outline, err := r.Outline(seal)
-	if err != nil {
-		return nil, err
-	}
-	var bundle [][]byte
-	for i := int(seal.Size-min(seal.NotServed, seal.Size)) - 1; i >= 0; i-- {
-		if bundle == nil || i%record.TileWidth == record.TileWidth-1 {
-			if bundle, err = r.Bundle(outline, i/record.TileWidth); err != nil {
-				return nil, err
-			}
-		}
-		if !record.InTail(bundle[i%record.TileWidth]) {
-			break
-		}
-		order, err := r.orderIn(bundle[i%record.TileWidth])
+	for entry, err := range r.tail(seal, int(seal.Size-min(seal.NotServed, seal.Size))) {
 		if err != nil {
-			return nil, EntryError{i, err}
+			return nil, err
 		}
-		if order.Extend != nil {
-			extensions = append(extensions, *order.Extend)
+		if entry.order != nil && entry.order.Extend != nil {
+			extensions = append(extensions, *entry.order.Extend)
 		}
 	}
 	slices.Reverse(extensions)
 	return extensions, nil
-}
-
-func (r Reader) orderIn(encoded []byte) (*record.Order, error) {
-	entry, err := record.ParseEntry(encoded)
-	if err != nil {
-		return nil, err
-	}
-	return record.OpenOrder(r.Manifest, entry.Order)
 }

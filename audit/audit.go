@@ -46,6 +46,7 @@ type Batch struct {
 	Office, Referendum int
 	Run                shuffle.RunID
 	Entry              int   // the batch's index in the sealed log; its ballots follow it
+	Mixed              bool  // it is a batch of lodgements, and its Run is that of [record.PoolRun]
 	Members            []int // places on the roll
 	Roll               *federation.Roll
 	Ballots            []record.Ballot

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"referendum/api"
@@ -51,9 +52,12 @@ func (c copier) copyLog(ctx context.Context, seal *record.SignedSeal, width int,
 	if err != nil {
 		return err
 	}
+	if _, err := c.readLane(ctx, seal.Seal, opening); err != nil {
+		return err
+	}
 	c.readHeld(ctx, opening)
 	copyTranscripts := func(s stretch) (stretch, error) {
-		for _, g := range s.groups {
+		for _, g := range slices.Concat(s.groups, s.mixed) {
 			if _, copied := transcripts.Load(g.batch.Transcript); copied {
 				continue
 			}
@@ -69,9 +73,9 @@ func (c copier) copyLog(ctx context.Context, seal *record.SignedSeal, width int,
 		if err != nil {
 			return err
 		}
-		for _, g := range s.groups {
+		for _, g := range slices.Concat(s.groups, s.mixed) {
 			logged[g.batch.Run] = true
-			c.count(Batch{Office: seal.Office, Referendum: seal.Referendum, Run: g.batch.Run, Entry: g.entry, Ballots: g.ballots})
+			c.count(Batch{Office: seal.Office, Referendum: seal.Referendum, Run: g.batch.Run, Entry: g.entry, Mixed: g.batch.Mixed(), Ballots: g.ballots})
 		}
 		c.advance(len(s.tail.entries))
 	}

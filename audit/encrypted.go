@@ -54,7 +54,7 @@ func (c *recount) addEncrypted(ballot *record.Ballot) error {
 	if c.tokens.Has(ballot.Token) {
 		return invalidError{errTwice}
 	}
-	c.tokens.Add(ballot.Token)
+	c.tokens.Add(ballot.Token, len(c.runs)-1)
 	return nil
 }
 

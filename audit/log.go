@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"referendum/elgamal"
+	"referendum/lodging"
 	"referendum/record"
 )
 
@@ -15,8 +16,12 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	if err != nil {
 		return err
 	}
+	lane, err := o.readLane(ctx, seal.Seal, opening)
+	if err != nil {
+		return err
+	}
 	o.checkHolders(ctx, opening)
-	check := func(s stretch) (checkedStretch, error) { return o.checkStretch(ctx, seal.Referendum, opening, s) }
+	check := func(s stretch) (checkedStretch, error) { return o.checkStretch(ctx, seal.Referendum, opening, lane, s) }
 
 	count := newRecount(o.manifest, o.roll, seal.Seal, opening)
 	for checked, fault := range inOrder(o.width, log, check) {
@@ -40,13 +45,17 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 type checkedStretch struct {
 	batches []Batch
 	sum     elgamal.Sum // of their encrypted ballots, if they have any
+	mixes   []checkedMix
 	tail    tail
 	orders  []*record.Order // the tail's first entries, opened
 }
 
-func (o *municipal) checkStretch(ctx context.Context, referendum int, opening *record.Opening, s stretch) (c checkedStretch, err error) {
+func (o *municipal) checkStretch(ctx context.Context, referendum int, opening *record.Opening, lane *lodging.Lane, s stretch) (c checkedStretch, err error) {
 	c.batches, err = o.checkGroups(ctx, referendum, s.groups)
 	if err := cmp.Or(c.checkProofs(opening), err); err != nil {
+		return c, err
+	}
+	if c.mixes, err = o.checkMixes(ctx, lane, s.mixed); err != nil {
 		return c, err
 	}
 	if c.orders, err = o.checkTail(&s.tail); err == nil {
@@ -64,6 +73,12 @@ func (o *municipal) countStretch(count *recount, c checkedStretch) error {
 	}
 	if err := count.addSum(c.sum); err != nil {
 		return err
+	}
+	for _, mix := range c.mixes {
+		if err := count.addMix(mix); err != nil {
+			return err
+		}
+		o.count(mix.Batch)
 	}
 	o.advance(len(c.tail.entries))
 	if err := count.addTail(&c.tail, c.orders); err != nil {

@@ -4,7 +4,9 @@ import (
 	"referendum/api"
 	"referendum/elgamal"
 	"referendum/federation"
+	"referendum/lodging"
 	"referendum/record"
+	"referendum/shuffle"
 	"referendum/sig"
 )
 
@@ -16,18 +18,22 @@ type recount struct {
 	opening  *record.Opening // nil if the seal names no closing
 
 	tally       record.Tally
-	sum         elgamal.Sum   // of the encrypted ballots
-	tokens      record.Tokens // the same
-	served      []bool        // by place on the roll: who has had a token
+	sum         elgamal.Sum     // of the encrypted ballots
+	tokens      record.Tokens   // the same
+	runs        []shuffle.RunID // the batches of those tokens, by their numbers
+	served      []bool          // by place on the roll: who has had a token
 	amendments  *record.Amendments
 	changes     Changes
 	lastRequest sig.PublicKey
+
+	opened    lodging.Opened
+	omissions []omission
 }
 
 func newRecount(m *federation.Manifest, roll *federation.Roll, seal *record.Seal, opening *record.Opening) *recount {
 	return &recount{
 		manifest: m, roll: roll, seal: seal, opening: opening,
-		sum: elgamal.EmptySum(record.Choices(m, seal.Referendum)), tokens: record.Tokens{},
+		sum: elgamal.EmptySum(record.Choices(m, seal.Referendum)), tokens: record.Tokens{}, opened: lodging.Opened{},
 		tally:      record.NewTally(m, seal.Referendum),
 		served:     make([]bool, roll.Len()),
 		amendments: record.NewAmendments(m, seal.Office, roll),
@@ -43,6 +49,7 @@ func (c *recount) add(b Batch) error {
 		c.served[voter] = true
 	}
 	c.tally.Tokens += uint64(len(b.Members))
+	c.runs = append(c.runs, b.Run)
 	for i := range b.Ballots {
 		if ballot := &b.Ballots[i]; ballot.Encrypted == "" {
 			c.tally.Count(ballot.Plain.Choice)
@@ -59,6 +66,9 @@ func (c *recount) finish() error {
 		if served && !c.amendments.Entitled(place) {
 			return invalid("credential %d of the roll has a token, but it was cancelled or is of the reserve and was never issued", place)
 		}
+	}
+	if err := c.finishPool(); err != nil {
+		return err
 	}
 	if err := c.decrypt(); err != nil {
 		return err

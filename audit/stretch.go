@@ -14,7 +14,8 @@ const signaturesAtOnce = 512
 
 // A stretch is consecutive entries of a log, which are checked together.
 type stretch struct {
-	groups []*group
+	groups []*group // of runs
+	mixed  []*group // of lodgements, which follow all runs
 	tail   tail
 	weight int // its tokens, and the entries of its tail
 }
@@ -102,10 +103,14 @@ func (c *cutter) addBatch(batch *record.Batch) error {
 	if c.group != nil && record.CompareRuns(c.group.batch.Run, batch.Run) >= 0 {
 		return errors.New("the batch is repeated or out of order")
 	}
-	tokens := batch.Polynomial.Degree()
+	tokens := batch.Members()
 	c.weigh(max(1, tokens)) // a false batch may claim none
 	c.group = &group{c.index, batch, make([]record.Ballot, 0, tokens)}
-	c.open.groups = append(c.open.groups, c.group)
+	if batch.Mixed() {
+		c.open.mixed = append(c.open.mixed, c.group)
+	} else {
+		c.open.groups = append(c.open.groups, c.group)
+	}
 	return nil
 }
 
@@ -113,7 +118,7 @@ func (c *cutter) addBallot(ballot *record.Ballot) error {
 	switch g := c.group; {
 	case g == nil || ballot.Run != g.batch.Run:
 		return errors.New("the ballot does not follow the batch of its run")
-	case len(g.ballots) == g.batch.Polynomial.Degree():
+	case len(g.ballots) == g.batch.Members():
 		return errors.New("the batch has more ballots than tokens")
 	}
 	c.group.ballots = append(c.group.ballots, *ballot)

@@ -1,6 +1,10 @@
 package lodging
 
-import "referendum/wire"
+import (
+	"slices"
+
+	"referendum/wire"
+)
 
 // A holder knows whose each envelope is, and can have a voter deposit a copy of one. If the copy
 // were opened, a ballot would show twice, and the holder would know whose it is. So an envelope
@@ -34,6 +38,15 @@ func (o Opened) Add(t *Transcript) {
 	for _, i := range t.fresh() {
 		o[Stub(t.Deposits.Faces[i])] = t.Batch.First
 	}
+}
+
+// Earlier returns the first positions of the batches that the repeats name, in ascending order.
+func (t *Transcript) Earlier() (firsts []int) {
+	for _, r := range t.Repeats {
+		firsts = append(firsts, r.First)
+	}
+	slices.Sort(firsts)
+	return slices.Compact(firsts)
 }
 
 func appendRepeat(b []byte, r Repeat) []byte {

@@ -24,6 +24,7 @@ type Box struct {
 	saved    uint64
 	sum      elgamal.Sum // of the encrypted ballots
 	tokens   Tokens      // the same
+	saves    []*lane     // the batches of those tokens, by their numbers
 	opened   lodging.Opened
 
 	orders    [][]byte                 // entries, as they were carried out

@@ -112,19 +112,20 @@ func (b *Box) Save(batch Batch, in Intake) {
 		return
 	}
 	l := b.issue(batch, b.choices)
+	b.saves = append(b.saves, l)
 	l.slips, b.sum = append(l.slips, in.ballots...), slices.Clone(in.sum)
 	var entry []byte
 	for i := range l.len() {
 		entry = l.appendBallot(entry[:0], b.seal.Referendum, i)
 		l.leaves = append(l.leaves, merkle.LeafHash(entry))
-		b.tokens.Add(sig.PublicKey(l.slip(i)))
+		b.tokens.Add(sig.PublicKey(l.slip(i)), len(b.saves)-1)
 	}
 	b.saved += uint64(l.len())
 }
 
-// Tokens is a set of tokens. It keeps the first half of each, since matching that
-// half of somebody else's token is as hard as finding its secret.
-type Tokens map[mark]struct{}
+// Tokens is a set of tokens, each with the number of its batch. It keeps the first half of
+// each, since matching that half of somebody else's token is as hard as finding its secret.
+type Tokens map[mark]uint32
 
 type mark [tokenSize / 2]byte
 
@@ -138,5 +139,11 @@ func (t Tokens) Has(token sig.PublicKey) bool {
 	return has
 }
 
+// Batch returns the number with which a token was added, if it was.
+func (t Tokens) Batch(token sig.PublicKey) (batch int, has bool) {
+	number, has := t[markOf(token)]
+	return int(number), has
+}
+
 // Add puts a token in the set.
-func (t Tokens) Add(token sig.PublicKey) { t[markOf(token)] = struct{}{} }
+func (t Tokens) Add(token sig.PublicKey, batch int) { t[markOf(token)] = uint32(batch) }

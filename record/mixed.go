@@ -84,8 +84,7 @@ func (b *Box) SaveMixed(t *lodging.Transcript, in Intake) {
 	b.seal.Spoilt += uint64(members - in.Len())
 }
 
-// savedEarlier returns the batches that have a token of the transcript already. It searches
-// every batch, which spares each ballot an index that only cheats would use.
+// savedEarlier returns the batches that have a token of the transcript already.
 func (b *Box) savedEarlier(t *lodging.Transcript) (runs []shuffle.RunID) {
 	for _, ballot := range t.Ballots() {
 		if saved, found := b.find(ballot.Token()); found {

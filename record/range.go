@@ -116,3 +116,24 @@ func (g *Range) Prove(token sig.PublicKey) (Inclusion, bool) {
 func (g *Range) Entries() [][]byte {
 	return slices.DeleteFunc(slices.Clone(g.entries), func(entry []byte) bool { return CompareToRun(entry, g.run) != 0 })
 }
+
+// Batch decodes the run's own entries. It fails if the log lacks the run.
+func (g *Range) Batch() (batch *Batch, ballots []Ballot, _ error) {
+	for i, encoded := range g.Entries() {
+		entry, err := ParseEntry(encoded)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case i == 0:
+			batch = entry.Batch
+		case entry.Batch != nil:
+			return nil, nil, inconsistent("the sealed log has the batch %v twice", g.run)
+		default:
+			ballots = append(ballots, entry.Ballot)
+		}
+	}
+	if batch == nil {
+		return nil, nil, inconsistent("the sealed log lacks the batch %v", g.run)
+	}
+	return batch, ballots, nil
+}

@@ -119,16 +119,13 @@ func (b *Box) StoredRepeats(issued func(token sig.PublicKey) bool, cast Checked)
 
 // find returns the ballot that has used up a token.
 func (b *Box) find(token sig.PublicKey) (Ballot, bool) {
-	if !b.tokens.Has(token) {
+	batch, used := b.tokens.Batch(token)
+	if !used {
 		return Ballot{}, false
 	}
-	sought := markOf(token)
-	for run, l := range b.runs {
-		if at, found := sort.Find(l.len(), func(i int) int { return bytes.Compare(sought[:], l.slip(i)[:len(sought)]) }); found {
-			return ballotOf(run, b.seal.Referendum, l.slip(at)), true
-		}
-	}
-	return Ballot{}, false
+	l, sought := b.saves[batch], markOf(token)
+	at, _ := sort.Find(l.len(), func(i int) int { return bytes.Compare(sought[:], l.slip(i)[:len(sought)]) })
+	return ballotOf(l.Run, b.seal.Referendum, l.slip(at)), true
 }
 
 func (b *Box) tagOf(token sig.PublicKey) shuffle.Tag {

@@ -1,0 +1,220 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"referendum/lodging"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// A Fate is what a sealed log shows of a lodgement.
+type Fate uint8
+
+const (
+	// Broken means that the log contradicts the receipt.
+	Broken Fate = iota
+	// Mixed means that the lodgement is in a batch whose true ballots are all in the log.
+	// If it was made properly, its own is among them.
+	Mixed
+	// NotServed means that it was held until the close, and that the log lists its voter.
+	NotServed
+	// Cancelled means that officials cancelled its credential while it was held.
+	Cancelled
+)
+
+// Lodged is all that it takes to follow a lodgement up to the total.
+type Lodged struct {
+	Chain *Chain // its first seal is the office's; nil from [Reader.LodgedInTiles]
+	Fate  Fate
+	Fault error         // what is wrong, if the fate is Broken
+	Order *record.Order // the cancellation, if the fate is Cancelled
+
+	ranges []*record.Range
+}
+
+// Prove returns the ballot of a token, with its place in the log. It asks nobody.
+func (l *Lodged) Prove(token sig.PublicKey) (record.Inclusion, bool) {
+	for _, g := range l.ranges {
+		if inclusion, found := g.Prove(token); found {
+			return inclusion, true
+		}
+	}
+	return record.Inclusion{}, false
+}
+
+// Lodged follows a checked receipt into the sealed log of the reader's office, and fails with
+// ErrNotSealed until there is one. It never looks at the receipt's secret. All the members of a
+// batch fetch and check the same things, so nobody learns which ballot is whose.
+func (r Reader) Lodged(receipt *record.LodgedReceipt) (*Lodged, error) {
+	chain, err := r.Chain(receipt.Referendum)
+	if err != nil {
+		return nil, err
+	}
+	seal := chain.Seals[0]
+	if seal == nil {
+		return nil, ErrNotSealed
+	}
+	lodged, err := r.follow(seal.Seal, receipt.Standing, func(run shuffle.RunID) (*record.Range, error) {
+		batch, err := r.Batch(seal.Referendum, run)
+		if err == nil && batch.Chain.Seals[0].Hash != seal.Hash {
+			err = fmt.Errorf("%w: two different seals", ErrInvalid)
+		}
+		return batch.Range, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	lodged.Chain = chain
+	return lodged, nil
+}
+
+// LodgedInTiles is [Reader.Lodged] for an archive, given the office's seal.
+func (r Reader) LodgedInTiles(seal *record.Seal, receipt *record.LodgedReceipt) (*Lodged, error) {
+	return r.follow(seal, receipt.Standing, func(run shuffle.RunID) (*record.Range, error) { return r.RangeInTiles(seal, run) })
+}
+
+// follow keeps apart what the office has signed, which no other copy can mend, from what one copy got wrong.
+func (r Reader) follow(seal *record.Seal, standing record.Standing, rangeOf func(shuffle.RunID) (*record.Range, error)) (*Lodged, error) {
+	f := &follower{Reader: r, seal: seal, standing: standing, rangeOf: rangeOf, batches: map[shuffle.RunID]*record.Batch{}}
+	err := f.settle()
+	if errors.Is(err, ErrInvalid) {
+		return &Lodged{Fate: Broken, Fault: err}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &f.found, nil
+}
+
+// A follower looks for one lodgement in one sealed log.
+type follower struct {
+	Reader
+	seal     *record.Seal
+	standing record.Standing
+	rangeOf  func(shuffle.RunID) (*record.Range, error)
+
+	lane    *lodging.Lane
+	batches map[shuffle.RunID]*record.Batch // those that have been fetched
+	logged  []record.Ballot                 // their ballots
+	found   Lodged
+}
+
+func broken(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrInvalid, fmt.Errorf(format, args...))
+}
+
+func (f *follower) settle() error {
+	// Held lodgements take the first positions once a floor of them stand.
+	position, total := max(f.standing.Position, 0), int(f.seal.Lodgements())
+	if position < total && total >= f.Manifest.Mixing.Floor {
+		first, _ := lodging.CutOf(f.Manifest.Mixing, total, position)
+		if member, err := f.checkBatch(first); member || err != nil {
+			f.found.Fate = Mixed
+			return err
+		}
+	}
+	if !f.standing.Held() {
+		return broken("its sealed log does not have the lodgement at position %d", position)
+	}
+	return f.searchTail()
+}
+
+// checkBatch reports whether the lodgement is in the batch that begins at a position.
+// If so, it verifies that the log has the ballot of every honest member.
+func (f *follower) checkBatch(first int) (member bool, _ error) {
+	keys, err := f.SealedKeys(f.seal)
+	if err != nil {
+		return false, err
+	}
+	if f.lane = keys.Lane(f.seal.Referendum); f.lane.ID() != f.standing.Lane {
+		return false, broken("it has sealed under other keys than those of the receipt")
+	}
+	t, err := f.counted(first)
+	if err != nil {
+		return false, err
+	}
+	own := func(m lodging.Member) bool { return m.Credential == f.standing.Credential && m.Stub == f.standing.Stub }
+	if !slices.ContainsFunc(t.Batch.Members, own) {
+		return false, nil
+	}
+	// A member's envelope that somebody copied into an earlier batch was opened there.
+	opened := lodging.Opened{}
+	for _, earlier := range t.Earlier() {
+		named, err := f.counted(earlier)
+		if err != nil {
+			return true, err
+		}
+		opened.Add(named)
+	}
+	if err := record.CheckNext(t, first, opened); err != nil {
+		return true, broken("%w", err)
+	}
+	return true, nil
+}
+
+// counted returns the transcript of a mixed batch, once both its mixes are
+// proven and the log is seen to have all its true ballots.
+func (f *follower) counted(first int) (*lodging.Transcript, error) {
+	batch, err := f.fetch(record.PoolRun(f.seal.Referendum, first))
+	if err != nil {
+		return nil, err
+	}
+	for _, run := range batch.Earlier {
+		if _, err := f.fetch(run); err != nil {
+			return nil, err
+		}
+	}
+	encoded, err := f.Transcript(batch)
+	if err != nil {
+		return nil, err
+	}
+	t, ballots, err := batch.OpenMixed(f.lane, encoded)
+	if err == nil {
+		err = ballots.CheckLogged(f.lane, f.logged)
+	}
+	if err != nil {
+		return nil, broken("the batch at position %d of the pool: %w", first, err)
+	}
+	return t, nil
+}
+
+// fetch gets a batch of the log with its ballots, unless it has them already.
+func (f *follower) fetch(run shuffle.RunID) (*record.Batch, error) {
+	if batch := f.batches[run]; batch != nil {
+		return batch, nil
+	}
+	g, err := f.rangeOf(run)
+	if err != nil {
+		return nil, err
+	}
+	batch, ballots, err := g.Batch()
+	if err != nil {
+		return nil, broken("%w", err)
+	}
+	f.batches[run], f.logged, f.found.ranges = batch, append(f.logged, ballots...), append(f.found.ranges, g)
+	return batch, nil
+}
+
+// searchTail finds why a held lodgement is in no batch.
+func (f *follower) searchTail() error {
+	for entry, err := range f.tail(f.seal, int(f.seal.Size)) {
+		switch {
+		case err != nil:
+			return err
+		case entry.request != nil && entry.request.Credential == f.standing.Credential:
+			f.found.Fate = NotServed
+			if f.seal.Tokens > 0 {
+				return broken("its sealed log calls a held voter not served, although the pool reached its floor")
+			}
+			return nil
+		case entry.order != nil && entry.order.Cancel != nil && entry.order.Cancel.Credential == f.standing.Credential:
+			f.found.Fate, f.found.Order = Cancelled, entry.order
+			return nil
+		}
+	}
+	return broken("its sealed log has no trace of the lodgement that it held")
+}
