@@ -65,6 +65,8 @@ func (o *Office) check(municipal bool) error {
 		return errors.New("no office is under it, so it takes votes, but it has no gateway key")
 	case municipal && (o.Electorate > MaxRoll || o.Reserve > MaxRoll-o.Electorate):
 		return fmt.Errorf("its roll is over the limit of %d voters", MaxRoll)
+	case o.Paper > o.Electorate:
+		return errors.New("more of its voters are on paper than its roll has")
 	}
 	return o.checkPlaces(municipal)
 }

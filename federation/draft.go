@@ -32,6 +32,7 @@ type DraftOffice struct {
 	// Only for a municipal office.
 	RollSize    int // without the reserve
 	Reserve     int
+	Paper       int
 	RollRoot    merkle.Hash
 	Register    uint64
 	Gateway     [32]byte
@@ -57,7 +58,7 @@ func (o DraftOffice) under(parent int) Office {
 	return Office{
 		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Doors: o.Doors, Officials: o.Officials, Exchange: o.Exchange,
 		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway,
-		Places: o.Places, JoinedRoots: o.JoinedRoots,
+		Paper: uint64(o.Paper), Places: o.Places, JoinedRoots: o.JoinedRoots,
 	}
 }
 

@@ -204,7 +204,7 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 	if m.Version < LodgingVersion {
 		return b
 	}
-	b = wire.AppendList(b, o.JoinedRoots, func(b []byte, root merkle.Hash) []byte { return append(b, root[:]...) })
+	b = wire.AppendU32(appendRoots(b, o.JoinedRoots), int(o.Paper))
 	return voterClasses.appendEmpty(wire.AppendList(b, o.Holders, wire.AppendU16))
 }
 
@@ -243,10 +243,7 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	if m.Version < LodgingVersion {
 		return o
 	}
-	o.JoinedRoots = wire.ReadList(r, 1+MaxPlaces, func(r *wire.Reader) (root merkle.Hash) {
-		r.Fill(root[:])
-		return root
-	})
+	o.JoinedRoots, o.Paper = readRoots(r, 1+MaxPlaces), uint64(r.U32())
 	o.Holders = readIndexes(r, MaxHolders)
 	voterClasses.readEmpty(r)
 	return o
@@ -295,6 +292,17 @@ func appendReplica(b []byte, replica Replica) []byte {
 }
 
 func readReplica(r *wire.Reader) Replica { return Replica{Address: readText(r), Key: readKey(r)} }
+
+func appendRoots(b []byte, roots []merkle.Hash) []byte {
+	return wire.AppendList(b, roots, func(b []byte, root merkle.Hash) []byte { return append(b, root[:]...) })
+}
+
+func readRoots(r *wire.Reader, limit int) []merkle.Hash {
+	return wire.ReadList(r, limit, func(r *wire.Reader) (root merkle.Hash) {
+		r.Fill(root[:])
+		return root
+	})
+}
 
 func readIndexes(r *wire.Reader, limit int) []int { return wire.ReadList(r, limit, (*wire.Reader).U16) }
 

@@ -40,6 +40,7 @@ type Office struct {
 
 	// Only a municipal office has these.
 	Reserve  uint64 // credentials that officials may issue in place of cancelled ones
+	Paper    uint64 // those of the electorate who vote on paper from the start; see [NewPaperKey]
 	RollRoot merkle.Hash
 	Register uint64   // see [Label]; for a shared box the exclusive or of all, and zero if unknown
 	Gateway  [32]byte // X25519 key to which envelopes are sealed, shared by its replicas

@@ -14,12 +14,16 @@ import (
 
 const (
 	rollHeader = "referendum roll\n"
-	// A published roll has the second version only if it has a reserve. The third has a label.
-	plainRollVersion, reserveRollVersion, labelledRollVersion = 1, 2, 3
+	// A published roll has the second version only if it has a reserve. The third has a label,
+	// and the fourth one that names the rolls which it follows.
+	plainRollVersion, reserveRollVersion, labelledRollVersion, correctedRollVersion = 1, 2, 3, 4
+
+	// MaxFollowed bounds [Label].Follows.
+	MaxFollowed = 32
 )
 
 // MaxRollBytes bounds an encoded roll.
-const MaxRollBytes = len(rollHeader) + 21 + MaxIDBytes + MaxRoll*len(sig.PublicKey{})
+const MaxRollBytes = len(rollHeader) + 25 + MaxIDBytes + MaxFollowed*len(merkle.Hash{}) + MaxRoll*len(sig.PublicKey{})
 
 // A Label says whose a roll is. It stands in the file that an office makes and hands in, and
 // not in the one that replicas publish.
@@ -27,6 +31,8 @@ type Label struct {
 	Office string // folded id; empty if the roll has no label
 	// Register is the start of the fingerprint of the residents for whom the roll was drawn.
 	Register uint64
+	// Follows has the roots of the rolls, in a withdrawn vote, whose cancellations this one keeps.
+	Follows []merkle.Hash
 }
 
 // A Roll is the public keys of one office's credentials: first the electorate's,
@@ -36,6 +42,7 @@ type Roll struct {
 	label      Label
 	keys       []sig.PublicKey
 	electorate int // the place at which the reserve starts
+	paper      int
 	tree       *merkle.Tree
 	// starts[s] is the place of the electorate's first key in section s or later. A search of a
 	// whole large roll would miss the processor's cache at most of its steps.
@@ -86,11 +93,16 @@ func JoinRolls(rolls ...*Roll) (*Roll, error) {
 // it is the roll that the manifest froze.
 func ParseRoll(data []byte) (*Roll, error) {
 	const keySize = len(sig.PublicKey{})
-	r, version := readHeader(data, rollHeader, labelledRollVersion)
+	r, version := readHeader(data, rollHeader, correctedRollVersion)
 	var label Label
-	if version == labelledRollVersion {
-		if label = (Label{string(r.Bytes(MaxIDBytes)), r.U64()}); CheckID(label.Office) != nil || FoldID(label.Office) != label.Office {
+	if version >= labelledRollVersion {
+		if label = (Label{Office: string(r.Bytes(MaxIDBytes)), Register: r.U64()}); CheckID(label.Office) != nil || FoldID(label.Office) != label.Office {
 			r.Fail("its label names no office")
+		}
+	}
+	if version >= correctedRollVersion {
+		if label.Follows = readRoots(r, MaxFollowed); len(label.Follows) == 0 {
+			r.Fail("its version follows other rolls, but it names none")
 		}
 	}
 	electorate, reserve := r.Count(MaxRoll), 0
@@ -135,7 +147,8 @@ func sortedRoll(keys []sig.PublicKey, electorate int) (*Roll, error) {
 			leaves[i] = merkle.LeafHash(keys[i][:])
 		}
 	})
-	return &Roll{keys: keys, electorate: electorate, tree: merkle.New(leaves), starts: sectionStarts(keys[:electorate])}, nil
+	voters := keys[:electorate]
+	return &Roll{keys: keys, electorate: electorate, paper: countPaper(voters), tree: merkle.New(leaves), starts: sectionStarts(voters)}, nil
 }
 
 func compareKeys(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }
@@ -153,13 +166,21 @@ func (r *Roll) Encode() []byte {
 // a writer that cannot hold them all in memory.
 func RollStart(label Label, electorate, reserve int) []byte {
 	if label.Office != "" {
-		b := wire.AppendU64(appendText(header(rollHeader, labelledRollVersion), label.Office), label.Register)
-		return wire.AppendU32(wire.AppendU32(b, electorate), reserve)
+		return wire.AppendU32(wire.AppendU32(label.encode(), electorate), reserve)
 	}
 	if reserve == 0 {
 		return wire.AppendU32(header(rollHeader, plainRollVersion), electorate)
 	}
 	return wire.AppendU32(wire.AppendU32(header(rollHeader, reserveRollVersion), electorate), reserve)
+}
+
+// encode starts a labelled roll, with the first version that can hold the label.
+func (l Label) encode() []byte {
+	owner := wire.AppendU64(appendText(nil, l.Office), l.Register)
+	if len(l.Follows) == 0 {
+		return append(header(rollHeader, labelledRollVersion), owner...)
+	}
+	return appendRoots(append(header(rollHeader, correctedRollVersion), owner...), l.Follows)
 }
 
 // Label returns the label of the file that the roll was read from.
@@ -196,7 +217,8 @@ func (r *Roll) Key(index int) sig.PublicKey { return r.keys[index] }
 // CheckRoll returns an error unless roll is the one frozen for an office.
 func (m *Manifest) CheckRoll(office int, roll *Roll) error {
 	o := &m.Offices[office]
-	if !o.Municipal() || uint64(roll.Electorate()) != o.Electorate || uint64(roll.Reserve()) != o.Reserve || roll.Root() != o.RollRoot {
+	if !o.Municipal() || uint64(roll.Electorate()) != o.Electorate || uint64(roll.Reserve()) != o.Reserve ||
+		uint64(roll.Paper()) != o.Paper || roll.Root() != o.RollRoot {
 		return fmt.Errorf("this is not the roll that the manifest holds for %s", o.ID)
 	}
 	return nil

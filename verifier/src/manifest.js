@@ -22,6 +22,7 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {number} reserve The keys on its roll after those of the electorate.
  * @property {{id: string, name: string, voters: number}[]} places The others that it counts.
  * @property {number} electorate
+ * @property {number} paper Those of its roll who vote on paper from the start.
  * @property {number[]} keepers Empty before version 5.
  * @property {number[]} holders Empty before version 5: see holdersOf.
  */
@@ -219,9 +220,11 @@ function readOffice(r, version) {
   must(doors.length <= 27, "an office has too many doors");
   const reserve = roll && version >= 3 ? r.u32() : 0;
   const places = roll && version >= 3 ? readPlaces(r, version, roll.size) : [];
+  const paper = roll && version >= 5 ? r.u32() : 0;
+  must(paper <= (roll?.size ?? 0), "more voters are on paper than a roll has");
   const holders = roll && version >= 5 ? r.list(() => r.u16()) : [];
   if (roll && version >= 5) readReserved(r, "classes of voters");
-  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, places, electorate: 0, keepers, holders };
+  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, places, electorate: 0, keepers, holders, paper };
 }
 
 /**
