@@ -9,10 +9,14 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/fstest"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -57,8 +61,6 @@ type polling struct {
 }
 
 func startPolling(t *testing.T) *polling {
-	browsertest.Find(t)
-	t.Cleanup(cores.Take())
 	f := livetest.Start(t,
 		federation.DraftReferendum{
 			ID: "rail", Question: "Shall the federation build the coastal railway?\n\nIt would run from Alderford to Cedar Bay.", Language: "en",
@@ -76,53 +78,128 @@ func startPolling(t *testing.T) *polling {
 	return s
 }
 
-// TestBrowser takes voters through one vote, in the order of its subtests.
+// A shard is some subtests that share a federation and a browser, in the order in which they need it.
+type shard struct {
+	name string
+	test func(*polling, *testing.T)
+}
+
+// coresEach is what a shard's browser, replicas and neighbours need so as not to wait for each other.
+const coresEach = 2
+
+var shardsRunning = make(chan struct{}, max(1, (runtime.NumCPU()+1)/coresEach))
+
+// runShards runs as many shards side by side as the machine has room for.
+func runShards(t *testing.T, shards []shard) {
+	browsertest.Find(t)
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	for _, shard := range shards {
+		t.Run(shard.name, func(t *testing.T) {
+			t.Parallel()
+			shardsRunning <- struct{}{}
+			t.Cleanup(func() { <-shardsRunning })
+			shard.test(startPolling(t), t)
+		})
+	}
+}
+
+// TestBrowser takes voters through several votes. Each ends with its total and its traffic checked.
 func TestBrowser(t *testing.T) {
-	s := startPolling(t)
-	f := s.Federation
-	first, downloads := f.Resident(), t.TempDir()
-	s.step(t, "a wrong clock", s.keepWrongTime)
-	s.step(t, "a gathering passes at the review", s.missGathering)
-	s.step(t, "a gathering", s.comeToGathering)
-	stopNeighbours := f.KeepNeighbours()
+	shards := []shard{
+		{"one voter to the total", (*polling).followOneVoter},
+		{"waiting", (*polling).wait},
+		{"tabs", (*polling).useTabs},
+		{"interruptions and obstacles", (*polling).hinder},
+	}
+	for some := range slices.Chunk(sample(mishaps), 7) {
+		shards = append(shards, shard{"mishaps", func(s *polling, t *testing.T) {
+			for _, m := range some {
+				s.step(t, m.name, func(t *testing.T) { m.test(s, t) })
+			}
+			s.closeAndCount(t)
+		}})
+	}
+	runShards(t, shards)
+}
+
+func (s *polling) followOneVoter(t *testing.T) {
+	first, downloads := s.Resident(), t.TempDir()
+	stopNeighbours := s.KeepNeighbours()
 	if !s.step(t, "by keyboard", func(t *testing.T) { s.voteByKeyboard(t, first, downloads) }) {
 		return // every other subtest would wait as long to fail
 	}
-	for _, i := range sample(interruptions) {
-		s.step(t, i.String(), func(t *testing.T) { s.interrupt(t, i) })
-	}
 	s.step(t, "a shared browser", func(t *testing.T) { s.shareBrowser(t, first.Code()) })
 	s.step(t, "language, Back and double taps", s.fumble)
+	s.step(t, "Forward with nothing chosen", s.goForwardWithNothing)
 	s.step(t, "a used code on another device", func(t *testing.T) { s.useAgain(t, first.Code()) })
 	s.step(t, "the profile after a vote", s.searchProfile)
 	s.step(t, "a closed database", s.closeDatabase)
 	s.step(t, "a failed download, then the bridge in Italian", s.voteThroughBridge)
+	s.step(t, "unsaved ticks", s.loseTicks)
+	stopNeighbours()
+	tooLate := s.Resident().Code()
+	t.Run("leaving before a batch", func(t *testing.T) { s.leaveWaiting(t, tooLate) })
+
+	s.closeAndCount(t)
+	t.Run("after the close", func(t *testing.T) { s.askAfterClose(t, first.Code(), tooLate) })
+	t.Run("a file of receipts", func(t *testing.T) { s.checkFile(t, first.Code(), downloads) })
+	t.Run("traffic", s.checkTraffic)
+	t.Run("from the voter's own office", s.refuseOwnOffice)
+}
+
+func (s *polling) wait(t *testing.T) {
+	s.step(t, "a wrong clock", s.keepWrongTime)
+	s.step(t, "a gathering passes at the review", s.missGathering)
+	s.step(t, "a gathering", s.comeToGathering)
+	s.step(t, "Stop in a second tab", s.stopElsewhere)
+	s.step(t, "waiting", s.waitForCompany)
+	s.step(t, "a question that needs another batch", s.voteInTwoBatches)
+	stranded, strandedTab := s.Resident().Code(), s.otherDevice(t)
+	strandedTab.castAndHide(stranded)
+	dawdler := s.dawdle(t)
+
+	s.closeAndCount(t)
+	t.Run("stranded behind a cleared screen", func(t *testing.T) { strandedTab.in(t).learnOfRefusal(stranded) })
+	t.Run("at the review over the close", func(t *testing.T) { dawdler.in(t).learnOfClose() })
+}
+
+func (s *polling) useTabs(t *testing.T) {
+	s.step(t, "the phone is handed on", s.handOn)
+	s.step(t, "Finish in another tab", s.finishElsewhere)
+	stopNeighbours := s.KeepNeighbours()
+	s.step(t, "Cast in another tab", s.castElsewhere)
 	s.step(t, "Stop comes too late", s.stopTooLate)
 	s.step(t, "other choices in a second tab", s.castTwice)
-	s.step(t, "unsaved ticks", s.loseTicks)
+	stopNeighbours()
+	s.step(t, "Stop, then Cast in another tab", s.castAfterStop)
+	s.closeAndCount(t)
+}
+
+func (s *polling) hinder(t *testing.T) {
+	stopNeighbours := s.KeepNeighbours()
+	for _, i := range sample(interruptions) {
+		s.step(t, i.String(), func(t *testing.T) { s.interrupt(t, i) })
+	}
 	for _, o := range sample(obstacles) {
 		s.step(t, o.name, func(t *testing.T) { s.pass(t, o) })
 	}
 	stopNeighbours()
-	s.step(t, "Stop in a second tab", s.stopElsewhere)
-	s.step(t, "waiting", s.waitForCompany)
-	for _, m := range sample(s.mishaps()) {
-		s.step(t, m.name, m.test)
-	}
-	s.step(t, "a question that needs another batch", s.voteInTwoBatches)
-	tooLate := f.Resident().Code()
-	t.Run("leaving before a batch", func(t *testing.T) { s.leaveWaiting(t, tooLate) })
+	s.closeAndCount(t)
+}
 
-	stranded, strandedTab := f.Resident().Code(), s.otherDevice(t)
-	strandedTab.castAndHide(stranded)
-
-	f.CloseVote()
-	client := remote.NewClient(f.Manifest, remote.ClientConfig{})
+// closeAndCount closes the vote. Its totals must have just the votes that the page has called saved.
+func (s *polling) closeAndCount(t *testing.T) {
+	s.CloseVote()
+	client := remote.NewClient(s.Manifest, remote.ClientConfig{})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	for referendum := range f.Manifest.Referenda {
-		total := must.Get(client.WaitSeal(ctx, f.Manifest.Top, referendum))
+	for referendum := range s.Manifest.Referenda {
+		total, err := client.WaitSeal(ctx, s.Manifest.Top, referendum)
+		if err != nil {
+			t.Fatal(err)
+		}
 		if referendum == rail && total.Counts[1] != s.noes {
 			t.Errorf("the total has %d ballots from the browser, want %d", total.Counts[1], s.noes)
 		}
@@ -130,11 +207,7 @@ func TestBrowser(t *testing.T) {
 			t.Errorf("the total has %d ballots for no answer, want %d", total.NoAnswer, s.noes)
 		}
 	}
-	t.Run("after the close", func(t *testing.T) { s.askAfterClose(t, first.Code(), tooLate) })
-	t.Run("stranded behind a cleared screen", func(t *testing.T) { strandedTab.in(t).learnOfRefusal(stranded) })
-	t.Run("a file of receipts", func(t *testing.T) { s.checkFile(t, first.Code(), downloads) })
-	t.Run("traffic", s.checkTraffic)
-	t.Run("from the voter's own office", s.refuseOwnOffice)
+	s.checkRequests(t)
 }
 
 // step runs a subtest, which must see each of its votes in the shared browser to its end. Otherwise what
@@ -152,15 +225,29 @@ func (s *polling) step(t *testing.T, name string, test func(*testing.T)) bool {
 	})
 }
 
+// builtClient builds the client once for all tests.
+var builtClient = sync.OnceValues(func() (fs.FS, error) {
+	dir := must.Get(os.MkdirTemp("", "client"))
+	defer os.RemoveAll(dir)
+	if output, err := exec.Command("go", "run", "./generate", dir).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%w: %s", err, output)
+	}
+	files := fstest.MapFS{}
+	for _, entry := range must.Get(os.ReadDir(dir)) {
+		files[entry.Name()] = &fstest.MapFile{Data: must.Get(os.ReadFile(filepath.Join(dir, entry.Name())))}
+	}
+	return files, nil
+})
+
 func buildClient(t testing.TB) fs.FS {
 	if *committed {
 		return os.DirFS("generated")
 	}
-	dir := t.TempDir()
-	if output, err := exec.Command("go", "run", "./generate", dir).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
+	client, err := builtClient()
+	if err != nil {
+		t.Fatal(err)
 	}
-	return os.DirFS(dir)
+	return client
 }
 
 func (p *tab) signIn(code string) {
@@ -213,15 +300,20 @@ func (s *polling) voteThroughBridge(t *testing.T) {
 	p.says("non ha ancora sigillato")
 }
 
-// checkTraffic makes sure that only the voter's own office got a WebSocket, and
-// that nobody outside the manifest and the page got anything.
 func (s *polling) checkTraffic(t *testing.T) {
+	if s.checkRequests(t) == 0 {
+		t.Error("no traffic was recorded")
+	}
+}
+
+// checkRequests makes sure that only the voter's own office got a WebSocket, and
+// that nobody outside the manifest and the page got anything.
+func (s *polling) checkRequests(t *testing.T) (sockets int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, complaint := range s.complaints {
 		t.Error(complaint)
 	}
-	sockets := 0
 	for _, url := range s.requests {
 		office := slices.IndexFunc(s.Manifest.Offices, func(o federation.Office) bool {
 			return slices.ContainsFunc(o.Replicas, func(r federation.Replica) bool { return strings.Contains(url, r.Address+"/") })
@@ -238,9 +330,7 @@ func (s *polling) checkTraffic(t *testing.T) {
 			t.Errorf("the browser asked for %s", url)
 		}
 	}
-	if sockets == 0 {
-		t.Error("no traffic was recorded")
-	}
+	return sockets
 }
 
 func (s *polling) refuseOwnOffice(t *testing.T) {

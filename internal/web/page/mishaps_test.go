@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"referendum/federation"
@@ -33,32 +32,30 @@ import (
 
 type mishap struct {
 	name string
-	test func(*testing.T)
+	test func(*polling, *testing.T)
 }
 
-func (s *polling) mishaps() []mishap {
-	return []mishap{
-		{"a Cast that fails is never sent", s.failToCast},
-		{"a forgotten code stays forgotten", s.forgetInOneTab},
-		{"the tab in view takes over from a hidden one", s.returnToFirstTab},
-		{"an open tab carries on a closed one's vote", s.carryOnForClosedTab},
-		{"the site's data is cleared", s.clearStorage},
-		{"Stop on a full disk", s.failToStop},
-		{"the storage of 0.7.0", s.openOldStorage},
-		{"no answer leaves unless the wallet has it", s.failAtInvitation},
-		{"a reload at Cast", s.reloadAtCast},
-		{"the screen says only what it knows", s.claimNothing},
-		{"Stop with one ballot saved", s.stopTheRest},
-		{"a hidden tab joins without timers", s.joinWithoutTimers},
-		{"a closed tab's code is erased", s.closeWithCode},
-		{"a discarded tab's code is not", s.discardWithCode},
-		{"a browser that is ended keeps its gathering", s.endBrowser},
-		{"another tab's vote has no notice to remove", s.removeLiveNotice},
-		{"a household declares its work", s.declareHousehold},
-		{"a hidden tab keeps dialling", s.dialWithoutChainedTimers},
-		{"a browser that is ended keeps its numbers", s.keepNumbers},
-		{"a housemate ends no join near last call", s.keepJoinAtLastCall},
-	}
+var mishaps = []mishap{
+	{"a Cast that fails is never sent", (*polling).failToCast},
+	{"a forgotten code stays forgotten", (*polling).forgetInOneTab},
+	{"the tab in view takes over from a hidden one", (*polling).returnToFirstTab},
+	{"an open tab carries on a closed one's vote", (*polling).carryOnForClosedTab},
+	{"the site's data is cleared", (*polling).clearStorage},
+	{"Stop on a full disk", (*polling).failToStop},
+	{"the storage of 0.7.0", (*polling).openOldStorage},
+	{"no answer leaves unless the wallet has it", (*polling).failAtInvitation},
+	{"a reload at Cast", (*polling).reloadAtCast},
+	{"the screen says only what it knows", (*polling).claimNothing},
+	{"Stop with one ballot saved", (*polling).stopTheRest},
+	{"a hidden tab joins without timers", (*polling).joinWithoutTimers},
+	{"a closed tab's code is erased", (*polling).closeWithCode},
+	{"a discarded tab's code is not", (*polling).discardWithCode},
+	{"a browser that is ended keeps its gathering", (*polling).endBrowser},
+	{"another tab's vote has no notice to remove", (*polling).removeLiveNotice},
+	{"a household declares its work", (*polling).declareHousehold},
+	{"a hidden tab keeps dialling", (*polling).dialWithoutChainedTimers},
+	{"a browser that is ended keeps its numbers", (*polling).keepNumbers},
+	{"a housemate ends no join near last call", (*polling).keepJoinAtLastCall},
 }
 
 // fallible is a script by which a test fills the disk, and hides the tab without the browser's help.
@@ -143,7 +140,7 @@ func (s *polling) forgetInOneTab(t *testing.T) {
 	b, who := s.newBrowser(t), s.Resident()
 	first := s.openFallible(t, b)
 	s.waitForGathering(first, who)
-	second := s.openFallible(t, b)
+	second := s.openFallible(t, b, unheard)
 	second.tellOfGathering()
 	second.signIn(who.Code())
 	second.queued()
@@ -163,21 +160,18 @@ func (s *polling) returnToFirstTab(t *testing.T) {
 	b, who := s.newBrowser(t), s.Resident()
 	first := s.openFallible(t, b)
 	s.waitForGathering(first, who)
-	setState := func(p *tab, state cdppage.SetWebLifecycleStateState) {
-		must.Get(chromedp.Call(p.ctx, cdppage.SetWebLifecycleState, cdppage.SetWebLifecycleStateParams{State: state}))
-	}
 	// It comes into view before it hears that it has lost its turn, as a tab does that was frozen.
 	first.run(`hide(true); addEventListener("resume", () => hide(false), true)`)
-	setState(first, "frozen")
+	first.setLifecycle("frozen")
 	second := s.openFallible(t, b)
-	second.says("Voters waiting")
+	second.until(`/Voters waiting|Have this page open/.test(castings.innerText)`)
 	second.run("hide(true)")
 	second.await("out of view", func() bool {
 		second.run(`navigator.locks.query().then(({held}) => window.locks = held.length)`)
 		return evaluate[bool](second, "window.locks == 1")
 	})
-	setState(second, "frozen")
-	setState(first, "active")
+	second.setLifecycle("frozen")
+	first.setLifecycle("active")
 	defer s.KeepNeighbours()()
 	s.saved(first, "Your vote is saved")
 }

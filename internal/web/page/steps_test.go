@@ -3,6 +3,7 @@ package page
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -59,16 +60,21 @@ func TestAStumbleAtEachStep(t *testing.T) {
 	if !*long {
 		t.Skip("it takes over a minute; give -long")
 	}
-	s := startPolling(t)
-	defer s.KeepNeighbours()()
-	for _, stumble := range stumbles() {
-		t.Run(fmt.Sprintf("%+v", stumble), func(t *testing.T) { s.stumble(t, stumble) })
+	var shards []shard
+	for some := range slices.Chunk(stumbles(), 10) {
+		shards = append(shards, shard{fmt.Sprint("from step ", some[0].step), func(s *polling, t *testing.T) {
+			defer s.KeepNeighbours()()
+			for _, stumble := range some {
+				t.Run(fmt.Sprintf("%+v", stumble), func(t *testing.T) { s.stumble(t, stumble) })
+			}
+		}})
 	}
+	runShards(t, shards)
 }
 
 func (s *polling) stumble(t *testing.T, at stumble) {
 	const screenIs = `/^(%s)$/.test(document.getElementById("screen").dataset.name)`
-	code, first, second := s.Resident().Code(), s.openFallible(t, s.browser), s.openFallible(t, s.browser)
+	code, first, second := s.Resident().Code(), s.openFallible(t, s.browser, unheard), s.openFallible(t, s.browser, unheard)
 	for choice, p := range []*tab{first, second} {
 		p.signIn(code)
 		p.click(option(rail, choice))
@@ -86,7 +92,7 @@ func (s *polling) stumble(t *testing.T, at stumble) {
 
 	withdrawn := false
 	if at.stop {
-		third := s.openFallible(t, s.browser, fmt.Sprintf(`const {send} = WebSocket.prototype;
+		third := s.openFallible(t, s.browser, unheard, fmt.Sprintf(`const {send} = WebSocket.prototype;
 			WebSocket.prototype.send = function (frame) { frame[0] == %d ? this.close() : send.call(this, frame); }`, protocol.KindAnswer))
 		third.signIn(code)
 		third.until(fmt.Sprintf(screenIs, "choose|wait|done"))

@@ -10,6 +10,8 @@ interface Client {
   /** Says what is ticked so far, so that the ballots are ready by Cast. */
   choose(choices: Choice[]): void;
   leave(): void;
+  /** Asks the office again about the code that is signed in. */
+  enquire(): Promise<Visit>;
   /** Asks again for the next gathering, after signIn. */
   gathering(): Promise<number>;
   /** Stores the choices until they have their answer. This and the next three need a shelf that only this tab can write on. */

@@ -25,7 +25,7 @@ func (s *polling) voteByKeyboard(t *testing.T, who federation.Credential, downlo
 	p.says("That code is not right")
 	p.until("code.scrollHeight <= code.clientHeight && code.scrollWidth <= code.clientWidth")
 	p.photograph("mistyped")
-	p.press(kb.Backspace, kb.Enter)
+	p.press(kb.Backspace, ". ", kb.Enter) // as a phone makes of two spaces
 	p.at("choose")
 	p.says(markup)
 	p.says("It would run from Alderford")
@@ -156,6 +156,44 @@ func (s *polling) fumble(t *testing.T) {
 	p.click("#language-en")
 }
 
+func (s *polling) goForwardWithNothing(t *testing.T) {
+	p := s.open(t, s.url)
+	p.signIn(s.Resident().Code())
+	p.click(option(rail, 1))
+	p.click("#review")
+	p.click("#back")
+	p.click(option(rail, -1))
+	p.run(`addEventListener("popstate", () => window.popped = true); history.forward()`)
+	p.until("window.popped")
+	p.hides("Cast my ballots")
+	p.says("at least one question")
+	p.click(option(rail, 0))
+	p.click("#review")
+	p.says("Your choice: yes")
+	p.click("#back")
+	p.at("choose")
+}
+
+// dawdle leaves a voter at the review.
+func (s *polling) dawdle(t *testing.T) *tab {
+	p := s.otherDevice(t)
+	p.until(`about.textContent.includes("Fingerprint")`)
+	p.run(`const {signIn} = referendumClient;
+		referendumClient.signIn = async (code) => window.visit = await signIn(code)`)
+	p.signIn(s.Resident().Code())
+	p.click(option(rail, 1))
+	p.click("#review")
+	p.at("review")
+	return p
+}
+
+// learnOfClose lets the hours pass by which the test has moved the office's clock.
+func (p *tab) learnOfClose() {
+	p.run(`visit.skew = visit.questions[0].closes - Date.now()`)
+	p.says("Voting has closed. You did not vote")
+	p.hides("Cast my ballots")
+}
+
 func (s *polling) useAgain(t *testing.T, code string) {
 	p := s.otherDevice(t)
 	p.signIn(code)
@@ -176,7 +214,8 @@ func (s *polling) askAfterClose(t *testing.T, voted, tooLate string) {
 	p.says("Your vote is saved")
 	p.click("#check")
 	p.at("checked")
-	p.until(`document.body.innerText.split("Counted in the total").length == 4`)
+	p.until(`document.body.innerText.split("Counted in the total").length == 3`)
+	p.until(`/quarry.*No answer.*Recorded apart/s.test(document.querySelectorAll("#screen section")[1].innerText)`)
 	p.says(fmt.Sprintf("Counted apart as “No answer”: %d", s.noes))
 	for _, code := range []string{s.Resident().Code(), tooLate} {
 		p.click("#leave")

@@ -140,6 +140,7 @@ func (s *polling) waitForCompany(t *testing.T) {
 	p.says("yours is vote 2")
 
 	other := s.open(t, s.url)
+	other.run(unheard)
 	other.signIn(bob)
 	p.says("going on in another tab")
 	other.close()

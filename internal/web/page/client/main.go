@@ -15,6 +15,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/calendar"
+	"referendum/record"
 	"referendum/voter"
 )
 
@@ -39,6 +40,7 @@ func main() {
 		"signIn":    promised(c.signIn),
 		"leave":     immediate(c.leave),
 		"choose":    immediate(c.choose),
+		"enquire":   promised(c.enquire),
 		"gathering": promised(c.gathering),
 		"keep":      promised(c.keep),
 		"withdraw":  promised(c.withdraw),
@@ -94,6 +96,9 @@ func (c *client) verify(args []js.Value) (any, error) {
 	for i, found := range voter.VerifyAll(context.Background(), c.manifest, receipts, c.network, nil, 0) {
 		check := checkViewOf(c.manifest, receipts[i], found.Verification, found.Err)
 		if choice, err := receipts[i].Choice(c.manifest); locked && err == nil { // a plain file may have been picked by anyone at this device
+			if choice == record.NoAnswer(c.manifest, check.Referendum) {
+				choice = skipped
+			}
 			check.Choice = &choice
 		}
 		checks = append(checks, check)

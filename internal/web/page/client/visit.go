@@ -14,6 +14,8 @@ import (
 	"referendum/voter"
 )
 
+var errNobody = errors.New("no code is signed in")
+
 // A visit is one code, and what this browser keeps for it.
 type visit struct {
 	code                     string
@@ -133,6 +135,22 @@ func (c *client) leave([]js.Value) any {
 		c.booth = nil
 	}
 	return nil
+}
+
+// enquire asks the office of the voter at the screen again.
+func (c *client) enquire([]js.Value) (any, error) {
+	v := c.booth
+	if v == nil {
+		return nil, errNobody
+	}
+	results, err := v.recall()
+	if err != nil {
+		return nil, err
+	}
+	if c.booth != v { // Cast has taken the foyer meanwhile
+		return nil, errNobody
+	}
+	return v.describe(context.Background(), results), nil
 }
 
 // gathering asks the office of the voter at the screen again for the time of its next batch.

@@ -12,11 +12,11 @@ import { openBooth } from "./booth.js";
 import { drawCards } from "./cards.js";
 import { tend, watchCastings } from "./casting.js";
 import { drawChecked, drawFile } from "./check.js";
-import { drawChoose, drawReview } from "./choose.js";
+import { detourFromReview, drawChoose, drawReview } from "./choose.js";
 import { loadClient } from "./client.js";
 import { drawCode } from "./code.js";
 import { attempt, element, part, redraw, show } from "./dom.js";
-import { watchGathering } from "./flow.js";
+import { watchGathering, watchHours } from "./flow.js";
 import { openLedger } from "./ledger.js";
 import { drawDone } from "./outcome.js";
 import settings from "./settings.js";
@@ -31,7 +31,7 @@ import { drawWait, updateWait } from "./wait.js";
 const screens = {
   code: { draw: drawCode, final: false }, //       to choose, wait or done, by how the vote stands; or to file
   choose: { draw: drawChoose, final: false }, //   to review
-  review: { draw: drawReview, final: false }, //   to wait
+  review: { draw: drawReview, final: false, detour: detourFromReview }, // to wait
   wait: { draw: drawWait, final: true }, //        to done; or, after Stop, as from code
   done: { draw: drawDone, final: true }, //        to checked; or as from code
   file: { draw: drawFile, final: false }, //       to checked
@@ -57,6 +57,7 @@ if (isSecureContext) {
   void openLedger();
   openBooth(screens, drawCards);
   setInterval(watchGathering, 1000);
+  setInterval(watchHours, 1000);
   watchCastings(updateWait);
   watchCastings(drawCards);
   void attempt(() => loadClient((checked) => {

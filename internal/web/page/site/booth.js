@@ -1,6 +1,10 @@
 // The booth holds all that the screen knows of the voter who is at it. It is emptied
 // when they finish, leave the page or stay idle, so that the next user of the device
 // finds nothing of theirs, not even with Back.
+//
+// A browser has one booth: whatever is entered in one tab empties it in all the others. Nobody
+// can cast or stop a vote without entering its code. So no tab is left showing a choice to the
+// next user, or saying something of a vote that another tab has since changed.
 
 import { loadedClient } from "./client.js";
 import { button, element, part, show, shown } from "./dom.js";
@@ -9,7 +13,14 @@ import { recall, remember } from "./shelf.js";
 import { text } from "./texts.js";
 
 /** @typedef {"code" | "choose" | "review" | "wait" | "done" | "file" | "checked"} State */
-/** @typedef {Record<State, { draw: () => import("./dom.js").Drawing, final: boolean }>} Screens */
+/** @typedef {Record<State, Screen>} Screens */
+
+/**
+ * @typedef {object} Screen
+ * @property {() => import("./dom.js").Drawing} draw
+ * @property {boolean} final
+ * @property {() => [State, notice: string] | undefined} [detour] says where to go instead, while the screen may not be shown
+ */
 
 /**
  * @typedef {object} Booth
@@ -19,6 +30,7 @@ import { text } from "./texts.js";
  * @property {"storing" | "failed"} [cast] how the last press of Cast stands, until it has led to a casting
  * @property {import("./casting.js").Casting} [casting] once they are cast
  * @property {number} [askAt] when to ask the office for the gathering after one that has passed
+ * @property {number} [askHoursAt] when the office may next be asked whether a question has closed
  * @property {{ receipts: string, checks: Check[] }} [checked]
  * @property {Set<string>} steps the states that Back and Forward lead to
  */
@@ -58,9 +70,13 @@ export function openBooth(table, changed) {
   });
   addEventListener("popstate", ({ state }) => {
     if (codeInAddress()) arrive();
-    else if (booth.steps.has(state)) draw(state);
+    else if (booth.steps.has(state)) go(state);
     else leave();
   });
+  // A message needs no storage, which may be full, and a frozen tab gets it as it wakes.
+  const otherTabs = new BroadcastChannel("booth");
+  addEventListener("input", () => otherTabs.postMessage("taken"), { capture: true });
+  otherTabs.onmessage = () => leave("code.otherTab");
   // Not the focus, which the page moves by itself. A screen reader may send only a click.
   for (const use of ["pointerdown", "click", "keydown", "input", "wheel"]) {
     addEventListener(use, () => (watchIdling(), (lastUse = Date.now())), { capture: true, passive: true });
@@ -122,6 +138,11 @@ export function visitInBooth() {
  * @param {string} notice the key of a text to show above the screen
  */
 export function go(state, notice = "") {
+  const detour = screens[state].detour?.();
+  if (detour) {
+    history.replaceState(detour[0], "");
+    return draw(...detour);
+  }
   if (screens[state].final) {
     booth.steps.clear();
     if (history.state === null) history.pushState("end", "");

@@ -27,8 +27,17 @@ export function drawChecked() {
   const waiting = checks.some(({ standing }) => standing === "pending" || standing === "unreachable");
   return [text("check.title"),
     ...checks.map(({ referendum, choice, standing, office, seals }) => questionCard(referendum, choice,
-      paragraph(text(`check.${standing}`, { office }), standing === "counted" ? "good" : standing === "uncounted" || standing === "broken" ? "bad" : ""),
+      paragraph(text(standing === "counted" ? countedAs(choice) : `check.${standing}`, { office }), standing === "counted" ? "good" : standing === "uncounted" || standing === "broken" ? "bad" : ""),
       seals.length > 0 && element("ol", { class: "quiet" }, ...seals.map((seal) =>
         element("li", {}, text(seal.noAnswer > 0 ? "check.sealApart" : "check.seal", seal)))))),
     actions(leaveButton(), waiting && button("check", text("check.again"), () => check(receipts)))];
+}
+
+/**
+ * A ballot for no answer is in no total. Without its code a file's choice is not shown, so the words must then fit both.
+ * @param {number | undefined} choice
+ */
+function countedAs(choice) {
+  if (choice === undefined) return "check.countedOrApart";
+  return choice < 0 ? "check.apart" : "check.counted";
 }

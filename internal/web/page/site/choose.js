@@ -12,7 +12,7 @@ export function drawChoose() {
   const visit = visitInBooth();
   const questions = answerable(visit);
   const next = () => {
-    if (questions.every(({ referendum }) => pickOf(referendum) === noAnswer)) throw { key: "nothingChosen" };
+    if (nothingChosen()) throw { key: "nothingChosen" };
     booth.cast = undefined;
     go("review");
   };
@@ -32,6 +32,18 @@ export function drawChoose() {
 /** @param {number} referendum */
 function pickOf(referendum) {
   return booth.picks.get(referendum) ?? noAnswer;
+}
+
+function nothingChosen() {
+  return answerable(visitInBooth()).every(({ referendum }) => pickOf(referendum) === noAnswer);
+}
+
+/**
+ * Forward also leads to the review, and the ticks may have changed since it was last shown.
+ * @returns {[import("./booth.js").State, string] | undefined}
+ */
+export function detourFromReview() {
+  return nothingChosen() ? ["choose", "problem.nothingChosen"] : undefined;
 }
 
 /** @param {Question} question */

@@ -114,6 +114,27 @@ export async function watchGathering() {
 }
 
 /**
+ * Takes a question off the screen once it has closed. The office is asked first, since it may have been
+ * extended. A voter who began before last call may finish until then.
+ */
+export async function watchHours() {
+  const [voter, { visit }] = [booth, booth];
+  const offering = () => voter === booth && voter.visit === visit && voter.cast !== "storing" && ["choose", "review"].includes(shown());
+  if (!visit || !offering() || Date.now() < (voter.askHoursAt ?? 0)) return;
+  const overdue = answerable(visit).filter(({ closes }) => closes <= Date.now() + visit.skew);
+  if (overdue.length === 0) return;
+  voter.askHoursAt = Infinity;
+  const news = await (await client()).enquire().catch(() => undefined);
+  voter.askHoursAt = Date.now() + askEveryMs;
+  if (!news || news.unheard || !offering()) return;
+  const offered = answerable(visit).length;
+  visit.skew = news.skew;
+  visit.questions = visit.questions.map((question, i) => overdue.includes(question) ? news.questions[i] : question);
+  if (answerable(visit).length === 0) go("done");
+  else if (answerable(visit).length < offered) go("choose", "choose.closed");
+}
+
+/**
  * Follows receipts up to the total.
  * @param {string} receipts
  */
