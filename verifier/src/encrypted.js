@@ -63,10 +63,13 @@ export function allHold(equations) {
   return combine(weighted).is0();
 }
 
+/** @param {Buffer} encrypted */
+const markOf = (encrypted) => hex(encrypted.subarray(0, 16));
+
 /** The encrypted ballots of one log. Their counts are those of the opening, if they add up to its sum. */
 export class EncryptedBallots {
-  /** @type {Set<string>} The first 16 bytes of each. */
-  tokens = new Set();
+  /** @type {Map<string, string>} By the first 16 bytes of each, the batch under which it counts. */
+  tokens = new Map();
   /** @type {{entry: number, equations: Term[][]}[]} */
   unproven = [];
 
@@ -94,23 +97,30 @@ export class EncryptedBallots {
     must(choices === this.referendum.options.length + 1, "the ballot has not the referendum's choices");
     const encrypted = r.take(32 * (2 * choices + 5));
     const token = encrypted.subarray(0, 32);
-    const count = () => this.count(entry, encrypted);
-    return { run, referendum, tag: tagOf(this.m, this.office, referendum, token), rank: BigInt(`0x${hex(token)}`), count };
+    const count = (proven = false) => this.count(entry, run, encrypted, proven);
+    return { run, referendum, encrypted, tag: tagOf(this.m, this.office, referendum, token), rank: BigInt(`0x${hex(token)}`), count };
   }
 
   /**
    * @param {number} entry
+   * @param {Buffer} run
    * @param {Buffer} encrypted
+   * @param {boolean} proven Its proof was checked with the transcript of a mixed batch.
    */
-  count(entry, encrypted) {
+  count(entry, run, encrypted, proven) {
     const { opening, tokens } = this;
     must(opening, "the log has a ballot, and the seal names no closing");
-    const token = hex(encrypted.subarray(0, 16));
-    must(!tokens.has(token), "the token is counted twice");
-    tokens.add(token);
+    must(!tokens.has(markOf(encrypted)), "the token is counted twice");
+    tokens.set(markOf(encrypted), hex(run));
     const { points, equations } = about("the ballot's proof is false", () => decode(encrypted, (r) => readEncrypted(r, opening.key)));
     this.sum = this.sum.map((point, i) => point.add(points[i]));
-    if (this.unproven.push({ entry, equations }) === atOnce) this.prove();
+    if (!proven) this.unproven.push({ entry, equations });
+    if (this.unproven.length === atOnce) this.prove();
+  }
+
+  /** @param {Buffer} encrypted It gives the batch under which the ballot's token counts, if any. */
+  runOf(encrypted) {
+    return this.tokens.get(markOf(encrypted));
   }
 
   /** Checks the proofs that are still due, and names the first false one. */

@@ -6,6 +6,7 @@ import { isRoot, readElement } from "./field.js";
 import { between, times } from "./lists.js";
 import { lanesOf } from "./manifest.js";
 import { Orders } from "./orders.js";
+import { isMixed } from "./pool.js";
 import { readRequest, signedByCredential } from "./request.js";
 import { decode, hex } from "./wire.js";
 
@@ -16,6 +17,7 @@ import { decode, hex } from "./wire.js";
 /** @typedef {import("./wire.js").Reader} Reader */
 /** @typedef {(run: Buffer) => import("./transcript.js").Issue} Issues Gives a run's checked transcript. */
 /** @typedef {import("./opening.js").Opening} Opening */
+/** @typedef {import("./pool.js").Pool} Pool */
 /**
  * A ballot of either kind.
  * @typedef {object} Cast
@@ -23,10 +25,11 @@ import { decode, hex } from "./wire.js";
  * @property {number} referendum
  * @property {bigint} tag
  * @property {bigint} rank It rises within a batch.
- * @property {() => void} count
+ * @property {Buffer} [encrypted]
+ * @property {(proven?: boolean) => void} count
  */
 
-export const kinds = { batch: 1, ballot: 2, order: 3, request: 4 };
+export const kinds = { batch: 1, ballot: 2, order: 3, request: 4, mixed: 5 };
 
 /**
  * @param {Manifest} m
@@ -35,10 +38,11 @@ export const kinds = { batch: 1, ballot: 2, order: 3, request: 4 };
  * @param {Roll} roll
  * @param {Buffer[]} entries
  * @param {Issues} issueOf
+ * @param {Pool} pool
  * @param {Opening} [opening] That of the closing which the seal names.
  */
-export function countLog(m, referendum, office, roll, entries, issueOf, opening) {
-  const count = new Count(m, referendum, office, roll, issueOf, opening);
+export function countLog(m, referendum, office, roll, entries, issueOf, pool, opening) {
+  const count = new Count(m, referendum, office, roll, issueOf, pool, opening);
   const { voters, orders, ballots } = count;
   try {
     entries.forEach((entry, index) => atEntry(index, () => decode(entry, (r) => count.add(r, index))));
@@ -46,14 +50,15 @@ export function countLog(m, referendum, office, roll, entries, issueOf, opening)
     ballots.prove(); // A false proof that is still due stands before any other fault.
   }
   for (const voter of voters) must(orders.entitled(voter), `voter ${voter} of the roll has a token, but is cancelled or in the reserve`);
+  if (ballots instanceof EncryptedBallots) pool.checkComplete((ballot) => ballots.runOf(ballot));
   const counts = ballots.counts();
   const paper = m.version >= 4 ? (orders.changes.cancelled.paper ?? 0) : 0;
   const total = { tokens: voters.size, counts: counts.slice(0, -1), noAnswer: counts[counts.length - 1], notServed: count.notServed, paper };
-  return { total, changes: orders.changes, runs: count.runs };
+  return { total: { ...total, lodged: pool.lodged, spoilt: pool.mixed - pool.lodged }, changes: orders.changes, runs: count.runs };
 }
 
 class Count {
-  /** @type {{run: Buffer, polynomial: bigint[], lastRank: bigint} | undefined} */
+  /** @type {{run: Buffer, polynomial?: bigint[], lastRank: bigint} | undefined} A mixed one has no polynomial. */
   batch;
   /** @type {Set<number>} The roll indexes that have had a token. */
   voters = new Set();
@@ -69,15 +74,17 @@ class Count {
    * @param {Office} office
    * @param {Roll} roll
    * @param {Issues} issueOf
+   * @param {Pool} pool
    * @param {Opening} [opening]
    */
-  constructor(m, referendum, office, roll, issueOf, opening) {
+  constructor(m, referendum, office, roll, issueOf, pool, opening) {
     this.m = m;
     this.referendum = referendum;
     this.office = office;
     this.roll = roll;
     this.orders = new Orders(m, referendum, office, roll);
     this.issueOf = issueOf;
+    this.pool = pool;
     this.keySet = opening?.closing.keySet;
     this.ballots = m.version >= 4 ? new EncryptedBallots(m, referendum, office, opening) : new PlainBallots(m, referendum);
   }
@@ -87,12 +94,15 @@ class Count {
    * @param {number} entry
    */
   add(r, entry) {
-    const [version, kind] = [r.u8(), r.u8()];
+    const [version, mark] = [r.u8(), r.u8()];
+    const mixed = mark === kinds.mixed && this.m.lodging;
+    const kind = mixed ? kinds.batch : mark;
     must(version === (kind === kinds.ballot && this.m.version >= 4 ? 2 : 1), "its version is not valid under this manifest");
     must(between(kind, kinds.batch, this.m.version >= 3 ? kinds.request : kinds.ballot), "its kind is unknown");
     must(kind >= this.lastKind || this.lastKind === kinds.ballot, "its kind is out of order");
     this.lastKind = kind;
-    if (kind === kinds.batch) this.addBatch(r);
+    if (mixed) this.addMixed(r, entry);
+    else if (kind === kinds.batch) this.addBatch(r);
     else if (kind === kinds.ballot) this.addBallot(this.ballots.read(r, entry));
     else if (kind === kinds.order) this.orders.add(r.bytes());
     else this.addRequest(r);
@@ -117,30 +127,57 @@ class Count {
   addBatch(r) {
     const [run, hash] = [r.take(32), r.take(32)];
     const polynomial = times(r.u16(), () => readElement(r));
-    must(!this.batch || this.batch.run.compare(run) < 0, "the batch is out of order, or stands twice");
+    this.begin(run, polynomial);
+    must(!isMixed(run), "a run has the id of a mixed batch");
     must(polynomial.length >= this.m.floor, "the batch is below the floor");
     const issue = this.issueOf(run);
     must(issue.hash.equals(hash) && issue.run.equals(run), "the transcript is not the batch's");
     must(!this.keySet || issue.keySet?.equals(this.keySet), "the run's roster names other keys than the closing");
     const lane = issue.lanes.get(this.referendum.index);
     must(lane && lane.polynomial.join() === polynomial.join(), "the transcript gives other tokens");
-    for (const voter of lane.voters) {
-      must(!this.voters.has(voter), `voter ${voter} of the roll is in two batches`);
-      this.voters.add(voter);
+    for (const voter of lane.voters) this.addVoter(voter);
+  }
+
+  /**
+   * @param {Reader} r
+   * @param {number} entry
+   */
+  addMixed(r, entry) {
+    const batch = { run: r.take(32), hash: r.take(32), size: r.u16(), earlier: r.list(() => r.take(32)) };
+    this.begin(batch.run);
+    for (const credential of this.pool.addBatch(entry, batch)) {
+      const voter = this.roll.get(hex(credential));
+      must(voter !== undefined, "a member is not on the roll");
+      this.addVoter(voter);
     }
+  }
+
+  /**
+   * @param {Buffer} run
+   * @param {bigint[]} [polynomial]
+   */
+  begin(run, polynomial) {
+    must(!this.batch || this.batch.run.compare(run) < 0, "the batch is out of order, or stands twice");
     this.runs.add(hex(run));
     this.batch = { run, polynomial, lastRank: -1n };
   }
 
+  /** @param {number} voter */
+  addVoter(voter) {
+    must(!this.voters.has(voter), `voter ${voter} of the roll is in two batches`);
+    this.voters.add(voter);
+  }
+
   /** @param {Cast} ballot */
-  addBallot({ run, referendum, tag, rank, count }) {
+  addBallot({ run, referendum, encrypted, tag, rank, count }) {
     const { batch } = this;
-    must(batch?.run.equals(run), "the ballot does not follow its batch");
+    must(batch && batch.run.equals(run), "the ballot does not follow its batch");
     must(referendum === this.referendum.index, "the ballot is of another referendum");
-    must(batch && isRoot(batch.polynomial, tag), "the batch did not issue the token");
+    if (batch.polynomial) must(isRoot(batch.polynomial, tag), "the batch did not issue the token");
+    else this.pool.addBallot(encrypted);
     must(rank !== batch.lastRank, "the token is counted twice");
     must(rank > batch.lastRank, "the ballot is out of order");
     batch.lastRank = rank;
-    count();
+    count(!batch.polynomial);
   }
 }

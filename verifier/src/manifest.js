@@ -27,7 +27,7 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {number[]} holders Empty before version 5: see holdersOf.
  */
 /** @typedef {{index: number, id: string, question: string, district: Office, options: string[], closes: number, rule: import("./rule.js").Rule}} Referendum */
-/** @typedef {{version: number, hash: Buffer, replaces?: Buffer, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
+/** @typedef {{version: number, hash: Buffer, replaces?: Buffer, batch: number, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 
 const largestBatch = 200;
 const noParent = 0xffff;
@@ -175,7 +175,7 @@ function readMixing(r, version) {
   const least = Math.min(Math.max(batch, Math.floor(2.5 * floor)), largestBatch);
   const largest = version < 4 ? largestBatch : r.u16();
   must(between(largest, least, largestBatch), "the largest batch is out of range");
-  return { floor, largest, lodging: version >= 5 && r.flag() };
+  return { batch, floor, largest, lodging: version >= 5 && r.flag() };
 }
 
 /**

@@ -15,6 +15,7 @@ import { decode, hex } from "./wire.js";
 /** @typedef {import("./statement.js").Statement} Statement */
 /** @typedef {import("./wire.js").Reader} Reader */
 /** @typedef {ReturnType<typeof parseOpening>} Opening */
+/** @typedef {ReturnType<typeof parseKeySet>} KeySet */
 
 const lockedSeed = 48;
 
@@ -35,35 +36,42 @@ export function parseOpening(m, referendum, seal, file) {
     must(closing.size === seal.size && closing.root === seal.root, "the closing is of another log");
     must(closing.keySet.equals(keySet.hash), "the closing names another key set");
     const recoveredBy = readRecords(r, m, office, closing.hash);
-    const parts = keySet.parts[lanesOf(m, office).indexOf(referendum)];
+    const parts = keySet.partsIn(referendum);
     const shares = parts.map((part) => readShare(r, part, closing.hash, closing.sum));
     const counts = times(choicesOf(m, referendum.options.length), () => Number(r.u64()));
     must(sum(counts) === closing.ballots && closing.ballots <= seal.size, "the counts do not add up to the closing's ballots");
     must(decrypts(closing.sum, shares, counts), "the sum does not decrypt to the counts");
-    return { key: keyOf(scopeOf(m, office, referendum), parts), closing, counts, recoveredBy };
+    return { keySet, key: keySet.keyIn(referendum), closing, counts, recoveredBy };
   });
 }
 
 /**
- * Gives the office's part and the holders', for each lane.
+ * Of the parts in a lane, and of the lodging keys, the office's comes before the holders'.
  * @param {Manifest} m
  * @param {Office} office
  * @param {Statement} statement
  */
-function parseKeySet(m, office, statement) {
+export function parseKeySet(m, office, statement) {
   const body = signedBody(m, office, "key set", statement);
   /** @type {(r: Reader, side: number) => import("./key.js").Part[]} */
   const readParts = (r, side) => lanesOf(m, office).map((lane) => readPart(r, scopeOf(m, office, lane), side, choicesOf(m, lane.options.length)));
+  /** @param {Reader} r It reads nothing in a vote without lodging. */
+  const readLodgingKey = (r) => times(m.lodging ? 1 : 0, () => readPoint(r));
   return decode(body, (r) => {
     r.version();
     const held = decode(signedByHolder(m, office, "deal", readStatement(r)), (deal) => {
       deal.version();
       must(deal.u32() === office.index, "the deal is for another office");
-      const parts = readParts(deal, 1);
+      const [parts, lodgingKey] = [readParts(deal, 1), readLodgingKey(deal)];
       deal.take(lockedSeed * (holdersOf(m, office).length - 1));
-      return parts;
+      return { parts, lodgingKey };
     });
-    return { hash: sha256(body), parts: readParts(r, 0).map((own, lane) => [own, held[lane]]) };
+    const parts = readParts(r, 0).map((own, lane) => [own, held.parts[lane]]);
+    const lodgingKeys = [...readLodgingKey(r), ...held.lodgingKey];
+    must(!lodgingKeys.some((key) => key.is0()), "a lodging key is the neutral point");
+    const partsIn = (/** @type {Referendum} */ referendum) => parts[lanesOf(m, office).indexOf(referendum)];
+    const keyIn = (/** @type {Referendum} */ referendum) => keyOf(scopeOf(m, office, referendum), partsIn(referendum));
+    return { hash: sha256(body), partsIn, keyIn, lodgingKeys };
   });
 }
 

@@ -5,6 +5,7 @@ import { distinct } from "./lists.js";
 import { countLog } from "./log.js";
 import { holdersOf } from "./manifest.js";
 import { parseClosing, parseOpening } from "./opening.js";
+import { Pool } from "./pool.js";
 import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
 import { parseRoll } from "./roll.js";
 import { checkSigned } from "./signed.js";
@@ -248,7 +249,8 @@ class Walk {
     this.attempt(part, () => log.parse("checkpoint", (file) => checkCheckpoint(this.m, referendum, seal, file)));
     const opening = seal.closing ? log.parse("opening", (file) => parseOpening(this.m, referendum, seal, file)) : undefined;
     if (opening) this.checkHolders(part, opening);
-    const { total, changes, runs } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, opening);
+    const pool = new Pool(this.m, referendum, seal, this.offices.folder(part.office.id), opening);
+    const { total, changes, runs } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
     // No entry shows who was uncounted. That number's arithmetic was checked with the seal.
     must(sameTotal({ ...total, uncounted: seal.uncounted }, seal), "the seal's total is not that of the entries");
     this.checkSigned(part, seal, runs);

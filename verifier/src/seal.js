@@ -11,7 +11,7 @@ import { hex } from "./wire.js";
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
-/** @typedef {{tokens: number, counts: number[], noAnswer: number, notServed: number, paper: number, uncounted: number}} Total */
+/** @typedef {Record<"tokens" | "noAnswer" | "notServed" | "paper" | "uncounted" | "lodged" | "spoilt", number> & {counts: number[]}} Total */
 /** @typedef {{child: Office, line: string, hash: string, total?: Total}} Slot A failed slot has no total. */
 /**
  * @typedef {object} Tree
@@ -29,10 +29,13 @@ import { hex } from "./wire.js";
 const mostOrders = 2 ** 25 + 64;
 
 /** The numbers that follow the counts, by the seal's version. */
-const apartKeys = [[], ["no-answer", "not-served"], ["no-answer", "not-served", "paper", "uncounted"]];
+const apartKeys = [0, 2, 4, 6].map((count) => ["no-answer", "not-served", "paper", "uncounted", "lodged", "spoilt"].slice(0, count));
+
+/** @param {Manifest} m */
+const sealVersionOf = (m) => (m.lodging ? 4 : runVersionOf(m));
 
 /** @param {Total} total It gives its numbers in the order of a seal. */
-const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted }) => [tokens, ...counts, noAnswer, notServed, paper, uncounted];
+const numbersOf = (total) => [total.tokens, ...total.counts, total.noAnswer, total.notServed, total.paper, total.uncounted, total.lodged, total.spoilt];
 
 /**
  * @param {Referendum} referendum
@@ -41,8 +44,8 @@ const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted }) =>
  */
 function totalOf({ options }, text) {
   const [tokens, ...rest] = text.split(" ").slice(1).map(Number);
-  const [noAnswer = 0, notServed = 0, paper = 0, uncounted = 0] = rest.slice(options.length);
-  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted };
+  const [noAnswer = 0, notServed = 0, paper = 0, uncounted = 0, lodged = 0, spoilt = 0] = rest.slice(options.length);
+  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted, lodged, spoilt };
 }
 
 /** @param {number} count */
@@ -60,7 +63,7 @@ export function parseSeal(m, referendum, office, statement) {
   const body = signedBody(m, office, "seal", statement);
   must(body.length <= 12 << 20, "it is too large");
   const lines = new Lines(body);
-  const version = runVersionOf(m);
+  const version = sealVersionOf(m);
   lines.takeHead(`seal v${version}`, m, `referendum ${referendum.id}`, `office ${office.id}`);
   const size = Number(lines.take(`size (${number})`, "a size")[1]);
   const root = lines.take(`root (${hash})`, "a root")[1];
@@ -113,7 +116,7 @@ function takeClose(lines, saved) {
  * @returns {Slot}
  */
 function takeSlot(lines, m, referendum, child, prefix = "") {
-  const count = 1 + referendum.options.length + apartKeys[runVersionOf(m) - 1].length;
+  const count = 1 + referendum.options.length + apartKeys[sealVersionOf(m) - 1].length;
   const [, line, failed, sealed, numbers] = lines.take(
     `${prefix}(failed ${child.id} (${hash})|sealed ${child.id} (${hash})${numbersPattern(count)})`,
     `the slot of ${child.id}`,
@@ -159,8 +162,9 @@ function takeGaps(lines, m, office) {
  * @param {Total} total
  * @param {number} voters
  */
-function checkTotal({ tokens, counts, noAnswer, notServed, paper, uncounted }, voters) {
+function checkTotal({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt }, voters) {
   must(sum(counts) + noAnswer <= tokens, "it counts more ballots than tokens");
+  must(lodged <= sum(counts) + noAnswer && sum(counts) + noAnswer + spoilt <= tokens, "it counts more lodged or spoilt than its ballots and tokens allow");
   must(tokens <= voters, "it counts more tokens than voters");
   const spare = voters - tokens - notServed - paper - uncounted;
   must(spare >= 0, "it counts more voters not served, on paper or uncounted than have no token");
