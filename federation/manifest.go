@@ -161,7 +161,7 @@ type Manifest struct {
 
 // TakesVoters reports whether this release takes new voters under the manifest.
 // An older vote still closes, seals and serves what it has.
-func (m *Manifest) TakesVoters() bool { return m.Version >= KeysVersion }
+func (m *Manifest) TakesVoters() bool { return m.Version >= LodgingVersion }
 
 // OfficeIndex finds an office by its exact id.
 func (m *Manifest) OfficeIndex(id string) (int, bool) {

@@ -80,7 +80,7 @@ func TestVersion4KeepsItsBytesHoldersAndKeepersButTakesNoVoter(t *testing.T) {
 	f := uneven()
 	f.Manifest.Version = 4
 	m := must.Get(federation.ParseManifest(federationtest.SignAnew(f.Organiser, f.Manifest.Encode())))
-	if m.Fingerprint() != "4bfd 4642 0fa9 a5f2 f2e1 b7d0 4e07 0d7d" {
+	if m.Fingerprint() != "4bfd 4642 0fa9 a5f2 f2e1 b7d0 4e07 0d7d" || m.TakesVoters() {
 		t.Errorf("the fingerprint is %s, and it takes voters: %v", m.Fingerprint(), m.TakesVoters())
 	}
 	got := fmt.Sprint(m.Holders(3), m.WitnessOffices(3), m.Witnessed(federation.ReplicaID{Office: 2}))
