@@ -67,9 +67,12 @@ func (c *recount) addOrder(order *record.Order) error {
 	}
 	c.amendments.Apply(order)
 	c.tally.CountOrder(order)
-	if order.Extend != nil {
+	switch {
+	case order.Withdraw != nil:
+		c.changes.Withdrawn = order.Withdraw.Reason
+	case order.Extend != nil:
 		c.changes.Extensions = append(c.changes.Extensions, Extension{order.Extend.Closes, order.Extend.Reason})
-	} else {
+	default:
 		c.changes.Cancelled[order.Cancel.Cause]++
 	}
 	return nil
@@ -99,6 +102,8 @@ type Changes struct {
 	// Cancelled counts credentials by cause. Each lost one was replaced.
 	Cancelled  map[record.Cause]int `json:"cancelled,omitempty"`
 	Extensions []Extension          `json:"extensions,omitempty"`
+	// Withdrawn is the reason for which the office stopped taking ballots before the close, if it did.
+	Withdrawn string `json:"withdrawn,omitempty"`
 }
 
 // An Extension is one order that moved the closing time.

@@ -30,21 +30,40 @@ type Amendments struct {
 	cancelled  map[int]*Order       // by place
 	issued     map[int]*Order       // the same, of the reserve
 	extensions map[int][]*Extension // by referendum, in the order of their times
+	final      []*Order             // the cancellations in their order, and then any withdrawal
+	withdrawal *Order
 }
 
 // NewAmendments returns those of an office that has had no order.
 func NewAmendments(m *federation.Manifest, office int, roll *federation.Roll) *Amendments {
-	return &Amendments{m, office, roll, map[int]*Order{}, map[int]*Order{}, map[int][]*Extension{}}
+	return &Amendments{
+		manifest: m, office: office, roll: roll,
+		cancelled: map[int]*Order{}, issued: map[int]*Order{}, extensions: map[int][]*Extension{},
+	}
 }
 
 // Entitled reports whether the credential at a place on the roll may have a token:
-// it is of the electorate or replaces a lost one, and has not been cancelled.
+// it is of the electorate or replaces a lost one, and is neither cancelled nor a paper key.
+// A withdrawal does not change this, since the tokens from before it stand.
 func (a *Amendments) Entitled(place int) bool {
-	return (place < a.roll.Electorate() || a.issued[place] != nil) && a.cancelled[place] == nil
+	return (place < a.roll.Electorate() || a.issued[place] != nil) && a.cancelled[place] == nil && !a.roll.OnPaper(place)
 }
 
 // Electorate returns the number of entitled credentials.
-func (a *Amendments) Electorate() int { return a.roll.Electorate() + len(a.issued) - len(a.cancelled) }
+func (a *Amendments) Electorate() int {
+	return a.roll.Electorate() - a.roll.Paper() + len(a.issued) - len(a.cancelled)
+}
+
+// Withdrawal returns the order that withdrew the vote, or nil.
+func (a *Amendments) Withdrawal() *Order { return a.withdrawal }
+
+// Final returns all cancellations and then the withdrawal, or nil before that. The list never changes.
+func (a *Amendments) Final() []*Order {
+	if a.withdrawal == nil {
+		return nil
+	}
+	return a.final
+}
 
 // Cancellation returns the order that cancelled the credential at a place, or nil.
 func (a *Amendments) Cancellation(place int) *Order { return a.cancelled[place] }
@@ -77,6 +96,12 @@ func (a *Amendments) Check(o *Order) error {
 	if !a.manifest.Covers(o.Office, a.office) {
 		return cannotAmend("it is addressed to %s", a.manifest.Offices[o.Office].ID)
 	}
+	if a.withdrawal != nil {
+		return cannotAmend("the vote is withdrawn")
+	}
+	if o.Withdraw != nil {
+		return nil
+	}
 	if o.Cancel != nil {
 		return a.checkCancellation(o.Cancel)
 	}
@@ -95,6 +120,8 @@ func (a *Amendments) checkCancellation(c *Cancellation) error {
 		return cannotAmend("the credential is not on the roll")
 	case a.cancelled[place] != nil:
 		return cannotAmend("the credential is cancelled already")
+	case a.roll.OnPaper(place):
+		return cannotAmend("the resident votes on paper, and has no credential")
 	case !a.Entitled(place):
 		return cannotAmend("the credential is of the reserve, and was never issued")
 	case c.Cause != Lost:
@@ -115,6 +142,11 @@ func (a *Amendments) Apply(o *Order) {
 		a.extensions[o.Extend.Referendum] = append(a.extensions[o.Extend.Referendum], o.Extend)
 		return
 	}
+	a.final = append(a.final, o)
+	if o.Withdraw != nil {
+		a.withdrawal = o
+		return
+	}
 	place, _ := a.roll.Index(o.Cancel.Credential)
 	if a.cancelled[place] = o; o.Cancel.Cause == Lost {
 		place, _ = a.roll.Index(o.Cancel.Replacement)
@@ -127,10 +159,10 @@ func cannotAmend(format string, args ...any) error {
 }
 
 // maxOrders bounds the orders in one sealed log. A roll's credentials are
-// cancelled once at most.
+// cancelled once at most, and it is withdrawn once at most.
 func maxOrders(m *federation.Manifest) uint64 {
 	if !secondSeal(m) {
 		return 0
 	}
-	return federation.MaxRoll + MaxExtensions
+	return federation.MaxRoll + MaxExtensions + 1
 }

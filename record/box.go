@@ -66,7 +66,7 @@ func NewBox(m *federation.Manifest, office, referendum int) *Box {
 		manifest: m,
 		seal: Seal{
 			Referendum: referendum, Office: office, Electorate: m.Offices[office].Electorate,
-			Tally: NewTally(m, referendum),
+			Tally: StartingTally(m, office, referendum),
 		},
 		runs: make(map[shuffle.RunID]*lane), choices: Choices(m, referendum),
 		sum: elgamal.EmptySum(Choices(m, referendum)), tokens: Tokens{}, opened: lodging.Opened{},

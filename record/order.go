@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	extensionLabel = "referendum extension v1"
+	extensionLabel  = "referendum extension v1"
+	withdrawalLabel = "referendum withdrawal v1"
 
 	// MaxExtension is how far past the manifest's closing time voting can be
 	// extended. No order can be taken back, so a slip of the pen must not keep
@@ -23,9 +24,10 @@ const (
 // of its pointers is set. An office that carries it out puts it in its sealed logs.
 type Order struct {
 	Document
-	Office int // it binds this office, and all beneath it
-	Cancel *Cancellation
-	Extend *Extension
+	Office   int // it binds this office, and all beneath it
+	Cancel   *Cancellation
+	Extend   *Extension
+	Withdraw *Withdrawal
 
 	Dispatch Dispatch // no part of the document
 
@@ -63,6 +65,10 @@ type Extension struct {
 	Reason     string
 }
 
+// A Withdrawal ends a vote at an office, so that a corrected manifest can take its place.
+// Behind it the office takes no ballot and no order, so its cancellations are final.
+type Withdrawal struct{ Reason string }
+
 // NewCancellation returns an order to a municipal office that nobody has signed yet.
 func NewCancellation(m *federation.Manifest, office int, c Cancellation) (*Order, error) {
 	switch {
@@ -96,6 +102,21 @@ func NewExtension(m *federation.Manifest, office int, e Extension) (*Order, erro
 	return newOrder(m, &Order{Office: office, Extend: &e}, body)
 }
 
+// NewWithdrawal returns an order that nobody has signed yet, to an office of any level.
+func NewWithdrawal(m *federation.Manifest, office int, w Withdrawal) (*Order, error) {
+	switch {
+	case m.Version < federation.LodgingVersion:
+		return nil, malformed("a vote under a manifest of version %d cannot be withdrawn", m.Version)
+	case !m.HasOffice(office):
+		return nil, malformed("the manifest has no office %d", office)
+	}
+	body, err := appendReason(fmt.Appendf(nil, "%s\nmanifest %x\noffice %s\n", withdrawalLabel, m.Hash[:], m.Offices[office].ID), w.Reason)
+	if err != nil {
+		return nil, err
+	}
+	return newOrder(m, &Order{Office: office, Withdraw: &w}, body)
+}
+
 func newOrder(m *federation.Manifest, o *Order, body []byte) (*Order, error) {
 	if !secondSeal(m) {
 		return nil, malformed("a vote under a manifest of version %d takes no orders", m.Version)
@@ -111,6 +132,8 @@ func OpenOrder(m *federation.Manifest, text []byte) (*Order, error) {
 	p, read := newDocumentParser(m, "order", text), readCancellation
 	if strings.HasPrefix(p.rest, extensionLabel) {
 		read = readExtension
+	} else if strings.HasPrefix(p.rest, withdrawalLabel) {
+		read = readWithdrawal
 	}
 	o, err := read(p)
 	if err != nil {
@@ -145,6 +168,16 @@ func readExtension(p *textParser) (*Order, error) {
 	return NewExtension(p.m, office, Extension{referendum, closes, reason})
 }
 
+func readWithdrawal(p *textParser) (*Order, error) {
+	p.opening(withdrawalLabel)
+	office := p.key("office").office()
+	reason := p.key("reason").until("\n")
+	if p.err != nil {
+		return nil, p.err
+	}
+	return NewWithdrawal(p.m, office, Withdrawal{reason})
+}
+
 // Replacement returns what shows a relay that a complete order has replaced a lost credential.
 func (o *Order) Replacement() federation.Replacement {
 	return federation.Replacement{Lost: o.Cancel.Credential, Signatures: [federation.OfficialsQuorum]OfficialSignature(o.Signatures)}
@@ -153,6 +186,13 @@ func (o *Order) Replacement() federation.Replacement {
 // Concerns reports whether the order belongs in a referendum's sealed log.
 func (o *Order) Concerns(referendum int) bool {
 	return o.Extend == nil || o.Extend.Referendum == referendum
+}
+
+// StartingTally returns what a municipal office has counted before its first entry.
+func StartingTally(m *federation.Manifest, office, referendum int) Tally {
+	t := NewTally(m, referendum)
+	t.Paper = m.Offices[office].Paper
+	return t
 }
 
 // CountOrder notes a resident whom a carried-out order sent to the paper ballot.

@@ -200,6 +200,9 @@ func printChanges(w io.Writer, changes []audit.Changes) {
 		for _, e := range c.Extensions {
 			lines = append(lines, at+fmt.Sprintf("voting was extended until %s: %q", e.Closes.Format(time.RFC3339), e.Reason))
 		}
+		if c.Withdrawn != "" {
+			lines = append(lines, at+fmt.Sprintf("the vote was WITHDRAWN before its close: %q", c.Withdrawn))
+		}
 	}
 	printLines(w, "order: ", lines)
 }

@@ -15,7 +15,6 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/livetest"
 	"referendum/internal/officials/clerk"
 	"referendum/record"
@@ -207,22 +206,5 @@ func TestAListOfASharedBoxCancelsInEachPollBookOnlyItsOwn(t *testing.T) {
 		if printed := s.run(cancel + " --list died.csv --poll-book " + book); strings.Count(printed, "has cancelled") != 1 || !strings.Contains(printed, want) {
 			t.Errorf("with %s: %s", book, printed)
 		}
-	}
-}
-
-// A step of the correction is left out, so the register still has a resident whose letter was cancelled.
-func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
-	known.Bug(t, "correction-forgets-orders", "the dead resident has a new letter")
-	c, s := newCounter(t), newShell(t)
-	if !c.succeeds(fmt.Sprintf("cancel 1 --cause died --office %s --poll-book %s/pollbook.csv", c.home, c.dir)) {
-		t.Fatal("the credential was not cancelled")
-	}
-	register := "id,name,office\n"
-	for i := range c.Credentials[livetest.Home] {
-		register += fmt.Sprintf("%d,Anna Rossi,%s\n", i, c.home)
-	}
-	s.run(fmt.Sprintf("referendum roll import %s --office %s --out voters", c.write("residents.csv", register), c.home))
-	if s.succeeds("grep -q ^1, voters/letters.csv") {
-		t.Error("the dead resident has a new letter")
 	}
 }

@@ -26,7 +26,7 @@ func TestElectionDay(t *testing.T) {
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	v, day := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}, readGuide(t, "election-day.md")
-	v.prepare()
+	v.prepare(untilLastCall + lastCall)
 	v.open()
 	closes := v.manifest.Referenda[0].Closes
 	until := []string{"2031-03-02T22:00:00+01:00", closes.Add(extendedBy).Format(time.RFC3339)}

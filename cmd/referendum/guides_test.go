@@ -60,7 +60,7 @@ func TestGuides(t *testing.T) {
 		auditors:  readGuide(t, "auditors.md"),
 		results:   readGuide(t, "results.md"),
 	}
-	v.prepare()
+	v.prepare(untilLastCall + lastCall)
 	v.open()
 	v.castBallots()
 	v.loseMachines()
@@ -95,7 +95,7 @@ func as(office string, more ...string) []string {
 	return append(more, "north", office, "NORTH", strings.ToUpper(office), "North", strings.ToUpper(office[:1])+office[1:])
 }
 
-func (v *vote) prepare() {
+func (v *vote) prepare(open time.Duration) {
 	list := "id,name,office,street\n"
 	for i := range residentsPerTown * len(towns) {
 		place := towns[i%len(towns)]
@@ -113,10 +113,10 @@ func (v *vote) prepare() {
 	v.expect(v.follow(v.officials, "Make the keys of an office above"), "Under it are 4: NORTH, SOUTH, ISLE, HAMLET")
 	v.handInRolls()
 
-	now := time.Now()
+	now := time.Now().In(must.Get(time.LoadLocation("Europe/Zurich")))
 	v.write("plan.toml", strings.NewReplacer(
-		"2031-03-02T08:00:00+01:00", now.Format(time.RFC3339),
-		"2031-03-02T20:00:00+01:00", now.Add(untilLastCall+lastCall).Format(time.RFC3339),
+		"2031-03-02T08:00:00", now.Format(time.RFC3339),
+		"2031-03-02T20:00:00", now.Add(open).Format(time.RFC3339),
 		"batch = 100", fmt.Sprint("batch = ", votersPerTown),
 		`accept = ["ISLE"]`, v.officials.take(v.t, "toml", "Count a village with a neighbour")+`accept = ["NORTH", "SOUTH", "ISLE"]`,
 	).Replace(v.officials.take(v.t, "toml", "Freeze the manifest")))

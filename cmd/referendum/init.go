@@ -35,6 +35,9 @@ type initCmd struct {
 	// because such disks never form a new group. Turn it on for every init after the office's
 	// first start: without it, a majority of new disks opens an empty box. See journal/recovery.md.
 	Replace bool `help:"Stand in for a replica that has run before: take the log from its peers."`
+	// WithoutOrders takes a corrected manifest although the office's roll has kept no cancellation. It is off
+	// because the dead and paper voters then have good letters. See journal/corrections.md.
+	WithoutOrders bool `help:"For a corrected manifest: this office cancelled nobody in the vote that it replaces, or has lost that vote for good."`
 }
 
 func (c *initCmd) Run() (err error) {
@@ -107,9 +110,18 @@ func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll) 
 	if c.Replace {
 		return nil
 	}
+	if err := setup.CheckListed(m, rolls); err != nil {
+		return err
+	}
+	secretsDir, manifestDir := cmp.Or(c.Keys, filepath.Dir(c.Secrets)), filepath.Dir(c.Manifest)
+	if !c.WithoutOrders {
+		if err := setup.CheckOrdersKept(m, rolls, secretsDir, manifestDir); err != nil {
+			return err
+		}
+	}
 	files := map[merkle.Hash]string{}
 	for i, roll := range rolls {
 		files[roll.Root()] = c.Roll[i]
 	}
-	return setup.NoteServing(m, files, cmp.Or(c.Keys, filepath.Dir(c.Secrets)), filepath.Dir(c.Manifest))
+	return setup.NoteServing(m, files, secretsDir, manifestDir)
 }

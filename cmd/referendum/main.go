@@ -52,6 +52,7 @@ type commands struct {
 	List          listCmd          `cmd:"" group:"officials" help:"List by name those who voted, or who were not served."`
 	Cancel        cancelCmd        `cmd:"" group:"officials" help:"Cancel a credential that has not voted, and replace a lost letter."`
 	Extend        extendCmd        `cmd:"" group:"officials" help:"Extend voting at an office, or at all beneath one."`
+	Withdraw      withdrawCmd      `cmd:"" group:"officials" help:"End a vote for good, so that a corrected manifest can replace it."`
 	DeclareFailed declareFailedCmd `cmd:"" group:"officials" help:"Record an office as failed, so that totals go on without it."`
 }
 

@@ -29,6 +29,11 @@ type manifestFreezeCmd struct {
 	Key     string   `required:"" placeholder:"FILE" help:"The organiser's .key file."`
 	Preview bool     `help:"Check everything and show the tree, the questions and their areas, but freeze nothing."`
 	Out     string   `default:"manifest" placeholder:"FILE" help:"A new file for the manifest (default: ${default})."`
+
+	Replaces string `placeholder:"FILE" help:"The manifest that this one corrects."`
+	// WithoutOrders lets a correction go ahead without an office's cancellations. It is empty by default,
+	// because the dead and paper voters there get new letters. See journal/corrections.md.
+	WithoutOrders []string `placeholder:"ID" help:"With --replaces: a place or an office, with all beneath it, that never ran that vote, has lost it for good, or takes no part in this one."`
 }
 
 func (c *manifestFreezeCmd) Run() error {
@@ -37,6 +42,7 @@ func (c *manifestFreezeCmd) Run() error {
 		return err
 	}
 	papers := setup.Papers{Plan: c.Plan, Tree: c.Tree, Entries: c.Entries, Rolls: c.Roll}
+	papers.Correction = setup.Correction{Replaces: c.Replaces, WithoutOrders: c.WithoutOrders}
 	if c.Rolls != "" {
 		more, err := setup.ListFiles(c.Rolls)
 		if err != nil {
@@ -168,6 +174,9 @@ func (c *manifestKeysCmd) Run() error {
 func printManifest(m *federation.Manifest) {
 	organiser, _ := m.Organiser.MarshalText() // never fails
 	fmt.Fprintf(stdout, "%s\nFingerprint: %s\nOrganiser:   %s\nVersion:     %d\n", m.Name, m.Fingerprint(), organiser, m.Version)
+	if m.Replaces != [32]byte{} {
+		fmt.Fprintf(stdout, "Replaces:    %s\n", federation.Fingerprint(m.Replaces))
+	}
 	fmt.Fprintf(stdout, "Offices:     %d\nVoters:      %d\n", len(m.Offices), m.Offices[m.Top].Electorate)
 	fmt.Fprintf(stdout, "Time zone:   %s\n", cmp.Or(m.Zone.Name, "none in the plan, so these times are by this machine's"))
 	fmt.Fprintf(stdout, "Mixing:      batch %d, floor %d, largest %d, patience %v, last call %v, overtime %v\n",

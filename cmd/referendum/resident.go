@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/monitor"
 	"referendum/internal/officials/setup"
@@ -90,6 +91,9 @@ func (c *votedCmd) Run(ctx context.Context) error {
 	}
 	for _, order := range standing.Cancellations {
 		fmt.Fprintf(stdout, "  a credential was cancelled, with the cause %q\n", order.Cancel.Cause)
+	}
+	if federation.IsPaperKey(row.Key) {
+		fmt.Fprintln(stdout, "  votes on paper, as in the vote that this one corrects")
 	}
 	if _, ended := standing.Ended(); ended {
 		fmt.Fprintln(stdout, "  has no credential any more")

@@ -12,10 +12,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
+	"referendum/api/remote"
 	"referendum/federation"
+	"referendum/internal/officials/correction"
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
 )
@@ -168,6 +171,25 @@ type rollImportCmd struct {
 	Office  string  `required:"" placeholder:"ID" help:"The office whose residents get credentials. If the list has no column of offices, that is all of them."`
 	Reserve *uint32 `placeholder:"N" help:"How many spare credentials to draw, to replace lost letters (default: one for every 100 voters, and at least 5)."`
 	Out     string  `required:"" placeholder:"DIR" help:"A new directory for the roll and the letters."`
+
+	Corrects string        `and:"correction" placeholder:"FILE" help:"For a correction: the manifest of the withdrawn vote, whose office is asked for its cancellations."`
+	Earlier  []string      `and:"correction" placeholder:"DIR" sep:"none" help:"The directory that roll import made for that vote. Repeat it if places have merged."`
+	Timeout  time.Duration `default:"2m" help:"How long to wait for those cancellations."`
+}
+
+func (c *rollImportCmd) recall(ctx context.Context) (residents.Earlier, error) {
+	if c.Corrects == "" {
+		return residents.Earlier{}, nil
+	}
+	m, err := setup.ReadReplaced(c.Corrects)
+	if err != nil {
+		return residents.Earlier{}, err
+	}
+	client := remote.NewClient(m, remote.ClientConfig{Official: true})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return correction.Recall(ctx, client, c.Earlier)
 }
 
 func (c *rollImportCmd) Run(ctx context.Context) error {
@@ -175,11 +197,23 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	if c.Reserve != nil {
 		reserve = int(*c.Reserve)
 	}
+	earlier, err := c.recall(ctx)
+	if err != nil {
+		return err
+	}
 	summary, err := c.read(c.Office, func(list residents.List) (*residents.Summary, error) {
+		list.Earlier = earlier
 		return residents.Import(ctx, list, reserve, c.Out)
 	})
 	if err != nil {
 		return fmt.Errorf("%w; nothing was imported", err)
+	}
+	if c.Corrects != "" {
+		fmt.Fprintf(stdout, "On paper:    %s from the withdrawn vote, with no letter\n", english.Plural(summary.Paper, "resident", ""))
+	}
+	if summary.Cancelled.Count > 0 {
+		fmt.Fprintf(stdout, "Left out:    %s whom that vote cancelled for a death or another cause, on %s\n",
+			english.Plural(summary.Cancelled.Count, "resident", ""), describeLines(&summary.Cancelled))
 	}
 	voters := summary.Offices[federation.FoldID(c.Office)].Count
 	delete(summary.Offices, federation.FoldID(c.Office))

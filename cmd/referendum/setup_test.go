@@ -15,7 +15,9 @@ func TestASmallFederationNeedsNoTree(t *testing.T) {
 		list += fmt.Sprintf("%d,Anna Rossi,%s\n", i, []string{"ISLE", "HAMLET"}[i%2])
 	}
 	v.write("residents.csv", list)
-	v.write("plan.toml", strings.Replace(v.officials.take(t, "toml", "Freeze the manifest"), `accept = ["ISLE"]`, `count_with.HAMLET = "ISLE"`, 1))
+	v.write("plan.toml", strings.NewReplacer(
+		"online_percent = 8", "online_percent = 30", `accept = ["ISLE"]`, `count_with.HAMLET = "ISLE"`,
+	).Replace(v.officials.take(t, "toml", "Freeze the manifest")))
 	const rolls = " --roll isle/roll --roll hamlet/roll"
 	v.fingerprint = exampleFingerprint.FindString(v.run(`referendum roll import residents.csv --office ISLE --out isle >/dev/null
 referendum roll import residents.csv --office HAMLET --out hamlet >/dev/null
@@ -41,11 +43,11 @@ referendum manifest freeze plan.toml --entries entries --key chair.key` + rolls)
 		v.expectFailure(fmt.Sprintf("referendum init far/run %s --fingerprint '%s'", with, v.fingerprint), "a corrected manifest is a new vote")
 	}
 
-	// With new rolls it goes through, on the same keys.
+	// With new rolls it goes through, on the same keys. No replica ran, so there are no orders to keep.
 	const newRolls = " --roll isle-2/roll --roll hamlet-2/roll"
 	v.fingerprint = exampleFingerprint.FindString(v.run(`referendum roll import residents.csv --office ISLE --out isle-2 >/dev/null
 referendum roll import residents.csv --office HAMLET --out hamlet-2 >/dev/null
-rm manifest && referendum manifest freeze plan.toml --entries entries --key chair.key` + newRolls))
+rm manifest chair.key.served && referendum manifest freeze plan.toml --entries entries --key chair.key --replaces first --without-orders LV` + newRolls))
 	v.expect(v.run(fmt.Sprintf("referendum init lv/run-2 --keys lv/keys --fingerprint '%s'", v.fingerprint)), "is replica LV/0")
-	v.expect(v.run(fmt.Sprintf("referendum init isle/run-2 --keys isle/keys --fingerprint '%s'%s", v.fingerprint, newRolls)), "is replica ISLE/0")
+	v.expect(v.run(fmt.Sprintf("referendum init isle/run-2 --keys isle/keys --without-orders --fingerprint '%s'%s", v.fingerprint, newRolls)), "is replica ISLE/0")
 }

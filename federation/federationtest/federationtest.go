@@ -49,6 +49,7 @@ type Office struct {
 	ID, Parent string
 	Voters     int
 	Reserve    int
+	Paper      int                // those of Voters who have a paper key, and whose credential is of no use
 	Doors      int                // their secrets follow those of the replicas
 	Officials  int                // at a municipal office; a parent always has three
 	Places     []federation.Place // their voters are among Voters, with codes of the office itself
@@ -179,7 +180,7 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 	if !parent {
 		roll, credentials = newRoll(office, random)
 		draft.RollSize, draft.Reserve, draft.RollRoot, draft.Gateway = roll.Electorate(), roll.Reserve(), roll.Root(), gateway.Public
-		draft.JoinedRoots = joinedRoots(roll, office.Places)
+		draft.JoinedRoots, draft.Paper = joinedRoots(roll, office.Places), roll.Paper()
 	}
 	f.Draft.Offices = append(f.Draft.Offices, draft)
 	f.Secrets, f.Officials = append(f.Secrets, secrets), append(f.Officials, officials)
@@ -192,6 +193,9 @@ func newRoll(office Office, random *rand.ChaCha8) (*federation.Roll, []federatio
 		drawn[i] = must.Get(federation.NewCredential(office.ID, random))
 	}
 	keys := federation.PublicKeys(drawn)
+	for i := range office.Paper {
+		keys[i] = federation.NewPaperKey(random)
+	}
 	roll := must.Get(federation.NewRoll(keys[:office.Voters], keys[office.Voters:]...))
 	ordered := make([]federation.Credential, len(drawn))
 	for i, key := range keys {

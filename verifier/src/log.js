@@ -52,7 +52,7 @@ export function countLog(m, referendum, office, roll, entries, issueOf, pool, op
   for (const voter of voters) must(orders.entitled(voter), `voter ${voter} of the roll has a token, but is cancelled or in the reserve`);
   if (ballots instanceof EncryptedBallots) pool.checkComplete((ballot) => ballots.runOf(ballot));
   const counts = ballots.counts();
-  const paper = m.version >= 4 ? (orders.changes.cancelled.paper ?? 0) : 0;
+  const paper = m.version >= 4 ? office.paper + (orders.changes.cancelled.paper ?? 0) : 0;
   const total = { tokens: voters.size, counts: counts.slice(0, -1), noAnswer: counts[counts.length - 1], notServed: count.notServed, paper };
   return { total: { ...total, lodged: pool.lodged, spoilt: pool.mixed - pool.lodged }, changes: orders.changes, runs: count.runs };
 }

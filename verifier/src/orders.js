@@ -5,7 +5,7 @@ import { Document, hash } from "./text.js";
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
-/** @typedef {{cancelled: Record<string, number>, extensions: {closes: string, reason: string}[]}} Changes */
+/** @typedef {{cancelled: Record<string, number>, extensions: {closes: string, reason: string}[], withdrawn?: string}} Changes */
 
 const week = 7 * 24 * 3600 * 1000;
 
@@ -35,14 +35,26 @@ export class Orders {
 
   /** @param {number | undefined} index on the roll */
   entitled(index) {
-    return index !== undefined && (this.amended.get(index) ?? index < this.office.electorate);
+    return index !== undefined && (this.amended.get(index) ?? (index < this.office.electorate && !this.roll.onPaper(index)));
   }
 
   /** @param {Buffer} text */
   add(text) {
     const order = new Document(text);
+    must(this.changes.withdrawn === undefined, "an order follows the withdrawal");
     if (order.lines[0] === "referendum extension v1") this.extend(order);
+    else if (order.lines[0] === "referendum withdrawal v1") this.withdraw(order);
     else this.cancel(order);
+  }
+
+  /** @param {Document} order */
+  withdraw(order) {
+    must(this.m.version >= 5, "a vote under this manifest cannot be withdrawn");
+    order.takeHead("withdrawal v1", this.m);
+    const addressee = this.m.byId.get(order.take("office (.+)", "an office")[1]);
+    must(addressee && this.office.path.includes(addressee), "the withdrawal is not for this office");
+    this.changes.withdrawn = order.takeReason();
+    order.takeSignatures(this.m, "order", signersOf(addressee));
   }
 
   /** @param {Document} order */

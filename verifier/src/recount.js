@@ -254,7 +254,9 @@ class Walk {
     // No entry shows who was uncounted. That number's arithmetic was checked with the seal.
     must(sameTotal({ ...total, uncounted: seal.uncounted }, seal), "the seal's total is not that of the entries");
     this.checkSigned(part, seal, runs);
-    if (Object.keys(changes.cancelled).length + changes.extensions.length > 0) {
+    const accounted = seal.tokens + seal.notServed + seal.paper + seal.uncounted;
+    must(!changes.withdrawn || accounted === part.office.electorate, "the vote was withdrawn, but not all who have not voted are uncounted");
+    if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn) {
       this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });
     }
     part.sound = true;

@@ -53,10 +53,11 @@ export function asText(report) {
 }
 
 /** @param {Report["changes"][number]} changes */
-function changeLines({ office, referendum, cancelled, extensions }) {
+function changeLines({ office, referendum, cancelled, extensions, withdrawn }) {
   return [
     ...Object.entries(cancelled).map(([cause, n]) => `credentials cancelled with the cause ${cause}: ${n}`),
     ...extensions.map(({ closes, reason }) => `voting was extended until ${closes}: ${JSON.stringify(reason)}`),
+    ...(withdrawn ? [`the vote was WITHDRAWN before its close: ${JSON.stringify(withdrawn)}`] : []),
   ].map((text) => `order: office ${office}, referendum ${referendum}: ${text}`);
 }
 

@@ -4,9 +4,10 @@ import { times } from "./lists.js";
 import { rootOf, rootOfHashes } from "./merkle.js";
 import { decode } from "./wire.js";
 
-/** @typedef {{ get(key: string): number | undefined }} Roll The roll index of each key, by its hex. */
+/** @typedef {{ get(key: string): number | undefined, onPaper(index: number): boolean }} Roll It gives the roll index of each key, by its hex. */
 
 const keyBytes = 32;
+const paperMark = Buffer.from("votes on paper: ");
 // A power of two, so that the root of so many keys is a node of the whole tree.
 const keysAtOnce = 2 ** 12;
 
@@ -37,7 +38,12 @@ export function parseRoll(office, file) {
   };
   for (let i = 1; i < size; i++) must(i === office.electorate || at(i - 1).compare(at(i)) < 0, "its keys do not rise strictly");
   for (let i = office.electorate; i < size; i++) must(search(at(i), 0, office.electorate) === undefined, "a voter's key is in the reserve too");
+  const onPaper = (/** @type {number} */ index) => paperMark.compare(keys, index * keyBytes, index * keyBytes + paperMark.length) === 0;
+  let paper = 0;
+  for (let i = 0; i < office.electorate; i++) paper += Number(onPaper(i));
+  must(paper === office.paper, "it has not as many paper keys as the manifest says");
   return {
+    onPaper,
     get(hex) {
       const key = Buffer.from(hex, "hex");
       return search(key, 0, office.electorate) ?? search(key, office.electorate, size);

@@ -26,7 +26,7 @@ import { hex } from "./wire.js";
  */
 /** @typedef {Total & Tree} Seal */
 
-const mostOrders = 2 ** 25 + 64;
+const mostOrders = 2 ** 25 + 65;
 
 /** The numbers that follow the counts, by the seal's version. */
 const apartKeys = [0, 2, 4, 6].map((count) => ["no-answer", "not-served", "paper", "uncounted", "lodged", "spoilt"].slice(0, count));

@@ -55,8 +55,21 @@ func (n *Node) Cancellation(credential sig.PublicKey) (*record.Order, error) {
 	if err != nil {
 		return nil, err
 	}
-	if voter, onRoll := n.municipal.roll.Index(credential); onRoll && box.Cancellation(voter) != nil {
-		return new(*box.Cancellation(voter)), nil // a copy, since an extension can add to its lanes
+	voter, onRoll := n.municipal.roll.Index(credential)
+	if !onRoll || box.Cancellation(voter) == nil || box.Cancellation(voter).Cancel == nil {
+		return nil, api.ErrNotFound
 	}
-	return nil, api.ErrNotFound
+	return new(*box.Cancellation(voter)), nil // a copy, since an extension can add to its lanes
+}
+
+// FinalOrders implements public.Source.
+func (n *Node) FinalOrders() ([]*record.Order, error) {
+	box, err := n.ballotBox()
+	if err != nil {
+		return nil, err
+	}
+	if box.FinalOrders() == nil {
+		return nil, api.ErrNotFound
+	}
+	return box.FinalOrders(), nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"referendum/api"
 	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -28,6 +29,12 @@ type Standing struct {
 // Look follows a resident's first credential through its replacements.
 func Look(ctx context.Context, client *remote.Client, office int, credential sig.PublicKey) (Standing, error) {
 	s := Standing{Credential: credential}
+	if m := client.Manifest(); federation.IsPaperKey(credential) { // no order can change that
+		for _, referendum := range m.Offices[office].Referenda {
+			s.Paper = append(s.Paper, m.Referenda[referendum].ID)
+		}
+		return s, nil
+	}
 	for {
 		voted, err := client.Participation(ctx, office, s.Credential)
 		if errors.Is(err, api.ErrNotFound) {
@@ -55,6 +62,9 @@ func (s *Standing) cancelled(credential sig.PublicKey) bool {
 
 // Ended returns the cause for which the resident has no credential any more, if so.
 func (s *Standing) Ended() (record.Cause, bool) {
+	if federation.IsPaperKey(s.Credential) {
+		return record.Paper, true
+	}
 	if !s.cancelled(s.Credential) {
 		return "", false
 	}

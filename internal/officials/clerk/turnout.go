@@ -56,6 +56,11 @@ func CheckPollBook(ctx context.Context, source audit.Source, office int, residen
 	if err != nil {
 		return err
 	}
+	return CheckResidents(roll, residents)
+}
+
+// CheckResidents makes sure that some residents are just the voters of a roll.
+func CheckResidents(roll *federation.Roll, residents []Row) error {
 	seen := make([]bool, roll.Electorate())
 	for _, resident := range residents {
 		place, found := roll.Index(resident.Key)
@@ -121,6 +126,9 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 			credential = replaced[credential]
 		}
 		parts[i] = cmp.Or(known[credential], others)
+		if federation.IsPaperKey(credential) {
+			parts[i] = OnPaper
+		}
 	}
 	return parts, seal, nil
 }

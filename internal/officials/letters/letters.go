@@ -95,7 +95,7 @@ func readCodes(path string, roll *federation.Roll, holders map[sig.PublicKey]cle
 		}
 		all = append(all, &Letter{ID: holder.ID, Name: holder.Name, Code: credentials[i].Code(), Spare: spare, row: lines[i]})
 	}
-	want := roll.Electorate()
+	want := roll.Electorate() - roll.Paper()
 	if spare {
 		want = roll.Reserve()
 	}

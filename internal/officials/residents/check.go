@@ -29,8 +29,9 @@ type List struct {
 	Sheet    string // of a workbook that has several
 	AnyID    bool   // no id is taken for the text of a footer
 	Columns  Columns
-	Places   Places // for a column of offices that holds names, and not ids
-	Office   string // everybody's office, if the list has no such column
+	Places   Places  // for a column of offices that holds names, and not ids
+	Office   string  // everybody's office, if the list has no such column
+	Earlier  Earlier // for a correction; the list is read as if it lacked those who are left out
 
 	// Fault, if set, is told of every fault, in the order of the lines.
 	Fault func(Fault)
@@ -56,6 +57,8 @@ type Summary struct {
 	Titles    Rows             // what stands above the header, and was passed over
 	Headers   Rows             // repeats of the header, which were passed over
 	Joined    Rows             // rows of several lines, each of which has the cells of a row
+	Cancelled Rows             // of those whom List.Earlier leaves out
+	Paper     int              // the voters whom Import gave no letter, by List.Earlier
 	OneOffice bool             // the list has no column of offices, so all were taken for List.Office's
 	Reserve   int              // the spare credentials that Import drew
 	// Hash is SHA-256 of a line "id TAB office TAB name LF" for each resident, in
@@ -98,6 +101,7 @@ type scan struct {
 	input   countingReader
 	table   *table
 	summary Summary
+	carrier *carrier
 	offices map[string]string // what officeOf made of each cell so far
 	spelt   map[string]string // the first spelling of each office, by federation.FoldID
 
@@ -115,6 +119,7 @@ func newScan(list List) (s *scan, err error) {
 		}
 	}
 	s = &scan{list: list, input: countingReader{Reader: list.Reader}, offices: map[string]string{}, spelt: map[string]string{}}
+	s.carrier = newCarrier(list.Earlier, list.Office)
 	list.Reader = &s.input
 	if s.table, err = openTable(list); err != nil {
 		return nil, err
@@ -143,7 +148,7 @@ func (s *scan) run(ctx context.Context, visit func(resident, row) error) (*Summa
 	case s.summary.Residents == 0:
 		return nil, errors.New("there is no resident below the header")
 	}
-	return &s.summary, nil
+	return &s.summary, s.carrier.checkFound()
 }
 
 func (s *scan) readRows(ctx context.Context, visit func(resident, row) error) error {
@@ -182,6 +187,13 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 		s.summary.Joined.add(r.line)
 	}
 	person := s.resident(r)
+	if problem := s.carrier.meet(person, r.line); problem != "" {
+		s.report(Fault{r.line, problem})
+	}
+	if s.carrier.Fates[personOf(person)] == LeftOut {
+		s.summary.Cancelled.add(r.line)
+		return nil
+	}
 	if person[columnID] != "" {
 		// No cell holds a control character, so these sort by id and then by line.
 		s.byID.add(person[columnID], "\t", lineKey(r.line), person[columnOffice], "\t", person[columnName])

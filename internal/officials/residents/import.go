@@ -108,6 +108,9 @@ func (im *importer) write(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
+	if err := im.scan.carrier.writeLeftOut(dir); err != nil {
+		return err
+	}
 	return durable.Create(filepath.Join(dir, RollName), durable.Public, func(w io.Writer) error { return im.writeRoll(ctx, w) })
 }
 
@@ -154,6 +157,9 @@ func (im *importer) enrol(letters *spreadsheet.Writer, person resident, r row) e
 	}
 	if im.voters++; im.voters > federation.MaxRoll {
 		return errRollFull
+	}
+	if im.scan.carrier.Fates[personOf(person)] == OnPaper {
+		return im.enrolOnPaper(personOf(person))
 	}
 	cells := make([]string, len(im.scan.table.header), len(im.scan.table.header)+1)
 	copy(cells, r.cells)
@@ -209,7 +215,7 @@ func (im *importer) drawReserve(letters *spreadsheet.Writer) (err error) {
 
 // writeRoll writes the keys sorted, which cuts their link with the list's order.
 func (im *importer) writeRoll(ctx context.Context, w io.Writer) error {
-	label := federation.Label{Office: im.office, Register: im.scan.summary.Offices[im.office].Register()}
+	label := federation.Label{Office: im.office, Register: im.scan.summary.Offices[im.office].Register(), Follows: im.scan.carrier.Rolls}
 	if _, err := w.Write(federation.RollStart(label, im.voters, im.reserve)); err != nil {
 		return err
 	}

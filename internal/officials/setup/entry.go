@@ -2,6 +2,7 @@ package setup
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -133,7 +134,7 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 	frozen := federation.DraftOffice{ID: o.ID, Name: o.Name, Replicas: o.Replicas, Officials: o.Officials, Exchange: o.Exchange}
 	if o.Municipal() {
 		frozen.RollSize, frozen.Reserve, frozen.RollRoot, frozen.Gateway = int(o.Electorate), int(o.Reserve), o.RollRoot, o.Gateway
-		frozen.Register, frozen.Doors = o.Register, append(frozen.Doors, o.Doors...)
+		frozen.Paper, frozen.Register, frozen.Doors = int(o.Paper), o.Register, append(frozen.Doors, o.Doors...)
 	}
 	if len(o.Places) > 0 {
 		if err := checkSharedRoll(m, index, sent, rolls); err != nil {
@@ -145,7 +146,7 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 		all := sharers(o)
 		own := all[slices.IndexFunc(all, isSent)]
 		frozen.Name, frozen.RollSize, frozen.Reserve, frozen.RollRoot = own.Name, own.Voters, sent.Reserve, sent.RollRoot
-		frozen.Register = sent.Register
+		frozen.Paper, frozen.Register = sent.Paper, sent.Register
 	}
 	if frozen.Parent = ""; o.Parent >= 0 {
 		frozen.Parent = m.Offices[o.Parent].ID
@@ -169,7 +170,7 @@ func checkSharedRoll(m *federation.Manifest, office int, sent federation.DraftOf
 	if err != nil {
 		return err
 	}
-	return checkRoll(m, office, joined)
+	return cmp.Or(checkRoll(m, office, joined), CheckListed(m, rolls))
 }
 
 // OfficeOfRoll returns the office whose box a labelled roll votes in, if the manifest holds

@@ -14,10 +14,11 @@ import (
 
 // Papers are the files from which the organiser freezes a manifest.
 type Papers struct {
-	Plan    string
-	Tree    string   // may be empty if only one office has others under it
-	Entries string   // a directory
-	Rolls   []string // each stands in for any in its office's entry; those in a shared box are needed
+	Plan       string
+	Tree       string   // may be empty if only one office has others under it
+	Entries    string   // a directory
+	Rolls      []string // each stands in for any in its office's entry; those in a shared box are needed
+	Correction Correction
 }
 
 // An Assembly is a signed manifest that is not published yet.
@@ -49,8 +50,11 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 	if err := tree.check(offices); err != nil {
 		return nil, err
 	}
-	shared, err := takeRolls(offices, papers.Rolls, p.SmallRolls)
+	rolls, err := takeRolls(offices, papers.Rolls, p.SmallRolls)
 	if err != nil {
+		return nil, err
+	}
+	if p.replaces, err = papers.Correction.check(rolls.follows); err != nil {
 		return nil, err
 	}
 	a := &Assembly{rolls: map[merkle.Hash]string{}, OnlinePercent: *p.SmallRolls.OnlinePercent}
@@ -59,7 +63,7 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 			a.rolls[o.RollRoot] = o.ID
 		}
 	}
-	a.Manifest, err = p.freeze(offices, shared, organiser)
+	a.Manifest, err = p.freeze(offices, rolls.shared, organiser)
 	return a, err
 }
 

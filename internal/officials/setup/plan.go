@@ -24,6 +24,8 @@ type plan struct {
 	Mixing     plannedMixing       `toml:"mixing"`
 	SmallRolls smallRolls          `toml:"small_rolls"`
 	Referenda  []plannedReferendum `toml:"referendum"`
+
+	replaces [32]byte // the hash of the manifest that it corrects
 }
 
 type plannedMixing struct {
@@ -57,7 +59,7 @@ func (p *plan) draft(offices []federation.DraftOffice) (*federation.Draft, error
 	if err != nil {
 		return nil, err
 	}
-	draft := &federation.Draft{Name: p.Name, Mixing: mixing, Zone: zone, Offices: offices}
+	draft := &federation.Draft{Name: p.Name, Mixing: mixing, Zone: zone, Replaces: p.replaces, Offices: offices}
 	for _, planned := range p.Referenda {
 		ref, err := planned.draft(mixing.LastCall, zone, offices)
 		if err != nil {

@@ -35,14 +35,24 @@ func ListFiles(dir string) (paths []string, _ error) {
 // setRoll makes an entry describe a roll, in place of any other.
 func setRoll(o *federation.DraftOffice, roll *federation.Roll) {
 	o.RollSize, o.Reserve, o.RollRoot, o.Register = roll.Electorate(), roll.Reserve(), roll.Root(), roll.Label().Register
+	o.Paper = roll.Paper()
 }
 
-// takeRolls gives each office the roll that names it. It returns those that share a box, and
-// keeps no other in memory.
-func takeRolls(offices []federation.DraftOffice, files []string, small smallRolls) (shared []*federation.Roll, _ error) {
+// takenRolls are what is kept in memory of the rolls that were handed in.
+type takenRolls struct {
+	shared  []*federation.Roll       // those that share a box
+	follows map[string][]merkle.Hash // for each office or place that takes votes, what its roll follows
+}
+
+// takeRolls gives each office the roll that names it.
+func takeRolls(offices []federation.DraftOffice, files []string, small smallRolls) (rolls takenRolls, _ error) {
+	rolls.follows = map[string][]merkle.Hash{}
 	byID, sharing, taken := map[string]*federation.DraftOffice{}, map[string]bool{}, map[string]string{}
 	for i := range offices {
 		byID[federation.FoldID(offices[i].ID)] = &offices[i]
+		if takesVotes(offices[i]) {
+			rolls.follows[offices[i].ID] = nil
+		}
 	}
 	for place, host := range small.CountWith {
 		sharing[place], sharing[host] = true, true
@@ -51,7 +61,7 @@ func takeRolls(offices []federation.DraftOffice, files []string, small smallRoll
 	for _, file := range files {
 		roll, err := ReadOwnRoll(file)
 		if err != nil {
-			return nil, err
+			return rolls, err
 		}
 		switch o := byID[roll.Label().Office]; {
 		case o == nil || !takesVotes(*o):
@@ -59,13 +69,13 @@ func takeRolls(offices []federation.DraftOffice, files []string, small smallRoll
 		case taken[o.ID] != "":
 			faults = append(faults, fmt.Sprintf("%s has two rolls: %s and %s", o.ID, taken[o.ID], file))
 		default:
-			taken[o.ID] = file
+			taken[o.ID], rolls.follows[o.ID] = file, roll.Label().Follows
 			if setRoll(o, roll); sharing[o.ID] {
-				shared = append(shared, roll)
+				rolls.shared = append(rolls.shared, roll)
 			}
 		}
 	}
-	return shared, listFaults(append(faults, checkOwnRolls(offices)...))
+	return rolls, listFaults(append(faults, checkOwnRolls(offices)...))
 }
 
 // checkOwnRolls makes sure that each office that takes votes has a roll of its own.

@@ -7,10 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
-	"time"
 
 	"github.com/gofrs/flock"
 
@@ -27,19 +24,9 @@ import (
 // order, and never changes. Any one record refuses, and a town saves no ballot without its holders.
 const (
 	servedSuffix   = ".served"
-	servedHeader   = "referendum served rolls v1\n"
-	servedLine     = "%s %s %d %d\n"
+	officeRecord   = "rolls" // with servedSuffix
 	maxServedBytes = 256 << 20
 )
-
-// A service is one roll in one manifest.
-type service struct {
-	root, manifest string // in hex
-	opens, closes  int64  // the first and last of the manifest's times, in seconds
-}
-
-// A ledger is a record's lines, by root.
-type ledger map[string]service
 
 // namedRolls are the roots of rolls, with what a refusal calls each.
 type namedRolls = map[merkle.Hash]string
@@ -60,7 +47,7 @@ func (a *Assembly) CheckUnserved(organiserKeyFile string) error {
 // If the keys are on a read-only medium, the office's record is beside the manifest.
 func NoteServing(m *federation.Manifest, files map[merkle.Hash]string, secretsDir, manifestDir string) error {
 	all := rollsOf(m)
-	maps.Copy(all, files) // a shared box's root does not show its parts
+	maps.Copy(all, files) // a manifest before version 5 does not show the parts of a shared box
 	if err := checkOldReplica(secretsDir, m, all); err != nil {
 		return err
 	}
@@ -82,14 +69,13 @@ func NoteServing(m *federation.Manifest, files map[merkle.Hash]string, secretsDi
 
 // noteInFolder asks the record of each folder, and adds to the first that can be written.
 func noteInFolder(note func(string, *federation.Manifest, namedRolls) error, m *federation.Manifest, rolls namedRolls, dirs ...string) (err error) {
-	const name = "rolls"
 	for _, dir := range dirs {
-		if _, _, err := tryServed(filepath.Join(dir, name), m, rolls); err != nil {
+		if _, _, err := tryServed(filepath.Join(dir, officeRecord), m, rolls); err != nil {
 			return err
 		}
 	}
 	for _, dir := range dirs {
-		if err = note(filepath.Join(dir, name), m, rolls); !unwritable(err) {
+		if err = note(filepath.Join(dir, officeRecord), m, rolls); !unwritable(err) {
 			return err
 		}
 	}
@@ -100,8 +86,24 @@ func unwritable(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
 }
 
-func rollsOf(m *federation.Manifest) namedRolls {
+// handedIn returns the roots of the rolls that a manifest shows to have been handed in, each with its office's or place's id.
+func handedIn(m *federation.Manifest) map[merkle.Hash]string {
 	rolls := namedRolls{}
+	for i := range m.Offices {
+		o := &m.Offices[i]
+		if o.Municipal() && len(o.Places) == 0 {
+			rolls[o.RollRoot] = o.ID
+		}
+		for position, root := range o.JoinedRoots {
+			rolls[root] = sharers(o)[position].ID
+		}
+	}
+	return rolls
+}
+
+// rollsOf adds the rolls of shared boxes to those that were handed in.
+func rollsOf(m *federation.Manifest) namedRolls {
+	rolls := handedIn(m)
 	for i := range m.Offices {
 		if o := &m.Offices[i]; o.Municipal() {
 			rolls[o.RollRoot] = o.ID
@@ -120,30 +122,8 @@ func checkOldReplica(secretsDir string, m *federation.Manifest, rolls namedRolls
 	if err != nil {
 		return nil //nolint:nilerr // nor is this
 	}
-	l := ledger{}
+	l := newLedger()
 	return errors.Join(l.serve(old, rollsOf(old)), l.serve(m, rolls))
-}
-
-// serve adds the rolls that are new, and refuses those of another manifest.
-func (l ledger) serve(m *federation.Manifest, rolls namedRolls) error {
-	this := service{manifest: fmt.Sprintf("%x", m.Hash), opens: m.Referenda[0].Opens.Unix()}
-	for _, ref := range m.Referenda {
-		this.opens, this.closes = min(this.opens, ref.Opens.Unix()), max(this.closes, ref.Closes.Unix())
-	}
-	var faults []string
-	for root, name := range rolls {
-		this.root = fmt.Sprintf("%x", root[:])
-		if earlier, used := l[this.root]; !used {
-			l[this.root] = this
-		} else if earlier.manifest != this.manifest {
-			faults = append(faults, fmt.Sprintf("%s: this roll belongs to the vote that opens at %s, under another manifest", name, time.Unix(earlier.opens, 0).Format(time.RFC3339)))
-		}
-	}
-	if err := listFaults(faults); err != nil {
-		return fmt.Errorf("%w\nA roll serves one vote, or its lost and cancelled letters would be good again, and a corrected manifest is a new vote. "+
-			"Every town and village makes a new roll with `referendum roll import`, and hands it in; the offices' keys stay", err)
-	}
-	return nil
 }
 
 // servedPath gives a file and every symbolic link to it one record.
@@ -155,7 +135,7 @@ func servedPath(beside string) string {
 }
 
 // tryServed returns a record as it would be with these rolls, and whether it lacks any.
-func tryServed(beside string, m *federation.Manifest, rolls namedRolls) (_ ledger, lacks bool, _ error) {
+func tryServed(beside string, m *federation.Manifest, rolls namedRolls) (_ *ledger, lacks bool, _ error) {
 	// 0.7.0 kept the record beside a symbolic link, and not beside its target.
 	if old := beside + servedSuffix; old != servedPath(beside) {
 		if _, _, err := tryRecord(old, m, rolls); err != nil {
@@ -165,16 +145,23 @@ func tryServed(beside string, m *federation.Manifest, rolls namedRolls) (_ ledge
 	return tryRecord(servedPath(beside), m, rolls)
 }
 
-func tryRecord(path string, m *federation.Manifest, rolls namedRolls) (_ ledger, lacks bool, _ error) {
+// readRecord takes a record that does not exist for an empty one.
+func readRecord(path string) (*ledger, error) {
 	l, err := parseFile(path, maxServedBytes, parseServed)
 	if errors.Is(err, fs.ErrNotExist) {
-		l = ledger{}
-	} else if err != nil {
+		return newLedger(), nil
+	}
+	return l, err
+}
+
+func tryRecord(path string, m *federation.Manifest, rolls namedRolls) (_ *ledger, lacks bool, _ error) {
+	l, err := readRecord(path)
+	if err != nil {
 		return nil, false, err
 	}
-	before := len(l)
+	before := l.lines()
 	err = l.serve(m, rolls)
-	return l, len(l) > before, err
+	return l, l.lines() > before, err
 }
 
 // noteServed adds to a record under its lock. It writes only if it must, so one on a read-only medium still answers.
@@ -194,30 +181,4 @@ func noteServed(beside string, m *federation.Manifest, rolls namedRolls) error {
 		return err
 	}
 	return durable.Replace(path, durable.Public, l.encode())
-}
-
-func (l ledger) encode() []byte {
-	text := []byte(servedHeader)
-	for _, root := range slices.Sorted(maps.Keys(l)) {
-		s := l[root]
-		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes)
-	}
-	return text
-}
-
-func parseServed(file []byte) (ledger, error) {
-	lines, found := strings.CutPrefix(string(file), servedHeader)
-	if !found {
-		return nil, errors.New("this is not a record of served rolls")
-	}
-	l, number := ledger{}, 1
-	for line := range strings.Lines(lines) {
-		var s service
-		number++
-		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes); err != nil {
-			return nil, fmt.Errorf("line %d is damaged: %w", number, err)
-		}
-		l[s.root] = s
-	}
-	return l, nil
 }

@@ -3,16 +3,16 @@ package setup
 import (
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
+	"referendum/merkle"
 )
 
 const spent = "A roll serves one vote"
@@ -111,18 +111,20 @@ func TestAnOldReplicasDirectoryRefusesItsRolls(t *testing.T) {
 
 // The other rolls are new, and the organiser, who has lost its record, moves the village to another box.
 func TestAVillageThatMovesIsKnownWithoutTheOrganiser(t *testing.T) {
-	known.Bug(t, "moved-village-keeps-its-roll", "no office refuses")
 	first, second := twoManifests(0)
 	for i := range second.Manifest.Offices {
 		second.Manifest.Offices[i].RollRoot[0]++
+	}
+	for box, m := range []*federation.Manifest{first.Manifest, second.Manifest} {
+		m.Offices[box].Places = []federation.Place{{ID: "VILLAGE"}}
+		m.Offices[box].JoinedRoots = []merkle.Hash{{2, byte(box)}, {1}}
 	}
 	village := func() namedRolls { return namedRolls{{1}: filepath.Join(t.TempDir(), "roll")} }
 	oldBox, newBox := t.TempDir(), t.TempDir()
 	must.Do(NoteServing(first.Manifest, village(), oldBox, t.TempDir()))
 	must.Do(NoteServing(first.Manifest, nil, newBox, t.TempDir()))
-	if NoteServing(second.Manifest, nil, oldBox, t.TempDir()) == nil && NoteServing(second.Manifest, village(), newBox, t.TempDir()) == nil {
-		t.Error("no office refuses")
-	}
+	wantError(t, NoteServing(second.Manifest, nil, oldBox, t.TempDir()), spent)
+	wantError(t, NoteServing(second.Manifest, village(), newBox, t.TempDir()), spent)
 }
 
 func TestARecordOfRelease7StillRefusesItsRoll(t *testing.T) {
@@ -159,10 +161,14 @@ func TestAnOfficeWithReadOnlyKeysRecordsBesideTheManifest(t *testing.T) {
 }
 
 func FuzzParseServed(f *testing.F) {
-	f.Add(servedHeader + "0a 0b 1 2\n")
+	f.Add(firstServedHeader + "0a 0b 1 2\n")
+	f.Add(servedHeader + "0a 0b 1 2\nquestion 0b RAIL 0c 2\nreplaced 0d\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		l, _ := parseServed([]byte(text))
-		if again, err := parseServed(l.encode()); err != nil || !maps.Equal(l, again) {
+		l, err := parseServed([]byte(text))
+		if err != nil {
+			return
+		}
+		if again, err := parseServed(l.encode()); err != nil || !reflect.DeepEqual(l, again) {
 			t.Errorf("%+v is written as %+v, %v", l, again, err)
 		}
 	})

@@ -100,7 +100,7 @@ func joinBox(host *federation.DraftOffice, entries []federation.DraftOffice, rol
 	for _, place := range entries[1:] {
 		host.Register ^= place.Register
 	}
-	host.RollSize, host.Reserve, host.RollRoot = joined.Electorate(), joined.Reserve(), joined.Root()
+	host.RollSize, host.Reserve, host.Paper, host.RollRoot = joined.Electorate(), joined.Reserve(), joined.Paper(), joined.Root()
 	return nil
 }
 

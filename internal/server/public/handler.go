@@ -181,6 +181,7 @@ func (h *Handler) route() {
 	get(api.TranscriptDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Transcript)})
 	get(api.VotedDir+"{credential}", resource{contentType: jsonText, answer: h.voted})
 	get(api.CancellationDir+"{credential}", resource{contentType: plainText, answer: h.cancellation})
+	get(api.WithdrawalDir+"{page}", resource{bulk: true, contentType: plainText, answer: h.finalOrders})
 	post(api.OrdersName, resource{contentType: jsonText, maxRequest: record.MaxDocumentSize, answer: h.order})
 	get(api.KeysName, resource{answer: h.keys})
 	get(referendum+api.ClosingName, resource{answer: h.closing})

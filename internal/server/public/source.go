@@ -76,6 +76,10 @@ type Source interface {
 	// or ErrNotReady.
 	Cancellation(credential sig.PublicKey) (*record.Order, error)
 
+	// FinalOrders returns a municipal office's cancellations and then its withdrawal,
+	// or ErrNotFound before that, or ErrNotReady.
+	FinalOrders() ([]*record.Order, error)
+
 	// Verdicts returns the outcomes that ended a blame, in log order, or
 	// ErrNotReady. A slice that is only ever appended to may be shared.
 	Verdicts() ([]record.Outcome, error)

@@ -87,6 +87,7 @@ func (b *Box) judgeClose(f *finding) []byte {
 
 func (b *Box) applyClose(r *wire.Reader) Event {
 	c := readClose(r)
+	c.Uncounted = c.Uncounted || b.withdrawn() // anybody may have been turned away since
 	lane, requests := c.Lane, c.Requests
 	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted, NoRelay: c.NoRelay}
 	b.closed |= federation.Lane(lane)

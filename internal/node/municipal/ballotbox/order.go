@@ -21,7 +21,10 @@ func OrderEntry(order *record.Order) []byte {
 }
 
 // CarriedOut reports whether the log has this order from this sender, whoever signed it there.
-func (b *Box) CarriedOut(order *record.Order) bool { return b.orders[sentHash(order)] }
+// One withdrawal is as good as another.
+func (b *Box) CarriedOut(order *record.Order) bool {
+	return b.orders[sentHash(order)] || order.Withdraw != nil && b.withdrawn()
+}
 
 func sentHash(order *record.Order) merkle.Hash {
 	hash := order.Hash()
@@ -35,7 +38,7 @@ func sentHash(order *record.Order) merkle.Hash {
 // token both for a credential and for its replacement. A saved lodgement bars the order
 // likewise. A held one may never count, so the order withdraws it.
 func (b *Box) CheckOrder(order *record.Order) error {
-	if err := b.amendments.Check(order); err != nil {
+	if err := b.amendments.Check(order); err != nil || order.Withdraw != nil {
 		return err
 	}
 	open, why := b.own().Lanes()&^b.closed, ""
@@ -102,15 +105,8 @@ func (b *Box) enforce(order *record.Order, lane int) {
 	}
 }
 
-// Entitled reports whether a place on the roll may vote: it is not cancelled, nor
-// a credential of the reserve that was never issued.
-func (b *Box) Entitled(voter int) bool { return b.amendments.Entitled(voter) }
-
 // Electorate returns the number of entitled places.
 func (b *Box) Electorate() int { return b.amendments.Electorate() }
-
-// Cancellation returns the order that cancelled a place on the roll, or nil.
-func (b *Box) Cancellation(voter int) *record.Order { return b.amendments.Cancellation(voter) }
 
 // Closes returns a lane's closing time, with any extension.
 func (b *Box) Closes(lane int) time.Time { return b.amendments.Closes(b.own().Referenda[lane]) }

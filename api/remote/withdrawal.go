@@ -1,0 +1,35 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/record"
+)
+
+// FinalCancellations returns all cancellations of an office whose vote is withdrawn, in the order of its
+// log, or api.ErrNotFound if it is not. Officials have signed each. That none is missing is the word of a
+// majority of the office's replicas, each of which has applied the withdrawal, and so all before it.
+func (c *Client) FinalCancellations(ctx context.Context, office int) ([]record.Cancellation, error) {
+	var all []record.Cancellation
+	for page := 0; uint64(len(all)) <= c.manifest.Offices[office].RollSize(); page++ {
+		text, err := agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) ([]byte, error) {
+			return c.exchange(ctx, request{to: id, name: api.WithdrawalName(page), limit: api.MaxOrdersPageSize})
+		}, bytes.Equal)
+		if err != nil {
+			return nil, err
+		}
+		cancellations, last, err := api.OpenOrdersPage(c.manifest, office, text)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, cancellations...)
+		if last {
+			return all, nil
+		}
+	}
+	return nil, errors.New("the office shows more cancellations than its roll has credentials")
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/cores"
+)
+
+// TestACorrectionGivesTheDeadNoLetter follows corrections.md on real processes, and tries to leave out each step.
+// The register is never brought up to date.
+func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
+	c := correcting{v, readGuide(t, "corrections.md")}
+	v.prepare(12 * time.Hour)
+	v.open()
+	c.cancelAndWithdraw()
+	c.skipSteps()
+	c.correct()
+	c.checkTheNewVote()
+	c.guide.checkAllRan(t)
+}
+
+type correcting struct {
+	*vote
+	guide *guide
+}
+
+// Residents of NORTH, and one of HAMLET.
+const dead, onPaper, lostLetter, lostAndOnPaper, late, onPaperInHamlet = "0000000", "0000003", "0000006", "0000009", "0000012", "0000001"
+
+const (
+	northDesk  = " --office NORTH --poll-book north/voters/pollbook.csv"
+	twoKeys    = " --key chair.key --key clerk.key"
+	freezeAnew = "referendum manifest freeze plan.toml --tree tree.csv --entries entries --rolls rolls --out skipped "
+)
+
+func (c correcting) cancelAndWithdraw() {
+	for _, order := range []string{
+		dead + " --cause died", onPaper + " --cause paper", lostLetter + " --cause lost --replacement reserve-1",
+		lostAndOnPaper + " --cause lost --replacement reserve-2", lostAndOnPaper + " --cause paper",
+	} {
+		c.run("referendum cancel " + order + northDesk + twoKeys)
+	}
+	c.run("referendum cancel " + onPaperInHamlet + " --cause paper --office SOUTH --poll-book hamlet/voters/pollbook.csv" + twoKeys)
+	c.expectFailure("referendum roll import residents.csv --office NORTH --corrects manifest --earlier north/voters --out early", "must first run `referendum withdraw`")
+	for range 2 {
+		c.expect(c.follow(c.guide, "Withdraw the vote"), "withdrawn at 3 of 3")
+	}
+	c.expectFailure("referendum cancel "+late+" --cause paper"+northDesk+twoKeys, "the vote is withdrawn")
+	c.expect(c.run("referendum voted "+late+northDesk), "has not voted")
+	c.code = c.codes("north")[10]
+	c.expectFailure("referendum vote rail=yes --manifest manifest --code "+c.code, "cancelled")
+	c.run("sed -i 's/coastal/mountain/' plan.toml")
+}
+
+func (c correcting) skipSteps() {
+	c.handInRolls("/voters", "/plain-voters")
+	c.expectFailure(freezeAnew+"--key organiser.key", "a question that has not closed")
+	c.expectFailure(freezeAnew+"--key organiser.key --replaces manifest", "no roll keeps the cancellations of HAMLET")
+	// An organiser with another key has no record, and one may say that no office ran. The town knows better.
+	for flags, refusal := range map[string]string{
+		"--key deputy.key": "a question that has not closed",
+		"--key clerk.key --replaces manifest --without-orders LV": "this office set up the vote",
+	} {
+		c.fingerprint = exampleFingerprint.FindString(c.run("rm -f skipped && " + freezeAnew + flags))
+		c.expectFailure("referendum init north/skipped --keys north/keys --roll north/plain-voters/roll --manifest skipped --fingerprint '"+c.fingerprint+"'", refusal)
+	}
+}
+
+func (c correcting) correct() {
+	c.expect(c.follow(c.guide, "Hand in new rolls"), "On paper: +2 residents", "Left out: +1 resident whom", "59 voters of NORTH")
+	for _, place := range []string{"south", "hamlet", "isle"} {
+		c.follow(c.guide, "Hand in new rolls", as(place)...)
+	}
+	c.fingerprint = exampleFingerprint.FindString(c.follow(c.guide, "Freeze the correction"))
+	c.stop("", syscall.SIGTERM)
+	corrected := strings.NewReplacer("/voters", "/corrected-voters").Replace
+	for office, rolls := range map[string]string{"north": ownRoll, "south": sharedRolls, "isle": "--roll isle/voters/roll", "lv": ""} {
+		c.follow(c.guide, "Start the new vote", as(office, corrected(ownRoll), corrected(rolls))...)
+		for i := range 3 {
+			c.run(fmt.Sprintf("referendum serve %s/corrected/replica-%d\n", office, i))
+		}
+	}
+	c.await("the new replicas", func() bool { return c.succeeds("referendum check --manifest corrected") })
+}
+
+func (c correcting) checkTheNewVote() {
+	letters := c.run("cat north/corrected-voters/letters.csv hamlet/corrected-voters/letters.csv")
+	for id, want := range map[string]bool{dead: false, onPaper: false, lostAndOnPaper: false, onPaperInHamlet: false, lostLetter: true, late: true} {
+		if got := strings.Contains(letters, id+",Anna"); got != want {
+			c.t.Errorf("resident %s has a new letter: %v", id, got)
+		}
+	}
+	c.expect(c.follow(c.officials, "Print the letters", "north/", "north/corrected-", "--manifest manifest", "--manifest corrected"), "57 letters")
+	const desk = " --office NORTH --poll-book north/corrected-voters/pollbook.csv --manifest corrected"
+	for _, cause := range []string{"paper", "lost --replacement reserve-1"} {
+		c.expectFailure("referendum cancel "+onPaper+" --cause "+cause+desk+twoKeys, `cancelled earlier, with the cause "paper"`)
+	}
+	c.run("referendum cancel " + late + " --cause paper" + desk + twoKeys)
+	c.expect(c.run("referendum list paper --referendum rail"+desk), onPaper, "3 of the 59 residents")
+
+	// A second correction keeps the cancellations of both votes.
+	c.follow(c.guide, "Withdraw the vote", "--manifest manifest", "--manifest corrected")
+	again := c.run("referendum roll import residents.csv --office NORTH --corrects corrected --earlier north/corrected-voters --out third")
+	c.expect(again, "On paper: +3 residents", "Left out: +1 resident whom")
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"referendum/api/remote"
+	"referendum/internal/officials/correction"
+	"referendum/internal/officials/setup"
+	"referendum/record"
+)
+
+type withdrawCmd struct {
+	Office string `arg:"" help:"The office that takes no more ballots or orders, with all beneath it."`
+	Reason string `required:"" placeholder:"TEXT" help:"Why. It is published."`
+	signing
+	errand
+}
+
+func (c *withdrawCmd) Run(ctx context.Context) error {
+	m, err := setup.ReadManifest(c.Manifest)
+	if err != nil {
+		return err
+	}
+	office, err := setup.FindOffice(m, c.Office)
+	if err != nil {
+		return err
+	}
+	order, err := record.NewWithdrawal(m, office, record.Withdrawal{Reason: c.Reason})
+	if err != nil {
+		return err
+	}
+	if complete, err := c.sign(m, &order.Document); !complete {
+		return err
+	}
+	client := remote.NewClient(m, remote.ClientConfig{Official: true})
+	defer client.Close()
+	deliveries, confirmed := correction.Withdraw(ctx, client, order, c.Timeout), 0
+	for _, d := range deliveries {
+		if d.Err != nil {
+			fmt.Fprintf(stdout, "%s: %v\n", m.Offices[d.Office].ID, d.Err)
+		} else {
+			confirmed++
+		}
+	}
+	fmt.Fprintf(stdout, "The vote is withdrawn at %d of %d offices.\n", confirmed, len(deliveries))
+	if confirmed < len(deliveries) {
+		return errors.New("the offices named above have not confirmed the withdrawal; it is safe to run this again")
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package residents
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"referendum/federation"
+	"referendum/internal/base/spreadsheet"
+	"referendum/merkle"
+)
+
+// LeftOutName is the file in which the import of a correction names those whom it gave no
+// credential, so that a further correction leaves them out too. It is confidential.
+const LeftOutName = "left-out.csv"
+
+// A Person is a resident as a poll book has them.
+type Person struct{ ID, Name string }
+
+func (p Person) String() string { return fmt.Sprintf("%s, %q", p.ID, p.Name) }
+
+// A Fate is what the orders of a withdrawn vote have left a resident.
+type Fate int
+
+// The fates, from the least that is taken away to the most.
+const (
+	KeepsLetter Fate = iota
+	OnPaper          // stays in the electorate, and gets no code
+	LeftOut          // has died, or lost the right to vote in another way
+)
+
+// Earlier is what a correction keeps of the vote that it replaces.
+type Earlier struct {
+	Rolls []merkle.Hash
+	Fates map[Person]Fate // of everyone on those rolls, or left out of them
+}
+
+// A carrier finds the residents whose credentials were cancelled in a new list. It knows a
+// resident only by id and name together, and refuses a list in which one may have got another of either.
+type carrier struct {
+	Earlier
+	office string // folded
+
+	ended      []Person // sorted
+	endedIDs   map[string]Person
+	endedNames map[string]bool
+	found      map[Person]bool
+	namesakes  map[string]int // the line of a new resident who has one of endedNames
+}
+
+func newCarrier(earlier Earlier, office string) *carrier {
+	c := &carrier{
+		Earlier: earlier, office: federation.FoldID(office),
+		endedIDs: map[string]Person{}, endedNames: map[string]bool{}, found: map[Person]bool{}, namesakes: map[string]int{},
+	}
+	c.ended = slices.DeleteFunc(slices.Collect(maps.Keys(c.Fates)), func(p Person) bool { return c.Fates[p] == KeepsLetter })
+	slices.SortFunc(c.ended, func(a, b Person) int { return cmp.Or(strings.Compare(a.ID, b.ID), strings.Compare(a.Name, b.Name)) })
+	for _, person := range c.ended {
+		c.endedIDs[person.ID], c.endedNames[person.Name] = person, true
+	}
+	return c
+}
+
+func personOf(r resident) Person { return Person{r[columnID], r[columnName]} }
+
+// meet notes a line of the list, and says what is wrong with it, if anything.
+func (c *carrier) meet(r resident, line int) (problem string) {
+	if len(c.ended) == 0 {
+		return ""
+	}
+	person, own := personOf(r), federation.FoldID(r[columnOffice]) == c.office
+	fate, known := c.Fates[person]
+	holder, idEnded := c.endedIDs[person.ID]
+	switch {
+	case fate != KeepsLetter && own:
+		c.found[person] = true
+	case fate != KeepsLetter:
+		return "this office cancelled the resident's letter in the withdrawn vote, and another would send a new one: keep the resident at this office"
+	case known || !own:
+	case idEnded:
+		return fmt.Sprintf("the id was that of %q, whose letter was cancelled in the withdrawn vote: keep that name, or give a new resident a new id", holder.Name)
+	case c.endedNames[person.Name]:
+		c.namesakes[person.Name] = line
+	}
+	return ""
+}
+
+// checkFound comes after the last line. The dead may be gone from a list, but not under another id.
+func (c *carrier) checkFound() error {
+	var faults []string
+	for _, person := range c.ended {
+		switch line := c.namesakes[person.Name]; {
+		case c.found[person]:
+		case line > 0:
+			faults = append(faults, fmt.Sprintf("resident %v is gone, and line %d has that name under a new id", person, line))
+		case c.Fates[person] == OnPaper:
+			faults = append(faults, fmt.Sprintf("resident %v has a paper ballot, and is gone", person))
+		}
+	}
+	if len(faults) > 0 {
+		return fmt.Errorf("the list must have these as the withdrawn vote's poll book does, since their letters were cancelled:\n%s", strings.Join(faults, "\n"))
+	}
+	return nil
+}
+
+// enrolOnPaper enters a resident who gets no letter.
+func (im *importer) enrolOnPaper(person Person) error {
+	key := federation.NewPaperKey(rand.Reader)
+	im.keys.add(string(key[:]))
+	im.scan.summary.Paper++
+	cells := []string{person.ID, person.Name, hex.EncodeToString(key[:])}
+	return im.pollbook.Write(append(cells, CheckValue(cells...), "")...)
+}
+
+func (c *carrier) writeLeftOut(dir string) error {
+	if len(c.Rolls) == 0 {
+		return nil
+	}
+	return writeTable(filepath.Join(dir, LeftOutName), []string{"id", "name", RowCheckColumn}, func(out *spreadsheet.Writer) error {
+		for _, person := range c.ended {
+			if c.Fates[person] == LeftOut {
+				_ = out.Write(person.ID, person.Name, CheckValue(person.ID, person.Name)) // the flush reports every error
+			}
+		}
+		return nil
+	})
+}
+
+// ReadLeftOut returns those whom the import of a correction left out of a directory's roll.
+func ReadLeftOut(dir string) (people []Person, _ error) {
+	path := filepath.Join(dir, LeftOutName)
+	lines, err := ReadFile(path, "", "id", "name", RowCheckColumn)
+	if err != nil {
+		return nil, err
+	}
+	for _, line := range lines {
+		if line.Cells[2] != CheckValue(line.Cells[:2]...) {
+			return nil, fmt.Errorf("%s: line %d was changed: give the file as `roll import` wrote it", path, line.Number)
+		}
+		people = append(people, Person{spreadsheet.Plain(line.Cells[0]), spreadsheet.Plain(line.Cells[1])})
+	}
+	return people, nil
+}

@@ -1,0 +1,40 @@
+package residents
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"referendum/merkle"
+)
+
+func TestACancelledResidentIsNeverTakenForANewOne(t *testing.T) {
+	const list = "id,name,office\n01,Ada,A\n02,Ben,A\n03,Cy,A\n04,Cy,A\n"
+	earlier := Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{
+		{"01", "Ada"}: KeepsLetter, {"02", "Ben"}: OnPaper, {"03", "Cy"}: LeftOut, {"04", "Cy"}: KeepsLetter,
+	}}
+	for _, edit := range []struct{ from, to, want string }{
+		{"", "", "3 voters, 1 on paper"},
+		{"03,Cy,A\n", "", "3 voters, 1 on paper"},
+		{"01,Ada", "05,Cy", "3 voters, 1 on paper"},
+		{"03,Cy", "3,Cy", "under a new id"},
+		{"03,Cy", "03,Cyrus", "keep that name"},
+		{"02,Ben,A", "02,Ben,B", "keep the resident at this office"},
+		{"02,Ben,A\n", "", "has a paper ballot, and is gone"},
+	} {
+		var got string
+		summary, err := Import(t.Context(), List{
+			Reader: strings.NewReader(strings.Replace(list, edit.from, edit.to, 1)), Office: "A", Earlier: earlier,
+			Fault: func(f Fault) { got += f.Problem },
+		}, 0, filepath.Join(t.TempDir(), "voters"))
+		if err != nil {
+			got += err.Error()
+		} else {
+			got = fmt.Sprintf("%d voters, %d on paper", summary.Residents, summary.Paper)
+		}
+		if !strings.Contains(got, edit.want) {
+			t.Errorf("with %q for %q: got %q, want %q", edit.to, edit.from, got, edit.want)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"referendum/federation"
+	"referendum/merkle"
+)
+
+// A Correction is what the organiser says of the manifest that a new one replaces.
+type Correction struct {
+	Replaces string // its file, or empty
+	// WithoutOrders names places, and offices of any level, whose rolls in that manifest need no successor.
+	WithoutOrders []string
+}
+
+// check makes sure that every roll of the replaced manifest is followed by a new one, which has thus kept its
+// cancellations. It takes what each new roll follows, by its owner's id, and returns the replaced manifest's hash.
+func (c Correction) check(follows map[string][]merkle.Hash) (replaced [32]byte, err error) {
+	old := new(federation.Manifest) // with nothing replaced, there is no roll to follow
+	if c.Replaces != "" {
+		if old, err = ReadReplaced(c.Replaces); err != nil {
+			return replaced, err
+		}
+	}
+	excused, err := c.excused(old)
+	if err != nil {
+		return replaced, err
+	}
+	var faults []string
+	oldRolls, followed := handedIn(old), map[merkle.Hash]bool{}
+	for id, roots := range follows {
+		for _, root := range roots {
+			followed[root] = true
+			if oldRolls[root] == "" {
+				faults = append(faults, fmt.Sprintf("the roll of %s was made for a correction, and --replaces does not name the manifest that it corrects", id))
+			}
+		}
+	}
+	for root, id := range oldRolls {
+		// Only the roll of a place that was renamed or merged may be followed by another's.
+		own, stays := follows[id]
+		if kept := slices.Contains(own, root) || !stays && followed[root]; !kept && !excused[id] {
+			faults = append(faults, fmt.Sprintf("no roll keeps the cancellations of %s: it must make one with `referendum roll import --corrects`", id))
+		}
+	}
+	return old.Hash, listFaults(faults)
+}
+
+// excused returns the ids of all whom WithoutOrders names, and of all beneath them.
+func (c Correction) excused(old *federation.Manifest) (map[string]bool, error) {
+	excused := map[string]bool{}
+	for _, id := range c.WithoutOrders {
+		named, isOffice := old.OfficeIndex(id)
+		for i := range old.Offices {
+			for _, place := range sharers(&old.Offices[i]) {
+				if place.ID == id || isOffice && old.Covers(named, i) {
+					excused[place.ID] = true
+				}
+			}
+		}
+		if !isOffice && !excused[id] {
+			return nil, fmt.Errorf("%q is no office or place of the manifest that --replaces names", id)
+		}
+	}
+	return excused, nil
+}
+
+// ReadReplaced reads a manifest that is to be corrected.
+func ReadReplaced(path string) (*federation.Manifest, error) {
+	m, err := ReadManifest(path)
+	if err == nil && m.Version < federation.LodgingVersion {
+		return nil, fmt.Errorf("%s is a manifest of version %d, whose vote cannot be withdrawn: set the next up as a new vote", path, m.Version)
+	}
+	return m, err
+}
+
+// CheckOrdersKept does not take the organiser's word that an office had no orders. If a record in one of some
+// folders shows that the office set up the vote which a manifest replaces, one of its rolls must follow that vote's.
+func CheckOrdersKept(m *federation.Manifest, rolls []*federation.Roll, dirs ...string) error {
+	follows := func(roll *federation.Roll) bool { return len(roll.Label().Follows) > 0 }
+	if len(rolls) == 0 || slices.ContainsFunc(rolls, follows) {
+		return nil
+	}
+	for _, dir := range dirs {
+		l, err := readRecord(servedPath(filepath.Join(dir, officeRecord)))
+		if err != nil {
+			return err
+		}
+		if l.knows(m.Replaces) {
+			return errors.New("this office set up the vote that the manifest replaces, but its roll was not made with `referendum roll import --corrects`, " +
+				"so the dead and those with a paper ballot have new letters. Give --without-orders only if it cancelled nobody, or has lost those replicas for good")
+		}
+	}
+	return nil
+}
+
+// CheckListed makes sure that a manifest names each of an office's rolls, so that every other office records them too.
+func CheckListed(m *federation.Manifest, rolls []*federation.Roll) error {
+	listed := rollsOf(m)
+	unlisted := func(roll *federation.Roll) bool { return listed[roll.Root()] == "" }
+	if m.Version >= federation.LodgingVersion && slices.ContainsFunc(rolls, unlisted) {
+		return errors.New("the manifest does not list each roll of this shared box as it was handed in: do not use this manifest")
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package setup
+
+import (
+	"path/filepath"
+	"testing"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/merkle"
+)
+
+func TestAQuestionThatHasNotClosedIsPutAgainOnlyByItsCorrection(t *testing.T) {
+	manifest := func(id, question string, replaces [32]byte) *federation.Manifest {
+		spec := federationtest.Flat(1)
+		spec.Referenda, spec.Replaces = []federation.DraftReferendum{{ID: id, Question: question}}, replaces
+		return federationtest.New(spec).Manifest
+	}
+	var none [32]byte
+	first := manifest("rail", "A railway?", none)
+	second := manifest("rail", "The railway?", first.Hash)
+	after := func(served ...*federation.Manifest) *ledger {
+		l := newLedger()
+		for _, m := range served {
+			must.Do(l.serveQuestions(m, federationtest.Opens))
+			l = must.Get(parseServed(l.encode()))
+		}
+		return l
+	}
+	for _, again := range []*federation.Manifest{manifest("RAIL", "The railway?", none), manifest("train", "A railway?", none)} {
+		wantError(t, after(first).serveQuestions(again, federationtest.Opens), "has not closed")
+		must.Do(after(first).serveQuestions(again, federationtest.Closes))
+	}
+	wantError(t, after(first, second).serveQuestions(manifest("rail", "Rails?", first.Hash), federationtest.Opens), "has not closed")
+	after(first, manifest("park", "A park?", none), second, second, manifest("rail", "Rails?", second.Hash))
+}
+
+func TestACorrectionFollowsEveryRollOfTheManifestThatItReplaces(t *testing.T) {
+	spec := federationtest.Flat(5, 5)
+	spec.Offices[1].Places = []federation.Place{{ID: "V", Name: "Village", Voters: 2}}
+	f := federationtest.New(spec)
+	file := put(t, filepath.Join(t.TempDir(), "manifest"), f.Frozen)
+	town, host, village := f.Rolls[0].Root(), f.Manifest.Offices[1].JoinedRoots[0], f.Manifest.Offices[1].JoinedRoots[1]
+	type follows = map[string][]merkle.Hash
+	for name, c := range map[string]struct {
+		follows follows
+		without []string
+		taken   bool
+	}{
+		"all follow":             {follows{"M0": {town}, "M1": {host}, "V": {village}, "NEW": nil}, nil, true},
+		"merged and renamed":     {follows{"N0": {town}, "M1": {host, village}}, nil, true},
+		"a village is excused":   {follows{"M0": {town}, "M1": {host}}, []string{"V"}, true},
+		"nobody ran":             {follows{"M0": nil, "M1": nil, "V": nil}, []string{"TOP"}, true},
+		"a village starts anew":  {follows{"M0": {town}, "M1": {host}, "V": nil}, []string{"M0"}, false},
+		"renamed and anew":       {follows{"N0": nil, "M1": {host}, "V": {village}}, nil, false},
+		"each follows the other": {follows{"M0": {town}, "M1": {village}, "V": {host}}, nil, false},
+		"another vote's roll":    {follows{"M0": {{1}}}, []string{"TOP"}, false},
+		"a stranger is excused":  {nil, []string{"TOP", "X"}, false},
+	} {
+		replaced, err := Correction{file, c.without}.check(c.follows)
+		if taken := err == nil && replaced == f.Manifest.Hash; taken != c.taken {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestASharedBoxRefusesAManifestThatHidesOneOfItsRolls(t *testing.T) {
+	c := newCeremony(t)
+	m := must.Get(c.freeze(t, sharingPlan))
+	m.Offices[must.Get(FindOffice(m, "M1"))].JoinedRoots[1][0]++
+	_, err := CheckEntry(m, must.Get(ReadEntry(c.files["M1"].Entry)), c.rolls...)
+	wantError(t, err, "does not list each roll")
+}

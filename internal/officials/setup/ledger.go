@@ -1,0 +1,174 @@
+package setup
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"referendum/federation"
+)
+
+// The lines of a record. Its first version has only those of rolls.
+const (
+	firstServedHeader = "referendum served rolls v1\n"
+	servedHeader      = "referendum served rolls v2\n"
+	servedLine        = "%s %s %d %d\n"
+	questionLine      = "question %s %s %s %d\n"
+	replacedLine      = "replaced %s\n"
+)
+
+// A ledger is what one record says. It only ever grows.
+type ledger struct {
+	rolls     map[string]service // by root
+	questions []question
+	replaced  []string // the manifests that a correction has taken the place of
+}
+
+// A service is one roll in one manifest.
+type service struct {
+	root, manifest string // in hex
+	opens, closes  int64  // the first and last of the manifest's times, in seconds
+}
+
+// A question is one referendum of one manifest.
+type question struct {
+	manifest string
+	id       string // folded
+	wording  string // a hash of its district and its text
+	closes   int64
+}
+
+func newLedger() *ledger { return &ledger{rolls: map[string]service{}} }
+
+func (l *ledger) lines() int { return len(l.rolls) + len(l.questions) + len(l.replaced) }
+
+// knows reports whether the ledger has the questions of a manifest.
+func (l *ledger) knows(manifest [32]byte) bool {
+	hash := fmt.Sprintf("%x", manifest)
+	return slices.ContainsFunc(l.questions, func(q question) bool { return q.manifest == hash })
+}
+
+// serve adds a manifest with some of its rolls, or says why that must not be.
+func (l *ledger) serve(m *federation.Manifest, rolls namedRolls) error {
+	if err := l.serveRolls(m, rolls); err != nil {
+		return err
+	}
+	return l.serveQuestions(m, time.Now())
+}
+
+// serveRolls adds the rolls that are new, and refuses those of another manifest.
+func (l *ledger) serveRolls(m *federation.Manifest, rolls namedRolls) error {
+	this := service{manifest: fmt.Sprintf("%x", m.Hash), opens: m.Referenda[0].Opens.Unix()}
+	for _, ref := range m.Referenda {
+		this.opens, this.closes = min(this.opens, ref.Opens.Unix()), max(this.closes, ref.Closes.Unix())
+	}
+	var faults []string
+	for root, name := range rolls {
+		this.root = fmt.Sprintf("%x", root[:])
+		if earlier, used := l.rolls[this.root]; !used {
+			l.rolls[this.root] = this
+		} else if earlier.manifest != this.manifest {
+			faults = append(faults, fmt.Sprintf("%s: this roll belongs to the vote that opens at %s, under another manifest",
+				name, LocalTime(m, time.Unix(earlier.opens, 0)).Format(time.RFC3339)))
+		}
+	}
+	if err := listFaults(faults); err != nil {
+		return fmt.Errorf("%w\nA roll serves one vote, or its lost and cancelled letters would be good again, and a corrected manifest is a new vote. "+
+			"Every town and village makes a new roll with `referendum roll import`, and hands it in; the offices' keys stay", err)
+	}
+	return nil
+}
+
+// serveQuestions refuses a manifest that puts a question again before it has closed, unless it says that it is a
+// correction. What is corrected may be the id or the text, so either makes it the same question.
+func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
+	if l.knows(m.Hash) {
+		return nil
+	}
+	if m.Replaces != [32]byte{} {
+		l.replaced = append(l.replaced, fmt.Sprintf("%x", m.Replaces))
+	}
+	asked := questionsOf(m)
+	for _, earlier := range l.questions {
+		if earlier.closes <= now.Unix() || slices.Contains(l.replaced, earlier.manifest) {
+			continue
+		}
+		same := slices.IndexFunc(asked, func(q question) bool { return q.id == earlier.id || q.wording == earlier.wording })
+		if same >= 0 {
+			return fmt.Errorf("%s has the id or the text of a question that has not closed, in the manifest whose fingerprint starts with %.4s.\n"+
+				"A correction must keep that vote's cancellations. Its officials run `referendum withdraw`, every town and village "+
+				"`referendum roll import --corrects`, and the organiser `referendum manifest freeze --replaces`", m.Referenda[same].ID, earlier.manifest)
+		}
+	}
+	if m.Version >= federation.LodgingVersion { // an older one cannot be withdrawn
+		l.questions = append(l.questions, asked...)
+	}
+	return nil
+}
+
+func questionsOf(m *federation.Manifest) (questions []question) {
+	for _, ref := range m.Referenda {
+		wording := sha256.Sum256([]byte(m.Offices[ref.District].ID + " " + ref.Question))
+		questions = append(questions, question{fmt.Sprintf("%x", m.Hash), federation.FoldID(ref.ID), fmt.Sprintf("%x", wording), ref.Closes.Unix()})
+	}
+	return questions
+}
+
+func (l *ledger) encode() []byte {
+	text := []byte(servedHeader)
+	for _, root := range slices.Sorted(maps.Keys(l.rolls)) {
+		s := l.rolls[root]
+		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes)
+	}
+	for _, q := range l.questions {
+		text = fmt.Appendf(text, questionLine, q.manifest, q.id, q.wording, q.closes)
+	}
+	for _, manifest := range l.replaced {
+		text = fmt.Appendf(text, replacedLine, manifest)
+	}
+	return text
+}
+
+func parseServed(file []byte) (*ledger, error) {
+	lines, found := strings.CutPrefix(string(file), servedHeader)
+	if !found {
+		lines, found = strings.CutPrefix(string(file), firstServedHeader)
+	}
+	if !found {
+		return nil, errors.New("this is not a record of served rolls")
+	}
+	l, number := newLedger(), 1
+	for line := range strings.Lines(lines) {
+		number++
+		if err := l.addLine(line); err != nil {
+			return nil, fmt.Errorf("line %d is damaged: %w", number, err)
+		}
+	}
+	return l, nil
+}
+
+func (l *ledger) addLine(line string) (err error) {
+	var kind string
+	if _, err := fmt.Sscan(line, &kind); err != nil {
+		return err
+	}
+	switch kind {
+	case "question":
+		var q question
+		_, err = fmt.Sscanf(line, questionLine, &q.manifest, &q.id, &q.wording, &q.closes)
+		l.questions = append(l.questions, q)
+	case "replaced":
+		var manifest string
+		_, err = fmt.Sscanf(line, replacedLine, &manifest)
+		l.replaced = append(l.replaced, manifest)
+	default:
+		var s service
+		_, err = fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes)
+		l.rolls[s.root] = s
+	}
+	return err
+}
