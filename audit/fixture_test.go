@@ -29,8 +29,9 @@ const (
 	federal, local                       = 0, 1
 )
 
-var testFederation = sync.OnceValue(func() *federationtest.Federation {
-	mixing := federation.DefaultMixing()
+var testFederation = sync.OnceValue(func() *federationtest.Federation { return federationWith(federation.DefaultMixing()) })
+
+func federationWith(mixing federation.Mixing) *federationtest.Federation {
 	mixing.Largest = federation.MaxBatch
 	mixing.Floor = federation.MinFloor
 	return federationtest.New(federationtest.Spec{
@@ -42,7 +43,7 @@ var testFederation = sync.OnceValue(func() *federationtest.Federation {
 		Referenda: []federation.DraftReferendum{{ID: "federal"}, {ID: "local", District: "TOWN"}},
 		Mixing:    mixing,
 	})
-})
+}
 
 // A run is one shuffle, played by the real code.
 type run struct {

@@ -47,18 +47,26 @@ func (f *forgery) publish(n *publictest.Network, archive files) {
 	seal.Counts = make([]uint64, 3)
 	var leaves []merkle.Hash
 	var bundle, tile []byte
-	var ballots []elgamal.Ballot
+	var ballots, lodged []elgamal.Ballot
 	for _, e := range f.entries {
 		encoded := e.Ballot.Append(nil)
-		if e.Batch != nil {
+		switch _, _, pooled := record.PoolOf(e.Ballot.Run); {
+		case e.Request != nil:
+			encoded = record.RequestEntry(e.Request)
+			seal.NotServed++
+		case e.Order != nil:
+			encoded = record.OrderEntry(must.Get(record.OpenOrder(n.Manifest, e.Order)))
+		case e.Batch != nil:
 			encoded = e.Batch.Append(nil)
-			seal.Tokens += uint64(e.Batch.Polynomial.Degree())
+			seal.Tokens, seal.Spoilt = seal.Tokens+uint64(e.Batch.Members()), seal.Spoilt+uint64(e.Batch.Lodgements)
 			for _, transcript := range f.transcripts {
 				if record.HashTranscript(transcript) == e.Batch.Transcript {
 					archive["offices/TOWN/transcripts/"+e.Batch.Run.String()] = transcript
 				}
 			}
-		} else if uint64(len(ballots)) < seal.Tokens {
+		case pooled:
+			lodged = append(lodged, elgamal.Ballot(e.Ballot.Encrypted))
+		case uint64(len(ballots)) < seal.Tokens:
 			ballots = append(ballots, elgamal.Ballot(e.Ballot.Encrypted))
 		}
 		leaf := merkle.LeafHash(encoded)
@@ -67,8 +75,13 @@ func (f *forgery) publish(n *publictest.Network, archive files) {
 	}
 	seal.Root = merkle.New(leaves).Root()
 	const dir = "offices/TOWN/referenda/local/"
-	if sum, bad := recordtest.Key(n.Federation, town, local).Verify(ballots); len(bad) < len(ballots) {
-		closing := record.Closing{Office: town, Referendum: local, Size: seal.Size, Root: seal.Root, Saved: uint64(len(ballots) - len(bad)), Sum: sum}
+	key := recordtest.Key(n.Federation, town, local)
+	sum, bad := key.Verify(ballots)
+	lodgedSum, spoilt := key.Lodged().Verify(lodged)
+	seal.Lodged = uint64(len(lodged) - len(spoilt))
+	seal.Spoilt -= seal.Lodged
+	if saved := uint64(len(ballots)-len(bad)) + seal.Lodged; saved > 0 {
+		closing := record.Closing{Office: town, Referendum: local, Size: seal.Size, Root: seal.Root, Saved: saved, Sum: must.Get(elgamal.Add(sum, lodgedSum))}
 		change(f.closing, &closing)
 		opening := recordtest.Opening(n.Federation, closing)
 		change(f.opening, opening)

@@ -177,6 +177,12 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 	if record.Choices(m, seal.Referendum) > len(seal.Counts) { // older seals count neither
 		fmt.Fprintf(w, "  %10d  gave no answer\n  %10d  asked in time and were not served\n", seal.NoAnswer, seal.NotServed)
 	}
+	if m.Mixing.Lodging {
+		fmt.Fprintf(w, "  %10d  lodged their ballot; the others shuffled jointly\n", seal.Lodged)
+	}
+	if seal.Spoilt > 0 {
+		fmt.Fprintf(w, "  %10d  lodgements were spoilt\n", seal.Spoilt)
+	}
 	if seal.Uncounted > 0 {
 		fmt.Fprintf(w, "  %10d  did not vote, in offices that could not count who was waiting; all are taken as not served\n", seal.Uncounted)
 	}
@@ -232,6 +238,7 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 		d := record.Decide(m, seal.Seal)
 		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
 			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
+			"lodged": seal.Lodged, "spoilt": seal.Spoilt,
 		}
 		totals[referendum.ID][m.Offices[seal.Office].ID] = counts
 	}

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Builds the program and holds a vote with jammers and a failed office. The tests need both.
+# Builds the program, holds a vote with jammers and a failed office, and forges votes with lodging.
+# The tests need all three.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -7,3 +8,4 @@ readonly out=dist/rehearsal
 rm -rf "$out"
 go build -o "$out/referendum" ./cmd/referendum
 "$out/referendum" rehearse scenarios/gauntlet.json --archive "$out/archive" --report "$out/report.json"
+go test ./audit -count 1 -run TestAuditorsAndMembersJudgeEachPool -archives "$PWD/$out/pools"
