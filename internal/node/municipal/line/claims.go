@@ -249,7 +249,7 @@ func (l *Line) unloggedClaims() (ripe []ripeClaim) {
 	for index, claims := range l.ledger.claims {
 		for i := range claims {
 			c := &claims[i]
-			if due := l.due(index, *c) & l.ledger.met[index] & l.hours.opened &^ (c.logged | l.hours.closing); due != 0 {
+			if due := l.due(index, *c) & l.ledger.met[index] & l.hours.opened &^ (c.logged | l.hours.closing | l.handedIn(index)); due != 0 {
 				ripe = append(ripe, ripeClaim{index, c, due})
 			}
 		}

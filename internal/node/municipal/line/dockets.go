@@ -37,7 +37,7 @@ func (l *Line) untold(v *voter) (lanes federation.Lanes) {
 // recallLodged sees to a voter whose credential has lodged, or may be about to. It reports false
 // if that leaves lanes for which the voter is to be queued or refused.
 func (l *Line) recallLodged(v *voter) bool {
-	if earlier := l.present[v.index]; v.unsure && earlier != nil && earlier.state == handedIn {
+	if v.unsure && l.handedIn(v.index) != 0 {
 		l.become(v, following)
 		l.lodgers.behind = append(l.lodgers.behind, v)
 		return true

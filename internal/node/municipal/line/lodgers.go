@@ -20,7 +20,7 @@ import (
 type lodgers struct {
 	next      []*voter      // wait for an entry
 	entering  []*voter      // are in the one that is being checked or has been proposed
-	enteredAt time.Duration // when the last was begun, or zero
+	enteredAt time.Duration // when the last was begun, or zero if the next is not to wait
 	behind    []*voter      // are to hear what the log makes of an earlier join's lodgements
 	asks      map[int]int   // by place on the roll: how often it has been asked since it last lodged
 }
@@ -96,6 +96,14 @@ func (l *Line) handIn(v *voter, frame []byte) {
 	}
 	l.become(v, handedIn)
 	l.lodgers.next = append(l.lodgers.next, v)
+}
+
+// handedIn returns the lanes in which the lodgements of a place on the roll are on their way into the log.
+func (l *Line) handedIn(index int) federation.Lanes {
+	if v := l.present[index]; v != nil && v.state == handedIn {
+		return v.askedFor
+	}
+	return 0
 }
 
 // enterLodgements begins an entry if one is due. Its lodgements are checked outside the turn, so that false ones take no room in the log.
