@@ -44,6 +44,7 @@ type Briefing struct {
 	Gathering time.Time
 	OnRoll    bool
 	Voted     federation.Lanes // in which the credential has its token
+	Held      federation.Lanes // in which its lodgement waits for the floor, or was waiting at the close
 	Open      federation.Lanes // that have opened, and that the office has not closed
 	Closes    []time.Time      // by lane, with any extension
 	Keys      []byte           // the office's set of keys, if it was wanted and is in the log
@@ -54,6 +55,7 @@ func (b *Briefing) Frame() []byte {
 	f := append(append(make([]byte, 0, 128+len(b.Keys)), byte(KindBriefing)), b.Manifest[:]...)
 	f = appendTime(wire.AppendU8(appendTime(f, b.Clock), b.Leader+1), b.Gathering)
 	f = wire.AppendU32(wire.AppendU32(wire.AppendBool(f, b.OnRoll), int(b.Voted)), int(b.Open))
+	f = wire.AppendU32(f, int(b.Held))
 	return wire.AppendBytes(wire.AppendList(f, b.Closes, appendTime), b.Keys)
 }
 
@@ -82,6 +84,7 @@ func ParseBriefing(body []byte) (b Briefing, err error) {
 	r.Fill(b.Manifest[:])
 	b.Clock, b.Leader, b.Gathering = readTime(r), r.U8()-1, readTime(r)
 	b.OnRoll, b.Voted, b.Open = r.Bool(), federation.Lanes(r.U32()), federation.Lanes(r.U32())
+	b.Held = federation.Lanes(r.U32())
 	b.Closes, b.Keys = wire.ReadList(r, federation.MaxLanes, readTime), r.Bytes(MaxServerFrame)
 	return b, r.Done()
 }

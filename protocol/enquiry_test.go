@@ -12,7 +12,7 @@ import (
 func FuzzBriefing(f *testing.F) {
 	noon := time.UnixMilli(1_800_000_000_123).UTC()
 	whole := Briefing{
-		Manifest: sig.Digest{7}, Clock: noon, Leader: -1, OnRoll: true, Voted: 2, Open: 3,
+		Manifest: sig.Digest{7}, Clock: noon, Leader: -1, OnRoll: true, Voted: 2, Held: 1, Open: 3,
 		Closes: []time.Time{noon, noon.Add(time.Hour)}, Keys: []byte("keys"),
 	}
 	if got, err := ParseBriefing(whole.Frame()[1:]); err != nil || !reflect.DeepEqual(got, whole) {

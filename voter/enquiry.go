@@ -41,6 +41,7 @@ type Enquiry struct {
 	Hours     map[int]Hours
 	Closes    map[int]time.Time
 	Voted     []int // the referenda in which the credential has its token
+	Held      []int // those in which its ballot is held, or was at the close
 	NotOnRoll bool
 	// Gathering is the time of the next batch, if the office will not fill one soon.
 	Gathering time.Time
@@ -182,11 +183,12 @@ func (q enquirer) turnsNobodyAway(e *Enquiry) bool {
 			return false
 		}
 	}
-	return !e.NotOnRoll && len(e.Voted) == 0
+	return !e.NotOnRoll && len(e.Voted) == 0 && len(e.Held) == 0
 }
 
 func (a *account) agrees(other account) bool {
-	return other.NotOnRoll == a.NotOnRoll && slices.Equal(other.Voted, a.Voted) && maps.Equal(other.Hours, a.Hours)
+	return other.NotOnRoll == a.NotOnRoll && slices.Equal(other.Voted, a.Voted) && slices.Equal(other.Held, a.Held) &&
+		maps.Equal(other.Hours, a.Hours)
 }
 
 func (a *account) sharedBy(heard []account) (count int) {
@@ -207,7 +209,7 @@ func (c *Config) Timetable(now time.Time) Enquiry {
 func (c *Config) enquiryOf(b *protocol.Briefing, now time.Time) Enquiry {
 	e := Enquiry{
 		Hours: map[int]Hours{}, Closes: map[int]time.Time{},
-		Voted: c.office().ReferendaOf(b.Voted), NotOnRoll: !b.OnRoll, Skew: b.Clock.Sub(now),
+		Voted: c.office().ReferendaOf(b.Voted), Held: c.office().ReferendaOf(b.Held), NotOnRoll: !b.OnRoll, Skew: b.Clock.Sub(now),
 	}
 	if b.Gathering.After(b.Clock) { // one that is under way has no time to give
 		e.Gathering = b.Gathering

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
 	"referendum/internal/server/transport"
 	"referendum/internal/timing"
@@ -74,7 +75,7 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	t, done := s.turns, make(chan struct{})
 	status := t.status(briefingAge)
 	clock := status.Clock // this machine's, until the office has agreed on one
-	var voted []int
+	var ballots annex.Ballots
 	var keys []byte
 	err := api.ErrNotReady
 	t.voterInbox.add(t, event{ask: func(n node) {
@@ -88,8 +89,8 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 		if enquiry.WantsKeys {
 			keys, _ = n.Keys() // a briefing without them says that there are none yet
 		}
-		n.Enquire(enquiry.Credential, func(referenda []int, failure error) {
-			voted, err = referenda, failure
+		n.Enquire(enquiry.Credential, func(answer annex.Ballots, failure error) {
+			ballots, err = answer, failure
 			close(done)
 		})
 	}})
@@ -104,7 +105,7 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	office := &t.manifest.Offices[t.self.Office]
 	b := protocol.Briefing{
 		Manifest: t.manifest.Hash, Clock: clock, Leader: status.Leader, Gathering: status.Queue.Gathering,
-		OnRoll: err == nil, Voted: office.LanesOf(voted...), Keys: keys,
+		OnRoll: err == nil, Voted: ballots.Voted, Held: ballots.Held, Keys: keys,
 	}
 	for lane, r := range status.Referenda {
 		if b.Closes = append(b.Closes, r.Closes); r.Phase == api.Open {

@@ -17,6 +17,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
 	"referendum/internal/officials/setup"
 	"referendum/internal/server/public"
@@ -248,6 +249,7 @@ var parrotTime = time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
 
 func (*parrot) Time() time.Time { return parrotTime }
 
-func (p *parrot) Enquire(credential sig.PublicKey, reply func([]int, error)) {
-	reply(p.Voted(credential))
+func (p *parrot) Enquire(credential sig.PublicKey, reply func(annex.Ballots, error)) {
+	voted, err := p.Voted(credential)
+	reply(annex.Ballots{Voted: federation.Lanes(len(voted))}, err) // the office has one lane
 }

@@ -28,6 +28,6 @@ func openOffice(h host.Host, dir *setup.Directory) (node, error) {
 // A replicaNode has the state from which to answer an enquiry at once.
 type replicaNode struct{ *office.Node }
 
-func (n replicaNode) Enquire(credential sig.PublicKey, reply func([]int, error)) {
-	reply(n.Voted(credential))
+func (n replicaNode) Enquire(credential sig.PublicKey, reply func(annex.Ballots, error)) {
+	reply(n.Ballots(credential))
 }

@@ -13,6 +13,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/internal/server/transport"
@@ -35,7 +36,7 @@ type node interface {
 	// Enquire calls reply in this turn or a later one, with what public.Source's Voted returns.
 	// Time returns the office's time, which is long past if it was never agreed.
 	Time() time.Time
-	Enquire(credential sig.PublicKey, reply func(voted []int, err error))
+	Enquire(credential sig.PublicKey, reply func(annex.Ballots, error))
 }
 
 // turns is the host.Host of a real process. Whichever goroutine has news takes

@@ -134,11 +134,13 @@ func TestADoorWithABadLinkKeepsNoVoter(t *testing.T) {
 }
 
 // enquire asks an added door where a credential stands.
-func enquire(s *simulation.Simulation, credential sig.PublicKey) (voted []int, err error) {
+func enquire(s *simulation.Simulation, credential sig.PublicKey) (ballots annex.Ballots, err error) {
 	m, err := s.Doors[leaf][0], errors.New("there was no reply")
-	m.Turn(func() { m.Program().(*annex.Annex).Enquire(credential, func(v []int, e error) { voted, err = v, e }) })
+	m.Turn(func() {
+		m.Program().(*annex.Annex).Enquire(credential, func(b annex.Ballots, e error) { ballots, err = b, e })
+	})
 	s.Pass(1500 * time.Millisecond)
-	return voted, err
+	return ballots, err
 }
 
 func TestAnAddedDoorAnswersEnquiriesWhileAMajorityIsThere(t *testing.T) {
@@ -148,11 +150,11 @@ func TestAnAddedDoorAnswersEnquiriesWhileAMajorityIsThere(t *testing.T) {
 	s.Pass(cityLastCall + 3*time.Second)
 	s.Offices[leaf][1].Pause()
 	for range 2 { // one of them goes to the follower that is paused
-		if voted, err := enquire(s, voter); !slices.Equal(voted, []int{0}) || err != nil {
+		if voted, err := enquire(s, voter); voted != (annex.Ballots{Voted: 1}) || err != nil {
 			t.Errorf("a voter has voted in %v, %v", voted, err)
 		}
 	}
-	if voted, err := enquire(s, new(s.Federation.Credentials[leaf][cityRoll-1].Key()).Public()); len(voted) > 0 || err != nil {
+	if voted, err := enquire(s, new(s.Federation.Credentials[leaf][cityRoll-1].Key()).Public()); voted != (annex.Ballots{}) || err != nil {
 		t.Errorf("one who stayed at home has voted in %v, %v", voted, err)
 	}
 	if _, err := enquire(s, sig.PublicKey{1}); !errors.Is(err, api.ErrNotFound) {

@@ -120,7 +120,7 @@ func TestTheLeaderFailsAtEachPointOfALodgement(t *testing.T) {
 	}
 }
 
-// Her lodgement is lost, or she loses her connection with it, at each try until after the closing time.
+// She is back just before the closing time. Her lodgement is then lost, or her connection with it.
 func TestALaneDoesNotCloseOnAPunctualVoterWhoIsLodging(t *testing.T) {
 	t.Parallel()
 	for _, hangsUp := range []bool{false, true} {
@@ -134,7 +134,8 @@ func TestALaneDoesNotCloseOnAPunctualVoterWhoIsLodging(t *testing.T) {
 				if s.Now() > townCloses+sec {
 					return
 				}
-				if e.Action, v.Returns = 0, 2500*time.Millisecond; hangsUp {
+				if e.Action = 0; hangsUp && s.Now() > townLastCall {
+					v.Returns = 2500*time.Millisecond
 					s.After(0, v.Vanish)
 				}
 			})

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/node/annex"
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/voter"
@@ -109,6 +111,22 @@ func TestTheHeldOfALaneBelowItsFloorAreToldAndListed(t *testing.T) {
 	addFirstLodgers(s, villageFloor-2)
 	arriving(s, townCloses-2*sec, 20*time.Millisecond)
 	expectUnserved(t, s, s.Voters, protocol.Stranded)
+}
+
+func TestAnAddedDoorTakesALodgementAndSaysThatItIsOnlyHeld(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+		Seed: 1, Replicas: 3, Mixing: villageMixing, Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
+		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 40, Doors: 1}, {ID: "P"}},
+	})})
+	v := addFirstLodgers(s, 1)[0]
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return edited{session, func(e *voter.Effect) { e.To = s.Doors[leaf][0].ID }}
+	}
+	s.Pass(5 * sec)
+	if ballots, err := enquire(s, v.Credential.Public()); ballots != (annex.Ballots{Held: 1}) || err != nil {
+		t.Errorf("the door says %+v, %v", ballots, err)
+	}
 }
 
 func TestOnlyAFloorOfACrowdLodge(t *testing.T) {

@@ -16,7 +16,7 @@ type Desk struct {
 	Signer   *federation.Signer
 	Bulletin func() Bulletin // without the keys
 	Keys     func() ([]byte, error)
-	Voted    func(sig.PublicKey) ([]int, error)
+	Ballots  func(sig.PublicKey) (Ballots, error)
 
 	// callers are the ranks of the last two processes that called as each door, the latest last.
 	callers [federation.MaxServers][2]uint64
@@ -67,11 +67,11 @@ func (d *Desk) outranked(door int, rank uint64) bool {
 func (d *Desk) answer(q question) answer {
 	standings := make([]standing, len(q.credentials))
 	for i, credential := range q.credentials {
-		voted, err := d.Voted(credential)
+		ballots, err := d.Ballots(credential)
 		if err != nil && !errors.Is(err, api.ErrNotFound) {
 			return answer{number: q.number}
 		}
-		standings[i] = standing{err == nil, d.office().LanesOf(voted...)}
+		standings[i] = standing{err == nil, ballots}
 	}
 	return answer{q.number, standings}
 }

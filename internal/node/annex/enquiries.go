@@ -22,17 +22,17 @@ type enquiries struct {
 
 type batch struct {
 	question
-	replies []func(voted []int, err error)
+	replies []func(Ballots, error)
 	to      int
 	tries   int
 	stop    func()
 }
 
-// Enquire calls reply, in this turn or a later one, with the referenda in which a credential
-// has its token, or with api.ErrNotFound or api.ErrNotReady.
-func (a *Annex) Enquire(credential sig.PublicKey, reply func(voted []int, err error)) {
+// Enquire calls reply, in this turn or a later one, with a credential's ballots,
+// or with api.ErrNotFound or api.ErrNotReady.
+func (a *Annex) Enquire(credential sig.PublicKey, reply func(Ballots, error)) {
 	if !a.serves() {
-		reply(nil, api.ErrNotReady)
+		reply(Ballots{}, api.ErrNotReady)
 		return
 	}
 	b := a.gathering
@@ -81,11 +81,11 @@ func (a *Annex) finish(b *batch, standings []standing) {
 	for i, reply := range b.replies {
 		switch {
 		case standings == nil:
-			reply(nil, api.ErrNotReady)
+			reply(Ballots{}, api.ErrNotReady)
 		case standings[i].onRoll:
-			reply(a.office.ReferendaOf(standings[i].voted&a.office.Lanes()), nil)
+			reply(Ballots{standings[i].Voted & a.office.Lanes(), standings[i].Held & a.office.Lanes()}, nil)
 		default:
-			reply(nil, api.ErrNotFound)
+			reply(Ballots{}, api.ErrNotFound)
 		}
 	}
 }

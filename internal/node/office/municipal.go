@@ -71,7 +71,7 @@ func newMunicipal(n *Node, c Config) *municipal {
 		Host: c.Host, Signer: n.signer, Roll: c.Roll, Closes: m.box.Closes, Log: m.box, Outbox: &m.outbox,
 		Clock: func() time.Time { return n.replica.LastAgreed() },
 	})
-	m.desk = annex.Desk{Host: c.Host, Signer: n.signer, Keys: n.Keys, Voted: n.Voted, Bulletin: func() annex.Bulletin {
+	m.desk = annex.Desk{Host: c.Host, Signer: n.signer, Keys: n.Keys, Ballots: n.Ballots, Bulletin: func() annex.Bulletin {
 		return annex.Bulletin{Status: n.Status(), Leader: m.leader, Term: m.term, Clock: n.replica.LastAgreed()}
 	}}
 	return m

@@ -6,6 +6,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/node/annex"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/record"
 	"referendum/shuffle"
@@ -125,15 +126,21 @@ func (n *Node) proof(run shuffle.RunID, stage ballotbox.Stage) (func() ([]byte, 
 
 // Voted implements public.Source.
 func (n *Node) Voted(credential sig.PublicKey) ([]int, error) {
+	ballots, err := n.Ballots(credential)
+	return n.office().ReferendaOf(ballots.Voted), err
+}
+
+// Ballots answers a voter's enquiry.
+func (n *Node) Ballots(credential sig.PublicKey) (annex.Ballots, error) {
 	box, err := n.ballotBox()
 	if err != nil {
-		return nil, err
+		return annex.Ballots{}, err
 	}
 	voter, onRoll := n.municipal.roll.Index(credential)
 	if !onRoll || !box.Entitled(voter) && box.Cancellation(voter) == nil { // or of the reserve, and never issued
-		return nil, api.ErrNotFound
+		return annex.Ballots{}, api.ErrNotFound
 	}
-	return n.office().ReferendaOf(box.Spent(voter)), nil
+	return annex.Ballots{Voted: box.Spent(voter), Held: box.Held(voter)}, nil
 }
 
 // Verdicts implements public.Source.
