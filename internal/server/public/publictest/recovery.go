@@ -5,28 +5,60 @@ import (
 	"slices"
 
 	"referendum/api"
+	"referendum/federation"
 	"referendum/internal/server/public"
+	"referendum/lodging"
 	"referendum/record"
 	"referendum/sig"
+	"referendum/wire"
 )
 
-// BatchList implements public.Source. No pool ever waits for a mix here.
-func (o *Office) BatchList(int) (*record.BatchList, error) { return nil, api.ErrNotFound }
+// A Pool is what an office shows of one lane's batches, as their own office or as a holder. It checks no pass.
+type Pool struct {
+	List      *record.BatchList
+	ShownCuts map[sig.Digest][]byte
+	Deposits  map[sig.Digest][]lodging.Parcel
+	Mixed     []sig.Digest // the batches whose mixes it has been given
+}
+
+// BatchList implements public.Source.
+func (o *Office) BatchList(int) (*record.BatchList, error) {
+	if o.Pool.List == nil {
+		return nil, api.ErrNotFound
+	}
+	return o.Pool.List, nil
+}
+
+func batchOf(request []byte) (id sig.Digest) {
+	r := wire.NewReader(request)
+	federation.ReadStatement(r)
+	r.Fill(id[:])
+	return id
+}
 
 // Deposits implements public.Source.
-func (o *Office) Deposits(int, []byte) ([]byte, error) { return nil, api.ErrNotFound }
+func (o *Office) Deposits(_ int, request []byte) ([]byte, error) {
+	id := batchOf(request)
+	if o.Pool.Deposits[id] == nil {
+		return nil, api.ErrNotFound
+	}
+	return lodging.AppendParcels(wire.AppendBytes(nil, o.Pool.ShownCuts[id]), o.Pool.Deposits[id]), nil
+}
 
 // RecoverMix implements public.Source.
-func (o *Office) RecoverMix(int, []byte) error { return api.ErrNotFound }
+func (o *Office) RecoverMix(_ int, request []byte) error {
+	o.Pool.Mixed = append(o.Pool.Mixed, batchOf(request))
+	return nil
+}
 
 // HeldBatches implements public.Source.
 func (o *Office) HeldBatches(int, int) ([]sig.Digest, error) {
-	return slices.Collect(maps.Keys(o.ShownCuts)), nil
+	return slices.Collect(maps.Keys(o.Pool.ShownCuts)), nil
 }
 
 // HeldBatch implements public.Source.
 func (o *Office) HeldBatch(_, _ int, id sig.Digest) (public.Read, error) {
-	shown, found := o.ShownCuts[id]
+	shown, found := o.Pool.ShownCuts[id]
 	if !found {
 		return nil, api.ErrNotFound
 	}
