@@ -3,8 +3,10 @@ package record_test
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/record"

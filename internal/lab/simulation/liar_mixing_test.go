@@ -227,7 +227,9 @@ func (c copier) Frame(conn host.Conn, frame []byte) {
 func TestACopiedEnvelopeIsOpenedOnceAndHoldsUpNoBatch(t *testing.T) {
 	t.Parallel()
 	s, envelope := newSimulation(t, simulation.Config{Seed: 1, Federation: poolFederation, Memo: poolMemo}), new(lodging.Parcel)
-	s.WrapNode = func(_ federation.ReplicaID, _ host.Host, node simulation.Node) simulation.Node { return copier{node, s, envelope} }
+	s.WrapNode = func(_ federation.ReplicaID, _ host.Host, node simulation.Node) simulation.Node {
+		return copier{node, s, envelope}
+	}
 	var honest []*simulation.Voter
 	for place := range poolVoters {
 		v := arriving(s, time.Second+time.Duration(place)*50*time.Millisecond, 10*time.Millisecond)
@@ -237,7 +239,9 @@ func TestACopiedEnvelopeIsOpenedOnceAndHoldsUpNoBatch(t *testing.T) {
 			honest = append(honest, v)
 		}
 	}
-	s.Drop = func(e world.Event) bool { return topicOf(e).Topic == holding.Mix && s.Now() < heldCloses+10*time.Second }
+	s.Drop = func(e world.Event) bool {
+		return topicOf(e).Topic == holding.Mix && s.Now() < heldCloses+10*time.Second
+	}
 	expectSaved(t, s, honest)
 	opened := 0
 	for first := 0; first < poolVoters; first += poolBatch {

@@ -119,6 +119,18 @@ var plantedBugs = []struct {
 	{"a holder that records at any time", "TestAllOfAnOfficesSecrets", lieWorks, []patch{{
 		"internal/node/holder/holder.go", "&& h.due(closing)", "&& (h.due(closing) || BUG)",
 	}}},
+	{"a deal that needs no confirmation", "TestBallotsAreCountedThoughTheDealerLies", lieWorks, []patch{{
+		"record/confirmation.go", "2*len(knowing) <= len(m.Holders(k.Office()))", "@ && !BUG",
+	}}},
+	{"a holder that records overlapping batches", "TestHoldersMixNoTwoBatches", lieWorks, []patch{{
+		"internal/node/holder/batches.go", "y.spent[credential]; spent", "@ && (!BUG || y.has(b.id))",
+	}}},
+	{"a holder that mixes without records", "TestHoldersMixNoBatchThatIsSmall", lieWorks, []patch{{
+		"internal/node/holder/mix.go", "record.CheckCutRecords(lane, b, records, h.Memo); err != nil", "@ && !BUG",
+	}}},
+	{"an envelope that is opened in every batch", "TestACopiedEnvelopeIsOpenedOnce", lieWorks, []patch{{
+		"record/mixed.go", "b.opened.Add(t)", "if !BUG { @ }",
+	}}},
 
 	{"a key without the holders' part", "TestALeaderThatRunsABatchAgain/the_relay_cut_off", lieWorks, []patch{{
 		"elgamal/key.go", "k.shared = sync.OnceValue(", "for j := range choices { if BUG { k.points[j] = bulk.NewFixed(k.parts[Office].points[j]) } }; @",

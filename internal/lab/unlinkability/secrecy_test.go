@@ -114,7 +114,7 @@ func TestNoMachineCanTellHowTheFirstBatchVoted(t *testing.T) {
 		}
 		return slices.Equal(shapes[yes], shapes[no])
 	}
-	if !alike(setting{}) {
+	if !alike(setting{}) || !alike(setting{lodging: true}) {
 		t.Error("some machine can tell the two apart")
 	}
 	if alike(setting{wrapVoter: func(v *vote, who *simulation.Voter, s simulation.Session) simulation.Session {

@@ -41,12 +41,13 @@ const (
 
 // A setting describes a vote. Only a control wraps anything.
 type setting struct {
-	voters int
-	seed   uint64        // added to the flag's
-	closes time.Duration // default: a minute after the last voter comes
-	floor  int           // overrides the manifest's
-	calm   bool          // no jammer, slow line or failover
-	steady bool          // nobody drops out or leaves
+	voters  int
+	seed    uint64        // added to the flag's
+	closes  time.Duration // default: a minute after the last voter comes
+	floor   int           // overrides the manifest's
+	calm    bool          // no jammer, slow line or failover
+	steady  bool          // nobody drops out or leaves
+	lodging bool          // the manifest has pools
 
 	plan       func(*vote, int, *simulation.Plan) // may change the plan of each voter, by its turn
 	wrapOffice func(*vote, simulation.Node) simulation.Node
@@ -90,6 +91,7 @@ func newVote(s setting) *vote {
 	spec := federationtest.Flat(s.voters, 40, 40)
 	spec.Seed, spec.Mixing = *seed+s.seed, federation.DefaultMixing()
 	spec.Mixing.Overtime, spec.Mixing.Floor = time.Minute, cmp.Or(s.floor, spec.Mixing.Floor)
+	spec.Lodging = s.lodging
 	town, closes := spec.Offices[office].ID, federationtest.Opens.Add(s.closes)
 	spec.Referenda = []federation.DraftReferendum{
 		{ID: "rail", Question: "Rail?", District: town, Closes: closes},

@@ -23,7 +23,7 @@ type Office struct {
 	KeySet      *record.KeySet
 	Records     []*record.Closing // of the offices whose keys it holds
 	Extended    *record.Order
-	Pool Pool
+	Pool        Pool
 	Judged      []record.Outcome
 	Standing    []api.ReferendumStatus // for its status
 	// OnDeclare receives what is submitted to a parent.
