@@ -4,7 +4,9 @@ import (
 	"context"
 
 	"referendum/api"
+	"referendum/federation"
 	"referendum/record"
+	"referendum/sig"
 )
 
 // readHeld returns, by holder, what an office's holders have recorded in place of an opening's closing.
@@ -47,4 +49,15 @@ func (a auditor) checkHolders(ctx context.Context, opening *record.Opening) {
 		own, other := opening.Closing.Hash(m), held.Hash(m)
 		a.fail(at, invalid("signed two different closings: %x, and %x which %s has recorded", own[:], other[:], m.Offices[holder].ID))
 	}
+}
+
+// noteBatchList names the batches of a log whose holders' officials may have mixed some of them.
+// If they announced another list, the office may have had other batches mixed than it has published.
+func (a auditor) noteBatchList(opening *record.Opening, ids []sig.Digest) {
+	if opening == nil || !opening.Recovered || ids == nil {
+		return
+	}
+	c := opening.Closing
+	list := record.BatchList{Office: c.Office, Referendum: c.Referendum, Keys: c.Keys, IDs: ids}
+	a.note(place{c.Office, c.Referendum}, "if those officials announced a list of batches, it must be %s", federation.Fingerprint(list.Hash(a.manifest)))
 }

@@ -35,6 +35,7 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	if err := count.finish(); err != nil {
 		return err
 	}
+	o.noteBatchList(opening, count.batchIDs)
 	if len(count.changes.Cancelled)+len(count.changes.Extensions) > 0 {
 		o.update(func(r *Report) { r.Changes = append(r.Changes, count.changes) })
 	}

@@ -9,6 +9,7 @@ import (
 	"referendum/lodging"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // This file checks the batches of lodgements in a log. A run's batch may lack ballots. A mixed
@@ -17,6 +18,7 @@ import (
 // A checkedMix is a mixed batch whose transcript is true.
 type checkedMix struct {
 	Batch
+	id         sig.Digest
 	transcript *lodging.Transcript
 	earlier    []shuffle.RunID // that its entry names
 	sum        elgamal.Sum     // of its ballots in the log
@@ -48,7 +50,7 @@ func (o *municipal) checkMix(ctx context.Context, lane *lodging.Lane, g *group) 
 	if err != nil {
 		return checkedMix{}, g.at(0, invalid("the transcript of the mixed batch: %w", err))
 	}
-	c := checkedMix{transcript: transcript, earlier: g.batch.Earlier, Batch: Batch{
+	c := checkedMix{id: lane.BatchID(transcript.Batch), transcript: transcript, earlier: g.batch.Earlier, Batch: Batch{
 		Office: o.office, Referendum: lane.Referendum(), Run: g.batch.Run, Entry: g.entry, Mixed: true, Roll: o.roll, Ballots: g.ballots,
 	}}
 	for i, member := range transcript.Batch.Members {
@@ -106,6 +108,7 @@ func (c *recount) addMix(mix checkedMix) error {
 		return err
 	}
 	c.opened.Add(mix.transcript)
+	c.batchIDs = append(c.batchIDs, mix.id)
 	c.tally.Lodged += uint64(len(mix.Ballots))
 	c.tally.Spoilt += uint64(len(mix.Members) - len(mix.Ballots))
 	for _, ballot := range mix.elsewhere {

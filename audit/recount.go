@@ -28,6 +28,7 @@ type recount struct {
 
 	opened    lodging.Opened
 	omissions []omission
+	batchIDs  []sig.Digest
 }
 
 func newRecount(m *federation.Manifest, roll *federation.Roll, seal *record.Seal, opening *record.Opening) *recount {

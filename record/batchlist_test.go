@@ -15,25 +15,25 @@ import (
 	"referendum/sig"
 )
 
-var pooled = func() *federationtest.Federation {
+var fourTowns = func() *federationtest.Federation {
 	spec := federationtest.Flat(60, 40, 40, 40)
 	spec.Lodging = true
 	return federationtest.New(spec)
 }()
 
 func TestADealWithAFalseLodgingKeyIsConfirmedByNobody(t *testing.T) {
-	m, keys := pooled.Manifest, recordtest.KeySet(pooled, 0)
+	m, keys := fourTowns.Manifest, recordtest.KeySet(fourTowns, 0)
 	both := keys.Lane(0).Keys()
 	swapped := func(body []byte) []byte { return bytes.Replace(body, both.Holders[:], both.Office[:], 1) }
 	if _, err := record.ParseKeySet(m, 0, swapped(keys.Body()), nil); err == nil {
 		t.Error("the office can put its own key in place of the holders'")
 	}
-	deal := pooled.Majority(keys.Dealer(), record.PurposeDeal, swapped(keys.Deal().Body))
+	deal := fourTowns.Majority(keys.Dealer(), record.PurposeDeal, swapped(keys.Deal().Body))
 	for _, holder := range m.Holders(0) {
-		if err := record.ConfirmDeal(m, 0, deal, holder, pooled.Secrets[holder][0], nil); !errors.Is(err, record.ErrFalseDeal) {
+		if err := record.ConfirmDeal(m, 0, deal, holder, fourTowns.Secrets[holder][0], nil); !errors.Is(err, record.ErrFalseDeal) {
 			t.Errorf("office %d says %v", holder, err)
 		}
-		if must.Get(keys.HoldersLodgingSecret(holder, pooled.Secrets[holder][1])).Public() != both.Holders {
+		if must.Get(keys.HoldersLodgingSecret(holder, fourTowns.Secrets[holder][1])).Public() != both.Holders {
 			t.Errorf("office %d cannot open deposits under the true deal", holder)
 		}
 	}
@@ -63,19 +63,19 @@ func TestADealNeedsMoreThanHalfOfTheHoldersHoweverFewTheyAre(t *testing.T) {
 func FuzzBatchList(f *testing.F) {
 	f.Add((&record.BatchList{IDs: []sig.Digest{{1}, {2}}}).Body())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		encoded := pooled.Majority(0, record.PurposeBatchList, body).Append(nil)
-		if list, err := record.OpenBatchList(pooled.Manifest, encoded, nil); err == nil && !bytes.Equal(list.Encode(), encoded) {
+		encoded := fourTowns.Majority(0, record.PurposeBatchList, body).Append(nil)
+		if list, err := record.OpenBatchList(fourTowns.Manifest, encoded, nil); err == nil && !bytes.Equal(list.Encode(), encoded) {
 			t.Error("a list has two encodings")
 		}
 	})
 }
 
 func FuzzOpenShownCut(f *testing.F) {
-	keys := recordtest.KeySet(pooled, 0)
-	signed, _ := recordtest.Cut(pooled, keys, 0, shuffletest.First(pooled.Manifest.Mixing.Floor))
+	keys := recordtest.KeySet(fourTowns, 0)
+	signed, _ := recordtest.Cut(fourTowns, keys, 0, shuffletest.First(fourTowns.Manifest.Mixing.Floor))
 	f.Add(record.ShowCut(keys, signed))
 	f.Fuzz(func(t *testing.T, shown []byte) {
-		if _, cut, err := record.OpenShownCut(pooled.Manifest, shown, nil); err == nil && !cut.Batch.Equal(signed.Batch) {
+		if _, cut, err := record.OpenShownCut(fourTowns.Manifest, shown, nil); err == nil && !cut.Batch.Equal(signed.Batch) {
 			t.Error("a batch passes that nobody has signed")
 		}
 	})

@@ -212,6 +212,7 @@ func (v *vote) neighbour(code, option string, memo *sig.Memo) error {
 	}
 	// All neighbours compute at once on this machine, so each is a slow device.
 	config.Memo, config.Work = memo, 300*time.Millisecond
+	config.Stay = true
 	if err := config.Choose("rail", option); err != nil {
 		return err
 	}

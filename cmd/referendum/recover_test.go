@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -19,21 +20,48 @@ import (
 	"referendum/sig"
 )
 
-// TestRecovery loses every machine of all of NORTH's holders, and follows docs/backup.md.
+func TestRecoveryOfASum(t *testing.T) {
+	v, backup := loseHolders(t, false), readGuide(t, "backup.md")
+	v.expectFailure("referendum verify my.receipts", "in the log that Office NORTH .* has signed")
+	shown := v.follow(backup, "Find what it waits for")
+	v.expect(shown, "Silent: +SOUTH, ISLE, WEST")
+	v.decryptFromBackup(shown, backup.take(t, "sh", "Decrypt it"))
+}
+
+// TestRecovery follows all of docs/backup.md, for an office whose voters have lodged.
 func TestRecovery(t *testing.T) {
+	v, backup := loseHolders(t, true), readGuide(t, "backup.md")
+	shown := v.follow(backup, "Find what it waits for")
+	v.expect(shown, "not all mixed", "Silent: +SOUTH, ISLE, WEST", "Nothing was mixed")
+	mix := backup.take(t, "sh", "Mix its batches")
+	v.fingerprint = v.manifest.Fingerprint()
+	v.expectFailure(mix, "not the list that you gave")
+	list := exampleFingerprint.FindString(shown)
+	v.fingerprint = list
+	v.expectFailure(strings.Replace(mix, "safe/replica-1.secrets", "LV-0/secrets", 1), "LV, which is no holder of NORTH")
+	v.expectFailure(strings.Replace(mix, "--batches", "--closing", 1), "no closing until its batches are mixed")
+	v.expectFailure(strings.Replace(mix, "--secrets safe/replica-1.secrets", "", 1), "--secrets must be used together")
+	_, shown, _ = strings.Cut(v.run(mix), "Every batch is mixed")
+	v.expect(v.run(mix), exampleFingerprint.FindString(shown), "Nothing was decrypted")
+	v.expect(v.decryptFromBackup(shown, backup.take(t, "sh", "Decrypt it")), list)
+	backup.checkAllRan(t)
+}
+
+// loseHolders holds a vote at NORTH, loses every machine of all its holders, and waits for the close.
+func loseHolders(t *testing.T, lodging bool) *vote {
 	if testing.Short() {
 		t.Skip("waits for a referendum to close")
 	}
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	const voters, votingTime = 24, 15 * time.Second
-	v, backup, now := &vote{shell: newShell(t)}, readGuide(t, "backup.md"), time.Now()
+	v, now := &vote{shell: newShell(t)}, time.Now()
 	f := federationtest.New(federationtest.Spec{
 		Offices: []federationtest.Office{
 			{ID: "NORTH", Parent: "LV", Voters: voters}, {ID: "SOUTH", Parent: "LV"}, {ID: "ISLE", Parent: "LV"}, {ID: "WEST", Parent: "LV"}, {ID: "LV"},
 		},
 		Referenda: []federation.DraftReferendum{{ID: "rail", Opens: now, Closes: now.Add(votingTime)}},
-		Mixing:    federation.Mixing{Batch: voters, Floor: federation.MinFloor, Patience: time.Second, LastCall: time.Second, Overtime: time.Second},
+		Mixing:    federation.Mixing{Batch: voters, Floor: federation.MinFloor, Patience: time.Second, LastCall: time.Second, Overtime: time.Second, Lodging: lodging},
 		Address:   func(id federation.ReplicaID) string { return v.address(fmt.Sprint(id)) },
 	})
 	v.manifest = f.Manifest
@@ -68,19 +96,21 @@ func TestRecovery(t *testing.T) {
 	v.awaitWords("referendum monitor", "NORTH.*waits for its holders SOUTH, ISLE, WEST")
 	v.awaitWords("referendum monitor", `NORTH: .*referendum recover(?s:.*)SOUTH, ISLE, WEST: Another office cannot count without it`)
 	v.awaitWords("referendum results", "Waits for the offices that hold its keys: Office SOUTH, Office ISLE, Office WEST")
-	v.expectFailure("referendum verify my.receipts", "in the log that Office NORTH .* has signed")
+	return v
+}
 
-	shown := v.follow(backup, "Find the closing")
-	v.expect(shown, "24 ballots", "Silent: +SOUTH, ISLE, WEST", "Nothing was decrypted")
-	decrypt := backup.take(t, "sh", "Decrypt it")
-	v.fingerprint = f.Manifest.Fingerprint()
+// decryptFromBackup takes what recover has shown of the closing, and the guide's command. It returns the audit's report.
+func (v *vote) decryptFromBackup(shown, decrypt string) string {
+	v.expect(shown, "24 ballots", "Nothing was decrypted")
+	v.fingerprint = v.manifest.Fingerprint()
 	v.expectFailure(decrypt, "not the closing that you gave")
 	v.fingerprint = exampleFingerprint.FindString(shown)
 	v.expectFailure("referendum recover NORTH --referendum rail --secrets LV-0/secrets --closing '"+v.fingerprint+"'", "LV, which is no holder of NORTH")
 	v.expect(v.run(decrypt), "NORTH has sealed its 24 ballots")
-	v.expect(v.run("referendum audit --office NORTH"), `16 +yes\s+8 +no`, "ISLE.*backup", "PASSED")
+	report := v.run("referendum audit --office NORTH")
+	v.expect(report, `16 +yes\s+8 +no`, "ISLE.*backup", "PASSED")
 	v.expectFailure(decrypt, "sealed already")
-	backup.checkAllRan(t)
+	return report
 }
 
 // awaitWords repeats a command until it prints something, whatever its exit status.
