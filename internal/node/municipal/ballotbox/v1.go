@@ -142,7 +142,7 @@ func (b *Box) applyV1(index uint64, effect []byte) (event Event) {
 	case v1Close:
 		lane := r.U8()
 		b.closed |= federation.Lane(lane)
-		event.Closed = b.lanes[lane]
+		event.Closed, event.Complete = b.lanes[lane], b.complete(lane)
 	}
 	mustRead(r)
 	return event
