@@ -10,6 +10,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 )
@@ -43,27 +44,36 @@ func Heard(ctx context.Context) {
 	}
 }
 
-// A batchID names the ballots of one run in one referendum.
+// A batchID names the ballots of one run in one referendum, or those with which a lodgement was mixed.
 type batchID struct {
 	office, referendum int
 	run                shuffle.RunID
+	lodged             *record.LodgedReceipt // in place of the run, and without its secret
 }
 
 // A count is what could be had about a batch. Its Range is nil if the office
-// gave none.
+// gave none, or if the ballot was lodged.
 type count struct {
 	api.Batch
-	closed  api.ClosedBatch // in its place, from an office that waits for its holders
+	lodged  *api.Lodged
+	closed  api.ClosedBatch // in place of the Range, from an office that waits for its holders
 	failed  *int            // an office on the way whose parent has recorded it as failed, and has not sealed yet
 	missing error           // why the lowest seal that the chain lacks could not be had, if anything went wrong
 }
 
+// sealed reports whether the office has shown its sealed log.
+func (c *count) sealed() bool { return c.Range != nil || c.lodged != nil }
+
 // fetchCount asks the batch's own office, which also passes on the seals of the
-// offices above. It asks those only if the office could not.
-func fetchCount(ctx context.Context, offices api.Source, id batchID) count {
+// offices above. It asks those only if the office could not. The last count is zero at first.
+func fetchCount(ctx context.Context, offices api.Source, id batchID, last count) count {
 	var c count
 	c.missing = offices.Read(ctx, id.office, func(r api.Reader) (err error) {
-		c.Batch, err = r.Batch(id.referendum, id.run)
+		if id.lodged == nil {
+			c.Batch, err = r.Batch(id.referendum, id.run)
+		} else {
+			c.lodged, c.Chain, err = fetchLodged(r, id, last)
+		}
 		return err
 	})
 	if c.missing != nil {
@@ -76,9 +86,27 @@ func fetchCount(ctx context.Context, offices api.Source, id batchID) count {
 	return c
 }
 
+// fetchLodged spares a voter who waits for the total from checking both mixes at every look.
+func fetchLodged(r api.Reader, id batchID, last count) (*api.Lodged, *api.Chain, error) {
+	if last.lodged != nil {
+		chain, err := r.Chain(id.referendum)
+		if err != nil {
+			return nil, nil, err
+		}
+		if own := chain.Seals[0]; own != nil && own.Hash == last.Chain.Seals[0].Hash {
+			return last.lodged, chain, nil
+		}
+	}
+	lodged, err := r.Lodged(id.lodged)
+	if err != nil {
+		return nil, nil, err
+	}
+	return lodged, lodged.Chain, nil
+}
+
 // askUncounted asks an office without a seal for its log under the closing's root.
 func (c *count) askUncounted(ctx context.Context, offices api.Source, id batchID) {
-	if c.Range != nil || !errors.Is(c.missing, api.ErrNotSealed) {
+	if c.sealed() || id.lodged != nil || !errors.Is(c.missing, api.ErrNotSealed) {
 		return
 	}
 	_ = offices.Read(ctx, id.office, func(r api.Reader) (err error) { // one that has not closed has none
@@ -126,7 +154,11 @@ func readCount(ctx context.Context, archive api.Source, id batchID) count {
 	for i, office := range c.Chain.Offices {
 		err := archive.Read(ctx, office, func(r api.Reader) error {
 			seal, err := r.Seal(id.referendum)
-			if err == nil && office == id.office {
+			switch {
+			case err != nil || office != id.office:
+			case id.lodged != nil:
+				c.lodged, err = r.LodgedInTiles(seal.Seal, id.lodged)
+			default:
 				c.Range, err = r.RangeInTiles(seal.Seal, id.run)
 			}
 			if err == nil {

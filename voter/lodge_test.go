@@ -2,10 +2,14 @@ package voter_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/base/must"
@@ -296,6 +300,25 @@ func TestWhenAVoterAsksToLodge(t *testing.T) {
 			t.Errorf("%s: it asks to lodge: %t; in a vote without lodging: %t", name, d.join.Lodges, old.join.Lodges)
 		}
 	}
+}
+
+func TestVoteStopsWaitingWhenItIsToldTo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, stop, stopAt := deskOf(lodgingVale).config, make(chan struct{}), time.Now().Add(time.Minute)
+		config.StopWaiting = stop
+		time.AfterFunc(time.Minute, func() { close(stop) })
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		var lodges atomic.Bool
+		office := darkOffice(func(join protocol.Join) {
+			if lodges.Store(join.Lodges); join.Lodges == time.Now().Before(stopAt) {
+				t.Errorf("%v after the voter was to stop waiting, its join is %+v", time.Since(stopAt), join)
+			}
+		})
+		if _, err := voter.Vote(ctx, config, office, new(voter.Memory), nil); !errors.Is(err, context.DeadlineExceeded) || !lodges.Load() {
+			t.Errorf("the visit ended with %v, and had asked to lodge: %t", err, lodges.Load())
+		}
+	})
 }
 
 func TestKeptReceiptsNeverGoBackToHeld(t *testing.T) {

@@ -41,7 +41,7 @@ func (f *fickle) hears(results []voter.Result) {
 
 // cut reports whether the visit ends before an effect, and notes the ballots that leave if not.
 func (f *fickle) cut(t *testing.T, v *simulation.Voter, e voter.Effect) bool {
-	if e.Action == voter.Report && e.Progress.Stage == voter.Deposited {
+	if e.Action == voter.Report && (e.Progress.Stage == voter.Deposited || e.Progress.Stage == voter.Lodging) {
 		f.deposited = append(f.deposited, *e.Progress)
 	}
 	if e.Action == voter.Report || e.Action == voter.SetTimer {
@@ -52,7 +52,7 @@ func (f *fickle) cut(t *testing.T, v *simulation.Voter, e voter.Effect) bool {
 		f.cuts--
 		return true
 	}
-	if sends(e, protocol.KindAnswer) {
+	if sends(e, protocol.KindAnswer) || sends(e, protocol.KindLodgements) {
 		for _, p := range f.deposited {
 			choice, chosen := v.Choices[p.Ballot.Referendum]
 			if !chosen || choice != p.Choice {
@@ -69,13 +69,16 @@ func (f *fickle) cut(t *testing.T, v *simulation.Voter, e voter.Effect) bool {
 // for a kill, an interrupt, or a save that fails with or without taking effect. Some runs are jammed.
 func TestKillsAndChangesOfMind(t *testing.T) {
 	for seed := range *mindSeeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { killAndChangeMinds(t, rand.New(rand.NewPCG(seed, 0))) })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { killAndChangeMinds(t, newTown(t), rand.New(rand.NewPCG(seed, 0))) })
+		t.Run(fmt.Sprint("under lodging, seed ", seed), func(t *testing.T) {
+			killAndChangeMinds(t, townOf(t, lodgingVale), rand.New(rand.NewPCG(seed, 0)))
+		})
 	}
 }
 
-func killAndChangeMinds(t *testing.T, random *rand.Rand) {
+func killAndChangeMinds(t *testing.T, w *town, random *rand.Rand) {
 	const steps = 14 // of a visit with one rerun
-	w, victims := newTown(t), map[*simulation.Voter]*fickle{}
+	victims := map[*simulation.Voter]*fickle{}
 	choose := func() voter.Choices {
 		choices := voter.Choices{rail: random.IntN(2), park: random.IntN(2)}
 		delete(choices, random.IntN(4))
@@ -95,6 +98,7 @@ func killAndChangeMinds(t *testing.T, random *rand.Rand) {
 			return false
 		}
 		f.steps, v.Choices, v.Returns = 1+random.IntN(steps), choose(), time.Duration(random.IntN(3000))*time.Millisecond
+		v.Lodge = w.Manifest.Mixing.Lodging && random.IntN(2) == 0
 		return true
 	}
 	var all []*simulation.Voter
@@ -134,12 +138,18 @@ func checkAfterClose(t *testing.T, w *town, victims map[*simulation.Voter]*fickl
 				continue
 			}
 			token, choice := r.Receipt.Cast.Token, must.Get(r.Receipt.Choice(w.Manifest))
+			if r.Receipt.Lodged != nil {
+				token = r.Receipt.Lodged.Secret.Token()
+			}
 			if counts[r.Referendum][choice]++; f != nil && (f.disowned[token] || f.sent[token] != choice || r.Choice != choice) {
 				t.Errorf("voter %d has a ballot of %d that counts; it sent %v, and disowned it: %t", v.Number, choice, slices.Collect(maps.Values(f.sent)), f.disowned[token])
 			}
 		}
 	}
 	for referendum, receipts := range counts {
+		if w.Seal(home, referendum).Joint() == 0 {
+			t.Errorf("referendum %d has had no run", referendum)
+		}
 		if sealed := w.Seal(home, referendum).Counts[:2]; !slices.Equal(sealed, receipts[:]) {
 			t.Errorf("referendum %d counts %v, and its voters have the receipts of %v", referendum, sealed, receipts)
 		}

@@ -15,20 +15,47 @@ import (
 	"referendum/voter"
 )
 
+// countDown returns how many more effects each voter has until it is killed.
+func (w *town) countDown() map[*simulation.Voter]int {
+	left := map[*simulation.Voter]int{}
+	w.cut = func(v *simulation.Voter, e voter.Effect) bool {
+		if e.Action == voter.Report || e.Action == voter.SetTimer {
+			return false
+		}
+		left[v]--
+		return left[v] == 0
+	}
+	return left
+}
+
+// The first round meets a pool below its floor, and a later one a pool above it.
+func TestALodgerIsKilledAtEveryStep(t *testing.T) {
+	w := townOf(t, lodgingVale)
+	left, states := w.countDown(), map[voter.State]int{}
+	for states[voter.Saved] < batch {
+		for step, killed := 1, true; killed; step++ {
+			v := w.add(func(p *simulation.Plan) { p.Silent, p.Lodge, p.LeavesHeld = w.Chance(0.5), true, true })
+			left[v] = step
+			if err := w.Await("the lodger's answer", 5*time.Second, func() bool { return v.Done }); err != nil {
+				t.Fatal(err)
+			}
+			states[resultOf(v, park).State]++
+			killed = left[v] <= 0
+		}
+	}
+	w.Run(closes + time.Minute - w.Now())
+	if counts := w.Seal(home, park).Counts; w.Err() != nil || len(states) != 2 || states[voter.Held] != floor-1 || counts[no] != uint64(len(w.Voters)) {
+		t.Errorf("%d voters were told %v, and the seal counts %v: %v", len(w.Voters), states, counts, w.Err())
+	}
+}
+
 // TestKilledAtEveryStep kills a voter before its first effect, another before
 // its second, and so on, until one gets through untouched.
 func TestKilledAtEveryStep(t *testing.T) {
 	for name, offence := range map[string]shuffle.Offence{"calm": 0, "jammed": shuffle.WrongVector} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t)
-			left := map[*simulation.Voter]int{} // effects until the kill
-			w.cut = func(v *simulation.Voter, e voter.Effect) bool {
-				if e.Action == voter.Report || e.Action == voter.SetTimer {
-					return false
-				}
-				left[v]--
-				return left[v] == 0
-			}
+			left := w.countDown()
 			for step, killed := 1, true; killed; {
 				var victims []*simulation.Voter
 				for range 5 {

@@ -62,9 +62,11 @@ type town struct {
 	drawn map[[32]byte]bool
 }
 
-func newTown(t *testing.T) *town {
+func newTown(t *testing.T) *town { return townOf(t, lanvale) }
+
+func townOf(t *testing.T, vote *federationtest.Federation) *town {
 	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}, drawn: map[[32]byte]bool{}}
-	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: lanvale, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
+	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: vote, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
 		return &watched{Session: s, town: w, voter: v}
 	}})
 	w.Run(2 * time.Second)
@@ -148,7 +150,7 @@ func (w *town) wantSaved(voters ...*simulation.Voter) {
 	w.t.Helper()
 	for _, v := range voters {
 		for referendum := range v.Choices {
-			if result := resultOf(v, referendum); result.State != voter.Saved || must.Get(result.Receipt.Choice(lanvale.Manifest)) != result.Choice {
+			if result := resultOf(v, referendum); result.State != voter.Saved || must.Get(result.Receipt.Choice(w.Manifest)) != result.Choice {
 				w.t.Errorf("voter %d: %+v", v.Number, result)
 			}
 		}
@@ -254,6 +256,12 @@ func (s *watched) checkSend(e voter.Effect) {
 		run, unsettled := w.Unsettled()
 		join := must.Get(protocol.ParseJoin(body))
 		s.require(!unsettled || join.Unsure && join.Term == run.Term(), "does not ask how its run ended")
+	case protocol.KindLodgements:
+		for _, sent := range must.Get(protocol.ParseLodgements(body)).Each {
+			i := slices.IndexFunc(w.Lodgements, func(g voter.Lodgement) bool { return g.Stub == sent.Deposit.Stub() })
+			s.require(i >= 0, "lodges before saving its lodgement")
+			s.require(i < 0 || !s.town.drawn[w.Lodgements[i].Secret.Token()], "lodges the token of a run")
+		}
 	case protocol.KindAnswer:
 		sent := must.Get(protocol.ParseAnswer(body))
 		for _, token := range s.deposited {

@@ -24,9 +24,11 @@ var (
 	// ErrBroken means that an office has signed something that contradicts a
 	// receipt or a seal. [EncodeEvidence] gives the proof.
 	ErrBroken = errors.New("an office has broken its promise")
+
+	errBallotMissing = fmt.Errorf("%w: its sealed log does not have the receipt's ballot", ErrBroken)
 )
 
-// A Standing says how far a saved ballot has come.
+// A Standing says how far a saved or held ballot has come.
 type Standing uint8
 
 const (
@@ -47,11 +49,12 @@ const (
 type Verification struct {
 	Standing Standing
 	// Office is the district if the ballot is Counted, the failed office if it
-	// is Uncounted, and else the lowest office whose seal could not be had.
+	// is Uncounted, the lowest office whose seal could not be had if it is Pending, and else its own.
 	Office int
 	// Seals count the ballot, from its own office's upward.
 	Seals []*record.SignedSeal
-	// Proof can be checked offline. It is nil until the office has sealed.
+	// Proof can be checked offline. It is nil until the office has sealed, and for a
+	// lodged ballot whose receipt lacks its secret. That one is Counted if it was made properly.
 	Proof *record.Proof
 	// Closing is set if the office has no seal yet, but has signed a log that has the ballot.
 	Closing *record.Closing
@@ -85,16 +88,16 @@ func Verify(ctx context.Context, m *federation.Manifest, receipt *record.Receipt
 func VerifyAll(ctx context.Context, m *federation.Manifest, receipts []*record.Receipt, web Web, memo *sig.Memo, wait time.Duration) []Finding {
 	offices, until := onWeb{m, web, memo}, time.Now().Add(wait)
 	return follow(m, receipts, memo, func(id batchID) count {
-		c := fetchCount(ctx, offices, id)
+		c := fetchCount(ctx, offices, id, count{})
 		for wait > 0 && !c.Chain.Settled(m) && !errors.Is(c.missing, api.ErrOtherVote) {
 			if !time.Now().Before(until) || pause.For(ctx, askAgainAfter) != nil {
 				c.askEachAbove(ctx, offices)
 				break
 			}
-			c = fetchCount(ctx, offices, id)
+			c = fetchCount(ctx, offices, id, c)
 		}
 		// No office is recorded as failed while the vote is open, and then too many voters ask.
-		if wait > 0 || c.trouble() != nil || c.Range != nil || !time.Now().Before(m.Referenda[id.referendum].Closes) {
+		if wait > 0 || c.trouble() != nil || c.sealed() || !time.Now().Before(m.Referenda[id.referendum].Closes) {
 			c.askSlots(ctx, offices)
 		}
 		c.askUncounted(ctx, offices, id)
@@ -114,15 +117,21 @@ func follow(m *federation.Manifest, receipts []*record.Receipt, memo *sig.Memo, 
 			found[i].Err = fmt.Errorf("%w: %w", ErrReceipt, err)
 			continue
 		}
-		for _, run := range receipt.Runs() {
-			if c := get(batchID{receipt.Statement.Office, receipt.Cast.Referendum, run}); run == receipt.Cast.Run {
+		id := batchID{office: receipt.Statement.Office, referendum: receipt.Cast.Referendum}
+		if receipt.Lodged != nil {
+			id.lodged = receipt.Lodged.Evidence()
+			counts[i] = get(id)
+			continue
+		}
+		for _, id.run = range receipt.Runs() {
+			if c := get(id); id.run == receipt.Cast.Run {
 				counts[i] = c
 			}
 		}
 	}
 	for i, receipt := range receipts {
 		if found[i].Err == nil {
-			found[i].Verification, found[i].Err = counts[i].judge(m, receipt.Cast.Ballot, memo)
+			found[i].Verification, found[i].Err = counts[i].judge(m, receipt, memo)
 		}
 		if failed := counts[i].failed; failed != nil && !errors.Is(found[i].Err, ErrBroken) {
 			found[i].Standing, found[i].Office, found[i].Err = Uncounted, *failed, nil
@@ -131,36 +140,72 @@ func follow(m *federation.Manifest, receipts []*record.Receipt, memo *sig.Memo, 
 	return found
 }
 
-func (c count) judge(m *federation.Manifest, ballot record.Ballot, memo *sig.Memo) (Verification, error) {
+func (c *count) judge(m *federation.Manifest, receipt *record.Receipt, memo *sig.Memo) (Verification, error) {
 	failed, gap := c.Chain.Gap(m)
 	switch {
-	case c.Range == nil && failed != nil:
+	case !c.sealed() && failed != nil:
 		return Verification{Standing: Uncounted, Office: gap.Office}, nil
-	case c.Range == nil && c.closed.Range == nil:
+	case !c.sealed() && c.closed.Range == nil:
 		return Verification{Office: c.Chain.Offices[0]}, c.trouble()
+	case receipt.Lodged != nil:
+		return c.judgeLodged(m, receipt.Lodged.Secret, memo)
 	}
-	inclusion, included := cmp.Or(c.Range, c.closed.Range).Prove(ballot.Token)
-	if !included || inclusion.Ballot != ballot {
-		return Verification{Office: c.Chain.Offices[0]}, fmt.Errorf("%w: its sealed log does not have the receipt's ballot", ErrBroken)
+	inclusion, included := cmp.Or(c.Range, c.closed.Range).Prove(receipt.Cast.Token)
+	if !included || inclusion.Ballot != receipt.Cast.Ballot {
+		return Verification{Office: c.Chain.Offices[0]}, errBallotMissing
 	}
 	if c.Range == nil {
 		return Verification{Office: c.Chain.Offices[0], Closing: c.closed.Closing}, nil
 	}
+	return c.conclude(CheckProof(m, c.proof(m, inclusion), memo))
+}
 
-	// The proof has the seals for as long as they follow each other, and then
-	// the one that says why they do not.
+func (c *count) judgeLodged(m *federation.Manifest, secret *record.LodgedSecret, memo *sig.Memo) (Verification, error) {
+	office := c.Chain.Offices[0]
+	switch c.lodged.Fate {
+	case api.Broken:
+		return Verification{Office: office}, fmt.Errorf("%w: %w", ErrBroken, c.lodged.Fault)
+	case api.Cancelled:
+		return Verification{Standing: Withdrawn, Office: office}, nil
+	case api.NotServed:
+		return Verification{Standing: BelowFloor, Office: office}, nil
+	}
+	if secret == nil {
+		chain, err := record.CheckChain(m, c.seals(m))
+		if err != nil {
+			return c.conclude(Verification{}, err)
+		}
+		return c.conclude(verificationOf(m, chain, nil), nil)
+	}
+	inclusion, included := c.lodged.Prove(secret.Token())
+	if !included {
+		return Verification{Office: office}, errBallotMissing
+	}
+	return c.conclude(CheckProof(m, c.proof(m, inclusion), memo))
+}
+
+// seals returns those of the chain for as long as they follow each other, and then the one that says why they do not.
+func (c *count) seals(m *federation.Manifest) []*record.SignedSeal {
 	seals := c.Chain.Seals
 	if missing := slices.Index(seals, nil); missing >= 0 {
 		seals = seals[:missing:missing]
 	}
-	if failed != nil && !slices.Contains(seals, failed) {
+	if failed, _ := c.Chain.Gap(m); failed != nil && !slices.Contains(seals, failed) {
 		seals = append(seals, failed)
 	}
+	return seals
+}
+
+func (c *count) proof(m *federation.Manifest, inclusion record.Inclusion) *record.Proof {
 	proof := &record.Proof{Inclusion: inclusion}
-	for _, seal := range seals {
+	for _, seal := range c.seals(m) {
 		proof.Seals = append(proof.Seals, seal.Statement)
 	}
-	found, err := CheckProof(m, proof, memo)
+	return proof
+}
+
+// conclude says what follows from a check of seals whose signatures are known to be good.
+func (c *count) conclude(found Verification, err error) (Verification, error) {
 	switch {
 	case err != nil:
 		return found, fmt.Errorf("%w: %w", ErrBroken, err)
@@ -171,7 +216,7 @@ func (c count) judge(m *federation.Manifest, ballot record.Ballot, memo *sig.Mem
 }
 
 // trouble is nil if seals are missing only because it is too early for them.
-func (c count) trouble() error {
+func (c *count) trouble() error {
 	if errors.Is(c.missing, api.ErrNotSealed) {
 		return nil
 	}
@@ -184,6 +229,10 @@ func CheckProof(m *federation.Manifest, proof *record.Proof, memo *sig.Memo) (Ve
 	if err != nil {
 		return Verification{}, err
 	}
+	return verificationOf(m, chain, proof), nil
+}
+
+func verificationOf(m *federation.Manifest, chain record.Chain, proof *record.Proof) Verification {
 	top := chain.Seals[len(chain.Seals)-1].Office
 	found := Verification{Standing: Pending, Office: m.Offices[top].Parent, Seals: chain.Seals, Proof: proof}
 	switch {
@@ -192,5 +241,5 @@ func CheckProof(m *federation.Manifest, proof *record.Proof, memo *sig.Memo) (Ve
 	case chain.Gap != nil:
 		found.Standing, found.Office = Uncounted, chain.Gap.Office
 	}
-	return found, nil
+	return found
 }

@@ -162,6 +162,8 @@ func (d *driver) run(ctx context.Context) error {
 			effects = d.wake()
 		case e := <-d.events:
 			effects = d.deliver(e)
+		case <-d.config.StopWaiting:
+			d.config.StopWaiting, effects = nil, d.session.StopWaiting(d.now())
 		case <-trying:
 			if effects = nil; d.session.undated() {
 				d.config.keepTrying(time.Now())

@@ -193,5 +193,8 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, found vo
 		return errNotCountedYet
 	}
 	fmt.Fprintf(stdout, "  counted in the total of %s\n", name(found.Office))
+	if found.Proof == nil {
+		fmt.Fprintln(stdout, "  provided that the voter's device made it properly, which only the voter's own copy shows")
+	}
 	return nil
 }
