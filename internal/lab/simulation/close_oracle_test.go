@@ -5,10 +5,11 @@ package simulation_test
 //
 //  1. Fewer than a floor of those who are owed it go unserved.
 //  2. None of them was there, and owed it already, when its last issued run began.
-//  3. The log lists each of them as not served, and no honest latecomer.
+//  3. The log lists each of them as not served, and no honest latecomer but one whose lodgement it held.
 //  4. The seal calls voters uncounted only if an outage reached the hard stop. Only that excuses 1 to 3.
 //  5. None of them was told that voting had closed, or was given a time after last call.
 //  6. Nobody who began after the closing time votes, unless an outage covered last call and it lied.
+//  7. Under lodging, none who is owed it goes unserved if its lane has reached the floor, and nobody is given a time.
 
 import (
 	"errors"
@@ -57,13 +58,15 @@ func (e *evening) breachesOf(q int) map[string][]int {
 		_, wants := p.Choices[q]
 		result, isListed := p.resultOf(q), listed[p.Credential.Public()]
 		refusal, _ := errors.AsType[protocol.Refusal](result.Err)
+		breach("sent-home", e.mixing.Lodging && p.visit != p.began)
 		switch standing := e.standingOf(p, q); {
 		case result.State == voter.Saved:
 			breach("latecomer-served", p.began > e.closes(q)+sec && (!p.lies || !e.blind(q)))
 		case !wants || standing == latecomer:
-			breach("overcounted", isListed)
+			breach("overcounted", isListed && result.Receipt == nil)
 		case standing == owed:
 			unserved = append(unserved, p.Number)
+			breach("unserved", e.mixing.Lodging && e.Seal(leaf, q).Tokens > 0 && !stopped)
 			breach("left-behind", e.wasThereForLastRun(p, q) && !stopped)
 			breach("in-no-count", !isListed && (!stopped || !uncounted))
 			breach("told-closed", refusal.Code == protocol.Closed)

@@ -35,6 +35,9 @@ var (
 // newVote has the leaf's whole roll vote in one batch. The voter that it returns
 // takes a ticket, and holds that batch up until the last moment. Every call plays out alike.
 func newVote(t *testing.T) (*simulation.Simulation, *simulation.Voter) {
+	if underLodging(t) {
+		return newLodgingVote(t)
+	}
 	s := newSimulation(t, simulation.Config{Seed: 1, Federation: closeFederation, Memo: closeMemo})
 	for place := range federation.MinFloor {
 		plan := honest(s, leaf, place, time.Second)
@@ -68,7 +71,7 @@ func finish(t *testing.T, s *simulation.Simulation) {
 func atEachPoint(s *simulation.Simulation, last *simulation.Voter, m *world.Machine, reach func()) {
 	begun, earlier := false, last.Watch
 	last.Watch = func(v *simulation.Voter, p voter.Progress) {
-		begun = begun || p.Stage == voter.Mixing
+		begun = begun || p.Stage == voter.Mixing || p.Stage == voter.Lodging
 		earlier(v, p)
 	}
 	point := func() {
@@ -100,7 +103,7 @@ func TestLeaderFailsAtEachPointOfTheClose(t *testing.T) {
 			acknowledged = acknowledged || e.Kind == world.Received && e.Message == host.KindToChild && e.Machine.Office == parent
 		})
 		s.Pass(closesAfter + 100*time.Millisecond)
-		if !acknowledged || s.Leader(office) != s.Offices[office][0] || saved(s) != federation.MinFloor {
+		if !acknowledged || s.Leader(office) != s.Offices[office][0] || saved(s) != len(s.Voters) {
 			t.Fatalf("the points do not span the close: %d ballots saved, acknowledged %v", saved(s), acknowledged)
 		}
 		for i, fault := range []string{"kill", "pause", "wipe", "rewind"} {
@@ -140,8 +143,8 @@ func failAt(t *testing.T, office int, fault string, point int) {
 	})
 	s.Pass(closesAfter + 5200*time.Millisecond)
 	finish(t, s)
-	if total := s.Seal(top, 0); !struck || total.Ballots() != uint64(saved(s)) || saved(s) != federation.MinFloor {
-		t.Errorf("struck %v; %d ballots were saved, and the total counts %d", struck, saved(s), total.Ballots())
+	if total := s.Seal(top, 0); !struck || total.Ballots() != uint64(saved(s)) || saved(s) != len(s.Voters) || total.Joint() == 0 {
+		t.Errorf("struck %v; %d ballots were saved, and the total counts %d, with %d from runs", struck, saved(s), total.Ballots(), total.Joint())
 	}
 }
 

@@ -37,6 +37,12 @@ func TestQueueDrainsWithDropoutsToTheEnd(t *testing.T) {
 	})
 }
 
+func TestQueueDrainsUnderLodging(t *testing.T) {
+	t.Parallel()
+	t.Run("with jammers and dropouts", TestQueueDrainsWithJammersAndDropouts)
+	t.Run("with dropouts to the end", TestQueueDrainsWithDropoutsToTheEnd)
+}
+
 // drainQueue returns the honest voters who have no receipt. It allows one, who came back after last call.
 func drainQueue(t *testing.T, seed uint64, backInTime bool) []*simulation.Voter {
 	const crowd, rush, closes = 600, 20 * time.Second, 70 * time.Second
@@ -65,6 +71,9 @@ func drainQueue(t *testing.T, seed uint64, backInTime bool) []*simulation.Voter 
 	left := slices.DeleteFunc(slices.Clone(voters[crowd/100:]), hasVoted)
 	if len(left) > 1 || len(left) == 1 && !backLate[left[0]] {
 		t.Errorf("%d voters have no receipt; the first was told: %+v", len(left), left[0].Results)
+	}
+	if seal := s.Seal(leaf, 0); seal.Joint() < seal.Saved()/2 {
+		t.Errorf("only %d of %d ballots were shuffled jointly", seal.Joint(), seal.Saved())
 	}
 	slices.Sort(*waits)
 	median, longest := (*waits)[len(*waits)/2], slices.Max(*waits)

@@ -35,7 +35,7 @@ func addVisitors(s *simulation.Simulation, arrivals []time.Duration) (people hab
 	for _, at := range arrivals {
 		plan := honest(s, leaf, len(s.Voters), 0)
 		v := &visitor{Person: habits.NewPerson(s.Rand), sim: s, stop: func() {}}
-		plan.Arrives, plan.Watch = at, v.watch
+		plan.Arrives, plan.Watch, plan.LeavesHeld = at, v.watch, true
 		v.voter = s.AddVoter(plan)
 		visitors[v.voter], people = v, append(people, v.Person)
 	}
@@ -51,7 +51,7 @@ func addVisitors(s *simulation.Simulation, arrivals []time.Duration) (people hab
 
 func (v *visitor) watch(_ *simulation.Voter, p voter.Progress) {
 	switch {
-	case p.Stage == voter.Receipted:
+	case p.Stage == voter.Receipted, p.Stage == voter.Lodged, p.Stage == voter.Pooled:
 		v.stop()
 		v.Serve(v.sim.Now())
 	case p.Stage == voter.Invited:
@@ -78,11 +78,20 @@ func (v *visitor) await() {
 
 // playDay takes one office through a day of some length. The fault is set up before it begins.
 func playDay(t testing.TB, seed uint64, roll int, length time.Duration, fault func(*simulation.Simulation)) habits.Tally {
-	s := newTown(t, seed, roll, length)
-	people := addVisitors(s, habits.Arrivals(s.Rand, int(habits.Turnout*float64(roll)), length-townMixing.LastCall))
+	return playVote(t, newTown(t, seed, roll, length), habits.Turnout, fault)
+}
+
+// playVote has a share of a town's roll come while its vote is open.
+func playVote(t testing.TB, s *simulation.Simulation, turnout float64, fault func(*simulation.Simulation)) habits.Tally {
+	roll, length := s.Manifest.Offices[leaf].Electorate, s.Manifest.Referenda[0].Closes.Sub(s.Wall())
+	people := addVisitors(s, habits.Arrivals(s.Rand, int(turnout*float64(roll)), length-townMixing.LastCall))
 	fault(s)
 	if err := s.Finish(patience); err != nil {
 		t.Error(err)
+	} else if s.Seal(leaf, 0).Tokens == 0 {
+		for _, p := range people {
+			p.Served = false // its ballot was only held
+		}
 	}
 	return people
 }
@@ -99,6 +108,19 @@ func BenchmarkDay(b *testing.B) {
 		}
 	}
 	playDays(b, rolls, calm, 0, 600, 2500, 10_000, 30_000, 60_000)
+}
+
+func BenchmarkDayUnderLodging(b *testing.B) { BenchmarkDay(b) }
+
+// BenchmarkMonthUnderLodging plays a vote of 27 days, in which 17% of the roll vote online.
+func BenchmarkMonthUnderLodging(b *testing.B) {
+	for _, roll := range []int{600, 20_000} {
+		b.Run(strconv.Itoa(roll), func(b *testing.B) {
+			for seed := range uint64(b.N) {
+				fmt.Print(habits.Table([]int{roll}, []habits.Tally{playVote(b, newTown(b, seed, roll, 27*24*time.Hour), 0.17, calm)}))
+			}
+		})
+	}
 }
 
 // playDays plays twelve hours at some offices, and prints a row for each class of
@@ -180,6 +202,37 @@ func TestThoseWhoKeepTheirTimeAreServed(t *testing.T) {
 			t.Log(habits.Table([]int{0}, []habits.Tally{day}))
 			if keepers := day.Keepers(); keepers.Served() < 99 || keepers.OnPage(99) > c.onPage || day.Untold() > timing.LongWait {
 				t.Errorf("want 99%% of the keepers served, with at most %v on the page, and nobody untold for over %v", c.onPage, timing.LongWait)
+			}
+		})
+	}
+}
+
+func TestEveryoneIsCountedAfterOneVisitUnderLodging(t *testing.T) {
+	t.Parallel()
+	const onPage = 12 * time.Second // for 99 in 100
+	for _, c := range []struct {
+		name   string
+		roll   int
+		length time.Duration
+		fault  func(*simulation.Simulation)
+		joint  float64 // the least share that shuffles
+	}{
+		{"the smallest village", 150, time.Hour, calm, 0},
+		{"a village whose leaders fail", 600, 2 * time.Hour, failovers(10 * time.Minute), 0},
+		{"a town that is busy at times", 4000, 8 * time.Minute, calm, 0.5},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			s := newTown(t, 1, c.roll, c.length)
+			day := playVote(t, s, habits.Turnout, c.fault)
+			if t.Log(habits.Table([]int{0}, []habits.Tally{day})); t.Failed() {
+				return
+			}
+			if slices.ContainsFunc(day, func(p *habits.Person) bool { return p.Sent > 0 }) || day.OnPage(99) > onPage {
+				t.Errorf("want nobody sent away, and at most %v on the page", onPage)
+			}
+			if seal := s.Seal(leaf, 0); seal.Saved() != uint64(len(day)) || float64(seal.Joint()) < c.joint*float64(len(day)) {
+				t.Errorf("%d of %d are counted, and %d have shuffled jointly", seal.Saved(), len(day), seal.Joint())
 			}
 		})
 	}

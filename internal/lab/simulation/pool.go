@@ -7,7 +7,6 @@ import (
 	"referendum/lodging"
 	"referendum/record"
 	"referendum/shuffle"
-	"referendum/sig"
 )
 
 // This file holds an office to what it has said of lodgements.
@@ -112,7 +111,7 @@ func (s *Simulation) checkPool(at place, tally record.Tally, entries []record.En
 		}
 		excused := slices.ContainsFunc(entries, func(entry record.Entry) bool {
 			listed := entry.Request != nil && entry.Request.Credential == said.Credential
-			return listed && tally.Tokens == 0 || s.cancels(entry, said.Credential)
+			return listed && tally.Tokens == 0 || s.cancellationIn(entry).Credential == said.Credential
 		})
 		if !said.Held() || !excused {
 			s.violate(ErrBallotLost, "the lodgement of %+v", e)
@@ -120,7 +119,10 @@ func (s *Simulation) checkPool(at place, tally record.Tally, entries []record.En
 	}
 }
 
-func (s *Simulation) cancels(entry record.Entry, credential sig.PublicKey) bool {
-	order, err := record.OpenOrder(s.Manifest, entry.Order)
-	return err == nil && order.Cancel != nil && order.Cancel.Credential == credential
+// cancellationIn returns the zero value for an entry that is no cancellation.
+func (s *Simulation) cancellationIn(entry record.Entry) record.Cancellation {
+	if order, err := record.OpenOrder(s.Manifest, entry.Order); err == nil && order.Cancel != nil {
+		return *order.Cancel
+	}
+	return record.Cancellation{}
 }

@@ -79,6 +79,9 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 			continue
 		}
 		if entry.Order != nil {
+			if s.cancellationIn(entry).Cause == record.Paper {
+				tally.Paper++
+			}
 			continue
 		}
 		ballot := entry.Ballot
@@ -99,7 +102,7 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 	tally.Uncounted = s.promises.seals[at].Uncounted // no log shows it
 	s.checkTally(at, tally)
 	s.checkMembers(at, counted)
-	for _, v := range s.Voters {
+	for _, v := range s.everyone() {
 		for _, result := range v.Results {
 			if at == (place{v.Office, result.Referendum}) {
 				s.checkResult(v, result, log, counted)
@@ -168,7 +171,7 @@ func (s *Simulation) checkMembers(at place, counted map[sig.PublicKey]record.Bal
 			voted[place] = true
 		}
 	}
-	for _, v := range s.Voters {
+	for _, v := range s.everyone() {
 		if v.Office == at.office && (v.Offence != 0 || slices.ContainsFunc(v.Cast, func(b record.Ballot) bool { return counts(b, counted) })) {
 			voted[v.Place] = true
 		}

@@ -57,6 +57,8 @@ type Simulation struct {
 	Offices  [][]*world.Machine // by office and replica
 	Doors    [][]*world.Machine // the added ones, by office
 	Voters   []*Voter
+	// Fillers are the voters of [Simulation.FillPool]. They are not among the Voters, and no wrapper sees them.
+	Fillers []*Voter
 	// Colluders are credentials that a test uses by itself. Nothing is promised to them.
 	Colluders []sig.PublicKey
 
@@ -197,8 +199,12 @@ func (s *Simulation) Finish(patience time.Duration) error {
 }
 
 func (s *Simulation) allDone() bool {
-	return !slices.ContainsFunc(s.Voters, func(v *Voter) bool { return !v.Done })
+	return !slices.ContainsFunc(s.Voters, waits) && !slices.ContainsFunc(s.Fillers, waits)
 }
+
+func waits(v *Voter) bool { return !v.Done }
+
+func (s *Simulation) everyone() []*Voter { return slices.Concat(s.Voters, s.Fillers) }
 
 func (s *Simulation) allSealed() bool {
 	for o := range s.Offices {
@@ -221,7 +227,7 @@ func (s *Simulation) describe() string {
 			fmt.Fprintf(&b, "\n%s: %+v %+v", s.Manifest.ReplicaName(m.ID), node.Replica(), node.Status().Referenda)
 		}
 	}
-	for _, v := range s.Voters {
+	for _, v := range s.everyone() {
 		if !v.Done {
 			fmt.Fprintf(&b, "\nvoter %d: stage %d, %v", v.Number, v.last.Stage, v.last.Err)
 		}

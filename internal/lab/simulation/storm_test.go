@@ -38,6 +38,10 @@ const (
 // newFederation puts a municipal office, M, under depth parents. Its first parent has
 // one more child for each of the other rolls, N1 and so on. If there are any, those are M's relays.
 func newFederation(seed uint64, replicas, voters int, others []int, depth int, referenda ...hours) *federationtest.Federation {
+	return federationtest.New(newSpec(seed, replicas, voters, others, depth, referenda...))
+}
+
+func newSpec(seed uint64, replicas, voters int, others []int, depth int, referenda ...hours) federationtest.Spec {
 	spec := federationtest.Spec{
 		Seed: seed, Replicas: replicas, Offices: []federationtest.Office{{ID: "M", Parent: "P1", Voters: voters}},
 		Mixing: federation.Mixing{Batch: 24, Floor: federation.MinFloor, Patience: 2 * time.Second, LastCall: lastCall, Overtime: overtime},
@@ -54,7 +58,7 @@ func newFederation(seed uint64, replicas, voters int, others []int, depth int, r
 			spec.Referenda[i].District = "M"
 		}
 	}
-	return federationtest.New(spec)
+	return spec
 }
 
 func newSimulation(t testing.TB, c simulation.Config) *simulation.Simulation {
@@ -97,6 +101,9 @@ func addCrowd(s *simulation.Simulation, office int, within time.Duration) {
 			plan.Later = voter.Choices{1: plan.Choices[1]}
 			delete(plan.Choices, 1)
 		}
+		if s.Manifest.Mixing.Lodging {
+			addLodgersHabits(s, &plan)
+		}
 		s.AddVoter(plan)
 		if s.Chance(0.05) {
 			second := honest(s, office, place, 0)
@@ -122,7 +129,7 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	closes := []time.Duration{16 * second, 24 * second, 40 * second}[pick(3)]
 	referenda := []hours{{0, closes}, {[]time.Duration{0, 4 * second}[pick(2)], closes + time.Duration(pick(3)-1)*4*second}}[:1+pick(2)]
 	others := [][]int{nil, nil, nil, {3}, {3}, {24, 3}}[pick(6)]
-	f := newFederation(seed, []int{3, 3, 3, 5}[pick(4)], []int{30, 30, 34, 54}[pick(4)], others, []int{1, 1, 2}[pick(3)], referenda...)
+	f := stormFederation(t, newSpec(seed, []int{3, 3, 3, 5}[pick(4)], []int{30, 30, 34, 54}[pick(4)], others, []int{1, 1, 2}[pick(3)], referenda...))
 	s := newSimulation(t, simulation.Config{Seed: seed, Federation: f})
 	for office := range s.Offices {
 		addCrowd(s, office, s.Between(second, 8*second))
@@ -142,7 +149,11 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 		s.Pass(s.Between(4*second, 14*second))
 		storm.End()
 		storm.Revive()
-		expectService(t, s)
+		if s.Manifest.Mixing.Lodging {
+			expectNobodyLeft(t, s)
+		} else {
+			expectService(t, s)
+		}
 	}
 	if err := s.Finish(patience); err != nil {
 		t.Errorf("seed %d: %v", seed, err)
@@ -227,7 +238,7 @@ func TestStormWithRestores(t *testing.T) {
 	seeds.Each(t, func(t *testing.T, seed uint64) {
 		const closes = 16 * time.Second
 		others := [][]int{nil, {3}, {3, 3}}[seed%3]
-		s := newSimulation(t, simulation.Config{Seed: seed, Federation: newFederation(seed, []int{3, 3, 3, 5}[seed%4], 30, others, 1, hours{0, closes})})
+		s := newSimulation(t, simulation.Config{Seed: seed, Federation: stormFederation(t, newSpec(seed, []int{3, 3, 3, 5}[seed%4], 30, others, 1, hours{0, closes}))})
 		addCrowd(s, leaf, s.Between(time.Second, 8*time.Second))
 		s.Pass(s.Between(0, 4*time.Second))
 		storm := s.StartStorm(world.Pick(s.World, []time.Duration{time.Second / 10, time.Second / 3, time.Second}))

@@ -47,14 +47,21 @@ func townWith(t testing.TB, seed uint64, roll int, referenda ...hours) *simulati
 }
 
 func townMixedBy(t testing.TB, seed uint64, roll int, mixing federation.Mixing, referenda ...hours) *simulation.Simulation {
+	if withFullPool(t) {
+		roll += mixing.Floor
+	}
 	spec := federationtest.Spec{
-		Seed: seed, Replicas: 3, Mixing: mixing,
+		Seed: seed, Replicas: 3, Mixing: mixing, Lodging: underLodging(t),
 		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: roll}, {ID: "P"}},
 	}
 	for i, h := range referenda {
 		spec.Referenda = append(spec.Referenda, h.referendum(i))
 	}
-	return newSimulation(t, simulation.Config{Seed: seed, Federation: federationtest.New(spec)})
+	s := newSimulation(t, simulation.Config{Seed: seed, Federation: federationtest.New(spec)})
+	if withFullPool(t) {
+		fillPoolFirst(t, s)
+	}
+	return s
 }
 
 // addHonest sends the next n of the roll to vote, between two times.
@@ -219,6 +226,7 @@ func expectRefusal(t *testing.T, v *simulation.Voter, referendum int, want proto
 
 func expectSeal(t *testing.T, s *simulation.Simulation, referendum, ballots, notServed int) {
 	t.Helper()
+	ballots += len(s.Fillers)
 	if seal := s.Seal(leaf, referendum); seal.Saved() != uint64(ballots) || seal.NotServed != uint64(notServed) || seal.Uncounted != 0 {
 		t.Errorf("the seal has %d ballots and %d voters not served, want %d and %d; %d are uncounted", seal.Saved(), seal.NotServed, ballots, notServed, seal.Uncounted)
 	}
@@ -241,7 +249,7 @@ func timeWaits(s *simulation.Simulation, voters []*simulation.Voter) *[]time.Dur
 	waits := new([]time.Duration)
 	for _, v := range voters {
 		v.Watch = func(v *simulation.Voter, p voter.Progress) {
-			if p.Stage == voter.Receipted {
+			if p.Stage == voter.Receipted || p.Stage == voter.Lodged {
 				*waits = append(*waits, s.Now()-v.Arrives)
 			}
 		}

@@ -41,8 +41,8 @@ type Plan struct {
 	Tires      time.Duration // if set, stops waiting so long after a visit began
 	LeavesHeld bool          // does not stay for the receipt of a ballot that is held
 
-	// Dropout is the chance that the device dies in place of its answer. As in a
-	// rehearsal it has three such chances in its first run, and two in a rerun.
+	// Dropout is the chance that the device dies in place of its answer or its lodgements.
+	// As in a rehearsal it has three such chances in its first run, and two in a rerun.
 	// Crash is the chance of that before any other step.
 	Dropout, Crash float64
 	Silent         bool          // a dead device leaves its connections open
@@ -81,8 +81,29 @@ type visit struct {
 
 // AddVoter adds a voter who arrives as planned.
 func (s *Simulation) AddVoter(plan Plan) *Voter {
-	v := &Voter{Plan: plan, Number: len(s.Voters), Credential: s.Federation.Credentials[plan.Office][plan.Place].Key(), sim: s}
-	s.Voters = append(s.Voters, v)
+	s.Voters = append(s.Voters, s.newVoter(plan, len(s.Voters)))
+	return s.Voters[len(s.Voters)-1]
+}
+
+// FillPool has the last floor of an office's electorate lodge in all its lanes, between two times from now.
+// Voters who come later can then have runs.
+func (s *Simulation) FillPool(office int, from, to time.Duration) {
+	const firstNumber, roundTrip = 1 << 24, 20 * time.Millisecond
+	o, floor, choices := &s.Manifest.Offices[office], s.Manifest.Mixing.Floor, voter.Choices{}
+	for _, referendum := range o.Referenda {
+		choices[referendum] = voter.NoAnswer // which leaves the counts of the options to the others
+	}
+	for i := range floor {
+		plan := Plan{
+			Office: office, Place: int(o.Electorate) - floor + i, Choices: choices, Lodge: true,
+			Arrives: from + (to-from)*time.Duration(i)/time.Duration(floor), RoundTrip: roundTrip,
+		}
+		s.Fillers = append(s.Fillers, s.newVoter(plan, firstNumber+len(s.Fillers)))
+	}
+}
+
+func (s *Simulation) newVoter(plan Plan, number int) *Voter {
+	v := &Voter{Plan: plan, Number: number, Credential: s.Federation.Credentials[plan.Office][plan.Place].Key(), sim: s}
 	s.After(plan.Arrives, v.arrive)
 	return v
 }
@@ -101,7 +122,7 @@ func (v *Voter) arrive() {
 		return
 	}
 	this := &visit{Session: session, links: map[voter.Link]*world.Link{}, stopTimer: func() {}}
-	if s.WrapSession != nil {
+	if s.WrapSession != nil && !slices.Contains(s.Fillers, v) {
 		this.Session = s.WrapSession(v, session)
 	}
 	if v.Offence != 0 {
@@ -190,8 +211,13 @@ func asksAgain(result voter.Result) bool {
 	return refusal.Code == protocol.NotOpen
 }
 
+func sendsBallots(e voter.Effect) bool {
+	kind, _ := protocol.Split(e.Data)
+	return e.Action == voter.Send && (kind == protocol.KindAnswer || kind == protocol.KindLodgements)
+}
+
 func (v *Voter) diesBefore(e voter.Effect) bool {
-	if kind, _ := protocol.Split(e.Data); e.Action == voter.Send && kind == protocol.KindAnswer {
+	if sendsBallots(e) {
 		chances := 2
 		if !v.answered {
 			chances++
@@ -214,6 +240,9 @@ func (v *Voter) do(this *visit, e voter.Effect) {
 		v.dial(this, e)
 	case voter.Send:
 		v.send(this, this.links[e.Link], e.Data)
+		if v.DoubleCast && sendsBallots(e) {
+			v.addTwin()
+		}
 	case voter.Close:
 		this.links[e.Link].Close()
 	case voter.Save:
@@ -248,22 +277,31 @@ func (v *Voter) send(this *visit, l *world.Link, frame []byte) {
 	}
 }
 
+// addTwin has a copy of the wallet ask for other choices.
+func (v *Voter) addTwin() {
+	v.DoubleCast = false
+	twin := v.Plan
+	twin.Arrives, twin.Choices = 0, voter.Choices{}
+	for referendum, choice := range v.Choices {
+		twin.Choices[referendum] = (max(choice, 0) + 1) % len(v.sim.Manifest.Referenda[referendum].Options)
+	}
+	v.sim.AddVoter(twin).Wallet = v.Wallet
+}
+
 func (v *Voter) report(p voter.Progress) {
 	v.last = p
 	v.sim.checkProgress(v, p)
 	if p.Stage == voter.Mixing && v.FairRuns > 0 {
 		v.FairRuns--
 	}
-	if p.Stage == voter.Mixing && v.DoubleCast {
-		v.DoubleCast = false
-		twin := v.Plan
-		twin.Arrives, twin.Choices = 0, voter.Choices{}
-		for referendum, choice := range v.Choices {
-			twin.Choices[referendum] = (max(choice, 0) + 1) % len(v.sim.Manifest.Referenda[referendum].Options)
-		}
-		v.sim.AddVoter(twin).Wallet = v.Wallet
-	}
 	if v.Watch != nil {
 		v.Watch(v, p)
 	}
+}
+
+// HadRun reports whether any voter has answered a run.
+func (s *Simulation) HadRun() bool {
+	return slices.ContainsFunc(s.Voters, func(v *Voter) bool {
+		return slices.ContainsFunc(v.Cast, func(b record.Ballot) bool { return b.Encrypted != "" })
+	})
 }

@@ -1,0 +1,73 @@
+package simulation_test
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation"
+)
+
+// This file plays tests again in votes that have lodging. A test's name, with those of
+// the tests above it, says which kind of vote its fixtures set up.
+
+func underLodging(t testing.TB) bool { return strings.Contains(t.Name(), "UnderLodging") }
+
+// withFullPool reports whether a test's towns get fillPoolFirst.
+func withFullPool(t testing.TB) bool { return strings.Contains(t.Name(), "RunsUnderLodging") }
+
+// fillPoolFirst has a floor of other residents lodge just ahead of a test's own voters. That fills the pool, and
+// shows the leader a crowd, so that it lets those voters wait for a run. The test fails if none of them answers one.
+func fillPoolFirst(t testing.TB, s *simulation.Simulation) {
+	const lead = time.Second
+	s.After(0, func() { // by when the test has added its voters
+		var arrivals []time.Duration
+		for _, v := range s.Voters {
+			arrivals = append(arrivals, v.Arrives)
+		}
+		crowd := firstCrowd(arrivals, s.Manifest.Mixing)
+		s.FillPool(leaf, max(crowd-lead, 0), crowd)
+	})
+	t.Cleanup(func() {
+		if !s.HadRun() {
+			t.Error("no voter has answered a run")
+		}
+	})
+}
+
+// firstCrowd returns the first of some arrivals from which a floor come within their patience.
+func firstCrowd(arrivals []time.Duration, mixing federation.Mixing) time.Duration {
+	slices.Sort(arrivals)
+	for first := 0; first+mixing.Floor <= len(arrivals); first++ {
+		if arrivals[first+mixing.Floor-1]-arrivals[first] < mixing.Patience {
+			return arrivals[first]
+		}
+	}
+	return 0
+}
+
+var lodgingCloseFederation = sync.OnceValue(func() *federationtest.Federation {
+	spec := newSpec(1, 3, 3*federation.MinFloor, []int{3}, 2, hours{0, closesAfter})
+	spec.Lodging = true
+	return federationtest.New(spec)
+})
+
+// newLodgingVote is newVote with a full pool and one run. The voter that it returns lodges at the last moment.
+func newLodgingVote(t *testing.T) (*simulation.Simulation, *simulation.Voter) {
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: lodgingCloseFederation(), Memo: closeMemo})
+	s.FillPool(leaf, 0, time.Second)
+	for range s.Manifest.Mixing.Batch + 2 {
+		arriving(s, time.Second+s.Between(0, time.Second/2), 20*time.Millisecond)
+	}
+	last := arriving(s, closesAfter-lastCall-time.Second/2, 20*time.Millisecond)
+	leaveWithTicket(s, last, closesAfter-100*time.Millisecond)
+	return s, last
+}
+
+func TestLeaderFailsAtEachPointOfTheCloseUnderLodging(t *testing.T) {
+	TestLeaderFailsAtEachPointOfTheClose(t)
+}
