@@ -75,6 +75,8 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [client](client.md) | One client, as a state machine | Current, but what it saves and prepares is superseded by [one-round](one-round.md) |
 | [credentials](credentials.md) | What a code is | Current |
 | [manifest](manifest.md) | A binary manifest, small rolls and relays | Current |
+| [manifest-5](manifest-5.md) | An office's part, the time zone, and rolls judged by their online share | Current |
+| [corrections](corrections.md) | A correction keeps the cancellations of the vote that it replaces | Current |
 | [set-up](set-up.md) | One tree, and rolls that serve one vote | Current |
 | [residents](residents.md) | Reading 22 million rows | Current |
 | [orders](orders.md) | Cancellations and extensions | Current |

@@ -61,9 +61,8 @@ It [cannot close early](bugs/early-close.md), so the vote is still open when off
 The same holds for a majority of disks that are destroyed. If that is the top office, nobody stands above it to record the failure (*restored-top-office*). It could ask its children for their seals again, but not for the declarations that it has lost, so it might sign a second total. A seal that comes after the declaration stays out, since a total never changes. Paper ballots never enter the system, so a seal can only count their voters.
 
 **Every record of a roll is lost.** [Any one of them](bugs/corrections-past-the-record.md) refuses a second manifest. Without them all, the offices have the very bytes of a federation that never froze the first.
-The manifest does not show the parts of a shared box, so a village that moves to another has only the organiser's record (*moved-village-keeps-its-roll*). That one could be mended, by a manifest that lists the parts. No program of 0.7.0 could then read any vote with a shared box, so we did not.
 
-**A correction has none of the first vote's orders** (*correction-forgets-orders*). [Officials' steps](bugs/correction-list-goes-stale.md) keep out the dead and the old paper ballots. A command could check the first of these, and none does yet.
+**An office that cannot answer for a correction.** Only its log has its cancellations, so a [correction](corrections.md) goes ahead without them on the word of both the organiser and the office.
 
 **A false `vouch`** (*false-vouch*), **or a new start after a loss.** With its witnesses gone, a restored office and one that only lost power have the same bytes. `vouch` is the official's word on which it is, and without it the second would stall for good.
 A holder that is vouched for on old disks has forgotten its closings in the same way. An office that is set up anew cannot know who had voted.

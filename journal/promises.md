@@ -88,6 +88,10 @@ A model compared the tests of 0.7.0 and 0.8.0, and ran the old forms on the new 
 
 | Test | Expected | Expects |
 | --- | --- | --- |
+| `TestACorrectionGivesTheDeadNoLetter` | A plain `roll import`, told of no earlier vote, leaves out the dead | On real processes, `freeze` and `init` refuse such a roll, and the documented import gives the dead and paper voters no letter |
+| `TestAVillageThatMovesIsKnownWithoutTheOrganiser` | One of two offices refuses, under manifests that named no village | Each refuses, under manifests that list the village as `freeze` does |
+| `TestASmallFederationNeedsNoTree` | New rolls alone make a correction | It also takes `--replaces` and `--without-orders` |
+| `TestARollMustReachTheFloorAtALowTurnout` | A roll of 150 is safe | The binomial sizes, in `TestARollMustReachTheFloorAtTheExpectedOnlineShare`. Older plans still refuse 149 and take 150 |
 | `TestAListNamesOnlyThoseWhoAreMeant` | "Holm, CY" is taken for Cy | It is refused, since the poll book has no Holm |
 | `TestTheAuditSaysThatAWonVoteMissedItsAreas` | A rejection that three paper ballots could turn | The same with two. A new test has three, and no outcome |
 | `TestItSaysWhetherVotingGoesOnAndWhatToDo`, `TestTheMonitorInABrowser` | No alarm with the top office down, and advice to replace a whole office's replicas | An alarm, and advice to keep the disks |
