@@ -35,7 +35,7 @@ func newRecount(m *federation.Manifest, roll *federation.Roll, seal *record.Seal
 	return &recount{
 		manifest: m, roll: roll, seal: seal, opening: opening,
 		sum: elgamal.EmptySum(record.Choices(m, seal.Referendum)), tokens: record.Tokens{}, opened: lodging.Opened{},
-		tally:      record.NewTally(m, seal.Referendum),
+		tally:      record.StartingTally(m, seal.Office, seal.Referendum),
 		served:     make([]bool, roll.Len()),
 		amendments: record.NewAmendments(m, seal.Office, roll),
 		changes:    Changes{Office: m.Offices[seal.Office].ID, Referendum: m.Referenda[seal.Referendum].ID, Cancelled: map[record.Cause]int{}},
@@ -76,6 +76,9 @@ func (c *recount) finish() error {
 	}
 	if got, want := c.tally.Paper, c.seal.Paper; got != want {
 		return invalid("the seal says that %d vote on paper, but the log holds %d such orders", want, got)
+	}
+	if s := c.seal; c.changes.Withdrawn != "" && s.Tokens+s.NotServed+s.Paper+s.Uncounted != s.Electorate {
+		return invalid("the vote was withdrawn, but the seal does not take all who have not voted as uncounted")
 	}
 	c.tally.Uncounted = c.seal.Uncounted // the office's word, whose arithmetic was checked with the seal
 	if got, want := c.tally, c.seal.Tally; !got.Equal(want) {
