@@ -60,11 +60,11 @@ func (r Reader) Closing(referendum int) (*record.Closing, error) {
 
 // Held returns the closing of another office that this one has recorded as its holder.
 func (r Reader) Held(office, referendum int) (*record.Closing, error) {
-	return r.closing(r.heldName(office, referendum), office, referendum)
+	return r.closing(r.heldName(HeldDir, office, referendum), office, referendum)
 }
 
-func (r Reader) heldName(office, referendum int) string {
-	return HeldDir + r.Manifest.Offices[office].ID + "/" + r.Manifest.Referenda[referendum].ID
+func (r Reader) heldName(dir string, office, referendum int) string {
+	return dir + r.Manifest.Offices[office].ID + "/" + r.Manifest.Referenda[referendum].ID
 }
 
 func (r Reader) closing(name string, office, referendum int) (*record.Closing, error) {

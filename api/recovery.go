@@ -21,6 +21,14 @@ const (
 	MixName = "pool/mix"
 )
 
+// The names under which a holder shows what it has recorded. An office's id and a referendum's follow each.
+const (
+	// HeldPoolDir has the ids of the batches.
+	HeldPoolDir = "held-pools/"
+	// HeldBatchDir has each of those batches, under its id.
+	HeldBatchDir = "held-batches/"
+)
+
 // MaxPoolMessage bounds a batch with its deposits, and its transcript.
 const MaxPoolMessage = 8 << 20
 
@@ -62,14 +70,10 @@ func (r Reader) MixedBatch(lane *lodging.Lane, first int, id sig.Digest) (lodgin
 	})
 }
 
-func (r Reader) heldPoolName(office, referendum int) string {
-	return r.heldName(office, referendum) + "/" + BatchListName
-}
-
 // HeldBatches returns the ids of another office's batches that this one has recorded as its holder.
 // They are only the replica's word.
 func (r Reader) HeldBatches(office, referendum int) ([]sig.Digest, error) {
-	return read(r, r.heldPoolName(office, referendum), r.maxBatchIDs(office), func(body []byte) ([]sig.Digest, error) {
+	return read(r, r.heldName(HeldPoolDir, office, referendum), r.maxBatchIDs(office), func(body []byte) ([]sig.Digest, error) {
 		list := wire.NewReader(body)
 		ids := record.ReadBatchIDs(list, r.Manifest, office)
 		return ids, list.Done()
@@ -78,7 +82,7 @@ func (r Reader) HeldBatches(office, referendum int) ([]sig.Digest, error) {
 
 // HeldBatch returns one of those batches, which its own office has signed.
 func (r Reader) HeldBatch(office, referendum int, id sig.Digest) (*record.Cut, error) {
-	return read(r, r.heldPoolName(office, referendum)+"/"+hex.EncodeToString(id[:]), MaxPoolMessage, func(body []byte) (*record.Cut, error) {
+	return read(r, r.heldName(HeldBatchDir, office, referendum)+"/"+hex.EncodeToString(id[:]), MaxPoolMessage, func(body []byte) (*record.Cut, error) {
 		lane, cut, err := record.OpenShownCut(r.Manifest, body, r.Memo)
 		if err != nil {
 			return nil, err

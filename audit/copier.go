@@ -7,8 +7,10 @@ import (
 	"sync"
 
 	"referendum/api"
+	"referendum/lodging"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // A copier is the visitor of a download. It reads all that an auditor would, and the
@@ -52,23 +54,14 @@ func (c copier) copyLog(ctx context.Context, seal *record.SignedSeal, width int,
 	if err != nil {
 		return err
 	}
-	if _, err := c.readLane(ctx, seal.Seal, opening); err != nil {
+	lane, err := c.readLane(ctx, seal.Seal, opening)
+	if err != nil {
 		return err
 	}
 	c.readHeld(ctx, opening)
-	copyTranscripts := func(s stretch) (stretch, error) {
-		for _, g := range slices.Concat(s.groups, s.mixed) {
-			if _, copied := transcripts.Load(g.batch.Transcript); copied {
-				continue
-			}
-			if _, err := read(ctx, c.walker, seal.Office, func(r api.Reader) ([]byte, error) { return r.Transcript(g.batch) }); err != nil {
-				return s, g.at(0, err)
-			}
-			transcripts.Store(g.batch.Transcript, nil)
-		}
-		return s, nil
-	}
+	copyTranscripts := func(s stretch) (copiedStretch, error) { return c.copyStretch(ctx, seal.Office, lane, s, transcripts) }
 	logged := map[shuffle.RunID]bool{}
+	var cuts []sig.Digest
 	for s, err := range inOrder(width, log, copyTranscripts) {
 		if err != nil {
 			return err
@@ -77,8 +70,37 @@ func (c copier) copyLog(ctx context.Context, seal *record.SignedSeal, width int,
 			logged[g.batch.Run] = true
 			c.count(Batch{Office: seal.Office, Referendum: seal.Referendum, Run: g.batch.Run, Entry: g.entry, Mixed: g.batch.Mixed(), Ballots: g.ballots})
 		}
+		cuts = append(cuts, s.cuts...)
 		c.advance(len(s.tail.entries))
 	}
+	c.readStrayCuts(ctx, seal.Seal, cuts)
 	_ = c.checkSigned(ctx, seal, func(run shuffle.RunID) bool { return logged[run] }) // as for a parent
 	return nil
+}
+
+// A copiedStretch is one whose transcripts have been read.
+type copiedStretch struct {
+	stretch
+	cuts []sig.Digest // the ids of its mixed batches
+}
+
+func (c copier) copyStretch(ctx context.Context, office int, lane *lodging.Lane, s stretch, transcripts *sync.Map) (copiedStretch, error) {
+	copied := copiedStretch{stretch: s}
+	for _, g := range slices.Concat(s.groups, s.mixed) {
+		if _, known := transcripts.Load(g.batch.Transcript); known {
+			continue
+		}
+		encoded, err := read(ctx, c.walker, office, func(r api.Reader) ([]byte, error) { return r.Transcript(g.batch) })
+		if err != nil {
+			return copied, g.at(0, err)
+		}
+		transcripts.Store(g.batch.Transcript, nil)
+		if lane == nil || !g.batch.Mixed() {
+			continue
+		}
+		if t, err := lodging.ParseTranscript(encoded); err == nil { // a false one is for the audit to name
+			copied.cuts = append(copied.cuts, lane.BatchID(t.Batch))
+		}
+	}
+	return copied, nil
 }

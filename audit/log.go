@@ -36,6 +36,7 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 		return err
 	}
 	o.noteBatchList(opening, count.batchIDs)
+	o.checkCuts(ctx, seal.Seal, count.batchIDs)
 	if len(count.changes.Cancelled)+len(count.changes.Extensions) > 0 {
 		o.update(func(r *Report) { r.Changes = append(r.Changes, count.changes) })
 	}

@@ -116,12 +116,16 @@ func (f *poolForgery) notServed(lodgements []lodging.Lodgement) {
 	}
 }
 
+func archiveDir(t *testing.T, name string) string {
+	if *keepArchives != "" {
+		return filepath.Join(*keepArchives, name)
+	}
+	return t.TempDir()
+}
+
 // archive writes an honest archive to the disk, with the forgery over it.
 func (f *poolForgery) archive(t *testing.T, name string, n *publictest.Network, honest files) *audit.Archive {
-	dir, forged := t.TempDir(), maps.Clone(honest)
-	if *keepArchives != "" {
-		dir = filepath.Join(*keepArchives, name)
-	}
+	dir, forged := archiveDir(t, name), maps.Clone(honest)
 	f.publish(n, forged)
 	forged["offices/TOWN/keys"] = recordtest.KeySet(n.Federation, town).Encode()
 	for name, body := range forged {

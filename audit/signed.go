@@ -14,7 +14,7 @@ import (
 
 // checkSigned asks each of an office's replicas for what else a majority has signed. A leader
 // that showed its followers different logs has left a second seal or closing with one of them, or the
-// receipts of a run that the sealed log lacks. Either is proof, so no replica can
+// receipts of ballots that the sealed log lacks. Either is proof, so no replica can
 // accuse falsely, and one that shows nothing changes nothing.
 func (w *walker) checkSigned(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) error {
 	proofIn := func(r api.Reader) (proven, _ error) {
@@ -49,6 +49,9 @@ func (w *walker) contradiction(seal *record.SignedSeal, s federation.Statement, 
 			return "", nil
 		}
 		return record.PurposeReceipt, invalid("gave receipts for run %v, which its sealed log lacks", run)
+	}
+	if promised := record.PromisedBy(s.Body, seal.Referendum); uint64(promised) > seal.Lodgements() {
+		return record.PurposeDocket, invalid("gave receipts for %d lodgements, and its sealed log has %d", promised, seal.Lodgements())
 	}
 	if other, err := record.ParseSeal(w.manifest, s.Body); err == nil && other.Referendum == seal.Referendum {
 		return record.PurposeSeal, invalid("signed two different seals: %x and %x", seal.Hash[:], sha256.Sum256(s.Body))

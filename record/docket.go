@@ -1,7 +1,9 @@
 package record
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"referendum/federation"
 	"referendum/lodging"
@@ -63,34 +65,56 @@ func (s Standing) leaf() merkle.Hash {
 type Docket struct {
 	standings []Standing
 	tree      *merkle.Tree
+	body      []byte
 }
 
 // NewDocket returns the docket of some standings, in any lanes, and keeps the slice.
 func NewDocket(standings []Standing) *Docket {
 	leaves := make([]merkle.Hash, len(standings))
+	promised := map[int]int{}
 	for i, s := range standings {
 		leaves[i] = s.leaf()
+		if !s.Held() {
+			promised[s.Referendum] = max(promised[s.Referendum], s.Position+1)
+		}
 	}
-	return &Docket{standings, merkle.New(leaves)}
+	tree := merkle.New(leaves)
+	root := tree.Root()
+	body := append(wire.AppendU32([]byte{version}, tree.Len()), root[:]...)
+	body = wire.AppendList(body, slices.Sorted(maps.Keys(promised)), func(b []byte, referendum int) []byte {
+		return wire.AppendU32(wire.AppendU32(b, referendum), promised[referendum])
+	})
+	return &Docket{standings, tree, slices.Clip(body)}
 }
 
-// Body returns what the replicas sign.
-func (d *Docket) Body() []byte {
-	root := d.tree.Root()
-	return append(wire.AppendU32([]byte{version}, d.tree.Len()), root[:]...)
-}
+// Body returns what the replicas sign, which the caller must not change.
+func (d *Docket) Body() []byte { return d.body }
 
 // A docketBody is what Body encodes.
 type docketBody struct {
-	size int
-	root merkle.Hash
+	size     int
+	root     merkle.Hash
+	promises []byte // each a referendum, and what [PromisedBy] returns for it
 }
 
 func readDocketBody(r *wire.Reader) (b docketBody) {
 	r.Version(version)
 	b.size = r.U32()
 	r.Fill(b.root[:])
+	b.promises = r.Take(8 * r.Count(federation.MaxLanes))
 	return b
+}
+
+// PromisedBy returns how many lodgements a referendum's pool must have at least, if a docket's
+// body is true. That names no voter, so anyone can be shown it. It is 0 for any other bytes.
+func PromisedBy(body []byte, referendum int) int {
+	b, _ := parse("docket", body, readDocketBody)
+	for r := wire.NewReader(b.promises); r.Len() > 0; {
+		if of, promised := r.U32(), r.U32(); of == referendum {
+			return promised
+		}
+	}
+	return 0
 }
 
 // Receipt returns that of the standing at an index, given the office's signatures of the body.

@@ -15,12 +15,16 @@ import { decode } from "./wire.js";
 /** @typedef {ReturnType<typeof readTranscript>} Transcript */
 
 /** @param {Reader} r */
-export function readTranscript(r) {
-  r.version();
+export function readBatch(r) {
   const start = r.offset;
   const [first, members] = [r.u32(), r.list(() => ({ credential: r.take(32), stub: r.take(64), signature: r.take(64) }))];
-  const batch = r.since(start);
-  return { batch, first, members, deposits: readMix(r), repeats: r.list(() => ({ index: r.u16(), first: r.u32() })), envelopes: readMix(r) };
+  return { batch: r.since(start), first, members };
+}
+
+/** @param {Reader} r */
+export function readTranscript(r) {
+  r.version();
+  return { ...readBatch(r), deposits: readMix(r), repeats: r.list(() => ({ index: r.u16(), first: r.u32() })), envelopes: readMix(r) };
 }
 
 /** One referendum at one office, under one key set. */
@@ -44,6 +48,11 @@ export class Lane {
     this.deposits = new Layer(digest(this.id, "deposits"), held, ballotSize + overhead, stubOf);
   }
 
+  /** @param {Buffer} batch Its encoding. */
+  idOf(batch) {
+    return digest(this.id, "lodging batch", batch);
+  }
+
   /**
    * Checks the members and both mixes, and gives the true ballots.
    * @param {Transcript} transcript
@@ -57,7 +66,7 @@ export class Lane {
       const request = { credential, lanes, rest: digest(this.id, "lodgement", stub), signature };
       must(signedByCredential(m, office, request), `the signature of member ${i} is false`);
     });
-    const id = digest(this.id, "lodging batch", batch);
+    const id = this.idOf(batch);
     about("the holder's mix", () => checkMix(this.deposits, id, members.map(({ credential, stub }) => ({ owner: credential, stub })), deposits));
     about("the office's mix", () => checkMix(this.envelopes, id, fresh.map((stub) => ({ owner: nobody, stub })), envelopes));
     return this.allTrue(envelopes.faces) ? envelopes.faces : envelopes.faces.filter((ballot) => this.allTrue([ballot]));

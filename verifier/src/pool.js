@@ -22,6 +22,8 @@ export class Pool {
   opened = new Map();
   /** @type {{entry: number, runs: string[], due: Set<string>}[]} Of each batch, the true ballots that do not stand under it, and where they may. */
   batches = [];
+  /** @type {Set<string>} Their ids. */
+  ids = new Set();
   /** @type {Lane | undefined} */
   lane;
 
@@ -80,6 +82,7 @@ export class Pool {
     const fresh = [...new Set(stubs)].filter((stub) => !this.opened.has(stub));
     for (const stub of fresh) this.opened.set(stub, transcript.first);
     this.lane ??= this.readLane();
+    this.ids.add(hex(this.lane.idOf(transcript.batch)));
     return this.lane.check(transcript, fresh.map((stub) => Buffer.from(stub, "hex")));
   }
 

@@ -1,4 +1,5 @@
 // Walks the tree of offices: "What is checked" in docs/auditors.md.
+import { strayCut } from "./cuts.js";
 import { decide } from "./decision.js";
 import { about, Fault, holds, Missing, must } from "./fault.js";
 import { distinct } from "./lists.js";
@@ -253,6 +254,7 @@ class Walk {
     const { total, changes, runs } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
     // No entry shows who was uncounted. That number's arithmetic was checked with the seal.
     must(sameTotal({ ...total, uncounted: seal.uncounted }, seal), "the seal's total is not that of the entries");
+    this.checkCuts(part, pool.ids);
     this.checkSigned(part, seal, runs);
     const accounted = seal.tokens + seal.notServed + seal.paper + seal.uncounted;
     must(!changes.withdrawn || accounted === part.office.electorate, "the vote was withdrawn, but not all who have not voted are uncounted");
@@ -277,6 +279,19 @@ class Walk {
       if (holds(read)) read().forEach((statement) => checkSigned(this.m, referendum, seal, statement, runs));
       else this.note(part, "its list of what else it signed is damaged");
     });
+  }
+
+  /**
+   * A batch that overlaps a logged one may have linked its voters. An archive has a holder's list only if that holds a proof.
+   * @param {Part} part
+   * @param {Set<string>} logged The ids of the log's mixed batches.
+   */
+  checkCuts(part, logged) {
+    const { office, referendum } = part;
+    for (const holder of this.m.lodging ? holdersOf(this.m, office) : []) {
+      const strays = holds(() => strayCut(this.m, referendum, office, this.offices.folder(holder.id), logged));
+      this.attempt(part, () => must(!strays, `it signed a batch of lodgements which ${holder.id} has recorded and its sealed log lacks`));
+    }
   }
 
   /**

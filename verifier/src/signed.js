@@ -25,6 +25,15 @@ export function checkSigned(m, referendum, seal, statement, runs) {
     return lanes.includes(lanesOf(m, office).indexOf(referendum)) && !runs.has(run);
   });
   must(!lacked, `${office.id} gave receipts for a run that its sealed log lacks`);
+  const promised = () => decode(signedBody(m, office, "docket", statement), readDocket).get(referendum.index) ?? 0;
+  must(!holds(() => promised() > seal.lodged + seal.spoilt), `${office.id} gave receipts for more lodgements than its sealed log has`);
+}
+
+/** @param {import("./wire.js").Reader} r The body of a docket. It gives the least size of each pool, by referendum. */
+function readDocket(r) {
+  r.version();
+  r.take(4 + 32);
+  return new Map(r.list(() => /** @type {const} */ ([r.u32(), r.u32()])));
 }
 
 /** @param {import("./wire.js").Reader} r The body of a run's receipts. What follows its lanes has no bearing on a seal. */

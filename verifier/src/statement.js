@@ -13,10 +13,13 @@ import { decode, u32 } from "./wire.js";
 export const majority = (office) => (office.replicas.length + 1) / 2;
 
 /** @param {Reader} r */
+export const readSignatures = (r) => times(r.u8(), () => ({ replica: r.u8(), signature: r.take(64) }));
+
+/** @param {Reader} r */
 export function readStatement(r) {
   const [office, body] = [r.u32(), r.bytes()];
   must(body.length <= 32 << 20, "the body is too large");
-  return { office, body, signatures: times(r.u8(), () => ({ replica: r.u8(), signature: r.take(64) })) };
+  return { office, body, signatures: readSignatures(r) };
 }
 
 /** @type {(m: {hash: Buffer}, office: {index: number}, purpose: string, body: Buffer) => Buffer} What is signed in an office's name. */

@@ -15,6 +15,9 @@ const sound = {
   "copied envelopes": / 4 {2}lodgements were spoilt/,
   "shared tokens": / 2 {2}lodgements were spoilt/,
   "a pool below its floor": / 19 {2}asked in time and were not served/,
+  "true words beside the log": / 43 {2}lodged their ballot/,
+  "a cut that one replica signed": / 43 {2}lodged their ballot/,
+  "a docket that one replica signed": / 43 {2}lodged their ballot/,
   "a member left out": / 40 {2}lodged their ballot/,
 };
 
@@ -45,6 +48,8 @@ const forged = {
   "an envelope dropped as a repeat": /entry 21: .*its repeats are not/,
   "a copied envelope opened": /entry 21: .*its repeats are not/,
   "a lodged ballot called joint": /the seal's total is not that of the entries/,
+  "a cut that the log lacks": /signed a batch of lodgements which \w+ has recorded/,
+  "a docket beyond the log": /gave receipts for more lodgements/,
   "a pool mixed below its floor": /entry 0: .*the batch is below the floor/,
 };
 

@@ -26,7 +26,9 @@ const (
 
 // A receipt is signed first by the replica that collects it. The others give their
 // signatures only for that one, so each who helps to make a receipt also holds it.
-func (p *paper) isReceipt() bool { return p.purpose == record.PurposeReceipt }
+func (p *paper) isReceipt() bool {
+	return p.purpose == record.PurposeReceipt || p.purpose == record.PurposeDocket
+}
 
 // release sends this replica's signature to the peers that wait for it, and may have it. One
 // that completes a receipt waits until the receipt is on disk.
@@ -52,7 +54,7 @@ func (c *Collector) release(p *paper) {
 	}
 }
 
-// A Proof is a receipt, closing, seal or checkpoint that this replica has signed with a majority.
+// A Proof is a receipt, docket, closing, seal or checkpoint that this replica has signed with a majority.
 type Proof struct {
 	Purpose   sig.Purpose
 	Statement federation.Statement

@@ -18,18 +18,36 @@ const runsOver = 10 * time.Second
 
 // Signed implements public.Source.
 func (n *Node) Signed(referendum int) (signed []federation.Statement) {
-	var receipts []cosign.Proof
+	var receipts, dockets []cosign.Proof
 	for _, p := range n.cosign.Proofs() {
-		if p.Purpose == record.PurposeReceipt {
+		switch {
+		case p.Purpose == record.PurposeReceipt:
 			receipts = append(receipts, p)
-		} else if record.Ends(n.manifest, p.Purpose, p.Statement.Body, referendum) {
+		case p.Purpose == record.PurposeDocket:
+			dockets = append(dockets, p)
+		case record.Ends(n.manifest, p.Purpose, p.Statement.Body, referendum):
 			signed = append(signed, p.Statement)
 		}
 	}
 	if n.municipal == nil || !n.office().Holds(referendum) {
 		return signed
 	}
-	return append(signed, n.shown(receipts, referendum, signed != nil)...)
+	return slices.Concat(signed, n.furthestDocket(dockets, referendum), n.shown(receipts, referendum, signed != nil))
+}
+
+// furthestDocket returns the docket that promises a pool the most lodgements, if any does and
+// voting is over. A seal that counts fewer is of a log that has lost some.
+func (n *Node) furthestDocket(dockets []cosign.Proof, referendum int) (furthest []federation.Statement) {
+	if n.host.Wall().Before(n.closes(referendum)) {
+		return nil
+	}
+	most := 0
+	for _, p := range dockets {
+		if promised := record.PromisedBy(p.Statement.Body, referendum); promised > most {
+			most, furthest = promised, append(furthest[:0], p.Statement)
+		}
+	}
+	return furthest
 }
 
 // shown returns the receipts that an auditor may need, and none while batches come. They are

@@ -167,8 +167,8 @@ func (h *Handler) route() {
 	get(referendum+api.ChainName, resource{chained: true, answer: serveChain})
 	get(referendum+api.SignedName, resource{bulk: true, answer: h.signed})
 	get(api.HeldDir+"{office}/{question}", resource{answer: h.held})
-	get(api.HeldDir+"{office}/{question}/"+api.BatchListName, resource{bulk: true, answer: h.heldBatches})
-	get(api.HeldDir+"{office}/{question}/"+api.BatchListName+"/{batch}", resource{bulk: true, cache: final, answer: h.heldBatch})
+	get(api.HeldPoolDir+"{office}/{question}", resource{bulk: true, answer: h.heldBatches})
+	get(api.HeldBatchDir+"{office}/{question}/{batch}", resource{bulk: true, cache: final, answer: h.heldBatch})
 	get(api.NoticeDir+"{office}/{question}", resource{contentType: plainText, answer: h.extension})
 	post(api.NoticeDir+"{office}", resource{contentType: jsonText, maxRequest: record.MaxDocumentSize, answer: h.notice})
 	if !h.office.Municipal() {

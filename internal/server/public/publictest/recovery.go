@@ -1,9 +1,6 @@
 package publictest
 
 import (
-	"maps"
-	"slices"
-
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/server/public"
@@ -52,8 +49,15 @@ func (o *Office) RecoverMix(_ int, request []byte) error {
 }
 
 // HeldBatches implements public.Source.
-func (o *Office) HeldBatches(int, int) ([]sig.Digest, error) {
-	return slices.Collect(maps.Keys(o.Pool.ShownCuts)), nil
+func (o *Office) HeldBatches(office, referendum int) (ids []sig.Digest, _ error) {
+	for id, shown := range o.Pool.ShownCuts {
+		r := wire.NewReader(shown)
+		r.Bytes(r.Len()) // the key set
+		if cut := record.ReadCut(r); cut.Office == office && cut.Referendum == referendum {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
 }
 
 // HeldBatch implements public.Source.
