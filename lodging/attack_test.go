@@ -197,3 +197,54 @@ func TestNoByteOfATranscriptCanChange(t *testing.T) {
 		}
 	}
 }
+
+// A mixer that knew the challenges before it chose what to claim could fit a false claim to them.
+func TestTheChallengesCoverAllThatAMixClaims(t *testing.T) {
+	batch, reply := firstMix(0, withCheats())
+	id, inputs, m := lane.BatchID(batch), batch.inputs(), reply.Mix
+	contexts := map[sig.Digest]bool{
+		lane.deposit.context(id, inputs, &m):                                         true,
+		lane.envelope.context(id, inputs, &m):                                        true,
+		lane.deposit.context(seed(), inputs, &m):                                     true,
+		lane.deposit.context(id, inputs[1:], &m):                                     true,
+		lane.deposit.context(id, inputs, &Mix{Faces: m.Faces}):                       true,
+		lane.deposit.context(id, inputs, &Mix{Spoilt: m.Spoilt, Faces: m.Faces[1:]}): true,
+	}
+	if len(contexts) != 6 {
+		t.Fatal("two claims have one context")
+	}
+}
+
+// Whoever could draw the prover's numbers again would read the order off the proof.
+func TestTheProversRandomnessTakesEveryBlinder(t *testing.T) {
+	all := openings(NewBatch(0, honest(0, 3)))
+	for i := range all {
+		other := slices.Clone(all)
+		other[i].blinder = group.Number{}
+		if proversRandom(seed(), all)() == proversRandom(seed(), other)() {
+			t.Errorf("blinder %d is not needed", i)
+		}
+	}
+}
+
+// A cheat commits to a face that is no stub, and tells the holder the blinder.
+func TestAHolderCannotPassOnAFaceOfAnotherSize(t *testing.T) {
+	short := opening{face: []byte("short"), value: lane.deposit.value([]byte("short"))}
+	committed := bulk.CombineSecret(commitment(&short.value, &short.blinder))[0]
+	batch, _ := NewBatch(0, []Lodgement{lane.Sign(keyOf(0), lane.SpoiltDeposit(keyOf(0).Public(), committed))})
+	wantInvalid(t, lane.CheckReply(batch, replyOf(batch, []opening{short})), "wrong size")
+}
+
+func TestNoMixPassesThatOpensAParcelWithAFalseMakersProof(t *testing.T) {
+	stolen := honest(0, 1)[0].Deposit
+	batch, reply := firstMix(0, []Lodgement{lane.Sign(keyOf(1), stolen)})
+	reply.Mix.Spoilt[0].Shared = lane.deposit.disclose(holdersSecret, stolen)
+	wantInvalid(t, lane.CheckReply(batch, reply), "spoilt without proof")
+}
+
+func TestARepeatNamesOneEnvelopeAndAnEarlierBatch(t *testing.T) {
+	batch, reply := firstMix(100, honest(0, 3))
+	for _, repeats := range [][]Repeat{{{0, 100}}, {{3, 0}}, {{1, 0}, {1, 0}}} {
+		wantInvalid(t, lane.CheckMixes(must.Get(lane.MixEnvelopes(officeSecret, batch, reply, repeats))), "a repeat")
+	}
+}

@@ -29,11 +29,14 @@ var (
 
 func seed(names ...any) [32]byte { return sig.Hash([32]byte{}, "test", fmt.Appendln(nil, names...)) }
 
-func laneUnder(keySet sig.Digest) *Lane {
-	scope := elgamal.Scope(fed.Manifest.Hash, 0, 0)
+func ballotKeyOf(m *federation.Manifest) *elgamal.Key {
+	scope := elgamal.Scope(m.Hash, 0, 0)
 	part := func(side elgamal.Side) elgamal.Part { return elgamal.Derive(seed(side), scope, side, choices).Public() }
-	ballots := must.Get(elgamal.NewKey(scope, choices, part(elgamal.Office), part(elgamal.Holders)))
-	return must.Get(NewLane(fed.Manifest, 0, 0, Keys{keySet, ballots, officeSecret.Public(), holdersSecret.Public()}))
+	return must.Get(elgamal.NewKey(scope, choices, part(elgamal.Office), part(elgamal.Holders)))
+}
+
+func laneUnder(keySet sig.Digest) *Lane {
+	return must.Get(NewLane(fed.Manifest, 0, 0, Keys{keySet, ballotKeyOf(fed.Manifest), officeSecret.Public(), holdersSecret.Public()}))
 }
 
 func keyOf(voter int) *sig.PrivateKey { return new(fed.Credentials[0][voter].Key()) }
