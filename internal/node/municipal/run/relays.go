@@ -159,7 +159,7 @@ func (c *relay) isSlow(now time.Duration) bool {
 func (n *Runner) doubt(i int) {
 	c := &n.relays[i]
 	c.key = nil
-	if c.late = slices.ContainsFunc(n.runs, func(r *run) bool { return r.relay == i }); c.late {
+	if c.late = n.hasRun(i); c.late {
 		for other := range n.relays {
 			n.askKey(other)
 		}
@@ -172,12 +172,32 @@ func (n *Runner) Relayed(from federation.ReplicaID, d protocol.Dispatch) {
 	if d.Topic == protocol.TopicKey {
 		n.stock(i, d.Body)
 	} else if r := n.byID[d.Run]; r != nil && r.relay == i && r.sent && !r.busy {
-		if c := &n.relays[i]; d.Topic != protocol.TopicPads { // after which the run is still on the line
-			c.crawls, c.slowSigns = c.slowSigns >= crawlSigns, 0
-			n.fast = !c.crawls && d.Topic != protocol.TopicLost || n.fast && !n.ownLineCrawls()
+		if d.Topic != protocol.TopicPads { // after which the run is still on the line
+			n.judgeLine(&n.relays[i], d.Topic)
 		}
 		r.relayed(d)
 	}
+}
+
+// judgeLine takes what a relay's last reply to a run shows of the office's line.
+func (n *Runner) judgeLine(c *relay, reply protocol.Topic) {
+	c.crawls, c.slowSigns = c.slowSigns >= crawlSigns, 0
+	if c.crawls || reply == protocol.TopicLost {
+		n.fast = n.fast && !n.ownLineCrawls()
+		return
+	}
+	// The line has carried a run quickly. A relay that is in use will soon give its own word again.
+	// One that can be given no run never will, so what it showed earlier must not go on counting.
+	n.fast = true
+	for i := range n.relays {
+		if !n.stocked(i) && !n.hasRun(i) {
+			n.relays[i].crawls, n.relays[i].slowSigns = false, 0
+		}
+	}
+}
+
+func (n *Runner) hasRun(relay int) bool {
+	return slices.ContainsFunc(n.runs, func(r *run) bool { return r.relay == relay })
 }
 
 func (n *Runner) stock(i int, body []byte) {
