@@ -76,7 +76,11 @@ func (l *Line) strike(v *voter, tooSlow bool) {
 		p.exchange = l.thinExchange(v.batch)
 	}
 	if over := p.strikes - freeStrikes; over > 0 {
-		p.notBefore = l.Host.Now() + min(timing.RetryAfter<<min(over-1, 6), timing.LongWait)
+		delay := min(timing.RetryAfter<<min(over-1, 6), timing.LongWait)
+		if ahead := v.lanes &^ l.hours.called; ahead != 0 { // the delay must leave the voter time to be back by last call
+			delay = min(delay, l.firstLastCall(ahead).Sub(l.now())/2)
+		}
+		p.notBefore = l.Host.Now() + delay
 	}
 }
 
