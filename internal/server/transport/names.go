@@ -26,13 +26,16 @@ const (
 // it, and the last answer serves while no new one is to be had. An old address is safe,
 // since whoever answers there must prove the manifest's key.
 type directory struct {
-	ask func(ctx context.Context, host string, skip int) ([]netip.Addr, error)
+	ask askFunc
 
 	mu      sync.Mutex
 	last    map[string][]netip.Addr
 	pending map[string]*lookUp
 	reached map[string]netip.Addr // by the last dial that had a choice, and got through
 }
+
+// An askFunc makes one of a look-up's tries, which share a list of the name servers.
+type askFunc func(ctx context.Context, host string, try int, servers *serverList) ([]netip.Addr, error)
 
 type lookUp struct {
 	done  chan struct{}
@@ -42,7 +45,7 @@ type lookUp struct {
 
 var names = newDirectory(askNameServer)
 
-func newDirectory(ask func(ctx context.Context, host string, skip int) ([]netip.Addr, error)) *directory {
+func newDirectory(ask askFunc) *directory {
 	return &directory{ask: ask, last: map[string][]netip.Addr{}, pending: map[string]*lookUp{}, reached: map[string]netip.Addr{}}
 }
 
@@ -81,13 +84,14 @@ func (d *directory) begin(host string) (_ *lookUp, last []netip.Addr) {
 }
 
 // finish takes the first addresses that any name server gives. Only the machine's own
-// resolver, which skips none, can say that there are none.
+// resolver, which has the first try, can say that there are none.
 func (d *directory) finish(host string, l *lookUp) {
 	defer close(l.done)
 	ctx, cancel := context.WithTimeout(context.Background(), lookUpLimit)
 	defer cancel()
-	ask := func(ctx context.Context, skip int) ([]netip.Addr, error) { return d.ask(ctx, host, skip) }
-	for a := range fan.InTurn(ctx, nameServers, nextTry, ask, nil) {
+	servers := new(serverList)
+	ask := func(ctx context.Context, try int) ([]netip.Addr, error) { return d.ask(ctx, host, try, servers) }
+	for a := range fan.InTurn(ctx, 1+nameServers, nextTry, ask, nil) {
 		if l.found, l.err = a.Value, a.Err; a.Err == nil || a.From == 0 {
 			break
 		}
@@ -99,14 +103,15 @@ func (d *directory) finish(host string, l *lookUp) {
 	}
 }
 
-var errSkipped = errors.New("this name server is being asked already")
+var errSkipped = errors.New("this name server is asked by another try")
 
-// askNameServer passes over the machine's first name servers. A resolver would
-// wait 5 s for each that is silent, which is longer than anything here waits.
-func askNameServer(ctx context.Context, host string, skip int) ([]netip.Addr, error) {
+// askNameServer asks the machine's own resolver first. That waits 5 s for each name server that is silent, which
+// is longer than anything here waits, so every later try asks one server alone. They go from the second in the
+// list round to the first: the resolver has probably asked that one, but with "options rotate" it may not have.
+func askNameServer(ctx context.Context, host string, try int, servers *serverList) ([]netip.Addr, error) {
 	resolver := net.DefaultResolver
-	if skip > 0 {
-		resolver = &net.Resolver{PreferGo: true, Dial: skipping(skip, new(net.Dialer).DialContext)}
+	if try > 0 {
+		resolver = &net.Resolver{PreferGo: true, Dial: servers.only(try, new(net.Dialer).DialContext)}
 	}
 	found, err := resolver.LookupNetIP(ctx, "ip", host)
 	for i := range found {
@@ -115,18 +120,25 @@ func askNameServer(ctx context.Context, host string, skip int) ([]netip.Addr, er
 	return found, err
 }
 
-// skipping refuses the first n addresses that it is given, whenever it is given them.
-func skipping(n int, dial DialFunc) DialFunc {
-	var mu sync.Mutex
-	var skipped []string
+// A serverList has the machine's name servers, in the order in which resolvers have first turned to them.
+type serverList struct {
+	mu        sync.Mutex
+	addresses []string
+}
+
+func (l *serverList) place(address string) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.Contains(l.addresses, address) {
+		l.addresses = append(l.addresses, address)
+	}
+	return slices.Index(l.addresses, address)
+}
+
+// only refuses every name server but that of one try.
+func (l *serverList) only(try int, dial DialFunc) DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		mu.Lock()
-		if len(skipped) < n && !slices.Contains(skipped, address) {
-			skipped = append(skipped, address)
-		}
-		skip := slices.Contains(skipped, address)
-		mu.Unlock()
-		if skip {
+		if l.place(address) != try%nameServers {
 			return nil, errSkipped
 		}
 		return dial(ctx, network, address)

@@ -30,8 +30,8 @@ func findWithin(d *directory, limit time.Duration) ([]netip.Addr, error) {
 func TestSilentNameServersArePassedOver(t *testing.T) {
 	for dead := range nameServers {
 		synctest.Test(t, func(t *testing.T) {
-			d := newDirectory(func(ctx context.Context, _ string, skip int) ([]netip.Addr, error) {
-				if skip < dead {
+			d := newDirectory(func(ctx context.Context, _ string, try int, _ *serverList) ([]netip.Addr, error) {
+				if try < dead {
 					return silent(ctx)
 				}
 				return twoAddresses, nil
@@ -46,8 +46,8 @@ func TestSilentNameServersArePassedOver(t *testing.T) {
 func TestALookUpOutlivesItsDialAndServesWhileNoOtherDoes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		d := newDirectory(func(ctx context.Context, _ string, skip int) ([]netip.Addr, error) {
-			if skip > 0 || time.Since(began) > 0 {
+		d := newDirectory(func(ctx context.Context, _ string, try int, _ *serverList) ([]netip.Addr, error) {
+			if try > 0 || time.Since(began) > 0 {
 				return silent(ctx)
 			}
 			time.Sleep(timing.LinkDialLimit + time.Second)
@@ -65,18 +65,42 @@ func TestALookUpOutlivesItsDialAndServesWhileNoOtherDoes(t *testing.T) {
 	})
 }
 
-func TestSkippingRefusesTheFirstNameServerEveryTime(t *testing.T) {
-	dial := skipping(1, func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })
-	for _, server := range []string{"first", "first", "second", "first", "second"} {
-		if _, err := dial(t.Context(), "udp", server); errors.Is(err, errSkipped) != (server == "first") {
-			t.Errorf("%s: %v", server, err)
+// With "options rotate", each query of a resolver begins at another name server.
+func TestOneSoundNameServerIsFoundWhereverEachTryBegins(t *testing.T) {
+	all := []string{"sound", "silent", "silent too"}
+	for _, n := range []int{2, 3} {
+		for pattern := range n * n * n {
+			synctest.Test(t, func(t *testing.T) {
+				begins := []int{1: pattern % n, 2: pattern / n % n, 3: pattern / n / n}
+				d := newDirectory(func(ctx context.Context, _ string, try int, servers *serverList) ([]netip.Addr, error) {
+					if try == 0 {
+						return silent(ctx)
+					}
+					dial := servers.only(try, func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })
+					for i := range 2 * n {
+						server := all[(begins[try]+i)%n]
+						if _, err := dial(ctx, "udp", server); errors.Is(err, errSkipped) {
+							continue
+						}
+						if server == "sound" {
+							return twoAddresses, nil
+						}
+						return silent(ctx)
+					}
+					return nil, errSkipped
+				})
+				if found, err := findWithin(d, time.Second); !slices.Equal(found, twoAddresses) {
+					t.Errorf("with %d name servers, and tries that begin at %v: %v, %v", n, begins[1:], found, err)
+				}
+				time.Sleep(lookUpLimit)
+			})
 		}
 	}
 }
 
 func TestADialGetsPastASilentAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := newDirectory(func(context.Context, string, int) ([]netip.Addr, error) { return twoAddresses, nil })
+		d := newDirectory(func(context.Context, string, int, *serverList) ([]netip.Addr, error) { return twoAddresses, nil })
 		late, lateEnd := net.Pipe()
 		want, _ := net.Pipe()
 		dial := d.dialer(func(_ context.Context, _, address string) (net.Conn, error) {
@@ -101,7 +125,7 @@ func TestAFailedDialIsJudgedByTheAddressThatWorkedOrElseByIPv4(t *testing.T) {
 		for _, found := range [][]netip.Addr{{four, six}, {six, four}} {
 			for _, errs := range [][2]error{{syscall.ECONNREFUSED, syscall.ENETUNREACH}, {syscall.ENETUNREACH, syscall.ECONNREFUSED}} {
 				synctest.Test(t, func(t *testing.T) {
-					d := newDirectory(func(context.Context, string, int) ([]netip.Addr, error) { return found, nil })
+					d := newDirectory(func(context.Context, string, int, *serverList) ([]netip.Addr, error) { return found, nil })
 					dialWith := func(answer func(netip.Addr) error) error {
 						_, err := d.dialer(func(_ context.Context, _, address string) (net.Conn, error) {
 							conn, _ := net.Pipe()
