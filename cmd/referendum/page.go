@@ -2,12 +2,13 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 
 	"referendum/internal/officials/setup"
+	"referendum/internal/server/certificate"
 	"referendum/internal/web"
 	"referendum/internal/web/page"
 )
@@ -22,7 +23,7 @@ type pageCmd struct {
 }
 
 func (*pageCmd) Help() string {
-	return `Browsers talk to the replicas directly, so each replica needs a certificate that they trust (see serve --cert).
+	return `Browsers talk to the replicas directly, so each replica needs a certificate that they trust (see serve --cert). SIGHUP, or a change to its files, reloads the page's own.
 
 Do not run this at a municipal office: an office that supplies its own voters' program could read their choices.`
 }
@@ -47,14 +48,15 @@ func (c *pageCmd) Run(ctx context.Context) error {
 	if c.Cert == "" {
 		return servePages(ctx, c.Listen, handler)
 	}
-	certificate, err := tls.LoadX509KeyPair(c.Cert, c.Key)
+	renewable, err := certificate.Open(c.Cert, c.Key)
 	if err != nil {
 		return err
 	}
+	go renewable.Follow(ctx, outliveTerminal(), slog.Default())
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Serving at https://%s/\n", listener.Addr())
-	return web.ServeTLS(ctx, listener, handler, certificate)
+	return web.ServeTLS(ctx, listener, handler, renewable.Current)
 }

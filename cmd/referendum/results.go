@@ -151,6 +151,7 @@ func findReferendum(m *federation.Manifest, id string) (int, error) {
 }
 
 func servePages(ctx context.Context, address string, pages http.Handler) error {
+	outliveTerminal()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err

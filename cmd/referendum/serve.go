@@ -29,10 +29,7 @@ func (c *serveCmd) Help() string {
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
-	// A replica outlives its terminal, and whatever reads its log.
-	signal.Ignore(syscall.SIGPIPE)
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
+	hangups := outliveTerminal()
 	// Lines are logged in turns, which must never wait.
 	direct := slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	log := spool.New(os.Stderr, func(dropped int64) {
@@ -44,4 +41,12 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		Connections: c.Connections, CPUProfile: c.CPUProfile,
 		Log: slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: c.LogLevel})),
 	})
+}
+
+// outliveTerminal keeps a server running once its terminal, or whatever reads its log, has gone. It returns the SIGHUPs.
+func outliveTerminal() <-chan os.Signal {
+	signal.Ignore(syscall.SIGPIPE)
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	return hangups
 }

@@ -1,14 +1,12 @@
 package server
 
 import (
-	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -53,17 +51,4 @@ func TestASignalRenewsTheCertificateAndABrokenOneChangesNothing(t *testing.T) {
 	}
 	_ = voter.Send([]byte("still served"))
 	r.expect("frame still served")
-}
-
-func TestAChangedCertificateIsFoundWithoutASignal(t *testing.T) {
-	file, ticks := filepath.Join(t.TempDir(), "browsers.pem"), make(chan time.Time, 1)
-	c := &certificate{certFile: file, keyFile: file}
-	writeCertificate(file, "old.example")
-	must.Get(c.load())
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	go c.follow(ctx, ticks, nil, slog.New(slog.DiscardHandler))
-	writeCertificate(file, "new.example")
-	ticks <- time.Now()
-	eventually(t, "the new one is loaded", func() bool { return c.current.Load().Leaf.DNSNames[0] == "new.example" })
 }

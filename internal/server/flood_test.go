@@ -28,7 +28,7 @@ func BenchmarkFlood(b *testing.B) {
 	for b.Loop() {
 		c, id := newCluster(b), federation.ReplicaID{}
 		server := c.spawn(id, orders{Parrot: true, Connections: connections, CPUProfile: *serverProfile})
-		limit, size := must.Get(newLimits(connections, 1, openFileLimit(), true)).voters.limit, maxFrame(&c.Manifest.Offices[0])
+		limit, size := must.Get(newLimits(connections, 1, transport.OpenFileLimit(), true)).voters.limit, maxFrame(&c.Manifest.Offices[0])
 		ctx, leave := context.WithCancel(b.Context())
 		var mu sync.Mutex
 		var refusals []time.Duration

@@ -3,11 +3,9 @@ package server
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"runtime"
 	"runtime/pprof"
-	"syscall"
 	"time"
 
 	"referendum/internal/base/self"
@@ -56,15 +54,6 @@ func (p *processors) fit(now time.Duration) {
 		p.taken = min(needed, p.most)
 		runtime.GOMAXPROCS(p.taken)
 	}
-}
-
-// openFileLimit returns the most files that this process may open.
-func openFileLimit() int {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return math.MaxInt32
-	}
-	return int(min(limit.Cur, math.MaxInt32))
 }
 
 func startProfile(path string) (stop func() error, err error) {

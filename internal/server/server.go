@@ -20,6 +20,7 @@ import (
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/internal/officials/setup"
+	"referendum/internal/server/certificate"
 	"referendum/internal/server/gate"
 	"referendum/internal/server/public"
 	"referendum/internal/server/transport"
@@ -57,7 +58,7 @@ type Options struct {
 
 type server struct {
 	identity     *transport.Identity
-	certificate  *certificate // for browsers, or nil
+	certificate  *certificate.Files // for browsers, or nil
 	turns        *turns
 	limits       *limits
 	gate         *gate.Gate                     // nil if the port is not the kernel's own
@@ -139,16 +140,15 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 	var browsers func() *tls.Certificate
 	if options.CertFile != "" || options.KeyFile != "" {
 		host, _, _ := net.SplitHostPort(dir.Manifest.Replica(dir.ID).Address) // the manifest has checked it
-		s.certificate = &certificate{certFile: options.CertFile, keyFile: options.KeyFile, host: host}
-		if _, err := s.certificate.load(); err != nil {
+		if s.certificate, err = certificate.Open(options.CertFile, options.KeyFile, host); err != nil {
 			return nil, err
 		}
-		browsers = s.certificate.current.Load
+		browsers = s.certificate.Current
 	}
 	if s.identity, err = transport.NewIdentity(dir.Manifest, dir.ID, dir.Secrets.Key, browsers); err != nil {
 		return nil, err
 	}
-	if s.limits, err = newLimits(options.Connections, cores, openFileLimit()-linkFiles(dir.Manifest, office), office.Municipal()); err != nil {
+	if s.limits, err = newLimits(options.Connections, cores, transport.OpenFileLimit()-linkFiles(dir.Manifest, office), office.Municipal()); err != nil {
 		return nil, err
 	}
 	refusal := protocol.Refusal{Code: protocol.Overloaded, RetryAfter: transport.RetryAfter}
@@ -217,7 +217,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	})
 	loops.Go(func() { fail(web.Serve(greeters)) })
 	if s.certificate != nil {
-		loops.Go(func() { s.certificate.follow(failed, time.Tick(certificatePoll), options.Reload, t.log) })
+		loops.Go(func() { s.certificate.Follow(failed, options.Reload, t.log) })
 	}
 	if s.moves != nil {
 		loops.Go(func() { s.followName(failed, time.Tick(namePoll)) })

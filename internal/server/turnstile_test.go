@@ -64,7 +64,7 @@ func TestReadersOnKeptConnectionsWaitWhileTheProcessorsAreBehindAndOfficialsDoNo
 }
 
 func TestThoseWhoWaitForAParentsSealDoNotFillItsWindow(t *testing.T) {
-	l := must.Get(newLimits(fewConnections, 1, openFileLimit(), false))
+	l := must.Get(newLimits(fewConnections, 1, transport.OpenFileLimit(), false))
 	if l.requests.open.Add(l.requests.limit); l.load() != 0 {
 		t.Errorf("they count as %d voters", l.load())
 	}

@@ -17,12 +17,11 @@ import (
 	"regexp"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"referendum/internal/server/transport"
 )
 
 // The limits of Serve.
 const (
-	maxConnections = 4096
 	maxHeaderBytes = 16 << 10
 	readTimeout    = 10 * time.Second
 	writeTimeout   = 90 * time.Second
@@ -31,14 +30,17 @@ const (
 
 // Serve answers plain HTTP requests until ctx ends, and then returns nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	return serve(ctx, netutil.LimitListener(listener, maxConnections), handler)
+	return serve(ctx, listener, handler, nil, connectionLimit())
 }
 
 // ServeTLS is Serve for HTTPS. It offers HTTP/2, over which a page's files all come in one round trip.
-func ServeTLS(ctx context.Context, listener net.Listener, handler http.Handler, certificate tls.Certificate) error {
-	config := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
-	// The server speaks HTTP/2 only on a connection that it can see to be TLS, so the limit goes inside.
-	return serve(ctx, tls.NewListener(netutil.LimitListener(listener, maxConnections), config), handler)
+// It asks for the certificate at each handshake, so that one can be renewed.
+func ServeTLS(ctx context.Context, listener net.Listener, handler http.Handler, certificate func() *tls.Certificate) error {
+	config := &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate(), nil },
+		NextProtos:     []string{"h2", "http/1.1"},
+	}
+	return serve(ctx, listener, handler, config, connectionLimit())
 }
 
 // withoutAddresses keeps clients out of net/http's log. A line that names one tells of that
@@ -62,8 +64,18 @@ func newServer(handler http.Handler, errorLog io.Writer) *http.Server {
 	}
 }
 
-func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+// serve holds up to so many connections. They are plain if config is nil.
+func serve(ctx context.Context, listener net.Listener, handler http.Handler, config *tls.Config, connections int) error {
+	if socket, ok := listener.(*net.TCPListener); ok {
+		transport.LimitSegments(socket)
+	}
+	port := newPort(listener, connections)
 	server := newServer(handler, os.Stderr)
+	server.ConnState = port.noteState
+	listener = port
+	if config != nil { // the server speaks HTTP/2 only on a connection that it can see to be TLS, so that goes outside
+		listener = tls.NewListener(port, config)
+	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

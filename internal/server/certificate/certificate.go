@@ -1,4 +1,5 @@
-package server
+// Package certificate keeps the certificate that a server shows to browsers, and takes each sound renewal of it.
+package certificate
 
 import (
 	"bytes"
@@ -8,25 +9,45 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"referendum/internal/server/transport"
 )
 
-// certificatePoll is how often the certificate's files are read again.
-const certificatePoll = 10 * time.Second
+// poll is how often the files are read again.
+const poll = 10 * time.Second
 
-// A certificate is the one that browsers trust. It follows its files, so that
-// renewing it needs no restart.
-type certificate struct {
+// Files is a certificate that follows its files, so that renewing it needs no restart.
+type Files struct {
 	certFile, keyFile string
-	host              string // the replica's, in the manifest
+	hosts             []string // a renewal must be for one of them
 	current           atomic.Pointer[tls.Certificate]
 }
 
+// Open reads a certificate and its key, both in PEM. A server that does not know the
+// host by which browsers call it gives none, and the certificate's own names stand in.
+func Open(certFile, keyFile string, hosts ...string) (*Files, error) {
+	c := &Files{certFile: certFile, keyFile: keyFile, hosts: hosts}
+	if _, err := c.load(); err != nil {
+		return nil, err
+	}
+	if len(hosts) == 0 {
+		leaf := c.Current().Leaf
+		c.hosts = slices.Clone(leaf.DNSNames)
+		for _, address := range leaf.IPAddresses {
+			c.hosts = append(c.hosts, address.String())
+		}
+	}
+	return c, nil
+}
+
+// Current returns the certificate to show. Any goroutine may call it.
+func (c *Files) Current() *tls.Certificate { return c.current.Load() }
+
 // load reads the files. After an error the certificate stays as it was.
-func (c *certificate) load() (changed bool, err error) {
+func (c *Files) load() (changed bool, err error) {
 	loaded, err := tls.LoadX509KeyPair(c.certFile, c.keyFile)
 	if err != nil {
 		return false, fmt.Errorf("loading the certificate for browsers: %w", err)
@@ -34,7 +55,7 @@ func (c *certificate) load() (changed bool, err error) {
 	before := c.current.Load()
 	for _, flaw := range c.flaws(&loaded) {
 		if before != nil && !slices.Contains(c.flaws(before), flaw) {
-			return false, fmt.Errorf("the new certificate for browsers %s; to use it all the same, restart the replica", flaw)
+			return false, fmt.Errorf("the new certificate for browsers %s; to use it all the same, restart the server", flaw)
 		}
 	}
 	c.current.Store(&loaded)
@@ -42,13 +63,13 @@ func (c *certificate) load() (changed bool, err error) {
 }
 
 // flaws lists what would make a browser refuse a certificate. A renewal must not bring a new one.
-func (c *certificate) flaws(cert *tls.Certificate) (flaws []string) {
+func (c *Files) flaws(cert *tls.Certificate) (flaws []string) {
 	leaf, now := cert.Leaf, time.Now()
 	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
 		flaws = append(flaws, "is not valid at this time")
 	}
-	if leaf.VerifyHostname(c.host) != nil {
-		flaws = append(flaws, "is not for "+c.host)
+	if !slices.ContainsFunc(c.hosts, func(host string) bool { return leaf.VerifyHostname(host) == nil }) {
+		flaws = append(flaws, "is not for "+strings.Join(c.hosts, " or "))
 	}
 	if !transport.BrowsersTake(leaf.PublicKey) {
 		flaws = append(flaws, "has a kind of key that browsers refuse")
@@ -59,8 +80,9 @@ func (c *certificate) flaws(cert *tls.Certificate) (flaws []string) {
 	return flaws
 }
 
-// follow loads the files again at each tick and each signal, until ctx ends.
-func (c *certificate) follow(ctx context.Context, ticks <-chan time.Time, signals <-chan os.Signal, log *slog.Logger) {
+// Follow loads the files again from time to time and at each signal, until ctx ends.
+func (c *Files) Follow(ctx context.Context, signals <-chan os.Signal, log *slog.Logger) {
+	ticks := time.Tick(poll)
 	for failing := false; ; {
 		asked := false
 		select {

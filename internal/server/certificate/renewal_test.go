@@ -1,4 +1,4 @@
-package server
+package certificate
 
 import (
 	"crypto"
@@ -9,9 +9,11 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"referendum/internal/base/must"
@@ -38,11 +40,8 @@ func (r renewal) write(file string) {
 
 func TestARenewalThatBrowsersWouldRefuseLeavesTheOldCertificate(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "browsers.pem")
-	c := &certificate{certFile: file, keyFile: file, host: "north.example"}
-	sound := renewal{
-		leaf: x509.Certificate{DNSNames: []string{c.host}, NotAfter: time.Now().Add(time.Hour)},
-		key:  must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
-	}
+	c := &Files{certFile: file, keyFile: file, hosts: []string{"north.example"}}
+	sound := soundRenewal(c.hosts...)
 	for name, spoil := range map[string]func(*renewal){
 		"expired":          func(r *renewal) { r.leaf.NotAfter = time.Now().Add(-time.Hour) },
 		"not valid yet":    func(r *renewal) { r.leaf.NotBefore = time.Now().Add(time.Minute) },
@@ -61,4 +60,28 @@ func TestARenewalThatBrowsersWouldRefuseLeavesTheOldCertificate(t *testing.T) {
 			t.Errorf("one that is %s has replaced the good one", name)
 		}
 	}
+}
+
+func soundRenewal(names ...string) renewal {
+	return renewal{
+		leaf: x509.Certificate{DNSNames: names, NotAfter: time.Now().Add(time.Hour)},
+		key:  must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
+	}
+}
+
+func TestAChangedCertificateIsFoundWithoutASignal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := filepath.Join(t.TempDir(), "browsers.pem")
+		soundRenewal("old.example", "*.vote.example").write(file)
+		c := must.Get(Open(file, file))
+		go c.Follow(t.Context(), nil, slog.New(slog.DiscardHandler))
+		// The second shares no name with the first, so it is another server's.
+		for _, names := range [][]string{{"new.example", "*.vote.example"}, {"mail.example"}} {
+			soundRenewal(names...).write(file)
+			time.Sleep(poll + time.Second)
+			if shown := c.Current().Leaf.DNSNames[0]; shown != "new.example" {
+				t.Errorf("with one for %v in the file, browsers are shown %s", names, shown)
+			}
+		}
+	})
 }

@@ -2,6 +2,7 @@ package page
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -20,7 +21,7 @@ func TestServedOverHTTP2AndCompressed(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	served := make(chan error)
 	go func() {
-		served <- web.ServeTLS(ctx, listener, must.Get(New(Config{Manifest: manifest})), lender.TLS.Certificates[0])
+		served <- web.ServeTLS(ctx, listener, must.Get(New(Config{Manifest: manifest})), func() *tls.Certificate { return &lender.TLS.Certificates[0] })
 	}()
 	response, err := lender.Client().Get("https://" + listener.Addr().String() + "/settings.js")
 	must.Do(err)

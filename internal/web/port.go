@@ -1,0 +1,107 @@
+package web
+
+import (
+	"container/list"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+
+	"referendum/internal/server/transport"
+)
+
+const connectionsPerCore = 4096
+
+// connectionLimit leaves a quarter of the process's files for its own calls to the offices.
+func connectionLimit() int {
+	return min(connectionsPerCore*runtime.GOMAXPROCS(0), transport.OpenFileLimit()/4*3)
+}
+
+// A port is a listener that bounds its open connections. Browsers keep theirs long after
+// the last request, so when there are too many, the one that has been idle longest is closed.
+//
+// A connection counts as idle in its handshake too. While under an eighth of the places are idle or free,
+// newcomers wait in the kernel, or each would push out the one before it and none would be served.
+type port struct {
+	net.Listener
+	limit int
+
+	mu     sync.Mutex
+	eased  sync.Cond                  // a request has ended, or the port is closed
+	open   map[net.Conn]*list.Element // its place in idle, or nil during a request
+	idle   list.List                  // of net.Conn, the longest idle first
+	closed bool
+}
+
+func newPort(listener net.Listener, limit int) *port {
+	p := &port{Listener: listener, limit: limit, open: map[net.Conn]*list.Element{}}
+	p.eased.L = &p.mu
+	return p
+}
+
+// Accept counts the next connection as idle, and makes room for it.
+func (p *port) Accept() (net.Conn, error) {
+	conn, err := p.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if oldest := p.admit(conn); oldest != nil {
+		_ = oldest.Close() // its goroutine gives up
+	}
+	return conn, nil
+}
+
+// admit waits until there can be room for a connection, and returns the one that must go for it, if any.
+func (p *port) admit(conn net.Conn) (oldest net.Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.isBusy() {
+		if p.closed {
+			return conn
+		}
+		p.eased.Wait()
+	}
+	if len(p.open) >= p.limit {
+		oldest = p.idle.Remove(p.idle.Front()).(net.Conn)
+		delete(p.open, oldest)
+	}
+	p.open[conn] = p.idle.PushBack(conn)
+	return oldest
+}
+
+func (p *port) isBusy() bool { return len(p.open)-p.idle.Len() >= p.limit-p.limit/8 }
+
+// noteState is the server's ConnState.
+func (p *port) noteState(conn net.Conn, state http.ConnState) {
+	if encrypted, ok := conn.(*tls.Conn); ok {
+		conn = encrypted.NetConn()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	place, open := p.open[conn]
+	if !open { // it was closed to make room
+		return
+	}
+	if place != nil {
+		p.idle.Remove(place)
+	}
+	switch state {
+	case http.StateNew, http.StateIdle:
+		p.open[conn] = p.idle.PushBack(conn)
+	case http.StateActive:
+		p.open[conn] = nil
+	case http.StateClosed, http.StateHijacked:
+		delete(p.open, conn)
+	}
+	p.eased.Signal()
+}
+
+// Close also ends the wait of an Accept.
+func (p *port) Close() error {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.eased.Signal()
+	return p.Listener.Close()
+}
