@@ -46,6 +46,8 @@ const (
 	CampaignRetry = 20 * time.Millisecond
 	// VoteWait is the least time that a vote has, in which it is synced twice.
 	VoteWait = 250 * time.Millisecond
+	// StillSyncing is how long a replica is taken to be syncing its vote. It says so at every DiskLook.
+	StillSyncing = 3 * DiskLook
 	// HeadStart is how long each replica of a starting office lets the one before it campaign.
 	HeadStart = 500 * time.Millisecond
 )

@@ -28,7 +28,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A leader that is cut off holds a slow voter until the final batch has gone](cut-off-leader-holds-a-slow-voter.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [`verify` skipped a receipt whose first line was damaged](damaged-receipt-is-skipped.md)
+- [Relays that turned slow and then died held a town to one run at a time](dead-relays-throttle-the-town.md)
 - [A dead replica made a slow voter miss the final batch](dead-replica-before-the-final-batch.md)
+- [A dropout's delay outlasted last call](delay-outlasts-last-call.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
 - [One leader could close a vote at any time](early-close.md)
@@ -43,6 +45,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A failover forgot voters who had left the line](failover-forgets-leavers.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
+- [A fast time source closed the vote while the witnesses were silent](fast-clock-without-witnesses.md)
 - [A leader whose time source ran fast closed the vote while a follower was down](fast-time-source.md)
 - [Receipts and proofs were replaced unseen](files-replaced-unseen.md)
 - [A final run was given up with too little overtime left](final-run-staked-on-short-overtime.md)
@@ -53,6 +56,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
 - [A correction that was given up moved the deadline for the next](given-up-correction.md)
+- [Restarted replicas gave a head start to one that was away](head-start-after-a-failure.md)
 - [A restarted replica gave a head start to a peer that could not win](head-start-for-a-loser.md)
 - [A hidden tab dialled once a minute, and missed the close](hidden-tab-misses-the-close.md)
 - [A holder that was not ready hid its record](holder-hides-its-record.md)
@@ -83,6 +87,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Lists of results still disagreed with an office's own](lists-disagree-with-own-results.md)
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [Long keys outlast a slow voter's dial](long-briefing-outlasts-the-dial.md)
+- [An office that was upgraded first called the others silent, and pointed to `vouch`](mixed-releases.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
 - [A neighbour behind the same line ended a silence](neighbour-ends-the-silence.md)
@@ -104,6 +109,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The floor of `overload-32` was lowered, and the office wasted its time](overload-floor.md)
 - [Without CAP_NET_ADMIN, an overloaded office served little](overload-without-the-capability.md)
 - [The page said what it did not know, and kept a choice on the screen](page-said-what-it-did-not-know.md)
+- [The page's server filled up with idle connections, and kept its old certificate](page-server-lacks-the-ports-care.md)
 - [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
 - [An order for paper slipped in behind an extension](paper-behind-an-extension.md)
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
@@ -133,6 +139,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [On a slow line, `results` said that a sound office could not take votes](results-call-a-sound-office-stopped.md)
 - [A witness office that came back is not counted](returned-witness-office.md)
 - [A witness that came back was not counted](returned-witness.md)
+- [With `options rotate`, a silent name server made sound offices look down](rotated-name-servers.md)
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
@@ -141,6 +148,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With a short last call, the close came before a cut uplink was noticed](short-last-call.md)
 - [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
+- [An office with a slow disk never elected a leader](slow-disks-elect-no-leader.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
 - [On a slow line, `declare-failed` recorded an open town as failed](slow-official-fails-an-open-town.md)
@@ -165,6 +173,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A sound address of two lines was refused as stray quotation marks](two-line-address-refused.md)
 - [An office had one state in a list, and another on its own page](two-states-of-one-office.md)
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
+- [A unanimous election passed a fence, and the office hung while it said that it was ready](unanimous-election-passes-a-fence.md)
 - [The second verifier could not hold a large roll](verifier-and-large-rolls.md)
 - [`verify` believed one cut-off replica of the parent](verify-believes-cut-off-parent.md)
 - [`verify` passed half a file, missed a failure, and gave up on a narrow line](verify-gave-up-or-passed.md)

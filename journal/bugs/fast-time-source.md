@@ -14,7 +14,7 @@ The latest agreed time is no longer kept. It was there for late messages, which 
 **Cost.** None while all replicas are heard, and no more messages. With a replica down and a slow clock among the rest, a witness's late answer sets the time back by its delay, until a prompt one comes.
 If every witness office has a dead replica and a slow clock too, it stays back by that much. That was [mended later](late-witnesses-set-the-time-back.md).
 
-**What remains.** The witnesses' readings are carried along between two heartbeats, so the time can be up to about 2 s ahead. While no witness office answers, two clocks that drift apart do not say which is right: *fast-clock-without-witnesses*. To go by the slower would let that one keep a vote open.
+**What remains.** The witnesses' readings are carried along between two heartbeats, so the time can be up to about 2 s ahead. The case in which no witness office answers was [mended later](fast-clock-without-witnesses.md).
 Just after a leap, a leader was also seen to sign a few false refusals of *closed*. Each of those voters asked another door and was served. That was not followed up.
 
 **Tests.** `replica.TestFastTimeSourceDoesNotCarryTheClockAlong`, `replica.TestSlowWitnessesDoNotHoldTheClockBack` and `TestAFastTimeSourceCostsNoVoteWhileAReplicaIsDown`.

@@ -8,6 +8,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
 	"referendum/protocol"
 )
 
@@ -79,6 +80,27 @@ func TestAFastTimeSourceCostsNoVoteWhileAReplicaIsDown(t *testing.T) {
 	voters := addHonest(s, 60, 35*time.Second, 40*time.Second)
 	s.Run(closes + time.Minute)
 	expectSaved(t, s, voters)
+}
+
+// The same, while the witnesses are silent. They are back before the voters come, or after.
+func TestAFastTimeSourceCostsNoVoteWhileTheWitnessesAreSilent(t *testing.T) {
+	t.Parallel()
+	const closes = 70 * time.Second
+	for fast := range 2 {
+		for _, back := range []time.Duration{33 * time.Second, 50 * time.Second} {
+			s := newTown(t, 1, 600, closes)
+			s.After(2*time.Second, s.Offices[leaf][2].Kill)
+			s.Drop = func(e world.Event) bool {
+				return e.Message == host.KindWitness && s.Now() > 4*time.Second && s.Now() < back
+			}
+			for step := range 45 {
+				s.After(5*time.Second+time.Duration(step)*time.Second/2, func() { s.Offices[leaf][fast].Leap(time.Second) })
+			}
+			voters := addHonest(s, 60, 35*time.Second, 40*time.Second)
+			s.Run(closes + time.Minute)
+			expectSaved(t, s, voters)
+		}
+	}
 }
 
 func TestALeaderWhoseClocksHaveJustLeaptSaysNothingIsClosed(t *testing.T) {

@@ -23,6 +23,12 @@ type reading struct {
 	timed  bool // whether that is known
 	// echoed is the latest time of this host's steady clock that the peer has shown it knows of.
 	echoed time.Duration
+
+	latest time.Time // the origin, had the last message taken all of a round trip
+	began  time.Time // the peer's time of day when its own steady clock read 0, which moves only if that time is set
+	// behind is how far the peer's clock was behind the office's time when that was last borne out,
+	// and by how much it has been set back since.
+	behind time.Duration
 }
 
 // A gap on the steady clock is a pause, or a leap of the machine's time source, and nothing here tells which.
@@ -59,6 +65,11 @@ func (c *reading) take(s stamps) {
 	if s.own.After(c.origin) || c.origin.After(s.latest) {
 		c.origin = s.own
 	}
+	began := s.own.Add(-s.steady)
+	if c.timed {
+		c.behind += c.began.Sub(began)
+	}
+	c.began, c.latest = began, later(s.latest, c.origin)
 	c.steady, c.timed, c.echoed = s.steady, true, max(c.echoed, s.echo)
 }
 
@@ -69,10 +80,8 @@ func (r *Replica) Clock() (time.Time, bool) {
 	now := r.steadyNow()
 	own := r.host.Wall().Round(0).Add(-now)
 	origins := []time.Time{own}
-	for _, p := range r.heardLately() {
-		if r.isCurrent(p.clock) {
-			origins = append(origins, p.clock.origin)
-		}
+	for c := range r.currentClocks {
+		origins = append(origins, c.origin)
 	}
 	if len(origins) < r.majority() {
 		return time.Time{}, false
@@ -89,22 +98,81 @@ func (r *Replica) Clock() (time.Time, bool) {
 		}
 		r.agree(earliest)
 	}
-	origin := slices.MaxFunc([]time.Time{r.origin, earliest}, time.Time.Compare)
+	origin := later(r.origin, earliest)
 	if origin.Before(latest) {
-		origin = slices.MaxFunc([]time.Time{origin, r.witnessedOrigins().reached}, time.Time.Compare)
+		origin = later(origin, r.witnessedOrigins().reached)
 	}
 	if !r.believes(latest, own) {
 		origin = r.origin
 	} else if origin.After(latest) {
 		origin = latest
 	}
-	if origin.Sub(earliest) > clockSlip {
-		if limit := r.witnessedOrigins().limit; !limit.IsZero() && origin.Sub(limit) > clockSlip {
-			origin = slices.MaxFunc([]time.Time{earliest, limit}, time.Time.Compare)
+	r.agree(r.restrain(origin, earliest))
+	return r.origin.Add(now), true
+}
+
+// currentClocks yields the clocks of the peers that were heard lately, and since the last gap.
+func (r *Replica) currentClocks(yield func(*reading) bool) {
+	for i := range r.peers {
+		if c := &r.peers[i].clock; !r.isMissing(i) && r.isCurrent(*c) && !yield(c) {
+			return
 		}
 	}
-	r.agree(origin)
-	return origin.Add(now), true
+}
+
+// restrain keeps this host's steady clock from carrying an origin ahead by itself. It
+// sets the origin no further back than the one that a majority's clocks have reached.
+func (r *Replica) restrain(origin, reached time.Time) time.Time {
+	if origin.Sub(reached) <= clockSlip {
+		r.bearOut(origin)
+		return origin
+	}
+	within := func(limit time.Time) time.Time {
+		switch {
+		case origin.Sub(limit) <= clockSlip:
+			return origin
+		case limit.Sub(reached) <= clockSlip:
+			return reached
+		}
+		return limit
+	}
+	if limit := r.witnessedOrigins().limit; !limit.IsZero() {
+		if r.panel.freshClock { // older readings have been carried along by this steady clock too
+			r.bearOut(within(limit))
+		}
+		return within(limit)
+	}
+	if r.host.Now()-r.followedAt <= lately { // in an election, until the witnesses have answered
+		return origin
+	}
+	return within(r.carriedByMajority(origin))
+}
+
+// bearOut notes how the peers' clocks stand to an origin that more than this host's steady clock speaks for.
+func (r *Replica) bearOut(origin time.Time) {
+	r.panel.freshClock = false
+	for c := range r.currentClocks {
+		c.behind = origin.Sub(c.origin)
+	}
+}
+
+// carriedByMajority returns the origin to which a majority's time sources have carried the time since it was last
+// borne out. Of two that drift apart that is the slower. If it is the wrong one, no late ballot is saved
+// for it: nothing counts before the witnesses answer, and their answers put the time right.
+func (r *Replica) carriedByMajority(own time.Time) time.Time {
+	origins := []time.Time{own}
+	for c := range r.currentClocks {
+		origins = append(origins, c.latest.Add(c.behind))
+	}
+	slices.SortFunc(origins, time.Time.Compare)
+	return origins[max(0, len(origins)-r.majority())]
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 // witnessed is what the witnesses' offices say of the time. An office has reached a time if a majority
@@ -155,6 +223,8 @@ func (r *Replica) agree(origin time.Time) { r.origin, r.gap.open = origin, false
 func (r *Replica) followLeader(c reading, agreed time.Time) {
 	if !agreed.IsZero() && r.isCurrent(c) && (r.gap.open || r.believes(agreed, r.host.Wall().Round(0).Add(-r.host.Now()))) {
 		r.agree(agreed)
+		r.bearOut(agreed)
+		r.followedAt = r.host.Now()
 	}
 }
 
@@ -198,7 +268,7 @@ func (r *Replica) appendStamps(b []byte, to reading) []byte {
 
 func (r *Replica) readStamps(in *wire.Reader) stamps {
 	now := r.steadyNow()
-	s := stamps{own: r.readClock(in), agreed: r.readClock(in), steady: time.Duration(in.U64()) - now}
+	s := stamps{own: readClock(in, now), agreed: readClock(in, now), steady: time.Duration(in.U64()) - now}
 	if echo := time.Duration(in.U64()); echo != 0 {
 		s.latest, s.echo = s.own.Add(now-echo+time.Microsecond), min(echo, now)
 	}
@@ -206,10 +276,10 @@ func (r *Replica) readStamps(in *wire.Reader) stamps {
 }
 
 // readClock returns the origin of a time in a message, or the zero time for 0.
-func (r *Replica) readClock(in *wire.Reader) time.Time {
+func readClock(in *wire.Reader, now time.Duration) time.Time {
 	micros := int64(in.U64())
 	if micros == 0 {
 		return time.Time{}
 	}
-	return time.UnixMicro(micros).Add(-r.host.Now())
+	return time.UnixMicro(micros).Add(-now)
 }

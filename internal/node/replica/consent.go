@@ -105,15 +105,18 @@ func (r *Replica) settleTally() {
 // settleVotes claims the term only with a majority, or two candidates could split
 // the witnesses so that neither leads.
 func (r *Replica) settleVotes() {
-	t := &r.consent
-	votes := slices.DeleteFunc(slices.Clone(t.votes), func(m *pb.Message) bool { return m == nil })
-	if len(votes) < r.majority() || t.votes[r.id.Replica] == nil || r.lacksWitnessed() {
+	if !r.hasMajority() {
 		return
 	}
+	t := &r.consent
+	votes := t.granted()
 	if r.panel.told.term != t.term {
+		unanimous := len(votes) == len(r.peers)
 		// A fence that cannot be finished would keep out every later candidate too.
+		canFence := r.canRead(r.panel.depthFor(unanimous)) || len(r.log.lists) == 0
 		t.plain = t.sure.len() >= r.majority()
-		if t.fence = !t.plain && (r.canRead(r.panel.depthFor(len(votes) == len(r.peers))) || len(r.log.lists) == 0); !t.plain && !t.fence && len(votes) < len(r.peers) {
+		t.fence = !t.plain && canFence
+		if !t.plain && !t.fence && !unanimous {
 			return
 		}
 		t.claimedAt = r.host.Now()
@@ -130,18 +133,45 @@ func (r *Replica) holdsClaim(s panelist) bool { return s.holds.term == r.consent
 
 // isElected reports whether a majority's votes count.
 func (r *Replica) isElected() bool {
-	t, p, end := &r.consent, &r.panel, r.log.history.last()
+	t, p := &r.consent, &r.panel
 	unanimous := !slices.Contains(t.votes, nil)
 	d, roster := p.depthFor(unanimous), r.log.lists.roster()
 	switch {
 	case !r.written(r.holdsClaim, d):
 		return unanimous && r.excused()
-	case unanimous && t.sure != 0, t.plain && p.fence <= end.term:
+	case p.read(r.holdsClaim, roster, d):
+		// These witnesses know of every entry that has counted, and none has named one that this log lacks.
 		return true
-	case unanimous && (r.vouchedFor() || p.wide(r.holdsClaim, roster.both.offices)):
+	case unanimous && r.vouchedFor():
+		// An official has ruled out the restore that a reading would show.
 		return true
+	case r.isBehindFence():
+		// The votes, even all of them, may be from processes whose disks were put back. Their successors
+		// may have saved entries beyond the fence, which only a reading is certain to show.
+		return false
+	case unanimous:
+		// A sure voter holds all that has counted. If there is none, the claim must reach those whom a start after an orderly stop asks.
+		return t.sure != 0 || p.wide(r.holdsClaim, roster.both.offices)
 	}
-	return p.read(r.holdsClaim, roster, d)
+	// A majority of sure voters shares a replica with each majority that has synced an entry.
+	return t.plain
+}
+
+// isBehindFence reports whether this log ends before the last term whose claim was a fence.
+func (r *Replica) isBehindFence() bool { return r.panel.fence > r.log.history.last().term }
+
+// hasMajority reports whether this replica stands, a majority with itself has voted for it, and no witness knows of a longer log.
+func (r *Replica) hasMajority() bool {
+	t, now := &r.consent, r.role()
+	if now.state != raft.StateCandidate || t.term != now.term {
+		return false
+	}
+	return len(t.granted()) >= r.majority() && t.votes[r.id.Replica] != nil && !r.lacksWitnessed()
+}
+
+// granted returns the votes that have come.
+func (t *consent) granted() []*pb.Message {
+	return slices.DeleteFunc(slices.Clone(t.votes), func(m *pb.Message) bool { return m == nil })
 }
 
 // isClaiming reports whether this replica has a majority's votes, and waits only for witnesses.
@@ -180,15 +210,20 @@ func (r *Replica) lacksWitnessed() bool { return r.log.history.last().compare(r.
 
 func (r *Replica) settleEntries() {
 	t := &r.consent
-	if !r.noteCanWait() {
+	// Most turns are a voter's, and find that every entry has its note, and that every note has counted.
+	if r.panel.told.position != r.log.history.last() && !r.noteCanWait() {
 		r.noteMajority(r.inTerm(t.synced[r.id.Replica]))
 	}
-	if all := slices.Min(t.synced); r.excused() {
+	all := slices.Min(t.synced)
+	if r.excused() {
 		t.firm = max(t.firm, all)
-	} else if all > t.firm {
-		t.firm = max(t.firm, min(all, r.held(shallow)))
 	}
-	t.firm = max(t.firm, r.held(r.panel.depthFor(false)))
+	if r.panel.told.index > t.firm {
+		if all > t.firm {
+			t.firm = max(t.firm, min(all, r.held(shallow)))
+		}
+		t.firm = max(t.firm, r.held(r.panel.depthFor(false)))
+	}
 	for from, index := range t.synced {
 		if index = min(index, t.firm); index > t.shown[from] {
 			must(r.acknowledge(from, index))

@@ -23,6 +23,7 @@ type election struct {
 	tries     int           // campaigns since there was a leader
 	refused   bool          // one of them has lost a vote
 	stoodAt   time.Duration // in the last
+	waitEnds  time.Duration // for the votes of this term
 	headStart bool          // it has just started, and lets lower numbers campaign first
 	canvass   *pb.Message   // the last request for a pre-vote that came while there was a leader
 	beatEarly bool          // the leader has sent an extra heartbeat since its last
@@ -39,10 +40,15 @@ func (r *Replica) role() role {
 	return role{state: s.RaftState, leader: replicaOf(s.Lead), term: s.GetTerm()}
 }
 
-// awaitFirstLeader gives replica 0 a head start, since voters try it first.
+// awaitFirstLeader gives replica 0 a head start, since voters try it first. But a recovery that
+// missed a peer has deposed any leader, and an office that has begun its work then needs the quickest successor.
 func (r *Replica) awaitFirstLeader() {
 	r.election.role, r.election.headStart = r.role(), true
-	r.setAlarm(time.Duration(r.id.Replica)*timing.HeadStart, r.wake)
+	gap := timing.HeadStart
+	if r.sureFrom > 0 && r.log.history.last().index > 0 {
+		gap = timing.CampaignGap
+	}
+	r.setAlarm(time.Duration(r.id.Replica)*gap, r.wake)
 }
 
 // noteRole sets the alarm that suits a new role.
@@ -62,22 +68,14 @@ func (r *Replica) noteRole() {
 		}
 	case now.state == raft.StateCandidate: // it must show its voters that it waits, before they give up
 		e.stoodAt = r.host.Now()
-		r.setAlarm(timing.VoteWait, r.awaitVotes)
+		r.beginVoteWait()
 	case now.term != was.term || was.state == raft.StateLeader:
-		r.setAlarm(r.jitter(timing.VoteWait+backOff(2*timing.CampaignRetry, e.tries, 5)), r.wake)
+		r.beginVoteWait()
 	case was.state == raft.StateCandidate && now.state == raft.StateFollower && !e.refused && r.host.Now()-e.stoodAt < timing.VoteWait/2:
 		// A majority has promptly said no, so the campaigns that nobody heard are no reason to wait long.
 		// Over slow links, or more than once, that would unseat winners who are waiting for far witnesses.
 		e.tries, e.refused = 0, true
 		r.setAlarm(r.jitter(timing.VoteWait), r.wake)
-	}
-}
-
-func (r *Replica) awaitVotes() {
-	if r.isClaiming() {
-		r.wake()
-	} else {
-		r.setAlarm(r.jitter(timing.VoteWait+backOff(2*timing.CampaignRetry, r.election.tries, 5))-timing.VoteWait, r.wake)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"referendum/api"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
@@ -319,7 +318,6 @@ func TestFastTimeSourceDoesNotCarryTheClockAlong(t *testing.T) {
 }
 
 func TestFastTimeSourceDoesNotCarryTheClockAlongWithoutWitnesses(t *testing.T) {
-	known.Bug(t, "fast-clock-without-witnesses", "ahead")
 	g := newGroup(t, 1, 3)
 	g.settle()
 	fast := g.awaitLeader()
@@ -330,7 +328,7 @@ func TestFastTimeSourceDoesNotCarryTheClockAlongWithoutWitnesses(t *testing.T) {
 	for range 450 {
 		g.machines[fast].Leap(100 * time.Millisecond)
 		g.Run(50 * time.Millisecond)
-		if now, ok := g.node(fast).Clock(); ok && now.Sub(g.Wall()) > 30*time.Second {
+		if now, ok := g.node(fast).Clock(); ok && now.Sub(g.Wall()) > api.MaxSkew {
 			t.Fatalf("the leader is %v ahead", now.Sub(g.Wall()))
 		}
 	}

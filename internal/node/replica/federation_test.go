@@ -36,16 +36,7 @@ func stormInEveryOffice(t *testing.T, seed uint64) {
 	if *trace {
 		w.Trace(t.Output())
 	}
-	var groups []*group
-	var offices [][]*world.Machine
-	for office, o := range f.Manifest.Offices {
-		g := &group{World: w, t: t, office: office, leaders: map[uint64]int{}, proposed: map[string]uint64{}}
-		for i := range o.Replicas {
-			g.machines = append(g.machines, g.add(f, federation.ReplicaID{Office: office, Replica: i}))
-		}
-		groups, offices = append(groups, g), append(offices, g.machines)
-	}
-	start(slices.Concat(offices...)...)
+	groups, offices := startEveryOffice(t, w, f)
 	w.Run(w.Between(0, 200*time.Millisecond))
 	gap := world.Pick(w, []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond})
 	storm := w.NewStorm(offices, gap*time.Duration(1+w.Rand.IntN(4)), statusOf)
@@ -78,4 +69,16 @@ func (g *group) says(reason string) bool {
 	return slices.ContainsFunc(g.machines, func(m *world.Machine) bool {
 		return m.Program() != nil && strings.Contains(statusOf(m.Program()).Waiting, reason)
 	})
+}
+
+func startEveryOffice(t *testing.T, w *world.World, f *federationtest.Federation) (groups []*group, offices [][]*world.Machine) {
+	for office, o := range f.Manifest.Offices {
+		g := &group{World: w, t: t, office: office, leaders: map[uint64]int{}, proposed: map[string]uint64{}}
+		for i := range o.Replicas {
+			g.machines = append(g.machines, g.add(f, federation.ReplicaID{Office: office, Replica: i}))
+		}
+		groups, offices = append(groups, g), append(offices, g.machines)
+	}
+	start(slices.Concat(offices...)...)
+	return groups, offices
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"referendum/internal/timing"
 )
 
@@ -16,7 +18,6 @@ const (
 	// twinAlarm is how long a replica reports that a peer had two processes.
 	twinAlarm = time.Hour
 
-	seeVouch = ". If they are gone for good and no disk was restored, see \"referendum vouch\""
 	oldDisks = "These disks are old, as after a restore from a backup. "
 )
 
@@ -50,10 +51,14 @@ func (r *Replica) waitsFor() string {
 		return r.describeLoss(r.log.history.last())
 	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):
 	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, shallow):
-		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + seeVouch
+		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + r.vouchAdvice()
 	case r.lacksWitnesses() && r.heldUp(), r.role().leader == NoLeader && r.needsReading() && !r.canRead(r.depthNow()):
 		return "stalled: a replica is missing, and " + r.describeWitnesses() +
 			". Bring back either; the replica may start on an empty data folder"
+	case r.describeAwaitedDisk() != "":
+		return r.describeAwaitedDisk()
+	case r.hasNotBegunTerm():
+		return "stalled: this replica was elected, and its first entry has not counted. Look at the other replicas' disks and logs"
 	case r.status.Ready && r.status.Leader != NoLeader && !r.status.Leading && r.applied < r.chase.index && r.host.Now()-r.chase.since > farBehind:
 		return fmt.Sprintf("catching up with its leader: at entry %d of %d", r.applied, r.peers[r.status.Leader].applied)
 	case r.status.Ready && !r.status.Retired:
@@ -63,6 +68,12 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.readyGoal.index))
 	}
 	return ""
+}
+
+// hasNotBegunTerm reports whether this replica was elected long ago, and still cannot lead.
+func (r *Replica) hasNotBegunTerm() bool {
+	now := r.role()
+	return now.state == raft.StateLeader && r.appliedTerm < now.term && r.host.Now()-r.pace.proposedAt > farBehind
 }
 
 // mayHaveGoneOn reports whether some replica, for all that this one knows, has the entries that the witnesses know of.
@@ -131,8 +142,8 @@ func (r *Replica) alarmText() string {
 	}
 	waitsToLead := r.status.Ready && r.isBeingSetUp() && r.isClaiming() && now-r.consent.claimedAt >= overdue
 	if (r.status.Leading || waitsToLead) && r.lacksWitnesses() && !r.isFinished() {
-		return r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +
-			"Until then this office can save nothing, unless an official has vouched for it"
+		return r.withOtherReleases(r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +
+			"Until then this office can save nothing, unless an official has vouched for it")
 	}
 	if r.proofs.damaged {
 		return "the file data/" + ProofFile + " is damaged, so this replica may lack a proof against a leader that lies. " +
@@ -193,5 +204,5 @@ func (r *Replica) recoveryWaitsFor() string {
 	case len(missing) > 0:
 		return fmt.Sprintf("waiting for an answer from replicas %v, or from more witnesses: %s", missing, r.describeWitnesses())
 	}
-	return "waiting to hear that its disk is not old: " + r.describeWitnesses() + seeVouch
+	return "waiting to hear that its disk is not old: " + r.describeWitnesses() + r.vouchAdvice()
 }

@@ -28,6 +28,9 @@ func (s set) with(i int, in bool) set {
 	return s &^ (1 << i)
 }
 
+// maxWitnessOffices is how many a list has bits for.
+const maxWitnessOffices = 8
+
 // An absence says who is left out, by their places in the panel.
 type absence struct{ offices, witnesses set }
 
@@ -93,6 +96,9 @@ func (r *Replica) settleLists() {
 	if t := &r.consent; r.appliedTerm != t.term || t.firm < last.index {
 		return
 	}
+	if r.needsNoList() {
+		return
+	}
 	next := last.absence
 	if next == before.absence && len(r.log.lists) != 1 {
 		next.offices = r.absentOffices(last.offices)
@@ -113,6 +119,14 @@ func (r *Replica) settleLists() {
 		r.handleReady()
 		r.writeLog()
 	}
+}
+
+// needsNoList is a quick test for the usual state: the first list is written, nobody is left out, and no witness is late.
+func (r *Replica) needsNoList() bool {
+	if len(r.log.lists) < 2 || r.log.lists.roster().either != (absence{}) {
+		return false
+	}
+	return r.panel.count(r.answersWithin(min(timing.LeaveOutWitness, timing.LeaveOutOffice))) == len(r.panel.panelists)
 }
 
 func (r *Replica) isBack(s panelist) bool { return !s.owes && s.holds.term == r.consent.term }

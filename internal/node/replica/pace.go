@@ -20,17 +20,21 @@ type pace struct {
 	noteBy    time.Duration // when the witnesses are to hear of them
 }
 
+// putOffNote notes an unhurried proposal.
 func (r *Replica) putOffNote() {
-	if r.pace.unhurried++; r.pace.unhurried == 1 {
+	if r.pace.unhurried == 0 {
 		r.pace.noteBy = r.host.Now() + timing.Unwitnessed
 	}
+	r.pace.unhurried++
 }
 
 // noteCanWait reports whether every entry beyond the last note is unhurried, and none is overdue.
 func (r *Replica) noteCanWait() bool {
-	p, told := &r.pace, r.panel.told
-	return p.unhurried > 0 && told.term == r.consent.term && told.index+p.unhurried == r.log.history.last().index &&
-		r.host.Now() < p.noteBy && !r.missesPeer()
+	p, told := &r.pace, r.panel.told.position
+	if p.unhurried == 0 || r.host.Now() >= p.noteBy || r.missesPeer() {
+		return false
+	}
+	return told.term == r.consent.term && told.index+p.unhurried == r.log.history.last().index
 }
 
 func (r *Replica) startPace() {

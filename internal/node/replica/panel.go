@@ -19,7 +19,8 @@ type panel struct {
 	floor     position // the furthest that a log is known to have come
 	fence     uint64   // the last term whose claim is known to be one
 
-	restored string // says what this log was found to lack; the replica has then stopped for good
+	freshClock bool   // a witness has answered since the office's time was last borne out
+	restored   string // says what this log was found to lack; the replica has then stopped for good
 }
 
 // A panelist is one witness.
@@ -160,7 +161,7 @@ func (p *panel) learn(n note) {
 }
 
 func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire.Reader) error {
-	p, m, origin, echo := &r.panel, readMemory(in), r.readClock(in), time.Duration(in.U64())
+	p, m, origin, echo := &r.panel, readMemory(in), readClock(in, r.host.Now()), time.Duration(in.U64())
 	s := p.panelist(from)
 	if s == nil {
 		return errors.New("it is no witness of this office")
@@ -182,7 +183,7 @@ func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire
 	}
 	p.fence = max(p.fence, min(m.fence, p.term))
 	s.heardAt, s.origin, s.owes, s.broken = r.host.Now(), origin, false, false
-	s.latest = origin.Add(max(s.heardAt-echo, 0))
+	s.latest, p.freshClock = origin.Add(max(s.heardAt-echo, 0)), true
 	if !s.answered {
 		s.answered, s.counted = true, position{term: m.reached.term, index: m.reached.counted}
 		if r.node != nil && !r.noticeRestore() && p.told.term > 0 {

@@ -31,6 +31,7 @@ const (
 	kindHandover = 10
 	kindPoll     = 11 // has the last fetch been answered?
 	kindPolled   = 12 // it has, or it never came
+	kindSyncing  = 13 // only a header: the sender has no leader, and its vote may be waiting for its disk
 )
 
 // lately is how long a peer's last message counts as a sign of life, and as a
@@ -59,13 +60,14 @@ type peer struct {
 
 	twinUntil time.Duration // two machines were found to run as this peer; the end of the alarm
 
-	heard     bool
-	heardAt   time.Duration
-	clock     reading
-	condition      // by the message heard then
-	hears     set  // the replicas that it had heard lately
-	claims    bool // that message was a waiting candidate's sign of life
-	betterFor int  // heartbeats in a row at which it has reached what this replica lacks
+	heard      bool
+	heardAt    time.Duration
+	clock      reading
+	condition                // by the message heard then
+	hears      set           // the replicas that it had heard lately
+	claims     bool          // that message was a waiting candidate's sign of life
+	syncsUntil time.Duration // it has said that it is syncing, which holds until then
+	betterFor  int           // heartbeats in a row at which it has reached what this replica lacks
 }
 
 // A condition is what each message says of its sender.
@@ -132,6 +134,7 @@ func (r *Replica) Peer(from int, body []byte) {
 		return
 	}
 	r.guard(func() {
+		r.noteFormat(federation.ReplicaID{Office: r.id.Office, Replica: from}, body, messageVersion)
 		if err := r.receive(from, wire.NewReader(body)); err != nil {
 			r.host.Log().Warn("dropped a peer's message", "replica", from, "error", err)
 		}
@@ -195,6 +198,9 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		return r.receiveInRaft(from, in.Rest())
 	case kindTicket:
 		return in.Done()
+	case kindSyncing:
+		p.syncsUntil = r.host.Now() + timing.StillSyncing
+		return in.Done()
 	case kindBeat:
 		r.receiveBeat(from)
 		return in.Done()
@@ -232,8 +238,12 @@ func (r *Replica) Superseded() bool { return r.superseded }
 // MaySend reports whether the rest of the process may send a kind of message. One that is superseded
 // would take the other machine's links. One that has gone on from old disks must not speak for its office.
 func (r *Replica) MaySend(kind host.Kind) bool {
-	speaks := kind == host.KindCosign || kind == host.KindToParent || kind == host.KindToChild || kind == host.KindToHolder || kind == host.KindFromHolder
-	return !r.superseded && (r.panel.restored == "" || !speaks)
+	switch kind {
+	case host.KindCosign, host.KindToParent, host.KindToChild, host.KindToHolder, host.KindFromHolder, host.KindExtension:
+		return !r.superseded && r.panel.restored == ""
+	default:
+		return !r.superseded
+	}
 }
 
 // Silenced returns a host that sends only what is allowed.
@@ -251,24 +261,21 @@ func (s silenced) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
 }
 
 // isMissing reports whether a peer's link is broken, or it has been silent for long.
-func (r *Replica) isMissing(peer int) bool {
+func (r *Replica) isMissing(peer int) bool { return !r.heardWithin(peer, lately) }
+
+func (r *Replica) heardWithin(peer int, d time.Duration) bool {
 	p := &r.peers[peer]
-	return !p.heard || r.host.Now()-p.heardAt > lately
+	return p.heard && r.host.Now()-p.heardAt <= d
 }
 
 // missesPeer reports whether a leader's follower is missing, or may soon be.
 func (r *Replica) missesPeer() bool {
-	for i, p := range r.peers {
-		if r.isPeer(i) && (!p.heard || r.host.Now()-p.heardAt > timing.PeerDoubt) {
+	for i := range r.peers {
+		if r.isPeer(i) && !r.heardWithin(i, timing.PeerDoubt) {
 			return true
 		}
 	}
 	return false
-}
-
-func (r *Replica) heardLately() []peer {
-	now := r.host.Now()
-	return slices.DeleteFunc(slices.Clone(r.peers), func(p peer) bool { return !p.heard || now-p.heardAt > lately })
 }
 
 func (r *Replica) random() uint64 {

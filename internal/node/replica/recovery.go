@@ -117,6 +117,7 @@ func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
 	if err := in.Done(); err != nil {
 		return err
 	}
+	r.pace.noteBy = 0 // the peer is ready only once all that this answer names has counted
 	a := r.ownAnswer()
 	a.vouched = a.vouched && (r.recovery != nil || r.peers[from].consulted)
 	b := a.append(wire.AppendU64(r.header(from, kindAnswer), round))

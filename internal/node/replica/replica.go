@@ -139,6 +139,8 @@ type Replica struct {
 	doubted  time.Duration // since when the clocks have been far behind it, or 0
 	gap      gap
 
+	followedAt time.Duration // when a leader last gave this replica the time
+
 	recovery   *recovery     // nil once the log is known to be current
 	node       *raft.RawNode // nil until the saved effects are replayed
 	election   election
@@ -154,6 +156,8 @@ type Replica struct {
 	witness    *witness
 	proofs     proofFile
 	earlyEntry earliness
+
+	otherRelease map[federation.ReplicaID]bool // the replicas whose last message had another version
 
 	toApply      []*pb.Message // Raft's orders to apply entries
 	turnAsked    bool          // to go on with them
@@ -220,7 +224,7 @@ func Open(c Config) (*Replica, error) {
 		due: c.Due, log: log, effects: effects, panel: newPanel(m, id.Office),
 		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
 		witness: &witness{offices: m.Witnessed(id)},
-		status:  Status{Leader: NoLeader},
+		status:  Status{Leader: NoLeader}, otherRelease: map[federation.ReplicaID]bool{},
 	}
 	if r.witness.file, err = openRecords(c.Disk, WitnessFile, m, id); err != nil {
 		return nil, errors.Join(err, log.file.close(), effects.file.close())
@@ -301,7 +305,7 @@ func (r *Replica) Status() Status {
 func (r *Replica) machineStatus() Status {
 	s := r.status
 	s.Applied, s.AppliedTerm = r.applied, r.appliedTerm
-	s.Waiting, s.Alarm = r.waitsFor(), r.alarmText()
+	s.Waiting, s.Alarm = r.withOtherReleases(r.waitsFor()), r.alarmText()
 	return s
 }
 

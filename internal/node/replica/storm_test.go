@@ -11,6 +11,7 @@ import (
 
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/replica"
+	"referendum/internal/timing"
 )
 
 var (
@@ -51,6 +52,7 @@ func storm(t *testing.T, seed uint64) *group {
 	storm.Worsen()
 	outside := g.NewStorm(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), gap*time.Duration(1+g.Rand.IntN(10)), statusOf)
 	outside.Worsen()
+	timeToLeaveOut := g.timeWorkWithoutDeadWitnesses()
 	backups := make([][]world.Image, len(g.machines))
 	for n := range 200 {
 		g.Run(g.Between(0, gap))
@@ -64,10 +66,10 @@ func storm(t *testing.T, seed uint64) *group {
 	storm.End()
 	outside.End()
 	g.Run(5 * time.Second)
-	// An office that lacks a replica can need two whole witness offices (restart-waits-for-witness-office).
-	// About one storm in 250 ends so. None of the default ones may.
+	// An office needs one whole witness office, or two if it lacks a replica, until it has left out the dead witnesses.
+	// So it may wait (restart-waits-for-witness-office), but only if it has had no time to leave them out.
 	whole := g.wholeWitnessOffices()
-	short := whole == 0 || whole == 1 && lacksOne(g.machines) && seed > defaultSeeds.To
+	short := (whole == 0 || whole == 1 && lacksOne(g.machines)) && timeToLeaveOut() < timing.LeaveOutWitness+2*timing.Heartbeat
 	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (!short || !g.says("witnesses answer")) {
 		g.await("a leader, with a minority of every office dead", 0, func() bool { return false })
 	}
@@ -93,6 +95,34 @@ func (g *group) expectToGoOn() {
 		g.commit("after the repair")
 	}
 	g.settle()
+}
+
+// timeWorkWithoutDeadWitnesses returns a function that gives the longest time in which one leader's
+// entries counted, after the last of the witnesses that are then dead had gone.
+func (g *group) timeWorkWithoutDeadWitnesses() func() time.Duration {
+	lastTurn := map[*world.Machine]time.Duration{}
+	var countedAt []time.Duration // by entry
+	g.AfterTurn = func(m *world.Machine) {
+		lastTurn[m] = g.Now()
+		for len(countedAt) < len(g.committed) {
+			countedAt = append(countedAt, g.Now())
+		}
+	}
+	return func() (longest time.Duration) {
+		var since time.Duration
+		for _, m := range g.witnesses {
+			if m.Program() == nil {
+				since = max(since, lastTurn[m])
+			}
+		}
+		for i, at := range countedAt {
+			if i == 0 || g.committed[i].Term != g.committed[i-1].Term {
+				since = max(since, at)
+			}
+			longest = max(longest, at-since)
+		}
+		return longest
+	}
 }
 
 func lacksOne(office []*world.Machine) bool {

@@ -54,6 +54,9 @@ func (r *Replica) look() {
 	if w.looks++; w.looks == stuckLooks {
 		r.host.Log().Warn(r.stuckFor())
 	}
+	if r.node != nil && r.role().leader == NoLeader {
+		r.sendAll(kindSyncing)
+	}
 	if r.node != nil && (w.lag() >= stuckLooks || w.looks >= slowLooks && w.slow+1 >= timing.SlowWrites) {
 		r.setAside(r.othersDoBetter())
 	}
@@ -110,5 +113,8 @@ func (r *Replica) setAside(aside bool) {
 }
 
 func (r *Replica) stuckFor() string {
-	return fmt.Sprintf("a write to its disk has taken %v", time.Duration(r.watch.lag()-1)*timing.DiskLook)
+	return fmt.Sprintf("a write to its disk has taken %v", lagTime(r.watch.lag()))
 }
+
+// lagTime returns how long a write with so many looks has taken at least.
+func lagTime(looks int) time.Duration { return time.Duration(looks-1) * timing.DiskLook }

@@ -93,6 +93,7 @@ func (w *witness) scan() (err error) {
 // or from an office that this replica is a witness of.
 func (r *Replica) Outside(from federation.ReplicaID, body []byte) {
 	r.guard(func() {
+		r.noteFormat(from, body, witnessVersion)
 		in := wire.NewReader(body)
 		in.Version(witnessVersion)
 		var err error

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"referendum/federation"
+)
+
+// Releases whose messages differ cannot work together, and each looks silent to the other. So a replica
+// remembers whose messages it cannot read, and names them when it says why it is held up.
+
+// noteFormat takes a message from a peer or another office, which should begin with a version.
+func (r *Replica) noteFormat(from federation.ReplicaID, body []byte, version byte) {
+	if len(body) > 0 && body[0] != version {
+		r.otherRelease[from] = true
+	} else {
+		delete(r.otherRelease, from)
+	}
+}
+
+// withOtherReleases adds the offices that run another release to the text of some trouble, if there is both.
+func (r *Replica) withOtherReleases(trouble string) string {
+	if trouble == "" || len(r.otherRelease) == 0 {
+		return trouble
+	}
+	var offices []string
+	for id := range r.otherRelease {
+		offices = append(offices, r.signer.Manifest().Offices[id.Office].ID)
+	}
+	slices.Sort(offices)
+	return fmt.Sprintf("%s. Replicas of the offices %v run another release, whose messages this one cannot read. Install the same release everywhere",
+		trouble, slices.Compact(offices))
+}
+
+// vouchAdvice ends a text about silent witnesses. One that runs another release is not gone, and may know of a restore.
+func (r *Replica) vouchAdvice() string {
+	for id := range r.otherRelease {
+		if r.panel.panelist(id) != nil {
+			return ""
+		}
+	}
+	return ". If they are gone for good and no disk was restored, see \"referendum vouch\""
+}
