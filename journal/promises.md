@@ -84,6 +84,14 @@ A model compared the tests of 0.7.0 and 0.8.0, and ran the old forms on the new 
 | `TestQueueDrainsWithDropoutsToTheEnd` | It allowed one voter without a receipt, where 0.7.0 allowed none with seed 1 | Seed 1 allows none. The other seeds are new in 0.8.0, and allow one who came back after last call |
 | `TestNoAnswerIsABallotThatAddsToNoTurnout` | Its roll grew from 200 to 1,000 | The roll is 200. The test tried a second answer with its first voter, whom so small an office holds in the line's reserve until last call. It now takes the first who has skipped the question and has a receipt |
 
+## A test that rested on its seeds, and was replaced in 0.9.0
+
+`replica.TestStorm` excused the stall *restart-waits-for-witness-office* whenever no witness office was whole. With one whole, it excused the stall in every seed but the 300 default ones, none of which happened to end so.
+Any new message shifts the random numbers, and two of them then did. Of 4,000 storms, 37 ended in that stall with 0.8.0, and 42 after the changes to elections.
+
+It now goes by the cause, in all seeds: the stall is excused only if no leader had 3 s of work after the last witness died, in which to leave it out. The longest in those 79 storms was 1.7 s.
+That is stricter where no office is whole and beyond seed 300, and looser for a default seed with one whole office.
+
 ## Tests that expected a wrong answer, and were replaced in 0.9.0
 
 | Test | Expected | Expects |
