@@ -26,32 +26,54 @@ import (
 )
 
 const (
-	// Home is the office at which everybody votes. It has one sibling, and a parent.
+	// Home is the office at which everybody votes. It has a parent, and siblings at which nobody votes.
 	Home = 0
 	// Batch is how many voters start a batch, unless runs have lately lost many. Five can drop out of it.
 	Batch = 25
 
 	electorate = 5000
+	villagers  = 300
 	voting     = 12 * time.Hour
 )
 
-// A Federation is nine running replicas.
+// A Federation is the running replicas of a few offices.
 type Federation struct {
 	*federationtest.Federation
 	ManifestFile string
 	// Certificate is the one that replicas show to browsers.
 	Certificate tls.Certificate
 
-	t      testing.TB
-	clocks []io.Writer
-	used   atomic.Int64 // credentials
+	t       testing.TB
+	running map[federation.ReplicaID]child
+	used    atomic.Int64 // credentials
 }
 
-// Start starts a federation whose referenda are open, and stops it after the test.
+// A child is a replica's process, and the pipe by which its clock is moved.
+type child struct {
+	*exec.Cmd
+	clock io.Writer
+}
+
+// Start starts a federation whose referenda are open, and stops it after the test. Nobody can lodge in it.
 func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
+	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: 5 * time.Second}, referenda)
+}
+
+// StartLodging is Start with empty pools. A voter without company lodges at once, until [Federation.Bustle] is called.
+func StartLodging(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
+	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: voting / 2, Lodging: true}, referenda)
+}
+
+// StartVillage is Start for a small Home with empty pools, the default patience and three holders.
+func StartVillage(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
+	mixing := federation.Mixing{Patience: federation.DefaultMixing().Patience, Lodging: true}
+	return startWith(t, federationtest.Flat(villagers, 1, 1), mixing, referenda)
+}
+
+func startWith(t testing.TB, spec federationtest.Spec, mixing federation.Mixing, referenda []federation.DraftReferendum) *Federation {
 	dir, listeners := t.TempDir(), map[federation.ReplicaID]*net.TCPListener{}
-	spec := federationtest.Flat(electorate, 1)
-	spec.Mixing = federation.Mixing{Batch: Batch, Floor: federation.MinFloor, Patience: 5 * time.Second, LastCall: time.Minute}
+	mixing.Batch, mixing.Floor, mixing.LastCall = Batch, federation.MinFloor, time.Minute
+	spec.Mixing = mixing
 	opens := time.Now().Truncate(time.Second) // any earlier, and the offices would have lost time to make up
 	for _, r := range referenda {
 		r.Opens, r.Closes = opens, opens.Add(voting)
@@ -61,36 +83,43 @@ func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
 		listeners[id] = must.Get(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 		return listeners[id].Addr().String()
 	}
-	f := &Federation{Federation: federationtest.New(spec), ManifestFile: filepath.Join(dir, "manifest"), t: t}
+	f := &Federation{Federation: federationtest.New(spec), ManifestFile: filepath.Join(dir, "manifest"), t: t, running: map[federation.ReplicaID]child{}}
 	write(f.ManifestFile, f.Frozen)
 	o := options{CertFile: filepath.Join(dir, "cert"), KeyFile: filepath.Join(dir, "key")}
 	f.Certificate = writeCertificate(o.CertFile, o.KeyFile)
 	for id, listener := range listeners {
 		o.Dir = filepath.Join(dir, fmt.Sprint(id.Office, "-", id.Replica))
 		must.Get(setup.Write(o.Dir, setup.Contents{Manifest: f.Manifest, Secrets: f.Secrets[id.Office][id.Replica], Roll: f.Rolls[id.Office]}))
-		f.start(o, listener)
+		f.start(id, o, listener)
 	}
 	return f
 }
 
-func (f *Federation) start(o options, listener *net.TCPListener) {
+func (f *Federation) start(id federation.ReplicaID, o options, listener *net.TCPListener) {
 	defer listener.Close()
 	socket := must.Get(listener.File())
 	defer socket.Close()
-	child := exec.Command(must.Get(os.Executable()))
-	child.Env = append(os.Environ(), optionsVariable+"="+string(must.Get(json.Marshal(o))))
-	child.ExtraFiles, child.Stderr = []*os.File{socket}, os.Stderr
-	stdin := must.Get(child.StdinPipe())
-	if err := child.Start(); err != nil {
+	process := exec.Command(must.Get(os.Executable()))
+	process.Env = append(os.Environ(), optionsVariable+"="+string(must.Get(json.Marshal(o))))
+	process.ExtraFiles, process.Stderr = []*os.File{socket}, os.Stderr
+	stdin := must.Get(process.StdinPipe())
+	if err := process.Start(); err != nil {
 		f.t.Fatal(err)
 	}
-	f.clocks = append(f.clocks, stdin)
+	f.running[id] = child{process, stdin}
 	f.t.Cleanup(func() {
 		stdin.Close()
-		if err := child.Wait(); err != nil {
+		_, spared := f.running[id]
+		if err := process.Wait(); err != nil && spared {
 			f.t.Errorf("replica %s: %v", filepath.Base(o.Dir), err)
 		}
 	})
+}
+
+// Kill ends a replica for good, as a crash does.
+func (f *Federation) Kill(id federation.ReplicaID) {
+	must.Do(f.running[id].Process.Kill())
+	delete(f.running, id)
 }
 
 // writeCertificate borrows the certificate that package httptest has for 127.0.0.1.
@@ -105,8 +134,8 @@ func writeCertificate(certFile, keyFile string) tls.Certificate {
 
 // CloseVote moves every replica's clock past the close.
 func (f *Federation) CloseVote() {
-	for _, clock := range f.clocks {
-		must.Get(fmt.Fprintln(clock, voting))
+	for _, replica := range f.running {
+		must.Get(fmt.Fprintln(replica.clock, voting))
 	}
 }
 

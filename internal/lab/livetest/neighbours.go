@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"referendum/internal/base/must"
+	"referendum/internal/timing"
 	"referendum/voter"
 	"referendum/voter/native"
 )
@@ -22,6 +24,42 @@ func (f *Federation) KeepNeighbours(leaveOut ...int) (stop func()) {
 	}
 	f.t.Cleanup(stop)
 	return stop
+}
+
+// Lodge has so many neighbours lodge and leave. It returns when each is saved or held.
+func (f *Federation) Lodge(count int) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	var all sync.WaitGroup
+	for range count {
+		config := f.neighbour(nil)
+		config.Lodge = true
+		all.Go(func() {
+			results, err := voter.Vote(ctx, config, native.Transport{Manifest: f.Manifest}, new(voter.Memory), nil)
+			if err != nil || results[0].Err != nil {
+				f.t.Errorf("a neighbour could not lodge: %v, %v", results, err)
+			}
+		})
+	}
+	all.Wait()
+}
+
+// Bustle fills Home's pools, and leads it to expect company. For some minutes a voter is then kept waiting for a batch.
+func (f *Federation) Bustle() { f.Lodge(3 * Batch) }
+
+// neighbour returns a new resident who chooses the first option of every referendum but some.
+func (f *Federation) neighbour(leaveOut []int) voter.Config {
+	config := must.Get(voter.NewConfig(f.Manifest, f.Resident()))
+	for referendum := range f.Manifest.Referenda {
+		if !slices.Contains(leaveOut, referendum) {
+			config.Choices[referendum] = 0
+		}
+	}
+	if f.Manifest.Mixing.Lodging {
+		// Among quick neighbours, a voter whom a busy machine has made slow would be asked to lodge, and have no run.
+		config.Work = timing.Slow
+	}
+	return config
 }
 
 type neighbours struct {
@@ -59,13 +97,7 @@ func (n *neighbours) stays() bool {
 
 // vote reports whether a new resident's ballots were saved.
 func (n *neighbours) vote(ctx context.Context) bool {
-	config := must.Get(voter.NewConfig(n.Manifest, n.Resident()))
-	for referendum := range n.Manifest.Referenda {
-		if !slices.Contains(n.leaveOut, referendum) {
-			config.Choices[referendum] = 0
-		}
-	}
-	results, err := voter.Vote(ctx, config, native.Transport{Manifest: n.Manifest}, new(voter.Memory), func(p voter.Progress) {
+	results, err := voter.Vote(ctx, n.neighbour(n.leaveOut), native.Transport{Manifest: n.Manifest}, new(voter.Memory), func(p voter.Progress) {
 		if p.Stage == voter.Queued {
 			n.fill(ctx, p.Needed)
 		}
