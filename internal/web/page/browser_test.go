@@ -22,6 +22,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"referendum/api/remote"
+	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -60,8 +61,25 @@ type polling struct {
 	noes uint64
 }
 
-func startPolling(t *testing.T) *polling {
-	f := livetest.Start(t,
+// A place starts a federation. A town keeps voters waiting for their batch, and a village has them lodge.
+type place func(testing.TB, ...federation.DraftReferendum) *livetest.Federation
+
+func town(t testing.TB, referenda ...federation.DraftReferendum) *livetest.Federation {
+	f := livetest.StartLodging(t, referenda...)
+	f.Bustle()
+	return f
+}
+
+// village makes every referendum a local one, so that no total waits for another office's seal.
+func village(t testing.TB, referenda ...federation.DraftReferendum) *livetest.Federation {
+	for i := range referenda {
+		referenda[i].District = "M0"
+	}
+	return livetest.StartVillage(t, referenda...)
+}
+
+func startPolling(t *testing.T, start place) *polling {
+	f := start(t,
 		federation.DraftReferendum{
 			ID: "rail", Question: "Shall the federation build the coastal railway?\n\nIt would run from Alderford to Cedar Bay.", Language: "en",
 			Translations: []federation.Wording{
@@ -80,8 +98,9 @@ func startPolling(t *testing.T) *polling {
 
 // A shard is some subtests that share a federation and a browser, in the order in which they need it.
 type shard struct {
-	name string
-	test func(*polling, *testing.T)
+	name  string
+	place place
+	test  func(*polling, *testing.T)
 }
 
 // coresEach is what a shard's browser, replicas and neighbours need so as not to wait for each other.
@@ -99,7 +118,7 @@ func runShards(t *testing.T, shards []shard) {
 			t.Parallel()
 			shardsRunning <- struct{}{}
 			t.Cleanup(func() { <-shardsRunning })
-			shard.test(startPolling(t), t)
+			shard.test(startPolling(t, shard.place), t)
 		})
 	}
 }
@@ -107,13 +126,16 @@ func runShards(t *testing.T, shards []shard) {
 // TestBrowser takes voters through several votes. Each ends with its total and its traffic checked.
 func TestBrowser(t *testing.T) {
 	shards := []shard{
-		{"one voter to the total", (*polling).followOneVoter},
-		{"waiting", (*polling).wait},
-		{"tabs", (*polling).useTabs},
-		{"interruptions and obstacles", (*polling).hinder},
+		{"one voter to the total", town, (*polling).followOneVoter},
+		{"waiting", town, (*polling).wait},
+		{"tabs", town, (*polling).useTabs},
+		{"interruptions and obstacles", town, (*polling).hinder},
+		{"alone in a village", village, (*polling).voteAlone},
+		{"a village reaches its floor", village, (*polling).reachFloor},
+		{"a village misses its floor", village, (*polling).missFloor},
 	}
 	for some := range slices.Chunk(sample(mishaps), 7) {
-		shards = append(shards, shard{"mishaps", func(s *polling, t *testing.T) {
+		shards = append(shards, shard{"mishaps", town, func(s *polling, t *testing.T) {
 			for _, m := range some {
 				s.step(t, m.name, func(t *testing.T) { m.test(s, t) })
 			}
@@ -150,17 +172,17 @@ func (s *polling) followOneVoter(t *testing.T) {
 
 func (s *polling) wait(t *testing.T) {
 	s.step(t, "a wrong clock", s.keepWrongTime)
-	s.step(t, "a gathering passes at the review", s.missGathering)
-	s.step(t, "a gathering", s.comeToGathering)
+	s.step(t, "the page is opened again", s.reopen)
+	s.step(t, "not waiting", s.hurry)
 	s.step(t, "Stop in a second tab", s.stopElsewhere)
 	s.step(t, "waiting", s.waitForCompany)
 	s.step(t, "a question that needs another batch", s.voteInTwoBatches)
-	stranded, strandedTab := s.Resident().Code(), s.otherDevice(t)
-	strandedTab.castAndHide(stranded)
+	cutOff, cutOffTab := s.Resident().Code(), s.otherDevice(t)
+	s.loseRunAndStop(cutOffTab, cutOff)
 	dawdler := s.dawdle(t)
 
 	s.closeAndCount(t)
-	t.Run("stranded behind a cleared screen", func(t *testing.T) { strandedTab.in(t).learnOfRefusal(stranded) })
+	t.Run("stopped after a lost run", func(t *testing.T) { cutOffTab.in(t).learnOfNoVote(cutOff) })
 	t.Run("at the review over the close", func(t *testing.T) { dawdler.in(t).learnOfClose() })
 }
 
@@ -188,7 +210,7 @@ func (s *polling) hinder(t *testing.T) {
 	s.closeAndCount(t)
 }
 
-// closeAndCount closes the vote. Its totals must have just the votes that the page has called saved.
+// closeAndCount closes the vote. Its totals must pass an audit, and have just the votes that the page has called saved.
 func (s *polling) closeAndCount(t *testing.T) {
 	s.CloseVote()
 	client := remote.NewClient(s.Manifest, remote.ClientConfig{})
@@ -196,7 +218,7 @@ func (s *polling) closeAndCount(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for referendum := range s.Manifest.Referenda {
-		total, err := client.WaitSeal(ctx, s.Manifest.Top, referendum)
+		total, err := client.WaitSeal(ctx, s.Manifest.Referenda[referendum].District, referendum)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -206,6 +228,10 @@ func (s *polling) closeAndCount(t *testing.T) {
 		if referendum == park && total.NoAnswer != s.noes {
 			t.Errorf("the total has %d ballots for no answer, want %d", total.NoAnswer, s.noes)
 		}
+	}
+	report := must.Get(audit.Run(ctx, client, audit.Options{Offices: func(office int) bool { return office == livetest.Home }}))
+	if len(report.Findings) > 0 || len(report.Seals) != len(s.Manifest.Referenda) {
+		t.Errorf("the audit passed %d seals, and found %v", len(report.Seals), report.Findings)
 	}
 	s.checkRequests(t)
 }

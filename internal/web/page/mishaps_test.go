@@ -37,7 +37,7 @@ type mishap struct {
 
 var mishaps = []mishap{
 	{"a Cast that fails is never sent", (*polling).failToCast},
-	{"a forgotten code stays forgotten", (*polling).forgetInOneTab},
+	{"a code is kept only for its tab", (*polling).keepCodeToTab},
 	{"the tab in view takes over from a hidden one", (*polling).returnToFirstTab},
 	{"an open tab carries on a closed one's vote", (*polling).carryOnForClosedTab},
 	{"the site's data is cleared", (*polling).clearStorage},
@@ -50,7 +50,7 @@ var mishaps = []mishap{
 	{"a hidden tab joins without timers", (*polling).joinWithoutTimers},
 	{"a closed tab's code is erased", (*polling).closeWithCode},
 	{"a discarded tab's code is not", (*polling).discardWithCode},
-	{"a browser that is ended keeps its gathering", (*polling).endBrowser},
+	{"a browser that is ended keeps its vote", (*polling).endBrowser},
 	{"another tab's vote has no notice to remove", (*polling).removeLiveNotice},
 	{"a household declares its work", (*polling).declareHousehold},
 	{"a hidden tab keeps dialling", (*polling).dialWithoutChainedTimers},
@@ -110,61 +110,30 @@ func (s *polling) failToCast(t *testing.T) {
 	fresh.says("Your choice: no")
 }
 
-// tellOfGathering stands in for the office, which has had too many voters to name one.
-func (p *tab) tellOfGathering() {
-	p.t.Helper()
-	p.until(`about.textContent.includes("Fingerprint")`)
-	p.run(`const {vote} = referendumClient, gathering = Date.now() + 60_000;
-		referendumClient.vote = (code, shelf, report, ...rest) => vote(code, shelf, (progress) => report({...progress, gathering}), ...rest)`)
-}
-
-// tellOfNoGathering keeps a code to its tab, however quiet the office has lately been.
-func (p *tab) tellOfNoGathering() {
-	p.t.Helper()
-	p.until(`about.textContent.includes("Fingerprint")`)
-	p.run(`const {signIn, vote} = referendumClient, gathering = 0;
-		referendumClient.signIn = async (code) => ({...await signIn(code), gathering});
-		referendumClient.vote = (code, shelf, report, ...rest) => vote(code, shelf, (progress) => report({...progress, gathering}), ...rest)`)
-}
-
-// waitForGathering casts a vote, and waits until its code is kept for every tab.
-func (s *polling) waitForGathering(p *tab, who federation.Credential) {
-	p.t.Helper()
-	p.tellOfGathering()
-	p.signIn(who.Code())
-	p.voteNo()
-	p.says("You may close this page")
-}
-
-func (s *polling) forgetInOneTab(t *testing.T) {
-	b, who := s.newBrowser(t), s.Resident()
+// keepCodeToTab also has the code that 0.8.0 kept for a gathering.
+func (s *polling) keepCodeToTab(t *testing.T) {
+	b := s.newBrowser(t)
 	first := s.openFallible(t, b)
-	s.waitForGathering(first, who)
-	second := s.openFallible(t, b, unheard)
-	second.tellOfGathering()
-	second.signIn(who.Code())
-	second.queued()
-	second.click("#forget")
-	first.says("enter your code")
-	second.close()
-	first.reload()
-	first.says("Vote 1 is waiting for its code")
-	first.signIn(who.Code())
-	first.queued()
-	if evaluate[bool](first, `[...Object.keys(localStorage), ...Object.keys(sessionStorage)].some((name) => name.startsWith("code "))`) {
-		t.Error("the code is stored again")
+	first.run(`localStorage.setItem("code 00 00", "a code")`)
+	first.castAndHide(s.Resident().Code())
+	first.close()
+	second := s.openFallible(t, b)
+	second.says("Vote 1 is waiting for its code")
+	if evaluate[bool](second, `[...Object.keys(localStorage), ...Object.keys(sessionStorage)].some((name) => name.startsWith("code "))`) {
+		t.Error("a code is stored for another tab than its own")
 	}
 }
 
 func (s *polling) returnToFirstTab(t *testing.T) {
 	b, who := s.newBrowser(t), s.Resident()
 	first := s.openFallible(t, b)
-	s.waitForGathering(first, who)
+	first.castAndHide(who.Code())
 	// It comes into view before it hears that it has lost its turn, as a tab does that was frozen.
 	first.run(`hide(true); addEventListener("resume", () => hide(false), true)`)
 	first.setLifecycle("frozen")
 	second := s.openFallible(t, b)
-	second.until(`/Voters waiting|Have this page open/.test(castings.innerText)`)
+	second.signIn(who.Code())
+	second.queued()
 	second.run("hide(true)")
 	second.await("out of view", func() bool {
 		second.run(`navigator.locks.query().then(({held}) => window.locks = held.length)`)
@@ -173,16 +142,19 @@ func (s *polling) returnToFirstTab(t *testing.T) {
 	second.setLifecycle("frozen")
 	first.setLifecycle("active")
 	defer s.KeepNeighbours()()
-	s.saved(first, "Your vote is saved")
+	s.saved(first, "Vote 1 is saved")
 }
 
 func (s *polling) carryOnForClosedTab(t *testing.T) {
 	b := s.newBrowser(t)
 	first := s.openFallible(t, b)
-	s.waitForGathering(first, s.Resident())
-	first.click("#leave")
+	ann, bob := s.Resident().Code(), s.Resident().Code()
+	first.castAndHide(ann)
+	first.castAndHide(bob)
 	second := s.openFallible(t, b)
-	s.waitForGathering(second, s.Resident())
+	second.signIn(bob)
+	second.queued()
+	first.says("going on in another tab")
 	second.close()
 	stop := s.KeepNeighbours()
 	s.saved(first, "Vote 1 is saved")
@@ -341,20 +313,6 @@ func (s *polling) claimNothing(t *testing.T) {
 	p.hides("Your choice")
 }
 
-func (s *polling) missGathering(t *testing.T) {
-	p := s.openFallible(t, s.newBrowser(t))
-	s.gathering(p)
-	p.until(`about.textContent.includes("Fingerprint")`)
-	p.run(`const {signIn} = referendumClient;
-		referendumClient.signIn = async (code) => window.visit = await signIn(code)`)
-	p.signIn(s.Resident().Code())
-	p.click(option(rail, 1))
-	p.click("#review")
-	p.at("review")
-	p.run(`visit.gathering = window.passed = Date.now() - 60_000`)
-	p.until(`visit.gathering > Date.now() && document.querySelector(".time")`)
-}
-
 func (s *polling) stopTheRest(t *testing.T) {
 	p := s.openFallible(t, s.newBrowser(t))
 	stop := s.KeepNeighbours(odd)
@@ -378,14 +336,13 @@ func (s *polling) stopTheRest(t *testing.T) {
 
 // joinWithoutTimers holds timers up as a hidden tab does, only for longer.
 func (s *polling) joinWithoutTimers(t *testing.T) {
-	b := s.newBrowser(t)
-	first := s.openFallible(t, b)
-	s.waitForGathering(first, s.Resident())
-	first.close()
-	p := s.openFallible(t, b, fmt.Sprintf(`window.setTimeout = () => 0;
+	p := s.openFallible(t, s.newBrowser(t))
+	p.castAndHide(s.Resident().Code())
+	p.onEachLoad(fmt.Sprintf(`window.setTimeout = () => 0;
 		window.WebSocket = class extends WebSocket {
 			send(frame) { window.joined ||= frame[0] == %d; super.send(frame); }
 		}`, protocol.KindJoin))
+	p.reload()
 	p.until("window.joined")
 }
 
@@ -440,7 +397,6 @@ func (s *polling) closeWithCode(t *testing.T) {
 func (s *polling) discardWithCode(t *testing.T) {
 	b := s.newBrowser(t)
 	first := s.openFallible(t, b, `addEventListener("unload", () => {})`) // it is not kept for Back
-	first.run(outOfReach)                                                 // so that it hears of no gathering
 	first.signIn(s.Resident().Code())
 	first.voteNo()
 	first.at("wait")
@@ -456,7 +412,6 @@ func (s *polling) discardWithCode(t *testing.T) {
 	first.keepsNothing()
 }
 
-// endBrowser loses the notes, as a browser does that is killed in the seconds before it writes them.
 // unwritten is a script for a browser that is ended before it has written its notes.
 const unwritten = `{
 	const notes = Object.create({
@@ -470,14 +425,19 @@ const unwritten = `{
 func (s *polling) endBrowser(t *testing.T) {
 	b := s.newBrowser(t)
 	first := s.openFallible(t, b, unwritten)
-	s.waitForGathering(first, s.Resident())
+	code := s.Resident().Code()
+	first.castAndHide(code)
 	first.close()
 	p := s.openFallible(t, b, `const erase = Cache.prototype.delete;
 		Cache.prototype.delete = async function (pad) {
 			await new Promise((resolve) => setTimeout(resolve, 300));
-			window.late ||= document.body.innerText.includes("Vote 1 is saved") && pad.url.endsWith("copy");
+			window.late ||= document.body.innerText.includes("Vote 1 is saved") && pad.url.endsWith("entry");
 			return erase.call(this, pad);
 		}`)
+	p.says("Vote 1 is waiting for its code")
+	p.signIn(code)
+	p.queued()
+	p.click("#leave")
 	defer s.KeepNeighbours()()
 	s.saved(p, "Vote 1 is saved")
 	p.keepsNothing()
@@ -489,9 +449,7 @@ func (s *polling) endBrowser(t *testing.T) {
 func (s *polling) keepNumbers(t *testing.T) {
 	b := s.newBrowser(t)
 	first := s.openFallible(t, b, unwritten)
-	s.waitForGathering(first, s.Resident())
-	first.click("#forget")
-	first.click("#leave")
+	first.castAndHide(s.Resident().Code())
 	first.at("code")
 	first.signIn(s.Resident().Code())
 	first.voteNo()
@@ -589,6 +547,7 @@ func (s *polling) searchProfile(t *testing.T) {
 // serveSilentVote serves the page of a vote whose office nothing serves.
 func serveSilentVote(t *testing.T, spec federationtest.Spec) (b *browser, url, code string) {
 	browsertest.Find(t)
+	spec.Lodging = true
 	f := federationtest.New(spec)
 	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, buildClient(t))))
 	t.Cleanup(site.Close)

@@ -68,20 +68,20 @@ func (s *polling) pass(t *testing.T, o obstacle) {
 	}
 }
 
-// keepWrongTime has a voter whose clock is past the close, or before the opening, come to a quiet office.
+// keepWrongTime has a voter whose clock is past the close, or before the opening, vote.
 func (s *polling) keepWrongTime(t *testing.T) {
+	defer s.KeepNeighbours()()
 	for _, wrong := range []time.Duration{14 * time.Hour, -24 * time.Hour} {
 		p := s.newTab(t)
 		p.onEachLoad(shiftClock(wrong))
 		p.visit(s.url)
-		s.gathering(p)
 		p.hides("closed")
 		p.signIn(s.Resident().Code())
-		p.click(option(rail, 1))
-		p.click("#review")
-		p.says("next batch of voters gathers")
 		p.says("This device’s clock is wrong")
 		p.photograph("wrong-clock")
+		p.voteNo()
+		s.saved(p, "Your vote is saved")
+		p.click("#leave")
 		p.close()
 	}
 }

@@ -61,6 +61,12 @@ var contentTypes = map[string]string{
 	"":      "application/octet-stream",
 }
 
+// retiredTexts spoke of gatherings. An organiser's translation for release 0.8.0 has them.
+var retiredTexts = []string{
+	"choose.gathering", "review.gathering", "review.submitLater", "gathering.title", "gathering.time", "gathering.remind",
+	"reminder.title", "reminder.note", "wait.gathering", "wait.keptGathering", "wait.keptShared", "wait.forget",
+}
+
 // English returns the file that a translation starts from.
 func English() []byte { return texts.English(embedded) }
 
@@ -81,7 +87,7 @@ func newHandler(config Config, client fs.FS) (http.Handler, error) {
 	if err := readFiles(files, client, "*"); err != nil {
 		return nil, err
 	}
-	languages, err := texts.Read(embedded, config.Texts)
+	languages, err := texts.Read(embedded, config.Texts, retiredTexts...)
 	if err != nil {
 		return nil, err
 	}

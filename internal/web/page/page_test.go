@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -34,6 +35,14 @@ func TestFiles(t *testing.T) {
 	}
 	if code := get(h, "/bridge/"+manifest.Offices[0].Replicas[0].Address+"/v1/status").Code; code != http.StatusNotFound {
 		t.Errorf("a page without a bridge answered %d there", code)
+	}
+}
+
+func TestATranslationForTheLastReleaseIsTaken(t *testing.T) {
+	old := fstest.MapFS{"de.json": {Data: []byte(`{"gathering.time": "um {time}", "again": "Noch einmal"}`)}}
+	settings := get(must.Get(New(Config{Manifest: manifest, Texts: old})), "/settings.js").Body.String()
+	if !strings.Contains(settings, "Noch einmal") || strings.Contains(settings, "gathering") {
+		t.Errorf("got %s", settings)
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 // steps is how many writes and frames take a vote from Cast to its end.
 const steps = 10
 
+// hasBallots is an expression for whether a frame carries ballots.
+var hasBallots = fmt.Sprintf("[%d, %d].includes(frame[0])", protocol.KindAnswer, protocol.KindLodgements)
+
 // A stumble is what happens at one of them.
 type stumble struct {
 	step int
@@ -49,10 +52,10 @@ func (s stumble) script() string {
 		};
 		WebSocket.prototype.send = function (frame) {
 			if (!passes()) return;
-			window.answered ||= frame[0] == %d;
+			window.answered ||= %s;
 			send.call(this, frame);
 		};
-	}`, s.step, s.kind, protocol.KindAnswer)
+	}`, s.step, s.kind, hasBallots)
 }
 
 // TestAStumbleAtEachStep has a voter cast "yes" in a tab that stumbles, and then "no" in another.
@@ -62,12 +65,20 @@ func TestAStumbleAtEachStep(t *testing.T) {
 	}
 	var shards []shard
 	for some := range slices.Chunk(stumbles(), 10) {
-		shards = append(shards, shard{fmt.Sprint("from step ", some[0].step), func(s *polling, t *testing.T) {
-			defer s.KeepNeighbours()()
+		each := func(s *polling, t *testing.T) {
 			for _, stumble := range some {
 				t.Run(fmt.Sprintf("%+v", stumble), func(t *testing.T) { s.stumble(t, stumble) })
 			}
-		}})
+		}
+		shards = append(shards,
+			shard{fmt.Sprint("a run from step ", some[0].step), town, func(s *polling, t *testing.T) {
+				defer s.KeepNeighbours()()
+				each(s, t)
+			}},
+			shard{fmt.Sprint("a lodgement from step ", some[0].step), village, func(s *polling, t *testing.T) {
+				s.Lodge(s.Manifest.Mixing.Floor)
+				each(s, t)
+			}})
 	}
 	runShards(t, shards)
 }
@@ -93,7 +104,7 @@ func (s *polling) stumble(t *testing.T, at stumble) {
 	withdrawn := false
 	if at.stop {
 		third := s.openFallible(t, s.browser, unheard, fmt.Sprintf(`const {send} = WebSocket.prototype;
-			WebSocket.prototype.send = function (frame) { frame[0] == %d ? this.close() : send.call(this, frame); }`, protocol.KindAnswer))
+			WebSocket.prototype.send = function (frame) { %s ? this.close() : send.call(this, frame); }`, hasBallots))
 		third.signIn(code)
 		third.until(fmt.Sprintf(screenIs, "choose|wait|done"))
 		third.run(`document.getElementById("stop")?.click()`)

@@ -122,11 +122,30 @@ func (p *tab) castAndHide(code string) {
 // in returns the tab for use in a subtest.
 func (p *tab) in(t *testing.T) *tab { return &tab{t, p.ctx, p.close} }
 
-func (p *tab) learnOfRefusal(code string) {
-	p.says("Vote 1 was not saved")
-	p.reload()
+// loseRunAndStop has a voter's connection end just before the answer. The run goes on without that voter, who then gives up.
+func (s *polling) loseRunAndStop(p *tab, code string) {
+	p.run(fmt.Sprintf(`const {send} = WebSocket.prototype;
+		WebSocket.prototype.send = function (frame) {
+			if (frame[0] != %d) return send.call(this, frame);
+			window.cut = true;
+			this.close();
+		};
+		window.WebSocket = class extends WebSocket { constructor(url, offer) { super(url, window.cut ? "none" : offer); } }`, protocol.KindAnswer))
+	stopNeighbours := s.KeepNeighbours()
 	p.signIn(code)
-	p.says("Your vote is not saved")
-	p.says("Too few voters were left")
-	p.photograph("stranded")
+	p.voteNo()
+	p.until(`window.cut && document.querySelector("[data-stage=retrying], [data-stage=blocked]")`)
+	stopNeighbours()
+	p.run("window.cut = false")
+	p.queued()
+	p.click("#stop")
+	p.says("Stopped.")
+	p.click("#leave")
+}
+
+func (p *tab) learnOfNoVote(code string) {
+	p.signIn(code)
+	p.at("done")
+	p.hides("Too few")
+	p.says("Voting has closed. You did not vote")
 }

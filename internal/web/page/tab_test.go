@@ -175,7 +175,7 @@ func (p *tab) at(screen string) {
 		"scrolls sideways":                 "document.documentElement.scrollWidth > innerWidth",
 		"has not focused its heading":      `document.activeElement.tagName != "H1"`,
 		"has a control without a name":     `[...document.querySelectorAll("input, textarea, button, a, progress")].some(c => !(c.labels?.[0]?.innerText || c.ariaLabel || c.textContent))`,
-		"shows a key in place of a text":   `/\b(code|idle|hours|choose|review|gathering|wait|casting|done|question|leave|file|check|problem|about)\.[a-z]/.test(document.body.innerText)`,
+		"shows a key in place of a text":   `/\b(code|idle|hours|choose|review|wait|casting|done|question|leave|file|check|problem|about)\.[a-z]/.test(document.body.innerText)`,
 		"has made markup of a user's text": `document.querySelector("img, b") != null`,
 	} {
 		if evaluate[bool](p, test) {

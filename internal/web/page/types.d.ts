@@ -12,20 +12,18 @@ interface Client {
   leave(): void;
   /** Asks the office again about the code that is signed in. */
   enquire(): Promise<Visit>;
-  /** Asks again for the next gathering, after signIn. */
-  gathering(): Promise<number>;
-  /** Stores the choices until they have their answer. This and the next three need a shelf that only this tab can write on. */
+  /** Stores the choices until they have their answer. This and the next four need a shelf that only this tab can write on. */
   keep(code: string, shelf: Shelf, choices: Choice[]): Promise<void>;
   /** Deletes the stored choices, unless their ballots have left. Reports whether any was still waiting. */
   withdraw(code: string, shelf: Shelf): Promise<boolean>;
-  /** Carries the stored vote on, allowing for a household of votes that answer at once. */
-  vote(code: string, shelf: Shelf, report: (progress: Progress) => void, signal: AbortSignal, household: number): Promise<Visit>;
+  /** Carries the stored vote on, allowing for a household of votes that answer at once. It lodges once hurry is aborted. */
+  vote(code: string, shelf: Shelf, report: (progress: Progress) => void, signal: AbortSignal, household: number, hurry: AbortSignal): Promise<Visit>;
+  /** Asks the office what has become of held ballots, and stores its answer if one comes soon. It casts nothing. */
+  collect(code: string, shelf: Shelf): Promise<void>;
   /** Puts the receipts of a Visit that is unkept into the wallet. */
   restore(code: string, shelf: Shelf, receipts: string): Promise<void>;
   verify(receipts: string, code: string): Promise<Check[]>;
   wording(referendum: number, languages: string[]): Wording;
-  /** Returns the text of an iCalendar file. */
-  reminder(time: number, title: string, note: string): string;
 }
 
 /** Keeps bytes by name. Calls take effect in order, and a put is on the disk once its promise is fulfilled. */
@@ -54,9 +52,10 @@ interface Visit {
   unkept: boolean;
   /** A file of receipts that is locked with the code, or "". */
   receipts: string;
-  gathering: number;
   /** How far the office's clock is ahead of this device's. */
   skew: number;
+  /** How many voters a question needs at the office for any of their ballots to be saved. */
+  floor: number;
   notOnRoll: boolean;
   /** Why the office could not be asked. The hours are then unknown. */
   unheard?: Problem;
@@ -70,7 +69,9 @@ interface Question {
   hours: "early" | "open" | "late" | "closed" | "unknown";
   /** The office says that this code has voted on it. */
   used: boolean;
-  result?: { choice: number; state: "saved" | "notSaved" | "notKnown"; problem?: Problem };
+  /** The office says that it holds a ballot of this code, or did at the close. */
+  held: boolean;
+  result?: { choice: number; state: "saved" | "held" | "notSaved" | "notKnown"; lodged: boolean; problem?: Problem };
 }
 
 /** The choice is an option's index, or -1 for no answer. */
@@ -82,7 +83,6 @@ interface Progress {
   count: number;
   needed: number;
   saved: number;
-  gathering: number;
   skew: number;
   /** Ballots have left the device and may count, so it is too late to withdraw them. */
   binding: boolean;
@@ -96,7 +96,7 @@ interface Check {
   referendum: number;
   /** Only for a file that was unlocked with its code. */
   choice?: number;
-  standing: "pending" | "counted" | "uncounted" | "unreachable" | "otherVote" | "broken";
+  standing: "held" | "pending" | "withdrawn" | "belowFloor" | "counted" | "uncounted" | "unreachable" | "otherVote" | "broken";
   office: string;
   seals: { office: string; ballots: number; noAnswer: number }[];
 }

@@ -42,7 +42,7 @@ func (s *polling) voteByKeyboard(t *testing.T, who federation.Credential, downlo
 	s.saved(p, "Your vote is saved")
 	p.photograph("saved")
 	p.says("No answer")
-	p.hides("Answer the other questions")
+	p.hides("Answer the other questions", "without a batch")
 
 	file := p.download("#download", downloads, "receipts-Test-Federation-*.txt")
 	if _, err := voter.OpenReceipts(s.Manifest, file); !errors.Is(err, voter.ErrLocked) || !strings.HasPrefix(string(file), "These are one voter’s receipts") {

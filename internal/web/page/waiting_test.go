@@ -28,7 +28,6 @@ func (i interruption) String() string {
 func (s *polling) interrupt(t *testing.T, i interruption) {
 	code := s.Resident().Code()
 	p := s.open(t, s.url)
-	p.tellOfNoGathering()
 	// The page stops dead at that moment, however long reloading it takes.
 	p.run(fmt.Sprintf(`
 		const passes = (kind) => {
@@ -154,6 +153,51 @@ func (s *polling) waitForCompany(t *testing.T) {
 	p.click("#leave")
 	p.signIn(eve)
 	p.at("choose")
+}
+
+// reopen has two votes wait: one in a tab that is reloaded, and one in a tab that is closed.
+func (s *polling) reopen(t *testing.T) {
+	own, guest := s.Resident().Code(), s.Resident().Code()
+	p := s.open(t, s.url)
+	p.castAndHide(own)
+	closed := s.open(t, s.url)
+	closed.castAndHide(guest)
+	closed.close()
+
+	p.onEachLoad(`navigator.wakeLock.request = async () => (window.awake = true, {release: async () => window.awake = false})`)
+	p.reload()
+	p.says("Voters waiting")
+	p.photograph("reopened")
+	p.hides("Your choice", own)
+	p.says("Votes from this device that have no receipt: 2")
+	p.says("Vote 2 is waiting for its code")
+	p.until("code.getBoundingClientRect().bottom < innerHeight")
+	p.until("window.awake")
+
+	defer s.KeepNeighbours()()
+	s.saved(p, "Vote 1 is saved")
+	p.until("!window.awake")
+	p.says("Votes from this device that have no receipt: 1")
+	p.says("Vote 2 is waiting for its code")
+	p.photograph("one-of-two")
+	p.signIn(guest)
+	s.saved(p, "Your vote is saved")
+	p.keepsNothing()
+}
+
+// hurry has a voter lodge whom the office would keep waiting for hours.
+func (s *polling) hurry(t *testing.T) {
+	p := s.open(t, s.url)
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	p.queued()
+	p.says("together they could")
+	p.photograph("queued")
+	p.click("#hurry")
+	s.saved(p, "Your vote is saved")
+	p.says("You voted without a batch")
+	p.says("Your choice: no")
+	p.keepsNothing()
 }
 
 func (s *polling) voteInTwoBatches(t *testing.T) {

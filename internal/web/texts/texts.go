@@ -33,8 +33,9 @@ func English(builtIn fs.FS) []byte {
 }
 
 // Read returns the texts by language. The files of extra, which may be nil, add to
-// the built-in ones or overrule them. What a translation lacks is English.
-func Read(builtIn, extra fs.FS) (map[string]Texts, error) {
+// the built-in ones or overrule them. What a translation lacks is English. It may
+// still have the retired keys of an earlier release, which are ignored.
+func Read(builtIn, extra fs.FS, retired ...string) (map[string]Texts, error) {
 	var english Texts
 	if err := json.Unmarshal(English(builtIn), &english); err != nil {
 		return nil, err
@@ -44,13 +45,13 @@ func Read(builtIn, extra fs.FS) (map[string]Texts, error) {
 		return nil, err
 	}
 	languages := map[string]Texts{}
-	if err := add(languages, english, own); err != nil || extra == nil {
+	if err := add(languages, english, own, nil); err != nil || extra == nil {
 		return languages, err
 	}
-	return languages, add(languages, english, extra)
+	return languages, add(languages, english, extra, retired)
 }
 
-func add(languages map[string]Texts, english Texts, folder fs.FS) error {
+func add(languages map[string]Texts, english Texts, folder fs.FS, retired []string) error {
 	names, err := fs.Glob(folder, "*.json")
 	if err != nil || len(names) == 0 {
 		return errors.Join(errors.New("the directory of texts holds no .json file"), err)
@@ -65,7 +66,7 @@ func add(languages map[string]Texts, english Texts, folder fs.FS) error {
 		if err != nil {
 			return err
 		}
-		if err := languages[language].translate(language, file); err != nil {
+		if err := languages[language].translate(language, file, retired); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
@@ -87,13 +88,16 @@ func OfferWordings(languages map[string]Texts, m *federation.Manifest) {
 
 // translate replaces texts with those in a file. One that dropped {option}
 // would hide a voter's choice from them, so placeholders must stay the same.
-func (t Texts) translate(language string, file []byte) error {
+func (t Texts) translate(language string, file []byte, retired []string) error {
 	if !languageTag.MatchString(language) {
 		return errors.New("the name must be a language tag, as in de.json or pt-BR.json")
 	}
 	var translated Texts
 	if err := json.Unmarshal(file, &translated); err != nil {
 		return err
+	}
+	for _, key := range retired {
+		delete(translated, key)
 	}
 	for key, text := range translated {
 		original, known := t[key]

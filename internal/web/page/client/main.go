@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/base/calendar"
 	"referendum/record"
 	"referendum/voter"
 )
@@ -36,19 +35,18 @@ type client struct {
 func main() {
 	var c client
 	js.Global().Set("referendumClient", map[string]any{
-		"open":      promised(c.open),
-		"signIn":    promised(c.signIn),
-		"leave":     immediate(c.leave),
-		"choose":    immediate(c.choose),
-		"enquire":   promised(c.enquire),
-		"gathering": promised(c.gathering),
-		"keep":      promised(c.keep),
-		"withdraw":  promised(c.withdraw),
-		"vote":      promised(c.vote),
-		"restore":   promised(c.restore),
-		"verify":    promised(c.verify),
-		"wording":   immediate(c.wording),
-		"reminder":  immediate(reminder),
+		"open":     promised(c.open),
+		"signIn":   promised(c.signIn),
+		"leave":    immediate(c.leave),
+		"choose":   immediate(c.choose),
+		"enquire":  promised(c.enquire),
+		"keep":     promised(c.keep),
+		"withdraw": promised(c.withdraw),
+		"vote":     promised(c.vote),
+		"collect":  promised(c.collect),
+		"restore":  promised(c.restore),
+		"verify":   promised(c.verify),
+		"wording":  immediate(c.wording),
 	})
 	select {}
 }
@@ -72,11 +70,6 @@ func (c *client) open(args []js.Value) (any, error) {
 func (c *client) wording(args []js.Value) any {
 	w := c.manifest.Referenda[args[0].Int()].Wording(strings.Split(args[1].Call("join").String(), ",")...)
 	return wordingView{w.Language, w.Paragraphs(), w.Options}
-}
-
-// reminder takes a time in milliseconds, a title and a note.
-func reminder(args []js.Value) any {
-	return string(calendar.Reminder(time.UnixMilli(int64(args[0].Float())), args[1].String(), args[2].String()))
 }
 
 // verify takes the text of a file of receipts, and the code that unlocks it.

@@ -36,7 +36,7 @@ type visitView struct {
 	Binding    bool           `json:"binding"`
 	Unkept     bool           `json:"unkept"`
 	Receipts   string         `json:"receipts"`
-	Gathering  int64          `json:"gathering"`
+	Floor      int            `json:"floor"`
 	Skew       int64          `json:"skew"`
 	NotOnRoll  bool           `json:"notOnRoll"`
 	Unheard    *problem       `json:"unheard,omitempty"`
@@ -49,24 +49,25 @@ type questionView struct {
 	Closes     int64       `json:"closes"`
 	Hours      string      `json:"hours"`
 	Used       bool        `json:"used"`
+	Held       bool        `json:"held"`
 	Result     *resultView `json:"result,omitempty"`
 }
 
 type resultView struct {
 	Choice  int      `json:"choice"`
 	State   string   `json:"state"`
+	Lodged  bool     `json:"lodged"`
 	Problem *problem `json:"problem,omitempty"`
 }
 
 type progressView struct {
-	Stage     string `json:"stage"`
-	Count     int    `json:"count"`
-	Needed    int    `json:"needed"`
-	Saved     int    `json:"saved"` // ballots of this visit that have their receipts
-	Gathering int64  `json:"gathering"`
-	Skew      int64  `json:"skew"`
-	Binding   bool   `json:"binding"`  // ballots have left the device, and may count
-	LastCall  int64  `json:"lastCall"` // the first of the chosen questions, without any extension
+	Stage    string `json:"stage"`
+	Count    int    `json:"count"`
+	Needed   int    `json:"needed"`
+	Saved    int    `json:"saved"` // ballots of this visit that have their receipts
+	Skew     int64  `json:"skew"`
+	Binding  bool   `json:"binding"`  // ballots have left the device, and may count
+	LastCall int64  `json:"lastCall"` // the first of the chosen questions, without any extension
 }
 
 type checkView struct {
@@ -89,11 +90,11 @@ type problem struct {
 }
 
 var stageNames = map[voter.Stage]string{
-	voter.Joined: "joined", voter.Queued: "queued", voter.Invited: "invited", voter.Mixing: "mixing",
+	voter.Joined: "joined", voter.Queued: "queued", voter.Invited: "invited", voter.Mixing: "mixing", voter.Lodging: "lodging",
 	voter.Resumed: "resumed", voter.Issued: "issued", voter.LeftOut: "again", voter.Voided: "again", voter.Retrying: "retrying",
 }
 
-var stateNames = [...]string{voter.NotSaved: "notSaved", voter.NotKnown: "notKnown", voter.Saved: "saved"}
+var stateNames = [...]string{voter.NotSaved: "notSaved", voter.NotKnown: "notKnown", voter.Saved: "saved", voter.Held: "held"}
 
 var hoursNames = [...]string{voter.BeforeOpening: "early", voter.Open: "open", voter.AfterLastCall: "late", voter.AfterClose: "closed"}
 
@@ -114,6 +115,9 @@ func problemOf(err error) *problem {
 	if err == nil {
 		return nil
 	}
+	if errors.Is(err, voter.ErrHeldElsewhere) { // which comes with a refusal that says less
+		return &problem{"heldElsewhere", err.Error()}
+	}
 	if refusal, ok := errors.AsType[protocol.Refusal](err); ok && refusalKeys[refusal.Code] != "" {
 		return &problem{refusalKeys[refusal.Code], err.Error()}
 	}
@@ -127,14 +131,18 @@ func problemOf(err error) *problem {
 
 func milliseconds(t time.Time) int64 { return max(t.UnixMilli(), 0) }
 
-func unfinished(result voter.Result) bool { return result.State != voter.Saved && result.Err == nil }
+func held(result voter.Result) bool { return result.State == voter.Held }
+
+func unfinished(result voter.Result) bool {
+	return result.State != voter.Saved && !held(result) && result.Err == nil
+}
 
 func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unheard error) visitView {
 	m := v.config.Manifest
 	office := &m.Offices[v.config.Office]
 	view := visitView{
-		Wallet: v.wallet.name, Office: office.FullName(), Questions: []questionView{}, Chosen: len(v.config.Choices) > 0, Binding: v.binding,
-		Gathering: milliseconds(enquiry.Gathering), Skew: enquiry.Skew.Milliseconds(), NotOnRoll: enquiry.NotOnRoll, Unheard: problemOf(unheard),
+		Wallet: v.wallet.name, Office: office.FullName(), Questions: []questionView{}, Chosen: len(v.config.Choices) > 0, Binding: v.sent.binding(),
+		Floor: m.Mixing.Floor, Skew: enquiry.Skew.Milliseconds(), NotOnRoll: enquiry.NotOnRoll, Unheard: problemOf(unheard),
 	}
 	if receipts := voter.EncodeReceipts(m, results); receipts != nil {
 		view.Receipts = string(v.config.LockReceipts(receipts))
@@ -148,43 +156,46 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 		}
 		return hoursNames[enquiry.Hours[referendum]]
 	}
+	taken := slices.Concat(enquiry.Voted, enquiry.Held)
 	answers := map[int]*resultView{}
 	for _, result := range results {
 		switch closed := hours(result.Referendum) == "closed"; {
 		case !unfinished(result):
 		case result.State == voter.NotSaved: // a choice that never reached a batch ends with the vote
 			view.Unfinished = view.Unfinished || !closed
-		case !v.stopped(result) || closed || slices.Contains(enquiry.Voted, result.Referendum):
+		case !v.stopped(result) || closed || slices.Contains(taken, result.Referendum):
 			view.Unfinished = true
 		default: // the office has nothing to say of it yet
 			result.Err = voter.ErrNotRecast
 		}
-		answers[result.Referendum] = &resultView{max(result.Choice, skipped), stateNames[result.State], problemOf(result.Err)}
+		lodged := result.Receipt != nil && result.Receipt.Lodged != nil
+		answers[result.Referendum] = &resultView{max(result.Choice, skipped), stateNames[result.State], lodged, problemOf(result.Err)}
 	}
 	for _, i := range office.Referenda {
 		if answer, refusal := answers[i], v.refusals[i]; refusal != nil && (answer == nil || answer.State == "notSaved" && answer.Problem == nil) &&
-			!slices.Contains(enquiry.Voted, i) && (hours(i) == "late" || hours(i) == "closed") {
-			answers[i] = &resultView{skipped, "notSaved", refusal}
+			!slices.Contains(taken, i) && (hours(i) == "late" || hours(i) == "closed") {
+			answers[i] = &resultView{Choice: skipped, State: "notSaved", Problem: refusal}
 		}
 		opens, closes := m.Referenda[i].Opens, enquiry.Closes[i]
-		if hours(i) == "open" && enquiry.Gathering.After(closes) && !slices.Contains(enquiry.Voted, i) {
-			view.Gathering = 0 // it is for the questions that close later
-		}
 		view.Questions = append(view.Questions, questionView{
 			Referendum: i, Opens: milliseconds(opens), LastCall: milliseconds(closes.Add(-m.Mixing.LastCall)), Closes: milliseconds(closes),
-			Hours: hours(i), Used: slices.Contains(enquiry.Voted, i), Result: answers[i],
+			Hours: hours(i), Used: slices.Contains(enquiry.Voted, i), Held: slices.Contains(enquiry.Held, i), Result: answers[i],
 		})
 	}
 	return view
 }
 
-var standingNames = [...]string{voter.Pending: "pending", voter.Counted: "counted", voter.Uncounted: "uncounted"}
+var standingNames = [...]string{
+	voter.Pending: "pending", voter.Counted: "counted", voter.Uncounted: "uncounted", voter.Withdrawn: "withdrawn", voter.BelowFloor: "belowFloor",
+}
 
 func checkViewOf(m *federation.Manifest, receipt *record.Receipt, found voter.Verification, err error) checkView {
 	view := checkView{Referendum: receipt.Cast.Referendum, Standing: standingNames[found.Standing], Office: m.Offices[found.Office].FullName(), Seals: []sealView{}}
 	switch {
 	case errors.Is(err, voter.ErrBroken):
 		view.Standing = "broken"
+	case receipt.Held() && found.Standing == voter.Pending && len(found.Seals) == 0: // the other texts call the ballot saved
+		view.Standing = "held"
 	case errors.Is(err, api.ErrOtherVote):
 		view.Standing = "otherVote"
 	case err != nil:

@@ -24,13 +24,36 @@ type visit struct {
 	wallet, choices, refused store
 
 	// As last read or heard.
-	binding  bool             // the wallet has ballots in a run whose end is not known
+	sent     sent             // ballots that have left the device and have no answer
 	refusals map[int]*problem // why the last vote gave a referendum no ballot
 	skew     int64
 
 	ticked    voter.Choices // so far
 	preparing bool
 	prepared  bool // its voter has just cast, so its office has been asked and its ballots are nearly ready
+}
+
+// sent is what binds a voter: ballots that may count, and can no longer be withdrawn.
+type sent struct {
+	inRun  bool
+	lodged []int // referenda
+}
+
+func (s sent) binding() bool { return s.inRun || len(s.lodged) > 0 }
+
+// after returns what is sent once a vote has made some progress.
+func (s sent) after(p voter.Progress) sent {
+	switch p.Stage {
+	case voter.Invited, voter.Resumed:
+		s.inRun = true
+	case voter.Issued, voter.LeftOut, voter.Voided:
+		s.inRun = false
+	case voter.Lodging:
+		s.lodged = slices.Concat(s.lodged, p.Referenda)
+	case voter.Pooled, voter.Lodged:
+		s.lodged = slices.DeleteFunc(slices.Clone(s.lodged), func(referendum int) bool { return slices.Contains(p.Referenda, referendum) })
+	}
+	return s
 }
 
 func (c *client) visitOf(code string) (*visit, error) {
@@ -80,7 +103,13 @@ func (v *visit) recall() ([]voter.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, v.binding = wallet.Unsettled()
+	v.sent = sent{}
+	_, v.sent.inRun = wallet.Unsettled()
+	for _, g := range wallet.Lodgements {
+		if _, chosen := v.config.Choices[g.Referendum]; chosen && g.Receipt == nil {
+			v.sent.lodged = append(v.sent.lodged, g.Referendum)
+		}
+	}
 	session, err := voter.NewSession(v.config, saved)
 	if errors.Is(err, voter.ErrNoChoice) {
 		return nil, nil
@@ -93,13 +122,13 @@ func (v *visit) recall() ([]voter.Result, error) {
 // stopped reports whether a ballot may count although its choice was withdrawn.
 func (v *visit) stopped(result voter.Result) bool {
 	_, chosen := v.config.Choices[result.Referendum]
-	return unfinished(result) && !chosen && !v.binding
+	return unfinished(result) && !chosen && !v.sent.inRun
 }
 
 // describe asks the office about whatever the results leave open.
 func (v *visit) describe(ctx context.Context, results []voter.Result) visitView {
 	known := results
-	if slices.ContainsFunc(results, v.stopped) {
+	if slices.ContainsFunc(results, v.stopped) || !v.prepared && slices.ContainsFunc(results, held) {
 		known = nil // only the office can say whether there is a receipt to fetch
 	}
 	enquiry, err := v.foyer.Enquire(ctx, known)
@@ -151,12 +180,4 @@ func (c *client) enquire([]js.Value) (any, error) {
 		return nil, errNobody
 	}
 	return v.describe(context.Background(), results), nil
-}
-
-// gathering asks the office of the voter at the screen again for the time of its next batch.
-func (c *client) gathering([]js.Value) (any, error) {
-	if v := c.booth; v != nil {
-		return v.describe(context.Background(), nil).Gathering, nil
-	}
-	return 0, nil
 }

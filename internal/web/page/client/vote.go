@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -46,21 +47,21 @@ func (c *client) keep(args []js.Value) (any, error) {
 }
 
 // withdraw deletes the choices, and reports whether any was still waiting. It leaves them while
-// ballots are in a run whose end is not known.
+// ballots have left the device and have no answer.
 func (c *client) withdraw(args []js.Value) (any, error) {
 	v, err := c.visitOf(args[0].String())
 	if err != nil {
 		return nil, err
 	}
 	results, err := v.recall()
-	if err != nil || v.binding || !slices.ContainsFunc(results, unfinished) {
+	if err != nil || v.sent.binding() || !slices.ContainsFunc(results, unfinished) {
 		return false, err
 	}
 	return true, v.choices.on(args[1]).Save(nil)
 }
 
-// vote carries the stored vote on. It also takes a function for progress, an AbortSignal, and
-// how many votes may have to answer on this page at once.
+// vote carries the stored vote on. It also takes a function for progress, an AbortSignal, how many
+// votes may have to answer on this page at once, and an AbortSignal that ends the wait for a batch.
 func (c *client) vote(args []js.Value) (any, error) {
 	shelf, report, signal, household := args[1], args[2], args[3], args[4].Int()
 	v, err := c.visitFor(args[0].String())
@@ -80,11 +81,14 @@ func (c *client) vote(args []js.Value) (any, error) {
 	defer func() { c.voting-- }()
 	ctx, stop := contextOf(signal)
 	defer stop()
+	waiting, stopWaiting := contextOf(args[5])
+	defer stopWaiting()
+	v.config.Lodge, v.config.StopWaiting = waiting.Err() != nil, waiting.Done()
 	results, err := v.recall()
 	if err != nil {
 		return nil, err
 	}
-	report.Invoke(plain(progressView{Stage: "joining", Skew: v.skew, Binding: v.binding}))
+	report.Invoke(plain(progressView{Stage: "joining", Skew: v.skew, Binding: v.sent.binding()}))
 	if !v.prepared {
 		// Voting may have closed since, or another tab may have ended the vote.
 		if view := v.describe(ctx, results); !view.Unfinished || ctx.Err() != nil {
@@ -109,6 +113,21 @@ func (c *client) vote(args []js.Value) (any, error) {
 	view := v.describe(ctx, results)
 	view.Unkept = unkept
 	return view, nil
+}
+
+// collectLimit is as long as a voter is kept from the screen for news of a held ballot. It allows for the slowest line.
+const collectLimit = 20 * time.Second
+
+// collect has the wallet take what the office now says of its held ballots.
+func (c *client) collect(args []js.Value) (any, error) {
+	v, err := c.visitOf(args[0].String())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), collectLimit)
+	defer cancel()
+	_, err = voter.Vote(ctx, v.config, c.transport, v.wallet.on(args[1]), nil)
+	return nil, err
 }
 
 // restore also takes the locked receipts of a vote that could not keep them, and puts them in the wallet.
@@ -168,24 +187,20 @@ func (v *visit) lastCall() (first int64) {
 }
 
 func (v *visit) reportTo(report js.Value) func(voter.Progress) {
-	saved, binding := 0, v.binding
+	saved, sent := 0, v.sent
 	return func(p voter.Progress) {
-		switch p.Stage {
-		case voter.Receipted:
+		if p.Stage == voter.Receipted || p.Stage == voter.Lodged {
 			saved++
-		case voter.Invited, voter.Resumed:
-			binding = true
-		case voter.Issued, voter.LeftOut, voter.Voided:
-			binding = false
 		}
+		sent = sent.after(p)
 		stage, shown := stageNames[p.Stage]
 		if errors.Is(p.Err, voter.ErrBlocked) {
 			stage = "blocked"
 		} else if refusal, _ := errors.AsType[protocol.Refusal](p.Err); refusal.Code == protocol.NotOpen {
 			stage = "early"
 		}
-		if shown {
-			report.Invoke(plain(progressView{stage, p.Count, p.Needed, saved, milliseconds(p.Gathering), v.skew, binding, v.lastCall()}))
+		if shown && !p.OfPool {
+			report.Invoke(plain(progressView{stage, p.Count, p.Needed, saved, v.skew, sent.binding(), v.lastCall()}))
 		}
 	}
 }

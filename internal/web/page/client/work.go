@@ -115,7 +115,7 @@ func (c *client) dryRun(v *visit) {
 		if _, err := made.keep([]js.Value{code, shelf, cast}); err != nil {
 			return
 		}
-		if view, err := made.vote([]js.Value{code, shelf, js.Global().Get("Boolean"), abort.Get("signal"), js.ValueOf(1)}); err == nil {
+		if view, err := made.vote([]js.Value{code, shelf, js.Global().Get("Boolean"), abort.Get("signal"), js.ValueOf(1), abort.Get("signal")}); err == nil {
 			plain(view)
 		}
 	})

@@ -16,7 +16,7 @@ import { detourFromReview, drawChoose, drawReview } from "./choose.js";
 import { loadClient } from "./client.js";
 import { drawCode } from "./code.js";
 import { attempt, element, part, redraw, show } from "./dom.js";
-import { watchGathering, watchHours } from "./flow.js";
+import { watchHeld, watchHours } from "./flow.js";
 import { openLedger } from "./ledger.js";
 import { drawDone } from "./outcome.js";
 import settings from "./settings.js";
@@ -56,7 +56,7 @@ drawFrame();
 if (isSecureContext) {
   void openLedger();
   openBooth(screens, drawCards);
-  setInterval(watchGathering, 1000);
+  setInterval(watchHeld, 1000);
   setInterval(watchHours, 1000);
   watchCastings(updateWait);
   watchCastings(drawCards);

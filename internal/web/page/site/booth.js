@@ -29,8 +29,7 @@ import { text } from "./texts.js";
  * @property {Map<number, number>} picks the options ticked so far, by referendum
  * @property {"storing" | "failed"} [cast] how the last press of Cast stands, until it has led to a casting
  * @property {import("./casting.js").Casting} [casting] once they are cast
- * @property {number} [askAt] when to ask the office for the gathering after one that has passed
- * @property {number} [askHoursAt] when the office may next be asked whether a question has closed
+ * @property {number} [askAt] when the office may next be asked whether the screen is still true
  * @property {{ receipts: string, checks: Check[] }} [checked]
  * @property {Set<string>} steps the states that Back and Forward lead to
  */

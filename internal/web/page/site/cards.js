@@ -4,13 +4,13 @@ import { booth } from "./booth.js";
 import { castings, removeNotice, run, underWay } from "./casting.js";
 import { button, element, paragraph, part } from "./dom.js";
 import { coded, entries } from "./ledger.js";
-import { clockWarning, gatheringTime, progressOf, text } from "./texts.js";
+import { progressOf, text } from "./texts.js";
 
 export function drawCards() {
   const all = entries();
   all.delete(booth.visit?.wallet ?? "");
   const votes = [...all].sort(([, a], [, b]) => a.number - b.number).map(([wallet, entry]) => ({ wallet, entry, state: entry.outcome ?? stateOf(wallet) }));
-  const count = votes.filter(({ state }) => state !== "saved" && state !== "stopped").length;
+  const count = votes.filter(({ state }) => !["saved", "held", "stopped"].includes(state)).length;
   const [pending, cards] = [count > 0 ? text("casting.pending", { count }) : "", votes.map(cardOf)];
   // A screen reader would repeat what is written again.
   if (pending !== part("pending").textContent) part("pending").textContent = pending;
@@ -23,14 +23,13 @@ function stateOf(wallet) {
 }
 
 /** @param {{ wallet: string, entry: import("./ledger.js").Entry, state: string }} vote */
-function cardOf({ wallet, entry: { number, time, gathering, outcome }, state }) {
+function cardOf({ wallet, entry: { number, time, outcome }, state }) {
   const casting = outcome ? undefined : castings.get(wallet);
   return element("section", { class: "card notice", "data-state": state },
-    element("h2", { class: state === "saved" ? "good" : state === "waiting" || state === "stopped" ? "" : "bad" }, text(`casting.${state}`, { number })),
+    element("h2", { class: state === "saved" ? "good" : ["waiting", "held", "stopped"].includes(state) ? "" : "bad" }, text(`casting.${state}`, { number })),
     paragraph(text("casting.time", { time: new Date(time - time % 60_000) }), "quiet"),
     state === "needsCode" && paragraph(text("casting.needsCodeHelp")),
-    ...(outcome ? [paragraph(text("casting.details"))] : gatheringTime(gathering)),
-    casting && gathering > 0 && clockWarning(casting.progress.skew),
+    outcome && paragraph(text("casting.details")),
     casting ? paragraph(progressOf(casting)) : !outcome && underWay.has(wallet) && paragraph(text("wait.otherTab")),
     element("div", { class: "actions minor" },
       Boolean(casting?.error) && button(`again-${number}`, text("again"), () => void run(wallet)),

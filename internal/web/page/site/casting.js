@@ -5,7 +5,7 @@
 // each try reads them from there. So any tab that has a vote's code can carry it on, and does.
 
 import { client, loadedClient } from "./client.js";
-import { coded, codeOf, end, enter, forget, strike, tidy, waiting } from "./ledger.js";
+import { coded, codeOf, end, enter, strike, tidy, waiting } from "./ledger.js";
 import { erase } from "./pads.js";
 import { busy, inTurn, neglected, overtaken, turns } from "./turns.js";
 
@@ -16,14 +16,13 @@ import { busy, inTurn, neglected, overtaken, turns } from "./turns.js";
  * @property {Progress} progress
  * @property {number} household how many votes its present try allows for
  * @property {AbortController} attempt ends that try
+ * @property {AbortController} hurry ends the wait for a batch, in this try and any later one
  * @property {unknown} [error] why it has come to a halt
  * @property {(visit: Visit, outcome: import("./ledger.js").Outcome) => void} [onEnd]
  */
 
-/** @typedef {Pick<Progress, "gathering" | "skew" | "binding">} Known */
+/** @typedef {Pick<Progress, "skew" | "binding">} Known */
 
-/** From this long before a gathering, the screen is kept on. */
-const awakeBeforeMs = 10 * 60_000;
 /** For this long after a press, its voter cannot have chosen anew in another tab. */
 const freshMs = 2000;
 /** How often a casting that has come to a halt is tried again. */
@@ -56,11 +55,10 @@ function changed() {
  * @param {string} wallet
  * @param {string} code
  * @param {Choice[]} choices
- * @param {number} gathering
  */
-export async function cast(wallet, code, choices, gathering) {
+export async function cast(wallet, code, choices) {
   const listed = waiting(wallet);
-  await enter(wallet, code, gathering); // first, so that no stored vote is missing from the ledger
+  await enter(wallet, code); // first, so that no stored vote is missing from the ledger
   await change(wallet, (referendum, shelf) => referendum.keep(code, shelf, choices)).catch(async (error) => {
     if (!listed) await strike(wallet);
     throw error;
@@ -89,6 +87,16 @@ export async function withdraw(wallet, code) {
  */
 export async function restore(code, { wallet, receipts }) {
   await change(wallet, (referendum, shelf) => referendum.restore(code, shelf, receipts));
+}
+
+/**
+ * Stores what has become of a vote's held ballots.
+ * @param {string} wallet
+ * @param {string} code
+ */
+export async function collect(wallet, code) {
+  // It takes the turn from nobody, since a voter's Cast or Stop matters more.
+  await inTurn(wallet, { signal: AbortSignal.timeout(freshMs) }, async (shelf) => (await client()).collect(code, shelf));
 }
 
 /**
@@ -122,7 +130,7 @@ async function change(wallet, work) {
  * @param {Known} known
  */
 export async function carryOn(wallet, code, known) {
-  await enter(wallet, code, castings.get(wallet)?.progress.gathering ?? known.gathering);
+  await enter(wallet, code);
   const earlier = castings.get(wallet);
   const casting = earlier ?? adopt(wallet, code, known);
   if (!earlier || earlier.error || ["joining", "otherTab"].includes(earlier.progress.stage)) void run(wallet);
@@ -135,23 +143,14 @@ export async function carryOn(wallet, code, known) {
  * @param {string} code
  * @param {Known} known
  */
-function adopt(wallet, code, { gathering, skew, binding }) {
+function adopt(wallet, code, { skew, binding }) {
   /** @type {Casting} */
   const casting = {
-    code, number: 0, household: 0, attempt: new AbortController(),
-    progress: { stage: "joining", count: 0, needed: 0, saved: 0, gathering, skew, binding },
+    code, number: 0, household: 0, attempt: new AbortController(), hurry: new AbortController(),
+    progress: { stage: "joining", count: 0, needed: 0, saved: 0, skew, binding },
   };
   castings.set(wallet, casting);
   return casting;
-}
-
-/**
- * Stops storing a casting's code. It goes on while a tab that has it is open, and later when the code is entered.
- * @param {string} wallet
- */
-export function forgetCode(wallet) {
-  forget(wallet);
-  changed();
 }
 
 /**
@@ -222,8 +221,9 @@ function outcomeOf({ questions, receipts, chosen }) {
   if (questions.every(({ result }) => !result)) return "stopped";
   if (questions.some(({ result }) => result?.state === "notKnown")) return "notKnown";
   // Without choices, the receipts may all be those of an earlier vote.
-  const lacking = questions.some(({ result, hours }) => result ? result.state !== "saved" : !chosen && hours !== "early");
-  return receipts && !lacking ? "saved" : "notSaved";
+  const lacking = questions.some(({ result, hours }) => result ? result.state === "notSaved" : !chosen && hours !== "early");
+  if (!receipts || lacking) return "notSaved";
+  return questions.some(({ result }) => result?.state === "held") ? "held" : "saved";
 }
 
 /**
@@ -236,19 +236,11 @@ async function vote(wallet, casting, shelf, signal) {
   let drawing = 0;
   const visit = await (await client()).vote(casting.code, shelf, (progress) => {
     if (signal.aborted) return;
-    // Only the queue says when the gathering is, and it stands while the connection is made again.
-    const gathering = ["joining", "joined", "retrying", "blocked"].includes(progress.stage) ? casting.progress.gathering : progress.gathering;
-    casting.progress = { ...progress, gathering };
+    casting.progress = progress;
     // The client reports before it sends, and its whole batch would wait for the drawing.
     clearTimeout(drawing);
-    drawing = setTimeout(async () => {
-      if (signal.aborted) return;
-      // Only a voter lists a vote. Another tab may have ended this one, and this tab may be closed before it has too.
-      const listed = () => !signal.aborted && waiting(wallet) !== undefined;
-      if (progress.stage !== "joining" && listed() && waiting(wallet)?.gathering !== gathering) await enter(wallet, casting.code, gathering, listed);
-      changed();
-    });
-  }, signal, (casting.household = household()));
+    drawing = setTimeout(changed);
+  }, signal, (casting.household = household()), casting.hurry.signal);
   // The page may be closed as soon as it shows the end. It must leave nothing then from which the next would list the vote again.
   if (!signal.aborted) await erase(wallet);
   return visit;
@@ -261,7 +253,7 @@ export async function tend() {
   const unknown = (wallet) => loadedClient() && waiting(wallet) && !castings.has(wallet) && !changing.has(wallet);
   for (const [wallet, code] of await Promise.all(coded().filter(unknown).map(async (wallet) => [wallet, await codeOf(wallet)]))) {
     if (!code || !unknown(wallet)) continue;
-    adopt(wallet, code, { gathering: waiting(wallet)?.gathering ?? 0, skew: 0, binding: false });
+    adopt(wallet, code, { skew: 0, binding: false });
     void run(wallet, false);
   }
   for (const [wallet, casting] of castings) {
@@ -280,10 +272,9 @@ function retry() {
 /** @type {Promise<WakeLockSentinel | undefined> | undefined} */
 let wakeLock;
 
-/** Keeps the screen on while a batch may start, because a locked phone misses it. */
+/** Keeps the screen on while a vote is under way, because a locked phone misses its batch. */
 async function keepAwake() {
-  const soon = !document.hidden && [...castings.values()].some(({ progress }) => progress.gathering - progress.skew - Date.now() < awakeBeforeMs);
-  if (soon) {
+  if (!document.hidden && castings.size > 0) {
     wakeLock ??= navigator.wakeLock?.request("screen").catch(() => undefined); // refused on a low battery
   } else {
     const held = wakeLock;

@@ -7,6 +7,7 @@ import { check } from "./flow.js";
 import { questionCard, text } from "./texts.js";
 
 const maxReceiptsSize = 16 << 20;
+const notCounted = ["uncounted", "withdrawn", "belowFloor", "broken"];
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawFile() {
@@ -24,10 +25,10 @@ export function drawFile() {
 /** @returns {import("./dom.js").Drawing} */
 export function drawChecked() {
   const { receipts, checks } = /** @type {NonNullable<typeof booth.checked>} */ (booth.checked);
-  const waiting = checks.some(({ standing }) => standing === "pending" || standing === "unreachable");
+  const waiting = checks.some(({ standing }) => ["held", "pending", "unreachable"].includes(standing));
   return [text("check.title"),
     ...checks.map(({ referendum, choice, standing, office, seals }) => questionCard(referendum, choice,
-      paragraph(text(standing === "counted" ? countedAs(choice) : `check.${standing}`, { office }), standing === "counted" ? "good" : standing === "uncounted" || standing === "broken" ? "bad" : ""),
+      paragraph(text(standing === "counted" ? countedAs(choice) : `check.${standing}`, { office }), standing === "counted" ? "good" : notCounted.includes(standing) ? "bad" : ""),
       seals.length > 0 && element("ol", { class: "quiet" }, ...seals.map((seal) =>
         element("li", {}, text(seal.noAnswer > 0 ? "check.sealApart" : "check.seal", seal)))))),
     actions(leaveButton(), waiting && button("check", text("check.again"), () => check(receipts)))];

@@ -3,7 +3,7 @@
 import { booth, go, leaveButton, visitInBooth } from "./booth.js";
 import { actions, button, element, form, paragraph } from "./dom.js";
 import { answerable, castAndWait } from "./flow.js";
-import { clockWarning, gatheringTime, hoursOf, inLanguage, questionCard, text, wordingOf } from "./texts.js";
+import { clockWarning, hoursOf, inLanguage, questionCard, text, wordingOf } from "./texts.js";
 
 const noAnswer = -1;
 
@@ -20,7 +20,6 @@ export function drawChoose() {
     paragraph(text("choose.office", { office: visit.office })),
     visit.unheard && paragraph(text("choose.unheard"), "card notice"),
     clockWarning(visit.skew),
-    visit.gathering > 0 && paragraph(text("choose.gathering", { time: new Date(visit.gathering) }), "card notice"),
     form(next,
       ...questions.map(fieldsetOf),
       ...visit.questions.filter(({ hours }) => hours !== "open" && hours !== "unknown").map((question) =>
@@ -67,8 +66,8 @@ function fieldsetOf(question) {
 }
 
 /**
- * Every question that was shown gets its ballot now, since a voter who came back for
- * one question might never find a batch. The review says so.
+ * Every question that was shown gets its ballot now, so that the office cannot tell
+ * which were skipped. The review says that this is final.
  * @returns {import("./dom.js").Drawing}
  */
 export function drawReview() {
@@ -82,10 +81,8 @@ export function drawReview() {
   };
   return [text("review.title"),
     ...choices.map(([referendum, choice]) => questionCard(referendum, choice, choice === noAnswer && paragraph(text("review.skippedFinal"), "bad"))),
-    visit.gathering > 0 && element("div", { class: "card notice" }, ...gatheringTime(visit.gathering), paragraph(text("review.gathering"))),
-    visit.gathering > 0 && clockWarning(visit.skew),
     paragraph(text("review.final")),
     actions(
-      booth.cast === "failed" ? button("again", text("again"), submit) : button("cast", text(visit.gathering ? "review.submitLater" : "review.submit"), submit),
+      booth.cast === "failed" ? button("again", text("again"), submit) : button("cast", text("review.submit"), submit),
       button("back", text("review.back"), () => history.back()))];
 }

@@ -1,7 +1,7 @@
 // What a voter's actions lead to. The screens call these, and never each other.
 
 import { admit, booth, go, visitInBooth } from "./booth.js";
-import { carryOn, cast, dismiss, restore, withdraw } from "./casting.js";
+import { carryOn, cast, collect, dismiss, restore, withdraw } from "./casting.js";
 import { client } from "./client.js";
 import { redraw, shown } from "./dom.js";
 
@@ -13,7 +13,7 @@ const passing = [undefined, "notOpen"];
  * @param {Visit} visit
  */
 export function answerable(visit) {
-  return visit.questions.filter(({ hours, used, result }) => (hours === "open" || hours === "unknown") && !used &&
+  return visit.questions.filter(({ hours, used, held, result }) => (hours === "open" || hours === "unknown") && !used && !held &&
     (!result || result.problem?.key === "notRecast" || (result.state === "notSaved" && passing.includes(result.problem?.key))));
 }
 
@@ -26,16 +26,28 @@ export async function signIn(wish = "look") {
   // The wallet is about to replace what the screen knows, so it must first have the screen's receipts.
   if (shown() === "done" && voter.visit?.unkept && voter.visit.receipts) await restore(code, voter.visit);
   if (voter !== booth) return;
-  const visit = await (await client()).signIn(code);
+  let visit = await (await client()).signIn(code);
+  if (holds(visit) && !visit.unheard) {
+    await collect(visit.wallet, code).catch(() => {}); // they stay held until the wallet has other news
+    if (voter === booth) visit = await (await client()).signIn(code);
+  }
   if (voter !== booth || code !== booth.code) return;
   admit(visit);
   if (visit.unfinished) return await wait([], wish === "stopped" || wish === "tooLate" ? "wait.tooLate" : "");
   dismiss(visit.wallet);
   if (visit.notOnRoll) throw { key: "notOnRoll" };
   if (visit.unheard?.key === "otherVote" && !visit.receipts) throw visit.unheard;
-  const answered = visit.questions.some(({ result, used }) => result || used);
+  const answered = visit.questions.some(({ result, used, held }) => result || used || held);
   const state = answerable(visit).length > 0 && (!answered || wish === "choose") ? "choose" : "done";
   go(state, wish === "stopped" || wish === "tooLate" ? afterStop(visit, wish) : "");
+}
+
+/**
+ * Reports whether a vote has ended with a ballot that its office only holds.
+ * @param {Visit} visit
+ */
+function holds({ questions, unfinished }) {
+  return !unfinished && questions.some(({ result }) => result?.state === "held");
 }
 
 /**
@@ -50,10 +62,10 @@ function afterStop({ questions, receipts }, stop) {
 
 /** @param {Choice[]} choices */
 export async function castAndWait(choices) {
-  const [voter, { wallet, gathering }] = [booth, visitInBooth()];
+  const [voter, { wallet }] = [booth, visitInBooth()];
   voter.cast = "storing";
   try {
-    await cast(wallet, voter.code, choices, gathering);
+    await cast(wallet, voter.code, choices);
   } catch (error) {
     voter.cast = "failed";
     if (voter === booth) redraw();
@@ -90,27 +102,30 @@ export async function stop() {
   else await signIn(withdrawn ? "stopped" : "tooLate");
 }
 
-/** How often the office is asked for its next gathering, while it names none. */
+/** How long the office is left in peace after it was asked whether a screen is still true. */
 const askEveryMs = 5000;
 
-/** Keeps the questions and the review from offering a gathering that has passed. */
-export async function watchGathering() {
+/**
+ * Returns how the booth's vote stands now, or nothing if it is too soon to ask the office again, or that is silent.
+ * @param {typeof booth} voter
+ */
+async function askAgain(voter) {
+  if (Date.now() < (voter.askAt ?? 0)) return undefined;
+  voter.askAt = Infinity;
+  const news = await (await client()).enquire().catch(() => undefined);
+  voter.askAt = Date.now() + askEveryMs;
+  return news?.unheard ? undefined : news;
+}
+
+/** Turns "held" into its final answer while the voter is still looking. */
+export async function watchHeld() {
   const [voter, { visit }] = [booth, booth];
-  const choosing = () => voter === booth && voter.visit === visit && voter.cast === undefined && ["choose", "review"].includes(shown());
-  if (!visit || !choosing()) return;
-  if (visit.gathering > 0 && visit.gathering <= Date.now() + visit.skew) {
-    [visit.gathering, voter.askAt] = [0, 0];
-    redraw();
-  }
-  if (voter.askAt === undefined || Date.now() < voter.askAt) return;
-  voter.askAt = undefined;
-  const next = await (await client()).gathering();
-  if (next <= Date.now() + visit.skew) {
-    voter.askAt = Date.now() + askEveryMs;
-  } else if (choosing()) {
-    visit.gathering = next;
-    redraw();
-  }
+  const showing = () => voter === booth && voter.visit === visit && shown() === "done";
+  if (!visit || !showing() || !holds(visit) || visit.unkept) return;
+  voter.askAt ??= Date.now() + askEveryMs;
+  const news = await askAgain(voter);
+  const settled = news?.questions.some(({ result, held, hours }) => result?.state === "held" && (!held || hours === "closed"));
+  if (settled && showing()) await signIn().catch(() => {}); // the screen stays, and the office is asked again
 }
 
 /**
@@ -120,12 +135,10 @@ export async function watchGathering() {
 export async function watchHours() {
   const [voter, { visit }] = [booth, booth];
   const offering = () => voter === booth && voter.visit === visit && voter.cast !== "storing" && ["choose", "review"].includes(shown());
-  if (!visit || !offering() || Date.now() < (voter.askHoursAt ?? 0)) return;
+  if (!visit || !offering()) return;
   const overdue = answerable(visit).filter(({ closes }) => closes <= Date.now() + visit.skew);
   if (overdue.length === 0) return;
-  voter.askHoursAt = Infinity;
-  const news = await (await client()).enquire().catch(() => undefined);
-  voter.askHoursAt = Date.now() + askEveryMs;
+  const news = await askAgain(voter);
   if (!news || news.unheard || !offering()) return;
   const offered = answerable(visit).length;
   visit.skew = news.skew;

@@ -1,19 +1,18 @@
 // The ledger lists this browser's votes for all its tabs: those that have no answer yet, so that
 // none is overlooked once its tab is closed, and those that have just had one. It holds no choice.
-// It holds a vote's code only while that is to go on by itself.
+// A tab keeps the codes of its own votes until their end, so that a reload changes nothing.
 
 import { copies, cover, erase, keepCopy, sweep, uncover } from "./pads.js";
 import settings from "./settings.js";
 import { recall, remember, remembered } from "./shelf.js";
 import { busy } from "./turns.js";
 
-/** @typedef {"saved" | "notSaved" | "notKnown" | "stopped"} Outcome */
+/** @typedef {"saved" | "held" | "notSaved" | "notKnown" | "stopped"} Outcome */
 
 /**
  * @typedef {object} Entry
  * @property {number} number tells the votes of one household apart
  * @property {number} time when it was cast
- * @property {number} gathering
  * @property {Outcome} [outcome]
  * @property {number} [ended] when it got that
  */
@@ -26,8 +25,6 @@ const expectedBackMs = 60 * 60_000;
 // Another vote may later be served from the same address.
 const entryPrefix = `cast ${settings.vote} `;
 const codePrefix = `code ${settings.vote} `;
-// A note of its own, so that no tab's copy of an entry can undo it.
-const forgottenPrefix = `forgotten ${settings.vote} `;
 
 /** @type {Map<string, Entry>} what the storage would not take, by wallet */
 const unstored = new Map();
@@ -48,27 +45,14 @@ export function waiting(wallet) {
   return entry?.outcome ? undefined : entry;
 }
 
-/** @param {string} wallet */
-function forgotten(wallet) {
-  return recall("local", forgottenPrefix + wallet) !== "";
-}
-
-/** Returns the wallets whose codes are stored, for this tab or for all. */
+/** Returns the wallets whose codes this tab has stored. */
 export function coded() {
-  return [...remembered("local", codePrefix), ...remembered("session", codePrefix)].map(([wallet]) => wallet);
-}
-
-/**
- * Reports whether a wallet's code is stored for all tabs, and so outlasts the browser.
- * @param {string} wallet
- */
-export function codedForAll(wallet) {
-  return recall("local", codePrefix + wallet) !== "";
+  return remembered("session", codePrefix).map(([wallet]) => wallet);
 }
 
 /** @param {string} wallet */
 function noteOf(wallet) {
-  return recall("local", codePrefix + wallet) || recall("session", codePrefix + wallet);
+  return recall("session", codePrefix + wallet);
 }
 
 /**
@@ -78,42 +62,23 @@ function noteOf(wallet) {
 export async function codeOf(wallet) {
   const note = noteOf(wallet);
   const code = await uncover(wallet, note).catch(() => undefined);
-  if (code === "" && noteOf(wallet) === note) dropNotes(wallet);
+  if (code === "" && noteOf(wallet) === note) dropNote(wallet);
   return code ?? "";
 }
 
 /**
- * Lists a vote as waiting, if it is not. Its code is kept for this tab, so that a reload
- * changes nothing, or for the whole browser once there is a gathering to come back for.
+ * Lists a vote as waiting, if it is not, and keeps its code for this tab.
  * @param {string} wallet
  * @param {string} code
- * @param {number} gathering
- * @param {() => boolean} wanted is asked last, since the vote may end meanwhile
  */
-export async function enter(wallet, code, gathering, wanted = () => true) {
-  const note = forgotten(wallet) ? "" : waiting(wallet) && await codeOf(wallet) ? noteOf(wallet) : await cover(wallet, code);
-  const forAll = note === recall("local", codePrefix + wallet) || (note !== "" && gathering > 0 && await keepCopy(wallet, "copy", { note, gathering }));
-  if (!wanted()) return;
-  const listed = waiting(wallet);
-  const entry = list(wallet, gathering, note, forAll);
-  if (!listed) void keepCopy(wallet, "entry", entry); // to wait would let a tab take up a vote that has no choices yet
-}
-
-/**
- * @param {string} wallet
- * @param {number} gathering
- * @param {string} note
- * @param {boolean} forAll
- */
-function list(wallet, gathering, note, forAll) {
-  const all = entries();
+export async function enter(wallet, code) {
+  const note = waiting(wallet) && await codeOf(wallet) ? noteOf(wallet) : await cover(wallet, code);
+  const [all, listed] = [entries(), waiting(wallet)];
   const number = all.get(wallet)?.number ?? Math.max(0, ...[...all.values()].map((other) => other.number)) + 1;
-  const entry = { number, time: waiting(wallet)?.time ?? Date.now(), gathering };
+  const entry = { number, time: listed?.time ?? Date.now() };
   write(wallet, entry);
-  if (!note || forgotten(wallet)) return entry;
-  remember("session", codePrefix + wallet, forAll ? undefined : note);
-  if (forAll) remember("local", codePrefix + wallet, note);
-  return entry;
+  if (note) remember("session", codePrefix + wallet, note);
+  if (!listed) void keepCopy(wallet, entry); // to wait would let a tab take up a vote that has no choices yet
 }
 
 /**
@@ -125,20 +90,9 @@ function write(wallet, entry) {
   else unstored.set(wallet, entry);
 }
 
-/**
- * Stops storing a vote's code, in every tab.
- * @param {string} wallet
- */
-export function forget(wallet) {
-  dropNotes(wallet);
-  void erase(wallet, true);
-  remember("local", forgottenPrefix + wallet, "yes");
-}
-
 /** @param {string} wallet */
-function dropNotes(wallet) {
+function dropNote(wallet) {
   remember("session", codePrefix + wallet, undefined);
-  remember("local", codePrefix + wallet, undefined);
 }
 
 /**
@@ -147,16 +101,16 @@ function dropNotes(wallet) {
  */
 export function end(wallet, outcome) {
   const entry = waiting(wallet);
-  dropNotes(wallet);
+  dropNote(wallet);
   void erase(wallet);
   if (entry) write(wallet, { ...entry, outcome, ended: Date.now() });
 }
 
 /** @param {string} wallet */
 export async function strike(wallet) {
-  dropNotes(wallet);
+  dropNote(wallet);
   unstored.delete(wallet);
-  for (const prefix of [entryPrefix, forgottenPrefix]) remember("local", prefix + wallet, undefined);
+  remember("local", entryPrefix + wallet, undefined);
   await erase(wallet);
 }
 
@@ -166,11 +120,9 @@ export async function strike(wallet) {
  */
 export async function openLedger() {
   tidy();
-  for (const [wallet, entry] of await copies("entry")) restore(wallet, entry);
-  for (const [wallet, { note, gathering }] of await copies("copy")) {
-    const lost = () => !codedForAll(wallet) && !forgotten(wallet) && !entries().get(wallet)?.outcome;
-    if (lost() && await uncover(wallet, note).catch(() => "") && lost()) list(wallet, gathering, note, true);
-  }
+  // Releases up to 0.8.0 kept some codes for the whole browser.
+  for (const [name] of remembered("local", "code ")) remember("local", `code ${name}`, undefined);
+  for (const [wallet, entry] of await copies()) restore(wallet, entry);
   await sweep(async (wallet) => await busy(wallet) || coded().includes(wallet) || Math.abs(Date.now() - (waiting(wallet)?.time ?? 0)) < expectedBackMs);
 }
 
@@ -190,7 +142,7 @@ function restore(wallet, entry) {
 /** Deletes the codes that are no longer to be kept, and the entries that have been shown long enough. */
 export function tidy() {
   for (const wallet of coded()) {
-    if (!waiting(wallet) || forgotten(wallet)) dropNotes(wallet);
+    if (!waiting(wallet)) dropNote(wallet);
   }
   for (const [wallet, { ended }] of entries()) {
     if (ended && Math.abs(Date.now() - ended) > shownAfterMs) void strike(wallet);

@@ -1,23 +1,24 @@
 // Says whether this code has voted: after a vote, on a later visit, on another device, or after the close.
 
 import { leaveButton, visitInBooth } from "./booth.js";
-import { actions, button, paragraph, saveFile } from "./dom.js";
+import { actions, button, element, paragraph, saveFile } from "./dom.js";
 import { answerable, check, signIn } from "./flow.js";
 import settings from "./settings.js";
 import { explain, hoursOf, questionCard, text } from "./texts.js";
 
 /** @param {Question} question */
-function stateOf({ result, used, hours }) {
+function stateOf({ result, used, held, hours }) {
   if (result && result.state !== "notSaved") return result.state;
   const problem = result?.problem?.key;
   if (problem ? problem === "served" : used) return "elsewhere";
+  if (problem ? problem === "heldElsewhere" : held) return hours === "closed" ? "refused" : "heldElsewhere";
   if (problem && problem !== "closed") return "refused";
   if (hours === "closed" || (problem && hours === "unknown")) return "missed";
   return problem ? "refused" : hours;
 }
 
 /** The first of these states that any question has gives the screen its title. */
-const titles = ["notKnown", "refused", "saved", "elsewhere", "unknown", "open", "early", "late", "missed"];
+const titles = ["notKnown", "refused", "held", "heldElsewhere", "saved", "elsewhere", "unknown", "open", "early", "late", "missed"];
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawDone() {
@@ -25,19 +26,42 @@ export function drawDone() {
   const { questions, receipts, office } = visit;
   const states = questions.map(stateOf);
   const lost = questions.some(({ result }, i) => result && states[i] === "missed");
+  const held = questions.filter((_, i) => isHeld(states[i]));
   let title = titles.find((state) => states.some((other) => other === state)) ?? "none";
-  if (receipts && (title === "refused" || lost)) title = "partly";
+  const saved = states.includes("saved"); // or else the file has only the office's word that it held the ballots
+  if ((saved || states.includes("held")) && (title === "refused" || lost)) title = "partly";
   const more = title === "refused" ? "again" : ["open", "unknown", "notKnown"].includes(title) ? "done.vote" : "done.more";
   return [text(`done.${title}`),
     states.includes("elsewhere") && paragraph(text("done.elsewhereHelp", { office }), "card notice"),
+    states.includes("heldElsewhere") && paragraph(text("done.heldElsewhereHelp", { office }), "card notice"),
+    held.length > 0 && heldHelp(visit, held),
     ...questions.map((question, i) => cardOf(question, states[i])),
-    receipts !== "" && (visit.unkept ? paragraph(text("done.unkept"), "card notice") : paragraph(text("done.keep"), "quiet")),
+    questions.some(({ result }) => result?.lodged && result.state !== "notSaved") && paragraph(text("done.lodged"), "quiet"),
+    receipts !== "" && (visit.unkept ? paragraph(text("done.unkept"), "card notice") : paragraph(text(saved ? "done.keep" : "done.keepHeld"), "quiet")),
     actions(
       answerable(visit).length > 0 && button("more", text(more), () => signIn("choose")),
       (["notKnown", "early"].includes(title) || visit.unkept) && button("again", text("again"), () => signIn()),
       leaveButton(),
-      receipts !== "" && button("download", text("done.download"), () => download(visit)),
+      receipts !== "" && button("download", text(saved ? "done.download" : "done.downloadHeld"), () => download(visit)),
       receipts !== "" && button("check", text("done.check"), () => check(receipts)))];
+}
+
+/** @param {string} state */
+function isHeld(state) {
+  return state === "held" || state === "heldElsewhere";
+}
+
+/**
+ * Says what "held" means. After the close only the office's silence leaves a ballot so.
+ * @param {Visit} visit
+ * @param {Question[]} held
+ */
+function heldHelp({ questions, office, floor }, held) {
+  const open = held.some(({ hours, closes }) => hours === "unknown" ? Date.now() < closes : hours !== "closed");
+  const keys = open ? ["done.heldLeave", "done.heldHelp"] : ["done.heldHelp", "done.heldUnheard"];
+  const barsPaper = questions.some(({ used, result, hours }) => (used || result?.state === "saved") && hours !== "closed");
+  if (open && !barsPaper) keys.push("done.heldPaper");
+  return element("div", { class: "card notice" }, ...keys.map((key) => paragraph(text(key, { office, floor }))));
 }
 
 /**
@@ -46,10 +70,12 @@ export function drawDone() {
  */
 function cardOf(question, state) {
   const { referendum, result } = question;
+  if (isHeld(state)) return questionCard(referendum, state === "held" ? result?.choice : undefined, paragraph(text("question.held"), "held"));
   const voted = state === "saved" || state === "elsewhere";
   return questionCard(referendum, state === "saved" ? result?.choice : undefined,
     paragraph(text(`question.${state}`), voted ? "good" : state === "early" || state === "open" ? "" : "bad"),
     !voted && result?.problem && result.problem.key !== "closed" && paragraph(explain(result.problem)),
+    state === "refused" && !result?.problem && paragraph(text("problem.stranded")),
     state === "missed" && result && !result.problem && paragraph(text("question.absent")),
     !voted && state !== "notKnown" && paragraph(hoursOf(question), "quiet"));
 }

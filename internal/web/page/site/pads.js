@@ -2,8 +2,8 @@
 // tab's. So a note holds a code only under a one-time pad. The pad is an entry of the cache,
 // which is a file of its own and is gone once deleted.
 //
-// Nor are notes safe until seconds after they are written. So one that a vote depends on has a
-// copy beside its pad, which is written at once and erased with it. So has the vote's entry in the ledger.
+// Nor are notes safe until seconds after they are written. So a vote's entry in the ledger has a
+// copy beside its pad, which is written at once and erased with it.
 
 import settings from "./settings.js";
 
@@ -50,34 +50,26 @@ export async function uncover(wallet, note) {
   return pad ? new TextDecoder().decode(mask(Uint8Array.from(bytes), new Uint8Array(await pad.arrayBuffer()))) : "";
 }
 
-/** @typedef {{ copy: { note: string, gathering: number }, entry: import("./ledger.js").Entry }} Copies by the end of their names */
+/** @typedef {import("./ledger.js").Entry} Entry */
 
 /**
- * Keeps a copy of a note until the wallet's pads are erased, and reports whether that worked.
- * @template {keyof Copies} Kind
+ * Keeps a copy of a vote's entry until the wallet's pads are erased, if the browser has room.
  * @param {string} wallet
- * @param {Kind} kind
- * @param {Copies[Kind]} copy
+ * @param {Entry} entry
  */
-export async function keepCopy(wallet, kind, copy) {
+export async function keepCopy(wallet, entry) {
   try {
-    await (await caches.open(cacheName)).put(`${root}${wallet}/${Date.now()}-${kind}`, new Response(JSON.stringify(copy)));
-    return true;
-  } catch {
-    return false;
+    await (await caches.open(cacheName)).put(`${root}${wallet}/${Date.now()}-entry`, new Response(JSON.stringify(entry)));
+  } catch { // the ledger has the entry, too
   }
 }
 
-/**
- * @template {keyof Copies} Kind
- * @param {Kind} kind
- * @returns {Promise<[wallet: string, Copies[Kind]][]>} the oldest first
- */
-export async function copies(kind) {
+/** @returns {Promise<[wallet: string, Entry][]>} the oldest first */
+export async function copies() {
   try {
     const cache = await caches.open(cacheName);
-    const urls = (await cache.keys()).map(({ url }) => url).filter((url) => url.startsWith(root) && url.endsWith(`-${kind}`));
-    /** @type {[string, Copies[Kind] | undefined][]} */
+    const urls = (await cache.keys()).map(({ url }) => url).filter((url) => url.startsWith(root) && url.endsWith("-entry"));
+    /** @type {[string, Entry | undefined][]} */
     const all = await Promise.all(urls.map(async (url) => [url.slice(root.length).split("/")[0], await (await cache.match(url))?.json().catch(() => {})]));
     return all.flatMap(([wallet, copy]) => copy ? [[wallet, copy]] : []);
   } catch {
@@ -85,13 +77,13 @@ export async function copies(kind) {
   }
 }
 
-/** @param {(wallet: string, made: number, name: string) => boolean | Promise<boolean>} spent */
+/** @param {(wallet: string, made: number) => boolean | Promise<boolean>} spent */
 async function eraseWhere(spent) {
   try {
     const cache = await caches.open(cacheName);
     for (const request of await cache.keys()) {
       const [wallet, name] = request.url.slice(root.length).split("/");
-      if (request.url.startsWith(root) && await spent(wallet, parseInt(name), name)) await cache.delete(request);
+      if (request.url.startsWith(root) && await spent(wallet, parseInt(name))) await cache.delete(request);
     }
   } catch { // the next load sweeps them up
   }
@@ -100,11 +92,10 @@ async function eraseWhere(spent) {
 /**
  * Makes every note of a wallet's code useless, wherever a copy of it is.
  * @param {string} wallet
- * @param {boolean} listed its vote stays in the ledger
  */
-export async function erase(wallet, listed = false) {
+export async function erase(wallet) {
   const now = Date.now();
-  await eraseWhere((other, made, name) => other === wallet && (made <= now || made > Date.now()) && !(listed && name.endsWith("-entry")));
+  await eraseWhere((other, made) => other === wallet && (made <= now || made > Date.now()));
 }
 
 /**

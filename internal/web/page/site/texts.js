@@ -104,12 +104,7 @@ export function hoursOf({ hours, opens, lastCall, closes }) {
   return text(`hours.${hours}`, { opens: new Date(opens), lastCall: new Date(lastCall), closes: new Date(closes) });
 }
 
-/** @param {number} gathering */
-export function gatheringTime(gathering) {
-  return gathering ? [paragraph(text("gathering.title")), paragraph(text("gathering.time", { time: new Date(gathering) }), "time")] : [];
-}
-
-/** A clock that is wrong by less costs no voter a gathering. */
+/** A clock that is wrong by less misleads nobody about last call. */
 const harmlessSkewMs = 30_000;
 
 /** @param {number} skew how far the office's clock is ahead of this device's */
@@ -121,7 +116,7 @@ export function clockWarning(skew) {
 /** @param {{ error?: unknown, progress: Progress }} casting */
 export function progressOf({ error, progress }) {
   if (error) return explain(error);
-  const { stage, count, needed, saved, gathering } = progress;
+  const { stage, count, needed, saved } = progress;
   if (saved > 0 && stage === "queued") return text("wait.rest", { saved });
-  return text(stage === "queued" && gathering ? "wait.gathering" : `wait.${stage}`, { count, needed });
+  return text(`wait.${stage}`, { count, needed });
 }
