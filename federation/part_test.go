@@ -22,19 +22,7 @@ func TestAPartHasAllThatItsOfficesVotersMustTrust(t *testing.T) {
 			if part.Office != index || m.Name != whole.Name || m.Mixing != whole.Mixing || m.Top != whole.Top {
 				t.Errorf("the part of %s has the head %+v", office.ID, m)
 			}
-			trusted := slices.Concat([]int{index}, whole.Ancestors(index), whole.Holders(index))
-			for _, relay := range office.Relays {
-				trusted = append(trusted, relay.Office)
-			}
-			for other := range whole.Offices {
-				var want federation.Office
-				if slices.Contains(trusted, other) {
-					want = whole.Offices[other]
-				}
-				if !reflect.DeepEqual(m.Offices[other], want) {
-					t.Errorf("the part of %s has %+v, want %+v", office.ID, m.Offices[other], want)
-				}
-			}
+			checkOfficesOfPart(t, whole, part)
 			for _, referendum := range office.Referenda {
 				if !reflect.DeepEqual(m.Referenda[referendum], whole.Referenda[referendum]) {
 					t.Errorf("the part of %s has %+v", office.ID, m.Referenda[referendum])
@@ -45,6 +33,23 @@ func TestAPartHasAllThatItsOfficesVotersMustTrust(t *testing.T) {
 					t.Errorf("a code of %s leads to office %d", office.ID, found)
 				}
 			}
+		}
+	}
+}
+
+func checkOfficesOfPart(t *testing.T, whole *federation.Manifest, part *federation.Part) {
+	m, index, office := part.Manifest, part.Office, whole.Offices[part.Office]
+	trusted := slices.Concat([]int{index}, whole.Ancestors(index), whole.Holders(index))
+	for _, relay := range office.Relays {
+		trusted = append(trusted, relay.Office)
+	}
+	for other := range whole.Offices {
+		var want federation.Office
+		if slices.Contains(trusted, other) {
+			want = whole.Offices[other]
+		}
+		if !reflect.DeepEqual(m.Offices[other], want) {
+			t.Errorf("the part of %s has %+v, want %+v", office.ID, m.Offices[other], want)
 		}
 	}
 }

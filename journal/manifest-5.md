@@ -11,7 +11,17 @@ A phone fetches the whole manifest, to use a handful of its 1,953 offices. The h
 | The file ends with the root, and a part has SHA-256's state before it | The fingerprint stays that of the file | 108 more bytes, and a library that can resume a hash |
 
 We chose the last. It rests on the collision resistance of SHA-256's compression function, with a state that the attacker picks.
-Our first layout ended with the bare root. But the last bytes of a manifest of version 4 can be the text of an option, so an organiser could have hidden a root there. The byte 0xff, which no older file has in that place, rules that out.
+Our first idea was to end with the bare root. But the last bytes of a manifest of version 4 can be the text of an option, so an organiser could have hidden a root there. The byte 0xff, which no older file has in that place, rules that out.
+
+`go test ./federation -bench 'ParseManifest|ParsePart'` gave these, in three runs on three cores of a busy machine:
+
+| | Bytes | To parse and check |
+| --- | --- | --- |
+| Version 4 | 746,245 | 6.0 to 7.3 ms |
+| Version 5 | 817,083 | 8.3 to 9.3 ms |
+| One office's part | 6,565 | 0.3 to 0.5 ms |
+
+The page does not fetch parts yet, so until it does the new version costs it a tenth more manifest.
 
 Classes of voters, groups of questions and root keys have places in the format, as lists that must be empty. Fields without their features would have been code that nothing tests, and a reader that skipped them would count wrongly.
 
@@ -35,3 +45,4 @@ The proposal joins the smallest box to the next smallest under the same parent. 
 ## What the stored votes caught
 
 `TakesVoters` had also stood for "has encrypted ballots" in six places, since version 4 was both. Each would have broken the stored votes of 0.7.0 and 0.8.0, and now asks its own question.
+The sets of 0.1.0 and 0.3.0 then hung: sealing had come to wait for a complete pool, and the oldest form of a close never said so.

@@ -11,7 +11,6 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/internal/officials/clerk"
-	"referendum/internal/officials/setup"
 	"referendum/record"
 )
 
@@ -38,11 +37,7 @@ type extendCmd struct {
 }
 
 func (c *extendCmd) Run(ctx context.Context) error {
-	m, err := setup.ReadManifest(c.Manifest)
-	if err != nil {
-		return err
-	}
-	office, err := setup.FindOffice(m, c.Office)
+	m, office, err := c.findOffice(c.Office)
 	if err != nil {
 		return err
 	}

@@ -144,7 +144,7 @@ func exitCode(err error) int {
 }
 
 // release is the newest heading of CHANGELOG.md.
-const release = "0.8.0"
+const release = "0.9.0"
 
 // version adds the commit, if the Go toolchain stamped one into the binary.
 func version() string {

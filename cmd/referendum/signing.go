@@ -17,12 +17,17 @@ type errand struct {
 	Timeout  time.Duration `default:"30s" help:"How long to wait for an office."`
 }
 
+// findOffice reads the manifest, and finds an office in it by its id.
+func (e *errand) findOffice(id string) (m *federation.Manifest, office int, err error) {
+	if m, err = setup.ReadManifest(e.Manifest); err == nil {
+		office, err = setup.FindOffice(m, id)
+	}
+	return m, office, err
+}
+
 // find reads the manifest, and finds an office and a referendum in it by their ids.
 func (e *errand) find(officeID, referendumID string) (m *federation.Manifest, office, referendum int, err error) {
-	if m, err = setup.ReadManifest(e.Manifest); err == nil {
-		office, err = setup.FindOffice(m, officeID)
-	}
-	if err == nil {
+	if m, office, err = e.findOffice(officeID); err == nil {
 		referendum, err = findReferendum(m, referendumID)
 	}
 	return m, office, referendum, err

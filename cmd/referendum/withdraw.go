@@ -7,7 +7,6 @@ import (
 
 	"referendum/api/remote"
 	"referendum/internal/officials/correction"
-	"referendum/internal/officials/setup"
 	"referendum/record"
 )
 
@@ -19,11 +18,7 @@ type withdrawCmd struct {
 }
 
 func (c *withdrawCmd) Run(ctx context.Context) error {
-	m, err := setup.ReadManifest(c.Manifest)
-	if err != nil {
-		return err
-	}
-	office, err := setup.FindOffice(m, c.Office)
+	m, office, err := c.findOffice(c.Office)
 	if err != nil {
 		return err
 	}

@@ -145,18 +145,20 @@ func (v *vote) deposited() bool { return v.read("unfinished.wallet")[0] >= 2 }
 func (v *vote) takesVoters() bool { return v.m.TakesVoters() }
 
 func (v *vote) audit(source audit.Source, referendum int) []*record.SignedSeal {
-	want := countedWithout
-	if v.deposited() {
+	want, batches, missing := countedWithout, int64(2), v.m.Offices[v.office("ISLE")].Electorate
+	if v.m.Mixing.Lodging {
+		want, batches = countedWithLodgers, 4
+	} else if v.deposited() {
 		want = countedWith
 	}
 	report := must.Get(audit.Run(v.ctx, source, audit.Options{Referenda: []int{referendum}}))
 	seals := report.Proven()
-	if len(report.Findings) > 0 || len(seals) != len(running) || report.Batches != 2 || report.Blames != 1 {
+	if len(report.Findings) > 0 || len(seals) != len(running) || report.Batches != batches || report.Blames != 1 {
 		v.t.Fatalf("the audit gave %+v", report)
 	}
 	total := seals[slices.IndexFunc(seals, func(s *record.SignedSeal) bool { return s.Office == v.m.Top })]
-	if !slices.Equal(total.Counts, want) || total.Missing() != residentsPerTown {
-		v.t.Errorf("the total is %v with %d voters missing, want %v and %d", total.Counts, total.Missing(), want, residentsPerTown)
+	if !slices.Equal(total.Counts, want) || total.Missing() != missing {
+		v.t.Errorf("the total is %v with %d voters missing, want %v and %d", total.Counts, total.Missing(), want, missing)
 	}
 	return seals
 }
@@ -197,10 +199,10 @@ func (v *vote) finishVote() {
 		}
 	}
 	v.checkNoSecondToken()
-	late := v.resume()
+	late, lodged := v.resume(), v.returnLodgers()
 	v.closeAndSeal(park)
 	v.audit(v.client, park)
-	for _, receipt := range append(must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late...) {
+	for _, receipt := range slices.Concat(must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late, lodged) {
 		// A town hears of the seals above it up to half a second late.
 		found := must.Get(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil))
 		for try := 0; try < 30 && found.Standing == voter.Pending && pause.For(v.ctx, 100*time.Millisecond) == nil; try++ {
@@ -210,6 +212,26 @@ func (v *vote) finishVote() {
 			v.t.Errorf("the receipt of %+v leads to %+v", receipt.Cast.Ballot, found)
 		}
 	}
+}
+
+// returnLodgers has both lodgers come back with their wallets, and returns their stored receipts and their new ones.
+func (v *vote) returnLodgers() (receipts []*record.Receipt) {
+	if !v.m.Mixing.Lodging {
+		return nil
+	}
+	for name, line := range map[string]int{"held": heldVoter, "lodged": lodgedVoter} {
+		stored := must.Get(voter.OpenReceipts(v.m, v.read(name+".receipts")))
+		wallet := &voter.Memory{Wallet: v.read(name + ".wallet")}
+		results := must.Get(voter.Vote(v.ctx, v.config("NORTH", line), v.transport(), wallet, nil))
+		if len(stored) != 2 || stored[rail].Held() != (line == heldVoter) {
+			v.t.Fatalf("the %s receipts are %+v", name, stored)
+		}
+		if len(results) != 2 || results[rail].State != voter.Saved || results[park].State != voter.Saved {
+			v.t.Fatalf("the %s wallet gave %+v", name, results)
+		}
+		receipts = append(append(receipts, stored...), results[rail].Receipt, results[park].Receipt)
+	}
+	return receipts
 }
 
 func (v *vote) checkNoSecondToken() {

@@ -2,10 +2,11 @@
 // today's code still reads them. It has no code outside its tests.
 //
 // testdata/VERSION is one small vote, stopped between its two closes: the
-// officials' files, nine replicas' directories, two wallets, receipts, a proof
+// officials' files, nine replicas' directories, wallets, receipts, a proof
 // and an archive. Its keys were drawn for it alone, and protect nothing.
+// The set 0.8.0 was written before that release was finished, and 0.8.0-final by the release itself.
 //
-// A vote under a manifest of version 1 or 2 still opens, seals, serves, passes the
+// A vote under a manifest of version 1 to 4 still opens, seals, serves, passes the
 // audit and verifies its receipts, but takes no more voters.
 //
 // A set is never changed. A new release adds its own beside the others:

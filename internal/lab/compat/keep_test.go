@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"referendum/audit"
 	"referendum/federation"
@@ -25,13 +26,14 @@ import (
 
 var release = flag.String("release", "", "make testdata/VERSION with today's code")
 
-const plan = `version = 2
+const plan = `version = 4
 name = "Lanvale Federation"
+time_zone = "Europe/Zurich"
 
 [mixing]
 batch = 25
 floor = 20
-patience = "5s"
+patience = "1m"
 last_call = "1m"
 
 [[referendum]]
@@ -61,8 +63,8 @@ func TestKeep(t *testing.T) {
 		t.Fatalf("%s exists, and a set is never changed", kept)
 	}
 	v := setUp(t, t.TempDir())
-	// At last call the office keeps nobody waiting for those who might still come.
-	v.start(v.m.Referenda[rail].Closes.Add(-v.m.Mixing.LastCall))
+	v.start(v.m.Referenda[rail].Closes.Add(-time.Hour))
+	v.fillPools()
 	receipts := v.castBallots()
 	v.closeAndSeal(rail)
 	v.signIsleFailed(park, v.path("isle.declaration"), "chair")
@@ -127,6 +129,29 @@ func (v *vote) createOffice(office setup.Office) {
 	}
 	files := must.Get(setup.CreateOffice(v.path(office.ID, "keys"), office))
 	must.Do(os.Rename(files.Entry, v.path("entries", filepath.Base(files.Entry))))
+}
+
+// fillPools has a floor of each town lodge, and keeps the files of two of them.
+func (v *vote) fillPools() {
+	kept := map[int]string{heldVoter: "held", lodgedVoter: "lodged"}
+	lodge := func(town string, line int) {
+		config, option := v.config(town, line), choices[line%len(choices)]
+		config.Choices, config.Lodge, config.Stay = voter.Choices{rail: option, park: option}, true, line != heldVoter
+		var memory voter.Memory
+		results := must.Get(voter.Vote(v.ctx, config, v.transport(), &memory, nil))
+		if name := kept[line]; town == "NORTH" && name != "" {
+			v.write(name+".wallet", memory.Wallet)
+			v.write(name+".receipts", voter.EncodeReceipts(v.m, results))
+		}
+	}
+	var lodgers sync.WaitGroup
+	for _, town := range running[:2] {
+		lodge(town, heldVoter)
+		for line := lodgedVoter; line < votersPerTown+lodgersPerTown; line++ {
+			lodgers.Go(func() { lodge(town, line) })
+		}
+	}
+	lodgers.Wait()
 }
 
 // castBallots saves two voters' wallets, and returns the finished one's results.

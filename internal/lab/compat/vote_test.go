@@ -29,17 +29,20 @@ import (
 
 // The vote in every set. NORTH and SOUTH each had one batch, in which everybody
 // answered both questions alike. ISLE never ran. The set was taken after rail
-// had closed and while park was open.
+// had closed and while park was open. From 0.9.0 on, a floor of others lodged before each batch.
 const (
 	rail, park     = 0, 1
 	yes, no, blank = 0, 1, 2
 
-	residentsPerTown = 40
+	residentsPerTown = 100 // before 0.9.0, 40
+	lodgersPerTown   = 20  // whose letters follow those of the batch
 	votersPerTown    = 25
 
 	// Lines of NORTH's letters.
-	finishedVoter   = 0 // has both receipts
-	unfinishedVoter = 1 // sent a vector, and never learnt how the run ended
+	finishedVoter   = 0                 // has both receipts
+	unfinishedVoter = 1                 // sent a vector, and never learnt how the run ended
+	heldVoter       = votersPerTown     // lodged first, and left with the word that the ballots are held
+	lodgedVoter     = votersPerTown + 1 // stayed for both receipts
 	// In SOUTH's letters, the voter who jammed the first run.
 	jammer = 0
 )
@@ -50,6 +53,8 @@ var (
 	choices = []int{yes, yes, yes, no, blank}
 	// What both towns cast, less the jammer, with the unfinished voter and without.
 	countedWith, countedWithout = []uint64{29, 10, 10}, []uint64{28, 10, 10}
+	// The same with the unfinished voter and the lodgers.
+	countedWithLodgers = []uint64{53, 18, 18}
 )
 
 // A vote is a set's directory, and its replicas if they run.
