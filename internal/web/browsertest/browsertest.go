@@ -19,6 +19,8 @@ func Start(t testing.TB, more ...chromedp.ExecAllocatorOption) (ctx context.Cont
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		// Chromium would load its address bar's menus as web pages, which no test sees.
+		chromedp.Flag("disable-features", "Translate,WebUIOmniboxPopup,WebUIOmniboxAimPopup,WebUIOmniboxFullPopup"),
 		chromedp.Flag("accept-lang", "en"),
 	}, more)
 	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)

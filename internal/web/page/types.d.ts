@@ -11,7 +11,7 @@ interface Client {
   choose(choices: Choice[]): void;
   leave(): void;
   /** Asks the office again about the code that is signed in. */
-  enquire(): Promise<Visit>;
+  enquire(code: string): Promise<Visit>;
   /** Stores the choices until they have their answer. This and the next four need a shelf that only this tab can write on. */
   keep(code: string, shelf: Shelf, choices: Choice[]): Promise<void>;
   /** Deletes the stored choices, unless their ballots have left. Reports whether any was still waiting. */

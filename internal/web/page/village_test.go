@@ -66,8 +66,9 @@ func (s *polling) reachFloor(t *testing.T) {
 	s.step(t, "Stop comes too late", s.stopAfterLodging)
 	s.step(t, "the floor is reached while a voter looks", func(t *testing.T) {
 		p := s.open(t, s.url)
-		p.signIn(ann)
-		p.says(heldHeading)
+		p.signIn(s.Resident().Code())
+		p.voteNo()
+		s.saved(p, heldHeading)
 		s.Lodge(s.Manifest.Mixing.Floor - int(s.noes))
 		p.says("Your vote is saved")
 		p.photograph("lodged")

@@ -222,7 +222,7 @@ func (s *polling) askAfterClose(t *testing.T, voted, tooLate string) {
 		p.signIn(code)
 		p.says("Voting has closed. You did not vote")
 	}
-	p.says("no batch took it while this page was open")
+	p.says("your office did not get it while this page was open")
 	p.keepsNothing()
 	p.photograph("missed")
 

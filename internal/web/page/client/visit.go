@@ -166,11 +166,11 @@ func (c *client) leave([]js.Value) any {
 	return nil
 }
 
-// enquire asks the office of the voter at the screen again.
-func (c *client) enquire([]js.Value) (any, error) {
+// enquire takes the code of the voter at the screen, and asks its office again.
+func (c *client) enquire(args []js.Value) (any, error) {
 	v := c.booth
-	if v == nil {
-		return nil, errNobody
+	if v == nil { // the voter has cast, so there are no drafts to keep
+		return c.signIn(args)
 	}
 	results, err := v.recall()
 	if err != nil {

@@ -112,7 +112,7 @@ const askEveryMs = 5000;
 async function askAgain(voter) {
   if (Date.now() < (voter.askAt ?? 0)) return undefined;
   voter.askAt = Infinity;
-  const news = await (await client()).enquire().catch(() => undefined);
+  const news = await (await client()).enquire(voter.code).catch(() => undefined);
   voter.askAt = Date.now() + askEveryMs;
   return news?.unheard ? undefined : news;
 }
@@ -139,7 +139,7 @@ export async function watchHours() {
   const overdue = answerable(visit).filter(({ closes }) => closes <= Date.now() + visit.skew);
   if (overdue.length === 0) return;
   const news = await askAgain(voter);
-  if (!news || news.unheard || !offering()) return;
+  if (!news || !offering()) return;
   const offered = answerable(visit).length;
   visit.skew = news.skew;
   visit.questions = visit.questions.map((question, i) => overdue.includes(question) ? news.questions[i] : question);
