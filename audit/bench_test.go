@@ -4,6 +4,7 @@ import (
 	"flag"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
+	"referendum/record/recordtest"
 )
 
 var benchVoters = flag.Int("voters", 20_000, "voters of the one large office in the benchmarks")
@@ -32,6 +34,21 @@ func BenchmarkLargeOffice(b *testing.B) {
 	_ = shuffles.Wait() // play panics instead
 	n := publictest.Start(b, f)
 	sealRuns(n, 0, runs...)
+	measureAudits(b, n)
+}
+
+// BenchmarkLargePool is BenchmarkLargeOffice for voters who have all lodged.
+func BenchmarkLargePool(b *testing.B) {
+	spec := federationtest.Flat(*benchVoters, 30)
+	spec.Lodging = true
+	n := publictest.Start(b, federationtest.New(spec))
+	pool := recordtest.NewPool(n.Federation, 0, federal)
+	publishPool(n, pool, slices.Collect(slices.Chunk(pool.Lodgements(0, *benchVoters/100*100), 100))...)
+	measureAudits(b, n)
+}
+
+// measureAudits finishes a vote whose large office has sealed, and times each way to read it.
+func measureAudits(b *testing.B, n *publictest.Network) {
 	sealRuns(n, 1)
 	n.SealParent(2, federal)
 	dir := download(b, n.Client())

@@ -229,14 +229,14 @@ func TestAHeldLodgementIsCountedListedOrCancelled(t *testing.T) {
 	}
 }
 
-// publishPool has the town save batches in a real box, and seal it.
+// publishPool has a pool's office save batches in a real box, and seal it.
 func publishPool(n *publictest.Network, pool *recordtest.Pool, batches ...[]lodging.Lodgement) *record.SignedSeal {
-	box, office := record.NewBox(n.Manifest, town, local), n.Offices[town]
+	box, office := record.NewBox(n.Manifest, pool.Office(), pool.Referendum()), n.Offices[pool.Office()]
 	for _, lodgements := range batches {
 		t := pool.Save(box, lodgements)
-		office.Change(func() { office.Transcripts[record.PoolRun(local, t.Batch.First)] = t.Encode() })
+		office.Change(func() { office.Transcripts[record.PoolRun(pool.Referendum(), t.Batch.First)] = t.Encode() })
 	}
-	office.Change(func() { office.KeySet = recordtest.KeySet(n.Federation, town) })
+	office.Change(func() { office.KeySet = recordtest.KeySet(n.Federation, pool.Office()) })
 	return n.SealLog(box.Seal())
 }
 

@@ -57,7 +57,7 @@ export function holdersOf({ version, offices }, office) {
   return [...new Set(spread)].filter((holder) => holder !== office);
 }
 
-/** @param {Manifest} m It gives the version of its seals, transcripts and evidence. */
+/** @param {Manifest} m It gives the version of its runs' transcripts and evidence. */
 export const runVersionOf = (m) => Math.min(Math.max(1, m.version - 1), 3);
 
 /**

@@ -54,10 +54,11 @@ export class Closer {
    * The body of a key set. Its locked seeds are zeros, which only a holder could tell.
    * @param {(part: Buffer, side: number) => Buffer} [change]
    */
-  keySet(change = (part) => part, dealer = this.dealer, dealtFor = this.office) {
+  keySet(change = (part) => part, dealer = this.dealer, dealtFor = this.office, lodgingKey = G) {
     const { signer, office } = this;
     const lanes = lanesOf(signer.m, office).map((lane) => this.partsIn(lane));
-    const [own, held] = times(2, (side) => lanes.map((parts) => change(parts[side].published(), side)));
+    const lodgingKeys = signer.m.lodging ? [pointBytes(lodgingKey)] : [];
+    const [own, held] = times(2, (side) => [...lanes.map((parts) => change(parts[side].published(), side)), ...lodgingKeys]);
     const locked = Buffer.alloc(48 * (holdersOf(signer.m, office).length - 1));
     return cat(u8(1), signer.statement(dealer, "deal", cat(u8(1), u32(dealtFor.index), ...held, locked)), ...own);
   }

@@ -6,10 +6,11 @@ import { test } from "node:test";
 import { allHold, readEncrypted, tagOf } from "../src/encrypted.js";
 import { holds } from "../src/fault.js";
 import { elementBytes } from "../src/field.js";
+import { Point } from "../src/group.js";
 import { keyOf, readPart, scopeOf } from "../src/key.js";
 import { decode, hex, u8 } from "../src/wire.js";
 import { falseCounts, falseSum, movingShare } from "./closer.js";
-import { signer, statement } from "./federation.js";
+import { signer, statement, version } from "./federation.js";
 import { bothSay, flipped, written } from "./programs.js";
 import { encrypt } from "./prover.js";
 import { at, change, honestRuns, lie, publish } from "./publish.js";
@@ -65,6 +66,13 @@ for (const [side, owner] of ["the office's", "the holders'"].entries()) {
 }
 lie("a stranger's deal", /TOWN.*deal: no holder/, { keySet: closer.keySet(undefined, empty) });
 lie("a deal for another office", /TOWN.*for another office/, { keySet: closer.keySet(undefined, mid, isle) });
+if (version >= 5) {
+  lie("a neutral lodging key", /TOWN.*lodging key is the neutral/, { keySet: closer.keySet(undefined, undefined, undefined, Point.ZERO) });
+  lie("lodged ballots and no mixed batch", /TOWN.*not that of the entries/, { seal: { TOWN: change("lodged 0", "lodged 20") } });
+  lie("more lodged than saved", /TOWN.*more lodged or spoilt/, { seal: { TOWN: change("lodged 0", "lodged 47") } });
+  lie("a spoilt lodgement without a token", /TOWN.*more lodged or spoilt/, { seal: { TOWN: change("spoilt 0", "spoilt 1") } });
+  lie("a parent invents lodged ballots", /TOP.*not the sum/, { seal: { TOP: change("lodged 0", "lodged 1") } });
+}
 lie("a run under other keys", at(0, "names other keys"), { runs: [new ShuffleV3({ term: 1, first: 0 }, undefined, flipped(keySet))] });
 
 /** @param {(closing: Buffer) => Buffer} records */

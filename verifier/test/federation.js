@@ -4,8 +4,8 @@
 //        │       └─ ISLE    is recorded as failed
 //        └─ EMPTY           has an empty log
 //
-// Its manifest is of version 4, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
-// Under version 4 the municipal offices are its areas, and TOWN has a weight of 3, or TOWN_WEIGHT. test/run.sh tries each.
+// Its manifest is of version 5, with lodging, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
+// From version 4 on the municipal offices are its areas, and TOWN has a weight of 3, or TOWN_WEIGHT. test/run.sh tries each.
 import { digest, importSecret, publicOf, sha256 } from "../src/crypto.js";
 import { times } from "../src/lists.js";
 import { parseManifest } from "../src/manifest.js";
@@ -26,13 +26,19 @@ export function keyOf(name) {
   return key;
 }
 
-export const version = Number(process.env.MANIFEST_VERSION ?? 4);
+export const version = Number(process.env.MANIFEST_VERSION ?? 5);
 
 /** @param {Buffer[]} fields */
 const sinceVersion3 = (...fields) => cat(...(version >= 3 ? fields : []));
 
 /** @param {Buffer[]} fields */
 const sinceVersion4 = (...fields) => cat(...(version >= 4 ? fields : []));
+
+/** @param {Buffer[]} fields */
+const sinceVersion5 = (...fields) => cat(...(version >= 5 ? fields : []));
+
+/** @param {number[]} offices */
+const indexes = (offices) => list(offices.map(u16));
 
 const ids = ["TOP", "MID", "EMPTY", "TOWN", "ISLE"];
 const parents = [0xffff, 0, 0, 1, 1];
@@ -64,10 +70,14 @@ function officeBytes(id, index) {
   const head = cat(bytes(id), bytes(`Office ${id}`), u16(parents[index]), list(replicas));
   const gateway = publicOf(importSecret("X25519", sha256(id)));
   const exchange = sinceVersion4(publicOf(importSecret("X25519", sha256(`${id} exchange`))));
-  if (parents.includes(index)) return cat(head, list(times(2, (i) => keyOf(`${id} official ${i}`).key)), exchange, list([]));
+  const holders = [1, 2, 3].map((k) => (index + k) % ids.length);
+  const keepers = sinceVersion5(list([]), indexes([...new Set([...holders, parents[index]])].filter((office) => office < ids.length)));
+  if (parents.includes(index)) return cat(head, list(times(2, (i) => keyOf(`${id} official ${i}`).key)), exchange, keepers, list([]));
   const doors = sinceVersion4(u64(7), list(id === "TOWN" ? [cat(bytes("127.0.0.1:7303"), keyOf("TOWN replica 3").key)] : []));
   const places = sinceVersion3(u32(reserveOf(id).length), list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9))] : []));
-  return cat(head, list([]), exchange, list(times(3, (i) => cat(u16(0), u8(i)))), u32(electorates[id]), rootOf([...rollOf(id), ...reserveOf(id)]), gateway, doors, places);
+  const rest = sinceVersion5(list(id === "TOWN" ? [sha256("TOWN"), sha256("HAMLET")] : []), u32(0), indexes(holders), list([]));
+  const [relays, root] = [list(times(3, (i) => cat(u16(0), u8(i)))), rootOf([...rollOf(id), ...reserveOf(id)])];
+  return cat(head, list([]), exchange, keepers, relays, u32(electorates[id]), root, gateway, doors, places, rest);
 }
 
 export const optionCount = Number(process.env.OPTION_COUNT ?? 3);
@@ -83,17 +93,41 @@ const rule = version < 4 ? [u8(0), proposal, blanks, u8(0)] : [proposal, blanks,
 
 const rail = cat(
   ...[bytes("rail"), bytes("Build it?"), u16(0), list(options.map(bytes))],
-  ...[u64(1000), u64(2000), ...rule],
+  ...[u64(1000), u64(2000), ...rule, sinceVersion5(list([]))],
   sinceVersion3(bytes("en"), list([cat(bytes("de-CH"), bytes("Eine Bahn.\n\nBauen?"), list(times(optionCount, (i) => bytes(`Wahl ${i}`))))])),
 );
 
 export const choiceCount = optionCount + (version >= 3 ? 1 : 0);
 export const takesMenus = version > 1 && choiceCount <= 8;
 
-export const unsignedManifest = cat(
+const head = cat(
   ...["referendum manifest\n", u8(version), bytes("A test"), keyOf("organiser").key],
-  ...[u16(40), u16(20), u32(1000), u32(1000), sinceVersion3(u32(60000)), sinceVersion4(u16(50)), list(ids.map(officeBytes)), list([rail])],
+  ...[u16(40), u16(20), u32(1000), u32(1000), sinceVersion3(u32(60000)), sinceVersion4(u16(50))],
+  sinceVersion5(u8(1), bytes(""), list([]), Buffer.alloc(32), list([]), list([])),
 );
+const pieces = [head, u32(ids.length), ...ids.map(officeBytes), u32(1), rail];
+
+/** @type {(office: Buffer, index: number) => Buffer} With its electorate, its children and its referenda. */
+const officeLeaf = (office, index) => cat(office, u64(electorates[ids[index]]), indexes([...ids.keys()].filter((child) => parents[child] === index)), indexes([0]));
+
+/**
+ * The manifest without its signature, with some bytes put in place of others. Its root is made afresh.
+ * @param {number} offset
+ * @param {Buffer} put
+ * @param {number} removed
+ */
+export function changedManifest(offset, put, removed) {
+  /** @type {(piece: Buffer, index: number) => Buffer} */
+  const change = (piece, index) => {
+    const at = offset - cat(...pieces.slice(0, index)).length;
+    return at >= 0 && at < piece.length ? cat(piece.subarray(0, at), put, piece.subarray(at + removed)) : piece;
+  };
+  const changed = pieces.map(change);
+  const leaves = [cat(changed[0], u32(ids.length), u32(1)), ...changed.slice(2, -2).map(officeLeaf), ...changed.slice(-1)];
+  return cat(...changed, change(sinceVersion5(rootOf(leaves), u8(0xff)), pieces.length));
+}
+
+export const unsignedManifest = changedManifest(0, cat(), 0);
 
 /** @param {Buffer} unsigned */
 export const signManifest = (unsigned) => cat(unsigned, keyOf("organiser").sign(digest(sha256(unsigned), "manifest")));

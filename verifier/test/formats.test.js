@@ -9,7 +9,7 @@ import { times } from "../src/lists.js";
 import { parseManifest } from "../src/manifest.js";
 import { tilesOf } from "../src/tiles.js";
 import { hex, u8 } from "../src/wire.js";
-import { manifestFile, signManifest, unsignedManifest, version } from "./federation.js";
+import { changedManifest, manifestFile, signManifest, unsignedManifest, version } from "./federation.js";
 import { flipped, referendum, written } from "./programs.js";
 import { bytes, cat, u64 } from "./wire.js";
 
@@ -43,7 +43,7 @@ test("a manifest with any byte changed is refused", () => {
  * @param {Buffer} put
  */
 function bothTake(t, offset, put, removed = 1) {
-  const file = signManifest(cat(unsignedManifest.subarray(0, offset), put, unsignedManifest.subarray(offset + removed)));
+  const file = signManifest(changedManifest(offset, put, removed));
   const shown = referendum("manifest", "show", join(written(t, new Map([["manifest", file]])), "manifest"));
   assert.equal(isManifest(file), shown.status === 0, `${hex(put)} at ${offset}: ${shown.stderr}`);
   return shown.status === 0;

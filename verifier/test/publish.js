@@ -36,13 +36,14 @@ export const honestRuns = [new Shuffle({ term: 1, first: 0, absent: [3], missing
 /**
  * @param {string} id
  * @param {(Buffer | string)[]} entries
- * @param {number[]} total The tokens, the counts, the ballots without an answer, and the voters not served, on paper and uncounted.
+ * @param {number[]} total Its numbers from the tokens on, in the order of a seal.
  */
 export const sealText = (id, entries, [tokens, ...rest]) =>
   `referendum seal v${Math.max(1, version - 1)}\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nsize ${entries.length}\n` +
   `root ${hex(rootOf(entries))}\nelectorate ${electorates[id]}\ntokens ${tokens}\ncounts ${rest.slice(0, optionCount).join(" ")}\n` +
   (version >= 3 ? `no-answer ${rest[optionCount] ?? 0}\nnot-served ${rest[optionCount + 1] ?? 0}\n` : "") +
-  (version >= 4 ? `paper ${rest[optionCount + 2] ?? 0}\nuncounted ${rest[optionCount + 3] ?? 0}\n` : "");
+  (version >= 4 ? `paper ${rest[optionCount + 2] ?? 0}\nuncounted ${rest[optionCount + 3] ?? 0}\n` : "") +
+  (version >= 5 ? `lodged ${rest[optionCount + 4] ?? 0}\nspoilt ${rest[optionCount + 5] ?? 0}\n` : "");
 
 /** @param {Buffer[]} entries */
 const plainCounts = (entries) => times(choiceCount, (choice) => entries.filter((e) => e[1] === kinds.ballot && e[70] % choiceCount === choice).length);
@@ -142,7 +143,7 @@ class Publisher {
     const text = this.story.seal?.[id]?.(honest) ?? honest;
     const seal = statement(id, "seal", text, id === "TOWN" ? this.story.signers : undefined);
     this.put(id, "referenda/rail/seal", seal);
-    const total = [...text.matchAll(/^(?:tokens|counts|no-answer|not-served|paper|uncounted) (.*)/gm)].map((match) => match[1]);
+    const total = [...text.matchAll(/^(?:tokens|counts|no-answer|not-served|paper|uncounted|lodged|spoilt) (.*)/gm)].map((match) => match[1]);
     return { line: `sealed ${id} ${hex(sha256(text))} ${total.join(" ")}\n`, filling: cat(u8(1), seal) };
   }
 
@@ -167,7 +168,7 @@ class Publisher {
     this.put(id, "referenda/rail/conflicts", signedList(id, "referenda/rail/conflicts", conflicts));
     const honest = children.map((child) => child.line);
     const lines = this.story.slots?.[id]?.(honest) ?? honest;
-    const total = times(5 + optionCount, (i) => sum(lines.map((line) => Number(line.split(" ")[3 + i] ?? 0))));
+    const total = times(7 + optionCount, (i) => sum(lines.map((line) => Number(line.split(" ")[3 + i] ?? 0))));
     return this.seal(id, `${sealText(id, lines, total)}${lines.join("")}${areas}gap ISLE ${electorates.ISLE}\n`);
   }
 }
