@@ -51,6 +51,8 @@ The times are µs for each ballot in a batch of 100, on one core of an AMD EPYC 
 The middle column has three changes, which were not timed apart. Signatures and makers' proofs are checked in one equation. No point is encoded again only to be hashed.
 The prover opens the last link, and so multiplies only the two generators. The first of these is nearly all of the second row's gain: one lodgement by itself still takes 88 µs.
 
+A whole audit of 10,000 ballots does 18,400 to 19,600 lodged ones a CPU-second, and reads 1,555 bytes for each. For ballots of runs it does 24,200 to 25,500, and reads 740. Those are three runs each of `BenchmarkLargePool` and `BenchmarkLargeOffice`, with three options.
+
 A mixer's one multiplication by its secret is left on the plain library, since it must take constant time. We did not tune further. By these figures a last batch of 129 takes about 25 ms of CPU from the holder's check to a replica's, and the lodgers of a rush are spread over many offices.
 
 ## What the audit can prove against a lying office

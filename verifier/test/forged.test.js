@@ -28,10 +28,11 @@ const real = (path) => readFileSync(join(archive, path));
 /** @param {{id: string}} office */
 const signedSeal = (office) => decode(real(pathOf(office, "seal")), readStatement);
 
-// The smallest log with a ballot keeps the tests quick.
+// The smallest log with ballots of both kinds keeps the tests quick. Those of runs come first.
 const [seal] = m.offices
   .filter((office) => office.roll && lanesOf(m, office).includes(main) && offices.has(`${office.id}/referenda/main/opening`))
   .map((office) => parseSeal(m, main, office, signedSeal(office)))
+  .filter(({ tokens, lodged, spoilt }) => tokens > lodged + spoilt)
   .sort((a, b) => a.size - b.size);
 const town = seal.office;
 const entries = readEntries(offices.folder(`${town.id}/referenda/main`), seal);
