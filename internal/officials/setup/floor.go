@@ -53,7 +53,7 @@ func (o Outlook) Risk(office string, voters int) string {
 	case voters < o.floor:
 		return fmt.Sprintf("%s has %d voters, but no batch runs with fewer than %d: NONE OF THEM CAN VOTE in a ballot box of their own", office, voters, o.floor)
 	case voters < o.safeRoll:
-		return fmt.Sprintf("%s has %d voters, and none is counted unless %d of them vote online. If %v%% are expected to, that fails with a chance of %.0f%%",
+		return fmt.Sprintf("%s has %d voters, and none is counted unless %d of them vote online. If %v%% are expected to, that fails with a chance of about %.0f%%",
 			office, voters, o.floor, o.onlinePercent, 100*o.chanceToMiss(voters))
 	}
 	return ""
