@@ -174,15 +174,16 @@ func (s *polling) wait(t *testing.T) {
 	s.step(t, "a wrong clock", s.keepWrongTime)
 	s.step(t, "the page is opened again", s.reopen)
 	s.step(t, "not waiting", s.hurry)
+	s.step(t, "not waiting after a lost run", s.hurryAfterLostRun)
 	s.step(t, "Stop in a second tab", s.stopElsewhere)
 	s.step(t, "waiting", s.waitForCompany)
 	s.step(t, "a question that needs another batch", s.voteInTwoBatches)
-	cutOff, cutOffTab := s.Resident().Code(), s.otherDevice(t)
-	s.loseRunAndStop(cutOffTab, cutOff)
+	cutOff, cutOffBrowser := s.Resident().Code(), s.newBrowser(t)
+	s.loseRun(t, cutOffBrowser, cutOff).close()
 	dawdler := s.dawdle(t)
 
 	s.closeAndCount(t)
-	t.Run("stopped after a lost run", func(t *testing.T) { cutOffTab.in(t).learnOfNoVote(cutOff) })
+	t.Run("gave up after a lost run", func(t *testing.T) { cutOffBrowser.open(t, s.url).learnOfNoVote(cutOff) })
 	t.Run("at the review over the close", func(t *testing.T) { dawdler.in(t).learnOfClose() })
 }
 

@@ -122,25 +122,29 @@ func (p *tab) castAndHide(code string) {
 // in returns the tab for use in a subtest.
 func (p *tab) in(t *testing.T) *tab { return &tab{t, p.ctx, p.close} }
 
-// loseRunAndStop has a voter's connection end just before the answer. The run goes on without that voter, who then gives up.
-func (s *polling) loseRunAndStop(p *tab, code string) {
-	p.run(fmt.Sprintf(`const {send} = WebSocket.prototype;
-		WebSocket.prototype.send = function (frame) {
-			if (frame[0] != %d) return send.call(this, frame);
-			window.cut = true;
-			this.close();
-		};
-		window.WebSocket = class extends WebSocket { constructor(url, offer) { super(url, window.cut ? "none" : offer); } }`, protocol.KindAnswer))
-	stopNeighbours := s.KeepNeighbours()
+// loseRun has a voter's connection end just before the answer, and stay down until window.cut is false.
+func (s *polling) loseRun(t *testing.T, b *browser, code string) *tab {
+	p := b.open(t, s.url)
+	p.run(fmt.Sprintf(`window.WebSocket = class extends WebSocket {
+		constructor(url, offer) { super(url, window.cut ? "none" : offer); }
+		send(frame) {
+			if (frame[0] == %d && (window.cut ??= true)) this.close();
+			else super.send(frame);
+		}
+	}`, protocol.KindAnswer))
+	defer s.KeepNeighbours()()
 	p.signIn(code)
 	p.voteNo()
 	p.until(`window.cut && document.querySelector("[data-stage=retrying], [data-stage=blocked]")`)
-	stopNeighbours()
+	return p
+}
+
+func (s *polling) hurryAfterLostRun(t *testing.T) {
+	p := s.loseRun(t, s.browser, s.Resident().Code())
 	p.run("window.cut = false")
-	p.queued()
-	p.click("#stop")
-	p.says("Stopped.")
-	p.click("#leave")
+	// A busy machine may have made the voter late for that run, and the office then asks it to lodge.
+	p.until(`document.querySelector("[data-name=done]") || window.hurry?.checkVisibility() && (hurry.click(), true)`)
+	s.saved(p, "Your vote is saved")
 }
 
 func (p *tab) learnOfNoVote(code string) {

@@ -6,6 +6,9 @@ import { button, element, paragraph, redraw, shown } from "./dom.js";
 import { stop } from "./flow.js";
 import { progressOf, text } from "./texts.js";
 
+/** The stages in which a voter may be waiting for a batch. One who was cut off from a run is told no more than "joined". */
+const inLine = ["joined", "queued", "again"];
+
 let update = () => {};
 
 /** Brings the waiting screen up to date, if that is the one shown. */
@@ -35,7 +38,7 @@ export function drawWait() {
     if (status.textContent !== words) status.textContent = words; // a screen reader would repeat it
     status.dataset.stage = stage;
     [stopButton.hidden, tooLate.hidden] = [binding, !binding];
-    hurry.hidden = stage !== "queued" || casting.hurry.signal.aborted;
+    hurry.hidden = !inLine.includes(stage) || casting.hurry.signal.aborted;
     if (stage === "queued" && count < needed) bar.value = count / needed;
     else bar.removeAttribute("value");
   };
