@@ -1,6 +1,8 @@
 package simulation_test
 
 import (
+	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,12 +20,79 @@ import (
 func underLodging(t testing.TB) bool { return strings.Contains(t.Name(), "UnderLodging") }
 
 // withFullPool reports whether a test's towns get fillPoolFirst.
-func withFullPool(t testing.TB) bool { return strings.Contains(t.Name(), "RunsUnderLodging") }
+func withFullPool(t testing.TB) bool { return strings.Contains(t.Name(), "TestRunsUnderLodging/") }
+
+// testsOfRuns must hold with a full pool too.
+var testsOfRuns = []func(*testing.T){
+	TestABallotMovedToAnEarlierRunHasItsReceipt,
+	TestABatchOutlivesOneBadDiskInEachOffice,
+	TestACopiedPadKeyStopsNobody,
+	TestADeadDeviceWithMoreQuestionsKeepsNoOtherOut,
+	TestADeposedLeaderIssuesNoRun,
+	TestADoorCannotKeepItsVotersOutOfTheLine,
+	TestADoorCannotLockAVoterOutForGood,
+	TestADoorCannotMakeAVoterForgetTheTokenThatCounts,
+	TestADoorCannotSeeWhoMissesALeaf,
+	TestADoorWithABadLinkKeepsNoVoter,
+	TestAFalseWordOfAVoidCostsNoReceipt,
+	TestAFastTimeSourceCostsNoVoteWhileAReplicaIsDown,
+	TestAFollowerSyncsAReceiptBeforeItCompletesIt,
+	TestALeaderCannotCallABallotThatCountsNotSaved,
+	TestALeaderThatHasJustRestartedLosesNoJoin,
+	TestALinkThatKeepsBreakingStrandsNobody,
+	TestALyingRelayCostsNobodyTheirVote,
+	TestAPadKeyOffTheCurveJamsNoRun,
+	TestAQuestionLeftOutKeepsItsEntitlement,
+	TestARelayAndACheatStrandNobody,
+	TestARelaysFailureCostsOneRerunOnTheSameConnection,
+	TestASpoiltDepositVoidsOneRunThoughEveryoneJoinsAgain,
+	TestAVoterOnASlowLineWhoBeginsJustBeforeLastCallIsServed,
+	TestAVoterWhoChangesNetworkInTheFinalBatchIsServed,
+	TestAWipedReplicaDoesNotVoteABatchAway,
+	TestAbsentMemberCannotStrandTheRerun,
+	TestAnIssuedRunHasItsReceiptsHoweverLateTheOfficeRecovers,
+	TestCheatsWhoJamInTurnStrandNobody,
+	TestDropoutWhoIsBackByLastCallIsServed,
+	TestEachQuestionHasItsOwnClose,
+	TestFollowersAwayAcrossTheCloseLoseNoBallot,
+	TestGarbledFramesHarmOnlyTheirSender,
+	TestLeaderAndRelayCannotSwapEnvelopesForJunk,
+	TestLeaderCannotIssueTheTokenOfAVoterWhomItCalledMissing,
+	TestLeaderCannotLeaveOutABallot,
+	TestLeaderCannotLeaveOutBallotsByFalseEvidence,
+	TestNoVoterJamsUnnamed,
+	TestOneCheatCannotStrandTheFinalBatch,
+	TestOneDoorThatAnswersClosedEndsNoBallot,
+	TestOneVoterWhoKeepsReconnectingStrandsNobody,
+	TestPacketsThatStopShowABlackoutInARunThatMostHaveAnswered,
+	TestTheLastVoterCannotReplaceTheTokensOfARun,
+	TestTicketsAreServedThroughFailoversAtLastCall,
+	TestVotersWhomARelayBarsAreRerunAtAnother,
+}
+
+// filled has the names of those that have set up a town with a full pool.
+var filled sync.Map
+
+func TestRunsUnderLodging(t *testing.T) {
+	t.Parallel()
+	for _, test := range testsOfRuns {
+		_, name, _ := strings.Cut(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name(), ".Test")
+		t.Run(name, func(t *testing.T) {
+			t.Cleanup(func() {
+				if _, found := filled.Load(name); !found {
+					t.Error("its vote has no lodging")
+				}
+			})
+			test(t)
+		})
+	}
+}
 
 // fillPoolFirst has a floor of other residents lodge just ahead of a test's own voters. That fills the pool, and
 // shows the leader a crowd, so that it lets those voters wait for a run. The test fails if none of them answers one.
 func fillPoolFirst(t testing.TB, s *simulation.Simulation) {
 	const lead = time.Second
+	filled.Store(strings.Split(t.Name(), "/")[1], true)
 	s.After(0, func() { // by when the test has added its voters
 		var arrivals []time.Duration
 		for _, v := range s.Voters {
