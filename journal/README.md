@@ -71,8 +71,10 @@ Each entry has one design decision: the problem, the options with their numbers,
 
 | Entry | Subject | Status |
 | --- | --- | --- |
-| [page](page.md) | The voting page | Current, but its steps are superseded by [page-floor](page-floor.md) |
+| [page](page.md) | The voting page | Current, but its steps are superseded by [page-floor](page-floor.md), and its gatherings by [page-lodging](page-lodging.md) |
 | [page-floor](page-floor.md) | The page from Cast to "saved" | Current |
+| [one-booth](one-booth.md) | What one tab may show after another was used | Current |
+| [page-lodging](page-lodging.md) | Lodging on the page, and its browser tests | Current |
 | [client](client.md) | One client, as a state machine | Current, but what it saves and prepares is superseded by [one-round](one-round.md) |
 | [credentials](credentials.md) | What a code is | Current |
 | [manifest](manifest.md) | A binary manifest, small rolls and relays | Current |

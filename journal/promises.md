@@ -103,3 +103,19 @@ That is stricter where no office is whole and beyond seed 300, and looser for a 
 | `TestAListNamesOnlyThoseWhoAreMeant` | "Holm, CY" is taken for Cy | It is refused, since the poll book has no Holm |
 | `TestTheAuditSaysThatAWonVoteMissedItsAreas` | A rejection that three paper ballots could turn | The same with two. A new test has three, and no outcome |
 | `TestItSaysWhetherVotingGoesOnAndWhatToDo`, `TestTheMonitorInABrowser` | No alarm with the top office down, and advice to replace a whole office's replicas | An alarm, and advice to keep the disks |
+
+## Browser tests that needed a gathering, and were replaced in 0.9.0
+
+All are subtests of `page.TestBrowser`, which now runs with lodging. Those of a run fill the pools first, have a patience of six hours, and have neighbours who declare a second of work.
+
+| Was | Is |
+| --- | --- |
+| *a gathering* | *the page is opened again* checks the same cards, counts and wake lock, after a reload and a closed tab. Its calendar reminder is gone |
+| *a gathering passes at the review* | *at the review over the close* |
+| *a wrong clock* stopped at the gathering's time | It has the warning, and then the vote is saved |
+| *a forgotten code stays forgotten* | *a code is kept only for its tab*, which needs no button |
+| *a browser that is ended keeps its gathering* | *… keeps its vote*. The code must now be entered again |
+| *the tab in view takes over…*, *an open tab carries on…*, *a hidden tab joins without timers*, *… keeps its numbers* shared a code through a gathering | The code is entered in both tabs, or the tab is reloaded |
+| *stranded behind a cleared screen* | *a village misses its floor/behind a cleared screen* |
+
+*Stop in a second tab*, *other choices in a second tab*, *waiting* and `TestAStumbleAtEachStep` act in two tabs at once, which [one booth](one-booth.md) prevents. They hold back its message, and check what they did before.
