@@ -147,6 +147,21 @@ func TestALaneDoesNotCloseOnAPunctualVoterWhoIsLodging(t *testing.T) {
 	}
 }
 
+// Nobody waits in line, so the only sign is that the receipts of four lodgers do not arrive.
+func TestLodgersWhoMissTheirAnswersShowABlackout(t *testing.T) {
+	t.Parallel()
+	const fails = townLastCall - 2*sec
+	s := newVillage(t)
+	addFirstLodgers(s, villageFloor)
+	arriving(s, fails-400*time.Millisecond, 20*time.Millisecond) // whose entry has the next one wait
+	for range 4 {
+		arriving(s, fails-200*time.Millisecond, 20*time.Millisecond)
+	}
+	addHonest(s, 5, fails, townLastCall)
+	cutVoters(s, fails, townCloses+5*sec)
+	expectSaved(t, s, s.Voters)
+}
+
 func TestAVoterWhoNeverLodgesKeepsNoLaneOpenUntilTheHardStop(t *testing.T) {
 	t.Parallel()
 	s := newVillage(t)

@@ -244,7 +244,11 @@ func (v *Voter) do(this *visit, e voter.Effect) {
 			v.addTwin()
 		}
 	case voter.Close:
-		this.links[e.Link].Close()
+		if this.Done() {
+			this.links[e.Link].Goodbye()
+		} else { // it has given the connection up, so its goodbye may not get through
+			this.links[e.Link].Close()
+		}
 	case voter.Save:
 		v.Wallet = e.Data
 	case voter.SetTimer:

@@ -107,7 +107,7 @@ func (l *Line) inBlackout() bool {
 // all who are known to get through, and a half to three quarters of the rest. The log's number stands while it is such.
 func (l *Line) awaitedByNext(logged int) int {
 	b, sure, half, present := &l.blackout, 0, 0, len(l.present)
-	present -= len(l.lodgers.next) + len(l.lodgers.entering)
+	present += l.stayForFloor() - len(l.lodgers.next) - len(l.lodgers.entering)
 	for _, batch := range l.batches {
 		if batch.ended { // the log must not have a run's entry, and still expect those whom it serves
 			present -= batch.seated
@@ -157,6 +157,9 @@ const mostExcuses = 2
 // lose notes a voter who is gone unbidden, unless it has left unanswered a run that most have answered.
 func (l *Line) lose(v *voter) {
 	b, owed := &l.blackout, l.inTime(v)&^l.Box.Settled(v.index)
+	if v.lodges && !v.quit {
+		l.countLoss(v.index, false) // even if the log has its lodgements, since it may lack the answer
+	}
 	if owed == 0 || v.quit || l.sentHome(v) || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
 		return
 	}
@@ -195,10 +198,15 @@ func (l *Line) hearLost(body []byte) {
 	if v := l.present[index]; v != nil && l.connected(v) {
 		return // it is back by another door
 	}
-	if l.isOwed(index) {
+	if l.hasReasonToReturn(index) {
 		l.countLoss(index, true)
 	}
 	l.blackout.fresh = l.blackout.missing.any() // even a voter who was owed nothing was one of the rest
+}
+
+// hasReasonToReturn reports whether a voter is still owed a token, or is held.
+func (l *Line) hasReasonToReturn(index int) bool {
+	return l.isOwed(index) || l.Box.Held(index)&^l.Box.Closed() != 0
 }
 
 func (l *Line) countLoss(index int, silent bool) {
@@ -218,7 +226,8 @@ func (l *Line) weighLosses() {
 	awaitsNewcomers := func(since time.Duration) bool {
 		return l.calledBy(l.timeOf(since), l.office.Lanes()&^l.Box.Closed()) != 0
 	}
-	half := lost >= max(witnesses, rest) && (lost+rest+l.alsoAway() >= l.manifest.Mixing.Floor || awaitsNewcomers(max(b.fell(), b.answered)))
+	worthAWait := lost+rest+l.alsoAway() >= l.manifest.Mixing.Floor || m.silent >= l.fewestServed()
+	half := lost >= max(witnesses, rest) && (worthAWait || awaitsNewcomers(max(b.fell(), b.answered)))
 	switch {
 	case m.silent >= witnesses && (half || outweighs*m.silent >= rest && awaitsNewcomers(b.fell())):
 		b.severed = never

@@ -48,16 +48,21 @@ func (l *Line) recallLodged(v *voter) bool {
 		l.signDocket(docket, false, v)
 		return true
 	}
-	switch {
-	case v.lanes != 0:
-		return false
-	case v.heldIn != 0:
-		l.dockets.held = append(slices.DeleteFunc(l.dockets.held, func(v *voter) bool { return v.state != held }), v)
-		l.become(v, held)
-	default:
-		l.dismiss(v)
+	if v.lanes == 0 {
+		l.seeOut(v)
 	}
-	return true
+	return v.lanes == 0
+}
+
+// seeOut leaves it to a voter who has all its answers to say goodbye. The office thus notices if they do not
+// arrive, which may be the only sign of a blackout where nobody waits in line. A held voter may stay for the floor.
+func (l *Line) seeOut(v *voter) {
+	if v.heldIn != 0 {
+		l.dockets.held = append(slices.DeleteFunc(l.dockets.held, func(v *voter) bool { return v.state != answered }), v)
+	} else {
+		l.Host.After(timing.Unacked+timing.MostBeat, func() { l.dismiss(v) })
+	}
+	l.become(v, answered)
 }
 
 // signDocket has a majority sign a docket, and then tells some voters, with any who wait for it already.
@@ -113,11 +118,22 @@ func (l *Line) tellPool(v *voter) {
 	l.note(door.Tell, queued.Frame(), v)
 }
 
+// stayForFloor counts the held voters who are still connected, although they have had time to hang up.
+func (l *Line) stayForFloor() int {
+	staying := map[int]bool{}
+	for _, v := range l.dockets.held {
+		if v.state == answered && l.Host.Now()-v.joined >= timing.LodgeGap+timing.Slow {
+			staying[v.index] = true
+		}
+	}
+	return len(staying)
+}
+
 // wakeHeld admits anew the held voters of whom the log has news: a floor, a cancellation or a close.
 func (l *Line) wakeHeld() {
 	var woken []*voter
 	for _, v := range l.dockets.held {
-		if v.state == held && l.unhold(v) {
+		if v.state == answered && l.unhold(v) {
 			woken = append(woken, v)
 		}
 	}

@@ -20,7 +20,7 @@ func (l *Line) orphan(at int) {
 		v.orphaned = true
 		l.expect(timing.Regather)
 		l.await(v, timing.WayBack(timing.Unnoticed, l.breadth()))
-		if l.isOwed(v.index) {
+		if l.hasReasonToReturn(v.index) {
 			l.blackout.orphans.lose(v.index, true, l.Host.Now())
 		}
 		l.note(door.Restart, nil, v) // in case the door is alive after all

@@ -12,7 +12,7 @@ const (
 	asked                  // it has been told to lodge
 	handedIn               // its lodgements are on their way into the log, even if it has hung up
 	following              // it is to hear how a run ended, or what the log says of its lodgements
-	held                   // it has heard that, and waits for a pool's floor
+	answered               // it has heard of all its lodgements, and has yet to hang up
 	gone
 )
 
@@ -21,11 +21,11 @@ func (s state) isPresent() bool { return s == waiting || s == seated || s == ask
 
 // successors lists what each state may turn into.
 var successors = [...][]state{
-	joining:   {waiting, following, held, gone},
+	joining:   {waiting, following, answered, gone},
 	waiting:   {joining, seated, asked, gone},
 	asked:     {joining, handedIn, gone},
 	handedIn:  {joining, gone},
-	held:      {joining, gone},
+	answered:  {joining, gone},
 	seated:    {joining, following, gone},
 	following: {joining, gone},
 	gone:      {gone},

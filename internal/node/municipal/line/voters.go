@@ -200,8 +200,8 @@ func (l *Line) tellQueued() {
 		var inLine, inPool []*voter
 		for _, v := range l.connectedVoters() {
 			switch {
-			case now-v.joined < timing.Stagger:
-			case v.state == held:
+			case now-v.joined < timing.Stagger, v.state == answered && v.heldIn == 0:
+			case v.state == answered:
 				l.tellPool(v)
 				inPool = append(inPool, v)
 			default:
