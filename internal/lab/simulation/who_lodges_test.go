@@ -77,7 +77,7 @@ func expectLodged(t *testing.T, s *simulation.Simulation, referendum, lodged int
 
 func TestALoneVoterIsAnsweredAtOnceAndAHeldOneAgainAtTheFloor(t *testing.T) {
 	t.Parallel()
-	s := newVillage(t, hours{0, 2 * time.Minute})
+	s := newVillage(t, hours{0, 3 * time.Minute}) // whose last minute has roll calls too
 	for i := range villageFloor + 2 {
 		arriving(s, time.Duration(i+1)*5*sec, 50*time.Millisecond)
 	}

@@ -89,11 +89,8 @@ func (l *Line) admit(v *voter) {
 		// Only once, or one voter could pass for a rush and so end the hold-back. One who
 		// comes back, to a gathering or to a new leader, is no new arrival either.
 		l.seen.SetBit(&l.seen, v.index, 1)
-		if l.manifest.Mixing.Lodging {
-			l.policy.forecast.observe(now) // whoever has been kept out is company all the same
-		} else {
-			l.policy.forecast.observe(v.asked)
-		}
+		l.policy.forecast.observe(v.asked)
+		l.prospects.arrivals.observe(l.steadyTime())
 		l.hearNewcomer(v)
 	}
 	v.queued, v.hopeful = l.Host.Now(), false

@@ -12,10 +12,13 @@ import (
 // come in time, and otherwise lodges. So no run need leave anybody behind, or wait for anybody.
 // A line that is long because the office is overloaded has company enough, and goes on waiting.
 
-// prospects are what a leader knows of its voters' chances of a run, besides its forecast.
+// prospects are what a leader knows of its voters' chances of a run. All times are on the host's clock, since
+// the office's may be far out for a moment, and a time taken then would hold the line for as long.
 type prospects struct {
-	keyless time.Duration // since when a batch has waited for a relay's key with no run under way, or zero
-	slow    float64       // the share of slow voters among the latest
+	arrivals   forecast      // of newcomers, whenever they began
+	regathered time.Duration // when those who are on their way back from a fault have joined
+	keyless    time.Duration // since when a batch has waited for a relay's key with no run under way, or zero
+	slow       float64       // the share of slow voters among the latest
 }
 
 // serveLine starts the runs that are due, and asks those to lodge who will have none.
@@ -100,7 +103,7 @@ func (l *Line) relayAnswers() bool {
 func (l *Line) nextRun(shuffling federation.Lanes, now time.Time) ([]*voter, federation.Lanes) {
 	floor, wanting := l.manifest.Mixing.Floor, &l.queue.wanting
 	for _, lead := range slices.SortedStableFunc(wanting.atLeast(floor, shuffling).All(), func(a, b int) int { return wanting[b] - wanting[a] }) {
-		size := l.batchSize(lead, now)
+		size := l.batchSize(lead, shuffling, now)
 		if size == 0 {
 			continue
 		}
@@ -115,10 +118,10 @@ func (l *Line) nextRun(shuffling federation.Lanes, now time.Time) ([]*voter, fed
 }
 
 // batchSize returns how many of those who wait for a lane start a run now.
-func (l *Line) batchSize(lane int, now time.Time) int {
+func (l *Line) batchSize(lane int, shuffling federation.Lanes, now time.Time) int {
 	p, needed := l.queue.party(lane), l.policy.needed()
 	full := max(l.manifest.Mixing.Batch, needed)
-	switch regathered := l.reached(l.policy.regather, now); {
+	switch regathered := l.hasRegathered(); {
 	case p.reruns >= needed && regathered:
 		return l.policy.evenShare(p.reruns, full, needed) // by themselves, since a newcomer may jam them again
 	case p.waiting >= full:
@@ -126,16 +129,33 @@ func (l *Line) batchSize(lane int, now time.Time) int {
 	case !regathered:
 	case p.reruns >= l.manifest.Mixing.Floor:
 		return p.waiting // they have just shown that they answer
-	case p.waiting >= needed && (p.reruns > 0 || l.reached(l.policy.due(p.oldest, l.lastCall(lane)), now)):
+	case p.waiting >= needed && (p.reruns > 0 || l.reached(l.patienceEnds(l.queue.first(federation.Lane(lane), 1)[0], shuffling), now)):
 		return p.waiting
 	}
 	return 0
 }
 
+// patienceEnds returns when a voter has waited long enough for a full batch in some of its lanes.
+func (l *Line) patienceEnds(v *voter, lanes federation.Lanes) time.Time {
+	return l.policy.due(earliest(v.since, l.timeOf(v.joined)), l.firstLastCall(v.lanes&lanes))
+}
+
+// hasRegathered reports whether those whom a fault has scattered are back, and makes sure of a Flush when they are.
+func (l *Line) hasRegathered() bool {
+	wait := l.prospects.regathered - l.Host.Now()
+	if wait > 0 {
+		l.wakeIn(wait)
+	}
+	return wait <= 0
+}
+
+// steadyTime returns the host's clock, as a forecast takes it.
+func (l *Line) steadyTime() time.Time { return time.Time{}.Add(l.Host.Now()) }
+
 // askLonely has voters lodge from the front of the queue, until it comes to one whose batch is
 // likely. Those behind that one have more time.
 func (l *Line) askLonely(shuffling, open federation.Lanes, now time.Time) {
-	if !l.reached(l.policy.regather, now) {
+	if !l.hasRegathered() {
 		return
 	}
 	for l.queue.wanting.atLeast(1, shuffling) != 0 {
@@ -157,12 +177,12 @@ func (l *Line) hasCompany(v *voter, lanes federation.Lanes, now time.Time) bool 
 	if lacking <= 0 {
 		return true
 	}
-	until := latest(l.policy.due(v.since, l.firstLastCall(lanes)), l.timeOf(v.queued+min(timing.Company, l.manifest.Mixing.Patience)))
+	until := latest(l.patienceEnds(v, lanes), l.timeOf(v.queued+min(timing.Company, l.manifest.Mixing.Patience)))
 	if l.reached(until, now) || lacking > l.absent(lane) {
 		return false
 	}
 	share := float64(wanting[lane]) / float64(l.queue.len())
-	least, most := l.policy.forecast.expect(now, until.Sub(now), share)
+	least, most := l.prospects.arrivals.expect(l.steadyTime(), until.Sub(now), share)
 	return lacking <= least || v.hopeful && lacking <= most
 }
 

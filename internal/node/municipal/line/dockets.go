@@ -118,11 +118,18 @@ func (l *Line) tellPool(v *voter) {
 	l.note(door.Tell, queued.Frame(), v)
 }
 
-// stayForFloor counts the held voters who are still connected, although they have had time to hang up.
+// stayForFloor counts the held voters who are still connected, although they have had time to hang up. It leaves
+// out those whose floor is on its way: the log must not have that entry, and still expect those whom it serves.
 func (l *Line) stayForFloor() int {
+	var lacking federation.Lanes
+	for lane := range (l.Box.BelowFloor() &^ l.Box.Closed()).All() {
+		if held := l.Box.Pool(lane).Held; held > 0 && held+len(l.lodgers.next)+len(l.lodgers.entering) < l.manifest.Mixing.Floor {
+			lacking |= federation.Lane(lane)
+		}
+	}
 	staying := map[int]bool{}
 	for _, v := range l.dockets.held {
-		if v.state == answered && l.Host.Now()-v.joined >= timing.LodgeGap+timing.Slow {
+		if v.state == answered && v.heldIn&lacking != 0 && l.Host.Now()-v.joined >= timing.LodgeGap+timing.Slow {
 			staying[v.index] = true
 		}
 	}

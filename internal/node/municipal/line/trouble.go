@@ -89,6 +89,7 @@ func (l *Line) loseTime(since time.Duration) {
 // expect keeps short batches waiting for voters who will be back within d.
 func (l *Line) expect(d time.Duration) {
 	l.policy.regather = latest(l.policy.regather, l.now().Add(d))
+	l.prospects.regathered = max(l.prospects.regathered, l.Host.Now()+d)
 }
 
 // hearTrouble takes a door's report.
