@@ -7,7 +7,7 @@ import (
 	"referendum/wire"
 )
 
-// A Notice says that a municipal office has carried out an extension. It is for the other
+// A Notice says that a municipal office has been ordered an extension. It is for the other
 // offices that go by that one's closing time: its holders, and those above it.
 type Notice struct {
 	Office int

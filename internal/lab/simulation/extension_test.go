@@ -2,14 +2,15 @@ package simulation_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
@@ -128,7 +129,7 @@ func TestAnExtendedOfficeCanBeRecordedAsFailedAfterItsNewTime(t *testing.T) {
 	orderM(t, s)
 	s.Pass(2 * time.Second)
 	s.Tap(func(e world.Event) {
-		if e.Message == host.KindExtension {
+		if e.Message == host.KindExtension && e.At < extendedCloses {
 			t.Fatal("a notice is still being sent")
 		}
 	})
@@ -146,14 +147,15 @@ func TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension(t *testing.T) {
 	t.Parallel()
 	s := newHeldVote(t)
 	f := newForger(s)
-	s.Drop = func(e world.Event) bool { return e.Message == host.KindExtension }
+	s.Drop = func(e world.Event) bool { return e.Message == host.KindExtension && e.Machine.Office == leaf }
 	s.Pass(5 * time.Second)
-	orderM(t, s)
+	askToExtend(s)
 	for _, holder := range heldHolders[:2] {
 		if err := notify(t, s, holder); err != nil {
 			t.Fatal(err)
 		}
 	}
+	orderM(t, s)
 	running := f.closingOf(s.Voters)
 	for passUntil(s, heldCloses); s.Now() < extendedCloses-3*time.Second; s.Pass(time.Second) {
 		f.beg(running, heldHolders...)
@@ -222,15 +224,109 @@ func TestAnOfficeItsHoldersAndItsParentShowAnExtension(t *testing.T) {
 // The declaration goes straight to the parent, as it does if the officials reach neither M nor its holders.
 func TestATownThatIsCutOffFromItsParentIsNotRecordedAsFailedWhileItIsOpen(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "extended-town-cut-off", "was open, and is recorded as failed")
 	s := newHeldVote(t)
 	s.Pass(5 * time.Second)
 	s.Drop = func(e world.Event) bool { return e.Machine.Office == leaf && e.Peer.Office == heldParent }
 	orderM(t, s)
-	passUntil(s, heldCloses+overtime)
-	declare(s, leaf)
-	if s.Pass(time.Second); recordedAsFailed(s, heldParent) {
+	for passUntil(s, heldCloses); s.Now() < extendedCloses-time.Second; s.Pass(time.Second / 2) {
+		declare(s, heldParent)
+		declare(s, leaf)
+	}
+	if recordedAsFailed(s, heldParent) || recordedAsFailed(s, heldTop) {
 		t.Error("M was open, and is recorded as failed")
+	}
+}
+
+// askToExtend gives each of M's replicas the order once.
+func askToExtend(s *simulation.Simulation) {
+	order := extensionOfM(s).Order
+	for _, m := range s.Offices[leaf] {
+		m.Turn(func() { _, _ = simulation.NodeOn(m).Order(order) })
+	}
+}
+
+// newVoteInOvertime restarts M just before its closing time, so that it stays open for a while.
+func newVoteInOvertime(t *testing.T) *simulation.Simulation {
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: heldFederation, Memo: heldMemo})
+	s.After(heldCloses-lastCall-time.Second, func() { killOffice(s, leaf) })
+	s.After(heldCloses-time.Second, func() { restartOffices(s, leaf) })
+	return s
+}
+
+// M is in its overtime, and hears only two of its holders. Nor does the office that records the failure hear all.
+func TestOfAnExtensionAndADeclarationOnlyOneWinsUnderAnyCut(t *testing.T) {
+	t.Parallel()
+	for _, failed := range []int{leaf, heldParent} {
+		for race := range 3 * 3 * 5 {
+			awayFromM, awayFromParent := heldHolders[race%3], heldHolders[race/3%3]
+			lead := []time.Duration{-50, -1, 0, 1, 50}[race/9] * time.Millisecond
+			s := newVoteInOvertime(t)
+			parent := s.Manifest.Offices[failed].Parent
+			s.Drop = func(e world.Event) bool {
+				between := func(a, b int) bool {
+					return e.Machine.Office == a && e.Peer.Office == b || e.Machine.Office == b && e.Peer.Office == a
+				}
+				return e.Message == host.KindExtension && (between(leaf, awayFromM) || between(parent, awayFromParent))
+			}
+			passUntil(s, heldCloses)
+			s.After(100*time.Millisecond+lead, func() { askToExtend(s) })
+			s.After(100*time.Millisecond, func() { declare(s, failed) })
+			s.Pass(5 * time.Second)
+			order, _ := s.Running(leaf)[0].Extension(leaf, 0)
+			extended, recorded := order != nil, recordedAsFailed(s, parent)
+			// In a close race the two holders in reach may differ, and then neither side wins.
+			if extended && recorded || lead < -time.Millisecond && !extended || lead > time.Millisecond && !recorded {
+				t.Errorf("office %d, race %d: M is extended: %v, and the failure is recorded: %v", failed, race, extended, recorded)
+			}
+		}
+	}
+}
+
+func TestAnExtensionIsRefusedOnceTheHoldersHaveLetTheTownFail(t *testing.T) {
+	t.Parallel()
+	s := newVoteInOvertime(t)
+	passUntil(s, heldCloses+50*time.Millisecond)
+	declare(s, leaf)
+	s.Pass(50 * time.Millisecond)
+	order := extensionOfM(s).Order
+	if err := insist(t, s, leaf, func(n simulation.Node) (bool, error) { return n.Order(order) }); !strings.Contains(fmt.Sprint(err), "its holders have taken M for closed") {
+		t.Errorf("the order gives %v", err)
+	}
+}
+
+func TestWithoutHoldersADeclarationNeedsTheTownsOwnWordOrSevenDays(t *testing.T) {
+	t.Parallel()
+	newVote := func(silent ...int) *simulation.Simulation {
+		s := newHeldVote(t)
+		s.Drop = func(e world.Event) bool {
+			return e.Message == host.KindToParent && e.Machine.Office == leaf || e.Message == host.KindExtension && slices.Contains(silent, e.Machine.Office)
+		}
+		passUntil(s, heldCloses+time.Second)
+		return s
+	}
+	s := newVote(1, 2)
+	declare(s, leaf)
+	if s.Pass(time.Second); !recordedAsFailed(s, heldParent) {
+		t.Error("a town that says that it has closed cannot be recorded as failed")
+	}
+
+	s = newVote(leaf, 1, 2)
+	var err error
+	leader := s.Leader(heldParent)
+	leader.Turn(func() {
+		err = simulation.NodeOn(leader).Declare(recordtest.Failed(s.Federation, 0, leaf, "No word").Declaration.Encode())
+	})
+	if !strings.Contains(fmt.Sprint(err), "M may be open by an extension, and too few of its holders (N1, N2, P)") {
+		t.Errorf("the officials are told: %v", err)
+	}
+	s.Pass(10 * time.Second)
+	each(slices.Concat(s.Offices...), func(m *world.Machine) { m.Skew += record.MaxExtension })
+	if s.Pass(10 * time.Second); recordedAsFailed(s, heldParent) {
+		t.Fatal("a declaration is recorded without the holders, or long after the officials were told to wait")
+	}
+	declare(s, leaf)
+	if s.Pass(time.Second); !recordedAsFailed(s, heldParent) {
+		t.Error("no extension can be running, and the declaration still waits")
 	}
 }
 
@@ -281,9 +377,7 @@ func TestAnOrderForPaperDoesNotSlipInBehindAnExtension(t *testing.T) {
 	s.Drop = func(e world.Event) bool {
 		return e.Message == host.KindWitness && e.Machine.Office == leaf && s.Now() < heldCloses+time.Second
 	}
-	for _, m := range s.Offices[leaf] {
-		m.Turn(func() { _, _ = simulation.NodeOn(m).Order(extensionOfM(s).Order) })
-	}
+	askToExtend(s)
 	passUntil(s, heldCloses+time.Second/10)
 	if order, _ := simulation.NodeOn(s.Leader(leaf)).Extension(leaf, 0); order != nil {
 		t.Fatal("the extension was not held up")

@@ -2,8 +2,9 @@
 // closing time: its holders, who record no closing before it, and the offices above,
 // which record no failure before it.
 //
-// Each of those keeps a [record.Notice] in its log. The officials send it, since they need not
-// trust the office. So does the office, since they may not reach everybody. It runs in host turns.
+// Each of those keeps a [record.Notice] in its log. A town carries out an extension only once most of
+// its holders have that, and an office above asks those holders before it records a failure.
+// The officials send the notice too, since they need not trust the town. It runs in host turns.
 package extension
 
 import (
@@ -19,7 +20,7 @@ import (
 	"referendum/record"
 )
 
-// EntryMark is the first byte of a ledger's entries and effects. A notice follows.
+// EntryMark is the first byte of the entry that logs a notice, which is its own effect. The notice follows.
 const EntryMark = 0x83
 
 // Config is what a Ledger needs.
@@ -32,6 +33,12 @@ type Config struct {
 	Ended func(office, referendum int) string
 	// Moved is called whenever [Ledger.Closes] has a later answer.
 	Moved func(office, referendum int)
+	// Clock returns a time that most of the office's clocks have reached.
+	Clock func() time.Time
+	// Closed reports whether this office is a town whose log has closed a referendum.
+	Closed func(referendum int) bool
+	// Cleared is called whenever [Ledger.MayBeOpen] has one town less.
+	Cleared func()
 }
 
 // A Ledger is what one replica knows of extensions.
@@ -43,11 +50,16 @@ type Ledger struct {
 	known  map[subject]hours
 	latest map[int]record.Notice // of this office and those beneath it, by referendum
 	whole  map[int]time.Time     // the latest closing time of an order for all of this office, by referendum
+	ended  map[subject]bool      // the towns of which this holder takes no more extensions
 
 	offered map[subject]time.Time // the latest that has been on its way into the log
 	backlog holder.Backlog[subject]
-	told    map[int]map[federation.ReplicaID]bool // by referendum: who has said that its log has the latest
+	told    map[int]voices // by referendum: who has said that its log has the latest
 	telling bool
+
+	intentions map[intentionKey]*intention
+	endBacklog holder.Backlog[subject]
+	enquiries  map[subject]*enquiry
 }
 
 // A subject's office is a child of this one, or one whose keys it holds.
@@ -63,7 +75,9 @@ type hours struct {
 func New(c Config) *Ledger {
 	return &Ledger{
 		Config: c, known: map[subject]hours{}, latest: map[int]record.Notice{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
-		backlog: holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}, told: map[int]map[federation.ReplicaID]bool{},
+		backlog: holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}, told: map[int]voices{},
+		endBacklog: holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose},
+		ended:      map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{},
 	}
 }
 
@@ -143,22 +157,41 @@ func (l *Ledger) offer(n record.Notice) bool {
 		if closes := n.Order.Extend.Closes; closes.After(l.offered[s]) {
 			l.offered[s] = closes
 			l.backlog.Settle(s)
-			l.Moved(s.office, s.referendum)
+			l.moved(s)
 		}
 		l.backlog.Offer(s, n.Append([]byte{EntryMark}))
 	}
 	return len(news) > 0
 }
 
-// Offer takes an entry that begins with EntryMark, and tries to get it into the log.
+// moved keeps out of the log whatever was on its way there under the old closing time.
+func (l *Ledger) moved(s subject) {
+	l.endBacklog.Settle(s)
+	l.Moved(s.office, s.referendum)
+}
+
+// whyLate says what in the applied state has taken an office for closed. It is empty if nothing has.
+func (l *Ledger) whyLate(s subject) string {
+	if why := l.Ended(s.office, s.referendum); why != "" || !l.ended[s] {
+		return why
+	}
+	return "officials have declared " + l.Manifest.Offices[s.office].ID + ", or an office above it, as failed before"
+}
+
+// Offer takes an entry that begins with one of the marks, and tries to get it into the log.
 func (l *Ledger) Offer(entry []byte) {
-	if n, err := record.OpenNotice(l.Manifest, entry[1:]); err == nil {
+	if entry[0] == EndMark {
+		l.offerEnd(entry)
+	} else if n, err := record.OpenNotice(l.Manifest, entry[1:]); err == nil {
 		l.offer(n)
 	}
 }
 
 // Judge implements replica.Machine.
 func (l *Ledger) Judge(e replica.Entry) []byte {
+	if e.Data[0] == EndMark {
+		return l.judgeEnd(e.Data)
+	}
 	if n, err := record.OpenNotice(l.Manifest, e.Data[1:]); err != nil || len(l.news(n)) == 0 {
 		return nil
 	}
@@ -167,16 +200,23 @@ func (l *Ledger) Judge(e replica.Entry) []byte {
 
 // Apply implements replica.Machine.
 func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
+	if effect[0] == EndMark {
+		l.applyEnd(effect)
+		return
+	}
 	n, err := record.OpenNotice(l.Manifest, effect[1:])
 	if err != nil {
 		return
 	}
 	for _, s := range l.news(n) {
-		l.known[s] = hours{n.Order, n.Order.Extend.Closes, l.Ended(s.office, s.referendum)}
+		l.known[s] = hours{n.Order, n.Order.Extend.Closes, l.whyLate(s)}
 		if !l.offered[s].After(l.known[s].closes) {
 			l.backlog.Settle(s)
 		}
-		l.Moved(s.office, s.referendum)
+		l.moved(s)
+	}
+	if l.ready && l.Manifest.HoldsFor(l.Self.Office, n.Office) { // the town is most likely waiting
+		l.sendToOffice(n.Office, l.loggedMessage(n))
 	}
 	if l.Manifest.Covers(l.Self.Office, n.Office) {
 		l.Extended(n)
@@ -190,7 +230,7 @@ func (l *Ledger) Extended(n record.Notice) {
 		l.whole[e.Referendum] = e.Closes
 	}
 	if last := l.Latest(e.Referendum); last == nil || e.Closes.After(last.Extend.Closes) {
-		l.latest[e.Referendum], l.told[e.Referendum] = n, map[federation.ReplicaID]bool{}
+		l.latest[e.Referendum], l.told[e.Referendum] = n, voices{}
 		l.tell()
 	}
 }
@@ -199,5 +239,6 @@ func (l *Ledger) Extended(n record.Notice) {
 func (l *Ledger) Changed(status replica.Status) {
 	l.ready = status.Ready
 	l.backlog.Changed(status)
+	l.endBacklog.Changed(status)
 	l.tell()
 }

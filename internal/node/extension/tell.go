@@ -1,24 +1,80 @@
 package extension
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/node/host"
 	"referendum/record"
 	"referendum/wire"
 )
 
-// A message of host.KindExtension has a version and a topic.
-const (
-	version     = 1
-	topicNotice = 1 // a notice follows
-	topicLogged = 2 // the answer, once the log has it: u32 referendum, u64 closing time in Unix seconds
-)
-
-// tellEvery paces a notice that has had no answer.
+// tellEvery paces a question that has had no answer.
 const tellEvery = 250 * time.Millisecond
+
+// An intention is an extension that this town has been ordered, and that waits for its holders.
+type intention struct {
+	timely, late voices
+	next         time.Duration // nobody is asked before it
+	agreed       func()
+}
+
+type intentionKey struct {
+	referendum int
+	closes     int64 // in Unix seconds
+}
+
+// Intend reports whether most of this town's holders have logged an extension in time, so that the town may
+// carry it out. If not it asks them, and calls agreed once they have. It repeats nothing by itself, since the
+// officials repeat their order. It is record.ErrCannotAmend if too many of them have taken the town for closed.
+func (l *Ledger) Intend(order *record.Order, agreed func()) (bool, error) {
+	m, town, key := l.Manifest, l.Self.Office, intentionKey{order.Extend.Referendum, order.Extend.Closes.Unix()}
+	if l.intentions[key] == nil {
+		l.intentions[key] = &intention{timely: voices{}, late: voices{}}
+	}
+	i := l.intentions[key]
+	if l.isAgreed(i) {
+		return true, nil
+	}
+	if _, left := i.late.split(m, town); !m.MostHolders(town, left) {
+		return false, fmt.Errorf("%w: its holders have taken %s for closed, so that it can be recorded as failed or counted", record.ErrCannotAmend, m.Offices[town].ID)
+	}
+	i.agreed = agreed
+	if now := l.Host.Now(); now >= i.next {
+		i.next = now + tellEvery
+		l.ask(m.Holders(town), i.timely, noticeMessage(record.Notice{Office: town, Order: order}))
+	}
+	return false, nil
+}
+
+func (l *Ledger) isAgreed(i *intention) bool {
+	holders, _ := i.timely.split(l.Manifest, l.Self.Office)
+	return l.Manifest.MostHolders(l.Self.Office, holders)
+}
+
+func noticeMessage(n record.Notice) []byte { return n.Append([]byte{version, topicNotice}) }
+
+func (l *Ledger) loggedMessage(n record.Notice) []byte {
+	s := subject{n.Office, n.Order.Extend.Referendum}
+	return wire.AppendBool(wire.AppendU64(s.append([]byte{version, topicLogged}), uint64(n.Order.Extend.Closes.Unix())), l.known[s].late != "")
+}
+
+func (l *Ledger) takeLogged(from federation.ReplicaID, s subject, closes time.Time, late bool) {
+	if last := l.latest[s.referendum]; last.Order != nil && last.Office == s.office && last.Order.Extend.Closes.Unix() == closes.Unix() {
+		l.told[s.referendum][from] = true
+	}
+	switch i := l.intentions[intentionKey{s.referendum, closes.Unix()}]; {
+	case i == nil || s.office != l.Self.Office || l.isAgreed(i):
+	case late:
+		i.late[from] = true
+	default:
+		i.timely[from] = true
+		if l.isAgreed(i) {
+			i.agreed()
+		}
+	}
+}
 
 // audience returns the offices that this one tells. Each parent tells the next.
 func (l *Ledger) audience(referendum int) (offices []int) {
@@ -32,20 +88,6 @@ func (l *Ledger) audience(referendum int) (offices []int) {
 	return offices
 }
 
-// untold returns the replicas of an office that have not answered, unless a majority has.
-func (l *Ledger) untold(office, referendum int) (replicas []federation.ReplicaID) {
-	o := &l.Manifest.Offices[office]
-	for i := range o.Replicas {
-		if id := (federation.ReplicaID{Office: office, Replica: i}); !l.told[referendum][id] {
-			replicas = append(replicas, id)
-		}
-	}
-	if len(o.Replicas)-len(replicas) >= o.Majority() {
-		return nil
-	}
-	return replicas
-}
-
 // tell sends the latest notices until they are answered, or their time has passed.
 func (l *Ledger) tell() {
 	if !l.ready || l.telling || len(l.latest) == 0 {
@@ -56,12 +98,8 @@ func (l *Ledger) tell() {
 		if n.Order == nil || !l.Host.Wall().Before(n.Order.Extend.Closes) {
 			continue
 		}
-		message := n.Append([]byte{version, topicNotice})
-		for _, office := range l.audience(referendum) {
-			for _, id := range l.untold(office, referendum) {
-				l.telling = true
-				l.Host.Send(id, host.KindExtension, message)
-			}
+		if sent := l.ask(l.audience(referendum), l.told[referendum], noticeMessage(n)); sent {
+			l.telling = true
 		}
 	}
 	if l.telling {
@@ -69,25 +107,5 @@ func (l *Ledger) tell() {
 			l.telling = false
 			l.tell()
 		})
-	}
-}
-
-// Peer takes a message of host.KindExtension.
-func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
-	r := wire.NewReader(body)
-	r.Version(version)
-	switch r.U8() {
-	case topicNotice:
-		n, err := record.OpenNotice(l.Manifest, r.Rest())
-		if err != nil {
-			l.Host.Log().Warn("refused a notice of an extension", "from", l.Manifest.ReplicaName(from), "error", err)
-		} else if e := n.Order.Extend; l.ready && !l.offer(n) {
-			l.Host.Send(from, host.KindExtension, wire.AppendU64(wire.AppendU32([]byte{version, topicLogged}, e.Referendum), uint64(e.Closes.Unix())))
-		}
-	case topicLogged:
-		referendum, closes := r.U32(), int64(r.U64())
-		if last := l.Latest(referendum); r.Done() == nil && last != nil && last.Extend.Closes.Unix() == closes {
-			l.told[referendum][from] = true
-		}
 	}
 }

@@ -32,3 +32,12 @@ func (n *Node) closes(referendum int) time.Time {
 	}
 	return n.manifest.Referenda[referendum].Closes
 }
+
+func (n *Node) hasClosed(referendum int) bool {
+	return n.municipal != nil && n.municipal.box.Closed()&n.office().LanesOf(referendum) != 0
+}
+
+// holdersAgree reports whether an extension may go into the log. If it may only later, the order is taken up again then.
+func (n *Node) holdersAgree(order *record.Order) (bool, error) {
+	return n.extensions.Intend(order, func() { _, _ = n.Order(order) }) // the officials learn how it went when they ask again
+}

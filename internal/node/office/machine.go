@@ -30,7 +30,7 @@ func (m *machine) guestOf(data []byte) guest {
 	case len(data) == 0:
 	case data[0] == holder.EntryMark || data[0] == holder.BatchMark:
 		return m.holder
-	case data[0] == extension.EntryMark:
+	case data[0] == extension.EntryMark || data[0] == extension.EndMark:
 		return m.extensions
 	case m.keyring != nil && (data[0] == keyring.KeysMark || data[0] == keyring.AdoptionMark || data[0] == keyring.OpeningMark):
 		return m.keyring

@@ -78,8 +78,9 @@ func Open(c Config) (*Node, error) {
 		c.Memo = sig.NewMemo(remembered)
 	}
 	n.extensions = extension.New(extension.Config{
-		Host: c.Host, Manifest: c.Manifest, Self: c.ID, Propose: propose, Ended: n.ended,
-		Moved: func(office, referendum int) { n.holder.Withdraw(office, referendum) },
+		Host: c.Host, Manifest: c.Manifest, Self: c.ID, Propose: propose, Ended: n.ended, Clock: n.clock, Closed: n.hasClosed,
+		Cleared: func() { n.parent.Resend() },
+		Moved:   func(office, referendum int) { n.holder.Withdraw(office, referendum) },
 	})
 	n.holder = holder.New(holder.Config{
 		Memo: c.Memo, Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose, Clock: n.clock, Closes: n.extensions.Closes,
@@ -100,7 +101,7 @@ func Open(c Config) (*Node, error) {
 		n.main, n.examine, config.Due = n.municipal, n.municipal.box.Examine, ballotbox.Due
 	} else {
 		n.parent = rollup.NewParent(n.Publisher)
-		n.main, n.parent.Closes = n.parent, n.extensions.Closes
+		n.main, n.parent.Closes, n.parent.MayBeOpen = n.parent, n.extensions.OpenUntil, n.extensions.MayBeOpen
 	}
 	var err error
 	n.replica, err = replica.Open(config)

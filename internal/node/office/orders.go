@@ -19,6 +19,11 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if err := box.CheckOrder(order); err != nil {
 		return false, err
 	}
+	if order.Extend != nil {
+		if agreed, err := n.holdersAgree(order); !agreed {
+			return false, err
+		}
+	}
 	entry, err := box.EntryFor(order, n.clock())
 	if err != nil {
 		return false, err

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"referendum/api"
 	"referendum/federation"
@@ -16,6 +18,10 @@ import (
 // declarations each, so that neither can crowd out the other.
 const maxProposals = 2
 
+// holdersWait is how long a declaration is kept while it is not known whether a town is still open. If it were
+// kept until their holders came back, it would race with the seal of an office that has come back with them.
+const holdersWait = 3 * time.Second
+
 var errAlreadySealed = errors.New("its seal has arrived, so it cannot be recorded as failed")
 
 // A proposal is a checked filling on its way into the log. The replica that
@@ -24,6 +30,7 @@ var errAlreadySealed = errors.New("its seal has arrived, so it cannot be recorde
 type proposal struct {
 	filling  record.Filling
 	encoded  []byte
+	since    time.Duration
 	proposed uint64                 // the last term in which this replica, as leader, proposed it
 	pushers  []federation.ReplicaID // the child's replicas that wait for an acknowledgement
 }
@@ -79,7 +86,28 @@ func (p *Parent) Declare(text []byte) error {
 	case p.hold(s, f) == nil:
 		return api.ErrBusy
 	}
+	if towns := p.MayBeOpen(d); towns != nil {
+		return p.errMayBeOpen(d, towns)
+	}
 	return nil
+}
+
+func (p *Parent) errMayBeOpen(d *record.Declaration, towns []int) error {
+	var holders []string
+	for _, holder := range p.m.Holders(towns[0]) {
+		holders = append(holders, p.m.Offices[holder].ID)
+	}
+	town := p.m.Offices[towns[0]].ID
+	if len(towns) > 1 {
+		town = fmt.Sprintf("%s (the first of %d such towns)", town, len(towns))
+	}
+	return fmt.Errorf("%w: %s may be open by an extension, and too few of its holders (%s) say that it is not. Have them started, or wait until %s",
+		api.ErrNotReady, town, strings.Join(holders, ", "), p.m.Referenda[d.Referendum].Closes.Add(record.MaxExtension).Format(time.RFC3339))
+}
+
+func (p *Parent) hasLapsed(held *proposal) bool {
+	d := held.filling.Declaration
+	return d != nil && p.host.Now() >= held.since+holdersWait && p.MayBeOpen(d) != nil
 }
 
 // hold returns the slot's proposal of f, and sends it off if it is new. It
@@ -100,7 +128,7 @@ func (p *Parent) hold(s *slot, f record.Filling) *proposal {
 	if !slices.Contains(p.busy, s) {
 		p.busy = append(p.busy, s)
 	}
-	held := &proposal{filling: f, encoded: encodeFilling(f)}
+	held := &proposal{filling: f, encoded: encodeFilling(f), since: p.host.Now()}
 	s.proposals = append(s.proposals, held)
 	p.forward(held)
 	p.resendLater()
@@ -121,13 +149,14 @@ func (p *Parent) forward(held *proposal) {
 }
 
 // due keeps a declaration out of the log until a majority's clocks have passed
-// the close, so that one fast clock cannot write off an office that is open.
+// the close, so that one fast clock cannot write off an office that is open. Nor may
+// any town beneath be serving an extension of which this office has not heard.
 func (p *Parent) due(f record.Filling) bool {
 	if f.Declaration == nil {
 		return true
 	}
 	now, known := p.log.Clock()
-	return known && !now.Before(p.Closes(f.Declaration.Office, f.Declaration.Referendum))
+	return known && !now.Before(p.Closes(f.Declaration.Office, f.Declaration.Referendum)) && p.MayBeOpen(f.Declaration) == nil
 }
 
 // early reports whether a filling is a declaration whose office is open, as far as a majority's
@@ -162,10 +191,11 @@ func (p *Parent) acknowledge(to federation.ReplicaID, s *slot, f record.Filling)
 	}
 }
 
-func (p *Parent) resend() {
+// Resend sends off again all that is on its way into the log.
+func (p *Parent) Resend() {
 	p.busy = slices.DeleteFunc(p.busy, func(s *slot) bool { return len(s.proposals) == 0 })
 	for _, s := range p.busy {
-		s.proposals = slices.DeleteFunc(s.proposals, func(held *proposal) bool { return p.early(held.filling) }) // by an extension
+		s.proposals = slices.DeleteFunc(s.proposals, func(held *proposal) bool { return p.early(held.filling) || p.hasLapsed(held) })
 		for _, held := range s.proposals {
 			p.forward(held)
 		}
@@ -179,7 +209,7 @@ func (p *Parent) resendLater() {
 	p.resending = true
 	p.host.After(resendEvery, func() {
 		p.resending = false
-		p.resend()
+		p.Resend()
 		p.resendLater()
 	})
 }

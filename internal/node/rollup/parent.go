@@ -25,6 +25,8 @@ type Log interface {
 type Parent struct {
 	// Closes returns the latest closing time of a child and all beneath it. At first it goes by the manifest.
 	Closes func(child, referendum int) time.Time
+	// MayBeOpen returns the towns whose extensions could make a declaration premature, and tries to find out. At first it knows of none.
+	MayBeOpen func(*record.Declaration) []int
 
 	publisher *Publisher
 	host      host.Host
@@ -48,8 +50,9 @@ func NewParent(publisher *Publisher) *Parent {
 	return &Parent{
 		publisher: publisher, host: publisher.host, m: publisher.m, self: publisher.self,
 		status: replica.Status{Leader: replica.NoLeader}, memo: sig.NewMemo(rememberedSeals),
-		Closes: func(_, referendum int) time.Time { return publisher.m.Referenda[referendum].Closes },
-		sheets: newSheets(publisher.office()),
+		Closes:    func(_, referendum int) time.Time { return publisher.m.Referenda[referendum].Closes },
+		MayBeOpen: func(*record.Declaration) []int { return nil },
+		sheets:    newSheets(publisher.office()),
 	}
 }
 
@@ -117,7 +120,7 @@ func (p *Parent) Changed(status replica.Status) {
 	if p.status = status; status.Ready {
 		p.publisher.Ready()
 	}
-	p.resend()
+	p.Resend()
 }
 
 // WaitsFor returns the ids of the children whose slots are empty.

@@ -89,22 +89,22 @@ type Parent interface {
 func SubmitDeclaration(ctx context.Context, m *federation.Manifest, to Parent, d *record.Declaration) (record.Filling, error) {
 	parent := m.Offices[d.Office].Parent
 	slot, _ := m.Offices[parent].Slot(d.Office)
-	var refused error
+	var refused, waiting error
 	for {
 		fillings, err := to.Fillings(ctx, parent, d.Referendum)
 		switch {
 		case err != nil:
-			return record.Filling{}, err
+			return record.Filling{}, errors.Join(waiting, err)
 		case !fillings[slot].Empty():
 			return fillings[slot], nil
 		case refused != nil: // and not because the slot had just filled
 			return record.Filling{}, refused
 		}
 		if refused = to.Declare(ctx, parent, d.Encode()); errors.Is(refused, api.ErrNotReady) {
-			refused = nil // its replicas have yet to agree on the time
+			refused, waiting = nil, refused // its replicas have yet to agree on the time, or to hear from the holders
 		}
 		if err := pause.For(ctx, resubmitEvery); err != nil {
-			return record.Filling{}, err
+			return record.Filling{}, errors.Join(waiting, err)
 		}
 	}
 }

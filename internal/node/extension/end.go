@@ -1,0 +1,141 @@
+package extension
+
+import (
+	"time"
+
+	"referendum/federation"
+	"referendum/record"
+	"referendum/wire"
+)
+
+// An office above a town may have missed its extension, and cannot tell a dead town from one that is cut
+// off. So before it records a failure, it has most of the town's holders log an end: no extension
+// is running, and any later one comes too late. A town carries out an extension only once most of its
+// holders have logged it in time. The two majorities share a holder, whose log says which came first.
+
+// EndMark is the first byte of the entry that logs an end, which is its own effect. The body of topicEnd follows.
+const EndMark = 0x86
+
+// openEnd checks that an entry has the officials' signatures, so that no parent can forestall an extension by itself.
+func (l *Ledger) openEnd(entry []byte) (_ subject, _ *record.Declaration, valid bool) {
+	m, r := l.Manifest, wire.NewReader(entry[1:])
+	town := r.U32()
+	d, err := record.OpenDeclaration(m, r.Rest())
+	if err != nil || !m.HasOffice(town) || !m.Covers(d.Office, town) {
+		return subject{}, nil, false
+	}
+	return subject{town, d.Referendum}, d, true
+}
+
+// askedToEnd is for a holder, and for the town itself, which can say that it has closed.
+func (l *Ledger) askedToEnd(from federation.ReplicaID, entry []byte) {
+	switch s, _, valid := l.openEnd(entry); {
+	case !valid || !l.ready:
+	case l.ended[s], s.office == l.Self.Office && l.Closed(s.referendum):
+		l.send(from, endedMessage(s))
+	case l.mayEnd(s):
+		l.endBacklog.Offer(s, entry)
+	case l.known[s].order != nil: // the asker has missed it
+		l.send(from, noticeMessage(record.Notice{Office: s.office, Order: l.known[s].order}))
+	}
+}
+
+func endedMessage(s subject) []byte { return s.append([]byte{version, topicEnded}) }
+
+func (l *Ledger) lacksEnd(s subject) bool {
+	return l.Manifest.HoldsFor(l.Self.Office, s.office) && !l.ended[s]
+}
+
+func (l *Ledger) mayEnd(s subject) bool {
+	return l.lacksEnd(s) && !l.Clock().Before(l.Closes(s.office, s.referendum))
+}
+
+func (l *Ledger) offerEnd(entry []byte) {
+	if s, _, valid := l.openEnd(entry); valid && l.mayEnd(s) {
+		l.endBacklog.Offer(s, entry)
+	}
+}
+
+func (l *Ledger) judgeEnd(entry []byte) []byte {
+	if s, _, valid := l.openEnd(entry); !valid || !l.lacksEnd(s) {
+		return nil
+	}
+	return entry
+}
+
+func (l *Ledger) applyEnd(effect []byte) {
+	s, d, valid := l.openEnd(effect)
+	if !valid {
+		return
+	}
+	l.ended[s] = true
+	l.endBacklog.Settle(s)
+	if l.ready {
+		l.sendToOffice(l.Manifest.Offices[d.Office].Parent, endedMessage(s))
+	}
+}
+
+// OpenUntil is [Ledger.Closes] for a parent. Once it has logged a town's end as its holder, it leaves
+// later notices to the other holders. Otherwise one that they all refuse would hold up the declaration too.
+func (l *Ledger) OpenUntil(child, referendum int) time.Time {
+	if l.ended[subject{child, referendum}] {
+		return l.Manifest.Referenda[referendum].Closes
+	}
+	return l.Closes(child, referendum)
+}
+
+// An enquiry is what an office above a town has heard of its end.
+type enquiry struct {
+	ended voices
+	next  time.Duration // nobody is asked before it
+}
+
+// MayBeOpen returns the towns, at or beneath a declaration's office, that may be serving an extension for all
+// that this replica knows. It asks them and their holders, and Config.Cleared says when there is news.
+func (l *Ledger) MayBeOpen(d *record.Declaration) (towns []int) {
+	m := l.Manifest
+	if !m.TakesVoters() || !l.Clock().Before(m.Referenda[d.Referendum].Closes.Add(record.MaxExtension)) {
+		return nil
+	}
+	for town := range m.Offices {
+		if o := &m.Offices[town]; !o.Municipal() || o.Electorate == 0 || !m.Covers(d.Office, town) {
+			continue
+		}
+		if s := (subject{town, d.Referendum}); !l.hasEnded(s) {
+			towns = append(towns, town)
+			l.enquire(s, d)
+		}
+	}
+	return towns
+}
+
+func (l *Ledger) enquire(s subject, d *record.Declaration) {
+	if l.enquiries[s] == nil {
+		l.enquiries[s] = &enquiry{ended: voices{}}
+	}
+	if q, now := l.enquiries[s], l.Host.Now(); now >= q.next {
+		q.next = now + tellEvery
+		question := append(wire.AppendU32([]byte{version, topicEnd}, s.office), d.Encode()...)
+		l.ask(append([]int{s.office}, l.Manifest.Holders(s.office)...), q.ended, question)
+	}
+}
+
+// hasEnded stays true once it is.
+func (l *Ledger) hasEnded(s subject) bool {
+	q := l.enquiries[s]
+	if q == nil {
+		return false
+	}
+	holders, _ := q.ended.split(l.Manifest, s.office)
+	return l.Manifest.MostHolders(s.office, holders) || q.ended.missing(l.Manifest, s.office) == nil
+}
+
+func (l *Ledger) takeEnded(from federation.ReplicaID, s subject) {
+	if l.enquiries[s] == nil || l.hasEnded(s) {
+		return
+	}
+	l.enquiries[s].ended[from] = true
+	if l.hasEnded(s) {
+		l.Cleared()
+	}
+}
