@@ -19,6 +19,7 @@ A declaration needs a majority of the same holders to log that no extension is r
 - An extension needs two holders, and a round trip and a commit more. If the town closes in that moment, its holders keep its count closed until the ordered time.
 - If a town and two of its holders are all gone, it cannot be recorded as failed until seven days after the closing time. `declare-failed` names them. A town's own word that it has closed is enough, so a sealed town holds up nothing.
 - With one holder away, a close race can split the other two. Then neither side wins until the third is back, or the ordered time has passed.
+- More offices may link with each other: a town, its holders and all above it. The links are made only when there is something to say.
 
 **What remains.** Both checks are the leader's, like that of the closing time itself. A lying leader with the officials' signed order or declaration can skip its own.
 
@@ -26,5 +27,6 @@ A declaration needs a majority of the same holders to log that no extension is r
 
 - A parent that is also a holder logged the end, and then let a late notice move its closing time. It refused both the extension and the declaration, which `TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner` caught. It now leaves later notices to the other holders.
 - The marked test still failed after the fix. It declared at 32 s, just as the extension ended, when a declaration is rightly taken. It now declares throughout the extension, at both levels.
+- Every simulation passed, and `scenarios/checks/declare.json` then never got its second total. Real replicas link only with offices that they have business with, and the simulator has no such rule. The same rule had silently stopped most holders from passing on their records of batches.
 
 **Tests.** `simulation.TestATownThatIsCutOffFromItsParentIsNotRecordedAsFailedWhileItIsOpen`, `TestOfAnExtensionAndADeclarationOnlyOneWinsUnderAnyCut` with 90 races, `TestAnExtensionIsRefusedOnceTheHoldersHaveLetTheTownFail` and `TestWithoutHoldersADeclarationNeedsTheTownsOwnWordOrSevenDays`.

@@ -268,21 +268,21 @@ func TestNothingWaitsBehindEntries(t *testing.T) {
 
 func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
 	n := newNetwork(t, federationtest.Tree(40, 3, 3))
-	leaf, top := federation.ReplicaID{Office: n.Office("O-0-1")}, federation.ReplicaID{Office: n.Office("TOP")}
-	server := n.peer(top)
-	if n.peer(leaf).Queue(top, Message{}) != nil {
-		t.Error("a leaf has a link to its grandparent")
+	leaf, neighbour := federation.ReplicaID{Office: n.Office("O-0-1")}, federation.ReplicaID{Office: n.Office("O-0-0")}
+	server := n.peer(neighbour)
+	if n.peer(leaf).Queue(neighbour, Message{}) != nil {
+		t.Error("a town has a link to a neighbour that does nothing for it")
 	}
 
-	child := federation.ReplicaID{Office: n.Office("O-0")}
-	unrelated, stranger, outdated := n.identity(child, nil), n.identity(child, nil), n.identity(child, nil)
+	parent := federation.ReplicaID{Office: n.Office("O-0")}
+	unrelated, stranger, outdated := n.identity(parent, nil), n.identity(parent, nil), n.identity(parent, nil)
 	unrelated.certificate = n.identity(leaf, nil).certificate
 	stranger.key = n.Organiser
 	stranger.certificate = stranger.selfSigned()
 	outdated.peerProtocol += "0"
 	for name, identity := range map[string]*Identity{"unrelated": unrelated, "stranger": stranger, "another manifest": outdated} {
 		caller := n.dialler(identity, time.Hour)
-		caller.send(top, nil)
+		caller.send(neighbour, nil)
 		if _ = await(t, caller.downs); len(server.arrivals) > 0 {
 			t.Errorf("%s: the message was taken", name)
 		}

@@ -172,7 +172,7 @@ func (id *Identity) peerOf(state tls.ConnectionState) (federation.ReplicaID, boo
 
 // related reports whether peer is of the same office, the parent or a child, or
 // whether either of the two is a relay or a witness of the other's office, or both
-// are relays of one office.
+// are relays of one office, or they have a town in common.
 func (id *Identity) related(peer federation.ReplicaID) bool {
 	if m := id.manifest; m.IsDoor(peer) || m.IsDoor(id.self) { // which deals only with its own office's replicas
 		return peer.Office == id.self.Office && (m.HasReplica(peer) || m.HasReplica(id.self))
@@ -182,12 +182,25 @@ func (id *Identity) related(peer federation.ReplicaID) bool {
 	}
 	ours, theirs := &id.manifest.Offices[id.self.Office], &id.manifest.Offices[peer.Office]
 	return ours == theirs || ours.Parent == peer.Office || theirs.Parent == id.self.Office ||
-		id.mixesWith(peer) ||
+		id.mixesWith(peer) || id.sharesTownWith(peer.Office) ||
 		id.manifest.HoldsFor(peer.Office, id.self.Office) || id.manifest.HoldsFor(id.self.Office, peer.Office) ||
 		slices.Contains(id.manifest.Witnessed(peer), id.self.Office) || slices.Contains(id.manifest.Witnessed(id.self), peer.Office) ||
 		slices.ContainsFunc(id.manifest.Offices, func(o federation.Office) bool {
 			return slices.Contains(o.Relays, id.self) && slices.Contains(o.Relays, peer)
 		})
+}
+
+// sharesTownWith reports whether two offices both have a part in one town's batches or extensions:
+// as that town, as its holder, or as an office above it.
+func (id *Identity) sharesTownWith(other int) bool {
+	m := id.manifest
+	hasPart := func(office, town int) bool { return m.HoldsFor(office, town) || m.Covers(office, town) }
+	for town := range m.Offices {
+		if hasPart(id.self.Office, town) && hasPart(other, town) {
+			return true
+		}
+	}
+	return false
 }
 
 // mixesWith reports whether one of this replica and a related one is a relay of the other's office.
