@@ -12,6 +12,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [lodging](lodging.md) | Two mixes for lodged ballots, and their place in the public record | Current |
 | [encryption](encryption.md) | Encrypted ballots, their proof and their cost | Current |
 | [holders](holders.md) | Three other offices hold part of the keys | Current |
+| [mixer](mixer.md) | Getting a pool's batches recorded and mixed | Current |
 | [shuffle](shuffle.md) | Power sums on a sparse ring | Current, but its rounds and shares are superseded by [one-round](one-round.md) |
 | [one-connection](one-connection.md) | A voter talks only to its own office | Current, but its steps are superseded by [one-round](one-round.md) |
 | [protocol-review](protocol-review.md) | What reading the protocol found | Current; its second half is of 0.6.0 |

@@ -22,7 +22,7 @@ Only the option in bold was built. The others were weighed on paper, by counting
 | | Each replica asks for itself | No sync, but a replica that restarts after the holders are switched off could not serve its seal |
 | What a device accepts | **A set that a majority has signed** | Two more signatures to check. A lying door cannot hand out a second valid set, so the device never has to fetch again after a roster |
 | | Any valid set, which the roster then names | Safe too, but one door could then keep a voter out of every run |
-| Confirmations | **Asked for when somebody reads the status** | A holder keeps nothing of a deal, since the locked seed comes with each question. So a confirmation only informs officials |
+| Confirmations | **Asked for when somebody reads the status** | A holder keeps nothing of a deal, since the locked seed comes with each question. So a confirmation only informed officials, until [adopting a deal came to need one](bugs/lying-dealer.md) |
 | | Asked for at once, and kept in the log | An entry and a retry loop for each dead holder |
 | Two holders, in a federation of three offices | **The parent's record decides** | With "both", a dead neighbour would stop the count. Any two majorities still share a holder |
 

@@ -5,9 +5,6 @@ A name in italics has a test that is expected to fail. Models wrote these argume
 
 ## Open, though a mend may exist
 
-**A dealer whose majority lies** (*lying-dealer*). It can lock false seeds for the other holders, and later refuse its share. Only another holder can tell, so to rule it out the office must wait for a second holder before it opens.
-That would take back the promise that any one holder will do, for a lie by a whole office. `check` asks the other holders, and fails.
-
 **A run that is called void, and counted.** The receipt needs the ballot, so the wallet must keep every ballot that it was told is void. It keeps eight for each question, since a liar can ask for any number. A voter changes doors after six, so only a leader can go further.
 
 **A line that turns slow.** Runs that are already on it share it, and may all be void. Only a limit on every fast line would prevent that, and a city needs hundreds of runs at once. See [slow-uplink.md](bugs/slow-uplink.md).
@@ -75,9 +72,6 @@ With three offices the loss could be confined to times when one of them is gone,
 So either the restart waits while 0 is dead, or the note waits when 0 comes back as 1 fails. We chose the second, which takes two faults at once in [each witness office](bugs/returned-witness.md).
 
 **Witness offices that change places** (*returned-witness-office-is-not-counted*). The same choice, for whole offices: either a restart waits for an office that has long been gone, or a note waits when that office comes back after another has gone. [Both ways out were tried](bugs/returned-witness-office.md).
-
-**An extension that the parent has missed** (*extended-town-cut-off*). The parent must be able to record a failure without the town. So to rule this out, the town must not serve an extension until every office above has it.
-It cannot tell a parent that is down from one that is cut off. One outage at the top would then take the extension, and with it the vote, from every town. We judged that worse than this, which takes a cut from the parent, officials who reach neither the town nor its holders, and a declaration after `extend` has failed.
 
 **Waiting for witnesses** (*restart-waits-for-witness-office*) **and holders.** An office that wrote or restarted without witnesses could be restored unnoticed, and one that counted without holders could read its ballots alone. So it waits, which the promises allow. For the same reason nobody can count if every holder's secrets are lost.
 

@@ -15,14 +15,14 @@ Cryptography takes next to no simulated time, so these figures show round trips 
 | **Eight at a time, asking the replica that owes the fewest mixes** | 3.2 s | 4.8 s |
 | The same with 32 at a time | 1.6 s | 3.2 s |
 
-Eight make 31 batches a second, or 3,100 lodgements in each lane with batches of 100. That is more than the leader's one or two cores can mix, at the prototype's 0.58 ms for each. With 32 the office sent 1.8 times the bytes, since more questions were repeated.
+Eight make 31 batches a second, or 3,100 lodgements in each lane with batches of 100. At the prototype's 0.58 ms for each, that would keep nearly two of the leader's cores busy. With 32 the office sent 1.6 times the bytes, since more questions were repeated.
 
 ## The choices
 
 **The mixer stores nothing.** Records could have gone into the office's log, so that a new leader need not ask again. But a holder signs an identical batch again, and a mix always gives the same bytes, so asking again costs two round trips and needs no entry.
 
 **A short question comes first.** A batch of 24 with its roll proof took 10 KB. Sent to all nine replicas it would be 90 KB, against 22 KB for the deposits. The office asks all nine with the id alone, and shows the batch to the first of each holder that lacks it, which makes 30 KB.
-That costs a round trip. In return nothing long goes to a replica that has not just answered, so a dead holder costs no timeout, and an outage of days costs a few bytes a second.
+That costs a round trip. In return nothing long goes to a replica that has not just answered, so a dead holder costs no timeout, and an outage of days costs a few kilobytes a second at most.
 
 **Second mixes do not wait for each other.** A batch must leave shut any envelope that an earlier one has opened, which suggests a chain. But only cheats make such copies. Each batch is mixed against what the log has so far, and redone if that turns out wrong. The wrong transcript reaches only the office's own replicas, which have the key anyway.
 The later transcripts must then be proposed again, since the log has ignored them as out of turn. Without that, `TestACopiedEnvelopeIsOpenedOnceAndHoldsUpNoBatch` never seals.
@@ -39,7 +39,7 @@ With no holder in reach, a lying office can still list other batches than those 
 ## What failed
 
 - The first run recorded nothing, because the holder's new backlog was never told who leads.
-- Holders passed their records to each other in the simulator, and mostly not between real processes, whose [links were refused](bugs/extended-town-cut-off.md).
+- Holders passed their records to each other in the simulator, but real replicas [did not allow all of those links](bugs/extended-town-cut-off.md).
 
 ## Not done
 

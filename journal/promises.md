@@ -119,3 +119,17 @@ All are subtests of `page.TestBrowser`, which now runs with lodging. Those of a 
 | *stranded behind a cleared screen* | *a village misses its floor/behind a cleared screen* |
 
 *Stop in a second tab*, *other choices in a second tab*, *waiting* and `TestAStumbleAtEachStep` act in two tabs at once, which [one booth](one-booth.md) prevents. They hold back its message, and check what they did before.
+
+## Tests that needed too few holders, and were replaced in 0.9.0
+
+An office now needs two holders [for its keys](bugs/lying-dealer.md), and [for an extension or a declaration](bugs/extended-town-cut-off.md).
+
+| Test | Expected | Expects |
+| --- | --- | --- |
+| `TestAnyOneHolderDealsAndTheOthersConfirmLater` | Keys with one holder in reach | As `TestAnyTwoHoldersGiveTheKeysAndTheThirdConfirmsLater`: none with one, and keys with any two |
+| `TestBallotsAreCountedThoughTheDealerLies` | A seal, although no honest holder's deal ever arrives | The honest deals arrive a second late. Each holder lies in turn and then vanishes, and all 24 ballots count |
+| `TestAnOfficeWaitsForTwoHoldersThatAreAwayAndSaysSo` | A signed log while two holders are away | The same without lodging. With it, `TestALastMixWaitsForTwoHoldersThatAreAwayAndSaysSo` has the log only once one is back |
+| `TestATownThatIsCutOffFromItsParentIsNotRecordedAsFailedWhileItIsOpen` | A declaration is refused just as the extension ends | Declarations of the town and of its parent are refused twice a second, until a second before that |
+| `TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension` | The town carries out the order before any holder knows | The officials tell the holders first. The town still tells nobody |
+| `TestAnExtendedOfficeCanBeRecordedAsFailedAfterItsNewTime` | No further message about extensions | None until the declaration |
+| `TestOnlyRelatedReplicasOfTheSameManifestLink` | A town has no link to its grandparent | A town has no link to a neighbour that does nothing for it |

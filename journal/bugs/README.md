@@ -37,6 +37,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
 - [Voters who came back early used up a gathering](early-return-splits-the-gathering.md)
 - [An empty wallet was taken for none](empty-wallet-taken-for-none.md)
+- [An extended town could be recorded as failed while it was open](extended-town-cut-off.md)
 - [An extension in overtime did not reach those in line](extension-in-overtime.md)
 - [An extension took the second chance from a final batch](extension-in-the-final-batch.md)
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
@@ -87,6 +88,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Lists of results still disagreed with an office's own](lists-disagree-with-own-results.md)
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [Long keys outlast a slow voter's dial](long-briefing-outlasts-the-dial.md)
+- [A dealer could make saved ballots uncountable](lying-dealer.md)
 - [An office that was upgraded first called the others silent, and pointed to `vouch`](mixed-releases.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)

@@ -27,6 +27,6 @@ A declaration needs a majority of the same holders to log that no extension is r
 
 - A parent that is also a holder logged the end, and then let a late notice move its closing time. It refused both the extension and the declaration, which `TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner` caught. It now leaves later notices to the other holders.
 - The marked test still failed after the fix. It declared at 32 s, just as the extension ended, when a declaration is rightly taken. It now declares throughout the extension, at both levels.
-- Every simulation passed, and `scenarios/checks/declare.json` then never got its second total. Real replicas link only with offices that they have business with, and the simulator has no such rule. The same rule had silently stopped most holders from passing on their records of batches.
+- Every simulation passed, and `scenarios/checks/declare.json` then never got its second total. Real replicas link only with offices that they have business with, and the simulator has no such rule. The same rule could also stop holders from passing on their records of batches.
 
 **Tests.** `simulation.TestATownThatIsCutOffFromItsParentIsNotRecordedAsFailedWhileItIsOpen`, `TestOfAnExtensionAndADeclarationOnlyOneWinsUnderAnyCut` with 90 races, `TestAnExtensionIsRefusedOnceTheHoldersHaveLetTheTownFail` and `TestWithoutHoldersADeclarationNeedsTheTownsOwnWordOrSevenDays`.

@@ -19,7 +19,7 @@ The other readers of the manifest's time were the list `<r>/signed`, which gave 
 **Not taken.** To have the holders log the order before the town may apply it. An extension is mostly ordered because something is down, so it must need nothing but the town.
 And if the town then turned out to be closed, its count would wait for up to seven days. For the same reason a notice names one town, and is sent only once that town has the order.
 
-**What remains.** If the officials reach the town but not its parent, `extend` fails and says so. Should the town then be cut off from the parent, and the officials reach neither it nor its holders, a declaration is taken, as for any office that is cut off (*extended-town-cut-off*).
+**What remains.** If the officials reach the town but not its parent, `extend` fails and says so. Should the town then be cut off from the parent, and the officials reach neither it nor its holders, a declaration is taken, as for any office that is cut off ([since mended](extended-town-cut-off.md), in the way not taken here).
 Run again after that, `declare-failed` at first denied the record, as a model found that tested the fix. It now reports a full slot whatever the office says.
 
 **Cost.** A new kind of log entry and of message. An extended town that fails cannot be recorded so before its new time. `declare-failed` waits up to 2 s for a silent office.

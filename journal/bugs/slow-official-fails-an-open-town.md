@@ -10,6 +10,6 @@
 
 **Cost.** A declaration takes 5 s, and not 2 s, if a replica that it asks is silent.
 
-**What is left.** A replica that sends nothing for 5 s counts as not reached, whatever `--timeout` says (*extended-town-cut-off*).
+**What is left.** A replica that sends nothing for 5 s counts as not reached, whatever `--timeout` says. The parent now [asks the holders itself](extended-town-cut-off.md).
 
 **Test.** `TestAnExtensionIsHeardOnASlowLineWhateverTheTimeout`.
