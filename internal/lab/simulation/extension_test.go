@@ -259,7 +259,7 @@ func TestOfAnExtensionAndADeclarationOnlyOneWinsUnderAnyCut(t *testing.T) {
 	for _, failed := range []int{leaf, heldParent} {
 		for race := range 3 * 3 * 5 {
 			awayFromM, awayFromParent := heldHolders[race%3], heldHolders[race/3%3]
-			lead := []time.Duration{-50, -1, 0, 1, 50}[race/9] * time.Millisecond
+			lead := time.Duration([]int{-50, -1, 0, 1, 50}[race/9]) * time.Millisecond
 			s := newVoteInOvertime(t)
 			parent := s.Manifest.Offices[failed].Parent
 			s.Drop = func(e world.Event) bool {
