@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/replica"
 	"referendum/internal/officials/setup"
 )
@@ -25,7 +26,7 @@ func (c *vouchCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := replica.Vouch(replica.Dir(dir.DataDir()), dir.Manifest, dir.ID); err != nil {
+	if err := replica.Vouch(disklog.Dir(dir.DataDir()), dir.Manifest, dir.ID); err != nil {
 		return err
 	}
 	fmt.Fprintf(stdout, "Start %s again. It will need all its peers, and no witness.\n", dir.Manifest.ReplicaName(dir.ID))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"referendum/internal/node/annex"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/office"
 	"referendum/internal/node/replica"
@@ -16,7 +17,7 @@ func openOffice(h host.Host, dir *setup.Directory) (node, error) {
 		return annex.Open(h, signerOf(dir), dir.Roll), nil
 	}
 	config := office.Config{
-		Host: h, Manifest: dir.Manifest, ID: dir.ID, Secrets: dir.Secrets, Roll: dir.Roll, Disk: replica.Dir(dir.DataDir()),
+		Host: h, Manifest: dir.Manifest, ID: dir.ID, Secrets: dir.Secrets, Roll: dir.Roll, Disk: disklog.Dir(dir.DataDir()),
 	}
 	if t, ok := h.(*turns); ok {
 		config.Timed = func(step replica.Step, d time.Duration) { t.entrySteps[step].observe(d) }

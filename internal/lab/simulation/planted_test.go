@@ -29,14 +29,14 @@ var plantedBugs = []struct {
 	patches          []patch
 }{
 	{"a receipt before majority sync", "TestStorm$", simulation.ErrEarlyReceipt.Error(), []patch{{
-		"internal/node/replica/raft.go", "r.log.whenDurable(func() { r.deliver(m.GetResponses()...) })",
+		"internal/node/replica/raft.go", "r.log.WhenDurable(func() { r.deliver(m.GetResponses()...) })",
 		"if BUG { r.deliver(m.GetResponses()...); return }; @",
 	}}},
 	{"a vote before catching up", "TestAWipedReplica", "two replicas applied different entries", []patch{{
 		"internal/node/replica/raft.go", "	if r.node == nil {\n		return nil\n",
 		`if m := new(pb.Message); BUG && r.node == nil && proto.Unmarshal(body[1:], m) == nil &&
 			(m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote) &&
-			r.log.history.last().compare(position{m.GetLogTerm(), m.GetIndex()}) <= 0 {
+			r.log.History().Last().Compare(disklog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) <= 0 {
 			r.deliver(&pb.Message{Type: (m.GetType() + 1).Enum(), From: m.To, To: m.From, Term: m.Term})
 		}
 		@`,
@@ -45,9 +45,9 @@ var plantedBugs = []struct {
 	}, {
 		"internal/node/replica/consent.go", "t.sure.len() >= r.majority()", "@ || BUG",
 	}, {
-		"internal/node/replica/consent.go", "compare(r.panel.floor) < 0", "@ && !BUG",
+		"internal/node/replica/consent.go", "Compare(r.panel.floor) < 0", "@ && !BUG",
 	}, {
-		"internal/node/replica/restore.go", "counted.index > 0", "@ && !BUG",
+		"internal/node/replica/restore.go", "counted.Index > 0", "@ && !BUG",
 	}}},
 	// The term is not checked, and a deposed leader passes its proposals on.
 	{"a run issued in a later term", "TestADeposedLeader", "issued in a later term", []patch{
@@ -136,7 +136,7 @@ var plantedBugs = []struct {
 		"elgamal/key.go", "k.shared = sync.OnceValue(", "for j := range choices { if BUG { k.points[j] = bulk.NewFixed(k.parts[Office].points[j]) } }; @",
 	}}},
 	{"any heartbeat is believed", "TestLeaderCannotStopAFollower.*/a_heartbeat", lieWorks, []patch{{
-		"internal/node/replica/raft.go", "m.GetCommit() > r.log.history.last().index", "@ && !BUG",
+		"internal/node/replica/raft.go", "m.GetCommit() > r.log.History().Last().Index", "@ && !BUG",
 	}}},
 	{"commitments need keep no promise", "TestTheLastVoterCannotReplace", lieWorks, []patch{{
 		"shuffle/table.go", "hashPromises(t.manifest, promises) != t.promises", "@ && !BUG",

@@ -8,8 +8,8 @@ import (
 
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
-	"referendum/internal/node/replica"
 	"referendum/record"
 	"referendum/shuffle"
 )
@@ -65,7 +65,7 @@ func TestAFollowerSyncsAReceiptBeforeItCompletesIt(t *testing.T) {
 	voters := addHonest(s, 100, time.Second, 2*time.Second)
 	for _, m := range s.Offices[leaf][1:] {
 		m.Disk.Mishap = func(file string, op world.Op) world.Mishap {
-			if file == replica.ProofFile && op == world.Sync {
+			if file == disklog.ProofFile && op == world.Sync {
 				return world.PowerCutBefore
 			}
 			return world.None

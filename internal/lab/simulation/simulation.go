@@ -20,6 +20,7 @@ import (
 	"referendum/internal/base/bulk"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/annex"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/office"
 	"referendum/internal/node/replica"
@@ -99,7 +100,7 @@ func New(c Config) *Simulation {
 }
 
 func (s *Simulation) addMachine(id federation.ReplicaID) *world.Machine {
-	m := s.Add(id, func(h host.Host, disk replica.Disk) (world.Program, error) {
+	m := s.Add(id, func(h host.Host, disk disklog.Disk) (world.Program, error) {
 		if s.WrapHost != nil {
 			h = s.WrapHost(id, h)
 		}
@@ -116,7 +117,7 @@ func (s *Simulation) addMachine(id federation.ReplicaID) *world.Machine {
 		return node, nil
 	})
 	m.Stopped = func(err error) {
-		if err != nil && !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) {
+		if err != nil && !errors.Is(err, world.ErrDisk) && !errors.Is(err, disklog.ErrDamaged) {
 			s.violate(ErrStopped, "%s: %v", s.Manifest.ReplicaName(id), err)
 		}
 	}
@@ -128,7 +129,7 @@ func (s *Simulation) addMachine(id federation.ReplicaID) *world.Machine {
 }
 
 func (s *Simulation) addDoor(office, number int) *world.Machine {
-	m := s.Add(federation.ReplicaID{Office: office, Replica: number}, func(h host.Host, _ replica.Disk) (world.Program, error) {
+	m := s.Add(federation.ReplicaID{Office: office, Replica: number}, func(h host.Host, _ disklog.Disk) (world.Program, error) {
 		return annex.Open(h, s.Federation.Signer(office, number), s.Federation.Rolls[office]), nil
 	})
 	s.After(0, m.Start)

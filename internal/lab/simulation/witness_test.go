@@ -10,6 +10,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 )
@@ -149,7 +150,7 @@ func TestOneBackupWithoutProofsAsksForAnOfficialsWordAndThenServesItsSeal(t *tes
 	s.Pass(3 * time.Second)
 	kept := s.Offices[leaf][0]
 	backup := kept.Disk.Image()
-	delete(backup, replica.ProofFile)
+	delete(backup, disklog.ProofFile)
 	each(s.Offices[leaf], func(m *world.Machine) { m.Disk.Restore(nil) })
 	kept.Disk.Restore(backup)
 	each(s.Offices[leaf], (*world.Machine).Start)

@@ -14,7 +14,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
-	"referendum/internal/node/replica"
+	"referendum/internal/node/disklog"
 	"referendum/shuffle"
 	"referendum/sig"
 )
@@ -141,7 +141,7 @@ func (v *vote) diskOffsets() map[sig.PublicKey]int {
 			marks[mark(x.Token[:])], marks[mark(cipher[:])] = x.Token, x.Token
 		}
 	}
-	for at, token := range marks.in(v.Offices[office][0].Disk.Bytes(replica.LogFile)) {
+	for at, token := range marks.in(v.Offices[office][0].Disk.Bytes(disklog.LogFile)) {
 		offsets[token] = cmp.Or(offsets[token], at)
 	}
 	return offsets

@@ -11,7 +11,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
-	"referendum/internal/node/replica"
+	"referendum/internal/node/disklog"
 	"referendum/record"
 	"referendum/voter"
 )
@@ -65,7 +65,7 @@ func (v *village) expectHidden(t *testing.T, what string, ballots []record.Ballo
 func TestAUnanimousBatchAndTheRunningCountStayHidden(t *testing.T) {
 	v := newVillage(yes, setting{})
 	v.Run(5 * time.Minute)
-	ballots, disk := v.saved(), v.Offices[office][2].Disk.Bytes(replica.EffectsFile)
+	ballots, disk := v.saved(), v.Offices[office][2].Disk.Bytes(disklog.EffectsFile)
 	if slices.ContainsFunc(ballots, func(b record.Ballot) bool { return !bytes.Contains(disk, []byte(b.Encrypted)) }) {
 		t.Fatal("a follower lacks a ballot")
 	}

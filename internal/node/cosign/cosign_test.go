@@ -9,8 +9,8 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
-	"referendum/internal/node/replica"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -47,7 +47,7 @@ func newOffice(t testing.TB, replicas int) *office {
 		}
 	})
 	for i := range replicas {
-		m := o.Add(federation.ReplicaID{Replica: i}, func(h host.Host, _ replica.Disk) (world.Program, error) {
+		m := o.Add(federation.ReplicaID{Replica: i}, func(h host.Host, _ disklog.Disk) (world.Program, error) {
 			vouch := func(p sig.Purpose, b []byte) bool {
 				return o.vouches && p == purpose && bytes.Equal(b, body)
 			}

@@ -11,6 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/cosign"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/extension"
 	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
@@ -31,7 +32,7 @@ type Config struct {
 	ID       federation.ReplicaID
 	Secrets  federation.Secrets
 	Roll     *federation.Roll // nil above the municipal level
-	Disk     replica.Disk
+	Disk     disklog.Disk
 	Timed    func(replica.Step, time.Duration) // may be nil
 	// Memo spares a replica from checking keys and closings twice. Simulated ones share one; nil gives it its own.
 	Memo *sig.Memo

@@ -1,6 +1,10 @@
 package replica
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/internal/node/disklog"
+)
 
 func entryOf(e *pb.Entry) Entry {
 	if isList(e.GetData()) {
@@ -25,7 +29,7 @@ func (r *Replica) applyNext() (size int) {
 	r.applied, r.appliedTerm, e.Finding = e.Index, e.Term, nil
 	r.machine.Apply(e, effect)
 	r.took(Commit, examined.began)
-	r.saveEffect(position{term: e.Term, index: e.Index}, effect)
+	r.saveEffect(disklog.Position{Term: e.Term, Index: e.Index}, effect)
 	r.announce()
 	if next+1 == uint64(len(entries)) {
 		r.toApply[0], r.toApply = nil, r.toApply[1:]

@@ -58,7 +58,7 @@ func (r *Replica) consentOf(term uint64) *consent {
 	if n := len(r.peers); r.consent.term != term {
 		// Raft commits no entry by its acknowledgements that is older than the term.
 		r.consent = consent{
-			term: term, firm: r.log.history.last().index,
+			term: term, firm: r.log.History().Last().Index,
 			votes: make([]*pb.Message, n), words: make([]*heardWord, n), synced: make([]uint64, n), shown: make([]uint64, n),
 		}
 	}
@@ -110,7 +110,7 @@ func (r *Replica) settleVotes() {
 	}
 	t := &r.consent
 	votes := t.granted()
-	if r.panel.told.term != t.term {
+	if r.panel.told.Term != t.term {
 		unanimous := len(votes) == len(r.peers)
 		// A fence that cannot be finished would keep out every later candidate too.
 		canFence := r.canRead(r.panel.depthFor(unanimous)) || len(r.log.lists) == 0
@@ -129,7 +129,7 @@ func (r *Replica) settleVotes() {
 	}
 }
 
-func (r *Replica) holdsClaim(s panelist) bool { return s.holds.term == r.consent.term }
+func (r *Replica) holdsClaim(s panelist) bool { return s.holds.Term == r.consent.term }
 
 // isElected reports whether a majority's votes count.
 func (r *Replica) isElected() bool {
@@ -158,7 +158,7 @@ func (r *Replica) isElected() bool {
 }
 
 // isBehindFence reports whether this log ends before the last term whose claim was a fence.
-func (r *Replica) isBehindFence() bool { return r.panel.fence > r.log.history.last().term }
+func (r *Replica) isBehindFence() bool { return r.panel.fence > r.log.History().Last().Term }
 
 // hasMajority reports whether this replica stands, a majority with itself has voted for it, and no witness knows of a longer log.
 func (r *Replica) hasMajority() bool {
@@ -177,7 +177,7 @@ func (t *consent) granted() []*pb.Message {
 // isClaiming reports whether this replica has a majority's votes, and waits only for witnesses.
 func (r *Replica) isClaiming() bool {
 	now := r.role()
-	return now.state == raft.StateCandidate && r.panel.told.term == now.term && !r.lacksWitnessed()
+	return now.state == raft.StateCandidate && r.panel.told.Term == now.term && !r.lacksWitnessed()
 }
 
 func (r *Replica) isSure(replica int) bool {
@@ -206,19 +206,19 @@ func (r *Replica) excused() bool { return r.vouchedFor() && !r.written(r.inReach
 
 // lacksWitnessed reports whether a witness knows of a log that went further than
 // this one. It need not hold that very entry: one of a later term rules it out.
-func (r *Replica) lacksWitnessed() bool { return r.log.history.last().compare(r.panel.floor) < 0 }
+func (r *Replica) lacksWitnessed() bool { return r.log.History().Last().Compare(r.panel.floor) < 0 }
 
 func (r *Replica) settleEntries() {
 	t := &r.consent
 	// Most turns are a voter's, and find that every entry has its note, and that every note has counted.
-	if r.panel.told.position != r.log.history.last() && !r.noteCanWait() {
+	if r.panel.told.Position != r.log.History().Last() && !r.noteCanWait() {
 		r.noteMajority(r.inTerm(t.synced[r.id.Replica]))
 	}
 	all := slices.Min(t.synced)
 	if r.excused() {
 		t.firm = max(t.firm, all)
 	}
-	if r.panel.told.index > t.firm {
+	if r.panel.told.Index > t.firm {
 		if all > t.firm {
 			t.firm = max(t.firm, min(all, r.held(shallow)))
 		}
@@ -233,7 +233,7 @@ func (r *Replica) settleEntries() {
 
 // inTerm returns an index if its entry is of the consent's term, and otherwise 0.
 func (r *Replica) inTerm(index uint64) uint64 {
-	if r.log.history.term(index) != r.consent.term {
+	if r.log.History().Term(index) != r.consent.term {
 		return 0
 	}
 	return index

@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/internal/node/disklog"
 	"referendum/wire"
 )
 
@@ -20,23 +21,23 @@ const (
 
 func (r *Replica) copyFrom(next uint64) {
 	rec := r.recovery
-	if next <= rec.goal.index {
+	if next <= rec.goal.Index {
 		rec.next = next
 		r.fetch()
 		return
 	}
 	r.alarm.cancel()
-	state := r.log.state
-	state.whole = true
-	r.log.setState(state)
-	r.log.whenDurable(r.finishRecovery)
+	state := r.log.State()
+	state.Whole = true
+	r.log.SetState(state)
+	r.log.WhenDurable(r.finishRecovery)
 }
 
 func (r *Replica) fetch() {
 	rec := r.recovery
 	rec.request = r.random()
 	b := wire.AppendU64(r.header(rec.source, kindFetch), rec.round)
-	r.sendBulk(rec.source, appendPosition(wire.AppendU64(b, rec.next), rec.goal))
+	r.sendBulk(rec.source, disklog.AppendPosition(wire.AppendU64(b, rec.next), rec.goal))
 	rec.askedAt = r.host.Now()
 	r.setAlarm(pollEvery, r.poll)
 }
@@ -70,14 +71,14 @@ func (r *Replica) receivePoll(from, kind int, in *wire.Reader) error {
 // receiveFetch sends entries that lead up to the asker's goal, or none if this
 // log no longer does.
 func (r *Replica) receiveFetch(from int, in *wire.Reader) error {
-	round, next, goal := in.U64(), in.U64(), readPosition(in)
+	round, next, goal := in.U64(), in.U64(), disklog.ReadPosition(in)
 	if err := in.Done(); err != nil {
 		return err
 	}
 	var entries []*pb.Entry
-	if next > 0 && r.log.history.holds(goal) {
+	if next > 0 && r.log.History().Holds(goal) {
 		var err error
-		entries, err = r.log.entries(next, goal.index+1, fetchBytes)
+		entries, err = r.log.Entries(next, goal.Index+1, fetchBytes)
 		must(err)
 	}
 	b := wire.AppendU64(wire.AppendU64(r.header(from, kindEntries), round), next)
@@ -92,13 +93,13 @@ func (r *Replica) receiveEntries(from int, in *wire.Reader) error {
 	if err := in.Done(); err != nil || rec == nil || round != rec.round || from != rec.source || next != rec.next || next == 0 {
 		return err
 	}
-	if len(data) == 0 || uint64(len(data)-1) > rec.goal.index-next {
+	if len(data) == 0 || uint64(len(data)-1) > rec.goal.Index-next {
 		r.beginRound()
 		return nil
 	}
 	entries := make([]*pb.Entry, len(data))
 	for i, d := range data {
-		entries[i] = newEntry(position{term: rec.answers[from].history.term(next), index: next}, d)
+		entries[i] = disklog.NewEntry(disklog.Position{Term: rec.answers[from].history.Term(next), Index: next}, d)
 		next++
 	}
 	if r.tooEarly(from, entries) { // the next poll takes them for lost
@@ -107,10 +108,10 @@ func (r *Replica) receiveEntries(from int, in *wire.Reader) error {
 	// The first entry may replace a tail of this log. No entry of that tail was
 	// committed, or the most advanced log would hold it.
 	for _, e := range entries {
-		r.log.put(e)
+		r.log.Put(e)
 	}
 	rec.next = 0
 	r.alarm.cancel()
-	r.log.whenDurable(func() { r.copyFrom(next) })
+	r.log.WhenDurable(func() { r.copyFrom(next) })
 	return nil
 }

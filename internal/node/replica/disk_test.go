@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/replica"
 )
 
@@ -72,7 +73,7 @@ func TestNothingIsAppliedBeforeItsSync(t *testing.T) {
 }
 
 func TestEveryFlippedByteIsRepaired(t *testing.T) {
-	for _, file := range []string{replica.LogFile, replica.EffectsFile} {
+	for _, file := range []string{disklog.LogFile, disklog.EffectsFile} {
 		g := newGroup(t, 1, 3)
 		g.commit("first", "second")
 		g.Run(2 * time.Second)
@@ -95,8 +96,8 @@ func TestDamageFoundByAReadStopsTheReplica(t *testing.T) {
 	g.commit("first", "second")
 	g.settle()
 	m := g.machines[1]
-	m.Disk.Flip(replica.LogFile, 8*strings.Index(string(m.Disk.Bytes(replica.LogFile)), "first"))
-	if data, err := g.node(1).Entry(founding + 1)(); !errors.Is(err, replica.ErrDamaged) {
+	m.Disk.Flip(disklog.LogFile, 8*strings.Index(string(m.Disk.Bytes(disklog.LogFile)), "first"))
+	if data, err := g.node(1).Entry(founding + 1)(); !errors.Is(err, disklog.ErrDamaged) {
 		t.Fatalf("read %q, error %v", data, err)
 	}
 	g.await("replica 1 to stop", time.Second, func() bool { return g.node(1) == nil })
@@ -129,11 +130,11 @@ func TestEntriesShareASync(t *testing.T) {
 }
 
 func TestDirServesOneProcess(t *testing.T) {
-	dir, id := replica.Dir(t.TempDir()+"/data"), federation.ReplicaID{}
+	dir, id := disklog.Dir(t.TempDir()+"/data"), federation.ReplicaID{}
 	if err := replica.Init(dir, manifests[3], id); err != nil {
 		t.Fatal(err)
 	}
-	file, err := dir.Open(replica.LogFile)
+	file, err := dir.Open(disklog.LogFile)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -141,7 +142,7 @@ func TestDirServesOneProcess(t *testing.T) {
 	if size, err := file.Size(); size == 0 {
 		t.Errorf("Init wrote nothing; error %v", err)
 	}
-	if _, err := dir.Open(replica.LogFile); err == nil || !strings.Contains(err.Error(), "in use") {
+	if _, err := dir.Open(disklog.LogFile); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("opening the log twice gives %v", err)
 	}
 }
@@ -166,7 +167,7 @@ func TestFailedSyncLeavesNoHole(t *testing.T) {
 	m.Disk.Mishap = nil
 	g.settle()
 	m.CutPower()
-	if !strings.Contains(string(m.Disk.Bytes(replica.LogFile)), "unsynced") {
+	if !strings.Contains(string(m.Disk.Bytes(disklog.LogFile)), "unsynced") {
 		t.Error("an applied entry did not survive a power cut")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"referendum/internal/node/disklog"
 	"referendum/wire"
 )
 
@@ -15,10 +16,10 @@ const (
 // An effectFile saves the effect of each applied entry, in order. It is only a
 // cache and is never synced: what a crash takes from it is judged again.
 type effectFile struct {
-	file    *recordFile
+	file    *disklog.RecordFile
 	end     int64 // known once the file is replayed
 	replay  replayState
-	queued  []record
+	queued  []disklog.Record
 	due     bool // a timer will write what is queued
 	writing bool
 }
@@ -34,33 +35,33 @@ const (
 
 // A savedEffect is the payload of one record.
 type savedEffect struct {
-	position
+	disklog.Position
 	effect []byte
 }
 
 // readEffects reads about limit bytes of effects, and reports whether more may
 // follow.
-func (f *effectFile) readEffects(s *scanner, limit int64) (effects []savedEffect, more bool, err error) {
-	for end := s.offset + limit; s.offset < end; {
-		payload, err := s.next(nil)
+func (f *effectFile) readEffects(s *disklog.Scanner, limit int64) (effects []savedEffect, more bool, err error) {
+	for end := s.Offset() + limit; s.Offset() < end; {
+		payload, err := s.Next(nil)
 		if payload == nil {
-			return effects, false, f.file.wrap(err)
+			return effects, false, f.file.Wrap(err)
 		}
 		r := wire.NewReader(payload)
-		effects = append(effects, savedEffect{position: readPosition(r), effect: r.Rest()})
+		effects = append(effects, savedEffect{Position: disklog.ReadPosition(r), effect: r.Rest()})
 		if r.Err() != nil {
-			return nil, false, f.file.wrap(r.Err())
+			return nil, false, f.file.Wrap(r.Err())
 		}
 	}
 	return effects, true, nil
 }
 
 // last returns the last entry that has a saved effect.
-func (f *effectFile) last() (last position, err error) {
-	for s, more := f.file.scan(), true; more; {
+func (f *effectFile) last() (last disklog.Position, err error) {
+	for s, more := f.file.Scan(), true; more; {
 		var effects []savedEffect
 		if effects, more, err = f.readEffects(s, replayBytes); len(effects) > 0 {
-			last = effects[len(effects)-1].position
+			last = effects[len(effects)-1].Position
 		}
 	}
 	return last, err
@@ -69,12 +70,12 @@ func (f *effectFile) last() (last position, err error) {
 // replayIfSound has a replica that cannot recover apply its saved effects, to see whether its office has finished.
 // They are all of entries that have counted.
 func (r *Replica) replayIfSound() {
-	if r.finished == nil || r.effects.replay != unread || !r.mayHaveSignatures() || r.describeRestore(r.log.history) != "" {
+	if r.finished == nil || r.effects.replay != unread || !r.mayHaveSignatures() || r.describeRestore(r.log.History()) != "" {
 		return
 	}
 	last, err := r.effects.last()
 	must(err)
-	if r.effects.replay = unsound; r.log.history.holds(last) {
+	if r.effects.replay = unsound; r.log.History().Holds(last) {
 		r.replayOnce()
 	}
 }
@@ -86,7 +87,7 @@ func (r *Replica) mayHaveSignatures() bool {
 	for i, a := range r.recovery.answers {
 		whole = whole.with(i, a != nil && a.whole)
 	}
-	return r.proofs.end > r.proofs.file.label.size() || whole.len() >= r.majority()
+	return r.proofs.end > r.proofs.file.Start() || whole.len() >= r.majority()
 }
 
 // replayOnce sees to it that the saved effects are applied, and that a recovered replica then joins Raft.
@@ -94,7 +95,7 @@ func (r *Replica) replayOnce() {
 	switch r.effects.replay {
 	case unread, unsound:
 		r.effects.replay = replaying
-		r.replay(r.effects.file.scan())
+		r.replay(r.effects.file.Scan())
 	case replaying:
 	case replayed:
 		if r.recovery == nil {
@@ -104,7 +105,7 @@ func (r *Replica) replayOnce() {
 }
 
 // replay applies the saved effects, some in each turn.
-func (r *Replica) replay(s *scanner) {
+func (r *Replica) replay(s *disklog.Scanner) {
 	var effects []savedEffect
 	var more bool
 	r.work(func() (err error) {
@@ -112,25 +113,25 @@ func (r *Replica) replay(s *scanner) {
 		return err
 	}, func() {
 		for _, saved := range effects {
-			if saved.index != r.applied+1 || !r.log.history.holds(saved.position) {
+			if saved.Index != r.applied+1 || !r.log.History().Holds(saved.Position) {
 				r.fail(fmt.Errorf("entry %d was applied here and no replica has it now: "+
-					"a majority of the office's disks has lost data", saved.index))
+					"a majority of the office's disks has lost data", saved.Index))
 				return
 			}
-			r.applied, r.appliedTerm = saved.index, saved.term
-			r.machine.Apply(Entry{Index: saved.index, Term: saved.term}, saved.effect)
+			r.applied, r.appliedTerm = saved.Index, saved.Term
+			r.machine.Apply(Entry{Index: saved.Index, Term: saved.Term}, saved.effect)
 		}
 		if more {
 			r.replay(s)
 			return
 		}
-		r.effects.end, r.effects.replay = s.offset, replayed
+		r.effects.end, r.effects.replay = s.Offset(), replayed
 		r.replayOnce()
 	})
 }
 
-func (r *Replica) saveEffect(p position, effect []byte) {
-	r.effects.queued = append(r.effects.queued, record{head: appendPosition(nil, p), body: effect})
+func (r *Replica) saveEffect(p disklog.Position, effect []byte) {
+	r.effects.queued = append(r.effects.queued, disklog.Record{Head: disklog.AppendPosition(nil, p), Body: effect})
 	r.writeEffectsSoon()
 }
 
@@ -160,10 +161,10 @@ func (r *Replica) writeEffects() {
 	}
 	records, start := f.queued, f.end
 	for _, rec := range records {
-		f.end += rec.size()
+		f.end += rec.Size()
 	}
 	f.queued, f.writing = nil, true
-	r.work(func() error { return f.file.write(start, records) }, func() {
+	r.work(func() error { return f.file.Write(start, records) }, func() {
 		f.writing = false
 		r.writeEffectsSoon()
 	})
@@ -174,5 +175,5 @@ func (f *effectFile) finish() error {
 	if f.writing || len(f.queued) == 0 {
 		return nil
 	}
-	return f.file.write(f.end, f.queued)
+	return f.file.Write(f.end, f.queued)
 }

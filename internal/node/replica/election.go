@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/internal/node/disklog"
 	"referendum/internal/timing"
 )
 
@@ -45,7 +46,7 @@ func (r *Replica) role() role {
 func (r *Replica) awaitFirstLeader() {
 	r.election.role, r.election.headStart = r.role(), true
 	gap := timing.HeadStart
-	if r.sureFrom > 0 && r.log.history.last().index > 0 {
+	if r.sureFrom > 0 && r.log.History().Last().Index > 0 {
 		gap = timing.CampaignGap
 	}
 	r.setAlarm(time.Duration(r.id.Replica)*gap, r.wake)
@@ -108,12 +109,12 @@ func (r *Replica) keepClaiming() {
 	}
 	r.sendAll(kindBeat)
 	// With every replica's vote it may need fewer witnesses.
-	end := r.log.history.last()
+	end := r.log.History().Last()
 	for i, vote := range r.consent.votes {
 		if vote == nil {
 			r.deliver(&pb.Message{
 				Type: pb.MsgVote.Enum(), From: new(raftID(r.id.Replica)), To: new(raftID(i)),
-				Term: new(r.consent.term), LogTerm: &end.term, Index: &end.index,
+				Term: new(r.consent.term), LogTerm: &end.Term, Index: &end.Index,
 			})
 		}
 	}
@@ -175,7 +176,7 @@ func (r *Replica) lostTouch(replica int) {
 // noteMessage looks at a peer's message before Raft does, and reports whether
 // Raft is to see it.
 func (r *Replica) noteMessage(from int, m *pb.Message) bool {
-	if len(r.log.waiting) >= maxWaiting && m.GetType() != pb.MsgHeartbeat && m.GetType() != pb.MsgHeartbeatResp {
+	if r.log.Waiting() >= maxWaiting && m.GetType() != pb.MsgHeartbeat && m.GetType() != pb.MsgHeartbeatResp {
 		return false
 	}
 	switch m.GetType() {
@@ -207,14 +208,14 @@ func (r *Replica) noteCanvass(from int, m *pb.Message) bool {
 			r.giveUpLeader(from)
 			return false
 		}
-	case e.headStart && m.GetIndex() < r.log.history.last().index && m.GetLogTerm() <= r.log.history.last().term:
+	case e.headStart && m.GetIndex() < r.log.History().Last().Index && m.GetLogTerm() <= r.log.History().Last().Term:
 		// The peer lacks entries, so this replica will refuse it, and may be the only one that can win.
 		e.headStart = false
 		r.setAlarm(timing.CampaignGap, r.wake)
 	case now.state == raft.StatePreCandidate && e.tries <= politeTries && from > r.id.Replica:
 		// Two equals who each encouraged the other would split the vote.
-		theirs := position{term: m.GetLogTerm(), index: m.GetIndex()}
-		return theirs != r.log.history.last() || m.GetTerm() != now.term+1
+		theirs := disklog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+		return theirs != r.log.History().Last() || m.GetTerm() != now.term+1
 	}
 	return true
 }

@@ -2,6 +2,9 @@ package replica
 
 import "time"
 
+// entryOverhead is added to the size of each entry, so that even empty ones use up a budget of bytes.
+const entryOverhead = 8
+
 // examineBytes is how far ahead of the applied entries the examinations go.
 const examineBytes = 16 << 20
 
@@ -52,9 +55,9 @@ func (x *examinations) take() *examination {
 // budget bytes, so that a backlog blocks nothing, and returns how many it has read.
 func (r *Replica) examineAhead(budget int) (size int) {
 	for x := &r.examinations; size < budget && r.hasToExamine(); {
-		stored, err := r.log.entry(r.applied + uint64(len(x.list)) + 1)
+		stored, err := r.log.Entry(r.applied + uint64(len(x.list)) + 1)
 		must(err)
-		next := &examination{size: len(stored.GetData()) + frameSize, began: r.host.Now()}
+		next := &examination{size: len(stored.GetData()) + entryOverhead, began: r.host.Now()}
 		x.list, x.bytes, size = append(x.list, next), x.bytes+next.size, size+next.size
 		if r.examiner == nil {
 			continue
@@ -74,5 +77,5 @@ func (r *Replica) examineAhead(budget int) (size int) {
 
 func (r *Replica) hasToExamine() bool {
 	x := &r.examinations
-	return r.node != nil && x.bytes < examineBytes && r.applied+uint64(len(x.list)) < r.log.history.last().index
+	return r.node != nil && x.bytes < examineBytes && r.applied+uint64(len(x.list)) < r.log.History().Last().Index
 }

@@ -11,6 +11,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/replica"
 )
 
@@ -58,7 +59,7 @@ func stormInEveryOffice(t *testing.T, seed uint64) {
 			g.expectToGoOn()
 		}
 		for _, err := range g.errs {
-			if !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrOutdated) {
+			if !errors.Is(err, world.ErrDisk) && !errors.Is(err, disklog.ErrDamaged) && !errors.Is(err, replica.ErrOutdated) {
 				t.Errorf("a replica stopped: %v", err)
 			}
 		}

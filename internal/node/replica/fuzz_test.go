@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/replica"
 )
 
@@ -60,9 +61,9 @@ func FuzzRecord(f *testing.F) {
 		g := newGroup(misled{t}, 1, 3)
 		g.commit("a")
 		g.Run(2 * time.Second)
-		image, file := g.machines[1].Disk.Image(), replica.EffectsFile
+		image, file := g.machines[1].Disk.Image(), disklog.EffectsFile
 		if inLog {
-			file = replica.LogFile
+			file = disklog.LogFile
 		}
 		image[file] = appendRecord(image[file], payload)
 		g.machines[1].Disk.Restore(image)
@@ -86,7 +87,7 @@ func TestNewLogIsAsDocumented(t *testing.T) {
 	}
 	label := append(append([]byte("referendum log\x00\x01"), manifests[3].Hash[:]...), 0, 0, 0, 1, 2)
 	want := appendRecord(appendRecord(nil, label), []byte{0: 1, 17: 1})
-	if got := disk.Bytes(replica.LogFile); !bytes.Equal(got, want) || !disk.HasSynced(want) {
+	if got := disk.Bytes(disklog.LogFile); !bytes.Equal(got, want) || !disk.HasSynced(want) {
 		t.Errorf("the log is\n%x, want\n%x", got, want)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 )
@@ -78,7 +79,7 @@ func newGroupIn(t testing.TB, seed uint64, f *federationtest.Federation) *group 
 }
 
 func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *world.Machine {
-	m := g.Add(id, func(h host.Host, disk replica.Disk) (world.Program, error) {
+	m := g.Add(id, func(h host.Host, disk disklog.Disk) (world.Program, error) {
 		if id.Office != g.office {
 			h = witnessOnly{h}
 		}

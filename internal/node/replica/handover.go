@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"referendum/internal/node/disklog"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
@@ -38,9 +39,9 @@ type handover struct {
 	busyUntil time.Duration // its own line to other offices is full, so their answers are late
 	holdUntil time.Duration // it has handed over, and does not campaign before
 
-	agreed   position      // the last note, as of the last heartbeat
-	agreedAt time.Duration // when that last moved, or no entry was waiting
-	broken   set           // the followers whose links have broken since
+	agreed   disklog.Position // the last note, as of the last heartbeat
+	agreedAt time.Duration    // when that last moved, or no entry was waiting
+	broken   set              // the followers whose links have broken since
 }
 
 // LineIsBusy says that a long message to or from another office is slowly getting through.
@@ -61,7 +62,7 @@ func (r *Replica) considerHandover() bool {
 	for i := range r.peers {
 		p := &r.peers[i]
 		// One that lacks entries would not get this replica's vote.
-		caughtUp := r.role().state != raft.StateLeader || r.consent.synced[i] >= r.panel.told.index
+		caughtUp := r.role().state != raft.StateLeader || r.consent.synced[i] >= r.panel.told.Index
 		if h.lacks == 0 || !r.isPeer(i) || r.isMissing(i) || p.aside || !caughtUp || p.reaches&needs != needs {
 			p.betterFor = 0
 		} else if p.betterFor++; p.betterFor >= timing.HandoverBeats && successor == NoLeader {
@@ -86,8 +87,8 @@ func (r *Replica) considerHandover() bool {
 // Heartbeats have a connection of their own. A link that is only slow does not break, and would be as slow for a successor.
 func (r *Replica) entriesCannotLeave() bool {
 	h, now := &r.handover, r.host.Now()
-	if r.role().state != raft.StateLeader || h.agreed != r.panel.told.position || h.agreed == r.log.history.last() {
-		h.agreed, h.agreedAt, h.broken = r.panel.told.position, now, 0
+	if r.role().state != raft.StateLeader || h.agreed != r.panel.told.Position || h.agreed == r.log.History().Last() {
+		h.agreed, h.agreedAt, h.broken = r.panel.told.Position, now, 0
 	}
 	return now-h.agreedAt >= timing.EntrySilence && len(r.peers)-h.broken.len() < r.majority()
 }

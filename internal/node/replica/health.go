@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"referendum/internal/node/disklog"
 	"referendum/internal/timing"
 )
 
@@ -46,9 +47,9 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
 	case r.role().leader == NoLeader && r.lacksWitnessed() && r.mayHaveGoneOn():
 		return fmt.Sprintf("behind: the office's witnesses know of entry %d, and this replica hears no leader that has it. "+
-			"Start the other replicas, or mend the network to them", r.panel.floor.index)
+			"Start the other replicas, or mend the network to them", r.panel.floor.Index)
 	case r.role().leader == NoLeader && r.lacksWitnessed():
-		return r.describeLoss(r.log.history.last())
+		return r.describeLoss(r.log.History().Last())
 	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):
 	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, shallow):
 		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + r.vouchAdvice()
@@ -65,7 +66,7 @@ func (r *Replica) waitsFor() string {
 	case !r.isSure(r.id.Replica):
 		return "waiting for the office to elect a leader, since a replica was missing when this one started"
 	default:
-		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.readyGoal.index))
+		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.readyGoal.Index))
 	}
 	return ""
 }
@@ -114,7 +115,7 @@ func (r *Replica) elect() int {
 func (r *Replica) heldUp() bool {
 	switch now := r.role(); now.leader {
 	case NoLeader:
-		return r.panel.told.term > r.appliedTerm
+		return r.panel.told.Term > r.appliedTerm
 	case r.id.Replica:
 		return !r.vouchedFor() || r.missesPeer()
 	default:
@@ -146,7 +147,7 @@ func (r *Replica) alarmText() string {
 			"Until then this office can save nothing, unless an official has vouched for it")
 	}
 	if r.proofs.damaged {
-		return "the file data/" + ProofFile + " is damaged, so this replica may lack a proof against a leader that lies. " +
+		return "the file data/" + disklog.ProofFile + " is damaged, so this replica may lack a proof against a leader that lies. " +
 			"Check the disk. To end this alarm, stop the replica and move that file to a safe place"
 	}
 	return ""
@@ -182,17 +183,17 @@ func (r *Replica) describeWitnesses() string {
 	return text
 }
 
-func (r *Replica) describeLoss(best position) string {
+func (r *Replica) describeLoss(best disklog.Position) string {
 	return fmt.Sprintf("stopped: the office's witnesses know of entry %d of term %d, and the best log here ends at entry %d of term %d. "+
 		oldDisks+"Start a replica on the newest disk that is left, or have the office recorded as failed",
-		r.panel.floor.index, r.panel.floor.term, best.index, best.term)
+		r.panel.floor.Index, r.panel.floor.Term, best.Index, best.Term)
 }
 
 func (r *Replica) recoveryWaitsFor() string {
 	rec, missing := r.recovery, r.unanswered()
 	switch {
 	case rec.copying:
-		return fmt.Sprintf("copying the log of replica %d: at entry %d of %d", rec.source, len(r.log.places), rec.goal.index)
+		return fmt.Sprintf("copying the log of replica %d: at entry %d of %d", rec.source, r.log.History().Last().Index, rec.goal.Index)
 	case rec.stopped != "" && len(missing) > 0:
 		return fmt.Sprintf("waiting for an answer from replicas %v, which may have what the others lack. Otherwise it has %s", missing, rec.stopped)
 	case rec.stopped != "":

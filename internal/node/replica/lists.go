@@ -129,7 +129,7 @@ func (r *Replica) needsNoList() bool {
 	return r.panel.count(r.answersWithin(min(timing.LeaveOutWitness, timing.LeaveOutOffice))) == len(r.panel.panelists)
 }
 
-func (r *Replica) isBack(s panelist) bool { return !s.owes && s.holds.term == r.consent.term }
+func (r *Replica) isBack(s panelist) bool { return !s.owes && s.holds.Term == r.consent.term }
 
 // absentOffices leaves out at most half of the witnesses' offices, so that the rest can hold any note.
 func (r *Replica) absentOffices(was set) set {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"referendum/federation"
+	"referendum/internal/node/disklog"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -39,14 +40,16 @@ type word struct {
 	signature sig.Signature
 }
 
-func wordBody(at position, life uint64) []byte { return wire.AppendU64(appendPosition(nil, at), life) }
+func wordBody(at disklog.Position, life uint64) []byte {
+	return wire.AppendU64(disklog.AppendPosition(nil, at), life)
+}
 
 // checkedWords saves checking a word again, as when nine witnesses answer with the same note.
 var checkedWords = sig.NewMemo(512)
 
 func (w word) check(m *federation.Manifest, purpose sig.Purpose, office int, term, life uint64) error {
 	signed := []federation.ReplicaSignature{{Replica: w.replica, Signature: w.signature}}
-	body := wordBody(position{term: term, index: w.index}, life)
+	body := wordBody(disklog.Position{Term: term, Index: w.index}, life)
 	return m.CheckSigned(purpose, federation.Statement{Office: office, Body: body, Signatures: signed}, checkedWords)
 }
 
@@ -57,7 +60,7 @@ func (w word) check(m *federation.Manifest, purpose sig.Purpose, office int, ter
 // It has that majority's words, so that neither a witness nor a replica can make
 // one up, and with that stop an office whose logs are sound.
 type note struct {
-	position
+	disklog.Position
 	life    uint64
 	counted uint64 // an entry of the term, up to the note's, that is known to count; or 0
 	signers int
@@ -65,7 +68,7 @@ type note struct {
 }
 
 func (n note) append(b []byte) []byte {
-	b = wire.AppendU8(wire.AppendU64(append(b, wordBody(n.position, n.life)...), n.counted), n.signers)
+	b = wire.AppendU8(wire.AppendU64(append(b, wordBody(n.Position, n.life)...), n.counted), n.signers)
 	for _, w := range n.words[:n.signers] {
 		b = append(wire.AppendU64(wire.AppendU8(b, w.replica), w.index), w.signature[:]...)
 	}
@@ -73,8 +76,8 @@ func (n note) append(b []byte) []byte {
 }
 
 func readNote(in *wire.Reader) note {
-	n := note{position: readPosition(in), life: in.U64(), counted: in.U64(), signers: in.U8()}
-	if n.signers > maxWords || n.counted > n.index {
+	n := note{Position: disklog.ReadPosition(in), life: in.U64(), counted: in.U64(), signers: in.U8()}
+	if n.signers > maxWords || n.counted > n.Index {
 		in.Fail("a note has too many words, or counts an entry beyond its own")
 		return note{}
 	}
@@ -82,7 +85,7 @@ func readNote(in *wire.Reader) note {
 		w := &n.words[i]
 		w.replica, w.index = in.U8(), in.U64()
 		in.Fill(w.signature[:])
-		if w.index < n.index || i > 0 && w.replica <= n.words[i-1].replica {
+		if w.index < n.Index || i > 0 && w.replica <= n.words[i-1].replica {
 			in.Fail("a note's words do not cover it, or are out of order")
 		}
 	}
@@ -91,8 +94,8 @@ func readNote(in *wire.Reader) note {
 
 // readLoneNote reads a note as release 0.6.0 stored it.
 func readLoneNote(in *wire.Reader) note {
-	n := note{position: readPosition(in), life: in.U64(), signers: 1}
-	n.words[0] = word{replica: in.U8(), index: n.index}
+	n := note{Position: disklog.ReadPosition(in), life: in.U64(), signers: 1}
+	n.words[0] = word{replica: in.U8(), index: n.Index}
 	in.Fill(n.words[0].signature[:])
 	return n
 }
@@ -103,7 +106,7 @@ func (n note) check(m *federation.Manifest, office int) error {
 		return fmt.Errorf("a note %w: it has the words of %d replicas", federation.ErrNotSigned, n.signers)
 	}
 	for _, w := range n.words[:n.signers] {
-		if err := w.check(m, purposeWord, office, n.term, n.life); err != nil {
+		if err := w.check(m, purposeWord, office, n.Term, n.life); err != nil {
 			return err
 		}
 	}
@@ -113,7 +116,7 @@ func (n note) check(m *federation.Manifest, office int) error {
 // checkRemembered is check for a note out of a witness's file, which may be of release 0.6.0.
 func (n note) checkRemembered(m *federation.Manifest, office int) error {
 	if n.signers == 1 {
-		return n.words[0].check(m, purposeLoneNote, office, n.term, n.life)
+		return n.words[0].check(m, purposeLoneNote, office, n.Term, n.life)
 	}
 	return n.check(m, office)
 }
@@ -129,12 +132,12 @@ type memory struct {
 // with returns the memory after a note. A term belongs to the first process that
 // claims it, and from then on the notes of earlier terms are ignored.
 func (m memory) with(n note) memory {
-	if n.term > m.claim.term {
+	if n.Term > m.claim.Term {
 		m.claim = n
 	}
-	order := n.compare(m.reached.position)
+	order := n.Compare(m.reached.Position)
 	further := order > 0 || order == 0 && n.counted > m.reached.counted
-	if n.term == m.claim.term && n.life == m.claim.life && n.index > 0 && further {
+	if n.Term == m.claim.Term && n.life == m.claim.life && n.Index > 0 && further {
 		m.reached, m.known = n, true
 	}
 	return m
@@ -142,18 +145,18 @@ func (m memory) with(n note) memory {
 
 // withFence is with, for a claim that is a fence.
 func (m memory) withFence(n note) memory {
-	if m = m.with(n); m.claim.term == n.term && m.claim.life == n.life {
-		m.fence = n.term
+	if m = m.with(n); m.claim.Term == n.Term && m.claim.life == n.life {
+		m.fence = n.Term
 	}
 	return m
 }
 
 // merged returns the memory that knows all that two know.
 func (m memory) merged(other memory) memory {
-	if other.claim.term > m.claim.term {
+	if other.claim.Term > m.claim.Term {
 		m.claim = other.claim
 	}
-	if other.reached.index > 0 && other.reached.compare(m.reached.position) > 0 {
+	if other.reached.Index > 0 && other.reached.Compare(m.reached.Position) > 0 {
 		m.reached = other.reached
 	}
 	m.known, m.fence = m.known || other.known, max(m.fence, other.fence)
@@ -174,7 +177,7 @@ func readMemory(in *wire.Reader) memory {
 	if version == memoryVersion {
 		m.fence = in.U64()
 	}
-	if version > memoryVersion || m.fence > m.claim.term {
+	if version > memoryVersion || m.fence > m.claim.Term {
 		in.Fail("a memory of version %d, or with a fence beyond its claim", version)
 	}
 	return m

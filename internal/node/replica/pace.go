@@ -30,11 +30,11 @@ func (r *Replica) putOffNote() {
 
 // noteCanWait reports whether every entry beyond the last note is unhurried, and none is overdue.
 func (r *Replica) noteCanWait() bool {
-	p, told := &r.pace, r.panel.told.position
+	p, told := &r.pace, r.panel.told.Position
 	if p.unhurried == 0 || r.host.Now() >= p.noteBy || r.missesPeer() {
 		return false
 	}
-	return told.term == r.consent.term && told.index+p.unhurried == r.log.history.last().index
+	return told.Term == r.consent.term && told.Index+p.unhurried == r.log.History().Last().Index
 }
 
 func (r *Replica) startPace() {

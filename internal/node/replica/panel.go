@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/wire"
 )
@@ -14,10 +15,10 @@ import (
 type panel struct {
 	offices   []int
 	panelists []panelist
-	told      note     // the last that this process made
-	term      uint64   // the highest that anybody is known to have claimed
-	floor     position // the furthest that a log is known to have come
-	fence     uint64   // the last term whose claim is known to be one
+	told      note             // the last that this process made
+	term      uint64           // the highest that anybody is known to have claimed
+	floor     disklog.Position // the furthest that a log is known to have come
+	fence     uint64           // the last term whose claim is known to be one
 
 	freshClock bool   // a witness has answered since the office's time was last borne out
 	restored   string // says what this log was found to lack; the replica has then stopped for good
@@ -29,9 +30,9 @@ type panelist struct {
 	office   int // its place among the panel's
 	place    int // and its own
 	answered bool
-	known    bool     // it has answered from a memory that it trusts
-	counted  position // the last entry that it knew to count, before this process told it anything
-	holds    position // of this process's notes; zero again once its link breaks
+	known    bool             // it has answered from a memory that it trusts
+	counted  disklog.Position // the last entry that it knew to count, before this process told it anything
+	holds    disklog.Position // of this process's notes; zero again once its link breaks
 
 	heardAt time.Duration
 	origin  time.Time     // of its clock, by the answer heard then
@@ -82,7 +83,7 @@ func (r *Replica) ask(s *panelist) { r.sendWitness(s, outsideHeader(kindAsk, r.l
 
 func (r *Replica) tell(s *panelist) {
 	kind, told := kindTell, r.panel.told
-	if told.index == 0 && told.term == r.consent.term && r.consent.fence {
+	if told.Index == 0 && told.Term == r.consent.term && r.consent.fence {
 		kind = kindFence
 	}
 	r.sendWitness(s, told.append(outsideHeader(kind, r.life)))
@@ -112,12 +113,12 @@ func (r *Replica) remindWitnesses() {
 	if p.restored != "" {
 		return
 	}
-	if p.told.term == r.consent.term {
-		p.told.counted = r.inTerm(min(r.consent.firm, p.told.index))
+	if p.told.Term == r.consent.term {
+		p.told.counted = r.inTerm(min(r.consent.firm, p.told.Index))
 	}
 	for i := range p.panelists {
 		switch s := &p.panelists[i]; {
-		case s.answered && s.holds != p.told.position:
+		case s.answered && s.holds != p.told.Position:
 			r.tell(s)
 		case !s.answered || s.owes:
 			r.ask(s)
@@ -138,7 +139,7 @@ func (r *Replica) callWitnesses(after time.Duration) {
 // a witness, it may come back on another disk, so a leader tells it again.
 func (r *Replica) WitnessDown(id federation.ReplicaID) {
 	if s := r.panel.panelist(id); s != nil {
-		s.holds, s.broken = position{}, true
+		s.holds, s.broken = disklog.Position{}, true
 	}
 }
 
@@ -150,13 +151,13 @@ func (p *panel) panelist(id federation.ReplicaID) *panelist {
 }
 
 func (p *panel) isNews(n note) bool {
-	return n.term > p.term || n.index > 0 && n.compare(p.floor) > 0
+	return n.Term > p.term || n.Index > 0 && n.Compare(p.floor) > 0
 }
 
 func (p *panel) learn(n note) {
-	p.term = max(p.term, n.term)
-	if n.index > 0 && n.compare(p.floor) > 0 {
-		p.floor = n.position
+	p.term = max(p.term, n.Term)
+	if n.Index > 0 && n.Compare(p.floor) > 0 {
+		p.floor = n.Position
 	}
 }
 
@@ -169,7 +170,7 @@ func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire
 	if err := in.Done(); err != nil || life != r.life {
 		return err
 	}
-	rival := m.claim.term > 0 && m.claim.term == p.told.term && m.claim.life != r.life
+	rival := m.claim.Term > 0 && m.claim.Term == p.told.Term && m.claim.life != r.life
 	for i, n := range []note{m.claim, m.reached} {
 		if p.isNews(n) || rival && i == 0 || !s.answered && n.counted > 0 {
 			if err := n.checkRemembered(r.signer.Manifest(), r.id.Office); err != nil {
@@ -179,23 +180,23 @@ func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire
 		}
 	}
 	if rival { // this process can never have a quorum's word for that term
-		p.term = max(p.term, p.told.term+1)
+		p.term = max(p.term, p.told.Term+1)
 	}
 	p.fence = max(p.fence, min(m.fence, p.term))
 	s.heardAt, s.origin, s.owes, s.broken = r.host.Now(), origin, false, false
 	s.latest, p.freshClock = origin.Add(max(s.heardAt-echo, 0)), true
 	if !s.answered {
-		s.answered, s.counted = true, position{term: m.reached.term, index: m.reached.counted}
-		if r.node != nil && !r.noticeRestore() && p.told.term > 0 {
+		s.answered, s.counted = true, disklog.Position{Term: m.reached.Term, Index: m.reached.counted}
+		if r.node != nil && !r.noticeRestore() && p.told.Term > 0 {
 			r.tell(s)
 		}
 	}
 	s.known = s.known || m.known
-	holds := position{term: m.claim.term}
-	if m.reached.term == holds.term {
-		holds = m.reached.position
+	holds := disklog.Position{Term: m.claim.Term}
+	if m.reached.Term == holds.Term {
+		holds = m.reached.Position
 	}
-	if m.claim.life == r.life && holds.compare(s.holds) > 0 && holds.compare(p.told.position) <= 0 {
+	if m.claim.life == r.life && holds.Compare(s.holds) > 0 && holds.Compare(p.told.Position) <= 0 {
 		s.holds = holds
 	}
 	if r.recovery != nil {

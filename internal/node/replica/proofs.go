@@ -2,17 +2,17 @@ package replica
 
 import (
 	"bytes"
-	"encoding/binary"
-	"io"
+
+	"referendum/internal/node/disklog"
 )
 
 // proofFile holds what a replica keeps beside its log, for others to hold against the office.
 // The replica neither reads these records nor shares them with its peers.
 type proofFile struct {
-	file    *recordFile
+	file    *disklog.RecordFile
 	end     int64
-	found   [][]byte // at the start
-	records []record // yet to be written
+	found   [][]byte         // at the start
+	records []disklog.Record // yet to be written
 	waiters []func()
 	writing bool
 	written bool // by this process
@@ -20,37 +20,26 @@ type proofFile struct {
 }
 
 // proofMark follows each write once that is synced. So an unsound record before one was not merely torn.
-var proofMark = record{head: []byte{0}}
+var proofMark = disklog.Record{Head: []byte{0}}
 
 // load skips from an unsound record to the next mark, so that damage costs the proofs of one write.
 func (f *proofFile) load() error {
-	for s := f.file.scanAt(f.file.label.size()); ; {
-		f.end = s.offset
-		payload, err := s.next(nil)
+	for s := f.file.ScanAt(f.file.Start()); ; {
+		f.end = s.Offset()
+		payload, err := s.Next(nil)
 		switch {
 		case err != nil:
-			return f.file.wrap(err)
+			return f.file.Wrap(err)
 		case payload == nil:
-			mark, err := f.findMark()
+			mark, err := f.file.Find(proofMark, f.end)
 			if mark == 0 {
-				return f.file.wrap(err)
+				return err
 			}
-			s, f.damaged = f.file.scanAt(mark), true
-		case !bytes.Equal(payload, proofMark.head):
+			s, f.damaged = f.file.ScanAt(mark), true
+		case !bytes.Equal(payload, proofMark.Head):
 			f.found = append(f.found, payload)
 		}
 	}
-}
-
-// findMark returns the offset of the first mark beyond the sound records, or 0.
-func (f *proofFile) findMark() (int64, error) {
-	rest, err := io.ReadAll(io.NewSectionReader(f.file.file, f.end, max(0, f.file.size-f.end)))
-	for i := int64(0); err == nil && i+proofMark.size() <= int64(len(rest)); i++ {
-		if frame := rest[i:]; binary.BigEndian.Uint32(frame) == 1 && binary.BigEndian.Uint32(frame[4:]) == proofMark.checksum(f.end+i) && frame[frameSize] == 0 {
-			return f.end + i, nil
-		}
-	}
-	return 0, err
 }
 
 // TakeProofs returns, once, what earlier processes gave to KeepProof.
@@ -62,7 +51,7 @@ func (r *Replica) TakeProofs() (found [][]byte) {
 // KeepProof calls done once the proof is synced. If that fails, the replica stops.
 func (r *Replica) KeepProof(proof []byte, done func()) {
 	f := &r.proofs
-	f.records, f.waiters = append(f.records, record{body: proof}), append(f.waiters, done)
+	f.records, f.waiters = append(f.records, disklog.Record{Body: proof}), append(f.waiters, done)
 	r.guard(r.writeProofs)
 }
 
@@ -75,23 +64,23 @@ func (r *Replica) writeProofs() {
 	start, records, waiters, first := f.end, f.records, f.waiters, !f.written
 	f.records, f.waiters, f.writing, f.written = nil, nil, true, true
 	for _, rec := range records {
-		f.end += rec.size()
+		f.end += rec.Size()
 	}
 	mark := f.end
-	f.end += proofMark.size()
+	f.end += proofMark.Size()
 	r.work(func() error {
 		if first { // an earlier process may have left bytes that can be read and are not on the disk
-			if err := f.mendLabel(start); err != nil {
+			if err := f.file.MendLabel(start); err != nil {
 				return err
 			}
-			if err := f.file.rewrite(0, start); err != nil {
+			if err := f.file.Rewrite(0, start); err != nil {
 				return err
 			}
 		}
-		if err := f.file.writeAndSync(start, records); err != nil {
+		if err := f.file.WriteAndSync(start, records); err != nil {
 			return err
 		}
-		return f.file.write(mark, []record{proofMark})
+		return f.file.Write(mark, []disklog.Record{proofMark})
 	}, func() {
 		f.writing = false
 		for _, done := range waiters {
@@ -99,16 +88,4 @@ func (r *Replica) writeProofs() {
 		}
 		r.writeProofs()
 	})
-}
-
-// mendLabel keeps the proofs behind a damaged label, with which the file would count as empty.
-func (f *proofFile) mendLabel(end int64) error {
-	if f.file.labelled || end == f.file.label.size() {
-		return nil
-	}
-	f.file.labelled = true
-	if err := f.file.write(end, nil); err != nil { // which drops only a torn tail
-		return err
-	}
-	return f.file.write(0, []record{f.file.label})
 }

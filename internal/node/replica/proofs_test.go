@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"referendum/internal/node/replica"
+	"referendum/internal/node/disklog"
 )
 
 func TestDamagedProofRaisesAnAlarmAndCostsNoOther(t *testing.T) {
@@ -32,9 +32,9 @@ func TestDamagedProofRaisesAnAlarmAndCostsNoOther(t *testing.T) {
 			}
 			keep("first", "second", "third")
 			image := m.Disk.Image()
-			image[replica.ProofFile] = append(image[replica.ProofFile], "a torn write"...)
+			image[disklog.ProofFile] = append(image[disklog.ProofFile], "a torn write"...)
 			m.Disk.Restore(image)
-			m.Disk.Flip(replica.ProofFile, 8*bytes.Index(image[replica.ProofFile], []byte(c.flip)))
+			m.Disk.Flip(disklog.ProofFile, 8*bytes.Index(image[disklog.ProofFile], []byte(c.flip)))
 			m.Start()
 			keep("later")
 			m.Start()

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"referendum/internal/node/disklog"
 	"referendum/internal/timing"
 	"referendum/sig"
 	"referendum/wire"
@@ -31,7 +32,7 @@ func replicaOf(id uint64) int   { return int(id) - 1 }
 func (r *Replica) joinRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        raftID(r.id.Replica),
-		Storage:                   storage{log: r.log, replicas: len(r.peers), commit: max(r.applied, r.readyAt)},
+		Storage:                   r.log.Storage(len(r.peers), max(r.applied, r.readyAt), must),
 		Applied:                   r.applied,
 		AsyncStorageWrites:        true,
 		HeartbeatTick:             1,
@@ -65,7 +66,7 @@ func (r *Replica) flush() {
 		r.writeLog()
 		r.settleTally()
 		r.announce()
-		if r.node != nil && r.node.HasReady() || !r.log.writing && len(r.log.waiting) > 0 {
+		if r.node != nil && r.node.HasReady() || !r.log.Writing() && r.log.Waiting() > 0 {
 			continue
 		}
 		if !r.hasToApply() && !r.hasToExamine() {
@@ -81,7 +82,7 @@ func (r *Replica) flush() {
 			budget -= r.examineAhead(budget)
 		}
 	}
-	r.log.release(r.applied)
+	r.log.Release(r.applied)
 	r.writeLastEffects()
 	r.answerAskers()
 }
@@ -109,14 +110,14 @@ func (r *Replica) handleReady() {
 func (r *Replica) store(m *pb.Message) {
 	r.saveTenures()
 	// The term goes first, so that no torn write leaves an entry ahead of it.
-	if s := (logState{term: m.GetTerm(), vote: m.GetVote(), whole: true}); m.Term != nil && s != r.log.state {
-		r.log.setState(s)
+	if s := (disklog.State{Term: m.GetTerm(), Vote: m.GetVote(), Whole: true}); m.Term != nil && s != r.log.State() {
+		r.log.SetState(s)
 	}
 	if entries := m.GetEntries(); len(entries) > 0 {
 		r.examinations.keep(entries[0].GetIndex() - 1 - r.applied)
-		r.log.put(entries...)
+		r.log.Put(entries...)
 	}
-	r.log.whenDurable(func() { r.deliver(m.GetResponses()...) })
+	r.log.WhenDurable(func() { r.deliver(m.GetResponses()...) })
 }
 
 func (r *Replica) deliver(messages ...*pb.Message) {
@@ -168,7 +169,7 @@ func (r *Replica) isFinished() bool { return r.finished != nil && r.finished() }
 // cut that short.
 func (r *Replica) hasCaughtUp() bool {
 	return r.node != nil && r.applied >= r.readyAt && r.appliedTerm >= r.sureFrom &&
-		(r.applied >= r.readyGoal.index || r.appliedTerm > r.readyGoal.term) && !r.witness.copied && !r.witness.writingCopy
+		(r.applied >= r.readyGoal.Index || r.appliedTerm > r.readyGoal.Term) && !r.witness.copied && !r.witness.writingCopy
 }
 
 func (r *Replica) receiveInRaft(from int, body []byte) error {
@@ -191,7 +192,7 @@ func (r *Replica) receiveInRaft(from int, body []byte) error {
 	}
 	// Raft cuts an append's commit index down to its entries, but panics at a heartbeat's.
 	// One of an earlier term it only answers, which its sender must hear.
-	if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.role().term && m.GetCommit() > r.log.history.last().index {
+	if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.role().term && m.GetCommit() > r.log.History().Last().Index {
 		return fmt.Errorf("%w: a heartbeat that commits beyond the log", wire.ErrMalformed)
 	}
 	if !r.noteMessage(from, m) || r.tooEarly(from, m.GetEntries()) {
@@ -208,11 +209,11 @@ func (r *Replica) lastTerm() uint64 { return 1<<32 + uint64(max(0, r.host.Wall()
 // wellFormed accepts only what replicas send each other: no snapshots, changes
 // of membership or forwarded proposals.
 func wellFormed(m *pb.Message) bool {
-	before := position{term: m.GetLogTerm(), index: m.GetIndex()}
+	before := disklog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	for _, e := range m.GetEntries() {
-		p := positionOf(e)
+		p := disklog.PositionOf(e)
 		if e.GetType() != pb.EntryNormal || len(e.GetData()) > MaxEntry ||
-			p.index == 0 || p.index != before.index+1 || p.term < max(before.term, 1) || p.term > m.GetTerm() {
+			p.Index == 0 || p.Index != before.Index+1 || p.Term < max(before.Term, 1) || p.Term > m.GetTerm() {
 			return false
 		}
 		before = p

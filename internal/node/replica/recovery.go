@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/disklog"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
@@ -33,21 +34,21 @@ import (
 // witnesses. One round would not do: with five replicas, a loss can move from one
 // peer to the next just ahead of the probes.
 type recovery struct {
-	began   time.Duration // this round
-	round   uint64        // random, so that an old answer never fits
-	answers []*answer     // to this round, by replica
-	earlier []*answer     // to the round before
-	floor   position      // the witnesses' when this round began
-	tries   int           // of the request that is out
-	stopped string        // why the answers will not do, if they show a loss
+	began   time.Duration    // this round
+	round   uint64           // random, so that an old answer never fits
+	answers []*answer        // to this round, by replica
+	earlier []*answer        // to the round before
+	floor   disklog.Position // the witnesses' when this round began
+	tries   int              // of the request that is out
+	stopped string           // why the answers will not do, if they show a loss
 
 	copying   bool
-	source    int           // whom to copy from, or this replica once there is no need
-	goal      position      // the end of the source's log when it answered
-	abandoned int           // copies so far, whose source fell silent
-	askedAt   time.Duration // the last fetch
-	request   uint64        // the number of the last fetch
-	next      uint64        // the first entry that is still missing; 0 if none is asked for
+	source    int              // whom to copy from, or this replica once there is no need
+	goal      disklog.Position // the end of the source's log when it answered
+	abandoned int              // copies so far, whose source fell silent
+	askedAt   time.Duration    // the last fetch
+	request   uint64           // the number of the last fetch
+	next      uint64           // the first entry that is still missing; 0 if none is asked for
 }
 
 // An answer is a replica's state at some moment after it got a probe.
@@ -57,7 +58,7 @@ type answer struct {
 	vouched            bool // the official's word covers the process that asked
 	rest               rest
 	roster             roster
-	history            history
+	history            disklog.History
 }
 
 const (
@@ -138,7 +139,7 @@ func (r *Replica) ownAnswer() *answer {
 		r.handleReady()
 		a.commit = r.node.BasicStatus().GetCommit()
 	}
-	a.term, a.whole, a.history, a.roster = r.log.state.term, r.log.state.whole, r.log.history, r.log.lists.roster()
+	a.term, a.whole, a.history, a.roster = r.log.State().Term, r.log.State().Whole, r.log.History(), r.log.lists.roster()
 	return a
 }
 
@@ -147,13 +148,13 @@ func (a *answer) append(b []byte) []byte {
 		b = wire.AppendU64(b, n)
 	}
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.whole), a.sure), a.vouched)
-	return wire.AppendList(a.roster.append(b), a.history, appendPosition)
+	return wire.AppendList(a.roster.append(b), a.history, disklog.AppendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
 	a := &answer{term: in.U64(), commit: in.U64(), rest: rest{in.U64(), in.U64(), set(in.U64())}, whole: in.Bool(), sure: in.Bool(), vouched: in.Bool()}
-	a.roster, a.history = readRoster(in), readHistory(in)
-	if last := a.history.last(); last.term > a.term || last.index < a.commit {
+	a.roster, a.history = readRoster(in), disklog.ReadHistory(in)
+	if last := a.history.Last(); last.Term > a.term || last.Index < a.commit {
 		in.Fail("an answer contradicts its own log")
 	}
 	return a
@@ -198,7 +199,7 @@ func (r *Replica) weighAnswers() {
 		return
 	}
 	rec.source = r.best()
-	rec.goal = rec.answers[rec.source].history.last()
+	rec.goal = rec.answers[rec.source].history.Last()
 	loss := r.findLoss()
 	news := loss != "" && loss != rec.stopped
 	if rec.stopped = loss; news {
@@ -220,7 +221,7 @@ func (r *Replica) weighAnswers() {
 func (r *Replica) best() int {
 	answers, best := r.recovery.answers, r.id.Replica
 	for i, a := range answers {
-		if a != nil && a.history.last().compare(answers[best].history.last()) > 0 {
+		if a != nil && a.history.Last().Compare(answers[best].history.Last()) > 0 {
 			best = i
 		}
 	}
@@ -258,7 +259,7 @@ func (r *Replica) findLoss() string {
 	case len(lost) >= r.majority() && (!r.isVouchedFor() || !r.hasReadWitnesses()):
 		return fmt.Sprintf("stopped: a majority of the office's disks is lost, those of replicas %v. "+
 			"Put a current disk back, vouch for one that is left, or have the office recorded as failed", lost)
-	case r.recovery.goal.compare(r.panel.floor) < 0:
+	case r.recovery.goal.Compare(r.panel.floor) < 0:
 		return r.describeLoss(r.recovery.goal)
 	}
 	best := r.recovery.answers[r.recovery.source].history
@@ -267,17 +268,17 @@ func (r *Replica) findLoss() string {
 
 // describeRewrite says so if a peer's log would replace an entry that was applied here.
 // A replica that copied it would lose the only true log, if that peer lies.
-func (r *Replica) describeRewrite(best history) string {
-	if r.log.history.shared(best) == r.log.history.last().index {
+func (r *Replica) describeRewrite(best disklog.History) string {
+	if r.log.History().Shared(best) == r.log.History().Last().Index {
 		return ""
 	}
 	applied, err := r.effects.last()
 	must(err)
-	if !r.log.history.holds(applied) || best.holds(applied) {
+	if !r.log.History().Holds(applied) || best.Holds(applied) {
 		return ""
 	}
 	return fmt.Sprintf("stopped: the log of replica %d lacks entry %d, which was applied here. That replica lies, "+
-		"or a majority of the office's disks has lost data. Keep every disk", r.recovery.source, applied.index)
+		"or a majority of the office's disks has lost data. Keep every disk", r.recovery.source, applied.Index)
 }
 
 // needsWitnesses reports whether the replicas that have answered could all lack an entry that has counted.
@@ -310,7 +311,7 @@ func (r *Replica) isVouchedFor() bool {
 // by one, so it goes on without its witnesses. It has nothing to serve, and is unsure: its first election reads them.
 func (r *Replica) isEarly() bool {
 	now, agreed := r.Clock()
-	return r.recovery.goal.index == 0 && r.waited(r.openedAt) && agreed && !r.hasOpened(now)
+	return r.recovery.goal.Index == 0 && r.waited(r.openedAt) && agreed && !r.hasOpened(now)
 }
 
 func (r *Replica) hasOpened(now time.Time) bool {
@@ -319,39 +320,39 @@ func (r *Replica) hasOpened(now time.Time) bool {
 
 // adopt takes the highest term and starts to copy the most advanced log.
 func (r *Replica) adopt() {
-	rec, state := r.recovery, r.log.state
-	state.term = max(state.term, r.panel.term)
+	rec, state := r.recovery, r.log.State()
+	state.Term = max(state.Term, r.panel.term)
 	for _, a := range rec.answers {
 		if a != nil {
-			state.term = max(state.term, a.term)
+			state.Term = max(state.Term, a.term)
 		}
 	}
 	if r.needsWitnesses() && !r.hasReadWitnesses() && !r.hasRested() && !r.early {
-		state.term += r.random() % termLeap
+		state.Term += r.random() % termLeap
 	}
 	if len(r.unanswered()) > 0 {
-		state.term++
-		r.sureFrom = state.term
+		state.Term++
+		r.sureFrom = state.Term
 	}
 	r.readyGoal = rec.goal
 	r.doubtful = r.isWholeRestart()
 	// A vote for itself keeps the replica from giving another in this term, and
 	// is never counted, since a campaign starts a new term.
-	state.vote = raftID(r.id.Replica)
-	r.log.setState(state)
+	state.Vote = raftID(r.id.Replica)
+	r.log.SetState(state)
 	r.saveTenures()
 	rec.copying = true
-	r.copyFrom(r.log.history.shared(rec.answers[rec.source].history) + 1)
+	r.copyFrom(r.log.History().Shared(rec.answers[rec.source].history) + 1)
 }
 
 func (r *Replica) finishRecovery() {
 	for i, a := range r.recovery.answers {
 		r.peers[i].consulted = a != nil && a.life == r.peers[i].life
 		if a != nil { // its commit index holds for this log as far as the logs agree
-			r.readyAt = max(r.readyAt, min(a.commit, r.log.history.shared(a.history)))
+			r.readyAt = max(r.readyAt, min(a.commit, r.log.History().Shared(a.history)))
 		}
 	}
-	r.host.Log().Info("recovered", "term", r.log.state.term, "entries", len(r.log.places), "source", r.recovery.source)
+	r.host.Log().Info("recovered", "term", r.log.State().Term, "entries", r.log.History().Last().Index, "source", r.recovery.source)
 	r.recovery = nil
 	r.replayOnce()
 }

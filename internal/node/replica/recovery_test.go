@@ -11,6 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 )
@@ -150,7 +151,7 @@ func TestLossThatMovesAheadOfTheProbes(t *testing.T) {
 	rewind[0]()
 	mend()
 	g.await("replica 4", 5*time.Second, func() bool { return g.node(4).Status().Ready })
-	if !strings.Contains(string(g.machines[4].Disk.Bytes(replica.LogFile)), "precious") {
+	if !strings.Contains(string(g.machines[4].Disk.Bytes(disklog.LogFile)), "precious") {
 		t.Error("replica 4 has recovered without a committed entry")
 	}
 }
@@ -215,7 +216,7 @@ func TestRewoundMajorityIsNoticedByEffects(t *testing.T) {
 	}
 	g.commit("b")
 	g.Run(2 * time.Second)
-	images[0][replica.EffectsFile] = g.machines[0].Disk.Image()[replica.EffectsFile]
+	images[0][disklog.EffectsFile] = g.machines[0].Disk.Image()[disklog.EffectsFile]
 	for i, m := range all {
 		m.Disk.Restore(images[i])
 		m.Start()

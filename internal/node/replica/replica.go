@@ -21,11 +21,12 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/federation"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 )
 
 // MaxEntry is the size in bytes of the largest entry, and of the largest effect.
-const MaxEntry = 25 << 20
+const MaxEntry = disklog.MaxEntry
 
 // NoLeader is [Status.Leader] while no leader is known.
 const NoLeader = -1
@@ -104,7 +105,7 @@ const (
 type Config struct {
 	Host    host.Host
 	Signer  *federation.Signer // names the manifest and the replica
-	Disk    Disk
+	Disk    disklog.Disk
 	Machine Machine
 	Examine Examiner // may be nil
 	Relays  Relays   // may be nil
@@ -164,15 +165,15 @@ type Replica struct {
 	examinations examinations
 	applied      uint64
 	appliedTerm  uint64
-	readyAt      uint64   // the last index that was known to be committed at the start
-	readyGoal    position // the end of the log as it was recovered
-	sureFrom     uint64   // it has missed a peer at the start, and is unsure until it applies an entry of this term; or 0
-	rest         rest     // as its disk had it at the start
-	doubtful     bool     // no replica was sure at its start, so it is not until it knows of a leader
-	early        bool     // it has started on an empty log, without witnesses
-	vouched      bool     // an official's word was on its disk at the start
-	superseded   bool     // by another machine
-	status       Status   // as last told to the machine
+	readyAt      uint64           // the last index that was known to be committed at the start
+	readyGoal    disklog.Position // the end of the log as it was recovered
+	sureFrom     uint64           // it has missed a peer at the start, and is unsure until it applies an entry of this term; or 0
+	rest         rest             // as its disk had it at the start
+	doubtful     bool             // no replica was sure at its start, so it is not until it knows of a leader
+	early        bool             // it has started on an empty log, without witnesses
+	vouched      bool             // an official's word was on its disk at the start
+	superseded   bool             // by another machine
+	status       Status           // as last told to the machine
 
 	err     error
 	readErr atomic.Pointer[error] // a failure outside any turn
@@ -180,34 +181,34 @@ type Replica struct {
 
 // Init prepares the empty disk of a replica of a new office. Nothing else
 // creates a group: a replica opened on an empty disk knows that it was wiped.
-func Init(disk Disk, m *federation.Manifest, id federation.ReplicaID) error {
+func Init(disk disklog.Disk, m *federation.Manifest, id federation.ReplicaID) error {
 	log, effects, err := openFiles(disk, m, id)
 	if err != nil {
 		return err
 	}
-	if log.file.size > 0 || effects.file.size > 0 {
+	if log.OpeningSize() > 0 || effects.file.OpeningSize() > 0 {
 		err = errors.New("the replica already has a log")
 	} else {
-		err = log.file.writeAndSync(log.end, []record{stateRecord(logState{whole: true})})
+		err = log.Init()
 	}
-	return errors.Join(err, log.file.close(), effects.file.close())
+	return errors.Join(err, log.Close(), effects.file.Close())
 }
 
 // Vouch records on a stopped replica's disk that the office was not restored from
 // a backup. While its next process runs, the office can do without witnesses if it
 // has all its replicas. A witness that does answer is still believed.
-func Vouch(disk Disk, m *federation.Manifest, id federation.ReplicaID) error {
+func Vouch(disk disklog.Disk, m *federation.Manifest, id federation.ReplicaID) error {
 	log, effects, err := openFiles(disk, m, id)
 	if err != nil {
 		return err
 	}
-	if err = log.load(effects); err == nil && (!log.state.whole || log.isDamaged()) {
+	if err = log.loadBeside(effects); err == nil && (!log.State().Whole || log.IsDamaged()) {
 		err = errors.New("the replica's log is empty or damaged; vouch for another replica")
 	}
 	if err == nil {
-		err = log.file.writeAndSync(log.end, []record{{head: []byte{recordVouch}}})
+		err = log.Vouch()
 	}
-	return errors.Join(err, log.file.close(), effects.file.close())
+	return errors.Join(err, log.Close(), effects.file.Close())
 }
 
 // Open reads and checks the whole log, and starts to recover. It counts as a
@@ -226,25 +227,22 @@ func Open(c Config) (*Replica, error) {
 		witness: &witness{offices: m.Witnessed(id)},
 		status:  Status{Leader: NoLeader}, otherRelease: map[federation.ReplicaID]bool{},
 	}
-	if r.witness.file, err = openRecords(c.Disk, WitnessFile, m, id); err != nil {
-		return nil, errors.Join(err, log.file.close(), effects.file.close())
+	if r.witness.file, err = disklog.OpenRecords(c.Disk, disklog.WitnessFile, m, id); err != nil {
+		return nil, errors.Join(err, log.Close(), effects.file.Close())
 	}
-	if r.proofs.file, err = openRecords(c.Disk, ProofFile, m, id); err != nil {
-		return nil, errors.Join(err, log.file.close(), effects.file.close(), r.witness.file.close())
+	if r.proofs.file, err = disklog.OpenRecords(c.Disk, disklog.ProofFile, m, id); err != nil {
+		return nil, errors.Join(err, log.Close(), effects.file.Close(), r.witness.file.Close())
 	}
-	if err = errors.Join(log.load(effects), r.proofs.load()); err == nil {
-		if log.end < log.file.size {
-			c.Host.Log().Warn("the log ends in a torn or damaged record", "sound_bytes", log.end, "bytes", log.file.size, "entries_lost", !log.state.whole)
+	if err = errors.Join(log.loadBeside(effects), r.proofs.load()); err == nil {
+		if log.hasUnsoundTail() {
+			c.Host.Log().Warn("the log ends in a torn or damaged record", "sound_bytes", log.Synced(), "bytes", log.OpeningSize(), "entries_lost", !log.State().Whole)
 		}
-		err = r.witness.load(log.state.whole)
+		err = r.witness.load(log.State().Whole)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	if r.vouched = log.vouched; r.vouched {
-		log.queue(mark) // the word is for one start
-	}
-	r.rest = log.rest()
+	r.vouched, r.rest = log.TakeVouch(), log.rest()
 	r.life, r.tenures = r.random(), slices.Clone(log.tenures)
 	r.takeTenure(r.tenures[id.Replica])
 	for i := range r.peers {
@@ -255,7 +253,7 @@ func Open(c Config) (*Replica, error) {
 }
 
 // Unused reports whether the disk is still as Init left it.
-func (r *Replica) Unused() bool { return r.log.state == logState{whole: true} }
+func (r *Replica) Unused() bool { return r.log.State() == disklog.State{Whole: true} }
 
 // HasApplied reports whether any entry is applied.
 func (r *Replica) HasApplied() bool { return r.applied > 0 }
@@ -316,9 +314,9 @@ func (r *Replica) Entry(index uint64) func() ([]byte, error) {
 	if index == 0 || index > r.applied {
 		return func() ([]byte, error) { return nil, fmt.Errorf("entry %d is not applied", index) }
 	}
-	at := r.log.places[index-1]
+	read := r.log.EntryReader(index)
 	return func() ([]byte, error) {
-		e, err := r.log.readAt(at)
+		e, err := read()
 		if err != nil {
 			r.readErr.Store(&err)
 		}
@@ -337,7 +335,7 @@ func (r *Replica) Close() error {
 		err = errors.Join(r.effects.finish(), r.writeRest())
 	}
 	r.fail(errors.New("the replica is closed"))
-	return errors.Join(err, r.log.file.close(), r.effects.file.close(), r.witness.file.close(), r.proofs.file.close())
+	return errors.Join(err, r.log.Close(), r.effects.file.Close(), r.witness.file.Close(), r.proofs.file.Close())
 }
 
 func (r *Replica) fail(err error) {

@@ -19,7 +19,7 @@ type rest struct {
 }
 
 func (l *diskLog) rest() rest {
-	if !l.rested {
+	if !l.Rested() {
 		return rest{}
 	}
 	digest := fnv.New64a()
@@ -28,16 +28,14 @@ func (l *diskLog) rest() rest {
 	for _, list := range l.lists[max(0, len(l.lists)-3):] { // only the last may not have counted
 		out |= list.offices
 	}
-	return rest{tenures: digest.Sum64(), term: l.state.term, out: out}
+	return rest{tenures: digest.Sum64(), term: l.State().Term, out: out}
 }
 
-// writeRest needs no sync: a start that finds no such record only asks for more witnesses.
 func (r *Replica) writeRest() error {
-	end := max(r.log.synced, r.log.landed.Load())
-	if r.recovery != nil || r.superseded || r.log.writing && end == r.log.synced {
+	if r.recovery != nil || r.superseded {
 		return nil
 	}
-	return r.log.file.write(end, []record{{head: r.tenures.append([]byte{recordTenures})}, {head: []byte{recordRest}}})
+	return r.log.WriteRest(r.tenures.append(nil))
 }
 
 // wide reports whether some witnesses share a sound one with any others that are wide, and with any reading
@@ -60,7 +58,7 @@ func (r *Replica) hasRested() bool {
 	// The stop may have cut short an election, whose term a majority had reached. One replica alone may have heard
 	// of a later term from a witness. An election that did without that replica is two terms beyond the log.
 	slices.Sort(terms)
-	last := r.recovery.goal.term
+	last := r.recovery.goal.Term
 	term := max(last, min(last+1, terms[len(terms)-r.majority()]))
 	remembers := func(s panelist) bool { return s.answered && s.known }
 	return r.panel.term <= term && r.panel.wide(remembers, out)

@@ -8,8 +8,8 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
-	"referendum/internal/node/replica"
 )
 
 // stopInTurn leaves time for an election between one stop and the next.
@@ -38,7 +38,7 @@ func TestOfficeThatWasStoppedWhileItWroteHasRestedToo(t *testing.T) {
 	g.commit("a")
 	g.Run(time.Second)
 	g.machines[0].Disk.Mishap = func(name string, op world.Op) world.Mishap {
-		if name == replica.LogFile && op == world.Sync {
+		if name == disklog.LogFile && op == world.Sync {
 			g.machines[0].Disk.Mishap = nil
 			g.After(0, g.machines[0].Stop)
 		}

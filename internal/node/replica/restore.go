@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3"
+
+	"referendum/internal/node/disklog"
 )
 
 // An office that an official has vouched for goes on without its witnesses. If it was
@@ -15,12 +17,12 @@ const termLeap = 1 << 16
 
 // describeRestore says so if a log has gone on without an entry that had counted. Every
 // leader has all such entries of earlier terms.
-func (r *Replica) describeRestore(log history) string {
+func (r *Replica) describeRestore(log disklog.History) string {
 	for _, s := range r.panel.panelists {
-		if counted := s.counted; counted.index > 0 && log.last().term > counted.term && !log.holds(counted) {
+		if counted := s.counted; counted.Index > 0 && log.Last().Term > counted.Term && !log.Holds(counted) {
 			return fmt.Sprintf("stopped: the witness %s knows of entry %d of term %d, and this office has gone on without it. "+
 				oldDisks+"Keep every disk, and have the office recorded as failed",
-				r.signer.Manifest().ReplicaName(s.id), counted.index, counted.term)
+				r.signer.Manifest().ReplicaName(s.id), counted.Index, counted.Term)
 		}
 	}
 	return ""
@@ -33,7 +35,7 @@ func (r *Replica) noticeRestore() bool {
 	if p.restored != "" {
 		return true
 	}
-	if p.restored = r.describeRestore(r.log.history); p.restored == "" {
+	if p.restored = r.describeRestore(r.log.History()); p.restored == "" {
 		return false
 	}
 	r.host.Log().Error(p.restored)

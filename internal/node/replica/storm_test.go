@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 )
@@ -78,7 +79,7 @@ func storm(t *testing.T, seed uint64) *group {
 	g.expectToGoOn()
 	g.expectRestoreToBeNoticed(backups)
 	for _, err := range g.errs {
-		if !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrOutdated) {
+		if !errors.Is(err, world.ErrDisk) && !errors.Is(err, disklog.ErrDamaged) && !errors.Is(err, replica.ErrOutdated) {
 			t.Errorf("a replica stopped: %v", err)
 		}
 	}

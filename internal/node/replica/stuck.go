@@ -47,7 +47,7 @@ func (r *Replica) watchWrite() {
 
 func (r *Replica) look() {
 	w := &r.watch
-	if w.set = false; !r.log.writing {
+	if w.set = false; !r.log.Writing() {
 		return
 	}
 	r.watchWrite()
@@ -69,7 +69,7 @@ func (r *Replica) wrote() {
 	if w.slow++; w.looks < slowLooks || r.node == nil || !r.othersDoBetter() {
 		w.slow = 0
 	}
-	if w.before, w.looks = w.looks, 0; w.before < slowLooks || len(r.log.queued) == 0 {
+	if w.before, w.looks = w.looks, 0; w.before < slowLooks || !r.log.HasQueued() {
 		r.setAside(false)
 	}
 }

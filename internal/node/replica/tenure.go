@@ -63,7 +63,7 @@ func (r *Replica) takeTenure(above tenure) {
 func (r *Replica) saveTenures() {
 	if !slices.Equal(r.tenures, r.log.tenures) {
 		r.log.tenures = slices.Clone(r.tenures)
-		r.log.queue(record{head: r.tenures.append([]byte{recordTenures})})
+		r.log.PutTenures(r.tenures.append(nil))
 	}
 }
 

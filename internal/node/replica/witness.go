@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/wire"
 )
@@ -13,7 +14,7 @@ import (
 // answers from its own file, whether or not its own office has recovered, or
 // offices that lost power together would wait for each other.
 type witness struct {
-	file     *recordFile
+	file     *disklog.RecordFile
 	end      int64
 	offices  []int
 	memories []memory // of each of those, as last told
@@ -31,18 +32,18 @@ type asker struct {
 	echo uint64 // its steady clock when it asked
 }
 
-func memoryRecord(office int, m memory) record {
-	return record{head: m.append(wire.AppendU32(nil, office))}
+func memoryRecord(office int, m memory) disklog.Record {
+	return disklog.Record{Head: m.append(wire.AppendU32(nil, office))}
 }
 
 // load reads the file. Beside a whole log, no record means that nothing was ever told.
 func (w *witness) load(whole bool) error {
 	w.memories = slices.Repeat([]memory{{known: whole}}, len(w.offices))
 	if err := w.scan(); err != nil {
-		return w.file.wrap(err)
+		return w.file.Wrap(err)
 	}
 	// A power cut tears only the last write, and nobody was answered from that.
-	if w.file.size-w.end > w.longestWrite() {
+	if w.file.OpeningSize()-w.end > w.longestWrite() {
 		clear(w.memories)
 	}
 	if whole {
@@ -50,31 +51,31 @@ func (w *witness) load(whole bool) error {
 	}
 	// A replaced disk must still say so once its log is repaired.
 	start := w.end
-	return w.file.writeAndSync(start, w.queue(w.memories))
+	return w.file.WriteAndSync(start, w.queue(w.memories))
 }
 
 func (w *witness) longestWrite() int64 {
 	longest := note{signers: maxWords}
-	return w.file.label.size() + int64(len(w.offices))*memoryRecord(0, memory{claim: longest, reached: longest}).size()
+	return w.file.Start() + int64(len(w.offices))*memoryRecord(0, memory{claim: longest, reached: longest}).Size()
 }
 
 // queue returns the records of the memories that this process has yet to write.
-func (w *witness) queue(memories []memory) (records []record) {
+func (w *witness) queue(memories []memory) (records []disklog.Record) {
 	for i, m := range memories {
 		if w.written == nil || m != w.written[i] {
 			records = append(records, memoryRecord(w.offices[i], m))
-			w.end += records[len(records)-1].size()
+			w.end += records[len(records)-1].Size()
 		}
 	}
 	return records
 }
 
 func (w *witness) scan() (err error) {
-	s := w.file.scan()
+	s := w.file.Scan()
 	var payload []byte
 	for {
-		w.end = s.offset
-		if payload, err = s.next(payload); payload == nil {
+		w.end = s.Offset()
+		if payload, err = s.Next(payload); payload == nil {
 			return err
 		}
 		in := wire.NewReader(payload)
@@ -188,13 +189,13 @@ func (r *Replica) answerAskers() {
 	w.writing = true
 	r.work(func() error {
 		if first {
-			if err := w.file.rewrite(max(0, start-w.longestWrite()), start); err != nil {
+			if err := w.file.Rewrite(max(0, start-w.longestWrite()), start); err != nil {
 				return err
 			}
-			if err := w.file.writeAndSync(start, nil); err != nil {
+			if err := w.file.WriteAndSync(start, nil); err != nil {
 				return err
 			}
 		}
-		return w.file.writeAndSync(start, records)
+		return w.file.WriteAndSync(start, records)
 	}, answer)
 }

@@ -14,6 +14,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 )
@@ -403,7 +404,7 @@ func TestWitnessesThatForget(t *testing.T) {
 		"all are damaged": {func(g *group, _ func(...int)) {
 			for _, m := range g.witnesses[:6] {
 				m.Kill()
-				m.Disk.Flip(replica.WitnessFile, 8*700)
+				m.Disk.Flip(disklog.WitnessFile, 8*700)
 				m.Start()
 			}
 		}, 0, "from more witnesses"},
@@ -604,11 +605,11 @@ func TestVouchRefusesADamagedLogAndNotATornOne(t *testing.T) {
 	m := g.machines[1]
 	m.Kill()
 	image := m.Disk.Image()
-	m.Disk.Flip(replica.LogFile, 8*bytes.Index(image[replica.LogFile], []byte("first")))
-	if err := replica.Vouch(m.Disk, g.manifest(), m.ID); err == nil || len(m.Disk.Bytes(replica.LogFile)) != len(image[replica.LogFile]) {
-		t.Errorf("vouching for a damaged log gives %v, and leaves %d bytes", err, len(m.Disk.Bytes(replica.LogFile)))
+	m.Disk.Flip(disklog.LogFile, 8*bytes.Index(image[disklog.LogFile], []byte("first")))
+	if err := replica.Vouch(m.Disk, g.manifest(), m.ID); err == nil || len(m.Disk.Bytes(disklog.LogFile)) != len(image[disklog.LogFile]) {
+		t.Errorf("vouching for a damaged log gives %v, and leaves %d bytes", err, len(m.Disk.Bytes(disklog.LogFile)))
 	}
-	image[replica.LogFile] = append(image[replica.LogFile], "torn"...)
+	image[disklog.LogFile] = append(image[disklog.LogFile], "torn"...)
 	m.Disk.Restore(image)
 	if err := replica.Vouch(m.Disk, g.manifest(), m.ID); err != nil {
 		t.Errorf("vouching for a torn log gives %v", err)

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/internal/node/disklog"
 	"referendum/sig"
 )
 
@@ -15,7 +16,7 @@ import (
 // A given word is the last that this process signed. A follower acknowledges one
 // entry several times.
 type given struct {
-	position
+	disklog.Position
 	life uint64
 	word
 }
@@ -24,18 +25,18 @@ func agrees(m *pb.Message) bool {
 	return !m.GetReject() && (m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgAppResp)
 }
 
-func (r *Replica) giveWord(at position, life uint64) word {
-	if g := &r.given; g.position != at || g.life != life {
+func (r *Replica) giveWord(at disklog.Position, life uint64) word {
+	if g := &r.given; g.Position != at || g.life != life {
 		signature := r.signer.Sign(purposeWord, wordBody(at, life))
-		*g = given{at, life, word{replica: r.id.Replica, index: at.index, signature: signature}}
+		*g = given{at, life, word{replica: r.id.Replica, index: at.Index, signature: signature}}
 	}
 	return r.given.word
 }
 
 // attachWord signs a message to a peer, if it is a vote or acknowledges an entry of its own term.
 func (r *Replica) attachWord(to int, m *pb.Message) {
-	at := position{term: m.GetTerm(), index: m.GetIndex()}
-	if agrees(m) && (m.GetType() == pb.MsgVoteResp || r.log.history.holds(at)) {
+	at := disklog.Position{Term: m.GetTerm(), Index: m.GetIndex()}
+	if agrees(m) && (m.GetType() == pb.MsgVoteResp || r.log.History().Holds(at)) {
 		w := r.giveWord(at, r.peers[to].life)
 		m.Context = w.signature[:]
 	}
@@ -65,8 +66,8 @@ func (r *Replica) noteMajority(own uint64) {
 	}
 	slices.SortStableFunc(words, func(a, b *heardWord) int { return cmp.Compare(b.index, a.index) })
 	words = words[:r.majority()]
-	n := note{position: position{term: t.term, index: words[len(words)-1].index}, life: r.life, signers: len(words)}
-	if n.compare(r.panel.told.position) <= 0 || n.index > 0 && !r.log.history.holds(n.position) {
+	n := note{Position: disklog.Position{Term: t.term, Index: words[len(words)-1].index}, life: r.life, signers: len(words)}
+	if n.Compare(r.panel.told.Position) <= 0 || n.Index > 0 && !r.log.History().Holds(n.Position) {
 		return
 	}
 	slices.SortFunc(words, func(a, b *heardWord) int { return a.replica - b.replica })
@@ -77,7 +78,7 @@ func (r *Replica) noteMajority(own uint64) {
 			return
 		}
 		if n.words[i] = w.word; w.replica == self {
-			n.words[i] = r.giveWord(position{term: t.term, index: own}, r.life)
+			n.words[i] = r.giveWord(disklog.Position{Term: t.term, Index: own}, r.life)
 		}
 	}
 	r.tellWitnesses(n)

@@ -9,6 +9,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/cosign"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/merkle"
@@ -57,7 +58,7 @@ func newTree(t testing.TB, seed uint64, f *federationtest.Federation) *tree {
 		}
 		for i := range f.Manifest.Offices[office].Replicas {
 			id := federation.ReplicaID{Office: office, Replica: i}
-			m := tr.Add(id, func(h host.Host, disk replica.Disk) (world.Program, error) { return tr.boot(id, h, disk) })
+			m := tr.Add(id, func(h host.Host, disk disklog.Disk) (world.Program, error) { return tr.boot(id, h, disk) })
 			if err := replica.Init(m.Disk, f.Manifest, id); err != nil {
 				t.Fatal(err)
 			}
@@ -70,7 +71,7 @@ func newTree(t testing.TB, seed uint64, f *federationtest.Federation) *tree {
 	return tr
 }
 
-func (tr *tree) boot(id federation.ReplicaID, h host.Host, disk replica.Disk) (_ world.Program, err error) {
+func (tr *tree) boot(id federation.ReplicaID, h host.Host, disk disklog.Disk) (_ world.Program, err error) {
 	n := &node{Publisher: NewPublisher(cosign.New(cosign.Config{Host: h, Signer: tr.Signer(id.Office, id.Replica)}))}
 	config := replica.Config{Host: h, Signer: tr.Signer(id.Office, id.Replica), Disk: disk}
 	if seal := tr.leaves[id.Office]; seal != nil {

@@ -11,6 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/replica"
 )
 
@@ -116,7 +117,7 @@ func (d *Directory) makeData(replacement bool) error {
 	if err := os.Mkdir(d.DataDir(), durable.SecretDir); err != nil || replacement {
 		return err
 	}
-	return replica.Init(replica.Dir(d.DataDir()), d.Manifest, d.ID)
+	return replica.Init(disklog.Dir(d.DataDir()), d.Manifest, d.ID)
 }
 
 // Open reads a replica's directory. It refuses secrets or a roll that were made

@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"referendum/internal/node/replica"
+	"referendum/internal/node/disklog"
 )
 
 // An Op is something that a process asks of a file.
@@ -40,7 +40,7 @@ const (
 // ErrDisk is the error of a failed operation.
 var ErrDisk = errors.New("simulated disk error")
 
-// A Disk is a machine's files. It is a [replica.Disk] itself, for preparing and
+// A Disk is a machine's files. It is a [disklog.Disk] itself, for preparing and
 // inspecting them; only a process's operations can go wrong.
 type Disk struct {
 	// Mishap, if set, decides the fate of each operation of a process.
@@ -67,8 +67,8 @@ type file struct {
 // inside small records too.
 const sector = 64
 
-// Open implements [replica.Disk].
-func (d *Disk) Open(name string) (replica.File, error) { return mount{disk: d}.Open(name) }
+// Open implements [disklog.Disk].
+func (d *Disk) Open(name string) (disklog.File, error) { return mount{disk: d}.Open(name) }
 
 // Bytes returns what a file holds. Nobody may change it.
 func (d *Disk) Bytes(name string) []byte { return d.file(name).data }
@@ -126,7 +126,7 @@ func (d *Disk) Image() Image {
 // Restore kills the machine's process and replaces its files.
 func (d *Disk) Restore(image Image) {
 	d.machine.Kill()
-	d.machine.Note("gets a disk with %d bytes of log", len(image[replica.LogFile]))
+	d.machine.Note("gets a disk with %d bytes of log", len(image[disklog.LogFile]))
 	d.files = map[string]*file{}
 	for name, data := range image {
 		d.files[name] = &file{data: bytes.Clone(data), durable: bytes.Clone(data), clean: len(data)}
@@ -172,7 +172,7 @@ type mount struct {
 	process *process
 }
 
-func (m mount) Open(name string) (replica.File, error) {
+func (m mount) Open(name string) (disklog.File, error) {
 	return &handle{mount: m, name: name, file: m.disk.file(name)}, nil
 }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"referendum/internal/node/replica"
+	"referendum/internal/node/disklog"
 )
 
 func (s *Storm) kill(m *Machine, _ []*Machine)     { m.Kill() }
@@ -173,7 +173,7 @@ func (s *Storm) rewind(m *Machine, office []*Machine) {
 }
 
 func (s *Storm) flip(m *Machine, office []*Machine) {
-	name := Pick(s.world, []string{replica.LogFile, replica.LogFile, replica.EffectsFile})
+	name := Pick(s.world, []string{disklog.LogFile, disklog.LogFile, disklog.EffectsFile})
 	if size := len(m.Disk.Bytes(name)); size > 0 && s.mayDamage(m, office) {
 		m.Disk.Flip(name, s.world.Rand.IntN(8*size))
 	}

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
-	"referendum/internal/node/replica"
 )
 
 // A Program is what a machine runs.
@@ -36,7 +36,7 @@ type Machine struct {
 	Stopped func(error)
 
 	world      *World
-	boot       func(host.Host, replica.Disk) (Program, error)
+	boot       func(host.Host, disklog.Disk) (Program, error)
 	process    *process // nil while it is down
 	isolated   int
 	outdatable bool
@@ -44,7 +44,7 @@ type Machine struct {
 }
 
 // Add adds a machine with an empty disk. It calls boot at each Start.
-func (w *World) Add(id federation.ReplicaID, boot func(host.Host, replica.Disk) (Program, error)) *Machine {
+func (w *World) Add(id federation.ReplicaID, boot func(host.Host, disklog.Disk) (Program, error)) *Machine {
 	m := &Machine{ID: id, world: w, boot: boot}
 	m.Disk = &Disk{machine: m}
 	w.machines[id] = m

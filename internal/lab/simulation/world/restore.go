@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"referendum/internal/node/replica"
+	"referendum/internal/node/disklog"
 )
 
 // Widen adds to the mix the faults that try the witnesses: broken uplinks, shifting
@@ -99,7 +99,7 @@ func (s *Storm) restore(_ *Machine, office []*Machine) {
 		office[i].Disk.Restore(old[i])
 	}
 	s.within(10*time.Second, func() {
-		if slices.ContainsFunc(order, func(i int) bool { return !bytes.Equal(office[i].Disk.Bytes(replica.LogFile), old[i][replica.LogFile]) }) {
+		if slices.ContainsFunc(order, func(i int) bool { return !bytes.Equal(office[i].Disk.Bytes(disklog.LogFile), old[i][disklog.LogFile]) }) {
 			return
 		}
 		for _, i := range order {

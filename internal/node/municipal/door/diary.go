@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
-	"referendum/internal/node/replica"
 	"referendum/wire"
 )
 
@@ -21,13 +21,13 @@ const diaryVersion, diarySize = 1, 1 + 8 + 4
 // makes the office wait longer.
 type Diary struct {
 	host    host.Host
-	file    replica.File
+	file    disklog.File
 	last    time.Time
 	writing bool
 }
 
 // OpenDiary reads the diary on a disk. One that cannot be read is empty.
-func OpenDiary(h host.Host, disk replica.Disk) (*Diary, error) {
+func OpenDiary(h host.Host, disk disklog.Disk) (*Diary, error) {
 	file, err := disk.Open(DiaryFile)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,309 @@
+// Package disklog keeps a replica's files of checksummed records, and in one of them its Raft log.
+//
+// It knows nothing of peers, witnesses or what an entry means, and has no goroutine or clock. Its caller decides
+// when a write begins, and where it runs. The README of package replica gives the formats.
+package disklog
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"referendum/federation"
+	"referendum/wire"
+)
+
+// The kinds of record in the log file.
+const (
+	recordState   = 1
+	recordEntry   = 2
+	recordMark    = 3 // all before it had been synced when it was written
+	recordVouch   = 4 // an official says that the log up to here is not from a backup
+	recordTenures = 5
+	recordRest    = 6 // the process was stopped in good order
+)
+
+var mark = Record{Head: []byte{recordMark}}
+
+// maxRecent is how many bytes of synced entries may wait in memory to be applied.
+const maxRecent = 16 << 20
+
+// State is what a replica stores beside its entries. Raft's commit index is
+// not in it: that is learnt again, from the saved effects and from the peers.
+type State struct {
+	Term, Vote uint64
+	Whole      bool // false from a known loss of data until its repair
+}
+
+// An Observer keeps what the log's owner derives from its records.
+type Observer interface {
+	// NoteEntry is shown each entry that is loaded or put, which replaces those from its index on. It must not keep data.
+	NoteEntry(index uint64, data []byte)
+	// LoadTenures reads what was given to [Log.PutTenures], for each such record in turn.
+	LoadTenures(*wire.Reader)
+}
+
+// A Log is the Raft log. Changes show in it at once, and reach the disk in
+// order, many to a sync. The file only grows: an entry replaces those from its
+// index on by being written after them.
+type Log struct {
+	file     *RecordFile
+	observer Observer
+	state    State
+	vouched  bool // when the file was opened, its last record said so
+	rested   bool // or this
+	history  History
+	places   []place // of the entry with index i, at i-1
+
+	recent      []*pb.Entry // the last entries, at least all that are not synced
+	recentBytes int
+
+	end     int64 // of the file, once all that is queued is written
+	synced  int64 // how far this process has read or synced it
+	marked  int64 // where the last mark was when the file was opened
+	started bool  // this process has begun its first write
+	queued  []Record
+	waiting []func() // to call once all that is queued is durable
+	writing bool
+	landed  atomic.Int64 // the end of the last write that is over, which no turn may have heard of yet
+}
+
+// Open opens a replica's log, which is empty until [Log.Load].
+func Open(disk Disk, m *federation.Manifest, id federation.ReplicaID, observer Observer) (*Log, error) {
+	file, err := OpenRecords(disk, LogFile, m, id)
+	if err != nil {
+		return nil, err
+	}
+	return &Log{file: file, observer: observer, end: file.Start()}, nil
+}
+
+// Close closes the file, and drops what is queued.
+func (l *Log) Close() error { return l.file.Close() }
+
+// OpeningSize returns the size that the file had when it was opened.
+func (l *Log) OpeningSize() int64 { return l.file.size }
+
+// Synced returns how many bytes of the file this process has found sound, or has synced.
+func (l *Log) Synced() int64 { return l.synced }
+
+// State returns the state as it was last set.
+func (l *Log) State() State { return l.state }
+
+// History returns the terms of all entries, synced or not. It is good until the next [Log.Put].
+func (l *Log) History() History { return l.history }
+
+func stateRecord(s State) Record {
+	return Record{Head: wire.AppendBool(wire.AppendU64(wire.AppendU64([]byte{recordState}, s.Term), s.Vote), s.Whole)}
+}
+
+func entryRecord(e *pb.Entry) Record {
+	return Record{Head: AppendPosition([]byte{recordEntry}, PositionOf(e)), Body: e.GetData()}
+}
+
+// PositionOf returns an entry's term and index.
+func PositionOf(e *pb.Entry) Position { return Position{Term: e.GetTerm(), Index: e.GetIndex()} }
+
+// NewEntry returns an entry as Raft has it.
+func NewEntry(p Position, data []byte) *pb.Entry {
+	return &pb.Entry{Term: &p.Term, Index: &p.Index, Data: data}
+}
+
+// NoteLoss is for a log that has just been loaded, and is known to lack something that it had synced.
+// It writes nothing, so that the file stays as it was until it is repaired.
+func (l *Log) NoteLoss() { l.state.Whole = false }
+
+// IsDamaged reports whether the log goes on behind its first unsound record. A power cut tears
+// only the last write, so no later one can have left its mark there.
+func (l *Log) IsDamaged() bool {
+	at, err := l.file.Find(mark, l.end)
+	return at > 0 || err != nil
+}
+
+// Load reads the file up to its first unsound record.
+func (l *Log) Load() error { return l.file.Wrap(l.scan()) }
+
+func (l *Log) scan() (err error) {
+	s := l.file.Scan()
+	var payload []byte
+	for {
+		l.end, l.synced = s.offset, s.offset
+		if payload, err = s.Next(payload); payload == nil {
+			return err
+		}
+		if err := l.loadRecord(payload, place{offset: l.end, size: s.offset - l.end}); err != nil {
+			return fmt.Errorf("the record at byte %d: %w", l.end, err)
+		}
+	}
+}
+
+func (l *Log) loadRecord(payload []byte, at place) error {
+	r := wire.NewReader(payload)
+	kind := r.U8()
+	l.vouched, l.rested = kind == recordVouch, kind == recordRest
+	switch kind {
+	case recordVouch, recordRest:
+		return r.Done()
+	case recordState:
+		l.state = State{Term: r.U64(), Vote: r.U64(), Whole: r.Bool()}
+		return r.Done()
+	case recordTenures:
+		l.observer.LoadTenures(r)
+		return r.Done()
+	case recordMark:
+		l.marked = at.offset
+		return r.Done()
+	case recordEntry:
+		if p := ReadPosition(r); r.Err() == nil && l.history.admits(p) {
+			l.index(p, at, r.Rest())
+		} else {
+			r.Fail("an entry is out of order")
+		}
+	default:
+		r.Fail("unknown kind %d", kind)
+	}
+	return r.Err()
+}
+
+func (l *Log) index(p Position, at place, data []byte) {
+	l.observer.NoteEntry(p.Index, data)
+	l.history = l.history.put(p)
+	l.places = append(l.places[:p.Index-1], at)
+}
+
+// queue adds a record to the next write. A write starts only after the one
+// before is synced, so each begins with a mark, except a process's first.
+func (l *Log) queue(rec Record) place {
+	if l.started && len(l.queued) == 0 {
+		l.queued = append(l.queued, mark)
+		l.end += mark.Size()
+	}
+	at := place{offset: l.end, size: rec.Size()}
+	l.queued = append(l.queued, rec)
+	l.end += at.size
+	return at
+}
+
+// SetState changes the state, and queues its record.
+func (l *Log) SetState(s State) {
+	l.state = s
+	l.queue(stateRecord(s))
+}
+
+// Put appends consecutive entries, in place of any from the first one's index on.
+func (l *Log) Put(entries ...*pb.Entry) {
+	for _, e := range entries {
+		for n := len(l.recent); n > 0 && l.recent[n-1].GetIndex() >= e.GetIndex(); n-- {
+			l.recentBytes -= len(l.recent[n-1].GetData())
+			l.recent = l.recent[:n-1]
+		}
+		l.recent = append(l.recent, e)
+		l.recentBytes += len(e.GetData())
+		l.index(PositionOf(e), l.queue(entryRecord(e)), e.GetData())
+	}
+}
+
+// PutTenures queues a record of which processes run as the office's replicas.
+func (l *Log) PutTenures(tenures []byte) { l.queue(tenuresRecord(tenures)) }
+
+func tenuresRecord(tenures []byte) Record { return Record{Head: []byte{recordTenures}, Body: tenures} }
+
+// WhenDurable has done called once every change so far is synced.
+func (l *Log) WhenDurable(done func()) { l.waiting = append(l.waiting, done) }
+
+// Waiting returns how many calls of [Log.WhenDurable] wait for the next write.
+func (l *Log) Waiting() int { return len(l.waiting) }
+
+// HasQueued reports whether any record waits for the next write.
+func (l *Log) HasQueued() bool { return len(l.queued) > 0 }
+
+// Writing reports whether a write is under way.
+func (l *Log) Writing() bool { return l.writing }
+
+// BeginWrite takes all that is queued. No other write may be under way, so all that comes in during a sync shares the next one.
+//
+// The caller runs write, which may be on another goroutine, and then finish, unless write has failed.
+// If nothing was queued, write is nil.
+func (l *Log) BeginWrite() (write func() error, finish func()) {
+	records, waiting, start, end := l.queued, l.waiting, l.synced, l.end
+	l.queued, l.waiting = nil, nil
+	finish = func() {
+		l.writing, l.synced = false, end
+		for _, done := range waiting {
+			done()
+		}
+	}
+	if len(records) == 0 {
+		return nil, finish
+	}
+	first := !l.started
+	l.started, l.writing = true, true
+	write = func() error {
+		if first { // an earlier process's last write may never have reached the disk
+			if err := l.file.Rewrite(l.marked, start); err != nil {
+				return err
+			}
+		}
+		err := l.file.WriteAndSync(start, records)
+		if err == nil {
+			l.landed.Store(end)
+		}
+		return err
+	}
+	return write, finish
+}
+
+// Release forgets the synced entries that are applied, or too many to keep.
+func (l *Log) Release(applied uint64) {
+	for len(l.recent) > 0 {
+		e := l.recent[0]
+		if l.places[e.GetIndex()-1].offset >= l.synced || e.GetIndex() > applied && l.recentBytes <= maxRecent {
+			return
+		}
+		l.recentBytes -= len(e.GetData())
+		l.recent[0] = nil
+		l.recent = l.recent[1:]
+	}
+}
+
+// Entries returns the entries from lo up to but not including hi, as many as
+// fit in limit bytes, and at least one.
+func (l *Log) Entries(lo, hi, limit uint64) ([]*pb.Entry, error) {
+	var entries []*pb.Entry
+	for index, size := lo, uint64(0); index < hi; index++ {
+		e, err := l.Entry(index)
+		if err != nil {
+			return nil, err
+		}
+		if size += uint64(proto.Size(e)); size > limit && index > lo {
+			break
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+// Entry returns one of the log's entries.
+func (l *Log) Entry(index uint64) (*pb.Entry, error) {
+	if len(l.recent) > 0 && index >= l.recent[0].GetIndex() {
+		return l.recent[index-l.recent[0].GetIndex()], nil
+	}
+	return l.readAt(l.places[index-1])
+}
+
+// EntryReader returns a function that reads a synced entry from the file. Any goroutine may call it, at any time.
+func (l *Log) EntryReader(index uint64) func() (*pb.Entry, error) {
+	at := l.places[index-1]
+	return func() (*pb.Entry, error) { return l.readAt(at) }
+}
+
+// readAt touches nothing but the file, so it is safe on any goroutine.
+func (l *Log) readAt(at place) (*pb.Entry, error) {
+	payload, err := l.file.read(at)
+	if err != nil {
+		return nil, err
+	}
+	r := wire.NewReader(payload[1:])
+	return NewEntry(ReadPosition(r), r.Rest()), nil
+}
