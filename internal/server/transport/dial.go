@@ -36,13 +36,13 @@ func (dial DialFunc) DialContext(ctx context.Context, network, address string) (
 	return dial(ctx, network, address)
 }
 
-// open connects to address and shakes hands. The context covers both.
+// open connects to address and shakes hands, over a [Wire]. The context covers both.
 func (dial DialFunc) open(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
 	plain, err := dial.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(plain, config)
+	conn := tls.Client(NewWire(plain), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = plain.Close() // the first error says more
 		return nil, fmt.Errorf("connecting to %s: %w", address, explain(err))

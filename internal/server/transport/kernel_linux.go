@@ -31,7 +31,7 @@ func HasLeft(conn net.Conn) (left bool) {
 // unreachable reports whether the kernel is sending to conn again, and has had no packet from it for d.
 func unreachable(conn net.Conn, d time.Duration) (lost bool) {
 	WithSocket(conn, func(fd int) {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		info, err := tcpInfo(fd)
 		lost = err == nil && info.Retransmits > 0 && time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond >= d
 	})
 	return lost
@@ -41,7 +41,7 @@ func unreachable(conn net.Conn, d time.Duration) (lost bool) {
 // It also returns the round trip.
 func jammed(conn net.Conn) (is bool, roundTrip time.Duration) {
 	WithSocket(conn, func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		if info, err := tcpInfo(fd); err == nil {
 			is, roundTrip = info.Retransmits >= jamTimeouts && info.Snd_mss > narrowSegment, time.Duration(info.Rtt)*time.Microsecond
 		}
 	})
@@ -52,7 +52,7 @@ func jammed(conn net.Conn) (is bool, roundTrip time.Duration) {
 // last two packets were written. The kernel's own time of sending moves on with a probe for a lost packet.
 func overdue(conn net.Conn, wrote [2]time.Time) (late bool) {
 	WithSocket(conn, func(fd int) {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		info, err := tcpInfo(fd)
 		late = err == nil && info.Unacked > 0 && (info.Retrans > 0 || info.Retransmits > 0 ||
 			time.Since(wrote[min(info.Unacked, 2)-1]) >= time.Duration(info.Rtt)*time.Microsecond+timing.Leeway)
 	})
@@ -67,7 +67,21 @@ func DelayAcks(port *net.TCPListener) {
 
 // ackNow acknowledges what has been read. The 40 ms that Linux would wait look like a queue to the sender.
 func ackNow(conn net.Conn) {
-	WithSocket(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
+	WithSocket(conn, func(fd int) {
+		on := int32(1)
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&on)), unsafe.Sizeof(on), 0)
+	})
+}
+
+// tcpInfo is unix.GetsockoptTCPInfo without telling Go's scheduler. Even an idle link
+// makes this call and that of ackNow, and each would wake the monitor thread; see [Wire].
+func tcpInfo(fd int) (info unix.TCPInfo, err error) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return info, errno
+	}
+	return info, nil
 }
 
 // transfer reads or writes a socket that does not block.

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -26,15 +25,11 @@ const MaxRequestHead = 32 << 10
 // request, but to the key that the manifest pins. The context covers only the
 // dialling. A replica that is too busy to shake hands gives a [protocol.Refusal].
 func Dial(ctx context.Context, dial DialFunc, to federation.Replica, first []byte) (*WebSocket, error) {
-	var wire *Wire
-	conn, err := DialFunc(func(ctx context.Context, _, address string) (net.Conn, error) {
-		plain, err := dial.DialContext(ctx, "tcp", address)
-		wire = NewWire(plain)
-		return wire, err
-	}).open(ctx, to.Address, ClientTLS(to.Key))
+	conn, err := dial.open(ctx, to.Address, ClientTLS(to.Key))
 	if err != nil {
 		return nil, err
 	}
+	wire := conn.NetConn().(*Wire)
 	stop := context.AfterFunc(ctx, func() { _ = wire.Close() })
 	dialer := ws.Dialer{Protocols: protocol.Offer(first)}
 	early, answer, err := dialer.Upgrade(conn, &url.URL{Host: to.Address, Path: protocol.Path})
