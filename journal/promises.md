@@ -99,6 +99,7 @@ That is stricter where no office is whole and beyond seed 300, and looser for a 
 | `TestACorrectionGivesTheDeadNoLetter` | A plain `roll import`, told of no earlier vote, leaves out the dead | On real processes, `freeze` and `init` refuse such a roll, and the documented import gives the dead and paper voters no letter |
 | `TestAVillageThatMovesIsKnownWithoutTheOrganiser` | One of two offices refuses, under manifests that named no village | Each refuses, under manifests that list the village as `freeze` does |
 | `TestASmallFederationNeedsNoTree` | New rolls alone make a correction | It also takes `--replaces` and `--without-orders` |
+| `TestGuides` | The reader is told "saved" while racing the neighbours, though one among the first floor is only held | The same answer and totals, with the reader coming after them |
 | `TestARollMustReachTheFloorAtALowTurnout` | A roll of 150 is safe | The binomial sizes, in `TestARollMustReachTheFloorAtTheExpectedOnlineShare`. Older plans still refuse 149 and take 150 |
 | `TestAListNamesOnlyThoseWhoAreMeant` | "Holm, CY" is taken for Cy | It is refused, since the poll book has no Holm |
 | `TestTheAuditSaysThatAWonVoteMissedItsAreas` | A rejection that three paper ballots could turn | The same with two. A new test has three, and no outcome |

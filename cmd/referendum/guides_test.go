@@ -179,8 +179,9 @@ func (v *vote) codes(town string) (codes []string) {
 	return codes
 }
 
-// castBallots fills one batch in each town, with 30 yes, 15 no and 5 blank. The
-// guide's reader is the first voter of NORTH, and all others are simulated.
+// castBallots has each town cast 30 yes, 15 no and 5 blank. The
+// guide's reader is the first voter of NORTH, and all others are simulated. The reader
+// comes last, since a ballot that comes before the floor is only held.
 func (v *vote) castBallots() {
 	v.code = v.codes("north")[0]
 	var neighbours errgroup.Group
@@ -194,10 +195,10 @@ func (v *vote) castBallots() {
 			neighbours.Go(func() error { return v.neighbour(code, option, memo) })
 		}
 	}
-	v.expect(v.follow(v.voters, "Vote with the command"), "rail=yes: saved")
 	if err := neighbours.Wait(); err != nil {
 		v.t.Fatal(err)
 	}
+	v.expect(v.follow(v.voters, "Vote with the command"), "rail=yes: saved")
 	v.expectFailure("referendum check --office NORTH", `box +FAILED`)
 }
 
