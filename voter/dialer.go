@@ -56,6 +56,7 @@ type call struct {
 	replica  int
 	dialled  time.Duration
 	deadline time.Duration // to be given up at this time, unless it speaks
+	opened   bool          // its dial has succeeded
 	excused  bool          // it has had more time for a standstill, and not spoken since
 	briefed  bool          // it began with an enquiry, which has been answered
 }
@@ -215,6 +216,26 @@ func (d *dialer) patience() time.Duration {
 		return timing.Slowest
 	}
 	return timing.LeastDial
+}
+
+// connected notes that a dial has succeeded. If that took long, the line is slow, or the office or
+// this device is overloaded. Another dial would fare no better, and would add to the load. So the
+// unfinished dials end, the next is put off, and the door gets twice as long again for its answer.
+func (d *dialer) connected(c *call, now time.Duration) {
+	c.opened = true
+	took := now - c.dialled
+	if took <= timing.DialWait {
+		return
+	}
+	c.deadline = max(c.deadline, now+min(2*took, timing.DialLimit))
+	d.dialAt = max(d.dialAt, now+timing.DialWait)
+	unfinished := func(other *call) bool { return !other.opened }
+	for _, other := range d.calls {
+		if unfinished(other) {
+			d.out.close(other.link)
+		}
+	}
+	d.calls = slices.DeleteFunc(d.calls, unfinished)
 }
 
 // renew gives a dial on which a frame has come the time for its next.

@@ -137,8 +137,11 @@ func (s *Session) Start(now time.Duration) []Effect {
 // Connected says that a link's dial has succeeded. The office has its first frame.
 func (s *Session) Connected(now time.Duration, link Link) []Effect {
 	s.now = now
-	if c := s.dialer.find(link); c != nil && s.config.Keys == nil {
-		c.deadline += protocol.KeyTime(s.config.Manifest, s.config.Office) // a dial that nobody answers gets no longer
+	if c := s.dialer.find(link); c != nil {
+		s.dialer.connected(c, now)
+		if s.config.Keys == nil {
+			c.deadline += protocol.KeyTime(s.config.Manifest, s.config.Office) // a dial that nobody answers gets no longer
+		}
 	}
 	return s.flush()
 }
