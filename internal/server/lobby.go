@@ -28,11 +28,16 @@ const (
 
 // behind reports whether work in progress needs the processors. Jobs that wait for
 // a turn are not runnable, so they are counted apart. So are those of runs, which
-// take milliseconds each.
+// take milliseconds each. All take longer on cores that other programs share.
 func (t *turns) behind() bool { return t.behindWith(t.queued.Load()) }
 
 func (t *turns) behindWith(queued int32) bool {
-	return self.Runnable()+int(t.waiting.Load()+maxBacklog*queued) > maxBacklog*runtime.GOMAXPROCS(0)
+	processors := runtime.GOMAXPROCS(0)
+	backlog, limit := self.Runnable()+int(t.waiting.Load()+maxBacklog*queued), maxBacklog*processors
+	if backlog*mostSlowdown <= limit {
+		return false // whatever the kernel would say, so a quiet replica never asks it
+	}
+	return backlog*t.slowdown.factor(t.Now(), processors) > limit
 }
 
 // crowded reports whether work in progress needs the processors or the network, so that the next newcomer must wait.

@@ -162,7 +162,7 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 	s.turns = &turns{
 		manifest: dir.Manifest, self: dir.ID, limits: s.limits, maxFrame: maxFrame(office), steady: newSteady(uptime), wall: options.Wall, stopped: make(chan struct{}),
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
-		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{},
+		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{}, slowdown: slowdown{read: ownAccounts},
 	}
 	s.lobby = &lobby{limits: s.limits, crowded: s.crowded, now: s.turns.Now, trouble: &s.turns.trouble}
 	return s, nil

@@ -57,6 +57,7 @@ type turns struct {
 	working  sync.WaitGroup
 
 	trouble                        trouble
+	slowdown                       slowdown
 	turnWaits, turnTimes, jobWaits histogram
 	entrySteps                     [replica.Steps]histogram
 	snapshot                       snapshot
