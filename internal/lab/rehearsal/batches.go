@@ -3,11 +3,14 @@ package rehearsal
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"referendum/api"
 	"referendum/internal/lab/rehearsal/check"
+	"referendum/lodging"
 	"referendum/record"
 	"referendum/shuffle"
 )
@@ -16,9 +19,10 @@ import (
 // that another machine audits. A city's voters run on a hundred machines, and
 // its replicas could not send each of them every transcript.
 func (r *run) readBatches(ctx context.Context, office int, logs *check.Logs) {
-	runs := map[shuffle.RunID]bool{}
+	runs, lodgers := map[shuffle.RunID]bool{}, false
 	for _, w := range r.witnesses {
 		if w.Office == office {
+			lodgers = lodgers || w.HasLodged()
 			for _, run := range w.Runs() {
 				runs[run] = true
 			}
@@ -32,7 +36,12 @@ func (r *run) readBatches(ctx context.Context, office int, logs *check.Logs) {
 		seal, err := insist(ctx, r, func() (*record.SignedSeal, error) { return r.client.Seal(ctx, office, referendum) })
 		if err == nil {
 			r.sighted(seal)
-			err = r.readRanges(ctx, seal, runs, logs)
+			wanted := slices.Collect(maps.Keys(runs))
+			if lodgers { // one who has no receipt may be in any of them
+				wanted = append(wanted, r.mixedBatches(seal)...)
+			}
+			logs.ReadInPart(at)
+			err = r.readRanges(ctx, seal, wanted, logs)
 		}
 		if err != nil {
 			r.problem(fmt.Errorf("the batches of %s could not be read: %w", r.Manifest.Offices[office].ID, err))
@@ -42,11 +51,25 @@ func (r *run) readBatches(ctx context.Context, office int, logs *check.Logs) {
 	}
 }
 
-func (r *run) readRanges(ctx context.Context, seal *record.SignedSeal, runs map[shuffle.RunID]bool, logs *check.Logs) error {
+// mixedBatches lists those of a sealed log.
+func (r *run) mixedBatches(seal *record.SignedSeal) (batches []shuffle.RunID) {
+	for position := 0; position < int(seal.Lodgements()); position += r.Manifest.Mixing.Batch {
+		batches = append(batches, r.mixedBatch(seal, position))
+	}
+	return slices.Compact(batches) // the last may be larger than the others
+}
+
+// mixedBatch returns the batch of a sealed log that has a position of the pool.
+func (r *run) mixedBatch(seal *record.SignedSeal, position int) shuffle.RunID {
+	first, _ := lodging.CutOf(r.Manifest.Mixing, int(seal.Lodgements()), position)
+	return record.PoolRun(seal.Referendum, first)
+}
+
+func (r *run) readRanges(ctx context.Context, seal *record.SignedSeal, runs []shuffle.RunID, logs *check.Logs) error {
 	const atOnce = 8
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(atOnce)
-	for run := range runs {
+	for _, run := range runs {
 		reading.Go(func() error {
 			batch, err := r.fetchBatch(ctx, seal, run)
 			if err != nil {

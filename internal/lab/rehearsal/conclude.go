@@ -15,7 +15,8 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 	p := r.partial
 	circumstances := figures.Circumstances{Peak: r.Scenario.Peak(), Faults: r.faults}
 	for office, stories := range r.stories {
-		circumstances.Failed, circumstances.TooFew = r.writtenOff(office), r.tooFew(office)
+		circumstances.Failed, circumstances.Pinned = r.writtenOff(office), r.Pins[r.Scenario.Offices[office].ID] > 0
+		circumstances.FloorCame, circumstances.TooFew = r.floorCame(office)
 		queue := figures.NewQueue()
 		for _, story := range stories {
 			p.Tally.AddStory(story, circumstances, queue)
@@ -59,15 +60,18 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 	return &final
 }
 
-// tooFew reports whether fewer of an office's residents ever come than a batch needs.
-func (r *run) tooFew(office int) bool {
+// floorCame returns when as many of an office's residents have come as a batch needs, unless too few ever do.
+func (r *run) floorCame(office int) (at float64, tooFew bool) {
 	residents := 0
 	for _, arrival := range r.Plan.Schedule[office] {
 		if arrival.Resident < r.Scenario.Offices[office].Electorate {
 			residents++
 		}
+		if residents == r.Scenario.Mixing.Floor {
+			return arrival.At, false
+		}
 	}
-	return residents < r.Scenario.Mixing.Floor
+	return 0, true
 }
 
 func (r *run) addTotal(at check.Place, seal *record.SignedSeal, logs *check.Logs) {

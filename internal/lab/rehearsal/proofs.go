@@ -21,9 +21,24 @@ import (
 // retryPause is the wait, in seconds, before an auditor asks an office again.
 const retryPause = 0.25
 
+// A batchKey names a run, or a stretch of an office's pool that is mixed in one batch.
+type batchKey struct {
+	office   int
+	run      shuffle.RunID
+	position int // the first of that stretch
+}
+
+func (r *run) batchOf(w *check.Witness, b check.Ballot) batchKey {
+	if !b.Lodged {
+		return batchKey{office: w.Office, run: b.Run}
+	}
+	position := w.Position(b)
+	return batchKey{office: w.Office, position: position - position%r.Manifest.Mixing.Batch}
+}
+
 // A request asks one office for a batch, which proves some saved ballots.
 type request struct {
-	office  int
+	batchKey
 	ballots []check.Ballot
 	again   bool // they have been proven before
 }
@@ -90,16 +105,17 @@ func (r *run) sample(total *record.SignedSeal, wanted int) (requests []request) 
 	witnesses := slices.Clone(r.witnesses)
 	r.mu.Unlock()
 	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	byRun := map[shuffle.RunID]request{}
+	byBatch := map[batchKey]request{}
 	for _, w := range witnesses {
 		for _, ballot := range w.Saved {
 			if wanted > 0 && ballot.Referendum == total.Referendum && !leftOut(r.Manifest, total, w.Office) {
-				byRun[ballot.Run] = request{office: w.Office, ballots: append(byRun[ballot.Run].ballots, ballot)}
+				key := r.batchOf(w, ballot)
+				byBatch[key] = request{batchKey: key, ballots: append(byBatch[key].ballots, ballot)}
 				wanted--
 			}
 		}
 	}
-	requests = slices.Collect(maps.Values(byRun))
+	requests = slices.Collect(maps.Values(byBatch))
 	rand.Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
 	return requests
 }
@@ -129,7 +145,10 @@ func (r *run) prove(ctx context.Context, q request, chain func() (*record.Signed
 	if err != nil {
 		return err
 	}
-	batch, err := r.fetchBatch(ctx, seal, q.ballots[0].Run)
+	if q.ballots[0].Lodged {
+		q.run = r.mixedBatch(seal, q.position)
+	}
+	batch, err := r.fetchBatch(ctx, seal, q.run)
 	if err != nil {
 		return err
 	}

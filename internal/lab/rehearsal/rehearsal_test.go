@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -97,7 +98,7 @@ func passed(t *testing.T, partials ...*report.Partial) *report.Report {
 	// Whoever came in time and did not leave must vote, but for a few who are
 	// stranded at a close. A failed office's voters are the only ones to go without an answer.
 	v := r.Voters
-	stayed := v.Arrived - v.Unserved["dropped_out"] - v.Unserved["began_late"]
+	stayed := v.Arrived - v.Unserved["dropped_out"]
 	if accounted != v.Arrived || v.Voted+v.Stranded != stayed || 100*v.Voted < 97*stayed || 100*v.Voted < 90*v.Arrived || v.Voted == 0 ||
 		len(r.FailedOffices) == 0 && v.Lost+v.Unanswered > 0 {
 		t.Errorf("voters: %+v", v)
@@ -204,7 +205,7 @@ func expectHistoryStandsAlone(t *testing.T, dir string, m *federation.Manifest, 
 		case h.Voter != nil:
 			for _, e := range h.Voter.Events {
 				if receipt, malformed := record.ParseReceipt(e.Signed); e.What == history.Receipted && malformed == nil {
-					tokens[receipt.Cast.Token], err = true, errors.Join(err, receipt.Check(m, nil))
+					tokens[cmp.Or(e.Token, receipt.Cast.Token)], err = true, errors.Join(err, receipt.Check(m, nil))
 				}
 			}
 		}

@@ -113,6 +113,7 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 		return nil, err
 	}
 	background.Go(func() { r.Fleet.Play(ctx, r.faultBegun) })
+	background.Go(func() { r.playStandstill(ctx) })
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watching, stopWatching := context.WithCancel(interrupted)

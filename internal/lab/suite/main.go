@@ -55,12 +55,12 @@ func (o *options) run() error {
 	began, failed := time.Now(), make([]string, len(trials))
 	var running sync.WaitGroup
 	for i, t := range trials {
-		own := make([]int, min(t.cores, len(cores)))
+		own := make([]int, t.width(len(cores)))
 		for n := range own {
 			own[n] = <-free
 		}
 		running.Go(func() {
-			if !o.try(t, own) {
+			if !o.try(t, own[:min(t.cores, len(own))]) {
 				failed[i] = t.name
 			}
 			for _, core := range own {
@@ -79,23 +79,40 @@ func (o *options) run() error {
 
 // try rehearses one scenario, and prints what came of it.
 func (o *options) try(t trial, cores []int) (passed bool) {
-	began := time.Now()
+	before := readMachine()
 	r, err := o.rehearse(t, cores)
 	if err != nil {
-		fmt.Printf("FAIL %s: %v\n", t.name, err)
+		fmt.Printf("FAIL %s: %v\n       %s\n", t.name, err, before.strainSince())
 		return false
 	}
 	verdict, faults := "ok  ", t.judge(r, ifma.Supported)
 	if len(faults) > 0 {
-		verdict = "FAIL"
+		verdict, faults = "FAIL", append(faults, before.strainSince())
 	} else if err := os.RemoveAll(o.path(t, "")); err != nil {
 		log.Print(err)
 	}
-	text := fmt.Sprintf("%s %-38s %3.0f s on %2d cores; %5.1f%% served, %4d stranded; lag %.2f s\n",
-		verdict, t.name, time.Since(began).Seconds(), len(cores), 100*served(r), r.Voters.Stranded, r.Generator.LagP99)
+	text := fmt.Sprintf("%s %-38s %3.0f s on %2d cores; %5.1f%% served, %3.0f%% jointly, %4d stranded; lag %.2f s\n",
+		verdict, t.name, time.Since(before.at).Seconds(), len(cores), 100*served(r), 100*r.Ballots.JointShare, r.Voters.Stranded, r.Generator.LagP99)
 	for _, fault := range faults {
 		text += "       " + fault + "\n"
 	}
 	fmt.Print(text)
 	return len(faults) == 0
+}
+
+// A reading is the kernel's accounts of the whole machine at one time.
+type reading struct {
+	at       time.Time
+	ticks    proc.Ticks
+	pressure time.Duration
+}
+
+func readMachine() reading { return reading{time.Now(), proc.MachineTicks(), proc.Pressure()} }
+
+// strainSince helps to explain a failure, and excuses none.
+func (r reading) strainSince() string {
+	now := readMachine()
+	span := now.at.Sub(r.at).Seconds()
+	return fmt.Sprintf("meanwhile the machine had %.1f s of steal time a core, and a CPU pressure of %.0f%%",
+		span*now.ticks.StolenSince(r.ticks), 100*(now.pressure-r.pressure).Seconds()/span)
 }

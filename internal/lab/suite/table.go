@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +16,7 @@ import (
 	"referendum/internal/lab/rehearsal/scenario"
 )
 
-const header = "scenario,cores,pinned,watch,served_percent,failed,may_fail,served_without_ifma,total_s"
+const header = "scenario,cores,pinned,watch,served_percent,failed,may_fail,served_without_ifma,total_s,joint_percent,alone"
 
 // A trial is a row of the table: how to rehearse a scenario, and what must come of it.
 type trial struct {
@@ -23,9 +24,11 @@ type trial struct {
 	cores      int
 	pinned     string // an office whose replicas get one core each
 	watch      bool
+	alone      bool // no other scenario runs meanwhile
 
 	served          int // the least percentage
 	servedSlow      int // the same on a processor without AVX-512 IFMA
+	joint           int // the least percentage of the ballots that are shuffled jointly
 	failed, mayFail []string
 	total           int // if not zero, the most seconds from a close to its total
 
@@ -57,14 +60,16 @@ func readTable(path string) ([]trial, error) {
 
 func readTrial(dir string, row []string) (trial, error) {
 	t := trial{name: row[0], file: filepath.Join(dir, row[0]+".json"), pinned: row[2], failed: strings.Fields(row[5]), mayFail: strings.Fields(row[6])}
-	var errCores, errWatch, errServed, errSlow, errTotal error
+	var errCores, errWatch, errServed, errSlow, errTotal, errJoint, errAlone error
 	t.cores, errCores = strconv.Atoi(row[1])
 	t.watch, errWatch = strconv.ParseBool(row[3])
 	t.served, errServed = strconv.Atoi(row[4])
 	t.servedSlow, errSlow = strconv.Atoi(cmp.Or(row[7], row[4]))
 	t.total, errTotal = strconv.Atoi(cmp.Or(row[8], "0"))
+	t.joint, errJoint = strconv.Atoi(cmp.Or(row[9], "0"))
+	t.alone, errAlone = strconv.ParseBool(cmp.Or(row[10], "false"))
 	source, errSource := scenario.Read(t.file)
-	if err := errors.Join(errCores, errWatch, errServed, errSlow, errTotal, errSource); err != nil {
+	if err := errors.Join(errCores, errWatch, errServed, errSlow, errTotal, errJoint, errAlone, errSource); err != nil {
 		return t, err
 	}
 	if t.cores < 1 {
@@ -106,6 +111,9 @@ func (t trial) judge(r *report.Report, fast bool) (faults []string) {
 	if 100*served(r) < float64(floor) {
 		faults = append(faults, fmt.Sprintf("at least %d%% of those who stayed must be served; unserved: %v", floor, r.Voters.Unserved))
 	}
+	if share := 100 * r.Ballots.JointShare; share < float64(t.joint) {
+		faults = append(faults, fmt.Sprintf("at least %d%% of the ballots must be shuffled jointly, and %.1f%% were", t.joint, share))
+	}
 	if t.total > 0 && r.Total > float64(t.total) {
 		faults = append(faults, fmt.Sprintf("the total must come within %d s, and took %.1f s", t.total, r.Total))
 	}
@@ -131,10 +139,20 @@ func (s *share) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// width returns how many of a machine's cores no other scenario may have.
+func (t trial) width(cores int) int {
+	if t.alone {
+		return cores
+	}
+	return min(t.cores, cores)
+}
+
 // of returns a share's trials, the widest and longest first, so that no core is idle for long.
 func (s share) of(trials []trial) (own []trial) {
 	trials = slices.Clone(trials)
-	slices.SortStableFunc(trials, func(a, b trial) int { return cmp.Or(b.cores-a.cores, cmp.Compare(b.seconds, a.seconds)) })
+	slices.SortStableFunc(trials, func(a, b trial) int {
+		return cmp.Or(cmp.Compare(b.width(math.MaxInt), a.width(math.MaxInt)), cmp.Compare(b.seconds, a.seconds))
+	})
 	work := make([]float64, min(s.count, len(trials)))
 	for _, t := range trials {
 		lightest := slices.Index(work, slices.Min(work))

@@ -27,7 +27,7 @@ func TestTheSharesHaveEveryCheckAndFaultOnce(t *testing.T) {
 }
 
 func TestAReportMustBeWhatTheTableSays(t *testing.T) {
-	row := trial{served: 90, failed: []string{"B", "A"}, mayFail: []string{"C"}}
+	row := trial{served: 90, joint: 50, failed: []string{"B", "A"}, mayFail: []string{"C"}}
 	for name, test := range map[string]struct {
 		change func(*report.Report)
 		faults int
@@ -37,12 +37,14 @@ func TestAReportMustBeWhatTheTableSays(t *testing.T) {
 		"another that fails": {func(r *report.Report) { r.FailedOffices = []string{"A", "B", "D"} }, 1},
 		"one that goes on":   {func(r *report.Report) { r.FailedOffices = []string{"A"} }, 1},
 		"too few served":     {func(r *report.Report) { r.Voters.Voted-- }, 1},
+		"too many lodged":    {func(r *report.Report) { r.Ballots.JointShare = 0.499 }, 1},
 		"nobody came":        {func(r *report.Report) { r.Voters = report.Voters{} }, 1},
 		"a violation":        {func(r *report.Report) { r.Violations = []string{"lost"} }, 1},
 		"no end":             {func(r *report.Report) { r.Problems = []string{"no total"} }, 1},
 	} {
 		r := &report.Report{
 			FailedOffices: []string{"A", "B"},
+			Ballots:       report.Ballots{JointShare: 0.5},
 			Voters:        report.Voters{Arrived: 110, Voted: 90, Unserved: map[string]int64{"dropped_out": 10}},
 		}
 		test.change(r)
@@ -71,6 +73,14 @@ func TestAnOverloadedOfficeMustServeHalfOnAnyProcessor(t *testing.T) {
 		r := &report.Report{Voters: report.Voters{Arrived: 1000, Voted: test.voted}, Total: test.total}
 		if faults := must.Get(named(trials, []string{test.row}))[0].judge(r, test.fast); len(faults) != test.faults {
 			t.Errorf("%s: %q", name, faults)
+		}
+	}
+}
+
+func TestSharedHasTheMachineToItself(t *testing.T) {
+	for _, trial := range must.Get(named(must.Get(readTable(scenarios+"/expected.csv")), []string{"checks/shared", "checks/shared-standstill"})) {
+		if trial.cores != 6 || trial.width(32) != 32 {
+			t.Errorf("%s runs on %d cores, and keeps others off %d of 32", trial.name, trial.cores, trial.width(32))
 		}
 	}
 }

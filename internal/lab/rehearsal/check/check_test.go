@@ -117,7 +117,7 @@ var ballotBreaches = []breach{
 	{anonymous, "two runs", func(v *vote) { v.add(deposit(record.Ballot{Run: otherRun, Encrypted: first.Encrypted})) }},
 	{anonymous, "apart from the rest", func(v *vote) { v.voters[0].Events[receipted] = receipts(first)[0] }},
 	{hours, "before the opening", func(v *vote) { v.voters[0].Events[issued].At = opens - 1 }},
-	{hours, "came after the close", func(v *vote) { v.voters[0].Began = closes + 1 }},
+	{hours, "came after the close", func(v *vote) { v.voters[0].Arrival = closes + 1 }},
 	{hours, "after the hard stop", func(v *vote) {
 		for i := range members {
 			v.voters[i].Events[invited].At = hardStop + 1
@@ -148,8 +148,8 @@ var refusalBreaches = []breach{
 	{told, "refused as malformed", func(v *vote) { v.refuseLast(protocol.Malformed, 9) }},
 	{told, "refused as served", func(v *vote) { v.refuseLast(protocol.Served, 9) }},
 	{told, "refused as stranded", func(v *vote) { v.refuseLast(protocol.Stranded, lastCall-1) }},
-	{told, "refused as stranded", func(v *vote) { v.voters[members].Began = lastCall + 1 }},
-	{told, "refused as stranded", func(v *vote) { v.voters[members].Began, v.Faults = lastCall+1, skewed }},
+	{told, "refused as stranded", func(v *vote) { v.voters[members].Arrival = lastCall + 1 }},
+	{told, "refused as stranded", func(v *vote) { v.voters[members].Arrival, v.Faults = lastCall+1, skewed }},
 	{punctual, "in no count", func(v *vote) { v.notServed, v.voters[members].Began = nil, lastCall }},
 	{punctual, "in no count", func(v *vote) { v.notServed, v.voters[members].Events, v.Faults = nil, nil, killed }},
 	{punctual, "in no count", func(v *vote) { v.leaveLast(lastCall - 1) }},
@@ -214,8 +214,13 @@ var serverBreaches = []breach{
 }
 
 func TestEachBrokenPromiseIsFound(t *testing.T) {
-	for _, test := range slices.Concat(ballotBreaches, totalBreaches, refusalBreaches, serverBreaches) {
-		v := soundVote()
+	expectFound(t, soundVote, slices.Concat(ballotBreaches, totalBreaches, refusalBreaches, serverBreaches))
+}
+
+func expectFound(t *testing.T, sound func() *vote, breaches []breach) {
+	t.Helper()
+	for _, test := range breaches {
+		v := sound()
 		test.plant(v)
 		lines, _ := v.judge(t)
 		if !slices.ContainsFunc(lines, func(line string) bool {

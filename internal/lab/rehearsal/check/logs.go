@@ -20,6 +20,7 @@ type Logs struct {
 type sealedLog struct {
 	batches   map[shuffle.RunID]*batch
 	spent     map[sig.PublicKey]shuffle.RunID // by credential, the run that gave it a token
+	mixed     map[sig.PublicKey]shuffle.RunID // by token, the batch that has a lodged ballot
 	notServed map[sig.PublicKey]bool          // by credential
 	// partial says that only some batches were read, and so no credentials. A member
 	// without a ballot then shows as a token too many in the [Recount].
@@ -44,7 +45,10 @@ func (l *Logs) change(at Place, change func(*sealedLog)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.logs[at] == nil {
-		l.logs[at] = &sealedLog{map[shuffle.RunID]*batch{}, map[sig.PublicKey]shuffle.RunID{}, map[sig.PublicKey]bool{}, false}
+		l.logs[at] = &sealedLog{
+			batches: map[shuffle.RunID]*batch{}, spent: map[sig.PublicKey]shuffle.RunID{},
+			mixed: map[sig.PublicKey]shuffle.RunID{}, notServed: map[sig.PublicKey]bool{},
+		}
 	}
 	change(l.logs[at])
 }
@@ -61,14 +65,14 @@ func (l *Logs) at(at Place) sealedLog {
 func (l *Logs) Add(b audit.Batch) {
 	kept := newBatch(len(b.Members), b.Ballots)
 	l.change(Place{b.Office, b.Referendum}, func(log *sealedLog) {
-		log.batches[b.Run] = kept
+		log.add(b.Run, kept)
 		for _, member := range b.Members {
 			log.spent[b.Roll.Key(member)] = b.Run
 		}
 	})
 }
 
-// AddRange adds one run's part of a log that is not read whole.
+// AddRange adds one batch's part of a log that is not read whole.
 func (l *Logs) AddRange(at Place, part *record.Range) error {
 	var head *record.Batch
 	var ballots []record.Ballot
@@ -84,11 +88,25 @@ func (l *Logs) AddRange(at Place, part *record.Range) error {
 		}
 	}
 	l.change(at, func(log *sealedLog) {
-		if log.partial = true; head != nil {
-			log.batches[head.Run] = newBatch(head.Polynomial.Degree(), ballots)
+		if head != nil {
+			log.add(head.Run, newBatch(head.Members(), ballots))
 		}
 	})
 	return nil
+}
+
+// ReadInPart notes that a log is not read whole.
+func (l *Logs) ReadInPart(at Place) {
+	l.change(at, func(log *sealedLog) { log.partial = true })
+}
+
+func (log sealedLog) add(run shuffle.RunID, b *batch) {
+	log.batches[run] = b
+	if _, _, mixed := record.PoolOf(run); mixed {
+		for token := range b.hashes {
+			log.mixed[token] = run
+		}
+	}
 }
 
 func newBatch(members int, ballots []record.Ballot) *batch {
@@ -120,7 +138,12 @@ func (l *Logs) AddVerdicts(office int, published []record.Outcome) {
 
 // holds reports whether a log has the very ballot.
 func (l *Logs) holds(office int, b Ballot) bool {
-	batch := l.at(Place{office, b.Referendum}).batches[b.Run]
+	log := l.at(Place{office, b.Referendum})
+	if b.Lodged {
+		_, found := log.mixed[b.Token]
+		return found
+	}
+	batch := log.batches[b.Run]
 	if batch == nil {
 		return false
 	}

@@ -25,7 +25,11 @@ type refusal struct {
 
 func (h *hearing) hearRefusal(e *history.Event) {
 	code := e.Code()
-	h.checkSigned(e)
+	if code == protocol.Served && e.Standing != nil {
+		h.checkYielded(e)
+	} else {
+		h.checkSigned(e)
+	}
 	switch {
 	case e.Final == code.Temporary():
 		h.breach(told, anyReferendum, "mistook whether %s is final", e.Detail)
@@ -80,7 +84,7 @@ func (h *hearing) misplaced(code protocol.Code, referendum int) bool {
 		return first(history.Vanished) < 0 && events[joined].At < lastCall-slack
 	}
 	// No door can tell how a round trip divides between the two ways, so it may date a voter half of one early.
-	return code == protocol.Stranded && h.began > lastCall+slack+h.voter.RoundTripMS/2000
+	return code == protocol.Stranded && h.arrival > lastCall+slack+h.voter.RoundTripMS/2000
 }
 
 // checkRefusal checks that a final refusal tells the truth.
@@ -99,7 +103,10 @@ func (t *trial) truthful(w *Witness, r refusal) bool {
 		return verdicts == nil || verdicts.cheats[w.credential]
 	case r.code == protocol.Served:
 		_, member := t.runOf(w, at)
-		return len(w.Runs()) > 0 && (member || !t.Audited(at) || t.Logs.at(at).notServed[w.credential])
+		sent := len(w.Runs()) > 0 || w.HasLodged()
+		return sent && (member || !t.Audited(at) || t.Logs.at(at).notServed[w.credential])
+	case r.code == protocol.Stranded && t.servesAll(at), r.code == protocol.NoRelay && t.manifest.Mixing.Lodging:
+		return false
 	case t.untimely[w.Office]:
 		return true
 	case r.code == protocol.Closed || r.code == protocol.Stranded:

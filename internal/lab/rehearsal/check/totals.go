@@ -72,7 +72,7 @@ func Totals(s *scenario.Scenario, p Published) []string {
 		case !s.Offices[at.Office].Municipal:
 			f.checkSum(p, at)
 		case !p.Complete:
-		case !slices.Equal(total.Counts, voters.Counts) || total.NoAnswer != voters.NoAnswer:
+		case !slices.Equal(total.Counts, voters.Counts) || total.NoAnswer != voters.NoAnswer || total.Lodged != voters.Lodged:
 			f.add(exact, at, "the total is %+v, and what voters cast into the log adds up to %+v", total.Tally, voters)
 		case total.Tokens != voters.Tokens:
 			f.add(once, at, "%d tokens were issued, and the log shows that %d of the voters got one", total.Tokens, voters.Tokens)

@@ -28,6 +28,8 @@ type Claim struct {
 	StrandedInCalm bool
 	// LeftBehind says that they stood in line undisturbed when the last run that was issued there began.
 	LeftBehind bool
+	// CouldLodge says that the pool reached its floor, so that they needed no company.
+	CouldLodge bool
 }
 
 // settled returns when a voter began for the last time, or never if they left for good.
@@ -79,6 +81,7 @@ func (t *trial) claimsOf(w *Witness) (claims []Claim) {
 				return r.referendum == referendum && r.code == protocol.Stranded &&
 					!t.delayed(w.Office, lastCall, r.at) && !t.metRelay(w.Office, lastCall, r.at)
 			}),
+			CouldLodge: t.servesAll(at),
 			LeftBehind: w.setBack == 0 && w.joined > 0 && w.joined+passedOn < t.lastRuns[at] && !t.delayed(w.Office, w.began, t.lastRuns[at]),
 		})
 	}
@@ -114,6 +117,8 @@ func Claims(s *scenario.Scenario, claims []Claim, turnedAway []Place, totals map
 			f.add(punctual, c.Place, "voter %d began at %.3f s and stayed, and is in no count", c.Resident, c.Began)
 		case c.LeftBehind && c.SentAway:
 			f.add(punctual, c.Place, "voter %d stood in line from %.3f s, and the last run left them behind", c.Resident, c.Began)
+		case c.CouldLodge && (!short[c.Place] || c.SentAway && !c.OutOfTime):
+			f.add(punctual, c.Place, "voter %d began at %.3f s and stayed, and was not served although there was time to lodge", c.Resident, c.Began)
 		}
 	}
 	offices, unbound := findings{scenario: s}, untimely(s) // they go first, since a long list is cut

@@ -27,15 +27,15 @@ const (
 
 var (
 	run, otherRun = shuffle.RunID{1}, shuffle.RunID{2}
-	offices       = federationtest.New(federationtest.Spec{
-		Offices: []federationtest.Office{{ID: "TOP"}, {ID: "TOWN", Parent: "TOP", Voters: 99}, {ID: "VILLAGE", Parent: "TOP", Voters: 99}},
-	})
+	threeOffices  = []federationtest.Office{{ID: "TOP"}, {ID: "TOWN", Parent: "TOP", Voters: 99}, {ID: "VILLAGE", Parent: "TOP", Voters: 99}}
+	offices       = federationtest.New(federationtest.Spec{Offices: threeOffices})
 )
 
 // A vote is all that the checks look at. It starts with every promise kept: 20
 // voters in the town, the first of whom chose "no", one more who was stranded,
 // and nobody in the village.
 type vote struct {
+	manifest   *federation.Manifest
 	voters     []*history.Voter
 	batch      audit.Batch
 	verdicts   []record.Outcome
@@ -89,7 +89,7 @@ func total(yes, no uint64, failed ...int) Total {
 const joined, invited, deposited, mixing, issued, receipted = 0, 1, 2, 3, 4, 5
 
 func soundVote() *vote {
-	v := &vote{batch: audit.Batch{Office: town, Run: run, Roll: offices.Rolls[town]}, Published: Published{
+	v := &vote{manifest: offices.Manifest, batch: audit.Batch{Office: town, Run: run, Roll: offices.Rolls[town]}, Published: Published{
 		Totals: map[Place]Total{{top, 0}: total(19, 1), {town, 0}: total(19, 1), {village, 0}: total(0, 0)},
 		Seen:   []history.Seal{{At: 30.1, Hash: []byte{1}}, {At: 31, Hash: []byte{1}}}, Complete: true,
 	}}
@@ -128,7 +128,7 @@ func (v *vote) strandFloor() {
 // beginLast has the voter without a token begin at another time, on another line.
 func (v *vote) beginLast(at, roundTripMS float64) {
 	last := v.voters[members]
-	last.Began, last.Events[joined].At, last.RoundTripMS = at, at+3, roundTripMS
+	last.Arrival, last.Began, last.Events[joined].At, last.RoundTripMS = at, at, at+3, roundTripMS
 }
 
 // joinFirst has the voter without a token stand in line long before the run.
@@ -160,8 +160,10 @@ func (v *vote) judge(t *testing.T) (violations []string, lost int64) {
 			[{"id": "q", "district": "TOP", "options": {"yes": 1, "no": 0, "blank": 0}, "opens_s": 2, "closes_s": 30}]}`),
 		Files: map[string][]byte{"o": []byte("id,parent,name,electorate\nTOP,,t,\nTOWN,TOP,t,99\nVILLAGE,TOP,v,99\n")},
 	}.Load())
-	c, logs := New(s, offices.Manifest), NewLogs()
-	logs.Add(v.batch)
+	c, logs := New(s, v.manifest), NewLogs()
+	if v.batch.Members != nil {
+		logs.Add(v.batch)
+	}
 	logs.AddVerdicts(town, v.verdicts)
 	for _, credential := range v.notServed {
 		logs.AddNotServed(town, 0, credential)

@@ -38,12 +38,13 @@ type trial struct {
 	*Checker
 	Evidence
 	findings
-	scenario *scenario.Scenario
-	recount  Recount
-	owners   map[sig.PublicKey]*Witness // by token
-	roots    map[shuffle.RunID][32]byte
-	starts   map[shuffle.RunID]float64
-	lastRuns map[Place]float64
+	scenario  *scenario.Scenario
+	recount   Recount
+	owners    map[sig.PublicKey]*Witness // by token
+	roots     map[shuffle.RunID][32]byte
+	starts    map[shuffle.RunID]float64
+	lastRuns  map[Place]float64
+	positions map[poolPlace]*Witness
 }
 
 // Voters checks each witness, and holds them against each other and the evidence.
@@ -51,7 +52,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 	t := &trial{
 		Checker: c, Evidence: e, findings: findings{scenario: c.scenario}, scenario: c.scenario,
 		recount: Recount{}, owners: map[sig.PublicKey]*Witness{}, roots: map[shuffle.RunID][32]byte{},
-		starts: runStarts(witnesses),
+		starts: runStarts(witnesses), positions: map[poolPlace]*Witness{},
 	}
 	t.lastRuns = lastRuns(witnesses, t.starts)
 	var lost int64
@@ -61,6 +62,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 		t.lines = append(t.lines, w.broken...)
 		t.checkTokens(w)
 		t.checkBallots(w)
+		t.checkStandings(w)
 		for _, referendum := range t.scenario.Offices[w.Office].Referenda {
 			t.checkRuns(w, Place{w.Office, referendum})
 		}
@@ -125,6 +127,9 @@ func (t *trial) checkBallots(w *Witness) {
 		}
 		logged = append(logged, ballot.Referendum)
 		t.tally(at).Count(ballot.Choice)
+		if ballot.Lodged {
+			t.tally(at).Lodged++
+		}
 	}
 	for _, r := range w.roots {
 		if !same(t.roots, r.run, r.hash) {
@@ -145,17 +150,22 @@ func (t *trial) loggedIn(w *Witness, at Place) int {
 	return slices.IndexFunc(w.cast, func(b Ballot) bool { return b.Referendum == at.Referendum && t.Logs.holds(w.Office, b) })
 }
 
-// runOf returns the run in which a log shows that a voter got a token: by its
+// runOf returns the run or the mixed batch in which a log shows that a voter got a token: by its
 // members, or where those were not read, by the voter's ballot.
 func (t *trial) runOf(w *Witness, at Place) (shuffle.RunID, bool) {
-	if log := t.Logs.at(at); !log.partial {
+	log := t.Logs.at(at)
+	if !log.partial {
 		run, member := log.spent[w.credential]
 		return run, member
 	}
-	if i := t.loggedIn(w, at); i >= 0 {
+	switch i := t.loggedIn(w, at); {
+	case i < 0:
+		return shuffle.RunID{}, false
+	case w.cast[i].Lodged:
+		return log.mixed[w.cast[i].Token], true
+	default:
 		return w.cast[i].Run, true
 	}
-	return shuffle.RunID{}, false
 }
 
 // checkRuns holds what a voter did and heard in runs against one log.
@@ -170,6 +180,10 @@ func (t *trial) checkRuns(w *Witness, at Place) {
 		return
 	}
 	t.tally(at).Tokens++
+	if _, _, mixed := record.PoolOf(run); mixed {
+		t.checkLodger(w, at)
+		return
+	}
 	a, closes := w.find(run), t.scenario.Referenda[at.Referendum].Closes
 	hardStop := hardStopOf(t.scenario, at.Referendum)
 	switch {
@@ -178,7 +192,7 @@ func (t *trial) checkRuns(w *Witness, at Place) {
 	case a.leftOut && !slices.ContainsFunc(w.tokens, func(t token) bool { return t.run == run }):
 		t.add(counted, at, "%s was told to give up run %v, which spent their entitlement", w, run)
 	case t.untimely[w.Office]:
-	case w.began > closes+slack:
+	case w.arrival > closes+slack:
 		t.add(hours, at, "%s came after the close, and got a token", w)
 	case t.starts[run] > hardStop+slack && !t.delayed(w.Office, hardStop, t.starts[run]):
 		t.add(hours, at, "%s got a token in a run that began after the hard stop", w)
@@ -196,7 +210,9 @@ func (t *trial) checkLost(w *Witness) (lost bool) {
 			continue
 		}
 		log := t.Logs.at(at)
-		if lost = true; t.Audited(at) && !t.Failed(at) && !log.partial && !log.notServed[w.credential] {
+		lost = true
+		ownedUp := t.Failed(at) || log.notServed[w.credential] && !t.servesAll(at)
+		if t.Audited(at) && !log.partial && !ownedUp {
 			t.add(counted, at, "%s has spent their entitlement, and the log has no ballot of theirs", w)
 		}
 	}

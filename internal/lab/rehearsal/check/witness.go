@@ -21,11 +21,12 @@ type Ballot struct {
 	Run                shuffle.RunID
 	Token              sig.PublicKey
 	Referendum, Choice int
+	Lodged             bool // it then has no Run and no hash
 	hash               uint64
 }
 
 func ballotOf(b record.Ballot, choice int) Ballot {
-	return Ballot{b.Run, b.Token, b.Referendum, choice, hashOf(b)}
+	return Ballot{Run: b.Run, Token: b.Token, Referendum: b.Referendum, Choice: choice, hash: hashOf(b)}
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -33,7 +34,12 @@ var hashSeed = maphash.MakeSeed()
 func hashOf(b record.Ballot) uint64 { return maphash.String(hashSeed, b.Encrypted) }
 
 // Is reports whether b stands for that very ballot.
-func (b Ballot) Is(other record.Ballot) bool { return b == ballotOf(other, b.Choice) }
+func (b Ballot) Is(other record.Ballot) bool {
+	if b.Lodged {
+		return b.Token == other.Token && b.Referendum == other.Referendum
+	}
+	return b == ballotOf(other, b.Choice)
+}
 
 // A Witness is one voter's events, boiled down to what is held against the logs
 // and the faults. Each list holds an item once, however often it was seen.
@@ -44,7 +50,8 @@ type Witness struct {
 	resident     int
 	credential   sig.PublicKey
 	kind         scenario.Kind
-	chosen       []int // the referenda that they came for
+	chosen       []int   // the referenda that they came for
+	arrival      float64 // when they pressed Cast, by the schedule
 	began, ended float64
 	settled      float64 // when they began or last came back, if they then stayed
 	joined       float64 // when a door first took their join, or 0
@@ -57,6 +64,10 @@ type Witness struct {
 	roots      []root    // of their receipts
 	refusals   []refusal // those that stood: a client asks a second replica before it takes one for final
 	unanswered []int     // referenda
+
+	firstLodged map[Ballot]float64 // when each lodged ballot was first sent
+	standings   []standing
+
 	// broken holds what is wrong whatever the logs say.
 	broken []string
 }
@@ -117,7 +128,7 @@ type hearing struct {
 func (c *Checker) Testify(v *history.Voter) *Witness {
 	h := hearing{Checker: c, voter: v, findings: findings{scenario: c.scenario}, Witness: &Witness{
 		Office: v.Office, resident: v.Resident, credential: v.Credential, kind: v.Kind,
-		chosen: slices.Sorted(maps.Keys(v.Choices)), began: v.Began, ended: v.Ended, settled: settled(v),
+		chosen: slices.Sorted(maps.Keys(v.Choices)), arrival: v.Arrival, began: v.Began, ended: v.Ended, settled: settled(v),
 		unanswered: v.Unanswered(c.scenario),
 	}}
 	for i := range v.Events {
@@ -146,8 +157,10 @@ func (h *hearing) hear(e *history.Event) {
 	case history.Issued:
 		h.hearTokens(e)
 	case history.Cast:
-		h.hearBallot(e)
-	case history.Receipted:
+		h.hearBallot(ballotOf(record.ReadBallot(wire.NewReader(e.Ballot)), e.Choice))
+	case history.Lodging:
+		h.hearLodgement(e)
+	case history.Receipted, history.Held:
 		h.hearReceipt(e)
 	case history.Refused:
 		h.hearRefusal(e)
@@ -188,8 +201,7 @@ func (h *hearing) hearTokens(e *history.Event) {
 	}
 }
 
-func (h *hearing) hearBallot(e *history.Event) {
-	b := ballotOf(record.ReadBallot(wire.NewReader(e.Ballot)), e.Choice)
+func (h *hearing) hearBallot(b Ballot) {
 	meant, chosen := h.voter.Choices[b.Referendum]
 	if !chosen {
 		meant = record.NoAnswer(h.manifest, b.Referendum)
@@ -198,7 +210,7 @@ func (h *hearing) hearBallot(e *history.Event) {
 		h.breach(exact, b.Referendum, "had another choice cast than their own")
 	}
 	if slices.ContainsFunc(h.cast, func(o Ballot) bool { return o.Token == b.Token && (o.Run != b.Run || o.Referendum != b.Referendum) }) {
-		h.breach(anonymous, b.Referendum, "used one token in two runs or referenda")
+		h.breach(anonymous, b.Referendum, "used one token in two runs or referenda, or in a run and the pool")
 	}
 	h.cast = with(h.cast, b)
 }
@@ -212,7 +224,11 @@ func (h *hearing) hearReceipt(e *history.Event) {
 		h.breach(saved, anyReferendum, "took a false receipt: %v", err)
 		return
 	}
-	i := slices.IndexFunc(h.cast, func(b Ballot) bool { return b.Is(receipt.Cast.Ballot) })
+	if receipt.Lodged != nil {
+		h.hearStanding(e, receipt.Lodged)
+		return
+	}
+	i := slices.IndexFunc(h.cast, func(b Ballot) bool { return !b.Lodged && b.Is(receipt.Cast.Ballot) })
 	if receipt.Statement.Office != h.Office || i < 0 {
 		h.breach(saved, receipt.Cast.Referendum, "was given a receipt that is not for their ballot")
 		return
@@ -221,10 +237,15 @@ func (h *hearing) hearReceipt(e *history.Event) {
 	if choice, err := receipt.Choice(h.manifest); receipt.Secret != nil && (err != nil || choice != b.Choice) {
 		h.breach(exact, b.Referendum, "has a receipt that does not open to their choice")
 	}
+	h.roots = with(h.roots, root{b.Run, sha256.Sum256(receipt.Statement.Body)})
+	h.noteSaved(e, b)
+}
+
+func (h *hearing) noteSaved(e *history.Event, b Ballot) {
 	if slices.ContainsFunc(h.Saved, func(other Ballot) bool { return other.Referendum == b.Referendum && other != b }) {
 		h.breach(once, b.Referendum, "has receipts for two ballots")
 	}
-	h.Saved, h.roots = with(h.Saved, b), with(h.roots, root{b.Run, sha256.Sum256(receipt.Statement.Body)})
+	h.Saved = with(h.Saved, b)
 	h.overrule(e.Device, b.Referendum)
 }
 

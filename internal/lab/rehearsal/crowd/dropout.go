@@ -10,7 +10,7 @@ const firstChances, rerunChances = 3, 2
 // chances deals out a device's chances to vanish. The zero value has seen no run.
 type chances struct{ rerun bool }
 
-// take returns the chances that go with an answer.
+// take returns the chances that go with an answer, or with lodgements.
 func (c *chances) take() int {
 	if c.rerun {
 		return rerunChances
@@ -21,7 +21,8 @@ func (c *chances) take() int {
 
 // vanishesAt decides whether the voter vanishes instead of sending a frame.
 func (l *life) vanishesAt(kind protocol.Kind) bool {
-	if kind != protocol.KindAnswer || l.twin {
+	hasBallots := kind == protocol.KindAnswer || kind == protocol.KindLodgements
+	if !hasBallots || l.twin {
 		return false
 	}
 	behaviour := l.scenario.Voters

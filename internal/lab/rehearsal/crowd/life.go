@@ -37,6 +37,8 @@ type life struct {
 	mu       sync.Mutex
 	shift    *int     // from the replica that the client asks for to the one dialled
 	refusals [][]byte // as signed, that the client has yet to tell of
+	// standings has the last word on the credential's lodgement in each referendum, as signed.
+	standings map[int][]byte
 	// The client tells of an invitation only once it has worked out its answer.
 	invitedAt  float64
 	invitation shuffle.Header
@@ -44,7 +46,7 @@ type life struct {
 
 func newLife(outer context.Context, d *device) *life {
 	ctx, end := context.WithCancel(outer)
-	l := &life{device: d, outer: outer, ctx: ctx, end: end}
+	l := &life{device: d, outer: outer, ctx: ctx, end: end, standings: map[int][]byte{}}
 	var transport voter.Transport = l
 	if d.Browser {
 		transport = &voter.Browser{Manifest: d.manifest, Sockets: l, Web: d.web}
@@ -113,9 +115,12 @@ func (c *conn) Send(frame []byte) error {
 		return nil
 	}
 	var computes time.Duration
-	if kind == protocol.KindAnswer {
+	switch kind {
+	case protocol.KindAnswer:
 		frame, computes = c.life.computesAnswer(frame)
-	} else {
+	case protocol.KindLodgements:
+		computes = c.life.computesLodgements(frame)
+	default:
 		computes = c.life.computesJoin()
 	}
 	time.Sleep(computes)

@@ -80,3 +80,9 @@ func (l *life) computesAnswer(frame []byte) ([]byte, time.Duration) {
 	answer.Next = nil
 	return answer.Frame(), computes
 }
+
+// computesLodgements is the same for lodgements, which a phone makes only once it is asked for them.
+func (l *life) computesLodgements(frame []byte) time.Duration {
+	_, body := protocol.Split(frame)
+	return time.Duration(len(must.Get(protocol.ParseLodgements(body)).Each)) * l.Computes(scenario.Lodgement)
+}

@@ -108,6 +108,14 @@ func (p *Process) Stop() (time.Duration, error) {
 	return p.child.Usage().CPU, p.err
 }
 
+// SetPaused stops the voters where they are, or lets them go on.
+func (p *Process) SetPaused(paused bool) error {
+	if err := p.child.SetPaused(paused); !errors.Is(err, os.ErrProcessDone) {
+		return err
+	}
+	return nil
+}
+
 // Kill ends the process at once.
 func (p *Process) Kill() {
 	p.child.Kill()

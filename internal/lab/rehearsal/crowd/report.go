@@ -10,7 +10,6 @@ import (
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/protocol"
-	"referendum/record"
 	"referendum/shuffle"
 	"referendum/voter"
 )
@@ -22,6 +21,10 @@ func (l *life) overhear(kind protocol.Kind, body []byte) {
 	switch kind {
 	case protocol.KindRefusal:
 		l.refusals = append(l.refusals, body)
+	case protocol.KindLodged:
+		if receipt, err := protocol.ParseLodged(body); err == nil {
+			l.standings[receipt.Referendum] = body
+		}
 	case protocol.KindInvitation:
 		l.invitedAt = l.clock.Now()
 		l.invitation, _ = shuffle.InvitationHeader(body) // the client will refuse a bad one
@@ -33,16 +36,16 @@ func (l *life) report(p voter.Progress) {
 	if l.vanished != "" {
 		return // the client only thinks that it sent something
 	}
-	if p.Stage == voter.Issued {
+	if p.Stage == voter.Issued || p.Stage == voter.Pooled || p.Stage == voter.Lodged {
 		time.Sleep(l.Computes(scenario.Receipt))
 	}
 	if e, kept := l.eventOf(p); kept {
 		l.note(e)
 	}
-	switch {
-	case p.Stage == voter.Mixing && l.Kind == scenario.DoubleCast:
+	if sent := p.Stage == voter.Mixing || p.Stage == voter.Lodging; sent && l.Kind == scenario.DoubleCast {
 		l.second.Do(func() { l.castAgain(l.outer) })
-	case p.Stage == voter.Deposited:
+	}
+	if p.Stage == voter.Deposited || p.Stage == voter.Lodging {
 		l.ballots = append(l.ballots, *p.Ballot)
 	}
 }
@@ -55,7 +58,7 @@ func (d *device) noteLeaks() {
 	d.mu.Unlock()
 	for _, ballot := range d.ballots {
 		if slices.ContainsFunc(sent, func(frame []byte) bool { return bytes.Contains(frame, ballot.Token[:]) }) {
-			d.note(history.Event{What: history.Leaked, Ballot: ballot.Append(nil)})
+			d.note(history.Event{What: history.Leaked, Token: ballot.Token})
 		}
 	}
 }
@@ -78,7 +81,13 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 	case voter.Deposited:
 		e = history.Event{What: history.Cast, Ballot: p.Ballot.Append(nil), Choice: p.Choice}
 	case voter.Receipted:
-		e = history.Event{What: history.Receipted, Signed: recorded(p.Receipt).Encode()}
+		e = history.Event{What: history.Receipted, Signed: recorded(p)}
+	case voter.Lodging:
+		e = history.Event{What: history.Lodging, Referenda: p.Referenda, Token: p.Ballot.Token, Choice: p.Choice}
+	case voter.Pooled:
+		e = history.Event{What: history.Held, Referenda: p.Referenda, Token: p.Ballot.Token, Signed: recorded(p)}
+	case voter.Lodged:
+		e = history.Event{What: history.Receipted, Token: p.Ballot.Token, Signed: recorded(p)}
 	case voter.LeftOut:
 		e = history.Event{What: history.LeftOut, Run: p.Run[:]}
 	case voter.Voided:
@@ -96,19 +105,26 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 
 // recorded leaves the secret in one receipt in 64, which the checker opens. Opening all
 // would cost more than making them, and the total checks every choice anyway.
-func recorded(receipt *record.Receipt) *record.Receipt {
-	if receipt.Cast.Token[1]%64 == 0 {
-		return receipt
+func recorded(p voter.Progress) []byte {
+	if p.Ballot.Token[1]%64 == 0 {
+		return p.Receipt.Encode()
 	}
-	return receipt.Evidence()
+	return p.Receipt.Evidence().Encode()
 }
 
 func (l *life) refusalEvent(p voter.Progress) history.Event {
 	refusal, _ := errors.AsType[protocol.Refusal](p.Err)
-	return history.Event{
+	e := history.Event{
 		What: history.Refused, Detail: history.RefusalName(refusal.Code), Final: !refusal.Code.Temporary(),
 		Referenda: p.Referenda, Signed: l.takeSigned(refusal),
 	}
+	// No refusal is sent if the office has signed for the lodgement of the voter's other device.
+	if e.Signed == nil && refusal.Code == protocol.Served && len(p.Referenda) == 1 {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		e.Standing = l.standings[p.Referenda[0]]
+	}
+	return e
 }
 
 // takeSigned finds the frame behind a refusal. Frames are read ahead of the

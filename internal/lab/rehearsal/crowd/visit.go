@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/plan"
@@ -54,6 +55,8 @@ func (c *Crowd) play(ctx context.Context, who comer) {
 	}
 	phone := v.newDevice(0)
 	phone.config.Stock = who.stock
+	// The voter presses Cast on schedule. A generator that lags is a slow phone, which must not make them late.
+	phone.config.Cast, phone.config.Tried = c.clock.At(arrival.At), c.clock.At(arrival.At)
 	first := phone.signIn(ctx, arrival.At)
 	c.clock.Await(ctx.Done(), arrival.At)
 	v.record.Began = c.clock.Now()
@@ -83,7 +86,7 @@ type device struct {
 	twin    bool
 	chances chances
 	sent    [][]byte        // frames
-	ballots []record.Ballot // deposited
+	ballots []record.Ballot // deposited or lodged
 }
 
 func (v *visit) newDevice(number int) *device {
@@ -91,7 +94,7 @@ func (v *visit) newDevice(number int) *device {
 		visit: v, number: number, whims: v.scenario.Whims(v.record.Office, v.record.Resident, number),
 		config: voter.Config{
 			Manifest: v.manifest, Office: v.record.Office, Key: v.key, Choices: v.Choices, Memo: v.memo,
-			Work: v.Work(),
+			Work: v.Work(), Stay: true, // to time the receipt of a ballot that is held
 		},
 	}
 }
@@ -117,6 +120,7 @@ func (l *life) run() (*life, []voter.Result) {
 			if !d.awaitReturn(ctx) {
 				return l, nil
 			}
+			d.config.Cast, d.config.Tried = time.Time{}, time.Time{} // they press it anew
 			l = d.signIn(ctx, d.clock.Now())
 			d.note(history.Event{What: history.Returned})
 			continue

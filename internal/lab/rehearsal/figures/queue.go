@@ -59,6 +59,9 @@ type Stay struct {
 	// count in, if any, and Receipt their last one, after Arrived.
 	Measure Measure
 	Receipt Millis
+	// Lodged says that some receipt was for a lodgement. If that was held, Floor is when it could have been saved.
+	Lodged bool
+	Floor  Millis
 	// Dropped says that the run went on without an honest voter who had neither
 	// vanished nor been told why.
 	Dropped bool
@@ -112,8 +115,11 @@ func (t *Tally) AddQueue(mixing scenario.Mixing, q *Queue) {
 			continue
 		}
 		from := max(couldStart[stay.Run], stay.Arrived)
+		if stay.Run == 0 { // they lodged without an invitation, so no patience is taken off
+			from = max(stay.Floor, stay.Arrived)
+		}
 		t.Of(stay.Measure).Add((stay.Arrived + stay.Receipt - from).seconds())
-		if stay.Measure == Service {
+		if stay.Measure == Service && !stay.Lodged {
 			t.Of(StepStart).Add((q.Runs[stay.Run].Start - from).seconds())
 		}
 	}

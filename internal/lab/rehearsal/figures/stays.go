@@ -39,7 +39,7 @@ func (story *Story) followQueue(s *scenario.Scenario, e *history.Event) {
 			story.timedOut++
 			story.startWaiting(e.At)
 		}
-	case history.Vanished:
+	case history.Vanished, history.Lodging, history.Held:
 		story.inRun = false
 		story.stopWaiting(e.At)
 	case history.Returned:

@@ -33,6 +33,10 @@ type Story struct {
 	refusals  []string
 	timedOut  int
 
+	taken    map[int]float64 // by referendum, when their ballot was first held or saved
+	held     bool            // some ballot was
+	heldFrom float64         // the latest opening of a referendum in which one was
+
 	// The last time that each of these happened, but for firstInvited.
 	firstInvited, invited, mixing, issued, returned float64
 
@@ -67,13 +71,14 @@ type receipt struct {
 	bundle BundleKey
 	token  [32]byte
 	onTime bool
+	lodged bool // it then has no bundle
 }
 
 // Tell reads a voter's record.
 func Tell(s *scenario.Scenario, v *history.Voter) *Story {
 	story := &Story{
 		office: v.Office, kind: v.Kind, arrival: v.Arrival, began: v.Began, ended: v.Ended, bytes: v.Bytes,
-		runs: map[RunKey]Run{}, since: v.Arrival, owed: map[int]claim{},
+		runs: map[RunKey]Run{}, since: v.Arrival, owed: map[int]claim{}, taken: map[int]float64{},
 	}
 	story.addClaims(s, v)
 	story.startWaiting(v.Arrival)
@@ -116,6 +121,9 @@ func (story *Story) followVote(s *scenario.Scenario, v *history.Voter, e *histor
 		story.mixing, story.late = e.At, false
 	case history.Issued:
 		story.addTokens(s, v, e)
+	case history.Held:
+		story.take(e.Referenda[0], e.At)
+		story.held, story.heldFrom = true, max(story.heldFrom, s.Referenda[e.Referenda[0]].Opens)
 	case history.Receipted:
 		story.addReceipt(e)
 	case history.Refused:
@@ -164,15 +172,41 @@ func (story *Story) addReceipt(e *history.Event) {
 	if err != nil {
 		return // package check reports it
 	}
-	if slices.ContainsFunc(story.receipts, func(r receipt) bool { return r.token == signed.Cast.Token }) {
+	got := receipt{at: e.At, token: e.Token, lodged: signed.Lodged != nil}
+	if !got.lodged {
+		root := sha256.Sum256(signed.Statement.Body)
+		got.token, got.onTime = signed.Cast.Token, !story.late
+		got.bundle = BundleKey{RunKey(keyOf(signed.Cast.Run[:])), signed.Cast.Referendum, keyOf(root[:])}
+	}
+	if slices.ContainsFunc(story.receipts, func(r receipt) bool { return r.token == got.token }) {
 		return
 	}
 	delete(story.owed, signed.Cast.Referendum)
-	root := sha256.Sum256(signed.Statement.Body)
-	story.receipts = append(story.receipts, receipt{
-		at: e.At, token: signed.Cast.Token, onTime: !story.late,
-		bundle: BundleKey{RunKey(keyOf(signed.Cast.Run[:])), signed.Cast.Referendum, keyOf(root[:])},
-	})
+	story.take(signed.Cast.Referendum, e.At)
+	story.receipts = append(story.receipts, got)
+}
+
+func (story *Story) take(referendum int, at float64) {
+	if _, before := story.taken[referendum]; !before {
+		story.taken[referendum] = at
+	}
+}
+
+// mayLeave returns when every ballot of the voter's was saved or held, if that ever was.
+func (story *Story) mayLeave() (at float64, ever bool) {
+	for referendum := range story.owed {
+		if _, held := story.taken[referendum]; !held {
+			return 0, false
+		}
+	}
+	for _, taken := range story.taken {
+		at = max(at, taken)
+	}
+	return at, true
+}
+
+func (story *Story) lodged() bool {
+	return slices.ContainsFunc(story.receipts, func(r receipt) bool { return r.lodged })
 }
 
 // voted reports whether the voter has a receipt for every ballot.

@@ -9,11 +9,13 @@ const (
 	Arrived      Count = "arrived"
 	Voted        Count = "voted"
 	Stranded     Count = "stranded"
+	KeptOut      Count = "kept_out" // stayed and were not served, at an office with a floor of voters and no pinned cores
 	Lost         Count = "lost"
 	Unanswered   Count = "unanswered"
 	Dropouts     Count = "dropouts"
 	TimedOut     Count = "timed_out"
 	Saved        Count = "saved"
+	Lodged       Count = "lodged" // of the saved
 	SavedAtPeak  Count = "saved_at_peak"
 	Alone        Count = "alone"
 	RunsIssued   Count = "runs_issued"
@@ -31,6 +33,8 @@ type Measure string
 // The measures. All but Members are in seconds.
 const (
 	Wait           Measure = "wait"
+	SteadyWait     Measure = "steady_wait" // of those who never vanished
+	Leave          Measure = "leave"       // until each of their ballots was saved or held
 	IdealFill      Measure = "ideal_fill"
 	Service        Measure = "service"
 	ServiceFaulted Measure = "service_faulted"
@@ -39,7 +43,7 @@ const (
 	Lag            Measure = "lag"
 	ProofRequest   Measure = "proof_request"
 
-	// The steps that make up a voter's Service.
+	// The steps that make up the Service of a voter who did not lodge.
 	StepStart   Measure = "start"   // until the first batch has started
 	StepRerun   Measure = "rerun"   // from the first invitation to the last
 	StepCommit  Measure = "commit"  // until the answer is sent

@@ -15,6 +15,9 @@ type Circumstances struct {
 	Faults map[int][]history.Fault // by office
 	Failed bool                    // a total names their office, or one above it, as failed
 	TooFew bool                    // fewer than the floor ever came to their office
+	Pinned bool                    // their office has cores of its own, and may be meant to have too few
+	// FloorCame is when a floor of voters had arrived there, by the schedule.
+	FloorCame float64
 }
 
 // AddStory adds one voter. What depends on the office's other voters goes into
@@ -44,6 +47,10 @@ func (t *Tally) addBallots(story *Story, peak []scenario.Window, q *Queue) {
 		t.Counts[Saved]++
 		t.Timeline[int(r.at)]++
 		t.countIf(SavedAtPeak, slices.ContainsFunc(peak, func(w scenario.Window) bool { return w.From <= r.at && r.at < w.To }))
+		if r.lodged {
+			t.Counts[Lodged]++
+			continue
+		}
 		bundle := Bundle{Ballots: 1}
 		if r.onTime {
 			bundle.OnTime = 1
@@ -64,6 +71,10 @@ func (t *Tally) addHonest(story *Story, c Circumstances, first *Stay) {
 	}
 	t.Counts[Arrived]++
 	t.countIf(Dropouts, story.vanished)
+	t.countIf(KeptOut, !story.voted() && story.failure() != droppedOut && !c.TooFew && !c.Pinned)
+	if at, ever := story.mayLeave(); ever && !story.vanished {
+		t.Of(Leave).Add(at - story.arrival)
+	}
 	switch cause := story.failure(); {
 	case story.voted():
 		t.addVoted(story, c, first)
@@ -88,8 +99,13 @@ func (t *Tally) addVoted(story *Story, c Circumstances, first *Stay) {
 		t.Of(Return).Add(done - story.returned)
 		return
 	}
+	t.Of(SteadyWait).Add(done - story.arrival)
 	first.Measure, first.Receipt = c.measure(story, done), ceilMillis(done)-first.Arrived
-	if first.Measure == Service {
+	first.Lodged = story.lodged()
+	if story.held {
+		first.Floor = floorMillis(max(c.FloorCame, story.heldFrom))
+	}
+	if first.Measure == Service && !first.Lodged {
 		t.Of(StepRerun).Add(story.invited - story.firstInvited)
 		t.Of(StepCommit).Add(story.mixing - story.invited)
 		t.Of(StepOutcome).Add(story.issued - story.mixing)

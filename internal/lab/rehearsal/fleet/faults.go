@@ -44,6 +44,18 @@ func (f *Fleet) Play(ctx context.Context, begun func(history.Fault)) {
 	playing.Wait()
 }
 
+// StandStill pauses all of this machine's replicas until some time.
+func (f *Fleet) StandStill(ctx context.Context, until float64) {
+	pause := &blow{Fault: scenario.Fault{Do: scenario.Pause}}
+	for _, r := range f.replicas {
+		f.check(r, r.strike(pause))
+	}
+	f.Clock.Await(ctx.Done(), until)
+	for _, r := range f.replicas {
+		f.check(r, r.heal(pause))
+	}
+}
+
 // concernedOffices returns those whose faults this machine applies, or must
 // know of to tell which of its voters met one.
 func (f *Fleet) concernedOffices() map[int]bool {

@@ -20,7 +20,7 @@ import (
 )
 
 // Version is the version of the format.
-const Version = 2
+const Version = 3
 
 // maxLine bounds a record, with room for the start of the largest federation.
 const maxLine = 64 << 20
@@ -80,15 +80,17 @@ const (
 	Mixing    What = "mixing"    // Run
 	Issued    What = "issued"    // Run, Count, Referenda
 	Cast      What = "cast"      // Ballot, which goes in the deposit, and Choice
-	Receipted What = "receipt"   // Signed
+	Lodging   What = "lodging"   // Token and Choice of the ballot, and one of Referenda
+	Held      What = "held"      // Signed, Token, and one of Referenda
+	Receipted What = "receipt"   // Signed, and Token if the ballot was lodged
 	LeftOut   What = "left_out"  // Run
 	Voided    What = "voided"    // Run, Detail "blame" if it was jammed
-	Refused   What = "refused"   // Detail, Final, Signed, Referenda
+	Refused   What = "refused"   // Detail, Final, Signed or Standing, Referenda
 	Retrying  What = "retrying"  // Server, Detail
 	Vanished  What = "vanished"  // Detail
 	Returned  What = "returned"  //
 	Resumed   What = "resumed"   // Run
-	Leaked    What = "leaked"    // Ballot, whose token was in a frame, in the clear
+	Leaked    What = "leaked"    // Token, which was in a frame, in the clear
 	Failed    What = "failed"    // Detail: the client stopped with an error
 	Abandoned What = "abandoned" // the rehearsal ended first
 )
@@ -107,6 +109,10 @@ type Event struct {
 	Signed    []byte  `json:"signed,omitempty"` // as the office sent it
 	Final     bool    `json:"final,omitempty"`
 	Detail    string  `json:"detail,omitempty"`
+
+	Token sig.PublicKey `json:"token,omitzero"` // of a lodged ballot
+	// Standing is a majority's word on the lodgement of another device, which stands for a refusal.
+	Standing []byte `json:"standing,omitempty"`
 }
 
 // A Server is an office and one of its replicas.

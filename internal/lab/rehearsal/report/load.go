@@ -11,6 +11,8 @@ import (
 const (
 	// tooLate is the generator's lag, in seconds, that shows a lack of cores.
 	tooLate = 0.1
+	// A machine has collapsed if its voters lag by collapsedLag seconds, and more than collapsedShare of them are kept out.
+	collapsedLag, collapsedShare = 1, 0.05
 	// saturated is the share of a machine's cores from which it holds up its processes.
 	saturated = 0.9
 )
@@ -33,6 +35,10 @@ func (r *Report) addLoads(partials []*Partial) {
 		l.Voters, l.LagP99 = p.Tally.Counts[figures.Visitors], round(p.Tally.Of(figures.Lag).Percentile(99))
 		l.Mean, l.Peak, l.PeakAt = round(l.Mean), round(l.Peak), round(l.PeakAt)
 		r.Loads = append(r.Loads, l)
+		if keptOut := per(p.Tally.Counts[figures.KeptOut], p.Tally.Counts[figures.Arrived]); l.LagP99 >= collapsedLag && keptOut > collapsedShare {
+			r.Problems = append(r.Problems, fmt.Sprintf("machine %d (%s) collapsed: its simulated voters lagged by %.1f s, and %.0f%% of them were not served. "+
+				"The rehearsal is void, and needs more cores or fewer voters", l.Machine, l.Host, l.LagP99, 100*keptOut))
+		}
 	}
 	slices.SortFunc(r.Loads, func(a, b Load) int { return a.Machine - b.Machine })
 	for _, l := range r.Loads {

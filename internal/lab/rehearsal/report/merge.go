@@ -32,7 +32,7 @@ func Merge(partials []*Partial) (*Report, error) {
 	})
 	uncounted, unkept := check.Claims(s, all.Claims, all.TurnedAway, all.Totals, all.Faults)
 	r := &Report{
-		Version: Version, Seed: s.Seed, Machines: all.Machines, Ended: len(all.Problems) == 0,
+		Version: Version, Seed: s.Seed, Machines: all.Machines,
 		Problems: distinct(all.Problems), Notes: distinct(all.Notes), Violations: distinct(slices.Concat(all.Violations, Shorten(broken), Shorten(unkept))),
 	}
 	r.addVoters(all.Tally, uncounted)
@@ -41,6 +41,7 @@ func Merge(partials []*Partial) (*Report, error) {
 	r.compareReplays(s, all.Totals)
 	r.addCosts(s, all)
 	r.addLoads(partials)
+	r.Ended = len(r.Problems) == 0
 	return r, nil
 }
 
@@ -123,6 +124,7 @@ func (r *Report) addVoters(t *figures.Tally, uncounted int64) {
 	}
 	r.Wait, r.IdealFill, r.Return = timesOf(t.Of(figures.Wait)), timesOf(t.Of(figures.IdealFill)), timesOf(t.Of(figures.Return))
 	r.Service, r.ServiceFaulted = timesOf(t.Of(figures.Service)), timesOf(t.Of(figures.ServiceFaulted))
+	r.SteadyWait, r.Leave = timesOf(t.Of(figures.SteadyWait)), timesOf(t.Of(figures.Leave))
 	r.Enquiries = Enquiries{n[figures.Enquiries], n[figures.Unheard]}
 	r.Steps = map[string]Times{}
 	for _, step := range figures.Steps {
@@ -138,6 +140,7 @@ func (r *Report) addBallots(s *scenario.Scenario, t *figures.Tally) {
 	}
 	n, members := t.Counts, t.Of(figures.Members)
 	r.Ballots = Ballots{Saved: n[figures.Saved], PerSecond: per(n[figures.SavedAtPeak], peak), EachSecond: []int64{}}
+	r.Ballots.Lodged, r.Ballots.JointShare = n[figures.Lodged], per(n[figures.Saved]-n[figures.Lodged], n[figures.Saved])
 	for left := r.Ballots.Saved; left > 0 && len(r.Ballots.EachSecond) < int(s.LastEvent())+1; {
 		saved := t.Timeline[len(r.Ballots.EachSecond)]
 		r.Ballots.EachSecond, left = append(r.Ballots.EachSecond, saved), left-saved

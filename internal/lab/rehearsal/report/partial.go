@@ -18,7 +18,7 @@ import (
 
 const (
 	// partialFormat names the format and its version, in the gzip header.
-	partialFormat   = "referendum partial report 3"
+	partialFormat   = "referendum partial report 4"
 	maxPartialBytes = 1 << 30
 	// maxLines is the most violations, and the most problems, that one machine lists.
 	maxLines = 1000

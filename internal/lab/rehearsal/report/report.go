@@ -23,6 +23,8 @@ type Report struct {
 	Enquiries      Enquiries        `json:"enquiries"`
 	Ballots        Ballots          `json:"ballots"`
 	Wait           Times            `json:"wait_s"`
+	SteadyWait     Times            `json:"steady_wait_s"`
+	Leave          Times            `json:"leave_s"`
 	IdealFill      Times            `json:"ideal_fill_s"`
 	Service        Times            `json:"service_s"`
 	ServiceFaulted Times            `json:"service_faulted_s"`
@@ -88,6 +90,8 @@ type Enquiries struct {
 // Ballots counts receipts.
 type Ballots struct {
 	Saved      int64   `json:"saved"`
+	Lodged     int64   `json:"lodged"`
+	JointShare float64 `json:"joint_share"`
 	PerSecond  float64 `json:"per_s"`
 	EachSecond []int64 `json:"each_s"`
 }

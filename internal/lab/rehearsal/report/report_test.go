@@ -38,7 +38,7 @@ func TestTheReportHasEveryDocumentedField(t *testing.T) {
 	}
 	for path := range strings.FieldsSeq(`violations totals failed_offices total_s
 		voters.arrived voters.voted voters.voted_share voters.uncounted voters.stranded voters.unserved voters.timed_out ballots.saved ballots.per_s
-		wait_s.p50 ideal_fill_s.p99 service_s.p99 service_faulted_s.max return_s.p50
+		ballots.lodged ballots.joint_share steady_wait_s.p99 leave_s.p99 wait_s.p50 ideal_fill_s.p99 service_s.p99 service_faulted_s.max return_s.p50
 		anonymity.min anonymity.p1 anonymity.p50 anonymity.alone runs.issued runs.void runs.blamed_honest
 		proofs.verified proofs.per_s proofs.p99_ms audit.ballots_per_cpu_s audit.seconds audit.bytes
 		server.processes server.ballots_per_cpu_s server.rss_mb_p50 server.rss_mb_max
@@ -90,6 +90,26 @@ func TestTheMachineThatLaggedIsNamed(t *testing.T) {
 	both[1].Tally.Of(figures.Lag).Add(2)
 	if r, err := Merge(both); err != nil || len(r.Notes) != 1 || !strings.Contains(r.Notes[0], "machine 1 (beta) lagged") {
 		t.Errorf("%+v, %v", r, err)
+	}
+}
+
+func TestARehearsalThatCollapsedDoesNotPass(t *testing.T) {
+	for name, test := range map[string]struct {
+		lag     float64
+		keptOut int64 // of 100
+		passes  bool
+	}{
+		"a collapse":                  {6, 30, false},
+		"a standstill that it got by": {6, 1, true},
+		"an office that was down":     {0.05, 30, true},
+	} {
+		both := partials(t)
+		tally := both[1].Tally
+		tally.Of(figures.Lag).Add(test.lag)
+		tally.Counts[figures.Arrived], tally.Counts[figures.KeptOut] = 100, test.keptOut
+		if r, err := Merge(both); err != nil || r.Passed() != test.passes {
+			t.Errorf("%s: %+v, %v", name, r, err)
+		}
 	}
 }
 

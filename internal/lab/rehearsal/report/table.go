@@ -26,13 +26,15 @@ func (r *Report) Print(to io.Writer) error {
 	if r.Enquiries.Made > 0 {
 		row("enquiries", "%d made, %d failed", r.Enquiries.Made, r.Enquiries.Failed)
 	}
-	row("ballots", "%d saved, %.0f a second at the peak", r.Ballots.Saved, r.Ballots.PerSecond)
+	row("ballots", "%d saved, %.0f a second at the peak; %.1f%% shuffled jointly, %d lodged", r.Ballots.Saved, r.Ballots.PerSecond, 100*r.Ballots.JointShare, r.Ballots.Lodged)
 	row("service_s", "%v; wait_s p99 %s, and %.2f%% voted", r.Service, seconds(r.Wait.P99), 100*v.Share)
 	for _, step := range figures.Steps {
 		row("  "+string(step), "%v", r.Steps[string(step)])
 	}
 	row("service_faulted_s", "%v", r.ServiceFaulted)
 	row("wait_s", "%v", r.Wait)
+	row("steady_wait_s", "%v", r.SteadyWait)
+	row("leave_s", "%v", r.Leave)
 	row("ideal_fill_s", "%v", r.IdealFill)
 	row("return_s", "%v", r.Return)
 	a := r.Anonymity

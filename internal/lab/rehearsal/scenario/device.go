@@ -7,11 +7,12 @@ type Step int
 
 // The steps.
 const (
-	SignIn  Step = iota // checking the office's keys, drawing the questions, and the dry runs
-	Draft               // a token, a ballot and a commitment for one question
-	Join                // from Cast until the join has left
-	Answer              // from the invitation until the answer has left
-	Receipt             // from the receipts until the page says "saved"
+	SignIn    Step = iota // checking the office's keys, drawing the questions, and the dry runs
+	Draft                 // a token, a ballot and a commitment for one question
+	Join                  // from Cast until the join has left
+	Answer                // from the invitation until the answer has left
+	Receipt               // from the receipts until the page says "saved"
+	Lodgement             // a ballot for one question, wrapped twice and signed
 )
 
 // desktopTimes is how long each step takes in Chromium on a desktop. Measure them
@@ -22,6 +23,8 @@ var desktopTimes = []time.Duration{
 	Join:    4 * time.Millisecond,
 	Answer:  10 * time.Millisecond,
 	Receipt: 9 * time.Millisecond,
+
+	Lodgement: 40 * time.Millisecond, // taken to be as long as a draft, and not measured
 }
 
 // Computes returns how long the voter's device takes for a step.

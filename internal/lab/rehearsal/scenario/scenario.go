@@ -34,6 +34,7 @@ type Scenario struct {
 	Surges      []Surge        `json:"surges"`
 	Voters      Behaviour      `json:"voters"`
 	Faults      []Fault        `json:"faults"`
+	Standstill  []float64      `json:"standstill_s"` // from and until when everything stops, or nil
 	Auditors    Auditors       `json:"auditors"`
 
 	Offices []Office `json:"-"` // in the order of the CSV
@@ -142,6 +143,8 @@ func (s *Scenario) checkSizes() error {
 		return errors.New("mixing: overtime_s must be above 0, and at most a day")
 	case !isTime(s.Links.Office) || !isTime(s.Links.Federation):
 		return errors.New("links_ms: office and federation must be from 0 to 86,400")
+	case s.Standstill != nil && !isRange(s.Standstill):
+		return errors.New("standstill_s must be [from, until]")
 	case s.Auditors.Proofs < 0 || s.Auditors.Concurrency < 0 || s.Auditors.Concurrency > 10_000:
 		return errors.New("auditors: proofs cannot be negative, and concurrency must be at most 10,000")
 	}
@@ -190,6 +193,9 @@ func isRange(r []float64) bool { return len(r) == 2 && isTime(r[0]) && isTime(r[
 // LastEvent is the time of the last arrival, close, fault or heal.
 func (s *Scenario) LastEvent() float64 {
 	last := max(s.LastClose(), s.lastArrival())
+	if s.Standstill != nil {
+		last = max(last, s.Standstill[1])
+	}
 	for _, f := range s.Faults {
 		last = max(last, f.At)
 		if f.For != nil {
