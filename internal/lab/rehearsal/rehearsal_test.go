@@ -98,7 +98,7 @@ func passed(t *testing.T, partials ...*report.Partial) *report.Report {
 	// Whoever came in time and did not leave must vote, but for a few who are
 	// stranded at a close. A failed office's voters are the only ones to go without an answer.
 	v := r.Voters
-	stayed := v.Arrived - v.Unserved["dropped_out"]
+	stayed := v.Stayed()
 	if accounted != v.Arrived || v.Voted+v.Stranded != stayed || 100*v.Voted < 97*stayed || 100*v.Voted < 90*v.Arrived || v.Voted == 0 ||
 		len(r.FailedOffices) == 0 && v.Lost+v.Unanswered > 0 {
 		t.Errorf("voters: %+v", v)

@@ -126,7 +126,7 @@ func (t trial) judge(r *report.Report, fast bool) (faults []string) {
 
 // served returns the share who voted, of those who came in time and stayed.
 func served(r *report.Report) float64 {
-	return float64(r.Voters.Voted) / float64(max(1, r.Voters.Arrived-r.Voters.Unserved["dropped_out"]))
+	return float64(r.Voters.Voted) / float64(max(1, r.Voters.Stayed()))
 }
 
 // A share is one of several parts of the table, which take about equally long.

@@ -27,11 +27,12 @@ type Crowd struct {
 	clock    history.Clock
 	history  *history.Writer
 	memo     *sig.Memo
+	cuts     map[int]cuts // by office
 }
 
 // New returns a Crowd that writes what its voters see to a history.
 func New(s *scenario.Scenario, m *federation.Manifest, clock history.Clock, to *history.Writer) *Crowd {
-	return &Crowd{scenario: s, manifest: m, clock: clock, history: to, memo: sig.NewMemo(memoCapacity)}
+	return &Crowd{scenario: s, manifest: m, clock: clock, history: to, memo: sig.NewMemo(memoCapacity), cuts: cutsOf(s, clock)}
 }
 
 // A comer is a voter who has yet to sign in.

@@ -24,6 +24,7 @@ const bytesInFlight = 1 << 20
 type line struct {
 	net.Conn
 	delay time.Duration
+	cuts  cuts
 	bytes *atomic.Int64
 
 	// These are the reader's.
@@ -87,7 +88,7 @@ func (l *line) listen(space []byte, until time.Time) bool {
 		return true
 	}
 	l.bytes.Add(int64(n))
-	l.incoming, l.held = append(l.incoming, packet{bytes.Clone(space[:n]), err, time.Now().Add(l.delay)}), l.held+n
+	l.incoming, l.held = append(l.incoming, packet{bytes.Clone(space[:n]), err, l.cuts.arrival(time.Now().Add(l.delay))}), l.held+n
 	return true
 }
 
@@ -144,13 +145,14 @@ func (l *line) stall(by time.Duration) {
 }
 
 func (l *line) send(p packet) {
-	if !l.begun || l.delay+l.stalled == 0 && len(l.outgoing) == 0 {
+	now := time.Now()
+	way := l.cuts.arrival(now.Add(l.delay + l.stalled)).Sub(now)
+	if !l.begun || way == 0 && len(l.outgoing) == 0 {
 		l.begun = true
 		l.pass(p)
 		return
 	}
-	way := l.delay + l.stalled
-	p.data, p.due, l.stalled = bytes.Clone(p.data), time.Now().Add(way), 0
+	p.data, p.due, l.stalled = bytes.Clone(p.data), now.Add(way), 0
 	switch l.outgoing = append(l.outgoing, p); {
 	case l.sender == nil:
 		l.sender = time.AfterFunc(way, l.deliver)

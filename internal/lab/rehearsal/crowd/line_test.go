@@ -129,3 +129,16 @@ func TestALateFrameHoldsUpOnlyThoseBehindIt(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatIsSentDuringACutArrivesAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voter, server := openLine(t)
+		began := time.Now()
+		at := func(seconds time.Duration) time.Time { return began.Add(seconds * time.Second) }
+		voter.cuts = cuts{{at(0), at(2)}, {at(1), at(3)}, {at(3), at(5)}}
+		_, _ = voter.Write([]byte("up"))
+		expect(t, server, "up", began, 3*time.Second)
+		go func() { _, _ = server.Write([]byte("down")) }()
+		expect(t, voter, "down", began, 5*time.Second)
+	})
+}

@@ -23,6 +23,7 @@ type path struct {
 	browser   bool
 	source    uint16   // picks a source address on loopback
 	mishaps   *mishaps // nil if no frame is late
+	cuts      cuts
 	bytes     atomic.Int64
 }
 
@@ -56,7 +57,7 @@ func (p *path) greet(ctx context.Context, line net.Conn, to federation.ReplicaID
 
 // dialTCP connects when the voter's first bytes would reach the server.
 func (p *path) dialTCP(ctx context.Context, network, address string) (*line, error) {
-	if err := pause.For(ctx, p.roundTrip*3/2); err != nil {
+	if err := pause.For(ctx, time.Until(p.cuts.arrival(time.Now().Add(p.roundTrip*3/2)))); err != nil {
 		return nil, err
 	}
 	dialer := &net.Dialer{KeepAlive: -1}
@@ -67,5 +68,7 @@ func (p *path) dialTCP(ctx context.Context, network, address string) (*line, err
 	if err != nil {
 		return nil, err
 	}
-	return newLine(near, p.roundTrip, &p.bytes), nil
+	far := newLine(near, p.roundTrip, &p.bytes)
+	far.cuts = p.cuts
+	return far, nil
 }

@@ -38,7 +38,7 @@ func (c *Crowd) play(ctx context.Context, who comer) {
 	key := plan.Credential(c.manifest.Offices[office].ID, arrival.Resident).Key()
 	v := &visit{
 		Crowd: c, Voter: person, key: key,
-		path: path{manifest: c.manifest, roundTrip: person.RoundTrip, browser: person.Browser, source: uint16(1 + rand.IntN(250))},
+		path: path{manifest: c.manifest, roundTrip: person.RoundTrip, browser: person.Browser, source: uint16(1 + rand.IntN(250)), cuts: c.cuts[office]},
 		record: history.Voter{
 			Office: office, Resident: arrival.Resident, Credential: key.Public(), Kind: person.Kind, Choices: person.Choices,
 			Arrival: arrival.At, RoundTripMS: float64(person.RoundTrip.Microseconds()) / 1000,
@@ -57,6 +57,11 @@ func (c *Crowd) play(ctx context.Context, who comer) {
 	phone.config.Stock = who.stock
 	// The voter presses Cast on schedule. A generator that lags is a slow phone, which must not make them late.
 	phone.config.Cast, phone.config.Tried = c.clock.At(arrival.At), c.clock.At(arrival.At)
+	if person.Patience > 0 {
+		var release func()
+		ctx, release = phone.beImpatient(ctx)
+		defer release()
+	}
 	first := phone.signIn(ctx, arrival.At)
 	c.clock.Await(ctx.Done(), arrival.At)
 	v.record.Began = c.clock.Now()
@@ -114,7 +119,7 @@ func (l *life) run() (*life, []voter.Result) {
 	for {
 		results, err := l.foyer.Vote(l.ctx, d.config, l, l.report)
 		l.end()
-		switch {
+		switch left := d.whyLeft(ctx, results, err); {
 		case l.vanished != "":
 			d.note(history.Event{What: history.Vanished, Detail: l.vanished})
 			if !d.awaitReturn(ctx) {
@@ -124,6 +129,8 @@ func (l *life) run() (*life, []voter.Result) {
 			l = d.signIn(ctx, d.clock.Now())
 			d.note(history.Event{What: history.Returned})
 			continue
+		case left != "":
+			d.note(history.Event{What: history.Vanished, Detail: left})
 		case ctx.Err() != nil && err != nil:
 			d.note(history.Event{What: history.Abandoned})
 		case err != nil:

@@ -51,3 +51,11 @@ func TestADropoutHasNoSteadyWait(t *testing.T) {
 		t.Errorf("measures: %v", got.Measures)
 	}
 }
+
+func TestAnImpatientVoterIsNotKeptOut(t *testing.T) {
+	leaves := func(how string) history.Event { return history.Event{At: 12, What: history.Vanished, Detail: how} }
+	got := tally(t, Circumstances{}, comes(10, leaves(history.GaveUp)), comes(10, heldAt11, leaves(history.LeftHeld)))
+	if u := got.Unserved; u["gave_up"] != 1 || u["left_held"] != 1 || got.Counts[KeptOut] != 0 {
+		t.Errorf("unserved: %v, and counts %v", u, got.Counts)
+	}
+}

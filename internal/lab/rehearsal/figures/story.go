@@ -40,7 +40,8 @@ type Story struct {
 	// The last time that each of these happened, but for firstInvited.
 	firstInvited, invited, mixing, issued, returned float64
 
-	vanished, away bool // ever, and at the end
+	vanished, away bool   // ever, and at the end
+	awayAs         string // the cause that they are unserved for, while they are away
 	blamed         bool
 	unanswered     bool
 
@@ -134,6 +135,10 @@ func (story *Story) followVote(s *scenario.Scenario, v *history.Voter, e *histor
 		story.setBack(clientError, nil)
 	case history.Vanished:
 		story.vanished, story.away, story.late = true, true, true
+		story.awayAs = droppedOut
+		if ChoseToLeave(e.Detail) {
+			story.awayAs = e.Detail
+		}
 	case history.Returned:
 		story.returned, story.away = e.At, false
 	}
@@ -219,7 +224,7 @@ func (story *Story) lastReceipt() float64 { return story.receipts[len(story.rece
 // back past last call.
 func (story *Story) failure() string {
 	if story.away {
-		return droppedOut
+		return story.awayAs
 	}
 	for _, referendum := range slices.Sorted(maps.Keys(story.owed)) {
 		owed := story.owed[referendum]
@@ -231,6 +236,11 @@ func (story *Story) failure() string {
 		}
 	}
 	return droppedOut
+}
+
+// ChoseToLeave reports whether a cause for being unserved is the voter's own doing.
+func ChoseToLeave(cause string) bool {
+	return cause == droppedOut || cause == history.GaveUp || cause == history.LeftHeld
 }
 
 func turnedAway(cause string) bool {

@@ -71,7 +71,7 @@ func (t *Tally) addHonest(story *Story, c Circumstances, first *Stay) {
 	}
 	t.Counts[Arrived]++
 	t.countIf(Dropouts, story.vanished)
-	t.countIf(KeptOut, !story.voted() && story.failure() != droppedOut && !c.TooFew && !c.Pinned)
+	t.countIf(KeptOut, !story.voted() && !ChoseToLeave(story.failure()) && !c.TooFew && !c.Pinned)
 	if at, ever := story.mayLeave(); ever && !story.vanished {
 		t.Of(Leave).Add(at - story.arrival)
 	}

@@ -95,6 +95,12 @@ const (
 	Abandoned What = "abandoned" // the rehearsal ended first
 )
 
+// The Detail of an impatient voter's Vanished event. They never come back.
+const (
+	GaveUp   = "gave_up"
+	LeftHeld = "left_held"
+)
+
 // An Event is something that one of a voter's devices did or learnt.
 type Event struct {
 	At        float64 `json:"at"`

@@ -81,6 +81,17 @@ type Voters struct {
 	Simulated int64 `json:"simulated"`
 }
 
+// Stayed returns how many came in time, and did not choose to leave unserved.
+func (v Voters) Stayed() int64 {
+	stayed := v.Arrived
+	for cause, voters := range v.Unserved {
+		if figures.ChoseToLeave(cause) {
+			stayed -= voters
+		}
+	}
+	return stayed
+}
+
 // Enquiries counts those that browsers made.
 type Enquiries struct {
 	Made   int64 `json:"made"`

@@ -20,13 +20,14 @@ const (
 	Rewind        Action = "rewind"
 	Isolate       Action = "isolate"
 	CutUplink     Action = "cut_uplink"
+	CutVoters     Action = "cut_voters"
 	Slow          Action = "slow"
 	Skew          Action = "skew"
 	DeclareFailed Action = "declare_failed"
 	Recover       Action = "recover"
 )
 
-var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, Slow, Skew, DeclareFailed, Recover}
+var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, CutVoters, Slow, Skew, DeclareFailed, Recover}
 
 // Victims says which of an office's replicas a fault hits.
 type Victims string
@@ -91,6 +92,8 @@ func (s *Scenario) checkFault(f *Fault) error {
 		return errors.New("replicas must be leader, follower, majority, all, door or doors")
 	case (f.Replicas == Door || f.Replicas == Doors) && !slices.Contains([]Action{Kill, Pause, Isolate, Slow}, f.Do):
 		return errors.New("a door can be killed, paused, isolated or slowed")
+	case f.Do == CutVoters && f.Replicas != All:
+		return errors.New("cut_voters cuts them off from all of an office")
 	case !isTime(f.At) || f.For != nil && !isTime(*f.For):
 		return errors.New("at_s and for_s must be from 0 to a day")
 	case (f.Do == Rewind) != (f.CopyAt != nil) || f.CopyAt != nil && (*f.CopyAt < 0 || *f.CopyAt > f.At):

@@ -77,6 +77,8 @@ type Behaviour struct {
 	DoubleRequest float64   `json:"double_request"`
 	DoubleCast    float64   `json:"double_cast"`
 	Ineligible    float64   `json:"ineligible"`
+	Impatient     float64   `json:"impatient"`
+	Patience      []float64 `json:"patience_s"` // of the impatient
 }
 
 // Auditors says how many inclusion proofs are fetched, and by how many clients.
@@ -92,7 +94,7 @@ func load(text []byte, read readFile) (*Scenario, error) {
 	s := &Scenario{
 		Replicas: 3,
 		Mixing:   Mixing{Batch: 100, Floor: 30, Patience: 10, LastCall: 8, Overtime: 30},
-		Voters:   Behaviour{RoundTripMS: []float64{0, 0}, Silent: 0.5, Return: []float64{2, 10}},
+		Voters:   Behaviour{RoundTripMS: []float64{0, 0}, Silent: 0.5, Return: []float64{2, 10}, Patience: []float64{2, 20}},
 		Auditors: Auditors{Concurrency: 1},
 	}
 	if err := decodeStrictly(text, s); err != nil {
@@ -166,7 +168,7 @@ func (s *Scenario) checkDoors() error {
 func (s *Scenario) Servers(office int) int { return s.Replicas + s.Doors[s.Offices[office].ID] }
 
 func (b Behaviour) check() error {
-	for _, share := range []float64{b.Browsers, b.Late, b.Dropout, b.Silent, b.Jammers, b.DoubleRequest, b.DoubleCast, b.Ineligible} {
+	for _, share := range []float64{b.Browsers, b.Late, b.Dropout, b.Silent, b.Jammers, b.DoubleRequest, b.DoubleCast, b.Ineligible, b.Impatient} {
 		if !isShare(share) {
 			return fmt.Errorf("voters: the share %v is not from 0 to 1", share)
 		}
@@ -178,6 +180,8 @@ func (b Behaviour) check() error {
 		return errors.New("voters: rtt_ms must be [least, greatest]")
 	case b.Slowdown != nil && (!isRange(b.Slowdown) || b.Slowdown[0] == 0):
 		return errors.New("voters: slowdown must be [least, greatest], both above 0")
+	case !isRange(b.Patience) || b.Patience[0] == 0:
+		return errors.New("voters: patience_s must be [least, greatest], both above 0")
 	case b.Return != nil && !isRange(b.Return):
 		return errors.New("voters: return_s must be [least, greatest] or null")
 	}

@@ -163,6 +163,7 @@ type Voter struct {
 	RoundTrip time.Duration
 	Browser   bool
 	Slowdown  float64     // of a browser's device against a desktop, or 0 if it never has to wait
+	Patience  float64     // the seconds after which they stop waiting, or 0 if they never do
 	Choices   map[int]int // an option for each referendum that they vote in
 }
 
@@ -191,6 +192,9 @@ func (s *Scenario) Voter(office, resident int) Voter {
 	}
 	if v.Browser = random.Float64() < s.Voters.Browsers; v.Browser && s.Voters.Slowdown != nil {
 		v.Slowdown = drawLogUniform(random, s.Voters.Slowdown[0], s.Voters.Slowdown[1])
+	}
+	if v.Kind == Honest && random.Float64() < s.Voters.Impatient {
+		v.Patience = drawLogUniform(random, s.Voters.Patience[0], s.Voters.Patience[1])
 	}
 	return v
 }
