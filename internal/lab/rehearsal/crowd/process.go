@@ -74,7 +74,10 @@ type Process struct {
 
 // Start starts a process of voters on the given cores, or on any. It calls each
 // with every record of their history, as [history.Read] does.
-func Start(program []string, cores []int, o Orders, each func(history.Record, []byte)) (*Process, error) {
+//
+// A machine's only such process gets its own share of the cores. It stands for thousands of
+// phones, and the kernel would treat it like any one of dozens of replicas.
+func Start(program []string, cores []int, only bool, o Orders, each func(history.Record, []byte)) (*Process, error) {
 	records, stdout, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -82,7 +85,7 @@ func Start(program []string, cores []int, o Orders, each func(history.Record, []
 	defer stdout.Close()
 	child, err := proc.Start(proc.Command{
 		Args: append(slices.Clone(program), Role), Env: []string{"GODEBUG=" + keepStacks + "," + os.Getenv("GODEBUG")},
-		Stdout: stdout, Stderr: os.Stderr, Cores: cores,
+		Stdout: stdout, Stderr: os.Stderr, Cores: cores, OwnShare: only,
 	})
 	if err != nil {
 		return nil, errors.Join(err, records.Close())

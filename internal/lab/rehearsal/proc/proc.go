@@ -30,6 +30,8 @@ type Command struct {
 	Env            []string // in addition to this process's
 	Stdout, Stderr *os.File
 	Cores          []int // if set, the only ones that it runs on
+	// OwnShare asks for as large a share of busy cores as this process and its other children have together.
+	OwnShare bool
 }
 
 // A Child is a running process, which takes JSON values on its standard input.
@@ -56,7 +58,7 @@ var spawner = sync.OnceValue(func() chan<- func() {
 // Start starts a child.
 func Start(c Command) (*Child, error) {
 	command := exec.Command(c.Args[0], c.Args[1:]...) //nolint:gosec,noctx // this program again; Child ends it
-	command.Stdout, command.Stderr, command.SysProcAttr = c.Stdout, c.Stderr, tiedToParent()
+	command.Stdout, command.Stderr, command.SysProcAttr = c.Stdout, c.Stderr, attributesOf(c)
 	command.Env = append(os.Environ(), c.Env...)
 	input, err := command.StdinPipe()
 	if err != nil {

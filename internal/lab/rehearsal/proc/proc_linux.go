@@ -13,10 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tiedToParent also gives the child a process group of its own, so that Ctrl-C
-// reaches only the parent, which then stops its children in order.
-func tiedToParent() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+// attributesOf ties a child to its parent. It gives it a process group of its own, so that
+// Ctrl-C reaches only the parent, which then stops its children in order. A session is such a
+// group too, and Linux shares cores equally among sessions, unless a cgroup overrides that.
+func attributesOf(c Command) *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: !c.OwnShare, Setsid: c.OwnShare}
 }
 
 // SetPaused stops the child where it is, or lets it go on.

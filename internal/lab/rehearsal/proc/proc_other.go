@@ -10,7 +10,7 @@ import (
 
 var errNeedsLinux = errors.New("pausing and pinning a process need Linux")
 
-func tiedToParent() *syscall.SysProcAttr { return nil }
+func attributesOf(Command) *syscall.SysProcAttr { return nil }
 
 // SetPaused needs Linux, where a paused child still dies with its parent.
 func (*Child) SetPaused(bool) error { return errNeedsLinux }
