@@ -108,6 +108,10 @@ type edited struct {
 func (e edited) Start(now time.Duration) []voter.Effect { return e.apply(e.Session.Start(now)) }
 func (e edited) Timer(now time.Duration) []voter.Effect { return e.apply(e.Session.Timer(now)) }
 
+func (e edited) Connected(now time.Duration, link voter.Link) []voter.Effect {
+	return e.apply(e.Session.Connected(now, link))
+}
+
 func (e edited) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
 	return e.apply(e.Session.Frame(now, link, frame))
 }
