@@ -117,9 +117,15 @@ func (t *trial) checkHeld(w *Witness, b Ballot) {
 	case t.Logs.holds(w.Office, b):
 	case log.reachedFloor():
 		t.add(saved, at, "%s had a ballot held in a pool that reached its floor, and the log does not have it", w)
-	case !log.partial && !log.notServed[w.credential]:
+	case !t.listsLodger(w, at):
 		t.add(punctual, at, "%s had a ballot held, and the log does not list them", w)
 	}
+}
+
+// listsLodger reports whether a voter has lodged, and is among those whom a log calls not served, if that list was read.
+func (t *trial) listsLodger(w *Witness, at Place) bool {
+	log := t.Logs.at(at)
+	return w.HasLodged() && (log.partial || log.notServed[w.credential])
 }
 
 // checkLodger holds what a member of a mixed batch did against one log.

@@ -104,6 +104,7 @@ func TestLodgingThatBreaksNoPromiseIsNoViolation(t *testing.T) {
 		"one who leaves when held":  func(v *vote) { v.leaveAfter(held) },
 		"a second device":           func(v *vote) { v.add(yields(0)) },
 		"a pool below its floor":    (*vote).missFloor,
+		"a latecomer in it":         func(v *vote) { v.missFloor(); v.voters[0].Arrival = lastCall + 1 },
 		"an outage until the end":   func(v *vote) { v.turnOneAway(protocol.HardStop); v.Faults = down },
 	} {
 		v := lodgedVote()
@@ -150,6 +151,10 @@ func TestEachPromiseBrokenToALodgerIsFound(t *testing.T) {
 		{hours, "after the hard stop", func(v *vote) { v.voters[0].Events[sent].At = hardStop + 1 }},
 		{told, "did not sign for", func(v *vote) { v.add(yields(1)) }},
 		{told, "refused as stranded", func(v *vote) { v.turnOneAway(protocol.Stranded); v.Faults = down }},
+		{told, "refused as stranded", func(v *vote) {
+			v.missFloor()
+			v.voters[0].Arrival, v.voters[0].Events = lastCall+1, slices.Delete(v.voters[0].Events, sent, lodged)
+		}},
 		{told, "refused as no_relay", func(v *vote) { v.turnOneAway(protocol.NoRelay); v.Faults = down }},
 		{told, "had no answer", func(v *vote) { v.voters[0].Events = v.voters[0].Events[:lodged] }},
 		{punctual, "there was time to lodge", func(v *vote) { v.turnOneAway(protocol.HardStop) }},

@@ -90,7 +90,10 @@ func (h *hearing) misplaced(code protocol.Code, referendum int) bool {
 // checkRefusal checks that a final refusal tells the truth.
 func (t *trial) checkRefusal(w *Witness, r refusal) {
 	at, name := Place{w.Office, r.referendum}, history.RefusalName(r.code)
-	if !t.truthful(w, r) || r.misplaced && !t.untimely[w.Office] && !t.delayed(w.Office, w.began, r.at) {
+	// Whoever comes between last call and the closing time may still lodge, and is then stranded with the pool.
+	pooled := r.code == protocol.Stranded && t.listsLodger(w, at)
+	misplaced := r.misplaced && !pooled && !t.untimely[w.Office] && !t.delayed(w.Office, w.began, r.at)
+	if !t.truthful(w, r) || misplaced {
 		t.add(told, at, "%s was refused as %s at %.3f s, without cause", w, name, r.at)
 	}
 }

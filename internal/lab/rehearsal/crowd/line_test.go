@@ -134,7 +134,7 @@ func TestWhatIsSentDuringACutArrivesAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		voter, server := openLine(t)
 		began := time.Now()
-		at := func(seconds time.Duration) time.Time { return began.Add(seconds * time.Second) }
+		at := func(seconds int) time.Time { return began.Add(time.Duration(seconds) * time.Second) }
 		voter.cuts = cuts{{at(0), at(2)}, {at(1), at(3)}, {at(3), at(5)}}
 		_, _ = voter.Write([]byte("up"))
 		expect(t, server, "up", began, 3*time.Second)

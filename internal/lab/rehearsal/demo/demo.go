@@ -13,8 +13,10 @@ import (
 	"sync"
 	"time"
 
+	"referendum/api"
 	"referendum/api/remote"
 	"referendum/federation"
+	"referendum/internal/base/pause"
 	"referendum/internal/lab/rehearsal/crowd"
 	"referendum/internal/lab/rehearsal/fleet"
 	"referendum/internal/lab/rehearsal/history"
@@ -95,7 +97,7 @@ type Demo struct {
 	neighbours sync.WaitGroup
 }
 
-// Start returns a demo once voting is open. It must be closed.
+// Start returns a demo once voting is open, and the first neighbours have filled each pool to its floor. It must be closed.
 func Start(ctx context.Context, c Config) (*Demo, error) {
 	s, err := scenarioOf(c.Open)
 	if err != nil {
@@ -114,11 +116,31 @@ func Start(ctx context.Context, c Config) (*Demo, error) {
 	d.neighbours.Go(func() { neighbours.Run(ctx, slices.Concat(set.Plan.Processes(0)...)) })
 	d.Pages, err = d.pages(ctx)
 	set.Clock.Await(ctx.Done(), 0)
+	d.awaitFloors(ctx)
 	if err := errors.Join(err, ctx.Err()); err != nil {
 		d.Close()
 		return nil, err
 	}
 	return d, nil
+}
+
+// awaitFloors waits until a newcomer's ballot is saved, and not merely held. It gives up in time for them to vote.
+func (d *Demo) awaitFloors(ctx context.Context) {
+	const look = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, scenario.Duration(d.stage.Scenario.LastClose())/3)
+	defer cancel()
+	for office, row := range d.stage.Scenario.Offices {
+		for row.Municipal && !d.hasFloors(ctx, office) {
+			if pause.For(ctx, look) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (d *Demo) hasFloors(ctx context.Context, office int) bool {
+	status, err := d.Client.Status(ctx, federation.ReplicaID{Office: office})
+	return err == nil && !slices.ContainsFunc(status.Referenda, func(r api.ReferendumStatus) bool { return r.TokensIssued == 0 })
 }
 
 // Close stops the neighbours and the replicas.
