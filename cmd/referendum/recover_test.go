@@ -81,7 +81,7 @@ func loseHolders(t *testing.T, lodging bool) *vote {
 		neighbours.Go(func() error { return v.neighbour(credential.Code(), []string{"yes", "yes", "no"}[i%3], memo) })
 	}
 	v.code = f.Credentials[0][0].Code()
-	v.run("referendum vote rail=no --receipts my.receipts --code " + v.code)
+	v.run("referendum vote rail=no --stay --receipts my.receipts --code " + v.code)
 	if err := neighbours.Wait(); err != nil {
 		t.Fatal(err)
 	}
