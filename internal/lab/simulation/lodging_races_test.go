@@ -5,6 +5,7 @@ package simulation_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,11 +20,11 @@ import (
 	"referendum/voter"
 )
 
-// editLodgements lets edit change each frame of lodgements that a voter sends, or lose it.
-func editLodgements(s *simulation.Simulation, of *simulation.Voter, edit func(*voter.Effect)) {
+// editLodgements lets edit change each frame of lodgements that some voters send, or lose it.
+func editLodgements(s *simulation.Simulation, edit func(*voter.Effect), of ...*simulation.Voter) {
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		return edited{session, func(e *voter.Effect) {
-			if kind, _ := protocol.Split(e.Data); v == of && e.Action == voter.Send && kind == protocol.KindLodgements {
+			if kind, _ := protocol.Split(e.Data); slices.Contains(of, v) && e.Action == voter.Send && kind == protocol.KindLodgements {
 				edit(e)
 			}
 		}}
@@ -130,21 +131,43 @@ func TestALaneDoesNotCloseOnAPunctualVoterWhoIsLodging(t *testing.T) {
 			v := arriving(s, townLastCall-sec, 20*time.Millisecond)
 			v.Silent = false
 			leaveWithTicket(s, v, townCloses-sec)
-			editLodgements(s, v, func(e *voter.Effect) {
+			editLodgements(s, func(e *voter.Effect) {
 				if s.Now() > townCloses+sec {
 					return
 				}
 				if e.Action = 0; hangsUp && s.Now() > townLastCall {
-					v.Returns = 2500*time.Millisecond
+					v.Returns = 2500 * time.Millisecond
 					s.After(0, v.Vanish)
 				}
-			})
+			}, v)
 			expectSaved(t, s, s.Voters)
 			if closedAfter(s, townCloses) < sec {
 				t.Error("she lodged before the closing time")
 			}
 		})
 	}
+}
+
+// Each device wants another question. Both are back just before the closing time, and the second displaces the first.
+func TestALaneWaitsForADeviceThatHadToGiveWay(t *testing.T) {
+	t.Parallel()
+	s := newVillage(t, hours{0, townCloses}, hours{0, townCloses})
+	addFirstLodgers(s, villageFloor)
+	for question := range 2 {
+		plan := honest(s, leaf, villageFloor, 0)
+		plan.Choices, plan.Arrives, plan.RoundTrip = voter.Choices{question: 0}, time.Duration(15+question)*sec, 200*time.Millisecond
+		plan.Watch = func(v *simulation.Voter, _ voter.Progress) {
+			v.Watch, v.Returns = nil, townCloses-time.Duration(8-question)*sec/10-s.Now()
+			s.After(0, v.Reload)
+		}
+		s.AddVoter(plan)
+	}
+	editLodgements(s, func(e *voter.Effect) {
+		if s.Now() < townLastCall {
+			e.Action = 0
+		}
+	}, s.Voters[villageFloor:]...)
+	expectSaved(t, s, s.Voters)
 }
 
 // Nobody waits in line, so the only sign is that the receipts of four lodgers do not arrive.
@@ -167,7 +190,7 @@ func TestAVoterWhoNeverLodgesKeepsNoLaneOpenUntilTheHardStop(t *testing.T) {
 	s := newVillage(t)
 	honest := addFirstLodgers(s, villageFloor)
 	pest := arriving(s, townLastCall-sec, 20*time.Millisecond)
-	editLodgements(s, pest, func(e *voter.Effect) { e.Action = 0 })
+	editLodgements(s, func(e *voter.Effect) { e.Action = 0 }, pest)
 	expectSaved(t, s, honest)
 	expectSeal(t, s, 0, villageFloor, 1)
 	if expectRefusal(t, pest, 0, protocol.Closed); closedAfter(s, townCloses) > 20*sec {
@@ -180,10 +203,10 @@ func TestAFalseLodgementCostsOnlyItsSender(t *testing.T) {
 	s := newVillage(t)
 	voters := addFirstLodgers(s, villageFloor+1)
 	var spoilt []byte
-	editLodgements(s, voters[0], func(e *voter.Effect) {
+	editLodgements(s, func(e *voter.Effect) {
 		e.Data[len(e.Data)-40] ^= 1
 		spoilt = e.Data[len(e.Data)-64:]
-	})
+	}, voters[0])
 	expectSaved(t, s, voters[1:])
 	if hasVoted(voters[0]) || s.Offices[leaf][0].Disk.HasSynced(spoilt) {
 		t.Error("the false lodgement counts, or is in the log")

@@ -39,6 +39,7 @@ var testsOfRuns = []func(*testing.T){
 	TestAFollowerSyncsAReceiptBeforeItCompletesIt,
 	TestALeaderCannotCallABallotThatCountsNotSaved,
 	TestALeaderThatHasJustRestartedLosesNoJoin,
+	TestALeapOfOneTimeSourceCostsNoVote,
 	TestALinkThatKeepsBreakingStrandsNobody,
 	TestALyingRelayCostsNobodyTheirVote,
 	TestAPadKeyOffTheCurveJamsNoRun,

@@ -221,6 +221,36 @@ func TestASlowVoterLodgesAndHoldsUpNoBatch(t *testing.T) {
 	expectLodged(t, s, 0, villageFloor+1)
 }
 
+func TestAVoterWhoWasSilentInARunHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	s := newVillage(t)
+	silent, invitations := addOneBatch(s)[0], 0
+	addHonest(s, 2*villageMixing.Batch, 5*sec, 9*sec)
+	silent.Silent, silent.Returns, silent.Watch = true, 2*sec, func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Invited {
+			invitations++
+			v.Vanish()
+		}
+	}
+	if expectSaved(t, s, s.Voters); invitations != 1 {
+		t.Errorf("it was invited %d times", invitations)
+	}
+}
+
+// They come so fast that the last of them are waiting for a batch at the closing time.
+func TestWhoeverHasJoinedByTheClosingTimeCanLodge(t *testing.T) {
+	t.Parallel()
+	s := newVillage(t)
+	addFirstLodgers(s, villageFloor)
+	for i := range 12 {
+		arriving(s, townCloses-420*time.Millisecond+time.Duration(i)*time.Millisecond, 100*time.Millisecond)
+	}
+	inTime := s.Voters
+	late := arriving(s, townCloses+time.Millisecond, 10*time.Millisecond)
+	expectSaved(t, s, inTime)
+	expectRefusal(t, late, 0, protocol.Closed)
+}
+
 // The second question opens when the first has its floor, and the third never reaches its own.
 func TestEachLaneHasItsOwnPoolAndClose(t *testing.T) {
 	t.Parallel()
