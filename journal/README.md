@@ -28,12 +28,13 @@ Each entry has one design decision: the problem, the options with their numbers,
 
 | Entry | Subject | Status |
 | --- | --- | --- |
+| [pool](pool.md) | Who lodges, and how the office takes it | Current |
 | [roll-call](roll-call.md) | Who is owed at the close | Current |
-| [reserve](reserve.md) | A run leaves a reserve, or nobody | Current |
+| [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |
 | [lost-time](lost-time.md) | The close makes up lost time | Current, but whom it admits and counts is superseded by [roll-call](roll-call.md) |
-| [second-chance](second-chance.md) | The final batch may run again | Superseded in part by [reserve](reserve.md) |
-| [gatherings](gatherings.md) | Named times at quiet offices | Current |
-| [queue](queue.md) | How many voters are held back | Superseded in part by [reserve](reserve.md) |
+| [second-chance](second-chance.md) | The final batch may run again | Superseded by [pool](pool.md) |
+| [gatherings](gatherings.md) | Named times at quiet offices | Superseded by [pool](pool.md) |
+| [queue](queue.md) | How many voters are held back | Superseded by [pool](pool.md) |
 | [timeouts](timeouts.md) | Deadlines fitted to each voter | Current, but its figures are of runs with several steps |
 | [silence](silence.md) | Noticing a silent door | Current, but the leader's silence is superseded by [brisk](brisk.md) |
 | [close](close.md) | Closing like a polling station | Superseded by [lost-time](lost-time.md), but for the idea |

@@ -9,7 +9,7 @@ A name in italics has a test that is expected to fail. Models wrote these argume
 
 **A line that turns slow.** Runs that are already on it share it, and may all be void. Only a limit on every fast line would prevent that, and a city needs hundreds of runs at once. See [slow-uplink.md](bugs/slow-uplink.md).
 
-**Two devices with a question each** (*two-devices-different-questions*). A credential has one seat in a run. To serve both, the final batch would have to run once for each question. Each further run risks a dropout that voids it for everyone, and one voter could ask for 32, so it was not built. No client can mend it alone: neither device has the other's choice, and a ballot without one would be final.
+**Two devices with a question each** (*two-devices-different-questions*, since ended by [lodging](pool.md)). A credential has one seat in a run. To serve both, the final batch would have to run once for each question. Each further run risks a dropout that voids it for everyone, and one voter could ask for 32, so it was not built. No client can mend it alone: neither device has the other's choice, and a ballot without one would be final.
 
 **What the random close still finds** (*rare-closes-strand*). The known causes need the voters' network to fail near last call.
 Punctual voters who are cut from a batch that needs its latecomers are stranded, since that batch cannot be run again after the closing time. To keep the latecomers for it would let voters in whom the closing time has refused.
@@ -75,7 +75,7 @@ So either the restart waits while 0 is dead, or the note waits when 0 comes back
 
 **Waiting for witnesses** (*restart-waits-for-witness-office*) **and holders.** An office that wrote or restarted without witnesses could be restored unnoticed, and one that counted without holders could read its ballots alone. So it waits, which the promises allow. For the same reason nobody can count if every holder's secrets are lost.
 
-**Too few voters** (*last-few-stranded*, *reserve-deserts*). A ballot is hidden only among those of its run, and those who have voted hide nobody again. Fewer than the floor can be served only by giving up their secrecy.
+**Too few voters** (*last-few-stranded*, *reserve-deserts*, since ended by [lodging](pool.md)). A ballot is hidden only among those of its run, and those who have voted hide nobody again. Fewer than the floor can be served only by giving up their secrecy.
 The office holds a [reserve](reserve.md) back for them, but it cannot know who will come, or make those in the reserve stay. With no relay, or at the hard stop, the choice is the same: refuse and count them, or never close.
 
 **Voters whom the office never hears** (*outage-without-a-trace*). If their network fails while nobody on it is connected, the office gets the very input of an empty town. With one or two, or a small share of a long line, it gets that of phones which lose their signal.

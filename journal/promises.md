@@ -121,6 +121,11 @@ All are subtests of `page.TestBrowser`, which now runs with lodging. Those of a 
 
 *Stop in a second tab*, *other choices in a second tab*, *waiting* and `TestAStumbleAtEachStep` act in two tabs at once, which [one booth](one-booth.md) prevents. They hold back its message, and check what they did before.
 
+## Tests of known bugs that lodging ended in 0.9.0
+
+`TestTheLastFewToComeAreServed`, `TestManyWhoLeaveCannotStrandThoseHeldBack`, `TestTwoDevicesWithAQuestionEachBothVote` and `TestAVoterOnAThinLineWhoComesJustBeforeLastCallIsServed` were expected to fail.
+Their names now end in `UnderLodging`, so their votes have lodging. With the same voters, times and checks, they must pass.
+
 ## Tests that needed too few holders, and were replaced in 0.9.0
 
 An office now needs two holders [for its keys](bugs/lying-dealer.md), and [for an extension or a declaration](bugs/extended-town-cut-off.md).

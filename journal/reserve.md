@@ -46,5 +46,5 @@ For a while every final run waited, and `TestSilenceDoesNotHoldUpTheFinalBatch` 
 
 ## What is left
 
-- Fewer than a floor who come after the last batch are stranded and listed, if the forecast expected more. So are villagers who miss the last gathering (`TestTheLastFewToComeAreServed`).
-- Sixteen voters who make up a reserve and leave strand its other 29 (`TestManyWhoLeaveCannotStrandThoseHeldBack`). Only an answer proves that a voter will answer. To hold each entry until the reserve has voted is to have everyone wait for last call.
+- Fewer than a floor who come after the last batch are stranded and listed, if the forecast expected more. So are villagers who miss the last gathering (`TestTheLastFewToComeAreServedUnderLodging`).
+- Sixteen voters who make up a reserve and leave strand its other 29 (`TestManyWhoLeaveCannotStrandThoseHeldBackUnderLodging`). Only an answer proves that a voter will answer. To hold each entry until the reserve has voted is to have everyone wait for last call.

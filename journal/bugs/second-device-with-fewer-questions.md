@@ -10,6 +10,6 @@
 
 That alone made a new bug, which its test found: if the first device was dead, its run dropped it and ended before the second had asked again. The entry now waits for that too.
 
-**What is left.** Two devices that each have a question of their own (*two-devices-different-questions*).
+**What was left until [lodging](../pool.md).** Two devices that each have a question of their own (*two-devices-different-questions*).
 
 **Tests.** `TestASecondDeviceWithFewerQuestionsCostsNoVote`, `TestADeadDeviceWithMoreQuestionsKeepsNoOtherOut`.

@@ -14,7 +14,7 @@ With `vote` started again twice she was served in both of two runs, after 52 s.
 
 **Wrong guess.** We meant to keep what the late join had shown. But a voter gives up a connection on which the leader has said nothing for about 10 s, so that join may never come.
 
-**What is left** (*thin-line-near-last-call*). The three lost runs take over half a minute, and the last run's entry waits only 8 s for her. In the simulation she was unserved at each of five arrivals from 1 to 27 s before last call.
+**What was left until [lodging](../pool.md)** (*thin-line-near-last-call*). The three lost runs take over half a minute, and the last run's entry waits only 8 s for her. In the simulation she was unserved at each of five arrivals from 1 to 27 s before last call.
 We let that entry wait up to 16 s. She was then served at two of the five, and a silent dropout could hold the close twice as long, so we left it out. To give the time before any cut would make every batch wait so long for each dropout.
 
-**Tests.** `TestAVoterOnAThinLineIsNotCutFromRunAfterRun`, and `TestAVoterOnAThinLineWhoComesJustBeforeLastCallIsServed`, which is expected to fail.
+**Tests.** `TestAVoterOnAThinLineIsNotCutFromRunAfterRun`, and `TestAVoterOnAThinLineWhoComesJustBeforeLastCallIsServedUnderLodging`.

@@ -12,6 +12,6 @@
 
 **Wrong guesses.** The test's windows were too short: they were made longer, and it failed all the same. Holding a reserve back would also mend this, but makes a village wait for hours.
 
-**What is left.** A member who is away for longer than a final batch waits is stranded (*last-few-stranded*). In the simulation a device that was silent for 2 s is served, and one that was silent for 3 s is not.
+**What was left until [lodging](../pool.md).** A member who is away for longer than a final batch waits is stranded (*last-few-stranded*). In the simulation a device that was silent for 2 s is served, and one that was silent for 3 s is not.
 
 **Tests.** `simulation.TestAMemberWhoStumblesInTheRunOfAWholeRollIsServed`, and `TestAMemberWhoIsGoneHoldsAWholeRollForSeconds` for the cost. Ten copies of `TestRecovery` at once on five cores then all passed, which proves little: only one had failed.

@@ -5,17 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/voter"
 )
 
-// This file has the voters whom the floor strands. Fewer than a floor cannot be hidden, and those
-// who have voted hide nobody again, so only making others wait could serve them.
+// This file has the voters who are too few for a run. Those who have shuffled hide
+// nobody again, so only the pool or another run of theirs can serve them.
 
 // The rush promises more, so its batch takes the whole line. Then only ten come.
-func TestTheLastFewToComeAreServed(t *testing.T) {
-	known.Bug(t, "last-few-stranded", "10 of 110 voters have no receipt")
+func TestTheLastFewToComeAreServedUnderLodging(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 2000, 2*time.Minute)
 	addHonest(s, 100, time.Second, 5*time.Second)
@@ -23,9 +21,8 @@ func TestTheLastFewToComeAreServed(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 }
 
-// The office takes the word of those whom it holds back that they will stay.
-func TestManyWhoLeaveCannotStrandThoseHeldBack(t *testing.T) {
-	known.Bug(t, "reserve-deserts", "of 70 voters have no receipt")
+// Twenty seem to be company for the last voters, and then leave.
+func TestManyWhoLeaveCannotStrandThoseHeldBackUnderLodging(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 100, time.Minute)
 	voters := addHonest(s, 70, time.Second, 5*time.Second)

@@ -8,7 +8,6 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/node/host"
 	"referendum/protocol"
@@ -44,7 +43,7 @@ func (n thinned) Frame(conn host.Conn, frame []byte) {
 // thinTown has 12 questions, and a first resident whose answer to them takes nearly 10 s.
 func thinTown(t *testing.T, closes, arrives time.Duration) (*simulation.Simulation, *simulation.Voter) {
 	spec := federationtest.Spec{
-		Seed: 1, Replicas: 3, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 900}, {ID: "P"}},
+		Seed: 1, Replicas: 3, Lodging: underLodging(t), Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 900}, {ID: "P"}},
 		Mixing: federation.Mixing{Batch: 100, Floor: 20, Patience: 3 * sec, LastCall: 10 * sec, Overtime: 30 * sec},
 	}
 	for number := range 12 {
@@ -70,8 +69,7 @@ func TestAVoterOnAThinLineIsNotCutFromRunAfterRun(t *testing.T) {
 	}
 }
 
-func TestAVoterOnAThinLineWhoComesJustBeforeLastCallIsServed(t *testing.T) {
-	known.Bug(t, "thin-line-near-last-call", "1 of 81 voters have no receipt.*too few voters")
+func TestAVoterOnAThinLineWhoComesJustBeforeLastCallIsServedUnderLodging(t *testing.T) {
 	t.Parallel()
 	s, _ := thinTown(t, 32*sec, 21*sec)
 	addHonest(s, 80, sec, 21*sec)

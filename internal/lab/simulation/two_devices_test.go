@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/voter"
 )
@@ -49,8 +48,7 @@ func TestADeadDeviceWithMoreQuestionsKeepsNoOtherOut(t *testing.T) {
 	expectSaved(t, s, []*simulation.Voter{s.AddVoter(other)})
 }
 
-func TestTwoDevicesWithAQuestionEachBothVote(t *testing.T) {
-	known.Bug(t, "two-devices-different-questions", "has 39 ballots of 40")
+func TestTwoDevicesWithAQuestionEachBothVoteUnderLodging(t *testing.T) {
 	t.Parallel()
 	twoDevices(t, voter.Choices{0: 0}, voter.Choices{1: 0})
 }
