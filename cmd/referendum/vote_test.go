@@ -48,20 +48,25 @@ func awaitTotals(t *testing.T, m *federation.Manifest) {
 	}
 }
 
-func TestVoteAndVerify(t *testing.T) {
-	f := livetest.Start(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
-	dir := t.TempDir()
-	in := func(name string) string { return filepath.Join(dir, name) }
-	exits := func(want int, command string, args ...string) {
+// commandsOf returns what runs any command in a vote, and what votes with a wallet in a directory. Both take the status to expect.
+func commandsOf(t *testing.T, f *livetest.Federation, dir string) (exits func(int, string, ...string), vote func(int, federation.Credential, string, ...string)) {
+	exits = func(want int, command string, args ...string) {
 		t.Helper()
 		if got := run(t.Context(), append([]string{command, "--manifest", f.ManifestFile}, args...)); got != want {
 			t.Errorf("%s %v exited with %d, want %d", command, args, got, want)
 		}
 	}
-	vote := func(want int, who federation.Credential, wallet string, args ...string) {
+	return exits, func(want int, who federation.Credential, wallet string, args ...string) {
 		t.Helper()
-		exits(want, "vote", append([]string{"--code", who.Code(), "--wallet", in(wallet)}, args...)...)
+		exits(want, "vote", append([]string{"--code", who.Code(), "--wallet", filepath.Join(dir, wallet)}, args...)...)
 	}
+}
+
+func TestVoteAndVerify(t *testing.T) {
+	f := livetest.Start(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
+	dir := t.TempDir()
+	in := func(name string) string { return filepath.Join(dir, name) }
+	exits, vote := commandsOf(t, f, dir)
 	// begin votes with the package, to stop where no flag of the command can.
 	begin := func(ctx context.Context, who federation.Credential, store voter.Store, report func(voter.Progress)) error {
 		config, _ := voter.NewConfig(f.Manifest, who)

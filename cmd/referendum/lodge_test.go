@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/livetest"
+	"referendum/voter"
+)
+
+// The first question reaches its floor, and the second does not.
+func TestLodgeAndVerify(t *testing.T) {
+	f := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
+	dir := t.TempDir()
+	in := func(name string) string { return filepath.Join(dir, name) }
+	exits, vote := commandsOf(t, f, dir)
+	isHeld := func(file string) bool {
+		return must.Get(voter.OpenReceipts(f.Manifest, must.Get(os.ReadFile(in(file)))))[0].Held()
+	}
+	ann, bob, cyd := f.Resident(), f.Resident(), f.Resident()
+
+	vote(exitHeld, ann, "ann", "rail=yes")
+	if _, err := os.Stat(in("ann.choices")); !errors.Is(err, os.ErrNotExist) || !isHeld("ann.receipts") {
+		t.Errorf("her choices outlive their answer, or her file does not say that it is held: %v", err)
+	}
+	vote(exitHeld, ann, "ann", "rail=no")
+	vote(exitHeld, ann, "ann", "--timeout", "1ns")
+	vote(exitNo, ann, "her other device", "rail=no")
+	exits(exitNotKnown, "verify", in("ann.receipts"))
+	vote(exitHeld, bob, "bob", "rail=no")
+	vote(exitHeld, cyd, "cyd", "--lodge", "rail=no", "park=yes")
+
+	stayed := make(chan struct{})
+	go func() {
+		defer close(stayed)
+		vote(0, f.Resident(), "dee", "--stay", "rail=no")
+	}()
+	for i := range federation.MinFloor {
+		who := f.Resident()
+		if status := run(t.Context(), []string{"vote", "--manifest", f.ManifestFile, "--code", who.Code(), "--wallet", in(who.Code()), "--lodge", "rail=no"}); status != 0 && status != exitHeld {
+			t.Errorf("neighbour %d exited with %d", i, status)
+		}
+	}
+	<-stayed
+
+	f.CloseVote()
+	exits(0, "verify", "--wait", "2m", "--proofs", in("proofs"), "--evidence", in("evidence"), in("bob.receipts")) // he never came back
+	awaitTotals(t, f.Manifest)
+	exits(0, "verify", in("proofs/rail.proof"))
+	exits(0, "verify", in("evidence"))
+	exits(exitFailure, "verify", "--evidence", in("bob.receipts"), in("bob.receipts")) // which would lose his choice
+	if vote(0, ann, "ann"); isHeld("ann.receipts") {
+		t.Error("after the close she gets no receipt")
+	}
+	if receipts := must.Get(voter.OpenReceipts(f.Manifest, must.Get(os.ReadFile(in("ann.receipts"))))); must.Get(receipts[0].Choice(f.Manifest)) != 0 {
+		t.Error("her held ballot was changed")
+	}
+	vote(exitNo, cyd, "cyd")
+	exits(exitNo, "verify", in("cyd.receipts"))
+
+	exits(0, "archive", in("archive"))
+	exits(0, "verify", "--archive", in("archive"), in("bob.receipts"))
+	exits(exitNo, "verify", "--archive", in("archive"), in("cyd.receipts"))
+}
