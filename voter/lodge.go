@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/timing"
 	"referendum/lodging"
 	"referendum/protocol"
 	"referendum/record"
@@ -46,6 +47,26 @@ func (s *Session) awaitsLodged() (lanes federation.Lanes) {
 	return lanes
 }
 
+// stays reports whether the voter waits for the receipts of its held ballots. One who has to come back for
+// a question that is not open yet does not, since that wait can outlast the question.
+func (s *Session) stays() bool {
+	for _, refusals := range []map[int]error{s.denied, s.doubted} {
+		for _, why := range refusals {
+			if refusal, _ := errors.AsType[protocol.Refusal](why); refusal.Code == protocol.NotOpen {
+				return false
+			}
+		}
+	}
+	return s.config.Stay
+}
+
+// isOnlyOfPool reports whether a frame says nothing of a lane that has had no answer. An office
+// sends these to a held voter until the close, even if the word that it is held, or its answer in another lane, was lost.
+func (s *Session) isOnlyOfPool(kind protocol.Kind) bool {
+	routine := kind == protocol.KindQueued || kind == protocol.KindConfirmation
+	return routine && s.lodging && s.wanted()&^s.pooled != 0
+}
+
 // canLodge reports whether the office takes lodgements, and the voter has its keys.
 func (s *Session) canLodge() bool { return s.config.Manifest.Mixing.Lodging && s.config.Keys != nil }
 
@@ -77,7 +98,9 @@ func (s *Session) lodge(body []byte) error {
 	if s.changed {
 		s.save()
 	}
-	s.dialer.send(answer.Frame())
+	frame := answer.Frame()
+	s.dialer.send(frame)
+	s.newsBy += time.Duration(len(frame)) * time.Second / timing.ThinnestLine
 	return nil
 }
 

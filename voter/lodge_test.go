@@ -13,6 +13,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/timing"
 	"referendum/lodging"
 	"referendum/protocol"
 	"referendum/record"
@@ -173,6 +174,42 @@ func TestAVoterWhoStaysGetsItsReceiptInOneVisit(t *testing.T) {
 	d.tell(rail, g, record.Held)
 	d.tell(rail, g, 0)
 	d.want(t, rail, voter.Saved, yes)
+}
+
+// The office takes the voter for answered, and some of its answers were lost on the way to the door.
+func TestNewsOfAPoolKeepsNoVoterWhoLacksAnAnswer(t *testing.T) {
+	for _, answered := range []federation.Lanes{0, 1 << rail, bothLanes} {
+		d := deskOf(lodgingVale)
+		d.config.Stay = true
+		d.visit()
+		for referendum, g := range d.askToLodge(bothLanes) {
+			if answered.Has(referendum) {
+				d.tell(referendum, g, record.Held)
+			}
+		}
+		first := d.dial.Link
+		for d.now <= timing.Forgotten {
+			d.now += timing.LeastBeat
+			d.say(protocol.Queued{}.Frame())
+			d.event(d.Timer(d.now))
+		}
+		if asksAgain := d.dial.Link != first; asksAgain != (answered != bothLanes) {
+			t.Errorf("with answers in the lanes %b, it asks again: %t", answered, asksAgain)
+		}
+	}
+}
+
+func TestAVoterWhoMustComeBackForALaterQuestionDoesNotStay(t *testing.T) {
+	d := deskOf(lodgingVale)
+	d.config.Stay = true
+	d.comeBack(voter.Choices{rail: yes, later: yes})
+	d.tell(rail, d.askToLodge(1 << rail)[rail], record.Held)
+	for range 2 {
+		d.refuse(protocol.NotOpen, later)
+	}
+	if d.want(t, rail, voter.Held, yes); !d.Done() {
+		t.Error("it may stay until that question has closed")
+	}
 }
 
 func TestAfterALodgementOnlyASecondedRefusalMeansNotSaved(t *testing.T) {

@@ -183,7 +183,7 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 	c.deadline = s.now + min(patience, max(timing.MostSilence, min(s.dialer.searched(s.now), timing.DialLimit)))
 	if kind == protocol.KindTicket {
 		s.dialer.joined = true
-	} else {
+	} else if !s.isOnlyOfPool(kind) {
 		s.newsBy = s.now + timing.Forgotten + s.reach
 	}
 }
@@ -263,7 +263,7 @@ func (s *Session) hasAnswer(lane, referendum int) bool {
 	if g := s.wallet.lodgement(referendum); g != nil && g.final() {
 		return true
 	}
-	return s.denied[referendum] != nil || s.taken[referendum] != nil || s.pooled.Has(lane) && !s.config.Stay
+	return s.denied[referendum] != nil || s.taken[referendum] != nil || s.pooled.Has(lane) && !s.stays()
 }
 
 // redial has the voter join again at once, on a new connection.

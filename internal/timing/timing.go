@@ -48,6 +48,9 @@ const (
 	RetryAfter = time.Second
 )
 
+// ThinnestLine is that of a voter who is promised service, in bytes a second.
+const ThinnestLine = 4000
+
 // Beat returns how long a door lets a connection of some age go without a frame.
 // A voter at a busy office is done within seconds, and so notices at once if its
 // door goes silent. One who waits in a village is not woken more than it need be.

@@ -53,12 +53,9 @@ func (l *Line) awaitDropped(v *voter, cut bool) {
 	}
 }
 
-// thinnestLine is that of a voter who is promised service, in bytes a second.
-const thinnestLine = 4000
-
 // thinExchange returns how long the bytes of a member's invitation and answer take on the thinnest line that is served.
 func (l *Line) thinExchange(b *batch) time.Duration {
-	return time.Duration(shuffle.ExchangeSize(l.manifest, l.Signer.ID().Office, len(b.voters), b.lanes)) * time.Second / thinnestLine
+	return time.Duration(shuffle.ExchangeSize(l.manifest, l.Signer.ID().Office, len(b.voters), b.lanes)) * time.Second / timing.ThinnestLine
 }
 
 // thinAnswer returns how long a last run waits for the answer of a member on such a line.

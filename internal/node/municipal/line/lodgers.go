@@ -47,7 +47,7 @@ func (l *Line) lodgingTime(v *voter) time.Duration {
 	for _, referendum := range l.office.ReferendaOf(v.askedFor) {
 		size += federation.RequestSize + lodging.DepositSize(record.Choices(l.manifest, referendum))
 	}
-	return v.pace.Allowed() + time.Duration(size)*time.Second/thinnestLine + timing.Stall<<min(l.lodgers.asks[v.index], freeAsks)
+	return v.pace.Allowed() + time.Duration(size)*time.Second/timing.ThinnestLine + timing.Stall<<min(l.lodgers.asks[v.index], freeAsks)
 }
 
 // giveUpAsking has a voter join again whose lodgements have not come. A frame may have been lost.
