@@ -617,3 +617,16 @@ func TestAnEarlierQuestionsLastCallHidesNoBlackout(t *testing.T) {
 	s.Pass(closes + 3*time.Second)
 	expectSaved(t, s, s.Voters)
 }
+
+// Without lodging these few would wait in line, where the office would miss them. They lodge and leave, so it misses nobody.
+func TestAQuietOfficeSeesItsVotersNetworkFailUnderLodging(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", "have no receipt")
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	s.FillPool(leaf, 0, sec)
+	addHonest(s, 10, 10*sec, 12*sec)
+	s.Pass(townLastCall - 8*sec)
+	cutVoters(s, 0, townCloses+3*sec-s.Now())
+	addHonest(s, 40, sec, 7*sec)
+	expectSaved(t, s, s.Voters)
+}

@@ -14,13 +14,13 @@ import (
 	"referendum/voter"
 )
 
-// swapReceipts has a leader give each voter other frames in place of its receipts, at every door.
+// swapReceipts has a leader give each voter other frames in place of its receipts, of a run or a lodgement, at every door.
 func (l *liar) swapReceipts(swap func(sig.PublicKey, protocol.Void) [][]byte) {
 	atOwn, atOthers := map[host.Conn]sig.PublicKey{}, map[door.Stay]sig.PublicKey{}
 	voidOf := func(frame []byte) (protocol.Void, bool) {
 		kind, body := protocol.Split(frame)
 		if kind != protocol.KindReceipts {
-			return protocol.Void{}, false
+			return protocol.Void{}, kind == protocol.KindLodged
 		}
 		return protocol.Void{Run: must.Get(protocol.ParseReceipts(body)).Run}, true
 	}
@@ -70,15 +70,26 @@ func (l *liar) swapReceipts(swap func(sig.PublicKey, protocol.Void) [][]byte) {
 // They go on asking, and have their receipts once it stops lying.
 func TestALeaderCannotCallABallotThatCountsNotSaved(t *testing.T) {
 	t.Parallel()
+	callBallotsNotSaved(t, false)
+}
+
+func callBallotsNotSaved(t *testing.T, lodged bool) {
 	for _, code := range []protocol.Code{protocol.Stranded, protocol.Served, protocol.Cancelled} {
 		s := newTown(t, 1, 200, townCloses)
 		l, voters := lyingLeader(s), addFinalBatch(s)
+		for _, v := range voters {
+			v.Lodge = lodged
+		}
 		s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session { return hideVoids(session) }
 		l.swapReceipts(func(credential sig.PublicKey, void protocol.Void) [][]byte {
 			return [][]byte{void.Frame(), protocol.Refusal{Code: code, Subject: credential, Referenda: []int{0}}.Frame(l.signer)}
 		})
 		s.Run(townCloses + time.Minute)
-		expectSeal(t, s, 0, len(voters), 0)
+		if !lodged {
+			expectSeal(t, s, 0, len(voters), 0)
+		} else if logged := s.Running(leaf)[1].Status().Referenda[0].TokensIssued; int(logged) != len(voters) {
+			t.Fatalf("a follower's log has %d lodgements", logged) // there is no seal while their voters keep asking
+		}
 		for _, v := range voters {
 			if v.Done {
 				t.Fatalf("%s: after %q, a voter is told %+v", lieWorks, code, v.Results)

@@ -220,6 +220,24 @@ var plantedBugs = []struct {
 	{"a leader that checks no checksum", "TestALyingRelay/it_swaps", lieWorks, []patch{{
 		"shuffle/transcript.go", "slices.Equal(checksum, sumChecksums(m, lane))", "@ || BUG",
 	}}},
+	{"a client that takes one replica's word on a lodgement", "TestADoorCannotSayThatALodgement", lieWorks, []patch{{
+		"voter/lodge.go", "receipt.Check(c.Manifest, c.Memo); err != nil", "@ && !BUG",
+	}}},
+	{"a client that takes a leader's refusal of a lodgement", "TestALeaderCannotCallALodgementThatCounts", lieWorks, []patch{{
+		"voter/denial.go", "s.wallet.lodgement(referendum) != nil", "@ && !BUG",
+	}}},
+	{"a wallet that lacks a lodgement which has left", "TestStormUnderLodging", simulation.ErrFalseAnswer.Error(), []patch{{
+		"voter/lodge.go", "if s.wallet.noteSent(g)", "@ && !BUG",
+	}}},
+	{"a receipt below the floor", "TestStormUnderLodging", simulation.ErrBallotLost.Error(), []patch{{
+		ballotboxDir + "lodge.go", "hasFloor := len(p.uncut) >= b.manifest.Mixing.Floor", "@ || BUG",
+	}}},
+	{"a pool that keeps no floor back", "TestStormUnderLodging", simulation.ErrBallotLost.Error(), []patch{{
+		ballotboxDir + "pool.go", "len(p.uncut), b.closed.Has(lane)", "@ || BUG",
+	}}},
+	{"paper that withdraws no held ballot", "TestOfAFloorAndAPaperBallot", "--- FAIL", []patch{{
+		ballotboxDir + "order.go", "b.withdraw(voter, lane)", "if !BUG { @ }",
+	}}},
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
 		"voter/denial.go", "len(s.denied) > 0 && s.doubted == nil", "@ && !BUG",
 	}}},

@@ -26,6 +26,7 @@ import (
 	"referendum/internal/node/replica"
 	"referendum/internal/server/public"
 	"referendum/sig"
+	"referendum/voter"
 )
 
 // A Node is what runs on each machine: an *office.Node, or a wrapper of one.
@@ -48,6 +49,8 @@ type Config struct {
 	WrapHost    func(federation.ReplicaID, host.Host) host.Host
 	WrapNode    func(federation.ReplicaID, host.Host, Node) Node
 	WrapSession func(*Voter, Session) Session
+	// Watch, if set, sees the progress of every voter.
+	Watch func(*Voter, voter.Progress)
 }
 
 // A Simulation is a federation whose clock starts at [federationtest.Opens].

@@ -52,12 +52,10 @@ func handOutPaper(s *simulation.Simulation, office, place int) {
 // expectNobodyLeft steadies the voters long before last call. All who wanted a question from the
 // start must then be counted or cancelled, unless its lane has missed the floor and lists them.
 func expectNobodyLeft(t *testing.T, s *simulation.Simulation) {
-	owed, cheats := map[ballot]bool{}, map[ballot]bool{}
+	owed := map[*simulation.Voter]voter.Choices{}
 	for _, v := range s.Voters {
-		v.Dropout, v.Crash = 0, 0
-		for referendum := range v.Choices {
-			b := ballot{v.Office, referendum, v.Place}
-			owed[b], cheats[b] = true, v.Offence != 0
+		if v.Dropout, v.Crash = 0, 0; v.Offence == 0 {
+			owed[v] = v.Choices
 		}
 	}
 	if s.Finish(patience) != nil {
@@ -65,11 +63,11 @@ func expectNobodyLeft(t *testing.T, s *simulation.Simulation) {
 	}
 	for _, v := range s.Voters {
 		for _, result := range v.Results {
-			b := ballot{v.Office, result.Referendum, v.Place}
+			_, isOwed := owed[v][result.Referendum]
 			refusal, _ := errors.AsType[protocol.Refusal](result.Err)
 			answered := result.State != voter.NotSaved || refusal.Code == protocol.Served || refusal.Code == protocol.Cancelled
 			belowFloor := refusal.Code == protocol.Stranded && result.Receipt != nil // which the recount has held against the log
-			if owed[b] && !cheats[b] && !answered && !belowFloor {
+			if isOwed && !answered && !belowFloor {
 				t.Errorf("seed %d: in calm weather voter %d was told of referendum %d: %v", s.Seed, v.Number, result.Referendum, result.Err)
 				return
 			}

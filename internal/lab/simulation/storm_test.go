@@ -22,8 +22,9 @@ import (
 )
 
 var (
-	seeds = world.Seeds{From: 1, To: 40}
-	trace = flag.Bool("trace", false, "print the faults and logs of each simulation")
+	seeds  = world.Seeds{From: 1, To: 40}
+	trace  = flag.Bool("trace", false, "print the faults and logs of each simulation")
+	follow = flag.Int("follow", -1, "with -trace, print the progress of this voter")
 )
 
 func init() { flag.Var(&seeds, "seeds", "the storms to run, as FIRST-LAST or one number") }
@@ -65,6 +66,11 @@ func newSimulation(t testing.TB, c simulation.Config) *simulation.Simulation {
 	s := simulation.New(c)
 	if *trace {
 		s.Trace(t.Output())
+		s.Watch = func(v *simulation.Voter, p voter.Progress) {
+			if v.Number == *follow {
+				fmt.Fprintf(t.Output(), "%12.6f voter %d: stage %d, %v %v\n", s.Now().Seconds(), v.Number, p.Stage, p.Referenda, p.Err)
+			}
+		}
 	}
 	return s
 }

@@ -298,6 +298,9 @@ func (v *Voter) report(p voter.Progress) {
 	if p.Stage == voter.Mixing && v.FairRuns > 0 {
 		v.FairRuns--
 	}
+	if v.sim.Watch != nil {
+		v.sim.Watch(v, p)
+	}
 	if v.Watch != nil {
 		v.Watch(v, p)
 	}
