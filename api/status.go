@@ -102,6 +102,8 @@ type ReferendumStatus struct {
 	Closes time.Time `json:"closes,omitzero"`
 	// Extended has, by the id of a child, the latest closing time at or beneath it, if that is an extension.
 	Extended map[string]time.Time `json:"extended,omitempty"`
+	// Withdrawn says that a municipal office takes no more ballots, since officials have withdrawn the vote.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 	// Pool is set at a municipal office of a vote with lodging.
 	Pool *PoolStatus `json:"pool,omitempty"`
 }

@@ -80,6 +80,9 @@ func (c *recount) finish() error {
 	if s := c.seal; c.changes.Withdrawn != "" && s.Tokens+s.NotServed+s.Paper+s.Uncounted != s.Electorate {
 		return invalid("the vote was withdrawn, but the seal does not take all who have not voted as uncounted")
 	}
+	if (c.changes.Withdrawn != "") != (c.seal.Withdrawn > 0) {
+		return invalid("the seal and the log differ on whether the vote was withdrawn")
+	}
 	c.tally.Uncounted = c.seal.Uncounted // the office's word, whose arithmetic was checked with the seal
 	if got, want := c.tally, c.seal.Tally; !got.Equal(want) {
 		return invalid("the seal says %d tokens, the counts %v, %d without an answer and %d not served, but the log holds %d, %v, %d and %d",

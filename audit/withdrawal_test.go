@@ -32,7 +32,7 @@ func TestAWithdrawnVoteIsReportedAndLeavesNobodyOutInSilence(t *testing.T) {
 	}
 	report := audited(false)
 	wantFindings(t, report)
-	if total := report.Proven()[2]; total.Paper != 3 || total.Uncounted != 37 || len(report.Changes) != 1 || report.Changes[0].Withdrawn != "A misprint" {
+	if total := report.Proven()[2]; total.Withdrawn != 40 || total.Paper != 3 || total.Uncounted != 37 || len(report.Changes) != 1 || report.Changes[0].Withdrawn != "A misprint" {
 		t.Errorf("the total is %+v, and the changes are %+v", total.Tally, report.Changes)
 	}
 	wantFindings(t, audited(true), "invalid: office A, referendum federal: the vote was withdrawn")

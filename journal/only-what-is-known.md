@@ -32,3 +32,7 @@ The second also lets a parent speak for a silent child. Where neither answers, t
 The monitor's `settled` meant both "has sealed" and "no total waits for it". A town that sealed and then fell silent is the first and not the second, so there are now two functions. Likewise a page stopped updating at "has a count", where it should stop at "nothing on it can change".
 
 The page's script failed in older browsers for lack of `Map.groupBy`. Replacing that call mends one case. Catching every error of an update, and then saying that the page may be old, ends the kind.
+
+## A withdrawn vote
+
+The order that withdraws a vote at first showed only in the towns' logs, so a withdrawn vote that was left running sealed, and its results said "Passed". Seals now carry it upward. A flag would have let the officials of one village take the outcome from the whole federation, so the line holds an electorate, and a withdrawal in part removes the outcome only if those left out could have changed it.

@@ -107,6 +107,9 @@ func (b *Box) Order(o *Order) {
 	if o.Concerns(b.seal.Referendum) {
 		b.orders = append(b.orders, OrderEntry(o))
 		b.seal.CountOrder(o)
+		if o.Withdraw != nil {
+			b.seal.Withdrawn = b.seal.Electorate
+		}
 	}
 }
 

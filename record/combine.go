@@ -102,6 +102,7 @@ func (s *Seal) fill(m *federation.Manifest, child int, f Filling) error {
 		return ErrWaiting
 	case f.Declaration == nil && f.Seal.Office == child && f.Seal.Referendum == s.Referendum:
 		s.Slots = append(s.Slots, Slot{Office: child, Hash: f.Seal.Hash, Tally: f.Seal.Tally})
+		s.Withdrawn += f.Seal.Withdrawn
 		s.Gaps, s.Areas = append(s.Gaps, f.Seal.Gaps...), append(s.Areas, f.Seal.sealedAreas(m)...)
 	case f.Seal == nil && f.Declaration.Office == child && f.Declaration.Referendum == s.Referendum:
 		s.Slots = append(s.Slots, Slot{Office: child, Failed: true, Hash: f.Declaration.Hash()})

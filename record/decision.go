@@ -35,6 +35,9 @@ type Decision struct {
 	// the failed offices, the voters who were not served and those who vote on
 	// paper. The other three say that one of those groups would have been enough.
 	CouldChange, GapsCouldChange, NotServedCouldChange, PaperCouldChange bool
+	// Withdrawn says that the vote was withdrawn at every office that has sealed, or at some while the
+	// voters left out could have changed it.
+	Withdrawn bool
 
 	For, Against, Blank uint64
 	ForNeeded           uint64 // the fewest of For and Against that are the rule's majority
@@ -55,12 +58,18 @@ func (d Decision) Share() (float64, bool) {
 	return float64(d.For) / float64(d.For+d.Against), true
 }
 
-// AwaitsPaper is stated in place of a ground while paper ballots could change the outcome.
-const AwaitsPaper = "awaits_paper"
+// These are stated in place of a ground where there is no outcome.
+const (
+	AwaitsPaper  = "awaits_paper"
+	WasWithdrawn = "withdrawn"
+)
 
 // Stated returns what may be published. Paper ballots will be counted, unlike the others that a total
-// leaves out. So if they could turn it around, there is no outcome yet, and passed is nil.
+// leaves out. So if they could turn it around, there is no outcome yet, and passed is nil. Nor has a withdrawn vote one.
 func (d Decision) Stated() (passed *bool, ground string) {
+	if d.Withdrawn {
+		return nil, WasWithdrawn
+	}
 	if d.PaperCouldChange {
 		return nil, AwaitsPaper
 	}
@@ -82,6 +91,7 @@ func Decide(m *federation.Manifest, s *Seal) Decision {
 	d.GapsCouldChange = turns(supposition{gaps: true})
 	d.NotServedCouldChange = turns(supposition{notServed: true})
 	d.PaperCouldChange = turns(supposition{paper: true})
+	d.Withdrawn = s.Withdrawn > 0 && (d.CouldChange || s.Withdrawn+s.Missing() == s.Electorate)
 	return d
 }
 

@@ -24,6 +24,8 @@ type Seal struct {
 	Root       merkle.Hash
 	Electorate uint64 // the manifest's, gaps included
 	Tally
+	// Withdrawn is the electorate of the offices, here or beneath, at which officials withdrew the vote before its close.
+	Withdrawn uint64
 	// Closing is the hash of the closing whose sum gave the counts. Only a municipal
 	// office with encrypted ballots has one.
 	Closing merkle.Hash

@@ -40,6 +40,9 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 	if m.Mixing.Lodging {
 		text = fmt.Appendf(text, "lodged %d\nspoilt %d\n", s.Lodged, s.Spoilt)
 	}
+	if s.Withdrawn > 0 {
+		text = fmt.Appendf(text, "withdrawn %d\n", s.Withdrawn)
+	}
 	if !s.Closed.IsZero() {
 		text = fmt.Appendf(text, "closed %s\n", s.Closed.Format(time.RFC3339))
 	}
@@ -134,6 +137,8 @@ func readSeal(p *textParser) *Seal {
 	}
 	for p.more() {
 		switch p.word() {
+		case "withdrawn":
+			s.Withdrawn = p.number()
 		case "closed":
 			s.Closed = p.time().UTC()
 		case "closing":

@@ -17,9 +17,12 @@ func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal) {
 		return
 	}
 	verdict := "CARRIED"
-	if d.PaperCouldChange {
+	switch {
+	case d.Withdrawn:
+		verdict = "UNDECIDED, since the vote was withdrawn"
+	case d.PaperCouldChange:
 		verdict = "UNDECIDED until the paper ballots are counted"
-	} else if !d.Passed {
+	case !d.Passed:
 		verdict = fmt.Sprintf("NOT CARRIED (%s)", strings.ReplaceAll(d.Ground.String(), "_", " "))
 	}
 	fmt.Fprintf(w, "  Decision: %q is %s. It needs %v.\n", q.Options[q.Rule.Proposal], verdict, q.Rule)

@@ -23,7 +23,9 @@ export function decide(rule, seal) {
   const decision = apply(rule, seal);
   const side = decision.carried ? "against" : "pro";
   const [byAll, byPaper] = [false, true].map((onlyPaper) => apply(rule, seal, { side, onlyPaper }).carried !== decision.carried);
-  const stated = byPaper ? { ...decision, carried: null, ground: "awaits_paper" } : decision;
+  const everywhere = seal.withdrawn + sum(seal.gaps.map((gap) => gap.electorate)) === seal.office.electorate;
+  const withdrawn = seal.withdrawn > 0 && (byAll || everywhere);
+  const stated = withdrawn || byPaper ? { ...decision, carried: null, ground: withdrawn ? "withdrawn" : "awaits_paper" } : decision;
   return { ...stated, could_change: byAll };
 }
 

@@ -166,11 +166,14 @@ class Walk {
   checkFillings(r, { referendum, children }, seal) {
     r.version();
     must(r.u32() === seal.slots.length, "there is not one filling for each child");
+    let withdrawn = 0;
     seal.slots.forEach((slot, i) =>
       about(slot.child.id, () => {
         must(r.u8() === (slot.total ? 1 : 2), "the filling is not of the slot's kind");
         if (slot.total) {
-          checkHolds(seal, slot, parseSeal(this.m, referendum, slot.child, readStatement(r)));
+          const child = parseSeal(this.m, referendum, slot.child, readStatement(r));
+          checkHolds(seal, slot, child);
+          withdrawn += child.withdrawn;
           children[i].known = slot.hash;
           return;
         }
@@ -179,6 +182,7 @@ class Walk {
         this.note(children[i], `recorded as failed, with an electorate of ${slot.child.electorate}: ${JSON.stringify(reason)}`);
       }),
     );
+    must(seal.withdrawn === withdrawn, "its withdrawn voters are not its children's");
   }
 
   /**
@@ -258,6 +262,7 @@ class Walk {
     this.checkSigned(part, seal, runs);
     const accounted = seal.tokens + seal.notServed + seal.paper + seal.uncounted;
     must(!changes.withdrawn || accounted === part.office.electorate, "the vote was withdrawn, but not all who have not voted are uncounted");
+    must(seal.withdrawn === (changes.withdrawn ? part.office.electorate : 0), "the seal and the log differ on whether the vote was withdrawn");
     if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn) {
       this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });
     }

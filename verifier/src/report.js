@@ -90,6 +90,7 @@ function findingText({ kind, office, referendum, entry, text }) {
 
 /** @param {{ carried: boolean | null, ground: string }} decision */
 function outcomeText({ carried, ground }) {
+  if (ground === "withdrawn") return "undecided, since the vote was withdrawn";
   if (carried === null) return "undecided until the paper ballots are counted";
   return carried ? "carried" : `rejected: ${ground}`;
 }

@@ -20,6 +20,7 @@ import { hex } from "./wire.js";
  * @property {number} size
  * @property {string} root
  * @property {string} [closing] Its hash, at a municipal office with an encrypted ballot.
+ * @property {number} withdrawn The electorate of the offices at which the vote was withdrawn.
  * @property {Slot[]} slots
  * @property {Map<Office, Slot>} quoted The slots, and those of the areas further down.
  * @property {Office[]} gaps
@@ -75,6 +76,7 @@ export function parseSeal(m, referendum, office, statement) {
   ];
   const total = totalOf(referendum, numbers.map((match) => match[1]).join(""));
   const saved = sum(total.counts) + total.noAnswer;
+  const withdrawn = m.version >= 5 && lines.peek().startsWith("withdrawn ") ? Number(lines.take(`withdrawn (?!0)(${number})`, "an electorate")[1]) : 0;
   const closing = version >= 3 && office.children.length === 0 ? takeClose(lines, saved) : undefined;
   const slots = office.children.map((child) => takeSlot(lines, m, referendum, child));
   const areas = takeAreas(lines, m, referendum);
@@ -82,8 +84,10 @@ export function parseSeal(m, referendum, office, statement) {
   const due = referendum.rule.areas.filter((area) => area.office.path.indexOf(office) >= 2 && !gaps.some((gap) => within(area.office, gap)));
   must(idsOf(areas.map((area) => area.child)) === idsOf(due.map((area) => area.office)), "its areas are not those beneath its children and in no gap");
   const quoted = new Map([...slots, ...areas].map((slot) => [slot.child, slot]));
-  const seal = { office, hash: hex(sha256(body)), size, root, ...total, closing, slots, quoted, gaps };
-  const spare = checkTotal(seal, office.electorate - sum(gaps.map((gap) => gap.electorate)));
+  const seal = { office, hash: hex(sha256(body)), size, root, ...total, withdrawn, closing, slots, quoted, gaps };
+  const voters = office.electorate - sum(gaps.map((gap) => gap.electorate));
+  must(withdrawn <= voters, "it was withdrawn for more voters than it has");
+  const spare = checkTotal(seal, voters);
   if (slots.length > 0) {
     checkSlots(seal);
   } else {

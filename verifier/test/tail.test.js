@@ -95,13 +95,19 @@ for (const [name, office, finding] of /** @type {[string, string, RegExp][]} */ 
 
 test("a withdrawal needs version 5, is the last order, and leaves all who have not voted uncounted", (t) => {
   const withdraw = (office = "TOWN") => order("withdrawal", `office ${office}\nreason Un refuso\n`);
-  const seal = { TOWN: (/** @type {string} */ text) => text.replace("uncounted 0", "uncounted 44") };
+  const uncounted = (/** @type {string} */ text) => text.replace("uncounted 0", "uncounted 44");
+  const withdrawn = (/** @type {string} */ text) => text.replace(/uncounted \d+\n(lodged \d+\nspoilt \d+\n)?/, "$&withdrawn 90\n");
+  const seal = { TOWN: (/** @type {string} */ text) => withdrawn(uncounted(text)), MID: withdrawn, TOP: withdrawn };
   const archive = (/** @type {Buffer[]} */ ...tail) => written(t, publish({ entries: (e) => e.push(...tail), seal }));
   if (version < 5) {
     assert.match(bothSay(archive(withdraw()), 2), /cannot be withdrawn/);
     return;
   }
   assert.match(bothSay(archive(withdraw("MID")), 0), /WITHDRAWN before its close: "Un refuso"/);
+  assert.match(bothSay(archive(withdraw()), 0), /undecided, since the vote was withdrawn/);
+  const sealedAs = (/** @type {import("./publish.js").Story["seal"]} */ other) => written(t, publish({ entries: (e) => e.push(withdraw()), seal: other }));
+  assert.match(bothSay(sealedAs({ TOWN: uncounted }), 2), /differ on whether the vote was withdrawn/);
+  assert.match(bothSay(sealedAs({ TOWN: seal.TOWN }), 2), /withdrawn voters are not its children's/);
   assert.match(bothSay(archive(withdraw("ISLE")), 2), /48: .*not for this office/);
   assert.match(bothSay(archive(withdraw(), cancel(voter(60), "died")), 2), /49: .*follows the withdrawal/);
   assert.match(bothSay(written(t, publish({ entries: (e) => e.push(withdraw()) })), 2), /not all who have not voted are uncounted/);

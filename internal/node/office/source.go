@@ -44,7 +44,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 	status, closed := api.ReferendumStatus{ID: r.ID}, !now.Before(n.closes(referendum))
 	if n.municipal != nil {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
-		status.Closes = n.municipal.box.Closes(lane)
+		status.Closes, status.Withdrawn = n.municipal.box.Closes(lane), !closed && n.municipal.box.FinalOrders() != nil
 		status.Holders, status.OtherClosing = n.keyring.WaitsFor(referendum)
 		if pool := n.municipal.box.Pool(lane); n.manifest.Mixing.Lodging {
 			status.Pool = &api.PoolStatus{Held: pool.Held, Unmixed: pool.Saved - pool.Mixed, Mixed: pool.Mixed, WaitsFor: n.municipal.mixer.WaitsFor(lane)}

@@ -15,6 +15,7 @@ const (
 	awaitBatch   = "No run is under way. A batch starts only with some more voters than the floor, since a few may drop out."
 	startDoor    = "Start each added door that is silent, or mend its network. Until then its voters go to the others, which must bear that load."
 	freezeAnew   = "Nobody can vote under this manifest. Let it close with the ballots that it has, or set the vote up again. An earlier release cannot open these disks any more."
+	correctVote  = "Keep its replicas running until the corrected rolls are imported, and then start the new vote."
 	reachParent  = "It has sealed, and the office above does not have the seal. See that their replicas can reach each other."
 	readReplica  = "The replica says what it waits for. If that does not pass within a minute, see to the cause that it names."
 	awaitAnswer  = "A busy replica may still be serving voters. If it stays too busy to answer, look at its load and at any proxy before it."

@@ -138,6 +138,9 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 	case listed.Municipal() && !m.TakesVoters() && slices.ContainsFunc(listed.Referenda, func(r int) bool { return now.Before(o.Hours[r].Closes) }):
 		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "its manifest is of an earlier release, and takes no voters")
 		o.advise(freezeAnew)
+	case slices.ContainsFunc(o.status.Referenda, func(r api.ReferendumStatus) bool { return r.Withdrawn }):
+		o.Health, o.Down, problems = Down, 1, []string{"its vote is withdrawn, and takes no voters"}
+		o.advice = []string{correctVote}
 	case !keyed:
 		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "it has no keys for its ballots yet")
 		o.advise(reachHolders)

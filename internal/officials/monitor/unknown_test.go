@@ -43,3 +43,11 @@ func TestRunsAreBlamedOnlyIfThereAreAny(t *testing.T) {
 		wantText(t, r.poll(t, nil).View(0), want)
 	}
 }
+
+func TestAWithdrawnVoteDoesNotGoOn(t *testing.T) {
+	r := closingIn(time.Minute, func(name string, s *api.Status) bool {
+		s.Referenda[0].Withdrawn = strings.HasPrefix(name, "O-")
+		return true
+	}, 2)
+	wantText(t, r.poll(t, nil).View(0), "Voting has stopped.", "its vote is withdrawn")
+}

@@ -43,6 +43,8 @@ func (r *Result) news() *News {
 	switch {
 	case o.State == Failed:
 		return r.newNews("state.failed", say("news.failed"))
+	case o.withdrawn:
+		return r.newNews("news.withdrawn", say("news.withdrawn.why"))
 	case o.Cause == OtherVote:
 		return r.newNews("news.otherVote", say("news.otherVote.why"), say("news.useArchive"))
 	case o.Cause == OtherKeys:

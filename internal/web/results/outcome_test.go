@@ -6,7 +6,9 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/server/public/publictest"
@@ -121,4 +123,33 @@ func TestResultsGiveTheShareThatShuffledJointly(t *testing.T) {
 		return recordtest.SealedTally(n.Federation, 0, office, record.Tally{Counts: []uint64{50, 30, 0}, Lodged: 30})
 	})
 	wantWords(t, read(t, n, "TOP", results.Alone), "shuffled 62.5% of the ballots jointly", `"lodged": 60`, `"shuffled_jointly": 100`)
+}
+
+func TestAWithdrawnVoteHasNoOutcome(t *testing.T) {
+	for name, c := range map[string]struct {
+		withdrawn [2]bool
+		want      string
+	}{
+		"everywhere":                   {[2]bool{true, true}, "No outcome: the vote was withdrawn"},
+		"where it could not have told": {[2]bool{false, true}, "Passed."},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := publictest.Start(t, federationtest.New(federationtest.Flat(100, 40)))
+			n.RollUp(0, func(office int) record.Filling {
+				if office == n.Manifest.Top {
+					return record.Filling{}
+				}
+				electorate := n.Manifest.Offices[office].Electorate
+				seal := recordtest.SealedTally(n.Federation, 0, office, record.Tally{Counts: []uint64{electorate - 5, 0, 0}, Uncounted: 5}).Seal.Seal
+				if c.withdrawn[office] {
+					seal.Withdrawn = electorate
+				}
+				return record.Filling{Seal: recordtest.Sign(n.Federation, seal)}
+			})
+			wantWords(t, read(t, n, "TOP", results.Alone), c.want)
+		})
+	}
+	n := closingIn(t, time.Minute)
+	say(n, "O-0-1", api.ReferendumStatus{Withdrawn: true})
+	wantWords(t, read(t, n, "O-0-1", results.Alone), "The vote was withdrawn", "!Voting is open")
 }

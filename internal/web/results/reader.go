@@ -136,6 +136,9 @@ func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 	if result.at.Before(o.ExtendedUntil) {
 		result.Voting, result.WaitsFor = Open, nil
 	}
+	if o.withdrawn {
+		result.Voting = Closed
+	}
 }
 
 // District stands for each referendum's own district, in ReadEach.

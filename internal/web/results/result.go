@@ -124,6 +124,7 @@ type Area struct {
 	ExtensionsUnknown bool        `json:"extensions_unknown,omitempty"`
 
 	municipal  bool
+	withdrawn  bool // it says that it takes no more ballots for that reason
 	hoursKnown bool // it has closed, or has just said when it will
 	declared   bool // it is itself recorded as failed, whether or not it has sealed since
 	awaited    bool // it is listed because its parent lacks its seal

@@ -113,6 +113,7 @@ func (r *Reader) noteStanding(a *Area, o *monitor.Office, referendum int, result
 	// An office that says "not sealed" has answered, so a glance that heard nobody shows only a slow line.
 	a.Stopped = o.Health == monitor.Down && o.Heard() && a.State == NotSealed && result.at.Before(hours.Closes)
 	if said := o.Says(result.Referendum.ID); said != nil {
+		a.withdrawn = said.Withdrawn
 		for _, holder := range r.m.Holders(o.Index) {
 			if listed := &r.m.Offices[holder]; slices.Contains(said.Holders, listed.ID) {
 				a.Holders = append(a.Holders, Holder{listed.ID, listed.Name})
