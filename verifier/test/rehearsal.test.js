@@ -34,7 +34,7 @@ test("the recount gives every office's total as the rehearsal's report and the a
   assert.equal(recounted.blames, audit.blames);
 });
 
-test("the rehearsal's manifest is of version 5", () => assert.equal(openArchive(archive).m.version, 5));
+test("the rehearsal is a vote with lodging", () => assert(openArchive(archive).m.lodging));
 
 test("the archives of earlier releases are recounted as the audit does", () => {
   const releases = join(import.meta.dirname, "../../internal/lab/compat/testdata");
