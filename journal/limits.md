@@ -5,7 +5,7 @@ A name in italics has a test that is expected to fail. Models wrote these argume
 
 ## Open, though a mend may exist
 
-**A run that is called void, and counted.** The receipt needs the ballot, so the wallet must keep every ballot that it was told is void. It keeps eight for each question, since a liar can ask for any number. A voter changes doors after six, so only a leader can go further.
+**A run that is called void, and counted.** The receipt needs the ballot, so the wallet must keep every ballot that it was told is void. It once kept only eight, and [now keeps them all](lodging-client.md#false-voids).
 
 **A line that turns slow.** Runs that are already on it share it, and may all be void. Only a limit on every fast line would prevent that, and a city needs hundreds of runs at once. See [slow-uplink.md](bugs/slow-uplink.md).
 

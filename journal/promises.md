@@ -139,3 +139,13 @@ An office now needs two holders [for its keys](bugs/lying-dealer.md), and [for a
 | `TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension` | The town carries out the order before any holder knows | The officials tell the holders first. The town still tells nobody |
 | `TestAnExtendedOfficeCanBeRecordedAsFailedAfterItsNewTime` | No further message about extensions | None until the declaration |
 | `TestOnlyRelatedReplicasOfTheSameManifestLink` | A town has no link to its grandparent | A town has no link to a neighbour that does nothing for it |
+
+## Tests of a wallet that forgot, replaced in 0.9.0
+
+The wallet [keeps every token that may count](lodging-client.md#false-voids).
+
+| Test | Expected | Expects |
+| --- | --- | --- |
+| `voter.TestAWalletKnowsARunWhoseTokenItHasGivenUp` | "Not known" after 12 and 80 false voids | As `TestARunThatCountsHasItsReceiptAfterAnyNumberOfFalseVoids`: the receipt after 9, 12 and 80, and no more than 32 answers |
+| `voter.TestNothingPreparedAnswersTwice` | Also at most eight whole tokens for a question | The rest as before. The test above has the new bound |
+| The planted bug *a client that answers one door for ever* | That alone costs a receipt | It also drops old tokens, since it now takes both |
