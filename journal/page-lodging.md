@@ -29,8 +29,8 @@ With gatherings went the code that was kept for the whole browser, its copy in t
 
 | Answer | Milliseconds in each run |
 | --- | --- |
-| Held | 272, 521 |
-| Saved, by the voter who completes the floor | 441, 663 |
+| Held | 272, 521, 286 |
+| Saved, by the voter who completes the floor | 441, 663, 219 |
 
 ## Keeping a voter in line, in a test
 
@@ -41,3 +41,4 @@ An office also has a voter lodge who is slow among quick ones, and a busy machin
 
 `TestBrowser` ran its subtests one after another in one vote. Each shard now has its own federation and browser, and ends with an audit of its totals. One shard runs for every two cores.
 Each pays for that set-up and close, so three cores gain little. With enough cores the whole should take as long as the longest shard, which was not measured.
+On three busy cores all sixteen shards took 8 minutes, two at a time.

@@ -33,7 +33,7 @@ import (
 
 var (
 	committed = flag.Bool("committed", false, "test the client in generated/, not one built from source")
-	long      = flag.Bool("long", false, "try every interruption, obstacle and mishap, not one in three, and a stumble at each step")
+	long      = flag.Bool("long", false, "run every shard, with every interruption, obstacle and mishap and not one in three")
 )
 
 // sample returns the cases to try.
@@ -128,11 +128,14 @@ func TestBrowser(t *testing.T) {
 	shards := []shard{
 		{"one voter to the total", town, (*polling).followOneVoter},
 		{"waiting", town, (*polling).wait},
-		{"tabs", town, (*polling).useTabs},
 		{"interruptions and obstacles", town, (*polling).hinder},
 		{"alone in a village", village, (*polling).voteAlone},
-		{"a village reaches its floor", village, (*polling).reachFloor},
-		{"a village misses its floor", village, (*polling).missFloor},
+	}
+	if *long {
+		shards = append(shards,
+			shard{"tabs", town, (*polling).useTabs},
+			shard{"a village reaches its floor", village, (*polling).reachFloor},
+			shard{"a village misses its floor", village, (*polling).missFloor})
 	}
 	for some := range slices.Chunk(sample(mishaps), 7) {
 		shards = append(shards, shard{"mishaps", town, func(s *polling, t *testing.T) {

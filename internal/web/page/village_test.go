@@ -191,7 +191,7 @@ func (s *polling) takePaper(t *testing.T, who federation.Credential) {
 	must.Do(client.Order(t.Context(), livetest.Home, order))
 	p.signIn(who.Code())
 	p.says("If you took a paper ballot, only that counts")
-	p.hides(heldHeading, "Not every ballot", "Your choice")
+	p.hides(heldHeading, "Not every ballot", "Your choice", "Cast your ballot")
 	p.photograph("paper")
 }
 

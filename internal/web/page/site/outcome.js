@@ -77,7 +77,7 @@ function cardOf(question, state) {
     !voted && result?.problem && result.problem.key !== "closed" && paragraph(explain(result.problem)),
     state === "refused" && !result?.problem && paragraph(text("problem.stranded")),
     state === "missed" && result && !result.problem && paragraph(text("question.absent")),
-    !voted && state !== "notKnown" && paragraph(hoursOf(question), "quiet"));
+    !voted && state !== "notKnown" && result?.problem?.key !== "cancelled" && paragraph(hoursOf(question), "quiet"));
 }
 
 /**
