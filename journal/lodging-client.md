@@ -45,7 +45,7 @@ Most tests of a run would have had none, since their 40 voters would lodge. So a
 | Found by | What happened | Outcome |
 | --- | --- | --- |
 | Storms 887 and 1044 | A voter waited until the close for an answer, while news of the pool kept its connection alive. We take it that the answer was lost between leader and door; a scripted test of that case failed alike | Such news no longer counts while any lane lacks an answer. The first fix covered only a voter who had one answer already |
-| Storm 1118 | A voter stayed for one question's floor, and so never came back for another that opened later | It does not stay |
+| Storm 1118 | A voter stayed for one question's floor, and so never came back for another that opened later | It asks again when that opens. The first fix had it leave, and a rehearsal then found 51 voters without their receipts |
 | Close 1 | Lodgers who missed their answers showed the office no blackout | [Fixed at the office](pool.md) |
 | A clock that leaps, with a full pool | 57 voters waited for ever | The same |
 | Tests of a blackout with ten voters in line | They have lodged and left, so the office misses nobody, and 40 who come next are in no count | Open, under *outage-without-a-trace*. 0.8.0 served them |

@@ -3,6 +3,7 @@ package voter
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -47,17 +48,22 @@ func (s *Session) awaitsLodged() (lanes federation.Lanes) {
 	return lanes
 }
 
-// stays reports whether the voter waits for the receipts of its held ballots. One who has to come back for
-// a question that is not open yet does not, since that wait can outlast the question.
-func (s *Session) stays() bool {
-	for _, refusals := range []map[int]error{s.denied, s.doubted} {
-		for _, why := range refusals {
-			if refusal, _ := errors.AsType[protocol.Refusal](why); refusal.Code == protocol.NotOpen {
-				return false
-			}
-		}
+// askOnOpening has a voter who stays for a floor ask again for the questions that were not open,
+// since that wait can outlast them. Any other visit ends soon, and its user comes back.
+func (s *Session) askOnOpening() {
+	if s.opensAt > s.now {
+		return
 	}
-	return s.config.Stay
+	s.opensAt = never
+	if s.done || !s.config.Stay || s.wanted()&s.awaitsLodged() == 0 {
+		return
+	}
+	maps.DeleteFunc(s.denied, func(_ int, why error) bool {
+		refusal, _ := errors.AsType[protocol.Refusal](why)
+		return refusal.Code == protocol.NotOpen
+	})
+	s.join = nil
+	s.redial()
 }
 
 // isOnlyOfPool reports whether a frame says nothing of a lane that has had no answer. An office

@@ -199,16 +199,25 @@ func TestNewsOfAPoolKeepsNoVoterWhoLacksAnAnswer(t *testing.T) {
 	}
 }
 
-func TestAVoterWhoMustComeBackForALaterQuestionDoesNotStay(t *testing.T) {
+func TestAVoterWhoStaysAsksForALaterQuestionWhenItOpens(t *testing.T) {
+	const opens = 5 * time.Second
 	d := deskOf(lodgingVale)
 	d.config.Stay = true
-	d.comeBack(voter.Choices{rail: yes, later: yes})
-	d.tell(rail, d.askToLodge(1 << rail)[rail], record.Held)
-	for range 2 {
-		d.refuse(protocol.NotOpen, later)
+	d.comeBack(voter.Choices{rail: yes, later: no})
+	g := d.askToLodge(1 << rail)[rail]
+	d.tell(rail, g, record.Held)
+	d.say(protocol.Refusal{Code: protocol.NotOpen, RetryAfter: opens, Referenda: []int{later}}.Frame(d.vote.Signer(home, 0)))
+	for first := d.dial.Link; d.dial.Link == first && d.now <= opens; {
+		d.now += timing.LeastBeat
+		d.say(protocol.Queued{}.Frame())
+		d.event(d.Timer(d.now))
 	}
-	if d.want(t, rail, voter.Held, yes); !d.Done() {
-		t.Error("it may stay until that question has closed")
+	if d.now != opens || d.join.Lanes != 1<<rail|1<<later {
+		t.Fatalf("at %v it has asked for the lanes %b", d.now, d.join.Lanes)
+	}
+	d.tell(later, d.askToLodge(1 << later)[later], 0)
+	if d.tell(rail, g, 0); !d.Done() || d.Results()[1].State != voter.Saved {
+		t.Errorf("it is told %+v", d.Results())
 	}
 }
 

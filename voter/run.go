@@ -241,6 +241,9 @@ func (s *Session) refused(body []byte) error {
 	if refusal.Code.Temporary() && !tooEarly {
 		return refusal
 	}
+	if tooEarly {
+		s.opensAt = min(s.opensAt, s.now+min(max(refusal.RetryAfter, timing.RetryAfter), timing.LongWait))
+	}
 	if refusal.Code == protocol.Served && (s.unsettled() || lanes&s.awaitsLodged() != 0) && !s.told {
 		return errUntold // the receipts come first, so they were lost on the way from the leader
 	}

@@ -52,6 +52,7 @@ type Session struct {
 	reach        time.Duration // how long the chosen connection took to speak
 	newsBy       time.Duration // when a connection that brings only beats is given up
 	prepareAt    time.Duration // when the next step towards a rerun is due
+	opensAt      time.Duration // when a referendum that was refused as not open may be
 	silences     int           // connections given up as silent
 	disk         time.Duration // what an answer is allowed for saving the wallet
 
@@ -82,7 +83,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if config.Rand == nil {
 		config.Rand = rand.Reader
 	}
-	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, seconded: map[int]bool{}, timer: never, newsBy: never, prepareAt: never}
+	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, seconded: map[int]bool{}, timer: never, newsBy: never, prepareAt: never, opensAt: never}
 	s.strangers, s.taken = map[federation.ReplicaID]bool{}, map[int]error{}
 	var err error
 	if s.wallet, err = config.OpenWallet(wallet); err != nil {
@@ -216,6 +217,7 @@ func (s *Session) Timer(now time.Duration) []Effect {
 	if s.dialer.chosen != nil && s.trust.until <= now {
 		s.fail(s.dialer.chosen, errUnconfirmed)
 	}
+	s.askOnOpening()
 	return s.flush()
 }
 
@@ -232,7 +234,7 @@ func (s *Session) flush() []Effect {
 	s.prepareRerun()
 	at := min(s.dialer.deadline(), s.prepareAt)
 	if s.dialer.chosen != nil {
-		at = min(at, s.newsBy, s.trust.until)
+		at = min(at, s.newsBy, s.trust.until, s.opensAt)
 	}
 	if at < s.timer {
 		s.timer = at
@@ -263,7 +265,7 @@ func (s *Session) hasAnswer(lane, referendum int) bool {
 	if g := s.wallet.lodgement(referendum); g != nil && g.final() {
 		return true
 	}
-	return s.denied[referendum] != nil || s.taken[referendum] != nil || s.pooled.Has(lane) && !s.stays()
+	return s.denied[referendum] != nil || s.taken[referendum] != nil || s.pooled.Has(lane) && !s.config.Stay
 }
 
 // redial has the voter join again at once, on a new connection.
