@@ -9,7 +9,8 @@ const (
 	Arrived      Count = "arrived"
 	Voted        Count = "voted"
 	Stranded     Count = "stranded"
-	KeptOut      Count = "kept_out" // stayed and were not served, at an office with a floor of voters and no pinned cores
+	Servable     Count = "servable" // arrived at an office with a floor of voters, and no pinned cores
+	KeptOut      Count = "kept_out" // those of them who stayed and were not served
 	Lost         Count = "lost"
 	Unanswered   Count = "unanswered"
 	Dropouts     Count = "dropouts"

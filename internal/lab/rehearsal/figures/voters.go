@@ -71,7 +71,10 @@ func (t *Tally) addHonest(story *Story, c Circumstances, first *Stay) {
 	}
 	t.Counts[Arrived]++
 	t.countIf(Dropouts, story.vanished)
-	t.countIf(KeptOut, !story.voted() && !ChoseToLeave(story.failure()) && !c.TooFew && !c.Pinned)
+	if !c.TooFew && !c.Pinned {
+		t.Counts[Servable]++
+		t.countIf(KeptOut, !story.voted() && !ChoseToLeave(story.failure()))
+	}
 	if at, ever := story.mayLeave(); ever && !story.vanished {
 		t.Of(Leave).Add(at - story.arrival)
 	}

@@ -35,7 +35,7 @@ func (r *Report) addLoads(partials []*Partial) {
 		l.Voters, l.LagP99 = p.Tally.Counts[figures.Visitors], round(p.Tally.Of(figures.Lag).Percentile(99))
 		l.Mean, l.Peak, l.PeakAt = round(l.Mean), round(l.Peak), round(l.PeakAt)
 		r.Loads = append(r.Loads, l)
-		if keptOut := per(p.Tally.Counts[figures.KeptOut], p.Tally.Counts[figures.Arrived]); l.LagP99 >= collapsedLag && keptOut > collapsedShare {
+		if keptOut := per(p.Tally.Counts[figures.KeptOut], p.Tally.Counts[figures.Servable]); l.LagP99 >= collapsedLag && keptOut > collapsedShare {
 			r.Problems = append(r.Problems, fmt.Sprintf("machine %d (%s) collapsed: its simulated voters lagged by %.1f s, and %.0f%% of them were not served. "+
 				"The rehearsal is void, and needs more cores or fewer voters", l.Machine, l.Host, l.LagP99, 100*keptOut))
 		}

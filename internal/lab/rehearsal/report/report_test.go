@@ -106,7 +106,7 @@ func TestARehearsalThatCollapsedDoesNotPass(t *testing.T) {
 		both := partials(t)
 		tally := both[1].Tally
 		tally.Of(figures.Lag).Add(test.lag)
-		tally.Counts[figures.Arrived], tally.Counts[figures.KeptOut] = 100, test.keptOut
+		tally.Counts[figures.Servable], tally.Counts[figures.KeptOut] = 100, test.keptOut
 		if r, err := Merge(both); err != nil || r.Passed() != test.passes {
 			t.Errorf("%s: %+v, %v", name, r, err)
 		}
