@@ -21,7 +21,7 @@ Each figure is one run of 0.8.0's code with only that change. The machine had ot
 | The voters may use four threads for each core | 99% | 97% with the first two, after a minute of backlog |
 | **The voters are a session of their own** | 99%, and they never lagged | |
 
-We kept the first two and the last. With those three and lodging, at 170 a second, FINAL.
+We kept the first two and the last. With those three and lodging, at 170 a second, 99.99% voted in three runs of three.
 
 **The two changes to the product did not end the collapse, and we could not measure a gain from either.** Each removes a waste that its test shows, and both failed together twice.
 Even in the collapse each replica saw only about 20 dials a second, and used a twentieth of a core. A replica that shed load so early would throttle any real office on a shared host. So ours only becomes *behind* sooner, by a factor of at most four.

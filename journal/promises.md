@@ -149,3 +149,14 @@ The wallet [keeps every token that may count](lodging-client.md#false-voids).
 | `voter.TestAWalletKnowsARunWhoseTokenItHasGivenUp` | "Not known" after 12 and 80 false voids | As `TestARunThatCountsHasItsReceiptAfterAnyNumberOfFalseVoids`: the receipt after 9, 12 and 80, and no more than 32 answers |
 | `voter.TestNothingPreparedAnswersTwice` | Also at most eight whole tokens for a question | The rest as before. The test above has the new bound |
 | The planted bug *a client that answers one door for ever* | That alone costs a receipt | It also drops old tokens, since it now takes both |
+
+## Rehearsals that changed in 0.9.0
+
+No existing scenario's times, load or seed changed, and no floor fell.
+
+| Was | Is | Reason |
+| --- | --- | --- |
+| A machine's only process of voters competed for cores like one replica | It may take half of them | [Real voters have their own processors](collapse.md). The replicas get less than before when cores are short |
+| A simulated voter was dated when the generator reached them, and a test excused those who so became late | They are dated by the schedule, and none is excused. The checker takes a latecomer's time from the schedule too | [The same](collapse.md#voters-who-began-late) |
+| Nobody who began after last call may be told *stranded* | Unless they have lodged, and the log lists them | [It is then true](lodging-rehearsal.md) |
+| Every refusal must be signed as one | *Served* may rest on a majority's word for the voter's other lodgement | The office sends nothing else |

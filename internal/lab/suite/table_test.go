@@ -70,7 +70,7 @@ func TestAnOverloadedOfficeMustServeHalfOnAnyProcessor(t *testing.T) {
 		"a total that is late":        {"faults/overload-32", 1000, false, 46, 1},
 		"a row with only one floor":   {"checks/overload", 949, false, 31, 1},
 	} {
-		r := &report.Report{Voters: report.Voters{Arrived: 1000, Voted: test.voted}, Total: test.total}
+		r := &report.Report{Voters: report.Voters{Arrived: 1000, Voted: test.voted}, Ballots: report.Ballots{JointShare: 1}, Total: test.total}
 		if faults := must.Get(named(trials, []string{test.row}))[0].judge(r, test.fast); len(faults) != test.faults {
 			t.Errorf("%s: %q", name, faults)
 		}
