@@ -41,13 +41,13 @@ var plantedBugs = []struct {
 		}
 		@`,
 	}, {
-		"internal/node/replica/consent.go", "t, p := &r.consent", "if BUG { return true }; @", // or the witnesses would stop it
+		"internal/node/witness/election.go", "unanimous := e.isUnanimous()", "if BUG { return true }; @", // or the witnesses would stop it
 	}, {
-		"internal/node/replica/consent.go", "t.sure.len() >= r.majority()", "@ || BUG",
+		"internal/node/witness/election.go", "e.Sure.Len() >= majorityOf(e.Replicas)", "@ || BUG",
 	}, {
-		"internal/node/replica/consent.go", "Compare(r.panel.floor) < 0", "@ && !BUG",
+		"internal/node/replica/consent.go", "r.panel.horizon.IsBeyond(r.log.History().Last())", "@ && !BUG",
 	}, {
-		"internal/node/replica/restore.go", "counted.Index > 0", "@ && !BUG",
+		"internal/node/witness/start.go", "counted.Index > 0", "@ && !BUG",
 	}}},
 	// The term is not checked, and a deposed leader passes its proposals on.
 	{"a run issued in a later term", "TestADeposedLeader", "issued in a later term", []patch{

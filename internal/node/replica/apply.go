@@ -4,10 +4,11 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/witness"
 )
 
 func entryOf(e *pb.Entry) Entry {
-	if isList(e.GetData()) {
+	if witness.IsList(e.GetData()) {
 		return Entry{Index: e.GetIndex(), Term: e.GetTerm()}
 	}
 	return Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.GetData()}

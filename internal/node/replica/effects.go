@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/disklog"
 	"referendum/wire"
 )
@@ -83,11 +84,11 @@ func (r *Replica) replayIfSound() {
 // mayHaveSignatures reports whether a majority's signatures of the seals can be had without recovering:
 // from the proofs, which a disk of 0.7.0 or earlier lacks, or else from a majority's disks.
 func (r *Replica) mayHaveSignatures() bool {
-	var whole set
+	var whole smallset.Set
 	for i, a := range r.recovery.answers {
-		whole = whole.with(i, a != nil && a.whole)
+		whole = whole.With(i, a != nil && a.whole)
 	}
-	return r.proofs.end > r.proofs.file.Start() || whole.len() >= r.majority()
+	return r.proofs.end > r.proofs.file.Start() || whole.Len() >= r.majority()
 }
 
 // replayOnce sees to it that the saved effects are applied, and that a recovered replica then joins Raft.

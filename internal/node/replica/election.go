@@ -158,7 +158,7 @@ func (r *Replica) giveUpLeader(leader int) {
 // the leader, an election starts at once.
 func (r *Replica) LinkDown(replica int) {
 	if r.isPeer(replica) {
-		r.peers[replica].heard, r.handover.broken = false, r.handover.broken.with(replica, true)
+		r.peers[replica].heard, r.handover.broken = false, r.handover.broken.With(replica, true)
 		r.guard(func() { r.lostTouch(replica) })
 	}
 }

@@ -5,7 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/witness"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
@@ -33,15 +35,15 @@ const (
 
 // A handover is what a replica last found out about its way to other offices.
 type handover struct {
-	lacks     set // as a leader or candidate
-	reaches   set
+	lacks     smallset.Set // as a leader or candidate
+	reaches   smallset.Set
 	triedAt   time.Duration // for a peer that lacks something
 	busyUntil time.Duration // its own line to other offices is full, so their answers are late
 	holdUntil time.Duration // it has handed over, and does not campaign before
 
 	agreed   disklog.Position // the last note, as of the last heartbeat
 	agreedAt time.Duration    // when that last moved, or no entry was waiting
-	broken   set              // the followers whose links have broken since
+	broken   smallset.Set     // the followers whose links have broken since
 }
 
 // LineIsBusy says that a long message to or from another office is slowly getting through.
@@ -52,13 +54,13 @@ func (r *Replica) LineIsBusy() { r.handover.busyUntil = r.host.Now() + timing.Bu
 func (r *Replica) considerHandover() bool {
 	h, now, d := &r.handover, r.host.Now(), r.depthNow()
 	short := !r.written(r.answersWithin(timing.WitnessSilence), d)
-	h.lacks = set(0).with(needWitnesses, short).with(needDepth, short && d == deep).
-		with(needRelays, r.relays != nil && r.role().state == raft.StateLeader && r.relays.Silent())
+	h.lacks = smallset.Set(0).With(needWitnesses, short).With(needDepth, short && d == witness.Deep).
+		With(needRelays, r.relays != nil && r.role().state == raft.StateLeader && r.relays.Silent())
 	if now < h.busyUntil { // a successor would fill it alike, and begin every run anew
 		h.lacks = 0
 	}
-	h.lacks = h.lacks.with(needLinks, r.entriesCannotLeave())
-	needs, successor := h.lacks.with(needLinks, false).with(needWitnesses, true).with(needDepth, d == deep), NoLeader
+	h.lacks = h.lacks.With(needLinks, r.entriesCannotLeave())
+	needs, successor := h.lacks.With(needLinks, false).With(needWitnesses, true).With(needDepth, d == witness.Deep), NoLeader
 	for i := range r.peers {
 		p := &r.peers[i]
 		// One that lacks entries would not get this replica's vote.
@@ -90,7 +92,7 @@ func (r *Replica) entriesCannotLeave() bool {
 	if r.role().state != raft.StateLeader || h.agreed != r.panel.told.Position || h.agreed == r.log.History().Last() {
 		h.agreed, h.agreedAt, h.broken = r.panel.told.Position, now, 0
 	}
-	return now-h.agreedAt >= timing.EntrySilence && len(r.peers)-h.broken.len() < r.majority()
+	return now-h.agreedAt >= timing.EntrySilence && len(r.peers)-h.broken.Len() < r.majority()
 }
 
 func (r *Replica) receiveHandover(from int, in *wire.Reader) error {
@@ -108,22 +110,22 @@ func (r *Replica) receiveHandover(from int, in *wire.Reader) error {
 }
 
 // tryFor finds out whether this replica reaches what a peer lacks.
-func (r *Replica) tryFor(lacks set) {
+func (r *Replica) tryFor(lacks smallset.Set) {
 	h, now := &r.handover, r.host.Now()
 	if lacks == 0 || r.node == nil || now-h.triedAt < timing.Heartbeat/2 {
 		return
 	}
 	h.triedAt = now
 	heard := func(s panelist) bool { return s.answered && now-s.heardAt < timing.WitnessSilence }
-	h.reaches = set(0).with(needWitnesses, r.written(heard, shallow)).with(needDepth, r.written(heard, deep)).
-		with(needRelays, lacks.has(needRelays) && r.relays != nil && r.relays.Reached())
+	h.reaches = smallset.Set(0).With(needWitnesses, r.written(heard, witness.Shallow)).With(needDepth, r.written(heard, witness.Deep)).
+		With(needRelays, lacks.Has(needRelays) && r.relays != nil && r.relays.Reached())
 	for i := range r.panel.panelists {
 		r.ask(&r.panel.panelists[i])
 	}
 }
 
 // needs returns what this replica lacks and what it reaches, for a message's header.
-func (r *Replica) needs() (lacks, reaches set) {
+func (r *Replica) needs() (lacks, reaches smallset.Set) {
 	if r.election.role.state == raft.StateLeader || r.election.role.state == raft.StateCandidate {
 		lacks = r.handover.lacks
 	}

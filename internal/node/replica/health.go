@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/witness"
 	"referendum/internal/timing"
 )
 
@@ -47,11 +48,11 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
 	case r.role().leader == NoLeader && r.lacksWitnessed() && r.mayHaveGoneOn():
 		return fmt.Sprintf("behind: the office's witnesses know of entry %d, and this replica hears no leader that has it. "+
-			"Start the other replicas, or mend the network to them", r.panel.floor.Index)
+			"Start the other replicas, or mend the network to them", r.panel.horizon.Floor.Index)
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return r.describeLoss(r.log.History().Last())
 	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):
-	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, shallow):
+	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, witness.Shallow):
 		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + r.vouchAdvice()
 	case r.lacksWitnesses() && r.heldUp(), r.role().leader == NoLeader && r.needsReading() && !r.canRead(r.depthNow()):
 		return "stalled: a replica is missing, and " + r.describeWitnesses() +
@@ -89,9 +90,9 @@ func (r *Replica) mayHaveGoneOn() bool {
 
 // needsReading reports whether this replica has waited in vain for an election that only a reading could decide.
 func (r *Replica) needsReading() bool {
-	unreadable := !r.panel.read(r.inReach, r.log.lists.roster(), r.depthNow())
+	unreadable := !r.rule().IsRead(r.panel.those(r.inReach), r.depthNow())
 	if r.isClaiming() {
-		return r.host.Now()-r.consent.claimedAt >= overdue || r.consent.fence && unreadable
+		return r.host.Now()-r.consent.claimedAt >= overdue || r.consent.basis == witness.Fence && unreadable
 	}
 	return r.election.tries > politeTries && !r.isSure(r.id.Replica) || r.appliedTerm < r.sureFrom && unreadable
 }
@@ -119,7 +120,7 @@ func (r *Replica) heldUp() bool {
 	case r.id.Replica:
 		return !r.vouchedFor() || r.missesPeer()
 	default:
-		return r.peers[now.leader].lacks.has(needWitnesses) && !r.vouchedFor()
+		return r.peers[now.leader].lacks.Has(needWitnesses) && !r.vouchedFor()
 	}
 }
 
@@ -153,11 +154,11 @@ func (r *Replica) alarmText() string {
 	return ""
 }
 
-func (r *Replica) witnessesInReach() int { return r.panel.count(r.inReach) }
+func (r *Replica) witnessesInReach() int { return r.panel.those(r.inReach).Len() }
 
 func (r *Replica) inReach(s panelist) bool {
 	if r.recovery != nil {
-		return s.answered && s.known
+		return s.remembers()
 	}
 	return r.answersWithin(overdue)(s)
 }
@@ -166,12 +167,12 @@ func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNo
 
 func (r *Replica) describeWitnesses() string {
 	var silent, back []string
-	out := r.log.lists.roster().either
+	out := r.log.lists.LeftOut().InEither
 	for _, s := range r.panel.panelists {
 		switch office := r.signer.Manifest().Offices[s.id.Office].ID; {
 		case !r.inReach(s):
 			silent = append(silent, office)
-		case r.hasAnsweredLately(s) && (out.offices.has(s.office) || out.witnesses.has(s.place)):
+		case r.hasAnsweredLately(s) && (out.Offices.Has(s.office) || out.Witnesses.Has(s.place)):
 			back = append(back, office)
 		}
 	}
@@ -186,7 +187,7 @@ func (r *Replica) describeWitnesses() string {
 func (r *Replica) describeLoss(best disklog.Position) string {
 	return fmt.Sprintf("stopped: the office's witnesses know of entry %d of term %d, and the best log here ends at entry %d of term %d. "+
 		oldDisks+"Start a replica on the newest disk that is left, or have the office recorded as failed",
-		r.panel.floor.Index, r.panel.floor.Term, best.Index, best.Term)
+		r.panel.horizon.Floor.Index, r.panel.horizon.Floor.Term, best.Index, best.Term)
 }
 
 func (r *Replica) recoveryWaitsFor() string {

@@ -6,18 +6,19 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/witness"
 	"referendum/wire"
 )
 
 // A diskLog is the Raft log, with what the replica derives from its records.
 type diskLog struct {
 	*disklog.Log
-	lists   lists
+	lists   witness.Lists
 	tenures tenures // as last written
 }
 
 // NoteEntry implements [disklog.Observer].
-func (l *diskLog) NoteEntry(index uint64, data []byte) { l.lists = l.lists.put(index, data) }
+func (l *diskLog) NoteEntry(index uint64, data []byte) { l.lists = l.lists.Put(index, data) }
 
 // LoadTenures implements [disklog.Observer].
 func (l *diskLog) LoadTenures(in *wire.Reader) { l.tenures = readTenures(in, len(l.tenures)) }

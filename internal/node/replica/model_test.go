@@ -9,9 +9,9 @@ import (
 	"testing"
 )
 
-// This file searches every state of a small model of the rules in consent.go and recovery.go. It runs none
+// This file searches every state of a small model of the rules in the package witness and recovery.go. It runs none
 // of their code. An office of three has two sound witnesses: either holds a note, and a reading takes both.
-// That is all that quorum.go promises. Votes and acknowledgements outlive the process that gave them.
+// That is all that witness.Rule promises. Votes and acknowledgements outlive the process that gave them.
 // There are no twins.
 
 var model = flag.Bool("model", false, "search the model of the rules, which takes 20 s and 1 GB")

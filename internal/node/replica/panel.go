@@ -6,19 +6,20 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
+	"referendum/internal/node/witness"
 	"referendum/wire"
 )
 
 // A panel is what a process knows of its office's witnesses.
 type panel struct {
-	offices   []int
+	offices   []int         // their indexes in the manifest
+	members   witness.Panel // of each of those offices
 	panelists []panelist
-	told      note             // the last that this process made
-	term      uint64           // the highest that anybody is known to have claimed
-	floor     disklog.Position // the furthest that a log is known to have come
-	fence     uint64           // the last term whose claim is known to be one
+	told      witness.Note // the last that this process made
+	horizon   witness.Horizon
 
 	freshClock bool   // a witness has answered since the office's time was last borne out
 	restored   string // says what this log was found to lack; the replica has then stopped for good
@@ -49,20 +50,26 @@ func newPanel(m *federation.Manifest, office int) panel {
 	if i := slices.Index(p.offices, m.Offices[office].Parent); i >= 0 {
 		p.offices = append(slices.Delete(p.offices, i, i+1), m.Offices[office].Parent)
 	}
+	p.members = make(witness.Panel, len(p.offices))
 	for place, id := range m.Witnesses(office) {
-		p.panelists = append(p.panelists, panelist{id: id, place: place, office: slices.Index(p.offices, id.Office)})
+		s := panelist{id: id, place: place, office: slices.Index(p.offices, id.Office)}
+		p.panelists = append(p.panelists, s)
+		p.members[s.office] = p.members[s.office].With(place, true)
 	}
 	return p
 }
 
-func (p *panel) count(counts func(panelist) bool) (n int) {
-	for _, s := range p.panelists {
-		if counts(s) {
-			n++
-		}
+// those returns the witnesses that pass a test.
+func (p *panel) those(test func(panelist) bool) (witnesses smallset.Set) {
+	for place := range p.panelists {
+		witnesses = witnesses.With(place, test(p.panelists[place]))
 	}
-	return n
+	return witnesses
 }
+
+func (s panelist) hasAnswered() bool { return s.answered }
+func (s panelist) remembers() bool   { return s.answered && s.known }
+func (s panelist) isBlank() bool     { return s.answered && !s.known }
 
 // answersWithin returns a test of whether a witness has kept this process waiting for less than a limit.
 func (r *Replica) answersWithin(limit time.Duration) func(panelist) bool {
@@ -79,14 +86,14 @@ func (r *Replica) sendWitness(s *panelist, message []byte) {
 	r.host.Send(s.id, host.KindWitness, wire.AppendU64(message, uint64(s.askedAt)))
 }
 
-func (r *Replica) ask(s *panelist) { r.sendWitness(s, outsideHeader(kindAsk, r.life)) }
+func (r *Replica) ask(s *panelist) { r.sendWitness(s, outsideHeader(kindAsk, r.incarnation)) }
 
 func (r *Replica) tell(s *panelist) {
 	kind, told := kindTell, r.panel.told
-	if told.Index == 0 && told.Term == r.consent.term && r.consent.fence {
+	if told.IsClaim() && told.Term == r.consent.term && r.consent.basis == witness.Fence {
 		kind = kindFence
 	}
-	r.sendWitness(s, told.append(outsideHeader(kind, r.life)))
+	r.sendWitness(s, told.Append(outsideHeader(kind, r.incarnation)))
 }
 
 // askWitnesses asks those that owe an answer, or have never given this process one.
@@ -99,9 +106,9 @@ func (r *Replica) askWitnesses() {
 }
 
 // tellWitnesses sends a note that goes further than the last.
-func (r *Replica) tellWitnesses(n note) {
+func (r *Replica) tellWitnesses(n witness.Note) {
 	r.panel.told, r.pace.unhurried = n, 0
-	r.panel.learn(n)
+	r.panel.horizon = r.panel.horizon.With(n)
 	r.remindWitnesses()
 }
 
@@ -114,7 +121,7 @@ func (r *Replica) remindWitnesses() {
 		return
 	}
 	if p.told.Term == r.consent.term {
-		p.told.counted = r.inTerm(min(r.consent.firm, p.told.Index))
+		p.told.Counted = r.inTerm(min(r.consent.witnessedIndex, p.told.Index))
 	}
 	for i := range p.panelists {
 		switch s := &p.panelists[i]; {
@@ -150,53 +157,51 @@ func (p *panel) panelist(id federation.ReplicaID) *panelist {
 	return nil
 }
 
-func (p *panel) isNews(n note) bool {
-	return n.Term > p.term || n.Index > 0 && n.Compare(p.floor) > 0
-}
-
-func (p *panel) learn(n note) {
-	p.term = max(p.term, n.Term)
-	if n.Index > 0 && n.Compare(p.floor) > 0 {
-		p.floor = n.Position
+// learnFrom widens the horizon by a witness's memory. It checks the signatures of each note that will be acted on.
+func (r *Replica) learnFrom(m witness.Memory, isFirstAnswer bool) error {
+	p := &r.panel
+	hasRival := m.HasRival(p.told.Term, r.incarnation)
+	for i, n := range []witness.Note{m.Claim, m.Reached} {
+		widened := p.horizon.With(n)
+		isRivalsClaim := hasRival && i == 0
+		mayShowRestore := isFirstAnswer && n.Counted > 0
+		if widened != p.horizon || isRivalsClaim || mayShowRestore {
+			if err := r.checker().CheckRemembered(n); err != nil {
+				return err
+			}
+			p.horizon = widened
+		}
 	}
+	if hasRival { // this witness will never hold a note of this process in that term
+		p.horizon.Term = max(p.horizon.Term, p.told.Term+1)
+	}
+	p.horizon = p.horizon.WithFence(m.Fence)
+	return nil
 }
 
-func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire.Reader) error {
-	p, m, origin, echo := &r.panel, readMemory(in), readClock(in, r.host.Now()), time.Duration(in.U64())
+func (r *Replica) receiveMemory(from federation.ReplicaID, incarnation uint64, in *wire.Reader) error {
+	p, m, origin, echo := &r.panel, witness.ReadMemory(in), readClock(in, r.host.Now()), time.Duration(in.U64())
 	s := p.panelist(from)
 	if s == nil {
 		return errors.New("it is no witness of this office")
 	}
-	if err := in.Done(); err != nil || life != r.life {
+	if err := in.Done(); err != nil || incarnation != r.incarnation {
 		return err
 	}
-	rival := m.claim.Term > 0 && m.claim.Term == p.told.Term && m.claim.life != r.life
-	for i, n := range []note{m.claim, m.reached} {
-		if p.isNews(n) || rival && i == 0 || !s.answered && n.counted > 0 {
-			if err := n.checkRemembered(r.signer.Manifest(), r.id.Office); err != nil {
-				return err
-			}
-			p.learn(n)
-		}
+	if err := r.learnFrom(m, !s.answered); err != nil {
+		return err
 	}
-	if rival { // this process can never have a quorum's word for that term
-		p.term = max(p.term, p.told.Term+1)
-	}
-	p.fence = max(p.fence, min(m.fence, p.term))
 	s.heardAt, s.origin, s.owes, s.broken = r.host.Now(), origin, false, false
 	s.latest, p.freshClock = origin.Add(max(s.heardAt-echo, 0)), true
 	if !s.answered {
-		s.answered, s.counted = true, disklog.Position{Term: m.reached.Term, Index: m.reached.counted}
+		s.answered, s.counted = true, disklog.Position{Term: m.Reached.Term, Index: m.Reached.Counted}
 		if r.node != nil && !r.noticeRestore() && p.told.Term > 0 {
 			r.tell(s)
 		}
 	}
-	s.known = s.known || m.known
-	holds := disklog.Position{Term: m.claim.Term}
-	if m.reached.Term == holds.Term {
-		holds = m.reached.Position
-	}
-	if m.claim.life == r.life && holds.Compare(s.holds) > 0 && holds.Compare(p.told.Position) <= 0 {
+	s.known = s.known || m.Known
+	// Answers may come out of order, and no witness can hold more than it was told.
+	if holds := m.HeldFor(r.incarnation); holds.Compare(s.holds) > 0 && holds.Compare(p.told.Position) <= 0 {
 		s.holds = holds
 	}
 	if r.recovery != nil {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"referendum/federation"
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
 	"referendum/sig"
@@ -46,11 +47,11 @@ const lately = 4 * timing.Heartbeat
 // has any effect once its successor is known, however late it comes. Of two
 // machines that run as one replica, only the later is heard; see tenure.go.
 type peer struct {
-	life   uint64 // of the process that has the place
-	issued uint64 // the ticket that another must show to take it
-	held   uint64 // the ticket to show it
-	met    bool   // each of the two has had its place at the other
-	echoed bool   // it has admitted this process, and known its tenure for the latest
+	incarnation uint64 // of the process that has the place
+	issued      uint64 // the ticket that another must show to take it
+	held        uint64 // the ticket to show it
+	met         bool   // each of the two has had its place at the other
+	echoed      bool   // it has admitted this process, and known its tenure for the latest
 
 	// A leader goes on counting what the process before had acknowledged. That is
 	// right only for a successor that has copied that leader's log.
@@ -64,7 +65,7 @@ type peer struct {
 	heardAt    time.Duration
 	clock      reading
 	condition                // by the message heard then
-	hears      set           // the replicas that it had heard lately
+	hears      smallset.Set  // the replicas that it had heard lately
 	claims     bool          // that message was a waiting candidate's sign of life
 	syncsUntil time.Duration // it has said that it is syncing, which holds until then
 	betterFor  int           // heartbeats in a row at which it has reached what this replica lacks
@@ -76,7 +77,7 @@ type condition struct {
 	applied        uint64
 	brisk, aside   bool
 	sure, vouched  bool
-	lacks, reaches set
+	lacks, reaches smallset.Set
 }
 
 func (r *Replica) appendCondition(b []byte) []byte {
@@ -91,7 +92,7 @@ func (r *Replica) appendCondition(b []byte) []byte {
 func readCondition(in *wire.Reader) condition {
 	return condition{
 		lag: in.U16(), brisk: in.Bool(), aside: in.Bool(), sure: in.Bool(), vouched: in.Bool(),
-		lacks: set(in.U8()), reaches: set(in.U8()), applied: in.U64(),
+		lacks: smallset.Set(in.U8()), reaches: smallset.Set(in.U8()), applied: in.U64(),
 	}
 }
 
@@ -99,7 +100,7 @@ func readCondition(in *wire.Reader) condition {
 func (r *Replica) header(to, kind int) []byte {
 	b := append(make([]byte, 0, 256), messageVersion, byte(kind))
 	p := &r.peers[to]
-	for _, n := range []uint64{r.life, p.life, p.held, p.issued} {
+	for _, n := range []uint64{r.incarnation, p.incarnation, p.held, p.issued} {
 		b = wire.AppendU64(b, n)
 	}
 	b = wire.AppendU64(r.appendCondition(r.appendStamps(b, p.clock)), r.tenure.number)
@@ -145,7 +146,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	in.Version(messageVersion)
 	kind, sender, receiver, shown, issued := in.U8(), in.U64(), in.U64(), in.U64(), in.U64()
 	stamps := r.readStamps(in)
-	says, its, running := readCondition(in), tenure{number: in.U64(), life: sender}, set(in.U8())
+	says, its, running := readCondition(in), tenure{number: in.U64(), incarnation: sender}, smallset.Set(in.U8())
 	known := readTenures(in, len(r.peers))
 	if slices.MaxFunc(known, tenure.compare).number > lastTenure+r.lastTerm() {
 		in.Fail("a tenure is beyond belief")
@@ -160,18 +161,18 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		return in.Done()
 	}
 	p.held = issued
-	if sender != p.life && shown == p.issued && its.compare(r.tenures[from]) >= 0 {
+	if sender != p.incarnation && shown == p.issued && its.compare(r.tenures[from]) >= 0 {
 		r.admit(from, sender)
 	}
-	if sender == p.life {
-		if r.learnTenures(from, known, running, receiver == r.life); r.superseded {
+	if sender == p.incarnation {
+		if r.learnTenures(from, known, running, receiver == r.incarnation); r.superseded {
 			return nil
 		}
 	}
 	switch {
 	case its.compare(r.tenures[from]) < 0 && kind == kindTicket:
 		return nil // an outdated process is never admitted, so the two would exchange tickets without end
-	case sender != p.life || receiver != r.life || its != r.tenures[from]:
+	case sender != p.incarnation || receiver != r.incarnation || its != r.tenures[from]:
 		r.send(from, r.header(from, kindTicket))
 		return nil
 	case !p.met: // both ends have only now met, so all that was sent before is lost
@@ -221,12 +222,12 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 }
 
 // admit gives a replica's place to another of its processes.
-func (r *Replica) admit(from int, life uint64) {
+func (r *Replica) admit(from int, incarnation uint64) {
 	p := &r.peers[from]
-	if r.node != nil && r.role().state == raft.StateLeader && p.life != 0 {
+	if r.node != nil && r.role().state == raft.StateLeader && p.incarnation != 0 {
 		p.takenIn = r.role().term
 	}
-	p.life, p.met, p.echoed, p.consulted, p.copied, p.vouched = life, false, false, false, false, false
+	p.incarnation, p.met, p.echoed, p.consulted, p.copied, p.vouched = incarnation, false, false, false, false, false
 	p.clock.timed = false
 	p.issued++
 	r.lostTouch(from)

@@ -127,7 +127,7 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 			must(r.step(m))
 			continue
 		}
-		r.attachWord(to, m)
+		r.attachAck(to, m)
 		inherits := m.GetTerm() == r.peers[to].takenIn
 		b, err := proto.MarshalOptions{}.MarshalAppend(wire.AppendBool(r.header(to, kindRaft), inherits), m)
 		must(err)

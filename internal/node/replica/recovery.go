@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/witness"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
@@ -25,7 +27,7 @@ import (
 //
 // If a peer is missing, it makes do with a majority and a reading of the witnesses, and is unsure. It moves
 // to a term above all that they have heard of, so that no leader can go on counting an old promise, and
-// is ready only once it has applied an entry of a new leader. See consent.go for how that one is elected.
+// is ready only once it has applied an entry of a new leader. See [witness.Election] for how that one is elected.
 //
 // It asks until two rounds in a row are answered by the same processes. Between
 // those rounds they all ran at once, and at that moment only a minority of disks
@@ -53,12 +55,12 @@ type recovery struct {
 
 // An answer is a replica's state at some moment after it got a probe.
 type answer struct {
-	life, term, commit uint64
-	whole, sure        bool
-	vouched            bool // the official's word covers the process that asked
-	rest               rest
-	roster             roster
-	history            disklog.History
+	incarnation, term, commit uint64
+	whole, sure               bool
+	vouched                   bool // the official's vouch covers the process that asked
+	cleanShutdown             witness.CleanShutdown
+	leftOut                   witness.LeftOut
+	history                   disklog.History
 }
 
 const (
@@ -73,7 +75,7 @@ const (
 func (r *Replica) beginRound() {
 	rec := r.recovery
 	*rec = recovery{
-		began: r.host.Now(), round: r.random(), floor: r.panel.floor, stopped: rec.stopped, abandoned: rec.abandoned,
+		began: r.host.Now(), round: r.random(), floor: r.panel.horizon.Floor, stopped: rec.stopped, abandoned: rec.abandoned,
 		answers: make([]*answer, len(r.peers)), earlier: rec.answers,
 	}
 	rec.answers[r.id.Replica] = r.ownAnswer()
@@ -124,7 +126,7 @@ func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
 	b := a.append(wire.AppendU64(r.header(from, kindAnswer), round))
 	if wantsMemories {
 		for _, m := range r.witness.memories {
-			b = m.append(b)
+			b = m.Append(b)
 		}
 	}
 	r.sendBulk(from, b)
@@ -134,26 +136,28 @@ func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
 // ownAnswer includes what is not yet synced: a leader sends entries while it
 // syncs them, so a follower may have acknowledged those too.
 func (r *Replica) ownAnswer() *answer {
-	a := &answer{life: r.life, commit: r.applied, sure: r.isSure(r.id.Replica), vouched: r.vouched, rest: r.rest}
+	a := &answer{incarnation: r.incarnation, commit: r.applied, sure: r.isSure(r.id.Replica), vouched: r.vouched, cleanShutdown: r.cleanShutdown}
 	if r.node != nil {
 		r.handleReady()
 		a.commit = r.node.BasicStatus().GetCommit()
 	}
-	a.term, a.whole, a.history, a.roster = r.log.State().Term, r.log.State().Whole, r.log.History(), r.log.lists.roster()
+	a.term, a.whole, a.history, a.leftOut = r.log.State().Term, r.log.State().Whole, r.log.History(), r.log.lists.LeftOut()
 	return a
 }
 
 func (a *answer) append(b []byte) []byte {
-	for _, n := range []uint64{a.term, a.commit, a.rest.tenures, a.rest.term, uint64(a.rest.out)} {
+	for _, n := range []uint64{a.term, a.commit, a.cleanShutdown.Tenures, a.cleanShutdown.Term, uint64(a.cleanShutdown.SkippedOffices)} {
 		b = wire.AppendU64(b, n)
 	}
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.whole), a.sure), a.vouched)
-	return wire.AppendList(a.roster.append(b), a.history, disklog.AppendPosition)
+	return wire.AppendList(a.leftOut.Append(b), a.history, disklog.AppendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
-	a := &answer{term: in.U64(), commit: in.U64(), rest: rest{in.U64(), in.U64(), set(in.U64())}, whole: in.Bool(), sure: in.Bool(), vouched: in.Bool()}
-	a.roster, a.history = readRoster(in), disklog.ReadHistory(in)
+	a := &answer{term: in.U64(), commit: in.U64()}
+	a.cleanShutdown = witness.CleanShutdown{Tenures: in.U64(), Term: in.U64(), SkippedOffices: smallset.Set(in.U64())}
+	a.whole, a.sure, a.vouched = in.Bool(), in.Bool(), in.Bool()
+	a.leftOut, a.history = witness.ReadLeftOut(in), disklog.ReadHistory(in)
 	if last := a.history.Last(); last.Term > a.term || last.Index < a.commit {
 		in.Fail("an answer contradicts its own log")
 	}
@@ -162,9 +166,9 @@ func readAnswer(in *wire.Reader) *answer {
 
 func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 	round, a := in.U64(), readAnswer(in)
-	var memories []memory
+	var memories []witness.Memory
 	for in.Err() == nil && in.Len() > 0 && len(memories) < len(r.witness.offices) {
-		memories = append(memories, readMemory(in))
+		memories = append(memories, witness.ReadMemory(in))
 	}
 	rec := r.recovery
 	if a.term > r.lastTerm() {
@@ -177,7 +181,7 @@ func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 		return err
 	}
 	r.peers[from].copied = true
-	a.life, rec.answers[from] = r.peers[from].life, a
+	a.incarnation, rec.answers[from] = r.peers[from].incarnation, a
 	r.weighAnswers()
 	return nil
 }
@@ -192,9 +196,11 @@ func (r *Replica) weighAnswers() {
 	if !r.roundIsOver() {
 		return
 	}
-	sameProcess := func(a, b *answer) bool { return a == nil && b == nil || a != nil && b != nil && a.life == b.life }
+	sameProcess := func(a, b *answer) bool {
+		return a == nil && b == nil || a != nil && b != nil && a.incarnation == b.incarnation
+	}
 	// A witness that answered during the round may know of more than a peer did before it.
-	if !slices.EqualFunc(rec.answers, rec.earlier, sameProcess) || rec.floor != r.panel.floor {
+	if !slices.EqualFunc(rec.answers, rec.earlier, sameProcess) || rec.floor != r.panel.horizon.Floor {
 		r.beginRound()
 		return
 	}
@@ -206,7 +212,7 @@ func (r *Replica) weighAnswers() {
 		r.host.Log().Error(r.recoveryWaitsFor())
 	}
 	switch {
-	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.hasRested() || r.isVouchedFor()):
+	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.followsCleanShutdown() || r.isVouchedFor()):
 		r.adopt()
 	case loss == "" && r.isEarly():
 		r.early = true
@@ -259,7 +265,7 @@ func (r *Replica) findLoss() string {
 	case len(lost) >= r.majority() && (!r.isVouchedFor() || !r.hasReadWitnesses()):
 		return fmt.Sprintf("stopped: a majority of the office's disks is lost, those of replicas %v. "+
 			"Put a current disk back, vouch for one that is left, or have the office recorded as failed", lost)
-	case r.recovery.goal.Compare(r.panel.floor) < 0:
+	case r.recovery.goal.Compare(r.panel.horizon.Floor) < 0:
 		return r.describeLoss(r.recovery.goal)
 	}
 	best := r.recovery.answers[r.recovery.source].history
@@ -283,22 +289,20 @@ func (r *Replica) describeRewrite(best disklog.History) string {
 
 // needsWitnesses reports whether the replicas that have answered could all lack an entry that has counted.
 func (r *Replica) needsWitnesses() bool {
-	unsure := 0
-	for _, a := range r.recovery.answers {
-		if a == nil {
-			return true
-		}
-		if !a.sure {
-			unsure++
+	var answered, sure smallset.Set
+	for i, a := range r.recovery.answers {
+		if a != nil {
+			answered, sure = answered.With(i, true), sure.With(i, a.sure)
 		}
 	}
-	return unsure >= r.majority()
+	return witness.StartNeedsReading(len(r.peers), answered, sure)
 }
 
+// hasReadWitnesses goes by the lists of the most advanced log, which this replica will copy.
 func (r *Replica) hasReadWitnesses() bool {
-	best, p := r.recovery.answers[r.best()], &r.panel
-	answered, all := func(s panelist) bool { return s.answered }, len(r.unanswered()) == 0
-	return all && p.count(answered) == len(p.panelists) || p.read(answered, best.roster, p.depthFor(all))
+	rule := r.rule()
+	rule.LeftOut = r.recovery.answers[r.best()].leftOut
+	return rule.IsReadAtStart(r.panel.those(panelist.hasAnswered), len(r.unanswered()) == 0)
 }
 
 // isVouchedFor reports whether an official has said that the office was not restored, and the
@@ -321,13 +325,13 @@ func (r *Replica) hasOpened(now time.Time) bool {
 // adopt takes the highest term and starts to copy the most advanced log.
 func (r *Replica) adopt() {
 	rec, state := r.recovery, r.log.State()
-	state.Term = max(state.Term, r.panel.term)
+	state.Term = max(state.Term, r.panel.horizon.Term)
 	for _, a := range rec.answers {
 		if a != nil {
 			state.Term = max(state.Term, a.term)
 		}
 	}
-	if r.needsWitnesses() && !r.hasReadWitnesses() && !r.hasRested() && !r.early {
+	if r.needsWitnesses() && !r.hasReadWitnesses() && !r.followsCleanShutdown() && !r.early {
 		state.Term += r.random() % termLeap
 	}
 	if len(r.unanswered()) > 0 {
@@ -347,7 +351,7 @@ func (r *Replica) adopt() {
 
 func (r *Replica) finishRecovery() {
 	for i, a := range r.recovery.answers {
-		r.peers[i].consulted = a != nil && a.life == r.peers[i].life
+		r.peers[i].consulted = a != nil && a.incarnation == r.peers[i].incarnation
 		if a != nil { // its commit index holds for this log as far as the logs agree
 			r.readyAt = max(r.readyAt, min(a.commit, r.log.History().Shared(a.history)))
 		}

@@ -4,7 +4,7 @@
 // Consensus is go.etcd.io/raft. Raft trusts its disk, and a replica cannot know
 // that its disk is current, so every start begins with a recovery in which the
 // replica takes no part in Raft; see recovery.go. Witnesses in other offices
-// remember how far the log has come, for when no replica can; see consent.go.
+// remember how far the log has come, for when no replica can; see the package witness.
 //
 // All methods run in the turns of a [host.Host]. README.md gives the
 // formats, and docs/storage.md what each failure leads to.
@@ -23,6 +23,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
+	"referendum/internal/node/witness"
 )
 
 // MaxEntry is the size in bytes of the largest entry, and of the largest effect.
@@ -129,16 +130,16 @@ type Replica struct {
 	relays   Relays
 	timed    func(Step, time.Duration)
 
-	log      *diskLog
-	effects  *effectFile
-	life     uint64 // random: tells this process from the replica's earlier ones
-	tenure   tenure // this process's
-	openedAt time.Duration
-	tenures  tenures
-	peers    []peer        // by replica number; this replica's own is unused
-	origin   time.Time     // of the majority's clock
-	doubted  time.Duration // since when the clocks have been far behind it, or 0
-	gap      gap
+	log         *diskLog
+	effects     *effectFile
+	incarnation uint64 // random: tells this process from the replica's earlier ones
+	tenure      tenure // this process's
+	openedAt    time.Duration
+	tenures     tenures
+	peers       []peer        // by replica number; this replica's own is unused
+	origin      time.Time     // of the majority's clock
+	doubted     time.Duration // since when the clocks have been far behind it, or 0
+	gap         gap
 
 	followedAt time.Duration // when a leader last gave this replica the time
 
@@ -152,28 +153,28 @@ type Replica struct {
 	alarm      alarm
 	watch      watch
 	consent    consent
-	given      given
+	lastAck    ownAck
 	panel      panel
-	witness    *witness
+	witness    *witnessStore
 	proofs     proofFile
 	earlyEntry earliness
 
 	otherRelease map[federation.ReplicaID]bool // the replicas whose last message had another version
 
-	toApply      []*pb.Message // Raft's orders to apply entries
-	turnAsked    bool          // to go on with them
-	examinations examinations
-	applied      uint64
-	appliedTerm  uint64
-	readyAt      uint64           // the last index that was known to be committed at the start
-	readyGoal    disklog.Position // the end of the log as it was recovered
-	sureFrom     uint64           // it has missed a peer at the start, and is unsure until it applies an entry of this term; or 0
-	rest         rest             // as its disk had it at the start
-	doubtful     bool             // no replica was sure at its start, so it is not until it knows of a leader
-	early        bool             // it has started on an empty log, without witnesses
-	vouched      bool             // an official's word was on its disk at the start
-	superseded   bool             // by another machine
-	status       Status           // as last told to the machine
+	toApply       []*pb.Message // Raft's orders to apply entries
+	turnAsked     bool          // to go on with them
+	examinations  examinations
+	applied       uint64
+	appliedTerm   uint64
+	readyAt       uint64                // the last index that was known to be committed at the start
+	readyGoal     disklog.Position      // the end of the log as it was recovered
+	sureFrom      uint64                // it has missed a peer at the start, and is unsure until it applies an entry of this term; or 0
+	cleanShutdown witness.CleanShutdown // as its disk had it at the start
+	doubtful      bool                  // no replica was sure at its start, so it is not until it knows of a leader
+	early         bool                  // it has started on an empty log, without witnesses
+	vouched       bool                  // an official's vouch was on its disk at the start
+	superseded    bool                  // by another machine
+	status        Status                // as last told to the machine
 
 	err     error
 	readErr atomic.Pointer[error] // a failure outside any turn
@@ -224,7 +225,7 @@ func Open(c Config) (*Replica, error) {
 		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, relays: c.Relays, finished: c.Finished, timed: c.Timed,
 		due: c.Due, log: log, effects: effects, panel: newPanel(m, id.Office),
 		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
-		witness: &witness{offices: m.Witnessed(id)},
+		witness: &witnessStore{offices: m.Witnessed(id)},
 		status:  Status{Leader: NoLeader}, otherRelease: map[federation.ReplicaID]bool{},
 	}
 	if r.witness.file, err = disklog.OpenRecords(c.Disk, disklog.WitnessFile, m, id); err != nil {
@@ -242,8 +243,8 @@ func Open(c Config) (*Replica, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	r.vouched, r.rest = log.TakeVouch(), log.rest()
-	r.life, r.tenures = r.random(), slices.Clone(log.tenures)
+	r.vouched, r.cleanShutdown = log.TakeVouch(), log.cleanShutdown()
+	r.incarnation, r.tenures = r.random(), slices.Clone(log.tenures)
 	r.takeTenure(r.tenures[id.Replica])
 	for i := range r.peers {
 		r.peers[i].issued = r.random()
@@ -273,7 +274,7 @@ func (r *Replica) propose(data []byte, unhurried bool) (err error) {
 	if len(data) == 0 || len(data) > MaxEntry {
 		return ErrEntrySize
 	}
-	if isList(data) {
+	if witness.IsList(data) {
 		return ErrEntryKind
 	}
 	r.guard(func() {
@@ -332,7 +333,7 @@ func (r *Replica) Err() error { return r.err }
 func (r *Replica) Close() error {
 	var err error
 	if r.err == nil {
-		err = errors.Join(r.effects.finish(), r.writeRest())
+		err = errors.Join(r.effects.finish(), r.writeCleanShutdown())
 	}
 	r.fail(errors.New("the replica is closed"))
 	return errors.Join(err, r.log.Close(), r.effects.file.Close(), r.witness.file.Close(), r.proofs.file.Close())

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/witness"
 )
 
 // An office that an official has vouched for goes on without its witnesses. If it was
@@ -19,7 +20,7 @@ const termLeap = 1 << 16
 // leader has all such entries of earlier terms.
 func (r *Replica) describeRestore(log disklog.History) string {
 	for _, s := range r.panel.panelists {
-		if counted := s.counted; counted.Index > 0 && log.Last().Term > counted.Term && !log.Holds(counted) {
+		if counted := s.counted; witness.HasGoneOnWithout(log, counted) {
 			return fmt.Sprintf("stopped: the witness %s knows of entry %d of term %d, and this office has gone on without it. "+
 				oldDisks+"Keep every disk, and have the office recorded as failed",
 				r.signer.Manifest().ReplicaName(s.id), counted.Index, counted.Term)

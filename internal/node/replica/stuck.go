@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"referendum/internal/base/smallset"
 	"referendum/internal/timing"
 )
 
@@ -83,16 +84,16 @@ func (r *Replica) othersDoBetter() bool {
 	case NoLeader:
 		return r.watch.aside
 	case r.id.Replica:
-		var successors, missing set
+		var successors, missing smallset.Set
 		for i := range r.peers {
-			missing = missing.with(i, r.isPeer(i) && r.isMissing(i))
+			missing = missing.With(i, r.isPeer(i) && r.isMissing(i))
 		}
 		for i, p := range r.peers {
-			if r.isPeer(i) && !missing.has(i) && faster(p) {
+			if r.isPeer(i) && !missing.Has(i) && faster(p) {
 				successors |= p.hears&missing | 1<<i // one that only this replica misses can still help another to lead
 			}
 		}
-		return successors.len() >= r.majority()
+		return successors.Len() >= r.majority()
 	default:
 		return faster(r.peers[leader])
 	}

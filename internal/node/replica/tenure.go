@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/internal/base/smallset"
 	"referendum/wire"
 )
 
@@ -15,10 +16,10 @@ import (
 // A starting process takes a number above all that its peers know of, and they know of it before they
 // answer its probes. Every message spreads the latest tenure of each replica, and every log keeps them.
 // No peer listens to a process whose tenure is not the latest.
-type tenure struct{ number, life uint64 }
+type tenure struct{ number, incarnation uint64 }
 
 func (t tenure) compare(u tenure) int {
-	return cmp.Or(cmp.Compare(t.number, u.number), cmp.Compare(t.life, u.life))
+	return cmp.Or(cmp.Compare(t.number, u.number), cmp.Compare(t.incarnation, u.incarnation))
 }
 
 // tenures has the latest of each replica.
@@ -27,7 +28,7 @@ type tenures []tenure
 func (ts tenures) append(b []byte) []byte {
 	b = wire.AppendU8(b, len(ts))
 	for _, t := range ts {
-		b = wire.AppendU64(wire.AppendU64(b, t.number), t.life)
+		b = wire.AppendU64(wire.AppendU64(b, t.number), t.incarnation)
 	}
 	return b
 }
@@ -38,7 +39,7 @@ func readTenures(in *wire.Reader, replicas int) tenures {
 	}
 	ts := make(tenures, replicas)
 	for i := range ts {
-		ts[i] = tenure{number: in.U64(), life: in.U64()}
+		ts[i] = tenure{number: in.U64(), incarnation: in.U64()}
 	}
 	return ts
 }
@@ -55,7 +56,7 @@ const outdatedFor = 10 * time.Second
 // takeTenure gives this process a number above another's. Going by the clock as well puts it above
 // those of processes that only a missing peer has heard of.
 func (r *Replica) takeTenure(above tenure) {
-	r.tenure = tenure{number: max(above.number+1, uint64(max(0, r.host.Wall().UnixMilli()))), life: r.life}
+	r.tenure = tenure{number: max(above.number+1, uint64(max(0, r.host.Wall().UnixMilli()))), incarnation: r.incarnation}
 	r.tenures[r.id.Replica] = r.tenure
 }
 
@@ -68,9 +69,9 @@ func (r *Replica) saveTenures() {
 }
 
 // running returns the replicas whose latest process has been heard here lately.
-func (r *Replica) running() (s set) {
+func (r *Replica) running() (s smallset.Set) {
 	for i, p := range r.peers {
-		s = s.with(i, p.life == r.tenures[i].life && r.host.Now()-p.heardAt <= lately)
+		s = s.With(i, p.incarnation == r.tenures[i].incarnation && r.host.Now()-p.heardAt <= lately)
 	}
 	return s
 }
@@ -79,13 +80,13 @@ func (r *Replica) running() (s set) {
 //
 // A dead predecessor has the later tenure if the clock was set back, and must not pass for a twin. Its late message
 // cannot take a place at which this process was admitted, and it has not been heard lately once this one has run for that long.
-func (r *Replica) learnTenures(from int, known tenures, running set, admitted bool) {
+func (r *Replica) learnTenures(from int, known tenures, running smallset.Set, admitted bool) {
 	self := r.id.Replica
 	for i, t := range known {
 		if i == self || t.compare(r.tenures[i]) <= 0 {
 			continue
 		}
-		if r.tenures[i] = t; t.life != r.peers[i].life {
+		if r.tenures[i] = t; t.incarnation != r.peers[i].incarnation {
 			r.peers[i].heard = false
 			r.lostTouch(i)
 		}
@@ -95,7 +96,7 @@ func (r *Replica) learnTenures(from int, known tenures, running set, admitted bo
 	switch {
 	case own.compare(r.tenure) <= 0:
 		p.echoed = p.echoed || own == r.tenure && admitted
-	case running.has(self) && (p.echoed || !starting && r.host.Now()-r.openedAt > lately):
+	case running.Has(self) && (p.echoed || !starting && r.host.Now()-r.openedAt > lately):
 		r.giveWay()
 	case starting:
 		r.takeTenure(own)

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"referendum/internal/base/smallset"
 	"referendum/internal/timing"
 )
 
@@ -59,17 +60,17 @@ func (r *Replica) awaitsLastVotes() bool {
 }
 
 // awaitedDisks returns the replicas that are syncing, unless this one can make a majority without them.
-func (r *Replica) awaitedDisks() (syncing set) {
-	var quick set
+func (r *Replica) awaitedDisks() (syncing smallset.Set) {
+	var quick smallset.Set
 	for i := range r.peers {
 		switch {
 		case r.isSyncing(i):
-			syncing = syncing.with(i, true)
+			syncing = syncing.With(i, true)
 		case i == r.id.Replica, r.heardWithin(i, timing.Heartbeat):
-			quick = quick.with(i, true)
+			quick = quick.With(i, true)
 		}
 	}
-	if quick.has(r.id.Replica) && quick.len() >= r.majority() {
+	if quick.Has(r.id.Replica) && quick.Len() >= r.majority() {
 		return 0
 	}
 	return syncing
@@ -94,7 +95,7 @@ func (r *Replica) describeAwaitedDisk() string {
 		if i == r.id.Replica {
 			lag = r.watch.lag()
 		}
-		if awaited.has(i) && lag >= stuckLooks {
+		if awaited.Has(i) && lag >= stuckLooks {
 			return fmt.Sprintf("electing a leader, which waits for the disk of replica %d: a write to it has taken %v", i, lagTime(lag))
 		}
 	}

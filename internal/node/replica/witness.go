@@ -7,19 +7,30 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
+	"referendum/internal/node/witness"
 	"referendum/wire"
 )
 
-// A witness is the part of a replica that remembers other offices' notes. It
+const witnessVersion = 3 // of a message
+
+// The kinds of message between a replica and a witness of its office.
+const (
+	kindAsk    = 1 // what do you remember?
+	kindTell   = 2 // remember this note
+	kindMemory = 3 // the answer to each of the others
+	kindFence  = 4 // remember this claim, and that it is a fence
+)
+
+// A witnessStore is the part of a replica that remembers other offices' notes. It
 // answers from its own file, whether or not its own office has recovered, or
 // offices that lost power together would wait for each other.
-type witness struct {
+type witnessStore struct {
 	file     *disklog.RecordFile
 	end      int64
 	offices  []int
-	memories []memory // of each of those, as last told
-	written  []memory // as this process last began to write them; nil before that
-	askers   []asker  // to answer once the memories are synced
+	memories []witness.Memory // of each of those, as last told
+	written  []witness.Memory // as this process last began to write them; nil before that
+	askers   []asker          // to answer once the memories are synced
 	writing  bool
 
 	copied      bool // some of a peer's memories have yet to be written
@@ -27,18 +38,18 @@ type witness struct {
 }
 
 type asker struct {
-	id   federation.ReplicaID
-	life uint64
-	echo uint64 // its steady clock when it asked
+	id          federation.ReplicaID
+	incarnation uint64
+	echo        uint64 // its steady clock when it asked
 }
 
-func memoryRecord(office int, m memory) disklog.Record {
-	return disklog.Record{Head: m.append(wire.AppendU32(nil, office))}
+func memoryRecord(office int, m witness.Memory) disklog.Record {
+	return disklog.Record{Head: m.Append(wire.AppendU32(nil, office))}
 }
 
 // load reads the file. Beside a whole log, no record means that nothing was ever told.
-func (w *witness) load(whole bool) error {
-	w.memories = slices.Repeat([]memory{{known: whole}}, len(w.offices))
+func (w *witnessStore) load(whole bool) error {
+	w.memories = slices.Repeat([]witness.Memory{{Known: whole}}, len(w.offices))
 	if err := w.scan(); err != nil {
 		return w.file.Wrap(err)
 	}
@@ -54,13 +65,13 @@ func (w *witness) load(whole bool) error {
 	return w.file.WriteAndSync(start, w.queue(w.memories))
 }
 
-func (w *witness) longestWrite() int64 {
-	longest := note{signers: maxWords}
-	return w.file.Start() + int64(len(w.offices))*memoryRecord(0, memory{claim: longest, reached: longest}).Size()
+func (w *witnessStore) longestWrite() int64 {
+	longest := witness.Note{Signers: witness.MaxAcks}
+	return w.file.Start() + int64(len(w.offices))*memoryRecord(0, witness.Memory{Claim: longest, Reached: longest}).Size()
 }
 
 // queue returns the records of the memories that this process has yet to write.
-func (w *witness) queue(memories []memory) (records []disklog.Record) {
+func (w *witnessStore) queue(memories []witness.Memory) (records []disklog.Record) {
 	for i, m := range memories {
 		if w.written == nil || m != w.written[i] {
 			records = append(records, memoryRecord(w.offices[i], m))
@@ -70,7 +81,7 @@ func (w *witness) queue(memories []memory) (records []disklog.Record) {
 	return records
 }
 
-func (w *witness) scan() (err error) {
+func (w *witnessStore) scan() (err error) {
 	s := w.file.Scan()
 	var payload []byte
 	for {
@@ -79,7 +90,7 @@ func (w *witness) scan() (err error) {
 			return err
 		}
 		in := wire.NewReader(payload)
-		i, m := slices.Index(w.offices, in.U32()), readMemory(in)
+		i, m := slices.Index(w.offices, in.U32()), witness.ReadMemory(in)
 		if i < 0 {
 			in.Fail("it is about an office that this replica is no witness of")
 		}
@@ -98,10 +109,10 @@ func (r *Replica) Outside(from federation.ReplicaID, body []byte) {
 		in := wire.NewReader(body)
 		in.Version(witnessVersion)
 		var err error
-		if kind, life := in.U8(), in.U64(); kind == kindMemory {
-			err = r.receiveMemory(from, life, in)
+		if kind, incarnation := in.U8(), in.U64(); kind == kindMemory {
+			err = r.receiveMemory(from, incarnation, in)
 		} else {
-			err = r.witness.receive(r.signer.Manifest(), asker{id: from, life: life}, kind, in)
+			err = r.witness.receive(r.signer.Manifest(), asker{id: from, incarnation: incarnation}, kind, in)
 		}
 		if err != nil {
 			r.host.Log().Warn("dropped a message to or from a witness", "office", from.Office, "replica", from.Replica, "error", err)
@@ -110,18 +121,18 @@ func (r *Replica) Outside(from federation.ReplicaID, body []byte) {
 }
 
 // outsideHeader starts a message to or from a witness. life is of the process that asks.
-func outsideHeader(kind int, life uint64) []byte {
-	return wire.AppendU64([]byte{witnessVersion, byte(kind)}, life)
+func outsideHeader(kind int, incarnation uint64) []byte {
+	return wire.AppendU64([]byte{witnessVersion, byte(kind)}, incarnation)
 }
 
-func (w *witness) receive(m *federation.Manifest, from asker, kind int, in *wire.Reader) error {
-	var told note
+func (w *witnessStore) receive(m *federation.Manifest, from asker, kind int, in *wire.Reader) error {
+	var told witness.Note
 	i := slices.Index(w.offices, from.id.Office)
 	switch {
 	case i < 0:
 		in.Fail("this replica is no witness of that office")
 	case kind == kindTell || kind == kindFence:
-		told = readNote(in)
+		told = witness.ReadNote(in)
 	case kind != kindAsk:
 		in.Fail("unknown kind %d", kind)
 	}
@@ -129,34 +140,24 @@ func (w *witness) receive(m *federation.Manifest, from asker, kind int, in *wire
 	if err := in.Done(); err != nil {
 		return err
 	}
-	next := w.memories[i].with(told)
-	if kind == kindFence {
-		next = next.withFence(told)
+	next, err := w.memories[i].Accept(checkerOf(m, from.id.Office), told, kind == kindFence)
+	if err != nil {
+		return err
 	}
-	if next != w.memories[i] {
-		if err := told.check(m, from.id.Office); err != nil {
-			return err
-		}
-		w.memories[i] = next
-	}
+	w.memories[i] = next
 	w.askers = append(slices.DeleteFunc(w.askers, func(a asker) bool { return a.id == from.id }), from)
 	return nil
 }
 
 // copyMemories takes over what a peer remembers. Otherwise the disks of this office could be put back
 // one after another, each once the last was repaired, until none had a note.
-func (w *witness) copyMemories(m *federation.Manifest, theirs []memory) error {
+func (w *witnessStore) copyMemories(m *federation.Manifest, theirs []witness.Memory) error {
 	for i, other := range theirs {
-		own := w.memories[i]
-		next := own.merged(other)
-		for _, n := range []note{next.claim, next.reached} {
-			if n != own.claim && n != own.reached {
-				if err := n.checkRemembered(m, w.offices[i]); err != nil {
-					return err
-				}
-			}
+		next, err := w.memories[i].Merge(checkerOf(m, w.offices[i]), other)
+		if err != nil {
+			return err
 		}
-		if next != own {
+		if next != w.memories[i] {
 			w.memories[i], w.copied = next, true
 		}
 	}
@@ -178,7 +179,7 @@ func (r *Replica) answerAskers() {
 		w.writing, w.writingCopy = false, false
 		for _, a := range askers {
 			m := memories[slices.Index(w.offices, a.id.Office)]
-			b := wire.AppendU64(m.append(outsideHeader(kindMemory, a.life)), uint64(r.host.Wall().UnixMicro()))
+			b := wire.AppendU64(m.Append(outsideHeader(kindMemory, a.incarnation)), uint64(r.host.Wall().UnixMicro()))
 			r.host.Send(a.id, host.KindWitness, wire.AppendU64(b, a.echo))
 		}
 	}

@@ -1,0 +1,90 @@
+package witness
+
+import (
+	"referendum/internal/base/smallset"
+)
+
+// An Election is what a candidate knows once a majority has voted for it.
+//
+// Two notes may be written to different witnesses, so it is the replicas' logs that carry
+// one leader's entries to the next. That works while the voters are sure: they are known
+// to have all that they ever acknowledged. A voter that missed a peer at its start is not,
+// since it may have lost an entry that only that peer has.
+type Election struct {
+	Replicas     int
+	Voters, Sure smallset.Set
+	// BehindFence says that the candidate's log ends before the term of a fence.
+	BehindFence bool
+	// Vouched says that an official has stated that the office was not restored.
+	Vouched bool
+	// Excused says that, besides, the witnesses are out of reach.
+	Excused bool
+}
+
+func (e Election) isUnanimous() bool { return e.Voters.Len() == e.Replicas }
+
+// A Basis is the ground on which a candidate claims its term at the witnesses.
+type Basis int
+
+const (
+	// NoBasis means that the candidate must not claim the term yet.
+	NoBasis Basis = iota
+	// SureMajority means that the sure voters alone were a majority when it claimed.
+	SureMajority
+	// Fence means that it relies on a reading of the witnesses that hold its claim. No earlier
+	// leader can write past those. They remember the term, because a later candidate with no
+	// entry from beyond it may have its votes from processes that are gone.
+	Fence
+	// Unanimity means that every replica has voted, too few are sure, and no reading is at hand.
+	Unanimity
+)
+
+// BasisFor chooses the ground for a claim, given the witnesses that have answered lately.
+func (r Rule) BasisFor(e Election, responsive smallset.Set) Basis {
+	switch {
+	case e.Sure.Len() >= majorityOf(e.Replicas):
+		return SureMajority
+	case r.IsRead(responsive, r.Panel.DepthFor(e.isUnanimous())):
+		return Fence
+	case !r.LeftOut.HasList:
+		// A new office claims before its witnesses are set up, and waits for them.
+		return Fence
+	case e.isUnanimous():
+		return Unanimity
+	default:
+		// A fence that cannot be finished would keep out every later candidate too.
+		return NoBasis
+	}
+}
+
+// IsElected reports whether the votes count, given the witnesses that hold the claim.
+// The caller has made sure that none of them knows of a longer log; see [Horizon.IsBeyond].
+func (r Rule) IsElected(e Election, basis Basis, holders smallset.Set) bool {
+	unanimous := e.isUnanimous()
+	depth := r.Panel.DepthFor(unanimous)
+	switch {
+	case !r.IsWritten(holders, depth):
+		// A later start could miss this term, unless every replica knows of it and none is restored.
+		return unanimous && e.Excused
+	case r.IsRead(holders, depth):
+		// These witnesses know of every entry that has counted, and none has named one that this log lacks.
+		return true
+	case unanimous && e.Vouched:
+		// An official has ruled out the restore that a reading would show.
+		return true
+	case e.BehindFence:
+		// The votes, even all of them, may be from processes whose disks were put back. Their successors
+		// may have saved entries beyond the fence, which only a reading is certain to show.
+		return false
+	case unanimous && e.Sure != 0:
+		// A sure voter rules out a restore of the whole office, and every log has been compared with this one.
+		return true
+	case unanimous:
+		// The whole office has restarted. The claim must reach those whom a start after a clean
+		// shutdown asks, or a backup of that shutdown could later pass for the latest disks.
+		return r.Panel.isWide(holders, r.LeftOut.InBoth.Offices)
+	default:
+		// A majority of sure voters shares a replica with each majority that has synced an entry.
+		return basis == SureMajority
+	}
+}

@@ -1,0 +1,176 @@
+package witness
+
+import (
+	"referendum/internal/base/smallset"
+	"referendum/wire"
+)
+
+// An Absence names the witness offices and the single witnesses that an office does without.
+type Absence struct{ Offices, Witnesses smallset.Set }
+
+func (a Absence) append(b []byte) []byte {
+	return wire.AppendU32(wire.AppendU8(b, int(a.Offices)), int(a.Witnesses))
+}
+
+func readAbsence(in *wire.Reader) Absence {
+	return Absence{Offices: smallset.Set(in.U8()), Witnesses: smallset.Set(in.U32())}
+}
+
+const (
+	listMark = 0xff // the first byte of a list
+	listSize = 6
+)
+
+// Entry returns the data of the list that records the absence.
+func (a Absence) Entry() []byte { return a.append([]byte{listMark}) }
+
+// IsList reports whether an entry's data is a list.
+func IsList(data []byte) bool { return len(data) == listSize && data[0] == listMark }
+
+// A List is an entry in which a leader records whom the office does without. A reading needs
+// more witnesses than a note does, so those who are gone would otherwise hold up every later start.
+//
+// Each change is written twice, the second time once the first has counted. So the
+// last two lists of any log include one that has counted.
+type List struct {
+	Index uint64
+	Absence
+}
+
+// Lists are those of one log, in order.
+type Lists []List
+
+// Put returns the lists after an entry has replaced those from its index on. Like append, it may reuse l.
+func (l Lists) Put(index uint64, data []byte) Lists {
+	for len(l) > 0 && l.Last().Index >= index {
+		l = l[:len(l)-1]
+	}
+	if IsList(data) {
+		l = append(l, List{index, readAbsence(wire.NewReader(data[1:]))})
+	}
+	return l
+}
+
+// Last returns the last list, or the zero list, which leaves out nobody.
+func (l Lists) Last() List {
+	if len(l) == 0 {
+		return List{}
+	}
+	return l[len(l)-1]
+}
+
+func (l Lists) lastButOne() List { return l[:max(0, len(l)-1)].Last() }
+
+// FirstHasCounted reports whether the log shows that its first list has counted.
+func (l Lists) FirstHasCounted() bool { return len(l) >= 2 }
+
+// LatelySkippedOffices returns the offices that a leader could have done without, had it gone on from
+// this log or from what has counted of it. Only the last list may not have counted, so three cover both.
+func (l Lists) LatelySkippedOffices() (offices smallset.Set) {
+	for _, list := range l[max(0, len(l)-3):] {
+		offices |= list.Offices
+	}
+	return offices
+}
+
+// LeftOut says who is left out by a log's last two lists.
+type LeftOut struct {
+	// InEither are not counted on, since some other log may already skip them.
+	InEither Absence
+	// InBoth need not be heard. The first of the two lists has counted, so no leader can count
+	// on them until they have been taken back, and the other witnesses then hold a note of that.
+	InBoth Absence
+	// HasList is false for a log that is new, or from before there were lists.
+	HasList bool
+}
+
+// LeftOut returns who is left out by the last two lists.
+func (l Lists) LeftOut() LeftOut {
+	a, b := l.Last(), l.lastButOne()
+	return LeftOut{
+		InEither: Absence{a.Offices | b.Offices, a.Witnesses | b.Witnesses},
+		InBoth:   Absence{a.Offices & b.Offices, a.Witnesses & b.Witnesses},
+		HasList:  len(l) > 0,
+	}
+}
+
+// Append appends the encoding.
+func (o LeftOut) Append(b []byte) []byte {
+	return wire.AppendBool(o.InBoth.append(o.InEither.append(b)), o.HasList)
+}
+
+// ReadLeftOut is the inverse of [LeftOut.Append].
+func ReadLeftOut(in *wire.Reader) LeftOut {
+	return LeftOut{InEither: readAbsence(in), InBoth: readAbsence(in), HasList: in.Bool()}
+}
+
+// Attendance is what a leader has seen of its witnesses. Each set holds witnesses.
+type Attendance struct {
+	Answered smallset.Set // they have answered this process at some time
+	Current  smallset.Set // they owe no answer, and hold a note of this term
+	// Present have not been silent for so long that a single witness is left out.
+	Present smallset.Set
+	// PresentForOffice have not been silent for so long that an office is left out.
+	PresentForOffice smallset.Set
+}
+
+// A ListStep is what a leader does next about its lists.
+type ListStep int
+
+const (
+	// KeepList means that no list is due.
+	KeepList ListStep = iota
+	// RepeatList means that the last list is to be written a second time.
+	RepeatList
+	// ChangeList means that a new list is due.
+	ChangeList
+)
+
+// NextList returns the list that is due, if any. The last of the given lists must have counted.
+func (p Panel) NextList(l Lists, seen Attendance) (Absence, ListStep) {
+	last := l.Last().Absence
+	if len(l) == 1 || last != l.lastButOne().Absence {
+		return last, RepeatList
+	}
+	next := Absence{Offices: p.absentOffices(last.Offices, seen)}
+	next.Witnesses = p.absentWitnesses(last.Witnesses, next.Offices, seen)
+	switch {
+	case next != last:
+		return next, ChangeList
+	case len(l) == 0 && p.isEveryOffice(p.majorityOffices(seen.Answered)):
+		// The first list is written even if it is empty, once every office is known to be there.
+		return next, ChangeList
+	default:
+		return last, KeepList
+	}
+}
+
+// absentOffices leaves out at most half of the offices, so that the rest can hold any note.
+// One that is being taken back is not counted on yet, and so is still part of that half.
+func (p Panel) absentOffices(before smallset.Set, seen Attendance) smallset.Set {
+	absent := before &^ p.majorityOffices(seen.Current)
+	present := p.majorityOffices(seen.PresentForOffice)
+	for office := range p {
+		notCountedOn := (absent | before).With(office, true)
+		if !present.Has(office) && 2*notCountedOn.Len() <= len(p) {
+			absent = absent.With(office, true)
+		}
+	}
+	return absent
+}
+
+// absentWitnesses leaves out each office's silent minority, while too few offices are whole for every reading.
+func (p Panel) absentWitnesses(before, absentOffices smallset.Set, seen Attendance) (absent smallset.Set) {
+	notYetBack := before &^ seen.Current
+	present := seen.Present &^ notYetBack
+	if whole := p.wholeOffices(present) &^ absentOffices; whole.Len() >= int(p.DepthFor(false)) {
+		return 0
+	}
+	majorities := p.majorityOffices(present)
+	for office, members := range p {
+		if majorities.Has(office) {
+			absent |= members &^ present
+		}
+	}
+	return absent
+}

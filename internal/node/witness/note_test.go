@@ -1,0 +1,122 @@
+package witness
+
+import (
+	"slices"
+	"testing"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/node/disklog"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+var (
+	town    = federationtest.New(federationtest.Flat(40))
+	checker = Checker{Manifest: town.Manifest, Memo: sig.NewMemo(16)}
+)
+
+func at(term, index uint64) disklog.Position { return disklog.Position{Term: term, Index: index} }
+
+// signedNote returns a note that replicas 0 and 1 have signed.
+func signedNote(p disklog.Position, incarnation uint64) Note {
+	n := Note{Position: p, Incarnation: incarnation, Signers: 2}
+	for replica := range n.Signers {
+		n.Acks[replica] = SignAck(town.Signer(0, replica), p, incarnation)
+	}
+	return n
+}
+
+func TestTermBelongsToTheFirstProcessThatClaimsIt(t *testing.T) {
+	first, entry := signedNote(at(2, 0), 1), signedNote(at(2, 7), 1)
+	m := Memory{}.with(first, false).with(entry, false)
+	for name, n := range map[string]Note{
+		"another's claim":  signedNote(at(2, 0), 2),
+		"another's entry":  signedNote(at(2, 9), 2),
+		"an earlier term":  signedNote(at(1, 9), 1),
+		"an earlier entry": signedNote(at(2, 6), 1),
+	} {
+		if got, err := m.Accept(checker, n, false); err != nil || got != (Memory{Known: true, Claim: first, Reached: entry}) {
+			t.Errorf("%s leaves %+v, %v", name, got, err)
+		}
+	}
+	if m.HeldFor(1) != at(2, 7) || m.HasRival(2, 1) {
+		t.Error("the term's owner is not told that its entry is held")
+	}
+	if m.HeldFor(2) != at(0, 0) || !m.HasRival(2, 2) {
+		t.Error("another process takes the owner's notes for its own")
+	}
+}
+
+func TestOnlyTheOwnerOfATermMakesItAFence(t *testing.T) {
+	m := Memory{}.with(signedNote(at(2, 0), 1), false)
+	if m = m.with(signedNote(at(2, 0), 2), true); m.Fence != 0 {
+		t.Error("a rival has made a fence")
+	}
+	if m = m.with(signedNote(at(2, 0), 1), true).with(signedNote(at(3, 0), 2), false); m.Fence != 2 {
+		t.Errorf("after a later claim, the fence is at %d", m.Fence)
+	}
+}
+
+func TestWitnessTakesNoForgedNoteFromALeaderOrAPeer(t *testing.T) {
+	sound := signedNote(at(2, 7), 1)
+	forged := sound
+	forged.Term++
+	for n, want := range map[Note]Memory{sound: {Known: true, Claim: sound, Reached: sound}, forged: {}} {
+		if got, err := (Memory{}).Accept(checker, n, false); got != want || (err == nil) != want.Known {
+			t.Errorf("told term %d, it has %+v, %v", n.Term, got, err)
+		}
+		if got, err := (Memory{}).Merge(checker, Memory{Known: true, Claim: n, Reached: n}); got != want || (err == nil) != want.Known {
+			t.Errorf("copying term %d, it has %+v, %v", n.Term, got, err)
+		}
+	}
+}
+
+func TestNoteNeedsAMajoritysSignatures(t *testing.T) {
+	signed := func(replica int, index uint64) SignedAck { return SignAck(town.Signer(0, replica), at(2, index), 1) }
+	forged := signed(0, 7)
+	forged.Replica = 1
+	for name, c := range map[string]struct {
+		acks  []SignedAck
+		sound bool
+	}{
+		"a majority":         {[]SignedAck{signed(0, 7), signed(2, 9)}, true},
+		"one replica":        {[]SignedAck{signed(0, 7)}, false},
+		"one replica twice":  {[]SignedAck{signed(0, 7), signed(0, 8)}, false},
+		"an earlier entry":   {[]SignedAck{signed(0, 7), signed(1, 6)}, false},
+		"in another's stead": {[]SignedAck{signed(0, 7), forged}, false},
+	} {
+		n := Note{Position: at(2, 7), Incarnation: 1, Signers: len(c.acks)}
+		copy(n.Acks[:], c.acks)
+		in := wire.NewReader(n.Append(nil))
+		n = ReadNote(in)
+		if sound := in.Done() == nil && checker.CheckRemembered(n) == nil; sound != c.sound {
+			t.Errorf("%s: sound is %v", name, sound)
+		}
+	}
+}
+
+func TestMemoryOfVersion1IsBelievedButNotTaken(t *testing.T) {
+	body := ackBody(at(2, 7), 5)
+	signature := town.Signer(0, 1).Sign("witness note", body)
+	stored := slices.Concat(body, []byte{1}, signature[:])
+	old := ReadMemory(wire.NewReader(slices.Concat([]byte{1}, stored, stored)))
+	in := wire.NewReader(old.Append(nil))
+	m := ReadMemory(in)
+	if in.Done() != nil || m != old || !m.Known || m.Reached.Position != at(2, 7) || checker.CheckRemembered(m.Reached) != nil {
+		t.Errorf("read as %+v", m)
+	}
+	if _, err := (Memory{}).Accept(checker, m.Reached, false); err == nil {
+		t.Error("a witness takes one replica's note")
+	}
+}
+
+func FuzzMemory(f *testing.F) {
+	f.Add(Memory{}.with(signedNote(at(2, 7), 1), true).Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		in := wire.NewReader(data)
+		m := ReadMemory(in)
+		if in.Done() == nil && ReadMemory(wire.NewReader(m.Append(nil))) != m {
+			t.Errorf("%+v changes when it is stored", m)
+		}
+	})
+}

@@ -1,0 +1,88 @@
+// Package witness is the rule by which replicas of other offices, the witnesses,
+// keep an office from going on without an entry that has counted.
+//
+// Raft is content with a majority. That is not enough here, since a majority may be
+// put back on old disks and not know it. So a candidate or a leader tells the
+// witnesses in a [Note] what its majority has agreed to, and that counts only once
+// enough of them hold the note. A replica that may be on an old disk reads enough
+// of them to meet every such note. [Rule] says how many are enough.
+//
+// The package has no clock, socket, disk or Raft. Its functions take what the caller
+// has observed and return a decision. The package replica observes and acts.
+package witness
+
+import "referendum/internal/base/smallset"
+
+// A Panel has the witnesses of one office, as a set for each office that they are in.
+// Witnesses are numbered as the manifest lists them. Their offices are numbered by
+// their place here, and the last of them breaks a tie.
+type Panel []smallset.Set
+
+// A Depth is in how many offices a written note and a reading share a sound witness.
+type Depth int
+
+// One shared office is enough to notice a restore. But an office that goes on without a
+// replica also relies on its witnesses against a single old disk of its own, and the
+// office that is restored may then be one of theirs. That takes two.
+const (
+	Shallow Depth = 1
+	Deep    Depth = 2
+)
+
+// DepthFor returns the depth for a step that all of the office's replicas take part in, or only a majority.
+func (p Panel) DepthFor(allReplicas bool) Depth {
+	// With fewer than three witness offices, an office could not go deep and outlast one of them.
+	if allReplicas || len(p) < 3 {
+		return Shallow
+	}
+	return Deep
+}
+
+// wholeOffices returns the offices that have all their replicas among some witnesses.
+func (p Panel) wholeOffices(witnesses smallset.Set) (offices smallset.Set) {
+	for office, members := range p {
+		offices = offices.With(office, members&witnesses == members)
+	}
+	return offices
+}
+
+// majorityOffices returns the offices that have a majority among some witnesses.
+func (p Panel) majorityOffices(witnesses smallset.Set) (offices smallset.Set) {
+	for office, members := range p {
+		offices = offices.With(office, 2*(members&witnesses).Len() > members.Len())
+	}
+	return offices
+}
+
+func (p Panel) isEveryOffice(offices smallset.Set) bool { return offices == 1<<len(p)-1 }
+
+// isFoundingQuorum reports whether some witnesses are enough for a log that has no list yet. Such a
+// log has had no chance to leave out an office, and one that is gone must not keep it from starting.
+//
+// Of any two such quorums, one has an office whole of which the other has a majority.
+// So they share a sound witness.
+func (p Panel) isFoundingQuorum(witnesses smallset.Set) bool {
+	whole := p.wholeOffices(witnesses)
+	switch {
+	case whole == 0:
+		return false
+	case p.isEveryOffice(p.majorityOffices(witnesses)):
+		// These have a majority of whichever office the other quorum has whole.
+		return true
+	case 2*whole.Len() == len(p):
+		// Two halves could be disjoint, but not if both have the last office.
+		return whole.Has(len(p) - 1)
+	default:
+		// More than half of the offices overlap with any half.
+		return 2*whole.Len() > len(p)
+	}
+}
+
+// isWide reports whether some witnesses share a sound one with any others that are wide,
+// and with any reading that skips no more than the given offices.
+func (p Panel) isWide(witnesses, skippedOffices smallset.Set) bool {
+	meetsEveryReading := p.wholeOffices(witnesses)&^skippedOffices != 0
+	return p.isFoundingQuorum(witnesses) && meetsEveryReading
+}
+
+func majorityOf(replicas int) int { return replicas/2 + 1 }

@@ -1,0 +1,122 @@
+package witness
+
+import (
+	"referendum/internal/base/smallset"
+	"referendum/internal/node/disklog"
+)
+
+// A Rule says which witnesses are enough, for one log at one moment.
+//
+// A minority of each witness office may be on old disks without knowing it, so two
+// majorities of one office may share no sound witness. A whole office and a majority
+// of it always do. Every case of [Rule.IsWritten] meets every case of [Rule.IsRead]
+// in a majority of as many offices as the depth says.
+type Rule struct {
+	Panel   Panel
+	LeftOut LeftOut
+	// Founding says that the log's first list is not known to have counted, and that no official has vouched for it.
+	Founding bool
+	// Blank holds the witnesses that have said that they lost their memory.
+	Blank smallset.Set
+}
+
+// reaches reports whether some offices are as many as the depth, without those that are not counted on.
+func (r Rule) reaches(d Depth, offices smallset.Set) bool {
+	return (offices &^ r.LeftOut.InEither.Offices).Len() >= int(d)
+}
+
+// coversPanel reports whether some offices include all that must be heard.
+func (r Rule) coversPanel(offices smallset.Set) bool {
+	return r.Panel.isEveryOffice(offices | r.LeftOut.InBoth.Offices)
+}
+
+// IsWritten reports whether every later reading will meet a note that some witnesses hold.
+func (r Rule) IsWritten(holders smallset.Set, d Depth) bool {
+	switch {
+	case r.Founding && !r.Panel.isFoundingQuorum(holders):
+		// A later log may have no list, and then reads only a founding quorum.
+		return false
+	case r.reaches(d, r.Panel.wholeOffices(holders)):
+		// A reading has a majority of each of these whole offices.
+		return true
+	case !r.coversPanel(r.Panel.majorityOffices(holders)):
+		// An office that lacks a majority here may be the one that a reading has whole.
+		return false
+	default:
+		// These have a majority of whichever offices a reading has whole. But a reading may
+		// also skip the witnesses that are left out, so enough majorities must do without them.
+		countedOn := holders &^ r.LeftOut.InEither.Witnesses
+		return r.reaches(d, r.Panel.majorityOffices(countedOn))
+	}
+}
+
+// IsRead reports whether some witnesses, between them, know of every note that was written.
+func (r Rule) IsRead(heard smallset.Set, d Depth) bool {
+	// An office that has lost most of its disks knows nothing until it is told again.
+	blank := r.Panel.majorityOffices(r.Blank)
+	for office, members := range r.Panel {
+		if blank.Has(office) {
+			heard &^= members
+		}
+	}
+	majorities := r.Panel.majorityOffices(heard)
+	wholeButForLeftOut := majorities & r.Panel.wholeOffices(heard|r.LeftOut.InBoth.Witnesses)
+	switch {
+	case r.coversPanel(majorities) && r.reaches(d, r.Panel.wholeOffices(heard)):
+		// The majorities meet a note in whole offices, and the whole offices meet a note in majorities.
+		return true
+	case r.coversPanel(wholeButForLeftOut):
+		// These are all the witnesses that any writer can have counted on.
+		return true
+	case !r.LeftOut.HasList && d == Shallow:
+		// If any log went further than this one, its first notes were written to a founding quorum.
+		return r.Panel.isFoundingQuorum(heard)
+	default:
+		return false
+	}
+}
+
+// Progress is what a leader knows of the entries of its term.
+type Progress struct {
+	Term uint64
+	// SyncedByAll is the last index that every replica has acknowledged.
+	SyncedByAll uint64
+	// Holds has, by witness, the last of this leader's notes that it is known to have synced.
+	Holds []disklog.Position
+	// Excused says that an official has vouched for the office, and that its witnesses are out of reach.
+	Excused bool
+}
+
+// CountsUpTo returns the index up to which a leader's entries count, or 0. A note
+// has a majority's signatures, so a majority has synced whatever a witness holds.
+func (r Rule) CountsUpTo(p Progress) uint64 {
+	byMajority := r.lastWritten(p, r.Panel.DepthFor(false))
+	switch {
+	case p.SyncedByAll <= byMajority:
+		return byMajority
+	case p.Excused:
+		// Only a restore can take an entry from every replica, and the official answers for that.
+		return p.SyncedByAll
+	default:
+		// What every replica has synced outlasts any one old disk, so a shallow note is enough.
+		return max(byMajority, min(p.SyncedByAll, r.lastWritten(p, Shallow)))
+	}
+}
+
+// lastWritten returns the last entry of the leader's term that a written note covers, or 0.
+func (r Rule) lastWritten(p Progress, d Depth) uint64 {
+	last := disklog.Position{Term: p.Term}
+	for _, candidate := range p.Holds {
+		if candidate.Compare(last) <= 0 {
+			continue
+		}
+		var holders smallset.Set
+		for witness, held := range p.Holds {
+			holders = holders.With(witness, held.Compare(candidate) >= 0)
+		}
+		if r.IsWritten(holders, d) {
+			last = candidate
+		}
+	}
+	return last.Index
+}

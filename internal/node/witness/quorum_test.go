@@ -1,0 +1,169 @@
+package witness
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"referendum/internal/base/smallset"
+	"referendum/internal/node/disklog"
+)
+
+// picture reads witnesses that are drawn office by office: "xxx x.." has all of one office and one of another.
+func picture(text string) (p Panel, marked smallset.Set) {
+	witness := 0
+	for office := range strings.FieldsSeq(text) {
+		var members smallset.Set
+		for _, mark := range office {
+			members, marked = members.With(witness, true), marked.With(witness, mark == 'x')
+			witness++
+		}
+		p = append(p, members)
+	}
+	return p, marked
+}
+
+func marked(text string) smallset.Set {
+	_, s := picture(text)
+	return s
+}
+
+func listsOf(absences ...Absence) (l Lists) {
+	for i, a := range absences {
+		l = l.Put(uint64(i+1), a.Entry())
+	}
+	return l
+}
+
+var (
+	nobody       = Absence{}
+	firstOffice  = Absence{Offices: marked("x")}
+	firstWitness = Absence{Witnesses: marked("x")}
+	settled      = listsOf(nobody, nobody)
+)
+
+func ruleOf(p Panel, l Lists) Rule {
+	return Rule{Panel: p, LeftOut: l.LeftOut(), Founding: !l.FirstHasCounted()}
+}
+
+func TestWhichWitnessesAreEnough(t *testing.T) {
+	for _, c := range []struct {
+		name, witnesses string
+		lists           Lists
+		depth           Depth
+		written, read   bool
+	}{
+		{"one whole office", "xxx ... ...", settled, Shallow, true, false},
+		{"one whole office, deep", "xxx ... ...", settled, Deep, false, false},
+		{"two whole offices", "xxx xxx ...", settled, Deep, true, false},
+		{"a majority of each", "xx. xx. xx.", settled, Deep, true, false},
+		{"a majority of most", "xx. xx. x..", settled, Shallow, false, false},
+		{"one whole and majorities", "xxx xx. xx.", settled, Shallow, true, true},
+		{"one whole and majorities, deep", "xxx xx. xx.", settled, Deep, true, false},
+		{"an office out once is not counted on", "xxx ... ...", listsOf(nobody, firstOffice), Shallow, false, false},
+		{"an office out once must be heard", "... xxx xxx", listsOf(nobody, firstOffice), Shallow, true, false},
+		{"an office out twice need not be", "... xxx xxx", listsOf(firstOffice, firstOffice), Deep, true, true},
+		{"a witness out once is not counted on", "xx.", listsOf(nobody, firstWitness), Shallow, false, false},
+		{"a witness out once must be heard", ".xx", listsOf(nobody, firstWitness), Shallow, true, false},
+		{"a witness out twice need not be", ".xx", listsOf(firstWitness, firstWitness), Shallow, true, true},
+		{"a new log and one office", "xxx ... ...", nil, Shallow, false, false},
+		{"a new log and most offices", "xxx xxx ...", nil, Shallow, true, true},
+		{"a new log and the first half", "xxx ...", nil, Shallow, false, false},
+		{"a new log and the last half", "... xxx", nil, Shallow, true, true},
+	} {
+		p, witnesses := picture(c.witnesses)
+		rule := ruleOf(p, c.lists)
+		if written, read := rule.IsWritten(witnesses, c.depth), rule.IsRead(witnesses, c.depth); written != c.written || read != c.read {
+			t.Errorf("%s: written is %v, and read is %v", c.name, written, read)
+		}
+	}
+}
+
+func TestOfficeThatLostMostOfItsDisksIsNotRead(t *testing.T) {
+	p, all := picture("xxx xxx")
+	rule := ruleOf(p, settled)
+	for blank, want := range map[string]bool{"x.. x..": true, "xx. ...": false} {
+		rule.Blank = marked(blank)
+		if rule.IsRead(all, Shallow) != want || rule.IsReadAtStart(all, false) != want {
+			t.Errorf("with %q blank, read is %v", blank, !want)
+		}
+		if !rule.IsReadAtStart(all, true) {
+			t.Errorf("with %q blank, a start waits although everybody has answered", blank)
+		}
+	}
+}
+
+func TestHowFarEntriesCount(t *testing.T) {
+	p, _ := picture("... ... ...")
+	holds := []disklog.Position{at(2, 9), at(2, 9), at(2, 8), at(2, 5), at(2, 5), at(2, 6), at(1, 20), {}, {}}
+	for _, c := range []struct {
+		name        string
+		syncedByAll uint64
+		excused     bool
+		want        uint64
+	}{
+		{"a majority's entries need two offices", 0, false, 5},
+		{"those of all replicas need one", 7, false, 7},
+		{"but they do need it", 12, false, 8},
+		{"unless the office is excused", 12, true, 12},
+	} {
+		if got := ruleOf(p, settled).CountsUpTo(Progress{Term: 2, SyncedByAll: c.syncedByAll, Holds: holds, Excused: c.excused}); got != c.want {
+			t.Errorf("%s: entries count up to %d, want %d", c.name, got, c.want)
+		}
+	}
+}
+
+func TestFoundingQuorumsShareAMajorityOfAnOffice(t *testing.T) {
+	for offices := 1; offices <= 4; offices++ {
+		p, all := picture(strings.Repeat("xxx ", offices))
+		var quorums []smallset.Set
+		for s := range all + 1 {
+			if p.isFoundingQuorum(s) {
+				quorums = append(quorums, s)
+			}
+		}
+		if len(quorums) == 0 {
+			t.Errorf("%d offices have no quorum", offices)
+		}
+		for _, a := range quorums {
+			for _, b := range quorums {
+				if p.majorityOffices(a&b) == 0 {
+					t.Fatalf("%b and %b share no majority", a, b)
+				}
+			}
+		}
+	}
+}
+
+// A writer's last two lists and a reader's have the one in common that was the last to count.
+func TestEveryReadingMeetsEveryNoteInEnoughOffices(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	some := func(of int, share float64) (s smallset.Set) {
+		for i := range of {
+			s = s.With(i, random.Float64() < share)
+		}
+		return s
+	}
+	for offices := 1; offices <= 4; offices++ {
+		p, all := picture(strings.Repeat("xxx ", offices))
+		anyList := func() Absence { return Absence{some(offices, 0.2), some(all.Len(), 0.25)} }
+		met := 0
+		for range 30_000 {
+			shared, writers, readers := anyList(), some(all.Len(), 0.75), some(all.Len(), 0.75)
+			writer := ruleOf(p, listsOf(shared, []Absence{shared, anyList()}[random.IntN(2)]))
+			reader := ruleOf(p, listsOf(shared, []Absence{shared, anyList()}[random.IntN(2)]))
+			d := p.DepthFor(random.IntN(2) == 0)
+			if !writer.IsWritten(writers, d) || !reader.IsRead(readers, d) {
+				continue
+			}
+			met++
+			// Only a majority is sure to have a sound disk.
+			if p.majorityOffices(writers&readers).Len() < int(d) {
+				t.Fatalf("at depth %d, %b write by %+v and %b read by %+v", d, writers, writer, readers, reader)
+			}
+		}
+		if met < 3000 {
+			t.Errorf("with %d offices, only %d pairs were tried", offices, met)
+		}
+	}
+}
