@@ -63,6 +63,6 @@ Playing the existing tests of the close with lodging switched on found this.
 ## What is left
 
 - A quiet office has no line, so most outages of its voters' network leave no sign. Voters whom 0.8.0 would have waited for can then be in no count. The close needs a rule that does not rest on a line.
-- For the same reason, liars can feign an outage at an office that has answered its last voter. Seed 142 of `TestRandomCloseUnderLodging` shows that case of *liars-after-outage-over-last-call*.
+- For the same reason, liars can feign an outage at an office that has answered its last voter. That case of *liars-after-outage-over-last-call* came up twice in 600 seeds of `TestRandomCloseUnderLodging`: 142, and by its breach also 1077, whose trace was not read.
 - Three held voters whose packets stop together, and who never return, pass for a blackout until twelve others have got through.
 - The code for gatherings, the reserve and final batches is still there, for manifests without lodging, which only tests make.
