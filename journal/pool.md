@@ -57,8 +57,22 @@ The first guess was that doors need only report stopped packets of those voters 
 
 **That mend then held a close open.** It also had a new leader await the held voters who had stayed connected. If the old one died just after serving them at the floor, they never came back. They are now taken off the roll call before that entry (`TestTheLeaderFailsAtEachPointOfALodgement`).
 
+**It also saw blackouts that were none.** In seed 155 lodgers hung up without a goodbye, one after another, and a lane stayed open until its hard stop. A lodger who has got through since the first went missing is now not counted.
+
 **A leap of the leader's clock stopped the line.** The time until which the leader waits for scattered voters was taken from the office's clock, while that was an hour ahead. The final batch had ignored that time, and so had hidden it. The choice now goes by the steady clock.
 Playing the existing tests of the close with lodging switched on found this.
+
+## What it costs the total
+
+These are single runs of the default rehearsal, on four cores of a busy machine. It has a failover, and dropouts who return after some seconds.
+
+| Version | Voters served, of 2,300 | p99 of `service_s` | From the closing time to the total |
+| --- | --- | --- | --- |
+| 0.8.0 | 2,233 | 6.3 s | 2.2 s |
+| Lodging, waiting 8 s for a silent lodger to join again | 2,289 | 2.4 s | 6.8 s, at two offices |
+| **Waiting 2 s** | 2,289 | 2.4 s | 6.0 s, at one |
+
+0.8.0 waited for no single dropout after its final batch, since it could not have served one. Now each punctual voter can be served, so one whose connection breaks at the closing time holds the lane for the 5 s of a way back.
 
 ## What is left
 

@@ -185,6 +185,13 @@ func TestLodgersWhoMissTheirAnswersShowABlackout(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 }
 
+// They hang up one after another without a goodbye, to ask a second replica about a question that was refused.
+func TestLodgersWhoKeepGettingThroughShowNoBlackoutUnderLodging(t *testing.T) {
+	t.Parallel()
+	const seed = 155
+	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
+}
+
 func TestAVoterWhoNeverLodgesKeepsNoLaneOpenUntilTheHardStop(t *testing.T) {
 	t.Parallel()
 	s := newVillage(t)

@@ -24,9 +24,9 @@ func (l *Line) await(v *voter, d time.Duration) {
 	l.awaited[v.index] = absence{voter: v, until: max(l.Host.Now()+d, v.reloadBy)}
 }
 
-// awaitRejoin is await for one who has been told to join again. It may have every ballot to make anew.
-func (l *Line) awaitRejoin(v *voter) {
-	l.awaited[v.index] = absence{voter: v, until: l.Host.Now() + v.pace.Allowed() + timing.Slowest, restarted: true}
+// awaitRejoin is await for one who has been told to join again. It also gets its time for an answer.
+func (l *Line) awaitRejoin(v *voter, d time.Duration) {
+	l.awaited[v.index] = absence{voter: v, until: l.Host.Now() + v.pace.Allowed() + d, restarted: true}
 }
 
 // doubtDoor prolongs the wait for a voter whose door may be cut off, unless that door answers. Such

@@ -157,8 +157,10 @@ const mostExcuses = 2
 // lose notes a voter who is gone unbidden, unless it has left unanswered a run that most have answered.
 func (l *Line) lose(v *voter) {
 	b, owed := &l.blackout, l.inTime(v)&^l.Box.Settled(v.index)
-	if v.lodges && !v.quit {
-		l.countLoss(v.index, false) // even if the log has its lodgements, since it may lack the answer
+	// A lodger may lack its answer though the log has its lodgements. But one who has got through
+	// since others went missing is no sign of their blackout. Perhaps only its goodbye was lost.
+	if v.lodges && !v.quit && !b.missing.heard[v.index] {
+		l.countLoss(v.index, false)
 	}
 	if owed == 0 || v.quit || l.sentHome(v) || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
 		return

@@ -53,7 +53,9 @@ func (l *Line) lodgingTime(v *voter) time.Duration {
 // giveUpAsking has a voter join again whose lodgements have not come. A frame may have been lost.
 func (l *Line) giveUpAsking(v *voter) {
 	if !l.unreliable(v) {
-		l.awaitRejoin(v)
+		// It has had time to notice a silent door, and needs no ballot for its next join.
+		l.awaitRejoin(v, timing.WayBack(0, l.breadth())+timing.Detour(v.pace.RoundTrip))
+		l.doubtDoor(v)
 	}
 	l.endStay(door.Restart, nil, v)
 	l.stale = true

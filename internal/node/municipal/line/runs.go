@@ -173,7 +173,7 @@ func (l *Line) restart(voters []*voter) {
 	for _, v := range voters {
 		l.pastOf(v).rerun = l.connected(v)
 		if l.connected(v) {
-			l.awaitRejoin(v)
+			l.awaitRejoin(v, timing.Slowest) // it may have every ballot to make anew
 		}
 		l.expect(min(v.pace.Allowed(), timing.Stall))
 		l.become(v, gone)
