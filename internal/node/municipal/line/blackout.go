@@ -159,7 +159,8 @@ func (l *Line) lose(v *voter) {
 	b, owed := &l.blackout, l.inTime(v)&^l.Box.Settled(v.index)
 	// A lodger may lack its answer though the log has its lodgements. But one who has got through
 	// since others went missing is no sign of their blackout. Perhaps only its goodbye was lost.
-	if v.lodges && !v.quit && !b.missing.heard[v.index] {
+	// Nor does a visit count that only asks again, since a few voters could make any number of those.
+	if v.askedFor != 0 && !v.quit && !b.missing.heard[v.index] {
 		l.countLoss(v.index, false)
 	}
 	if owed == 0 || v.quit || l.sentHome(v) || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
