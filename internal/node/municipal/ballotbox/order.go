@@ -20,7 +20,8 @@ func OrderEntry(order *record.Order) []byte {
 	return append(head(kindOrder, shuffle.RunID{}, len(text)), text...)
 }
 
-// CarriedOut reports whether the log has this order from this sender, whoever signed it there.
+// CarriedOut reports whether the log has this order with this dispatch, whoever signed it there.
+// The lanes are part of that, since a held lodgement still counts in one that a lying leader has left out.
 // One withdrawal is as good as another.
 func (b *Box) CarriedOut(order *record.Order) bool {
 	return b.orders[sentHash(order)] || order.Withdraw != nil && b.withdrawn()
@@ -28,7 +29,7 @@ func (b *Box) CarriedOut(order *record.Order) bool {
 
 func sentHash(order *record.Order) merkle.Hash {
 	hash := order.Hash()
-	return sha256.Sum256(append(hash[:], order.Dispatch.Sender[:]...))
+	return sha256.Sum256(wire.AppendU64(append(hash[:], order.Dispatch.Sender[:]...), uint64(order.Dispatch.Open)))
 }
 
 // CheckOrder says why an order cannot be carried out now, with record.ErrCannotAmend.
@@ -86,7 +87,9 @@ func (b *Box) applyOrder(r *wire.Reader) Event {
 	}
 	b.amendments.Apply(order)
 	b.orders[sentHash(order)] = true
-	if order.Cancel == nil || order.Dispatch.Open == 0 { // from here on, these are the lanes whose logs have it
+	// From here on, these are the lanes whose logs have it. Only paper can leave one out: a lost
+	// letter whose lodgement stood could share a batch with its replacement, which no holder would record.
+	if order.Cancel == nil || order.Cancel.Cause != record.Paper || order.Dispatch.Open == 0 {
 		order.Dispatch.Open = b.own().Lanes() &^ b.closed
 	}
 	for lane := range order.Dispatch.Open.All() {
