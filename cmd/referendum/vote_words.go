@@ -57,7 +57,11 @@ func printResult(config voter.Config, result voter.Result) {
 	case protocol.NotOpen:
 		fmt.Fprintf(stdout, " (%s is %s)", referendum.ID, openingHours(config.Manifest, referendum.Opens, referendum.Closes))
 	case protocol.Served:
-		fmt.Fprint(stdout, "\n  "+votedElsewhere)
+		if errors.Is(result.Err, voter.ErrHeldElsewhere) {
+			fmt.Fprint(stdout, "\n  "+heldElsewhere)
+		} else {
+			fmt.Fprint(stdout, "\n  "+votedElsewhere)
+		}
 	}
 	fmt.Fprintln(stdout)
 }
@@ -65,7 +69,8 @@ func printResult(config voter.Config, result voter.Result) {
 func printHeld(m *federation.Manifest) {
 	fmt.Fprintf(stdout, "Held means that your office has signed for your ballot, and that fewer than %[1]d have voted on that question there so far.\n"+
 		"It is saved as soon as %[1]d have, and you need not come back. If they never do, it is not counted, since it could not be kept secret.\n"+
-		"Until then your office can withdraw it and let you vote on paper. To see where it stands, run this command again.\n", m.Mixing.Floor)
+		"Until then your office can withdraw it and let you vote on paper, unless you have a saved ballot on another open question.\n"+
+		"To see where it stands, run this command again.\n", m.Mixing.Floor)
 }
 
 // printQuestions also asks the office where this code stands.
@@ -99,6 +104,8 @@ func printQuestions(ctx context.Context, config voter.Config) {
 }
 
 const votedElsewhere = "This code has already voted, with another wallet or in a browser. That vote stands. If it was not yours, tell your office."
+
+const heldElsewhere = "This code has cast a ballot with another wallet or in a browser. That one is held, and counts only if enough others vote. If it was not yours, tell your office."
 
 func localTime(t time.Time) string { return t.Local().Format(time.RFC1123) }
 
