@@ -14,13 +14,13 @@ import (
 	"referendum/voter"
 )
 
-// swapReceipts has a leader give each voter other frames in place of its receipts, of a run or a lodgement, at every door.
-func (l *liar) swapReceipts(swap func(sig.PublicKey, protocol.Void) [][]byte) {
+// swapReceipts has a leader give each voter other frames in place of its run's receipts, or also its lodgement's, at every door.
+func (l *liar) swapReceipts(lodged bool, swap func(sig.PublicKey, protocol.Void) [][]byte) {
 	atOwn, atOthers := map[host.Conn]sig.PublicKey{}, map[door.Stay]sig.PublicKey{}
 	voidOf := func(frame []byte) (protocol.Void, bool) {
 		kind, body := protocol.Split(frame)
 		if kind != protocol.KindReceipts {
-			return protocol.Void{}, kind == protocol.KindLodged
+			return protocol.Void{}, lodged && kind == protocol.KindLodged
 		}
 		return protocol.Void{Run: must.Get(protocol.ParseReceipts(body)).Run}, true
 	}
@@ -81,7 +81,7 @@ func callBallotsNotSaved(t *testing.T, lodged bool) {
 			v.Lodge = lodged
 		}
 		s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session { return hideVoids(session) }
-		l.swapReceipts(func(credential sig.PublicKey, void protocol.Void) [][]byte {
+		l.swapReceipts(lodged, func(credential sig.PublicKey, void protocol.Void) [][]byte {
 			return [][]byte{void.Frame(), protocol.Refusal{Code: code, Subject: credential, Referenda: []int{0}}.Frame(l.signer)}
 		})
 		s.Run(townCloses + time.Minute)
