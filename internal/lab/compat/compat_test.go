@@ -200,7 +200,7 @@ func (v *vote) finishVote() {
 	}
 	v.checkNoSecondToken()
 	late, lodged := v.resume(), v.returnLodgers()
-	v.closeAndSeal(park)
+	v.checkTurnedAway(v.closeAndSeal(park))
 	v.audit(v.client, park)
 	for _, receipt := range slices.Concat(must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late, lodged) {
 		// A town hears of the seals above it up to half a second late.
@@ -211,6 +211,16 @@ func (v *vote) finishVote() {
 		if found.Standing != voter.Counted {
 			v.t.Errorf("the receipt of %+v leads to %+v", receipt.Cast.Ballot, found)
 		}
+	}
+}
+
+// checkTurnedAway makes sure that a total owns up to the voters whom an upgrade in mid-vote has kept out.
+func (v *vote) checkTurnedAway(total *record.SignedSeal) {
+	if v.takesVoters() || v.m.Version < federation.KeysVersion {
+		return
+	}
+	if want := v.m.Offices[v.m.Top].Electorate - total.Missing() - total.Tokens; total.Uncounted+total.NotServed != want {
+		v.t.Errorf("%d could not vote, and the total has %+v", want, total.Tally)
 	}
 }
 

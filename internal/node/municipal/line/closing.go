@@ -112,6 +112,9 @@ func (l *Line) standing(lane int) standing {
 
 // counted reports whether the office knows of everyone who asked for a lane in time.
 func (l *Line) counted(lane int) bool {
+	if !l.manifest.TakesVoters() {
+		return false // no client even asks under an earlier release's manifest
+	}
 	return !l.rumourHolds(lane) && (l.heard().Has(lane) && !l.silentSince(l.heardBy(lane)) || l.madeUp() && !l.addedDoorsTurnAway(l.lastCall(lane)))
 }
 
