@@ -79,10 +79,10 @@ func ReadReplaced(path string) (*federation.Manifest, error) {
 }
 
 // CheckOrdersKept does not take the organiser's word that an office had no orders. If a record in one of some
-// folders shows that the office set up the vote which a manifest replaces, one of its rolls must follow that vote's.
+// folders shows that the office set up the vote which a manifest replaces, each of its rolls must follow one of that vote.
 func CheckOrdersKept(m *federation.Manifest, rolls []*federation.Roll, dirs ...string) error {
-	follows := func(roll *federation.Roll) bool { return len(roll.Label().Follows) > 0 }
-	if len(rolls) == 0 || slices.ContainsFunc(rolls, follows) {
+	anew := slices.IndexFunc(rolls, func(roll *federation.Roll) bool { return len(roll.Label().Follows) == 0 })
+	if anew < 0 {
 		return nil
 	}
 	for _, dir := range dirs {
@@ -91,8 +91,9 @@ func CheckOrdersKept(m *federation.Manifest, rolls []*federation.Roll, dirs ...s
 			return err
 		}
 		if l.knows(m.Replaces) {
-			return errors.New("this office set up the vote that the manifest replaces, but its roll was not made with `referendum roll import --corrects`, " +
-				"so the dead and those with a paper ballot have new letters. Give --without-orders only if it cancelled nobody, or has lost those replicas for good")
+			return fmt.Errorf("this office set up the vote that the manifest replaces, but the roll of %s was not made with `referendum roll import --corrects`, "+
+				"so the dead and those with a paper ballot have new letters. "+
+				"Give --without-orders only if that place is new or cancelled nobody, or its replicas are lost for good", rolls[anew].Label().Office)
 		}
 	}
 	return nil

@@ -71,3 +71,27 @@ func TestASharedBoxRefusesAManifestThatHidesOneOfItsRolls(t *testing.T) {
 	_, err := CheckEntry(m, must.Get(ReadEntry(c.files["M1"].Entry)), c.rolls...)
 	wantError(t, err, "does not list each roll")
 }
+
+func TestEachRollOfASharedBoxMustKeepItsCancellations(t *testing.T) {
+	spec, keys := federationtest.Flat(5, 5), t.TempDir()
+	first := federationtest.New(spec)
+	must.Do(NoteServing(first.Manifest, nil, keys, t.TempDir()))
+	spec.Seed, spec.Replaces = 2, first.Manifest.Hash
+	second := federationtest.New(spec)
+	for _, forgetful := range []string{"", "TOWN", "VILLAGE"} {
+		var rolls []*federation.Roll
+		for i, place := range []string{"TOWN", "VILLAGE"} {
+			label := federation.Label{Office: place}
+			if place != forgetful {
+				label.Follows = []merkle.Hash{first.Rolls[i].Root()}
+			}
+			key := second.Rolls[i].Key(0)
+			rolls = append(rolls, must.Get(federation.ParseRoll(append(federation.RollStart(label, 1, 0), key[:]...))))
+		}
+		if err := CheckOrdersKept(second.Manifest, rolls, keys); forgetful == "" {
+			must.Do(err)
+		} else {
+			wantError(t, err, "the roll of "+forgetful)
+		}
+	}
+}
