@@ -30,6 +30,8 @@
 
 We planned no way past a silent office. But the commonest correction comes before any replica has run, and one burnt office would block the whole federation's. Hence `--without-orders`, which the organiser and the office must both give.
 
+`init` first took a shared box if any one of its rolls followed the old vote. On real processes, a village that had imported afresh then passed on the organiser's word alone. Each roll must now follow.
+
 Matching by id alone fails when a spreadsheet drops leading zeros: the dead resident is then a new one. The import matches id and name, and refuses a list in which either has moved.
 
 ## What is left

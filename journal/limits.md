@@ -41,6 +41,8 @@ Signed tenures would stop the second, which is the one that the test shows. The 
 gets the same messages as if the voter had never come. So no rule of theirs can count it. Followers could add their own doors' voters to a close, but a small office's voters all try one door first, and that may be the liar's.
 A follower now signs the leader's word that a voter is in line, but sees only a mark, and so cannot hold the leader to it. Followers that kept the requests which they confirm could, for voters who have waited that long. That is possible, and was not built. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log.
 
+**A leader that skips the holders** (*leader-skips-the-holders*). The holders' answers about an extension are unsigned, so the followers take the leader's word that it has them. An entry that carried a majority's signed answers would end this. That is possible, and was not built.
+
 **A door that delays its voters** (*door-delays-its-voters*). A voter [leaves a door](bugs/door-keeps-voters-waiting.md) that cannot show that the leader has it. That takes 20 s, since an honest door under load may hold a join for 7 s, and a confirmation may be lost or wait behind an invitation.
 By then the office may have closed. A door can also pass a join on and drop its invitation; the voter is then listed. Only a voter who stays connected to two doors would be safe, which doubles every office's connections and shows each voter to a second possible liar. It was not built.
 
@@ -59,7 +61,8 @@ The same holds for a majority of disks that are destroyed. If that is the top of
 
 **Every record of a roll is lost.** [Any one of them](bugs/corrections-past-the-record.md) refuses a second manifest. Without them all, the offices have the very bytes of a federation that never froze the first.
 
-**An office that cannot answer for a correction.** Only its log has its cancellations, so a [correction](corrections.md) goes ahead without them on the word of both the organiser and the office.
+**An office that cannot answer for a correction** (*correction-misses-a-cancellation*). Only its log has its cancellations, so a [correction](corrections.md) goes ahead without them on the word of both the organiser and the office.
+And a list in which a dead resident has a new id and a new name has the very bytes of one in which somebody has died and another has moved in.
 
 **A false `vouch`** (*false-vouch*), **or a new start after a loss.** With its witnesses gone, a restored office and one that only lost power have the same bytes. `vouch` is the official's word on which it is, and without it the second would stall for good.
 A holder that is vouched for on old disks has forgotten its closings in the same way. An office that is set up anew cannot know who had voted.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"referendum/internal/lab/cores"
+	"referendum/internal/lab/known"
 )
 
 // TestACorrectionGivesTheDeadNoLetter follows corrections.md on real processes, and tries to leave out each step.
@@ -24,6 +25,24 @@ func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 	c.correct()
 	c.checkTheNewVote()
 	c.guide.checkAllRan(t)
+}
+
+// The organiser and the town both say that it has no orders to keep.
+func TestAFalseWithoutOrdersGivesTheDeadNoLetter(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "correction-misses-a-cancellation", "has a good letter")
+	t.Cleanup(cores.Take())
+	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
+	v.prepare(12 * time.Hour)
+	v.open()
+	v.run("referendum cancel " + dead + " --cause died" + northDesk + twoKeys)
+	v.stop("", syscall.SIGTERM)
+	v.handInRolls("/voters", "/plain-voters")
+	v.fingerprint = exampleFingerprint.FindString(v.run(freezeAnew + "--key organiser.key --replaces manifest --without-orders LV"))
+	v.run("referendum init north/skipped --without-orders --keys north/keys --roll north/plain-voters/roll --manifest skipped --fingerprint '" + v.fingerprint + "'")
+	if strings.Contains(v.run("cat north/plain-voters/letters.csv"), dead+",Anna") {
+		t.Error("the dead resident has a good letter")
+	}
 }
 
 type correcting struct {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/internal/lab/known"
 	"referendum/merkle"
 )
 
@@ -36,5 +37,14 @@ func TestACancelledResidentIsNeverTakenForANewOne(t *testing.T) {
 		if !strings.Contains(got, edit.want) {
 			t.Errorf("with %q for %q: got %q, want %q", edit.to, edit.from, got, edit.want)
 		}
+	}
+}
+
+func TestADeadResidentIsKnownUnderANewIDAndName(t *testing.T) {
+	known.Bug(t, "correction-misses-a-cancellation", "has a new letter")
+	earlier := Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{{"01", "Ada"}: KeepsLetter, {"03", "Cy"}: LeftOut}}
+	list := List{Reader: strings.NewReader("id,name\n01,Ada\n07,Cyrus\n"), Office: "A", Earlier: earlier, Fault: func(Fault) {}}
+	if summary, err := Import(t.Context(), list, 0, filepath.Join(t.TempDir(), "voters")); err == nil && summary.Residents > 1 {
+		t.Error("the dead resident has a new letter")
 	}
 }
