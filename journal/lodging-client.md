@@ -49,6 +49,19 @@ Most tests of a run would have had none, since their 40 voters would lodge. So a
 | Close 1 | Lodgers who missed their answers showed the office no blackout | [Fixed at the office](pool.md) |
 | A clock that leaps, with a full pool | 57 voters waited for ever | The same |
 | Tests of a blackout with ten voters in line | They have lodged and left, so the office misses nobody, and 40 who come next are in no count | Open, under *outage-without-a-trace*. 0.8.0 served them |
-| Close 142 | 30 liars voted after the closing time, having feigned an outage at an office with no line | Open, under *liars-after-outage-over-last-call* |
+| Close 155 | Lodgers who hung up passed for a blackout, and the seal called voters uncounted | Fixed at the office |
+| Close 598 | Three punctual voters were back just after a cut of their network, and were refused and listed | Open, under *rare-closes-strand* |
+| Closes 142 and 766 | About 30 liars voted after the closing time, having feigned an outage at an office with no line | Open, under *liars-after-outage-over-last-call* |
 
 One guess was wrong. We expected a town whose relays are down for two minutes to go on by lodging. In a federation of two offices those relays are its only witnesses, so it saves nothing meanwhile, and the slowest 1% spent 109 s on the page.
+
+## Measured
+
+| Sweep | Result |
+| --- | --- |
+| `TestStormUnderLodging -seeds 1-1200` | No failure. Of the town's 1,782 lanes, 613 had runs and 136 missed the floor |
+| `TestRandomCloseUnderLodging -closes 1-900` | Seeds 142, 155, 598 and 766 failed, and each passes without lodging. Of 2,173 lanes, 958 had runs |
+| `BenchmarkMonthUnderLodging`: 27 days, 17% online, rolls of 600 and 20,000 | All 102 and all 3,400 were counted after one visit. The slowest 1% spent 1 s on the page |
+| A town of 4,000 that votes in eight minutes | All 2,200 were counted after one visit. The slowest 1% spent 10 s on the page |
+
+The whole region's day, `BenchmarkDayUnderLodging`, has not been run.
