@@ -44,7 +44,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"an outdated process's ticket is answered", "peers.go", "< 0 && kind == kindTicket:", "< 0 && kind == kindTicket && known[from] == r.tenures[from]:", "TestOutdatedProcess"},
 	{"a start does not call its witnesses", "recovery.go", "if rec.tries > 0 { //", "if false { //", "TestOfficeSaysAtOnce"},
 	{"a rest outlasts the next election", "../witness/start.go", "s.ClaimedTerm <= lastExplained &&", "lastExplained > 0 &&", "TestRestoreOfAColdBackup"},
-	{"a whole restart claims narrowly", "../witness/election.go", "return r.Panel.isWide(", "return true || r.Panel.isWide(", "TestRestoreOfAColdBackup"},
+	{"a whole restart claims narrowly", "../witness/election.go", "return r.Panel.isWide(", "return true || r.Panel.isWide(", "TestWholeRestartWaits"},
 	{"stops at different times make a rest", "../witness/start.go", " || disk.Tenures != s.Disks[0].Tenures", "", "TestBackupsOfOne"},
 	{"a twin does not give way", "tenure.go", "r.superseded = true", "", "TestTwinDoesNoHarm"},
 	{"a leader never hands over", "handover.go", "if successor == NoLeader {\n\t\treturn", "if successor < len(r.peers) {\n\t\treturn", "TestLeaderThatReachesNoWitness"},

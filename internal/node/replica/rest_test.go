@@ -80,6 +80,24 @@ func TestRestoreOfAColdBackupIsNoticed(t *testing.T) {
 	}
 }
 
+// With one witness office away there is no reading, so the claim is no fence. If it could count at just one
+// office, a backup of the shutdown could later start with the other two, and pass for the latest disks.
+func TestWholeRestartWaitsUntilItsClaimIsHeldWidely(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(time.Second)
+	g.stopInTurn()
+	cutPower(g.witnesses[6:]...)
+	g.Drop = func(e world.Event) bool {
+		const kindAsk = 1
+		return e.Message == host.KindWitness && e.Body[1] != kindAsk && isFor(e, g.witnesses[3:6])
+	}
+	start(g.machines...)
+	g.expectStall("")
+	g.Drop = nil
+	g.expectService(2 * time.Second)
+}
+
 // No witness knows of a term beyond that of the last copy.
 func TestBackupsOfOneReplicaAtATimeAreNoRest(t *testing.T) {
 	g := newGroup(t, 1, 3)
