@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { openArchive } from "../src/archive.js";
 import { recount } from "../src/recount.js";
-import { townWeight } from "./federation.js";
+import { townWeight, version } from "./federation.js";
 import { referendum, written } from "./programs.js";
 import { change, honestRuns, lie, publish } from "./publish.js";
 
@@ -40,7 +40,7 @@ for (const [name, story, ground, couldChange] of /** @type {[string, import("./p
 
 lie("a misquoted area", /TOP.*area TOWN is misquoted/, { seal: { TOP: change(/(area .*) 16 15 /, "$1 17 14 ") } });
 lie("an area left out", /TOP.*its areas are not/, { seal: { TOP: change(/area .*\n/, "") } });
-lie("an area within a gap", /TOP.*its areas are not/, { seal: { TOP: change("gap ", `area sealed ISLE ${"1".repeat(64)} 0 0 0 0 0 0 0 0 0 0\ngap `) } });
+lie("an area within a gap", /TOP.*its areas are not/, { seal: { TOP: change("gap ", `area sealed ISLE ${"1".repeat(64)}${" 0".repeat(version >= 5 ? 10 : 8)}\ngap `) } });
 lie("paper without an order", /TOWN.*not that of the entries/, { seal: { TOWN: change("paper 0", "paper 1") } });
 lie("some uncounted voters", /TOWN.*not all the rest/, { seal: { TOWN: change("uncounted 0", "uncounted 43") } });
 lie("too many uncounted voters", /TOWN.*than have no token/, { seal: { TOWN: change("uncounted 0", "uncounted 45") } });

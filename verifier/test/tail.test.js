@@ -99,13 +99,13 @@ test("a withdrawal needs version 5, is the last order, and leaves all who have n
   const withdrawn = (/** @type {string} */ text) => text.replace(/uncounted \d+\n(lodged \d+\nspoilt \d+\n)?/, "$&withdrawn 90\n");
   const seal = { TOWN: (/** @type {string} */ text) => withdrawn(uncounted(text)), MID: withdrawn, TOP: withdrawn };
   const archive = (/** @type {Buffer[]} */ ...tail) => written(t, publish({ entries: (e) => e.push(...tail), seal }));
+  const sealedAs = (/** @type {import("./publish.js").Story["seal"]} */ other) => written(t, publish({ entries: (e) => e.push(withdraw()), seal: other }));
   if (version < 5) {
-    assert.match(bothSay(archive(withdraw()), 2), /cannot be withdrawn/);
+    assert.match(bothSay(sealedAs({ TOWN: uncounted }), 2), /cannot be withdrawn/);
     return;
   }
   assert.match(bothSay(archive(withdraw("MID")), 0), /WITHDRAWN before its close: "Un refuso"/);
   assert.match(bothSay(archive(withdraw()), 0), /undecided, since the vote was withdrawn/);
-  const sealedAs = (/** @type {import("./publish.js").Story["seal"]} */ other) => written(t, publish({ entries: (e) => e.push(withdraw()), seal: other }));
   assert.match(bothSay(sealedAs({ TOWN: uncounted }), 2), /differ on whether the vote was withdrawn/);
   assert.match(bothSay(sealedAs({ TOWN: seal.TOWN }), 2), /withdrawn voters are not its children's/);
   assert.match(bothSay(archive(withdraw("ISLE")), 2), /48: .*not for this office/);
