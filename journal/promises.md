@@ -1,4 +1,4 @@
-# Promises whose words changed in 0.8.0
+# Promises whose words changed in 0.8.0 and 0.9.0
 
 Each row compares [guarantees.md](../docs/guarantees.md), or the page named, with that of 0.7.0.
 
@@ -160,3 +160,40 @@ No existing scenario's times, load or seed changed, and no floor fell.
 | A simulated voter was dated when the generator reached them, and a test excused those who so became late | They are dated by the schedule, and none is excused. The checker takes a latecomer's time from the schedule too | [The same](collapse.md#voters-who-began-late) |
 | Nobody who began after last call may be told *stranded* | Unless they have lodged, and the log lists them | [It is then true](lodging-rehearsal.md) |
 | Every refusal must be signed as one | *Served* may rest on a majority's word for the voter's other lodgement | The office sends nothing else |
+
+## Other tests that changed in 0.9.0
+
+| Test | Was | Is |
+| --- | --- | --- |
+| `TestEveryReleaseStillOpens` | Voters went on voting in the sets of 0.7.0 and 0.8.0 | Manifest 4 takes no voter. Those sets still seal and pass the audit, and must count all who were kept out |
+| `ballotbox.TestALeaderCannotKeepToTheStoredRule` | Expected to fail: a run in the form of 0.7.0 must cover every repeat | Such a run must be ignored under manifest 5 |
+| `TestRecovery` | Recovered a sum | That is `TestRecoveryOfASum`, and this one also mixes. Its voter stays for the receipt |
+| `TestSkippingRefusesTheFirstNameServerEveryTime` | One order of name servers | Every order, in `TestOneSoundNameServerIsFoundWhereverEachTryBegins` |
+| `TestAChangedCertificateIsFoundWithoutASignal` | Any new certificate is taken | One that shares a name with the old is taken, and another is not |
+| `TestAReplicaWhoseNameResolvesToLoopbackListensEverywhere` | | `TestAReplicaListensEverywhereIfCallsMayComeInElsewhere`, with two more cases |
+| `TestNoteNeedsAMajoritysWords` | | `witness.TestNoteNeedsAMajoritysSignatures` |
+| The planted bug *a whole restart claims narrowly* | The test of a cold backup caught it | That no longer reaches the case, so `TestWholeRestartWaitsUntilItsClaimIsHeldWidely` does |
+| The oracle of the random close | No honest latecomer is listed | None but one whose lodgement was held |
+| Every simulated voter | Hung up without a goodbye | Says goodbye at the end of its visit, and not on a connection that it has given up |
+| `checks/shared` | Ran beside other scenarios | Has the same six cores, on an otherwise idle machine |
+| `faults/ticket-holders-miss-the-close`, `faults/long-line-failover` | Dead relays made a long line, which then met the fault | Those voters lodge at once, so no line meets it. `faults/line-misses-the-close` stands in for the first |
+
+## Promises that are narrower in 0.9.0
+
+| Was | Is | Reason |
+| --- | --- | --- |
+| One holder was enough to open | It takes two | [One could deal false keys](bugs/lying-dealer.md) |
+| A town was extended, or recorded as failed, without its holders | Each takes two. Without them a dead town holds up its totals for seven days | [Both could take effect](bugs/extended-town-cut-off.md) |
+| Without witnesses, one fast time source could close a vote early | One slow one can let a latecomer in | [The lesser harm](bugs/fast-time-source.md) |
+| Every ballot was shuffled by voters | A lodged one has [weaker secrecy](../docs/guarantees.md#lodged-ballots), and a quiet office misses more outages | One visit is enough |
+| An upgrade in mid-vote kept a vote of the last release open | It ends that vote | Manifest 5 |
+
+## The check of 0.9.0's changes
+
+A model that wrote none of them read the changes to existing tests, the simulator, the scenarios, the rehearsal's checker, CI and the guarantees. It found no limit, time, load or seed eased beyond what this page lists. Three things were weaker:
+
+- The second verifier's tests of altered archives, blames and decisions no longer ran under manifest 4. They do again.
+- `replica.TestStorm` now excuses a known stall in two default seeds. The new rule is sound, but for those seeds it is looser, and stays so.
+- `faults/long-line-failover` no longer has its long line, and no scenario has taken its place.
+
+On real processes it found two faults, which are mended. A vote of 0.8.0 that was upgraded midway turned everybody away, and then sealed "Passed" with nobody uncounted. And [one roll of a shared box](corrections.md#what-we-first-got-wrong) could excuse the others from keeping their cancellations.
