@@ -36,6 +36,7 @@ In the other rows with a forecast, a wait goes on while two deviations more woul
 
 - The rate of the last 64 arrivals stays near zero for the first 60 of a crowd that follows a lull. A quarter of the rate of the last eight notices it sooner.
 - Voters whom an outage has kept out join with no patience left. Each would find a short line and lodge, so that no line ever formed. They therefore get a second to find company (`TestOverloadIsNoReasonToLodge`).
+- Relays that are overloaded look like dead ones, and at first a whole line then lodged at once. Now four batches do at a time (`TestALongLineDoesNotAllLodgeForRelaysThatAreLate`). An office in trouble also waits longer for a lodgement, in place of asking for it again. Both came from reading the code after a rush had collapsed, and neither is shown to be the cause of that.
 - An empty pool counts those whom it has asked. Otherwise far more than a floor of a crowd lodge (`TestOnlyAFloorOfACrowdLodge`).
 
 ## Entries

@@ -10,7 +10,9 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/annex"
+	"referendum/internal/node/host"
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/voter"
@@ -206,6 +208,49 @@ func TestOverloadIsNoReasonToLodge(t *testing.T) {
 	s.After(15*sec, func() { restartOffices(s, leaf) })
 	if expectSaved(t, s, s.Voters); s.Seal(leaf, 0).Joint() < 128 {
 		t.Errorf("only %d of 160 have shuffled", s.Seal(leaf, 0).Joint())
+	}
+}
+
+// The relays are back just after the leader has given them up.
+func TestALongLineDoesNotAllLodgeForRelaysThatAreLate(t *testing.T) {
+	t.Parallel()
+	s := townMixedBy(t, 1, 500, villageMixing, hours{0, townCloses})
+	addFirstLodgers(s, villageFloor)
+	for _, v := range addHonest(s, 400, 3*sec, 3*sec+sec/100) {
+		v.RoundTrip = 600 * time.Millisecond
+	}
+	s.Drop = func(e world.Event) bool { return sent(protocol.TopicKey)(e) && s.Now() < 7400*time.Millisecond }
+	if expectSaved(t, s, s.Voters); s.Seal(leaf, 0).Joint() < 200 || s.Seal(leaf, 0).Joint() == 400 {
+		t.Errorf("%d of 400 have shuffled", s.Seal(leaf, 0).Joint())
+	}
+}
+
+// The office has just restarted, and the lodgement takes 2 s to be read.
+func TestAnOfficeInTroubleHasNoLodgementSentTwice(t *testing.T) {
+	t.Parallel()
+	s := newVillage(t)
+	v := arriving(s, 14*sec, 20*time.Millisecond)
+	counts := countStages(s.Voters)
+	s.WrapNode = func(_ federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
+		return lateReader{node, h}
+	}
+	s.After(5*sec, func() { killOffice(s, leaf) })
+	s.After(12*sec, func() { restartOffices(s, leaf) })
+	if finishVote(t, s); counts[v][voter.Lodging] != 1 || counts[v][voter.Pooled] != 1 {
+		t.Errorf("the voter's stages were %v", counts[v])
+	}
+}
+
+type lateReader struct {
+	simulation.Node
+	host host.Host
+}
+
+func (n lateReader) Frame(conn host.Conn, frame []byte) {
+	if kind, _ := protocol.Split(frame); kind == protocol.KindLodgements {
+		n.host.After(2*sec, func() { n.Node.Frame(conn, frame) })
+	} else {
+		n.Node.Frame(conn, frame)
 	}
 }
 

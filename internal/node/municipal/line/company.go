@@ -34,6 +34,9 @@ func (l *Line) serveLine(now time.Time) {
 	l.fillPools(open)
 	shuffling := l.shuffling(open&^l.Box.BelowFloor(), now)
 	l.askFirst(open&^(shuffling|l.Box.BelowFloor()), MaxWaiting, open)
+	if !l.relayAnswers() {
+		l.askFirst(shuffling, l.roomToLodge(), open)
+	}
 	for l.hasRoom() && !l.Runs.Full() && l.Runs.Ready() {
 		voters, lanes := l.nextRun(shuffling, now)
 		if voters == nil {
@@ -49,15 +52,27 @@ func (l *Line) taking() federation.Lanes {
 	return l.hours.opened &^ (l.hours.stopped | l.hours.closing | l.Box.Closed())
 }
 
-// askFirst has the first n who wait for each of some lanes lodge in all of theirs that are open.
+// askFirst has the first n who wait for any of some lanes lodge in all of theirs that are open.
 func (l *Line) askFirst(lanes federation.Lanes, n int, open federation.Lanes) {
-	for lane := range lanes.All() {
-		if wanting := min(n, l.queue.wanting[lane]); wanting > 0 {
-			for _, v := range l.queue.first(federation.Lane(lane), wanting) {
-				l.ask(v, open)
-			}
-		}
+	if n <= 0 || l.queue.wanting.atLeast(1, lanes) == 0 {
+		return
 	}
+	for _, v := range l.queue.first(lanes, n) {
+		l.ask(v, open)
+	}
+}
+
+// lodgingBatches is how many batches of voters may be lodging at once for want of a relay.
+const lodgingBatches = 4
+
+// roomToLodge returns how many more may. Relays that are only overloaded look like dead ones. So a long
+// line lodges no faster than the office takes it, and the rest shuffle once a relay is back.
+func (l *Line) roomToLodge() int {
+	lodging := len(l.present) - l.queue.len()
+	for _, b := range l.batches {
+		lodging -= b.seated
+	}
+	return lodgingBatches*l.manifest.Mixing.Batch - lodging
 }
 
 // fillPools asks just as many as each pool lacks of its floor. The rest of a crowd can then shuffle.
@@ -67,11 +82,8 @@ func (l *Line) fillPools(open federation.Lanes) {
 	}
 }
 
-// shuffling returns those of some lanes in which a run can be had: a relay answers, and it would end before the hard stop.
+// shuffling returns those of some lanes in which a run would end before the hard stop.
 func (l *Line) shuffling(lanes federation.Lanes, now time.Time) federation.Lanes {
-	if !l.relayAnswers() {
-		return 0
-	}
 	for lane := range lanes.All() {
 		if l.reached(l.hardStop(lane).Add(-l.runTime()), now) {
 			lanes &^= federation.Lane(lane)

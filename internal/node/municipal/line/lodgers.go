@@ -36,7 +36,7 @@ func (l *Line) ask(v *voter, open federation.Lanes) {
 	l.become(v, asked)
 	v.lodges, v.askedFor = true, v.lanes&open
 	l.note(door.Tell, protocol.Lodge{Lanes: v.askedFor}.Frame(), v)
-	v.stopAsking = l.Host.After(l.lodgingTime(v), func() { l.giveUpAsking(v) })
+	l.awaitLodgements(v, l.lodgingTime(v), l.Host.Now()+timing.Forgotten)
 	l.lodgers.asks[v.index]++
 }
 
@@ -48,6 +48,20 @@ func (l *Line) lodgingTime(v *voter) time.Duration {
 		size += federation.RequestSize + lodging.DepositSize(record.Choices(l.manifest, referendum))
 	}
 	return v.pace.Allowed() + time.Duration(size)*time.Second/timing.ThinnestLine + timing.Stall<<min(l.lodgers.asks[v.index], freeAsks)
+}
+
+// awaitLodgements gives a voter so long. While the office itself is in trouble it gives more, up to a
+// limit: the lodgements may be lying unread, and to have them sent again would add to its load.
+func (l *Line) awaitLodgements(v *voter, wait, limit time.Duration) {
+	due := l.Host.Now() + wait
+	v.stopAsking = l.Host.After(wait, func() {
+		now := l.Host.Now()
+		if inTrouble := !l.served() || now-due >= timing.Tick; inTrouble && now < limit {
+			l.awaitLodgements(v, timing.Stall, limit)
+		} else {
+			l.giveUpAsking(v)
+		}
+	})
 }
 
 // giveUpAsking has a voter join again whose lodgements have not come. A frame may have been lost.
