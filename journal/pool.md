@@ -60,6 +60,8 @@ The first guess was that doors need only report stopped packets of those voters 
 
 **It also saw blackouts that were none.** In seed 155 lodgers hung up without a goodbye, one after another, and a lane stayed open until its hard stop. A lodger who has got through since the first went missing is now not counted. Nor is one who only asks for its answer again: voters whom a lying leader kept asking had held the close for as long (`TestRunsUnderLodging/ALeaderCannotCallABallotThatCountsNotSaved`).
 
+**A blackout after last call was not thought worth a wait,** in seed 598, since its 27 voters made no batch. To wait for any three would let three dropouts delay a total by half a minute. Three who had sent their lodgements now suffice.
+
 **A leap of the leader's clock stopped the line.** The time until which the leader waits for scattered voters was taken from the office's clock, while that was an hour ahead. The final batch had ignored that time, and so had hidden it. The choice now goes by the steady clock.
 Playing the existing tests of the close with lodging switched on found this.
 

@@ -192,6 +192,13 @@ func TestLodgersWhoKeepGettingThroughShowNoBlackoutUnderLodging(t *testing.T) {
 	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
 }
 
+// The network fails after last call, under fewer lodgers than make a batch.
+func TestABlackoutOfAFewLodgersIsMadeUpUnderLodging(t *testing.T) {
+	t.Parallel()
+	const seed = 598
+	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
+}
+
 func TestAVoterWhoNeverLodgesKeepsNoLaneOpenUntilTheHardStop(t *testing.T) {
 	t.Parallel()
 	s := newVillage(t)

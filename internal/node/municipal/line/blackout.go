@@ -162,6 +162,9 @@ func (l *Line) lose(v *voter) {
 	// Nor does a visit count that only asks again, since a few voters could make any number of those.
 	if v.askedFor != 0 && !v.quit && !b.missing.heard[v.index] {
 		l.countLoss(v.index, false)
+		if v.state != asked {
+			b.missing.unanswered++
+		}
 	}
 	if owed == 0 || v.quit || l.sentHome(v) || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
 		return
@@ -229,7 +232,7 @@ func (l *Line) weighLosses() {
 	awaitsNewcomers := func(since time.Duration) bool {
 		return l.calledBy(l.timeOf(since), l.office.Lanes()&^l.Box.Closed()) != 0
 	}
-	worthAWait := lost+rest+l.alsoAway() >= l.manifest.Mixing.Floor || m.silent >= l.fewestServed()
+	worthAWait := lost+rest+l.alsoAway() >= l.manifest.Mixing.Floor || m.silent >= l.fewestServed() || m.unanswered >= witnesses
 	half := lost >= max(witnesses, rest) && (worthAWait || awaitsNewcomers(max(b.fell(), b.answered)))
 	switch {
 	case m.silent >= witnesses && (half || outweighs*m.silent >= rest && awaitsNewcomers(b.fell())):

@@ -21,6 +21,7 @@ const outweighs = 4
 type missing struct {
 	lost        map[int]bool // by place on the roll: true if its packets stopped, and false if its connection was closed
 	silent      int          // how many are true
+	unanswered  int          // how many went after sending their lodgements, which a dropout does not
 	heard       map[int]bool // by place, since the first was lost
 	unnamed     bool         // they are of an earlier leader's line, and only their number is known
 	weight      int          // how many other voters it would take to make up for them
