@@ -31,5 +31,5 @@ We expected the same of `relay-restart-slow-links`, wrongly: its relays are back
 
 - **A wrong rule of ours.** We kept the rule that a voter who began after last call is never told *stranded*, and three scenarios failed. Such a voter may lodge until the closing time, and is then truly stranded with a hamlet's pool. The rule now allows that only if they lodged and the log lists them.
 - **A fault of the client.** A voter who stayed while held, and whose other question was not yet open, asked for that one only at the close, and was told *unheard*. `checks/calm` showed it. The client now asks when the question opens.
-- **A fault that stays.** In two of three runs of `leavers.json`, a town waited until its hard stop and called all 5,543 non-voters uncounted. Its voters had been cut off for 6 s, about 40 had given up meanwhile, and 560 receipts went out after that.
-  A blackout lasts until those whom it took are back, so we take this for *leavers-pass-for-an-outage*, though we did not trace it. The scenario is kept as it was, outside CI. CI has its two halves, `impatient` and `voters-cut`.
+- **A fault of the close.** In four of the first five runs `checks/impatient` failed. In those that we read, a town waited until its hard stop and called all 5,543 non-voters uncounted. Its voters had been cut off for 6 s, about 40 had given up meanwhile, and 560 receipts went out after that.
+  The impatience alone and the faults alone each passed four times. Since eb47f2b3 the unchanged scenario has passed nine runs of nine.
