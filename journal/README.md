@@ -30,6 +30,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | --- | --- | --- |
 | [pool](pool.md) | Who lodges, and how the office takes it | Current |
 | [dispatch-lanes](dispatch-lanes.md) | Why a changed dispatch can neither stop a seal nor give two votes | Current |
+| [ten-minutes](ten-minutes.md) | The default time between last call and the close | Current |
 | [roll-call](roll-call.md) | Who is owed at the close | Current |
 | [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |
 | [lost-time](lost-time.md) | The close makes up lost time | Current, but whom it admits and counts is superseded by [roll-call](roll-call.md) |

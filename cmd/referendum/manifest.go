@@ -198,6 +198,7 @@ func printManifest(m *federation.Manifest) {
 		opens, closes := setup.LocalTime(m, ref.Opens), setup.LocalTime(m, ref.Closes)
 		fmt.Fprintf(stdout, "  open      from %s to %s\n", ref.Opens.Format(time.RFC3339), ref.Closes.Format(time.RFC3339))
 		fmt.Fprintf(stdout, "  that is   from %s to %s\n", figure.Moment(opens), figure.Moment(closes))
+		fmt.Fprintf(stdout, "  last call %s, which voters are told as their deadline\n", figure.Moment(setup.LocalTime(m, ref.Closes.Add(-m.Mixing.LastCall))))
 		fmt.Fprintf(stdout, "  options   %s\n  needs     %v\n", describeOptions(ref.Options, ref.Rule), ref.Rule)
 		for _, area := range ref.Rule.Areas {
 			o := &m.Offices[area.Office]

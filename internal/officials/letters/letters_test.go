@@ -50,7 +50,8 @@ func TestALetterHasAllThatAVoterNeeds(t *testing.T) {
 	}
 	must.Do(mailing.Print(t.Context(), Template, voters, spares, out))
 	text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html"))))
-	for _, want := range []string{"&lt;b&gt;Anna&lt;/b&gt;<br>1 Quay<br>0815 Port", voters[1].Code, m.Fingerprint(), m.Referenda[0].Question} {
+	lastCall := Moment{m.Referenda[0].Closes.Add(-m.Mixing.LastCall).UTC()}
+	for _, want := range []string{"&lt;b&gt;Anna&lt;/b&gt;<br>1 Quay<br>0815 Port", voters[1].Code, m.Fingerprint(), m.Referenda[0].Question, lastCall.String()} {
 		if !strings.Contains(text, want) {
 			t.Errorf("the letters lack %q", want)
 		}

@@ -47,6 +47,7 @@ type Question struct {
 	ID                  string
 	Paragraphs, Options []string
 	Opens, Closes       Moment
+	LastCall            Moment // the deadline for voters
 }
 
 // A Moment prints itself in English. A template in another language calls its Format.
@@ -76,6 +77,7 @@ func NewMailing(m *federation.Manifest, office int, id, page, language string, l
 		translated = translated || primary(wording.Language) == primary(language)
 		mailing.Referenda = append(mailing.Referenda, Question{
 			ref.ID, wording.Paragraphs(), wording.Options, Moment{local(ref.Opens)}, Moment{local(ref.Closes)},
+			Moment{local(ref.Closes.Add(-m.Mixing.LastCall))},
 		})
 	}
 	if !translated {

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -14,6 +15,9 @@ const (
 	zonedPlanVersion = 4
 	// leastRunTime is what a run needs, with a rerun, for a voter who asks at last call.
 	leastRunTime = 10 * time.Second
+	// usualLastCall is the default from zonedPlanVersion on. A quiet office cannot see that its voters' network has
+	// failed, so whoever began by the deadline that voters are told has this long to get through. See journal/ten-minutes.md.
+	usualLastCall = 10 * time.Minute
 )
 
 // A plan is the part of the manifest that the organiser writes, in TOML.
@@ -39,13 +43,17 @@ type plannedMixing struct {
 
 func parsePlan(text []byte) (*plan, error) {
 	usual := federation.DefaultMixing()
-	p := &plan{Mixing: plannedMixing{usual.Batch, usual.Floor, usual.Patience.String(), usual.LastCall.String(), usual.Overtime.String(), usual.Largest}}
+	p := &plan{Mixing: plannedMixing{usual.Batch, usual.Floor, usual.Patience.String(), "", usual.Overtime.String(), usual.Largest}}
 	if err := decodeTOML(text, p); err != nil {
 		return nil, err
 	}
 	if p.Version < 1 || p.Version > planVersion {
 		return nil, fmt.Errorf("the plan must start with the line: version = %d", planVersion)
 	}
+	if p.Version >= zonedPlanVersion {
+		usual.LastCall = usualLastCall
+	}
+	p.Mixing.LastCall = cmp.Or(p.Mixing.LastCall, usual.LastCall.String())
 	return p, p.SmallRolls.setDefaults(p.Version)
 }
 
