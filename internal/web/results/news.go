@@ -87,7 +87,7 @@ func (r *Result) timetable() *News {
 	case r.Voting == Open && o.municipal && o.Cause == NoReply:
 		return r.newNews("news.unreachable", willClose...)
 	case r.Voting == Open:
-		return r.newNews(either(o.Stopped, "news.stopped", "news.open"), append(willClose, say("news.noCount", time.Time{}))...)
+		return r.newNews(either(o.Stopped || !r.m.TakesVoters(), "news.stopped", "news.open"), append(willClose, say("news.noCount", time.Time{}))...)
 	case r.at.Before(last):
 		return r.newNews("news.extended", say("time.due", closes), say(either(sure, "time.extended", "time.extended.atLeast"), last))
 	}

@@ -150,3 +150,10 @@ func TestASilentTownsExtensionIsKnownFromItsParent(t *testing.T) {
 		t.Errorf("the top's page says %v", lines)
 	}
 }
+
+func TestAVoteOfAnEarlierReleaseIsNotCalledOpen(t *testing.T) {
+	spec := federationtest.Tree(100, 2)
+	spec.Version = federation.KeysVersion
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now().Add(time.Hour)}}
+	wantWords(t, read(t, publictest.Start(t, federationtest.New(spec)), "TOP", results.Alone), "cannot take votes", "!Voting is open")
+}
