@@ -23,8 +23,11 @@ Nothing else was to change, so the simulator's digest of every event, with its t
 | `BenchmarkEntry`, median of three on a busy machine | 539 µs before and 548 µs after; 1,419 allocations and 1,383 |
 | `BenchmarkIdleTurn`, likewise | 335 ns before and 350 ns after |
 
-Porting the planted bugs showed that one had already escaped before the split: a whole restart whose claim is held narrowly. Its test's claim is a fence, which now needs a reading anyway.
-`TestWholeRestartWaitsUntilItsClaimIsHeldWidely` has a claim that is no fence, and catches it.
+Two planted bugs had already escaped at e0fdd5b8, and each now has a test of its own.
+
+- **A whole restart whose claim is held narrowly.** Its old test's claim is a fence, which now needs a reading anyway. That of `TestWholeRestartWaitsUntilItsClaimIsHeldWidely` is no fence.
+- **A receipt before a majority's sync.** Three minutes of storms did not show it, probably because a receipt waits for other syncs too. Making all work uneven did not help.
+  `TestNoReceiptOvertakesASlowSync` delays only work that starts when a run's entry arrives, and catches it in 4 seeds of 40.
 
 ### What it showed
 

@@ -28,7 +28,7 @@ var plantedBugs = []struct {
 	name, test, says string
 	patches          []patch
 }{
-	{"a receipt before majority sync", "TestStorm$", simulation.ErrEarlyReceipt.Error(), []patch{{
+	{"a receipt before majority sync", "TestNoReceiptOvertakes", simulation.ErrEarlyReceipt.Error(), []patch{{
 		"internal/node/replica/raft.go", "r.log.WhenDurable(func() { r.deliver(m.GetResponses()...) })",
 		"if BUG { r.deliver(m.GetResponses()...); return }; @",
 	}}},
