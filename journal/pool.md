@@ -61,6 +61,7 @@ The first guess was that doors need only report stopped packets of those voters 
 **It also saw blackouts that were none.** In seed 155 lodgers hung up without a goodbye, one after another, and a lane stayed open until its hard stop. A lodger who has got through since the first went missing is now not counted. Nor is one who only asks for its answer again: voters whom a lying leader kept asking had held the close for as long (`TestRunsUnderLodging/ALeaderCannotCallABallotThatCountsNotSaved`).
 
 **A blackout after last call was not thought worth a wait,** in seed 598, since its 27 voters made no batch. To wait for any three would let three dropouts delay a total by half a minute. Three who had sent their lodgements now suffice.
+That in turn let liars who lodged just before the closing time open the lane to latecomers, in seeds 105 and 729. A lodger who joins over 5 s after last call is now no sign.
 
 **A leap of the leader's clock stopped the line.** The time until which the leader waits for scattered voters was taken from the office's clock, while that was an hour ahead. The final batch had ignored that time, and so had hidden it. The choice now goes by the steady clock.
 Playing the existing tests of the close with lodging switched on found this.
@@ -80,6 +81,6 @@ These are single runs of the default rehearsal, on four cores of a busy machine.
 ## What is left
 
 - A quiet office has no line, so most outages of its voters' network leave no sign. Voters whom 0.8.0 would have waited for can then be in no count. The close needs a rule that does not rest on a line.
-- For the same reason, liars can feign an outage at an office that has answered its last voter. That case of *liars-after-outage-over-last-call* came up twice in 600 seeds of `TestRandomCloseUnderLodging`: 142, and by its breach also 1077, whose trace was not read.
+- For the same reason, liars can feign an outage at an office that has answered its last voter. That case of *liars-after-outage-over-last-call* comes up in seeds 142 and 766 of the first 900 of `TestRandomCloseUnderLodging`. In 0.8.0 the answers of the final batch showed that the network worked at last call.
 - Three held voters whose packets stop together, and who never return, pass for a blackout until twelve others have got through.
 - The code for gatherings, the reserve and final batches is still there, for manifests without lodging, which only tests make.

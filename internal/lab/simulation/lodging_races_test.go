@@ -199,6 +199,13 @@ func TestABlackoutOfAFewLodgersIsMadeUpUnderLodging(t *testing.T) {
 	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
 }
 
+// They lodge just before a second question's closing time, and hang up together without a goodbye.
+func TestLateLodgersCannotFeignABlackoutUnderLodging(t *testing.T) {
+	t.Parallel()
+	const seed = 105
+	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
+}
+
 func TestAVoterWhoNeverLodgesKeepsNoLaneOpenUntilTheHardStop(t *testing.T) {
 	t.Parallel()
 	s := newVillage(t)

@@ -157,15 +157,7 @@ const mostExcuses = 2
 // lose notes a voter who is gone unbidden, unless it has left unanswered a run that most have answered.
 func (l *Line) lose(v *voter) {
 	b, owed := &l.blackout, l.inTime(v)&^l.Box.Settled(v.index)
-	// A lodger may lack its answer though the log has its lodgements. But one who has got through
-	// since others went missing is no sign of their blackout. Perhaps only its goodbye was lost.
-	// Nor does a visit count that only asks again, since a few voters could make any number of those.
-	if v.askedFor != 0 && !v.quit && !b.missing.heard[v.index] {
-		l.countLoss(v.index, false)
-		if v.state != asked {
-			b.missing.unanswered++
-		}
-	}
+	l.loseLodger(v)
 	if owed == 0 || v.quit || l.sentHome(v) || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
 		return
 	}
@@ -180,6 +172,22 @@ func (l *Line) lose(v *voter) {
 	}
 	if (v.state == waiting || v.state == asked) && l.stayed(v) != 0 {
 		l.await(v, wayBack)
+	}
+}
+
+// loseLodger counts a voter who was asked to lodge and has gone without a goodbye, since it may lack its
+// answer. A visit that only asks again does not count: a few voters could make any number of those.
+func (l *Line) loseLodger(v *voter) {
+	m := &l.blackout.missing
+	// One who got through after others went missing, or after the time for a roll call, is no sign of a
+	// blackout that kept a punctual voter out. Perhaps only its goodbye was lost.
+	joinedInTime := l.calledBy(l.timeOf(v.joined-timing.RollCall), v.askedFor) != 0
+	if v.quit || !joinedInTime || m.heard[v.index] {
+		return
+	}
+	l.countLoss(v.index, false)
+	if v.state != asked {
+		m.unanswered++
 	}
 }
 
