@@ -6,4 +6,6 @@
 
 **Fix.** The delay is at most half of the time until last call. A cheat gains a few more runs to leave, but nobody waits for such a voter.
 
+**What failed.** At first each of those runs doubled the delay too. With seed 17 a cheat so earned a minute, and was still waiting 45 s after the close. A delay that is cut short now doubles nothing.
+
 **Test.** `TestADropoutsDelayEndsBeforeLastCall`.

@@ -17,6 +17,7 @@ const freeStrikes = 2
 // A past is what the leader remembers of a voter who was in a run and has to join again.
 type past struct {
 	strikes   int                   // runs left unfinished
+	delays    int                   // that it has been given in full
 	extra     time.Duration         // the time that it has shown to need for an answer, beyond its pace
 	exchange  time.Duration         // what the bytes of the last run that it was too slow for take on a thin line
 	cut       *cut                  // the last run that it was too slow for, until it is back
@@ -75,13 +76,22 @@ func (l *Line) strike(v *voter, tooSlow bool) {
 		p.cut, p.extra = &cut{v.batch.began, l.now(), v.door}, min(max(2*p.extra, timing.Leeway), timing.Slowest)
 		p.exchange = l.thinExchange(v.batch)
 	}
-	if over := p.strikes - freeStrikes; over > 0 {
-		delay := min(timing.RetryAfter<<min(over-1, 6), timing.LongWait)
-		if ahead := v.lanes &^ l.hours.called; ahead != 0 { // the delay must leave the voter time to be back by last call
-			delay = min(delay, l.firstLastCall(ahead).Sub(l.now())/2)
-		}
-		p.notBefore = l.Host.Now() + delay
+	if p.strikes > freeStrikes {
+		p.notBefore = l.Host.Now() + l.nextDelay(p, v.lanes)
 	}
+}
+
+// nextDelay doubles a voter's delay, but leaves it time to be back by last call. A delay that is cut short
+// does not count as a doubling, or the quick runs before last call would earn one that lasts far beyond the close.
+func (l *Line) nextDelay(p *past, lanes federation.Lanes) time.Duration {
+	delay := min(timing.RetryAfter<<min(p.delays, 6), timing.LongWait)
+	if ahead := lanes &^ l.hours.called; ahead != 0 {
+		if most := l.firstLastCall(ahead).Sub(l.now()) / 2; delay > most {
+			return most
+		}
+	}
+	p.delays++
+	return delay
 }
 
 // noteEnd notes how the run that a voter has answered ended. The count goes by credential, since a join may be replaced.
