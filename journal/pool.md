@@ -63,6 +63,10 @@ The first guess was that doors need only report stopped packets of those voters 
 **A blackout after last call was not thought worth a wait,** in seed 598, since its 27 voters made no batch. To wait for any three would let three dropouts delay a total by half a minute. Three who had sent their lodgements now suffice.
 That in turn let liars who lodged just before the closing time open the lane to latecomers, in seeds 105 and 729. A lodger who joins over 5 s after last call is now no sign.
 
+**Real goodbyes get lost.** In `overload-at-close` all 52,801 voters were served, and the seal still called the rest of the roll uncounted. From the voters' history the lodgers seemed innocent, since none had tried again.
+A trace showed the last four of them ending without a goodbye, one round trip after their receipts. Probably a reset overtook it. An end within the time for an answer and 0.1 s now counts as a goodbye, and so does any during long trouble. With 0.3 s the first random close failed again.
+That was the fifth mend of one sign. It should go once the close no longer rests on a line.
+
 **A leap of the leader's clock stopped the line.** The time until which the leader waits for scattered voters was taken from the office's clock, while that was an hour ahead. The final batch had ignored that time, and so had hidden it. The choice now goes by the steady clock.
 Playing the existing tests of the close with lodging switched on found this.
 

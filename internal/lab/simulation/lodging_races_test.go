@@ -206,6 +206,24 @@ func TestLateLodgersCannotFeignABlackoutUnderLodging(t *testing.T) {
 	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
 }
 
+// The last voters of the day share an entry. Each has its receipt, and a reset overtakes its goodbye.
+func TestLodgersWhoHangUpOnTheirReceiptsShowNoBlackout(t *testing.T) {
+	t.Parallel()
+	s := newVillage(t)
+	addFirstLodgers(s, villageFloor)
+	for _, v := range addHonest(s, 10, townLastCall-sec, townLastCall-sec) {
+		v.RoundTrip, v.Watch = 200*time.Millisecond, func(v *simulation.Voter, p voter.Progress) {
+			if p.Stage == voter.Lodged {
+				v.Quit()
+			}
+		}
+	}
+	finishVote(t, s)
+	if expectSeal(t, s, 0, len(s.Voters), 0); closedAfter(s, townCloses) > sec {
+		t.Errorf("the lane closed %v late", closedAfter(s, townCloses))
+	}
+}
+
 func TestAVoterWhoNeverLodgesKeepsNoLaneOpenUntilTheHardStop(t *testing.T) {
 	t.Parallel()
 	s := newVillage(t)

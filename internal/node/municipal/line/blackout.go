@@ -182,13 +182,20 @@ func (l *Line) loseLodger(v *voter) {
 	// One who got through after others went missing, or after the time for a roll call, is no sign of a
 	// blackout that kept a punctual voter out. Perhaps only its goodbye was lost.
 	joinedInTime := l.calledBy(l.timeOf(v.joined-timing.RollCall), v.askedFor) != 0
-	if v.quit || !joinedInTime || m.heard[v.index] {
+	if v.quit || !joinedInTime || m.heard[v.index] || v.state == answered && l.mayHaveItsAnswer(v) {
 		return
 	}
 	l.countLoss(v.index, false)
 	if v.state != asked {
 		m.unanswered++
 	}
+}
+
+// mayHaveItsAnswer reports whether a lodger's hanging up is as good as a goodbye, which a reset can overtake.
+// It is if it follows the answer promptly. During long trouble nothing is prompt, and the close waits anyway.
+func (l *Line) mayHaveItsAnswer(v *voter) bool {
+	now := l.Host.Now()
+	return now-v.answeredAt < v.pace.Allowed()+timing.Leeway || l.troubles.calmAt-now > timing.RollCall
 }
 
 // loseRestarted counts as lost those who were told to join again after a last call, and have not. No door

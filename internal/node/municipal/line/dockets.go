@@ -62,6 +62,7 @@ func (l *Line) seeOut(v *voter) {
 	} else {
 		l.Host.After(timing.Unacked+timing.MostBeat, func() { l.dismiss(v) })
 	}
+	v.answeredAt = l.Host.Now()
 	l.become(v, answered)
 }
 

@@ -50,6 +50,7 @@ type voter struct {
 	askedFor   federation.Lanes      // in which it was last asked to lodge, or has done so
 	stopAsking func()                // stops the wait for that
 	lodgements []ballotbox.Lodgement // from when they are handed in until they are checked
+	answeredAt time.Duration         // when it was last sent the log's word on them
 	heldIn     federation.Lanes      // in which it has been told that it is held
 
 	member   shuffle.RunID    // the last run whose entry has it as a member
