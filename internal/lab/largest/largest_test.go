@@ -14,9 +14,12 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/replica"
 	"referendum/internal/server/transport"
+	"referendum/lodging"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -32,7 +35,7 @@ func longID(letter string, number int) string {
 
 // busiest is a real federation with the most questions, options, replicas and officials.
 func busiest() *federationtest.Federation {
-	spec := federationtest.Spec{Replicas: federation.MaxReplicas, Mixing: federation.DefaultMixing()}
+	spec := federationtest.Spec{Replicas: federation.MaxReplicas, Mixing: federation.DefaultMixing(), Lodging: true}
 	spec.Mixing.Batch, spec.Mixing.Largest = federation.MaxBatch, federation.MaxBatch
 	for i := range parent {
 		spec.Offices = append(spec.Offices, federationtest.Office{ID: longID("M", i), Parent: longID("P", 0), Voters: 1, Officials: federation.MaxOfficials})
@@ -69,6 +72,7 @@ func signed(body []byte) federation.Statement {
 func fullSeal(m *federation.Manifest, office int, children []int) *record.SignedSeal {
 	const n = federation.MaxRoll
 	tally := record.Tally{Tokens: n, Counts: slices.Repeat([]uint64{n}, federation.MaxOptions), NoAnswer: n, NotServed: n, Paper: n, Uncounted: n}
+	tally.Lodged, tally.Spoilt = n, n
 	s := &record.Seal{Office: office, Size: n, Electorate: n, Tally: tally, Closed: time.Now(), Closing: [32]byte{1}}
 	for _, child := range children {
 		s.Areas, s.Gaps = append(s.Areas, record.Slot{Office: child, Tally: tally}), append(s.Gaps, record.Gap{Office: child, Electorate: n})
@@ -123,7 +127,15 @@ func TestAllThatAManifestAllowsFitsItsLimit(t *testing.T) {
 		return api.EncodeFillings(slices.Repeat([]record.Filling{f}, len(children)))
 	}
 	slotsLimit := limitOf(wide, func(r api.Reader) { _, _ = r.Fillings(0) })
-	aRange := federation.MaxBatch * (1024 + elgamal.BallotSize(elgamal.MaxChoices) + len(sig.Signature{}))
+	aRange := lodging.MaxBatch * (1024 + elgamal.BallotSize(elgamal.MaxChoices) + len(sig.Signature{}))
+
+	lodgement := lodging.Lodgement{Deposit: make([]byte, lodging.DepositSize(elgamal.MaxChoices))}
+	lodgements := protocol.Lodgements{Lanes: lanes, Each: slices.Repeat([]lodging.Lodgement{lodgement}, federation.MaxLanes)}
+	lodged := ballotbox.LodgeEntry(slices.Repeat([]ballotbox.Lodgement{{Lodgement: lodgement}}, ballotbox.MaxLodgements))
+	batch, deposits := lodging.NewBatch(0, slices.Repeat([]lodging.Lodgement{lodgement}, lodging.MaxBatch))
+	question := holder.MixQuestion(keys, batch, slices.Repeat([]federation.Statement{signed(new(sig.Digest)[:])}, federation.MaxHolders), deposits)
+	// For each parcel, a mix has a face and its part of the proof, or the parcel and its disclosure. Neither is as long as two deposits.
+	aMix := 2 * len(lodging.AppendParcels(nil, deposits))
 
 	for _, c := range []struct {
 		what        string
@@ -137,6 +149,10 @@ func TestAllThatAManifestAllowsFitsItsLimit(t *testing.T) {
 		{"an order", len(order.Dispatched()), record.MaxDocumentSize},
 		{"a request to mix", request, host.MaxMessage},
 		{"a batch in the log", request, replica.MaxEntry},
+		{"a voter's lodgements", len(lodgements.Frame()), protocol.MaxVoterFrame},
+		{"lodgements in the log", len(lodged), replica.MaxEntry},
+		{"a batch's parcels and their mix", len(question) + aMix, min(transport.MaxMessage, api.MaxPoolMessage)},
+		{"both mixes in the log", len(batch.Append(nil)) + 2*aMix, replica.MaxEntry},
 		{"a seal", len(seal.Statement.Body), record.MaxSealSize},
 		{"a seal from the API", len(seal.Statement.Append(nil)), limitOf(wide, func(r api.Reader) { _, _ = r.Seal(0) })},
 		{"a seal on a link", len(filling), transport.MaxMessage},

@@ -84,11 +84,20 @@ func (d lyingDealer) Send(to federation.ReplicaID, kind host.Kind, body []byte) 
 	d.Host.Send(to, kind, body)
 }
 
-// For a second the liar's deal is the only one, and nobody runs check.
 func TestBallotsAreCountedThoughTheDealerLies(t *testing.T) {
 	t.Parallel()
+	outlastLyingDealers(t, 24, func() *simulation.Simulation { return newHeldVote(t) })
+}
+
+func TestLodgedBallotsAreCountedThoughTheDealerLies(t *testing.T) {
+	t.Parallel()
+	outlastLyingDealers(t, poolVoters, func() *simulation.Simulation { return newPoolVote(t) })
+}
+
+// outlastLyingDealers has each holder lie in turn. For a second the liar's deal is the only one, and nobody runs check.
+func outlastLyingDealers(t *testing.T, ballots int, setUp func() *simulation.Simulation) {
 	for _, dealer := range heldHolders {
-		s := newHeldVote(t)
+		s := setUp()
 		s.WrapHost = func(id federation.ReplicaID, h host.Host) host.Host {
 			if id.Office == dealer {
 				return lyingDealer{h, s.Federation.Signer(id.Office, id.Replica)}
@@ -103,7 +112,7 @@ func TestBallotsAreCountedThoughTheDealerLies(t *testing.T) {
 		if passUntil(s, heldCloses+15*time.Second); s.Seal(leaf, 0) == nil {
 			t.Fatalf("%s: %d voters have receipts, and the office cannot seal", lieWorks, saved(s))
 		}
-		expectSeal(t, s, 0, 24, 0)
+		expectSeal(t, s, 0, ballots, 0)
 	}
 }
 
