@@ -197,3 +197,34 @@ A model that wrote none of them read the changes to existing tests, the simulato
 - `faults/long-line-failover` no longer has its long line, and no scenario has taken its place.
 
 On real processes it found two faults, which are mended. A vote of 0.8.0 that was upgraded midway turned everybody away, and then sealed "Passed" with nobody uncounted. And [one roll of a shared box](corrections.md#what-we-first-got-wrong) could excuse the others from keeping their cancellations.
+
+## The second check of 0.9.0
+
+Another model that wrote none of them read the changes from a71c4b02 to 0599ebc0, and some earlier ones that only their authors had seen.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The guides' test | It replaces the plan's new ten minutes after last call with 8 s | Its times are those that it had. So it never waits out the guide's own value |
+| `TestALetterHasAllThatAVoterNeeds` | The letter must also give last call | Stricter |
+| `checks/impatient` | It is now the former `leavers.json`, which CI did not run. `checks/voters-cut` is gone | It has the faults of the one and the voters of the other, with the same seed and floors. Those faults no longer meet a line in which everyone is patient. None of the three was in 0.8.0 |
+| The planted bug *a whole restart claims narrowly* | It names `TestWholeRestartWaitsUntilItsClaimIsHeldWidely` | That passes, and fails with the bug. The patch now leaves a fence's check in place, so the bug is harder to catch |
+| The planted bug *a receipt before majority sync* | It names `TestNoReceiptOvertakesASlowSync` in place of `TestStorm` | The same patch must give the same error. It does in 4 seeds of 40, and the test passes without it. That test has no lodging, so no planted bug tries an early receipt of a lodgement |
+| The second verifier's *an area within a gap* | Its forged line has as many numbers as the manifest's version takes | It expects the same finding. It was read, and not run |
+| Its *a withdrawal needs version 5* | Under older manifests its seals have no `withdrawn` line | Likewise |
+
+**`TestStorm` has not lost its check.** With the early receipt planted, 0.8.0 showed it in 7 of about 800 seeds up to 1,000. At 0599ebc0 it showed in none of about 750 such seeds, but in 6 of about 690 seeds from 1,001 on.
+Almost any change to the product gives a seed another story, and three minutes reach only some 430 seeds. So the old control passed by luck. The two rates, 0.9% and 0.4%, rest on too few cases to tell apart.
+
+**Tests without lodging.** The guarantees now mark each that they cite. Two were cited for more than they showed, and pass with lodging added: the lying dealer's, and that of the largest messages.
+The tests of some known issues were also played once with lodging:
+
+| Known issue | With lodging |
+| --- | --- |
+| *rare-closes-strand*, *slow-voter-cannot-reach-first-replica* | Their tests pass. The other causes of the first have no test |
+| *leader-withholds-service*, *leader-hides-unserved* | The tests' lies no longer work, since the voters lodge. A leader can ignore lodgers instead, so both need new tests |
+| *cut-off-leader-holds-a-slow-voter*, *household-casts-in-outage* | Worse: in each, one voter who is refused is in no count. With ten minutes after last call, both serve everyone |
+| *door-delays-its-voters* | It fails with an empty pool, and passes with a full one |
+| *failover-forgets-last-joins*, *leavers-pass-for-an-outage*, *liars-after-outage-over-last-call*, *door-feigns-blackout* | They still fail |
+
+**Lodging's cryptography** was read again, with the holder, the mixer and the pool's entries. That found no way for one office to link a voter or to change the ballots unseen. It is no proof.
+One delay was argued and not shown. Once a closed lane has signed its list for recovery, a lying holder can flood the office with false mixes, and a replica begins no new round of asking while it checks one.
