@@ -22,7 +22,7 @@ These are single runs on a busy machine, most on fewer cores than CI gives them.
 | the built-in town | | 100% | 88% |
 
 Lodging everybody would pass every floor of service, so each busy scenario also has a floor for the joint share, at about half of what we saw.
-The three overloads in `faults/` need 16 cores or more and were not run, so their floor of 40% is a guess. `checks/overload` needs 12, and collapsed on seven.
+The four overloads ran once on their own cores, at 0599ebc0, and 88 to 100% shuffled jointly. `checks/overload` needs its 12, and had collapsed on seven.
 
 In `ticket-holders-miss-the-close` all now lodge before the office is cut off. Its sibling `line-misses-the-close` cuts it off while they wait for a large batch.
 We expected the same of `relay-restart-slow-links`, wrongly: its relays are back so soon that runs still meet every restart.
@@ -33,3 +33,4 @@ We expected the same of `relay-restart-slow-links`, wrongly: its relays are back
 - **A fault of the client.** A voter who stayed while held, and whose other question was not yet open, asked for that one only at the close, and was told *unheard*. `checks/calm` showed it. The client now asks when the question opens.
 - **A fault of the close.** In four of the first five runs `checks/impatient` failed. In those that we read, a town waited until its hard stop and called all 5,543 non-voters uncounted. Its voters had been cut off for 6 s, about 40 had given up meanwhile, and 560 receipts went out after that.
   The impatience alone and the faults alone each passed four times. Since eb47f2b3 the unchanged scenario has passed nine runs of nine.
+- **A needless *uncounted* after overload.** In that run of `overload-at-close` all 52,801 were served by 26 s, and no dial failed after 22 s. Yet the office waited until its hard stop at 54 s, and called 7,199 non-voters uncounted. We have not found the cause.
