@@ -51,7 +51,7 @@ Most tests of a run would have had none, since their 40 voters would lodge. So a
 | Tests of a blackout with ten voters in line | They have lodged and left, so the office misses nobody, and 40 who come next are in no count | Open, under *outage-without-a-trace*. 0.8.0 served them |
 | Close 155 | Lodgers who hung up passed for a blackout, and the seal called voters uncounted | Fixed at the office |
 | Close 598 | Three punctual voters were back just after a cut of their network, and were refused and listed | Fixed at the office |
-| Closes 142 and 766 | About 30 liars voted after the closing time, having feigned an outage at an office with no line | Open, under *liars-after-outage-over-last-call* |
+| Closes 142 and 766 | About 30 liars voted after the closing time, having feigned an outage at an office with no line | Open, under *liars-after-outage-over-last-call*. Seed 142 lies in the range that CI sweeps, so it runs unchanged as a marked test, and the sweep skips it |
 
 One guess was wrong. We expected a town whose relays are down for two minutes to go on by lodging. In a federation of two offices those relays are its only witnesses, so it saves nothing meanwhile, and the slowest 1% spent 109 s on the page.
 
