@@ -30,6 +30,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | --- | --- | --- |
 | [pool](pool.md) | Who lodges, and how the office takes it | Current |
 | [dispatch-lanes](dispatch-lanes.md) | Why a changed dispatch can neither stop a seal nor give two votes | Current |
+| [rush-with-lodging](rush-with-lodging.md) | The rush before and after lodging, with the runs that failed | Current |
 | [ten-minutes](ten-minutes.md) | The default time between last call and the close | Current |
 | [roll-call](roll-call.md) | Who is owed at the close | Current |
 | [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |

@@ -12,3 +12,5 @@ Three of five runs had failed, each at its first failing step and up to half an 
 Disjoint cores within `go test` were the other option for the last. Half of the machine would then idle whenever either kind had finished. A simulation loses nothing by waiting, so a priority protects the tests in real time at no cost.
 
 The client stays committed, since `go install` needs it.
+
+The first full run took 1,674 s on 32 cores, against 1,942 s before, with three more scenarios and the sweeps of lodging added. The lanes took 529 s in place of about 1,900 s in turn, and the scenarios 864 s. It showed two unrelated failures at once.

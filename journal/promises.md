@@ -228,3 +228,5 @@ The tests of some known issues were also played once with lodging:
 
 **Lodging's cryptography** was read again, with the holder, the mixer and the pool's entries. That found no way for one office to link a voter or to change the ballots unseen. It is no proof.
 One delay was argued and not shown. Once a closed lane has signed its list for recovery, a lying holder can flood the office with false mixes, and a replica begins no new round of asking while it checks one.
+
+`TestRandomCloseUnderLodging` skips seed 142, which runs unchanged as `TestLiarsCannotFeignAnOutageAtAnIdleOfficeUnderLodging`, marked as *liars-after-outage-over-last-call*. That seed passes without lodging. Nobody but its author has checked this change.

@@ -1,0 +1,40 @@
+# The rush, before and after lodging
+
+[performance.md](../docs/performance.md#the-rush-with-lodging) has three alternating runs of `rush.json` at bac3e5e5. An earlier series, at e0fdd5b8 and on the same kind of machine, had a failure on each side.
+
+| Seed | 0.8.0: p99, total | With lodging: p99, total |
+| --- | --- | --- |
+| 81310 | 6.69 s, 1.65 s | **Collapsed.** 65% were not served, servers took 24.8 ms a voter, and the checker found 2,049 violations. The machine's clock was set by 74 s during the vote |
+| 81311 | 5.02 s, 3.21 s. 54 violations, after the clock was set by 0.4 s | 1.48 s, 10.2 s |
+| 81312 | 5.36 s, 4.35 s | 1.52 s, 10.4 s |
+
+The collapse was not traced. A leap of 74 s brings last call to the start of the rush, which may explain it. So may an overload that fed itself, since late voters were all asked to lodge. That is now bounded, and the seed passed in the later series, on a steady clock.
+
+Two guesses were wrong:
+
+- We expected the cheaper roll calls to lower the servers' CPU. By themselves they and the cheaper links saved about 14%, but with lodging the whole is 4 to 7% above 0.8.0.
+- We took the 10 s until the total for one silent lodger, and cut that wait to 4 s. The next series took 16.9, 5.4 and 18.6 s. The long ones are near the 15 s that the old close allows for a blackout, so dropouts may pass for one. That is unchecked.
+
+## What the fixes of 0.8.0 had cost
+
+On one machine, 0.7.0 and 0.8.0 ran in turn, three times each: `referendum rehearse scenarios/rush.json --seed 9701` at 2e249b6, and `scenarios/silence.json --seed 7101` at b4c5638. No run that ended broke a promise.
+The figures of `silence.json` are from before the later fixes, such as the wait until 2.3 s after last call, and were not measured again.
+
+| | `rush.json`, 0.7.0 | 0.8.0 | `silence.json`, 0.7.0 | 0.8.0 at b4c5638 |
+| --- | --- | --- | --- | --- |
+| `service_s.p50` | 1.41, 0.52, 0.52 s | no report, 0.63, 0.62 s | 0.51, 0.51, 0.51 s | 0.50, 0.50, 0.50 s |
+| **`service_s.p99`** | 22.7, 1.58, 1.50 s | **no report, 4.58, 4.76 s** | 0.97, 0.78, 0.91 s | **3.05, 3.11, 3.01 s** |
+| `service_faulted_s.p99` | | | 1.78, 1.57, 1.80 s | 1.72, 1.72, 1.84 s |
+| `wait_s.p99` | 28.6, 19.7, 19.7 s | no report, 21.8, 21.8 s | 11.3, 11.3, 11.3 s | 11.3, 11.3, 11.3 s |
+| stranded | 60, 83, 80 | no report, 68, 65 | 2, 0, 3 | 0, 0, 0 |
+| voted | 99.35, 99.39, 99.40% | no report, 99.42, 99.42% | 99.74, 99.74, 99.74% | 99.67, 99.64, 99.62% |
+| `total_s` | 30.2, 2.60, 1.80 s | no report, 1.92, 2.39 s | 0.90, 2.04, 2.02 s | 2.33, 2.52, 2.53 s |
+| the machine's load at its peak | 93, 71, 73% | no report, 87, 87% | | |
+
+In the first rush of each release the host was busy: the cores waited for it for about 900 s in all, against at most 35 s in the others. 0.7.0 ended after 185 s, and its largest office said that it could not count.
+**0.8.0's first rush was stopped unfinished after 230 s.** Whether it would have ended and kept the promises is unknown. The other four took about 154 s.
+
+In those four, 0.8.0's median is a fifth higher, and servers and voters together use 17% more CPU. At f0a8866, with the early fixes only, the median was still 0.52 s. The cause has not been traced.
+
+The tail is the final batches. Each now waits about 3 s for a silent member, who may only be changing network, and until 2.3 s after last call for a slow one. A line that cannot be emptied waits whole for last call.
+Every entry also waits for a round trip to the nearest witness office, and a sync there. A real client syncs its wallet before it answers, which simulated voters do not.
