@@ -13,4 +13,4 @@ Disjoint cores within `go test` were the other option for the last. Half of the 
 
 The client stays committed, since `go install` needs it.
 
-The first full run took 1,674 s on 32 cores, against 1,942 s before, with three more scenarios and the sweeps of lodging added. The lanes took 529 s in place of about 1,900 s in turn, and the scenarios 864 s. It showed two unrelated failures at once.
+The first full run took 1,674 s on 32 cores, against 1,942 s before, with three more scenarios and the sweeps of lodging added. The longest lane took 558 s, of 1,689 s for all four, and the scenarios 864 s. It showed two unrelated failures at once.

@@ -15,6 +15,16 @@ Two guesses were wrong:
 - We expected the cheaper roll calls to lower the servers' CPU. By themselves they and the cheaper links saved about 14%, but with lodging the whole is 4 to 7% above 0.8.0.
 - We took the 10 s until the total for one silent lodger, and cut that wait to 4 s. The next series took 16.9, 5.4 and 18.6 s. The long ones are near the 15 s that the old close allows for a blackout, so dropouts may pass for one. That is unchecked.
 
+## At half the rate
+
+The same rush with 1,250 voters a second, at 090fda63. Lodgers are a larger share, and 84 to 85% shuffle jointly. No run that ended broke a promise.
+
+| Seed | 0.8.0: p99, p99 of the whole wait, total, load | With lodging |
+| --- | --- | --- |
+| 81320, on a busy host | Stopped unfinished after 190 s | 6.36 s, 17.3 s, 17.8 s, 87% |
+| 81321 | 5.77 s, 41.9 s, 2.7 s, 62% | 2.10 s, 17.2 s, 7.3 s, 63% |
+| 81322 | 5.99 s, 43.0 s, 1.6 s, 59% | 1.55 s, 17.3 s, 18.1 s, 66% |
+
 ## What the fixes of 0.8.0 had cost
 
 On one machine, 0.7.0 and 0.8.0 ran in turn, three times each: `referendum rehearse scenarios/rush.json --seed 9701` at 2e249b6, and `scenarios/silence.json --seed 7101` at b4c5638. No run that ended broke a promise.
