@@ -55,7 +55,7 @@ type Log struct {
 	vouched  bool // when the file was opened, its last record said so
 	rested   bool // or this
 	history  History
-	places   []place // of the entry with index i, at i-1
+	places   []Place // of the entry with index i, at i-1
 
 	recent      []*pb.Entry // the last entries, at least all that are not synced
 	recentBytes int
@@ -132,13 +132,13 @@ func (l *Log) scan() (err error) {
 		if payload, err = s.Next(payload); payload == nil {
 			return err
 		}
-		if err := l.loadRecord(payload, place{offset: l.end, size: s.offset - l.end}); err != nil {
+		if err := l.loadRecord(payload, Place{Offset: l.end, Size: s.offset - l.end}); err != nil {
 			return fmt.Errorf("the record at byte %d: %w", l.end, err)
 		}
 	}
 }
 
-func (l *Log) loadRecord(payload []byte, at place) error {
+func (l *Log) loadRecord(payload []byte, at Place) error {
 	r := wire.NewReader(payload)
 	kind := r.U8()
 	l.vouched, l.rested = kind == recordVouch, kind == recordRest
@@ -152,7 +152,7 @@ func (l *Log) loadRecord(payload []byte, at place) error {
 		l.observer.LoadTenures(r)
 		return r.Done()
 	case recordMark:
-		l.marked = at.offset
+		l.marked = at.Offset
 		return r.Done()
 	case recordEntry:
 		if p := ReadPosition(r); r.Err() == nil && l.history.admits(p) {
@@ -166,7 +166,7 @@ func (l *Log) loadRecord(payload []byte, at place) error {
 	return r.Err()
 }
 
-func (l *Log) index(p Position, at place, data []byte) {
+func (l *Log) index(p Position, at Place, data []byte) {
 	l.observer.NoteEntry(p.Index, data)
 	l.history = l.history.put(p)
 	l.places = append(l.places[:p.Index-1], at)
@@ -174,14 +174,14 @@ func (l *Log) index(p Position, at place, data []byte) {
 
 // queue adds a record to the next write. A write starts only after the one
 // before is synced, so each begins with a mark, except a process's first.
-func (l *Log) queue(rec Record) place {
+func (l *Log) queue(rec Record) Place {
 	if l.started && len(l.queued) == 0 {
 		l.queued = append(l.queued, mark)
 		l.end += mark.Size()
 	}
-	at := place{offset: l.end, size: rec.Size()}
+	at := Place{Offset: l.end, Size: rec.Size()}
 	l.queued = append(l.queued, rec)
-	l.end += at.size
+	l.end += at.Size
 	return at
 }
 
@@ -258,7 +258,7 @@ func (l *Log) BeginWrite() (write func() error, finish func()) {
 func (l *Log) Release(applied uint64) {
 	for len(l.recent) > 0 {
 		e := l.recent[0]
-		if l.places[e.GetIndex()-1].offset >= l.synced || e.GetIndex() > applied && l.recentBytes <= maxRecent {
+		if l.places[e.GetIndex()-1].Offset >= l.synced || e.GetIndex() > applied && l.recentBytes <= maxRecent {
 			return
 		}
 		l.recentBytes -= len(e.GetData())
@@ -299,8 +299,8 @@ func (l *Log) EntryReader(index uint64) func() (*pb.Entry, error) {
 }
 
 // readAt touches nothing but the file, so it is safe on any goroutine.
-func (l *Log) readAt(at place) (*pb.Entry, error) {
-	payload, err := l.file.read(at)
+func (l *Log) readAt(at Place) (*pb.Entry, error) {
+	payload, err := l.file.Read(at)
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ const MaxEntry = 25 << 20
 const (
 	fileVersion = 1
 	frameSize   = 8 // a record's length and checksum
-	maxRecord   = MaxEntry + 64
+	maxRecord   = MaxEntry + 128
 	bufferSize  = 32 << 10
 )
 
@@ -149,11 +149,15 @@ func (f *RecordFile) Write(offset int64, records []Record) error {
 
 // dropTail cuts off what follows the sound records. It waits until the first
 // write, so a replica that cannot recover leaves its damaged files as they were.
-// The sync keeps a power cut from showing old records behind new ones.
 func (f *RecordFile) dropTail(offset int64) error {
 	if f.size <= offset {
 		return nil
 	}
+	return f.Cut(offset)
+}
+
+// Cut ends the file at an offset. It syncs, so that no power cut shows old records behind or among new ones.
+func (f *RecordFile) Cut(offset int64) error {
 	if err := f.file.Truncate(offset); err != nil {
 		return err
 	}
@@ -210,15 +214,15 @@ func (f *RecordFile) Find(rec Record, from int64) (int64, error) {
 	}
 }
 
-// A place is where a record lies in its file.
-type place struct{ offset, size int64 }
+// A Place is where a record lies in its file.
+type Place struct{ Offset, Size int64 }
 
-// read returns the payload of a record that is known to have been written.
-func (f *RecordFile) read(at place) ([]byte, error) {
-	s := Scanner{in: io.NewSectionReader(f.file, at.offset, at.size), offset: at.offset, end: at.offset + at.size}
+// Read returns the payload of a record that is known to have been written.
+func (f *RecordFile) Read(at Place) ([]byte, error) {
+	s := Scanner{in: io.NewSectionReader(f.file, at.Offset, at.Size), offset: at.Offset, end: at.Offset + at.Size}
 	payload, err := s.Next(nil)
 	if err == nil && payload == nil {
-		err = fmt.Errorf("%w at byte %d; start the replica again to repair it", ErrDamaged, at.offset)
+		err = fmt.Errorf("%w at byte %d; start the replica again to repair it", ErrDamaged, at.Offset)
 	}
 	return payload, f.Wrap(err)
 }

@@ -106,6 +106,7 @@ const (
 	KindOffer      Kind = 23 // within an office: an entry about keys, for the leader to propose
 	KindExtension  Kind = 24 // from an office to its holders and its parent, and back: voting has been extended
 
+	KindCopy         Kind = 25 // what KindWitness would carry, if it holds many entries. It shares no connection with urgent messages
 	KindAmongHolders Kind = 30 // between two holders of one office: the batches that they have recorded
 
 	// KindSlow has no body, and comes from the link itself: a long message to or from that

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,15 +31,22 @@ var (
 	betweenOffices = linkLimits{message: MaxMessage, backlog: 16 << 20}
 )
 
-func (id *Identity) limitsWith(peer federation.ReplicaID) linkLimits {
-	limits := betweenOffices
-	if peer.Office == id.self.Office || id.mixesWith(peer) {
+func (id *Identity) limitsOf(r route) linkLimits {
+	limits, peer := betweenOffices, r.peer
+	if r.bulk || peer.Office == id.self.Office || id.mixesWith(peer) {
 		limits = forBatches
 	}
 	if peer.Office == id.manifest.Offices[id.self.Office].Parent {
 		limits.backlog = max(limits.backlog, allSeals)
 	}
 	return limits
+}
+
+// sharesLogWith reports whether a peer is of the same office, or one of the two offices keeps the other's log.
+func (id *Identity) sharesLogWith(peer federation.ReplicaID) bool {
+	m := id.manifest
+	return peer.Office == id.self.Office || slices.Contains(m.Offices[id.self.Office].Keepers, peer.Office) ||
+		m.HasReplica(peer) && slices.Contains(m.Offices[peer.Office].Keepers, id.self.Office)
 }
 
 var errReplaced = errors.New("the peer has connected again")

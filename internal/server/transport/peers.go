@@ -33,8 +33,8 @@ type Receiver interface {
 // A Flusher sends what was queued on it, without waiting for the other end.
 type Flusher interface{ Flush() error }
 
-// A route names a link. Each related replica has one, and those of the same office a
-// second, for the bulk of log entries. Nothing else waits behind those, not even in the kernel.
+// A route names a link. Each related replica has one, and those of the same office, its keepers and
+// those that it keeps a second, for the bulk of log entries. Nothing else waits behind those, not even in the kernel.
 type route struct {
 	peer federation.ReplicaID
 	bulk bool
@@ -79,7 +79,7 @@ func newPeers(identity *Identity, dial DialFunc, receiver Receiver, pulse time.D
 // Between offices, a long message is left out while its last copy is still on its way.
 // It returns nil for a replica that has no business with this one.
 func (p *Peers) Queue(to federation.ReplicaID, m Message) Flusher {
-	l := p.link(route{to, m.Kind == host.KindLog})
+	l := p.link(route{to, m.Kind == host.KindLog || m.Kind == host.KindCopy})
 	if l == nil {
 		return nil
 	}
@@ -102,11 +102,10 @@ func (p *Peers) Serve(conn *tls.Conn) {
 func (p *Peers) link(to route) *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	colleague := to.peer.Office == p.identity.self.Office
-	to.bulk = to.bulk && colleague
+	to.bulk = to.bulk && p.identity.sharesLogWith(to.peer)
 	l := p.links[to]
 	if l == nil && p.identity.related(to.peer) {
-		l = &link{peers: p, route: to, limits: p.identity.limitsWith(to.peer)}
+		l = &link{peers: p, route: to, limits: p.identity.limitsOf(to)}
 		p.links[to] = l
 	}
 	return l

@@ -266,6 +266,18 @@ func TestNothingWaitsBehindEntries(t *testing.T) {
 	}
 }
 
+func TestTheLargestEntryReachesAKeeperOnAConnectionOfItsOwn(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40, 40, 40, 40, 40))
+	parent := federation.ReplicaID{Office: n.Manifest.Top}
+	town, keeper := n.peer(first), n.peer(parent)
+	for i, m := range []Message{{host.KindWitness, []byte("a note")}, {host.KindCopy, make([]byte, 26<<20)}} {
+		_ = town.Queue(parent, m).Flush()
+		if got := await(t, keeper.arrivals); len(got.Body) != len(m.Body) || town.Connections() != i+1 {
+			t.Errorf("%d of %d bytes have come, and there are %d connections", len(got.Body), len(m.Body), town.Connections())
+		}
+	}
+}
+
 func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
 	n := newNetwork(t, federationtest.Tree(40, 3, 3))
 	leaf, neighbour := federation.ReplicaID{Office: n.Office("O-0-1")}, federation.ReplicaID{Office: n.Office("O-0-0")}
