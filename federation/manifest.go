@@ -163,6 +163,10 @@ type Manifest struct {
 // An older vote still closes, seals and serves what it has.
 func (m *Manifest) TakesVoters() bool { return m.Version >= LodgingVersion }
 
+// HasPools reports whether each lane has a pool, in which a voter without company lodges a wrapped ballot.
+// The keys, logs and seals of an older manifest have nothing of that.
+func (m *Manifest) HasPools() bool { return m.Version >= LodgingVersion }
+
 // OfficeIndex finds an office by its exact id.
 func (m *Manifest) OfficeIndex(id string) (int, bool) {
 	i, found := m.offices[FoldID(id)]

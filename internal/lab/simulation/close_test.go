@@ -32,23 +32,6 @@ var (
 	closeMemo       = sig.NewMemo(1 << 14)
 )
 
-// newVote has the leaf's whole roll vote in one batch. The voter that it returns
-// takes a ticket, and holds that batch up until the last moment. Every call plays out alike.
-func newVote(t *testing.T) (*simulation.Simulation, *simulation.Voter) {
-	if underLodging(t) {
-		return newLodgingVote(t)
-	}
-	s := newSimulation(t, simulation.Config{Seed: 1, Federation: closeFederation, Memo: closeMemo})
-	for place := range federation.MinFloor {
-		plan := honest(s, leaf, place, time.Second)
-		plan.RoundTrip = 20 * time.Millisecond
-		s.AddVoter(plan)
-	}
-	last := s.Voters[0]
-	leaveWithTicket(s, last, closesAfter-500*time.Millisecond)
-	return s, last
-}
-
 // finish ends a vote, and checks that all stays as it is when the power of the
 // whole federation fails afterwards.
 func finish(t *testing.T, s *simulation.Simulation) {

@@ -17,13 +17,11 @@ import (
 	"referendum/voter"
 )
 
-// stormFederation returns the federation of a storm. Under lodging the town has a floor of voters
-// more, or two, so that it has runs as well as a pool. One in five has about a floor in all.
-func stormFederation(t *testing.T, spec federationtest.Spec) *federationtest.Federation {
-	if spec.Lodging = underLodging(t); spec.Lodging {
-		r, floor, town := rand.New(rand.NewPCG(spec.Seed, 2)), spec.Mixing.Floor, &spec.Offices[leaf]
-		town.Voters = oneOf(r, floor+r.IntN(3), town.Voters+floor, town.Voters+floor, town.Voters+2*floor, town.Voters+2*floor)
-	}
+// stormFederation returns the federation of a storm. The town gets a floor of voters more, or
+// two, so that it has runs as well as a pool. One in five has about a floor in all.
+func stormFederation(spec federationtest.Spec) *federationtest.Federation {
+	r, floor, town := rand.New(rand.NewPCG(spec.Seed, 2)), spec.Mixing.Floor, &spec.Offices[leaf]
+	town.Voters = oneOf(r, floor+r.IntN(3), town.Voters+floor, town.Voters+floor, town.Voters+2*floor, town.Voters+2*floor)
 	return federationtest.New(spec)
 }
 
@@ -107,12 +105,3 @@ func (m *mixture) add(s *simulation.Simulation) {
 		}
 	}
 }
-
-func TestStormUnderLodging(t *testing.T) {
-	all := expectRuns(t, 0.25)
-	seeds.Each(t, func(t *testing.T, seed uint64) { all.add(storm(t, seed)) })
-}
-
-func TestStormReplaysExactlyUnderLodging(t *testing.T) { TestStormReplaysExactly(t) }
-
-func TestStormWithRestoresUnderLodging(t *testing.T) { TestStormWithRestores(t) }

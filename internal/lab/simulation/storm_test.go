@@ -1,7 +1,6 @@
 package simulation_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -15,7 +14,6 @@ import (
 	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
-	"referendum/protocol"
 	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/voter"
@@ -44,7 +42,7 @@ func newFederation(seed uint64, replicas, voters int, others []int, depth int, r
 
 func newSpec(seed uint64, replicas, voters int, others []int, depth int, referenda ...hours) federationtest.Spec {
 	spec := federationtest.Spec{
-		Seed: seed, Replicas: replicas, Offices: []federationtest.Office{{ID: "M", Parent: "P1", Voters: voters}},
+		Seed: seed, Replicas: replicas, Lodging: true, Offices: []federationtest.Office{{ID: "M", Parent: "P1", Voters: voters}},
 		Mixing: federation.Mixing{Batch: 24, Floor: federation.MinFloor, Patience: 2 * time.Second, LastCall: lastCall, Overtime: overtime},
 	}
 	for level := 1; level <= depth; level++ {
@@ -107,9 +105,7 @@ func addCrowd(s *simulation.Simulation, office int, within time.Duration) {
 			plan.Later = voter.Choices{1: plan.Choices[1]}
 			delete(plan.Choices, 1)
 		}
-		if s.Manifest.Mixing.Lodging {
-			addLodgersHabits(s, &plan)
-		}
+		addLodgersHabits(s, &plan)
 		s.AddVoter(plan)
 		if s.Chance(0.05) {
 			second := honest(s, office, place, 0)
@@ -135,7 +131,7 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	closes := []time.Duration{16 * second, 24 * second, 40 * second}[pick(3)]
 	referenda := []hours{{0, closes}, {[]time.Duration{0, 4 * second}[pick(2)], closes + time.Duration(pick(3)-1)*4*second}}[:1+pick(2)]
 	others := [][]int{nil, nil, nil, {3}, {3}, {24, 3}}[pick(6)]
-	f := stormFederation(t, newSpec(seed, []int{3, 3, 3, 5}[pick(4)], []int{30, 30, 34, 54}[pick(4)], others, []int{1, 1, 2}[pick(3)], referenda...))
+	f := stormFederation(newSpec(seed, []int{3, 3, 3, 5}[pick(4)], []int{30, 30, 34, 54}[pick(4)], others, []int{1, 1, 2}[pick(3)], referenda...))
 	s := newSimulation(t, simulation.Config{Seed: seed, Federation: f})
 	for office := range s.Offices {
 		addCrowd(s, office, s.Between(second, 8*second))
@@ -155,64 +151,12 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 		s.Pass(s.Between(4*second, 14*second))
 		storm.End()
 		storm.Revive()
-		if s.Manifest.Mixing.Lodging {
-			expectNobodyLeft(t, s)
-		} else {
-			expectService(t, s)
-		}
+		expectNobodyLeft(t, s)
 	}
 	if err := s.Finish(patience); err != nil {
 		t.Errorf("seed %d: %v", seed, err)
 	}
 	return s
-}
-
-// expectService steadies the voters long before last call. An office then has no excuse
-// for leaving as many as fill a batch without a receipt, and its seal must count the rest.
-func expectService(t *testing.T, s *simulation.Simulation) {
-	served, stranded := map[ballot]bool{}, map[ballot]bool{}
-	for _, v := range s.Voters {
-		v.Dropout, v.Crash, v.Watch = 0, 0, func(v *simulation.Voter, p voter.Progress) {
-			if refusal, _ := errors.AsType[protocol.Refusal](p.Err); refusal.Code == protocol.Stranded {
-				for _, referendum := range refusal.Referenda {
-					stranded[ballot{v.Office, referendum, v.Place}] = true
-				}
-			}
-		}
-	}
-	if s.Finish(patience) != nil || slices.ContainsFunc(s.Voters, func(v *simulation.Voter) bool { return v.Offence != 0 }) {
-		return
-	}
-	for _, v := range s.Voters {
-		for _, result := range v.Results {
-			if result.State == voter.Saved {
-				served[ballot{v.Office, result.Referendum, v.Place}] = true
-			}
-		}
-	}
-	expectFewLeft(t, s, served, stranded)
-}
-
-// A ballot is one voter's in one referendum.
-type ballot struct{ office, referendum, place int }
-
-func expectFewLeft(t *testing.T, s *simulation.Simulation, served, stranded map[ballot]bool) {
-	for office, roll := range s.Federation.Credentials {
-		for _, referendum := range s.Manifest.Offices[office].Referenda {
-			var left, told uint64
-			for place := range roll {
-				// Whoever leaves the second question for later may be back only after its close.
-				if b := (ballot{office, referendum, place}); stranded[b] {
-					left, told = left+1, told+1
-				} else if referendum == 0 && !served[b] {
-					left++
-				}
-			}
-			if counted := s.Seal(office, referendum).NotServed; left >= federation.MinFloor || roll != nil && counted != told {
-				t.Errorf("%d voters were not served in calm weather; %d were told that they are stranded, and the seal counts %d", left, told, counted)
-			}
-		}
-	}
 }
 
 func saved(s *simulation.Simulation) (ballots int) {
@@ -227,7 +171,8 @@ func saved(s *simulation.Simulation) (ballots int) {
 }
 
 func TestStorm(t *testing.T) {
-	seeds.Each(t, func(t *testing.T, seed uint64) { t.Logf("%d ballots were saved", saved(storm(t, seed))) })
+	all := expectRuns(t, 0.25)
+	seeds.Each(t, func(t *testing.T, seed uint64) { all.add(storm(t, seed)) })
 }
 
 func TestStormReplaysExactly(t *testing.T) {
@@ -244,7 +189,7 @@ func TestStormWithRestores(t *testing.T) {
 	seeds.Each(t, func(t *testing.T, seed uint64) {
 		const closes = 16 * time.Second
 		others := [][]int{nil, {3}, {3, 3}}[seed%3]
-		s := newSimulation(t, simulation.Config{Seed: seed, Federation: stormFederation(t, newSpec(seed, []int{3, 3, 3, 5}[seed%4], 30, others, 1, hours{0, closes}))})
+		s := newSimulation(t, simulation.Config{Seed: seed, Federation: stormFederation(newSpec(seed, []int{3, 3, 3, 5}[seed%4], 30, others, 1, hours{0, closes}))})
 		addCrowd(s, leaf, s.Between(time.Second, 8*time.Second))
 		s.Pass(s.Between(0, 4*time.Second))
 		storm := s.StartStorm(world.Pick(s.World, []time.Duration{time.Second / 10, time.Second / 3, time.Second}))

@@ -17,8 +17,6 @@ import (
 // This file plays tests again in votes that have lodging. A test's name, with those of
 // the tests above it, says which kind of vote its fixtures set up.
 
-func underLodging(t testing.TB) bool { return strings.Contains(t.Name(), "UnderLodging") }
-
 // withFullPool reports whether a test's towns get fillPoolFirst.
 func withFullPool(t testing.TB) bool { return strings.Contains(t.Name(), "TestRunsUnderLodging/") }
 
@@ -126,8 +124,8 @@ var lodgingCloseFederation = sync.OnceValue(func() *federationtest.Federation {
 	return federationtest.New(spec)
 })
 
-// newLodgingVote is newVote with a full pool and one run. The voter that it returns lodges at the last moment.
-func newLodgingVote(t *testing.T) (*simulation.Simulation, *simulation.Voter) {
+// newVote has a full pool and one run. The voter that it returns lodges at the last moment.
+func newVote(t *testing.T) (*simulation.Simulation, *simulation.Voter) {
 	s := newSimulation(t, simulation.Config{Seed: 1, Federation: lodgingCloseFederation(), Memo: closeMemo})
 	s.FillPool(leaf, 0, time.Second)
 	for range s.Manifest.Mixing.Batch + 2 {
@@ -136,8 +134,4 @@ func newLodgingVote(t *testing.T) (*simulation.Simulation, *simulation.Voter) {
 	last := arriving(s, closesAfter-lastCall-time.Second/2, 20*time.Millisecond)
 	leaveWithTicket(s, last, closesAfter-100*time.Millisecond)
 	return s, last
-}
-
-func TestLeaderFailsAtEachPointOfTheCloseUnderLodging(t *testing.T) {
-	TestLeaderFailsAtEachPointOfTheClose(t)
 }
