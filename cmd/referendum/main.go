@@ -46,7 +46,6 @@ type commands struct {
 	Serve         serveCmd         `cmd:"" group:"officials" help:"Run one replica."`
 	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
 	Monitor       monitorCmd       `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`
-	Vouch         vouchCmd         `cmd:"" group:"officials" help:"Let an office restart whose witnesses are gone for good."`
 	Recover       recoverCmd       `cmd:"" group:"officials" help:"Decrypt an office's sum from a backup, when its holders are gone for good."`
 	Voted         votedCmd         `cmd:"" group:"officials" help:"See whether a resident has voted."`
 	List          listCmd          `cmd:"" group:"officials" help:"List by name those who voted, or who were not served."`

@@ -10,9 +10,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
-	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
-	"referendum/internal/node/replica"
 )
 
 func voteAll(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter, within time.Duration) {
@@ -136,36 +134,6 @@ func TestOneBackupMadeJustAfterTheLastSealServesIt(t *testing.T) {
 		if _, err := simulation.NodeOn(kept).Seal(0); err != nil || s.Err() != nil {
 			t.Errorf("it says %q, and of its seal %v; the simulator: %v", simulation.NodeOn(kept).Replica().Waiting, err, s.Err())
 		}
-	}
-}
-
-// A disk of 0.7.0 has no proofs, and so only its own signature of the seal.
-func TestOneBackupWithoutProofsAsksForAnOfficialsWordAndThenServesItsSeal(t *testing.T) {
-	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
-	addFinalBatch(s)
-	if err := s.Await("the seal", time.Minute, func() bool { return s.Seal(leaf, 0) != nil }); err != nil {
-		t.Fatal(err)
-	}
-	s.Pass(3 * time.Second)
-	kept := s.Offices[leaf][0]
-	backup := kept.Disk.Image()
-	delete(backup, disklog.ProofFile)
-	each(s.Offices[leaf], func(m *world.Machine) { m.Disk.Restore(nil) })
-	kept.Disk.Restore(backup)
-	each(s.Offices[leaf], (*world.Machine).Start)
-	s.Pass(3 * time.Second)
-	if status := simulation.NodeOn(kept).Replica(); status.Ready || !strings.Contains(status.Waiting, "vouch") {
-		t.Errorf("it says %+v", status)
-	}
-	kept.Kill()
-	if err := replica.Vouch(kept.Disk, s.Manifest, kept.ID); err != nil {
-		t.Fatal(err)
-	}
-	kept.Start()
-	s.Pass(5 * time.Second)
-	if _, err := simulation.NodeOn(kept).Seal(0); err != nil || s.Err() != nil {
-		t.Errorf("it says %q, and of its seal %v; the simulator: %v", simulation.NodeOn(kept).Replica().Waiting, err, s.Err())
 	}
 }
 

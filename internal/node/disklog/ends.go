@@ -7,19 +7,6 @@ func (l *Log) Init() error {
 	return l.file.WriteAndSync(l.end, []Record{stateRecord(State{Whole: true})})
 }
 
-// Vouch records an official's word that the log, as it was just loaded, is not from a backup.
-func (l *Log) Vouch() error {
-	return l.file.WriteAndSync(l.end, []Record{{Head: []byte{recordVouch}}})
-}
-
-// TakeVouch reports whether the loaded log ended with that word. The word is for one start, so a record is queued behind it.
-func (l *Log) TakeVouch() bool {
-	if l.vouched {
-		l.queue(mark)
-	}
-	return l.vouched
-}
-
 // WriteRest ends the file with the record of an orderly stop, unless a write is still under way.
 // It needs no sync: a start that finds no such record only asks for more witnesses.
 func (l *Log) WriteRest(tenures []byte) error {

@@ -20,7 +20,7 @@ const (
 	recordState   = 1
 	recordEntry   = 2
 	recordMark    = 3 // all before it had been synced when it was written
-	recordVouch   = 4 // an official says that the log up to here is not from a backup
+	recordVouch   = 4 // releases up to 0.8.0 wrote it; it means nothing now
 	recordTenures = 5
 	recordRest    = 6 // the process was stopped in good order
 )
@@ -40,7 +40,7 @@ type State struct {
 // An Observer keeps what the log's owner derives from its records.
 type Observer interface {
 	// NoteEntry is shown each entry that is loaded or put, which replaces those from its index on. It must not keep data.
-	NoteEntry(index uint64, data []byte)
+	NoteEntry(at Position, data []byte)
 	// LoadTenures reads what was given to [Log.PutTenures], for each such record in turn.
 	LoadTenures(*wire.Reader)
 }
@@ -52,8 +52,7 @@ type Log struct {
 	file     *RecordFile
 	observer Observer
 	state    State
-	vouched  bool // when the file was opened, its last record said so
-	rested   bool // or this
+	rested   bool // when the file was opened, its last record said so
 	history  History
 	places   []Place // of the entry with index i, at i-1
 
@@ -141,7 +140,7 @@ func (l *Log) scan() (err error) {
 func (l *Log) loadRecord(payload []byte, at Place) error {
 	r := wire.NewReader(payload)
 	kind := r.U8()
-	l.vouched, l.rested = kind == recordVouch, kind == recordRest
+	l.rested = kind == recordRest
 	switch kind {
 	case recordVouch, recordRest:
 		return r.Done()
@@ -167,7 +166,7 @@ func (l *Log) loadRecord(payload []byte, at Place) error {
 }
 
 func (l *Log) index(p Position, at Place, data []byte) {
-	l.observer.NoteEntry(p.Index, data)
+	l.observer.NoteEntry(p, data)
 	l.history = l.history.put(p)
 	l.places = append(l.places[:p.Index-1], at)
 }

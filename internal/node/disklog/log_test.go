@@ -20,8 +20,10 @@ var manifest = federationtest.New(federationtest.Flat(40)).Manifest
 // entries is an observer that keeps the data of the log's entries.
 type entries []string
 
-func (e *entries) NoteEntry(index uint64, data []byte) { *e = append((*e)[:index-1], string(data)) }
-func (e *entries) LoadTenures(in *wire.Reader)         { in.Rest() }
+func (e *entries) NoteEntry(at disklog.Position, data []byte) {
+	*e = append((*e)[:at.Index-1], string(data))
+}
+func (e *entries) LoadTenures(in *wire.Reader) { in.Rest() }
 
 func load(dir string) (*disklog.Log, *entries) {
 	noted := new(entries)

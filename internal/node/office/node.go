@@ -89,7 +89,8 @@ func Open(c Config) (*Node, error) {
 	})
 
 	config := replica.Config{
-		Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine, Examine: n.Examine, Relays: &n.presence, Finished: n.finished, Timed: c.Timed,
+		Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Disk: c.Disk,
+		Machine: &n.machine, Examine: n.Examine, Relays: &n.presence, Finished: n.finished, Timed: c.Timed,
 	}
 	if n.office().Municipal() {
 		n.municipal = newMunicipal(n, c)

@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/federation"
-	"referendum/internal/node/disklog"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/witness"
 	"referendum/sig"
 )
@@ -27,7 +27,7 @@ func (r *Replica) checker() witness.Checker { return checkerOf(r.signer.Manifest
 // An ownAck is the last that this process signed. A follower acknowledges one
 // entry several times.
 type ownAck struct {
-	at          disklog.Position
+	at          chain.Head
 	incarnation uint64
 	signed      witness.SignedAck
 }
@@ -35,14 +35,14 @@ type ownAck struct {
 // A heardAck is one that a candidate or a leader has been given.
 type heardAck struct {
 	witness.SignedAck
-	checked bool
+	checked, sound bool
 }
 
 func agrees(m *pb.Message) bool {
 	return !m.GetReject() && (m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgAppResp)
 }
 
-func (r *Replica) signAck(at disklog.Position, incarnation uint64) witness.SignedAck {
+func (r *Replica) signAck(at chain.Head, incarnation uint64) witness.SignedAck {
 	if r.lastAck.at != at || r.lastAck.incarnation != incarnation {
 		r.lastAck = ownAck{at, incarnation, witness.SignAck(r.signer, at, incarnation)}
 	}
@@ -51,52 +51,103 @@ func (r *Replica) signAck(at disklog.Position, incarnation uint64) witness.Signe
 
 // attachAck signs a message to a peer, if it is a vote or acknowledges an entry of its own term.
 func (r *Replica) attachAck(to int, m *pb.Message) {
-	at := disklog.Position{Term: m.GetTerm(), Index: m.GetIndex()}
-	if agrees(m) && (m.GetType() == pb.MsgVoteResp || r.log.History().Holds(at)) {
+	if at, ok := r.ackedHead(m.GetTerm(), m.GetIndex()); ok && agrees(m) && (m.GetType() == pb.MsgVoteResp) == (at.Index == 0) {
 		ack := r.signAck(at, r.peers[to].incarnation)
 		m.Context = ack.Signature[:]
 	}
 }
 
-// takeAck keeps the signature in a vote or acknowledgement of the consent's term. It is
-// checked only when a note needs it, which the slowest follower's seldom does.
-func (t *consent) takeAck(from int, m *pb.Message) {
-	goesFurther := t.acks[from] == nil || m.GetIndex() > t.acks[from].Index
-	if len(m.GetContext()) > 0 && goesFurther {
-		t.acks[from] = &heardAck{SignedAck: witness.SignedAck{Replica: from, Index: m.GetIndex(), Signature: sig.Signature(m.GetContext())}}
+// ackedHead returns what is signed for an index in a term, and whether that is the term's claim or one of its entries.
+func (r *Replica) ackedHead(term, index uint64) (chain.Head, bool) {
+	if index == 0 {
+		return witness.ClaimOf(term), true
+	}
+	head := r.log.head(index)
+	return head, head.Term == term
+}
+
+// heardAcks are those of one replica in one term, by ascending index.
+type heardAcks []heardAck
+
+// from returns those for an index and later ones.
+func (acks heardAcks) from(index uint64) heardAcks {
+	i, _ := slices.BinarySearchFunc(acks, index, func(a heardAck, index uint64) int { return cmp.Compare(a.Index, index) })
+	return acks[i:]
+}
+
+// takeAck keeps the signature in a vote or acknowledgement of the consent's term. It is checked only once it is needed.
+func (r *Replica) takeAck(from int, m *pb.Message) {
+	t := &r.consent
+	_, inTerm := r.ackedHead(t.term, m.GetIndex())
+	if len(m.GetContext()) > 0 && inTerm && len(t.acks[from].from(m.GetIndex())) == 0 {
+		ack := witness.SignedAck{Replica: from, Index: m.GetIndex(), Signature: sig.Signature(m.GetContext())}
+		t.acks[from] = append(t.acks[from].from(t.witnessedIndex), heardAck{SignedAck: ack})
 	}
 }
 
-// noteMajority tells the witnesses how far a majority has signed, if that is
-// news. This replica itself signs for the given index.
+// firstAck returns a peer's first acknowledgement from an index on, if there is one and its signature is true.
+func (r *Replica) firstAck(peer int, index uint64) (witness.SignedAck, bool) {
+	acks := r.consent.acks[peer].from(index)
+	if len(acks) == 0 {
+		return witness.SignedAck{}, false
+	}
+	ack := &acks[0]
+	if !ack.checked {
+		head, _ := r.ackedHead(r.consent.term, ack.Index)
+		ack.checked, ack.sound = true, r.checker().CheckAck(ack.SignedAck, head, r.incarnation) == nil
+	}
+	return ack.SignedAck, ack.sound
+}
+
+// noteMajority tells the keepers of the furthest head that a majority has signed, if that is
+// news. This replica itself signs up to the given index.
 func (r *Replica) noteMajority(own uint64) {
-	t, self := &r.consent, r.id.Replica
-	t.acks[self] = &heardAck{SignedAck: witness.SignedAck{Replica: self, Index: own}, checked: true}
-	acks := slices.DeleteFunc(slices.Clone(t.acks), func(a *heardAck) bool { return a == nil })
-	if len(acks) < r.majority() {
-		return
+	t := &r.consent
+	var news uint64
+	if told := r.panel.told; told.Term == t.term {
+		news = told.Index + 1
 	}
-	slices.SortStableFunc(acks, func(a, b *heardAck) int { return cmp.Compare(b.Index, a.Index) })
-	acks = acks[:r.majority()]
-	n := witness.Note{Position: disklog.Position{Term: t.term, Index: acks[len(acks)-1].Index}, Incarnation: r.incarnation, Signers: len(acks)}
-	if n.Compare(r.panel.told.Position) <= 0 {
-		return
+	var indexes []uint64
+	for _, acks := range t.acks {
+		for _, ack := range acks.from(news) {
+			indexes = append(indexes, ack.Index)
+		}
 	}
-	if !n.IsClaim() && !r.log.History().Holds(n.Position) { // a note names only an entry of its own term
-		return
-	}
-	slices.SortFunc(acks, func(a, b *heardAck) int { return a.Replica - b.Replica })
-	for i, ack := range acks {
-		if !ack.checked && r.checker().CheckAck(ack.SignedAck, t.term, r.incarnation) != nil {
-			t.acks[ack.Replica] = nil // the others may still be a majority
-			r.noteMajority(own)
+	slices.Sort(indexes)
+	for _, index := range slices.Backward(slices.Compact(indexes)) {
+		if n, ok := r.noteOf(index, index <= own); ok {
+			r.tellWitnesses(n)
 			return
 		}
-		ack.checked = true
-		n.Acks[i] = ack.SignedAck
-		if ack.Replica == self {
-			n.Acks[i] = r.signAck(disklog.Position{Term: t.term, Index: own}, r.incarnation)
+	}
+}
+
+// noteOf returns the note of an index, if a majority has signed just that. This replica may be one of them.
+func (r *Replica) noteOf(index uint64, withSelf bool) (witness.Note, bool) {
+	var signers []int
+	for replica, acks := range r.consent.acks {
+		acks = acks.from(index)
+		if replica == r.id.Replica && withSelf || len(acks) > 0 && acks[0].Index == index {
+			signers = append(signers, replica)
 		}
 	}
-	r.tellWitnesses(n)
+	if len(signers) < r.majority() {
+		return witness.Note{}, false
+	}
+	n := witness.Note{Incarnation: r.incarnation}
+	n.Head, _ = r.ackedHead(r.consent.term, index)
+	for _, replica := range signers {
+		ack, ok := r.firstAck(replica, index)
+		if replica == r.id.Replica {
+			ack, ok = r.signAck(n.Head, r.incarnation), true
+		}
+		if ok {
+			n.Acks[n.Signers] = ack
+			n.Signers++
+		}
+		if n.Signers == r.majority() {
+			return n, true
+		}
+	}
+	return witness.Note{}, false
 }

@@ -10,7 +10,6 @@ import (
 	"referendum/internal/base/smallset"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/witness"
-	"referendum/internal/timing"
 )
 
 // A consent stands between Raft and the votes and acknowledgements of one term.
@@ -22,7 +21,7 @@ type consent struct {
 	sureVoters     smallset.Set  // those that were sure when they voted
 	basis          witness.Basis // of this replica's claim to the term
 	claimedAt      time.Duration
-	acks           []*heardAck // by replica: the furthest that it has signed
+	acks           []heardAcks // by replica
 	synced         []uint64    // by replica: the index that it has acknowledged
 	shown          []uint64    // by replica: the index that Raft has heard of
 	witnessedIndex uint64      // the index up to which entries count, and Raft may hear of them
@@ -34,12 +33,12 @@ func (r *Replica) step(m *pb.Message) error {
 	switch counts := m.GetTerm() == now.term && agrees(m); {
 	case counts && m.GetType() == pb.MsgVoteResp && now.state == raft.StateCandidate:
 		t := r.consentOf(now.term)
-		t.takeAck(from, m)
+		r.takeAck(from, m)
 		t.votes[from], t.sureVoters = m, t.sureVoters.With(from, r.isSure(from))
 		return nil
 	case counts && m.GetType() == pb.MsgAppResp && now.state == raft.StateLeader:
 		t := r.consentOf(now.term)
-		t.takeAck(from, m)
+		r.takeAck(from, m)
 		t.synced[from] = max(t.synced[from], m.GetIndex())
 		// Even an old index is news to Raft, if it is looking for where the logs agree.
 		return r.acknowledge(from, min(m.GetIndex(), t.witnessedIndex))
@@ -52,7 +51,7 @@ func (r *Replica) consentOf(term uint64) *consent {
 		// Raft commits no entry by its acknowledgements that is older than the term.
 		r.consent = consent{
 			term: term, witnessedIndex: r.log.History().Last().Index,
-			votes: make([]*pb.Message, n), acks: make([]*heardAck, n), synced: make([]uint64, n), shown: make([]uint64, n),
+			votes: make([]*pb.Message, n), acks: make([]heardAcks, n), synced: make([]uint64, n), shown: make([]uint64, n),
 		}
 	}
 	return &r.consent
@@ -78,10 +77,9 @@ func (r *Replica) moveToTerm(term uint64) {
 
 // settleTally tells the witnesses what a majority has agreed to, and Raft what counts.
 func (r *Replica) settleTally() {
-	if r.node == nil || r.noticeRestore() {
+	if r.node == nil {
 		return
 	}
-	r.expireVouch()
 	switch now := r.role(); {
 	case r.panel.horizon.Term > now.term:
 		r.moveToTerm(r.panel.horizon.Term)
@@ -129,8 +127,6 @@ func (r *Replica) tally() witness.Election {
 		Voters:      r.consent.voters(),
 		Sure:        r.consent.sureVoters,
 		BehindFence: r.panel.horizon.HasFenceBeyond(r.log.History().Last()),
-		Vouched:     r.vouchedFor(),
-		Excused:     r.excused(),
 	}
 }
 
@@ -179,23 +175,6 @@ func (r *Replica) isSure(replica int) bool {
 	}
 }
 
-// vouchedFor reports whether an official has vouched for a running replica of the office.
-func (r *Replica) vouchedFor() bool {
-	return r.vouched || slices.ContainsFunc(r.peers, func(p peer) bool { return p.vouched })
-}
-
-// expireVouch ends an official's vouch, which was for witnesses that are gone, once they can be read and written again.
-// Until there is a leader, peers may still need it to start.
-func (r *Replica) expireVouch() {
-	if r.vouched && r.election.role.leader != NoLeader {
-		r.callWitnesses(timing.PeerDoubt)
-		r.vouched = !r.canRead(witness.Shallow) || !r.written(r.hasAnsweredLately, witness.Shallow)
-	}
-}
-
-// excused reports whether what all replicas have agreed to counts without witnesses.
-func (r *Replica) excused() bool { return r.vouchedFor() && !r.written(r.inReach, witness.Shallow) }
-
 // lacksWitnessed reports whether a witness knows of a log that went further than this one.
 func (r *Replica) lacksWitnessed() bool { return r.panel.horizon.IsBeyond(r.log.History().Last()) }
 
@@ -205,7 +184,7 @@ func (r *Replica) settleEntries() {
 	if r.panel.told.Position != r.log.History().Last() && !r.noteCanWait() {
 		r.noteMajority(r.inTerm(t.synced[r.id.Replica]))
 	}
-	if r.panel.told.Index > t.witnessedIndex || r.excused() {
+	if r.panel.told.Index > t.witnessedIndex {
 		t.witnessedIndex = max(t.witnessedIndex, r.countsUpTo())
 	}
 	for from, index := range t.synced {
@@ -222,7 +201,7 @@ func (r *Replica) countsUpTo() uint64 {
 		holds = append(holds, r.panel.panelists[i].holds)
 	}
 	t := &r.consent
-	return r.rule().CountsUpTo(witness.Progress{Term: t.term, SyncedByAll: slices.Min(t.synced), Holds: holds, Excused: r.excused()})
+	return r.rule().CountsUpTo(witness.Progress{Term: t.term, SyncedByAll: slices.Min(t.synced), Holds: holds})
 }
 
 // inTerm returns an index if its entry is of the consent's term, and otherwise 0.

@@ -34,7 +34,7 @@ func (r *Replica) tooEarly(from int, entries []*pb.Entry) bool {
 	r.callWitnesses(timing.Heartbeat)
 	w := r.witnessedOrigins()
 	if w.reached.IsZero() {
-		return !r.excused() // then every replica must agree, and the others' clocks speak
+		return true
 	}
 	if !after(w.reached.Add(r.host.Now())) {
 		return false

@@ -71,7 +71,7 @@ func (f *effectFile) last() (last disklog.Position, err error) {
 // replayIfSound has a replica that cannot recover apply its saved effects, to see whether its office has finished.
 // They are all of entries that have counted.
 func (r *Replica) replayIfSound() {
-	if r.finished == nil || r.effects.replay != unread || !r.mayHaveSignatures() || r.describeRestore(r.log.History()) != "" {
+	if r.finished == nil || r.effects.replay != unread || !r.mayHaveSignatures() {
 		return
 	}
 	last, err := r.effects.last()

@@ -85,7 +85,7 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 		}
 		n := &notebook{group: g, id: id.Replica, due: len(g.committed)}
 		var err error
-		n.Replica, err = replica.Open(replica.Config{Host: h, Signer: f.Signer(id.Office, id.Replica), Disk: disk, Machine: n, Examine: examine})
+		n.Replica, err = replica.Open(replica.Config{Host: h, Signer: f.Signer(id.Office, id.Replica), Secrets: f.Secrets[id.Office][id.Replica], Disk: disk, Machine: n, Examine: examine})
 		return n, err
 	})
 	m.Stopped = func(err error) {

@@ -36,8 +36,6 @@ func (r *Replica) waitsFor() string {
 	case r.superseded:
 		return "stopped: another machine has started with this replica's secrets. " +
 			"Switch off the one that should not run, and then restart the other"
-	case r.panel.restored != "":
-		return r.panel.restored
 	case r.status.Retired && r.recovery != nil:
 		return "serving only its seals, which are final. It is otherwise " + r.recoveryWaitsFor()
 	case r.status.Aside && !r.status.Retired, !r.status.Ready && r.watch.looks >= stuckLooks:
@@ -53,7 +51,7 @@ func (r *Replica) waitsFor() string {
 		return r.describeLoss(r.log.History().Last())
 	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):
 	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, witness.Shallow):
-		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + r.vouchAdvice()
+		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them"
 	case r.lacksWitnesses() && r.heldUp(), r.role().leader == NoLeader && r.needsReading() && !r.canRead(r.depthNow()):
 		return "stalled: a replica is missing, and " + r.describeWitnesses() +
 			". Bring back either; the replica may start on an empty data folder"
@@ -85,7 +83,7 @@ func (r *Replica) mayHaveGoneOn() bool {
 			return true
 		}
 	}
-	return !r.early && !r.vouchedFor() // its log had all that they knew of at its start
+	return !r.early // its log had all that they knew of at its start
 }
 
 // needsReading reports whether this replica has waited in vain for an election that only a reading could decide.
@@ -118,9 +116,9 @@ func (r *Replica) heldUp() bool {
 	case NoLeader:
 		return r.panel.told.Term > r.appliedTerm
 	case r.id.Replica:
-		return !r.vouchedFor() || r.missesPeer()
+		return true
 	default:
-		return r.peers[now.leader].lacks.Has(needWitnesses) && !r.vouchedFor()
+		return r.peers[now.leader].lacks.Has(needWitnesses)
 	}
 }
 
@@ -145,7 +143,7 @@ func (r *Replica) alarmText() string {
 	waitsToLead := r.status.Ready && r.isBeingSetUp() && r.isClaiming() && now-r.consent.claimedAt >= overdue
 	if (r.status.Leading || waitsToLead) && r.lacksWitnesses() && !r.isFinished() {
 		return r.withOtherReleases(r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +
-			"Until then this office can save nothing, unless an official has vouched for it")
+			"Until then this office can save nothing")
 	}
 	if r.proofs.damaged {
 		return "the file data/" + disklog.ProofFile + " is damaged, so this replica may lack a proof against a leader that lies. " +
@@ -206,5 +204,5 @@ func (r *Replica) recoveryWaitsFor() string {
 	case len(missing) > 0:
 		return fmt.Sprintf("waiting for an answer from replicas %v, or from more witnesses: %s", missing, r.describeWitnesses())
 	}
-	return "waiting to hear that its disk is not old: " + r.describeWitnesses() + r.vouchAdvice()
+	return "waiting to hear that its disk is not old: " + r.describeWitnesses()
 }

@@ -5,29 +5,51 @@ import (
 	"fmt"
 
 	"referendum/federation"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/witness"
+	"referendum/sig"
 	"referendum/wire"
 )
 
 // A diskLog is the Raft log, with what the replica derives from its records.
 type diskLog struct {
 	*disklog.Log
+	keys    chain.Keys
+	hashes  []sig.Digest // of the chain up to the entry with index i, at i-1
 	lists   witness.Lists
 	tenures tenures // as last written
 }
 
 // NoteEntry implements [disklog.Observer].
-func (l *diskLog) NoteEntry(index uint64, data []byte) { l.lists = l.lists.Put(index, data) }
+func (l *diskLog) NoteEntry(at disklog.Position, data []byte) {
+	l.hashes = append(l.hashes[:at.Index-1], l.keys.Extend(l.head(at.Index-1), at.Term, data).Hash)
+	l.lists = l.lists.Put(at.Index, data)
+}
+
+// head returns the head of one of the log's entries, or the zero head if it has none at that index.
+func (l *diskLog) head(index uint64) chain.Head {
+	term := l.History().Term(index)
+	if term == 0 {
+		return chain.Head{}
+	}
+	return chain.Head{Position: disklog.Position{Term: term, Index: index}, Hash: l.hashes[index-1]}
+}
+
+// end returns the head of the last entry.
+func (l *diskLog) end() chain.Head { return l.head(l.History().Last().Index) }
+
+// has reports whether a head is on the log's chain.
+func (l *diskLog) has(h chain.Head) bool { return l.head(h.Index) == h }
 
 // LoadTenures implements [disklog.Observer].
 func (l *diskLog) LoadTenures(in *wire.Reader) { l.tenures = readTenures(in, len(l.tenures)) }
 
-func openFiles(disk disklog.Disk, m *federation.Manifest, id federation.ReplicaID) (log *diskLog, _ *effectFile, err error) {
+func openFiles(disk disklog.Disk, m *federation.Manifest, id federation.ReplicaID, keys chain.Keys) (log *diskLog, _ *effectFile, err error) {
 	if !m.HasReplica(id) {
 		return nil, nil, fmt.Errorf("the manifest has no replica %d of office %d", id.Replica, id.Office)
 	}
-	log = &diskLog{tenures: make(tenures, len(m.Offices[id.Office].Replicas))}
+	log = &diskLog{keys: keys, tenures: make(tenures, len(m.Offices[id.Office].Replicas))}
 	if log.Log, err = disklog.Open(disk, m, id, log); err != nil {
 		return nil, nil, err
 	}

@@ -26,20 +26,6 @@ func TestEntryOutlivesTheRestoreOfItsOnlyWitnessOffice(t *testing.T) {
 	g.keepBusy(10 * time.Second)
 }
 
-// An official vouches for an office that was in fact restored, while its witnesses are away.
-func TestEntryOutlivesAFalseVouch(t *testing.T) {
-	known.Bug(t, "false-vouch", "had counted before it started")
-	g := newGroup(t, 1, 3)
-	g.commit("a")
-	g.Run(time.Second)
-	restore := backUp(g.machines...)
-	g.commit("saved")
-	cutPower(g.witnesses...)
-	restore()
-	g.vouch(0)
-	g.keepBusy(15 * time.Second)
-}
-
 func TestOfficeComesBackFromABlackoutWithoutOneWitnessOffice(t *testing.T) {
 	known.Bug(t, "restart-waits-for-witness-office", "waiting to hear that its disk is not old")
 	g := newGroup(t, 1, 3)
@@ -71,7 +57,7 @@ func TestOneLyingPeerSilencesNobody(t *testing.T) {
 		}
 	})
 	g.Run(time.Second)
-	const running, tenureOfFirst = 90, 92 // in the header
+	const running, tenureOfFirst = 89, 91 // in the header
 	lie[running] |= 1
 	lie[tenureOfFirst+2]++
 	g.machines[0].Turn(func() { g.node(0).Replica.Peer(1, lie) })

@@ -21,8 +21,7 @@ type panel struct {
 	told      witness.Note // the last that this process made
 	horizon   witness.Horizon
 
-	freshClock bool   // a witness has answered since the office's time was last borne out
-	restored   string // says what this log was found to lack; the replica has then stopped for good
+	freshClock bool // a witness has answered since the office's time was last borne out
 }
 
 // A panelist is one witness.
@@ -32,8 +31,8 @@ type panelist struct {
 	place    int // and its own
 	answered bool
 	known    bool             // it has answered from a memory that it trusts
-	counted  disklog.Position // the last entry that it knew to count, before this process told it anything
 	holds    disklog.Position // of this process's notes; zero again once its link breaks
+	report   heardReport
 
 	heardAt time.Duration
 	origin  time.Time     // of its clock, by the answer heard then
@@ -117,12 +116,6 @@ func (r *Replica) tellWitnesses(n witness.Note) {
 // A witness is told nothing before it has answered, since a note replaces what it knows.
 func (r *Replica) remindWitnesses() {
 	p := &r.panel
-	if p.restored != "" {
-		return
-	}
-	if p.told.Term == r.consent.term {
-		p.told.Counted = r.inTerm(min(r.consent.witnessedIndex, p.told.Index))
-	}
 	for i := range p.panelists {
 		switch s := &p.panelists[i]; {
 		case s.answered && s.holds != p.told.Position:
@@ -158,14 +151,13 @@ func (p *panel) panelist(id federation.ReplicaID) *panelist {
 }
 
 // learnFrom widens the horizon by a witness's memory. It checks the signatures of each note that will be acted on.
-func (r *Replica) learnFrom(m witness.Memory, isFirstAnswer bool) error {
+func (r *Replica) learnFrom(m witness.Memory) error {
 	p := &r.panel
 	hasRival := m.HasRival(p.told.Term, r.incarnation)
 	for i, n := range []witness.Note{m.Claim, m.Reached} {
 		widened := p.horizon.With(n)
 		isRivalsClaim := hasRival && i == 0
-		mayShowRestore := isFirstAnswer && n.Counted > 0
-		if widened != p.horizon || isRivalsClaim || mayShowRestore {
+		if widened != p.horizon || isRivalsClaim {
 			if err := r.checker().CheckRemembered(n); err != nil {
 				return err
 			}
@@ -188,14 +180,14 @@ func (r *Replica) receiveMemory(from federation.ReplicaID, incarnation uint64, i
 	if err := in.Done(); err != nil || incarnation != r.incarnation {
 		return err
 	}
-	if err := r.learnFrom(m, !s.answered); err != nil {
+	if err := r.learnFrom(m); err != nil {
 		return err
 	}
 	s.heardAt, s.origin, s.owes, s.broken = r.host.Now(), origin, false, false
 	s.latest, p.freshClock = origin.Add(max(s.heardAt-echo, 0)), true
 	if !s.answered {
-		s.answered, s.counted = true, disklog.Position{Term: m.Reached.Term, Index: m.Reached.Counted}
-		if r.node != nil && !r.noticeRestore() && p.told.Term > 0 {
+		s.answered = true
+		if r.node != nil && p.told.Term > 0 {
 			r.tell(s)
 		}
 	}

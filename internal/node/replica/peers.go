@@ -17,7 +17,7 @@ import (
 	"referendum/wire"
 )
 
-const messageVersion = 4
+const messageVersion = 5
 
 // The kinds of message between an office's replicas. Kind 2 is not used.
 const (
@@ -76,13 +76,13 @@ type condition struct {
 	lag            int // of its disk
 	applied        uint64
 	brisk, aside   bool
-	sure, vouched  bool
+	sure           bool
 	lacks, reaches smallset.Set
 }
 
 func (r *Replica) appendCondition(b []byte) []byte {
 	b = wire.AppendU16(b, min(r.watch.lag(), math.MaxUint16))
-	for _, flag := range []bool{r.isBrisk(), r.aside(), r.isSure(r.id.Replica), r.vouched} {
+	for _, flag := range []bool{r.isBrisk(), r.aside(), r.isSure(r.id.Replica)} {
 		b = wire.AppendBool(b, flag)
 	}
 	lacks, reaches := r.needs()
@@ -91,7 +91,7 @@ func (r *Replica) appendCondition(b []byte) []byte {
 
 func readCondition(in *wire.Reader) condition {
 	return condition{
-		lag: in.U16(), brisk: in.Bool(), aside: in.Bool(), sure: in.Bool(), vouched: in.Bool(),
+		lag: in.U16(), brisk: in.Bool(), aside: in.Bool(), sure: in.Bool(),
 		lacks: smallset.Set(in.U8()), reaches: smallset.Set(in.U8()), applied: in.U64(),
 	}
 }
@@ -227,7 +227,7 @@ func (r *Replica) admit(from int, incarnation uint64) {
 	if r.node != nil && r.role().state == raft.StateLeader && p.incarnation != 0 {
 		p.takenIn = r.role().term
 	}
-	p.incarnation, p.met, p.echoed, p.consulted, p.copied, p.vouched = incarnation, false, false, false, false, false
+	p.incarnation, p.met, p.echoed, p.consulted, p.copied = incarnation, false, false, false, false
 	p.clock.timed = false
 	p.issued++
 	r.lostTouch(from)
@@ -236,16 +236,8 @@ func (r *Replica) admit(from int, incarnation uint64) {
 // Superseded reports whether another machine has taken this replica's place.
 func (r *Replica) Superseded() bool { return r.superseded }
 
-// MaySend reports whether the rest of the process may send a kind of message. One that is superseded
-// would take the other machine's links. One that has gone on from old disks must not speak for its office.
-func (r *Replica) MaySend(kind host.Kind) bool {
-	switch kind {
-	case host.KindCosign, host.KindToParent, host.KindToChild, host.KindToHolder, host.KindFromHolder, host.KindExtension:
-		return !r.superseded && r.panel.restored == ""
-	default:
-		return !r.superseded
-	}
-}
+// MaySend reports whether the rest of the process may send anything. One that is superseded would take the other machine's links.
+func (r *Replica) MaySend(host.Kind) bool { return !r.superseded }
 
 // Silenced returns a host that sends only what is allowed.
 func Silenced(h host.Host, allowed func(host.Kind) bool) host.Host { return silenced{h, allowed} }

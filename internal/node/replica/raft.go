@@ -176,9 +176,6 @@ func (r *Replica) receiveInRaft(from int, body []byte) error {
 	if r.node == nil {
 		return nil
 	}
-	if r.panel.restored != "" { // it neither votes nor acknowledges
-		return nil
-	}
 	in, m := wire.NewReader(body), new(pb.Message)
 	inherits := in.Bool()
 	if err := errors.Join(proto.Unmarshal(in.Rest(), m), in.Err()); err != nil {

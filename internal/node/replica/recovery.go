@@ -1,13 +1,13 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"referendum/federation"
 	"referendum/internal/base/smallset"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/witness"
 	"referendum/internal/timing"
@@ -36,13 +36,13 @@ import (
 // witnesses. One round would not do: with five replicas, a loss can move from one
 // peer to the next just ahead of the probes.
 type recovery struct {
-	began   time.Duration    // this round
-	round   uint64           // random, so that an old answer never fits
-	answers []*answer        // to this round, by replica
-	earlier []*answer        // to the round before
-	floor   disklog.Position // the witnesses' when this round began
-	tries   int              // of the request that is out
-	stopped string           // why the answers will not do, if they show a loss
+	began   time.Duration // this round
+	round   uint64        // random, so that an old answer never fits
+	answers []*answer     // to this round, by replica
+	earlier []*answer     // to the round before
+	floor   chain.Head    // the witnesses' when this round began
+	tries   int           // of the request that is out
+	stopped string        // why the answers will not do, if they show a loss
 
 	copying   bool
 	source    int              // whom to copy from, or this replica once there is no need
@@ -57,7 +57,6 @@ type recovery struct {
 type answer struct {
 	incarnation, term, commit uint64
 	whole, sure               bool
-	vouched                   bool // the official's vouch covers the process that asked
 	cleanShutdown             witness.CleanShutdown
 	leftOut                   witness.LeftOut
 	history                   disklog.History
@@ -122,7 +121,6 @@ func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
 	}
 	r.pace.noteBy = 0 // the peer is ready only once all that this answer names has counted
 	a := r.ownAnswer()
-	a.vouched = a.vouched && (r.recovery != nil || r.peers[from].consulted)
 	b := a.append(wire.AppendU64(r.header(from, kindAnswer), round))
 	if wantsMemories {
 		for _, m := range r.witness.memories {
@@ -136,7 +134,7 @@ func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
 // ownAnswer includes what is not yet synced: a leader sends entries while it
 // syncs them, so a follower may have acknowledged those too.
 func (r *Replica) ownAnswer() *answer {
-	a := &answer{incarnation: r.incarnation, commit: r.applied, sure: r.isSure(r.id.Replica), vouched: r.vouched, cleanShutdown: r.cleanShutdown}
+	a := &answer{incarnation: r.incarnation, commit: r.applied, sure: r.isSure(r.id.Replica), cleanShutdown: r.cleanShutdown}
 	if r.node != nil {
 		r.handleReady()
 		a.commit = r.node.BasicStatus().GetCommit()
@@ -149,14 +147,14 @@ func (a *answer) append(b []byte) []byte {
 	for _, n := range []uint64{a.term, a.commit, a.cleanShutdown.Tenures, a.cleanShutdown.Term, uint64(a.cleanShutdown.SkippedOffices)} {
 		b = wire.AppendU64(b, n)
 	}
-	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.whole), a.sure), a.vouched)
+	b = wire.AppendBool(wire.AppendBool(b, a.whole), a.sure)
 	return wire.AppendList(a.leftOut.Append(b), a.history, disklog.AppendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
 	a := &answer{term: in.U64(), commit: in.U64()}
 	a.cleanShutdown = witness.CleanShutdown{Tenures: in.U64(), Term: in.U64(), SkippedOffices: smallset.Set(in.U64())}
-	a.whole, a.sure, a.vouched = in.Bool(), in.Bool(), in.Bool()
+	a.whole, a.sure = in.Bool(), in.Bool()
 	a.leftOut, a.history = witness.ReadLeftOut(in), disklog.ReadHistory(in)
 	if last := a.history.Last(); last.Term > a.term || last.Index < a.commit {
 		in.Fail("an answer contradicts its own log")
@@ -212,7 +210,7 @@ func (r *Replica) weighAnswers() {
 		r.host.Log().Error(r.recoveryWaitsFor())
 	}
 	switch {
-	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.followsCleanShutdown() || r.isVouchedFor()):
+	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.followsCleanShutdown()):
 		r.adopt()
 	case loss == "" && r.isEarly():
 		r.early = true
@@ -262,14 +260,14 @@ func (r *Replica) findLoss() string {
 		}
 	}
 	switch {
-	case len(lost) >= r.majority() && (!r.isVouchedFor() || !r.hasReadWitnesses()):
+	case len(lost) >= r.majority():
 		return fmt.Sprintf("stopped: a majority of the office's disks is lost, those of replicas %v. "+
-			"Put a current disk back, vouch for one that is left, or have the office recorded as failed", lost)
-	case r.recovery.goal.Compare(r.panel.horizon.Floor) < 0:
+			"Put a current disk back, or have the office recorded as failed", lost)
+	case r.recovery.goal.Compare(r.panel.horizon.Floor.Position) < 0:
 		return r.describeLoss(r.recovery.goal)
 	}
 	best := r.recovery.answers[r.recovery.source].history
-	return cmp.Or(r.describeRestore(best), r.describeRewrite(best))
+	return r.describeRewrite(best)
 }
 
 // describeRewrite says so if a peer's log would replace an entry that was applied here.
@@ -305,12 +303,6 @@ func (r *Replica) hasReadWitnesses() bool {
 	return rule.IsReadAtStart(r.panel.those(panelist.hasAnswered), len(r.unanswered()) == 0)
 }
 
-// isVouchedFor reports whether an official has said that the office was not restored, and the
-// witnesses have had time to say otherwise. A witness is never given up for its silence alone.
-func (r *Replica) isVouchedFor() bool {
-	return r.waited(r.openedAt) && slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.vouched })
-}
-
 // isEarly reports whether the office is new, and no referendum has opened. Offices are set up one
 // by one, so it goes on without its witnesses. It has nothing to serve, and is unsure: its first election reads them.
 func (r *Replica) isEarly() bool {
@@ -330,9 +322,6 @@ func (r *Replica) adopt() {
 		if a != nil {
 			state.Term = max(state.Term, a.term)
 		}
-	}
-	if r.needsWitnesses() && !r.hasReadWitnesses() && !r.followsCleanShutdown() && !r.early {
-		state.Term += r.random() % termLeap
 	}
 	if len(r.unanswered()) > 0 {
 		state.Term++

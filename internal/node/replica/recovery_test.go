@@ -50,7 +50,7 @@ func TestLostDiskWaitsForThePeerThatHasMore(t *testing.T) {
 func raftMessage(e world.Event) *pb.Message {
 	const kindRaft = 1
 	m := new(pb.Message)
-	if e.Message != host.KindReplica && e.Message != host.KindLog || e.Body[1] != kindRaft || proto.Unmarshal(e.Body[93+16*int(e.Body[91]):], m) != nil {
+	if e.Message != host.KindReplica && e.Message != host.KindLog || e.Body[1] != kindRaft || proto.Unmarshal(e.Body[92+16*int(e.Body[90]):], m) != nil {
 		return nil
 	}
 	return m

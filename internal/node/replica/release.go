@@ -32,13 +32,3 @@ func (r *Replica) withOtherReleases(trouble string) string {
 	return fmt.Sprintf("%s. Replicas of the offices %v run another release, whose messages this one cannot read. Install the same release everywhere",
 		trouble, slices.Compact(offices))
 }
-
-// vouchAdvice ends a text about silent witnesses. One that runs another release is not gone, and may know of a restore.
-func (r *Replica) vouchAdvice() string {
-	for id := range r.otherRelease {
-		if r.panel.panelist(id) != nil {
-			return ""
-		}
-	}
-	return ". If they are gone for good and no disk was restored, see \"referendum vouch\""
-}

@@ -24,7 +24,7 @@ func TestStatusNamesThoseWhoRunAnotherRelease(t *testing.T) {
 		const olderVersion = 2
 		g.machines[0].Turn(func() { g.node(0).Peer(other.ID, kind, []byte{olderVersion, 1}) })
 		want := "[" + manifests[3].Offices[other.ID.Office].ID + "] run another release"
-		if text := g.node(0).Status().Waiting; !strings.Contains(text, want) || strings.Contains(text, "vouch") {
+		if text := g.node(0).Status().Waiting; !strings.Contains(text, want) {
 			t.Errorf("the replica says %q", text)
 		}
 
@@ -32,7 +32,7 @@ func TestStatusNamesThoseWhoRunAnotherRelease(t *testing.T) {
 		g.Drop = nil
 		g.settle()
 		cutPower(g.witnesses...)
-		if g.keepBusy(5 * time.Second); !g.says("vouch") || g.says("another release") {
+		if g.keepBusy(5 * time.Second); !g.says("stalled") || g.says("another release") {
 			t.Errorf("after the upgrade it says %+v", g.node(0).Status())
 		}
 	}

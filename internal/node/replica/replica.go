@@ -21,6 +21,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/federation"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/witness"
@@ -106,6 +107,7 @@ const (
 type Config struct {
 	Host    host.Host
 	Signer  *federation.Signer // names the manifest and the replica
+	Secrets federation.Secrets // give the keys with which entries are sealed for the keepers
 	Disk    disklog.Disk
 	Machine Machine
 	Examine Examiner // may be nil
@@ -172,7 +174,6 @@ type Replica struct {
 	cleanShutdown witness.CleanShutdown // as its disk had it at the start
 	doubtful      bool                  // no replica was sure at its start, so it is not until it knows of a leader
 	early         bool                  // it has started on an empty log, without witnesses
-	vouched       bool                  // an official's vouch was on its disk at the start
 	superseded    bool                  // by another machine
 	status        Status                // as last told to the machine
 
@@ -183,7 +184,7 @@ type Replica struct {
 // Init prepares the empty disk of a replica of a new office. Nothing else
 // creates a group: a replica opened on an empty disk knows that it was wiped.
 func Init(disk disklog.Disk, m *federation.Manifest, id federation.ReplicaID) error {
-	log, effects, err := openFiles(disk, m, id)
+	log, effects, err := openFiles(disk, m, id, chain.Keys{})
 	if err != nil {
 		return err
 	}
@@ -195,28 +196,11 @@ func Init(disk disklog.Disk, m *federation.Manifest, id federation.ReplicaID) er
 	return errors.Join(err, log.Close(), effects.file.Close())
 }
 
-// Vouch records on a stopped replica's disk that the office was not restored from
-// a backup. While its next process runs, the office can do without witnesses if it
-// has all its replicas. A witness that does answer is still believed.
-func Vouch(disk disklog.Disk, m *federation.Manifest, id federation.ReplicaID) error {
-	log, effects, err := openFiles(disk, m, id)
-	if err != nil {
-		return err
-	}
-	if err = log.loadBeside(effects); err == nil && (!log.State().Whole || log.IsDamaged()) {
-		err = errors.New("the replica's log is empty or damaged; vouch for another replica")
-	}
-	if err == nil {
-		err = log.Vouch()
-	}
-	return errors.Join(err, log.Close(), effects.file.Close())
-}
-
 // Open reads and checks the whole log, and starts to recover. It counts as a
 // turn, and does not call the machine.
 func Open(c Config) (*Replica, error) {
 	m, id := c.Signer.Manifest(), c.Signer.ID()
-	log, effects, err := openFiles(c.Disk, m, id)
+	log, effects, err := openFiles(c.Disk, m, id, chain.NewKeys(m, id.Office, c.Secrets))
 	if err != nil {
 		return nil, err
 	}
@@ -243,7 +227,7 @@ func Open(c Config) (*Replica, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	r.vouched, r.cleanShutdown = log.TakeVouch(), log.cleanShutdown()
+	r.cleanShutdown = log.cleanShutdown()
 	r.incarnation, r.tenures = r.random(), slices.Clone(log.tenures)
 	r.takeTenure(r.tenures[id.Replica])
 	for i := range r.peers {

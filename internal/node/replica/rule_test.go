@@ -612,30 +612,6 @@ func TestReplicaWhoseClockHasFallenTo1970Joins(t *testing.T) {
 	g.settle()
 }
 
-// Replica 2 is behind, so it cannot stand, and it starts only after the others have voted.
-func TestVouchedOfficeElectsWhenItsLastReplicaComes(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.settle()
-	g.machines[2].Kill()
-	g.commit("a")
-	cutPower(g.witnesses...)
-	g.machines[2].Start()
-	g.await("replica 2", time.Second, func() bool { return g.node(2).Status().Ready })
-	g.machines[2].Kill()
-	g.propose(0, "b")
-	g.Run(time.Second)
-	deaf := true
-	g.Drop = func(e world.Event) bool {
-		m := raftMessage(e)
-		return m != nil && deaf && (e.Peer.Replica == 2 || e.Machine.Replica == 2) || m.GetType() == pb.MsgPreVote && e.Machine.Replica == 2
-	}
-	g.machines[2].Start()
-	g.vouch(0)
-	g.Run(10 * time.Second)
-	deaf = false
-	g.expectService(2 * time.Second)
-}
-
 // A twin of replica 2 recovers unseen by the others, who then elect a leader and go on with the first process.
 func TestLeaderDoesNotCountForOneProcessWhatAnotherAcknowledged(t *testing.T) {
 	g := newGroup(t, 1, 3)
@@ -681,26 +657,6 @@ func TestNoWitnessIsLeftOutThatTheOfficeNeeds(t *testing.T) {
 	g.Run(10 * time.Second)
 	start(g.witnesses[1])
 	g.expectService(time.Second)
-}
-
-func TestVouchLapsesForGoodWhenTheWitnessesAreBack(t *testing.T) {
-	for _, restarted := range []int{0, 2} {
-		g := newGroup(t, 1, 3)
-		g.settle()
-		cutPower(g.witnesses...)
-		g.vouch(1)
-		g.expectService(5 * time.Second)
-		start(g.witnesses...)
-		g.keepBusy(3 * time.Second)
-		cutPower(g.witnesses...)
-		g.machines[restarted].Kill()
-		g.machines[restarted].Start()
-		g.Run(time.Second)
-		before := len(g.committed)
-		if g.keepBusy(20 * time.Second); len(g.committed) > before {
-			t.Errorf("after a restart of replica %d, the office goes on without witnesses", restarted)
-		}
-	}
 }
 
 func TestLeaderWhoseOwnTransfersFillItsLineDoesNotHandOver(t *testing.T) {

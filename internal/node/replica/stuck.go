@@ -34,7 +34,7 @@ type watch struct {
 }
 
 // aside reports whether the replica leaves the office's work to its peers.
-func (r *Replica) aside() bool { return r.watch.aside || r.panel.restored != "" }
+func (r *Replica) aside() bool { return r.watch.aside }
 
 // lag is how slow the disk is, in looks. It goes in every message to a peer.
 func (w *watch) lag() int { return max(w.looks, w.before) }

@@ -11,7 +11,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/disklog"
@@ -177,40 +176,6 @@ func TestRestoreThatOnlySlowWitnessesKnowOf(t *testing.T) {
 	}
 }
 
-func (g *group) vouch(i int) {
-	g.machines[i].Kill()
-	if err := replica.Vouch(g.machines[i].Disk, g.manifest(), g.machines[i].ID); err != nil {
-		g.t.Fatal(err)
-	}
-	g.machines[i].Start()
-}
-
-func (g *group) manifest() *federation.Manifest { return manifests[len(g.machines)] }
-
-// With an election since the backup, the restored office could take that term again.
-func TestFalselyVouchedOfficeStopsWhenItsWitnessesAnswer(t *testing.T) {
-	for _, election := range []bool{false, true} {
-		g, restore := onlyOneOfficeHears(t, election, 3*time.Second)
-		restore()
-		g.vouch(0)
-		if g.keepBusy(15 * time.Second); len(g.committed) == founding+1 {
-			t.Fatal("the office has not gone on")
-		}
-		if g.expectStall(oldDisks, 0, 1, 2); g.node(0).MaySend(host.KindToParent) || !g.node(0).MaySend(host.KindToOffice) {
-			t.Error("it would push a seal, or fail those whose relay it is")
-		}
-
-		for _, m := range g.witnesses {
-			m.Lag = 0
-		}
-		cutPower(g.machines...)
-		start(g.machines...)
-		if g.expectStall(oldDisks, 0, 1, 2); g.node(0).Status().Ready {
-			t.Fatal("a restart has made the office forget")
-		}
-	}
-}
-
 func TestFederationComesBackInAnyOrder(t *testing.T) {
 	for seed := range uint64(30) {
 		g := newGroup(t, seed, 3+2*int(seed%2))
@@ -225,56 +190,6 @@ func TestFederationComesBackInAnyOrder(t *testing.T) {
 		g.Run(time.Minute)
 		g.expectService(5 * time.Second)
 	}
-}
-
-func TestOfficeOutlivesItsWitnessesOnAnOfficialsWord(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.commit("a")
-	cutPower(g.witnesses...)
-	g.propose(0, "b")
-	if g.expectStall("referendum vouch", 0); !strings.Contains(g.node(0).Status().Alarm, "only 0 of the office's 9 witnesses") {
-		t.Errorf("the leader says %+v", g.node(0).Status())
-	}
-	g.vouch(1)
-	g.expectService(5 * time.Second)
-	for _, i := range []int{0, 2} { // one at a time needs nobody's help
-		wipe(g.machines[i])
-		g.settle()
-		g.expectService(time.Second)
-	}
-
-	cutPower(g.machines...)
-	start(g.machines...)
-	g.expectStall("referendum vouch", 0, 1, 2)
-	g.vouch(1)
-	g.expectService(5 * time.Second)
-	g.settle()
-
-	cutPower(g.machines...) // the official's word was for one start
-	start(g.machines...)
-	g.expectStall("referendum vouch", 0, 1, 2)
-}
-
-func TestVouchIsUsedUpByAStartThatComesToNothing(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.commit("a")
-	cutPower(slices.Concat(g.machines, g.witnesses)...)
-	g.vouch(1)
-	g.Run(time.Second)
-	g.machines[1].Kill()
-	start(g.machines...)
-	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
-}
-
-func TestVouchingDoesNotOverruleAWitness(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	restore := backUp(g.machines...)
-	g.commit("saved")
-	g.Run(time.Second)
-	cutPower(g.witnesses[1:]...)
-	restore()
-	g.vouch(0)
-	g.expectStall(oldDisks, 0, 1, 2)
 }
 
 func TestNewOfficeIsReadyBeforeTheOpeningAndWritesWithMostOfItsWitnessOffices(t *testing.T) {
@@ -485,7 +400,7 @@ func TestWitnessCannotInventAnEntry(t *testing.T) {
 		if e.Machine != liar {
 			return false
 		}
-		const termOfEntry = 10 + 2 + 33 + 2*73 // behind the header, the version, the flag and the claim
+		const termOfEntry = 10 + 2 + 57 + 2*73 // behind the header, the version, the flag and the claim
 		lie := bytes.Clone(e.Body)
 		lie[termOfEntry]++
 		lies++
@@ -594,43 +509,6 @@ func TestRestartsRaiseNoAlarm(t *testing.T) {
 				m.Skew -= time.Minute
 			}
 			m.Start()
-		}
-	}
-}
-
-func TestVouchRefusesADamagedLogAndNotATornOne(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.commit("first", "second", "third")
-	g.settle()
-	m := g.machines[1]
-	m.Kill()
-	image := m.Disk.Image()
-	m.Disk.Flip(disklog.LogFile, 8*bytes.Index(image[disklog.LogFile], []byte("first")))
-	if err := replica.Vouch(m.Disk, g.manifest(), m.ID); err == nil || len(m.Disk.Bytes(disklog.LogFile)) != len(image[disklog.LogFile]) {
-		t.Errorf("vouching for a damaged log gives %v, and leaves %d bytes", err, len(m.Disk.Bytes(disklog.LogFile)))
-	}
-	image[disklog.LogFile] = append(image[disklog.LogFile], "torn"...)
-	m.Disk.Restore(image)
-	if err := replica.Vouch(m.Disk, g.manifest(), m.ID); err != nil {
-		t.Errorf("vouching for a torn log gives %v", err)
-	}
-}
-
-func TestOneDiskServesOnAnOfficialsWordIfItHasAllThatWitnessesKnowOf(t *testing.T) {
-	for _, behind := range []bool{false, true} {
-		g := newGroup(t, 1, 3)
-		g.commit("a")
-		if g.settle(); behind {
-			g.machines[0].Kill()
-			g.commit("b")
-		}
-		cutPower(g.machines...)
-		wipe(g.machines[1:]...)
-		g.vouch(0)
-		if !behind {
-			g.expectService(5 * time.Second)
-		} else {
-			g.expectStall(oldDisks, 0, 1, 2)
 		}
 	}
 }

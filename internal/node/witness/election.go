@@ -15,10 +15,6 @@ type Election struct {
 	Voters, Sure smallset.Set
 	// BehindFence says that the candidate's log ends before the term of a fence.
 	BehindFence bool
-	// Vouched says that an official has stated that the office was not restored.
-	Vouched bool
-	// Excused says that, besides, the witnesses are out of reach.
-	Excused bool
 }
 
 func (e Election) isUnanimous() bool { return e.Voters.Len() == e.Replicas }
@@ -64,13 +60,10 @@ func (r Rule) IsElected(e Election, basis Basis, holders smallset.Set) bool {
 	depth := r.Panel.DepthFor(unanimous)
 	switch {
 	case !r.IsWritten(holders, depth):
-		// A later start could miss this term, unless every replica knows of it and none is restored.
-		return unanimous && e.Excused
+		// A later start could miss this term.
+		return false
 	case r.IsRead(holders, depth):
 		// These witnesses know of every entry that has counted, and none has named one that this log lacks.
-		return true
-	case unanimous && e.Vouched:
-		// An official has ruled out the restore that a reading would show.
 		return true
 	case e.BehindFence:
 		// The votes, even all of them, may be from processes whose disks were put back. Their successors

@@ -42,10 +42,10 @@ func TestBasisOfAClaim(t *testing.T) {
 
 func TestWhenAnElectionCounts(t *testing.T) {
 	for name, c := range map[string]struct {
-		votes, holders                string
-		basis                         Basis
-		behindFence, vouched, excused bool
-		counts                        bool
+		votes, holders string
+		basis          Basis
+		behindFence    bool
+		counts         bool
 	}{
 		"a sure majority":                {votes: "ss.", holders: twoOffices, basis: SureMajority, counts: true},
 		"a sure majority, not deep":      {votes: "ss.", holders: oneOffice, basis: SureMajority},
@@ -57,13 +57,10 @@ func TestWhenAnElectionCounts(t *testing.T) {
 		"all, and one is sure":           {votes: "suu", holders: oneOffice, basis: Unanimity, counts: true},
 		"a whole restart, narrowly":      {votes: "uuu", holders: twoOffices, basis: Unanimity},
 		"a whole restart, widely":        {votes: "uuu", holders: mostOffices, basis: Unanimity, counts: true},
-		"all, vouched for":               {votes: "uuu", holders: oneOffice, basis: Unanimity, vouched: true, counts: true},
-		"all, excused":                   {votes: "uuu", holders: noOffice, basis: Unanimity, vouched: true, excused: true, counts: true},
-		"a majority, excused":            {votes: "ss.", holders: noOffice, basis: SureMajority, vouched: true, excused: true},
 	} {
 		p, holders := picture(c.holders)
 		e := election(c.votes)
-		e.BehindFence, e.Vouched, e.Excused = c.behindFence, c.vouched, c.excused
+		e.BehindFence = c.behindFence
 		if got := ruleOf(p, settled).IsElected(e, c.basis, holders); got != c.counts {
 			t.Errorf("%s: elected is %v", name, got)
 		}
@@ -71,8 +68,8 @@ func TestWhenAnElectionCounts(t *testing.T) {
 }
 
 func TestHorizonMovesOnlyAsFarAsIsSigned(t *testing.T) {
-	h := Horizon{}.With(Note{Position: at(2, 7)}).With(Note{Position: at(4, 0)}).With(Note{Position: at(1, 9)}).WithFence(99).WithFence(1)
-	if h != (Horizon{Term: 4, Floor: at(2, 7), Fence: 4}) {
+	h := Horizon{}.With(Note{Head: headAt(2, 7)}).With(Note{Head: headAt(4, 0)}).With(Note{Head: headAt(1, 9)}).WithFence(99).WithFence(1)
+	if h != (Horizon{Term: 4, Floor: headAt(2, 7), Fence: 4}) {
 		t.Errorf("the horizon is %+v", h)
 	}
 	if !h.IsBeyond(at(2, 6)) || h.IsBeyond(at(2, 7)) || h.IsBeyond(at(3, 5)) {

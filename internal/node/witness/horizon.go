@@ -1,19 +1,22 @@
 package witness
 
-import "referendum/internal/node/disklog"
+import (
+	"referendum/internal/node/chain"
+	"referendum/internal/node/disklog"
+)
 
 // A Horizon is how far an office is known to have come, by the notes that one process has seen.
 type Horizon struct {
-	Term  uint64           // the highest that anybody has claimed
-	Floor disklog.Position // the furthest entry that a majority has synced
-	Fence uint64           // the last term whose claim was a fence
+	Term  uint64     // the highest that anybody has claimed
+	Floor chain.Head // the furthest entry that a majority has synced
+	Fence uint64     // the last term whose claim was a fence
 }
 
 // With returns the horizon after a note has been seen.
 func (h Horizon) With(n Note) Horizon {
 	h.Term = max(h.Term, n.Term)
-	if !n.IsClaim() && n.Compare(h.Floor) > 0 {
-		h.Floor = n.Position
+	if !n.IsClaim() && n.Compare(h.Floor.Position) > 0 {
+		h.Floor = n.Head
 	}
 	return h
 }
@@ -27,7 +30,7 @@ func (h Horizon) WithFence(term uint64) Horizon {
 
 // IsBeyond reports whether some log went further than one with the given end.
 // That one need not hold the very entry: an entry of a later term rules it out.
-func (h Horizon) IsBeyond(end disklog.Position) bool { return end.Compare(h.Floor) < 0 }
+func (h Horizon) IsBeyond(end disklog.Position) bool { return end.Compare(h.Floor.Position) < 0 }
 
 // HasFenceBeyond reports whether a log with the given end has no entry from the last fence's term or later.
 func (h Horizon) HasFenceBeyond(end disklog.Position) bool { return h.Fence > end.Term }

@@ -5,7 +5,7 @@ import (
 	"referendum/wire"
 )
 
-const memoryVersion = 3
+const memoryVersion = 4
 
 // A Memory is all that a witness keeps of one office.
 type Memory struct {
@@ -18,7 +18,15 @@ type Memory struct {
 // Accept returns the memory after the witness is told a note, which may be a claim that is a
 // fence. A note that changes nothing does no harm, so its signatures are not checked.
 func (m Memory) Accept(c Checker, n Note, isFence bool) (Memory, error) {
-	next := m.with(n, isFence)
+	return m.changeTo(m.with(n, isFence), c, n)
+}
+
+// AcceptClaim takes only the term of a note, for a keeper that still lacks the entries up to it.
+func (m Memory) AcceptClaim(c Checker, n Note) (Memory, error) {
+	return m.changeTo(m.withClaim(n), c, n)
+}
+
+func (m Memory) changeTo(next Memory, c Checker, n Note) (Memory, error) {
 	if next == m {
 		return m, nil
 	}
@@ -28,10 +36,15 @@ func (m Memory) Accept(c Checker, n Note, isFence bool) (Memory, error) {
 	return next, nil
 }
 
-func (m Memory) with(n Note, isFence bool) Memory {
+func (m Memory) withClaim(n Note) Memory {
 	if n.Term > m.Claim.Term {
 		m.Claim = n
 	}
+	return m
+}
+
+func (m Memory) with(n Note, isFence bool) Memory {
+	m = m.withClaim(n)
 	if n.Term != m.Claim.Term || n.Incarnation != m.Claim.Incarnation {
 		// A term belongs to the first process that claims it. Earlier terms are over, so
 		// nothing can be added here behind the back of a candidate that has read this memory.
@@ -40,9 +53,7 @@ func (m Memory) with(n Note, isFence bool) Memory {
 	if isFence {
 		m.Fence = n.Term
 	}
-	goesFurther := n.Compare(m.Reached.Position) > 0
-	countsMore := n.Position == m.Reached.Position && n.Counted > m.Reached.Counted
-	if !n.IsClaim() && (goesFurther || countsMore) {
+	if !n.IsClaim() && n.Compare(m.Reached.Position) > 0 {
 		// A leader's entry lies beyond all that counted before it, so it makes up for a lost memory.
 		m.Reached, m.Known = n, true
 	}
@@ -96,18 +107,23 @@ func (m Memory) Append(b []byte) []byte {
 }
 
 // ReadMemory is the inverse of [Memory.Append]. It also reads version 1, which began
-// with its flag, and version 2, which had no fence.
+// with its flag, version 2, which had no fence, and version 3, which had no hashes.
 func ReadMemory(in *wire.Reader) Memory {
-	version := in.U8()
-	if version <= 1 {
-		return Memory{Known: version == 1, Claim: readLoneNote(in), Reached: readLoneNote(in)}
+	var m Memory
+	switch version := in.U8(); version {
+	case 0, 1:
+		m = Memory{Known: version == 1, Claim: readLoneNote(in), Reached: readLoneNote(in)}
+	case 2:
+		m = Memory{Known: in.Bool(), Claim: readUnchainedNote(in), Reached: readUnchainedNote(in)}
+	case 3:
+		m = Memory{Known: in.Bool(), Claim: readUnchainedNote(in), Reached: readUnchainedNote(in), Fence: in.U64()}
+	case memoryVersion:
+		m = Memory{Known: in.Bool(), Claim: ReadNote(in), Reached: ReadNote(in), Fence: in.U64()}
+	default:
+		in.Fail("a memory of version %d", version)
 	}
-	m := Memory{Known: in.Bool(), Claim: ReadNote(in), Reached: ReadNote(in)}
-	if version == memoryVersion {
-		m.Fence = in.U64()
-	}
-	if version > memoryVersion || m.Fence > m.Claim.Term {
-		in.Fail("a memory of version %d, or with a fence beyond its claim", version)
+	if m.Fence > m.Claim.Term {
+		in.Fail("a memory has a fence beyond its claim")
 	}
 	return m
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"referendum/federation"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/sig"
 	"referendum/wire"
@@ -19,21 +20,39 @@ const (
 const MaxAcks = federation.MaxReplicas/2 + 1
 
 // A SignedAck is a replica's signature for the process that stands or leads in a term.
-// With the index 0 it is a vote. Otherwise it says that the replica has synced
-// that entry, which is of that term.
+// With the index 0 it is a vote. Otherwise it says that the replica has synced that
+// entry, which is of that term, and covers the hash of the chain up to it.
 type SignedAck struct {
 	Replica   int
 	Index     uint64
 	Signature sig.Signature
 }
 
-func ackBody(at disklog.Position, incarnation uint64) []byte {
-	return wire.AppendU64(disklog.AppendPosition(nil, at), incarnation)
+// ClaimOf returns what a vote and a claim name in place of an entry.
+func ClaimOf(term uint64) chain.Head { return chain.Head{Position: disklog.Position{Term: term}} }
+
+// ackBody ends with the hash, unless it is for a claim or an unchained note, which have none.
+func ackBody(at chain.Head, incarnation uint64) []byte {
+	body := wire.AppendU64(disklog.AppendPosition(nil, at.Position), incarnation)
+	if at.Hash == (sig.Digest{}) {
+		return body
+	}
+	return append(body, at.Hash[:]...)
 }
 
-// SignAck signs a position for the candidate or leader with the given incarnation.
-func SignAck(signer *federation.Signer, at disklog.Position, incarnation uint64) SignedAck {
+// SignAck signs a head for the candidate or leader with the given incarnation.
+func SignAck(signer *federation.Signer, at chain.Head, incarnation uint64) SignedAck {
 	return SignedAck{Replica: signer.ID().Replica, Index: at.Index, Signature: signer.Sign(purposeAck, ackBody(at, incarnation))}
+}
+
+func appendAck(b []byte, ack SignedAck) []byte {
+	return append(wire.AppendU64(wire.AppendU8(b, ack.Replica), ack.Index), ack.Signature[:]...)
+}
+
+func readAck(in *wire.Reader) SignedAck {
+	ack := SignedAck{Replica: in.U8(), Index: in.U64()}
+	in.Fill(ack.Signature[:])
+	return ack
 }
 
 // A Note is what a process tells its office's witnesses. With the index 0 it
@@ -43,41 +62,50 @@ func SignAck(signer *federation.Signer, at disklog.Position, incarnation uint64)
 // It has that majority's signatures, so that neither a witness nor a replica can make
 // one up, and with that stop an office whose logs are sound.
 type Note struct {
-	disklog.Position
+	chain.Head
 	// Incarnation is the random number that tells the process from all others of its office.
 	Incarnation uint64
-	// Counted is an entry of the term, up to the note's, that is known to count; or 0. Nobody signs it.
-	Counted uint64
-	Signers int
-	Acks    [MaxAcks]SignedAck // by ascending replica, each for the note's entry or a later one
+	Signers     int
+	Acks        [MaxAcks]SignedAck // by ascending replica, each for the note's head
 }
 
 // IsClaim reports whether the note names no entry.
 func (n Note) IsClaim() bool { return n.Index == 0 }
 
+// IsUnchained reports whether the note names an entry without its hash, as releases up to 0.8.0 stored it.
+func (n Note) IsUnchained() bool { return !n.IsClaim() && n.Hash == sig.Digest{} }
+
 // Append appends the encoding.
 func (n Note) Append(b []byte) []byte {
-	b = append(b, ackBody(n.Position, n.Incarnation)...)
-	b = wire.AppendU8(wire.AppendU64(b, n.Counted), n.Signers)
+	b = wire.AppendU8(wire.AppendU64(n.Head.Append(b), n.Incarnation), n.Signers)
 	for _, ack := range n.Acks[:n.Signers] {
-		b = append(wire.AppendU64(wire.AppendU8(b, ack.Replica), ack.Index), ack.Signature[:]...)
+		b = appendAck(b, ack)
 	}
 	return b
 }
 
 // ReadNote is the inverse of [Note.Append]. It checks all but the signatures and their number.
 func ReadNote(in *wire.Reader) Note {
-	n := Note{Position: disklog.ReadPosition(in), Incarnation: in.U64(), Counted: in.U64(), Signers: in.U8()}
-	if n.Signers > MaxAcks || n.Counted > n.Index {
-		in.Fail("a note has too many words, or counts an entry beyond its own")
+	n := Note{Head: chain.ReadHead(in), Incarnation: in.U64()}
+	return n.withAcksFrom(in)
+}
+
+// readUnchainedNote reads a note as releases 0.7.0 and 0.8.0 stored it.
+func readUnchainedNote(in *wire.Reader) Note {
+	n := Note{Head: chain.Head{Position: disklog.ReadPosition(in)}, Incarnation: in.U64()}
+	in.U64() // an index that nobody had signed
+	return n.withAcksFrom(in)
+}
+
+func (n Note) withAcksFrom(in *wire.Reader) Note {
+	if n.Signers = in.U8(); n.Signers > MaxAcks {
+		in.Fail("a note has too many words")
 		return Note{}
 	}
 	for i := range n.Signers {
-		ack := &n.Acks[i]
-		ack.Replica, ack.Index = in.U8(), in.U64()
-		in.Fill(ack.Signature[:])
-		ascends := i == 0 || ack.Replica > n.Acks[i-1].Replica // so no replica signs twice
-		if ack.Index < n.Index || !ascends {
+		n.Acks[i] = readAck(in)
+		ascends := i == 0 || n.Acks[i].Replica > n.Acks[i-1].Replica // so no replica signs twice
+		if n.Acks[i].Index < n.Index || !ascends {
 			in.Fail("a note's words do not cover it, or are out of order")
 		}
 	}
@@ -86,7 +114,7 @@ func ReadNote(in *wire.Reader) Note {
 
 // readLoneNote reads a note as release 0.6.0 stored it.
 func readLoneNote(in *wire.Reader) Note {
-	n := Note{Position: disklog.ReadPosition(in), Incarnation: in.U64(), Signers: 1}
+	n := Note{Head: chain.Head{Position: disklog.ReadPosition(in)}, Incarnation: in.U64(), Signers: 1}
 	n.Acks[0] = SignedAck{Replica: in.U8(), Index: n.Index}
 	in.Fill(n.Acks[0].Signature[:])
 	return n
@@ -99,15 +127,15 @@ type Checker struct {
 	Memo     *sig.Memo
 }
 
-// CheckAck returns an error unless the acknowledgement was signed for that term and process.
-func (c Checker) CheckAck(ack SignedAck, term, incarnation uint64) error {
-	return c.checkSigned(purposeAck, ack, term, incarnation)
+// CheckAck returns an error unless the acknowledgement was signed for that head and process.
+func (c Checker) CheckAck(ack SignedAck, at chain.Head, incarnation uint64) error {
+	return c.checkSigned(purposeAck, ack, at, incarnation)
 }
 
-func (c Checker) checkSigned(purpose sig.Purpose, ack SignedAck, term, incarnation uint64) error {
+func (c Checker) checkSigned(purpose sig.Purpose, ack SignedAck, at chain.Head, incarnation uint64) error {
 	return c.Manifest.CheckSigned(purpose, federation.Statement{
 		Office:     c.Office,
-		Body:       ackBody(disklog.Position{Term: term, Index: ack.Index}, incarnation),
+		Body:       ackBody(at, incarnation),
 		Signatures: []federation.ReplicaSignature{{Replica: ack.Replica, Signature: ack.Signature}},
 	}, c.Memo)
 }
@@ -118,7 +146,11 @@ func (c Checker) checkNote(n Note) error {
 		return fmt.Errorf("a note %w: it has the words of %d replicas", federation.ErrNotSigned, n.Signers)
 	}
 	for _, ack := range n.Acks[:n.Signers] {
-		if err := c.CheckAck(ack, n.Term, n.Incarnation); err != nil {
+		signed := n.Head
+		if n.IsUnchained() { // its replicas may have signed later entries of the term
+			signed.Index = ack.Index
+		}
+		if err := c.CheckAck(ack, signed, n.Incarnation); err != nil {
 			return err
 		}
 	}
@@ -128,7 +160,7 @@ func (c Checker) checkNote(n Note) error {
 // CheckRemembered checks a note out of a witness's file. A majority has signed it, unless it is of release 0.6.0.
 func (c Checker) CheckRemembered(n Note) error {
 	if n.Signers == 1 {
-		return c.checkSigned(purposeLoneNote, n.Acks[0], n.Term, n.Incarnation)
+		return c.checkSigned(purposeLoneNote, n.Acks[0], n.Head, n.Incarnation)
 	}
 	return c.checkNote(n)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"referendum/federation/federationtest"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/sig"
 	"referendum/wire"
@@ -17,9 +18,14 @@ var (
 
 func at(term, index uint64) disklog.Position { return disklog.Position{Term: term, Index: index} }
 
+// headAt returns a head with a made-up hash, or a claim.
+func headAt(term, index uint64) chain.Head {
+	return chain.Head{Position: at(term, index), Hash: sig.Digest{byte(index)}}
+}
+
 // signedNote returns a note that replicas 0 and 1 have signed.
-func signedNote(p disklog.Position, incarnation uint64) Note {
-	n := Note{Position: p, Incarnation: incarnation, Signers: 2}
+func signedNote(p chain.Head, incarnation uint64) Note {
+	n := Note{Head: p, Incarnation: incarnation, Signers: 2}
 	for replica := range n.Signers {
 		n.Acks[replica] = SignAck(town.Signer(0, replica), p, incarnation)
 	}
@@ -27,13 +33,13 @@ func signedNote(p disklog.Position, incarnation uint64) Note {
 }
 
 func TestTermBelongsToTheFirstProcessThatClaimsIt(t *testing.T) {
-	first, entry := signedNote(at(2, 0), 1), signedNote(at(2, 7), 1)
+	first, entry := signedNote(headAt(2, 0), 1), signedNote(headAt(2, 7), 1)
 	m := Memory{}.with(first, false).with(entry, false)
 	for name, n := range map[string]Note{
-		"another's claim":  signedNote(at(2, 0), 2),
-		"another's entry":  signedNote(at(2, 9), 2),
-		"an earlier term":  signedNote(at(1, 9), 1),
-		"an earlier entry": signedNote(at(2, 6), 1),
+		"another's claim":  signedNote(headAt(2, 0), 2),
+		"another's entry":  signedNote(headAt(2, 9), 2),
+		"an earlier term":  signedNote(headAt(1, 9), 1),
+		"an earlier entry": signedNote(headAt(2, 6), 1),
 	} {
 		if got, err := m.Accept(checker, n, false); err != nil || got != (Memory{Known: true, Claim: first, Reached: entry}) {
 			t.Errorf("%s leaves %+v, %v", name, got, err)
@@ -48,17 +54,17 @@ func TestTermBelongsToTheFirstProcessThatClaimsIt(t *testing.T) {
 }
 
 func TestOnlyTheOwnerOfATermMakesItAFence(t *testing.T) {
-	m := Memory{}.with(signedNote(at(2, 0), 1), false)
-	if m = m.with(signedNote(at(2, 0), 2), true); m.Fence != 0 {
+	m := Memory{}.with(signedNote(headAt(2, 0), 1), false)
+	if m = m.with(signedNote(headAt(2, 0), 2), true); m.Fence != 0 {
 		t.Error("a rival has made a fence")
 	}
-	if m = m.with(signedNote(at(2, 0), 1), true).with(signedNote(at(3, 0), 2), false); m.Fence != 2 {
+	if m = m.with(signedNote(headAt(2, 0), 1), true).with(signedNote(headAt(3, 0), 2), false); m.Fence != 2 {
 		t.Errorf("after a later claim, the fence is at %d", m.Fence)
 	}
 }
 
 func TestWitnessTakesNoForgedNoteFromALeaderOrAPeer(t *testing.T) {
-	sound := signedNote(at(2, 7), 1)
+	sound := signedNote(headAt(2, 7), 1)
 	forged := sound
 	forged.Term++
 	for n, want := range map[Note]Memory{sound: {Known: true, Claim: sound, Reached: sound}, forged: {}} {
@@ -72,20 +78,23 @@ func TestWitnessTakesNoForgedNoteFromALeaderOrAPeer(t *testing.T) {
 }
 
 func TestNoteNeedsAMajoritysSignatures(t *testing.T) {
-	signed := func(replica int, index uint64) SignedAck { return SignAck(town.Signer(0, replica), at(2, index), 1) }
+	signed := func(replica int, index uint64) SignedAck {
+		return SignAck(town.Signer(0, replica), headAt(2, index), 1)
+	}
 	forged := signed(0, 7)
 	forged.Replica = 1
 	for name, c := range map[string]struct {
 		acks  []SignedAck
 		sound bool
 	}{
-		"a majority":         {[]SignedAck{signed(0, 7), signed(2, 9)}, true},
+		"a majority":         {[]SignedAck{signed(0, 7), signed(2, 7)}, true},
+		"a later entry":      {[]SignedAck{signed(0, 7), signed(2, 9)}, false},
 		"one replica":        {[]SignedAck{signed(0, 7)}, false},
 		"one replica twice":  {[]SignedAck{signed(0, 7), signed(0, 8)}, false},
 		"an earlier entry":   {[]SignedAck{signed(0, 7), signed(1, 6)}, false},
 		"in another's stead": {[]SignedAck{signed(0, 7), forged}, false},
 	} {
-		n := Note{Position: at(2, 7), Incarnation: 1, Signers: len(c.acks)}
+		n := Note{Head: headAt(2, 7), Incarnation: 1, Signers: len(c.acks)}
 		copy(n.Acks[:], c.acks)
 		in := wire.NewReader(n.Append(nil))
 		n = ReadNote(in)
@@ -96,7 +105,7 @@ func TestNoteNeedsAMajoritysSignatures(t *testing.T) {
 }
 
 func TestMemoryOfVersion1IsBelievedButNotTaken(t *testing.T) {
-	body := ackBody(at(2, 7), 5)
+	body := ackBody(chain.Head{Position: at(2, 7)}, 5)
 	signature := town.Signer(0, 1).Sign("witness note", body)
 	stored := slices.Concat(body, []byte{1}, signature[:])
 	old := ReadMemory(wire.NewReader(slices.Concat([]byte{1}, stored, stored)))
@@ -111,7 +120,7 @@ func TestMemoryOfVersion1IsBelievedButNotTaken(t *testing.T) {
 }
 
 func FuzzMemory(f *testing.F) {
-	f.Add(Memory{}.with(signedNote(at(2, 7), 1), true).Append(nil))
+	f.Add(Memory{}.with(signedNote(headAt(2, 7), 1), true).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in := wire.NewReader(data)
 		m := ReadMemory(in)

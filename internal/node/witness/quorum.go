@@ -14,7 +14,7 @@ import (
 type Rule struct {
 	Panel   Panel
 	LeftOut LeftOut
-	// Founding says that the log's first list is not known to have counted, and that no official has vouched for it.
+	// Founding says that the log's first list is not known to have counted.
 	Founding bool
 	// Blank holds the witnesses that have said that they lost their memory.
 	Blank smallset.Set
@@ -83,8 +83,6 @@ type Progress struct {
 	SyncedByAll uint64
 	// Holds has, by witness, the last of this leader's notes that it is known to have synced.
 	Holds []disklog.Position
-	// Excused says that an official has vouched for the office, and that its witnesses are out of reach.
-	Excused bool
 }
 
 // CountsUpTo returns the index up to which a leader's entries count, or 0. A note
@@ -94,9 +92,6 @@ func (r Rule) CountsUpTo(p Progress) uint64 {
 	switch {
 	case p.SyncedByAll <= byMajority:
 		return byMajority
-	case p.Excused:
-		// Only a restore can take an entry from every replica, and the official answers for that.
-		return p.SyncedByAll
 	default:
 		// What every replica has synced outlasts any one old disk, so a shallow note is enough.
 		return max(byMajority, min(p.SyncedByAll, r.lastWritten(p, Shallow)))

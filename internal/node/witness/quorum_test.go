@@ -99,15 +99,13 @@ func TestHowFarEntriesCount(t *testing.T) {
 	for _, c := range []struct {
 		name        string
 		syncedByAll uint64
-		excused     bool
 		want        uint64
 	}{
-		{"a majority's entries need two offices", 0, false, 5},
-		{"those of all replicas need one", 7, false, 7},
-		{"but they do need it", 12, false, 8},
-		{"unless the office is excused", 12, true, 12},
+		{"a majority's entries need two offices", 0, 5},
+		{"those of all replicas need one", 7, 7},
+		{"but they do need it", 12, 8},
 	} {
-		if got := ruleOf(p, settled).CountsUpTo(Progress{Term: 2, SyncedByAll: c.syncedByAll, Holds: holds, Excused: c.excused}); got != c.want {
+		if got := ruleOf(p, settled).CountsUpTo(Progress{Term: 2, SyncedByAll: c.syncedByAll, Holds: holds}); got != c.want {
 			t.Errorf("%s: entries count up to %d, want %d", c.name, got, c.want)
 		}
 	}

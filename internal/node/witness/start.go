@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"referendum/internal/base/smallset"
-	"referendum/internal/node/disklog"
 )
 
 // StartNeedsReading reports whether the replicas that have answered a starting one,
@@ -26,12 +25,6 @@ func (r Rule) IsReadAtStart(answered smallset.Set, allReplicas bool) bool {
 		return true
 	}
 	return r.IsRead(answered, r.Panel.DepthFor(allReplicas))
-}
-
-// HasGoneOnWithout reports whether a log has reached a later term without an entry that
-// had counted. Every leader has all such entries, so that proves a restore.
-func HasGoneOnWithout(log disklog.History, counted disklog.Position) bool {
-	return counted.Index > 0 && log.Last().Term > counted.Term && !log.Holds(counted)
 }
 
 // A CleanShutdown is what a disk says of the orderly stop that it ends with. It is zero for any other end.

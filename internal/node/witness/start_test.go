@@ -2,23 +2,12 @@ package witness
 
 import (
 	"testing"
-
-	"referendum/internal/node/disklog"
 )
 
 func TestWhichStartNeedsAReading(t *testing.T) {
 	for answers, want := range map[string]bool{"uss": false, "uus": true, "us.": true, "uusss": false, "uuuss": true} {
 		if e := election(answers); StartNeedsReading(e.Replicas, e.Voters, e.Sure) != want {
 			t.Errorf("%s: the need is %v", answers, !want)
-		}
-	}
-}
-
-func TestOnlyALaterTermWithoutTheEntryProvesARestore(t *testing.T) {
-	log := disklog.History{at(1, 4), at(3, 9)}
-	for counted, want := range map[disklog.Position]bool{at(1, 4): false, at(1, 5): true, at(2, 0): false, at(3, 12): false} {
-		if HasGoneOnWithout(log, counted) != want {
-			t.Errorf("%+v: the proof is %v", counted, !want)
 		}
 	}
 }
