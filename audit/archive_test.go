@@ -60,7 +60,8 @@ func TestDownloadResumesAfterACutAtAnyPoint(t *testing.T) {
 		}
 	}
 	for path, times := range served {
-		if times > 1 && !strings.Contains(path, "/tile/") && path != "/v1/verdicts" && !strings.HasSuffix(path, "/signed") { // tiles come in pairs
+		mayGrow := path == "/v1/verdicts" || strings.HasSuffix(path, "/signed") || strings.Contains(path, "/held-pools/")
+		if times > 1 && !mayGrow && !strings.Contains(path, "/tile/") { // tiles come in pairs
 			t.Errorf("%s was fetched %d times", path, times)
 		}
 	}

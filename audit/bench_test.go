@@ -40,7 +40,6 @@ func BenchmarkLargeOffice(b *testing.B) {
 // BenchmarkLargePool is BenchmarkLargeOffice for voters who have all lodged.
 func BenchmarkLargePool(b *testing.B) {
 	spec := federationtest.Flat(*benchVoters, 30)
-	spec.Lodging = true
 	n := publictest.Start(b, federationtest.New(spec))
 	pool := recordtest.NewPool(n.Federation, 0, federal)
 	publishPool(n, pool, slices.Collect(slices.Chunk(pool.Lodgements(0, *benchVoters/100*100), 100))...)

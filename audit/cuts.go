@@ -23,7 +23,7 @@ func (a auditor) checkCuts(ctx context.Context, seal *record.Seal, logged []sig.
 // readStrayCuts returns, by holder, the id of a batch that an office's majority has signed and that is not
 // among those logged. A holder owes no list, and cannot accuse without that signature.
 func (w *walker) readStrayCuts(ctx context.Context, seal *record.Seal, logged []sig.Digest) map[int]sig.Digest {
-	if !w.manifest.Mixing.Lodging {
+	if !w.manifest.HasPools() {
 		return nil
 	}
 	inLog := map[sig.Digest]bool{}

@@ -24,7 +24,7 @@ var keepArchives = flag.String("archives", "", "keep the archives of the votes w
 // poolFederation is the test federation with lodging, and with a batch and a floor of 20.
 var poolFederation = sync.OnceValue(func() *federationtest.Federation {
 	mixing := federation.DefaultMixing()
-	mixing.Batch, mixing.Lodging = federation.MinFloor, true
+	mixing.Batch = federation.MinFloor
 	return federationWith(mixing)
 })
 

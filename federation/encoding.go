@@ -23,7 +23,7 @@ const (
 	// KeysVersion is the first whose choices are encrypted, for keys that holders deal.
 	// It has an office's Exchange and Mixing.Largest.
 	KeysVersion = 4
-	// LodgingVersion is the first with Mixing.Lodging, a time zone, listed holders and keepers,
+	// LodgingVersion is the first with pools, a time zone, listed holders and keepers,
 	// the roll roots of places, the manifest that it replaces, and a [Part] for each office.
 	LodgingVersion = 5
 	// Version is that of a new manifest.
@@ -140,7 +140,7 @@ func (m *Manifest) encodeHead() []byte {
 		b = wire.AppendU16(b, m.Mixing.Largest)
 	}
 	if m.Version >= LodgingVersion {
-		b = append(appendZone(wire.AppendBool(b, m.Mixing.Lodging), m.Zone), m.Replaces[:]...)
+		b = append(appendZone(b, m.Zone), m.Replaces[:]...)
 		b = questionGroups.appendEmpty(voterClasses.appendEmpty(b))
 	}
 	return b
@@ -166,7 +166,7 @@ func readHead(r *wire.Reader, version int) *Manifest {
 		m.Mixing.Largest = r.U16()
 	}
 	if version >= LodgingVersion {
-		m.Mixing.Lodging, m.Zone = r.Bool(), readZone(r)
+		m.Mixing.Lodging, m.Zone = true, readZone(r)
 		r.Fill(m.Replaces[:])
 		voterClasses.readEmpty(r)
 		questionGroups.readEmpty(r)

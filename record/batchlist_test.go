@@ -17,7 +17,6 @@ import (
 
 var fourTowns = func() *federationtest.Federation {
 	spec := federationtest.Flat(60, 40, 40, 40)
-	spec.Lodging = true
 	return federationtest.New(spec)
 }()
 

@@ -65,7 +65,7 @@ func appendSide(b []byte, m *federation.Manifest, office int, whose elgamal.Side
 	for _, referendum := range m.Offices[office].Referenda {
 		b = append(b, derive(m, office, referendum, whose, secret).Public()...)
 	}
-	if m.Mixing.Lodging {
+	if m.HasPools() {
 		key := lodging.Derive(secret, m, office, whose).Public()
 		b = append(b, key[:]...)
 	}
@@ -76,7 +76,7 @@ func readSide(r *wire.Reader, m *federation.Manifest, office int) (s side) {
 	for _, referendum := range m.Offices[office].Referenda {
 		s.parts = append(s.parts, r.Take(elgamal.PartSize(Choices(m, referendum))))
 	}
-	if m.Mixing.Lodging {
+	if m.HasPools() {
 		r.Fill(s.lodgingKey[:])
 	}
 	return s
@@ -145,7 +145,7 @@ func (d *deal) confirm(m *federation.Manifest, holder int, secrets federation.Se
 			return err
 		}
 	}
-	if !m.Mixing.Lodging {
+	if !m.HasPools() {
 		return nil
 	}
 	_, err := d.lodgingSecret(m, seed)

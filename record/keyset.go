@@ -78,7 +78,7 @@ func parseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo
 		}
 		k.keys = append(k.keys, key)
 	}
-	if m.Mixing.Lodging {
+	if m.HasPools() {
 		if k.lanes, err = k.newLanes(own.lodgingKey); err != nil {
 			return nil, err
 		}

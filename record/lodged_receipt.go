@@ -78,7 +78,7 @@ func checkPool(m *federation.Manifest, office, referendum int) error {
 	if err := checkHolds(m, office, referendum); err != nil {
 		return err
 	}
-	if !m.Mixing.Lodging || !m.Offices[office].Municipal() {
+	if !m.HasPools() || !m.Offices[office].Municipal() {
 		return malformed("%s takes no lodgements", m.Offices[office].ID)
 	}
 	return nil

@@ -21,7 +21,6 @@ var (
 	pooled = func() *federationtest.Federation {
 		spec := federationtest.Flat(400, 200, 200, 200)
 		spec.Offices[0].Reserve, spec.Mixing = 3, federation.DefaultMixing()
-		spec.Mixing.Lodging = true
 		return federationtest.New(spec)
 	}()
 	pool = recordtest.NewPool(pooled, 0, 0)

@@ -14,7 +14,7 @@ import (
 const MaxSealSize = 12 << 20
 
 func sealLabel(m *federation.Manifest) string {
-	if m.Mixing.Lodging {
+	if m.HasPools() {
 		return "referendum seal v4"
 	}
 	if countsPaper(m) {
@@ -37,7 +37,7 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 	if countsPaper(m) {
 		text = fmt.Appendf(text, "paper %d\nuncounted %d\n", s.Paper, s.Uncounted)
 	}
-	if m.Mixing.Lodging {
+	if m.HasPools() {
 		text = fmt.Appendf(text, "lodged %d\nspoilt %d\n", s.Lodged, s.Spoilt)
 	}
 	if s.Withdrawn > 0 {
@@ -72,7 +72,7 @@ func (s Slot) appendLine(text []byte, m *federation.Manifest) []byte {
 	if countsPaper(m) {
 		text = appendNumbers(text, s.Paper, s.Uncounted)
 	}
-	if m.Mixing.Lodging {
+	if m.HasPools() {
 		text = appendNumbers(text, s.Lodged, s.Spoilt)
 	}
 	return append(text, '\n')
@@ -132,7 +132,7 @@ func readSeal(p *textParser) *Seal {
 	if countsPaper(p.m) {
 		s.Paper, s.Uncounted = p.key("paper").number(), p.key("uncounted").number()
 	}
-	if p.m.Mixing.Lodging {
+	if p.m.HasPools() {
 		s.Lodged, s.Spoilt = p.key("lodged").number(), p.key("spoilt").number()
 	}
 	for p.more() {
@@ -166,7 +166,7 @@ func readSealedSlot(p *textParser, options int) Slot {
 	if countsPaper(p.m) {
 		slot.Paper, slot.Uncounted = p.number(), p.number()
 	}
-	if p.m.Mixing.Lodging {
+	if p.m.HasPools() {
 		slot.Lodged, slot.Spoilt = p.number(), p.number()
 	}
 	return slot

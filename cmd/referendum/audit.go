@@ -177,7 +177,7 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 	if record.Choices(m, seal.Referendum) > len(seal.Counts) { // older seals count neither
 		fmt.Fprintf(w, "  %10d  gave no answer\n  %10d  asked in time and were not served\n", seal.NoAnswer, seal.NotServed)
 	}
-	if m.Mixing.Lodging {
+	if m.HasPools() {
 		fmt.Fprintf(w, "  %10d  lodged their ballot; the others shuffled jointly\n", seal.Lodged)
 	}
 	if seal.Spoilt > 0 {

@@ -20,17 +20,9 @@ import (
 	"referendum/sig"
 )
 
-func TestRecoveryOfASum(t *testing.T) {
-	v, backup := loseHolders(t, false), readGuide(t, "backup.md")
-	v.expectFailure("referendum verify my.receipts", "in the log that Office NORTH .* has signed")
-	shown := v.follow(backup, "Find what it waits for")
-	v.expect(shown, "Silent: +SOUTH, ISLE, WEST")
-	v.decryptFromBackup(shown, backup.take(t, "sh", "Decrypt it"))
-}
-
-// TestRecovery follows all of docs/backup.md, for an office whose voters have lodged.
+// TestRecovery follows all of docs/backup.md.
 func TestRecovery(t *testing.T) {
-	v, backup := loseHolders(t, true), readGuide(t, "backup.md")
+	v, backup := loseHolders(t), readGuide(t, "backup.md")
 	shown := v.follow(backup, "Find what it waits for")
 	v.expect(shown, "not all mixed", "Silent: +SOUTH, ISLE, WEST", "Nothing was mixed")
 	mix := backup.take(t, "sh", "Mix its batches")
@@ -42,13 +34,14 @@ func TestRecovery(t *testing.T) {
 	v.expectFailure(strings.Replace(mix, "--batches", "--closing", 1), "no closing until its batches are mixed")
 	v.expectFailure(strings.Replace(mix, "--secrets safe/replica-1.secrets", "", 1), "--secrets must be used together")
 	_, shown, _ = strings.Cut(v.run(mix), "Every batch is mixed")
+	v.expectFailure("referendum verify my.receipts", "in the log that Office NORTH .* has signed")
 	v.expect(v.run(mix), exampleFingerprint.FindString(shown), "Nothing was decrypted")
 	v.expect(v.decryptFromBackup(shown, backup.take(t, "sh", "Decrypt it")), list)
 	backup.checkAllRan(t)
 }
 
 // loseHolders holds a vote at NORTH, loses every machine of all its holders, and waits for the close.
-func loseHolders(t *testing.T, lodging bool) *vote {
+func loseHolders(t *testing.T) *vote {
 	if testing.Short() {
 		t.Skip("waits for a referendum to close")
 	}
@@ -61,7 +54,7 @@ func loseHolders(t *testing.T, lodging bool) *vote {
 			{ID: "NORTH", Parent: "LV", Voters: voters}, {ID: "SOUTH", Parent: "LV"}, {ID: "ISLE", Parent: "LV"}, {ID: "WEST", Parent: "LV"}, {ID: "LV"},
 		},
 		Referenda: []federation.DraftReferendum{{ID: "rail", Opens: now, Closes: now.Add(votingTime)}},
-		Mixing:    federation.Mixing{Batch: voters, Floor: federation.MinFloor, Patience: time.Second, LastCall: time.Second, Overtime: time.Second, Lodging: lodging},
+		Mixing:    federation.Mixing{Batch: voters, Floor: federation.MinFloor, Patience: time.Second, LastCall: time.Second, Overtime: time.Second},
 		Address:   func(id federation.ReplicaID) string { return v.address(fmt.Sprint(id)) },
 	})
 	v.manifest = f.Manifest

@@ -111,7 +111,6 @@ type Federation struct {
 func New(spec Spec) *Federation {
 	f := &Federation{Draft: federation.Draft{Name: "Test Federation", Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
 	f.Draft.Zone, f.Draft.Replaces = spec.Zone, spec.Replaces
-	f.Draft.Mixing.Lodging = f.Draft.Mixing.Lodging || spec.Lodging
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "federationtest ", spec.Seed)))
 	f.Organiser = sig.NewKey(sig.Random(random))
 	parents := make(map[string]bool)

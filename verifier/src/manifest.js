@@ -175,7 +175,7 @@ function readMixing(r, version) {
   const least = Math.min(Math.max(batch, Math.floor(2.5 * floor)), largestBatch);
   const largest = version < 4 ? largestBatch : r.u16();
   must(between(largest, least, largestBatch), "the largest batch is out of range");
-  return { batch, floor, largest, lodging: version >= 5 && r.flag() };
+  return { batch, floor, largest, lodging: version >= 5 };
 }
 
 /**

@@ -103,7 +103,7 @@ export const takesMenus = version > 1 && choiceCount <= 8;
 const head = cat(
   ...["referendum manifest\n", u8(version), bytes("A test"), keyOf("organiser").key],
   ...[u16(40), u16(20), u32(1000), u32(1000), sinceVersion3(u32(60000)), sinceVersion4(u16(50))],
-  sinceVersion5(u8(1), bytes(""), list([]), Buffer.alloc(32), list([]), list([])),
+  sinceVersion5(bytes(""), list([]), Buffer.alloc(32), list([]), list([])),
 );
 const pieces = [head, u32(ids.length), ...ids.map(officeBytes), u32(1), rail];
 

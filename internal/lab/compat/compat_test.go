@@ -146,7 +146,7 @@ func (v *vote) takesVoters() bool { return v.m.TakesVoters() }
 
 func (v *vote) audit(source audit.Source, referendum int) []*record.SignedSeal {
 	want, batches, missing := countedWithout, int64(2), v.m.Offices[v.office("ISLE")].Electorate
-	if v.m.Mixing.Lodging {
+	if v.m.HasPools() {
 		want, batches = countedWithLodgers, 4
 	} else if v.deposited() {
 		want = countedWith
@@ -226,7 +226,7 @@ func (v *vote) checkTurnedAway(total *record.SignedSeal) {
 
 // returnLodgers has both lodgers come back with their wallets, and returns their stored receipts and their new ones.
 func (v *vote) returnLodgers() (receipts []*record.Receipt) {
-	if !v.m.Mixing.Lodging {
+	if !v.m.HasPools() {
 		return nil
 	}
 	for name, line := range map[string]int{"held": heldVoter, "lodged": lodgedVoter} {

@@ -35,7 +35,7 @@ func longID(letter string, number int) string {
 
 // busiest is a real federation with the most questions, options, replicas and officials.
 func busiest() *federationtest.Federation {
-	spec := federationtest.Spec{Replicas: federation.MaxReplicas, Mixing: federation.DefaultMixing(), Lodging: true}
+	spec := federationtest.Spec{Replicas: federation.MaxReplicas, Mixing: federation.DefaultMixing()}
 	spec.Mixing.Batch, spec.Mixing.Largest = federation.MaxBatch, federation.MaxBatch
 	for i := range parent {
 		spec.Offices = append(spec.Offices, federationtest.Office{ID: longID("M", i), Parent: longID("P", 0), Voters: 1, Officials: federation.MaxOfficials})

@@ -61,12 +61,12 @@ func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
 
 // StartLodging is Start with empty pools. A voter without company lodges at once, until [Federation.Bustle] is called.
 func StartLodging(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
-	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: voting / 2, Lodging: true}, referenda)
+	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: voting / 2}, referenda)
 }
 
 // StartVillage is Start for a small Home with empty pools, the default patience and three holders.
 func StartVillage(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
-	mixing := federation.Mixing{Patience: federation.DefaultMixing().Patience, Lodging: true}
+	mixing := federation.Mixing{Patience: federation.DefaultMixing().Patience}
 	return startWith(t, federationtest.Flat(villagers, 1, 1), mixing, referenda)
 }
 

@@ -55,10 +55,8 @@ func (f *Federation) neighbour(leaveOut []int) voter.Config {
 			config.Choices[referendum] = 0
 		}
 	}
-	if f.Manifest.Mixing.Lodging {
-		// Among quick neighbours, a voter whom a busy machine has made slow would be asked to lodge, and have no run.
-		config.Work = timing.Slow
-	}
+	// Among quick neighbours, a voter whom a busy machine has made slow would be asked to lodge, and have no run.
+	config.Work = timing.Slow
 	return config
 }
 

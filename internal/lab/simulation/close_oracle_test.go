@@ -58,7 +58,7 @@ func (e *evening) breachesOf(q int) map[string][]int {
 		_, wants := p.Choices[q]
 		result, isListed := p.resultOf(q), listed[p.Credential.Public()]
 		refusal, _ := errors.AsType[protocol.Refusal](result.Err)
-		breach("sent-home", e.mixing.Lodging && p.visit != p.began)
+		breach("sent-home", p.visit != p.began)
 		switch standing := e.standingOf(p, q); {
 		case result.State == voter.Saved:
 			breach("latecomer-served", p.began > e.closes(q)+sec && (!p.lies || !e.blind(q)))
@@ -66,7 +66,7 @@ func (e *evening) breachesOf(q int) map[string][]int {
 			breach("overcounted", isListed && result.Receipt == nil)
 		case standing == owed:
 			unserved = append(unserved, p.Number)
-			breach("unserved", e.mixing.Lodging && e.Seal(leaf, q).Tokens > 0 && !stopped)
+			breach("unserved", e.Seal(leaf, q).Tokens > 0 && !stopped)
 			breach("left-behind", e.wasThereForLastRun(p, q) && !stopped)
 			breach("in-no-count", !isListed && (!stopped || !uncounted))
 			breach("told-closed", refusal.Code == protocol.Closed)

@@ -30,7 +30,6 @@ type evenings struct{ voters, joint, inVain, entries, seconds float64 }
 func (e *evenings) play(b *testing.B, seed uint64, rate float64) {
 	const begins, length = 3 * sec, 90 * sec
 	mixing := townMixing
-	mixing.Lodging = true
 	s := townMixedBy(b, seed, 2000, mixing, hours{0, begins + length + mixing.LastCall})
 	for at := begins; at < begins+length; at += time.Duration(s.Rand.ExpFloat64() / rate * float64(sec)) {
 		v := arriving(s, at, s.Between(20*time.Millisecond, 200*time.Millisecond))

@@ -29,7 +29,7 @@ func newPoolFederation(seed uint64, replicas, voters int) *federationtest.Federa
 			{ID: "M", Parent: "P", Voters: voters}, {ID: "N1", Parent: "P"}, {ID: "N2", Parent: "P"}, {ID: "P", Parent: "TOP"}, {ID: "TOP"},
 		},
 		Mixing: federation.Mixing{
-			Batch: poolBatch, Floor: federation.MinFloor, Patience: 2 * time.Second, LastCall: lastCall, Overtime: overtime, Lodging: true,
+			Batch: poolBatch, Floor: federation.MinFloor, Patience: 2 * time.Second, LastCall: lastCall, Overtime: overtime,
 		},
 	})
 }

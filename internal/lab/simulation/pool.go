@@ -102,7 +102,7 @@ func (s *Simulation) checkMixed(source public.Source, at place, run shuffle.RunI
 // checkPool makes sure that a sealed log has every lodgement of which a voter was told, whether or not that
 // voter stayed. Only a held one may be missing: if it is cancelled, or is listed by a lane that counts nothing.
 func (s *Simulation) checkPool(at place, tally record.Tally, entries []record.Entry) {
-	if s.Manifest.Mixing.Lodging && tally.Tokens > 0 && tally.Lodgements() == 0 {
+	if tally.Tokens > 0 && tally.Lodgements() == 0 {
 		s.violate(ErrBelowFloor, "%+v has had a run, and its pool has no floor", at)
 	}
 	for e, said := range s.promises.standings {

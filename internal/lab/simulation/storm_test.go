@@ -42,7 +42,7 @@ func newFederation(seed uint64, replicas, voters int, others []int, depth int, r
 
 func newSpec(seed uint64, replicas, voters int, others []int, depth int, referenda ...hours) federationtest.Spec {
 	spec := federationtest.Spec{
-		Seed: seed, Replicas: replicas, Lodging: true, Offices: []federationtest.Office{{ID: "M", Parent: "P1", Voters: voters}},
+		Seed: seed, Replicas: replicas, Offices: []federationtest.Office{{ID: "M", Parent: "P1", Voters: voters}},
 		Mixing: federation.Mixing{Batch: 24, Floor: federation.MinFloor, Patience: 2 * time.Second, LastCall: lastCall, Overtime: overtime},
 	}
 	for level := 1; level <= depth; level++ {

@@ -43,7 +43,7 @@ func (n thinned) Frame(conn host.Conn, frame []byte) {
 // thinTown has 12 questions, and a first resident whose answer to them takes nearly 10 s.
 func thinTown(t *testing.T, closes, arrives time.Duration) (*simulation.Simulation, *simulation.Voter) {
 	spec := federationtest.Spec{
-		Seed: 1, Replicas: 3, Lodging: true, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 900}, {ID: "P"}},
+		Seed: 1, Replicas: 3, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 900}, {ID: "P"}},
 		Mixing: federation.Mixing{Batch: 100, Floor: 20, Patience: 3 * sec, LastCall: 10 * sec, Overtime: 30 * sec},
 	}
 	for number := range 12 {

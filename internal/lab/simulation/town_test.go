@@ -51,7 +51,7 @@ func townMixedBy(t testing.TB, seed uint64, roll int, mixing federation.Mixing, 
 		roll += mixing.Floor
 	}
 	spec := federationtest.Spec{
-		Seed: seed, Replicas: 3, Mixing: mixing, Lodging: true,
+		Seed: seed, Replicas: 3, Mixing: mixing,
 		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: roll}, {ID: "P"}},
 	}
 	for i, h := range referenda {

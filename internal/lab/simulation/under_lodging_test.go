@@ -120,7 +120,6 @@ func firstCrowd(arrivals []time.Duration, mixing federation.Mixing) time.Duratio
 
 var lodgingCloseFederation = sync.OnceValue(func() *federationtest.Federation {
 	spec := newSpec(1, 3, 3*federation.MinFloor, []int{3}, 2, hours{0, closesAfter})
-	spec.Lodging = true
 	return federationtest.New(spec)
 })
 

@@ -21,7 +21,7 @@ import (
 const villageFloor = federation.MinFloor
 
 var villageMixing = federation.Mixing{
-	Batch: 40, Floor: villageFloor, Patience: townMixing.Patience, LastCall: townMixing.LastCall, Overtime: 2 * time.Minute, Lodging: true,
+	Batch: 40, Floor: villageFloor, Patience: townMixing.Patience, LastCall: townMixing.LastCall, Overtime: 2 * time.Minute,
 }
 
 // newVillage returns a town with lodging and small batches. Without hours it has one question, which closes at townCloses.

@@ -91,7 +91,6 @@ func newVote(s setting) *vote {
 	spec := federationtest.Flat(s.voters, 40, 40)
 	spec.Seed, spec.Mixing = *seed+s.seed, federation.DefaultMixing()
 	spec.Mixing.Overtime, spec.Mixing.Floor = time.Minute, cmp.Or(s.floor, spec.Mixing.Floor)
-	spec.Lodging = true
 	town, closes := spec.Offices[office].ID, federationtest.Opens.Add(s.closes)
 	spec.Referenda = []federation.DraftReferendum{
 		{ID: "rail", Question: "Rail?", District: town, Closes: closes},

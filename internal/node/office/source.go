@@ -46,7 +46,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
 		status.Closes, status.Withdrawn = n.municipal.box.Closes(lane), !closed && n.municipal.box.FinalOrders() != nil
 		status.Holders, status.OtherClosing = n.keyring.WaitsFor(referendum)
-		if pool := n.municipal.box.Pool(lane); n.manifest.Mixing.Lodging {
+		if pool := n.municipal.box.Pool(lane); n.manifest.HasPools() {
 			status.Pool = &api.PoolStatus{Held: pool.Held, Unmixed: pool.Saved - pool.Mixed, Mixed: pool.Mixed, WaitsFor: n.municipal.mixer.WaitsFor(lane)}
 			if closed && status.Pool.WaitsFor != nil {
 				status.Holders = status.Pool.WaitsFor

@@ -31,7 +31,6 @@ type stuckTown struct {
 
 func newStuckTown(t *testing.T, closesIn time.Duration) stuckTown {
 	spec := federationtest.Flat(4*batchSize, 40, 40, 40)
-	spec.Lodging = true
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now().Add(closesIn)}}
 	f := federationtest.New(spec)
 	return stuckTown{f, publictest.Start(t, f), recordtest.KeySet(f, 0)}

@@ -82,7 +82,7 @@ func (p plannedMixing) policy() (federation.Mixing, error) {
 	patience, err1 := time.ParseDuration(p.Patience)
 	lastCall, err2 := time.ParseDuration(p.LastCall)
 	overtime, err3 := time.ParseDuration(p.Overtime)
-	x := federation.Mixing{Batch: p.Batch, Floor: p.Floor, Patience: patience, LastCall: lastCall, Overtime: overtime, Largest: p.Largest, Lodging: true}
+	x := federation.Mixing{Batch: p.Batch, Floor: p.Floor, Patience: patience, LastCall: lastCall, Overtime: overtime, Largest: p.Largest}
 	switch {
 	case errors.Join(err1, err2, err3) != nil || min(patience, lastCall, overtime) <= 0:
 		return x, errors.New(`patience, last_call and overtime must each be a number above zero with its unit, such as "10s" or "5m"`)

@@ -33,7 +33,7 @@ func TestEveryVersionOfAPlanGivesTheNewestManifest(t *testing.T) {
 	c := newCeremony(t)
 	for _, version := range []string{"1", "2", "3"} {
 		m := must.Get(c.freeze(t, strings.Replace(samplePlan, "version = 2", "version = "+version, 1)))
-		if m.Version != federation.Version || m.Mixing.Overtime != 10*time.Minute || !m.Mixing.Lodging {
+		if m.Version != federation.Version || m.Mixing.Overtime != 10*time.Minute || !m.HasPools() {
 			t.Errorf("version %s gave a manifest of version %d with %+v", version, m.Version, m.Mixing)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	withPools = federationtest.New(federationtest.Spec{Offices: threeOffices, Lodging: true})
+	withPools = federationtest.New(federationtest.Spec{Offices: threeOffices})
 	pool      = recordtest.NewPool(withPools, town, 0)
 )
 

@@ -83,5 +83,5 @@ func hardStopOf(s *scenario.Scenario, referendum int) float64 {
 // ranOutOfTime reports whether faults left an office no time to serve its line before a hard stop.
 func (t *trial) ranOutOfTime(at Place) bool {
 	stop := hardStopOf(t.scenario, at.Referendum)
-	return outBefore(t.scenario, t.Faults[at.Office], at.Office, stop) || !t.manifest.Mixing.Lodging && t.relaysOutBefore(at.Office, stop)
+	return outBefore(t.scenario, t.Faults[at.Office], at.Office, stop) || !t.manifest.HasPools() && t.relaysOutBefore(at.Office, stop)
 }

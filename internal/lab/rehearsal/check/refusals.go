@@ -108,7 +108,7 @@ func (t *trial) truthful(w *Witness, r refusal) bool {
 		_, member := t.runOf(w, at)
 		sent := len(w.Runs()) > 0 || w.HasLodged()
 		return sent && (member || !t.Audited(at) || t.Logs.at(at).notServed[w.credential])
-	case r.code == protocol.Stranded && t.servesAll(at), r.code == protocol.NoRelay && t.manifest.Mixing.Lodging:
+	case r.code == protocol.Stranded && t.servesAll(at), r.code == protocol.NoRelay && t.manifest.HasPools():
 		return false
 	case t.untimely[w.Office]:
 		return true

@@ -34,7 +34,7 @@ func (p *Plan) Manifest(roots Roots, start time.Time) (*federation.Manifest, err
 	draft := federation.Draft{Name: "Rehearsal", Mixing: federation.Mixing{
 		Batch: s.Mixing.Batch, Floor: s.Mixing.Floor,
 		Patience: scenario.Duration(s.Mixing.Patience), LastCall: scenario.Duration(s.Mixing.LastCall),
-		Overtime: scenario.Duration(s.Mixing.Overtime), Lodging: true,
+		Overtime: scenario.Duration(s.Mixing.Overtime),
 	}}
 	for office, row := range s.Offices {
 		root := roots.Rolls[row.ID]

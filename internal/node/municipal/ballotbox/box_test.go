@@ -38,7 +38,15 @@ var memo = sig.NewMemo(1 << 14)
 
 var keys = sync.OnceValue(func() *record.KeySet { return recordtest.KeySet(town(), 0) })
 
-func newBox() *Box { return boxOf(town(), keys()) }
+func newBox() *Box { return boxOf(town(), keys()).WithFullPools() }
+
+// WithFullPools has a new box's pools pass for full and mixed, so that it issues runs. Its logs hold no lodgement.
+func (b *Box) WithFullPools() *Box {
+	for lane := range b.pools {
+		b.pools[lane].saved, b.pools[lane].mixed = b.manifest.Mixing.Floor, b.manifest.Mixing.Floor
+	}
+	return b
+}
 
 func boxOf(f *federationtest.Federation, keys *record.KeySet) *Box {
 	b := New(f.Manifest, 0, f.Rolls[0], f.Secrets[0][0].Gateway)

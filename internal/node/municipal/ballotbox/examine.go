@@ -53,7 +53,7 @@ func (b *Box) question(e replica.Entry) (f *finding, checks []func()) {
 		return trusted, nil
 	case kind == kindVerdict:
 		return f, []func(){func() { f.verdict = b.checkVerdict(run, r.Rest()) }}
-	case kind == kindLodge && b.manifest.Mixing.Lodging:
+	case kind == kindLodge && b.manifest.HasPools():
 		if b.keys == nil {
 			return nil, nil
 		}

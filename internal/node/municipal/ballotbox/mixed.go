@@ -35,7 +35,7 @@ type mix struct {
 func (b *Box) laneOfPool(run shuffle.RunID) (lane, first int, found bool) {
 	referendum, first, ofPool := record.PoolOf(run)
 	lane, holds := b.lane(referendum)
-	return lane, first, ofPool && holds && b.manifest.Mixing.Lodging
+	return lane, first, ofPool && holds && b.manifest.HasPools()
 }
 
 // checkMixed is costly, and may run outside any turn. It returns nil for a false entry.

@@ -28,7 +28,7 @@ type clerk struct {
 func newClerk() *clerk {
 	box := ballotbox.New(withReserve.Manifest, 0, withReserve.Rolls[0], withReserve.Secrets[0][0].Gateway)
 	box.UseKeys(recordtest.KeySet(withReserve, 0))
-	return &clerk{Box: box}
+	return &clerk{Box: box.WithFullPools()}
 }
 
 func (c *clerk) enter(data []byte) ballotbox.Event {

@@ -58,7 +58,7 @@ func (b *Box) Held(voter int) federation.Lanes { return b.held[voter] }
 // the floor. A run would take the voters whom the held ones need.
 func (b *Box) BelowFloor() (lanes federation.Lanes) {
 	for lane := range b.pools {
-		if b.manifest.Mixing.Lodging && b.pools[lane].saved == 0 {
+		if b.manifest.HasPools() && b.pools[lane].saved == 0 {
 			lanes |= federation.Lane(lane)
 		}
 	}

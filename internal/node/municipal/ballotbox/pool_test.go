@@ -24,7 +24,7 @@ var poolTown = sync.OnceValue(func() *federationtest.Federation {
 	spec, closes := federationtest.Flat(poolRoll, 40), federationtest.Closes
 	spec.Offices[0].Reserve = 1
 	spec.Mixing = federation.DefaultMixing()
-	spec.Mixing.Floor, spec.Mixing.Batch, spec.Mixing.Lodging = poolFloor, poolBatch, true
+	spec.Mixing.Floor, spec.Mixing.Batch = poolFloor, poolBatch
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "road", Opens: federationtest.Opens, Closes: closes.Add(time.Hour)}}
 	return federationtest.New(spec)
 })

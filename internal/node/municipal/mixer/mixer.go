@@ -116,7 +116,7 @@ func (x *Mixer) Changed(status replica.Status) {
 
 // PoolsChanged says that an entry has cut a batch, or has mixed one.
 func (x *Mixer) PoolsChanged() {
-	if x.status.Ready && x.m.Mixing.Lodging {
+	if x.status.Ready && x.m.HasPools() {
 		x.lookIn(0)
 	}
 }
