@@ -61,17 +61,17 @@ func TestAnOfficeGoesOnWhenItsLeadersReadHangsOrItsDiskIsFull(t *testing.T) {
 			var crowd sync.WaitGroup
 			defer crowd.Wait()
 			defer cancel()
-			var queued, saved atomic.Int32
+			var held, saved atomic.Int32
 			came, memo := 0, sig.NewMemo(1<<14)
 			come := func() {
 				config, isEarly := must.Get(voter.NewConfig(c.Manifest, c.Credentials[0][came])), came < early
-				config.Choices[0], config.Memo = 0, memo
+				config.Choices[0], config.Memo, config.Stay = 0, memo, true
 				came++
-				queue := sync.OnceFunc(func() { queued.Add(1) })
+				hold := sync.OnceFunc(func() { held.Add(1) })
 				crowd.Go(func() {
 					results, _ := voter.Vote(ctx, config, native.Transport{Manifest: c.Manifest}, new(wallet), func(p voter.Progress) {
-						if p.Stage == voter.Queued {
-							queue()
+						if p.Stage == voter.Pooled {
+							hold()
 						}
 					})
 					if isEarly && results[0].State == voter.Saved {
@@ -83,10 +83,10 @@ func TestAnOfficeGoesOnWhenItsLeadersReadHangsOrItsDiskIsFull(t *testing.T) {
 				come()
 			}
 			client, leader := remote.NewClient(c.Manifest, remote.ClientConfig{}), -1
-			eventually(t, "the first voters are in line", func() bool {
+			eventually(t, "the first voters are held", func() bool {
 				status, err := client.Status(t.Context(), federation.ReplicaID{})
 				leader = status.Leader
-				return err == nil && leader >= 0 && queued.Load() == early
+				return err == nil && leader >= 0 && held.Load() == early
 			})
 
 			must.Do(office[leader].command.Process.Signal(fault))

@@ -31,7 +31,7 @@ func (w *wallet) Save(b []byte) error {
 // three times as many as all three hold.
 func TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem(t *testing.T) {
 	const perReplica, voters, batch = 24, 3 * 3 * 24, 24
-	spec := federationtest.Flat(4 * voters) // an office holds back the last of its roll for a final batch
+	spec := federationtest.Flat(4 * voters)
 	spec.Mixing = federation.Mixing{Batch: batch, Floor: 20, Patience: time.Second, LastCall: 8 * time.Second}
 	now := time.Now().Truncate(time.Second)
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Question: "Rail?", Opens: now.Add(-time.Hour), Closes: now.Add(time.Hour)}}
@@ -55,17 +55,14 @@ func TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var crowd sync.WaitGroup
 	var saved, turnedAway atomic.Uint64
-	var needed atomic.Int64
 	memo := sig.NewMemo(1 << 14)
 	come := func(credential federation.Credential) {
 		config := must.Get(voter.NewConfig(c.Manifest, credential))
-		config.Choices[0], config.Memo = 0, memo
+		config.Choices[0], config.Memo, config.Stay = 0, memo, true
 		crowd.Go(func() {
 			results, _ := voter.Vote(ctx, config, native.Transport{Manifest: c.Manifest}, new(wallet), func(p voter.Progress) {
 				if refusal, ok := errors.AsType[protocol.Refusal](p.Err); ok && refusal.Code == protocol.Overloaded && refusal.RetryAfter > 0 {
 					turnedAway.Add(1)
-				} else if p.Stage == voter.Queued {
-					needed.Store(int64(p.Needed))
 				}
 			})
 			if results[0].State == voter.Saved {
@@ -75,15 +72,10 @@ func TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem(t *testing.T) {
 			}
 		})
 	}
-	// Fewer than a batch may be left waiting for company. No token may be wasted.
-	came := 0
-	eventually(t, "every token has a receipt", func() bool {
-		// Once runs have lost voters who were too slow, the office needs more than a batch. So many more come, up to half a batch.
-		for ; came < voters+min(max(int(needed.Load())-batch, 0), batch/2); came++ {
-			come(c.Credentials[0][came])
-		}
-		return saved.Load() > voters-batch && saved.Load() == tokens()
-	})
+	for _, credential := range c.Credentials[0][:voters] {
+		come(credential)
+	}
+	eventually(t, "every voter has a receipt, and no token is wasted", func() bool { return saved.Load() == voters && tokens() == voters })
 	cancel()
 	crowd.Wait()
 	if turnedAway.Load() == 0 {

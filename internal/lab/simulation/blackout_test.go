@@ -135,7 +135,7 @@ func TestPacketsThatStopShowABlackoutThoughTheirVotersHaveAGathering(t *testing.
 func TestPacketsThatStopShowABlackoutInARunThatMostHaveAnswered(t *testing.T) {
 	t.Parallel()
 	const closes = time.Minute
-	s := newTown(t, 1, 2000, closes)
+	s := newBusyTown(t, 1, 2000, closes)
 	for _, v := range addHonest(s, 15, time.Second, 2*time.Second) {
 		v.RoundTrip = 700 * time.Millisecond
 	}
@@ -345,7 +345,7 @@ func TestLiarsCannotFeignAnOutageAtAnEmptyOffice(t *testing.T) {
 // No door sees this voter until 2 s after last call, when the final batch has long been mixed.
 func TestAVoterOnASlowLineWhoBeginsJustBeforeLastCallIsServed(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	addFinalBatch(s)
 	arriving(s, townLastCall-100*time.Millisecond, slowLine)
 	expectSaved(t, s, s.Voters)
@@ -619,7 +619,7 @@ func TestAnEarlierQuestionsLastCallHidesNoBlackout(t *testing.T) {
 }
 
 // Without lodging these few would wait in line, where the office would miss them. They lodge and leave, so it misses nobody.
-func TestAQuietOfficeSeesItsVotersNetworkFailUnderLodging(t *testing.T) {
+func TestAQuietOfficeSeesItsVotersNetworkFail(t *testing.T) {
 	known.Bug(t, "outage-without-a-trace", "have no receipt")
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)

@@ -52,7 +52,7 @@ func TestALeapOfOneTimeSourceCostsNoVote(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		const closes = 70 * time.Second
-		s := newTown(t, seed, 600, closes)
+		s := newBusyTown(t, seed, 600, closes)
 		voters := addHonest(s, 200, 4*time.Second, 6*time.Second)
 		for _, m := range s.Offices[leaf] {
 			m.Lag = 20 * time.Millisecond
@@ -72,7 +72,7 @@ func TestALeapOfOneTimeSourceCostsNoVote(t *testing.T) {
 func TestAFastTimeSourceCostsNoVoteWhileAReplicaIsDown(t *testing.T) {
 	t.Parallel()
 	const closes = 70 * time.Second
-	s := newTown(t, 1, 600, closes)
+	s := newBusyTown(t, 1, 600, closes)
 	s.After(2*time.Second, s.Offices[leaf][2].Kill)
 	for step := range 45 {
 		s.After(5*time.Second+time.Duration(step)*time.Second/2, func() { s.Offices[leaf][0].Leap(time.Second) })

@@ -28,9 +28,21 @@ const (
 const closesAfter = 9 * time.Second
 
 var (
-	closeFederation = newFederation(1, 3, federation.MinFloor, []int{3}, 2, hours{0, closesAfter})
+	closeFederation = newFederation(1, 3, 3*federation.MinFloor, []int{3}, 2, hours{0, closesAfter})
 	closeMemo       = sig.NewMemo(1 << 14)
 )
+
+// newVote has a full pool and one run. The voter that it returns lodges at the last moment.
+func newVote(t *testing.T) (*simulation.Simulation, *simulation.Voter) {
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: closeFederation, Memo: closeMemo})
+	s.FillPool(leaf, 0, time.Second)
+	for range s.Manifest.Mixing.Batch + 2 {
+		arriving(s, time.Second+s.Between(0, time.Second/2), 20*time.Millisecond)
+	}
+	last := arriving(s, closesAfter-lastCall-time.Second/2, 20*time.Millisecond)
+	leaveWithTicket(s, last, closesAfter-100*time.Millisecond)
+	return s, last
+}
 
 // finish ends a vote, and checks that all stays as it is when the power of the
 // whole federation fails afterwards.
@@ -169,7 +181,7 @@ func TestRepeatedAndConflictingSealsChangeNothing(t *testing.T) {
 			t.Errorf("%d seals are kept as evidence, want 2; error %v", len(conflicts), err)
 		}
 	}
-	if total := s.Seal(top, 0).Ballots(); total != federation.MinFloor {
+	if total := s.Seal(top, 0).Ballots(); total != uint64(len(s.Voters)) {
 		t.Errorf("the total counts %d ballots", total)
 	}
 }
@@ -196,7 +208,7 @@ func offerRivalSeals(t *testing.T, beforeFinish func(*simulation.Simulation)) {
 		s.After(closesAfter+time.Second+delay, s.Offices[parent][0].Kill)
 		beforeFinish(s)
 		finish(t, s)
-		if got, want := s.Seal(top, 0).Ballots(), federation.MinFloor+s.Slot(sibling, 0).Seal.Ballots(); got != want {
+		if got, want := s.Seal(top, 0).Ballots(), uint64(len(s.Voters))+s.Slot(sibling, 0).Seal.Ballots(); got != want {
 			t.Errorf("the total counts %d ballots, want %d", got, want)
 		}
 	}
@@ -217,7 +229,11 @@ func TestSealRacesDeclaration(t *testing.T) {
 			total, failed := s.Seal(top, 0), s.Slot(leaf, 0).Declaration != nil
 			declared[failed]++
 			conflicts, _ := s.Running(parent)[0].Conflicts(0)
-			if total.Ballots()+total.Missing() != federation.MinFloor || failed != (total.Missing() > 0) || failed != (len(conflicts) == 1) {
+			ballots, missing := uint64(len(s.Voters)), uint64(0)
+			if failed {
+				ballots, missing = 0, s.Manifest.Offices[leaf].Electorate
+			}
+			if total.Ballots() != ballots || total.Missing() != missing || failed != (len(conflicts) == 1) {
 				t.Errorf("declared %v: %d ballots, %d voters missing, %d late seals", failed, total.Ballots(), total.Missing(), len(conflicts))
 			}
 		}
@@ -243,7 +259,7 @@ func TestWaitingTotalSaysForWhom(t *testing.T) {
 	}
 	declare(s, sibling)
 	finish(t, s)
-	if total := s.Seal(top, 0); total.Ballots() != federation.MinFloor || total.Missing() != 3 {
+	if total := s.Seal(top, 0); total.Ballots() != uint64(len(s.Voters)) || total.Missing() != 3 {
 		t.Errorf("the total has %d ballots and %d voters missing", total.Ballots(), total.Missing())
 	}
 }

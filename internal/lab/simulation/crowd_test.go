@@ -37,12 +37,6 @@ func TestQueueDrainsWithDropoutsToTheEnd(t *testing.T) {
 	})
 }
 
-func TestQueueDrainsUnderLodging(t *testing.T) {
-	t.Parallel()
-	t.Run("with jammers and dropouts", TestQueueDrainsWithJammersAndDropouts)
-	t.Run("with dropouts to the end", TestQueueDrainsWithDropoutsToTheEnd)
-}
-
 // drainQueue returns the honest voters who have no receipt. It allows one, who came back after last call.
 func drainQueue(t *testing.T, seed uint64, backInTime bool) []*simulation.Voter {
 	const crowd, rush, closes = 600, 20 * time.Second, 70 * time.Second

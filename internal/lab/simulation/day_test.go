@@ -110,10 +110,8 @@ func BenchmarkDay(b *testing.B) {
 	playDays(b, rolls, calm, 0, 600, 2500, 10_000, 30_000, 60_000)
 }
 
-func BenchmarkDayUnderLodging(b *testing.B) { BenchmarkDay(b) }
-
-// BenchmarkMonthUnderLodging plays a vote of 27 days, in which 17% of the roll vote online.
-func BenchmarkMonthUnderLodging(b *testing.B) {
+// BenchmarkMonth plays a vote of 27 days, in which 17% of the roll vote online.
+func BenchmarkMonth(b *testing.B) {
 	for _, roll := range []int{600, 20_000} {
 		b.Run(strconv.Itoa(roll), func(b *testing.B) {
 			for seed := range uint64(b.N) {
@@ -207,7 +205,7 @@ func TestThoseWhoKeepTheirTimeAreServed(t *testing.T) {
 	}
 }
 
-func TestEveryoneIsCountedAfterOneVisitUnderLodging(t *testing.T) {
+func TestEveryoneIsCountedAfterOneVisit(t *testing.T) {
 	t.Parallel()
 	const onPage = 12 * time.Second // for 99 in 100
 	for _, c := range []struct {

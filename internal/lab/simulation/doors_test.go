@@ -118,7 +118,7 @@ func TestADoorWithABadLinkKeepsNoVoter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newTown(t, 1, 200, townCloses)
+			s := newBusyTown(t, 1, 200, townCloses)
 			useDoor(s, 2)
 			voters := addHonest(s, 60, townLastCall-8*time.Second, townLastCall)
 			s.Drop = func(e world.Event) bool { return e.Machine.Office == leaf && lost(s.Now(), e) }

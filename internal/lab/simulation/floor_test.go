@@ -13,7 +13,7 @@ import (
 // nobody again, so only the pool or another run of theirs can serve them.
 
 // The rush promises more, so its batch takes the whole line. Then only ten come.
-func TestTheLastFewToComeAreServedUnderLodging(t *testing.T) {
+func TestTheLastFewToComeAreServed(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 2000, 2*time.Minute)
 	addHonest(s, 100, time.Second, 5*time.Second)
@@ -22,7 +22,7 @@ func TestTheLastFewToComeAreServedUnderLodging(t *testing.T) {
 }
 
 // Twenty seem to be company for the last voters, and then leave.
-func TestManyWhoLeaveCannotStrandThoseHeldBackUnderLodging(t *testing.T) {
+func TestManyWhoLeaveCannotStrandThoseHeldBack(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 100, time.Minute)
 	voters := addHonest(s, 70, time.Second, 5*time.Second)

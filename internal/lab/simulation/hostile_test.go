@@ -110,7 +110,7 @@ func TestJunkEnvelopesLoseNoOtherBallot(t *testing.T) {
 func TestACopiedPadKeyStopsNobody(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		s := newTown(t, seed, 200, 30*time.Second)
+		s := newBusyTown(t, seed, 200, 30*time.Second)
 		voters, p := addHonest(s, 40, time.Second, 2*time.Second), newPest(s, 0)
 		voters[0].Offence = shuffle.WrongVector
 		s.Tap(func(e world.Event) { // the rosters of one run are all that a voter learns of others' keys
@@ -149,7 +149,7 @@ func TestOneCheatCannotStrandTheFinalBatch(t *testing.T) {
 	for _, offence := range []shuffle.Offence{shuffle.WrongVector, shuffle.WrongCommitment, cheat.SpoiltDeposit} {
 		t.Run(offence.String(), func(t *testing.T) {
 			for seed := range uint64(3) {
-				s := newTown(t, seed, 200, 15*time.Second)
+				s := newBusyTown(t, seed, 200, 15*time.Second)
 				voters := addFinalBatch(s)
 				voters[0].Offence = offence
 				expectSaved(t, s, voters[1:])
@@ -161,7 +161,7 @@ func TestOneCheatCannotStrandTheFinalBatch(t *testing.T) {
 func TestAbsentMemberCannotStrandTheRerun(t *testing.T) {
 	t.Parallel()
 	const closes = 30 * time.Second
-	s := newTown(t, 1, 82, closes)
+	s := newBusyTown(t, 1, 82, closes)
 	voters := addHonest(s, 80, 13*time.Second, 14*time.Second)
 	slow := voters[0]
 	for _, jammer := range voters[1:4] { // so that one of them shares its batch
@@ -228,7 +228,7 @@ func garbler(s *simulation.Simulation, session simulation.Session) simulation.Se
 func TestGarbledFramesHarmOnlyTheirSender(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		s := newTown(t, seed, 400, 40*time.Second)
+		s := newBusyTown(t, seed, 400, 40*time.Second)
 		voters := addHonest(s, 160, time.Second, 15*time.Second)
 		garblers, rest := voters[:30], voters[30:]
 		s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {

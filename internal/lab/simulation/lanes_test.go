@@ -86,7 +86,7 @@ func TestVotersWhoComeBackForALaterQuestionGoWithEveryoneElse(t *testing.T) {
 // A question that too few of a batch want is left out of it, and costs them nothing.
 func TestAQuestionLeftOutKeepsItsEntitlement(t *testing.T) {
 	t.Parallel()
-	s := townWith(t, 1, 1000, hours{0, townCloses}, hours{0, townCloses})
+	s := busyTownWith(t, 1, 1000, hours{0, townCloses}, hours{0, townCloses})
 	first := addHonest(s, 100, time.Second, 1200*time.Millisecond)
 	for _, v := range first[10:] {
 		delete(v.Choices, 1)
@@ -98,7 +98,7 @@ func TestAQuestionLeftOutKeepsItsEntitlement(t *testing.T) {
 
 func TestEachQuestionHasItsOwnClose(t *testing.T) {
 	t.Parallel()
-	s := townWith(t, 1, 1000, hours{0, townCloses}, hours{0, 2 * townCloses})
+	s := busyTownWith(t, 1, 1000, hours{0, townCloses}, hours{0, 2 * townCloses})
 	first := addFinalBatch(s)
 	s.Pass(townLastCall)
 	s.Leader(leaf).Kill()

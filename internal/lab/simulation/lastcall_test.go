@@ -144,7 +144,7 @@ func TestLateAnswersAfterLastCallVoidNoRun(t *testing.T) {
 // A voter who may have answered must hear how that run ended before it joins again.
 func TestDropoutWhoIsBackByLastCallIsServed(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 1000, townCloses)
+	s := newBusyTown(t, 1, 1000, townCloses)
 	dropout := arriving(s, time.Second, 200*time.Millisecond)
 	addHonest(s, 70, 0, 10*time.Second)
 	addHonest(s, 50, 15*time.Second, townLastCall-time.Second)

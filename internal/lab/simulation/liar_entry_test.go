@@ -97,7 +97,7 @@ type forgery struct {
 }
 
 func newForgery(t *testing.T, forge func(f *forgery, d *draft) (entry []byte)) *forgery {
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	f, r := &forgery{liar: lyingLeader(s), voters: addFinalBatch(s)}, newReader(s)
 	var forged []byte
 	f.onEntry(func(_ int, entry []byte) []byte {

@@ -32,7 +32,7 @@ func TestLeaderCannotStopAFollowerWithAFalseMessage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, struck := newTown(t, 1, 200, townCloses), false
+			s, struck := newBusyTown(t, 1, 200, townCloses), false
 			voters, r := addFinalBatch(s), newReader(s)
 			lyingLeader(s).onRaft(func(to int, m *pb.Message) {
 				if to == follower && !struck && s.Running(leaf)[follower].Status().Runs.Issued > 0 {

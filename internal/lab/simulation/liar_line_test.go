@@ -81,7 +81,7 @@ func TestADoorCannotKeepItsVotersOutOfTheLine(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newTown(t, 1, 200, 45*time.Second)
+			s := newBusyTown(t, 1, 200, 45*time.Second)
 			l, victim := lyingDoor(s), arriving(s, 3*time.Second, 50*time.Millisecond)
 			addFinalBatch(s)
 			l.lure(victim)

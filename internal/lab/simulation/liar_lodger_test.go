@@ -10,7 +10,7 @@ import (
 )
 
 // The door drops each lodgement, and signs alone that it is held or saved.
-func TestADoorCannotSayThatALodgementStandsUnderLodging(t *testing.T) {
+func TestADoorCannotSayThatALodgementStands(t *testing.T) {
 	t.Parallel()
 	for _, position := range []int{record.Held, 0} {
 		s, lies := newTown(t, 1, 200, townCloses), 0
@@ -40,7 +40,7 @@ func TestADoorCannotSayThatALodgementStandsUnderLodging(t *testing.T) {
 }
 
 // The leader logs each lodgement, and tells its voter through every door that it was refused.
-func TestALeaderCannotCallALodgementThatCountsNotSavedUnderLodging(t *testing.T) {
+func TestALeaderCannotCallALodgementThatCountsNotSaved(t *testing.T) {
 	t.Parallel()
 	callBallotsNotSaved(t, true)
 }

@@ -92,7 +92,7 @@ type plot struct {
 }
 
 func newPlot(t *testing.T) *plot {
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	voters := addFinalBatch(s)
 	voters[0].Watch = func(v *simulation.Voter, p voter.Progress) {
 		if p.Stage == voter.Mixing {
@@ -184,7 +184,7 @@ func TestALaneBelowTheFloorIsNotRead(t *testing.T) {
 // A door that has read the batch spoils one ballot's leaf in everybody's receipts, and sees who comes back.
 func TestADoorCannotSeeWhoMissesALeaf(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	l, voters, lied := lyingLeader(s), addFinalBatch(s), time.Duration(0)
 	l.replies = append(l.replies, func(_ host.Conn, frame []byte) []byte {
 		kind, body := protocol.Split(frame)
@@ -213,7 +213,7 @@ func TestADoorCannotSeeWhoMissesALeaf(t *testing.T) {
 // run, while a colluder casts one of its ballots in another.
 func TestABallotMovedToAnEarlierRunHasItsReceipt(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 1000, townCloses)
+	s := newBusyTown(t, 1, 1000, townCloses)
 	l, r := lyingLeader(s), newReader(s)
 	addHonest(s, 100, time.Second, 1200*time.Millisecond)
 	addHonest(s, 99, 4*time.Second, 4200*time.Millisecond)

@@ -109,7 +109,7 @@ func TestALyingRelayCostsNobodyTheirVote(t *testing.T) {
 	for name, lie := range relayLies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, lies := newTown(t, 1, 200, townCloses), 0
+			s, lies := newBusyTown(t, 1, 200, townCloses), 0
 			addFinalBatch(s)
 			lie(lyingRelay(s), &lies)
 			expectAllServed(t, s, &lies)
@@ -120,7 +120,7 @@ func TestALyingRelayCostsNobodyTheirVote(t *testing.T) {
 // The final batches take one relay each, so it is the liar's turn again when its batch is rerun.
 func TestVotersWhomARelayBarsAreRerunAtAnother(t *testing.T) {
 	t.Parallel()
-	s, lies := newTown(t, 1, 1000, townCloses), 0
+	s, lies := newBusyTown(t, 1, 1000, townCloses), 0
 	voters := addHonest(s, 100*len(relaysOf(s)), townLastCall-time.Second, townLastCall)
 	lyingRelay(s).callSpoilt(voters[:30], &lies)
 	s.After(townLastCall-2*time.Second, func() { s.After(3*time.Second, stopRelays(s)) })
@@ -135,7 +135,7 @@ func TestOneDoorThatAnswersClosedEndsNoBallot(t *testing.T) {
 			for name, at := range map[string]protocol.Kind{"join": protocol.KindJoin, "answer": protocol.KindAnswer} {
 				t.Run(fmt.Sprintf("code %d from replica %d at the %s", code, replica, name), func(t *testing.T) {
 					t.Parallel()
-					s, lies := newTown(t, 1, 400, townCloses), 0
+					s, lies := newBusyTown(t, 1, 400, townCloses), 0
 					l := newLiar(s, federation.ReplicaID{Office: leaf, Replica: replica})
 					useDoor(s, replica)
 					addHonest(s, 100, time.Second, 2*time.Second)
@@ -188,7 +188,7 @@ func TestAFalseWordOfAVoidCostsNoReceipt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, lies := newTown(t, 1, 200, townCloses), 0
+			s, lies := newBusyTown(t, 1, 200, townCloses), 0
 			l := lyingDoor(s)
 			s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
 				return hideVoids(sideDoor(session, l.id.Replica))

@@ -76,6 +76,9 @@ func TestALeaderCannotCallABallotThatCountsNotSaved(t *testing.T) {
 func callBallotsNotSaved(t *testing.T, lodged bool) {
 	for _, code := range []protocol.Code{protocol.Stranded, protocol.Served, protocol.Cancelled} {
 		s := newTown(t, 1, 200, townCloses)
+		if !lodged {
+			fillPoolFirst(t, s)
+		}
 		l, voters := lyingLeader(s), addFinalBatch(s)
 		for _, v := range voters {
 			v.Lodge = lodged

@@ -83,7 +83,7 @@ func TestNoVoterJamsUnnamed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := townWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
+			s := busyTownWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
 			voters := addFinalBatch(s)
 			jammer := voters[0]
 			delete(jammer.Choices, 1)
@@ -132,7 +132,7 @@ func TestNoVoterAnswersARosterOverTheLargest(t *testing.T) {
 // different pads with it, they would be blamed.
 func TestAPadKeyOffTheCurveJamsNoRun(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	counts := countStages(addFinalBatch(s))
 	for i := range 8 { // about half of all numbers are on the twist, and most of the rest outside the subgroup
 		p := newPest(s, i)

@@ -186,21 +186,21 @@ func TestLodgersWhoMissTheirAnswersShowABlackout(t *testing.T) {
 }
 
 // They hang up one after another without a goodbye, to ask a second replica about a question that was refused.
-func TestLodgersWhoKeepGettingThroughShowNoBlackoutUnderLodging(t *testing.T) {
+func TestLodgersWhoKeepGettingThroughShowNoBlackout(t *testing.T) {
 	t.Parallel()
 	const seed = 155
 	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
 }
 
 // The network fails after last call, under fewer lodgers than make a batch.
-func TestABlackoutOfAFewLodgersIsMadeUpUnderLodging(t *testing.T) {
+func TestABlackoutOfAFewLodgersIsMadeUp(t *testing.T) {
 	t.Parallel()
 	const seed = 598
 	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
 }
 
 // They lodge just before a second question's closing time, and hang up together without a goodbye.
-func TestLateLodgersCannotFeignABlackoutUnderLodging(t *testing.T) {
+func TestLateLodgersCannotFeignABlackout(t *testing.T) {
 	t.Parallel()
 	const seed = 105
 	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()

@@ -82,7 +82,7 @@ func TestAnIssuedRunHasItsReceiptsHoweverLateTheOfficeRecovers(t *testing.T) {
 	for name, fault := range outages {
 		for _, back := range []time.Duration{closes + 4*time.Second, closes + 3*townMixing.Overtime} {
 			t.Run(fmt.Sprintf("%s until %v", name, back), func(t *testing.T) {
-				s := newTown(t, 1, 40, closes)
+				s := newBusyTown(t, 1, 40, closes)
 				voters := addHonest(s, 40, time.Second, 2*time.Second)
 				awaitDispatch(t, s, protocol.TopicMixed)
 				s.Drop = func(e world.Event) bool { return e.Message == host.KindCosign }
@@ -107,7 +107,7 @@ func TestAnIssuedRunHasItsReceiptsHoweverLateTheOfficeRecovers(t *testing.T) {
 // help the replica that lacks the batch to lead.
 func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	voters, office := addFinalBatch(s), s.Offices[leaf]
 	s.Pass(townLastCall - time.Second)
 	mend := s.Cut(office[0], office[2])
@@ -127,7 +127,7 @@ func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
 // The leader is cut off with the entry in its own log only, and is back once another has begun a term.
 func TestADeposedLeaderIssuesNoRun(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	voters, r, proposed := addFinalBatch(s), newReader(s), false
 	s.Drop = func(e world.Event) bool {
 		proposed = proposed || r.mixed != nil && bytes.Contains(e.Body, ballotbox.IssueHead(r.mixed[0].Run))
@@ -166,7 +166,7 @@ func TestFollowersAwayAcrossTheCloseLoseNoBallot(t *testing.T) {
 		for _, step := range steps {
 			t.Run(name+" at "+step.name, func(t *testing.T) {
 				t.Parallel()
-				s := newTown(t, 1, 200, townCloses)
+				s := newBusyTown(t, 1, 200, townCloses)
 				voters := addFinalBatch(s)
 				step.await(t, s)
 				for _, m := range s.Offices[leaf][1:] {
@@ -186,7 +186,7 @@ func TestTicketsAreServedThroughFailoversAtLastCall(t *testing.T) {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprintf("%s, seed %d", name, seed), func(t *testing.T) {
 				t.Parallel()
-				s := newTown(t, seed, 400, townCloses)
+				s := newBusyTown(t, seed, 400, townCloses)
 				voters := addHonest(s, 70, townLastCall-4*time.Second, townLastCall)
 				for at := townLastCall - time.Second; at < townCloses+4*time.Second; at += 4 * time.Second {
 					s.After(at+s.Between(0, time.Second), func() {
@@ -269,7 +269,7 @@ func TestTicketHoldersWhoComeBackBetweenTwoFaultsAreNotForgotten(t *testing.T) {
 func TestALeaderThatHasJustRestartedLosesNoJoin(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		s := newTown(t, seed, 400, time.Minute)
+		s := newBusyTown(t, seed, 400, time.Minute)
 		for _, v := range addHonest(s, 400, 6*time.Second, 9*time.Second) {
 			v.Watch = func(v *simulation.Voter, p voter.Progress) {
 				if p.Err != nil && strings.Contains(p.Err.Error(), "said nothing for a long time") {

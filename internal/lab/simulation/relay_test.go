@@ -43,7 +43,7 @@ func TestARelaysFailureCostsOneRerunOnTheSameConnection(t *testing.T) {
 		for i, step := range steps {
 			t.Run(name+" at "+step.name, func(t *testing.T) {
 				t.Parallel()
-				s := newTown(t, 1, 200, townCloses)
+				s := newBusyTown(t, 1, 200, townCloses)
 				voters, relay := addFinalBatch(s), firstRelay(s)
 				counts := countStages(voters)
 				step.await(t, s)

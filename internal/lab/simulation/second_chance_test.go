@@ -46,7 +46,7 @@ func TestAVoterWhoChangesNetworkInTheFinalBatchIsServed(t *testing.T) {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprintf("noticed %v, seed %d", noticed, seed), func(t *testing.T) {
 				t.Parallel()
-				s := newTown(t, seed, 200, townCloses)
+				s := newBusyTown(t, seed, 200, townCloses)
 				voters := addFinalBatch(s)
 				roam(s, voters[:2], 1, noticed)
 				expectSaved(t, s, voters)

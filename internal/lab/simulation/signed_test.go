@@ -61,7 +61,7 @@ func TestAReplicaWithoutTheCloseShowsItsRunsSorted(t *testing.T) {
 
 func TestAFollowerSyncsAReceiptBeforeItCompletesIt(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 400, townCloses)
+	s := newBusyTown(t, 1, 400, townCloses)
 	voters := addHonest(s, 100, time.Second, 2*time.Second)
 	for _, m := range s.Offices[leaf][1:] {
 		m.Disk.Mishap = func(file string, op world.Op) world.Mishap {

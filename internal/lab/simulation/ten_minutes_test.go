@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestTenMinutesAfterLastCallOutlastAnUnseenOutageUnderLodging(t *testing.T) {
+func TestTenMinutesAfterLastCallOutlastAnUnseenOutage(t *testing.T) {
 	t.Parallel()
 	for _, outage := range []time.Duration{19 * sec, 9 * time.Minute} {
 		mixing := townMixing

@@ -69,7 +69,7 @@ func TestAVoterOnAThinLineIsNotCutFromRunAfterRun(t *testing.T) {
 	}
 }
 
-func TestAVoterOnAThinLineWhoComesJustBeforeLastCallIsServedUnderLodging(t *testing.T) {
+func TestAVoterOnAThinLineWhoComesJustBeforeLastCallIsServed(t *testing.T) {
 	t.Parallel()
 	s, _ := thinTown(t, 32*sec, 21*sec)
 	addHonest(s, 80, sec, 21*sec)

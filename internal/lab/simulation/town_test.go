@@ -47,9 +47,6 @@ func townWith(t testing.TB, seed uint64, roll int, referenda ...hours) *simulati
 }
 
 func townMixedBy(t testing.TB, seed uint64, roll int, mixing federation.Mixing, referenda ...hours) *simulation.Simulation {
-	if withFullPool(t) {
-		roll += mixing.Floor
-	}
 	spec := federationtest.Spec{
 		Seed: seed, Replicas: 3, Mixing: mixing,
 		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: roll}, {ID: "P"}},
@@ -57,11 +54,7 @@ func townMixedBy(t testing.TB, seed uint64, roll int, mixing federation.Mixing, 
 	for i, h := range referenda {
 		spec.Referenda = append(spec.Referenda, h.referendum(i))
 	}
-	s := newSimulation(t, simulation.Config{Seed: seed, Federation: federationtest.New(spec)})
-	if withFullPool(t) {
-		fillPoolFirst(t, s)
-	}
-	return s
+	return newSimulation(t, simulation.Config{Seed: seed, Federation: federationtest.New(spec)})
 }
 
 // addHonest sends the next n of the roll to vote, between two times.

@@ -39,7 +39,7 @@ func TestASecondDeviceWithFewerQuestionsCostsNoVote(t *testing.T) {
 
 func TestADeadDeviceWithMoreQuestionsKeepsNoOtherOut(t *testing.T) {
 	t.Parallel()
-	s := townWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
+	s := busyTownWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
 	voters := addFinalBatch(s)
 	other := voters[0].Plan
 	other.Arrives, other.Choices = townLastCall-500*time.Millisecond, voter.Choices{1: 0}
@@ -48,7 +48,7 @@ func TestADeadDeviceWithMoreQuestionsKeepsNoOtherOut(t *testing.T) {
 	expectSaved(t, s, []*simulation.Voter{s.AddVoter(other)})
 }
 
-func TestTwoDevicesWithAQuestionEachBothVoteUnderLodging(t *testing.T) {
+func TestTwoDevicesWithAQuestionEachBothVote(t *testing.T) {
 	t.Parallel()
 	twoDevices(t, voter.Choices{0: 0}, voter.Choices{1: 0})
 }

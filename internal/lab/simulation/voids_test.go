@@ -19,7 +19,7 @@ func newHurriedTown(t *testing.T, questions int) *simulation.Simulation {
 	mixing := townMixing
 	mixing.LastCall = time.Second
 	closes := hours{0, townLastCall + mixing.LastCall}
-	return townMixedBy(t, 1, 300, mixing, []hours{closes, closes, closes}[:questions]...)
+	return busyTownMixedBy(t, 1, 300, mixing, []hours{closes, closes, closes}[:questions]...)
 }
 
 // reconnect has a pest meet so many invitations by joining on a new connection.
@@ -100,7 +100,7 @@ func TestARelayAndACheatStrandNobody(t *testing.T) {
 		for _, barred := range []int{1, 10, 20} {
 			t.Run(fmt.Sprintf("relay %d bars %d", liar, barred), func(t *testing.T) {
 				t.Parallel()
-				s, lies := newTown(t, 1, 200, townCloses), 0
+				s, lies := newBusyTown(t, 1, 200, townCloses), 0
 				voters := addFinalBatch(s)
 				voters[0].Offence = cheat.SpoiltDeposit
 				newLiar(s, s.Manifest.Offices[leaf].Relays[liar]).callSpoilt(voters[1:1+barred], &lies)

@@ -25,7 +25,7 @@ func voteAll(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter,
 // In a federation of two offices, replicas 0 and 1 of each know of a batch. Then each 0 is away, and each 1 loses it.
 func TestABatchOutlivesOneBadDiskInEachOffice(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, time.Minute)
+	s := newBusyTown(t, 1, 200, time.Minute)
 	town, parent := s.Offices[leaf], s.Offices[1]
 	s.Pass(time.Second)
 	old := parent[1].Disk.Image()
