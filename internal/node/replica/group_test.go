@@ -49,16 +49,6 @@ func newGroup(t testing.TB, seed uint64, size int) *group {
 	return newGroupIn(t, seed, federations[size])
 }
 
-// eachDepth plays a test with two witness offices and with four. Either half of them holds a note while a replica is missing.
-func eachDepth(t *testing.T, play func(t *testing.T, g *group, near, far []*world.Machine)) {
-	for name, towns := range map[string]int{"shallow": 2, "deep": 5} {
-		t.Run(name, func(t *testing.T) {
-			g := newGroupIn(t, 1, newFederation(towns, 3))
-			play(t, g, g.witnesses[:len(g.witnesses)/2], g.witnesses[len(g.witnesses)/2:])
-		})
-	}
-}
-
 // isFor reports whether a message goes to one of some machines.
 func isFor(e world.Event, machines []*world.Machine) bool {
 	return slices.ContainsFunc(machines, func(m *world.Machine) bool { return m.ID == e.Peer })

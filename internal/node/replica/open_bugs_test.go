@@ -11,21 +11,6 @@ import (
 	"referendum/internal/node/host"
 )
 
-// In a federation of three offices, replicas 0 and 1 and one witness office know of an entry. Then 0 is away, and the rest are put back to before it.
-func TestEntryOutlivesTheRestoreOfItsOnlyWitnessOffice(t *testing.T) {
-	known.Bug(t, "witness-office-restored-too", `which was "saved"`)
-	g := newGroupIn(t, 1, newFederation(2, 3))
-	g.commit("a")
-	g.Run(time.Second)
-	restore := backUp(slices.Concat(g.machines[1:2], g.witnesses[:3])...)
-	mend := g.sever(g.machines[:2], slices.Concat(g.machines[2:], g.witnesses[3:]))
-	g.commit("saved")
-	g.machines[0].Isolate()
-	restore()
-	mend()
-	g.keepBusy(10 * time.Second)
-}
-
 func TestOfficeComesBackFromABlackoutWithoutOneWitnessOffice(t *testing.T) {
 	known.Bug(t, "restart-waits-for-witness-office", "waiting to hear that its disk is not old")
 	g := newGroup(t, 1, 3)

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"referendum/federation"
-	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
@@ -125,39 +123,37 @@ func TestBackupsOfOneReplicaAtATimeAreNoRest(t *testing.T) {
 	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
 }
 
-// Only the leader's disk has a list that takes the parent back. The others go on without that list, and without the parent.
-func TestRestTrustsNoOfficeThatAnyDiskLeavesOut(t *testing.T) {
-	f, w := federationtest.New(federationtest.Flat(40, 40)), world.New(1, federationtest.Opens)
-	g := &group{World: w, t: t, leaders: map[uint64]int{}, proposed: map[string]uint64{}}
-	for i := range 3 {
-		g.machines = append(g.machines, g.add(f, federation.ReplicaID{Replica: i}))
-	}
-	for _, id := range f.Manifest.Witnesses(0) {
-		g.witnesses = append(g.witnesses, g.add(f, id))
-	}
-	neighbour, parent := g.witnesses[:3], g.witnesses[3:]
-	start(slices.Concat(g.witnesses, g.machines)...)
+// Only the leader's disk has a list that takes half of the keepers back. The others go on without that list, and without that half.
+func TestRestTrustsNoOfficeThatAnyDiskLeavesOut(t *testing.T) { eachHalf(t, restWithAListOnOneDisk) }
+
+func restWithAListOnOneDisk(_ *testing.T, g *group, near, far []*world.Machine) {
 	g.settle()
-	cutPower(parent...)
+	cutPower(far...)
 	g.keepBusy(5 * time.Second)
 	g.machines[1].Stop()
 	g.machines[2].Stop()
-	start(parent...)
+	start(far...)
 	g.Run(time.Second)
 	g.machines[0].Stop()
-	cutPower(parent...)
+	cutPower(far...)
 	restore := backUp(g.machines...)
 	start(g.machines[1:]...)
+	if onlyOneOffice := len(near) == 3; onlyOneOffice {
+		g.expectStall("waiting for an answer from replicas [0]", 1, 2)
+		start(slices.Concat(g.machines, far)...)
+		g.expectService(5 * time.Second)
+		return
+	}
 	g.commit("saved")
-	cutPower(neighbour...)
-	start(parent...)
+	cutPower(near...)
+	start(far...)
 	restore()
 	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
 }
 
 // Replica 2 is cut off while the others are copied and go on. It hears of their term from a witness, and is copied then.
 func TestTermThatARestingReplicaHadOnlyHeardOfIsNoExcuse(t *testing.T) {
-	eachDepth(t, restInAHeardOfTerm)
+	eachHalf(t, restInAHeardOfTerm)
 }
 
 func restInAHeardOfTerm(_ *testing.T, g *group, near, far []*world.Machine) {
@@ -172,7 +168,7 @@ func restInAHeardOfTerm(_ *testing.T, g *group, near, far []*world.Machine) {
 		return e.Message == host.KindWitness && e.Body[1] == kindTell && isFor(e, far)
 	}
 	start(g.machines[:2]...)
-	g.commit("saved")
+	g.commitThrough(near, "saved")
 	g.Run(5 * time.Second)
 	g.machines[2].Stop()
 	cutPower(near...)
@@ -180,5 +176,9 @@ func restInAHeardOfTerm(_ *testing.T, g *group, near, far []*world.Machine) {
 	mend()
 	restore()
 	g.machines[2].Start()
-	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+	if g.suffices(near) {
+		g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+	} else {
+		g.expectStall(oldDisks, 0, 1, 2)
+	}
 }

@@ -126,7 +126,7 @@ func TestOfficeRestartsWithoutAWitnessOfficeThatItHasLeftOut(t *testing.T) {
 
 // Replica 0 has a vote of replica 1 for a high term, which no witness has heard of. Replica 1 then loses its
 // disk, and goes on with replica 2 in a lower term. Replica 0 reaches only witnesses that hear of no entry.
-func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) { eachDepth(t, standBehindAFence) }
+func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) { eachHalf(t, standBehindAFence) }
 
 func standBehindAFence(t *testing.T, g *group, near, far []*world.Machine) {
 	g.commit("a")
@@ -155,7 +155,7 @@ func standBehindAFence(t *testing.T, g *group, near, far []*world.Machine) {
 		return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Machine.Replica != 0 && isFor(e, near)
 	}
 	rewind()
-	g.commit("saved")
+	g.commitThrough(far, "saved")
 	if now := g.node(g.leader()).Status().Term; now >= term {
 		t.Fatalf("the office is in term %d, and replica 0 stands in %d", now, term)
 	}
@@ -172,7 +172,7 @@ func standBehindAFence(t *testing.T, g *group, near, far []*world.Machine) {
 // Replica 2's old process sleeps, and a twin takes its place. Replica 1 restarts, and meets only the old one.
 func TestTwinsMakeNoSecondMajority(t *testing.T) {
 	for _, meetsLeader := range []bool{true, false} {
-		eachDepth(t, func(t *testing.T, g *group, near, far []*world.Machine) {
+		eachHalf(t, func(t *testing.T, g *group, near, far []*world.Machine) {
 			g.commit("a")
 			g.settle()
 			leader, follower, old := g.machines[:1], g.machines[1:2], g.machines[2:]
@@ -188,8 +188,16 @@ func TestTwinsMakeNoSecondMajority(t *testing.T) {
 			back()
 			follower[0].Start()
 			g.Run(900 * time.Millisecond)
-			g.sever(leader, slices.Concat(follower, far))
+			g.sever(leader, follower)
+			mend := g.sever(leader, far)
 			g.sever(slices.Concat(follower, old), near)
+			if !g.suffices(near) {
+				rejoin := g.sever(twin, far)
+				g.propose(0, "b")
+				g.expectStall("stalled", 0)
+				mend()
+				rejoin()
+			}
 			before := len(g.committed)
 			if g.keepBusy(10 * time.Second); len(g.committed) < before+90 {
 				t.Errorf("only %d entries", len(g.committed)-before)

@@ -40,7 +40,7 @@ func (r Rule) BasisFor(e Election, responsive smallset.Set) Basis {
 	switch {
 	case e.Sure.Len() >= majorityOf(e.Replicas):
 		return SureMajority
-	case r.IsRead(responsive, r.Panel.DepthFor(e.isUnanimous())):
+	case r.IsRead(responsive, DepthFor(e.isUnanimous())):
 		return Fence
 	case !r.LeftOut.HasList:
 		// A new office claims before its witnesses are set up, and waits for them.
@@ -57,7 +57,7 @@ func (r Rule) BasisFor(e Election, responsive smallset.Set) Basis {
 // The caller has made sure that none of them knows of a longer log; see [Horizon.IsBeyond].
 func (r Rule) IsElected(e Election, basis Basis, holders smallset.Set) bool {
 	unanimous := e.isUnanimous()
-	depth := r.Panel.DepthFor(unanimous)
+	depth := DepthFor(unanimous)
 	switch {
 	case !r.IsWritten(holders, depth):
 		// A later start could miss this term.

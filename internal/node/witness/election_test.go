@@ -47,16 +47,17 @@ func TestWhenAnElectionCounts(t *testing.T) {
 		behindFence    bool
 		counts         bool
 	}{
-		"a sure majority":                {votes: "ss.", holders: twoOffices, basis: SureMajority, counts: true},
-		"a sure majority, not deep":      {votes: "ss.", holders: oneOffice, basis: SureMajority},
-		"a sure majority behind a fence": {votes: "ss.", holders: mostOffices, basis: SureMajority, behindFence: true},
-		"all behind a fence":             {votes: "sss", holders: mostOffices, basis: SureMajority, behindFence: true},
-		"a reading behind a fence":       {votes: "ss.", holders: aReading, basis: SureMajority, behindFence: true, counts: true},
-		"a fence that is read":           {votes: "su.", holders: aReading, basis: Fence, counts: true},
-		"a fence that is only written":   {votes: "su.", holders: mostOffices, basis: Fence},
-		"all, and one is sure":           {votes: "suu", holders: oneOffice, basis: Unanimity, counts: true},
-		"a whole restart, narrowly":      {votes: "uuu", holders: twoOffices, basis: Unanimity},
-		"a whole restart, widely":        {votes: "uuu", holders: mostOffices, basis: Unanimity, counts: true},
+		"a sure majority":                  {votes: "ss.", holders: "xxx ... ... xxx", basis: SureMajority, counts: true},
+		"a sure majority, the lesser half": {votes: "ss.", holders: twoOffices, basis: SureMajority},
+		"a sure majority, not deep":        {votes: "ss.", holders: oneOffice, basis: SureMajority},
+		"a sure majority behind a fence":   {votes: "ss.", holders: mostOffices, basis: SureMajority, behindFence: true},
+		"all behind a fence":               {votes: "sss", holders: mostOffices, basis: SureMajority, behindFence: true},
+		"a reading behind a fence":         {votes: "ss.", holders: aReading, basis: SureMajority, behindFence: true, counts: true},
+		"a fence that is read":             {votes: "su.", holders: aReading, basis: Fence, counts: true},
+		"a fence that is only written":     {votes: "su.", holders: mostOffices, basis: Fence},
+		"all, and one is sure":             {votes: "suu", holders: oneOffice, basis: Unanimity, counts: true},
+		"a whole restart, narrowly":        {votes: "uuu", holders: twoOffices, basis: Unanimity},
+		"a whole restart, widely":          {votes: "uuu", holders: mostOffices, basis: Unanimity, counts: true},
 	} {
 		p, holders := picture(c.holders)
 		e := election(c.votes)

@@ -75,6 +75,8 @@ func (l Lists) LatelySkippedOffices() (offices smallset.Set) {
 
 // LeftOut says who is left out by a log's last two lists.
 type LeftOut struct {
+	// A quorum must be one by both lists. Before has counted, and Last may have, so any other log goes by one of them too.
+	Last, Before Absence
 	// InEither are not counted on, since some other log may already skip them.
 	InEither Absence
 	// InBoth need not be heard. The first of the two lists has counted, so no leader can count
@@ -86,22 +88,27 @@ type LeftOut struct {
 
 // LeftOut returns who is left out by the last two lists.
 func (l Lists) LeftOut() LeftOut {
-	a, b := l.Last(), l.lastButOne()
+	return leftOutBy(l.Last().Absence, l.lastButOne().Absence, len(l) > 0)
+}
+
+func leftOutBy(a, b Absence, hasList bool) LeftOut {
 	return LeftOut{
+		Last:     a,
+		Before:   b,
 		InEither: Absence{a.Offices | b.Offices, a.Witnesses | b.Witnesses},
 		InBoth:   Absence{a.Offices & b.Offices, a.Witnesses & b.Witnesses},
-		HasList:  len(l) > 0,
+		HasList:  hasList,
 	}
 }
 
 // Append appends the encoding.
 func (o LeftOut) Append(b []byte) []byte {
-	return wire.AppendBool(o.InBoth.append(o.InEither.append(b)), o.HasList)
+	return wire.AppendBool(o.Before.append(o.Last.append(b)), o.HasList)
 }
 
 // ReadLeftOut is the inverse of [LeftOut.Append].
 func ReadLeftOut(in *wire.Reader) LeftOut {
-	return LeftOut{InEither: readAbsence(in), InBoth: readAbsence(in), HasList: in.Bool()}
+	return leftOutBy(readAbsence(in), readAbsence(in), in.Bool())
 }
 
 // Attendance is what a leader has seen of its witnesses. Each set holds witnesses.
@@ -163,7 +170,7 @@ func (p Panel) absentOffices(before smallset.Set, seen Attendance) smallset.Set 
 func (p Panel) absentWitnesses(before, absentOffices smallset.Set, seen Attendance) (absent smallset.Set) {
 	notYetBack := before &^ seen.Current
 	present := seen.Present &^ notYetBack
-	if whole := p.wholeOffices(present) &^ absentOffices; whole.Len() >= int(p.DepthFor(false)) {
+	if whole := p.wholeOffices(present) &^ absentOffices; whole.Len() >= int(Deep) {
 		return 0
 	}
 	majorities := p.majorityOffices(present)

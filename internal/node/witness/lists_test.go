@@ -15,10 +15,11 @@ func TestNextList(t *testing.T) {
 		{"all is well", "xxx xxx", settled, nobody, KeepList},
 		{"an office is gone", "x.. xxx", settled, firstOffice, ChangeList},
 		{"a change is finished first", "xxx xxx", listsOf(nobody, firstOffice), firstOffice, RepeatList},
-		{"an office is back", "xx. xxx", out, nobody, ChangeList},
+		{"an office is back", "xx. xxx xxx", out, nobody, ChangeList},
 		{"at most half are out", "... ...", out, firstOffice, KeepList},
 		{"offices do not swap in one step", "xxx ...", out, nobody, ChangeList},
-		{"a witness is gone, and an office is whole", ".xx xxx", settled, nobody, KeepList},
+		{"a witness is gone, and two offices are whole", ".xx xxx xxx", settled, nobody, KeepList},
+		{"a witness is gone, and one office is whole", ".xx xxx", settled, firstWitness, ChangeList},
 		{"a witness is gone, and none is whole", ".xx", settled, firstWitness, ChangeList},
 	} {
 		p, present := picture(c.present)
@@ -31,7 +32,7 @@ func TestNextList(t *testing.T) {
 
 func TestListGoesWithTheTailThatIsReplaced(t *testing.T) {
 	l := listsOf(nobody, firstOffice, firstOffice).Put(3, []byte("ballot"))
-	if got := l.LeftOut(); got != (LeftOut{InEither: firstOffice, HasList: true}) {
+	if got := l.LeftOut(); got != (LeftOut{Last: firstOffice, InEither: firstOffice, HasList: true}) {
 		t.Errorf("left out are %+v", got)
 	}
 }

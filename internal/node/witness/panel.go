@@ -24,15 +24,15 @@ type Depth int
 // One shared office is enough to notice a restore. But an office that goes on without a
 // replica also relies on its witnesses against a single old disk of its own, and the
 // office that is restored may then be one of theirs. That takes two.
+// Shallow is the depth of the light path, and Deep that of the strict one.
 const (
 	Shallow Depth = 1
 	Deep    Depth = 2
 )
 
 // DepthFor returns the depth for a step that all of the office's replicas take part in, or only a majority.
-func (p Panel) DepthFor(allReplicas bool) Depth {
-	// With fewer than three witness offices, an office could not go deep and outlast one of them.
-	if allReplicas || len(p) < 3 {
+func DepthFor(allReplicas bool) Depth {
+	if allReplicas {
 		return Shallow
 	}
 	return Deep
@@ -54,7 +54,18 @@ func (p Panel) majorityOffices(witnesses smallset.Set) (offices smallset.Set) {
 	return offices
 }
 
-func (p Panel) isEveryOffice(offices smallset.Set) bool { return offices == 1<<len(p)-1 }
+func (p Panel) offices() smallset.Set { return 1<<len(p) - 1 }
+
+func (p Panel) isEveryOffice(offices smallset.Set) bool { return offices == p.offices() }
+
+// outweighs reports whether some offices are more than half of all, or half with the last one.
+// Any two sets of that kind have an office in common.
+func outweighs(some, all smallset.Set) bool {
+	if rest := all &^ some; some.Len() == rest.Len() {
+		return some > rest // the last office is the highest bit
+	}
+	return 2*some.Len() > all.Len()
+}
 
 // isFoundingQuorum reports whether some witnesses are enough for a log that has no list yet. Such a
 // log has had no chance to leave out an office, and one that is gone must not keep it from starting.
@@ -69,12 +80,8 @@ func (p Panel) isFoundingQuorum(witnesses smallset.Set) bool {
 	case p.isEveryOffice(p.majorityOffices(witnesses)):
 		// These have a majority of whichever office the other quorum has whole.
 		return true
-	case 2*whole.Len() == len(p):
-		// Two halves could be disjoint, but not if both have the last office.
-		return whole.Has(len(p) - 1)
 	default:
-		// More than half of the offices overlap with any half.
-		return 2*whole.Len() > len(p)
+		return outweighs(whole, p.offices())
 	}
 }
 

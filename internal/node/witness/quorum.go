@@ -20,33 +20,38 @@ type Rule struct {
 	Blank smallset.Set
 }
 
-// reaches reports whether some offices are as many as the depth, without those that are not counted on.
-func (r Rule) reaches(d Depth, offices smallset.Set) bool {
-	return (offices &^ r.LeftOut.InEither.Offices).Len() >= int(d)
-}
-
-// coversPanel reports whether some offices include all that must be heard.
-func (r Rule) coversPanel(offices smallset.Set) bool {
-	return r.Panel.isEveryOffice(offices | r.LeftOut.InBoth.Offices)
-}
-
 // IsWritten reports whether every later reading will meet a note that some witnesses hold.
+// If it is written deep, they also share a witness with any others who hold a note deep.
 func (r Rule) IsWritten(holders smallset.Set, d Depth) bool {
-	switch {
-	case r.Founding && !r.Panel.isFoundingQuorum(holders):
+	if r.Founding && !r.Panel.isFoundingQuorum(holders) {
 		// A later log may have no list, and then reads only a founding quorum.
 		return false
-	case r.reaches(d, r.Panel.wholeOffices(holders)):
+	}
+	return r.Panel.isWrittenBy(r.LeftOut.Last, holders, d) && r.Panel.isWrittenBy(r.LeftOut.Before, holders, d)
+}
+
+func (p Panel) isWrittenBy(list Absence, holders smallset.Set, d Depth) bool {
+	listed := p.offices() &^ list.Offices
+	majorities := p.majorityOffices(holders) & listed
+	// With one office left there is no deep reading that a note would have to meet.
+	needed := min(int(d), listed.Len())
+	switch {
+	case listed == 0:
+		// Only a lying leader writes such a list.
+		return false
+	case d == Deep && !outweighs(majorities, listed):
+		// A lying leader could give another log to the other offices, and have each follower count its own.
+		return false
+	case (p.wholeOffices(holders) & listed).Len() >= needed:
 		// A reading has a majority of each of these whole offices.
 		return true
-	case !r.coversPanel(r.Panel.majorityOffices(holders)):
+	case majorities != listed:
 		// An office that lacks a majority here may be the one that a reading has whole.
 		return false
 	default:
 		// These have a majority of whichever offices a reading has whole. But a reading may
 		// also skip the witnesses that are left out, so enough majorities must do without them.
-		countedOn := holders &^ r.LeftOut.InEither.Witnesses
-		return r.reaches(d, r.Panel.majorityOffices(countedOn))
+		return (p.majorityOffices(holders&^list.Witnesses) & listed).Len() >= needed
 	}
 }
 
@@ -59,20 +64,28 @@ func (r Rule) IsRead(heard smallset.Set, d Depth) bool {
 			heard &^= members
 		}
 	}
-	majorities := r.Panel.majorityOffices(heard)
-	wholeButForLeftOut := majorities & r.Panel.wholeOffices(heard|r.LeftOut.InBoth.Witnesses)
-	switch {
-	case r.coversPanel(majorities) && r.reaches(d, r.Panel.wholeOffices(heard)):
-		// The majorities meet a note in whole offices, and the whole offices meet a note in majorities.
-		return true
-	case r.coversPanel(wholeButForLeftOut):
-		// These are all the witnesses that any writer can have counted on.
-		return true
-	case !r.LeftOut.HasList && d == Shallow:
+	if !r.LeftOut.HasList && d == Shallow {
 		// If any log went further than this one, its first notes were written to a founding quorum.
 		return r.Panel.isFoundingQuorum(heard)
-	default:
+	}
+	return r.Panel.isReadBy(r.LeftOut.Last, heard, d) && r.Panel.isReadBy(r.LeftOut.Before, heard, d)
+}
+
+func (p Panel) isReadBy(list Absence, heard smallset.Set, d Depth) bool {
+	listed := p.offices() &^ list.Offices
+	switch {
+	case listed.Len() < int(d):
+		// The only office may have been restored, and the missing replica be all that has an entry.
 		return false
+	case p.majorityOffices(heard)&listed != listed:
+		// An office that lacks a majority here may hold a note whole.
+		return false
+	case (p.wholeOffices(heard) & listed).Len() >= int(d):
+		// The majorities meet a note in whole offices, and the whole offices meet a note in majorities.
+		return true
+	default:
+		// Otherwise it takes all the witnesses that any writer can have counted on.
+		return p.wholeOffices(heard|list.Witnesses)&listed == listed
 	}
 }
 
@@ -88,7 +101,7 @@ type Progress struct {
 // CountsUpTo returns the index up to which a leader's entries count, or 0. A note
 // has a majority's signatures, so a majority has synced whatever a witness holds.
 func (r Rule) CountsUpTo(p Progress) uint64 {
-	byMajority := r.lastWritten(p, r.Panel.DepthFor(false))
+	byMajority := r.lastWritten(p, Deep)
 	switch {
 	case p.SyncedByAll <= byMajority:
 		return byMajority

@@ -56,6 +56,14 @@ func TestWhichWitnessesAreEnough(t *testing.T) {
 		{"one whole office", "xxx ... ...", settled, Shallow, true, false},
 		{"one whole office, deep", "xxx ... ...", settled, Deep, false, false},
 		{"two whole offices", "xxx xxx ...", settled, Deep, true, false},
+		{"two of four", "xxx xxx x.. x..", settled, Deep, false, false},
+		{"two of four with the last", "xxx ... ... xxx", settled, Deep, true, false},
+		{"two of four and a majority", "xxx xxx xx. ...", settled, Deep, true, false},
+		{"one of two", "... xxx", settled, Deep, false, false},
+		{"the only office", "xxx", settled, Deep, true, false},
+		{"the only office that is left", "... xxx", listsOf(firstOffice, firstOffice), Deep, true, false},
+		{"one of two while the other is being left out", "... xxx", listsOf(nobody, firstOffice), Deep, false, false},
+		{"a list that leaves out all", "xxx", listsOf(firstOffice, firstOffice), Shallow, false, false},
 		{"a majority of each", "xx. xx. xx.", settled, Deep, true, false},
 		{"a majority of most", "xx. xx. x..", settled, Shallow, false, false},
 		{"one whole and majorities", "xxx xx. xx.", settled, Shallow, true, true},
@@ -150,7 +158,7 @@ func TestEveryReadingMeetsEveryNoteInEnoughOffices(t *testing.T) {
 			shared, writers, readers := anyList(), some(all.Len(), 0.75), some(all.Len(), 0.75)
 			writer := ruleOf(p, listsOf(shared, []Absence{shared, anyList()}[random.IntN(2)]))
 			reader := ruleOf(p, listsOf(shared, []Absence{shared, anyList()}[random.IntN(2)]))
-			d := p.DepthFor(random.IntN(2) == 0)
+			d := DepthFor(random.IntN(2) == 0 || offices == 1) // one office has no deep reading
 			if !writer.IsWritten(writers, d) || !reader.IsRead(readers, d) {
 				continue
 			}
@@ -162,6 +170,20 @@ func TestEveryReadingMeetsEveryNoteInEnoughOffices(t *testing.T) {
 		}
 		if met < 3000 {
 			t.Errorf("with %d offices, only %d pairs were tried", offices, met)
+		}
+	}
+}
+
+func TestDeepQuorumsShareAWitness(t *testing.T) {
+	for offices := 1; offices <= 4; offices++ {
+		p, all := picture(strings.Repeat("xxx ", offices))
+		for out := range p.offices() {
+			rule := ruleOf(p, listsOf(Absence{Offices: out}, Absence{Offices: out}))
+			for some := range all + 1 {
+				if rule.IsWritten(some, Deep) && rule.IsWritten(all&^some, Deep) {
+					t.Fatalf("without the offices %b, both %b and the rest of %b hold a note", out, some, all)
+				}
+			}
 		}
 	}
 }

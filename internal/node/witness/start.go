@@ -24,7 +24,7 @@ func (r Rule) IsReadAtStart(answered smallset.Set, allReplicas bool) bool {
 		// Some may have lost their memory, but nobody is left who could know more.
 		return true
 	}
-	return r.IsRead(answered, r.Panel.DepthFor(allReplicas))
+	return r.IsRead(answered, DepthFor(allReplicas))
 }
 
 // A CleanShutdown is what a disk says of the orderly stop that it ends with. It is zero for any other end.
