@@ -14,12 +14,12 @@ import (
 
 func TestDropoutCannotWipeItsStrikesByClaimingToHaveAnswered(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 700, 30*time.Second)
+	s := newBusyTown(t, 1, 700, 30*time.Second)
 	addHonest(s, 600, time.Second, 20*time.Second)
-	p, delayed := newPest(s, 0), false
-	p.frame = func(kind protocol.Kind, body []byte) []byte {
-		if kind == protocol.KindRefusal {
-			delayed = delayed || must.Get(protocol.CheckRefusal(s.Manifest, leaf, body, nil)).Code == protocol.Backoff
+	p, runs := newPest(s, 0), 0
+	p.frame = func(kind protocol.Kind, _ []byte) []byte {
+		if kind == protocol.KindInvitation {
+			runs++
 		}
 		return nil
 	}
@@ -29,15 +29,15 @@ func TestDropoutCannotWipeItsStrikesByClaimingToHaveAnswered(t *testing.T) {
 			p.dial()
 		}
 	})
-	if finishVote(t, s); !delayed {
-		t.Error("it left run after run unfinished, and was never delayed")
+	if finishVote(t, s); runs == 0 || runs > 2 {
+		t.Errorf("it left %d runs unfinished", runs)
 	}
 }
 
 func TestVoterCannotStartShortBatchesByNamingAnEarlierTerm(t *testing.T) {
 	t.Parallel()
 	batches := func(term uint64) int {
-		s, runs := newTown(t, 1, 1500, 30*time.Second), map[shuffle.RunID]bool{}
+		s, runs := newBusyTown(t, 1, 1500, 30*time.Second), map[shuffle.RunID]bool{}
 		addHonest(s, 600, 6*time.Second, 12*time.Second)
 		s.After(time.Second, func() { // so that there is an earlier term
 			s.Offices[leaf][0].Kill()

@@ -13,7 +13,7 @@ func TestADropoutsDelayEndsBeforeLastCall(t *testing.T) {
 	const lastCall = 40 * time.Second
 	mixing := townMixing
 	mixing.Batch, mixing.Patience = mixing.Floor, time.Second
-	s := townMixedBy(t, 1, 2000, mixing, hours{0, lastCall + mixing.LastCall})
+	s := busyTownMixedBy(t, 1, 2000, mixing, hours{0, lastCall + mixing.LastCall})
 	addHonest(s, 500, 0, lastCall-time.Second)
 	dropout := arriving(s, time.Second, 100*time.Millisecond)
 	dropout.Dropout, dropout.Returns = 1, 100*time.Millisecond

@@ -409,7 +409,7 @@ func TestANewLeaderJudgesASilenceThatTheLastCouldNot(t *testing.T) {
 // The leader gives a batch its receipts, and dies before any later roll call has reached a follower.
 func TestANewLeaderMissesNobodyWhomTheLastHasServed(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 40, townCloses)
+	s := newBusyTown(t, 1, 40, townCloses)
 	voters := addHonest(s, 40, time.Second, 3*time.Second)
 	rollCall := (&ballotbox.RollCall{}).Entry()[:2+len(shuffle.RunID{})]
 	awaitDispatch(t, s, protocol.TopicMixed)

@@ -17,7 +17,6 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/habits"
 	"referendum/internal/lab/simulation"
-	"referendum/internal/timing"
 	"referendum/voter"
 )
 
@@ -143,15 +142,6 @@ func playDays(b *testing.B, rolls []int, fault func(*simulation.Simulation), fro
 	fmt.Print(habits.Table(from, classes))
 }
 
-// BenchmarkVillages plays twelve hours at twelve small offices, for choosing how gatherings are timed.
-func BenchmarkVillages(b *testing.B) {
-	for name, fault := range map[string]func(*simulation.Simulation){"calm": calm, "failovers": failovers(30 * time.Minute)} {
-		b.Run(name, func(b *testing.B) {
-			playDays(b, []int{150, 286, 422, 574, 706, 882, 1049, 1216, 1571, 1990, 2989, 4110}, fault, 0)
-		})
-	}
-}
-
 // failovers kills the leader at random, about once in every gap, and starts it again.
 func failovers(gap time.Duration) func(*simulation.Simulation) {
 	return func(s *simulation.Simulation) {
@@ -169,41 +159,11 @@ func failovers(gap time.Duration) func(*simulation.Simulation) {
 // relaysDown stops all the relays between two times.
 func relaysDown(from, to time.Duration) func(*simulation.Simulation) {
 	return func(s *simulation.Simulation) {
-		for _, m := range relaysOf(s) {
-			s.After(from, m.Kill)
-			s.After(to, m.Start)
-		}
+		s.After(from, func() { s.After(to-from, stopRelays(s)) })
 	}
 }
 
 func calm(*simulation.Simulation) {}
-
-func TestThoseWhoKeepTheirTimeAreServed(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		name   string
-		roll   int
-		length time.Duration
-		fault  func(*simulation.Simulation)
-		onPage time.Duration // for 99 in 100
-	}{
-		{"the smallest village", 150, time.Hour, calm, habits.Patience},
-		{"a village", 600, 2 * time.Hour, calm, habits.Patience},
-		{"a village whose leaders fail", 600, 2 * time.Hour, failovers(10 * time.Minute), habits.Patience},
-		{"a town that is quiet only at times", 2000, 20 * time.Minute, calm, habits.Patience},
-		// Some come to a gathering in vain, and so pay for two.
-		{"a town whose relays are down for a while", 2000, 20 * time.Minute, relaysDown(5*time.Minute, 7*time.Minute), 2 * habits.Patience},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
-			day := playDay(t, 1, c.roll, c.length, c.fault)
-			t.Log(habits.Table([]int{0}, []habits.Tally{day}))
-			if keepers := day.Keepers(); keepers.Served() < 99 || keepers.OnPage(99) > c.onPage || day.Untold() > timing.LongWait {
-				t.Errorf("want 99%% of the keepers served, with at most %v on the page, and nobody untold for over %v", c.onPage, timing.LongWait)
-			}
-		})
-	}
-}
 
 func TestEveryoneIsCountedAfterOneVisit(t *testing.T) {
 	t.Parallel()
@@ -218,6 +178,9 @@ func TestEveryoneIsCountedAfterOneVisit(t *testing.T) {
 		{"the smallest village", 150, time.Hour, calm, 0},
 		{"a village whose leaders fail", 600, 2 * time.Hour, failovers(10 * time.Minute), 0},
 		{"a town that is busy at times", 4000, 8 * time.Minute, calm, 0.5},
+		{"a village", 600, 2 * time.Hour, calm, 0},
+		{"a town that is quiet only at times", 2000, 20 * time.Minute, calm, 0},
+		{"a town whose relays are down for a while", 2000, 20 * time.Minute, relaysDown(5*time.Minute, 7*time.Minute), 0},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

@@ -14,7 +14,7 @@ func TestRelaysThatTurnSlowAndThenDieDoNotThrottleTheTown(t *testing.T) {
 	t.Parallel()
 	mixing := townMixing
 	mixing.Batch = mixing.Floor
-	s := townMixedBy(t, 1, 2000, mixing, hours{0, time.Hour})
+	s := busyTownMixedBy(t, 1, 2000, mixing, hours{0, time.Hour})
 	failing := relaysOf(s)[1:]
 	fails := func(e world.Event) bool {
 		return slices.ContainsFunc(failing, func(m *world.Machine) bool { return m.ID == e.Peer })

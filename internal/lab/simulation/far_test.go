@@ -32,7 +32,7 @@ func TestAnOfficeWithFarRelaysStartsItsLastRunInTime(t *testing.T) {
 	mixing := townMixing
 	mixing.LastCall, mixing.Overtime = 3*time.Second, 20*time.Second
 	for _, failover := range []time.Duration{closes - time.Second, closes + 300*time.Millisecond} {
-		s := townMixedBy(t, 1, 200, mixing, hours{0, closes})
+		s := busyTownMixedBy(t, 1, 200, mixing, hours{0, closes})
 		s.Pass(5 * time.Second)
 		farOffices(s, 2500*time.Millisecond)
 		voters := addHonest(s, 40, closes-11*time.Second, closes-10*time.Second)

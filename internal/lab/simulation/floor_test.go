@@ -41,7 +41,7 @@ func TestAMemberWhoStumblesInTheRunOfAWholeRollIsServed(t *testing.T) {
 		returns time.Duration
 	}{"hangs up": {false, 300 * time.Millisecond}, "goes silent": {true, 2 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
-			s := newTown(t, 1, 40, 10*time.Minute)
+			s := newBusyTown(t, 1, 40, 10*time.Minute)
 			v := addHonest(s, 40, time.Second, 2*time.Second)[0]
 			v.Silent, v.Returns = c.silent, c.returns
 			v.Watch = func(v *simulation.Voter, p voter.Progress) {
@@ -57,7 +57,7 @@ func TestAMemberWhoStumblesInTheRunOfAWholeRollIsServed(t *testing.T) {
 
 func TestAMemberWhoIsGoneHoldsAWholeRollForSeconds(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 40, 10*time.Minute)
+	s := newBusyTown(t, 1, 40, 10*time.Minute)
 	voters := addHonest(s, 40, time.Second, 2*time.Second)
 	voters[0].Dropout, voters[0].Silent, voters[0].Returns = 1, true, 5*time.Minute
 	s.Pass(45 * time.Second)

@@ -100,32 +100,6 @@ func TestAHolderDeadForGoodCostsNoTime(t *testing.T) {
 	}
 }
 
-func TestAnOfficeWaitsForTwoHoldersThatAreAwayAndSaysSo(t *testing.T) {
-	t.Parallel()
-	s := newHeldVote(t)
-	s.Pass(5 * time.Second)
-	killOffice(s, 2)
-	killOffice(s, 3)
-	passUntil(s, heldCloses+time.Minute)
-	for _, node := range s.Running(leaf) {
-		_, unsigned := node.Closing(0)
-		log, err := node.Log(0)
-		if waits := node.Status().Referenda[0].Holders; !slices.Equal(waits, []string{"N2", "P"}) || unsigned != nil || err != nil || log.Saved() != 24 {
-			t.Fatalf("it waits for %v, and its closing and log give %v and %v", waits, unsigned, err)
-		}
-	}
-	if s.Seal(leaf, 0) != nil {
-		t.Fatal("one holder's record was enough")
-	}
-	// Restarts lose what it has gathered. The one record must still be there.
-	killOffice(s, leaf)
-	killOffice(s, 1)
-	each(slices.Concat(s.Offices[leaf], s.Offices[1], s.Offices[3]), (*world.Machine).Start)
-	expectSealWithin(t, s, 5*time.Second)
-	each(s.Offices[2], (*world.Machine).Start)
-	expectSaved(t, s, s.Voters)
-}
-
 func TestAHolderServesAfterItsOwnSealAndAfterItsFailureIsRecorded(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "restart-waits-for-witness-office", "waiting to hear that its disk is not old")

@@ -94,7 +94,7 @@ func newColluder(s *simulation.Simulation, fromEnd int, token sig.PublicKey, env
 func TestJunkEnvelopesLoseNoOtherBallot(t *testing.T) {
 	t.Parallel()
 	for _, honest := range []int{1, 14, 15} {
-		s := newTown(t, 1, 200, 20*time.Second)
+		s := newBusyTown(t, 1, 200, 20*time.Second)
 		voters := addHonest(s, honest, time.Second, 2*time.Second)
 		for i := range townMixing.Floor - honest {
 			s.After(time.Second, func() {
@@ -127,7 +127,7 @@ func TestRepeatedKeysStopNobody(t *testing.T) {
 	t.Parallel()
 	for name, pests := range map[string]int{"a credential as a key": 1, "one key for two voters": 2} {
 		t.Run(name, func(t *testing.T) {
-			s := newTown(t, 1, 200, 30*time.Second)
+			s := newBusyTown(t, 1, 200, 30*time.Second)
 			voters := addHonest(s, 40, 2*time.Second, 4*time.Second)
 			pad := sig.NewExchange([32]byte{1: 1}).Public
 			if pests == 1 {
@@ -144,7 +144,7 @@ func TestRepeatedKeysStopNobody(t *testing.T) {
 	}
 }
 
-func TestOneCheatCannotStrandTheFinalBatch(t *testing.T) {
+func TestOneCheatCannotStrandTheLastRun(t *testing.T) {
 	t.Parallel()
 	for _, offence := range []shuffle.Offence{shuffle.WrongVector, shuffle.WrongCommitment, cheat.SpoiltDeposit} {
 		t.Run(offence.String(), func(t *testing.T) {
@@ -191,7 +191,7 @@ func TestOneVoterCannotPassForACrowd(t *testing.T) {
 
 func TestJoinsDuringABlameDoNotPileUp(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, 40*time.Second)
+	s := newBusyTown(t, 1, 200, 40*time.Second)
 	voters := addHonest(s, 40, time.Second, 2*time.Second)
 	voters[0].Offence = shuffle.WrongVector
 	p := &pest{s: s, credential: voters[0].Credential}

@@ -11,7 +11,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
@@ -82,7 +81,6 @@ func TestAnOutageJustAfterAJamStrandsNobody(t *testing.T) {
 
 // The outage takes the punctual few out of a batch of latecomers. That cannot be run again after the closing time.
 func TestABatchOfLatecomersLeavesNoPunctualVoterBehind(t *testing.T) {
-	known.Bug(t, "rare-closes-strand", "q0:left-behind")
 	t.Parallel()
 	e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute})
 	for _, p := range e.add(5, e.Day-9*sec, e.Day-8*sec) {

@@ -89,7 +89,7 @@ func TestCheatsCannotRunOutTheClock(t *testing.T) {
 		"a dawdling jammer on the same":   {shuffle.WrongVector, 1, 800 * ms, 1700 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newTown(t, 1, 200, townCloses)
+			s := newBusyTown(t, 1, 200, townCloses)
 			voters := addFinalBatch(s)
 			for range c.cheats {
 				arriving(s, townLastCall-6*time.Second, c.roundTrip).Offence = c.offence
@@ -117,7 +117,7 @@ func takeTurns(s *simulation.Simulation, cheats []*simulation.Voter, dawdle time
 // Under overload everybody's answer is late, and a rerun would only add to it.
 func TestLateAnswersAfterLastCallVoidNoRun(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	voters := addFinalBatch(s)
 	for _, v := range voters {
 		v.Watch = func(_ *simulation.Voter, p voter.Progress) {
@@ -172,20 +172,18 @@ func answerless(session simulation.Session) simulation.Session {
 	}}
 }
 
-func TestVoterCutFromTheFinalBatchIsToldStranded(t *testing.T) {
+func TestAVoterWhoIsCutFromTheLastRunIsServed(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	voters := addFinalBatch(s)
-	late := arriving(s, townLastCall+2*time.Second, 20*time.Millisecond)
+	arriving(s, townLastCall+2*time.Second, 20*time.Millisecond)
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		if v == voters[0] {
 			return &dawdler{Session: session, after: []protocol.Kind{protocol.KindInvitation}, wait: 3 * time.Second}
 		}
 		return session
 	}
-	expectSaved(t, s, voters[1:])
-	expectRefusal(t, voters[0], 0, protocol.Stranded)
-	expectRefusal(t, late, 0, protocol.Closed)
+	expectSaved(t, s, s.Voters)
 }
 
 func TestClosedReferendumIsRefusedWhateverElseIsOn(t *testing.T) {
@@ -276,11 +274,11 @@ func BenchmarkLastCall(b *testing.B) {
 
 // Where voters are known to vanish, a final batch waits for a silent member only as long as for
 // a lost packet. Elsewhere it waits a few seconds, since that member is more likely on its way.
-func TestSilenceDoesNotHoldUpTheFinalBatch(t *testing.T) {
+func TestSilenceDoesNotHoldUpTheLastRun(t *testing.T) {
 	t.Parallel()
 	for earlier, most := range map[int]time.Duration{100: time.Second, 0: 2500 * time.Millisecond} {
 		for _, oneLeaves := range []bool{false, true} {
-			s := newTown(t, 1, 1000, 14*time.Second)
+			s := newBusyTown(t, 1, 1000, 14*time.Second)
 			voters := slices.Clone(addHonest(s, 40, 4*time.Second, 5*time.Second))
 			addHonest(s, earlier, time.Second, 1200*time.Millisecond)
 			var invited, mixed time.Duration
@@ -305,9 +303,9 @@ func TestSilenceDoesNotHoldUpTheFinalBatch(t *testing.T) {
 	}
 }
 
-func TestAFinalBatchAtTheFloorWaitsForALateMemberThoughAnotherHasLeft(t *testing.T) {
+func TestARunAtTheFloorLosesNoLateMemberThoughAnotherHasLeft(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, 14*time.Second)
+	s := newBusyTown(t, 1, 200, 14*time.Second)
 	voters := addHonest(s, townMixing.Floor, time.Second, 2*time.Second)
 	leaver := arriving(s, time.Second, 20*time.Millisecond)
 	leaver.Returns, leaver.Watch = time.Hour, func(v *simulation.Voter, p voter.Progress) {
@@ -321,14 +319,14 @@ func TestAFinalBatchAtTheFloorWaitsForALateMemberThoughAnotherHasLeft(t *testing
 		}
 		return session
 	}
-	if s.Run(30 * time.Second); s.Seal(leaf, 0).Ballots() != uint64(townMixing.Floor) {
-		t.Errorf("%d ballots are sealed", s.Seal(leaf, 0).Ballots())
+	if s.Run(30 * time.Second); s.Seal(leaf, 0) == nil || saved(s) != len(voters) {
+		t.Errorf("%d have voted, and the seal is %v", saved(s), s.Seal(leaf, 0))
 	}
 }
 
 func TestARushIsSpreadOverTheRelaysDuringARerun(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 5000, 5*time.Minute)
+	s := newBusyTown(t, 1, 5000, 5*time.Minute)
 	jammed := addHonest(s, 100, time.Second, 2*time.Second)
 	for _, v := range jammed {
 		v.RoundTrip = 450 * time.Millisecond

@@ -15,6 +15,7 @@ import (
 	holding "referendum/internal/node/holder"
 	"referendum/internal/node/host"
 	"referendum/record"
+	"referendum/voter"
 	"referendum/wire"
 )
 
@@ -75,13 +76,20 @@ func (h mutedHost) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
 func (f *forger) closingOf(voters []*simulation.Voter) *record.Closing {
 	var sums []elgamal.Sum
 	for _, v := range voters {
-		sums = append(sums, elgamal.Ballot(v.Cast[len(v.Cast)-1].Encrypted).Sum())
+		sums = append(sums, f.ballotOf(v.Results[0]).Sum())
 	}
 	c := &record.Closing{Keys: f.s.Keys(leaf).Hash(), Size: uint64(len(sums)) + 1, Saved: uint64(len(sums)), Sum: must.Get(elgamal.Add(sums...))}
 	c.Signatures = f.s.Federation.Majority(leaf, record.PurposeClosing, c.Body()).Signatures
 	hash := c.Hash(f.s.Manifest)
 	f.forged = append(f.forged, hash[:])
 	return c
+}
+
+func (f *forger) ballotOf(saved voter.Result) elgamal.Ballot {
+	if lodged := saved.Receipt.Lodged; lodged != nil {
+		return f.s.Keys(leaf).Key(0).Encrypt(lodged.Secret.Seed, saved.Choice)
+	}
+	return elgamal.Ballot(saved.Receipt.Cast.Encrypted)
 }
 
 // beg asks some holders to record a closing, and for its share on the records that it has so far.

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -17,12 +18,12 @@ import (
 // The leader puts a close in place of the first run's entry, and is then switched off.
 func TestLeaderCannotCloseEarly(t *testing.T) {
 	t.Parallel()
-	const closes, leastRun = 5 * time.Minute, 20_000
+	const closes = 5 * time.Minute
 	s := newTown(t, 1, 400, closes)
 	voters := addHonest(s, 100, time.Second, 2*time.Second)
 	early := ballotbox.Close{Closes: s.Manifest.Referenda[0].Closes, At: s.Manifest.Referenda[0].Closes}
 	lyingLeader(s).onEntry(func(_ int, entry []byte) []byte {
-		if len(entry) >= leastRun {
+		if bytes.HasPrefix(entry, runHead) {
 			return early.Entry()
 		}
 		return entry

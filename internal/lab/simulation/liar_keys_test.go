@@ -40,8 +40,8 @@ func (b briefer) Frame(conn host.Conn, frame []byte) {
 func cancelling(f *federationtest.Federation, set *record.KeySet) []byte {
 	const point = 32
 	choices, body := record.Choices(f.Manifest, 0), slices.Clone(set.Body())
-	holders := body[1+4+4+1+4:] // behind the set's version, the deal's signer and length, and its version and office
-	own := body[len(body)-elgamal.PartSize(choices):]
+	holders := body[1+4+4+1+4:]                             // behind the set's version, the deal's signer and length, and its version and office
+	own := body[len(body)-point-elgamal.PartSize(choices):] // before its lodging key
 	at := func(part []byte, j int) *curve.RistrettoPoint {
 		return must.Get(new(curve.RistrettoPoint).SetCompressed((*curve.CompressedRistretto)(part[point*j:])))
 	}

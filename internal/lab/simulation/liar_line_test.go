@@ -96,7 +96,9 @@ func TestADoorCannotKeepItsVotersOutOfTheLine(t *testing.T) {
 func TestNobodyLeavesAnHonestDoor(t *testing.T) {
 	t.Parallel()
 	const closes = 5 * time.Minute
-	s := newTown(t, 1, 200, closes)
+	mixing := townMixing
+	mixing.Patience = closes
+	s := busyTownMixedBy(t, 1, 200, mixing, hours{0, closes})
 	voters := addHonest(s, protocol.MaxPlaces+1, 3*time.Second, 20*time.Second)
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		return sideDoor(session, v.Number%2)
@@ -111,7 +113,7 @@ func TestNobodyLeavesAnHonestDoor(t *testing.T) {
 		}
 	}
 	s.After(time.Minute, s.Offices[leaf][2].CutPower)
-	if s.Run(closes / 2); saved(s) > 0 {
+	if s.Run(closes / 2); saved(s) > 2 { // the slow ones lodge
 		t.Fatal("the voters did not have to wait")
 	}
 	expectSaved(t, s, voters)

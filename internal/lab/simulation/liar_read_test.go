@@ -113,8 +113,8 @@ func (p *plot) expectSecret(t *testing.T) {
 		t.Fatal("the office has no two batches to subtract")
 	}
 	expectSaved(t, p.Simulation, p.others)
-	if saved := p.Seal(leaf, 0).Saved(); saved != uint64(len(p.others)) {
-		t.Errorf("the seal has %d ballots, want %d", saved, len(p.others))
+	if saved := p.Seal(leaf, 0).Saved(); saved != uint64(len(p.others)+len(p.Fillers)) {
+		t.Errorf("the seal has %d ballots, want %d", saved, len(p.others)+len(p.Fillers))
 	}
 }
 
@@ -159,7 +159,7 @@ func TestACrashAfterTheMixShowsNoChoice(t *testing.T) {
 // The floor want the second question, and one of them drops out. The rest get it in the next batch.
 func TestALaneBelowTheFloorIsNotRead(t *testing.T) {
 	t.Parallel()
-	s := townWith(t, 1, 1000, hours{0, townCloses}, hours{0, townCloses})
+	s := busyTownWith(t, 1, 1000, hours{0, townCloses}, hours{0, townCloses})
 	r, first := newReader(s), addHonest(s, 100, time.Second, 1200*time.Millisecond)
 	for _, v := range first[townMixing.Floor:] {
 		delete(v.Choices, 1)

@@ -34,7 +34,7 @@ func castBy(s *simulation.Simulation, secret elgamal.Secret, choice int) (sig.Pu
 // Two colluders use one token, each with its own choice. A third repeats an envelope, and a fourth sends junk.
 func TestAColludersSecondEnvelopeVoidsNoRun(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	counts := countStages(addFinalBatch(s))
 	s.Run(townLastCall - time.Second)
 	token, yes := castBy(s, elgamal.Secret{1}, 0)
@@ -51,7 +51,7 @@ func TestAColludersSecondEnvelopeVoidsNoRun(t *testing.T) {
 
 func TestATokenInTwoBatchesCountsOnce(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 1000, townCloses)
+	s := newBusyTown(t, 1, 1000, townCloses)
 	addHonest(s, 99, 1100*time.Millisecond, 1200*time.Millisecond)
 	addFinalBatch(s)
 	for i, at := range []time.Duration{time.Second, townLastCall - time.Second} {

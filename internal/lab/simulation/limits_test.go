@@ -20,7 +20,7 @@ func TestALeaderCannotHaveAShortForkCounted(t *testing.T) {
 	t.Parallel()
 	const parent = 1
 	s := newTown(t, 1, 400, townCloses)
-	lyingLeader(s).forkAndSeal(false)
+	lyingLeader(s).forkAndSeal(runHead, false)
 	addHonest(s, 100, time.Second, 2*time.Second)
 	addFinalBatch(s)
 	s.Run(townCloses + time.Minute)

@@ -302,7 +302,6 @@ func TestAnExtensionLetsAPoolReachItsFloor(t *testing.T) {
 // The leader's own log has the true entry, so it asks the followers to sign a docket that theirs does not give.
 func TestALeaderGetsNoReceiptForALodgementThatItsFollowersLack(t *testing.T) {
 	t.Parallel()
-	head := ballotbox.LodgeEntry(nil)[:2]
 	for name, lie := range map[string]func([]byte) []byte{
 		"left out": func([]byte) []byte { return ballotbox.LodgeEntry(nil) },
 		"altered":  func(entry []byte) []byte { entry[len(entry)-100] ^= 1; return entry },
@@ -311,7 +310,7 @@ func TestALeaderGetsNoReceiptForALodgementThatItsFollowersLack(t *testing.T) {
 			s := newVillage(t)
 			lies := 0
 			lyingLeader(s).onEntry(func(_ int, entry []byte) []byte {
-				if !bytes.HasPrefix(entry, head) {
+				if !bytes.HasPrefix(entry, lodgementsHead) {
 					return entry
 				}
 				lies++

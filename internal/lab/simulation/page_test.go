@@ -36,7 +36,7 @@ func TestAReloadAtLastCallCostsNoVote(t *testing.T) {
 		for at := -2 * time.Second; at < 3*time.Second; at += 400 * time.Millisecond {
 			t.Run(fmt.Sprintf("%v, at %v", roundTrip, at), func(t *testing.T) {
 				t.Parallel()
-				s := newTown(t, 1, 200, townCloses)
+				s := newBusyTown(t, 1, 200, townCloses)
 				voters := addFinalBatch(s)
 				ann := addHousehold(s, 1, townLastCall-9*time.Second, 0, roundTrip)[0]
 				ann.Returns = 2*time.Second + 6*roundTrip

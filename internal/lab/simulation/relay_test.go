@@ -73,13 +73,13 @@ func stopRelays(s *simulation.Simulation) (resume func()) {
 	return func() { s.Drop = nil }
 }
 
-func TestTheCloseWaitsForSlowRelays(t *testing.T) {
+func TestRelaysThatStopInTheLastRunCostNoVote(t *testing.T) {
 	t.Parallel()
 	for _, late := range []time.Duration{500 * time.Millisecond, 4 * time.Second, townMixing.Overtime - 15*time.Second} {
 		for _, step := range steps {
 			t.Run(fmt.Sprintf("from %s until %v after the close", step.name, late), func(t *testing.T) {
 				t.Parallel()
-				s := newTown(t, 1, 200, townCloses)
+				s := newBusyTown(t, 1, 200, townCloses)
 				voters := addFinalBatch(s)
 				step.await(t, s)
 				resume := stopRelays(s)
@@ -92,7 +92,7 @@ func TestTheCloseWaitsForSlowRelays(t *testing.T) {
 }
 
 // The relays' machines stay dead until the seal, so this office needs other witnesses.
-func TestWithAllRelaysDeadForGoodEveryVoterIsToldWhyAndCounted(t *testing.T) {
+func TestWithAllRelaysDeadForGoodEveryVoterIsServed(t *testing.T) {
 	t.Parallel()
 	spec := federationtest.Spec{Seed: 1, Replicas: 3, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)}}
 	for _, id := range []string{"M", "N1", "N2", "N3", "N4"} {
@@ -100,26 +100,25 @@ func TestWithAllRelaysDeadForGoodEveryVoterIsToldWhyAndCounted(t *testing.T) {
 	}
 	spec.Offices = append(spec.Offices, federationtest.Office{ID: "P"})
 	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+	s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
 	voters := addFinalBatch(s)
 	s.Pass(time.Second)
 	each(relaysOf(s), (*world.Machine).Kill)
-	if s.Pass(townCloses + townMixing.Overtime - time.Second - s.Now()); s.Seal(leaf, 0) != nil {
-		t.Error("the office gave up before the hard stop")
-	}
-	if err := s.Await("the seal", patience, func() bool { return s.Seal(leaf, 0) != nil }); err != nil {
+	if err := s.Await("the seal", townCloses+patience, func() bool { return s.Seal(leaf, 0) != nil }); err != nil {
 		t.Fatal(err)
 	}
 	each(relaysOf(s), (*world.Machine).Start) // for their own offices' seals
-	expectUnserved(t, s, voters, protocol.NoRelay)
+	expectSaved(t, s, voters)
 }
 
-func TestWithAllRelaysDeadEveryVoterIsToldWhyAndCounted(t *testing.T) {
+func TestWithAllRelaysDeadEveryVoterIsServed(t *testing.T) {
 	t.Parallel()
 	start := step{"the start", func(world.Event) bool { return true }}
 	for _, step := range slices.Concat([]step{start}, steps[:mixedStep]) {
 		t.Run("from "+step.name, func(t *testing.T) {
 			t.Parallel()
 			s := newTown(t, 1, 200, townCloses)
+			s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
 			voters := addFinalBatch(s)
 			if step.await(t, s); step.name == start.name {
 				s.Pass(time.Second)
@@ -130,10 +129,7 @@ func TestWithAllRelaysDeadEveryVoterIsToldWhyAndCounted(t *testing.T) {
 				m.Kill()
 				s.After(time.Second, m.Start)
 			}
-			if s.Pass(townCloses + townMixing.Overtime - time.Second - s.Now()); s.Seal(leaf, 0) != nil {
-				t.Error("the office gave up before the hard stop")
-			}
-			expectUnserved(t, s, voters, protocol.NoRelay)
+			expectSaved(t, s, voters)
 			if runs := simulation.NodeOn(s.Leader(leaf)).Status().Runs; runs.Void > uint64(len(relaysOf(s))) {
 				t.Errorf("the office began %d runs in vain", runs.Void)
 			}
@@ -144,9 +140,10 @@ func TestWithAllRelaysDeadEveryVoterIsToldWhyAndCounted(t *testing.T) {
 // Whichever replica each office loses, a village keeps a relay.
 func TestOneDeadFollowerInEachOfficeLeavesAVillageARelay(t *testing.T) {
 	t.Parallel()
-	spec := federationtest.Flat(40, 40, 40, 40, 40)
+	spec := federationtest.Flat(70, 70, 70, 70, 70)
 	spec.Mixing, spec.Referenda = townMixing, []federation.DraftReferendum{{ID: "q", Closes: federationtest.Opens.Add(townCloses)}}
 	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+	fillPoolFirst(t, s)
 	voters := addFinalBatch(s)
 	s.Pass(5 * time.Second)
 	for _, m := range relaysOf(s) {

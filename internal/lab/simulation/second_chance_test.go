@@ -40,7 +40,7 @@ func roam(s *simulation.Simulation, voters []*simulation.Voter, changes int, not
 	}
 }
 
-func TestAVoterWhoChangesNetworkInTheFinalBatchIsServed(t *testing.T) {
+func TestAVoterWhoChangesNetworkInTheLastRunIsServed(t *testing.T) {
 	t.Parallel()
 	for _, noticed := range []bool{true, false} {
 		for seed := range uint64(3) {
@@ -56,10 +56,10 @@ func TestAVoterWhoChangesNetworkInTheFinalBatchIsServed(t *testing.T) {
 }
 
 // The final batch has left nobody behind, and nobody else comes.
-func TestAnExtensionInTheFinalBatchCostsNobodyTheSecondChance(t *testing.T) {
+func TestAnExtensionInTheLastRunCostsNobodyTheVote(t *testing.T) {
 	t.Parallel()
 	for _, noticed := range []bool{true, false} {
-		s := newTown(t, 1, 200, townCloses)
+		s := newBusyTown(t, 1, 200, townCloses)
 		voters, invited := addFinalBatch(s), false
 		roam(s, voters[:1], 1, noticed)
 		voters[0].RoundTrip = 600 * time.Millisecond // so that the order is there before this voter is back
@@ -72,16 +72,16 @@ func TestAnExtensionInTheFinalBatchCostsNobodyTheSecondChance(t *testing.T) {
 	}
 }
 
-func TestVotersWhoKeepLeavingCannotHoldTheFinalBatchForLong(t *testing.T) {
+func TestVotersWhoKeepLeavingCannotHoldTheLastRunForLong(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	voters := addFinalBatch(s)
 	roam(s, voters[:8], 1000, false)
-	if s.Pass(townLastCall + 20*time.Second); saved(s) != len(voters)-8 || s.Seal(leaf, 0) == nil {
+	if s.Pass(townLastCall + 20*time.Second); saved(s) != len(voters) || s.Seal(leaf, 0) == nil {
 		t.Fatalf("20 s after last call %d have voted, and the seal is %v", saved(s), s.Seal(leaf, 0))
 	}
-	expectSaved(t, s, voters[8:])
-	expectSeal(t, s, 0, len(voters)-8, 8)
+	expectSaved(t, s, voters)
+	expectSeal(t, s, 0, len(voters), 0)
 }
 
 // No door could take these voters, so the office has only their word.

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"referendum/federation"
-	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/voter"
 )
@@ -15,10 +13,7 @@ import (
 func townWithLittleOvertime(t *testing.T) *simulation.Simulation {
 	mixing := townMixing
 	mixing.Overtime = time.Second
-	return newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
-		Seed: 1, Mixing: mixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
-		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
-	})})
+	return townMixedBy(t, 1, 200, mixing, hours{0, townCloses})
 }
 
 func vanishesWhenInvited(v *simulation.Voter) {
@@ -30,9 +25,10 @@ func vanishesWhenInvited(v *simulation.Voter) {
 }
 
 // To hold the run for a dropout would stake all its members on there being no failover.
-func TestAnOfficeWithLittleOvertimeGivesUpNoFinalRun(t *testing.T) {
+func TestAnOfficeWithLittleOvertimeGivesUpNoLastRun(t *testing.T) {
 	t.Parallel()
 	s := townWithLittleOvertime(t)
+	fillPoolFirst(t, s)
 	voters := addFinalBatch(s)
 	vanishesWhenInvited(voters[0])
 	if s.Pass(townLastCall + 1800*time.Millisecond); saved(s) != len(voters)-1 {
@@ -41,9 +37,10 @@ func TestAnOfficeWithLittleOvertimeGivesUpNoFinalRun(t *testing.T) {
 }
 
 // So would a wait for one before it starts.
-func TestAnOfficeWithLittleOvertimeStartsItsFinalRunWithoutThoseWhoAreAway(t *testing.T) {
+func TestAnOfficeWithLittleOvertimeStartsItsLastRunWithoutThoseWhoAreAway(t *testing.T) {
 	t.Parallel()
 	s := townWithLittleOvertime(t)
+	fillPoolFirst(t, s)
 	voters := addFinalBatch(s)
 	voters[0].Silent, voters[0].Returns = false, time.Hour
 	s.After(townLastCall-100*time.Millisecond, voters[0].Vanish)
@@ -55,6 +52,7 @@ func TestAnOfficeWithLittleOvertimeStartsItsFinalRunWithoutThoseWhoAreAway(t *te
 func TestAnOfficeWithLittleOvertimeStartsNoBareFloorWhileVotersAreJoining(t *testing.T) {
 	t.Parallel()
 	s := townWithLittleOvertime(t)
+	s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
 	voters, voided := addHonest(s, townMixing.Floor-1, townLastCall-3*time.Second, townLastCall-time.Second), false
 	for i := range 6 {
 		arriving(s, townLastCall+time.Duration(i+1)*100*time.Millisecond, 20*time.Millisecond)
@@ -71,6 +69,7 @@ func TestAnOfficeWithLittleOvertimeStartsNoBareFloorWhileVotersAreJoining(t *tes
 func TestVotersWhoKeepRejoiningDoNotHoldABareFloor(t *testing.T) {
 	t.Parallel()
 	s := townWithLittleOvertime(t)
+	s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
 	voters := addHonest(s, townMixing.Floor+3, townLastCall-3*time.Second, townLastCall-2*time.Second)
 	for i := range 100 {
 		v := voters[i%3]
@@ -89,6 +88,7 @@ func TestVotersWhoKeepRejoiningDoNotHoldABareFloor(t *testing.T) {
 func TestVotersWhoKeepRejoiningDoNotHoldAFloorThatNeedsOneOfThem(t *testing.T) {
 	t.Parallel()
 	s := townWithLittleOvertime(t)
+	s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
 	voters := addHonest(s, townMixing.Floor+2, townLastCall-3*time.Second, townLastCall-2*time.Second)
 	for i := range 60 {
 		v := voters[i%3]

@@ -43,7 +43,7 @@ func slowRequests(s *simulation.Simulation, takes time.Duration) (requests *int)
 func TestARelayThatIsStillTakingInARequestIsNotLost(t *testing.T) {
 	t.Parallel()
 	for _, takes := range []time.Duration{3 * time.Second, timing.MixLimit + 500*time.Millisecond} {
-		s := newTown(t, 1, 200, townCloses)
+		s := newBusyTown(t, 1, 200, townCloses)
 		voters, requests := addFinalBatch(s), slowRequests(s, takes)
 		counts := countStages(voters)
 		if expectSaved(t, s, voters); counts.most(voter.Invited) != 1 || *requests != 1 {
@@ -54,7 +54,7 @@ func TestARelayThatIsStillTakingInARequestIsNotLost(t *testing.T) {
 
 func TestARelayThatPretendsToBeSlowLosesItsRun(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	voters := addFinalBatch(s)
 	slowRequests(s, time.Minute)
 	awaitDispatch(t, s, protocol.TopicMix)
@@ -120,7 +120,7 @@ func TestOnASlowLineRunsStartOneAtATime(t *testing.T) {
 // Its notes to the witnesses wait behind its own request, and its peers' pings do not.
 func TestALeaderWhoseRequestFillsTheLineDoesNotHandOver(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	voters := addFinalBatch(s)
 	counts := countStages(voters)
 	slowRequests(s, 6*time.Second)

@@ -81,7 +81,7 @@ func TestWaitToGetInDoesNotChangeTheRefusal(t *testing.T) {
 
 func TestWaitForAVerdictDoesNotChangeTheRefusal(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	voters := addHonest(s, 36, townLastCall-500*time.Millisecond, townLastCall-100*time.Millisecond)
 	voters[0].Offence = shuffle.WrongVector
 	for _, v := range voters[1:11] { // so many that the rest are too few
@@ -112,7 +112,7 @@ func TestChangeOfLeaderDoesNotChangeTheRefusal(t *testing.T) {
 // A voter's word decides how they are refused, and never who is served.
 func TestStatedWaitMovesNobodyForward(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, 60*time.Second)
+	s := newBusyTown(t, 1, 200, 60*time.Second)
 	voters := addHonest(s, 40, 20*time.Second, 21*time.Second)
 	keepWaiting(s, addHonest(s, 1, 0, time.Second), 22*time.Second)
 	addHonest(s, 60, 48*time.Second, 51*time.Second)
@@ -209,7 +209,7 @@ func TestNobodyIsToldOfTheHardStopBeforeIt(t *testing.T) {
 // is not. The voter has been refused before, and so would ask no second replica.
 func TestAVoterWhoMissesTheEndOfItsRunAsksAgain(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	s := newBusyTown(t, 1, 200, townCloses)
 	voters := addHonest(s, townMixing.Floor, time.Second, 2*time.Second)
 	voters[0].Offence = shuffle.WrongVector
 	refused := false

@@ -11,8 +11,11 @@ import (
 // twoDevices has a voter of the final batch wait on a second device too, from each of some moments.
 // The two take the place from each other about once a second.
 func twoDevices(t *testing.T, first, second voter.Choices) {
-	for step := range 8 {
-		s := townWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
+	for i := range 16 {
+		s, step := townWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses}), i/2
+		if i%2 == 1 {
+			fillPoolFirst(t, s)
+		}
 		voters := addFinalBatch(s)
 		voters[0].Choices = first
 		other := voters[0].Plan
@@ -20,14 +23,14 @@ func twoDevices(t *testing.T, first, second voter.Choices) {
 		s.AddVoter(other)
 		finishVote(t, s)
 		for q := range 2 {
-			if saved := s.Seal(leaf, q).Saved(); saved != uint64(len(voters)) {
-				t.Fatalf("step %d: question %d has %d ballots of %d", step, q, saved, len(voters))
+			if saved := int(s.Seal(leaf, q).Saved()) - len(s.Fillers); saved != len(voters) {
+				t.Fatalf("case %d: question %d has %d ballots of %d", i, q, saved, len(voters))
 			}
 		}
 	}
 }
 
-func TestOneOfTwoDevicesInTheFinalBatchVotes(t *testing.T) {
+func TestOneOfTwoDevicesAtLastCallVotes(t *testing.T) {
 	t.Parallel()
 	twoDevices(t, voter.Choices{0: 0, 1: 0}, voter.Choices{0: 0, 1: 0})
 }

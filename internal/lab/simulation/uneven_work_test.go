@@ -13,9 +13,8 @@ import (
 // synced too, even if nothing waited for that. Here one piece of work can take longer than all those.
 func TestNoReceiptOvertakesASlowSync(t *testing.T) {
 	(&world.Seeds{From: 1, To: 40}).Each(t, func(t *testing.T, seed uint64) {
-		s := newTown(t, seed, 200, townCloses)
+		s := newBusyTown(t, seed, 200, townCloses)
 		voters := addFinalBatch(s)
-		s.Pass(townLastCall - time.Second)
 		r := newReader(s)
 		s.Tap(func(e world.Event) {
 			if e.Kind != world.Received || r.mixed == nil || !bytes.Contains(e.Body, ballotbox.IssueHead(r.mixed[0].Run)) {

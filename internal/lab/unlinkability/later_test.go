@@ -173,7 +173,7 @@ func TestCountingQueriesDoesNotShowWhoAnswered(t *testing.T) {
 // Half the voters leave a question out, and come back for it at any time in ten minutes.
 func TestAQuestionAnsweredOnALaterVisitIsNotLinked(t *testing.T) {
 	const spread = 10 * time.Minute
-	find := func(s setting) (first, second score) {
+	holdTwoVisits := func(s setting) *vote {
 		s.voters, s.closes, s.calm, s.steady = *voters/4, spread+3*time.Minute, true, true
 		s.plan = func(_ *vote, i int, p *simulation.Plan) {
 			if i%2 == 0 {
@@ -190,22 +190,19 @@ func TestAQuestionAnsweredOnALaterVisitIsNotLinked(t *testing.T) {
 				again.Wallet = who.Wallet
 			}
 		}
-		for _, b := range v.finish().officeView().batches {
-			if b.opened < 2*time.Minute {
-				first.merge(v.score([]*batch{b}, nearestContact))
-			} else {
-				second.merge(v.score([]*batch{b}, byRank(func(m member) int64 { return int64(slices.Max(m.joins)) }, inReply)))
-			}
-		}
-		return first, second
+		return v.finish()
 	}
-	first, second := find(setting{})
+	v := holdTwoVisits(setting{})
 	t.Run("the first visit's ballots", func(t *testing.T) {
-		control, _ := find(setting{wrapVoter: askByToken})
-		expect(t, first, control)
+		control := holdTwoVisits(setting{wrapVoter: askByToken})
+		expect(t, v.score(v.officeView().batches, nearestContact), control.score(control.officeView().batches, nearestContact))
 	})
+	// They come back one by one, and so lodge. In the control the holder keeps their order.
 	t.Run("the later ballots", func(t *testing.T) {
-		_, control := find(setting{wrapOffice: reorderBy(func(m member) int64 { return int64(slices.Max(m.joins)) })})
-		expect(t, second, control)
+		later := &lodgedVote{vote: v}
+		if later.readMixes(); len(slices.Concat(later.batches...)) < *voters/8 {
+			t.Fatal("the later ballots are not among the lodged ones")
+		}
+		expect(t, later.byRanks(arrival, placeInReply), later.byRanks(arrival, arrival))
 	})
 }

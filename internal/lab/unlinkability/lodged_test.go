@@ -48,7 +48,7 @@ type lodgedVote struct {
 }
 
 var lodged = sync.OnceValue(func() *lodgedVote {
-	s := setting{voters: *voters / 2, lodging: true, plan: func(_ *vote, _ int, p *simulation.Plan) { p.Lodge, p.Offence = true, 0 }}
+	s := setting{voters: *voters / 2, unfilled: true, plan: func(_ *vote, _ int, p *simulation.Plan) { p.Lodge, p.Offence = true, 0 }}
 	v := &lodgedVote{vote: newVote(s)}
 	v.planFailovers(time.Duration(s.voters) * arrivalGap)
 	v.killTheLeaderAtItsFirstMix()

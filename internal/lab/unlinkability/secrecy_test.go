@@ -24,10 +24,15 @@ type village struct {
 	seen []world.Event // by any machine: the office, its relays and its holders
 }
 
+// newVillage has its voters come so fast that they shuffle, or with unfilled pools so slowly that they lodge.
 func newVillage(first int, s setting) *village {
+	gap := time.Second / 5
+	if s.unfilled {
+		gap = 2 * time.Second
+	}
 	s.voters, s.closes, s.calm, s.steady = 100, 6*time.Minute, true, true
 	s.plan = func(_ *vote, i int, p *simulation.Plan) {
-		p.Arrives, p.Choices = time.Duration(i)*2*time.Second, voter.Choices{rail: yes}
+		p.Arrives, p.Choices = time.Second+time.Duration(i)*gap, voter.Choices{rail: yes}
 		if first == yes && i >= 60 || first == no && i < 40 {
 			p.Choices[rail] = no
 		}
@@ -37,10 +42,10 @@ func newVillage(first int, s setting) *village {
 	return v
 }
 
-// saved returns the ballots that have receipts, in the order of their voters.
+// saved returns the ballots of runs that have receipts, in the order of their voters.
 func (v *village) saved() (ballots []record.Ballot) {
 	for _, who := range v.Voters {
-		if who.Done {
+		if who.Done && who.Results[0].Receipt.Lodged == nil {
 			ballots = append(ballots, who.Results[0].Receipt.Cast.Ballot)
 		}
 	}
@@ -76,11 +81,15 @@ func TestAUnanimousBatchAndTheRunningCountStayHidden(t *testing.T) {
 
 	// The total is public, so the other batches would give the first away.
 	v.finish()
-	v.expectHidden(t, "the other batches", v.saved()[first:], 60-first, 40, 0, 0)
+	v.expectHidden(t, "the other batches", v.saved()[first:], 60-first, len(ballots)-60, 0, 0)
 	// The simulator has made sure that holders shared no other sum. What is left is a secret that has strayed.
 	secrets := finder[string]{}
 	for _, who := range v.Voters {
-		secrets[mark(must.Get(voter.ParseWallet(who.Wallet)).Tokens[0].Secret.Seed[:])] = "a ballot's"
+		if lodged := who.Results[0].Receipt.Lodged; lodged != nil {
+			secrets[mark(lodged.Secret.Seed[:])] = "a lodgement's"
+		} else {
+			secrets[mark(must.Get(voter.ParseWallet(who.Wallet)).Tokens[0].Secret.Seed[:])] = "a ballot's"
+		}
 	}
 	for _, own := range v.Federation.Secrets {
 		secrets[mark(own[0].Shared[:])] = "an office's"
@@ -114,7 +123,7 @@ func TestNoMachineCanTellHowTheFirstBatchVoted(t *testing.T) {
 		}
 		return slices.Equal(shapes[yes], shapes[no])
 	}
-	if !alike(setting{}) || !alike(setting{lodging: true}) {
+	if !alike(setting{}) || !alike(setting{unfilled: true}) {
 		t.Error("some machine can tell the two apart")
 	}
 	if alike(setting{wrapVoter: func(v *vote, who *simulation.Voter, s simulation.Session) simulation.Session {

@@ -41,13 +41,13 @@ const (
 
 // A setting describes a vote. Only a control wraps anything.
 type setting struct {
-	voters  int
-	seed    uint64        // added to the flag's
-	closes  time.Duration // default: a minute after the last voter comes
-	floor   int           // overrides the manifest's
-	calm    bool          // no jammer, slow line or failover
-	steady  bool          // nobody drops out or leaves
-	lodging bool          // the manifest has pools
+	voters   int
+	seed     uint64        // added to the flag's
+	closes   time.Duration // default: a minute after the last voter comes
+	floor    int           // overrides the manifest's
+	calm     bool          // no jammer, slow line or failover
+	steady   bool          // nobody drops out or leaves
+	unfilled bool          // no floor of other residents lodges first
 
 	plan       func(*vote, int, *simulation.Plan) // may change the plan of each voter, by its turn
 	wrapOffice func(*vote, simulation.Node) simulation.Node
@@ -91,6 +91,9 @@ func newVote(s setting) *vote {
 	spec := federationtest.Flat(s.voters, 40, 40)
 	spec.Seed, spec.Mixing = *seed+s.seed, federation.DefaultMixing()
 	spec.Mixing.Overtime, spec.Mixing.Floor = time.Minute, cmp.Or(s.floor, spec.Mixing.Floor)
+	if !s.unfilled {
+		spec.Offices[office].Voters += spec.Mixing.Floor
+	}
 	town, closes := spec.Offices[office].ID, federationtest.Opens.Add(s.closes)
 	spec.Referenda = []federation.DraftReferendum{
 		{ID: "rail", Question: "Rail?", District: town, Closes: closes},
@@ -127,6 +130,9 @@ func newVote(s setting) *vote {
 			v.atRelays = append(v.atRelays, e)
 		}
 	})
+	if !s.unfilled {
+		v.FillPool(office, 0, time.Second)
+	}
 	v.invite(s)
 	return v
 }
@@ -246,7 +252,7 @@ func TestTheVoteHasEveryKindOfTrouble(t *testing.T) {
 	if slices.Contains([]int{len(terms) - 1, blames, voids, missing, len(v.burnt), left}, 0) {
 		t.Error("some kind of trouble is missing")
 	}
-	if sealed := v.Seal(office, rail).Saved() + v.Seal(office, name).Saved(); uint64(ballots) != sealed {
+	if sealed := v.Seal(office, rail).Joint() + v.Seal(office, name).Joint(); uint64(ballots) != sealed {
 		t.Errorf("the analyses see %d ballots, and the seals have %d", ballots, sealed)
 	}
 }
