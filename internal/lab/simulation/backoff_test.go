@@ -12,7 +12,7 @@ func TestADropoutsDelayEndsBeforeLastCall(t *testing.T) {
 	t.Parallel()
 	const lastCall = 40 * time.Second
 	mixing := townMixing
-	mixing.Batch, mixing.Patience = mixing.Floor, time.Second
+	mixing.Batch = mixing.Floor
 	s := busyTownMixedBy(t, 1, 2000, mixing, hours{0, lastCall + mixing.LastCall})
 	addHonest(s, 500, 0, lastCall-time.Second)
 	dropout := arriving(s, time.Second, 100*time.Millisecond)

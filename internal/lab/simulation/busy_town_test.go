@@ -45,6 +45,13 @@ func fillPoolFirst(t testing.TB, s *simulation.Simulation) {
 	})
 }
 
+// keepCrowdComing has residents from place 100 on lodge between two times. They come so fast that a voter who is
+// ahead of a test's crowd waits for it.
+func keepCrowdComing(s *simulation.Simulation, from, to time.Duration) {
+	const gap = time.Second / 15
+	s.AddFillers(leaf, 100, int((to-from)/gap), from, to)
+}
+
 // firstCrowd returns the first of some arrivals from which a floor come within their patience.
 func firstCrowd(arrivals []time.Duration, mixing federation.Mixing) time.Duration {
 	slices.Sort(arrivals)

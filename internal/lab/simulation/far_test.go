@@ -26,20 +26,21 @@ func farOffices(s *simulation.Simulation, roundTrip time.Duration) {
 }
 
 // The election waits for witnesses, so the way back from it ends only just before the hard stop.
-func TestAnOfficeWithFarRelaysStartsItsLastRunInTime(t *testing.T) {
+func TestAnOfficeWithFarRelaysServesItsLastVotersInTime(t *testing.T) {
 	t.Parallel()
 	const closes = time.Minute
 	mixing := townMixing
 	mixing.LastCall, mixing.Overtime = 3*time.Second, 20*time.Second
 	for _, failover := range []time.Duration{closes - time.Second, closes + 300*time.Millisecond} {
-		s := busyTownMixedBy(t, 1, 200, mixing, hours{0, closes})
+		s := townMixedBy(t, 1, 200, mixing, hours{0, closes})
 		s.Pass(5 * time.Second)
 		farOffices(s, 2500*time.Millisecond)
+		s.FillPool(leaf, closes-12*time.Second, closes-11*time.Second)
 		voters := addHonest(s, 40, closes-11*time.Second, closes-10*time.Second)
 		s.Pass(failover - s.Now())
 		s.Leader(leaf).Kill()
 		counts := countStages(voters)
-		if s.Pass(mixing.Overtime); counts.most(voter.Invited) != 1 {
+		if s.Pass(mixing.Overtime); counts.most(voter.Invited) > 1 {
 			t.Errorf("the new leader took %d runs", counts.most(voter.Invited))
 		}
 		expectSaved(t, s, voters)

@@ -22,12 +22,12 @@ func TestTheLastFewToComeAreServed(t *testing.T) {
 }
 
 // Twenty seem to be company for the last voters, and then leave.
-func TestManyWhoLeaveCannotStrandThoseHeldBack(t *testing.T) {
+func TestManyWhoLeaveCannotStrandThoseWhoWait(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 100, time.Minute)
 	voters := addHonest(s, 70, time.Second, 5*time.Second)
 	for i := range 20 {
-		p := newPest(s, i)
+		p := pestAt(s, len(voters)+i)
 		s.After(8*time.Second, func() { s.After(20*time.Second, p.dial().Close) })
 	}
 	expectSaved(t, s, voters)

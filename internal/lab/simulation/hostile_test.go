@@ -30,10 +30,13 @@ type pest struct {
 	frame func(protocol.Kind, []byte) []byte
 }
 
-// newPest takes its credential from the end of the roll.
+// newPest takes its credential from the end of the roll, short of the floor who may fill the pool.
 func newPest(s *simulation.Simulation, fromEnd int) *pest {
-	roll := s.Federation.Credentials[leaf]
-	return &pest{s: s, credential: roll[len(roll)-1-fromEnd].Key()}
+	return pestAt(s, len(s.Federation.Credentials[leaf])-s.Manifest.Mixing.Floor-1-fromEnd)
+}
+
+func pestAt(s *simulation.Simulation, place int) *pest {
+	return &pest{s: s, credential: s.Federation.Credentials[leaf][place].Key()}
 }
 
 func (p *pest) dial() (link *world.Link) {
@@ -96,7 +99,7 @@ func TestJunkEnvelopesLoseNoOtherBallot(t *testing.T) {
 	for _, honest := range []int{1, 14, 15} {
 		s := newBusyTown(t, 1, 200, 20*time.Second)
 		voters := addHonest(s, honest, time.Second, 2*time.Second)
-		for i := range townMixing.Floor - honest {
+		for i := range 40 - honest {
 			s.After(time.Second, func() {
 				newColluder(s, i, sig.Random(s.NewRand()), make(shuffle.Envelope, shuffle.EnvelopeSize(s.Manifest, 0))).dial()
 			})

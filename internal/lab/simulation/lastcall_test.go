@@ -91,6 +91,7 @@ func TestCheatsCannotRunOutTheClock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newBusyTown(t, 1, 200, townCloses)
 			voters := addFinalBatch(s)
+			keepCrowdComing(s, townLastCall-6*time.Second, townLastCall-3*time.Second)
 			for range c.cheats {
 				arriving(s, townLastCall-6*time.Second, c.roundTrip).Offence = c.offence
 			}
@@ -119,6 +120,7 @@ func TestLateAnswersAfterLastCallVoidNoRun(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
 	voters := addFinalBatch(s)
+	keepCrowdComing(s, townLastCall-6*time.Second, townLastCall-3*time.Second)
 	for _, v := range voters {
 		v.Watch = func(_ *simulation.Voter, p voter.Progress) {
 			if p.Stage == voter.Voided {
@@ -303,15 +305,12 @@ func TestSilenceDoesNotHoldUpTheLastRun(t *testing.T) {
 	}
 }
 
-func TestARunAtTheFloorLosesNoLateMemberThoughAnotherHasLeft(t *testing.T) {
+func TestARunAtTheFloorLosesNoLateMemberThoughOthersHaveLeft(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, 14*time.Second)
 	voters := addHonest(s, townMixing.Floor, time.Second, 2*time.Second)
-	leaver := arriving(s, time.Second, 20*time.Millisecond)
-	leaver.Returns, leaver.Watch = time.Hour, func(v *simulation.Voter, p voter.Progress) {
-		if p.Stage == voter.Invited {
-			v.Vanish()
-		}
+	for range 10 {
+		vanishesWhenInvited(arriving(s, time.Second, 20*time.Millisecond))
 	}
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		if v == voters[0] {
@@ -320,7 +319,7 @@ func TestARunAtTheFloorLosesNoLateMemberThoughAnotherHasLeft(t *testing.T) {
 		return session
 	}
 	if s.Run(30 * time.Second); s.Seal(leaf, 0) == nil || saved(s) != len(voters) {
-		t.Errorf("%d have voted, and the seal is %v", saved(s), s.Seal(leaf, 0))
+		t.Errorf("%d have voted, or there is no seal", saved(s))
 	}
 }
 

@@ -81,7 +81,7 @@ func TestADeviceTakesNoFalseKeys(t *testing.T) {
 				}}
 			}
 			s.WrapSession = func(v *simulation.Voter, _ simulation.Session) simulation.Session {
-				config := voter.Config{Manifest: f.Manifest, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo}
+				config := voter.Config{Manifest: f.Manifest, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo, Stay: true}
 				return must.Get(voter.NewSession(config, v.Wallet))
 			}
 			enquired := map[int]int{} // by voter, how many replicas it has asked

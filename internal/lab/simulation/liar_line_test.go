@@ -98,7 +98,8 @@ func TestNobodyLeavesAnHonestDoor(t *testing.T) {
 	const closes = 5 * time.Minute
 	mixing := townMixing
 	mixing.Patience = closes
-	s := busyTownMixedBy(t, 1, 200, mixing, hours{0, closes})
+	s := townMixedBy(t, 1, 200, mixing, hours{0, closes})
+	s.FillPool(leaf, 2*time.Second, 3*time.Second)
 	voters := addHonest(s, protocol.MaxPlaces+1, 3*time.Second, 20*time.Second)
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		return sideDoor(session, v.Number%2)

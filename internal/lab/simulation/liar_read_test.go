@@ -156,7 +156,7 @@ func TestACrashAfterTheMixShowsNoChoice(t *testing.T) {
 	}
 }
 
-// The floor want the second question, and one of them drops out. The rest get it in the next batch.
+// The floor want the second question, and one of them drops out. The rest get it later.
 func TestALaneBelowTheFloorIsNotRead(t *testing.T) {
 	t.Parallel()
 	s := busyTownWith(t, 1, 1000, hours{0, townCloses}, hours{0, townCloses})
@@ -175,7 +175,7 @@ func TestALaneBelowTheFloorIsNotRead(t *testing.T) {
 	if slices.ContainsFunc(r.read(1), func(batch reading) bool { return len(batch.voters) < townMixing.Floor }) {
 		t.Fatal(lieWorks)
 	}
-	if batches := r.read(0); len(batches) != 2 || len(batches[0].voters) != len(first)-1 {
+	if batches := r.read(0); batches == nil || len(batches[0].voters) != len(first)-1 {
 		t.Errorf("the first question had %d batches, or the dropout was in the first", len(batches))
 	}
 	expectSaved(t, s, s.Voters)

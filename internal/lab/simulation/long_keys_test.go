@@ -60,7 +60,7 @@ func fetchesKeys(s *simulation.Simulation, slow *simulation.Voter) {
 		if v != slow {
 			return session
 		}
-		return must.Get(voter.NewSession(voter.Config{Manifest: s.Manifest, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo}, v.Wallet))
+		return must.Get(voter.NewSession(voter.Config{Manifest: s.Manifest, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo, Stay: true}, v.Wallet))
 	}
 }
 

@@ -38,6 +38,7 @@ func TestAReloadAtLastCallCostsNoVote(t *testing.T) {
 				t.Parallel()
 				s := newBusyTown(t, 1, 200, townCloses)
 				voters := addFinalBatch(s)
+				keepCrowdComing(s, townLastCall-9*time.Second, townLastCall-3*time.Second)
 				ann := addHousehold(s, 1, townLastCall-9*time.Second, 0, roundTrip)[0]
 				ann.Returns = 2*time.Second + 6*roundTrip
 				s.After(townLastCall+at, ann.Reload)

@@ -76,7 +76,7 @@ func TestAHolderIsSentTheKeySetWithOneWarrantOnly(t *testing.T) {
 			if e.Kind != world.Sent || e.Message != host.KindToHolder {
 				return
 			}
-			if q, _ := holding.ParseMessage(e.Body); q.Topic != holding.Deal && q.Topic != holding.Confirm && bytes.Contains(q.Body, s.Keys(leaf).Body()) {
+			if q, _ := holding.ParseMessage(e.Body); (q.Topic == holding.Record || q.Topic == holding.Share) && bytes.Contains(q.Body, s.Keys(leaf).Body()) {
 				way := [2]federation.ReplicaID{e.Machine, e.Peer}
 				if carried[way]++; carried[way] > 1 && !restart {
 					t.Errorf("%v was sent the key set again", e.Peer)

@@ -79,7 +79,7 @@ func TestWaitToGetInDoesNotChangeTheRefusal(t *testing.T) {
 	}
 }
 
-func TestWaitForAVerdictDoesNotChangeTheRefusal(t *testing.T) {
+func TestThoseWhoAreTooFewAfterAVerdictAreServed(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
 	voters := addHonest(s, 36, townLastCall-500*time.Millisecond, townLastCall-100*time.Millisecond)
@@ -91,7 +91,7 @@ func TestWaitForAVerdictDoesNotChangeTheRefusal(t *testing.T) {
 			}
 		}
 	}
-	expectTold(t, s, voters[11:])
+	expectSaved(t, s, voters[11:])
 }
 
 func TestChangeOfLeaderDoesNotChangeTheRefusal(t *testing.T) {
@@ -210,7 +210,7 @@ func TestNobodyIsToldOfTheHardStopBeforeIt(t *testing.T) {
 func TestAVoterWhoMissesTheEndOfItsRunAsksAgain(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addHonest(s, townMixing.Floor, time.Second, 2*time.Second)
+	voters := addHonest(s, 40, time.Second, 2*time.Second)
 	voters[0].Offence = shuffle.WrongVector
 	refused := false
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
@@ -227,7 +227,7 @@ func TestAVoterWhoMissesTheEndOfItsRunAsksAgain(t *testing.T) {
 			return frame
 		}}
 	}
-	expectTold(t, s, voters[1:])
+	expectSaved(t, s, voters[1:])
 }
 
 // A misheard session gets other frames than were sent, or none.

@@ -88,15 +88,21 @@ func (s *Simulation) AddVoter(plan Plan) *Voter {
 // FillPool has the last floor of an office's electorate lodge in all its lanes, between two times from now.
 // Voters who come later can then have runs.
 func (s *Simulation) FillPool(office int, from, to time.Duration) {
+	floor := s.Manifest.Mixing.Floor
+	s.AddFillers(office, int(s.Manifest.Offices[office].Electorate)-floor, floor, from, to)
+}
+
+// AddFillers has n residents, from some place on the roll, lodge in all lanes between two times from now.
+func (s *Simulation) AddFillers(office, firstPlace, n int, from, to time.Duration) {
 	const firstNumber, roundTrip = 1 << 24, 20 * time.Millisecond
-	o, floor, choices := &s.Manifest.Offices[office], s.Manifest.Mixing.Floor, voter.Choices{}
-	for _, referendum := range o.Referenda {
+	choices := voter.Choices{}
+	for _, referendum := range s.Manifest.Offices[office].Referenda {
 		choices[referendum] = voter.NoAnswer // which leaves the counts of the options to the others
 	}
-	for i := range floor {
+	for i := range n {
 		plan := Plan{
-			Office: office, Place: int(o.Electorate) - floor + i, Choices: choices, Lodge: true,
-			Arrives: from + (to-from)*time.Duration(i)/time.Duration(floor), RoundTrip: roundTrip,
+			Office: office, Place: firstPlace + i, Choices: choices, Lodge: true,
+			Arrives: from + (to-from)*time.Duration(i)/time.Duration(n), RoundTrip: roundTrip,
 		}
 		s.Fillers = append(s.Fillers, s.newVoter(plan, firstNumber+len(s.Fillers)))
 	}
