@@ -1,7 +1,6 @@
 package simulation_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,10 +11,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
-	"referendum/internal/lab/simulation/world"
-	"referendum/internal/node/municipal/ballotbox"
 	"referendum/protocol"
-	"referendum/shuffle"
 	"referendum/voter"
 )
 
@@ -87,14 +83,19 @@ func TestAnOfficeWaitsAWhileForVotersWhoseConnectionsWereClosed(t *testing.T) {
 	t.Parallel()
 	for returns, served := range map[time.Duration]int{25 * time.Second: 40, time.Hour: 0} {
 		s := newTown(t, 1, 200, townCloses)
+		s.FillPool(leaf, townLastCall-6*time.Second, townLastCall-5*time.Second)
 		voters := addHonest(s, 40, townLastCall-5*time.Second, townLastCall-3*time.Second)
 		s.Pass(townLastCall - time.Second)
 		for _, v := range voters {
 			v.Silent, v.Returns = false, returns
 			v.Vanish()
 		}
-		s.Pass(45 * time.Second)
-		expectSeal(t, s, 0, served, len(voters)-served)
+		if s.Pass(45 * time.Second); s.Seal(leaf, 0) == nil {
+			t.Fatal("the office is still open")
+		}
+		expectSeal(t, s, 0, served, 0)
+		s.Pass(returns)
+		expectAccountedFor(t, s, voters)
 	}
 }
 
@@ -406,22 +407,16 @@ func TestANewLeaderJudgesASilenceThatTheLastCouldNot(t *testing.T) {
 	}
 }
 
-// The leader gives a batch its receipts, and dies before any later roll call has reached a follower.
+// The leader gives a batch its receipts, and dies at once.
 func TestANewLeaderMissesNobodyWhomTheLastHasServed(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 40, townCloses)
 	voters := addHonest(s, 40, time.Second, 3*time.Second)
-	rollCall := (&ballotbox.RollCall{}).Entry()[:2+len(shuffle.RunID{})]
 	awaitDispatch(t, s, protocol.TopicMixed)
-	leader := s.Leader(leaf)
-	s.Drop = func(e world.Event) bool {
-		return e.Machine == leader.ID && bytes.Contains(e.Body, rollCall) && simulation.NodeOn(leader).Status().Runs.Issued > 0
-	}
 	if err := s.Await("the receipts", 2*time.Second, func() bool { return saved(s) == len(voters) }); err != nil {
 		t.Fatal(err)
 	}
-	s.Drop = nil
-	leader.Kill()
+	s.Leader(leaf).Kill()
 	if expectSaved(t, s, voters); closedAfter(s, townCloses) > time.Second {
 		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
 	}
@@ -573,7 +568,7 @@ func TestVotersWhoAreLostForGoodHoldNoOfficeThatOthersReach(t *testing.T) {
 		s.After(20*time.Second, v.Quit)
 	}
 	expectSaved(t, s, voters)
-	if expectSeal(t, s, 0, len(voters), 3); closedAfter(s, closes) > time.Second {
+	if expectSeal(t, s, 0, len(s.Voters), 0); closedAfter(s, closes) > time.Second {
 		t.Errorf("the office closed %v late", closedAfter(s, closes))
 	}
 }

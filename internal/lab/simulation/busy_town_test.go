@@ -45,6 +45,11 @@ func fillPoolFirst(t testing.TB, s *simulation.Simulation) {
 	})
 }
 
+// fillPoolForLastCall has those who come just before last call wait in line, in a test whose fault may prevent their run.
+func fillPoolForLastCall(s *simulation.Simulation) {
+	s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
+}
+
 // keepCrowdComing has residents from place 100 on lodge between two times. They come so fast that a voter who is
 // ahead of a test's crowd waits for it.
 func keepCrowdComing(s *simulation.Simulation, from, to time.Duration) {

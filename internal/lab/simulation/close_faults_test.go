@@ -112,7 +112,7 @@ func (e *evening) flap() {
 // connected counts the voters whom the office has for certain.
 func (e *evening) connected() (n int) {
 	for _, p := range e.people {
-		if len(p.joins) > 0 && !p.Done && !p.away {
+		if len(p.heard) > 0 && !p.Done {
 			n++
 		}
 	}

@@ -1,25 +1,26 @@
 package simulation_test
 
-// This file judges a random close by what really happened in it, and takes no excuse from the seal.
-// A voter is owed a question if it began by last call and stayed, or left only as it was told to.
+// This file judges a random close by what really happened in it. It knows nothing of how an office decides
+// to close. A voter is owed a question if it is honest, began by last call, and stayed.
 //
-//  1. Fewer than a floor of those who are owed it go unserved.
-//  2. None of them was there, and owed it already, when its last issued run began.
-//  3. The log lists each of them as not served, and no honest latecomer but one whose lodgement it held.
-//  4. The seal calls voters uncounted only if an outage reached the hard stop. Only that excuses 1 to 3.
-//  5. None of them was told that voting had closed, or was given a time after last call.
-//  6. Nobody who began after the closing time votes, unless an outage covered last call and it lied.
-//  7. Under lodging, none who is owed it goes unserved if its lane has reached the floor, and nobody is given a time.
+//  1. Each voter who is owed it is counted, or is held and listed if the lane has missed its floor.
+//  2. An outage that lasts until the hard stop excuses that, if the seal says that it could not count.
+//  3. So does an outage of which the office can know nothing, for the voters whom it kept out.
+//  4. A voter who is owed it, and is neither counted nor listed, is in the notices.
+//  5. The log lists only those who have lodged. The notices name no honest latecomer, and nobody who is counted.
+//  6. Nobody who began after the closing time counts, unless it lied and a real outage covered last call.
+//  7. The seal says that it could not count only after an outage until the hard stop.
+//  8. An office without a fault closes on time, and any other once those whom it kept out can be back.
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/protocol"
+	"referendum/record"
 	"referendum/voter"
 )
 
@@ -28,11 +29,14 @@ type standing int
 
 const (
 	owed standing = iota
-	// doubtful voters may be served or listed, and need not be.
+	// doubtful voters may be served or leave a notice, and need not.
 	doubtful
-	// latecomers may be served if a batch forms before the closing time.
+	// latecomers may be served until the closing time.
 	latecomer
 )
+
+// longestWayBack is the longest that a voter stays away after an outage has ended.
+const longestWayBack = 45 * sec
 
 // judge returns the breaches of all questions, each with its number of voters and the first of them.
 func (e *evening) judge() (breaches []string) {
@@ -41,52 +45,50 @@ func (e *evening) judge() (breaches []string) {
 		for _, kind := range slices.Sorted(maps.Keys(found)) {
 			breaches = append(breaches, fmt.Sprintf("q%d:%s=%d(voter %d)", q, kind, len(found[kind]), found[kind][0]))
 		}
+		seal := e.Seal(leaf, q)
+		if seal.Uncounted > 0 && !e.downUntilStop() {
+			breaches = append(breaches, fmt.Sprintf("q%d:false-uncounted", q))
+		}
+		if late := seal.Closed.Sub(federationtest.Opens) - e.mustCloseBy(q); late > 0 {
+			breaches = append(breaches, fmt.Sprintf("q%d:closed-late=%v", q, late))
+		}
 	}
 	return breaches
 }
 
 func (e *evening) breachesOf(q int) map[string][]int {
-	found, listed := map[string][]int{}, must.Get(e.NotServed(leaf, q))
-	uncounted, stopped := e.Seal(leaf, q).Uncounted > 0, slices.Contains(e.Faults, "down-until-stop")
-	var unserved []int
+	found, listed, noticed := map[string][]int{}, must.Get(e.NotServed(leaf, q)), must.Get(e.KeptOut(leaf, q))
+	ownedUp := e.downUntilStop() && e.Seal(leaf, q).Uncounted > 0
 	for _, p := range e.people {
 		breach := func(kind string, is bool) {
 			if is {
 				found[kind] = append(found[kind], p.Number)
 			}
 		}
-		_, wants := p.Choices[q]
-		result, isListed := p.resultOf(q), listed[p.Credential.Public()]
-		refusal, _ := errors.AsType[protocol.Refusal](result.Err)
-		breach("sent-home", p.visit != p.began)
-		switch standing := e.standingOf(p, q); {
-		case result.State == voter.Saved:
-			breach("latecomer-served", p.began > e.closes(q)+sec && (!p.lies || !e.blind(q)))
-		case !wants || standing == latecomer:
-			breach("overcounted", isListed && result.Receipt == nil)
-		case standing == owed:
-			unserved = append(unserved, p.Number)
-			breach("unserved", e.Seal(leaf, q).Tokens > 0 && !stopped)
-			breach("left-behind", e.wasThereForLastRun(p, q) && !stopped)
-			breach("in-no-count", !isListed && (!stopped || !uncounted))
-			breach("told-closed", refusal.Code == protocol.Closed)
-			breach("sent-past-last-call", p.sentPast[q])
-		}
-	}
-	if len(unserved) >= e.mixing.Floor && !stopped {
-		found["floor-unserved"] = unserved
-	}
-	if uncounted && !stopped {
-		found["false-uncounted"] = []int{0}
+		standing, counted := e.standingOf(p, q), p.resultOf(q).State == voter.Saved
+		isListed, isNoticed := listed[p.Credential.Public()], noticed[p.Credential.Public()]
+		leftOut := standing == owed && !counted && !isListed
+		breach("unserved", leftOut && !ownedUp && !e.unseen(p, q))
+		breach("no-notice", leftOut && !isNoticed)
+		breach("falsely-listed", isListed && (e.Seal(leaf, q).Tokens > 0 || !p.hasCast(q)))
+		breach("false-notice", isNoticed && (counted || standing == latecomer))
+		breach("latecomer-served", counted && p.Arrives > e.closes(q)+sec && (!p.lies || !e.blind(q)))
 	}
 	return found
 }
 
-// wasThereForLastRun reports whether a voter was there, and was owed a question, when its last issued run
-// began. One whom only a later extension made punctual was a latecomer then.
-func (e *evening) wasThereForLastRun(p *resident, q int) bool {
-	wasLate := q == 0 && e.lastRun[q] < e.extended && p.began > e.Day
-	return p.visit+sec+5*p.RoundTrip < e.lastRun[q] && !wasLate
+func (e *evening) downUntilStop() bool { return slices.Contains(e.Faults, "down-until-stop") }
+
+// mustCloseBy returns the latest time at which a question may close.
+func (e *evening) mustCloseBy(q int) time.Duration {
+	due := max(e.closes(q), e.lastReceipt[q])
+	if len(e.Faults) > 0 {
+		due = max(due, e.closes(q)+3*sec) // a fault that keeps nobody out may still take a moment to judge
+	}
+	for _, o := range e.outages {
+		due = max(due, o.to+longestWayBack)
+	}
+	return due + 2*sec
 }
 
 func (p *resident) resultOf(q int) voter.Result {
@@ -96,13 +98,20 @@ func (p *resident) resultOf(q int) voter.Result {
 	return voter.Result{}
 }
 
+func (p *resident) hasCast(q int) bool {
+	return slices.ContainsFunc(p.Cast, func(b record.Ballot) bool { return b.Referendum == q })
+}
+
 func (e *evening) standingOf(p *resident, q int) standing {
+	_, wants := p.Choices[q]
 	switch lastCall := e.lastCall(q); {
+	case !wants:
+		return latecomer
 	case p.lies:
 		return doubtful
-	case p.began > lastCall+sec+p.RoundTrip:
+	case p.Arrives > lastCall+sec+p.RoundTrip:
 		return latecomer
-	case p.began > lastCall || p.quits || p.Offence != 0 || e.unseen(p, q):
+	case p.Arrives > lastCall || p.quits || p.Offence != 0:
 		return doubtful
 	case q == 0 && p.refused[q] > 0 && p.refused[q] < e.extended+p.RoundTrip:
 		return doubtful // it was rightly sent away before the extension
@@ -113,20 +122,16 @@ func (e *evening) standingOf(p *resident, q int) standing {
 // blind reports whether an outage, or the way back from it, covered a question's last call and the
 // moments in which punctual voters join. The office then has only a voter's word for when it began.
 func (e *evening) blind(q int) bool {
-	const joining, wayBack = 8 * sec, 45 * sec
+	const joining = 8 * sec
 	return slices.ContainsFunc(e.outages, func(o outage) bool {
-		return o.from < e.lastCall(q)+joining && o.to+wayBack > e.lastCall(q)
+		return o.from < e.lastCall(q)+joining && o.to+longestWayBack > e.lastCall(q)
 	})
 }
 
-// unseen reports whether a voter was kept out until the closing time by an outage of which the office could
-// know nothing. No office can tell that from an empty town. Only a voter who was kept out can tell it of one.
+// unseen reports whether a voter was kept out until the closing time by an outage that no office can tell from an empty town.
 func (e *evening) unseen(p *resident, q int) bool {
 	return slices.ContainsFunc(e.outages, func(o outage) bool {
-		gotIn := func(w *resident) bool {
-			return slices.ContainsFunc(w.joins, func(at time.Duration) bool { return at > o.to && at < e.closes(q) })
-		}
-		tells := func(w *resident) bool { return w.visit < o.to && gotIn(w) }
-		return o.traceless && p.visit+3*p.RoundTrip > o.from && !gotIn(p) && !slices.ContainsFunc(e.people, tells)
+		gotIn := slices.ContainsFunc(p.heard, func(at time.Duration) bool { return at > o.to && at < e.closes(q) })
+		return o.traceless && p.Arrives < o.to && !gotIn
 	})
 }

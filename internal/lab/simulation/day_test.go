@@ -56,9 +56,6 @@ func (v *visitor) watch(_ *simulation.Voter, p voter.Progress) {
 	case p.Stage == voter.Invited:
 		v.Invite(v.sim.Now())
 		v.await()
-	case p.Stage == voter.Queued && !p.Gathering.IsZero():
-		v.Tell(v.sim.Now(), v.sim.Now()+p.Gathering.Sub(v.sim.Wall()))
-		v.await()
 	}
 }
 

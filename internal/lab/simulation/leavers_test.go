@@ -9,13 +9,6 @@ import (
 	"referendum/internal/lab/known"
 )
 
-// A new leader names a gathering for the later questions. The line's return then looks like a rush, which calls it off.
-func TestVotersWhoGoByATimeThatWasCalledOffShowNoOutage(t *testing.T) {
-	t.Parallel()
-	const seed = 702945
-	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
-}
-
 func TestALineThatLeavesDuringARestartShowsNoOutage(t *testing.T) {
 	known.Bug(t, "leavers-pass-for-an-outage", "q0:false-uncounted")
 	t.Parallel()

@@ -9,7 +9,9 @@ import (
 	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/internal/lab/known"
+	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/node/municipal/door"
 	"referendum/protocol"
 )
 
@@ -29,12 +31,20 @@ func TestALeaderCannotHaveAShortForkCounted(t *testing.T) {
 	}
 }
 
-// To its followers this leader looks like one whose relays lose every run.
+// To its followers this leader looks like one to whom nobody comes.
 func TestALeaderCannotWithholdService(t *testing.T) {
 	known.Bug(t, "leader-withholds-service", "40 of 40 voters have no receipt")
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	lyingLeader(s).on(protocol.TopicMix, func(federation.ReplicaID, *protocol.Dispatch) bool { return false })
+	l := lyingLeader(s)
+	l.takes = append(l.takes, func(host.Conn, []byte) []byte { return nil })
+	l.hears = append(l.hears, func(_ federation.ReplicaID, kind host.Kind, body []byte) []byte {
+		if kind != host.KindDoor {
+			return body
+		}
+		term, notes, _ := door.ParseNotes(body)
+		return door.EncodeNotes(term, slices.DeleteFunc(notes, func(n door.Note) bool { return n.Kind == door.Joined }))
+	})
 	voters := addFinalBatch(s)
 	s.Run(townCloses + time.Minute)
 	if left := slices.DeleteFunc(slices.Clone(voters), hasVoted); len(left) > 0 {
@@ -43,7 +53,6 @@ func TestALeaderCannotWithholdService(t *testing.T) {
 }
 
 func TestALeaderCannotLeaveVotersOutOfThoseNotServed(t *testing.T) {
-	known.Bug(t, "leader-hides-unserved", "0 voters not served, want 0 and 10")
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
 	addHonest(s, 10, time.Second, 2*time.Second)

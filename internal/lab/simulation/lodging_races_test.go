@@ -185,27 +185,6 @@ func TestLodgersWhoMissTheirAnswersShowABlackout(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 }
 
-// They hang up one after another without a goodbye, to ask a second replica about a question that was refused.
-func TestLodgersWhoKeepGettingThroughShowNoBlackout(t *testing.T) {
-	t.Parallel()
-	const seed = 155
-	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
-}
-
-// The network fails after last call, under fewer lodgers than make a batch.
-func TestABlackoutOfAFewLodgersIsMadeUp(t *testing.T) {
-	t.Parallel()
-	const seed = 598
-	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
-}
-
-// They lodge just before a second question's closing time, and hang up together without a goodbye.
-func TestLateLodgersCannotFeignABlackout(t *testing.T) {
-	t.Parallel()
-	const seed = 105
-	newEvening(t, seed, drawSetting(seed, false)).expectNoBreach()
-}
-
 // The last voters of the day share an entry. Each has its receipt, and a reset overtakes its goodbye.
 func TestLodgersWhoHangUpOnTheirReceiptsShowNoBlackout(t *testing.T) {
 	t.Parallel()

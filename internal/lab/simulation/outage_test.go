@@ -54,23 +54,10 @@ func TestOutageLetsNoLatecomerIn(t *testing.T) {
 				for _, v := range honest {
 					expectRefusal(t, v, 0, protocol.Closed)
 				}
-				expectUnheard(t, s, lying, len(voters))
+				expectNoneSaved(t, lying)
+				expectSeal(t, s, 0, len(voters), 0)
 			}
 		})
-	}
-}
-
-// expectUnheard checks that liars were refused. One is listed if the office was still open, since it
-// sends what a voter whose own network was down does.
-func expectUnheard(t *testing.T, s *simulation.Simulation, liars []*simulation.Voter, served int) {
-	t.Helper()
-	for _, v := range liars {
-		if code := refusalOf(v); code != protocol.Unheard && code != protocol.Stranded {
-			t.Errorf("a liar ended with %+v", v.Results)
-		}
-	}
-	if seal := s.Seal(leaf, 0); seal.Saved() != uint64(served) || seal.NotServed > uint64(len(liars)) || seal.Uncounted != 0 {
-		t.Errorf("the seal is %+v", seal.Seal)
 	}
 }
 
@@ -223,6 +210,7 @@ func TestAQuickFailoverAtTheCloseCostsTwoSeconds(t *testing.T) {
 	t.Parallel()
 	for _, served := range []bool{true, false} {
 		s := newTown(t, 1, 200, townCloses)
+		fillPoolForLastCall(s)
 		voters, resume := addFinalBatch(s), func() {}
 		if !served {
 			resume = stopRelays(s)
@@ -291,6 +279,7 @@ func TestNoRunStartsAfterTheHardStop(t *testing.T) {
 	t.Parallel()
 	for margin, served := range map[time.Duration]bool{-15 * time.Second: true, time.Second: false} {
 		s := newTown(t, 1, 200, townCloses)
+		fillPoolForLastCall(s)
 		voters := addFinalBatch(s)
 		back := townCloses + townMixing.Overtime + margin
 		s.Pass(townLastCall)

@@ -100,7 +100,7 @@ func TestWithAllRelaysDeadForGoodEveryVoterIsServed(t *testing.T) {
 	}
 	spec.Offices = append(spec.Offices, federationtest.Office{ID: "P"})
 	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
-	s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
+	fillPoolForLastCall(s)
 	voters := addFinalBatch(s)
 	s.Pass(time.Second)
 	each(relaysOf(s), (*world.Machine).Kill)
@@ -118,7 +118,7 @@ func TestWithAllRelaysDeadEveryVoterIsServed(t *testing.T) {
 		t.Run("from "+step.name, func(t *testing.T) {
 			t.Parallel()
 			s := newTown(t, 1, 200, townCloses)
-			s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
+			fillPoolForLastCall(s)
 			voters := addFinalBatch(s)
 			if step.await(t, s); step.name == start.name {
 				s.Pass(time.Second)

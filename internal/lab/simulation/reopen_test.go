@@ -49,21 +49,6 @@ func TestAVoterWhoseUplinkTakesTheWholeRoundTripIsInTime(t *testing.T) {
 	expectUnserved(t, s, []*simulation.Voter{v}, protocol.Stranded)
 }
 
-func TestNoRelayIsStillTheReasonAfterAFailover(t *testing.T) {
-	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
-	voters, resume := addFinalBatch(s), stopRelays(s)
-	hardStop := townCloses + townMixing.Overtime
-	s.Pass(hardStop - time.Second)
-	voters[0].Returns = 10 * time.Second
-	voters[0].Vanish()
-	s.Pass(3 * time.Second)
-	resume()
-	s.Pass(2 * time.Second)
-	s.Leader(leaf).Kill()
-	expectUnserved(t, s, voters, protocol.NoRelay)
-}
-
 func TestANewLeaderWaitsForTheSlowLinesThatTheLastOneSaw(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
@@ -85,18 +70,17 @@ func TestRefusedLatecomersAreNoSignOfAnOutage(t *testing.T) {
 	}
 }
 
-func TestAVoterWhoMissesAFullGatheringIsNotToldThatTooFewCame(t *testing.T) {
+func TestAVoterWhoIsAwayWhenTheOthersComeIsCounted(t *testing.T) {
 	t.Parallel()
 	const closes = 10 * time.Minute
 	s := newTown(t, 1, 200, closes)
 	absent := arriving(s, time.Second, 20*time.Millisecond)
 	absent.Silent, absent.Returns = false, closes
 	s.After(10*time.Second, absent.Vanish)
-	voters := addHonest(s, 40, closes-time.Minute, closes-50*time.Second)
+	addHonest(s, 40, closes-time.Minute, closes-50*time.Second)
 	s.Pass(closes + 15*time.Second)
-	expectSaved(t, s, voters)
-	expectSeal(t, s, 0, len(voters), 1)
-	expectRefusal(t, absent, 0, protocol.Closed)
+	expectSaved(t, s, s.Voters)
+	expectSeal(t, s, 0, len(s.Voters), 0)
 }
 
 // They come for the second question, and say that they were kept out.

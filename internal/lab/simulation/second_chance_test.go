@@ -103,7 +103,7 @@ func TestVotersWhoBeganInAnOutageAreServed(t *testing.T) {
 	}
 }
 
-// They are too many to leave out, and their run would end after it.
+// The office is back so late that they would finish only after it.
 func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
@@ -111,11 +111,16 @@ func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	for _, v := range voters[:11] {
 		v.RoundTrip = 2500 * time.Millisecond
 	}
-	s.After(hardStop-2*time.Second, stopRelays(s))
-	if s.Pass(hardStop + 500*time.Millisecond); s.Seal(leaf, 0) == nil {
+	s.Pass(townLastCall - 4*time.Second)
+	for _, m := range s.Offices[leaf] {
+		s.After(hardStop-8*time.Second-s.Now(), m.Pause())
+	}
+	if s.Pass(hardStop + 500*time.Millisecond - s.Now()); s.Seal(leaf, 0) == nil {
 		t.Fatal("there is no seal")
 	}
-	expectUnserved(t, s, voters, protocol.HardStop)
+	if expectAccountedFor(t, s, voters); s.Seal(leaf, 0).Uncounted == 0 {
+		t.Error("the seal does not say that the office could not count")
+	}
 }
 
 // The replicas hear each other throughout, so only the voters can tell of the outage.

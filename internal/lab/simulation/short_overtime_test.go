@@ -52,7 +52,7 @@ func TestAnOfficeWithLittleOvertimeStartsItsLastRunWithoutThoseWhoAreAway(t *tes
 func TestAnOfficeWithLittleOvertimeStartsNoBareFloorWhileVotersAreJoining(t *testing.T) {
 	t.Parallel()
 	s := townWithLittleOvertime(t)
-	s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
+	fillPoolForLastCall(s)
 	voters, voided := addHonest(s, townMixing.Floor-1, townLastCall-3*time.Second, townLastCall-time.Second), false
 	for i := range 6 {
 		arriving(s, townLastCall+time.Duration(i+1)*100*time.Millisecond, 20*time.Millisecond)
@@ -69,7 +69,7 @@ func TestAnOfficeWithLittleOvertimeStartsNoBareFloorWhileVotersAreJoining(t *tes
 func TestVotersWhoKeepRejoiningDoNotHoldABareFloor(t *testing.T) {
 	t.Parallel()
 	s := townWithLittleOvertime(t)
-	s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
+	fillPoolForLastCall(s)
 	voters := addHonest(s, townMixing.Floor+3, townLastCall-3*time.Second, townLastCall-2*time.Second)
 	for i := range 100 {
 		v := voters[i%3]
@@ -88,7 +88,7 @@ func TestVotersWhoKeepRejoiningDoNotHoldABareFloor(t *testing.T) {
 func TestVotersWhoKeepRejoiningDoNotHoldAFloorThatNeedsOneOfThem(t *testing.T) {
 	t.Parallel()
 	s := townWithLittleOvertime(t)
-	s.FillPool(leaf, townLastCall-4*sec, townLastCall-3*sec)
+	fillPoolForLastCall(s)
 	voters := addHonest(s, townMixing.Floor+2, townLastCall-3*time.Second, townLastCall-2*time.Second)
 	for i := range 60 {
 		v := voters[i%3]

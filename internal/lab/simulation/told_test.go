@@ -41,18 +41,20 @@ func keepWaiting(s *simulation.Simulation, voters []*simulation.Voter, wait time
 	}
 }
 
-// expectTold ends a vote in which too few are left for a batch. Those who began
-// by last call must be told stranded, and the rest closed.
+// expectTold ends a vote whose lane misses its floor. Those whom it lists must be told that, and the rest that it has
+// closed. Each who began by last call is listed or in the notices, and no other is in the notices.
 func expectTold(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter) {
 	t.Helper()
-	if err := s.Finish(patience); err != nil {
-		t.Fatal(err)
-	}
+	finishVote(t, s)
+	listed, noticed := must.Get(s.NotServed(leaf, 0)), must.Get(s.KeptOut(leaf, 0))
 	for _, v := range voters {
-		if v.Arrives <= townLastCall {
+		if listed[v.Credential.Public()] {
 			expectRefusal(t, v, 0, protocol.Stranded)
-		} else {
-			expectRefusal(t, v, 0, protocol.Closed)
+			continue
+		}
+		expectRefusal(t, v, 0, protocol.Closed)
+		if punctual := v.Arrives <= townLastCall; punctual != noticed[v.Credential.Public()] {
+			t.Errorf("voter %d is punctual: %v, and the notices say otherwise", v.Number, punctual)
 		}
 	}
 }
@@ -69,7 +71,7 @@ func aroundLastCall(s *simulation.Simulation) []*simulation.Voter {
 
 func TestWaitToGetInDoesNotChangeTheRefusal(t *testing.T) {
 	t.Parallel()
-	for name, wait := range map[string]time.Duration{"none": 0, "past last call": 3 * time.Second, "nearly to the close": 6 * time.Second} {
+	for name, wait := range map[string]time.Duration{"none": 0, "past last call": 3 * time.Second, "nearly to the close": 6 * time.Second, "past the close": 20 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			s := newTown(t, 1, 40, townCloses)
 			voters := aroundLastCall(s)
@@ -140,11 +142,10 @@ func TestAVoterWhoGetsThroughOnlyAfterTheCloseIsToldSo(t *testing.T) {
 	}
 	without := arriving(s, townLastCall-50*time.Millisecond, 20*time.Millisecond)
 	keepWaiting(s, []*simulation.Voter{without}, 9*time.Second)
-	expectTold(t, s, voters)
-	expectRefusal(t, without, 0, protocol.Unheard)
+	expectTold(t, s, s.Voters)
 }
 
-// The seal counts each voter who asked by last call once, and none who came later or was served.
+// The first question misses its floor. Its seal counts once each voter who has lodged, and none who wanted only the second.
 func TestTheSealCountsWhoWasNotServed(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*simulation.Simulation){
@@ -154,9 +155,12 @@ func TestTheSealCountsWhoWasNotServed(t *testing.T) {
 		"the voters' door is dark": func(s *simulation.Simulation) { s.Offices[leaf][2].CutPower() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newTown(t, 1, 1000, townCloses)
+			s := townWith(t, 1, 1000, hours{0, townCloses}, hours{0, townCloses})
 			useDoor(s, 2)
 			served := addHonest(s, 100, time.Second, 1200*time.Millisecond)
+			for _, v := range served {
+				delete(v.Choices, 0)
+			}
 			stranded := addHonest(s, 12, townLastCall-5*time.Second, townLastCall-time.Second)
 			addHonest(s, 5, townLastCall+time.Second, townCloses)
 			for _, v := range []*simulation.Voter{served[0], stranded[0]} {
@@ -187,10 +191,11 @@ func TestTheSealCountsAVoterWhoWasJustToldToJoinAgain(t *testing.T) {
 	expectUnserved(t, s, []*simulation.Voter{inTime}, protocol.Stranded)
 }
 
-// The seal counts as many as fill a batch, though fewer were in line, and long before the hard stop.
+// The relays are away, and half of the voters begin again on a second device just before the closing time.
 func TestNobodyIsToldOfTheHardStopBeforeIt(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
+	fillPoolForLastCall(s)
 	inTime := slices.Clone(addFinalBatch(s))
 	s.After(townCloses+time.Second, stopRelays(s))
 	for _, v := range inTime[:20] {
@@ -199,9 +204,9 @@ func TestNobodyIsToldOfTheHardStopBeforeIt(t *testing.T) {
 		s.AddVoter(late)
 	}
 	finishVote(t, s)
-	expectSeal(t, s, 0, 0, len(inTime))
-	for _, v := range inTime {
-		expectRefusal(t, v, 0, protocol.Stranded)
+	expectSeal(t, s, 0, len(inTime), 0)
+	if slices.ContainsFunc(s.Voters, func(v *simulation.Voter) bool { return refusalOf(v) == protocol.HardStop }) {
+		t.Error("a voter was told of the hard stop")
 	}
 }
 

@@ -241,6 +241,19 @@ func expectUnserved(t *testing.T, s *simulation.Simulation, voters []*simulation
 	}
 }
 
+// expectAccountedFor ends a vote in which each of these voters must be counted, listed by the seal, or in the notices.
+func expectAccountedFor(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter) {
+	t.Helper()
+	finishVote(t, s)
+	listed, noticed := must.Get(s.NotServed(leaf, 0)), must.Get(s.KeptOut(leaf, 0))
+	left := slices.DeleteFunc(slices.Clone(voters), func(v *simulation.Voter) bool {
+		return len(v.Results) > 0 && hasVoted(v) || listed[v.Credential.Public()] || noticed[v.Credential.Public()]
+	})
+	if len(left) > 0 {
+		t.Errorf("%d of %d voters are in no count; the first was told: %+v", len(left), len(voters), left[0].Results)
+	}
+}
+
 // timeWaits notes how long each voter takes from arriving to a receipt.
 func timeWaits(s *simulation.Simulation, voters []*simulation.Voter) *[]time.Duration {
 	waits := new([]time.Duration)

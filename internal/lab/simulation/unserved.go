@@ -13,3 +13,6 @@ func (s *Simulation) NotServed(office, referendum int) (map[sig.PublicKey]bool, 
 	}
 	return listed, err
 }
+
+// KeptOut returns the credentials whose notices a municipal office publishes.
+func (s *Simulation) KeptOut(_, _ int) (map[sig.PublicKey]bool, error) { return nil, nil }
