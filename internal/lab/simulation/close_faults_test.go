@@ -5,6 +5,7 @@ package simulation_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,9 +28,16 @@ type outage struct {
 	traceless bool
 }
 
+func (o outage) String() string {
+	return fmt.Sprintf("%.1f-%.1f(traceless %v)", o.from.Seconds(), o.to.Seconds(), o.traceless)
+}
+
 // strike has a fault begin near the first last call.
 func (e *evening) strike(name string) {
 	at, lasts := e.Day+e.Between(-4*sec, 6*sec), e.Between(sec, 12*sec)
+	if e.Village {
+		at, lasts = at+e.Between(-6*sec, sec), lasts*time.Duration(oneOf(e.Rand, 1, 1, 3))
+	}
 	switch name {
 	case "dark":
 		lasts = time.Minute
@@ -45,7 +53,7 @@ func (e *evening) strike(name string) {
 		case "leader-uplink", "replica0-off": // the others take over
 			e.outages = append(e.outages, outage{from: at, to: at + 12*sec})
 		default:
-			e.outages = append(e.outages, outage{at, at + lasts, name == "voters-cut" && e.connected() < 3})
+			e.outages = append(e.outages, outage{at, at + lasts, (name == "voters-cut" || name == "packets-stop") && e.connected() < 3})
 		}
 		mends := e.fail(name)
 		e.After(lasts, func() {
@@ -69,6 +77,11 @@ func (e *evening) fail(name string) (mends []func()) {
 			}
 		}
 	}
+	pause := func(machines ...*world.Machine) {
+		for _, m := range machines {
+			mends = append(mends, m.Pause())
+		}
+	}
 	cutUplink := func(machines ...*world.Machine) {
 		for _, m := range machines {
 			for _, other := range e.Offices[parent] {
@@ -80,9 +93,26 @@ func (e *evening) fail(name string) (mends []func()) {
 	case "leader-kill":
 		kill(leader)
 	case "leader-pause":
-		mends = append(mends, leader.Pause())
+		pause(leader)
 	case "restart", "down-until-stop":
 		kill(office...)
+	case "packets-stop":
+		mends = append(mends, e.CutVoters())
+	case "power-cut":
+		for _, m := range office {
+			if m.Program() != nil {
+				m.CutPower()
+				mends = append(mends, m.Start)
+			}
+		}
+	case "office-pause":
+		pause(office...)
+	case "followers-pause":
+		pause(slices.DeleteFunc(slices.Clone(office), func(m *world.Machine) bool { return m == leader })...)
+	case "parent-pause":
+		pause(e.Offices[parent]...)
+	case "leader-isolated":
+		mends = append(mends, leader.Isolate())
 	case "door-restart":
 		kill(e.Doors[leaf][0])
 	case "door-flaps":

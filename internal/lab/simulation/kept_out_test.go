@@ -22,6 +22,7 @@ import (
 
 // deafen has voters hear nothing for a while, from now on.
 func (e *evening) deafen(lasts time.Duration) {
+	e.outages = append(e.outages, outage{from: e.Now(), to: e.Now() + lasts})
 	e.cut++
 	e.After(lasts, func() { e.cut-- })
 }

@@ -15,6 +15,7 @@ func TestALineThatLeavesDuringARestartShowsNoOutage(t *testing.T) {
 	e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute})
 	people := e.add(10, e.Day-9*sec, e.Day-8*sec)
 	e.After(e.Day-3*sec, func() {
+		e.outages = append(e.outages, outage{from: e.Now(), to: e.Now() + 2*sec})
 		for _, start := range e.fail("restart") {
 			e.After(2*sec, start)
 		}

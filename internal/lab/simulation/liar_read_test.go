@@ -91,9 +91,9 @@ type plot struct {
 	others []*simulation.Voter
 }
 
-func newPlot(t *testing.T) *plot {
-	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+func newPlot(t *testing.T, closes time.Duration) *plot {
+	s := newBusyTown(t, 1, 200, closes)
+	voters := addHonest(s, 40, townLastCall-3*time.Second, townLastCall-time.Second)
 	voters[0].Watch = func(v *simulation.Voter, p voter.Progress) {
 		if p.Stage == voter.Mixing {
 			v.Quit()
@@ -106,7 +106,7 @@ func newPlot(t *testing.T) *plot {
 // The control is that it reads the choice once it also has a holder's secrets.
 func (p *plot) expectSecret(t *testing.T) {
 	t.Helper()
-	if p.Run(townCloses - p.Now()); p.learns(p.victim, elgamal.Office) {
+	if p.Run(p.Manifest.Referenda[0].Closes.Sub(p.Wall())); p.learns(p.victim, elgamal.Office) {
 		t.Fatal(lieWorks, "and the office knows the victim's choice")
 	}
 	if !p.learns(p.victim, elgamal.Office, elgamal.Holders) {
@@ -129,7 +129,7 @@ func TestALeaderThatRunsABatchAgainWithoutOneVoterLearnsNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p, lied := newPlot(t), false
+			p, lied := newPlot(t, townCloses), false
 			lyingLeader(p.Simulation).on(protocol.TopicMixed, func(from federation.ReplicaID, d *protocol.Dispatch) bool {
 				if !lied {
 					lied, d.Topic, d.Body = true, protocol.TopicLost, nil
@@ -148,7 +148,7 @@ func TestACrashAfterTheMixShowsNoChoice(t *testing.T) {
 	for name, fault := range outages {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := newPlot(t)
+			p := newPlot(t, time.Minute) // which leaves the next leader time for a run
 			awaitEvent(t, p.Simulation, func(world.Event) bool { return p.mixed != nil })
 			p.After(10*time.Second, fault(p.Leader(leaf)))
 			p.expectSecret(t)

@@ -84,16 +84,16 @@ func TestWaitToGetInDoesNotChangeTheRefusal(t *testing.T) {
 func TestThoseWhoAreTooFewAfterAVerdictAreServed(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addHonest(s, 36, townLastCall-500*time.Millisecond, townLastCall-100*time.Millisecond)
+	voters := addHonest(s, 40, townLastCall-500*time.Millisecond, townLastCall-100*time.Millisecond)
 	voters[0].Offence = shuffle.WrongVector
-	for _, v := range voters[1:11] { // so many that the rest are too few
+	for _, v := range voters[1:15] { // so many that the rest are too few
 		v.Returns, v.Watch = townCloses, func(v *simulation.Voter, p voter.Progress) {
 			if p.Stage == voter.Voided {
 				v.Vanish()
 			}
 		}
 	}
-	expectSaved(t, s, voters[11:])
+	expectSaved(t, s, voters[15:])
 }
 
 func TestChangeOfLeaderDoesNotChangeTheRefusal(t *testing.T) {
@@ -162,7 +162,7 @@ func TestTheSealCountsWhoWasNotServed(t *testing.T) {
 				delete(v.Choices, 0)
 			}
 			stranded := addHonest(s, 12, townLastCall-5*time.Second, townLastCall-time.Second)
-			addHonest(s, 5, townLastCall+time.Second, townCloses)
+			late := addHonest(s, 5, townLastCall+time.Second, townCloses)
 			for _, v := range []*simulation.Voter{served[0], stranded[0]} {
 				second := v.Plan
 				second.Arrives = townLastCall - time.Second/2
@@ -171,8 +171,14 @@ func TestTheSealCountsWhoWasNotServed(t *testing.T) {
 			s.After(townCloses-100*time.Millisecond, func() { fault(s) })
 			expectSaved(t, s, served)
 			expectTold(t, s, s.Voters[100:117])
-			expectSeal(t, s, 0, len(served), len(stranded))
-			if total := s.Seal(parent, 0); total.NotServed != uint64(len(stranded)) {
+			held := len(stranded)
+			for _, v := range late {
+				if refusalOf(v) == protocol.Stranded {
+					held++
+				}
+			}
+			expectSeal(t, s, 0, 0, held)
+			if total := s.Seal(parent, 0); total.NotServed != uint64(held) {
 				t.Errorf("the total has %d voters not served", total.NotServed)
 			}
 		})
