@@ -68,14 +68,18 @@ func (r *reader) read(referendum int) (readings []reading) {
 	return readings
 }
 
-// learns reports whether two batches differ by the victim alone, and the secrets of some
-// sides show its choice in their difference.
+// learns reports whether two batches differ by the victim, and by any who then lodged, and the secrets of
+// some sides show their choices in the difference.
 func (r *reader) learns(victim *simulation.Voter, sides ...elgamal.Side) bool {
 	readings := r.read(0)
 	for _, with := range readings {
 		for _, without := range readings {
 			differ := slices.DeleteFunc(slices.Clone(with.voters), func(v *simulation.Voter) bool { return slices.Contains(without.voters, v) })
-			if slices.Equal(differ, []*simulation.Voter{victim}) && r.s.Peel(leaf, with.ballots, without.ballots, sides...)[victim.Choices[0]] == 1 {
+			choices := make([]int, record.Choices(r.s.Manifest, 0))
+			for _, v := range differ {
+				choices[v.Choices[0]]++
+			}
+			if slices.Contains(differ, victim) && slices.Equal(r.s.Peel(leaf, with.ballots, without.ballots, sides...), choices) {
 				return true
 			}
 		}
@@ -91,9 +95,9 @@ type plot struct {
 	others []*simulation.Voter
 }
 
-func newPlot(t *testing.T, closes time.Duration) *plot {
-	s := newBusyTown(t, 1, 200, closes)
-	voters := addHonest(s, 40, townLastCall-3*time.Second, townLastCall-time.Second)
+func newPlot(t *testing.T) *plot {
+	s := newBusyTown(t, 1, 200, townCloses)
+	voters := addFinalBatch(s)
 	voters[0].Watch = func(v *simulation.Voter, p voter.Progress) {
 		if p.Stage == voter.Mixing {
 			v.Quit()
@@ -106,7 +110,7 @@ func newPlot(t *testing.T, closes time.Duration) *plot {
 // The control is that it reads the choice once it also has a holder's secrets.
 func (p *plot) expectSecret(t *testing.T) {
 	t.Helper()
-	if p.Run(p.Manifest.Referenda[0].Closes.Sub(p.Wall())); p.learns(p.victim, elgamal.Office) {
+	if p.Run(townCloses - p.Now()); p.learns(p.victim, elgamal.Office) {
 		t.Fatal(lieWorks, "and the office knows the victim's choice")
 	}
 	if !p.learns(p.victim, elgamal.Office, elgamal.Holders) {
@@ -129,7 +133,7 @@ func TestALeaderThatRunsABatchAgainWithoutOneVoterLearnsNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p, lied := newPlot(t, townCloses), false
+			p, lied := newPlot(t), false
 			lyingLeader(p.Simulation).on(protocol.TopicMixed, func(from federation.ReplicaID, d *protocol.Dispatch) bool {
 				if !lied {
 					lied, d.Topic, d.Body = true, protocol.TopicLost, nil
@@ -148,7 +152,7 @@ func TestACrashAfterTheMixShowsNoChoice(t *testing.T) {
 	for name, fault := range outages {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := newPlot(t, time.Minute) // which leaves the next leader time for a run
+			p := newPlot(t)
 			awaitEvent(t, p.Simulation, func(world.Event) bool { return p.mixed != nil })
 			p.After(10*time.Second, fault(p.Leader(leaf)))
 			p.expectSecret(t)

@@ -53,9 +53,9 @@ func TestATokenInTwoBatchesCountsOnce(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 1000, townCloses)
 	addHonest(s, 99, 1100*time.Millisecond, 1200*time.Millisecond)
-	s.AddFillers(leaf, 500, townMixing.Floor, townLastCall-4*time.Second, townLastCall-3*time.Second) // who show the leader a second crowd
+	s.AddFillers(leaf, 500, townMixing.Batch, townLastCall-4*time.Second, townLastCall-3*time.Second) // who show the leader a second crowd
 	addFinalBatch(s)
-	for i, at := range []time.Duration{time.Second, townLastCall - time.Second} {
+	for i, at := range []time.Duration{1200 * time.Millisecond, townLastCall - time.Second} {
 		s.Run(at - s.Now())
 		token, envelope := castBy(s, elgamal.Secret{1}, i)
 		newColluder(s, i, token, envelope).dial()

@@ -71,7 +71,7 @@ func TestALeaderCannotLeaveVotersOutOfThoseNotServed(t *testing.T) {
 func TestAnOfficeAndAHolderReadNoChoice(t *testing.T) {
 	known.Bug(t, "two-offices-collude", "they know the victim's choice")
 	t.Parallel()
-	p := newPlot(t, townCloses)
+	p := newPlot(t)
 	lyingLeader(p.Simulation).on(protocol.TopicMixed, func(_ federation.ReplicaID, d *protocol.Dispatch) bool { return d.Run != p.mixed[0].Run })
 	if p.Run(townCloses + time.Minute); p.learns(p.victim, elgamal.Office, elgamal.Holders) {
 		t.Error("they know the victim's choice")

@@ -84,7 +84,7 @@ func TestWaitToGetInDoesNotChangeTheRefusal(t *testing.T) {
 func TestThoseWhoAreTooFewAfterAVerdictAreServed(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addHonest(s, 40, townLastCall-500*time.Millisecond, townLastCall-100*time.Millisecond)
+	voters := addFinalBatch(s)
 	voters[0].Offence = shuffle.WrongVector
 	for _, v := range voters[1:15] { // so many that the rest are too few
 		v.Returns, v.Watch = townCloses, func(v *simulation.Voter, p voter.Progress) {
