@@ -45,10 +45,11 @@ type quota struct {
 	open, refused atomic.Int64
 }
 
-// linkFiles is the descriptors that links to an office's children may take. All its other links fit in spareFiles.
+// linkFiles is the descriptors that an office's children may take: two links to each replica, which both ends may dial,
+// and the copy of the child's log with its lock. All its other links and copies fit in spareFiles.
 func linkFiles(m *federation.Manifest, office *federation.Office) (files int) {
 	for _, child := range office.Children {
-		files += 2 * len(m.Offices[child].Replicas)
+		files += 4*len(m.Offices[child].Replicas) + 2
 	}
 	return files
 }

@@ -105,7 +105,8 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 				return err
 			}
 			err = s.run(ctx, dir, options, open, processors)
-			if !errors.Is(err, replica.ErrOutdated) || errors.Is(err, errWorkHangs) || options.Listener != nil {
+			reopens := errors.Is(err, replica.ErrOutdated) || errors.Is(err, replica.ErrBehind)
+			if !reopens || errors.Is(err, errWorkHangs) || options.Listener != nil {
 				return err
 			}
 			s.turns.log.Warn("starting anew", "cause", err)

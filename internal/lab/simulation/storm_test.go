@@ -4,8 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -183,8 +181,7 @@ func TestStormReplaysExactly(t *testing.T) {
 	}
 }
 
-// TestStormWithRestores adds twins, broken uplinks, and the restore of a majority or of a whole office.
-// One that goes on from old disks may have to stop, and there is then no total.
+// TestStormWithRestores adds twins, broken uplinks, and the restore or loss of a majority or of a whole office.
 func TestStormWithRestores(t *testing.T) {
 	seeds.Each(t, func(t *testing.T, seed uint64) {
 		const closes = 16 * time.Second
@@ -199,17 +196,8 @@ func TestStormWithRestores(t *testing.T) {
 		storm.End()
 		storm.Revive()
 		s.Pass(5 * time.Second)
-		err := s.Err()
-		if !slices.ContainsFunc(storm.Restored(), hasStoppedForOldDisks) {
-			err = s.Finish(patience)
-		}
-		if err != nil {
+		if err := s.Finish(patience); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	})
-}
-
-func hasStoppedForOldDisks(m *world.Machine) bool {
-	node := simulation.NodeOn(m)
-	return node != nil && strings.Contains(node.Replica().Waiting, "These disks are old")
 }

@@ -4,13 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 )
 
 // The top office is put back to before a restart, so its witnesses know of entries that it lacks.
 func TestATotalOutlivesARestoredTopOffice(t *testing.T) {
-	known.Bug(t, "restored-top-office", "there is no total.*These disks are old")
+	t.Parallel()
 	const top = 1
 	s := newTown(t, 1, 200, townCloses)
 	voters := addFinalBatch(s)

@@ -45,8 +45,8 @@ func TestABatchOutlivesOneBadDiskInEachOffice(t *testing.T) {
 	expectSaved(t, s, voters)
 }
 
-// The town is down, so it cannot tell its witnesses again.
-func TestANoteOutlivesEachOfItsWitnessesDisksInTurn(t *testing.T) {
+// The town is down, so it cannot refill its keepers.
+func TestACopyOutlivesEachOfItsKeepersDisksInTurn(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, time.Minute)
 	s.Pass(time.Second)
@@ -54,7 +54,8 @@ func TestANoteOutlivesEachOfItsWitnessesDisksInTurn(t *testing.T) {
 	for _, m := range slices.Concat(s.Offices...) {
 		old[m] = m.Disk.Image()
 	}
-	voteAll(t, s, addHonest(s, 48, time.Second, 2*time.Second), 20*time.Second)
+	voters := addHonest(s, 48, time.Second, 2*time.Second)
+	voteAll(t, s, voters, 20*time.Second)
 	killOffice(s, leaf)
 	for _, m := range slices.Concat(s.Offices[1], s.Offices[leaf]) {
 		if m.Disk.Restore(old[m]); m.ID.Office != leaf {
@@ -63,12 +64,7 @@ func TestANoteOutlivesEachOfItsWitnessesDisksInTurn(t *testing.T) {
 		}
 	}
 	each(s.Offices[leaf], (*world.Machine).Start)
-	s.Pass(5 * time.Second)
-	for _, node := range s.Running(leaf) {
-		if status := node.Replica(); status.Ready || !strings.Contains(status.Waiting, "These disks are old") {
-			t.Errorf("a restored replica says %+v", status)
-		}
-	}
+	expectSaved(t, s, voters)
 }
 
 // It still reaches its witnesses, so only the relays' silence can move it.
@@ -85,7 +81,7 @@ func TestALeaderThatReachesNoRelayHandsOver(t *testing.T) {
 	voteAll(t, s, addHonest(s, 48, time.Second, 2*time.Second), 20*time.Second)
 }
 
-// The office is started once more after its backup, so its witnesses know of entries that the backup lacks.
+// The office is started once more after its backup, so the backup lacks entries. Its keepers are gone.
 func TestABackupMadeAfterTheLastSealServesIt(t *testing.T) {
 	t.Parallel()
 	for _, office := range []int{leaf, 1} {
@@ -102,10 +98,11 @@ func TestABackupMadeAfterTheLastSealServesIt(t *testing.T) {
 		for i, m := range s.Offices[office] {
 			m.Disk.Restore(backups[i])
 		}
+		killOffice(s, 1-office)
 		each(s.Offices[office], (*world.Machine).Start)
 		s.Pass(3 * time.Second)
 		for _, node := range s.Running(office) {
-			if _, err := node.Seal(0); err != nil || !strings.Contains(node.Replica().Waiting, "These disks are old") || s.Err() != nil {
+			if _, err := node.Seal(0); err != nil || !strings.Contains(node.Replica().Waiting, "serving only its seals") || s.Err() != nil {
 				t.Errorf("a replica says %q, and of its seal %v; the simulator: %v", node.Replica().Waiting, err, s.Err())
 			}
 		}

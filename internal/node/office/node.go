@@ -170,7 +170,7 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	case n.manifest.IsDoor(from) && kind != host.KindDoor: // it has no other say
 	case (kind == host.KindReplica || kind == host.KindLog) && colleague:
 		n.replica.Peer(from.Replica, body)
-	case kind == host.KindWitness:
+	case kind == host.KindWitness || kind == host.KindCopy:
 		n.replica.Outside(from, body)
 	case kind == host.KindCosign:
 		n.cosign.Peer(from, body)

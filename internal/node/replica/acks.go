@@ -79,9 +79,11 @@ func (acks heardAcks) from(index uint64) heardAcks {
 func (r *Replica) takeAck(from int, m *pb.Message) {
 	t := &r.consent
 	_, inTerm := r.ackedHead(t.term, m.GetIndex())
-	if len(m.GetContext()) > 0 && inTerm && len(t.acks[from].from(m.GetIndex())) == 0 {
+	acks := t.acks[from].from(t.witnessedIndex)
+	later := acks.from(m.GetIndex())
+	if isNew := len(later) == 0 || later[0].Index > m.GetIndex(); len(m.GetContext()) > 0 && inTerm && isNew {
 		ack := witness.SignedAck{Replica: from, Index: m.GetIndex(), Signature: sig.Signature(m.GetContext())}
-		t.acks[from] = append(t.acks[from].from(t.witnessedIndex), heardAck{SignedAck: ack})
+		t.acks[from] = slices.Insert(acks, len(acks)-len(later), heardAck{SignedAck: ack})
 	}
 }
 

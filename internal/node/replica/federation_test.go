@@ -55,9 +55,7 @@ func stormInEveryOffice(t *testing.T, seed uint64) {
 	storm.Revive()
 	w.Run(5 * time.Second)
 	for _, g := range groups {
-		if restored := storm.Restored(); restored == nil || restored[0] != g.machines[0] || !g.says(oldDisks) {
-			g.expectToGoOn()
-		}
+		g.expectToGoOn()
 		for _, err := range g.errs {
 			if !errors.Is(err, world.ErrDisk) && !errors.Is(err, disklog.ErrDamaged) && !errors.Is(err, replica.ErrOutdated) {
 				t.Errorf("a replica stopped: %v", err)
@@ -79,6 +77,11 @@ func startEveryOffice(t *testing.T, w *world.World, f *federationtest.Federation
 			g.machines = append(g.machines, g.add(f, federation.ReplicaID{Office: office, Replica: i}))
 		}
 		groups, offices = append(groups, g), append(offices, g.machines)
+	}
+	for _, g := range groups {
+		for _, id := range f.Manifest.Witnesses(g.office) {
+			g.witnesses = append(g.witnesses, offices[id.Office][id.Replica])
+		}
 	}
 	start(slices.Concat(offices...)...)
 	return groups, offices

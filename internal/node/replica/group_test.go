@@ -96,11 +96,17 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 // answer the group.
 type witnessOnly struct{ host.Host }
 
-func (witnessOnly) After(time.Duration, func()) func() { return func() {} }
+// After drops the short timers, with which the replica would probe its peers without end.
+func (w witnessOnly) After(d time.Duration, fn func()) (stop func()) {
+	if d <= 200*time.Millisecond {
+		return func() {}
+	}
+	return w.Host.After(d, fn)
+}
 
 func (w witnessOnly) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
-	const kindMemory = 3
-	if to.Office == 0 && body[1] == kindMemory {
+	const kindAsk = 1
+	if kind == host.KindCopy || kind == host.KindWitness && body[1] != kindAsk {
 		w.Host.Send(to, kind, body)
 	}
 }
@@ -115,7 +121,7 @@ type notebook struct {
 }
 
 func (n *notebook) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
-	if kind == host.KindWitness {
+	if kind == host.KindWitness || kind == host.KindCopy {
 		n.Outside(from, body)
 	} else {
 		n.Replica.Peer(from.Replica, body)
@@ -147,10 +153,32 @@ func (n *notebook) Apply(e replica.Entry, effect []byte) {
 	}
 	if n.applied > len(g.committed) {
 		g.committed = append(g.committed, e)
+		g.expectKept(n.SealedEntry(e.Index))
 	}
 	if first := g.committed[e.Index-1]; first.Term != e.Term || !bytes.Equal(first.Data, effect) {
 		g.t.Fatalf("replica %d applies %.40q of term %d as entry %d, which was %.40q of term %d",
 			n.id, effect, e.Term, e.Index, first.Data, first.Term)
+	}
+}
+
+// expectKept checks that the bytes of an entry that has just counted have been synced by the smallest of all quorums.
+// That is one keeper office whole, or a majority of each that a leader cannot leave out.
+func (g *group) expectKept(sealed []byte, readErr error) {
+	if readErr != nil { // a storm has struck just this read
+		return
+	}
+	offices, majorities := slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), 0
+	for _, office := range offices {
+		holders := slices.DeleteFunc(slices.Clone(office), func(m *world.Machine) bool { return !m.Disk.HasSynced(sealed) })
+		if len(holders) == len(office) {
+			return
+		}
+		if 2*len(holders) > len(office) {
+			majorities++
+		}
+	}
+	if 2*majorities < len(offices) {
+		g.t.Fatalf("entry %d has counted, and only %d keeper offices have a majority with its bytes", len(g.committed), majorities)
 	}
 }
 

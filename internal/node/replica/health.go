@@ -19,8 +19,6 @@ const (
 	farBehind = 5 * time.Second
 	// twinAlarm is how long a replica reports that a peer had two processes.
 	twinAlarm = time.Hour
-
-	oldDisks = "These disks are old, as after a restore from a backup. "
 )
 
 // A chase is an entry that the leader had applied at some time, and that a follower is on its way to.
@@ -44,11 +42,11 @@ func (r *Replica) waitsFor() string {
 		return r.recoveryWaitsFor()
 	case r.node == nil || r.applied < r.readyAt:
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
-	case r.role().leader == NoLeader && r.lacksWitnessed() && r.mayHaveGoneOn():
+	case r.isReplaced():
+		return "stopped: other machines have gone on as this office. Switch this one off, or restart it if those are gone"
+	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return fmt.Sprintf("behind: the office's witnesses know of entry %d, and this replica hears no leader that has it. "+
 			"Start the other replicas, or mend the network to them", r.panel.horizon.Floor.Index)
-	case r.role().leader == NoLeader && r.lacksWitnessed():
-		return r.describeLoss(r.log.History().Last())
 	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):
 	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, witness.Shallow):
 		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them"
@@ -74,16 +72,6 @@ func (r *Replica) waitsFor() string {
 func (r *Replica) hasNotBegunTerm() bool {
 	now := r.role()
 	return now.state == raft.StateLeader && r.appliedTerm < now.term && r.host.Now()-r.pace.proposedAt > farBehind
-}
-
-// mayHaveGoneOn reports whether some replica, for all that this one knows, has the entries that the witnesses know of.
-func (r *Replica) mayHaveGoneOn() bool {
-	for i, p := range r.peers {
-		if r.isSure(i) || r.isPeer(i) && !p.heard {
-			return true
-		}
-	}
-	return !r.early // its log had all that they knew of at its start
 }
 
 // needsReading reports whether this replica has waited in vain for an election that only a reading could decide.
@@ -149,7 +137,7 @@ func (r *Replica) alarmText() string {
 		return "the file data/" + disklog.ProofFile + " is damaged, so this replica may lack a proof against a leader that lies. " +
 			"Check the disk. To end this alarm, stop the replica and move that file to a safe place"
 	}
-	return ""
+	return r.keeper.Alarm()
 }
 
 func (r *Replica) witnessesInReach() int { return r.panel.those(r.inReach).Len() }
@@ -183,9 +171,15 @@ func (r *Replica) describeWitnesses() string {
 }
 
 func (r *Replica) describeLoss(best disklog.Position) string {
-	return fmt.Sprintf("stopped: the office's witnesses know of entry %d of term %d, and the best log here ends at entry %d of term %d. "+
-		oldDisks+"Start a replica on the newest disk that is left, or have the office recorded as failed",
-		r.panel.horizon.Floor.Index, r.panel.horizon.Floor.Term, best.Index, best.Term)
+	if r.isLedElsewhere() {
+		return "behind: the office's keepers hear a leader that this replica does not. Mend the network to it"
+	}
+	text := fmt.Sprintf("fetching its log from its keepers: at entry %d of %d. These disks are old or empty, as after a restore",
+		best.Index, r.panel.horizon.Floor.Index)
+	if !slices.ContainsFunc(r.panel.panelists, func(s panelist) bool { return !s.broken && s.kept.Compare(best) > 0 }) {
+		text += ". No keeper in reach has the rest. Have the other keepers started, or start a replica on the newest disk that is left"
+	}
+	return text
 }
 
 func (r *Replica) recoveryWaitsFor() string {
@@ -194,7 +188,9 @@ func (r *Replica) recoveryWaitsFor() string {
 	case rec.copying:
 		return fmt.Sprintf("copying the log of replica %d: at entry %d of %d", rec.source, r.log.History().Last().Index, rec.goal.Index)
 	case rec.stopped != "" && len(missing) > 0:
-		return fmt.Sprintf("waiting for an answer from replicas %v, which may have what the others lack. Otherwise it has %s", missing, rec.stopped)
+		return fmt.Sprintf("%s. It is also waiting for an answer from replicas %v, which may have what the others lack", rec.stopped, missing)
+	case r.rebuild.active:
+		return r.describeLoss(r.log.History().Last())
 	case rec.stopped != "":
 		return rec.stopped
 	case len(missing) == 0 && (!r.needsWitnesses() || r.hasReadWitnesses()):

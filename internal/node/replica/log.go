@@ -86,6 +86,7 @@ func (r *Replica) writeLog() {
 	write, finish := r.log.BeginWrite()
 	if write == nil {
 		finish()
+		r.respond()
 		return
 	}
 	began := r.host.Now()
@@ -94,5 +95,6 @@ func (r *Replica) writeLog() {
 		r.took(Sync, began)
 		r.wrote()
 		finish()
+		r.respond()
 	})
 }

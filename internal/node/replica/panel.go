@@ -9,8 +9,8 @@ import (
 	"referendum/internal/base/smallset"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
+	"referendum/internal/node/keeper"
 	"referendum/internal/node/witness"
-	"referendum/wire"
 )
 
 // A panel is what a process knows of its office's witnesses.
@@ -33,6 +33,11 @@ type panelist struct {
 	known    bool             // it has answered from a memory that it trusts
 	holds    disklog.Position // of this process's notes; zero again once its link breaks
 	report   heardReport
+
+	reached, kept disklog.Position // its furthest note, and the end of its copy
+	hearsLeader   bool             // by its last answer
+	ignoredUntil  time.Duration    // it has named a note and not given its entries
+	took          time.Duration    // to answer that it holds its last note
 
 	heardAt time.Duration
 	origin  time.Time     // of its clock, by the answer heard then
@@ -58,6 +63,8 @@ func newPanel(m *federation.Manifest, office int) panel {
 	return p
 }
 
+func (p *panel) all() smallset.Set { return 1<<len(p.panelists) - 1 }
+
 // those returns the witnesses that pass a test.
 func (p *panel) those(test func(panelist) bool) (witnesses smallset.Set) {
 	for place := range p.panelists {
@@ -76,58 +83,34 @@ func (r *Replica) answersWithin(limit time.Duration) func(panelist) bool {
 	return func(s panelist) bool { return !s.owes || now-s.since < limit }
 }
 
-// sendWitness ends a message with the steady clock, which the answer echoes.
-func (r *Replica) sendWitness(s *panelist, message []byte) {
-	if !s.owes {
-		s.owes, s.since = true, r.host.Now()
+// expectAnswer notes that a keeper has been sent something.
+func (r *Replica) expectAnswer(place int) {
+	s := &r.panel.panelists[place]
+	if s.askedAt = r.host.Now(); !s.owes {
+		s.owes, s.since = true, s.askedAt
 	}
-	s.askedAt = r.host.Now()
-	r.host.Send(s.id, host.KindWitness, wire.AppendU64(message, uint64(s.askedAt)))
 }
 
-func (r *Replica) ask(s *panelist) { r.sendWitness(s, outsideHeader(kindAsk, r.incarnation)) }
-
-func (r *Replica) tell(s *panelist) {
-	kind, told := kindTell, r.panel.told
-	if told.IsClaim() && told.Term == r.consent.term && r.consent.basis == witness.Fence {
-		kind = kindFence
-	}
-	r.sendWitness(s, told.Append(outsideHeader(kind, r.incarnation)))
+func (r *Replica) ask(s *panelist) {
+	r.expectAnswer(s.place)
+	leads := r.status.Leading && r.running().With(r.id.Replica, true).Len() >= r.majority()
+	r.host.Send(s.id, host.KindWitness, keeper.Ask{Incarnation: r.incarnation, SentAt: s.askedAt, Leads: leads}.Encode())
 }
 
 // askWitnesses asks those that owe an answer, or have never given this process one.
 func (r *Replica) askWitnesses() {
 	for i, s := range r.panel.panelists {
-		if !s.answered || s.owes {
+		if (!s.answered || s.owes) && !r.isReplaced() {
 			r.ask(&r.panel.panelists[i])
-		}
-	}
-}
-
-// tellWitnesses sends a note that goes further than the last.
-func (r *Replica) tellWitnesses(n witness.Note) {
-	r.panel.told, r.pace.unhurried = n, 0
-	r.panel.horizon = r.panel.horizon.With(n)
-	r.remindWitnesses()
-}
-
-// remindWitnesses sends the last note to those that may lack it.
-//
-// A witness is told nothing before it has answered, since a note replaces what it knows.
-func (r *Replica) remindWitnesses() {
-	p := &r.panel
-	for i := range p.panelists {
-		switch s := &p.panelists[i]; {
-		case s.answered && s.holds != p.told.Position:
-			r.tell(s)
-		case !s.answered || s.owes:
-			r.ask(s)
 		}
 	}
 }
 
 // callWitnesses asks those that have not been sent anything for a while.
 func (r *Replica) callWitnesses(after time.Duration) {
+	if r.isReplaced() { // it would take their links from its successor
+		return
+	}
 	for i, s := range r.panel.panelists {
 		if r.host.Now()-s.askedAt >= after {
 			r.ask(&r.panel.panelists[i])
@@ -140,6 +123,7 @@ func (r *Replica) callWitnesses(after time.Duration) {
 func (r *Replica) WitnessDown(id federation.ReplicaID) {
 	if s := r.panel.panelist(id); s != nil {
 		s.holds, s.broken = disklog.Position{}, true
+		r.feeder.LinkDown(s.place)
 	}
 }
 
@@ -171,31 +155,61 @@ func (r *Replica) learnFrom(m witness.Memory) error {
 	return nil
 }
 
-func (r *Replica) receiveMemory(from federation.ReplicaID, incarnation uint64, in *wire.Reader) error {
-	p, m, origin, echo := &r.panel, witness.ReadMemory(in), readClock(in, r.host.Now()), time.Duration(in.U64())
+// Outside takes a message of [host.KindWitness] or [host.KindCopy]. It is about this office's log, or one that this replica keeps.
+func (r *Replica) Outside(from federation.ReplicaID, body []byte) {
+	r.guard(func() {
+		r.noteFormat(from, body, keeper.Version)
+		if err := r.receiveOutside(from, body); err != nil {
+			r.host.Log().Warn("dropped a message to or from a keeper", "office", from.Office, "replica", from.Replica, "error", err)
+		}
+	})
+}
+
+func (r *Replica) receiveOutside(from federation.ReplicaID, body []byte) error {
+	message, err := keeper.Decode(body)
+	if err != nil {
+		return err
+	}
+	if answer, ok := message.(keeper.Answer); ok {
+		return r.receiveKeepersAnswer(from, answer)
+	}
+	if fetched, ok := message.(keeper.Fetched); ok && fetched.Office == r.id.Office {
+		return r.receiveFetched(from, fetched.Piece)
+	}
+	return r.keeper.Receive(from, message)
+}
+
+func (r *Replica) receiveKeepersAnswer(from federation.ReplicaID, a keeper.Answer) error {
+	p, now := &r.panel, r.host.Now()
 	s := p.panelist(from)
 	if s == nil {
-		return errors.New("it is no witness of this office")
+		return errors.New("it is no keeper of this office")
 	}
-	if err := in.Done(); err != nil || incarnation != r.incarnation {
+	if a.Incarnation != r.incarnation || now < s.ignoredUntil {
+		return nil
+	}
+	if err := r.learnFrom(a.Memory); err != nil {
 		return err
 	}
-	if err := r.learnFrom(m); err != nil {
-		return err
-	}
-	s.heardAt, s.origin, s.owes, s.broken = r.host.Now(), origin, false, false
-	s.latest, p.freshClock = origin.Add(max(s.heardAt-echo, 0)), true
-	if !s.answered {
-		s.answered = true
-		if r.node != nil && p.told.Term > 0 {
-			r.tell(s)
-		}
-	}
-	s.known = s.known || m.Known
-	// Answers may come out of order, and no witness can hold more than it was told.
-	if holds := m.HeldFor(r.incarnation); holds.Compare(s.holds) > 0 && holds.Compare(p.told.Position) <= 0 {
+	// Answers may come out of order. But one that was asked for after the last had come is newer, and shows if the keeper has lost anything.
+	isNewer := a.SentAt > s.heardAt
+	holds := a.HeldFor(r.incarnation)
+	holdsMore := holds.Compare(s.holds) > 0
+	if (holdsMore || isNewer) && holds.Compare(p.told.Position) <= 0 {
 		s.holds = holds
 	}
+	if holdsMore {
+		s.took = now - a.SentAt
+	}
+	if a.Report != nil {
+		s.takeReport(*a.Report)
+	}
+	s.answered, s.known, s.reached, s.kept = true, s.known || a.Memory.Known, a.Memory.Reached.Position, a.Kept.Position
+	// One that takes no entries goes on owing, so that it is named and left out as a silent one is.
+	s.heardAt, s.owes, s.broken = now, s.owes && a.Stuck, false
+	s.origin, s.hearsLeader = a.Wall.Add(-now), a.Led
+	s.latest, p.freshClock = s.origin.Add(max(now-a.SentAt, 0)), true
+	must(r.feeder.Heard(s.place, a))
 	if r.recovery != nil {
 		r.weighAnswers()
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -84,7 +85,9 @@ func (r *Replica) flush() {
 	}
 	r.log.Release(r.applied)
 	r.writeLastEffects()
-	r.answerAskers()
+	r.timeQuorum()
+	r.reopenIfBehind()
+	r.keeper.Flush()
 }
 
 // handleReady passes on Raft's messages. With asynchronous storage, Raft holds
@@ -117,7 +120,22 @@ func (r *Replica) store(m *pb.Message) {
 		r.examinations.keep(entries[0].GetIndex() - 1 - r.applied)
 		r.log.Put(entries...)
 	}
-	r.log.WhenDurable(func() { r.deliver(m.GetResponses()...) })
+	r.log.WhenDurable(func() { r.responses = append(r.responses, m.GetResponses()...) })
+}
+
+// respond delivers what has waited for one write. The furthest acknowledgement
+// goes first, so that the leader makes one note for all entries of that write.
+func (r *Replica) respond() {
+	responses := r.responses
+	r.responses = nil
+	for i, m := range slices.Backward(responses) {
+		if m.GetType() == pb.MsgAppResp && agrees(m) && r.isPeer(replicaOf(m.GetTo())) {
+			r.deliver(m)
+			responses = slices.Delete(responses, i, i+1)
+			break
+		}
+	}
+	r.deliver(responses...)
 }
 
 func (r *Replica) deliver(messages ...*pb.Message) {
@@ -169,7 +187,7 @@ func (r *Replica) isFinished() bool { return r.finished != nil && r.finished() }
 // cut that short.
 func (r *Replica) hasCaughtUp() bool {
 	return r.node != nil && r.applied >= r.readyAt && r.appliedTerm >= r.sureFrom &&
-		(r.applied >= r.readyGoal.Index || r.appliedTerm > r.readyGoal.Term) && !r.witness.copied && !r.witness.writingCopy
+		(r.applied >= r.readyGoal.Index || r.appliedTerm > r.readyGoal.Term) && !r.keeper.IsMerging()
 }
 
 func (r *Replica) receiveInRaft(from int, body []byte) error {

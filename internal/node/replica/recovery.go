@@ -16,8 +16,8 @@ import (
 
 // Recovery makes a replica as well informed as its peers, whatever has happened
 // to its disk. It asks them for their terms and logs, takes the highest term as
-// one that it has voted in, and copies the most advanced log. It goes no further
-// if a witness knows of a log that went beyond that one.
+// one that it has voted in, and copies the most advanced log. If a keeper
+// knows of a log that went beyond that one, it first fetches that; see [rebuild].
 //
 // An earlier process may have promised something to just one peer: a vote to a
 // candidate, or an acknowledgement to a leader. If that peer answers, its term and
@@ -123,7 +123,7 @@ func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
 	a := r.ownAnswer()
 	b := a.append(wire.AppendU64(r.header(from, kindAnswer), round))
 	if wantsMemories {
-		for _, m := range r.witness.memories {
+		for _, m := range r.keeper.Memories() {
 			b = m.Append(b)
 		}
 	}
@@ -165,7 +165,7 @@ func readAnswer(in *wire.Reader) *answer {
 func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 	round, a := in.U64(), readAnswer(in)
 	var memories []witness.Memory
-	for in.Err() == nil && in.Len() > 0 && len(memories) < len(r.witness.offices) {
+	for kept := len(r.keeper.Memories()); in.Err() == nil && in.Len() > 0 && len(memories) < kept; {
 		memories = append(memories, witness.ReadMemory(in))
 	}
 	rec := r.recovery
@@ -175,9 +175,7 @@ func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 	if err := in.Done(); err != nil || rec == nil || round != rec.round || rec.copying || rec.answers[from] != nil {
 		return err
 	}
-	if err := r.witness.copyMemories(r.signer.Manifest(), memories); err != nil {
-		return err
-	}
+	r.keeper.Merge(memories)
 	r.peers[from].copied = true
 	a.incarnation, rec.answers[from] = r.peers[from].incarnation, a
 	r.weighAnswers()
@@ -192,6 +190,9 @@ func (r *Replica) weighAnswers() {
 	}
 	rec.answers[r.id.Replica] = r.ownAnswer()
 	if !r.roundIsOver() {
+		if len(r.peers)-len(r.unanswered()) >= r.majority() && r.waited(rec.began) {
+			r.rebuildIfBehind(rec.answers[r.best()].history.Last())
+		}
 		return
 	}
 	sameProcess := func(a, b *answer) bool {
@@ -205,14 +206,15 @@ func (r *Replica) weighAnswers() {
 	rec.source = r.best()
 	rec.goal = rec.answers[rec.source].history.Last()
 	loss := r.findLoss()
-	news := loss != "" && loss != rec.stopped
+	r.rebuildIfBehind(rec.goal)
+	news := loss != "" && rec.stopped == ""
 	if rec.stopped = loss; news {
 		r.host.Log().Error(r.recoveryWaitsFor())
 	}
 	switch {
 	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.followsCleanShutdown()):
 		r.adopt()
-	case loss == "" && r.isEarly():
+	case loss == "" && r.isEarly() && !r.hasLostMajority():
 		r.early = true
 		r.adopt()
 	case r.host.Now()-rec.began >= patience: // somebody may yet put a disk back
@@ -251,23 +253,21 @@ func (r *Replica) waited(since time.Duration) bool {
 	return now-since >= patience && (!r.Unused() || now-r.openedAt >= firstPatience)
 }
 
-// findLoss says in words what the answers show to be lost, if anything.
+// findLoss says in words what the best log lacks, if anything.
 func (r *Replica) findLoss() string {
-	var lost []int
-	for i, a := range r.recovery.answers {
-		if a != nil && !a.whole {
-			lost = append(lost, i)
-		}
-	}
-	switch {
-	case len(lost) >= r.majority():
-		return fmt.Sprintf("stopped: a majority of the office's disks is lost, those of replicas %v. "+
-			"Put a current disk back, or have the office recorded as failed", lost)
-	case r.recovery.goal.Compare(r.panel.horizon.Floor.Position) < 0:
+	if r.panel.horizon.IsBeyond(r.recovery.goal) {
 		return r.describeLoss(r.recovery.goal)
 	}
-	best := r.recovery.answers[r.recovery.source].history
-	return r.describeRewrite(best)
+	return r.describeRewrite(r.recovery.answers[r.recovery.source].history)
+}
+
+// hasLostMajority reports whether a majority of the office's disks is known to have lost data.
+func (r *Replica) hasLostMajority() bool {
+	var lost smallset.Set
+	for i, a := range r.recovery.answers {
+		lost = lost.With(i, a != nil && !a.whole)
+	}
+	return lost.Len() >= r.majority()
 }
 
 // describeRewrite says so if a peer's log would replace an entry that was applied here.
@@ -276,9 +276,8 @@ func (r *Replica) describeRewrite(best disklog.History) string {
 	if r.log.History().Shared(best) == r.log.History().Last().Index {
 		return ""
 	}
-	applied, err := r.effects.last()
-	must(err)
-	if !r.log.History().Holds(applied) || best.Holds(applied) {
+	applied := r.lastAppliedOnDisk()
+	if applied.Index == 0 || best.Holds(applied) {
 		return ""
 	}
 	return fmt.Sprintf("stopped: the log of replica %d lacks entry %d, which was applied here. That replica lies, "+
@@ -300,7 +299,12 @@ func (r *Replica) needsWitnesses() bool {
 func (r *Replica) hasReadWitnesses() bool {
 	rule := r.rule()
 	rule.LeftOut = r.recovery.answers[r.best()].leftOut
-	return rule.IsReadAtStart(r.panel.those(panelist.hasAnswered), len(r.unanswered()) == 0)
+	answered, allReplicas := r.panel.those(panelist.hasAnswered), len(r.unanswered()) == 0
+	if r.hasLostMajority() {
+		// It is not enough that nobody knows more. A keeper that has lost its disks too may have been the only one to hold an entry.
+		return rule.IsRead(answered, witness.DepthFor(allReplicas))
+	}
+	return rule.IsReadAtStart(answered, allReplicas)
 }
 
 // isEarly reports whether the office is new, and no referendum has opened. Offices are set up one
@@ -334,7 +338,7 @@ func (r *Replica) adopt() {
 	state.Vote = raftID(r.id.Replica)
 	r.log.SetState(state)
 	r.saveTenures()
-	rec.copying = true
+	rec.copying, r.rebuild = true, rebuild{}
 	r.copyFrom(r.log.History().Shared(rec.answers[rec.source].history) + 1)
 }
 

@@ -18,7 +18,7 @@ import (
 
 // Replicas 0 and 2 commit an entry that 1 lacks, and then 2 loses it. Were 2 to
 // vote for 1 while 0 is away, the entry would be gone.
-func TestLostDiskWaitsForThePeerThatHasMore(t *testing.T) {
+func TestLostDiskGetsFromTheKeepersWhatOnlyAMissingPeerHas(t *testing.T) {
 	for _, loss := range []string{"wiped", "rewound"} {
 		t.Run(loss, func(t *testing.T) {
 			g := newGroup(t, 1, 3)
@@ -30,15 +30,17 @@ func TestLostDiskWaitsForThePeerThatHasMore(t *testing.T) {
 			}
 			mend := g.cutOff(1, 0, 2)
 			g.commit("only on 0 and 2")
-			back := g.machines[0].Isolate()
+			back, reach := g.machines[0].Isolate(), g.sever(g.machines, g.witnesses)
 			g.machines[2].Disk.Restore(image)
 			g.machines[2].Start()
 			mend()
 
 			g.Run(20 * time.Second)
-			if s := g.node(2).Status(); s.Ready || !strings.Contains(s.Waiting, "These disks are old") || g.leader() != replica.NoLeader {
+			if s := g.node(2).Status(); s.Ready || !strings.Contains(s.Waiting, "waiting for an answer from replicas [0]") || g.leader() != replica.NoLeader {
 				t.Fatalf("the leader is %d, and replica 2 says %+v", g.leader(), s)
 			}
+			reach()
+			g.expectService(3 * time.Second)
 			back()
 			g.commit("new")
 			g.settle()
@@ -168,39 +170,6 @@ func TestWholeOfficeLosesPower(t *testing.T) {
 		}
 		g.commit("d")
 		g.settle()
-	}
-}
-
-func TestLostMajorityStopsAndSaysSo(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.commit("a")
-	g.settle()
-	backup := g.machines[1].Disk.Image()
-	for _, m := range g.machines[:2] {
-		m.Disk.Restore(nil)
-		m.Start()
-	}
-	g.Run(20 * time.Second)
-	for i := range 2 {
-		if s := g.node(i).Status(); s.Ready || !strings.Contains(s.Waiting, "a majority of the office's disks is lost") {
-			t.Fatalf("replica %d says %+v", i, s)
-		}
-	}
-	g.machines[1].Disk.Restore(backup)
-	g.machines[1].Start()
-	g.commit("b")
-	g.settle()
-}
-
-func TestEmptyDisksMakeNoGroup(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	for _, m := range g.machines {
-		m.Disk.Restore(nil)
-		m.Start()
-	}
-	g.Run(20 * time.Second)
-	if len(g.leaders) > 0 {
-		t.Fatalf("leaders were elected: %v", g.leaders)
 	}
 }
 

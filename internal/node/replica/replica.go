@@ -3,8 +3,8 @@
 //
 // Consensus is go.etcd.io/raft. Raft trusts its disk, and a replica cannot know
 // that its disk is current, so every start begins with a recovery in which the
-// replica takes no part in Raft; see recovery.go. Witnesses in other offices
-// remember how far the log has come, for when no replica can; see the package witness.
+// replica takes no part in Raft; see recovery.go. Keepers in other offices
+// store the log in encrypted form, for when no replica has it; see the packages keeper and witness.
 //
 // All methods run in the turns of a [host.Host]. README.md gives the
 // formats, and docs/storage.md what each failure leads to.
@@ -24,6 +24,7 @@ import (
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
+	"referendum/internal/node/keeper"
 	"referendum/internal/node/witness"
 )
 
@@ -157,12 +158,16 @@ type Replica struct {
 	consent    consent
 	lastAck    ownAck
 	panel      panel
-	witness    *witnessStore
+	telling    telling
+	feeder     *keeper.Feeder
+	rebuild    rebuild
+	keeper     *keeper.Keeper
 	proofs     proofFile
 	earlyEntry earliness
 
 	otherRelease map[federation.ReplicaID]bool // the replicas whose last message had another version
 
+	responses     []*pb.Message // to the write that has just ended
 	toApply       []*pb.Message // Raft's orders to apply entries
 	turnAsked     bool          // to go on with them
 	examinations  examinations
@@ -174,6 +179,7 @@ type Replica struct {
 	cleanShutdown witness.CleanShutdown // as its disk had it at the start
 	doubtful      bool                  // no replica was sure at its start, so it is not until it knows of a leader
 	early         bool                  // it has started on an empty log, without witnesses
+	replaced      bool                  // with a majority of its office, as its last campaign has shown
 	superseded    bool                  // by another machine
 	status        Status                // as last told to the machine
 
@@ -181,8 +187,8 @@ type Replica struct {
 	readErr atomic.Pointer[error] // a failure outside any turn
 }
 
-// Init prepares the empty disk of a replica of a new office. Nothing else
-// creates a group: a replica opened on an empty disk knows that it was wiped.
+// Init prepares the empty disk of a replica of a new office. A replica that is opened
+// on an empty disk knows that it was wiped, and asks more of its keepers before it goes on.
 func Init(disk disklog.Disk, m *federation.Manifest, id federation.ReplicaID) error {
 	log, effects, err := openFiles(disk, m, id, chain.Keys{})
 	if err != nil {
@@ -208,21 +214,19 @@ func Open(c Config) (*Replica, error) {
 		recovery: &recovery{}, openedAt: c.Host.Now(),
 		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, relays: c.Relays, finished: c.Finished, timed: c.Timed,
 		due: c.Due, log: log, effects: effects, panel: newPanel(m, id.Office),
-		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
-		witness: &witnessStore{offices: m.Witnessed(id)},
-		status:  Status{Leader: NoLeader}, otherRelease: map[federation.ReplicaID]bool{},
-	}
-	if r.witness.file, err = disklog.OpenRecords(c.Disk, disklog.WitnessFile, m, id); err != nil {
-		return nil, errors.Join(err, log.Close(), effects.file.Close())
+		peers:  make([]peer, len(m.Offices[id.Office].Replicas)),
+		status: Status{Leader: NoLeader}, otherRelease: map[federation.ReplicaID]bool{},
 	}
 	if r.proofs.file, err = disklog.OpenRecords(c.Disk, disklog.ProofFile, m, id); err != nil {
-		return nil, errors.Join(err, log.Close(), effects.file.Close(), r.witness.file.Close())
+		return nil, errors.Join(err, log.Close(), effects.file.Close())
 	}
 	if err = errors.Join(log.loadBeside(effects), r.proofs.load()); err == nil {
 		if log.hasUnsoundTail() {
 			c.Host.Log().Warn("the log ends in a torn or damaged record", "sound_bytes", log.Synced(), "bytes", log.OpeningSize(), "entries_lost", !log.State().Whole)
 		}
-		err = r.witness.load(log.State().Whole)
+		r.keeper, err = keeper.Open(keeper.Config{
+			Host: c.Host, Signer: c.Signer, Disk: c.Disk, Memo: checkedAcks, Unused: r.Unused(), Whole: log.State().Whole, Quota: m.CopyQuota,
+		})
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
@@ -233,6 +237,7 @@ func Open(c Config) (*Replica, error) {
 	for i := range r.peers {
 		r.peers[i].issued = r.random()
 	}
+	r.feeder = keeper.NewFeeder(c.Host, r.incarnation, sealedLog{log}, m.Witnesses(id.Office), r.expectAnswer)
 	r.beginRound()
 	return r, nil
 }
@@ -320,7 +325,10 @@ func (r *Replica) Close() error {
 		err = errors.Join(r.effects.finish(), r.writeCleanShutdown())
 	}
 	r.fail(errors.New("the replica is closed"))
-	return errors.Join(err, r.log.Close(), r.effects.file.Close(), r.witness.file.Close(), r.proofs.file.Close())
+	if r.keeper != nil {
+		r.keeper.Close()
+	}
+	return errors.Join(err, r.log.Close(), r.effects.file.Close(), r.proofs.file.Close())
 }
 
 func (r *Replica) fail(err error) {

@@ -178,7 +178,8 @@ func restInAHeardOfTerm(_ *testing.T, g *group, near, far []*world.Machine) {
 	g.machines[2].Start()
 	if g.suffices(near) {
 		g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
-	} else {
-		g.expectStall(oldDisks, 0, 1, 2)
 	}
+	g.keepBusy(5 * time.Second)
+	start(near...)
+	g.expectRebuild(5 * time.Second)
 }

@@ -40,7 +40,7 @@ func TestRestoredMajorityDoesNotTrustARunningPeer(t *testing.T) {
 	back()
 	g.expectStall("waiting to hear that its disk is not old", 0, 1)
 	mend()
-	g.expectStall(oldDisks, 0, 1)
+	g.expectRebuild(3 * time.Second)
 }
 
 // Replicas 0 and 1 of every office know of an entry. Then each 0 is away, and each 1 is put back to before it.
@@ -121,7 +121,9 @@ func TestOfficeRestartsWithoutAWitnessOfficeThatItHasLeftOut(t *testing.T) {
 	mend()
 	cutPower(gone...)
 	restore()
-	g.expectStall(oldDisks, 0, 1, 2)
+	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+	start(gone...)
+	g.expectRebuild(3 * time.Second)
 }
 
 // Replica 0 has a vote of replica 1 for a high term, which no witness has heard of. Replica 1 then loses its
@@ -197,6 +199,7 @@ func TestTwinsMakeNoSecondMajority(t *testing.T) {
 				g.expectStall("stalled", 0)
 				mend()
 				rejoin()
+				g.machines = slices.Concat(leader, follower, twin) // to which the leader may have handed over
 			}
 			before := len(g.committed)
 			if g.keepBusy(10 * time.Second); len(g.committed) < before+90 {
@@ -701,7 +704,7 @@ func TestFollowerThatMissesItsLeaderDoesNotCallItsDiskOld(t *testing.T) {
 			g.machines[2].Start()
 		}
 		for range 100 {
-			if g.keepBusy(100 * time.Millisecond); g.says(oldDisks) {
+			if g.keepBusy(100 * time.Millisecond); g.says("These disks are old") {
 				t.Fatalf("it says %+v", g.node(2).Status())
 			}
 		}

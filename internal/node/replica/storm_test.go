@@ -77,7 +77,7 @@ func storm(t *testing.T, seed uint64) *group {
 	storm.Revive()
 	outside.Revive()
 	g.expectToGoOn()
-	g.expectRestoreToBeNoticed(backups)
+	g.expectToOutliveARestore(backups)
 	for _, err := range g.errs {
 		if !errors.Is(err, world.ErrDisk) && !errors.Is(err, disklog.ErrDamaged) && !errors.Is(err, replica.ErrOutdated) {
 			t.Errorf("a replica stopped: %v", err)
@@ -134,17 +134,15 @@ func (g *group) wholeWitnessOffices() int {
 	return len(slices.DeleteFunc(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), lacksOne))
 }
 
-// expectRestoreToBeNoticed gives each replica one of its backups, all at once.
-func (g *group) expectRestoreToBeNoticed(backups [][]world.Image) {
-	for i, m := range g.machines {
-		m.Disk.Restore(world.Pick(g.World, backups[i]))
-	}
-	g.RunUntil(8*time.Second, func() bool { // the storm starts them again
-		for i := range g.machines {
-			if n := g.node(i); n != nil && n.Status().Ready {
-				g.t.Fatalf("replica %d is ready after a restore", i)
-			}
+// expectToOutliveARestore gives each replica one of its backups or an empty disk, all at once.
+func (g *group) expectToOutliveARestore(backups [][]world.Image) {
+	wiped := world.Pick(g.World, []float64{0, 0.5, 1})
+	for i, m := range g.machines { // the storm starts them again
+		if g.Chance(wiped) {
+			m.Disk.Restore(nil)
+		} else {
+			m.Disk.Restore(world.Pick(g.World, backups[i]))
 		}
-		return false
-	})
+	}
+	g.expectToGoOn()
 }

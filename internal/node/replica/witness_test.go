@@ -13,8 +13,8 @@ import (
 
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
-	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
+	"referendum/internal/node/keeper"
 	"referendum/internal/node/replica"
 )
 
@@ -72,7 +72,12 @@ func (g *group) expectService(within time.Duration) {
 	g.commit(data)
 }
 
-const oldDisks = "These disks are old"
+// expectRebuild waits for all replicas to serve. The group checks that each has every entry that had counted.
+func (g *group) expectRebuild(within time.Duration) {
+	g.t.Helper()
+	g.expectService(within)
+	g.settle()
+}
 
 // minorities returns as many machines of each witness office as it may lose.
 func (g *group) minorities() (machines []*world.Machine) {
@@ -114,31 +119,6 @@ func TestSourceDiesDuringTheCopy(t *testing.T) {
 	g.expectService(5 * time.Second)
 }
 
-func TestRestoredOfficeStopsUntilANewerDiskIsFound(t *testing.T) {
-	for name, backUpAt := range map[string]func(*group){"as init left it": func(*group) {}, "later": func(g *group) { g.commit("a") }} {
-		t.Run(name, func(t *testing.T) {
-			g := newGroup(t, 1, 3)
-			backUpAt(g)
-			restore := backUp(g.machines...)
-			g.commit("saved")
-			g.settle()
-			newest := backUp(g.machines[1])
-			g.Run(10 * time.Millisecond)
-			cutPower(slices.Concat(g.machines, g.witnesses)...)
-			restore()
-			g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
-			start(g.witnesses[:4]...)
-			if g.expectStall(oldDisks, 0, 1, 2); g.node(0).Status().Ready {
-				t.Fatal("a restored replica is ready")
-			}
-			newest()
-			start(g.witnesses...)
-			g.expectService(5 * time.Second)
-			g.settle()
-		})
-	}
-}
-
 // onlyOneOfficeHears lets the witnesses of only one office hear of an entry, and then has them answer late.
 // It returns what puts the office back to before that entry.
 func onlyOneOfficeHears(t *testing.T, election bool, lag time.Duration) (g *group, restore func()) {
@@ -156,7 +136,7 @@ func onlyOneOfficeHears(t *testing.T, election bool, lag time.Duration) (g *grou
 	}
 	g.commit("saved", "and known to count")
 	cutPower(g.machines...)
-	g.Drop, g.committed, g.leaders = nil, g.committed[:founding+1], map[uint64]int{}
+	g.Drop = nil
 	for _, m := range g.witnesses[:3] {
 		m.Lag = lag
 	}
@@ -168,10 +148,7 @@ func TestRestoreThatOnlySlowWitnessesKnowOf(t *testing.T) {
 		for _, election := range []bool{false, true} {
 			g, restore := onlyOneOfficeHears(t, election, lag)
 			restore()
-			if g.keepBusy(15 * time.Second); len(g.committed) > founding+1 {
-				t.Fatalf("the restored office has applied %d entries", len(g.committed))
-			}
-			g.expectStall(oldDisks, 0, 1, 2)
+			g.expectRebuild(2*time.Second + 10*lag)
 		}
 	}
 }
@@ -210,11 +187,15 @@ func TestNewOfficeIsReadyBeforeTheOpeningAndWritesWithMostOfItsWitnessOffices(t 
 	// Orders are taken before the opening, so an empty log may be an old one.
 	cutPower(g.witnesses...)
 	start(g.witnesses[6:]...)
-	g.committed = nil
+	counted := g.committed
+	g.committed = nil // it is ready with its empty log, and has nothing to serve
 	restore()
 	g.expectStall("")
+	g.committed = counted
 	start(g.witnesses[:3]...)
-	g.expectStall(oldDisks, 0)
+	g.expectStall("waiting to hear that its disk is not old", 0)
+	start(g.witnesses[3:6]...)
+	g.expectRebuild(5 * time.Second)
 }
 
 func TestNothingCountsWithoutTheWitnesses(t *testing.T) {
@@ -282,7 +263,8 @@ func TestNoteThatComesBeforeAnElectionStopsIt(t *testing.T) {
 	}
 	deliver()
 	g.await("the commit", time.Second, func() bool { return g.isCommitted("late") })
-	g.expectStall("behind: ", 1, 2)
+	g.await("a successor that has fetched it", 10*time.Second, func() bool { return g.leader() > 0 })
+	g.commit("next")
 	mend()
 	g.settle()
 }
@@ -304,11 +286,11 @@ func TestWitnessesThatForget(t *testing.T) {
 	for name, c := range map[string]struct {
 		forget func(g *group, rewind func(witnesses ...int))
 		away   int
-		reason string
+		reason string // for a stall, or empty if the others are a reading and give the entry back
 	}{
-		"two are rewound":               {func(_ *group, rewind func(...int)) { rewind(0, 3) }, 1, oldDisks},
+		"two are rewound":               {func(_ *group, rewind func(...int)) { rewind(0, 3) }, 1, ""},
 		"and more away":                 {func(_ *group, rewind func(...int)) { rewind(0, 3) }, 3, "from more witnesses"},
-		"two of one office are rewound": {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 1, oldDisks},
+		"two of one office are rewound": {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 1, ""},
 		"and the other office is away":  {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 3, "from more witnesses"},
 		"and so is their third":         {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 4, "from more witnesses"},
 		"all are wiped": {func(g *group, _ func(...int)) {
@@ -319,14 +301,14 @@ func TestWitnessesThatForget(t *testing.T) {
 		"all are damaged": {func(g *group, _ func(...int)) {
 			for _, m := range g.witnesses[:6] {
 				m.Kill()
-				m.Disk.Flip(disklog.WitnessFile, 8*700)
+				m.Disk.Flip(keeper.FileName(0), 8*700)
 				m.Start()
 			}
 		}, 0, "from more witnesses"},
 		"all lose power": {func(g *group, _ func(...int)) {
 			cutPower(g.witnesses[:6]...)
 			start(g.witnesses[:6]...)
-		}, 0, oldDisks},
+		}, 0, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(t, 1, 3)
@@ -350,7 +332,11 @@ func TestWitnessesThatForget(t *testing.T) {
 			cutPower(g.witnesses[6-c.away : 6]...)
 			start(g.witnesses[6:]...)
 			rewind()
-			g.expectStall(c.reason, 2)
+			if c.reason == "" {
+				g.expectService(5 * time.Second)
+			} else {
+				g.expectStall(c.reason, 2)
+			}
 		})
 	}
 }
@@ -389,7 +375,7 @@ func TestReplacedWitnessesLearnFromAnIdleOffice(t *testing.T) {
 	wipe(g.witnesses...)
 	g.Run(time.Second)
 	restore()
-	g.expectStall(oldDisks, 0, 1, 2)
+	g.expectRebuild(time.Second)
 }
 
 func TestWitnessCannotInventAnEntry(t *testing.T) {
@@ -414,14 +400,21 @@ func TestWitnessCannotInventAnEntry(t *testing.T) {
 	}
 }
 
+// The first entry may go to an office that has just become slow, and then to all.
 func TestOfficeWaitsOnlyForItsNearestWitnessOffice(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.settle()
-	for _, m := range g.witnesses[3:] {
-		m.Lag = time.Second
+	for nearest := range 3 {
+		g := newGroup(t, 1, 3)
+		g.settle()
+		for i, m := range g.witnesses {
+			if i/3 != nearest {
+				m.Lag = time.Second
+			}
+		}
+		for n, limit := 0, 45*time.Millisecond; n < 500; n, limit = n+1, 9*time.Millisecond {
+			g.propose(0, fmt.Sprint(n))
+			g.await(fmt.Sprint("commit ", n), limit, func() bool { return g.isCommitted(fmt.Sprint(n)) })
+		}
 	}
-	g.propose(0, "a")
-	g.await("the commit", 9*time.Millisecond, func() bool { return g.isCommitted("a") })
 }
 
 // The restore follows the last commit at once.
@@ -436,7 +429,7 @@ func TestBusyOfficeIsRestored(t *testing.T) {
 		g.await("the commit", 10*time.Millisecond, func() bool { return g.isCommitted(data) })
 	}
 	restore()
-	g.expectStall(oldDisks, 0, 1, 2)
+	g.expectRebuild(time.Second)
 }
 
 func TestTwinDoesNoHarmAndRaisesAnAlarm(t *testing.T) {

@@ -92,7 +92,7 @@ func (n *node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	switch kind {
 	case host.KindReplica, host.KindLog:
 		n.replica.Peer(from.Replica, body)
-	case host.KindWitness:
+	case host.KindWitness, host.KindCopy:
 		n.replica.Outside(from, body)
 	case host.KindCosign:
 		n.cosign.Peer(from, body)

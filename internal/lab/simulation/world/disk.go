@@ -75,7 +75,10 @@ func (d *Disk) Bytes(name string) []byte { return d.file(name).data }
 
 // HasSynced reports whether a sync has ever made these bytes durable, here or at a
 // twin, whatever became of them later.
-func (d *Disk) HasSynced(b []byte) bool { return bytes.LastIndex(d.synced, b) >= 0 } // they are usually recent
+func (d *Disk) HasSynced(b []byte) bool {
+	const lately = 1 << 16 // where they usually are
+	return bytes.Contains(d.synced[max(0, len(d.synced)-len(b)-lately):], b) || bytes.Contains(d.synced, b)
+}
 
 func (d *Disk) file(name string) *file {
 	if d.files == nil {

@@ -2,6 +2,7 @@ package world
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
 )
 
 // A Program is what a machine runs.
@@ -191,6 +193,10 @@ func (p *process) end(err error) {
 	}
 	for _, link := range p.links {
 		link.serverDied()
+	}
+	if errors.Is(err, replica.ErrBehind) { // a server opens such a replica anew, and goes on
+		m.Start()
+		return
 	}
 	if m.Stopped != nil {
 		m.Stopped(err)

@@ -1,15 +1,12 @@
 package world
 
 import (
-	"bytes"
 	"slices"
 	"time"
-
-	"referendum/internal/node/disklog"
 )
 
 // Widen adds to the mix the faults that try the witnesses: broken uplinks, shifting
-// majorities in every office at once, twins, and the restore of one office.
+// majorities in every office at once, twins, and the restore or loss of one office.
 func (s *Storm) Widen() {
 	wide := []fault{(*Storm).cutUplink, (*Storm).narrowUplink, (*Storm).ambushAll, (*Storm).restore, (*Storm).twin, (*Storm).backUpCold}
 	for range 2 + s.world.Rand.IntN(6) {
@@ -77,9 +74,8 @@ func (s *Storm) backUpCold(_ *Machine, office []*Machine) {
 	}
 }
 
-// restore puts a majority of an office, or all of it, back on old disks. That happens once
-// in a storm, and without Overlap not while another office is short of data, which may need this one's notes.
-// An official later finds the newer disks, unless the office has gone on.
+// restore puts a majority of an office, or all of it, on old or empty disks. That happens once in a
+// storm, and without Overlap not while another office is short of data, which may need this one's copies.
 func (s *Storm) restore(_ *Machine, office []*Machine) {
 	w := s.world
 	short := func(m *Machine) bool { _, damaged := s.damaged[m]; return damaged }
@@ -87,32 +83,16 @@ func (s *Storm) restore(_ *Machine, office []*Machine) {
 		return
 	}
 	s.restored = office
-	order := w.Rand.Perm(len(office))[:Pick(w, []int{len(office)/2 + 1, len(office)})]
-	kept, old := map[int]Image{}, map[int]Image{}
-	cold := w.Chance(0.7)
-	for _, i := range order {
-		if old[i] = Pick(w, s.images[office[i]]); cold && s.cold[office[i]] != nil {
-			old[i] = s.cold[office[i]]
+	cold, wiped := w.Chance(0.7), Pick(w, []float64{0, 0, 0.5, 1})
+	for _, i := range w.Rand.Perm(len(office))[:Pick(w, []int{len(office)/2 + 1, len(office)})] {
+		m := office[i]
+		switch {
+		case w.Chance(wiped):
+			m.Disk.Restore(nil)
+		case cold && s.cold[m] != nil:
+			m.Disk.Restore(s.cold[m])
+		default:
+			m.Disk.Restore(Pick(w, s.images[m]))
 		}
-		s.backUp(office[i], office)
-		kept[i] = office[i].Disk.Image()
-		office[i].Disk.Restore(old[i])
 	}
-	s.within(10*time.Second, func() {
-		if slices.ContainsFunc(order, func(i int) bool { return !bytes.Equal(office[i].Disk.Bytes(disklog.LogFile), old[i][disklog.LogFile]) }) {
-			return
-		}
-		for _, i := range order {
-			office[i].Disk.Restore(kept[i])
-		}
-		s.undone = true
-	})
-}
-
-// Restored returns the office that has gone on from old disks, or nil. It may yet have to stop.
-func (s *Storm) Restored() []*Machine {
-	if s.undone {
-		return nil
-	}
-	return s.restored
 }

@@ -29,8 +29,7 @@ type Storm struct {
 	twinned map[*Machine]bool
 	dead    map[*Machine]bool // until the storm has ended and Revive is called
 
-	restored []*Machine // the office that was put back on old disks, if any
-	undone   bool       // and then on its newer ones
+	restored []*Machine // the office that was put on old or empty disks, if any
 }
 
 // A fault strikes a machine of an office.

@@ -1,0 +1,261 @@
+package keeper
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/base/smallset"
+	"referendum/internal/node/chain"
+	"referendum/internal/node/host"
+	"referendum/internal/node/witness"
+	"referendum/internal/timing"
+)
+
+const (
+	pieceBytes  = 1 << 20 // in one tell, unless a single entry is larger
+	windowBytes = 4 << 20 // sent to a keeper and not acknowledged
+	// pollAfter is how long a keeper's copy may stand still before it is asked whether something was lost.
+	pollAfter = timing.Heartbeat / 2
+)
+
+// A Feeder brings each of an office's keepers to a goal, by sending the note and the entries that the keeper lacks.
+// Keepers are numbered as [federation.Manifest.Witnesses] lists them.
+//
+// A small piece goes straight to each keeper. A large one goes to one replica of a keeper office, on a
+// connection of its own, and that replica passes it on. So it crosses the leader's line once for each office.
+type Feeder struct {
+	host        host.Host
+	incarnation uint64
+	log         Chain
+	lines       []line
+	sending     func(keeper int)
+}
+
+// A line is the way to one keeper.
+type line struct {
+	id   federation.ReplicaID
+	goal Goal
+	told bool // the last message for that goal has been sent
+
+	placed  bool       // it is known where the keeper's copy ends
+	sent    chain.Head // and where it will once all flights have arrived
+	flights []flight
+	movedAt time.Duration // when it last acknowledged a flight, or had none
+	resetAt time.Duration // answers to messages from before then say nothing about the flights
+	misses  int           // pieces that it did not take, since the last that it did
+	alone   bool          // it has been slow, so it neither passes pieces on nor waits for a peer to
+}
+
+// A flight is a piece that has not been acknowledged.
+type flight struct {
+	end            uint64
+	bytes          int
+	bulk, passedOn bool
+}
+
+// NewFeeder returns the feeder of one process. It calls sending whenever it asks a keeper for an answer.
+func NewFeeder(h host.Host, incarnation uint64, log Chain, keepers []federation.ReplicaID, sending func(keeper int)) *Feeder {
+	f := &Feeder{host: h, incarnation: incarnation, log: log, sending: sending}
+	for _, id := range keepers {
+		f.lines = append(f.lines, line{id: id})
+	}
+	return f
+}
+
+// Goal returns the last goal that a keeper has been given.
+func (f *Feeder) Goal(keeper int) *Goal { return &f.lines[keeper].goal }
+
+// Aiming returns the keepers that have a note as their goal.
+func (f *Feeder) Aiming(n witness.Note) (keepers smallset.Set) {
+	for i := range f.lines {
+		keepers = keepers.With(i, f.lines[i].goal.Note.Position == n.Position)
+	}
+	return keepers
+}
+
+// Stalled returns for how long a keeper that has not reached its goal has made no way towards it.
+func (f *Feeder) Stalled(keeper int) time.Duration { return f.host.Now() - f.lines[keeper].movedAt }
+
+// Aim gives some keepers a goal, which is a claim or on the log. An error is that of reading the log.
+func (f *Feeder) Aim(keepers smallset.Set, goal Goal) error {
+	for i := range f.lines {
+		if l := &f.lines[i]; keepers.Has(i) && l.goal != goal {
+			l.goal, l.told = goal, false
+		}
+	}
+	return f.feed()
+}
+
+// feed sends all that the windows allow. It begins with each office's last replica, which seldom leads its own.
+func (f *Feeder) feed() error {
+	var pieces []Piece // so that each is encrypted once
+	for i := len(f.lines) - 1; i >= 0; i-- {
+		for l := &f.lines[i]; f.isDue(l); {
+			piece, err := f.nextPiece(l, &pieces)
+			if err != nil {
+				return err
+			}
+			f.sendToOffice(i, piece)
+		}
+	}
+	return nil
+}
+
+func (f *Feeder) isDue(l *line) bool {
+	if l.told || l.goal.Note.Term == 0 {
+		return false
+	}
+	if l.goal.Note.IsClaim() {
+		return true
+	}
+	inFlight := 0
+	for _, flight := range l.flights {
+		inFlight += flight.bytes
+	}
+	// One that has missed a piece gets only one at a time. A deposed leader's log may have lost the goal.
+	return inFlight < windowBytes && (l.misses == 0 || inFlight == 0) && Holds(f.log, l.goal.Note.Head)
+}
+
+// nextPiece is empty for a claim. So it is for a keeper whose copy is not known, which will say what it lacks.
+func (f *Feeder) nextPiece(l *line, made *[]Piece) (Piece, error) {
+	goal := l.goal.Note
+	if goal.IsClaim() {
+		return Piece{}, nil
+	}
+	if !l.placed || !Holds(f.log, l.sent) || l.sent.Index >= goal.Index {
+		return Piece{After: goal.Head}, nil
+	}
+	if i := slices.IndexFunc(*made, func(p Piece) bool { return p.After == l.sent && p.endIndex() <= goal.Index }); i >= 0 {
+		return (*made)[i], nil
+	}
+	piece, err := cut(f.log, l.sent.Index, goal.Index, pieceBytes)
+	*made = append(*made, piece)
+	return piece, err
+}
+
+// sendToOffice sends a piece to a keeper, and through it to the peers that need the same.
+// Even a small one goes behind a large one that is still on its way.
+func (f *Feeder) sendToOffice(first int, piece Piece) {
+	carrier := &f.lines[first]
+	var riders []int
+	bulk := piece.size() > smallBytes || carrier.hasBulkInFlight()
+	for i := range f.lines {
+		if l := &f.lines[i]; i != first && l.canRideWith(carrier) && f.isDue(l) {
+			riders, bulk = append(riders, i), bulk || l.hasBulkInFlight()
+		}
+	}
+	if bulk = bulk && len(piece.Entries) > 0; !bulk {
+		riders = nil
+	}
+	tell := Tell{Ask: f.ask(), Goal: carrier.goal, Piece: piece}
+	for _, i := range riders {
+		tell.PassOn = tell.PassOn.With(f.lines[i].id.Replica, true)
+		f.depart(i, piece, flight{bulk: true, passedOn: true})
+	}
+	f.depart(first, piece, flight{bulk: bulk})
+	f.host.Send(carrier.id, kindFor(bulk), tell.Encode())
+}
+
+func (f *Feeder) ask() Ask { return Ask{Incarnation: f.incarnation, SentAt: f.host.Now()} }
+
+func (l *line) canRideWith(carrier *line) bool {
+	return l.id.Office == carrier.id.Office && l.placed && l.sent == carrier.sent && l.goal == carrier.goal && !l.alone && !carrier.alone
+}
+
+func (l *line) hasBulkInFlight() bool {
+	return slices.ContainsFunc(l.flights, func(f flight) bool { return f.bulk })
+}
+
+func (f *Feeder) depart(keeper int, piece Piece, how flight) {
+	l := &f.lines[keeper]
+	if len(l.flights) == 0 {
+		l.movedAt = f.host.Now()
+	}
+	if len(piece.Entries) > 0 {
+		how.end, how.bytes = piece.endIndex(), piece.size()+tellOverhead
+		l.flights, l.sent = append(l.flights, how), f.log.Head(how.end)
+	}
+	l.told = piece.endIndex() >= l.goal.Note.Index
+	f.sending(keeper)
+}
+
+// Heard takes a keeper's answer, and sends what that has made room for.
+func (f *Feeder) Heard(keeper int, a Answer) error {
+	l := &f.lines[keeper]
+	switch {
+	case a.SentAt < l.resetAt:
+		return nil
+	case a.Missed:
+		if len(l.flights) > 0 {
+			l.misses++
+		}
+		l.reset(f.host.Now())
+		// After a second miss it waits for the next poll, so that a keeper that takes nothing costs little.
+		l.placed, l.sent, l.told = true, a.Landmarks.lastOn(f.log), l.misses > 1
+	case !Holds(f.log, a.Has):
+	case !l.placed || len(l.flights) == 0:
+		l.placed, l.sent = true, a.Has
+	default:
+		l.acknowledge(a.Has, f.host.Now())
+	}
+	if f.awaitsPeers(l) {
+		return nil
+	}
+	return f.feed()
+}
+
+// awaitsPeers reports whether a keeper has yet to be joined by one that got the same pieces. It
+// then has some of its own under way still, and so loses little by waiting to get the next together.
+func (f *Feeder) awaitsPeers(l *line) bool {
+	for i := range f.lines {
+		if peer := &f.lines[i]; len(l.flights) > 0 && len(peer.flights) > len(l.flights) && peer.canRideWith(l) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *line) acknowledge(has chain.Head, now time.Duration) {
+	for len(l.flights) > 0 && l.flights[0].end <= has.Index {
+		l.flights, l.movedAt, l.misses = l.flights[1:], now, 0
+	}
+	if len(l.flights) == 0 {
+		l.sent, l.alone = has, false
+	}
+}
+
+func (l *line) reset(now time.Duration) { l.placed, l.flights, l.resetAt = false, nil, now }
+
+// LinkDown says that the link to a keeper broke. It may come back on another disk.
+func (f *Feeder) LinkDown(keeper int) { f.lines[keeper].reset(f.host.Now()) }
+
+// Poll is called at each heartbeat, with the keepers that are not known to hold their goals.
+//
+// On a slow line a piece may take any time, so none is sent again on a timeout. An empty one travels
+// behind it, and the keeper misses that if something was lost. That does not work behind a piece
+// that a peer passes on, so such a keeper is polled only while the leader's line is not busy.
+func (f *Feeder) Poll(behind func(keeper int, goal Goal) bool, lineIsBusy bool) error {
+	for i := range f.lines {
+		l := &f.lines[i]
+		if !behind(i, l.goal) {
+			continue
+		}
+		if len(l.flights) == 0 {
+			l.told, l.misses = false, min(l.misses, 1)
+			continue
+		}
+		if f.host.Now()-l.movedAt < pollAfter {
+			continue
+		}
+		f.sending(i)
+		if l.hasBulkInFlight() { // so that it can show at once that it is there
+			f.host.Send(l.id, host.KindWitness, f.ask().Encode())
+		}
+		if !lineIsBusy || !l.flights[0].passedOn {
+			l.alone = l.alone || !lineIsBusy
+			f.host.Send(l.id, kindFor(l.hasBulkInFlight()), Tell{Ask: f.ask(), Goal: l.goal, Piece: Piece{After: l.sent}}.Encode())
+		}
+	}
+	return f.feed()
+}

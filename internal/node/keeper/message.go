@@ -1,0 +1,196 @@
+package keeper
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/base/smallset"
+	"referendum/internal/node/chain"
+	"referendum/internal/node/disklog"
+	"referendum/internal/node/host"
+	"referendum/internal/node/witness"
+	"referendum/wire"
+)
+
+// Version is the first byte of every message.
+const Version = 4
+
+// The kinds of message, each of which is the second byte.
+const (
+	kindAsk      = 1
+	kindTell     = 2
+	kindAnswer   = 3
+	kindFence    = 4 // a Tell of a claim that is a fence
+	kindFetch    = 5
+	kindFetched  = 6
+	kindPassedOn = 7
+)
+
+// smallBytes is the size of the largest piece that travels among the urgent messages.
+const smallBytes = 32 << 10
+
+func kindFor(bulk bool) host.Kind {
+	if bulk {
+		return host.KindCopy
+	}
+	return host.KindWitness
+}
+
+// An Ask asks a keeper for an [Answer].
+type Ask struct {
+	Incarnation uint64        // of the process that asks
+	SentAt      time.Duration // on its steady clock
+	Leads       bool          // it leads, and hears a majority; only an Ask by itself says so
+}
+
+// Encode returns the message.
+func (a Ask) Encode() []byte { return a.end(wire.AppendBool(a.begin(kindAsk), a.Leads)) }
+
+func (a Ask) begin(kind byte) []byte { return wire.AppendU64([]byte{Version, kind}, a.Incarnation) }
+func (a Ask) end(b []byte) []byte    { return wire.AppendU64(b, uint64(a.SentAt)) }
+
+// A Tell is an Ask that also brings a note, and entries on the way to it.
+type Tell struct {
+	Ask
+	Goal
+	// PassOn holds the keeper's peers, by their numbers, to which it is to pass the message on.
+	PassOn smallset.Set
+	Piece  Piece
+}
+
+// A Goal is what a keeper is to hold.
+type Goal struct {
+	Note    witness.Note
+	IsFence bool
+	// WantsReport asks the keeper to sign its answer.
+	WantsReport bool
+}
+
+// Encode returns the message.
+func (t Tell) Encode() []byte {
+	kind := byte(kindTell)
+	if t.IsFence {
+		kind = kindFence
+	}
+	b := wire.AppendU8(wire.AppendBool(t.Note.Append(t.begin(kind)), t.WantsReport), int(t.PassOn))
+	return t.end(t.Piece.append(slices.Grow(b, entryOverhead+t.Piece.size())))
+}
+
+// A PassedOn is a Tell that a peer of the keeper was sent.
+type PassedOn struct {
+	From federation.ReplicaID
+	Tell
+}
+
+// Encode returns the message.
+func (p PassedOn) Encode() []byte {
+	b := p.Tell.Encode()
+	b[1] = kindPassedOn
+	return wire.AppendU8(wire.AppendU32(b, p.From.Office), p.From.Replica)
+}
+
+// An Answer says what a keeper has synced.
+type Answer struct {
+	Ask    // the last that it answers
+	Memory witness.Memory
+	// Kept is the end of the entries that a note has covered.
+	Kept chain.Head
+	// Has is the end of the last piece, if that was taken. Otherwise it is the end of all entries, also those that wait for their note.
+	Has chain.Head
+	// Stuck says that the copy takes no entries, because it is full or cannot be written.
+	Stuck bool
+	// Led says that the keeper has just heard from a leader of the office that has its majority.
+	Led bool
+	// Missed says that the last piece was not taken. Only then does the answer have Landmarks.
+	Missed    bool
+	Landmarks Landmarks
+	// Report is nil unless it was wanted. Nobody has checked it.
+	Report *witness.Report
+	// Wall is the keeper's time of day.
+	Wall time.Time
+}
+
+// HeldFor returns the furthest note of a process that the keeper holds together with all entries up to it.
+// It may know a note without them, from a peer.
+func (a Answer) HeldFor(incarnation uint64) disklog.Position {
+	held := a.Memory.HeldFor(incarnation)
+	if a.Kept != a.Memory.Reached.Head {
+		held.Index = 0
+	}
+	return held
+}
+
+// Encode returns the message.
+func (a Answer) Encode() []byte {
+	b := a.Has.Append(a.Kept.Append(a.Memory.Append(a.begin(kindAnswer))))
+	b = a.Landmarks.append(wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.Stuck), a.Led), a.Missed))
+	if b = wire.AppendBool(b, a.Report != nil); a.Report != nil {
+		b = a.Report.Append(b)
+	}
+	return a.end(wire.AppendU64(b, uint64(a.Wall.UnixMicro())))
+}
+
+// A Fetch asks a keeper for the entries of an office that a chain lacks.
+type Fetch struct {
+	Office    int
+	Landmarks Landmarks
+}
+
+// FetchFor returns the request for what follows a chain.
+func FetchFor(office int, c Chain) Fetch { return Fetch{office, landmarksOf(c)} }
+
+// Encode returns the message.
+func (f Fetch) Encode() []byte {
+	return f.Landmarks.append(wire.AppendU32([]byte{Version, kindFetch}, f.Office))
+}
+
+// A Fetched answers a Fetch. Its piece is empty if the keeper has no more.
+type Fetched struct {
+	Office int
+	Piece  Piece
+}
+
+// Encode returns the message.
+func (f Fetched) Encode() []byte {
+	return f.Piece.append(slices.Grow(wire.AppendU32([]byte{Version, kindFetched}, f.Office), entryOverhead+f.Piece.size()))
+}
+
+// Decode returns an [Ask], [Tell], [PassedOn], [Answer], [Fetch] or [Fetched], which shares its entries with body.
+func Decode(body []byte) (message any, err error) {
+	in := wire.NewReader(body)
+	in.Version(Version)
+	switch kind := in.U8(); kind {
+	case kindAsk:
+		message = Ask{Incarnation: in.U64(), Leads: in.Bool(), SentAt: time.Duration(in.U64())}
+	case kindTell, kindFence:
+		message = readTell(in, kind == kindFence)
+	case kindPassedOn:
+		message = PassedOn{Tell: readTell(in, false), From: federation.ReplicaID{Office: in.U32(), Replica: in.U8()}}
+	case kindAnswer:
+		message = readAnswer(in)
+	case kindFetch:
+		message = Fetch{Office: in.U32(), Landmarks: readLandmarks(in)}
+	case kindFetched:
+		message = Fetched{Office: in.U32(), Piece: readPiece(in)}
+	default:
+		in.Fail("unknown kind %d", kind)
+	}
+	return message, in.Done()
+}
+
+func readTell(in *wire.Reader, isFence bool) (t Tell) {
+	t.Incarnation, t.Goal = in.U64(), Goal{Note: witness.ReadNote(in), IsFence: isFence, WantsReport: in.Bool()}
+	t.PassOn, t.Piece, t.SentAt = smallset.Set(in.U8()), readPiece(in), time.Duration(in.U64())
+	return t
+}
+
+func readAnswer(in *wire.Reader) (a Answer) {
+	a.Incarnation, a.Memory, a.Kept, a.Has = in.U64(), witness.ReadMemory(in), chain.ReadHead(in), chain.ReadHead(in)
+	a.Stuck, a.Led, a.Missed, a.Landmarks = in.Bool(), in.Bool(), in.Bool(), readLandmarks(in)
+	if in.Bool() {
+		a.Report = new(witness.ReadReport(in))
+	}
+	a.Wall, a.SentAt = time.UnixMicro(int64(in.U64())), time.Duration(in.U64())
+	return a
+}

@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"referendum/internal/base/smallset"
+	"referendum/internal/node/keeper"
+	"referendum/internal/node/witness"
+	"referendum/internal/timing"
+)
+
+// A telling says which keepers get a note, and when.
+//
+// An entry counts once a quorum holds it, and each further keeper costs two messages, two checks of signatures
+// and a sync. So a note goes at once only to the quorum that has been quickest. The others get it if that
+// quorum is late, and otherwise in batches. None of this bears on safety, since any message may be lost.
+type telling struct {
+	first     smallset.Set  // the keepers that got the last note at once
+	batched   int           // notes that not all keepers have been sent
+	batchedAt time.Duration // when the first of those was made
+
+	awaited  uint64 // the entry for which the quorum is being timed, or 0
+	stopWait func()
+	// strictUntil says that a replica has lately been too slow to sign, so that notes go to a strict quorum from the start.
+	strictUntil time.Duration
+}
+
+// tellWitnesses sends a note that goes further than the last. All keepers hear at once of a new term or list.
+func (r *Replica) tellWitnesses(n witness.Note) {
+	p, t, now := &r.panel, &r.telling, r.host.Now()
+	beginsTerm := n.IsClaim() || p.told.IsClaim()
+	p.told, p.horizon, r.pace.unhurried = n, p.horizon.With(n), 0
+	if t.batched++; t.batched == 1 {
+		t.batchedAt = now
+	}
+	depth := r.depthNow()
+	if n.IsClaim() || now < t.strictUntil {
+		depth = witness.Deep
+	}
+	if beginsTerm {
+		t.endWait()
+	}
+	if beginsTerm || r.log.lists.Last().Index > r.consent.witnessedIndex {
+		t.first = p.all()
+	} else {
+		t.first = r.quickestQuorum(depth)
+	}
+	r.tell(t.first, depth)
+	if t.batched >= timing.KeeperBatch && now-t.batchedAt >= timing.BusyKeeperLag {
+		r.tellTheRest()
+	}
+}
+
+// tell gives some keepers the last note. They sign their answers if those are for a strict quorum.
+func (r *Replica) tell(keepers smallset.Set, depth witness.Depth) {
+	p := &r.panel
+	isFence := p.told.IsClaim() && p.told.Term == r.consent.term && r.consent.basis == witness.Fence
+	must(r.feeder.Aim(keepers, keeper.Goal{Note: p.told, IsFence: isFence, WantsReport: depth == witness.Deep}))
+	if r.feeder.Aiming(p.told) == p.all() {
+		r.telling.batched = 0
+	}
+}
+
+func (r *Replica) tellTheRest() {
+	r.tell(r.panel.all()&^r.feeder.Aiming(r.panel.told), witness.Shallow)
+}
+
+// quickestQuorum returns as few whole offices as can hold a note, or all keepers if too few are whole.
+func (r *Replica) quickestQuorum(depth witness.Depth) (quorum smallset.Set) {
+	rule, offices := r.rule(), slices.Clone(r.panel.members)
+	cost := func(office smallset.Set) time.Duration {
+		if office&r.telling.first != 0 { // it has all earlier entries, so another must be much quicker to be worth the change
+			return r.slowestOf(office)/2 - timing.QuorumSlack/4
+		}
+		return r.slowestOf(office)
+	}
+	slices.SortStableFunc(offices, func(a, b smallset.Set) int { return cmp.Compare(cost(a), cost(b)) })
+	for _, office := range offices {
+		if r.slowestOf(office) >= timing.WitnessSilence {
+			continue
+		}
+		if quorum |= office; rule.IsWritten(quorum, depth) {
+			return quorum
+		}
+	}
+	return r.panel.all()
+}
+
+// slowestOf returns how long the last of some keepers is likely to take over a note.
+func (r *Replica) slowestOf(keepers smallset.Set) (longest time.Duration) {
+	for i := range r.panel.panelists {
+		switch s := &r.panel.panelists[i]; {
+		case !keepers.Has(i):
+		case s.broken || !s.answered || !r.answersWithin(timing.WitnessSilence)(*s):
+			return math.MaxInt64
+		case s.holds.Compare(r.feeder.Goal(i).Note.Position) < 0:
+			longest = max(longest, s.took+r.feeder.Stalled(i))
+		default:
+			longest = max(longest, s.took)
+		}
+	}
+	return longest
+}
+
+// timeQuorum ends each turn. It keeps one timer running for as long as a leader's last note has not counted.
+func (r *Replica) timeQuorum() {
+	t, told := &r.telling, &r.panel.told
+	leads := r.election.role.state == raft.StateLeader && told.Term == r.consent.term
+	if !leads || t.awaited <= r.consent.witnessedIndex {
+		t.endWait()
+	}
+	if leads && t.awaited == 0 && told.Index > r.consent.witnessedIndex {
+		usual := min(r.slowestOf(t.first), timing.Heartbeat)
+		if r.feeder.Aiming(*told) == r.panel.all() { // only a replica can then be made up for
+			usual = 0
+		}
+		t.awaited, t.stopWait = told.Index, r.host.After(timing.QuorumSlack+2*usual, func() { r.guard(r.tellAll) })
+	}
+}
+
+func (t *telling) endWait() {
+	if t.awaited != 0 {
+		t.awaited = 0
+		t.stopWait()
+	}
+}
+
+// tellAll makes up for a keeper or a replica that is late.
+func (r *Replica) tellAll() {
+	t, syncedByAll := &r.telling, slices.Min(r.consent.synced)
+	if syncedByAll < t.awaited {
+		t.strictUntil = r.host.Now() + timing.StrictFor
+	}
+	if syncedByAll < r.panel.told.Index {
+		r.tell(r.panel.all(), witness.Deep)
+	} else {
+		r.tellTheRest()
+	}
+}
+
+// remindWitnesses is called at each heartbeat. It makes up for lost messages, and sends a batch that is due.
+func (r *Replica) remindWitnesses() {
+	p, now := &r.panel, r.host.Now()
+	isBehind := func(place int, goal keeper.Goal) bool {
+		s := &p.panelists[place]
+		return s.holds.Compare(goal.Note.Position) < 0 || goal.WantsReport && !s.hasReported(goal.Note)
+	}
+	must(r.feeder.Poll(isBehind, now < r.handover.busyUntil))
+	if r.telling.batched > 0 && now-r.telling.batchedAt >= timing.KeeperLag {
+		r.tellTheRest()
+	}
+	for i, s := range p.panelists {
+		if (!s.answered || s.owes) && s.askedAt < now {
+			r.ask(&p.panelists[i])
+		}
+	}
+}
+
+func (s *panelist) hasReported(n witness.Note) bool {
+	return s.report.Term >= n.Term && (n.IsClaim() || s.report.Head.Compare(n.Position) >= 0)
+}
