@@ -20,14 +20,15 @@ const (
 	MaxExtension = 7 * 24 * time.Hour
 )
 
-// An Order is what officials tell municipal offices during a vote. Exactly one
-// of its pointers is set. An office that carries it out puts it in its sealed logs.
+// An Order is what officials tell offices during a vote. Exactly one of its pointers is set.
+// A municipal office that carries it out puts it in its sealed logs, unless it is a [LeaveOut].
 type Order struct {
 	Document
 	Office   int // it binds this office, and all beneath it
 	Cancel   *Cancellation
 	Extend   *Extension
 	Withdraw *Withdrawal
+	LeaveOut *LeaveOut
 
 	Dispatch Dispatch // no part of the document
 

@@ -1,0 +1,73 @@
+package record
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/federation"
+)
+
+const (
+	leaveOutLabel = "referendum leave out v1"
+
+	// MaxLeaveOutLife is how far ahead of an office's clock an order to leave out a keeper may end.
+	// Officials judge the faults of one day, and a copy of their order must not decide a later restore.
+	MaxLeaveOutLife = 48 * time.Hour
+)
+
+// A LeaveOut lets an office go on without a keeper that is gone for good. It binds only the office
+// that it names, at any level. It changes no right to vote and no count, so it is in no sealed log,
+// and replicas take it even while their office can commit nothing.
+type LeaveOut struct {
+	Keeper int       // an office
+	Until  time.Time // in whole seconds; from then on no replica takes the order
+}
+
+// HoldsAt reports whether a replica whose clock shows that time takes the order.
+func (l *LeaveOut) HoldsAt(now time.Time) bool {
+	return now.Before(l.Until) && l.Until.Sub(now) <= MaxLeaveOutLife
+}
+
+// NewLeaveOut returns an order that nobody has signed yet. A vote under any manifest takes it.
+func NewLeaveOut(m *federation.Manifest, office int, l LeaveOut) (*Order, error) {
+	if !m.HasOffice(office) || !m.HasOffice(l.Keeper) {
+		return nil, malformed("the manifest has no such office")
+	}
+	id, keepers := m.Offices[office].ID, m.Offices[office].Keepers
+	switch {
+	case !slices.Contains(keepers, l.Keeper):
+		return nil, malformed("%s is no keeper of %s", m.Offices[l.Keeper].ID, id)
+	case len(keepers) == 1:
+		return nil, malformed("%s is the only keeper of %s, so it must be rebuilt", m.Offices[l.Keeper].ID, id)
+	}
+	l.Until = l.Until.UTC().Truncate(time.Second)
+	body := fmt.Appendf(nil, "%s\nmanifest %x\noffice %s\nkeeper %s\nuntil %s\n",
+		leaveOutLabel, m.Hash[:], id, m.Offices[l.Keeper].ID, l.Until.Format(time.RFC3339))
+	document := Document{Signers: m.OrderSigners(office), purpose: federation.PurposeOrder, body: body}
+	return &Order{Document: document, Office: office, LeaveOut: &l}, nil
+}
+
+// OpenPosted reads any order that is posted to a replica. It alone reads a [LeaveOut],
+// so whoever reads the orders of a log never meets one.
+func OpenPosted(m *federation.Manifest, text []byte) (*Order, error) {
+	if !bytes.HasPrefix(text, []byte(leaveOutLabel)) {
+		return OpenDispatched(m, text)
+	}
+	p := newDocumentParser(m, "order", text)
+	p.opening(leaveOutLabel)
+	office := p.key("office").office()
+	l := LeaveOut{Keeper: p.key("keeper").office(), Until: p.key("until").time()}
+	if p.err != nil {
+		return nil, p.err
+	}
+	o, err := NewLeaveOut(m, office, l)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.open(m, text); err != nil {
+		return nil, fmt.Errorf("order: %w", err)
+	}
+	return o, nil
+}
