@@ -124,7 +124,7 @@ func expectServedAfterACut(t *testing.T, s *simulation.Simulation, closes time.D
 	expectSaved(t, s, s.Voters)
 }
 
-func TestPacketsThatStopShowABlackoutThoughTheirVotersHaveAGathering(t *testing.T) {
+func TestPacketsThatStopShowABlackoutThoughTheirVotersAreHeld(t *testing.T) {
 	t.Parallel()
 	const closes = 5 * time.Minute
 	s := newTown(t, 1, 200, closes)
@@ -238,7 +238,7 @@ func failAfterJoins(t *testing.T, after time.Duration) {
 }
 
 // The office had heard everyone before it went down, so it has nobody to guess at.
-func TestAnOutageAfterTheRollCallLeavesNobodyUncounted(t *testing.T) {
+func TestAnOutageAfterEveryoneHasBeenHeardLeavesNobodyUncounted(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
 	addHonest(s, 12, time.Second, townLastCall)
@@ -343,7 +343,7 @@ func TestLiarsCannotFeignAnOutageAtAnEmptyOffice(t *testing.T) {
 	expectNoneSaved(t, liars)
 }
 
-// No door sees this voter until 2 s after last call, when the final batch has long been mixed.
+// No door sees this voter until 2 s after last call, when the last run has long been mixed.
 func TestAVoterOnASlowLineWhoBeginsJustBeforeLastCallIsServed(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
@@ -422,8 +422,8 @@ func TestANewLeaderMissesNobodyWhomTheLastHasServed(t *testing.T) {
 	}
 }
 
-// They pause over the roll call. The office then fails, too late to make that up.
-func TestAPauseOfTheOtherOfficesSpoilsNoRollCall(t *testing.T) {
+// They pause over last call. The office then fails, too late to make that up.
+func TestAPauseOfTheOtherOfficesLeavesNobodyUncounted(t *testing.T) {
 	t.Parallel()
 	mixing := townMixing
 	mixing.Overtime = 20 * time.Second

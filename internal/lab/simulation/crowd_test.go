@@ -30,7 +30,7 @@ func TestQueueDrainsWithJammersAndDropouts(t *testing.T) {
 func TestQueueDrainsWithDropoutsToTheEnd(t *testing.T) {
 	t.Parallel()
 	drainSeeds.Each(t, func(t *testing.T, seed uint64) {
-		// Under other seeds, a dropout may come back after the final batch.
+		// Under other seeds, a dropout may come back after the close.
 		if left := drainQueue(t, seed, false); seed == 1 && len(left) > 0 {
 			t.Errorf("%d voters have no receipt", len(left))
 		}
@@ -55,7 +55,7 @@ func drainQueue(t *testing.T, seed uint64, backInTime bool) []*simulation.Voter 
 	// The last few to drop out can only share a batch with later voters.
 	addHonest(s, crowd/2, rush, closes-townMixing.LastCall)
 	waits := timeWaits(s, voters)
-	// One who is still dropping out at last call may come back after the final batch.
+	// One who is still dropping out at last call may come back after the close.
 	backLate := map[*simulation.Voter]bool{}
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		backLate[v] = s.Now() > closes-townMixing.LastCall
@@ -82,7 +82,7 @@ func TestSlowVotersVoteWithoutSlowingEveryBatch(t *testing.T) {
 	const crowd, rush = 1000, 20 * time.Second
 	s := newTown(t, 1, 2*crowd, 2*rush+townMixing.LastCall)
 	voters := addHonest(s, crowd, 0, rush)
-	addHonest(s, crowd/10, rush, 2*rush) // a slow voter cannot wait for the final batch
+	addHonest(s, crowd/10, rush, 2*rush)
 	invited, took := map[shuffle.RunID]time.Duration{}, map[shuffle.RunID]time.Duration{}
 	for i, v := range voters {
 		if i%25 == 0 { // four to a batch, were they taken as they came

@@ -1,6 +1,6 @@
 package simulation_test
 
-// This file has voters who must get past dead replicas in time for the final batch.
+// This file has voters who must get past dead replicas before the close.
 
 import (
 	"fmt"

@@ -33,7 +33,7 @@ func TestManyWhoLeaveCannotStrandThoseWhoWait(t *testing.T) {
 	expectSaved(t, s, voters)
 }
 
-// Nobody else can come, so the run leaves no reserve. It is the last, long before last call.
+// Nobody else can come, so the run is the last, long before last call.
 func TestAMemberWhoStumblesInTheRunOfAWholeRollIsServed(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

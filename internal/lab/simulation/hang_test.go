@@ -23,8 +23,7 @@ func TestVotersAreServedWhileADiskHangs(t *testing.T) {
 				return sideDoor(session, s.Rand.IntN(3))
 			}
 			voters := addHonest(s, 280, time.Second, 35*time.Second)
-			early := slices.DeleteFunc(slices.Clone(voters), func(v *simulation.Voter) bool { return v.Arrives > 25*time.Second })
-			waits := timeWaits(s, early) // later ones may be held back for the final batch
+			waits := timeWaits(s, voters)
 			s.Pass(s.Between(5*time.Second, 10*time.Second))
 			resume, resumeParent := s.Offices[leaf][hung].Disk.Hang(), s.Offices[1][hung].Disk.Hang()
 
@@ -36,8 +35,8 @@ func TestVotersAreServedWhileADiskHangs(t *testing.T) {
 			if err := s.Await("the total", 8*time.Second, func() bool { return s.Seal(1, 0) != nil }); err != nil {
 				t.Fatal(err)
 			}
-			if len(*waits) != len(early) || slices.Max(*waits) > 10*time.Second {
-				t.Errorf("%d of %d voters have receipts, the slowest after %v", len(*waits), len(early), slices.Max(*waits))
+			if len(*waits) != len(voters) || slices.Max(*waits) > 10*time.Second {
+				t.Errorf("%d of %d voters have receipts, the slowest after %v", len(*waits), len(voters), slices.Max(*waits))
 			}
 			t.Log("the slowest took", slices.Max(*waits))
 			resume()

@@ -179,7 +179,7 @@ func TestAbsentMemberCannotStrandTheRerun(t *testing.T) {
 	expectSaved(t, s, voters[4:])
 }
 
-// The queue holds voters back for the final batch unless it expects enough others.
+// The office has voters wait for a run only if it expects enough others.
 func TestOneVoterCannotPassForACrowd(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 1000, 40*time.Second)

@@ -19,7 +19,7 @@ func TestNoAnswerIsABallotThatAddsToNoTurnout(t *testing.T) {
 	}
 	// It is final: neither another device nor the same wallet can answer later.
 	s.Pass(townLastCall - 5*time.Second)
-	skipper := voters[slices.IndexFunc(voters[:70], hasVoted)] // some others are still held in the line's reserve
+	skipper := voters[slices.IndexFunc(voters[:70], hasVoted)]
 	again := skipper.Plan
 	again.Arrives, again.Choices = 0, voter.Choices{1: 0}
 	otherDevice, sameWallet := s.AddVoter(again), s.AddVoter(again)
@@ -37,7 +37,7 @@ func TestNoAnswerIsABallotThatAddsToNoTurnout(t *testing.T) {
 }
 
 // The whole roll is in line, but some cast before the second question had opened.
-func TestAWholeRollKeepsAReserveForAQuestionThatSomeHaveYetToAnswer(t *testing.T) {
+func TestAWholeRollIsServedInAQuestionThatSomeAnswerLater(t *testing.T) {
 	t.Parallel()
 	const opens, closes = 10 * time.Second, 2 * time.Minute
 	s := townWith(t, 1, 50, hours{0, closes}, hours{opens, closes})

@@ -28,12 +28,12 @@ func TestSlowVoterIsServedAtLastCall(t *testing.T) {
 		from, until        time.Duration // the others come evenly between these
 		arrives, roundTrip time.Duration
 	}{
-		"in a line that is held back":             {34, 0, 12 * time.Second, time.Second, slowLine},
-		"in the last batch before that":           {95, 0, townLastCall, 3 * time.Second, slowLine},
-		"at last call, ahead of the reserve":      {80, 14 * time.Second, townLastCall, 15 * time.Second, slowLine},
-		"in the final batch, where it fits":       {40, 0, townLastCall, 14 * time.Second, 1300 * time.Millisecond},
-		"in the final batch, asking just in time": {40, 0, townLastCall, townLastCall - 8*time.Second, slowLine},
-		"in the final batch of a busy office":     {330, 0, townLastCall, townLastCall - 8*time.Second, slowLine},
+		"in a short line":                     {34, 0, 12 * time.Second, time.Second, slowLine},
+		"in a steady stream":                  {95, 0, townLastCall, 3 * time.Second, slowLine},
+		"ahead of a late crowd":               {80, 14 * time.Second, townLastCall, 15 * time.Second, slowLine},
+		"among the last, a little quicker":    {40, 0, townLastCall, 14 * time.Second, 1300 * time.Millisecond},
+		"among the last, asking just in time": {40, 0, townLastCall, townLastCall - 8*time.Second, slowLine},
+		"among the last of a busy office":     {330, 0, townLastCall, townLastCall - 8*time.Second, slowLine},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTown(t, 1, c.others+20, townCloses)
@@ -221,7 +221,7 @@ type ending struct {
 	voters   int
 	unserved int             // who came, or came back, by last call
 	gaveUp   int             // dropouts who came back later, and found no batch
-	service  []time.Duration // in the final batches, as a rehearsal reports it
+	service  []time.Duration // in the last runs, as a rehearsal reports it
 }
 
 // play runs the last seconds of an office of the given rate, with 2% dropout.
@@ -274,7 +274,7 @@ func BenchmarkLastCall(b *testing.B) {
 	b.ReportMetric(e.service[len(e.service)*3/4].Seconds(), "final-p75-s")
 }
 
-// Where voters are known to vanish, a final batch waits for a silent member only as long as for
+// Where voters are known to vanish, a last run waits for a silent member only as long as for
 // a lost packet. Elsewhere it waits a few seconds, since that member is more likely on its way.
 func TestSilenceDoesNotHoldUpTheLastRun(t *testing.T) {
 	t.Parallel()

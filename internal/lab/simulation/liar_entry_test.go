@@ -89,7 +89,7 @@ func (d *draft) signAsRelay() {
 	d.signature = new(shuffle.SignAsRelay(d.s.Federation.Signer(id.Office, id.Replica), leaf, "mixed", body).Signature)[:]
 }
 
-// A forgery is a final batch whose leader gives its followers another entry for the first run.
+// A forgery is a last run whose leader gives its followers another entry for the first run.
 type forgery struct {
 	*liar
 	voters []*simulation.Voter
@@ -298,7 +298,7 @@ func TestLeaderCannotIssueTheTokenOfAVoterWhomItCalledMissing(t *testing.T) {
 			late, victim = body, joined[conn]
 			f.voters = slices.DeleteFunc(slices.Clone(f.voters), func(v *simulation.Voter) bool {
 				if v.Credential.Public() == victim {
-					v.Quit() // or the final batch would be run again for it
+					v.Quit() // or it would lodge
 				}
 				return v.Done
 			})

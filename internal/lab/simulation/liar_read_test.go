@@ -87,7 +87,7 @@ func (r *reader) learns(victim *simulation.Voter, sides ...elgamal.Side) bool {
 	return false
 }
 
-// A plot is a final batch whose first voter is in no run but the first.
+// A plot is a last run whose first voter is in no run but the first.
 type plot struct {
 	*simulation.Simulation
 	*reader

@@ -103,7 +103,7 @@ var relayLies = map[string]func(l *liar, lies *int){
 	},
 }
 
-// The liar gets the final batch, after which there is no other.
+// The liar gets the last run, after which there is no other.
 func TestALyingRelayCostsNobodyTheirVote(t *testing.T) {
 	t.Parallel()
 	for name, lie := range relayLies {
@@ -117,7 +117,7 @@ func TestALyingRelayCostsNobodyTheirVote(t *testing.T) {
 	}
 }
 
-// The final batches take one relay each, so it is the liar's turn again when its batch is rerun.
+// The last runs take one relay each, so it is the liar's turn again when its batch is rerun.
 func TestVotersWhomARelayBarsAreRerunAtAnother(t *testing.T) {
 	t.Parallel()
 	s, lies := newBusyTown(t, 1, 1000, townCloses), 0

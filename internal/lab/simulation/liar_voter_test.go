@@ -62,7 +62,7 @@ func TestATokenInTwoBatchesCountsOnce(t *testing.T) {
 	}
 	expectSaved(t, s, s.Voters)
 	expectSeal(t, s, 0, len(s.Voters)+1, 0)
-	if tokens := s.Seal(leaf, 0).Tokens; tokens != uint64(len(s.Voters)+2) {
+	if tokens := s.Seal(leaf, 0).Tokens; tokens != uint64(len(s.Voters)+len(s.Fillers)+2) {
 		t.Errorf("%d tokens were issued, so a colluder was in no batch", tokens)
 	}
 }

@@ -29,7 +29,7 @@ func addHousehold(s *simulation.Simulation, votes int, from, gap, roundTrip time
 	return voters
 }
 
-// The reloads fall before the final batch, in its run, and while its entry is held.
+// The reloads fall before the last run, in its run, and while its entry is held.
 func TestAReloadAtLastCallCostsNoVote(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{100 * time.Millisecond, timing.SlowLine} {

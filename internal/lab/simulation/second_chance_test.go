@@ -55,7 +55,7 @@ func TestAVoterWhoChangesNetworkInTheLastRunIsServed(t *testing.T) {
 	}
 }
 
-// The final batch has left nobody behind, and nobody else comes.
+// Nobody else comes.
 func TestAnExtensionInTheLastRunCostsNobodyTheVote(t *testing.T) {
 	t.Parallel()
 	for _, noticed := range []bool{true, false} {

@@ -8,7 +8,7 @@ import (
 	"referendum/voter"
 )
 
-// twoDevices has a voter of the final batch wait on a second device too, from each of some moments.
+// twoDevices has a voter of the last run wait on a second device too, from each of some moments.
 // The two take the place from each other about once a second.
 func twoDevices(t *testing.T, first, second voter.Choices) {
 	for i := range 16 {

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/municipal/ballotbox"
+	"referendum/shuffle"
 )
 
 // A receipt waits for the syncs of witnesses and of proofs, by which time the log has nearly always been
@@ -14,16 +16,29 @@ import (
 func TestNoReceiptOvertakesASlowSync(t *testing.T) {
 	(&world.Seeds{From: 1, To: 40}).Each(t, func(t *testing.T, seed uint64) {
 		s := newBusyTown(t, seed, 200, townCloses)
-		voters := addFinalBatch(s)
 		r := newReader(s)
-		s.Tap(func(e world.Event) {
-			if e.Kind != world.Received || r.mixed == nil || !bytes.Contains(e.Body, ballotbox.IssueHead(r.mixed[0].Run)) {
-				return
-			}
-			// Of the work that a follower starts for the run's entry, some is late. That may be its write alone.
+		delayWork(s, func(message []byte) bool {
+			return r.mixed != nil && bytes.Contains(message, ballotbox.IssueHead(r.mixed[0].Run))
+		})
+		expectSaved(t, s, addFinalBatch(s))
+	})
+}
+
+func TestNoLodgementsReceiptOvertakesASlowSync(t *testing.T) {
+	(&world.Seeds{From: 1, To: 10}).Each(t, func(t *testing.T, seed uint64) {
+		s := newTown(t, seed, 200, townCloses)
+		head := ballotbox.LodgeEntry(nil)[:len(ballotbox.IssueHead(shuffle.RunID{}))]
+		delayWork(s, func(message []byte) bool { return bytes.Contains(message, head) })
+		expectSaved(t, s, addHonest(s, 40, time.Second, townLastCall))
+	})
+}
+
+// delayWork makes some of the work late that a replica starts for certain messages. That may be its write alone.
+func delayWork(s *simulation.Simulation, holdsEntry func(message []byte) bool) {
+	s.Tap(func(e world.Event) {
+		if e.Kind == world.Received && holdsEntry(e.Body) {
 			s.Weather.Work = world.Delay{Max: time.Millisecond, Rare: 0.3, Worst: 300 * time.Millisecond}
 			s.After(0, func() { s.Weather.Work = world.Calm.Work })
-		})
-		expectSaved(t, s, voters)
+		}
 	})
 }

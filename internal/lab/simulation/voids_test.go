@@ -12,7 +12,7 @@ import (
 	"referendum/voter"
 )
 
-// This file has voters who would void the final batch until its members give up.
+// This file has voters who would void the last run until its members give up.
 
 // newHurriedTown has last call a second before the close, so that reruns fall after it.
 func newHurriedTown(t *testing.T, questions int) *simulation.Simulation {
@@ -93,7 +93,7 @@ func TestASlowVoterCannotUseUpTheTimeUntilTheHardStop(t *testing.T) {
 	expectSaved(t, s, voters[1:])
 }
 
-// The cheat has the final batch moved on to the liar, who then bars honest voters.
+// The cheat has the last run moved on to the liar, who then bars honest voters.
 func TestARelayAndACheatStrandNobody(t *testing.T) {
 	t.Parallel()
 	for liar := range 3 {

@@ -24,7 +24,7 @@ var villageMixing = federation.Mixing{
 	Batch: 40, Floor: villageFloor, Patience: townMixing.Patience, LastCall: townMixing.LastCall, Overtime: 2 * time.Minute,
 }
 
-// newVillage returns a town with lodging and small batches. Without hours it has one question, which closes at townCloses.
+// newVillage returns a town with small batches. Without hours it has one question, which closes at townCloses.
 func newVillage(t testing.TB, referenda ...hours) *simulation.Simulation {
 	if referenda == nil {
 		referenda = []hours{{0, townCloses}}
@@ -79,7 +79,7 @@ func expectLodged(t *testing.T, s *simulation.Simulation, referendum, lodged int
 
 func TestALoneVoterIsAnsweredAtOnceAndAHeldOneAgainAtTheFloor(t *testing.T) {
 	t.Parallel()
-	s := newVillage(t, hours{0, 3 * time.Minute}) // whose last minute has roll calls too
+	s := newVillage(t, hours{0, 3 * time.Minute}) // whose last minute has pulses too
 	for i := range villageFloor + 2 {
 		arriving(s, time.Duration(i+1)*5*sec, 50*time.Millisecond)
 	}
