@@ -4,6 +4,7 @@
 //
 //	go run ./internal/lab/benchmark proofs
 //	go run ./internal/lab/benchmark failover
+//	go run ./internal/lab/benchmark rebuild
 //
 // A rehearsal measures a whole federation instead.
 package main
@@ -22,6 +23,7 @@ import (
 type commands struct {
 	Proofs   proofsCmd   `cmd:"" help:"Voters who check their ballots after the close, and what they cost each office."`
 	Failover failoverCmd `cmd:"" help:"Idle cost, the time to replace a leader, and needless elections."`
+	Rebuild  rebuildCmd  `cmd:"" help:"How soon a town is back after a restart, and after the loss of all its disks."`
 	Replica  replicaCmd  `cmd:"" hidden:""`
 }
 

@@ -24,3 +24,10 @@ func TestVotersCheckTheirBallotsAtTheirOwnOfficeAlone(t *testing.T) {
 		t.Errorf("%v\n%s", err, out.String())
 	}
 }
+
+func TestWipedTownOfRealProcessesComesBackWithEveryBallot(t *testing.T) {
+	var out strings.Builder
+	if err := run(t.Context(), strings.Fields("rebuild --ballots 200"), &out); err != nil || !strings.Contains(out.String(), "a wiped town is back") {
+		t.Errorf("%v\n%s", err, out.String())
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -84,14 +85,16 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 	return nil
 }
 
-// vote has the whole town vote at once.
+// vote has the whole town vote, as fast as it can.
 func (f *fleet) vote(ctx context.Context, memo *sig.Memo) ([]*record.Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+	const votersPerCore = 400
 	receipts := make([]*record.Receipt, len(f.Credentials[town]))
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(votersPerCore * runtime.GOMAXPROCS(0))
 	for i, credential := range f.Credentials[town] {
 		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
 			config, err := voter.NewConfig(f.Manifest, credential)
 			if err != nil {
 				return err

@@ -103,18 +103,38 @@ func (f *Feeder) feed() error {
 }
 
 func (f *Feeder) isDue(l *line) bool {
-	if l.told || l.goal.Note.Term == 0 {
+	switch {
+	case l.told || l.goal.Note.Term == 0:
 		return false
-	}
-	if l.goal.Note.IsClaim() {
+	case l.goal.Note.IsClaim():
 		return true
+	case !Holds(f.log, l.goal.Note.Head): // the leader was deposed
+		return false
+	default:
+		// Those that have got the same pieces wait for each other, so that they get the next together too.
+		return !l.isFull() && !f.hasCompanion(l, (*line).isFull)
 	}
-	inFlight := 0
+}
+
+// isFull reports whether the window has no room. A keeper that has missed a piece gets only one at a time.
+func (l *line) isFull() bool {
+	bytes := 0
 	for _, flight := range l.flights {
-		inFlight += flight.bytes
+		bytes += flight.bytes
 	}
-	// One that has missed a piece gets only one at a time. A deposed leader's log may have lost the goal.
-	return inFlight < windowBytes && (l.misses == 0 || inFlight == 0) && Holds(f.log, l.goal.Note.Head)
+	return bytes >= windowBytes || l.misses > 0 && bytes > 0
+}
+
+func (l *line) isIdle() bool { return len(l.flights) == 0 }
+
+// hasCompanion reports whether a keeper that can get its pieces together with this one passes a test.
+func (f *Feeder) hasCompanion(l *line, test func(*line) bool) bool {
+	for i := range f.lines {
+		if peer := &f.lines[i]; peer != l && peer.canRideWith(l) && test(peer) {
+			return true
+		}
+	}
+	return false
 }
 
 // nextPiece is empty for a claim. So it is for a keeper whose copy is not known, which will say what it lacks.
@@ -160,7 +180,7 @@ func (f *Feeder) sendToOffice(first int, piece Piece) {
 func (f *Feeder) ask() Ask { return Ask{Incarnation: f.incarnation, SentAt: f.host.Now()} }
 
 func (l *line) canRideWith(carrier *line) bool {
-	return l.id.Office == carrier.id.Office && l.placed && l.sent == carrier.sent && l.goal == carrier.goal && !l.alone && !carrier.alone
+	return l.id.Office == carrier.id.Office && l.placed && carrier.placed && l.sent == carrier.sent && l.goal == carrier.goal && !l.alone && !carrier.alone
 }
 
 func (l *line) hasBulkInFlight() bool {
@@ -199,22 +219,9 @@ func (f *Feeder) Heard(keeper int, a Answer) error {
 	default:
 		l.acknowledge(a.Has, f.host.Now())
 	}
-	if f.awaitsPeers(l) {
-		return nil
-	}
 	return f.feed()
 }
 
-// awaitsPeers reports whether a keeper has yet to be joined by one that got the same pieces. It
-// then has some of its own under way still, and so loses little by waiting to get the next together.
-func (f *Feeder) awaitsPeers(l *line) bool {
-	for i := range f.lines {
-		if peer := &f.lines[i]; len(l.flights) > 0 && len(peer.flights) > len(l.flights) && peer.canRideWith(l) {
-			return true
-		}
-	}
-	return false
-}
 
 func (l *line) acknowledge(has chain.Head, now time.Duration) {
 	for len(l.flights) > 0 && l.flights[0].end <= has.Index {
@@ -234,7 +241,7 @@ func (f *Feeder) LinkDown(keeper int) { f.lines[keeper].reset(f.host.Now()) }
 //
 // On a slow line a piece may take any time, so none is sent again on a timeout. An empty one travels
 // behind it, and the keeper misses that if something was lost. That does not work behind a piece
-// that a peer passes on, so such a keeper is polled only while the leader's line is not busy.
+// that a peer passes on, so while the leader's line is busy such a keeper is polled only once a peer has the piece.
 func (f *Feeder) Poll(behind func(keeper int, goal Goal) bool, lineIsBusy bool) error {
 	for i := range f.lines {
 		l := &f.lines[i]
@@ -252,8 +259,8 @@ func (f *Feeder) Poll(behind func(keeper int, goal Goal) bool, lineIsBusy bool) 
 		if l.hasBulkInFlight() { // so that it can show at once that it is there
 			f.host.Send(l.id, host.KindWitness, f.ask().Encode())
 		}
-		if !lineIsBusy || !l.flights[0].passedOn {
-			l.alone = l.alone || !lineIsBusy
+		if isOverdue := !lineIsBusy || f.hasCompanion(l, (*line).isIdle); isOverdue || !l.flights[0].passedOn {
+			l.alone = l.alone || isOverdue
 			f.host.Send(l.id, kindFor(l.hasBulkInFlight()), Tell{Ask: f.ask(), Goal: l.goal, Piece: Piece{After: l.sent}}.Encode())
 		}
 	}

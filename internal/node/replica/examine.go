@@ -75,7 +75,11 @@ func (r *Replica) examineAhead(budget int) (size int) {
 	return size
 }
 
+// hasToExamine looks only a little way ahead at the log's beginning. An examiner may need what the first entries
+// bring, such as keys, and the checks that it cannot prepare without them would run one by one in the turns.
 func (r *Replica) hasToExamine() bool {
+	const leastAhead = 16
 	x := &r.examinations
-	return r.node != nil && x.bytes < examineBytes && r.applied+uint64(len(x.list)) < r.log.History().Last().Index
+	ahead := uint64(len(x.list))
+	return r.node != nil && x.bytes < examineBytes && ahead < max(leastAhead, r.applied) && r.applied+ahead < r.log.History().Last().Index
 }

@@ -42,7 +42,7 @@ func (r *Replica) waitsFor() string {
 		return r.recoveryWaitsFor()
 	case r.node == nil || r.applied < r.readyAt:
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
-	case r.isReplaced():
+	case r.replaced:
 		return "stopped: other machines have gone on as this office. Switch this one off, or restart it if those are gone"
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return fmt.Sprintf("behind: the office's witnesses know of entry %d, and this replica hears no leader that has it. "+
@@ -152,10 +152,12 @@ func (r *Replica) inReach(s panelist) bool {
 func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNow()) }
 
 func (r *Replica) describeWitnesses() string {
-	var silent, back []string
+	var silent, blank, back []string
 	out := r.log.lists.LeftOut().InEither
 	for _, s := range r.panel.panelists {
 		switch office := r.signer.Manifest().Offices[s.id.Office].ID; {
+		case r.recovery != nil && s.isBlank():
+			blank = append(blank, office)
 		case !r.inReach(s):
 			silent = append(silent, office)
 		case r.hasAnsweredLately(s) && (out.Offices.Has(s.office) || out.Witnesses.Has(s.place)):
@@ -164,6 +166,9 @@ func (r *Replica) describeWitnesses() string {
 	}
 	text := fmt.Sprintf("only %d of the office's %d witnesses answer, and the silent ones are in the offices %v",
 		r.witnessesInReach(), len(r.panel.panelists), slices.Compact(silent))
+	if blank != nil {
+		text += fmt.Sprintf(". Keepers in %v have lost their copies", slices.Compact(blank))
+	}
 	if back != nil {
 		text += fmt.Sprintf(". Witnesses in %v were left out while they were away, and count again only once the office can write", slices.Compact(back))
 	}

@@ -100,7 +100,7 @@ func (r *Replica) ask(s *panelist) {
 // askWitnesses asks those that owe an answer, or have never given this process one.
 func (r *Replica) askWitnesses() {
 	for i, s := range r.panel.panelists {
-		if (!s.answered || s.owes) && !r.isReplaced() {
+		if (!s.answered || s.owes) && !r.isLeftBehind() {
 			r.ask(&r.panel.panelists[i])
 		}
 	}
@@ -108,7 +108,7 @@ func (r *Replica) askWitnesses() {
 
 // callWitnesses asks those that have not been sent anything for a while.
 func (r *Replica) callWitnesses(after time.Duration) {
-	if r.isReplaced() { // it would take their links from its successor
+	if r.isLeftBehind() {
 		return
 	}
 	for i, s := range r.panel.panelists {

@@ -53,7 +53,7 @@ var ErrBehind = errors.New("the office's keepers have entries that a majority of
 // So these must not fetch those entries and take the office back. They are never elected, and so sign nothing more.
 func (r *Replica) reopenIfBehind() {
 	t, now := &r.consent, r.election.role
-	r.replaced = r.isReplaced()
+	r.replaced = r.replaced && now.leader == NoLeader && r.lacksWitnessed()
 	if now.state != raft.StateCandidate || t.term != now.term || t.voters().Len() < r.majority() || !r.lacksWitnessed() {
 		return
 	}
@@ -62,8 +62,10 @@ func (r *Replica) reopenIfBehind() {
 	}
 }
 
-func (r *Replica) isReplaced() bool {
-	return r.replaced && r.election.role.leader == NoLeader && r.lacksWitnessed()
+// isLeftBehind reports whether a sure replica without a leader knows that its office has gone on. It cannot be elected, and
+// so has nothing to ask its keepers. If other machines have replaced it, it would only take their links from those.
+func (r *Replica) isLeftBehind() bool {
+	return r.node != nil && r.election.role.leader == NoLeader && r.lacksWitnessed() && r.isSure(r.id.Replica)
 }
 
 // rebuildIfBehind is called whenever recovery weighs its answers, with the best log among them.

@@ -1,0 +1,248 @@
+package replica_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
+	"referendum/internal/node/host"
+	"referendum/internal/node/keeper"
+	"referendum/internal/node/replica"
+)
+
+const awaitsReading = "waiting to hear that its disk is not old"
+
+// keeperMessage returns the message to or from a keeper that an event holds, if it is of the given type.
+func keeperMessage[T any](e world.Event) (message T, ok bool) {
+	if e.Kind == world.Sent && (e.Message == host.KindWitness || e.Message == host.KindCopy) {
+		message, ok = must.Get(keeper.Decode(e.Body)).(T)
+	}
+	return message, ok
+}
+
+// losses each prepare one way for some machines to lose all that follows. The result does that, and starts them again.
+var losses = map[string]func(g *group, machines []*world.Machine) (strike func()){
+	"restored": func(_ *group, machines []*world.Machine) func() { return backUp(machines...) },
+	"wiped":    func(_ *group, machines []*world.Machine) func() { return func() { wipe(machines...) } },
+	"set up anew": func(g *group, machines []*world.Machine) func() {
+		return func() {
+			for _, m := range machines {
+				m.Disk.Restore(nil)
+				must.Do(replica.Init(m.Disk, manifests[len(g.machines)], m.ID))
+			}
+			start(machines...)
+		}
+	},
+}
+
+func TestOfficeThatHasLostItsLogWaitsForItsKeepersAndThenHasEveryEntry(t *testing.T) {
+	for how, prepare := range losses {
+		for _, c := range [][2]int{{2, 3}, {3, 3}, {3, 5}, {5, 5}} {
+			t.Run(fmt.Sprint(c[0], " of ", c[1], " ", how), func(t *testing.T) {
+				g := newGroup(t, 1, c[1])
+				g.commit("a")
+				strike := prepare(g, g.machines[:c[0]])
+				g.machines[0].Kill()
+				g.commit("in another term")
+				g.machines[0].Start()
+				g.settle()
+				g.commit("saved")
+				cutPower(slices.Concat(g.machines, g.witnesses)...)
+				strike()
+				start(g.machines...)
+				g.expectStall(awaitsReading, 0, 1, 2)
+				start(g.witnesses[:c[1]+1]...)
+				g.expectStall(awaitsReading, 0, 1, 2)
+				start(g.witnesses...)
+				g.expectRebuild(2 * time.Second)
+			})
+		}
+	}
+}
+
+// Empty disks become an empty log only once a reading has shown that nothing ever counted.
+func TestEmptyDisksMakeNoGroupWithoutAReading(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	cutPower(g.witnesses[3:]...)
+	wipe(g.machines...)
+	g.expectStall(awaitsReading, 0, 1, 2)
+	start(g.witnesses...)
+	g.expectRebuild(2 * time.Second)
+}
+
+// Only the first keeper office holds the last entry. Everybody answers, and nobody knows of it.
+func TestOfficeThatIsWipedWithAKeeperWaitsForOneOfTheirDisks(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	mend := g.sever(g.machines, g.witnesses[3:])
+	g.commit("saved")
+	found := backUp(g.witnesses[:3]...)
+	wipe(slices.Concat(g.machines, g.witnesses[:3])...)
+	mend()
+	g.expectStall("have lost their copies", 0, 1, 2)
+	found()
+	g.expectRebuild(3 * time.Second)
+}
+
+func TestWipedOfficeFetchesLargeEntriesOnce(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit(strings.Repeat("a", 3<<20), strings.Repeat("b", 3<<20), strings.Repeat("c", replica.MaxEntry), "d")
+	fetched := 0
+	g.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Message == host.KindCopy && e.Peer == g.machines[0].ID {
+			fetched += len(e.Body)
+		}
+	})
+	wipe(g.machines...)
+	g.await("replica 0", 2*time.Second, func() bool { return g.node(0).Status().Ready })
+	if log := 6<<20 + replica.MaxEntry; fetched > log+log/100 {
+		t.Errorf("%d bytes were fetched for %d", fetched, log)
+	}
+}
+
+// The backup is from before the list that leaves out the keeper which is gone.
+func TestRestoredOfficeLearnsFromItsCopyWhomItHasLeftOut(t *testing.T) {
+	for how, prepare := range losses {
+		t.Run(how, func(t *testing.T) {
+			g := newGroup(t, 1, 3)
+			g.commit("a")
+			strike := prepare(g, g.machines[:2])
+			cutPower(g.witnesses[:3]...)
+			g.keepBusy(6 * time.Second)
+			cutPower(g.machines...)
+			strike()
+			g.expectService(10 * time.Second)
+		})
+	}
+}
+
+// One keeper's replica has an entry that never counted. It names that, and then dies or gives nothing.
+func TestNoteThatNeverCountedHoldsUpNoRebuild(t *testing.T) {
+	for _, dies := range []bool{true, false} {
+		g := newGroup(t, 1, 3)
+		g.commit("saved")
+		only, mend := g.witnesses[0], g.sever(g.machines, g.witnesses[1:])
+		g.propose(0, "lost")
+		g.Run(time.Second)
+		g.Drop = func(e world.Event) bool {
+			_, isFetch := keeperMessage[keeper.Fetch](e)
+			if isFetch && dies && only.Program() != nil {
+				only.CutPower()
+			}
+			return isFetch && e.Peer == only.ID
+		}
+		wipe(g.machines...)
+		mend()
+		if g.expectRebuild(8 * time.Second); g.isCommitted("lost") {
+			t.Error("the entry was fetched after all")
+		}
+	}
+}
+
+// The keepers that hold the last entry answer, and give nothing.
+func TestRebuildNeverGivesUpAnEntryThatCounted(t *testing.T) {
+	g, restore := onlyOneOfficeHears(t, false, 0)
+	g.Drop = func(e world.Event) bool {
+		_, isFetch := keeperMessage[keeper.Fetch](e)
+		return isFetch
+	}
+	restore()
+	for range 5 {
+		g.expectStall("fetching its log from its keepers", 0, 1, 2)
+	}
+	g.Drop = nil
+	g.expectRebuild(3 * time.Second)
+}
+
+func TestKeeperCannotChangeWhatItGivesBack(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("saved")
+	g.Run(15 * time.Second)
+	honest, lies := g.witnesses[len(g.witnesses)-1], 0
+	g.Drop = func(e world.Event) bool {
+		if _, isPiece := keeperMessage[keeper.Fetched](e); !isPiece || e.Machine == honest.ID {
+			return false
+		}
+		lie := bytes.Clone(e.Body)
+		lie[len(lie)-1-lies%20]++
+		lies++
+		g.After(0, func() { g.machines[e.Peer.Replica].Turn(func() { g.node(e.Peer.Replica).Outside(e.Machine, lie) }) })
+		return true
+	}
+	wipe(g.machines...)
+	if g.expectRebuild(20 * time.Second); lies == 0 {
+		t.Error("no keeper lied")
+	}
+}
+
+// A keeper's replica holds a deposed leader's entry, and offers it in place of its successor's.
+func TestAbandonedBranchReplacesNoEntryInARebuild(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.Run(time.Second)
+	rewind := backUp(g.machines...)
+	var abandoned keeper.Piece
+	g.Drop = func(e world.Event) bool {
+		tell, isTell := keeperMessage[keeper.Tell](e)
+		if len(tell.Piece.Entries) > 0 {
+			abandoned = tell.Piece
+		}
+		return isTell
+	}
+	g.propose(0, "abandoned")
+	g.Run(100 * time.Millisecond)
+	g.Drop = nil
+	rewind()
+	g.commit("saved")
+	g.settle()
+	restore := backUp(g.machines...) // before its effects are written
+	g.commit("later")
+	g.Drop = func(e world.Event) bool {
+		_, isFetch := keeperMessage[keeper.Fetch](e)
+		return isFetch
+	}
+	restore()
+	g.Run(100 * time.Millisecond)
+	g.machines[0].Turn(func() { g.node(0).Outside(g.witnesses[0].ID, keeper.Fetched{Piece: abandoned}.Encode()) })
+	if g.Run(time.Second); len(abandoned.Entries) == 0 || bytes.Contains(g.machines[0].Disk.Bytes(disklog.LogFile), []byte("abandoned")) {
+		t.Error("the abandoned entry was not offered, or is in the log")
+	}
+	g.Drop = nil
+	g.expectRebuild(3 * time.Second)
+}
+
+// New machines take the office's place on empty disks. The old ones still run, and reach each other and the keepers.
+// Each may cause one election by its claim, before the answers show it that it is behind.
+func TestReplacedMachinesThatStillRunDoNoHarm(t *testing.T) {
+	for seed := range uint64(20) {
+		g := newGroup(t, seed, 3)
+		g.commit("a")
+		g.Weather.Message.Max = 10 * time.Millisecond
+		old, fresh := g.machines, g.Replace(g.machines)
+		g.sever(old, fresh)
+		g.keepBusy(time.Duration(seed%4) * time.Second) // with the voters who are still connected
+		g.machines = fresh
+		g.expectRebuild(10 * time.Second)
+
+		for range 100 {
+			for _, m := range old {
+				m.Turn(func() { _ = m.Program().(*notebook).Propose([]byte("of the old")) }) // it may know that it no longer leads
+			}
+			g.Run(100 * time.Millisecond)
+		}
+		if g.machines = old; g.isCommitted("of the old") || !g.says("other machines have gone on as this office") {
+			t.Fatalf("seed %d: an old machine says %+v", seed, g.node(0).Status())
+		}
+		g.machines = fresh
+		terms, entries := len(g.leaders), len(g.committed)
+		if g.keepBusy(10 * time.Second); len(g.committed) < entries+99 || len(g.leaders) > terms {
+			t.Errorf("seed %d: %d entries in 10 s, and the leaders by term were %v", seed, len(g.committed)-entries, g.leaders)
+		}
+	}
+}
