@@ -13,7 +13,7 @@ import (
 )
 
 // A vote or an acknowledgement carries the signature of a [witness.SignedAck], in
-// the field that Raft leaves to its user.
+// the field that Raft leaves to its user. In a vote, a [witness.Vote] follows it.
 
 // checkedAcks saves checking a signature again, as when nine witnesses answer with the same note.
 var checkedAcks = sig.NewMemo(512)
@@ -54,6 +54,9 @@ func (r *Replica) attachAck(to int, m *pb.Message) {
 	if at, ok := r.ackedHead(m.GetTerm(), m.GetIndex()); ok && agrees(m) && (m.GetType() == pb.MsgVoteResp) == (at.Index == 0) {
 		ack := r.signAck(at, r.peers[to].incarnation)
 		m.Context = ack.Signature[:]
+		if m.GetType() == pb.MsgVoteResp {
+			m.Context = witness.AppendVote(m.Context, witness.SignVote(r.signer, m.GetTerm(), to, r.log.end()))
+		}
 	}
 }
 
@@ -77,12 +80,13 @@ func (acks heardAcks) from(index uint64) heardAcks {
 
 // takeAck keeps the signature in a vote or acknowledgement of the consent's term. It is checked only once it is needed.
 func (r *Replica) takeAck(from int, m *pb.Message) {
-	t := &r.consent
-	_, inTerm := r.ackedHead(t.term, m.GetIndex())
-	acks := t.acks[from].from(t.witnessedIndex)
-	later := acks.from(m.GetIndex())
-	if isNew := len(later) == 0 || later[0].Index > m.GetIndex(); len(m.GetContext()) > 0 && inTerm && isNew {
-		ack := witness.SignedAck{Replica: from, Index: m.GetIndex(), Signature: sig.Signature(m.GetContext())}
+	t, ack := &r.consent, witness.SignedAck{Replica: from, Index: m.GetIndex()}
+	if _, inTerm := r.ackedHead(t.term, ack.Index); !inTerm || len(m.GetContext()) < len(ack.Signature) {
+		return
+	}
+	ack.Signature = sig.Signature(m.GetContext())
+	acks := t.acks[from].from(min(ack.Index, t.witnessedIndex))
+	if later := acks.from(ack.Index); len(later) == 0 || later[0].Index != ack.Index {
 		t.acks[from] = slices.Insert(acks, len(acks)-len(later), heardAck{SignedAck: ack})
 	}
 }
@@ -97,6 +101,7 @@ func (r *Replica) firstAck(peer int, index uint64) (witness.SignedAck, bool) {
 	if !ack.checked {
 		head, _ := r.ackedHead(r.consent.term, ack.Index)
 		ack.checked, ack.sound = true, r.checker().CheckAck(ack.SignedAck, head, r.incarnation) == nil
+		r.consent.unsound = r.consent.unsound.With(peer, !ack.sound)
 	}
 	return ack.SignedAck, ack.sound
 }
@@ -152,4 +157,20 @@ func (r *Replica) noteOf(index uint64, withSelf bool) (witness.Note, bool) {
 		}
 	}
 	return witness.Note{}, false
+}
+
+// signedByAll returns the last index that every replica has acknowledged, or 0 while one of them signs another chain.
+func (r *Replica) signedByAll() uint64 {
+	if r.consent.unsound != 0 {
+		return 0
+	}
+	last := r.consent.synced[r.id.Replica]
+	for peer, acks := range r.consent.acks {
+		if len(acks) > 0 {
+			last = min(last, acks[len(acks)-1].Index)
+		} else if r.isPeer(peer) {
+			return 0
+		}
+	}
+	return last
 }

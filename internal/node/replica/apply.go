@@ -8,7 +8,7 @@ import (
 )
 
 func entryOf(e *pb.Entry) Entry {
-	if witness.IsList(e.GetData()) {
+	if witness.IsOwnEntry(e.GetData()) {
 		return Entry{Index: e.GetIndex(), Term: e.GetTerm()}
 	}
 	return Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.GetData()}

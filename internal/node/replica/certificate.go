@@ -1,19 +1,115 @@
 package replica
 
 import (
-	"cmp"
-
+	"referendum/internal/base/smallset"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/witness"
 )
 
-// A heardReport is a keeper's furthest. Its signature is checked only once it is needed.
-type heardReport struct {
-	witness.Report
+// certified says how far this replica knows for itself that its log counts. Raft hears of no commit beyond that.
+type certified struct {
+	witness.Certificate
+	// ahead is the first certificate that has come before its entries. Later ones do
+	// not replace it, or a follower that is always a little behind would never reach one.
+	ahead *witness.Certificate
 }
 
-// takeReport keeps a report that goes further than the last, since answers may come out of order.
-func (s *panelist) takeReport(report witness.Report) {
-	if cmp.Or(cmp.Compare(report.Term, s.report.Term), report.Head.Compare(s.report.Head.Position)) > 0 {
-		s.report = heardReport{Report: report}
+// countedIndex returns the last entry that is known to count.
+func (r *Replica) countedIndex() uint64 { return max(r.applied, r.certified.Head.Index) }
+
+// certify has a leader find out how far its entries count, and make the certificate of that.
+func (r *Replica) certify() {
+	for _, path := range []func() (witness.Certificate, bool){r.lightCertificate, r.strictCertificate} {
+		if c, ok := path(); ok {
+			r.certified.Certificate, r.consent.witnessedIndex = c, c.Head.Index
+		}
 	}
+}
+
+// lastWritten returns the last entry of this leader's term that is written, by what held says of each keeper.
+func (r *Replica) lastWritten(d witness.Depth, held func(*panelist) disklog.Position) uint64 {
+	holds := make([]disklog.Position, 0, smallset.Capacity)
+	for i := range r.panel.panelists {
+		holds = append(holds, held(&r.panel.panelists[i]))
+	}
+	return r.panel.members.RuleFor(r.log.lists).LastWritten(r.consent.term, holds, d)
+}
+
+// lightCertificate is for what every replica has synced. That outlasts any one old disk, so a shallow note is enough.
+func (r *Replica) lightCertificate() (c witness.Certificate, ok bool) {
+	index := min(r.signedByAll(), r.lastWritten(witness.Shallow, func(s *panelist) disklog.Position { return s.holds }))
+	if index <= r.consent.witnessedIndex {
+		return c, false
+	}
+	for peer := range r.peers {
+		if !r.isPeer(peer) {
+			continue
+		}
+		ack, ok := r.firstAck(peer, index)
+		if !ok {
+			return c, false
+		}
+		c.Acks = append(c.Acks, ack)
+	}
+	c.Head, c.Incarnation = r.log.head(index), r.incarnation
+	c.Word = witness.SignCounted(r.signer, c.Head)
+	return c, true
+}
+
+// strictCertificate is for what only a majority has synced.
+func (r *Replica) strictCertificate() (c witness.Certificate, ok bool) {
+	index := r.lastWritten(witness.Deep, r.reported)
+	if index <= r.consent.witnessedIndex {
+		return c, false
+	}
+	c.Head = r.log.head(index)
+	rule := r.rule()
+	holders := r.panel.those(func(s panelist) bool { return r.reported(&s).Compare(c.Head.Position) >= 0 })
+	c.Reports, ok = r.gatherReports(holders, func(keepers smallset.Set) bool { return rule.IsWritten(keepers, witness.Deep) })
+	return c, ok
+}
+
+// reported returns the last of this leader's entries that a keeper holds and has signed for.
+func (r *Replica) reported(s *panelist) disklog.Position {
+	switch {
+	case s.report.Term != r.consent.term || !r.log.has(s.report.Head):
+		return disklog.Position{}
+	case s.holds.Compare(s.report.Head.Position) < 0:
+		return s.holds
+	default:
+		return s.report.Head.Position
+	}
+}
+
+// believe takes a certificate that shows more of this log to count.
+func (r *Replica) believe(c witness.Certificate, firstHand smallset.Set) {
+	if c.Head.Index > r.certified.Head.Index && r.judge().CheckCertificate(r.log.view(), c, firstHand) == nil {
+		r.certified.Certificate = c
+	}
+}
+
+// takeCertificate checks one that a peer has sent with a message of Raft, or keeps it until its entries have come.
+func (r *Replica) takeCertificate(from int, c witness.Certificate) {
+	if c.Reach() > r.log.History().Last().Index {
+		if ahead := r.certified.ahead; ahead == nil || ahead.Head.Term != c.Head.Term {
+			r.certified.ahead = &c
+		}
+		return
+	}
+	// The link vouches for a leader's word. This replica's own is true if it has the entries before it votes again.
+	leader, _ := r.log.leaders.Of(c.Head.Term)
+	r.believe(c, smallset.Set(0).With(from, from == leader).With(r.id.Replica, r.log.State().Term == c.Head.Term))
+}
+
+// catchUpWithCertificate checks the one that came early, once it can, and reports whether more entries then count.
+func (r *Replica) catchUpWithCertificate() bool {
+	c, before := r.certified.ahead, r.countedIndex()
+	if c == nil {
+		return false
+	}
+	if r.handleReady(); c.Reach() <= r.log.History().Last().Index {
+		r.certified.ahead = nil
+		r.believe(*c, 0)
+	}
+	return r.countedIndex() > before
 }

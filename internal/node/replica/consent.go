@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/internal/base/smallset"
-	"referendum/internal/node/disklog"
 	"referendum/internal/node/witness"
 )
 
@@ -21,10 +19,13 @@ type consent struct {
 	sureVoters     smallset.Set  // those that were sure when they voted
 	basis          witness.Basis // of this replica's claim to the term
 	claimedAt      time.Duration
-	acks           []heardAcks // by replica
-	synced         []uint64    // by replica: the index that it has acknowledged
-	shown          []uint64    // by replica: the index that Raft has heard of
-	witnessedIndex uint64      // the index up to which entries count, and Raft may hear of them
+	acks           []heardAcks    // by replica
+	signedVotes    []witness.Vote // those of the votes whose signatures are true
+	mandate        []byte         // the data of the term's first entry, once this replica is elected
+	unsound        smallset.Set   // the replicas whose last checked acknowledgement was false
+	synced         []uint64       // by replica: the index that it has acknowledged
+	shown          []uint64       // by replica: the index that Raft has heard of
+	witnessedIndex uint64         // the index up to which entries count, and Raft may hear of them
 }
 
 // step gives Raft a message, or the part of it that Raft may act on yet.
@@ -33,6 +34,9 @@ func (r *Replica) step(m *pb.Message) error {
 	switch counts := m.GetTerm() == now.term && agrees(m); {
 	case counts && m.GetType() == pb.MsgVoteResp && now.state == raft.StateCandidate:
 		t := r.consentOf(now.term)
+		if t.votes[from] == nil && !r.takeVote(from, m) {
+			return nil
+		}
 		r.takeAck(from, m)
 		t.votes[from], t.sureVoters = m, t.sureVoters.With(from, r.isSure(from))
 		return nil
@@ -111,6 +115,9 @@ func (r *Replica) settleVotes() {
 	if !rule.IsElected(tally, t.basis, r.panel.those(r.holdsClaim)) {
 		return
 	}
+	if t.mandate = r.makeMandate(); t.mandate == nil {
+		return
+	}
 	for _, vote := range t.votes {
 		if vote != nil {
 			must(r.node.Step(vote))
@@ -136,7 +143,7 @@ func (r *Replica) hasMajority() bool {
 	if now.state != raft.StateCandidate || t.term != now.term {
 		return false
 	}
-	return t.voters().Len() >= r.majority() && t.votes[r.id.Replica] != nil && !r.lacksWitnessed()
+	return t.voters().Len() >= r.majority() && t.votes[r.id.Replica] != nil && !r.lacksWitnessed() && !r.isAstray()
 }
 
 // voters returns the replicas whose votes have come.
@@ -150,7 +157,7 @@ func (t *consent) voters() (voters smallset.Set) {
 // isClaiming reports whether this replica has a majority's votes, and waits only for witnesses.
 func (r *Replica) isClaiming() bool {
 	now := r.role()
-	return now.state == raft.StateCandidate && r.panel.told.Term == now.term && !r.lacksWitnessed()
+	return now.state == raft.StateCandidate && r.panel.told.Term == now.term && !r.lacksWitnessed() && !r.isAstray()
 }
 
 // isSure reports whether a replica is known to have all that it ever acknowledged.
@@ -185,23 +192,13 @@ func (r *Replica) settleEntries() {
 		r.noteMajority(r.inTerm(t.synced[r.id.Replica]))
 	}
 	if r.panel.told.Index > t.witnessedIndex {
-		t.witnessedIndex = max(t.witnessedIndex, r.countsUpTo())
+		r.certify()
 	}
 	for from, index := range t.synced {
 		if index = min(index, t.witnessedIndex); index > t.shown[from] {
 			must(r.acknowledge(from, index))
 		}
 	}
-}
-
-// countsUpTo returns the index up to which this leader's entries count, by what the witnesses hold now.
-func (r *Replica) countsUpTo() uint64 {
-	holds := make([]disklog.Position, 0, smallset.Capacity)
-	for i := range r.panel.panelists {
-		holds = append(holds, r.panel.panelists[i].holds)
-	}
-	t := &r.consent
-	return r.rule().CountsUpTo(witness.Progress{Term: t.term, SyncedByAll: slices.Min(t.synced), Holds: holds})
 }
 
 // inTerm returns an index if its entry is of the consent's term, and otherwise 0.

@@ -105,13 +105,36 @@ func (r *Replica) receiveEntries(from int, in *wire.Reader) error {
 	if r.tooEarly(from, entries) { // the next poll takes them for lost
 		return nil
 	}
-	// The first entry may replace a tail of this log. No entry of that tail was
-	// committed, or the most advanced log would hold it.
-	for _, e := range entries {
-		r.log.Put(e)
+	b := &rec.branch
+	if len(b.entries) == 0 {
+		b.base = rec.next - 1
+	}
+	switch err := r.grow(b, entries); {
+	case err != nil:
+		r.doubtSource(err)
+		return nil
+	case !b.mustWait(r.log):
+		r.log.Put(b.entries...)
+		*b = branch{}
+	case next > rec.goal.Index:
+		r.doubtSource(errFork)
+		return nil
 	}
 	rec.next = 0
 	r.alarm.cancel()
 	r.log.WhenDurable(func() { r.copyFrom(next) })
 	return nil
+}
+
+// doubtSource is for entries that do not follow from this log. An earlier leader may have given the two replicas different
+// entries for one position, so it first compares all that may not have counted. If that does not help, the source lies.
+func (r *Replica) doubtSource(err error) {
+	if rec := r.recovery; !rec.compared {
+		rec.compared, rec.branch = true, branch{}
+		r.copyFrom(r.lastAppliedOnDisk().Index + 1)
+		return
+	}
+	r.noteLie(r.recovery.source, err)
+	r.peers[r.recovery.source].lied = true
+	r.beginRound()
 }

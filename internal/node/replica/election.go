@@ -91,7 +91,7 @@ func (r *Replica) wake() {
 		r.keepClaiming()
 	default:
 		// One with a backlog or a stuck disk would keep the office waiting.
-		if r.applied >= r.readyAt && !r.aside() && r.host.Now() >= r.handover.holdUntil {
+		if r.applied >= r.readyAt && !r.aside() && !r.isAstray() && r.host.Now() >= r.handover.holdUntil {
 			must(r.node.Campaign())
 		}
 		if r.askWitnesses(); e.tries > 0 { // the election may have to be a fence

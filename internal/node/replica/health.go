@@ -124,6 +124,9 @@ func (r *Replica) alarmText() string {
 		return fmt.Sprintf("two machines have run as replica %d within the last hour. "+
 			"Switch off the one that should not run, and then restart the other", i)
 	}
+	if now < r.lie.until {
+		return r.lie.text
+	}
 	if now < r.earlyEntry.until {
 		return fmt.Sprintf("replica %d wants to close a vote whose closing time has not come, by this clock and the witnesses'. "+
 			"It lies, or most of the office's clocks are fast. Switch it off, and check the clocks", r.earlyEntry.from)

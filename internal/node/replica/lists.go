@@ -26,7 +26,7 @@ func (r *Replica) settleLists() {
 		r.callWitnesses(timing.Heartbeat)
 		return
 	}
-	if err := r.node.Propose(next.Entry()); err == nil {
+	if err := r.node.Propose(next.Entry(r.certified.Certificate)); err == nil {
 		r.handleReady()
 		r.writeLog()
 	}

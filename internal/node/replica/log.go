@@ -18,13 +18,19 @@ type diskLog struct {
 	keys    chain.Keys
 	hashes  []sig.Digest // of the chain up to the entry with index i, at i-1
 	lists   witness.Lists
+	leaders witness.Leaders
 	tenures tenures // as last written
 }
 
 // NoteEntry implements [disklog.Observer].
 func (l *diskLog) NoteEntry(at disklog.Position, data []byte) {
 	l.hashes = append(l.hashes[:at.Index-1], l.keys.Extend(l.head(at.Index-1), at.Term, data).Hash)
-	l.lists = l.lists.Put(at.Index, data)
+	l.lists, l.leaders = l.lists.Put(at.Index, data), l.leaders.Put(at, data)
+}
+
+// view returns the log as the rule sees it. It is good until the log changes.
+func (l *diskLog) view() witness.Log {
+	return witness.Log{End: l.History().Last(), Head: l.head, Lists: l.lists, Leaders: l.leaders}
 }
 
 // head returns the head of one of the log's entries, or the zero head if it has none at that index.

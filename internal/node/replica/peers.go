@@ -58,6 +58,7 @@ type peer struct {
 	takenIn   uint64 // the term that this process led when the place last changed hands, or 0
 	consulted bool   // this process has recovered with that one's answer
 	copied    bool   // and has its memories
+	lied      bool   // or that one has given it a false log, and counts as missing
 
 	twinUntil time.Duration // two machines were found to run as this peer; the end of the alarm
 
@@ -228,7 +229,7 @@ func (r *Replica) admit(from int, incarnation uint64) {
 		p.takenIn = r.role().term
 	}
 	p.incarnation, p.met, p.echoed, p.consulted, p.copied = incarnation, false, false, false, false
-	p.clock.timed = false
+	p.clock.timed, p.lied = false, false
 	p.issued++
 	r.lostTouch(from)
 }

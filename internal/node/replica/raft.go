@@ -13,7 +13,6 @@ import (
 
 	"referendum/internal/node/disklog"
 	"referendum/internal/timing"
-	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -97,9 +96,13 @@ func (r *Replica) handleReady() {
 	for r.node != nil && r.node.HasReady() {
 		ready := r.node.Ready()
 		for _, m := range ready.Messages {
+			if r.fillInMandate(m); m.GetTo() == raft.LocalAppendThread {
+				r.store(m) // first, since an append names the hash of the entry before it
+			}
+		}
+		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
-				r.store(m)
 			case raft.LocalApplyThread:
 				r.toApply = append(r.toApply, m)
 			default:
@@ -143,6 +146,9 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 		to := replicaOf(m.GetTo())
 		if to == r.id.Replica {
 			must(r.step(m))
+			continue
+		}
+		if isFromLeader(m) && !r.attachProof(to, m) {
 			continue
 		}
 		r.attachAck(to, m)
@@ -199,19 +205,18 @@ func (r *Replica) receiveInRaft(from int, body []byte) error {
 	if err := errors.Join(proto.Unmarshal(in.Rest(), m), in.Err()); err != nil {
 		return err
 	}
-	if m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.id.Replica) || !wellFormed(m) || m.GetTerm() > r.lastTerm() {
+	if m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.id.Replica) || !wellFormed(m) || m.GetTerm() > r.lastTerm() || r.isImpostor(from, m) {
 		return fmt.Errorf("%w: an unexpected %v", wire.ErrMalformed, m.GetType())
 	}
-	if fromLeader := m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat; fromLeader && inherits && !r.peers[from].consulted {
+	if isFromLeader(m) && inherits && !r.peers[from].consulted {
 		r.moveToTerm(m.GetTerm() + 1) // Raft's answer then deposes the sender
 	}
-	// Raft cuts an append's commit index down to its entries, but panics at a heartbeat's.
-	// One of an earlier term it only answers, which its sender must hear.
-	if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.role().term && m.GetCommit() > r.log.History().Last().Index {
-		return fmt.Errorf("%w: a heartbeat that commits beyond the log", wire.ErrMalformed)
-	}
+	r.yieldIfAstray(m)
 	if !r.noteMessage(from, m) || r.tooEarly(from, m.GetEntries()) {
 		return nil
+	}
+	if isFromLeader(m) {
+		return r.follow(from, m)
 	}
 	return r.step(m)
 }
@@ -236,7 +241,7 @@ func wellFormed(m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp,
 		pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
-		return m.GetTerm() > 0 && (len(m.GetContext()) == 0 || agrees(m) && len(m.GetContext()) == len(sig.Signature{}))
+		return m.GetTerm() > 0 && (len(m.GetContext()) == 0 || agrees(m) || isFromLeader(m))
 	default:
 		return false
 	}

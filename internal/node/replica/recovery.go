@@ -51,15 +51,18 @@ type recovery struct {
 	askedAt   time.Duration    // the last fetch
 	request   uint64           // the number of the last fetch
 	next      uint64           // the first entry that is still missing; 0 if none is asked for
+	branch    branch           // what has come of the source's log, and is not yet stored
+	compared  bool             // the copy has begun again at the last entry applied, to find where the two chains part
 }
 
 // An answer is a replica's state at some moment after it got a probe.
 type answer struct {
-	incarnation, term, commit uint64
-	whole, sure               bool
-	cleanShutdown             witness.CleanShutdown
-	leftOut                   witness.LeftOut
-	history                   disklog.History
+	incarnation, term uint64
+	certificate       witness.Certificate
+	whole, sure       bool
+	cleanShutdown     witness.CleanShutdown
+	leftOut           witness.LeftOut
+	history           disklog.History
 }
 
 const (
@@ -134,29 +137,28 @@ func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
 // ownAnswer includes what is not yet synced: a leader sends entries while it
 // syncs them, so a follower may have acknowledged those too.
 func (r *Replica) ownAnswer() *answer {
-	a := &answer{incarnation: r.incarnation, commit: r.applied, sure: r.isSure(r.id.Replica), cleanShutdown: r.cleanShutdown}
+	a := &answer{incarnation: r.incarnation, certificate: r.certified.Certificate, sure: r.isSure(r.id.Replica), cleanShutdown: r.cleanShutdown}
 	if r.node != nil {
 		r.handleReady()
-		a.commit = r.node.BasicStatus().GetCommit()
 	}
 	a.term, a.whole, a.history, a.leftOut = r.log.State().Term, r.log.State().Whole, r.log.History(), r.log.lists.LeftOut()
 	return a
 }
 
 func (a *answer) append(b []byte) []byte {
-	for _, n := range []uint64{a.term, a.commit, a.cleanShutdown.Tenures, a.cleanShutdown.Term, uint64(a.cleanShutdown.SkippedOffices)} {
+	for _, n := range []uint64{a.term, a.cleanShutdown.Tenures, a.cleanShutdown.Term, uint64(a.cleanShutdown.SkippedOffices)} {
 		b = wire.AppendU64(b, n)
 	}
 	b = wire.AppendBool(wire.AppendBool(b, a.whole), a.sure)
-	return wire.AppendList(a.leftOut.Append(b), a.history, disklog.AppendPosition)
+	return wire.AppendList(a.leftOut.Append(a.certificate.Append(b)), a.history, disklog.AppendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
-	a := &answer{term: in.U64(), commit: in.U64()}
+	a := &answer{term: in.U64()}
 	a.cleanShutdown = witness.CleanShutdown{Tenures: in.U64(), Term: in.U64(), SkippedOffices: smallset.Set(in.U64())}
 	a.whole, a.sure = in.Bool(), in.Bool()
-	a.leftOut, a.history = witness.ReadLeftOut(in), disklog.ReadHistory(in)
-	if last := a.history.Last(); last.Term > a.term || last.Index < a.commit {
+	a.certificate, a.leftOut, a.history = witness.ReadCertificate(in), witness.ReadLeftOut(in), disklog.ReadHistory(in)
+	if a.history.Last().Term > a.term {
 		in.Fail("an answer contradicts its own log")
 	}
 	return a
@@ -172,7 +174,7 @@ func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 	if a.term > r.lastTerm() {
 		in.Fail("an answer's term is beyond belief")
 	}
-	if err := in.Done(); err != nil || rec == nil || round != rec.round || rec.copying || rec.answers[from] != nil {
+	if err := in.Done(); err != nil || rec == nil || round != rec.round || rec.copying || rec.answers[from] != nil || r.peers[from].lied {
 		return err
 	}
 	r.keeper.Merge(memories)
@@ -345,10 +347,11 @@ func (r *Replica) adopt() {
 func (r *Replica) finishRecovery() {
 	for i, a := range r.recovery.answers {
 		r.peers[i].consulted = a != nil && a.incarnation == r.peers[i].incarnation
-		if a != nil { // its commit index holds for this log as far as the logs agree
-			r.readyAt = max(r.readyAt, min(a.commit, r.log.History().Shared(a.history)))
+		if a != nil {
+			r.believe(a.certificate, 0)
 		}
 	}
+	r.readyAt = r.certified.Head.Index
 	r.host.Log().Info("recovered", "term", r.log.State().Term, "entries", r.log.History().Last().Index, "source", r.recovery.source)
 	r.recovery = nil
 	r.replayOnce()

@@ -48,11 +48,14 @@ func TestLostDiskGetsFromTheKeepersWhatOnlyAMissingPeerHas(t *testing.T) {
 	}
 }
 
+// headerSize returns that of a message to a peer.
+func headerSize(message []byte) int { return 91 + 16*int(message[90]) }
+
 // raftMessage returns the message of Raft that an event holds, or nil.
 func raftMessage(e world.Event) *pb.Message {
 	const kindRaft = 1
 	m := new(pb.Message)
-	if e.Message != host.KindReplica && e.Message != host.KindLog || e.Body[1] != kindRaft || proto.Unmarshal(e.Body[92+16*int(e.Body[90]):], m) != nil {
+	if e.Message != host.KindReplica && e.Message != host.KindLog || e.Body[1] != kindRaft || proto.Unmarshal(e.Body[headerSize(e.Body)+1:], m) != nil {
 		return nil
 	}
 	return m
@@ -214,7 +217,7 @@ func TestWipedReplicaCopiesLargeEntries(t *testing.T) {
 	g.machines[0].Disk.Restore(nil)
 	g.machines[0].Start()
 	g.await("replica 0", 10*time.Second, func() bool { return g.node(0).Status().Ready })
-	for index, size := range map[uint64]int{1: 0, founding + 1: 3 << 20, founding + 3: replica.MaxEntry} {
+	for index, size := range map[uint64]int{founding + 4: 1, founding + 1: 3 << 20, founding + 3: replica.MaxEntry} {
 		if data, err := g.node(0).Entry(index)(); err != nil || len(data) != size {
 			t.Errorf("entry %d has %d bytes, error %v", index, len(data), err)
 		}

@@ -156,6 +156,9 @@ type Replica struct {
 	alarm      alarm
 	watch      watch
 	consent    consent
+	certified  certified
+	branch     branch // of the leader's log
+	lie        lie
 	lastAck    ownAck
 	panel      panel
 	telling    telling
@@ -263,7 +266,7 @@ func (r *Replica) propose(data []byte, unhurried bool) (err error) {
 	if len(data) == 0 || len(data) > MaxEntry {
 		return ErrEntrySize
 	}
-	if witness.IsList(data) {
+	if witness.IsOwnEntry(data) {
 		return ErrEntryKind
 	}
 	r.guard(func() {

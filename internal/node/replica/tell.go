@@ -132,7 +132,7 @@ func (t *telling) endWait() {
 
 // tellAll makes up for a keeper or a replica that is late.
 func (r *Replica) tellAll() {
-	t, syncedByAll := &r.telling, slices.Min(r.consent.synced)
+	t, syncedByAll := &r.telling, r.signedByAll()
 	if syncedByAll < t.awaited {
 		t.strictUntil = r.host.Now() + timing.StrictFor
 	}

@@ -34,7 +34,7 @@ func TestBasisOfAClaim(t *testing.T) {
 		{"suu", mostOffices, settled, Unanimity},
 	} {
 		p, responsive := picture(c.responsive)
-		if got := ruleOf(p, c.lists).BasisFor(election(c.votes), responsive); got != c.want {
+		if got := p.RuleFor(c.lists).BasisFor(election(c.votes), responsive); got != c.want {
 			t.Errorf("%+v: the basis is %d", c, got)
 		}
 	}
@@ -62,7 +62,7 @@ func TestWhenAnElectionCounts(t *testing.T) {
 		p, holders := picture(c.holders)
 		e := election(c.votes)
 		e.BehindFence = c.behindFence
-		if got := ruleOf(p, settled).IsElected(e, c.basis, holders); got != c.counts {
+		if got := p.RuleFor(settled).IsElected(e, c.basis, holders); got != c.counts {
 			t.Errorf("%s: elected is %v", name, got)
 		}
 	}

@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"slices"
+
 	"referendum/internal/base/smallset"
 	"referendum/wire"
 )
@@ -21,11 +23,10 @@ const (
 	listSize = 6
 )
 
-// Entry returns the data of the list that records the absence.
-func (a Absence) Entry() []byte { return a.append([]byte{listMark}) }
+// Entry returns the data of the list that records the absence. The certificate must cover the list before it.
+func (a Absence) Entry(c Certificate) []byte { return c.Append(a.append([]byte{listMark})) }
 
-// IsList reports whether an entry's data is a list.
-func IsList(data []byte) bool { return len(data) == listSize && data[0] == listMark }
+func isList(data []byte) bool { return len(data) >= listSize && data[0] == listMark }
 
 // A List is an entry in which a leader records whom the office does without. A reading needs
 // more witnesses than a note does, so those who are gone would otherwise hold up every later start.
@@ -40,13 +41,18 @@ type List struct {
 // Lists are those of one log, in order.
 type Lists []List
 
-// Put returns the lists after an entry has replaced those from its index on. Like append, it may reuse l.
-func (l Lists) Put(index uint64, data []byte) Lists {
-	for len(l) > 0 && l.Last().Index >= index {
+// UpTo returns the lists of the log that ends at an index.
+func (l Lists) UpTo(index uint64) Lists {
+	for l.Last().Index > index {
 		l = l[:len(l)-1]
 	}
-	if IsList(data) {
-		l = append(l, List{index, readAbsence(wire.NewReader(data[1:]))})
+	return slices.Clip(l)
+}
+
+// Put returns the lists after an entry has replaced those from its index on.
+func (l Lists) Put(index uint64, data []byte) Lists {
+	if l = l.UpTo(index - 1); isList(data) {
+		return append(l, List{index, readAbsence(wire.NewReader(data[1:]))})
 	}
 	return l
 }

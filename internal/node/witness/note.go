@@ -129,15 +129,16 @@ type Checker struct {
 
 // CheckAck returns an error unless the acknowledgement was signed for that head and process.
 func (c Checker) CheckAck(ack SignedAck, at chain.Head, incarnation uint64) error {
-	return c.checkSigned(purposeAck, ack, at, incarnation)
+	return c.checkReplica(purposeAck, ack.Replica, ackBody(at, incarnation), ack.Signature)
 }
 
-func (c Checker) checkSigned(purpose sig.Purpose, ack SignedAck, at chain.Head, incarnation uint64) error {
-	return c.Manifest.CheckSigned(purpose, federation.Statement{
-		Office:     c.Office,
-		Body:       ackBody(at, incarnation),
-		Signatures: []federation.ReplicaSignature{{Replica: ack.Replica, Signature: ack.Signature}},
-	}, c.Memo)
+func (c Checker) checkReplica(purpose sig.Purpose, replica int, body []byte, signature sig.Signature) error {
+	return c.checkSignature(purpose, federation.ReplicaID{Office: c.Office, Replica: replica}, body, signature)
+}
+
+func (c Checker) checkSignature(purpose sig.Purpose, signer federation.ReplicaID, body []byte, signature sig.Signature) error {
+	signatures := []federation.ReplicaSignature{{Replica: signer.Replica, Signature: signature}}
+	return c.Manifest.CheckSigned(purpose, federation.Statement{Office: signer.Office, Body: body, Signatures: signatures}, c.Memo)
 }
 
 // checkNote returns an error unless a majority of the office has signed the note.
@@ -160,7 +161,7 @@ func (c Checker) checkNote(n Note) error {
 // CheckRemembered checks a note out of a witness's file. A majority has signed it, unless it is of release 0.6.0.
 func (c Checker) CheckRemembered(n Note) error {
 	if n.Signers == 1 {
-		return c.checkSigned(purposeLoneNote, n.Acks[0], n.Head, n.Incarnation)
+		return c.checkReplica(purposeLoneNote, n.Acks[0].Replica, ackBody(n.Head, n.Incarnation), n.Acks[0].Signature)
 	}
 	return c.checkNote(n)
 }

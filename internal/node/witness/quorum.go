@@ -20,6 +20,11 @@ type Rule struct {
 	Blank smallset.Set
 }
 
+// RuleFor returns the rule for a log with the given lists.
+func (p Panel) RuleFor(l Lists) Rule {
+	return Rule{Panel: p, LeftOut: l.LeftOut(), Founding: !l.FirstHasCounted()}
+}
+
 // IsWritten reports whether every later reading will meet a note that some witnesses hold.
 // If it is written deep, they also share a witness with any others who hold a note deep.
 func (r Rule) IsWritten(holders smallset.Set, d Depth) bool {
@@ -89,37 +94,15 @@ func (p Panel) isReadBy(list Absence, heard smallset.Set, d Depth) bool {
 	}
 }
 
-// Progress is what a leader knows of the entries of its term.
-type Progress struct {
-	Term uint64
-	// SyncedByAll is the last index that every replica has acknowledged.
-	SyncedByAll uint64
-	// Holds has, by witness, the last of this leader's notes that it is known to have synced.
-	Holds []disklog.Position
-}
-
-// CountsUpTo returns the index up to which a leader's entries count, or 0. A note
-// has a majority's signatures, so a majority has synced whatever a witness holds.
-func (r Rule) CountsUpTo(p Progress) uint64 {
-	byMajority := r.lastWritten(p, Deep)
-	switch {
-	case p.SyncedByAll <= byMajority:
-		return byMajority
-	default:
-		// What every replica has synced outlasts any one old disk, so a shallow note is enough.
-		return max(byMajority, min(p.SyncedByAll, r.lastWritten(p, Shallow)))
-	}
-}
-
-// lastWritten returns the last entry of the leader's term that a written note covers, or 0.
-func (r Rule) lastWritten(p Progress, d Depth) uint64 {
-	last := disklog.Position{Term: p.Term}
-	for _, candidate := range p.Holds {
+// LastWritten returns the last entry of a term that is written, or 0, given the last that each witness holds.
+func (r Rule) LastWritten(term uint64, holds []disklog.Position, d Depth) uint64 {
+	last := disklog.Position{Term: term}
+	for _, candidate := range holds {
 		if candidate.Compare(last) <= 0 {
 			continue
 		}
 		var holders smallset.Set
-		for witness, held := range p.Holds {
+		for witness, held := range holds {
 			holders = holders.With(witness, held.Compare(candidate) >= 0)
 		}
 		if r.IsWritten(holders, d) {

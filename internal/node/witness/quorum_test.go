@@ -30,7 +30,7 @@ func marked(text string) smallset.Set {
 
 func listsOf(absences ...Absence) (l Lists) {
 	for i, a := range absences {
-		l = l.Put(uint64(i+1), a.Entry())
+		l = l.Put(uint64(i+1), a.Entry(Certificate{}))
 	}
 	return l
 }
@@ -41,10 +41,6 @@ var (
 	firstWitness = Absence{Witnesses: marked("x")}
 	settled      = listsOf(nobody, nobody)
 )
-
-func ruleOf(p Panel, l Lists) Rule {
-	return Rule{Panel: p, LeftOut: l.LeftOut(), Founding: !l.FirstHasCounted()}
-}
 
 func TestWhichWitnessesAreEnough(t *testing.T) {
 	for _, c := range []struct {
@@ -80,7 +76,7 @@ func TestWhichWitnessesAreEnough(t *testing.T) {
 		{"a new log and the last half", "... xxx", nil, Shallow, true, true},
 	} {
 		p, witnesses := picture(c.witnesses)
-		rule := ruleOf(p, c.lists)
+		rule := p.RuleFor(c.lists)
 		if written, read := rule.IsWritten(witnesses, c.depth), rule.IsRead(witnesses, c.depth); written != c.written || read != c.read {
 			t.Errorf("%s: written is %v, and read is %v", c.name, written, read)
 		}
@@ -89,7 +85,7 @@ func TestWhichWitnessesAreEnough(t *testing.T) {
 
 func TestOfficeThatLostMostOfItsDisksIsNotRead(t *testing.T) {
 	p, all := picture("xxx xxx")
-	rule := ruleOf(p, settled)
+	rule := p.RuleFor(settled)
 	for blank, want := range map[string]bool{"x.. x..": true, "xx. ...": false} {
 		rule.Blank = marked(blank)
 		if rule.IsRead(all, Shallow) != want || rule.IsReadAtStart(all, false) != want {
@@ -101,20 +97,12 @@ func TestOfficeThatLostMostOfItsDisksIsNotRead(t *testing.T) {
 	}
 }
 
-func TestHowFarEntriesCount(t *testing.T) {
+func TestHowFarEntriesAreWritten(t *testing.T) {
 	p, _ := picture("... ... ...")
 	holds := []disklog.Position{at(2, 9), at(2, 9), at(2, 8), at(2, 5), at(2, 5), at(2, 6), at(1, 20), {}, {}}
-	for _, c := range []struct {
-		name        string
-		syncedByAll uint64
-		want        uint64
-	}{
-		{"a majority's entries need two offices", 0, 5},
-		{"those of all replicas need one", 7, 7},
-		{"but they do need it", 12, 8},
-	} {
-		if got := ruleOf(p, settled).CountsUpTo(Progress{Term: 2, SyncedByAll: c.syncedByAll, Holds: holds}); got != c.want {
-			t.Errorf("%s: entries count up to %d, want %d", c.name, got, c.want)
+	for depth, want := range map[Depth]uint64{Shallow: 8, Deep: 5} {
+		if got := p.RuleFor(settled).LastWritten(2, holds, depth); got != want {
+			t.Errorf("at depth %d, entries are written up to %d, want %d", depth, got, want)
 		}
 	}
 }
@@ -156,8 +144,8 @@ func TestEveryReadingMeetsEveryNoteInEnoughOffices(t *testing.T) {
 		met := 0
 		for range 30_000 {
 			shared, writers, readers := anyList(), some(all.Len(), 0.75), some(all.Len(), 0.75)
-			writer := ruleOf(p, listsOf(shared, []Absence{shared, anyList()}[random.IntN(2)]))
-			reader := ruleOf(p, listsOf(shared, []Absence{shared, anyList()}[random.IntN(2)]))
+			writer := p.RuleFor(listsOf(shared, []Absence{shared, anyList()}[random.IntN(2)]))
+			reader := p.RuleFor(listsOf(shared, []Absence{shared, anyList()}[random.IntN(2)]))
 			d := DepthFor(random.IntN(2) == 0 || offices == 1) // one office has no deep reading
 			if !writer.IsWritten(writers, d) || !reader.IsRead(readers, d) {
 				continue
@@ -178,7 +166,7 @@ func TestDeepQuorumsShareAWitness(t *testing.T) {
 	for offices := 1; offices <= 4; offices++ {
 		p, all := picture(strings.Repeat("xxx ", offices))
 		for out := range p.offices() {
-			rule := ruleOf(p, listsOf(Absence{Offices: out}, Absence{Offices: out}))
+			rule := p.RuleFor(listsOf(Absence{Offices: out}, Absence{Offices: out}))
 			for some := range all + 1 {
 				if rule.IsWritten(some, Deep) && rule.IsWritten(all&^some, Deep) {
 					t.Fatalf("without the offices %b, both %b and the rest of %b hold a note", out, some, all)

@@ -1,7 +1,10 @@
 package witness
 
 import (
+	"fmt"
+
 	"referendum/federation"
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/chain"
 	"referendum/sig"
 	"referendum/wire"
@@ -36,4 +39,41 @@ func ReadReport(in *wire.Reader) Report {
 	r := Report{Term: in.U64(), Head: chain.ReadHead(in)}
 	in.Fill(r.Signature[:])
 	return r
+}
+
+// A KeeperReport is a report with its keeper's number in the panel.
+type KeeperReport struct {
+	Keeper int
+	Report
+}
+
+func appendReports(b []byte, reports []KeeperReport) []byte {
+	return wire.AppendList(b, reports, func(b []byte, r KeeperReport) []byte { return r.Append(wire.AppendU8(b, r.Keeper)) })
+}
+
+func readReports(in *wire.Reader) []KeeperReport {
+	return wire.ReadList(in, smallset.Capacity, func(in *wire.Reader) KeeperReport { return KeeperReport{in.U8(), ReadReport(in)} })
+}
+
+// CheckReport returns an error unless that keeper of the office has signed the report.
+func (c Checker) CheckReport(r KeeperReport) error {
+	keepers := c.Manifest.Witnesses(c.Office)
+	if r.Keeper >= len(keepers) {
+		return fmt.Errorf("a report %w: the office has no keeper %d", federation.ErrNotSigned, r.Keeper)
+	}
+	return c.checkSignature(purposeReport, keepers[r.Keeper], reportBody(c.Office, r.Term, r.Head), r.Signature)
+}
+
+// checkReports returns the keepers whose reports pass a test. Each of those must be truly signed.
+func (c Checker) checkReports(reports []KeeperReport, test func(Report) bool) (keepers smallset.Set, _ error) {
+	for _, r := range reports {
+		if !test(r.Report) {
+			continue
+		}
+		if err := c.CheckReport(r); err != nil {
+			return 0, err
+		}
+		keepers = keepers.With(r.Keeper, true)
+	}
+	return keepers, nil
 }

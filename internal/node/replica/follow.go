@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/internal/node/chain"
+	"referendum/internal/node/disklog"
+	"referendum/internal/node/witness"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// A follower takes nothing on its leader's word. So a leader fills the field that Raft leaves to its user. An append has
+// the hash of the entry that it follows. Behind that, and in a heartbeat, is the last certificate, if the follower may lack it.
+
+// lieAlarm is how long a replica reports that a peer has shown it a false log.
+const lieAlarm = time.Hour
+
+var errFork = errors.New("it differs from what this replica was given in the same term")
+
+// A lie is the last false log that a peer has shown this replica.
+type lie struct {
+	text  string
+	until time.Duration // the end of the alarm
+}
+
+func (r *Replica) noteLie(from int, err error) {
+	text := fmt.Sprintf("replica %d has shown this replica a false log: %v. It has lied, or was lied to. "+
+		"Keep every disk, and replace the replica that the others name", from, err)
+	if text != r.lie.text {
+		r.host.Log().Error(text)
+	}
+	r.lie = lie{text: text, until: r.host.Now() + lieAlarm}
+}
+
+func isFromLeader(m *pb.Message) bool {
+	return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat
+}
+
+// follows returns the position of the entry that an append follows.
+func follows(m *pb.Message) disklog.Position {
+	return disklog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+}
+
+// attachProof completes a leader's message. It reports false for an append whose entries a successor has replaced meanwhile.
+func (r *Replica) attachProof(to int, m *pb.Message) bool {
+	m.Context = nil
+	if m.GetType() == pb.MsgApp {
+		prev := r.log.head(m.GetIndex())
+		if prev.Position != follows(m) {
+			return false
+		}
+		m.Context = prev.Hash[:]
+	}
+	if min(m.GetCommit(), r.certified.Head.Index) > r.peers[to].applied {
+		m.Context = r.certified.Append(m.Context)
+	}
+	return true
+}
+
+// isImpostor reports whether a peer acts as the leader of a term whose mandate is another's.
+func (r *Replica) isImpostor(from int, m *pb.Message) bool {
+	leader, known := r.log.leaders.Of(m.GetTerm())
+	return isFromLeader(m) && known && from != leader
+}
+
+// follow gives Raft as much of a leader's message as is proven.
+func (r *Replica) follow(from int, m *pb.Message) error {
+	in, prev := wire.NewReader(m.GetContext()), chain.Head{Position: follows(m)}
+	if m.Context = nil; m.GetTerm() < r.role().term {
+		return r.node.Step(m) // it only answers, which the sender must hear
+	}
+	if m.GetType() == pb.MsgApp {
+		in.Fill(prev.Hash[:])
+	}
+	var c witness.Certificate
+	if in.Len() > 0 {
+		c = witness.ReadCertificate(in)
+	}
+	if err := in.Done(); err != nil {
+		return err
+	}
+	r.handleReady() // so that the log has all that Raft has
+	r.takeCertificate(from, c)
+	m.Commit = new(min(m.GetCommit(), r.countedIndex()))
+	if m.GetType() == pb.MsgApp {
+		r.takeAppend(from, prev, m)
+	} else {
+		must(r.node.Step(m))
+	}
+	if r.catchUpWithCertificate() {
+		r.stepHeartbeat(m, r.countedIndex())
+	}
+	return nil
+}
+
+// stepHeartbeat tells Raft that the sender of a message leads, and how far the log counts.
+func (r *Replica) stepHeartbeat(m *pb.Message, commit uint64) {
+	must(r.node.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term, Commit: &commit}))
+}
+
+func (r *Replica) takeAppend(from int, prev chain.Head, m *pb.Message) {
+	b := &r.branch
+	answer := &pb.Message{Type: pb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term, Index: m.Index}
+	hasItsTerm := r.log.History().Last().Term == m.GetTerm()
+	switch {
+	case b.term == m.GetTerm() && b.holds(prev.Position):
+	case r.log.has(prev):
+		*b = branch{term: m.GetTerm(), base: prev.Index}
+	case r.log.head(prev.Index).Position != prev.Position:
+		m.Entries = nil
+		must(r.node.Step(m)) // Raft refuses it, and says where to try next
+		return
+	case hasItsTerm:
+		r.depose(from, m.GetTerm())
+		return
+	case prev.Index <= r.countedIndex():
+		r.noteLie(from, errRewrite)
+		return
+	default:
+		// An earlier leader gave the two replicas different entries for one position, which Raft cannot see.
+		answer.Reject, answer.RejectHint = new(true), new(r.countedIndex())
+		r.deliver(answer)
+		return
+	}
+	switch err := r.grow(b, m.GetEntries()); {
+	case err != nil:
+		r.noteLie(from, err)
+	case !b.mustWait(r.log):
+		r.stepBranch(b, m)
+	case hasItsTerm:
+		r.depose(from, m.GetTerm())
+	default:
+		// This asks for more, and promises nothing: only entries of the leader's own term are signed for.
+		answer.Index = new(b.end(r.log).Index)
+		r.deliver(answer)
+		return
+	}
+	*b = branch{}
+}
+
+// depose ends a term in which this replica has seen two chains. Only the mandate of a later term can settle which one stays.
+func (r *Replica) depose(leader int, term uint64) {
+	r.noteLie(leader, errFork)
+	r.moveToTerm(term + 1)
+}
+
+// stepBranch gives Raft an append, with the whole branch in place of its entries.
+func (r *Replica) stepBranch(b *branch, m *pb.Message) {
+	if len(b.entries) > 0 {
+		m.LogTerm, m.Index = new(r.log.History().Term(b.base)), new(b.base)
+		if first := disklog.PositionOf(b.entries[0]); r.log.History().Holds(first) {
+			// Raft would take this entry for the one that it has. So that is first replaced by one that never reaches the disk.
+			m.Entries = []*pb.Entry{disklog.NewEntry(disklog.Position{Term: m.GetTerm(), Index: first.Index}, nil)}
+			must(r.node.Step(m))
+		}
+		m.Entries = b.entries
+	}
+	must(r.node.Step(m))
+}
+
+// isAstray reports whether a majority has signed another chain for one of this log's positions. It then cannot be elected.
+func (r *Replica) isAstray() bool {
+	floor := r.panel.horizon.Floor
+	return floor.Hash != sig.Digest{} && r.log.History().Holds(floor.Position) && !r.log.view().Covers(floor)
+}
+
+// yieldIfAstray lets a replica that is astray vote for a shorter log. That is safe, since the vote says where its own ends.
+func (r *Replica) yieldIfAstray(m *pb.Message) {
+	asksForVote := m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgVote
+	if asksForVote && r.isAstray() && !r.panel.horizon.IsBeyond(follows(m)) {
+		m.Index = new(max(m.GetIndex(), r.log.History().Last().Index))
+	}
+}

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/internal/base/smallset"
+	"referendum/internal/node/witness"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// takeVote keeps the signed vote in a message to this candidate, and reports whether it is true.
+func (r *Replica) takeVote(from int, m *pb.Message) bool {
+	t := &r.consent
+	if from == r.id.Replica {
+		t.signedVotes = append(t.signedVotes, witness.SignVote(r.signer, t.term, from, r.log.end()))
+		return true
+	}
+	in := wire.NewReader(m.GetContext())
+	in.Fill(make([]byte, len(sig.Signature{}))) // that of the acknowledgement
+	vote := witness.ReadVote(in)
+	if in.Done() != nil || vote.Replica != from || r.checker().CheckVote(vote, t.term, r.id.Replica) != nil {
+		return false
+	}
+	t.signedVotes = append(t.signedVotes, vote)
+	return true
+}
+
+// makeMandate returns the first entry of this candidate's term, or nil while it cannot show its followers that it is elected.
+func (r *Replica) makeMandate() []byte {
+	t, log := &r.consent, r.log.view()
+	backers := r.panel.those(func(s panelist) bool { return s.report.Backs(log, t.term) })
+	reports, ok := r.gatherReports(backers, func(keepers smallset.Set) bool { return r.judge().IsMandate(log, t.signedVotes, keepers) })
+	if !ok {
+		return nil
+	}
+	return witness.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Reports: reports}.Entry()
+}
+
+// fillInMandate puts the mandate into the empty entry with which Raft begins a term, before that is stored or sent.
+// Raft tells entries apart by their positions, and never reads their data.
+func (r *Replica) fillInMandate(m *pb.Message) {
+	for _, e := range m.GetEntries() {
+		if len(e.GetData()) == 0 && e.GetTerm() == r.consent.term {
+			e.Data = r.consent.mandate
+		}
+	}
+}
