@@ -19,6 +19,8 @@ const (
 	farBehind = 5 * time.Second
 	// twinAlarm is how long a replica reports that a peer had two processes.
 	twinAlarm = time.Hour
+
+	replacedText = "stopped: other machines have gone on as this office. Switch these off, or restart them all if those are gone"
 )
 
 // A chase is an entry that the leader had applied at some time, and that a follower is on its way to.
@@ -43,7 +45,7 @@ func (r *Replica) waitsFor() string {
 	case r.node == nil || r.applied < r.readyAt:
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
 	case r.replaced:
-		return "stopped: other machines have gone on as this office. Switch this one off, or restart it if those are gone"
+		return replacedText
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return fmt.Sprintf("behind: the office's witnesses know of entry %d, and this replica hears no leader that has it. "+
 			"Start the other replicas, or mend the network to them", r.panel.horizon.Floor.Index)
@@ -179,6 +181,9 @@ func (r *Replica) describeWitnesses() string {
 }
 
 func (r *Replica) describeLoss(best disklog.Position) string {
+	if r.hasSurePeersBehind() {
+		return replacedText
+	}
 	if r.isLedElsewhere() {
 		return "behind: the office's keepers hear a leader that this replica does not. Mend the network to it"
 	}

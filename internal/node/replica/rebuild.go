@@ -57,8 +57,15 @@ func (r *Replica) reopenIfBehind() {
 	if now.state != raft.StateCandidate || t.term != now.term || t.voters().Len() < r.majority() || !r.lacksWitnessed() {
 		return
 	}
-	if r.replaced = t.sureVoters.Len() >= r.majority(); !r.replaced {
+	// One that has seen nothing count since its start may be the replacement, and have lost the race for a term to the old machines.
+	if t.sureVoters.Len() < r.majority() || r.applied <= r.readyGoal.Index {
 		r.fail(ErrBehind)
+		return
+	}
+	if !r.replaced { // its peers then ask the keepers too, before their claims can depose anybody
+		r.replaced, r.handover.lacks = true, smallset.Set(0).With(needWitnesses, true)
+		r.sendAll(kindTicket)
+		r.handover.lacks = 0
 	}
 }
 
@@ -73,7 +80,7 @@ func (r *Replica) rebuildIfBehind(best disklog.Position) {
 	b, now := &r.rebuild, r.host.Now()
 	switch {
 	case b.syncing:
-	case !r.panel.horizon.IsBeyond(best) || r.isLedElsewhere():
+	case !r.panel.horizon.IsBeyond(best) || r.isLedElsewhere() || r.hasSurePeersBehind():
 		b.active, b.pending = false, nil
 	case !b.active:
 		b.active, b.movedAt, b.tries = true, now, 0
@@ -93,6 +100,10 @@ func (r *Replica) isLedElsewhere() bool {
 	hasMajority := func(office smallset.Set) bool { return 2*(office&hearing).Len() > office.Len() }
 	return len(r.unanswered()) > 0 && slices.ContainsFunc(r.panel.members, hasMajority)
 }
+
+// hasSurePeersBehind reports whether a starting replica, whose office lacks entries, has peers that have lost none.
+// It is then one of some machines that have been replaced; see [Replica.reopenIfBehind].
+func (r *Replica) hasSurePeersBehind() bool { return !r.needsWitnesses() }
 
 // fetchFromKeeper asks the first keeper, from a place in the panel on, whose copy goes further than this log.
 func (r *Replica) fetchFromKeeper(from int) {

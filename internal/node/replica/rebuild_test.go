@@ -218,7 +218,6 @@ func TestAbandonedBranchReplacesNoEntryInARebuild(t *testing.T) {
 }
 
 // New machines take the office's place on empty disks. The old ones still run, and reach each other and the keepers.
-// Each may cause one election by its claim, before the answers show it that it is behind.
 func TestReplacedMachinesThatStillRunDoNoHarm(t *testing.T) {
 	for seed := range uint64(20) {
 		g := newGroup(t, seed, 3)
