@@ -52,7 +52,7 @@ var reasons = map[Code]string{
 	TokenUsed:   "the token has already cast a different ballot",
 	NoRelay:     "none of the other offices that mix this office's ballots could be reached",
 	HardStop:    "the office could not serve its whole line before the hard stop",
-	Unheard:     "the office has no record that the voter asked before the closing time",
+	Unheard:     "the voter says that it began in time, but got through only after the office had stopped waiting",
 	Cancelled:   "officials have cancelled this credential",
 }
 

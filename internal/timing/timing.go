@@ -29,8 +29,6 @@ const (
 	// Forgotten is how long a voter goes without any word from the leader before it
 	// takes its join for lost.
 	Forgotten = 5 * QueuedEvery
-	// Unlogged is how long joins may wait for each other before the log gets their claims.
-	Unlogged = 4 * Tick
 	// ConfirmEvery is how often two replicas sign that word for a voter, and Unconfirmed is how
 	// long the voter stays at a door without that.
 	ConfirmEvery = 3 * QueuedEvery
@@ -90,8 +88,6 @@ const (
 
 // Last call and the close.
 const (
-	// JoinTime is how long after Cast a door has a join on a connection that was open.
-	JoinTime = 130 * time.Millisecond
 	// DialTime is how long after a voter starts to connect its door first sees it.
 	DialTime = 320 * time.Millisecond
 	// SlowDialTime is the same on the slowest line that is promised service.
@@ -104,10 +100,14 @@ const (
 	// Regather is how long after a fault no short batch starts, so that those who
 	// come back go together.
 	Regather = 750 * time.Millisecond
-	// RollCall is how long after last call an office that has been serving has heard everyone
+	// Hearing is how long after last call an office that has been serving has heard everyone
 	// who began by then, on slow lines too.
-	RollCall = 5 * time.Second
-	// LastRun is how long before the hard stop the final batch starts, whoever is still expected.
+	Hearing = 5 * time.Second
+	// Pulse is how often a leader near a last call calls the other offices, and takes stock for its successor.
+	Pulse = time.Second
+	// Doubt is the longest that voters or one door can keep a lane open after last call, by showing signs of an outage.
+	Doubt = 100 * time.Second
+	// LastRun is how long before the hard stop the last run starts. Whoever comes later lodges.
 	// An office whose relays are far adds their [Detour].
 	LastRun = 5 * time.Second
 )

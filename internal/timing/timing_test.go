@@ -13,7 +13,7 @@ func TestRelations(t *testing.T) {
 	}{
 		{"an ordinary voter dials only one replica", 3 * roundTrip, Stagger},
 		{"a dial has time for the slowest line that is promised service", 3 * SlowLine, LeastDial},
-		{"a join on an open connection is in before the final batch", roundTrip/2 + Linger, JoinTime},
+		{"a call that is answered makes no silence", 2 * Pulse, Unheard},
 		{"a door sees an ordinary voter before it is asked who is still connecting", roundTrip * 3 / 2, DialTime},
 		{"and has that voter's join within the grace", DialTime + roundTrip + Linger, Grace},
 		{"a beat that just missed the door's look is no silence", Beat(0) + DoorLook, Silence(0)},

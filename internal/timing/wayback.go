@@ -63,7 +63,7 @@ func (o Office) MayBeDead() int { return o.Replicas/2 + min(o.Doors, DoorsTried)
 
 // WayBack returns how long after the end of some trouble every voter who is still trying
 // has joined, even if a minority of the office's replicas stays silent, and all its added doors.
-// The office makes up that much time before it starts its final batch or closes.
+// The office makes up that much time before it closes.
 func WayBack(trouble time.Duration, office Office) time.Duration {
 	pause := office.Pause(trouble)
 	if office.Large && trouble >= QuietAfter {

@@ -169,7 +169,7 @@ func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 	}
 	if took := now - stamp; stamp != 0 && took > 0 && took < 2*timing.Unheard {
 		if o.roundTrip != 0 { // it rises slowly, since answers that a silence has held up come all at once
-			took = min(took, o.roundTrip+min(now-o.timed, timing.Heartbeat))
+			took = min(took, o.roundTrip+min(now-o.timed, timing.Pulse))
 		}
 		o.roundTrip, o.timed = took, now
 	}
@@ -206,14 +206,14 @@ func (o *outside) HeardSince(t time.Duration) bool {
 // RoundTrip implements line.Outside.
 func (o *outside) RoundTrip() time.Duration { return o.roundTrip }
 
-// Call pings whoever spoke last in each office, and everyone there while none has for two heartbeats, its link has broken
+// Call pings whoever spoke last in each office, and everyone there while none has for two calls, its link has broken
 // or a silence is unjudged. It does not wait for an answer before the next, so a long round trip makes no silence.
 func (o *outside) Call() (cut door.Trouble, silent time.Duration) {
 	now := o.host.Now()
 	if len(o.contacts) == 0 {
 		return door.Trouble{}, 0
 	}
-	if now-o.asked >= timing.Heartbeat {
+	if now-o.asked >= timing.Pulse {
 		o.callAll()
 	}
 	if o.notice(); o.since != 0 && !o.lasts && now-o.silence.Ended >= 2*timing.Unheard {
@@ -232,7 +232,7 @@ func (o *outside) callAll() {
 		if stale {
 			n.counts, n.silent = false, false
 		}
-		if now-n.heard < 2*timing.Heartbeat && n.broke == 0 && o.since == 0 {
+		if now-n.heard < 2*timing.Pulse && n.broke == 0 && o.since == 0 {
 			o.ping(n.last)
 		} else {
 			o.ping(n.contacts...)

@@ -55,9 +55,8 @@ type Box struct {
 	docketBodies map[string]bool
 	mixed        [federation.MaxLanes][]mixedBatch // in the order of the pool
 
-	gathering  time.Time
 	clock      Clock
-	rollCall   RollCall
+	pulse      Pulse
 	amendments *record.Amendments
 	orders     map[merkle.Hash]bool // those carried out
 	lapsed     time.Time            // the last closing time that the log knows to have come
@@ -150,14 +149,12 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeClose(f)
 	case kindClock:
 		return judgeClock(e.Data)
-	case kindRollCall:
-		return judgeRollCall(e.Data)
+	case kindPulse:
+		return judgePulse(e.Data)
 	case kindOrder:
 		return b.judgeOrder(f)
 	case kindLapse:
 		return b.judgeLapse(e.Data)
-	case kindGathering:
-		return judgeGathering(e.Data)
 	}
 	return nil
 }
@@ -195,10 +192,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		event = b.applyClose(r)
 	case kindClock:
 		event = b.applyClock(r)
-	case kindRollCall:
-		event = b.applyRollCall(r)
-	case kindGathering:
-		event = b.applyGathering(r)
+	case kindPulse:
+		b.pulse, event = readPulse(r), Event{}
 	case kindOrder:
 		event = b.applyOrder(r)
 	case kindLapse:

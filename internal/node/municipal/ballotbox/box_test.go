@@ -541,8 +541,8 @@ func FuzzEntries(f *testing.F) {
 	r, other := newRun(0, 20, 0), newRun(20, 20, 0)
 	first := replica.Entry{Index: 1, Term: 1, Data: r.issue()}
 	effect := newBox().Judge(first)
-	rollCall := RollCall{HeardTo: federationtest.Closes, Blackout: true, Awaited: 5, Claims: []Claim{{1, other.Requests[0]}}}
-	for _, seed := range [][]byte{other.issue(), VoidEntry(r.id), CloseEntry(1, federationtest.Closes, other.Requests), {1, v1Close, 0}, head(kindHoldV2, other.id, 0), rollCall.Entry()} {
+	pulse := Pulse{Heard: federationtest.Closes, Missed: []int{1, 2, 3}}
+	for _, seed := range [][]byte{other.issue(), VoidEntry(r.id), CloseEntry(1, federationtest.Closes, other.Requests), {1, v1Close, 0}, head(kindHoldV2, other.id, 0), pulse.Entry()} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

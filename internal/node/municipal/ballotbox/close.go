@@ -20,15 +20,13 @@ type Close struct {
 	At       time.Time
 	// Uncounted says that others may have been waiting, of whom the leader could not know.
 	Uncounted bool
-	// NoRelay says that a batch was waiting, and no relay answered.
-	NoRelay bool
 }
 
 // Entry returns the entry that carries c out.
 func (c *Close) Entry() []byte {
 	b := wire.AppendU8(head(kindClose, shuffle.RunID{}, len(c.Requests)*federation.RequestSize), c.Lane)
 	b = wire.AppendList(wire.AppendU64(b, uint64(c.Closes.UnixMilli())), c.Requests, appendRequest)
-	return wire.AppendBool(wire.AppendBool(wire.AppendU64(b, uint64(c.At.UnixMilli())), c.Uncounted), c.NoRelay)
+	return wire.AppendBool(wire.AppendU64(b, uint64(c.At.UnixMilli())), c.Uncounted)
 }
 
 func readClose(r *wire.Reader) *Close {
@@ -36,8 +34,8 @@ func readClose(r *wire.Reader) *Close {
 	if r.Len() > 0 { // an entry of release 0.6.0 ends before these
 		c.At, c.Uncounted = time.UnixMilli(int64(r.U64())), r.Bool()
 	}
-	if r.Len() > 0 { // and one of 0.7.0 before this
-		c.NoRelay = r.Bool()
+	if r.Len() > 0 {
+		r.Bool() // release 0.8.0 said here whether a relay had answered
 	}
 	return c
 }
@@ -45,9 +43,7 @@ func readClose(r *wire.Reader) *Close {
 // An End is how a lane closed.
 type End struct {
 	At        time.Time
-	Left      int // voters who were in line
 	Uncounted bool
-	NoRelay   bool
 }
 
 // End returns how a closed lane closed.
@@ -89,9 +85,8 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	c := readClose(r)
 	c.Uncounted = c.Uncounted || b.withdrawn() // anybody may have been turned away since
 	lane, requests := c.Lane, c.Requests
-	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted, NoRelay: c.NoRelay}
+	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted}
 	b.closed |= federation.Lane(lane)
-	b.settleClaims()
 	requests = append(requests, b.closeV2(lane)...)
 	for _, g := range b.pools[lane].held() {
 		b.list(g.voter, lane, b.lodgingLane(lane).Request(g.Member()))
@@ -108,6 +103,5 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 // list counts a voter as not served in a lane.
 func (b *Box) list(voter, lane int, request federation.Request) {
 	b.lanes[lane].NotServed(request)
-	b.ends[lane].Left++
 	b.listed[voter] |= federation.Lane(lane)
 }

@@ -20,16 +20,15 @@ const (
 	kindUnopenedV2 = 5
 	kindClose      = 6
 	kindOrder      = 7
-	// Kind 8 was a note of the line in release 0.6.0. It changes nothing.
+	// Kinds 8, 9 and 11 were notes of the line, gatherings and roll calls, up to release 0.8.0. They change nothing.
 
-	kindGathering = 9
-	kindClock     = 10
-	kindRollCall  = 11
-	kindLapse     = 12
-	kindIssueV3   = 16 // as release 0.7.0 wrote it; only its bundle differs
-	kindIssue     = 17
-	kindLodge     = 18
-	kindMixed     = 19
+	kindClock   = 10
+	kindLapse   = 12
+	kindIssueV3 = 16 // as release 0.7.0 wrote it; only its bundle differs
+	kindIssue   = 17
+	kindLodge   = 18
+	kindMixed   = 19
+	kindPulse   = 21
 )
 
 // maxField bounds any part of an entry or effect.

@@ -40,6 +40,7 @@ type Door struct {
 	term       uint64
 	leaderless time.Duration // since when
 	heard      time.Duration // when the leader last sent a note
+	expected   []byte        // the body of its last Expect
 
 	guests   []*guest // in the order in which they came; it may hold some who are gone
 	byConn   map[host.Conn]*guest
@@ -106,6 +107,10 @@ func (d *Door) Follow(leader int, term uint64) {
 		return
 	}
 	d.gainLeader()
+	if d.expected != nil && d.ledTerm != term {
+		d.Outbox.Add(leader, Note{Kind: Expected, Body: d.expected})
+		d.expected = nil
+	}
 	d.rejoinAll()
 }
 
@@ -231,13 +236,15 @@ func (d *Door) Disconnected(conn host.Conn, how host.Ending) {
 	if g == nil {
 		return
 	}
-	if stay := d.forget(g); how == host.Goodbye && stay != 0 {
+	switch stay := d.forget(g); {
+	case stay != 0 && how == host.Goodbye:
 		d.tell(letter{Note: Note{Left, []Stay{stay}, []byte(Goodbye)}})
-	} else {
+	case stay != 0 && how == host.Unreachable:
+		d.tell(letter{Note: Note{Left, []Stay{stay}, []byte(Stopped)}})
+	case stay != 0:
 		d.tellLeft(stay)
-	}
-	if how == host.Unreachable && g.ticket != nil && !g.undated {
-		d.tell(letter{Note: Note{Kind: Lost, Body: wire.AppendU32(nil, g.voter)}})
+	case how != host.Goodbye && g.ticket != nil && !g.undated:
+		d.tell(letter{Note: Note{Kind: Lost, Body: wire.AppendBool(wire.AppendU32(nil, g.voter), how == host.Unreachable)}})
 	}
 }
 
@@ -252,10 +259,12 @@ func (d *Door) Note(note Note) {
 	d.heard = d.Host.Now()
 	switch note.Kind {
 	case Drain:
-		d.drain(d.term, d.Host.Now(), note.Body)
-		d.awaitSlow(d.term, d.Host.Now(), timing.Slow)
-	case Glance:
-		d.glance(d.term, d.Host.Now()+timing.JoinTime, note.Body)
+		if d.connecting(d.heard) {
+			d.tell(letter{Note: Note{Kind: Dialling, Body: note.Body}})
+		}
+		d.drain(d.term, d.heard, note.Body)
+	case Expect:
+		d.expected = slices.Clone(note.Body)
 	case Report:
 		d.report()
 	case Echo:
@@ -293,22 +302,13 @@ func (d *Door) reply(g *guest, frame []byte) {
 	d.Host.Reply(g.conn, frame)
 }
 
-// glance drains once no open connection is left to bring a join, or at some time.
-func (d *Door) glance(term uint64, until time.Duration, body []byte) {
-	if now := d.Host.Now(); now < until && d.Host.Choosing() {
-		d.Host.After(min(timing.Soon, until-now), func() { d.glance(term, until, body) })
-	} else {
-		d.Host.After(timing.BusyGap, func() { d.drain(term, now, body) }) // the last join may be just behind
-	}
-}
-
 // drain tells the leader once everyone who had connected by some time has joined.
-// It waits no longer than an honest voter on an ordinary line takes.
+// It waits no longer than an honest voter on the slowest line takes.
 func (d *Door) drain(term uint64, by time.Duration, body []byte) {
 	if term != d.term {
 		return
 	}
-	if d.Host.Now() < by+timing.Grace && d.connecting(by) {
+	if d.Host.Now() < by+SlowJoin(d.Signer.Manifest(), d.Signer.ID().Office) && d.connecting(by) {
 		d.Host.After(timing.Soon, func() { d.drain(term, by, body) })
 	} else {
 		d.tell(letter{Note: Note{Kind: Drained, Body: body}})
@@ -318,16 +318,6 @@ func (d *Door) drain(term uint64, by time.Duration, body []byte) {
 // SlowJoin returns how long after a door has seen a voter on the slowest line it has that voter's join.
 func SlowJoin(m *federation.Manifest, office int) time.Duration {
 	return timing.SlowJoin + protocol.KeyTime(m, office)
-}
-
-// awaitSlow looks after a while for those who take longer, and keeps the leader told of them.
-func (d *Door) awaitSlow(term uint64, by, after time.Duration) {
-	d.Host.After(after, func() {
-		if term == d.term && d.Host.Now() < by+SlowJoin(d.Signer.Manifest(), d.Signer.ID().Office) && d.connecting(by) {
-			d.tell(letter{Note: Note{Kind: Dialling}})
-			d.awaitSlow(term, by, timing.Tick)
-		}
-	})
 }
 
 // connecting reports whether anyone who had connected by some time has yet to join.

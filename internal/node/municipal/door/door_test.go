@@ -176,18 +176,16 @@ func TestTheLeaderHearsOfLeavingAgainIfItMissedIt(t *testing.T) {
 	p.expectNotes(Left)
 }
 
-func TestAGlanceWaitsOnlyForThoseWhoAreChoosing(t *testing.T) {
+func TestOnlyTheNextLeaderIsToldWhomTheLastExpected(t *testing.T) {
 	p := newPorch(t)
-	p.Note(Note{Kind: Glance})
-	p.world.Run(timing.Soon + timing.Linger)
-	p.expectNotes(Drained)
-
-	p.choosing = true
-	p.Note(Note{Kind: Glance})
-	p.world.Run(timing.JoinTime / 2)
-	p.come(joinOf(0, both))
-	p.world.Run(timing.JoinTime)
-	p.expectNotes(Joined, Drained)
+	p.Note(Note{Kind: Expect, Body: []byte("some voters")})
+	for term, want := range []bool{true, false} {
+		p.Follow(leader, uint64(2+term))
+		told := slices.ContainsFunc(p.Outbox.Take(leader), func(n Note) bool { return n.Kind == Expected && string(n.Body) == "some voters" })
+		if told != want {
+			t.Errorf("the leader of term %d is told: %v", 2+term, told)
+		}
+	}
 }
 
 func TestLastCallIsAnsweredOnceNobodyIsStillConnecting(t *testing.T) {
@@ -196,9 +194,9 @@ func TestLastCallIsAnsweredOnceNobodyIsStillConnecting(t *testing.T) {
 		meanwhile func(*porch)
 		want      []Kind
 	}{
-		"after their joins":  {func(p *porch) { p.come(joinOf(0, both)) }, []Kind{Joined, Drained}},
-		"or after the grace": {func(p *porch) { p.world.Run(timing.Grace); p.come(joinOf(0, both)) }, []Kind{Drained, Joined}},
-		"not in a new term":  {func(p *porch) { p.Follow(leader, 2) }, nil},
+		"after their joins":                {func(p *porch) { p.come(joinOf(0, both)) }, []Kind{Dialling, Joined, Drained}},
+		"or when the slowest has had time": {func(p *porch) { p.world.Run(timing.SlowJoin); p.come(joinOf(0, both)) }, []Kind{Dialling, Drained, Joined}},
+		"not in a new term":                {func(p *porch) { p.Follow(leader, 2) }, []Kind{Dialling}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPorch(t)
@@ -208,24 +206,10 @@ func TestLastCallIsAnsweredOnceNobodyIsStillConnecting(t *testing.T) {
 			c.meanwhile(p)
 			p.arriving = false
 			p.world.Run(timing.Tick)
-			if notes := p.expectNotes(c.want...); len(notes) > 0 && !bytes.Equal(notes[slices.Index(c.want, Drained)].Body, call.Body) {
+			if notes := p.expectNotes(c.want...); slices.ContainsFunc(notes, func(n Note) bool { return n.Kind != Joined && !bytes.Equal(n.Body, call.Body) }) {
 				t.Errorf("the answer is not to the call: %v", notes)
 			}
 		})
-	}
-}
-
-func TestTheLeaderIsToldOfASlowVoterForAsLongAsOneCanTake(t *testing.T) {
-	p := newPorch(t)
-	p.arriving = true
-	p.Note(Note{Kind: Drain})
-	p.world.Run(timing.SlowJoin - 2*timing.Tick)
-	for _, want := range []bool{true, false} {
-		p.Outbox.Take(leader)
-		p.world.Run(3 * timing.Tick)
-		if told := slices.ContainsFunc(p.Outbox.Take(leader), func(n Note) bool { return n.Kind == Dialling }); told != want {
-			t.Errorf("at %v the leader is told: %v", p.world.Now(), told)
-		}
 	}
 }
 

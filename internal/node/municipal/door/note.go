@@ -18,15 +18,16 @@ type Kind uint8
 // The kinds of note.
 const (
 	// To the leader, each of one stay.
-	Joined    Kind = 1 // an encoded Arrival
-	Answered  Kind = 2 // the voter's answer or lodgements
-	Left      Kind = 3 // the voter's connection closed; nothing, or Goodbye
-	Drained   Kind = 4 // all who had connected before a Drain have joined or gone; its body, and no stay
-	Troubled  Kind = 5 // the door's last Trouble; no stay
-	Lost      Kind = 6 // a voter's packets have stopped; its place on the roll, and no stay, since it may be between two
-	Confirmed Kind = 7 // the body of a Confirm, as this replica's statement; no stay
-	Probe     Kind = 8 // comes behind some joins, to learn that they have arrived; no stay
-	Dialling  Kind = 9 // a voter who had connected before a Drain is slow, and still on its way; no stay
+	Joined    Kind = 1  // an encoded Arrival
+	Answered  Kind = 2  // the voter's answer or lodgements
+	Left      Kind = 3  // the voter's connection closed; nothing, Goodbye or Stopped
+	Drained   Kind = 4  // all who had connected before a Drain have joined or gone; its body, and no stay
+	Troubled  Kind = 5  // the door's last Trouble; no stay
+	Lost      Kind = 6  // a voter has gone between two stays, without a goodbye; its place on the roll, and whether its packets stopped
+	Confirmed Kind = 7  // the body of a Confirm, as this replica's statement; no stay
+	Probe     Kind = 8  // comes behind some joins, to learn that they have arrived; no stay
+	Dialling  Kind = 9  // a voter who had connected before a Drain is still on its way; its body, and no stay
+	Expected  Kind = 12 // the body of an earlier leader's last Expect; no stay
 
 	// To a door.
 	Tell    Kind = 16 // a frame for each of the voters
@@ -34,13 +35,13 @@ const (
 	Restart Kind = 18 // have each voter join again; the body is that of protocol.KindAgain
 	Drain   Kind = 19 // last call has passed; no stay
 	Report  Kind = 20 // send Troubled; no stay
-	Glance  Kind = 21 // a Drain at last call itself, which waits for a join only if one can be on its way
 	Confirm Kind = 22 // the body of a protocol.Confirmation, for a follower to sign; no stay
 	Echo    Kind = 23 // the body of a Probe; no stay
+	Expect  Kind = 28 // the places on the roll of some voters who would come to the next leader; no stay
 )
 
-// Goodbye is the body of Left for a voter who has chosen to go.
-const Goodbye = "\x01"
+// Goodbye is the body of Left for a voter who has chosen to go, and Stopped for one whose packets have.
+const Goodbye, Stopped = "\x01", "\x02"
 
 // ForDoor reports whether notes of this kind come from the leader.
 func (k Kind) ForDoor() bool { return k >= Tell }

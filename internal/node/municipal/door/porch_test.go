@@ -37,7 +37,6 @@ type porch struct {
 	heard       map[host.Conn][][]byte
 	hungUp      map[host.Conn]bool
 	conns       host.Conn
-	choosing    bool
 	arriving    bool
 	closes      time.Time
 	lastTrouble time.Duration
@@ -69,7 +68,6 @@ func (p *porch) Reply(c host.Conn, frame []byte)         { p.heard[c] = append(p
 func (p *porch) Hangup(c host.Conn)                      { p.hungUp[c] = true }
 func (p *porch) Troubled() time.Duration                 { return p.lastTrouble }
 func (p *porch) Work(work, done func())                  { work(); p.world.After(0, done) }
-func (p *porch) Choosing() bool                          { return p.choosing }
 func (p *porch) Arriving(time.Duration) bool             { return p.arriving }
 
 // joinOf returns the signed join of a voter of the first office.

@@ -21,6 +21,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 		l.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter})
 		return
 	}
+	v.claims = v.lanes
 	l.hearRoundTrip(a.RoundTrip)
 	l.hearVoter(v)
 	l.keepTime(l.now())
@@ -28,10 +29,8 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	if l.calm() {
 		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
 	}
-	if l.manifest.Mixing.Lodging {
-		slow := l.prospects.holdsUp(v)
-		v.lodges = a.Lodges || slow
-	}
+	slow := l.prospects.holdsUp(v)
+	v.lodges = a.Lodges || slow
 	l.remember(v)
 	l.stays[at], l.stale = v, true
 	l.giveUpEarlier(v)
@@ -39,6 +38,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	v.rerun = v.rerun || a.Term > 0 && a.Term < l.Runs.Term && l.seen.Bit(v.index) == 0
 	l.admit(v)
 	l.awaitHousemate(v)
+	l.unsettle(v)
 }
 
 // readmit queues those of some voters who are still connected, or has them join again if
@@ -70,7 +70,6 @@ func (l *Line) admit(v *voter) {
 	l.keepTime(now)
 	if refusal := l.screen(v, earlier); refusal.Code != 0 {
 		if earlier != nil && refusal.RetryAfter == timing.RetryAfter {
-			earlier.rivalBy = l.Host.Now() + 2*timing.RetryAfter + timing.Detour(v.pace.RoundTrip)
 			l.expectRival(v)
 		}
 		l.dismiss(v, refusal)
@@ -86,47 +85,28 @@ func (l *Line) admit(v *voter) {
 		v.since = earliest(v.since, earlier.since)
 	}
 	if l.seen.Bit(v.index) == 0 {
-		// Only once, or one voter could pass for a rush and so end the hold-back. One who
-		// comes back, to a gathering or to a new leader, is no new arrival either.
+		// Only once, or one voter could pass for a rush.
 		l.seen.SetBit(&l.seen, v.index, 1)
-		l.policy.forecast.observe(v.asked)
 		l.prospects.arrivals.observe(l.steadyTime())
 		l.hearNewcomer(v)
 	}
 	v.queued, v.hopeful = l.Host.Now(), false
 	l.become(v, waiting)
-	delete(l.calendar.away, v.index)
-	if l.calendar.quiet {
-		l.tellWait(v) // at once, before the voter puts the phone away
-	}
 }
 
 // mustLodge reports whether a voter is to lodge, whatever company it has.
 func (l *Line) mustLodge(v *voter) bool {
-	return l.manifest.Mixing.Lodging && (v.lodges || l.runsFail(v))
-}
-
-// sitsOut reports whether a voter is kept from the next batches.
-func (l *Line) sitsOut(v *voter) bool {
-	if l.manifest.Mixing.Lodging {
-		return l.mustLodge(v)
-	}
-	return v.pace.Allowed() >= timing.Slow && !v.rerun
+	return v.lodges || l.runsFail(v)
 }
 
 // expectRival has a close wait for a device that has had to give way to another with its credential, and will ask again.
 func (l *Line) expectRival(v *voter) {
-	if !l.manifest.Mixing.Lodging || l.unreliable(v) {
-		return
-	}
-	for i, c := range l.ledger.claims[v.index] {
-		l.ledger.claims[v.index][i].lost = max(c.lost, l.Host.Now()+2*timing.RetryAfter+timing.Reach+timing.Detour(v.pace.RoundTrip))
-	}
+	l.await(v, 2*timing.RetryAfter+timing.Reach+timing.Detour(v.pace.RoundTrip))
 }
 
 // screen returns the refusal that a voter has earned whatever its lanes, if any.
 func (l *Line) screen(v, earlier *voter) protocol.Refusal {
-	switch delay := l.delay(v); {
+	switch {
 	case l.Box.Cheated(v.index):
 		return protocol.Refusal{Code: protocol.Blamed}
 	case earlier != nil && earlier.request == v.request:
@@ -136,8 +116,6 @@ func (l *Line) screen(v, earlier *voter) protocol.Refusal {
 		return protocol.Refusal{Code: protocol.Reserved, RetryAfter: timing.RetryAfter}
 	case earlier != nil && l.outranks(earlier, v):
 		return protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter}
-	case delay > 0:
-		return protocol.Refusal{Code: protocol.Backoff, RetryAfter: delay}
 	case earlier == nil && !v.rerun && l.queue.len() >= MaxWaiting:
 		l.disturb(l.Host.Now() - timing.RetryAfter) // the office must not close while those whom it turned away are coming back
 		return protocol.Refusal{Code: protocol.Overloaded, RetryAfter: timing.RetryAfter}
@@ -146,7 +124,7 @@ func (l *Line) screen(v, earlier *voter) protocol.Refusal {
 }
 
 // outranks reports whether a device keeps its place against another with the same credential. It does if it wants
-// all that the other does, and more that will soon have no batch. Earlier the newer wins, since this one may be dead.
+// all that the other does, and more whose last call is near. Earlier the newer wins, since this one may be dead.
 func (l *Line) outranks(earlier, v *voter) bool {
 	more := l.inTime(earlier) &^ v.lanes
 	return more != 0 && v.lanes&^earlier.lanes == 0 && !v.asked.Equal(earlier.asked) && l.firstLastCall(more).Sub(l.now()) < timing.Forgotten

@@ -1,332 +1,233 @@
 package line
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
 
-// This file finds the outages that no replica suffers: those of the way from the voters to the
-// office. There are three signs of one. Voters of the line go missing together, other offices
-// cannot be heard, or voters who get through say that they were kept out.
-//
-// A voter who gets through shows only that its own network works. So no sign is taken back for
-// that: a blackout lasts until those whom it took are back, under any leader.
+// This file finds the outages that no replica suffers: those of the way from the voters to the office.
+// Either voters go missing together, or those who get through after a lull say that they were kept out.
 
-// Outside is the rest of the federation.
-type Outside interface {
-	// Call asks for a sign of life if one is due. It returns the last span in which the office was
-	// cut off, or zero, and since when a silence is going on that may turn out to be the next, or zero.
-	Call() (cut door.Trouble, silent time.Duration)
-	// Inherit takes over a silence since some time, which an earlier leader could not judge.
-	Inherit(since time.Duration)
-	// HeardSince reports whether enough has been heard since some time to show that no silence had begun by then.
-	// If not it asks, unless it has since.
-	HeardSince(t time.Duration) bool
-	// RoundTrip returns how long those signs have lately taken.
-	RoundTrip() time.Duration
-}
-
-// A blackout is what a leader knows of the way to its office. All times are on the host's clock.
+// A blackout is what a leader knows of that way. All times are on the host's clock.
 type blackout struct {
-	elected  time.Duration
-	spoke    time.Duration // when a voter last did
-	answered time.Duration // and when one last answered a run
+	elected time.Duration
+	missing missing
+	named   []int // those whom the other replicas were last told to expect
+	namedAt time.Duration
 
-	missing  missing
-	orphans  missing       // may yet come back by another door
-	fresh    bool          // a voter has been lost in this turn
-	severed  time.Duration // until when the missing are taken to be kept out, unless they come back; or zero
-	excused  map[int]int   // how often a close has waited for each voter whose connection broke
-	cut      door.Trouble  // the last span without the outside that has been made up
-	silent   time.Time     // since when the outside has been, while it is not known whose fault that is; or zero
-	unjudged bool          // that is from an earlier leader, and nobody has been asked yet
-	over     time.Duration // when everyone whom the last blackout kept out has joined
-
-	lull    lull
-	line    int             // the most who have been connected since a voter last spoke, if one has gone
-	manned  time.Duration   // when the line last had enough voters to show a blackout
-	keptOut []time.Duration // when the last few newcomers began, if each says that it was kept out
-	rumour  door.Trouble    // trouble for which there is only their word
-}
-
-// inheritBlackout goes on from what the log says, with the longest way back.
-func (l *Line) inheritBlackout() {
-	now, long, c := l.Host.Now(), timing.MostBackOff, l.Box.RollCall()
-	l.blackout = blackout{
-		elected: now, missing: missingLine(c.Awaited, now), excused: map[int]int{}, spoke: now - long, manned: now,
-		rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long},
-	}
-	if c.Blackout {
-		l.makeUp(now - long)
-	}
-	if l.Outside != nil {
-		l.blackout.silent, l.blackout.unjudged = c.Silent, !c.Silent.IsZero()
-	}
-}
-
-// makeUp notes that no voter may have got through since some time.
-func (l *Line) makeUp(since time.Duration) {
-	l.loseTime(since)
-	l.blackout.over = door.Trouble{Began: since, Ended: l.Host.Now()}.Over(l.breadth())
-}
-
-func (l *Line) timeOf(d time.Duration) time.Time { return l.now().Add(d - l.Host.Now()) }
-
-// fell returns when the way to the office may have failed, by the connections that died.
-func (b *blackout) fell() time.Duration { return b.missing.first - timing.Unacked - timing.MostBeat }
-
-func (b *blackout) isSilent() bool { return !b.silent.IsZero() }
-
-// silentSince reports whether such a silence began before some time.
-func (l *Line) silentSince(t time.Time) bool {
-	return l.blackout.isSilent() && l.blackout.silent.Before(t)
-}
-
-// outsideHeardSince reports whether it is known that no such silence had. One takes seconds to notice.
-func (l *Line) outsideHeardSince(t time.Time) bool {
-	if l.Outside == nil || l.Outside.HeardSince(l.Host.Now()-l.now().Sub(t)) {
-		return true
-	}
-	l.wakeIn(timing.Soon)
-	return false
-}
-
-// inBlackout reports whether the next leader must make up a blackout.
-func (l *Line) inBlackout() bool {
-	left := l.blackout.over - l.Host.Now()
-	if left > 0 {
-		l.wakeIn(left)
-	}
-	return left > 0
-}
-
-// awaitedByNext returns how many voters the next leader must get back before it takes the way to be open:
-// all who are known to get through, and a half to three quarters of the rest. The log's number stands while it is such.
-func (l *Line) awaitedByNext(logged int) int {
-	b, sure, half, present := &l.blackout, 0, 0, len(l.present)
-	present += l.stayForFloor() - len(l.lodgers.next) - len(l.lodgers.entering)
-	for _, batch := range l.batches {
-		if batch.ended { // the log must not have a run's entry, and still expect those whom it serves
-			present -= batch.seated
-		}
-	}
-	if b.severed == never || b.missing.inherited() {
-		sure, half = present, b.missing.awaited()
-	} else if line := present + len(b.orphans.lost); line >= witnesses && l.nearsLastCall() {
-		half = line / 2
-	}
-	rest := logged - sure
-	lately := rest >= l.manifest.Mixing.Floor/2 && l.Host.Now()-l.ledger.loggedAt < timing.QueuedEvery // a long line grows after each batch
-	if rest <= half+half/2 && (rest >= half || lately) {
-		return logged
-	}
-	return sure + half + half/3
-}
-
-// nearsLastCall reports whether an outage now could keep out a punctual voter whom the office has not heard.
-func (l *Line) nearsLastCall() bool {
-	lanes := l.office.Lanes() &^ (l.Box.Closed() | l.heard())
-	return lanes != 0 && l.firstLastCall(lanes).Sub(l.now()) < timing.LongWait
+	spoke   time.Duration // when a voter last did
+	lull    door.Trouble  // the last span in which none did
+	against int           // how many connections have outlived it
+	keptOut int           // how many newcomers say that they could make none in it
 }
 
 // hearVoter notes a frame from a voter.
 func (l *Line) hearVoter(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
-	if now < b.severed {
-		l.makeUp(b.fell())
+	l.noteOutage()
+	b.missing.hear(v.index)
+	if now-b.spoke >= shutOut {
+		l.noteLull(door.Trouble{Began: b.spoke, Ended: now})
 	}
-	if now < b.over && now-b.spoke >= timing.DialWait {
-		l.expect(timing.Regather)
-	}
-	l.noteLull()
-	if b.missing.hear(v.index, v.asked.Before(l.timeOf(b.elected))); !b.missing.any() {
-		b.severed = 0
-	}
-	if b.orphans.hear(v.index, false); v.bound {
-		b.answered = now
-	}
-	b.spoke = now
+	b.spoke, v.spoke = now, now
 }
 
-// mostExcuses is how often a close waits for one voter whose connection has broken.
-const mostExcuses = 2
-
-// lose notes a voter who is gone unbidden, unless it has left unanswered a run that most have answered.
-func (l *Line) lose(v *voter) {
-	b, owed := &l.blackout, l.inTime(v)&^l.Box.Settled(v.index)
-	l.loseLodger(v)
-	if owed == 0 || v.quit || l.sentHome(v) || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
+// lose counts a voter as missing, unless it has come back already or has no reason to.
+func (l *Line) lose(v *voter, how ending) {
+	c, now := l.callers[v.index], l.Host.Now()
+	if c == nil || c.last != v || !l.hasReasonToReturn(v, how) {
 		return
 	}
-	l.countLoss(v.index, false)
-	wayBack := timing.WayBack(timing.Unnoticed, l.breadth()) + timing.Detour(v.pace.RoundTrip)
-	if b.excused[v.index] == mostExcuses || l.firstLastCall(owed).Sub(l.now()) > wayBack {
-		return
+	noticing := timing.Unacked + timing.MostBeat
+	if how == unseen {
+		noticing += timing.Unheard // a link is slower to break than a voter's connection
 	}
-	b.excused[v.index]++
-	for i := range l.ledger.claims[v.index] {
-		l.ledger.claims[v.index][i].lost = l.Host.Now() + wayBack
-	}
-	if (v.state == waiting || v.state == asked) && l.stayed(v) != 0 {
-		l.await(v, wayBack)
-	}
+	l.miss(v.index, loss{how, v.door, max(v.company, len(l.stays), 1)}, max(now-noticing, v.spoke))
 }
 
-// loseLodger counts a voter who was asked to lodge and has gone without a goodbye, since it may lack its
-// answer. A visit that only asks again does not count: a few voters could make any number of those.
-func (l *Line) loseLodger(v *voter) {
-	m := &l.blackout.missing
-	// One who got through after others went missing, or after the time for a roll call, is no sign of a
-	// blackout that kept a punctual voter out. Perhaps only its goodbye was lost.
-	joinedInTime := l.calledBy(l.timeOf(v.joined-timing.RollCall), v.askedFor) != 0
-	if v.quit || !joinedInTime || m.heard[v.index] || v.state == answered && l.mayHaveItsAnswer(v) {
-		return
+// hasReasonToReturn reports whether a voter whose connection has ended lacks an answer, or was staying for a floor.
+// To hang up promptly on an answer is as good as a goodbye, which a reset can overtake. In trouble nothing is prompt.
+func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
+	if v.state != answered {
+		return v.lanes&^l.Box.Closed() != 0
 	}
-	l.countLoss(v.index, false)
-	if v.state != asked {
-		m.unanswered++
+	prompt := l.Host.Now()-v.answeredAt < v.pace.Allowed()+timing.Leeway
+	if v.heldIn == 0 {
+		return how != unseen && !prompt && l.calm()
+	}
+	return !prompt
+}
+
+// miss has a loss judged in this turn. Those who are unseen first get the time to come back by another door.
+func (l *Line) miss(index int, how loss, fell time.Duration) {
+	m, now := &l.blackout.missing, l.Host.Now()
+	if how.ending == unseen && m.outUntil == never {
+		return // their return would pass for that of the others
+	}
+	m.lose(index, how, fell, now)
+	if m.judgeAt == 0 {
+		m.judgeAt = now
+		if how.ending == unseen {
+			m.judgeAt += timing.WayBack(timing.Unnoticed, l.ledger.breadth)
+		}
 	}
 }
 
-// mayHaveItsAnswer reports whether a lodger's hanging up is as good as a goodbye, which a reset can overtake.
-// It is if it follows the answer promptly. During long trouble nothing is prompt, and the close waits anyway.
-func (l *Line) mayHaveItsAnswer(v *voter) bool {
-	now := l.Host.Now()
-	return now-v.answeredAt < v.pace.Allowed()+timing.Leeway || l.troubles.calmAt-now > timing.RollCall
+// hearLost takes a door's word that a voter has gone whom it had told to join again. If that
+// was for being too slow, only packets that stop say more than the leader knows.
+func (l *Line) hearLost(from int, body []byte) {
+	r := wire.NewReader(body)
+	index, hasStopped := r.U32(), r.Bool()
+	switch c, p := l.callers[index], l.pasts[index]; {
+	case r.Done() != nil || c == nil || c.last.door != from || l.connected(c.last):
+	case hasStopped:
+		l.lose(c.last, stopped)
+	case p != nil && p.rerun:
+		l.lose(c.last, hungUp)
+	}
 }
 
-// loseRestarted counts as lost those who were told to join again after a last call, and have not. No door
-// reports that their connections have died, since they have no stay.
-func (l *Line) loseRestarted() {
-	if l.hours.called == 0 {
+// watchTheWay judges the missing when that is due.
+func (l *Line) watchTheWay() {
+	switch m, now := &l.blackout.missing, l.Host.Now(); {
+	case m.judgeAt > now:
+		l.wakeIn(m.judgeAt - now)
+	case m.judgeAt != 0:
+		m.judge(l.Signer.ID().Replica)
+		l.stale = true
+	}
+	l.noteOutage()
+}
+
+// noteOutage enters in the ledger an outage that the missing still show.
+func (l *Line) noteOutage() {
+	m, now := &l.blackout.missing, l.Host.Now()
+	if now >= m.outUntil {
 		return
 	}
-	for index, a := range l.awaited {
-		if a.restarted && l.Host.Now() >= a.until {
-			if delete(l.awaited, index); l.inTime(a.voter)&^l.Box.Settled(index) != 0 {
-				l.countLoss(index, false)
+	l.unhear(m.fell)
+	if m.certain {
+		l.ledger.owe(m.fell, now)
+	} else {
+		l.ledger.doubt(m.fell, now)
+	}
+}
+
+// mayShowOutage reports whether enough are missing who have yet to be judged.
+func (m *missing) mayShowOutage() bool { return m.judgeAt != 0 && len(m.lost) >= fewestMissed }
+
+// sample returns a few of some places on the roll, or none if they are too few to show an outage.
+func sample(places []int) []int {
+	slices.Sort(places)
+	if places = slices.Compact(places); len(places) < fewestMissed {
+		return nil
+	}
+	return places[:min(len(places), ballotbox.MaxMissed)]
+}
+
+// nameLine tells the other replicas whom the next leader should expect. The voters' network may fail
+// together with this leader, and then only their staying away shows it. It is no entry, since a line changes all the time.
+func (l *Line) nameLine() {
+	b, now := &l.blackout, l.Host.Now()
+	if now-b.namedAt < timing.Pulse {
+		return
+	}
+	var places []int
+	switch {
+	case b.missing.outUntil == never:
+		places = slices.Collect(maps.Keys(b.missing.lost))
+	case l.nearsLastCall(l.office.Lanes() &^ (l.Box.Closed() | l.hearing.settled)):
+		places = slices.Collect(maps.Keys(b.missing.lost))
+		for _, v := range l.stays {
+			if v.state == waiting || v.state == seated || v.heldIn != 0 && now-v.answeredAt >= timing.Pulse {
+				places = append(places, v.index)
 			}
 		}
 	}
-}
-
-// hearLost takes a door's word that a voter's packets have stopped. No voter leaves in that way by choice.
-func (l *Line) hearLost(body []byte) {
-	index := wire.NewReader(body).U32()
-	if v := l.present[index]; v != nil && l.connected(v) {
-		return // it is back by another door
-	}
-	if l.hasReasonToReturn(index) {
-		l.countLoss(index, true)
-	}
-	l.blackout.fresh = l.blackout.missing.any() // even a voter who was owed nothing was one of the rest
-}
-
-// hasReasonToReturn reports whether a voter is still owed a token, or is held.
-func (l *Line) hasReasonToReturn(index int) bool {
-	return l.isOwed(index) || l.Box.Held(index)&^l.Box.Closed() != 0
-}
-
-func (l *Line) countLoss(index int, silent bool) {
-	b, now := &l.blackout, l.Host.Now()
-	if now >= b.severed && !b.missing.inherited() && now-b.missing.last > together {
-		b.missing = missing{}
-	}
-	b.missing.lose(index, silent, now)
-	b.fresh, l.stale = true, true
-}
-
-// weighLosses takes it for a blackout if half of the line is missing. If that may keep out voters
-// whom the office has yet to hear, a fifth is enough whose packets have stopped: one network of several.
-func (l *Line) weighLosses() {
-	b, m := &l.blackout, &l.blackout.missing
-	lost, rest := len(m.lost), max(len(l.stays), len(m.heard))
-	awaitsNewcomers := func(since time.Duration) bool {
-		return l.calledBy(l.timeOf(since), l.office.Lanes()&^l.Box.Closed()) != 0
-	}
-	worthAWait := lost+rest+l.alsoAway() >= l.manifest.Mixing.Floor || m.silent >= l.fewestServed() || m.unanswered >= witnesses
-	half := lost >= max(witnesses, rest) && (worthAWait || awaitsNewcomers(max(b.fell(), b.answered)))
-	switch {
-	case m.silent >= witnesses && (half || outweighs*m.silent >= rest && awaitsNewcomers(b.fell())):
-		b.severed = never
-	case half: // Connections that were closed may have been a failing proxy's, or those of voters who are gone for good.
-		b.severed = max(b.severed, m.last+timing.DialLimit)
-	default:
-		return
-	}
-	l.doubtHearing(l.timeOf(b.fell()))
-}
-
-// alsoAway counts those who are awaited and not among the missing, such as the few whom a run has dropped.
-func (l *Line) alsoAway() (voters int) {
-	for index, a := range l.awaited {
-		if _, lost := l.blackout.missing.lost[index]; !lost && l.Host.Now() < a.until {
-			voters++
+	places, b.namedAt = sample(places), now
+	if !slices.Equal(places, b.named) {
+		b.named = places
+		for to := range l.office.Replicas {
+			l.Outbox.Add(to, door.Note{Kind: door.Expect, Body: wire.AppendList(nil, places, wire.AppendU32)})
 		}
 	}
-	return voters
 }
 
-func (b *batch) mostlyAnswered() bool {
-	answered := 0
-	for _, v := range b.voters {
-		if v.batch == b && v.bound {
-			answered++
+// hearExpected takes from a door what the last leader told it.
+func (l *Line) hearExpected(from int, body []byte) {
+	if from < len(l.office.Replicas) && l.Host.Now()-l.blackout.elected < timing.Unheard {
+		l.inheritMissing(wire.ReadList(wire.NewReader(body), ballotbox.MaxMissed, (*wire.Reader).U32), unseen)
+	}
+}
+
+// inheritMissing misses those of an earlier leader's voters who have neither voted nor come back.
+func (l *Line) inheritMissing(places []int, how ending) {
+	fell := l.Host.Now() - timing.MostBackOff
+	if l.hearing.settled != 0 {
+		fell = max(fell, l.steadyOf(l.hearing.at)+timing.Tick) // that leader had missed nobody by then
+	}
+	for _, index := range places {
+		if index < l.Roll.Len() && l.callers[index] == nil && (l.Box.Held(index)&^l.Box.Closed() != 0 || l.Box.Spent(index) == 0) {
+			l.miss(index, loss{how, l.Signer.ID().Replica, len(places)}, fell)
 		}
 	}
-	return 2*answered > len(b.voters)
 }
 
-// watchTheWay notes a blackout at the end of each turn in which it lasts.
-func (l *Line) watchTheWay() {
-	b, now := &l.blackout, l.Host.Now()
-	l.loseRestarted()
-	if l.missOrphans(); b.fresh {
-		b.fresh = false
-		l.weighLosses()
-	}
-	if due := b.elected + timing.WayBack(timing.Unnoticed, l.breadth()); b.missing.inherited() && b.severed != never {
-		if l.wakeIn(due - now); now >= due {
-			b.severed, l.stale = never, true
-		}
-	}
-	if now < b.severed {
-		l.makeUp(b.fell())
-	}
-	l.watchOutside()
+// shutOut is the least that a voter has waited whose first two dials went unanswered.
+const shutOut = 2*timing.Stagger - timing.Slack
+
+// lullIsRecent reports whether the first whom it kept out may still be joining. Later, liars could point at any quiet moment.
+func (l *Line) lullIsRecent() bool {
+	return l.Host.Now() < l.blackout.lull.Ended+timing.DialWait+timing.Reach
 }
 
-// watchOutside takes it for a blackout if the office is cut off from the others. A line that stays
-// whole shows nothing against that, since its voters may be on the office's own network.
-func (l *Line) watchOutside() {
+// noteLull takes one that has just ended. A gap between latecomers must not hide the one that kept punctual voters out.
+func (l *Line) noteLull(lull door.Trouble) {
 	b, open := &l.blackout, l.office.Lanes()&^l.Box.Closed()
-	// An outage that ends over a way back before last call keeps nobody out.
-	from := l.firstLastCall(open).Add(-timing.LongWait)
-	if l.Outside == nil || open == 0 || !l.timed {
+	if !l.lullIsRecent() || l.calledBy(l.timeOf(lull.Began), open) == l.calledBy(l.timeOf(b.lull.Began), open) {
+		b.lull, b.against, b.keptOut = lull, len(l.stays), 0
+	}
+}
+
+// hearNewcomer takes a voter's word for how long it has tried to get in. The first after an outage have not waited long,
+// since they are those who still had a door to try. Whoever began earlier may have only dead dials left, and needs the whole way back.
+func (l *Line) hearNewcomer(v *voter) {
+	b, now := &l.blackout, l.Host.Now()
+	waited := v.waited - v.pace.RoundTrip*5/2
+	if l.inTime(v) != v.lanes {
+		waited -= v.pace.RoundTrip * 3 / 2 // its door has had it join a second time
+	}
+	// One who began while others still got through has had trouble of its own.
+	beganInLull := now-waited >= b.lull.Began-shutOut && now-waited <= b.lull.Ended-timing.Stagger
+	if waited < shutOut || !beganInLull || !l.lullIsRecent() || !l.calm() || !l.lullMayBeOutage(v) {
 		return
 	}
-	if l.now().Before(from) {
-		b.silent, b.unjudged = time.Time{}, false
-		l.wakeBy(from, l.now())
-		return
+	b.keptOut++
+	// After a last call there is no time to wait for more of them.
+	if b.keptOut > b.against && (b.keptOut >= fewestMissed || l.hours.called != 0) {
+		l.ledger.doubt(b.lull.Began-timing.Stagger, now) // dials that were made just before it have died in it
+		l.unhear(b.lull.Began)
 	}
-	l.wakeIn(timing.Heartbeat)
-	if b.unjudged {
-		b.unjudged = false
-		l.Outside.Inherit(l.Host.Now() - l.now().Sub(b.silent))
+}
+
+// lullMayBeOutage reports whether a newcomer's word about it can count. The lull must have begun before the last call
+// of each lane that was open then, and no such lane's closing time may have come, since counts can be out from then on.
+func (l *Line) lullMayBeOutage(v *voter) bool {
+	began, now := l.timeOf(l.blackout.lull.Began), l.now()
+	for lane := range l.office.Lanes().All() {
+		closes := l.Box.Closes(lane)
+		if began.Before(closes) && (began.After(l.lastCall(lane)) || !now.Before(closes)) {
+			return false
+		}
+		if v.lanes.Has(lane) && v.began.Before(l.opens(lane)) {
+			return false // it has waited for the opening
+		}
 	}
-	cut, since := l.Outside.Call()
-	if since == 0 {
-		b.silent = time.Time{}
-	} else if !b.isSilent() {
-		b.silent = l.timeOf(since)
-	}
-	if cut != b.cut && l.Host.Now() < cut.Over(l.breadth()) {
-		l.doubtHearing(l.timeOf(cut.Began))
-		b.cut = cut
-		l.makeUp(cut.Began)
-	}
+	return true
 }

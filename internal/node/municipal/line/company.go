@@ -47,6 +47,17 @@ func (l *Line) serveLine(now time.Time) {
 	l.askLonely(shuffling, open, now)
 }
 
+func (l *Line) hasRoom() bool {
+	var running, backlog int
+	for _, b := range l.batches {
+		running += b.lanes.Len()
+		if b.collected {
+			backlog += b.lanes.Len()
+		}
+	}
+	return running < maxBusy || running < maxRunning && backlog < busyBacklog
+}
+
 // taking returns the lanes that take ballots now.
 func (l *Line) taking() federation.Lanes {
 	return l.hours.opened &^ (l.hours.stopped | l.hours.closing | l.Box.Closed())
@@ -152,6 +163,11 @@ func (l *Line) patienceEnds(v *voter, lanes federation.Lanes) time.Time {
 	return l.policy.due(earliest(v.since, l.timeOf(v.joined)), l.firstLastCall(v.lanes&lanes))
 }
 
+// expect keeps short batches waiting for voters who will be back within d.
+func (l *Line) expect(d time.Duration) {
+	l.prospects.regathered = max(l.prospects.regathered, l.Host.Now()+d)
+}
+
 // hasRegathered reports whether those whom a fault has scattered are back, and makes sure of a Flush when they are.
 func (l *Line) hasRegathered() bool {
 	wait := l.prospects.regathered - l.Host.Now()
@@ -198,10 +214,15 @@ func (l *Line) hasCompany(v *voter, lanes federation.Lanes, now time.Time) bool 
 	return lacking <= least || v.hopeful && lacking <= most
 }
 
+// absent returns about how many on the roll have neither a token in a lane nor a join. It is never too many.
+func (l *Line) absent(lane int) int {
+	return max(l.Box.Electorate()-int(l.Box.Tokens(lane))-len(l.present), 0)
+}
+
 // askLatecomers has those lodge who joined after last call, and are still waiting as the closing time of some lanes
 // comes. A leader that notices this late asks nobody, since other offices' counts may be out by then.
 func (l *Line) askLatecomers(lanes federation.Lanes, now time.Time) {
-	if !l.manifest.Mixing.Lodging || l.Box.Keys() == nil || now.Sub(l.firstLastCall(lanes)) > l.manifest.Mixing.LastCall+timing.Tick {
+	if l.Box.Keys() == nil || now.Sub(l.firstLastCall(lanes)) > l.manifest.Mixing.LastCall+timing.Tick {
 		return
 	}
 	for _, v := range l.queue.all() {
@@ -231,16 +252,5 @@ const mostFailures = 2
 // runsFail reports whether runs have shown themselves to be of no use to a voter.
 func (l *Line) runsFail(v *voter) bool {
 	p := l.pasts[v.index]
-	return p != nil && (p.extra > 0 || p.strikes >= mostFailures || p.voids >= mostFailures)
-}
-
-// endRuns proposes the entries of the runs that have ended. At a lane's hard stop it gives up the others.
-func (l *Line) endRuns() {
-	for _, b := range l.batches {
-		if b.outcome != nil {
-			l.end(b, *b.outcome)
-		} else if !b.ended && b.lanes&l.hours.stopped != 0 {
-			l.abandon(b)
-		}
-	}
+	return p != nil && (p.tooSlow || p.strikes >= mostFailures || p.voids >= mostFailures)
 }

@@ -17,28 +17,26 @@ import (
 
 // A confirmation is one that the followers have been asked to sign.
 type confirmation struct {
-	voters    []*voter
-	gathering time.Time
-	asked     time.Duration
+	voters []*voter
+	asked  time.Duration
 }
 
-// confirm gets a confirmation for those of some voters who are due one. They have been given the same time, or none.
-func (l *Line) confirm(voters []*voter, gathering time.Time) {
+// confirm gets a confirmation for those of some voters who are due one.
+func (l *Line) confirm(voters []*voter) {
 	now := l.Host.Now()
 	voters = slices.DeleteFunc(voters, func(v *voter) bool {
-		isNews := !gathering.IsZero() && !gathering.Equal(v.confirmed.gathering)
 		// At a busy office most are served before they could miss one.
-		isDue := now-v.joined+v.waited >= timing.QueuedEvery && (v.confirmed.asked == 0 || now-v.confirmed.asked >= timing.ConfirmEvery)
-		return !v.wary || !isNews && !isDue
+		isDue := now-v.joined+v.waited >= timing.QueuedEvery && (v.confirmed == 0 || now-v.confirmed >= timing.ConfirmEvery)
+		return !v.wary || !isDue
 	})
 	for group := range slices.Chunk(voters, protocol.MaxPlaces) {
-		c := protocol.Confirmation{Gathering: gathering}
+		var c protocol.Confirmation
 		for _, v := range group {
 			// A finer age would show the others when this voter came.
 			c.Places = append(c.Places, protocol.Place{Mark: protocol.MarkOf(l.manifest, &v.request), Held: (now - v.joined).Truncate(timing.QueuedEvery)})
 		}
 		body := c.Body()
-		l.confirming[string(body)] = confirmation{group, gathering, now}
+		l.confirming[string(body)] = confirmation{group, now}
 		if protocol.Confirmers(l.office) == 1 {
 			l.sendConfirmation(body)
 		}
@@ -63,7 +61,7 @@ func (l *Line) sendConfirmation(body []byte, others ...federation.ReplicaSignatu
 	c, s := l.confirming[string(body)], l.Signer.Statement(protocol.PurposeConfirmation, body)
 	delete(l.confirming, string(body))
 	for _, v := range c.voters {
-		v.confirmed = confirmation{gathering: c.gathering, asked: c.asked}
+		v.confirmed = c.asked
 	}
 	s.Signatures = append(s.Signatures, others...)
 	l.note(door.Tell, protocol.Frame(protocol.KindConfirmation, s.Append(nil)), c.voters...)

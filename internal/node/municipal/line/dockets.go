@@ -62,7 +62,7 @@ func (l *Line) seeOut(v *voter) {
 	} else {
 		l.Host.After(timing.Unacked+timing.MostBeat, func() { l.dismiss(v) })
 	}
-	v.answeredAt = l.Host.Now()
+	v.answeredAt, v.company = l.Host.Now(), 0
 	l.become(v, answered)
 }
 
@@ -117,24 +117,6 @@ func (l *Line) tellPool(v *voter) {
 		queued.Waiting = min(queued.Waiting, l.Box.Pool(lane).Held)
 	}
 	l.note(door.Tell, queued.Frame(), v)
-}
-
-// stayForFloor counts the held voters who are still connected, although they have had time to hang up. It leaves
-// out those whose floor is on its way: the log must not have that entry, and still expect those whom it serves.
-func (l *Line) stayForFloor() int {
-	var lacking federation.Lanes
-	for lane := range (l.Box.BelowFloor() &^ l.Box.Closed()).All() {
-		if held := l.Box.Pool(lane).Held; held > 0 && held+len(l.lodgers.next)+len(l.lodgers.entering) < l.manifest.Mixing.Floor {
-			lacking |= federation.Lane(lane)
-		}
-	}
-	staying := map[int]bool{}
-	for _, v := range l.dockets.held {
-		if v.state == answered && v.heldIn&lacking != 0 && l.Host.Now()-v.joined >= timing.LodgeGap+timing.Slow {
-			staying[v.index] = true
-		}
-	}
-	return len(staying)
 }
 
 // wakeHeld admits anew the held voters of whom the log has news: a floor, a cancellation or a close.

@@ -19,7 +19,9 @@ import (
 	"referendum/internal/node/municipal/line"
 	runs "referendum/internal/node/municipal/run"
 	"referendum/internal/node/replica"
+	"referendum/lodging"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -39,6 +41,7 @@ type office struct {
 	random io.Reader
 	memo   *sig.Memo
 
+	fillers     uint64 // in each pool from the start. No story counts them
 	term, index uint64
 	proposed    [][]byte
 	stalled     bool
@@ -81,6 +84,25 @@ func newOffice(roll int, closes []time.Duration) *office {
 	o.box.UseKeys(recordtest.KeySet(f, 0))
 	o.turn(0, o.lead)
 	return o
+}
+
+// fillPools has the last places on the roll bring every pool to its floor.
+func (o *office) fillPools() {
+	for lane := range o.Manifest.Offices[0].Lanes().All() {
+		var lodgements []ballotbox.Lodgement
+		for i := range o.Manifest.Mixing.Floor {
+			lodgements = append(lodgements, ballotbox.Lodgement{Lane: lane, Lodgement: o.lodgement(o.Rolls[0].Len()-1-i, lane)})
+		}
+		e := o.entry(ballotbox.LodgeEntry(lodgements))
+		o.box.TrustLodgements(e.Data)
+		o.box.Apply(e, o.box.Judge(e))
+	}
+	o.fillers = uint64(o.Manifest.Mixing.Floor)
+}
+
+func (o *office) lodgement(place, lane int) lodging.Lodgement {
+	g, _ := record.Lodge(o.box.Keys().Lane(lane), new(o.Credentials[0][place].Key()), sig.Random(o.random), 0)
+	return g
 }
 
 func (o *office) insist(holds bool, invariant string) {
@@ -148,6 +170,8 @@ func (h fakeHost) Compute(work, done func()) {
 	h.office.inTerm(hop, done)
 }
 
+func (h fakeHost) Check(work, done func()) { h.Compute(work, done) }
+
 func (h fakeHost) Send(to federation.ReplicaID, _ host.Kind, body []byte) {
 	o := h.office
 	o.inTerm(hop, func() {
@@ -203,9 +227,6 @@ func (o *office) Cosign(_ sig.Purpose, _ []byte, _ bool, done func([]federation.
 	o.inTerm(hop, func() { done(nil) })
 }
 
-// ProposeUnhurried implements line.Log.
-func (o *office) ProposeUnhurried(entry []byte) error { return o.Propose(entry) }
-
 // Propose implements line.Log.
 func (o *office) Propose(entry []byte) error {
 	o.proposed = append(o.proposed, entry)
@@ -225,14 +246,29 @@ func (o *office) apply() {
 		for _, id := range event.Runs {
 			o.applied(id, bytes.Equal(e.Data, ballotbox.VoidEntry(id)))
 		}
+		if event.Lodged {
+			o.line.Lodged(event.Docket)
+		}
 		for lane := range (o.box.Closed() &^ closed).All() {
 			for _, r := range o.runs {
 				o.insist(r.ended || !r.Lanes.Has(lane), "a lane closes only when every run of it has ended with an entry")
 			}
-			log := event.Closed.Seal()
-			o.story.tell("lane %d closes with %d ballots and %d voters not served", lane, log.Saved(), log.Seal().NotServed)
+			o.tellClose(lane)
 			o.line.Closed()
 		}
+	}
+}
+
+func (o *office) tellClose(lane int) {
+	listed, end := 0, o.box.End(lane)
+	for place := range o.Rolls[0].Len() {
+		if o.box.Listed(place).Has(lane) {
+			listed++
+		}
+	}
+	o.story.tell("lane %d closes at %v with %d ballots and %d voters not served", lane, end.At.Sub(federationtest.Opens).Truncate(time.Second), o.box.Tokens(lane)-o.fillers, listed)
+	if end.Uncounted {
+		o.story.tell("its seal says that it could not count")
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"referendum/internal/lab/cheat"
 	"referendum/internal/node/municipal/door"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 )
@@ -36,10 +37,9 @@ type voter struct {
 	stay      door.Stay
 	seat      *shuffletest.Seat
 	cheat     *cheat.Cheat
-	run       *run      // the last that it was invited to, unless it has been let go
-	answered  *run      // set from its answer until it hears the end
-	unsure    bool      // it has answered a run
-	time      time.Time // the last that it was given
+	run       *run // the last that it was invited to, unless it has been let go
+	answered  *run // set from its answer until it hears the end
+	unsure    bool // it has answered a run
 }
 
 // join has voters arrive. One who is connected already comes with a second device.
@@ -52,7 +52,7 @@ type voter struct {
 //	thin          a join waits behind the answer before it
 //	asked=T     the time on their tickets, if not now
 //	waited=D    how long the door believes them to have waited
-//	fails=HOW   "answer" to go silent for good once invited, "jam" to send a false vector, "next" to make no next offer
+//	fails=HOW   "answer" to go silent for good once invited or asked to lodge, "jam" to send a false vector, "next" to make no next offer
 func (o *office) join(c command) {
 	for i, number := range c.voters() {
 		v := &voter{
@@ -64,8 +64,13 @@ func (o *office) join(c command) {
 		v.delay, v.asked = cmp.Or(c.duration("delay"), v.roundTrip), federationtest.Opens.Add(cmp.Or(c.duration("asked"), o.Now()+after))
 		v.thin = slices.ContainsFunc(c, func(arg datadriven.CmdArg) bool { return arg.Key == "thin" })
 		o.voters[number] = v
-		o.turn(after, v.join)
+		if after > 0 {
+			o.turn(after, v.join)
+		} else {
+			o.After(0, v.join) // a crowd comes in one turn
+		}
 	}
+	o.turn(time.Nanosecond, func() {})
 }
 
 // newSeat returns stakes and a pad key that no join has had.
@@ -97,9 +102,9 @@ func (v *voter) joinAgain() {
 	}
 }
 
-func (v *voter) leave() {
+func (v *voter) leave(how string) {
 	v.connected = false
-	v.post(door.Left, nil)
+	v.post(door.Left, []byte(how))
 }
 
 func (v *voter) post(kind door.Kind, body []byte) {
@@ -124,7 +129,7 @@ func (v *voter) answer(frame []byte) {
 
 // deliver does what a door does with the leader's note.
 func (o *office) deliver(at int, note door.Note) {
-	if note.Kind == door.Drain || note.Kind == door.Glance {
+	if note.Kind == door.Drain {
 		o.inTerm(hop, func() { o.line.Note(at, door.Note{Kind: door.Drained, Body: note.Body}) })
 	}
 	if note.Kind == door.Report {
@@ -149,11 +154,20 @@ func (o *office) deliver(at int, note door.Note) {
 
 func (v *voter) hear(frame []byte) {
 	switch kind, body := protocol.Split(frame); kind {
-	case protocol.KindQueued:
-		if at := must.Get(protocol.ParseQueued(body)).Gathering; !at.IsZero() && !at.Equal(v.time) {
-			v.time = at
-			v.story.tellOf(v.number, "given the time %v", at.Sub(federationtest.Opens))
+	case protocol.KindLodge:
+		sent := protocol.Lodgements{Lanes: must.Get(protocol.ParseLodge(body)).Lanes}
+		for lane := range sent.Lanes.All() {
+			sent.Each = append(sent.Each, v.lodgement(v.number-1, lane))
 		}
+		v.insist(v.answered == nil || v.answered.ended, "a voter who has answered is not asked to lodge before that run has ended")
+		v.unsure = true
+		v.answer(sent.Frame())
+	case protocol.KindLodged:
+		receipt, how := must.Get(protocol.ParseLodged(body)), "lodged"
+		if receipt.Position == record.Held {
+			how = "held"
+		}
+		v.story.tellOf(v.number, "%s in lane %d", how, receipt.Referendum)
 	case protocol.KindInvitation:
 		v.invited(must.Get(shuffle.ParseRoster(v.Manifest, body, v.memo)))
 		if v.fails == "jam" {

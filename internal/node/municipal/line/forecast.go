@@ -8,8 +8,7 @@ import (
 	"referendum/federation"
 )
 
-// caution is how many standard deviations below its mean a forecast lies. More
-// strands fewer voters and makes those of small offices wait longer.
+// caution is how many standard deviations above its mean a forecast may lie, for a wait to go on.
 const caution = 2
 
 // remembered is how many arrivals a forecast goes by.
@@ -21,29 +20,19 @@ type forecast struct {
 }
 
 func (f *forecast) observe(at time.Time) {
-	i, _ := slices.BinarySearchFunc(f.times, at, time.Time.Compare)
-	if f.times = slices.Insert(f.times, i, at); len(f.times) > remembered {
+	f.times = append(f.times, at)
+	if len(f.times) > remembered {
 		f.times = slices.Delete(f.times, 0, 1)
 	}
 }
 
 // rate returns the arrivals a second. Measured up to now, it falls by itself when they stop.
-// It leaves out the oldest few if they lower it, since a ticket may name any time.
+// It leaves out the oldest few if they lower it, since they may be from before a lull.
 func (f *forecast) rate(now time.Time) (rate float64) {
 	for i, first := range f.times[:min(len(f.times), 1+len(f.times)/16)] {
 		rate = max(rate, float64(len(f.times)-1-i)/max(now.Sub(first), time.Millisecond).Seconds())
 	}
 	return rate
-}
-
-// atLeast returns a number of arrivals that the coming span will very likely reach. No more
-// can come than are absent, and not all of those will.
-func (f *forecast) atLeast(now time.Time, span time.Duration, absent int) int {
-	mean := min(f.rate(now)*span.Seconds(), float64(absent)/2)
-	if mean <= 0 {
-		return 0
-	}
-	return int(max(mean-caution*f.deviation(mean), 0))
 }
 
 // A burst is the fewest arrivals that a rate is taken from. So few are often close together by

@@ -28,6 +28,7 @@ import (
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
+	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 )
@@ -50,7 +51,6 @@ const (
 // A Log is what a Line needs of its replica.
 type Log interface {
 	Propose(entry []byte) error
-	ProposeUnhurried(entry []byte) error
 	Clock() (time.Time, bool)
 }
 
@@ -77,7 +77,7 @@ type Line struct {
 	stays      map[stay]*voter // those who are connected
 	present    map[int]*voter  // those who are waiting, seated or lodging, by place on the roll
 	awaited    map[int]absence // those who have gone, and for whom a close waits
-	ledger     ledger
+	callers    map[int]*caller
 	pasts      map[int]*past
 	seen       big.Int // a bit for each place on the roll that has joined in this term
 	queue      queue
@@ -90,11 +90,14 @@ type Line struct {
 	lodgers    lodgers
 	dockets    dockets
 	hours      hours
-	troubles   troubles
-	blackout   blackout
 	lateness   lateness
-	calendar   calendar
-	pages      pages
+
+	ledger      ledger
+	hearing     hearing
+	doors       doors
+	troubles    troubles
+	blackout    blackout
+	housemateBy time.Duration // when the next vote of a shared page will have joined
 
 	offset   time.Time     // turns the host's steady clock into the office's time
 	timed    bool          // it has been agreed in this term
@@ -116,16 +119,15 @@ func New(config Config) *Line {
 		awaited: map[int]absence{}, confirming: map[string]confirmation{},
 		byID: map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
 		lodgers: lodgers{asks: map[int]int{}}, dockets: dockets{signing: map[*record.Docket][]*voter{}},
-		policy: newPolicy(m.Mixing), queue: newQueue(), pages: pages{reloads: map[int]int{}, housemates: map[int]int{}},
+		policy: newPolicy(m.Mixing), queue: newQueue(), callers: map[int]*caller{},
 		offset: config.Host.Wall().Add(-config.Host.Now()), offsetAt: config.Host.Now() - time.Hour, stale: true,
 	}
 	now := l.Host.Now()
-	l.troubles = troubles{own: door.Trouble{Began: now, Ended: now}, asked: now, flushed: now}
+	l.ledger, l.troubles = newLedger(protocol.Breadth(office), now), troubles{asked: now, flushed: now}
+	l.blackout = blackout{elected: now, spoke: now, lull: l.ledger.doubtful}
 	l.hours.opened, l.hours.logged, l.hours.calls = l.Box.Clock().Opened, l.Box.Clock(), l.sharedCalls()
-	l.disturb(now)
-	l.inheritLedger()
-	l.inheritCalendar()
-	l.inheritBlackout()
+	l.expect(timing.Regather)
+	l.inherit()
 	return l
 }
 
@@ -147,6 +149,11 @@ func (l *Line) clock() (now time.Time, agreed bool) {
 	return l.offset.Add(steady), agreed
 }
 
+// timeOf turns a time on the host's clock into the office's, and steadyOf does the reverse.
+func (l *Line) timeOf(steady time.Duration) time.Time { return l.now().Add(steady - l.Host.Now()) }
+
+func (l *Line) steadyOf(t time.Time) time.Duration { return l.Host.Now() + t.Sub(l.now()) }
+
 // timeIsOld reports whether the time was agreed so long ago that it may have leapt with this machine's clocks.
 func (l *Line) timeIsOld() bool { return l.Host.Now()-l.offsetAt >= timing.LeaderSilence }
 
@@ -162,22 +169,17 @@ func (l *Line) Flush() {
 			l.wakeIn(timing.Soon)
 			return
 		}
-		l.keepHours(now)
+		l.keepTime(now)
 		l.logClock()
 		l.amend(now)
-		if l.manifest.Mixing.Lodging {
-			l.serveLine(now)
-			l.endRuns()
-			l.obeyRuns()
-			l.enterLodgements()
-		} else {
-			l.startBatches(now)
-			l.finishRuns(now)
-			l.obeyRuns()
-			l.keepCalendar(now)
-		}
-		l.callRoll(now)
+		l.serveLine(now)
+		l.endRuns()
+		l.obeyRuns()
+		l.enterLodgements()
+		l.hear(now)
 		l.close(now)
+		l.logPulse(now)
+		l.nameLine()
 		l.tellQueued()
 	}
 }
@@ -208,7 +210,7 @@ func (l *Line) wakeIn(d time.Duration) {
 
 // Status describes the line, and counts the runs under way.
 func (l *Line) Status() (api.QueueStatus, int) {
-	status := api.QueueStatus{Length: l.queue.len(), Gathering: l.calendar.named()}
+	status := api.QueueStatus{Length: l.queue.len()}
 	if since := l.queue.oldest(); !since.IsZero() {
 		status.OldestWaitMS = l.now().Sub(since).Milliseconds()
 	}

@@ -28,13 +28,16 @@ type lodgers struct {
 // freeAsks is how often a voter may be asked in vain, and still be waited for.
 const freeAsks = 4
 
+// unreliable reports whether a voter has been asked in vain more often than that.
+func (l *Line) unreliable(v *voter) bool { return l.lodgers.asks[v.index] > freeAsks }
+
 // ask tells a waiting voter to lodge in those of some lanes that it wants, if there are any.
 func (l *Line) ask(v *voter, open federation.Lanes) {
 	if v.lanes&open == 0 {
 		return
 	}
 	l.become(v, asked)
-	v.lodges, v.askedFor = true, v.lanes&open
+	v.lodges, v.askedFor, v.company = true, v.lanes&open, len(l.stays)
 	l.note(door.Tell, protocol.Lodge{Lanes: v.askedFor}.Frame(), v)
 	l.awaitLodgements(v, l.lodgingTime(v), l.Host.Now()+timing.Forgotten)
 	l.lodgers.asks[v.index]++
@@ -56,7 +59,7 @@ func (l *Line) awaitLodgements(v *voter, wait, limit time.Duration) {
 	due := l.Host.Now() + wait
 	v.stopAsking = l.Host.After(wait, func() {
 		now := l.Host.Now()
-		if inTrouble := !l.served() || now-due >= timing.Tick; inTrouble && now < limit {
+		if inTrouble := !l.calm() || now-due >= timing.Tick; inTrouble && now < limit {
 			l.awaitLodgements(v, timing.Stall, limit)
 		} else {
 			l.giveUpAsking(v)
@@ -66,11 +69,7 @@ func (l *Line) awaitLodgements(v *voter, wait, limit time.Duration) {
 
 // giveUpAsking has a voter join again whose lodgements have not come. A frame may have been lost.
 func (l *Line) giveUpAsking(v *voter) {
-	if !l.unreliable(v) {
-		// It has had time to notice a silent door, and needs no ballot for its next join.
-		l.awaitRejoin(v, timing.WayBack(0, l.breadth())+timing.Detour(v.pace.RoundTrip))
-		l.doubtDoor(v)
-	}
+	l.excuse(v, l.wayBack(v))
 	l.endStay(door.Restart, nil, v)
 	l.stale = true
 }

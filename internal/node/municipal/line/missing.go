@@ -1,13 +1,15 @@
 package line
 
 import (
+	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/timing"
 )
 
-// witnesses is how many voters it takes to show an outage.
-const witnesses = 3
+// fewestMissed is how many voters it takes to show an outage. Of those whose packets have stopped, fewestStopped raise a doubt.
+const fewestMissed, fewestStopped = 3, 2
 
 // together is the longest gap between the deaths of two connections that have one cause.
 const together = 2*timing.Unacked + timing.MostBeat
@@ -16,67 +18,91 @@ const together = 2*timing.Unacked + timing.MostBeat
 // be on another network, so they say little of the one that has failed.
 const outweighs = 4
 
+// An ending is how a voter went missing.
+type ending uint8
+
+const (
+	hungUp  ending = iota // its connection was closed without a goodbye, as by a proxy that fails or a program that is ended
+	unseen                // its door or its leader has failed, and so cannot say
+	stopped               // its packets have. No voter leaves in that way by choice
+)
+
+// A loss is one voter who is missing.
+type loss struct {
+	ending
+	door    int
+	company int // how many were connected with it, itself included
+}
+
 // missing weighs some voters who went unbidden, each soon after the last, against those who have got
 // through since. It is forgotten once half of them are back, or enough others have come. It has no clock.
 type missing struct {
-	lost        map[int]bool // by place on the roll: true if its packets stopped, and false if its connection was closed
-	silent      int          // how many are true
-	unanswered  int          // how many went after sending their lodgements, which a dropout does not
-	heard       map[int]bool // by place, since the first was lost
-	unnamed     bool         // they are of an earlier leader's line, and only their number is known
-	weight      int          // how many other voters it would take to make up for them
-	first, last time.Duration
+	lost   map[int]loss // by place on the roll
+	heard  map[int]bool // the same, since the first was lost
+	weight int          // how many other voters it would take to make up for them
+
+	fell, last time.Duration // when the way may have failed, and when the last was lost
+	judgeAt    time.Duration // when they are next to be judged, or zero
+	outUntil   time.Duration // until when they show an outage, or zero
+	certain    bool          // no one door can have made that up
 }
 
-// missingLine returns a line that is missing until so many of it are back.
-func missingLine(awaited int, now time.Duration) missing {
-	return missing{lost: map[int]bool{}, heard: map[int]bool{}, unnamed: true, weight: 2 * outweighs * awaited, first: now, last: now}
+func (m *missing) lose(index int, how loss, fell, now time.Duration) {
+	if m.weight == 0 || now >= m.outUntil && m.judgeAt == 0 && now-m.last > together {
+		*m = missing{lost: map[int]loss{}, heard: map[int]bool{}, fell: fell}
+	}
+	if _, known := m.lost[index]; !known {
+		m.lost[index], m.weight, m.last = how, m.weight+outweighs, now
+	}
 }
 
-func (m *missing) any() bool { return m.weight > 0 }
-
-func (m *missing) inherited() bool { return m.unnamed && m.any() }
-
-// awaited returns how many of them have yet to come back.
-func (m *missing) awaited() int { return (m.weight + 2*outweighs - 1) / (2 * outweighs) }
-
-func (m *missing) lose(index int, silent bool, now time.Duration) {
-	if !m.any() {
-		*m = missing{lost: map[int]bool{}, heard: map[int]bool{}, first: now}
-	}
-	wasSilent, known := m.lost[index]
-	if !known {
-		m.weight += outweighs
-	}
-	if silent && !wasSilent {
-		m.silent++
-	}
-	m.lost[index], m.last = silent || wasSilent, now
-}
-
-// hear notes a voter who has got through, and whether it began under an earlier leader. However often
-// one voter comes and goes, it counts once.
-func (m *missing) hear(index int, earlier bool) {
-	if !m.any() {
+// hear notes a voter who has got through. However often one voter comes and goes, it counts once.
+func (m *missing) hear(index int) {
+	if m.weight == 0 {
 		return
 	}
-	silent, lost := m.lost[index]
-	if delete(m.lost, index); lost {
-		m.weight -= outweighs
-	}
-	if silent {
-		m.silent--
-	}
+	_, lost := m.lost[index]
+	delete(m.lost, index)
 	switch {
-	case m.heard[index]:
+	case lost && !m.heard[index]:
+		m.weight -= 2 * outweighs
 	case lost:
 		m.weight -= outweighs
-	case m.unnamed && earlier:
-		m.weight -= 2 * outweighs
-	default:
+	case !m.heard[index]:
 		m.weight--
 	}
-	if m.heard[index] = true; !m.any() {
+	m.heard[index] = true
+	if m.weight <= 0 {
 		*m = missing{}
 	}
 }
+
+// judge decides whether the missing show an outage, at a leader with some door of its own. Each counts
+// as its share of its company, so the few whom every batch loses show none, even if nobody comes after them.
+func (m *missing) judge(ownDoor int) {
+	var share, cutShare float64
+	var cut, seen int
+	var seenBy [federation.MaxServers]int
+	for _, lost := range m.lost {
+		share += 1 / float64(lost.company)
+		if lost.ending != hungUp {
+			cut, cutShare = cut+1, cutShare+1/float64(lost.company)
+		}
+		if lost.ending == stopped {
+			seen++
+			seenBy[lost.door]++
+		}
+	}
+	m.judgeAt, seenBy[ownDoor] = 0, 0
+	switch {
+	case (cut >= fewestMissed || seen >= fewestStopped) && cutShare >= oneNetwork:
+		m.outUntil = never
+		m.certain = m.certain || seen-slices.Max(seenBy[:]) >= fewestMissed
+	case len(m.lost) >= max(fewestMissed, outweighs*len(m.heard)) && share >= nearlyHalf:
+		m.outUntil = max(m.outUntil, m.last+timing.DialLimit) // they may just be gone for good
+	}
+}
+
+// These are the shares that show an outage: of those who cannot have left by choice, and of all.
+// They are no simple fractions, so that the order of a sum never decides.
+const oneNetwork, nearlyHalf = 0.1234, 0.4987

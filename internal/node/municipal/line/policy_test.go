@@ -3,10 +3,8 @@ package line
 import (
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"referendum/federation"
-	"referendum/federation/federationtest"
 )
 
 func TestEvenSharesLeaveNobodyBelowTheFloor(t *testing.T) {
@@ -36,15 +34,5 @@ func TestTheSmallestBatchGrowsWithDropouts(t *testing.T) {
 		if needed := p.needed(); needed < c.least || needed > c.most {
 			t.Errorf("after runs that lose %d in 100, a batch needs %d, want %d to %d", c.lost, needed, c.least, c.most)
 		}
-	}
-}
-
-// Whoever can make an office expect voters must not be able to put off its last run.
-func TestAFinalBatchWaitsForNoRegathering(t *testing.T) {
-	p, now := newPolicy(federation.DefaultMixing()), federationtest.Closes
-	p.mixing.Largest, p.regather = p.mixing.Batch, now.Add(time.Second)
-	lastCall := now.Add(-time.Minute)
-	if take, _ := p.take(party{waiting: 35, oldest: lastCall, lastCall: lastCall, closes: now, final: true}, now); take != 35 {
-		t.Errorf("%d of 35 start", take)
 	}
 }

@@ -2,7 +2,6 @@ package line
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -10,16 +9,32 @@ import (
 	"referendum/federation"
 )
 
+// A census counts voters by the lanes that they want.
+type census [federation.MaxLanes]int
+
+func (c *census) add(lanes federation.Lanes, n int) {
+	for lane := range lanes.All() {
+		c[lane] += n
+	}
+}
+
+// atLeast returns those of some lanes that have n or more.
+func (c *census) atLeast(n int, lanes federation.Lanes) federation.Lanes {
+	for lane := range lanes.All() {
+		if c[lane] < n {
+			lanes &^= federation.Lane(lane)
+		}
+	}
+	return lanes
+}
+
 // A queue holds the voters who wait for a batch, whatever their lanes. A voter's
 // lanes, times and claim to a rerun must not change while it is in the queue.
 type queue struct {
 	voters  *btree.BTreeG[*voter]
 	wanting census
-	// aside are the slow, who sit out until the first of them is called and then all
-	// go together. They hold up one batch in each spell of patience, and not every batch.
-	// Where voters can lodge, they are those who are to do so.
-	aside *btree.BTreeG[*voter]
-	turns uint64
+	aside   *btree.BTreeG[*voter] // those who are to lodge, whatever company they have
+	turns   uint64
 }
 
 func newQueue() queue {
@@ -39,12 +54,6 @@ func (q *queue) len() int { return q.voters.Len() + q.aside.Len() }
 
 func (q *queue) all() []*voter { return append(q.voters.Items(), q.aside.Items()...) }
 
-// scan visits all in the queue, until visit returns false.
-func (q *queue) scan(visit func(*voter) bool) {
-	q.voters.Scan(visit)
-	q.aside.Scan(visit)
-}
-
 // oldest returns since when the longest wait has lasted, or the zero time.
 func (q *queue) oldest() (since time.Time) {
 	for _, voters := range []*btree.BTreeG[*voter]{q.voters, q.aside} {
@@ -62,21 +71,9 @@ func (q *queue) add(v *voter, aside bool) {
 	if aside {
 		q.aside.Set(v)
 	} else {
-		q.insert(v)
+		q.voters.Set(v)
+		q.wanting.add(v.lanes, 1)
 	}
-}
-
-func (q *queue) insert(v *voter) {
-	q.voters.Set(v)
-	q.wanting.add(v.lanes, 1)
-}
-
-// callSlow brings those who sit aside into the queue proper.
-func (q *queue) callSlow() {
-	for _, v := range q.aside.Items() {
-		q.insert(v)
-	}
-	q.aside.Clear()
 }
 
 func (q *queue) remove(v *voter) {
@@ -88,30 +85,24 @@ func (q *queue) remove(v *voter) {
 	insist(found, "a waiting voter is in the queue")
 }
 
-// party describes those who want a lane.
+// A party is the waiting voters who want one lane.
+type party struct {
+	waiting int
+	reruns  int // those of them, at the front, who are owed a rerun
+}
+
 func (q *queue) party(lane int) (p party) {
-	p.waiting, p.aside = q.wanting[lane], q.aside.Len() > 0
+	p.waiting = q.wanting[lane]
 	q.voters.Scan(func(v *voter) bool {
 		if !v.lanes.Has(lane) {
 			return true
 		}
-		p.oldest = earliest(p.oldest, v.since)
 		if v.rerun {
 			p.reruns++
 		}
 		return v.rerun
 	})
 	return p
-}
-
-// nthJoin returns since when n of those who want a lane have all been here. There must be so many.
-func (q *queue) nthJoin(lane, n int) time.Duration {
-	var joins []time.Duration
-	for _, v := range q.first(federation.Lane(lane), q.wanting[lane]) {
-		joins = append(joins, v.joined)
-	}
-	slices.Sort(joins)
-	return joins[n-1]
 }
 
 // first returns the first n who want any of some lanes.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
@@ -18,18 +19,12 @@ import (
 type batch struct {
 	id        shuffle.RunID
 	lanes     federation.Lanes
-	voters    []*voter         // by position, with those who have left it
-	seated    int              // how many have not
-	collected bool             // the run needs nothing more from them
-	omits     federation.Lanes // those that some of its voters want besides
-	wanting   census           // its voters who are still in it
-	short     federation.Lanes // those of its lanes that too few of them have answered
-	called    federation.Lanes // those of its lanes that have been past last call since it began, or whose whole roll had come
+	voters    []*voter // by position, with those who have left it
+	seated    int      // how many have not
+	collected bool     // the run needs nothing more from them
 	began     time.Duration
-	patient   bool       // it is worth a wait not to lose a member
-	abandoned bool       // it is to end void
-	outcome   *run.Ended // of a run that was mixed, until finishRuns lets it go
-	ended     bool       // its entry is on its way to the log
+	abandoned bool // it is to end void
+	ended     bool // its entry is on its way to the log
 }
 
 // at returns those of the voters at some positions who are still seated in b.
@@ -43,53 +38,22 @@ func (b *batch) at(positions []int) []*voter {
 	return voters
 }
 
-// spends returns the lanes in which its voters are likely to need no other run.
-func (b *batch) spends() federation.Lanes {
-	if b.abandoned {
-		return 0
-	}
-	return b.lanes &^ b.short
-}
-
-// returning returns its voters, if any of them may need another run in some lanes.
-func (b *batch) returning(lanes federation.Lanes) []*voter {
-	if (b.lanes|b.omits)&^b.spends()&lanes == 0 {
-		return nil
-	}
-	return b.voters
-}
-
 // start seats some waiting voters, and begins their run.
 func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	// Voters must not choose their neighbours, and those who fail together are best apart.
 	rand.New(rand.NewChaCha8(sig.Random(l.Host.Rand()))).Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	b, seats := &batch{began: l.Host.Now(), lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
-	for lane := range lanes.All() {
-		if l.allHaveCome(lane) {
-			b.called |= federation.Lane(lane)
-		}
-	}
-	// Where voters can lodge no run is the last chance of its members.
-	mayBeLast := !l.manifest.Mixing.Lodging
-	b.patient = mayBeLast && (lanes&(l.hours.called|b.called) != 0 || l.calendar.quiet)
-	lossy := l.lateness.allows(len(voters)) && l.policy.forecast.rate(now)*timing.Resent.Seconds() < float64(l.manifest.Mixing.Batch)/2
+	lossy := l.lateness.allows(len(voters)) && l.prospects.arrivals.rate(l.steadyTime())*timing.Resent.Seconds() < float64(l.manifest.Mixing.Batch)/2
 	for position, v := range voters {
 		l.become(v, seated)
-		v.batch, v.position, v.rerun = b, position, false
-		b.omits |= v.lanes &^ lanes
-		b.wanting.add(v.lanes, 1)
-		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: l.pace(v, lossy)}
-		if p := l.pasts[v.index]; p != nil {
-			seats[position].Doubts, seats[position].Accuser = p.doubts, p.accuser
+		v.batch, v.position, v.rerun, v.company = b, position, false, len(l.stays)
+		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: v.pace}
+		if lossy && l.inTime(v) != 0 {
+			seats[position].Pace.Extra = v.pace.Resent()
 		}
 	}
-	again := mayBeLast && lanes&l.hours.called != 0 && l.mayRerun(b, now)
-	if again && lanes&^l.hours.called == 0 && l.policy.losses.seen {
-		for i := range seats {
-			seats[i].Pace.Alone = 0 // a silent member has more likely gone, and the entry waits in case it has not
-		}
-	}
-	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, Recheck: again, Left: l.timeLeft(lanes, now)})
+	left := l.firstLastCall(lanes).Sub(now) + l.manifest.Mixing.LastCall + l.manifest.Mixing.Overtime
+	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, Left: left})
 	l.batches, l.byID[b.id] = append(l.batches, b), b
 }
 
@@ -108,28 +72,41 @@ func (l *Line) obeyRuns() {
 			case run.Collected:
 				b := l.byID[e.Run]
 				b.collected = true
-				b.short = b.lanes &^ b.wanting.atLeast(l.manifest.Mixing.Floor, b.lanes)
 				l.policy.losses.observe(len(b.voters), len(b.voters)-e.Members)
 			case run.Ended:
-				b := l.byID[e.Run]
-				b.collected, b.outcome, l.stale = true, &e, true
-				if e.Void {
-					l.end(b, e)
-				}
+				l.end(l.byID[e.Run], e)
 			}
 		}
 	}
 }
 
+// endRuns gives up the runs of lanes that have come to their hard stop. Each ends void, even if it has been mixed.
+func (l *Line) endRuns() {
+	for _, b := range l.batches {
+		if !b.ended && b.lanes&l.hours.stopped != 0 {
+			b.abandoned = true
+			l.Runs.Abandon(b.id)
+		}
+	}
+}
+
+// thinAnswer returns how much longer a member's answer, and so its next join, may take on the thinnest line that is served.
+func (l *Line) thinAnswer(v *voter) time.Duration {
+	size := shuffle.ExchangeSize(l.manifest, l.Signer.ID().Office, len(v.batch.voters), v.batch.lanes)
+	return v.batch.began + min(v.pace.Allowed()+time.Duration(size)*time.Second/timing.ThinnestLine, timing.Slowest) - l.Host.Now()
+}
+
 // drop lets go of voters whose run goes on without them. They are free to join again at once.
 func (l *Line) drop(voters []*voter, cut bool) {
 	for _, v := range voters {
-		v.batch.wanting.add(v.lanes, -1)
 		if !v.orphaned {
 			l.strike(v, cut)
 		}
-		l.lose(v)
-		l.awaitDropped(v, cut)
+		if cut {
+			l.excuse(v, max(l.wayBack(v), l.thinAnswer(v)))
+		} else if l.connected(v) {
+			l.await(v, l.wayBack(v))
+		}
 		l.become(v, gone)
 	}
 	l.endStay(door.Restart, []byte(protocol.TooLate), voters...)
@@ -139,25 +116,20 @@ func (l *Line) drop(voters []*voter, cut bool) {
 // it, and its cheats, stay seated until the log has that entry.
 func (l *Line) end(b *batch, e run.Ended) {
 	insist(!b.ended, "a run ends once")
-	b.outcome, b.ended = nil, true
+	b.collected, b.ended, l.stale = true, true, true
 	if b.abandoned && !e.Void {
-		e = voided(e)
+		e.Entry, e.Void = ballotbox.VoidEntry(e.Run), true
 	}
 	followers, cleared := b.at(e.Members), b.at(e.Cleared)
 	for _, v := range slices.Concat(followers, cleared) {
 		v.offer, v.rerun = e.Next[v.position], e.Void
 		l.noteEnd(v, e)
-		if e.Void && (l.connected(v) || l.Host.Now() < v.reloadBy) {
-			l.await(v, timing.Grace)
-		}
 	}
 	for _, v := range b.at(e.Blamed) {
 		l.dismiss(v, protocol.Refusal{Code: protocol.Blamed})
 	}
-	if l.manifest.Mixing.Lodging {
-		for _, v := range b.at(e.Restarted) {
-			l.noteEnd(v, e)
-		}
+	for _, v := range b.at(e.Restarted) {
+		l.noteEnd(v, e)
 	}
 	l.restart(b.at(e.Restarted))
 	l.readmit(cleared)
@@ -173,7 +145,7 @@ func (l *Line) restart(voters []*voter) {
 	for _, v := range voters {
 		l.pastOf(v).rerun = l.connected(v)
 		if l.connected(v) {
-			l.awaitRejoin(v, timing.Slowest) // it may have every ballot to make anew
+			l.await(v, v.pace.Allowed()+timing.Slowest) // it may have every ballot to make anew
 		}
 		l.expect(min(v.pace.Allowed(), timing.Stall))
 		l.become(v, gone)

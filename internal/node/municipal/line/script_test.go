@@ -24,15 +24,16 @@ import (
 // The mixing is the default: a batch of 100, a floor of 30, 10 s of patience,
 // and last call 8 s before the close. Times count from the opening.
 //
-//	office roll=N closes=(T,...)  begins afresh, with a lane for each closing time
+//	office roll=N closes=(T,...)  begins afresh, with a lane for each closing time. Its pool has a floor, unless pools=empty
 //	join VOTERS                   such as 1-40; see [office.join] for what may follow
-//	leave VOTERS                  closes their connections
+//	leave VOTERS [how=HOW]        closes their connections, or has them say "goodbye", or their packets be "stopped"
 //	wait D, until T               let time pass
 //	relays STATE [only=N]         up, silent, dead, forgetful or stuck; see [relayState]
 //	log stalls, log resumes       keeps entries from being applied
 //	door N dies                   breaks the link to a replica
 //	failover [after=D]            begins the next term, after an outage that long; all voters join again
 //	status                        shows the line
+//	entries                       counts the log
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Parallel()
@@ -48,9 +49,8 @@ func TestScripts(t *testing.T) {
 			for i, c := range commands {
 				if names[i] == "office" {
 					o = newOffice(c.number("roll"), c.durations("closes"))
-				} else {
-					o.obey(names[i], c)
 				}
+				o.obey(names[i], c)
 			}
 			for _, broken := range o.broken {
 				t.Errorf("%s: %s", d.Pos, broken)
@@ -60,13 +60,21 @@ func TestScripts(t *testing.T) {
 	})
 }
 
+var endings = map[string]string{"goodbye": door.Goodbye, "stopped": door.Stopped}
+
 func (o *office) obey(name string, c command) {
 	switch name {
+	case "office":
+		if c.values("pools") == nil {
+			o.fillPools()
+		}
+	case "entries":
+		o.story.tell("the log has %d entries", o.index)
 	case "join":
 		o.join(c)
 	case "leave":
 		for _, number := range c.voters() {
-			o.turn(0, o.voters[number].leave)
+			o.turn(0, func() { o.voters[number].leave(endings[first(c.values("how"))]) })
 		}
 	case "wait":
 		o.Run(must.Get(time.ParseDuration(c[0].Key)))

@@ -48,16 +48,15 @@ func (l *Line) become(v *voter, next state) {
 		delete(l.present, v.index)
 	}
 	if next == gone && v.state != gone {
-		l.miss(v)
+		l.release(v)
 	}
 	v.state = next
 	if next.isPresent() {
 		insist(l.present[v.index] == nil, "a credential has one join that is present")
-		l.present[v.index] = v
+		l.present[v.index], l.callerOf(v).last = v, v
 	}
 	if next == waiting {
-		l.queue.add(v, l.sitsOut(v))
-		delete(l.awaited, v.index)
+		l.queue.add(v, l.mustLodge(v))
 	}
 }
 

@@ -1,7 +1,6 @@
 package line
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -11,120 +10,58 @@ import (
 	"referendum/protocol"
 )
 
-const never = time.Duration(math.MaxInt64)
+// This file enters the office's own trouble in the ledger.
 
-// troubles is what a leader knows of the time that its office has lost. The office is serving
-// while its leader and a majority of its doors are, and it is calm once it has been serving
-// for the whole of a voter's way back. All times are on the host's clock.
+// Outside is the rest of the federation.
+type Outside interface {
+	// Call asks for a sign of life if one is due. It returns the last span in which the office was
+	// cut off, or zero, and since when a silence is going on that may turn out to be the next, or zero.
+	Call() (cut door.Trouble, silent time.Duration)
+	// Inherit takes over a silence since some time, which an earlier leader could not judge.
+	Inherit(since time.Duration)
+	// HeardSince reports whether enough has been heard since some time to show that no silence had begun by then.
+	// If not it asks, unless it has since.
+	HeardSince(t time.Duration) bool
+	// RoundTrip returns how long those signs have lately taken.
+	RoundTrip() time.Duration
+}
+
+// troubles is what a leader needs to notice them. All durations are on the host's clock.
 type troubles struct {
-	own      door.Trouble
-	doors    [federation.MaxServers]*door.Trouble // nil until it has reported in this term
-	calmAt   time.Duration                        // for ordinary lines
-	ended    time.Duration                        // the trouble that it goes by
-	farthest time.Duration                        // the longest round trip of a join in this term
-	detoured time.Duration                        // when those who were at a door that failed, or dialling it, have joined
 	asked    time.Duration                        // when the doors were last asked to report
 	flushed  time.Duration                        // when the last turn ended
 	caughtUp time.Duration                        // when it has, after a standstill
 	broken   [federation.MaxServers]time.Duration // until when each link counts as just broken
+
+	cut      door.Trouble // the last span without the outside that the ledger has
+	silent   time.Time    // since when the outside has been, while it is not known whose fault that is; or zero
+	unjudged bool         // that is from an earlier leader, and nobody has been asked yet
 }
 
-func (l *Line) breadth() timing.Office { return protocol.Breadth(l.office) }
-
-// calm reports whether everyone who is trying to join has done so.
-func (l *Line) calm() bool { return l.madeUp() && !l.rumoured() }
-
-// madeUp is calm, but for the voters' word.
-func (l *Line) madeUp() bool { return l.served() && !l.blackout.isSilent() }
-
-// served is madeUp, if a silence that is going on turns out to be the other offices' fault.
-func (l *Line) served() bool { return l.passed(l.troubles.calmAt) && !l.blackout.missing.inherited() }
-
-func (l *Line) rumoured() bool { return !l.passed(l.blackout.rumour.Over(l.breadth())) }
-
-// rumourHolds reports whether the voters' word keeps a lane open. What they say after its closing time does not.
-func (l *Line) rumourHolds(lane int) bool {
-	return l.rumoured() && l.timeOf(l.blackout.rumour.Ended).Before(l.Box.Closes(lane))
-}
-
-// passed reports whether the end of a way back has come, also for voters on slow lines.
-func (l *Line) passed(end time.Duration) bool {
-	return l.Host.Now()-timing.Detour(l.troubles.farthest) >= end
-}
-
-// slowLinesAreBack allows for one that the office has never seen. The longest way back is not made
-// longer: it has most of that time to spare, unless doors are dead as well.
-func (l *Line) slowLinesAreBack() bool {
-	t, now := &l.troubles, l.Host.Now()
-	return now-timing.Detour(timing.SlowLine) >= t.calmAt || now-t.ended >= timing.WayBack(timing.MostBackOff, l.breadth())
-}
-
-// addedDoorsTurnAway reports whether one may be keeping out a voter who began by a last call. Each
-// search comes to the replicas, so whatever such a door says, that ends with the longest way back.
-func (l *Line) addedDoorsTurnAway(lastCall time.Time) bool {
-	return slices.ContainsFunc(l.troubles.doors[len(l.office.Replicas):], func(d *door.Trouble) bool {
-		return d != nil && !l.passed(door.Trouble{Began: max(d.Began, d.Ended-timing.Unnoticed), Ended: d.Ended}.Over(l.breadth()))
-	}) && l.now().Before(lastCall.Add(timing.WayBack(timing.MostBackOff, l.breadth())))
-}
+// calm reports whether the office has made up all the time that it is known to have lost.
+func (l *Line) calm() bool { return l.Host.Now() >= l.ledger.owedUntil(0) }
 
 // hearRoundTrip takes that of a join, unless the office's own trouble may have stretched it.
 func (l *Line) hearRoundTrip(d time.Duration) {
-	if t := &l.troubles; l.Host.Now()-d >= t.own.Ended-timing.Slack {
-		t.farthest = max(t.farthest, d)
+	if g := &l.ledger; l.Host.Now()-d >= g.own.Ended-timing.Slack {
+		g.farthest = max(g.farthest, d)
 	}
 }
 
 // disturb notes that since some time voters may have been unable to join, by this leader's fault.
 func (l *Line) disturb(since time.Duration) {
-	l.loseTime(since)
+	l.ledger.owe(since, l.Host.Now())
 	l.expect(timing.Regather)
-}
-
-// loseTime is disturb for trouble that may go on, and so must hold no batch.
-func (l *Line) loseTime(since time.Duration) {
-	l.troubles.own.Add(door.Trouble{Began: since, Ended: l.Host.Now()}, l.breadth())
-	l.troubles.reckon(l.breadth())
-}
-
-// expect keeps short batches waiting for voters who will be back within d.
-func (l *Line) expect(d time.Duration) {
-	l.policy.regather = latest(l.policy.regather, l.now().Add(d))
-	l.prospects.regathered = max(l.prospects.regathered, l.Host.Now()+d)
 }
 
 // hearTrouble takes a door's report.
 func (l *Line) hearTrouble(from int, body []byte) {
 	if trouble, err := door.ParseTrouble(body, l.Host.Now()); err == nil {
-		l.troubles.doors[from], l.stale = &trouble, true
-		l.troubles.reckon(l.breadth())
+		l.ledger.doors[from], l.stale = &trouble, true
 	}
 }
 
-// reckon works out when the office is calm. Its doors' trouble ended when a majority was serving
-// again. It began when the last of them failed, since one door is enough to end a search.
-func (t *troubles) reckon(breadth timing.Office) {
-	replicas := breadth.Replicas
-	var ends []time.Duration
-	for _, d := range t.doors[:replicas] {
-		if d != nil {
-			ends = append(ends, d.Ended)
-		}
-	}
-	if len(ends) <= replicas/2 {
-		t.calmAt = never
-		return
-	}
-	slices.Sort(ends)
-	doors := door.Trouble{Began: -never, Ended: ends[replicas/2]}
-	for _, d := range t.doors[:replicas] {
-		if d != nil && d.Began <= doors.Ended {
-			doors.Began = max(doors.Began, d.Began)
-		}
-	}
-	t.calmAt, t.ended = max(doors.Over(breadth), t.own.Over(breadth)), max(doors.Ended, t.own.Ended)
-}
-
-// watch notes this leader's own trouble at the end of a turn, and asks for reports that are missing.
+// watch brings the ledger up to date at the end of a turn, and asks for reports that are missing.
 func (l *Line) watch() {
 	t, now := &l.troubles, l.Host.Now()
 	l.noticeStall()
@@ -134,7 +71,8 @@ func (l *Line) watch() {
 	t.flushed = now
 	l.orphanSilent()
 	l.watchTheWay()
-	if t.calmAt != never {
+	l.watchOutside()
+	if _, known := l.ledger.atDoors(); known {
 		return
 	}
 	l.wakeIn(timing.Tick)
@@ -151,15 +89,47 @@ func (l *Line) noticeStall() {
 	if l.stopWake == nil || now-l.wakeAt < timing.Regather {
 		return
 	}
-	if l.disturb(t.flushed); now-l.wakeAt >= timing.Standstill && l.wakeAt >= t.caughtUp {
+	l.disturb(t.flushed)
+	if now-l.wakeAt >= timing.Standstill && l.wakeAt >= t.caughtUp {
 		t.caughtUp = now + timing.CatchUp
 	}
 }
 
-func (l *Line) tellDoors(note door.Note) {
-	for to := range len(l.office.Replicas) + len(l.office.Doors) {
-		l.Outbox.Add(to, note)
+// watchOutside counts the time as lost in which the office was cut off from the others. A line that
+// stays whole shows nothing against that, since its voters may be on the office's own network.
+func (l *Line) watchOutside() {
+	t, open := &l.troubles, l.office.Lanes()&^l.Box.Closed()
+	if l.Outside == nil || open == 0 || !l.timed {
+		return
 	}
+	if !l.nearsLastCall(open) { // an outage that ends over a way back before last call keeps nobody out
+		t.silent, t.unjudged = time.Time{}, false
+		return
+	}
+	if !l.nearsLastCall(open&^l.hearing.settled) && t.silent.IsZero() && l.outsideHeardSince(l.hearing.at) {
+		return
+	}
+	l.wakeIn(timing.Pulse)
+	if t.unjudged {
+		t.unjudged = false
+		l.Outside.Inherit(l.steadyOf(t.silent))
+	}
+	cut, since := l.Outside.Call()
+	if since == 0 {
+		t.silent = time.Time{}
+	} else if t.silent.IsZero() {
+		t.silent = l.timeOf(since)
+	}
+	if cut != t.cut && l.Host.Now() < cut.Over(l.ledger.breadth) {
+		t.cut = cut
+		l.ledger.owe(cut.Began, l.Host.Now())
+		l.unhear(cut.Began)
+	}
+}
+
+// outsideHeardSince reports whether it is known that no silence had begun by some time. One takes seconds to notice.
+func (l *Line) outsideHeardSince(t time.Time) bool {
+	return l.Outside == nil || l.Outside.HeardSince(l.steadyOf(t))
 }
 
 // LinkDown gives up on the voters at a door whose link has broken. They will be back by another.
@@ -168,16 +138,7 @@ func (l *Line) LinkDown(peer federation.ReplicaID) {
 		return
 	}
 	now := l.Host.Now()
-	l.drained(peer.Replica, l.hours.call())
-	if l.hours.down&(1<<peer.Replica) == 0 {
-		detour := timing.Unheard + timing.Reach // a replica that is only cut off may be holding joins
-		if l.manifest.IsDoor(peer) {
-			detour = timing.WayBack(0, l.breadth()) // those who are dialling it have further to go
-		}
-		l.troubles.detoured = max(l.troubles.detoured, now+detour)
-	}
-	l.hours.down |= 1 << peer.Replica
-	l.orphan(peer.Replica)
+	l.loseDoor(peer)
 	l.troubles.broken[peer.Replica] = now + timing.RetryAfter
 	linked := 0
 	for _, until := range l.troubles.broken[:len(l.office.Replicas)] {

@@ -28,6 +28,7 @@ type voter struct {
 	index   int // on the roll
 	request federation.Request
 	lanes   federation.Lanes // those that it still wants
+	claims  federation.Lanes // those in which a close lists it, if it was in time and has no ballot
 	offer   *shuffle.Offer   // for its next run, if it has made one
 	pace    run.Pace
 	asked   time.Time     // by its ticket
@@ -35,10 +36,10 @@ type voter struct {
 	waited  time.Duration // by its word, before the join
 	joined  time.Duration // when the leader got the join
 	since   time.Time     // from when it counts as waiting
-	given   time.Time     // the last time to come back at that it was told
 	turn    uint64        // orders those in the queue who have waited equally long
 	rerun   bool          // its last run came to nothing through no fault of its own
-	rivalBy time.Duration // when another device that was refused its place will have asked again
+	spoke   time.Duration // when it last sent a frame
+	company int           // how many were connected when it was last seated or asked to lodge
 
 	batch    *batch // while it is seated
 	position int    // in that batch
@@ -60,31 +61,29 @@ type voter struct {
 	reopened federation.Lanes // extended after it may have been refused them
 	told     federation.Lanes // those whose receipts it has been sent
 
-	page     bool          // it carries on by itself after a reload
-	shared   bool          // with other votes
-	reloadBy time.Duration // when it is back, if its goodbye was for one
+	page   bool // it carries on by itself after a reload
+	shared bool // with other votes
 
-	wary      bool         // it wants confirmations
-	confirmed confirmation // the last that it was sent, without the voters
+	wary      bool          // it wants confirmations
+	confirmed time.Duration // when the last that it was sent was asked for
 }
 
 // Note takes a note that a door sent in this term.
 func (l *Line) Note(from int, note door.Note) {
-	l.hours.down, l.hours.silent[from] = l.hours.down&^(1<<from), 0
+	l.doors.down, l.doors.silent[from] = l.doors.down&^(1<<from), 0
 	switch note.Kind {
-	case door.Drained:
-		l.drained(from, note.Body)
-	case door.Dialling:
-		l.hours.dialling = l.Host.Now()
+	case door.Drained, door.Dialling:
+		l.hearDrained(from, note)
+	case door.Expected:
+		l.hearExpected(from, note.Body)
 	case door.Troubled:
 		l.hearTrouble(from, note.Body)
-		l.trustDoor(from)
 	case door.Probe:
 		l.Outbox.Add(from, door.Note{Kind: door.Echo, Body: note.Body})
 	case door.Confirmed:
 		l.hearConfirmed(from, note.Body)
 	case door.Lost:
-		l.hearLost(note.Body)
+		l.hearLost(from, note.Body)
 	}
 	for _, id := range note.Stays {
 		at := stay{from, id}
@@ -95,11 +94,7 @@ func (l *Line) Note(from int, note door.Note) {
 			}
 		case v == nil:
 		case note.Kind == door.Left:
-			if v.quit = string(note.Body) == door.Goodbye; v.state != seated || v.bound { // or else its run drops it
-				l.lose(v)
-			}
-			l.awaitReload(v)
-			l.leave(v)
+			l.hearLeft(v, string(note.Body))
 		case note.Kind == door.Answered && v.state == seated:
 			v.bound = true
 			l.hearVoter(v)
@@ -116,17 +111,31 @@ func (l *Line) genuine(from int, a *door.Arrival) bool {
 	if index, onRoll := l.Roll.Index(a.Credential); !onRoll || index != a.Voter {
 		return false
 	}
-	if from == l.Signer.ID().Replica || len(l.ledger.claims[a.Voter]) == 0 && l.present[a.Voter] == nil {
+	if from == l.Signer.ID().Replica || l.callers[a.Voter] == nil {
 		return true
 	}
 	return a.Signed(l.Signer)
 }
 
+// hearLeft takes a door's word on how a voter's connection has ended.
+func (l *Line) hearLeft(v *voter, how string) {
+	switch how {
+	case door.Goodbye:
+		if v.page {
+			l.await(v, timing.Reload(v.pace.RoundTrip))
+		}
+	case door.Stopped:
+		l.lose(v, stopped)
+		l.excuse(v, l.wayBack(v))
+	default:
+		l.lose(v, hungUp)
+		l.excuse(v, l.wayBack(v))
+	}
+	l.leave(v)
+}
+
 // leave deals with a voter whose connection is gone.
 func (l *Line) leave(v *voter) {
-	if l.blackout.line = max(l.blackout.line, len(l.stays)); len(l.stays) >= witnesses {
-		l.blackout.manned = l.Host.Now()
-	}
 	delete(l.stays, v.stay)
 	switch v.state {
 	case seated:
@@ -209,9 +218,8 @@ func (l *Line) tellQueued() {
 				inLine = append(inLine, v)
 			}
 		}
-		l.tellWait(inLine...)
-		l.confirm(inPool, time.Time{})
-		l.forgetAbsent()
+		l.note(door.Tell, protocol.Queued{Waiting: l.queue.len(), Needed: l.policy.needed()}.Frame(), inLine...)
+		l.confirm(append(inLine, inPool...))
 		l.forgetUnconfirmed()
 	}
 	l.wakeIn(l.queuedAt + timing.QueuedEvery - now)

@@ -1,0 +1,57 @@
+package ballotbox
+
+import (
+	"time"
+
+	"referendum/shuffle"
+	"referendum/wire"
+)
+
+// A Pulse is what a leader knows of the time that its office has lost, and the next must know too.
+// Each takes the place of the last. A time that is not set is zero.
+type Pulse struct {
+	// Heard is a time by which the office had heard all who began some seconds earlier, and since which it owes none of them a ballot.
+	Heard time.Time
+	// Silent is since when the other offices have been. Heard stands only if that was their fault.
+	Silent time.Time
+	// Owed is when the time that is known to be lost has been made up, and Doubted when that which may be has.
+	Owed, Doubted time.Time
+	// Missed are the places on the roll of some voters whose network is down.
+	Missed []int
+}
+
+// MaxMissed is the most places in a pulse.
+const MaxMissed = 64
+
+// Entry returns the entry that notes p.
+func (p *Pulse) Entry() []byte {
+	b := head(kindPulse, shuffle.RunID{}, 4*len(p.Missed))
+	for _, t := range []time.Time{p.Heard, p.Silent, p.Owed, p.Doubted} {
+		b = wire.AppendU64(b, uint64(max(t.UnixMilli(), 0)))
+	}
+	return wire.AppendList(b, p.Missed, wire.AppendU32)
+}
+
+func readPulse(r *wire.Reader) (p Pulse) {
+	for _, t := range []*time.Time{&p.Heard, &p.Silent, &p.Owed, &p.Doubted} {
+		if at := int64(r.U64()); at > 0 {
+			*t = time.UnixMilli(at)
+		}
+	}
+	for range r.Count(MaxMissed) {
+		p.Missed = append(p.Missed, r.U32())
+	}
+	return p
+}
+
+// judgePulse takes the leader's word. The entry is its own effect.
+func judgePulse(entry []byte) []byte {
+	_, _, r := split(entry)
+	if readPulse(r); r.Done() != nil {
+		return nil
+	}
+	return entry
+}
+
+// Pulse returns the last that the log has.
+func (b *Box) Pulse() Pulse { return b.pulse }

@@ -1,0 +1,165 @@
+package line
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/timing"
+)
+
+// This file remembers who has asked in time and has no ballot in the log. A close waits for
+// those who may be on their way back, and lists the rest. None of it outlasts the term: whoever
+// stays tells the next leader, or leaves a notice if that has closed.
+
+// A caller is a credential that is connected, held, or owed a lane.
+type caller struct {
+	joins   []*voter         // those that a close must list. There are several only if devices ask for different lanes
+	last    *voter           // the one that it is taken to be using
+	met     federation.Lanes // in which it came while a voter's word was taken
+	excuses int              // how often it has been waited for after a last call
+}
+
+// maxJoins is how many are kept of a credential, and maxExcuses how often a close waits for it.
+const maxJoins, maxExcuses = 4, 8
+
+func (l *Line) callerOf(v *voter) *caller {
+	if l.callers[v.index] == nil {
+		l.callers[v.index] = &caller{last: v}
+	}
+	return l.callers[v.index]
+}
+
+// register notes a new join. It takes the place of those that it covers.
+func (l *Line) register(v *voter) {
+	c := l.callerOf(v)
+	if l.present[v.index] == nil {
+		c.last = v
+	}
+	c.met |= l.office.Lanes() &^ l.barred()
+	c.joins = slices.DeleteFunc(c.joins, func(earlier *voter) bool { return l.unlisted(earlier)&^l.unlisted(v) == 0 })
+	c.joins = append(c.joins[:min(len(c.joins), maxJoins-1)], v)
+}
+
+// met returns the lanes in which a voter came while its word was taken.
+func (l *Line) met(v *voter) federation.Lanes {
+	if c := l.callers[v.index]; c != nil {
+		return c.met
+	}
+	return 0
+}
+
+// mayCast returns the lanes in which a place on the roll can still get a ballot into the log.
+func (l *Line) mayCast(index int) federation.Lanes {
+	if !l.Box.Entitled(index) || l.Box.Cheated(index) {
+		return 0
+	}
+	return l.office.Lanes() &^ l.Box.Settled(index)
+}
+
+// unlisted returns the lanes in which a join is still to be served or listed.
+func (l *Line) unlisted(v *voter) federation.Lanes {
+	return l.calledBy(v.asked, v.claims) & l.mayCast(v.index)
+}
+
+// owed returns the lanes that stay open for a voter.
+func (l *Line) owed(v *voter) federation.Lanes {
+	if l.unreliable(v) {
+		return 0
+	}
+	return l.inTime(v) & l.met(v) & l.mayCast(v.index)
+}
+
+// release notes that a voter has gone. It has no claim to a lane that has yet to open.
+func (l *Line) release(v *voter) {
+	v.claims, v.offer = v.claims&l.hours.opened, nil
+	c := l.callers[v.index]
+	if c == nil {
+		return
+	}
+	c.joins = slices.DeleteFunc(c.joins, func(join *voter) bool { return l.unlisted(join) == 0 })
+	if len(c.joins) == 0 && (c.last == v || c.last.state == gone) {
+		delete(l.callers, v.index)
+	}
+}
+
+// unserved returns the requests of each voter who asked for a lane in time and has no token in it:
+// all of them, since a door may have forged one. Their order is one that a simulation can replay.
+func (l *Line) unserved(lane int) (requests []federation.Request) {
+	for _, index := range slices.Sorted(maps.Keys(l.callers)) {
+		for _, v := range l.callers[index].joins {
+			if l.unlisted(v).Has(lane) {
+				requests = append(requests, v.request)
+			}
+		}
+	}
+	return requests
+}
+
+// An absence is a voter who may be on the way back for some lanes, until some time.
+type absence struct {
+	lanes federation.Lanes
+	until time.Duration
+}
+
+// wayBack returns how long a voter takes to notice that its door has failed, and to join by another.
+func (l *Line) wayBack(v *voter) time.Duration {
+	return timing.WayBack(timing.Unnoticed, l.ledger.breadth) + timing.Detour(v.pace.RoundTrip)
+}
+
+// await keeps a close waiting for a voter whose stay has ended, for so long.
+func (l *Line) await(v *voter, wait time.Duration) {
+	owed := l.owed(v)
+	if !l.nearsLastCall(owed) || l.callers[v.index].excuses == maxExcuses {
+		return
+	}
+	if owed&l.hours.called != 0 {
+		l.callers[v.index].excuses++
+	}
+	a := l.awaited[v.index]
+	l.awaited[v.index] = absence{a.lanes | owed, max(a.until, l.Host.Now()+wait)}
+}
+
+// excuse is await where the fault may be the voter's. One who has left since last call, and come again, gets
+// less time, or every busy office would close late for somebody who drops out twice. A page stays through a reload.
+func (l *Line) excuse(v *voter, wait time.Duration) {
+	if stayed := l.calledBy(v.began.Add(-timing.Slow), v.lanes); !v.page && l.inTime(v)&stayed == 0 {
+		wait = max(v.spoke+timing.MostSilence-l.Host.Now(), v.pace.Allowed()+timing.Resent) + timing.Detour(v.pace.RoundTrip)
+	}
+	l.await(v, wait)
+}
+
+// busy reports whether a voter who is owed a lane is connected or awaited.
+func (l *Line) busy(lane int) bool {
+	for _, v := range l.stays {
+		if l.inTime(v).Has(lane) && l.owed(v).Has(lane) {
+			return true
+		}
+	}
+	// Nobody's time runs out while the office may be keeping it out, or another vote of its page may be ahead of it.
+	now := l.Host.Now()
+	if now >= max(l.ledger.due(l.steadyOf(l.lastCall(lane)), 0), l.housemateBy) {
+		maps.DeleteFunc(l.awaited, func(_ int, a absence) bool { return now >= a.until })
+	}
+	for index, a := range l.awaited {
+		if (a.lanes & l.mayCast(index)).Has(lane) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitHousemate notes that another vote of a page may be behind one that has been admitted, since a browser
+// connects them one after another. Only if the office has kept that page out is the word of one that it has not met still taken.
+func (l *Line) awaitHousemate(v *voter) {
+	owed := l.owed(v)
+	if !v.shared || !l.nearsLastCall(owed) {
+		return
+	}
+	g := &l.ledger
+	l.housemateBy = max(l.housemateBy, l.Host.Now()+timing.Housemate(v.pace.RoundTrip, g.breadth))
+	if owed&^l.heard() != 0 && g.owedUntil(timing.SlowLine) > l.steadyOf(l.firstLastCall(owed)) {
+		g.doubtedBefore = max(g.doubtedBefore, l.housemateBy)
+	}
+}

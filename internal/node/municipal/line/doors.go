@@ -1,0 +1,112 @@
+package line
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/timing"
+	"referendum/wire"
+)
+
+// doors is what a leader knows of those who began by a last call, and have yet to get past a door.
+type doors struct {
+	called   time.Time // the last call about which the doors were last asked
+	drained  time.Time // the latest whose voters are all past them
+	unheard  int       // a bit for each door that has yet to say so
+	dialling int       // and for each that has said that somebody is still connecting
+	down     int       // and for each whose link has broken since its last note
+
+	detoured time.Duration                        // when those who were at a door that failed, or dialling it, have joined
+	silent   [federation.MaxServers]time.Duration // since when each has owed an answer and sent no note, or zero
+}
+
+func (l *Line) doorCount() int { return len(l.office.Replicas) + len(l.office.Doors) }
+
+func (l *Line) tellDoors(note door.Note) {
+	for to := range l.doorCount() {
+		l.Outbox.Add(to, note)
+	}
+}
+
+// askDoors sends a note that each door answers at once.
+func (l *Line) askDoors(note door.Note) {
+	l.tellDoors(note)
+	for at := range l.doorCount() {
+		l.doors.silent[at] = cmp.Or(l.doors.silent[at], l.Host.Now())
+	}
+}
+
+func (d *doors) call() []byte { return wire.AppendU64(nil, uint64(d.called.UnixMilli())) }
+
+// pastDoors reports whether no door still has a voter who began by a last call. It asks them
+// once they have seen even one on the slowest line, who has tried a dead replica first.
+func (l *Line) pastDoors(lastCall, now time.Time) bool {
+	d, seen := &l.doors, lastCall.Add(max(min(timing.SlowDialTime+timing.Stagger, l.manifest.Mixing.LastCall), timing.DialTime))
+	if !l.reached(seen, now) {
+		return false
+	}
+	if lastCall.After(d.called) {
+		d.called, d.unheard, d.dialling = lastCall, 1<<l.doorCount()-1, 0
+		l.askDoors(door.Note{Kind: door.Drain, Body: d.call()})
+	}
+	pastTheDead := d.down == 0 || now.Sub(d.called) >= timing.WayBack(0, l.ledger.breadth)
+	if d.unheard&^d.down == 0 && pastTheDead && l.Host.Now() >= d.detoured {
+		d.drained = d.called // a door that fails later has none of those voters
+	}
+	// By this time a door that is silent or cut off has lost its voters to the others.
+	limit := lastCall.Add(time.Duration(1+min(len(l.office.Doors), timing.DoorsTried))*timing.Unheard + timing.Reach)
+	if d.dialling&d.unheard != 0 {
+		limit = latest(limit, seen.Add(door.SlowJoin(l.manifest, l.Signer.ID().Office)))
+	}
+	return !lastCall.After(d.drained) || l.reached(limit, now)
+}
+
+// hearDrained takes a door's answer.
+func (l *Line) hearDrained(from int, note door.Note) {
+	switch d := &l.doors; {
+	case !bytes.Equal(note.Body, d.call()):
+	case note.Kind == door.Dialling:
+		d.dialling |= 1 << from
+	default:
+		d.unheard, l.stale = d.unheard&^(1<<from), true
+	}
+}
+
+// loseDoor notes that the link to a door has broken.
+func (l *Line) loseDoor(peer federation.ReplicaID) {
+	d, detour := &l.doors, timing.Unheard+timing.Reach // a replica that is only cut off may be holding joins
+	if l.manifest.IsDoor(peer) {
+		detour = timing.WayBack(0, l.ledger.breadth) // those who are dialling it have further to go
+	}
+	if d.down&(1<<peer.Replica) == 0 {
+		d.down, d.detoured, l.stale = d.down|1<<peer.Replica, max(d.detoured, l.Host.Now()+detour), true
+	}
+	l.orphan(peer.Replica)
+}
+
+// orphan gives up on the voters at a door. They will be back by another, unless their network has failed with it.
+func (l *Line) orphan(at int) {
+	for _, v := range l.connectedVoters() {
+		if v.door == at {
+			v.orphaned = true
+			l.expect(timing.Regather)
+			l.await(v, l.wayBack(v))
+			l.lose(v, unseen)
+			l.endStay(door.Restart, nil, v) // in case the door is alive after all
+		}
+	}
+}
+
+// orphanSilent does so at the doors that have left a question unanswered. Their
+// links may take longer to break than the office takes to close.
+func (l *Line) orphanSilent() {
+	for at, since := range l.doors.silent[:l.doorCount()] {
+		if since != 0 && l.Host.Now()-since >= timing.Unheard {
+			l.doors.silent[at] = 0
+			l.orphan(at)
+		}
+	}
+}

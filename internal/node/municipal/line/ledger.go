@@ -1,0 +1,108 @@
+package line
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/timing"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// A ledger is the rule for lost time: an office stays open for as long as anyone whom it kept out
+// needs to come back. It has no clock, and all its times are on the host's.
+//
+// Time that the office knows it has lost is owed in full, and the seal says so if the hard stop comes
+// first. Time for which it has only the word of voters or of one door is in doubt. That is made up too,
+// but for timing.Doubt at most, and it never shows in a seal.
+type ledger struct {
+	breadth  timing.Office
+	own      door.Trouble                         // what the leader knows of by itself
+	doors    [federation.MaxServers]*door.Trouble // nil until it has reported in this term
+	doubtful door.Trouble
+	farthest time.Duration // the longest round trip of a join in this term
+
+	// These are when what earlier leaders owed and doubted has been made up.
+	owedBefore, doubtedBefore time.Duration
+}
+
+// newLedger returns that of a leader who has just been elected, which no voter knows yet.
+func newLedger(breadth timing.Office, now time.Duration) ledger {
+	longAgo := now - time.Hour
+	return ledger{breadth: breadth, own: door.Trouble{Began: now, Ended: now}, doubtful: door.Trouble{Began: longAgo, Ended: longAgo}}
+}
+
+func (g *ledger) owe(began, ended time.Duration) {
+	g.own.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
+}
+
+func (g *ledger) doubt(began, ended time.Duration) {
+	g.doubtful.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
+}
+
+// atDoors returns the last trouble of the replicas' doors, once a majority has reported. It ended when a
+// majority was serving again. It began when the last of them failed, since one door is enough to end a search.
+func (g *ledger) atDoors() (trouble door.Trouble, known bool) {
+	replicas := g.doors[:g.breadth.Replicas]
+	ends := make([]time.Duration, 0, federation.MaxReplicas)
+	for _, d := range replicas {
+		if d != nil {
+			ends = append(ends, d.Ended)
+		}
+	}
+	if len(ends) <= len(replicas)/2 {
+		return trouble, false
+	}
+	slices.Sort(ends)
+	trouble = door.Trouble{Began: -never, Ended: ends[len(replicas)/2]}
+	for _, d := range replicas {
+		if d != nil && d.Began <= trouble.Ended {
+			trouble.Began = max(trouble.Began, d.Began)
+		}
+	}
+	return trouble, true
+}
+
+// backFrom returns when a voter with some round trip, or the farthest seen, is back from some trouble. For a line that
+// has not been seen the longest way back is not made longer: it has most of that time to spare, unless doors are dead as well.
+func (g *ledger) backFrom(trouble door.Trouble, roundTrip time.Duration) time.Duration {
+	over, longest := trouble.Over(g.breadth), trouble.Ended+timing.WayBack(timing.MostBackOff, g.breadth)
+	return max(over+timing.Detour(g.farthest), min(over+timing.Detour(roundTrip), longest))
+}
+
+// owedUntil returns when the time that is known to be lost has been made up for such a voter.
+func (g *ledger) owedUntil(roundTrip time.Duration) time.Duration {
+	atDoors, known := g.atDoors()
+	if !known {
+		return never
+	}
+	return max(g.backFrom(atDoors, roundTrip), g.backFrom(g.own, roundTrip), g.owedBefore)
+}
+
+// doubtedUntil is the same for the time in doubt.
+func (g *ledger) doubtedUntil(roundTrip time.Duration) time.Duration {
+	return max(g.backFrom(g.doubtful, roundTrip), g.doubtedBefore)
+}
+
+// due returns when every such voter who began by a last call has had the time to join.
+func (g *ledger) due(lastCall, roundTrip time.Duration) time.Duration {
+	owed := g.owedUntil(roundTrip)
+	if owed == never {
+		return never
+	}
+	return max(owed, min(g.doubtedUntil(roundTrip), max(lastCall, owed)+timing.Doubt), g.pastAddedDoors(lastCall))
+}
+
+// pastAddedDoors returns when no overloaded added door can be keeping one out. Each search
+// comes to the replicas, so whatever such a door says, that is within the longest way back.
+func (g *ledger) pastAddedDoors(lastCall time.Duration) (past time.Duration) {
+	for _, d := range g.doors[g.breadth.Replicas:] {
+		if d != nil {
+			past = max(past, g.backFrom(door.Trouble{Began: max(d.Began, d.Ended-timing.Unnoticed), Ended: d.Ended}, 0))
+		}
+	}
+	return min(past, lastCall+timing.WayBack(timing.MostBackOff, g.breadth))
+}

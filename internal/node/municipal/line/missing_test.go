@@ -1,0 +1,46 @@
+package line
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/internal/timing"
+)
+
+func TestWhatTheMissingShow(t *testing.T) {
+	const now, ownDoor = time.Minute, 0
+	some := func(n int, how ending, door, company int) []loss {
+		return slices.Repeat([]loss{{how, door, company}}, n)
+	}
+	for name, c := range map[string]struct {
+		lost    []loss
+		heard   int
+		until   time.Duration
+		certain bool
+	}{
+		"the dropouts of a last batch":      {lost: some(6, hungUp, 0, 35)},
+		"those whose phones go dark":        {lost: some(4, stopped, 0, 35)},
+		"lone dropouts, while others lodge": {lost: some(3, hungUp, 0, 1), heard: 1},
+		"one voter in a tunnel":             {lost: some(1, stopped, 0, 1)},
+		"a proxy that fails":                {lost: some(5, hungUp, 0, 10), until: now + timing.DialLimit},
+		"a door that fails with its voters": {lost: some(9, unseen, 1, 9), until: never},
+		"one door's word":                   {lost: some(9, stopped, 1, 9), until: never},
+		"and two phones that sleep":         {lost: append(some(9, stopped, 1, 11), some(2, stopped, 0, 11)...), until: never},
+		"the word of two doors":             {lost: append(some(3, stopped, 1, 9), some(3, stopped, 2, 9)...), until: never, certain: true},
+		"one network, at the leader's door": {lost: some(15, stopped, 0, 100), heard: 20, until: never, certain: true},
+		"until enough others have come":     {lost: some(15, stopped, 0, 100), heard: 15 * outweighs},
+	} {
+		var m missing
+		for index, lost := range c.lost {
+			m.lose(index, lost, now, now)
+		}
+		for other := range c.heard {
+			m.hear(len(c.lost) + other)
+			m.hear(len(c.lost) + other)
+		}
+		if m.judge(ownDoor); m.outUntil != c.until || m.certain != c.certain {
+			t.Errorf("%s: an outage until %v, certain: %v", name, m.outUntil, m.certain)
+		}
+	}
+}
