@@ -5,12 +5,9 @@ package simulation_test
 import (
 	"testing"
 	"time"
-
-	"referendum/internal/lab/known"
 )
 
 func TestALineThatLeavesDuringARestartShowsNoOutage(t *testing.T) {
-	known.Bug(t, "leavers-pass-for-an-outage", "q0:false-uncounted")
 	t.Parallel()
 	e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute})
 	people := e.add(10, e.Day-9*sec, e.Day-8*sec)

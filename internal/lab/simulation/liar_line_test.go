@@ -137,7 +137,6 @@ func TestADoorCannotMakeAVoterMissTheClose(t *testing.T) {
 
 // The door sends just what it would if its voters' network had failed before last call.
 func TestADoorCannotFeignABlackout(t *testing.T) {
-	known.Bug(t, "door-feigns-blackout", "has not closed")
 	s := newTown(t, 1, 200, townCloses)
 	l, lost := lyingDoor(s), []door.Note{}
 	offer := shuffle.Offer{Pad: sig.NewExchange([32]byte{1: 1}).Public}

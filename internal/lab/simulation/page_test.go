@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/timing"
 	"referendum/protocol"
@@ -121,7 +120,6 @@ func (q queuedSession) date(effects []voter.Effect) []voter.Effect {
 
 // They cast while the office is down, so it has met none of them.
 func TestAHouseholdThatCastsInAnOutageIsServed(t *testing.T) {
-	known.Bug(t, "household-casts-in-outage", "of 46 voters have no receipt.*no record that the voter asked")
 	t.Parallel()
 	const cast, over = townLastCall - time.Second, townLastCall + time.Second
 	s := newTown(t, 1, 200, townCloses)

@@ -194,14 +194,15 @@ func TestLastCallIsAnsweredOnceNobodyIsStillConnecting(t *testing.T) {
 		meanwhile func(*porch)
 		want      []Kind
 	}{
-		"after their joins":                {func(p *porch) { p.come(joinOf(0, both)) }, []Kind{Dialling, Joined, Drained}},
-		"or when the slowest has had time": {func(p *porch) { p.world.Run(timing.SlowJoin); p.come(joinOf(0, both)) }, []Kind{Dialling, Drained, Joined}},
-		"not in a new term":                {func(p *porch) { p.Follow(leader, 2) }, []Kind{Dialling}},
+		"after their joins":                {func(p *porch) { p.come(joinOf(0, both)) }, []Kind{Joined, Drained}},
+		"or when the slowest has had time": {func(p *porch) { p.world.Run(timing.SlowJoin); p.come(joinOf(0, both)) }, []Kind{Drained, Joined}},
+		"not in a new term":                {func(p *porch) { p.Follow(leader, 2) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPorch(t)
 			p.arriving = true
 			p.Note(call)
+			p.expectNotes(Dialling)
 			p.world.Run(timing.Tick)
 			c.meanwhile(p)
 			p.arriving = false

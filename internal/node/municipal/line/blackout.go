@@ -190,6 +190,9 @@ func (l *Line) lullIsRecent() bool {
 // noteLull takes one that has just ended. A gap between latecomers must not hide the one that kept punctual voters out.
 func (l *Line) noteLull(lull door.Trouble) {
 	b, open := &l.blackout, l.office.Lanes()&^l.Box.Closed()
+	if len(l.stays) > 0 {
+		lull.Began = max(lull.Began, lull.Ended-timing.Unacked-timing.MostBeat) // a longer outage would have cost them their connections
+	}
 	if !l.lullIsRecent() || l.calledBy(l.timeOf(lull.Began), open) == l.calledBy(l.timeOf(b.lull.Began), open) {
 		b.lull, b.against, b.keptOut = lull, len(l.stays), 0
 	}
