@@ -58,6 +58,12 @@ func checkSet(t *testing.T, set string) {
 			}
 			v.finishVote()
 		}},
+		{"one disk of a town", func(v *vote) {
+			for _, replica := range []int{0, 2} {
+				must.Do(os.RemoveAll(filepath.Join(v.replicaDir("NORTH", replica), "data")))
+			}
+			v.finishVote()
+		}},
 	} {
 		checks.Go(func() {
 			t.Run(check.name, func(t *testing.T) {

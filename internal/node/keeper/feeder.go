@@ -222,7 +222,6 @@ func (f *Feeder) Heard(keeper int, a Answer) error {
 	return f.feed()
 }
 
-
 func (l *line) acknowledge(has chain.Head, now time.Duration) {
 	for len(l.flights) > 0 && l.flights[0].end <= has.Index {
 		l.flights, l.movedAt, l.misses = l.flights[1:], now, 0

@@ -1,6 +1,8 @@
 package office
 
 import (
+	"fmt"
+
 	"referendum/api"
 	"referendum/record"
 	"referendum/sig"
@@ -9,6 +11,9 @@ import (
 // Order implements public.Source. Its sender asks every replica until the order is
 // carried out, so a follower has nothing to do, and a lost proposal is made again.
 func (n *Node) Order(order *record.Order) (done bool, _ error) {
+	if order.LeaveOut != nil {
+		return n.leaveOut(order)
+	}
 	box, err := n.ballotBox()
 	if err != nil {
 		return false, err
@@ -38,6 +43,21 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 		n.municipal.extending[order.Hash()] = order
 	}
 	return false, nil
+}
+
+// leaveOut is for an office of any level, also while it waits to start.
+func (n *Node) leaveOut(order *record.Order) (done bool, _ error) {
+	switch {
+	case order.Office != n.id.Office:
+		return false, fmt.Errorf("%w: the order is for another office", api.ErrRefused)
+	case !order.LeaveOut.HoldsAt(n.timeOrOwn()):
+		return false, fmt.Errorf("%w: the order has expired, or this replica's clock is wrong", api.ErrRefused)
+	}
+	done, err := n.replica.LeaveOut(order.LeaveOut.Keeper)
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", api.ErrRefused, err)
+	}
+	return done, nil
 }
 
 // awaitsExtension reports whether an order for paper leaves out a question whose extension is on its way into the log.

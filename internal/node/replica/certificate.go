@@ -32,7 +32,7 @@ func (r *Replica) lastWritten(d witness.Depth, held func(*panelist) disklog.Posi
 	for i := range r.panel.panelists {
 		holds = append(holds, held(&r.panel.panelists[i]))
 	}
-	return r.panel.members.RuleFor(r.log.lists).LastWritten(r.consent.term, holds, d)
+	return r.rule().LastWritten(r.consent.term, holds, d)
 }
 
 // lightCertificate is for what every replica has synced. That outlasts any one old disk, so a shallow note is enough.

@@ -133,6 +133,7 @@ func (r *Replica) tally() witness.Election {
 		Replicas:    len(r.peers),
 		Voters:      r.consent.voters(),
 		Sure:        r.consent.sureVoters,
+		Rested:      r.rested,
 		BehindFence: r.panel.horizon.HasFenceBeyond(r.log.History().Last()),
 	}
 }

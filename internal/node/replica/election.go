@@ -168,7 +168,7 @@ func (r *Replica) lostTouch(replica int) {
 		return
 	}
 	r.node.ReportUnreachable(raftID(replica))
-	if r.role().leader == replica {
+	if now := r.role(); now.leader == replica || now.state == raft.StateFollower && r.awaits(replica) {
 		r.giveUpLeader(replica)
 	}
 }

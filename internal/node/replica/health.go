@@ -47,11 +47,13 @@ func (r *Replica) waitsFor() string {
 	case r.replaced:
 		return replacedText
 	case r.role().leader == NoLeader && r.lacksWitnessed():
-		return fmt.Sprintf("behind: the office's witnesses know of entry %d, and this replica hears no leader that has it. "+
+		return fmt.Sprintf("behind: the office's keepers know of entry %d, and this replica hears no leader that has it. "+
 			"Start the other replicas, or mend the network to them", r.panel.horizon.Floor.Index)
 	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):
 	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, witness.Shallow):
 		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them"
+	case r.role().leader == NoLeader && r.needsReading() && !r.canRead(witness.Shallow) && r.depthNow() == witness.Shallow:
+		return "stalled: " + r.describeWitnesses() + r.orderAdvice()
 	case r.lacksWitnesses() && r.heldUp(), r.role().leader == NoLeader && r.needsReading() && !r.canRead(r.depthNow()):
 		return "stalled: a replica is missing, and " + r.describeWitnesses() +
 			". Bring back either; the replica may start on an empty data folder"
@@ -130,7 +132,7 @@ func (r *Replica) alarmText() string {
 		return r.lie.text
 	}
 	if now < r.earlyEntry.until {
-		return fmt.Sprintf("replica %d wants to close a vote whose closing time has not come, by this clock and the witnesses'. "+
+		return fmt.Sprintf("replica %d wants to close a vote whose closing time has not come, by this clock and the keepers'. "+
 			"It lies, or most of the office's clocks are fast. Switch it off, and check the clocks", r.earlyEntry.from)
 	}
 	waitsToLead := r.status.Ready && r.isBeingSetUp() && r.isClaiming() && now-r.consent.claimedAt >= overdue
@@ -144,8 +146,6 @@ func (r *Replica) alarmText() string {
 	}
 	return r.keeper.Alarm()
 }
-
-func (r *Replica) witnessesInReach() int { return r.panel.those(r.inReach).Len() }
 
 func (r *Replica) inReach(s panelist) bool {
 	if r.recovery != nil {
@@ -161,7 +161,7 @@ func (r *Replica) describeWitnesses() string {
 	out := r.log.lists.LeftOut().InEither
 	for _, s := range r.panel.panelists {
 		switch office := r.signer.Manifest().Offices[s.id.Office].ID; {
-		case r.recovery != nil && s.isBlank():
+		case s.isBlank() && r.answersWithin(overdue)(s):
 			blank = append(blank, office)
 		case !r.inReach(s):
 			silent = append(silent, office)
@@ -169,13 +169,16 @@ func (r *Replica) describeWitnesses() string {
 			back = append(back, office)
 		}
 	}
-	text := fmt.Sprintf("only %d of the office's %d witnesses answer, and the silent ones are in the offices %v",
-		r.witnessesInReach(), len(r.panel.panelists), slices.Compact(silent))
+	all := len(r.panel.panelists)
+	text := fmt.Sprintf("only %d of the office's %d keepers answer, and the silent ones are in the offices %v", all-len(silent), all, slices.Compact(silent))
+	if silent == nil {
+		text = fmt.Sprintf("all of the office's %d keepers answer, and they are too few by themselves", all)
+	}
 	if blank != nil {
 		text += fmt.Sprintf(". Keepers in %v have lost their copies", slices.Compact(blank))
 	}
 	if back != nil {
-		text += fmt.Sprintf(". Witnesses in %v were left out while they were away, and count again only once the office can write", slices.Compact(back))
+		text += fmt.Sprintf(". Keepers in %v were left out while they were away, and count again only once the office can write", slices.Compact(back))
 	}
 	return text
 }
@@ -211,7 +214,7 @@ func (r *Replica) recoveryWaitsFor() string {
 	case len(r.peers)-len(missing) < r.majority() || r.hasReadWitnesses():
 		return fmt.Sprintf("waiting for an answer from replicas %v", missing)
 	case len(missing) > 0:
-		return fmt.Sprintf("waiting for an answer from replicas %v, or from more witnesses: %s", missing, r.describeWitnesses())
+		return fmt.Sprintf("waiting for an answer from replicas %v, or from more keepers: %s", missing, r.describeWitnesses())
 	}
-	return "waiting to hear that its disk is not old: " + r.describeWitnesses()
+	return "waiting to hear that its disk is not old: " + r.describeWitnesses() + r.orderAdvice()
 }

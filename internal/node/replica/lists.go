@@ -17,6 +17,7 @@ func (r *Replica) settleLists() {
 		Current:          r.panel.those(r.isUpToDate),
 		Present:          r.panel.those(r.answersWithin(timing.LeaveOutWitness)),
 		PresentForOffice: r.panel.those(r.answersWithin(timing.LeaveOutOffice)),
+		Ordered:          r.orders.inForce(r.host.Now()),
 	})
 	if step == witness.KeepList {
 		return

@@ -22,7 +22,7 @@ func TestOfficeComesBackFromABlackoutWithoutOneWitnessOffice(t *testing.T) {
 
 // The office lacks a replica, and only one witness office is whole.
 func TestOfficeComesBackFromABlackoutWithAMinorityOfThreeOfficesDead(t *testing.T) {
-	known.Bug(t, "restart-waits-for-witness-office", "witnesses answer")
+	known.Bug(t, "restart-waits-for-witness-office", "keepers answer")
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	cutPower(slices.Concat(g.machines, g.minorities()[1:])...)
@@ -53,7 +53,7 @@ func TestOneLyingPeerSilencesNobody(t *testing.T) {
 
 // The only witness office lacks a replica, which is left out. Another of that office fails before it is back.
 func TestWitnessThatComesBackMakesAMajorityOfTheOnlyOffice(t *testing.T) {
-	known.Bug(t, "returned-witness-is-not-counted", "stalled: only 2 of the office's 3 witnesses")
+	known.Bug(t, "returned-witness-is-not-counted", "stalled: only 2 of the office's 3 keepers")
 	g := newGroupIn(t, 1, newFederation(1, 3))
 	g.commit("a")
 	cutPower(g.minorities()...)

@@ -65,6 +65,11 @@ func newPanel(m *federation.Manifest, office int) panel {
 
 func (p *panel) all() smallset.Set { return 1<<len(p.panelists) - 1 }
 
+// hasMajorityIn reports whether some keepers are a majority of one of their offices.
+func (p *panel) hasMajorityIn(office int, keepers smallset.Set) bool {
+	return 2*(p.members[office]&keepers).Len() > p.members[office].Len()
+}
+
 // those returns the witnesses that pass a test.
 func (p *panel) those(test func(panelist) bool) (witnesses smallset.Set) {
 	for place := range p.panelists {

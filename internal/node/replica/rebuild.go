@@ -97,8 +97,12 @@ func (r *Replica) rebuildIfBehind(best disklog.Position) {
 // Taking the office from those two would be safe, but would only stop a majority that is at work.
 func (r *Replica) isLedElsewhere() bool {
 	hearing := r.panel.those(func(s panelist) bool { return s.hearsLeader && r.hasAnsweredLately(s) })
-	hasMajority := func(office smallset.Set) bool { return 2*(office&hearing).Len() > office.Len() }
-	return len(r.unanswered()) > 0 && slices.ContainsFunc(r.panel.members, hasMajority)
+	for office := range r.panel.members {
+		if r.panel.hasMajorityIn(office, hearing) {
+			return len(r.unanswered()) > 0
+		}
+	}
+	return false
 }
 
 // hasSurePeersBehind reports whether a starting replica, whose office lacks entries, has peers that have lost none.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/disklog"
@@ -24,6 +26,11 @@ func keeperMessage[T any](e world.Event) (message T, ok bool) {
 		message, ok = must.Get(keeper.Decode(e.Body)).(T)
 	}
 	return message, ok
+}
+
+func isFetch(e world.Event) bool {
+	_, is := keeperMessage[keeper.Fetch](e)
+	return is
 }
 
 // losses each prepare one way for some machines to lose all that follows. The result does that, and starts them again.
@@ -131,11 +138,10 @@ func TestNoteThatNeverCountedHoldsUpNoRebuild(t *testing.T) {
 		g.propose(0, "lost")
 		g.Run(time.Second)
 		g.Drop = func(e world.Event) bool {
-			_, isFetch := keeperMessage[keeper.Fetch](e)
-			if isFetch && dies && only.Program() != nil {
+			if isFetch(e) && dies && only.Program() != nil {
 				only.CutPower()
 			}
-			return isFetch && e.Peer == only.ID
+			return isFetch(e) && e.Peer == only.ID
 		}
 		wipe(g.machines...)
 		mend()
@@ -148,10 +154,7 @@ func TestNoteThatNeverCountedHoldsUpNoRebuild(t *testing.T) {
 // The keepers that hold the last entry answer, and give nothing.
 func TestRebuildNeverGivesUpAnEntryThatCounted(t *testing.T) {
 	g, restore := onlyOneOfficeHears(t, false, 0)
-	g.Drop = func(e world.Event) bool {
-		_, isFetch := keeperMessage[keeper.Fetch](e)
-		return isFetch
-	}
+	g.Drop = isFetch
 	restore()
 	for range 5 {
 		g.expectStall("fetching its log from its keepers", 0, 1, 2)
@@ -203,10 +206,7 @@ func TestAbandonedBranchReplacesNoEntryInARebuild(t *testing.T) {
 	g.settle()
 	restore := backUp(g.machines...) // before its effects are written
 	g.commit("later")
-	g.Drop = func(e world.Event) bool {
-		_, isFetch := keeperMessage[keeper.Fetch](e)
-		return isFetch
-	}
+	g.Drop = isFetch
 	restore()
 	g.Run(100 * time.Millisecond)
 	g.machines[0].Turn(func() { g.node(0).Outside(g.witnesses[0].ID, keeper.Fetched{Piece: abandoned}.Encode()) })
@@ -244,4 +244,19 @@ func TestReplacedMachinesThatStillRunDoNoHarm(t *testing.T) {
 			t.Errorf("seed %d: %d entries in 10 s, and the leaders by term were %v", seed, len(g.committed)-entries, g.leaders)
 		}
 	}
+}
+
+// The new machines have read all keepers, and then do not reach the first with their claim. The old leader reaches only that.
+func TestReplacementLeadsOnlyOnceTheOldLeaderCanWriteNowhere(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	old, fresh := g.machines, g.Replace(g.machines)
+	g.sever(old, slices.Concat(fresh, g.witnesses[3:]))
+	g.Tap(func(e world.Event) {
+		if raftMessage(e).GetType() == pb.MsgVote {
+			g.sever(fresh, g.witnesses[:3])
+		}
+	})
+	g.Run(time.Second)
+	g.commit("of the old") // the group checks that the new ones have not used its index
 }

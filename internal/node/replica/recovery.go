@@ -334,7 +334,7 @@ func (r *Replica) adopt() {
 		r.sureFrom = state.Term
 	}
 	r.readyGoal = rec.goal
-	r.doubtful = r.isWholeRestart()
+	r.doubtful, r.rested = r.isWholeRestart(), r.followsCleanShutdown()
 	// A vote for itself keeps the replica from giving another in this term, and
 	// is never counted, since a campaign starts a new term.
 	state.Vote = raftID(r.id.Replica)

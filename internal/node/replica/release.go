@@ -32,3 +32,12 @@ func (r *Replica) withOtherReleases(trouble string) string {
 	return fmt.Sprintf("%s. Replicas of the offices %v run another release, whose messages this one cannot read. Install the same release everywhere",
 		trouble, slices.Compact(offices))
 }
+
+// orderAdvice ends a text about keepers that are in the way of a start. One that runs another release is not gone.
+func (r *Replica) orderAdvice() string {
+	runsOtherRelease := slices.ContainsFunc(r.panel.panelists, func(s panelist) bool { return r.otherRelease[s.id] })
+	if runsOtherRelease || len(r.panel.offices) == 1 {
+		return ""
+	}
+	return ". If such an office's copy is gone for good, see \"referendum leave-out\""
+}

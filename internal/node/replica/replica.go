@@ -180,11 +180,13 @@ type Replica struct {
 	readyGoal     disklog.Position      // the end of the log as it was recovered
 	sureFrom      uint64                // it has missed a peer at the start, and is unsure until it applies an entry of this term; or 0
 	cleanShutdown witness.CleanShutdown // as its disk had it at the start
-	doubtful      bool                  // no replica was sure at its start, so it is not until it knows of a leader
-	early         bool                  // it has started on an empty log, without witnesses
-	replaced      bool                  // with a majority of its office, as its last campaign has shown
-	superseded    bool                  // by another machine
-	status        Status                // as last told to the machine
+	rested        bool                  // and the whole office has started from that
+	orders        orders
+	doubtful      bool   // no replica was sure at its start, so it is not until it knows of a leader
+	early         bool   // it has started on an empty log, without witnesses
+	replaced      bool   // with a majority of its office, as its last campaign has shown
+	superseded    bool   // by another machine
+	status        Status // as last told to the machine
 
 	err     error
 	readErr atomic.Pointer[error] // a failure outside any turn

@@ -499,7 +499,7 @@ func TestEntryDoesNotCountOnAWitnessOfficeThatARestartDoesWithout(t *testing.T) 
 	g.machines[2].Start()
 	mend()
 	g.expectService(10 * time.Second)
-	if want := "the offices [M2]. Witnesses in [M1] were left out"; !strings.Contains(said, want) {
+	if want := "the offices [M2]. Keepers in [M1] were left out"; !strings.Contains(said, want) {
 		t.Errorf("the leader said %q, without %q", said, want)
 	}
 }
@@ -533,7 +533,7 @@ func TestOfficeSaysAtOnceThatWitnessesHaveGoneDuringItsStart(t *testing.T) {
 		g.machines[2].Kill()
 		g.Run(500 * time.Millisecond)
 		cutPower(g.minorities()[:gone]...)
-		if g.Run(4500 * time.Millisecond); !g.says("witnesses answer") {
+		if g.Run(4500 * time.Millisecond); !g.says("keepers answer") {
 			t.Errorf("without %d, replica 0 says %+v", gone, g.node(0).Status())
 		}
 	}
@@ -549,7 +549,7 @@ func TestOfficeSaysAtOnceThatItCannotReadItsWitnessesAgain(t *testing.T) {
 	start(g.machines[:2]...)
 	g.Run(100 * time.Millisecond)
 	g.witnesses[3].Kill()
-	if g.Run(4800 * time.Millisecond); !g.says("witnesses answer") {
+	if g.Run(4800 * time.Millisecond); !g.says("keepers answer") {
 		t.Errorf("replica 0 says %+v", g.node(0).Status())
 	}
 }

@@ -71,7 +71,7 @@ func storm(t *testing.T, seed uint64) *group {
 	// So it may wait (restart-waits-for-witness-office), but only if it has had no time to leave them out.
 	whole := g.wholeWitnessOffices()
 	short := (whole == 0 || whole == 1 && lacksOne(g.machines)) && timeToLeaveOut() < timing.LeaveOutWitness+2*timing.Heartbeat
-	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (!short || !g.says("witnesses answer")) {
+	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (!short || !g.says("keepers answer")) {
 		g.await("a leader, with a minority of every office dead", 0, func() bool { return false })
 	}
 	storm.Revive()

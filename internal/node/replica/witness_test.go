@@ -178,7 +178,7 @@ func TestNewOfficeIsReadyBeforeTheOpeningAndWritesWithMostOfItsWitnessOffices(t 
 	restore := backUp(g.machines...)
 	start(slices.Concat(g.machines, g.witnesses[:3])...)
 	g.expectStall("")
-	if s := g.node(0).Status(); !s.Ready || s.Waiting != "" || s.Leading || g.node(2).Status().Leader != 0 || !strings.Contains(s.Alarm, "only 3 of the office's 9 witnesses") {
+	if s := g.node(0).Status(); !s.Ready || s.Waiting != "" || s.Leading || g.node(2).Status().Leader != 0 || !strings.Contains(s.Alarm, "only 3 of the office's 9 keepers") {
 		t.Fatalf("replica 0 says %+v", s)
 	}
 	start(g.witnesses[3:6]...)
@@ -211,7 +211,7 @@ func TestNothingCountsWithoutTheWitnesses(t *testing.T) {
 			if c.victim != 0 {
 				g.propose(0, "a")
 			}
-			g.expectStall("only 5 of the office's 9 witnesses", c.speaker)
+			g.expectStall("only 5 of the office's 9 keepers", c.speaker)
 			if len(g.leaders) != 1 {
 				t.Fatalf("the leaders by term were %v", g.leaders)
 			}
@@ -289,22 +289,22 @@ func TestWitnessesThatForget(t *testing.T) {
 		reason string // for a stall, or empty if the others are a reading and give the entry back
 	}{
 		"two are rewound":               {func(_ *group, rewind func(...int)) { rewind(0, 3) }, 1, ""},
-		"and more away":                 {func(_ *group, rewind func(...int)) { rewind(0, 3) }, 3, "from more witnesses"},
+		"and more away":                 {func(_ *group, rewind func(...int)) { rewind(0, 3) }, 3, "from more keepers"},
 		"two of one office are rewound": {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 1, ""},
-		"and the other office is away":  {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 3, "from more witnesses"},
-		"and so is their third":         {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 4, "from more witnesses"},
+		"and the other office is away":  {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 3, "from more keepers"},
+		"and so is their third":         {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 4, "from more keepers"},
 		"all are wiped": {func(g *group, _ func(...int)) {
 			wipe(g.witnesses[:6]...)
 			cutPower(g.witnesses[:6]...)
 			start(g.witnesses[:6]...)
-		}, 0, "from more witnesses"},
+		}, 0, "from more keepers"},
 		"all are damaged": {func(g *group, _ func(...int)) {
 			for _, m := range g.witnesses[:6] {
 				m.Kill()
 				m.Disk.Flip(keeper.FileName(0), 8*700)
 				m.Start()
 			}
-		}, 0, "from more witnesses"},
+		}, 0, "from more keepers"},
 		"all lose power": {func(g *group, _ func(...int)) {
 			cutPower(g.witnesses[:6]...)
 			start(g.witnesses[:6]...)
@@ -350,7 +350,7 @@ func TestWitnessAnswersOnlyAfterItsSync(t *testing.T) {
 		g.After(30*time.Second, m.Disk.Hang())
 	}
 	g.propose(0, "a")
-	g.expectStall("witnesses answer", 0)
+	g.expectStall("keepers answer", 0)
 	g.await("the commit", 11*time.Second, func() bool { return g.isCommitted("a") })
 }
 
@@ -361,7 +361,7 @@ func TestTheAlarmNamesOnlyTheSilentWitnesses(t *testing.T) {
 		m.Kill()
 	}
 	g.keepBusy(5 * time.Second)
-	want := "only 4 of the office's 9 witnesses answer, and the silent ones are in the offices [M1 M2 TOP]. Have"
+	want := "only 4 of the office's 9 keepers answer, and the silent ones are in the offices [M1 M2 TOP]. Have"
 	if alarm := g.node(g.leader()).Status().Alarm; !strings.Contains(alarm, want) {
 		t.Errorf("the alarm is %q, and lacks %q", alarm, want)
 	}

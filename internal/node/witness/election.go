@@ -15,6 +15,8 @@ type Election struct {
 	Voters, Sure smallset.Set
 	// BehindFence says that the candidate's log ends before the term of a fence.
 	BehindFence bool
+	// Rested says that the candidate has started from a clean shutdown; see [Panel.FollowsCleanShutdown].
+	Rested bool
 }
 
 func (e Election) isUnanimous() bool { return e.Voters.Len() == e.Replicas }
@@ -65,6 +67,9 @@ func (r Rule) IsElected(e Election, basis Basis, holders smallset.Set) bool {
 	case r.IsRead(holders, depth):
 		// These witnesses know of every entry that has counted, and none has named one that this log lacks.
 		return true
+	case unanimous && r.Panel.isEveryOffice(r.Panel.wholeOffices(holders)):
+		// Some have lost their memory, but nobody is left who could know more, or take an earlier leader's note.
+		return true
 	case e.BehindFence:
 		// The votes, even all of them, may be from processes whose disks were put back. Their successors
 		// may have saved entries beyond the fence, which only a reading is certain to show.
@@ -75,7 +80,8 @@ func (r Rule) IsElected(e Election, basis Basis, holders smallset.Set) bool {
 	case unanimous:
 		// The whole office has restarted. The claim must reach those whom a start after a clean
 		// shutdown asks, or a backup of that shutdown could later pass for the latest disks.
-		return r.Panel.isWide(holders, r.LeftOut.InBoth.Offices)
+		// Without such a shutdown, the machines before these may still run, and write to an office that lacks the claim.
+		return e.Rested && r.Panel.isWide(holders, r.LeftOut.InBoth.Offices)
 	default:
 		// A majority of sure voters shares a replica with each majority that has synced an entry.
 		return basis == SureMajority

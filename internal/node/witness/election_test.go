@@ -45,6 +45,7 @@ func TestWhenAnElectionCounts(t *testing.T) {
 		votes, holders string
 		basis          Basis
 		behindFence    bool
+		rested         bool
 		counts         bool
 	}{
 		"a sure majority":                  {votes: "ss.", holders: "xxx ... ... xxx", basis: SureMajority, counts: true},
@@ -56,11 +57,13 @@ func TestWhenAnElectionCounts(t *testing.T) {
 		"a fence that is read":             {votes: "su.", holders: aReading, basis: Fence, counts: true},
 		"a fence that is only written":     {votes: "su.", holders: mostOffices, basis: Fence},
 		"all, and one is sure":             {votes: "suu", holders: oneOffice, basis: Unanimity, counts: true},
-		"a whole restart, narrowly":        {votes: "uuu", holders: twoOffices, basis: Unanimity},
-		"a whole restart, widely":          {votes: "uuu", holders: mostOffices, basis: Unanimity, counts: true},
+		"a clean restart, narrowly":        {rested: true, votes: "uuu", holders: twoOffices, basis: Unanimity},
+		"any other whole restart, widely":  {votes: "uuu", holders: mostOffices, basis: Unanimity},
+		"a clean restart, widely":          {rested: true, votes: "uuu", holders: mostOffices, basis: Unanimity, counts: true},
 	} {
 		p, holders := picture(c.holders)
 		e := election(c.votes)
+		e.Rested = c.rested
 		e.BehindFence = c.behindFence
 		if got := p.RuleFor(settled).IsElected(e, c.basis, holders); got != c.counts {
 			t.Errorf("%s: elected is %v", name, got)

@@ -117,7 +117,7 @@ func ReadLeftOut(in *wire.Reader) LeftOut {
 	return leftOutBy(readAbsence(in), readAbsence(in), in.Bool())
 }
 
-// Attendance is what a leader has seen of its witnesses. Each set holds witnesses.
+// Attendance is what a leader has seen of its witnesses. Each set but the last holds witnesses.
 type Attendance struct {
 	Answered smallset.Set // they have answered this process at some time
 	Current  smallset.Set // they owe no answer, and hold a note of this term
@@ -125,6 +125,8 @@ type Attendance struct {
 	Present smallset.Set
 	// PresentForOffice have not been silent for so long that an office is left out.
 	PresentForOffice smallset.Set
+	// Ordered holds offices: those that the officials have ordered to be left out.
+	Ordered smallset.Set
 }
 
 // A ListStep is what a leader does next about its lists.
@@ -159,13 +161,14 @@ func (p Panel) NextList(l Lists, seen Attendance) (Absence, ListStep) {
 }
 
 // absentOffices leaves out at most half of the offices, so that the rest can hold any note.
-// One that is being taken back is not counted on yet, and so is still part of that half.
+// One that is being taken back is not counted on yet, and so is still part of that half. By order it leaves out all but one.
 func (p Panel) absentOffices(before smallset.Set, seen Attendance) smallset.Set {
 	absent := before &^ p.majorityOffices(seen.Current)
 	present := p.majorityOffices(seen.PresentForOffice)
 	for office := range p {
 		notCountedOn := (absent | before).With(office, true)
-		if !present.Has(office) && 2*notCountedOn.Len() <= len(p) {
+		leavesEnough := 2*notCountedOn.Len() <= len(p) || seen.Ordered.Has(office) && notCountedOn.Len() < len(p)
+		if !present.Has(office) && leavesEnough {
 			absent = absent.With(office, true)
 		}
 	}

@@ -18,6 +18,8 @@ type Rule struct {
 	Founding bool
 	// Blank holds the witnesses that have said that they lost their memory.
 	Blank smallset.Set
+	// Skipped holds the offices that every replica has been ordered to do without. It bears only on what all replicas take part in.
+	Skipped smallset.Set
 }
 
 // RuleFor returns the rule for a log with the given lists.
@@ -28,7 +30,7 @@ func (p Panel) RuleFor(l Lists) Rule {
 // IsWritten reports whether every later reading will meet a note that some witnesses hold.
 // If it is written deep, they also share a witness with any others who hold a note deep.
 func (r Rule) IsWritten(holders smallset.Set, d Depth) bool {
-	if r.Founding && !r.Panel.isFoundingQuorum(holders) {
+	if r.Founding && !r.Panel.isFoundingQuorum(holders) && !r.isReadWithoutSkipped(holders, d) {
 		// A later log may have no list, and then reads only a founding quorum.
 		return false
 	}
@@ -69,11 +71,21 @@ func (r Rule) IsRead(heard smallset.Set, d Depth) bool {
 			heard &^= members
 		}
 	}
+	if r.isReadWithoutSkipped(heard, d) {
+		return true
+	}
 	if !r.LeftOut.HasList && d == Shallow {
 		// If any log went further than this one, its first notes were written to a founding quorum.
 		return r.Panel.isFoundingQuorum(heard)
 	}
 	return r.Panel.isReadBy(r.LeftOut.Last, heard, d) && r.Panel.isReadBy(r.LeftOut.Before, heard, d)
+}
+
+// isReadWithoutSkipped reports whether some witnesses know of every note, unless it relied on a skipped office. The officials answer for that.
+func (r Rule) isReadWithoutSkipped(heard smallset.Set, d Depth) bool {
+	last, before := r.LeftOut.Last, r.LeftOut.Before
+	last.Offices, before.Offices = last.Offices|r.Skipped, before.Offices|r.Skipped
+	return r.Skipped != 0 && d == Shallow && r.Panel.isReadBy(last, heard, d) && r.Panel.isReadBy(before, heard, d)
 }
 
 func (p Panel) isReadBy(list Absence, heard smallset.Set, d Depth) bool {

@@ -11,7 +11,7 @@ import (
 
 // order checks the officials' signatures before it takes the lock.
 func (h *Handler) order(q query) ([]byte, error) {
-	order, err := record.OpenDispatched(h.manifest, q.body)
+	order, err := record.OpenPosted(h.manifest, q.body)
 	if err != nil {
 		return nil, refused("%v", err)
 	}

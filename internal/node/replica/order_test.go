@@ -1,0 +1,147 @@
+package replica_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/replica"
+)
+
+// order gives some replicas the order to leave out a machine's office, as the officials' command does, for up to 20 s.
+func (g *group) order(keeper *world.Machine, replicas ...*world.Machine) (done bool, err error) {
+	for end := g.Now() + 20*time.Second; !done && err == nil && g.Now() < end; g.Run(250 * time.Millisecond) {
+		for _, m := range replicas {
+			m.Turn(func() {
+				isOut, refusal := m.Program().(*notebook).LeaveOut(keeper.ID.Office)
+				done, err = done || isOut, errors.Join(err, refusal)
+			})
+		}
+	}
+	return done, err
+}
+
+func (g *group) leaveOut(keeper *world.Machine, replicas ...*world.Machine) {
+	g.t.Helper()
+	if done, err := g.order(keeper, replicas...); !done || err != nil {
+		g.t.Fatalf("the order is not carried out: %v; replica 0 says %+v", err, g.node(0).Status())
+	}
+}
+
+func (g *group) restart() {
+	cutPower(g.machines...)
+	start(g.machines...)
+}
+
+func TestOrderLeavesOutAllKeepersButOne(t *testing.T) {
+	g := newGroupIn(t, 1, fourWitnessOffices)
+	g.commit("a")
+	cutPower(g.witnesses[:9]...)
+	for _, gone := range []int{0, 3, 6} {
+		g.leaveOut(g.witnesses[gone], g.machines[0])
+	}
+	g.restart()
+	g.expectRebuild(2 * time.Second)
+	cutPower(g.witnesses[9:]...)
+	g.Run(2 * time.Second)
+	if _, err := g.order(g.witnesses[9], g.machines...); !errors.Is(err, replica.ErrLastKeeper) {
+		t.Errorf("the order for the last keeper gives %v", err)
+	}
+}
+
+func TestOfficeStartsAfterABlackoutWithoutAKeeperOnceEveryReplicaHasTheOrder(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		g := newGroup(t, 1, size)
+		g.commit("a")
+		cutPower(g.witnesses[:size]...)
+		g.restart()
+		g.expectStall("referendum leave-out", 0, 1, 2)
+		if done, err := g.order(g.witnesses[0], g.machines[1:]...); done || err != nil || g.node(1).Status().Ready {
+			t.Fatalf("the order has had an effect without replica 0; error: %v", err)
+		}
+		g.leaveOut(g.witnesses[0], g.machines...)
+		g.expectRebuild(time.Second)
+		wipe(g.machines...) // the list needs no second order
+		g.expectRebuild(2 * time.Second)
+	}
+}
+
+func TestNewOfficeStartsWithoutItsParentByOrder(t *testing.T) {
+	g := newGroupIn(t, 1, newFederation(2, 3))
+	cutPower(g.witnesses[3:]...)
+	g.expectStall(awaitsReading, 0, 1, 2)
+	g.leaveOut(g.witnesses[3], g.machines...)
+	g.commit("saved")
+	wipe(g.machines...)
+	g.expectRebuild(2 * time.Second)
+}
+
+// The parent and the first keeper have founded the office, and the others have heard of nothing. They are most of those who are left.
+func TestOrderLetsNoWipedOfficePassForANewOne(t *testing.T) {
+	g := newGroupIn(t, 1, fourWitnessOffices)
+	mend := g.sever(g.machines, g.witnesses[3:9])
+	g.await("the first entry", 5*time.Second, func() bool { return len(g.committed) > 0 })
+	cutPower(slices.Concat(g.witnesses[:3], g.witnesses[9:])...)
+	wipe(g.machines...)
+	mend()
+	if done, err := g.order(g.witnesses[9], g.machines...); done || err != nil {
+		t.Errorf("the order has had an effect; error: %v", err)
+	}
+}
+
+func TestOfficeThatIsWipedWithAKeeperGoesOnByOrder(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("saved")
+	g.Run(15 * time.Second)
+	wipe(slices.Concat(g.machines, g.witnesses[:3])...)
+	g.expectStall("have lost their copies", 0, 1, 2)
+	if _, err := g.order(g.witnesses[0], g.machines...); !errors.Is(err, replica.ErrKeeperIsThere) {
+		t.Errorf("once the keeper is refilled, the order gives %v", err)
+	}
+	g.expectRebuild(time.Second)
+}
+
+// The officials take a keeper for gone that alone has the last entry of their restored office, and is slow to give it.
+func TestMistakenOrderLosesNothingThatTheKeeperIsThereToName(t *testing.T) {
+	g, restore := onlyOneOfficeHears(t, false, time.Second)
+	g.Drop = isFetch
+	restore()
+	if done, err := g.order(g.witnesses[0], g.machines...); done || err != nil {
+		t.Errorf("the order has had an effect; error: %v", err)
+	}
+	g.Drop = nil
+	g.expectRebuild(20 * time.Second)
+}
+
+func TestKeeperThatWasLeftOutByOrderIsTakenBack(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[:6]...)
+	g.leaveOut(g.witnesses[3], g.machines...)
+	start(g.witnesses...)
+	g.keepBusy(3 * time.Second)
+	cutPower(g.witnesses[6:]...)
+	g.expectService(time.Second)
+}
+
+// The office was in the middle of an election that needed a reading.
+func TestKeeperThatIsRebuiltEmptyEndsTheWaitAfterABlackout(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Drop = func(e world.Event) bool { return raftMessage(e).GetType() == pb.MsgApp }
+	g.restart()
+	g.Run(10 * time.Millisecond)
+	rewind := backUp(g.machines[0])
+	g.Run(time.Second)
+	cutPower(slices.Concat(g.machines, g.witnesses[:3])...)
+	g.Drop = nil
+	rewind()
+	start(g.machines...)
+	g.expectStall(awaitsReading, 0, 1, 2)
+	wipe(g.witnesses[:3]...)
+	g.expectRebuild(3 * time.Second)
+}
