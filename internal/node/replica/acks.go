@@ -55,7 +55,7 @@ func (r *Replica) attachAck(to int, m *pb.Message) {
 		ack := r.signAck(at, r.peers[to].incarnation)
 		m.Context = ack.Signature[:]
 		if m.GetType() == pb.MsgVoteResp {
-			m.Context = witness.AppendVote(m.Context, witness.SignVote(r.signer, m.GetTerm(), to, r.log.end()))
+			m.Context = witness.AppendVote(m.Context, witness.SignVote(r.signer, m.GetTerm(), to, r.log.end(), r.lie.rival))
 		}
 	}
 }

@@ -65,7 +65,8 @@ func (r *Replica) strictCertificate() (c witness.Certificate, ok bool) {
 	c.Head = r.log.head(index)
 	rule := r.rule()
 	holders := r.panel.those(func(s panelist) bool { return r.reported(&s).Compare(c.Head.Position) >= 0 })
-	c.Reports, ok = r.gatherReports(holders, func(keepers smallset.Set) bool { return rule.IsWritten(keepers, witness.Deep) })
+	needed, ok := r.fewestReports(holders, func(keepers smallset.Set) bool { return rule.IsWritten(keepers, witness.Deep) })
+	c.Reports = r.reportsOf(needed)
 	return c, ok
 }
 

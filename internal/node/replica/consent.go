@@ -144,7 +144,7 @@ func (r *Replica) hasMajority() bool {
 	if now.state != raft.StateCandidate || t.term != now.term {
 		return false
 	}
-	return t.voters().Len() >= r.majority() && t.votes[r.id.Replica] != nil && !r.lacksWitnessed() && !r.isAstray()
+	return t.voters().Len() >= r.majority() && t.votes[r.id.Replica] != nil && !r.lacksWitnessed()
 }
 
 // voters returns the replicas whose votes have come.
@@ -158,7 +158,7 @@ func (t *consent) voters() (voters smallset.Set) {
 // isClaiming reports whether this replica has a majority's votes, and waits only for witnesses.
 func (r *Replica) isClaiming() bool {
 	now := r.role()
-	return now.state == raft.StateCandidate && r.panel.told.Term == now.term && !r.lacksWitnessed() && !r.isAstray()
+	return now.state == raft.StateCandidate && r.panel.told.Term == now.term && !r.lacksWitnessed()
 }
 
 // isSure reports whether a replica is known to have all that it ever acknowledged.

@@ -117,8 +117,10 @@ func (r *Replica) receiveEntries(from int, in *wire.Reader) error {
 		r.log.Put(b.entries...)
 		*b = branch{}
 	case next > rec.goal.Index:
-		r.doubtSource(errFork)
-		return nil
+		// Both logs end in the same term, and this one may be the one that counts.
+		r.noteLie(from, errFork)
+		r.noteFork()
+		r.readyGoal = r.log.History().Last()
 	}
 	rec.next = 0
 	r.alarm.cancel()

@@ -91,7 +91,7 @@ func (r *Replica) wake() {
 		r.keepClaiming()
 	default:
 		// One with a backlog or a stuck disk would keep the office waiting.
-		if r.applied >= r.readyAt && !r.aside() && !r.isAstray() && r.host.Now() >= r.handover.holdUntil {
+		if r.applied >= r.readyAt && !r.aside() && r.host.Now() >= r.handover.holdUntil {
 			must(r.node.Campaign())
 		}
 		if r.askWitnesses(); e.tries > 0 { // the election may have to be a fence
@@ -104,7 +104,7 @@ func (r *Replica) wake() {
 
 // keepClaiming has a candidate's voters wait with it, however far away the witnesses are.
 func (r *Replica) keepClaiming() {
-	if r.considerHandover() {
+	if r.considerHandover() || r.giveOtherChainATurn() {
 		return
 	}
 	r.sendAll(kindBeat)

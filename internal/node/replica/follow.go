@@ -1,41 +1,16 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
-	"time"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/witness"
-	"referendum/sig"
 	"referendum/wire"
 )
 
 // A follower takes nothing on its leader's word. So a leader fills the field that Raft leaves to its user. An append has
 // the hash of the entry that it follows. Behind that, and in a heartbeat, is the last certificate, if the follower may lack it.
-
-// lieAlarm is how long a replica reports that a peer has shown it a false log.
-const lieAlarm = time.Hour
-
-var errFork = errors.New("it differs from what this replica was given in the same term")
-
-// A lie is the last false log that a peer has shown this replica.
-type lie struct {
-	text  string
-	until time.Duration // the end of the alarm
-}
-
-func (r *Replica) noteLie(from int, err error) {
-	text := fmt.Sprintf("replica %d has shown this replica a false log: %v. It has lied, or was lied to. "+
-		"Keep every disk, and replace the replica that the others name", from, err)
-	if text != r.lie.text {
-		r.host.Log().Error(text)
-	}
-	r.lie = lie{text: text, until: r.host.Now() + lieAlarm}
-}
 
 func isFromLeader(m *pb.Message) bool {
 	return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat
@@ -143,12 +118,6 @@ func (r *Replica) takeAppend(from int, prev chain.Head, m *pb.Message) {
 	*b = branch{}
 }
 
-// depose ends a term in which this replica has seen two chains. Only the mandate of a later term can settle which one stays.
-func (r *Replica) depose(leader int, term uint64) {
-	r.noteLie(leader, errFork)
-	r.moveToTerm(term + 1)
-}
-
 // stepBranch gives Raft an append, with the whole branch in place of its entries.
 func (r *Replica) stepBranch(b *branch, m *pb.Message) {
 	if len(b.entries) > 0 {
@@ -161,18 +130,4 @@ func (r *Replica) stepBranch(b *branch, m *pb.Message) {
 		m.Entries = b.entries
 	}
 	must(r.node.Step(m))
-}
-
-// isAstray reports whether a majority has signed another chain for one of this log's positions. It then cannot be elected.
-func (r *Replica) isAstray() bool {
-	floor := r.panel.horizon.Floor
-	return floor.Hash != sig.Digest{} && r.log.History().Holds(floor.Position) && !r.log.view().Covers(floor)
-}
-
-// yieldIfAstray lets a replica that is astray vote for a shorter log. That is safe, since the vote says where its own ends.
-func (r *Replica) yieldIfAstray(m *pb.Message) {
-	asksForVote := m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgVote
-	if asksForVote && r.isAstray() && !r.panel.horizon.IsBeyond(follows(m)) {
-		m.Index = new(max(m.GetIndex(), r.log.History().Last().Index))
-	}
 }

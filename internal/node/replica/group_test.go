@@ -42,6 +42,7 @@ type group struct {
 	committed []replica.Entry   // as first applied anywhere
 	leaders   map[uint64]int    // by term
 	proposed  map[string]uint64 // the term in which each entry was proposed
+	hasLiar   bool              // which may pass for another term's leader, and say falsely that keepers hold what all replicas have
 	errs      []error           // with which processes stopped
 }
 
@@ -164,7 +165,7 @@ func (n *notebook) Apply(e replica.Entry, effect []byte) {
 // expectKept checks that the bytes of an entry that has just counted have been synced by the smallest of all quorums.
 // That is one keeper office whole, or a majority of each that a leader cannot leave out.
 func (g *group) expectKept(sealed []byte, readErr error) {
-	if readErr != nil { // a storm has struck just this read
+	if readErr != nil || g.hasLiar { // a storm may have struck just this read
 		return
 	}
 	offices, majorities := slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), 0
@@ -190,7 +191,7 @@ func (n *notebook) Changed(s replica.Status) {
 	if s.Leader == replica.NoLeader {
 		return
 	}
-	if other, ok := g.leaders[s.Term]; ok && other != s.Leader {
+	if other, ok := g.leaders[s.Term]; ok && other != s.Leader && !g.hasLiar {
 		g.t.Fatalf("term %d has the leaders %d and %d", s.Term, other, s.Leader)
 	}
 	g.leaders[s.Term] = s.Leader

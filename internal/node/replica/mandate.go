@@ -13,7 +13,7 @@ import (
 func (r *Replica) takeVote(from int, m *pb.Message) bool {
 	t := &r.consent
 	if from == r.id.Replica {
-		t.signedVotes = append(t.signedVotes, witness.SignVote(r.signer, t.term, from, r.log.end()))
+		t.signedVotes = append(t.signedVotes, witness.SignVote(r.signer, t.term, from, r.log.end(), r.lie.rival))
 		return true
 	}
 	in := wire.NewReader(m.GetContext())
@@ -30,11 +30,14 @@ func (r *Replica) takeVote(from int, m *pb.Message) bool {
 func (r *Replica) makeMandate() []byte {
 	t, log := &r.consent, r.log.view()
 	backers := r.panel.those(func(s panelist) bool { return s.report.Backs(log, t.term) })
-	reports, ok := r.gatherReports(backers, func(keepers smallset.Set) bool { return r.judge().IsMandate(log, t.signedVotes, keepers) })
+	mandateOf := func(keepers smallset.Set) witness.Mandate {
+		return witness.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Reports: r.reportsOf(keepers)}
+	}
+	needed, ok := r.fewestReports(backers, func(keepers smallset.Set) bool { return r.judge().Suffices(mandateOf(keepers), log, t.term) })
 	if !ok {
 		return nil
 	}
-	return witness.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Reports: reports}.Entry()
+	return mandateOf(needed).Entry()
 }
 
 // fillInMandate puts the mandate into the empty entry with which Raft begins a term, before that is stored or sent.

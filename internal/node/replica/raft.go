@@ -152,6 +152,7 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 			continue
 		}
 		r.attachAck(to, m)
+		r.tellOfFork(m)
 		inherits := m.GetTerm() == r.peers[to].takenIn
 		b, err := proto.MarshalOptions{}.MarshalAppend(wire.AppendBool(r.header(to, kindRaft), inherits), m)
 		must(err)
@@ -211,7 +212,7 @@ func (r *Replica) receiveInRaft(from int, body []byte) error {
 	if isFromLeader(m) && inherits && !r.peers[from].consulted {
 		r.moveToTerm(m.GetTerm() + 1) // Raft's answer then deposes the sender
 	}
-	r.yieldIfAstray(m)
+	r.hearOfFork(m)
 	if !r.noteMessage(from, m) || r.tooEarly(from, m.GetEntries()) {
 		return nil
 	}
@@ -241,7 +242,7 @@ func wellFormed(m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp,
 		pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
-		return m.GetTerm() > 0 && (len(m.GetContext()) == 0 || agrees(m) || isFromLeader(m))
+		return m.GetTerm() > 0 && (len(m.GetContext()) == 0 || agrees(m) || isFromLeader(m) || asksForVote(m) && len(m.GetContext()) == 1)
 	default:
 		return false
 	}

@@ -20,24 +20,32 @@ func (s *panelist) takeReport(report witness.Report) {
 	}
 }
 
-// gatherReports returns the true reports of as few of some keepers as are enough. Every replica will check each of them.
-func (r *Replica) gatherReports(keepers smallset.Set, enough func(smallset.Set) bool) (reports []witness.KeeperReport, ok bool) {
+// fewestReports returns as few of some keepers as are enough, and whose reports are true. Every replica will check each of them.
+func (r *Replica) fewestReports(keepers smallset.Set, enough func(smallset.Set) bool) (needed smallset.Set, ok bool) {
 	if !enough(keepers) {
-		return nil, false
+		return 0, false
 	}
-	needed := keepers
-	for i := range r.panel.panelists {
-		if without := needed.With(i, false); enough(without) {
+	needed = keepers
+	for _, report := range r.reportsOf(keepers) {
+		heard, without := &r.panel.panelists[report.Keeper].report, needed.With(report.Keeper, false)
+		switch {
+		case enough(without):
 			needed = without
-			continue
-		}
-		heard := &r.panel.panelists[i].report
-		report := witness.KeeperReport{Keeper: i, Report: heard.Report}
-		if !heard.checked && r.checker().CheckReport(report) != nil {
+		case heard.checked || r.checker().CheckReport(report) == nil:
+			heard.checked = true
+		default:
 			*heard = heardReport{}
-			return r.gatherReports(keepers.With(i, false), enough)
+			return r.fewestReports(keepers.With(report.Keeper, false), enough)
 		}
-		heard.checked, reports = true, append(reports, report)
 	}
-	return reports, true
+	return needed, true
+}
+
+func (r *Replica) reportsOf(keepers smallset.Set) (reports []witness.KeeperReport) {
+	for i := range r.panel.panelists {
+		if keepers.Has(i) {
+			reports = append(reports, witness.KeeperReport{Keeper: i, Report: r.panel.panelists[i].report.Report})
+		}
+	}
+	return reports
 }

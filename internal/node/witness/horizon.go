@@ -10,6 +10,8 @@ type Horizon struct {
 	Term  uint64     // the highest that anybody has claimed
 	Floor chain.Head // the furthest entry that a majority has synced
 	Fence uint64     // the last term whose claim was a fence
+	// Forked is a term of which a liar has made two chains, or 0. Positions say nothing of which of those has counted.
+	Forked uint64
 }
 
 // With returns the horizon after a note has been seen.
@@ -30,7 +32,13 @@ func (h Horizon) WithFence(term uint64) Horizon {
 
 // IsBeyond reports whether some log went further than one with the given end.
 // That one need not hold the very entry: an entry of a later term rules it out.
-func (h Horizon) IsBeyond(end disklog.Position) bool { return end.Compare(h.Floor.Position) < 0 }
+// Between two logs that end in a forked term, only a [Mandate] decides.
+func (h Horizon) IsBeyond(end disklog.Position) bool {
+	if end.Term == h.Forked {
+		return end.Term < h.Floor.Term
+	}
+	return end.Compare(h.Floor.Position) < 0
+}
 
 // HasFenceBeyond reports whether a log with the given end has no entry from the last fence's term or later.
 func (h Horizon) HasFenceBeyond(end disklog.Position) bool { return h.Fence > end.Term }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/wire"
@@ -95,6 +96,8 @@ func (j Judge) CheckEntry(log Log, term uint64, data []byte) error {
 			return err
 		}
 		return j.checkMandate(log, term, m)
+	case isList(data) && !j.Panel.canWorkBy(readAbsence(wire.NewReader(data[1:]))):
+		return errors.New("a list leaves out too many keepers")
 	case isList(data) && len(log.Lists) > 0:
 		return j.checkList(log, wire.NewReader(data[listSize:]))
 	default:
@@ -114,3 +117,6 @@ func (j Judge) checkList(log Log, in *wire.Reader) error {
 	}
 	return j.CheckCertificate(log, c, 0)
 }
+
+// canWorkBy reports whether all witnesses together can hold a note by a list. Otherwise no list could ever follow it.
+func (p Panel) canWorkBy(list Absence) bool { return p.isWrittenBy(list, ^smallset.Set(0), Deep) }

@@ -17,33 +17,37 @@ const (
 
 // A Vote is a replica's signed word that it has voted for a candidate, and where its own log then ended.
 type Vote struct {
-	Replica   int
-	End       chain.Head
+	Replica int
+	End     chain.Head
+	// Rival, unless it is zero, is a head that a majority has signed, and that has the position of another entry in the voter's log.
+	Rival     chain.Head
 	Signature sig.Signature
 }
 
-func voteBody(term uint64, candidate int, end chain.Head) []byte {
-	return end.Append(wire.AppendU8(wire.AppendU64(nil, term), candidate))
+func (v Vote) body(term uint64, candidate int) []byte {
+	return v.Rival.Append(v.End.Append(wire.AppendU8(wire.AppendU64(nil, term), candidate)))
 }
 
 // SignVote signs a vote.
-func SignVote(voter *federation.Signer, term uint64, candidate int, end chain.Head) Vote {
-	return Vote{Replica: voter.ID().Replica, End: end, Signature: voter.Sign(purposeVote, voteBody(term, candidate, end))}
+func SignVote(voter *federation.Signer, term uint64, candidate int, end, rival chain.Head) Vote {
+	v := Vote{Replica: voter.ID().Replica, End: end, Rival: rival}
+	v.Signature = voter.Sign(purposeVote, v.body(term, candidate))
+	return v
 }
 
 // CheckVote returns an error unless the vote was signed for that term and candidate.
 func (c Checker) CheckVote(v Vote, term uint64, candidate int) error {
-	return c.checkReplica(purposeVote, v.Replica, voteBody(term, candidate, v.End), v.Signature)
+	return c.checkReplica(purposeVote, v.Replica, v.body(term, candidate), v.Signature)
 }
 
 // AppendVote appends the encoding.
 func AppendVote(b []byte, v Vote) []byte {
-	return append(v.End.Append(wire.AppendU8(b, v.Replica)), v.Signature[:]...)
+	return append(v.Rival.Append(v.End.Append(wire.AppendU8(b, v.Replica))), v.Signature[:]...)
 }
 
 // ReadVote is the inverse of [AppendVote].
 func ReadVote(in *wire.Reader) Vote {
-	v := Vote{Replica: in.U8(), End: chain.ReadHead(in)}
+	v := Vote{Replica: in.U8(), End: chain.ReadHead(in), Rival: chain.ReadHead(in)}
 	in.Fill(v.Signature[:])
 	return v
 }
@@ -73,36 +77,71 @@ func readMandate(in *wire.Reader) Mandate {
 // Backs reports whether a keeper's report is for a claim to the term that is to follow a log.
 func (r Report) Backs(log Log, term uint64) bool { return r.Term == term && log.Covers(r.Head) }
 
-// IsMandate reports whether some true votes, and the keepers that back the claim, let a term follow a log.
-func (j Judge) IsMandate(log Log, votes []Vote, backers smallset.Set) bool {
-	var covered, forked smallset.Set
-	for _, v := range votes {
-		if log.Covers(v.End) {
-			covered = covered.With(v.Replica, true)
-		} else if v.End.Term == log.End.Term {
-			forked = forked.With(v.Replica, true)
+// Suffices reports whether a mandate lets a term follow a log, if its signatures are true.
+func (j Judge) Suffices(m Mandate, log Log, term uint64) bool {
+	var backers smallset.Set
+	var noted uint64 // the last entry of the log's last term that a keeper has, and so a majority has signed
+	for _, report := range m.Reports {
+		if !report.Backs(log, term) {
+			continue
+		}
+		if backers = backers.With(report.Keeper, true); report.Head.Term == log.End.Term {
+			noted = max(noted, report.Head.Index)
 		}
 	}
+	voters := sortVoters(m.Votes, log, noted)
 	rule, majority := j.Panel.RuleFor(log.Lists), majorityOf(j.replicas())
 	switch {
-	case covered.Len() == j.replicas():
+	case voters.covered.Len() == j.replicas():
 		// Whatever has counted is in an honest replica's log.
 		return true
-	case !rule.IsWritten(backers, Deep):
+	case !rule.meetsEveryDeepQuorum(backers):
 		// An entry may have counted on the strict path, with only the liar among these voters.
 		return false
-	case covered.Len() >= majority:
+	case (voters.covered | voters.outsigned).Len() >= majority:
 		// An honest voter has all that has counted on the light path.
 		return true
-	case (covered | forked).Len() < majority:
+	case (voters.covered | voters.outsigned | voters.forked).Len() < majority:
 		return false
 	default:
-		// Some voters have another chain of the log's last term, so somebody has lied. If that term's leader is
-		// honest, keepers hold what has counted on the light path, and a reading meets them. If it is the
-		// liar, every honest replica has that, and one of them is among the other covered voters.
+		// Somebody has lied in the log's last term. If that term's leader is honest, keepers hold what has counted on the light
+		// path, and a reading meets them. If it is the liar, every honest replica has that, and one is among the other covered voters.
 		lastLeader, known := log.Leaders.Of(log.End.Term)
-		return known && rule.IsRead(backers, Shallow) && covered.With(lastLeader, true).Len() >= majority
+		return known && rule.IsRead(backers, Shallow) && voters.covered.With(lastLeader, true).Len() >= majority
 	}
+}
+
+// sortedVoters says how the voters' logs stand to a candidate's.
+type sortedVoters struct {
+	covered smallset.Set
+	// outsigned have another chain of its last term, where a majority has signed the candidate's. An honest replica signed that
+	// as well as all that has counted on the light path, and only one chain. So the two chains part after those entries.
+	outsigned smallset.Set
+	// forked have a chain of its last term that it lacks, and no more is known.
+	forked smallset.Set
+}
+
+func sortVoters(votes []Vote, log Log, noted uint64) (voters sortedVoters) {
+	for _, v := range votes {
+		voter := smallset.Set(0).With(v.Replica, true)
+		switch {
+		case log.Covers(v.End):
+			voters.covered |= voter
+		case v.End.Term != log.End.Term:
+		case v.End.Index <= noted, v.Rival.Term == log.End.Term && log.has(v.Rival):
+			voters.outsigned |= voter
+		default:
+			voters.forked |= voter
+		}
+	}
+	return voters
+}
+
+// meetsEveryDeepQuorum reports whether the other witnesses are too few for a deep note, by either list. That asks
+// less than being a deep quorum. If a liar has split the keepers between two chains, it holds for one of the sides.
+func (r Rule) meetsEveryDeepQuorum(witnesses smallset.Set) bool {
+	others := ^witnesses
+	return !r.Panel.isWrittenBy(r.LeftOut.Last, others, Deep) && !r.Panel.isWrittenBy(r.LeftOut.Before, others, Deep)
 }
 
 func (j Judge) checkMandate(log Log, term uint64, m Mandate) error {
@@ -111,8 +150,8 @@ func (j Judge) checkMandate(log Log, term uint64, m Mandate) error {
 			return err
 		}
 	}
-	backers, err := j.checkReports(m.Reports, func(report Report) bool { return report.Backs(log, term) })
-	if err == nil && !j.IsMandate(log, m.Votes, backers) {
+	_, err := j.checkReports(m.Reports, func(report Report) bool { return report.Backs(log, term) })
+	if err == nil && !j.Suffices(m, log, term) {
 		return fmt.Errorf("the election of term %d: %w", term, ErrUnproven)
 	}
 	return err

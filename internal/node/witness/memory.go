@@ -30,7 +30,7 @@ func (m Memory) changeTo(next Memory, c Checker, n Note) (Memory, error) {
 	if next == m {
 		return m, nil
 	}
-	if err := c.checkNote(n); err != nil {
+	if err := c.CheckNote(n); err != nil {
 		return m, err
 	}
 	return next, nil

@@ -141,8 +141,8 @@ func (c Checker) checkSignature(purpose sig.Purpose, signer federation.ReplicaID
 	return c.Manifest.CheckSigned(purpose, federation.Statement{Office: signer.Office, Body: body, Signatures: signatures}, c.Memo)
 }
 
-// checkNote returns an error unless a majority of the office has signed the note.
-func (c Checker) checkNote(n Note) error {
+// CheckNote returns an error unless a majority of the office has signed the note.
+func (c Checker) CheckNote(n Note) error {
 	if n.Signers != c.Manifest.Offices[c.Office].Majority() {
 		return fmt.Errorf("a note %w: it has the words of %d replicas", federation.ErrNotSigned, n.Signers)
 	}
@@ -163,5 +163,5 @@ func (c Checker) CheckRemembered(n Note) error {
 	if n.Signers == 1 {
 		return c.checkReplica(purposeLoneNote, n.Acks[0].Replica, ackBody(n.Head, n.Incarnation), n.Acks[0].Signature)
 	}
-	return c.checkNote(n)
+	return c.CheckNote(n)
 }

@@ -1,0 +1,241 @@
+package replica_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/internal/base/smallset"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/chain"
+	"referendum/internal/node/disklog"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+	"referendum/internal/node/witness"
+)
+
+// Each lie gets "saved" applied by replica 1, and then tries to have replica 2 apply another entry in its place.
+// The group fails the test if that works.
+func TestLyingLeaderForksNothing(t *testing.T) {
+	for name, lie := range map[string]func(l *forger, end chain.Head){
+		"it gives both logs to all keepers": func(l *forger, end chain.Head) {
+			l.press(l.write(end, "saved"), 1, l.witnesses)
+			l.press(l.write(end, "other", "and longer"), 2, l.witnesses)
+		},
+		"it gives each log to half of the keepers": func(l *forger, end chain.Head) {
+			l.press(l.write(end, "saved", "and longer"), 1, l.witnesses[6:])
+			l.press(l.write(end, "other"), 2, l.witnesses[:6])
+		},
+		"the log that counts is the shorter": func(l *forger, end chain.Head) {
+			l.press(l.write(end, "saved"), 1, l.witnesses[6:])
+			l.press(l.write(end, "other", "and longer"), 2, l.witnesses[:6])
+		},
+		"it begins a term without what keepers hold": func(l *forger, end chain.Head) {
+			l.press(l.write(end, "saved"), 1, l.witnesses[6:])
+			l.press(l.usurp(end, l.witnesses, 2), 2, l.witnesses)
+		},
+		"it begins a term without what all replicas hold": func(l *forger, end chain.Head) {
+			l.saveLightly(end)
+			l.press(l.usurp(end, l.witnesses, 2), 2, l.witnesses)
+		},
+		"it begins a term with every vote": func(l *forger, end chain.Head) {
+			l.press(l.write(end, "saved"), 1, l.witnesses)
+			l.press(l.usurp(end, l.witnesses, 1, 2), 2, l.witnesses)
+		},
+		"it begins a term without a mandate": func(l *forger, end chain.Head) {
+			l.saveLightly(end)
+			l.press(l.add(end, l.moveOn(2), nil), 2, l.witnesses)
+		},
+		"it forges the votes": func(l *forger, end chain.Head) {
+			l.saveLightly(end)
+			term, mandate := l.moveOn(2), witness.Mandate{}
+			for replica := range l.machines {
+				mandate.Votes = append(mandate.Votes, witness.SignVote(l.signer, term, 0, end, chain.Head{}))
+				mandate.Votes[replica].Replica = replica
+			}
+			l.press(l.add(end, term, mandate.Entry()), 2, l.witnesses)
+		},
+		"it takes the entry back before it asks for a vote": func(l *forger, end chain.Head) {
+			l.saveLightly(end)
+			other := l.write(end, "other")
+			l.moveOn(2)
+			l.show(other, 2)
+			l.press(l.usurp(other, l.witnesses, 2), 2, l.witnesses)
+		},
+		"it leaves out other keepers in each log": func(l *forger, end chain.Head) {
+			l.press(l.write(end, "saved", "and", "longer", "still"), 1, l.witnesses[6:])
+			l.deposit(end, l.witnesses)
+			const lastTwo = 0b1100
+			l.press(l.leaveOut(l.leaveOut(end, lastTwo, end), lastTwo, end), 2, l.witnesses[:6])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newForger(t, 1, fourWitnessOffices)
+			mend, end := l.cutOff(1, 2), l.write(l.turn(), "b")
+			l.press(end, 1, l.witnesses)
+			l.press(end, 2, l.witnesses)
+			if lie(l, end); !l.isCommitted("saved") {
+				t.Fatal("the first entry has not counted")
+			}
+			l.machines[0].Kill()
+			mend()
+			l.expectHonestService()
+		})
+	}
+}
+
+// saveLightly has both followers sign an entry, tells no keeper of it, and tells only replica 1 that it counts.
+func (l *forger) saveLightly(end chain.Head) {
+	saved := l.write(end, "saved")
+	l.show(saved, 2)
+	l.press(saved, 1, nil)
+}
+
+// expectHonestService waits until the replicas other than the liar have all applied a new entry.
+func (l *forger) expectHonestService() {
+	l.t.Helper()
+	l.expectService(time.Minute)
+	l.await("the honest replicas", 5*time.Second, func() bool {
+		return !slices.ContainsFunc(l.machines[1:], func(m *world.Machine) bool { return l.node(m.ID.Replica).applied < len(l.committed) })
+	})
+}
+
+func TestHonestReplicasGoOnFromTwoLogsThatNoKeeperHas(t *testing.T) {
+	l := newForger(t, 1, fourWitnessOffices)
+	end := l.turn()
+	l.show(l.write(end, "one"), 1)
+	l.show(l.write(end, "other", strings.Repeat("long", 1<<19), strings.Repeat("longer", 1<<18)), 2)
+	l.machines[0].Kill()
+	l.expectHonestService()
+}
+
+func TestFollowerThatIsShownTwoLogsEndsTheTermAndSaysSo(t *testing.T) {
+	l := newForger(t, 1, fourWitnessOffices)
+	end := l.turn()
+	l.show(l.write(end, "one"), 1)
+	l.show(l.write(end, "other"), 1)
+	if s := l.node(1).Status(); s.Term == end.Term || !strings.Contains(s.Alarm, "The log of replica 0 was refused") {
+		t.Errorf("it says %+v", s)
+	}
+}
+
+// followHonestLeader has replica 1 lead, with the forger as a follower.
+func (l *forger) followHonestLeader() {
+	l.machines[0].Kill()
+	l.commit("b")
+	l.machines[0].Start()
+	l.settle()
+	if l.Run(30 * time.Second); l.leader() != 1 {
+		l.t.Fatalf("replica %d leads", l.leader())
+	}
+}
+
+// An entry counts on the light path, with one keeper office, and replica 2 does not hear that.
+// The liar then stands with replica 2 and the other keepers, as if the leader had given the two different logs.
+func TestLyingFollowerCannotFeignAFork(t *testing.T) {
+	l := newForger(t, 1, fourWitnessOffices)
+	l.followHonestLeader()
+	end := l.heads[len(l.heads)-1]
+	l.sever(l.machines[1:2], l.witnesses[3:])
+	l.Drop = func(e world.Event) bool { return e.Peer.Replica == 2 && raftMessage(e).GetCommit() > end.Index }
+	l.commit("saved")
+	l.machines[1].Isolate()
+	l.turn()
+	l.press(l.usurp(end, l.witnesses[3:], 2), 2, l.witnesses[3:])
+}
+
+func TestFollowerTakesNoEntryFromAnImpostor(t *testing.T) {
+	l := newForger(t, 1, fourWitnessOffices)
+	l.followHonestLeader()
+	end := l.turn()
+	l.term = end.Term
+	l.show(l.write(end, "forged"), 2)
+	if bytes.Contains(l.machines[2].Disk.Bytes(disklog.LogFile), []byte("forged")) {
+		t.Error("replica 2 has stored it")
+	}
+}
+
+// Replica 2 has lost its disk, and copies a log in which the liar has changed an entry that counts.
+func TestFalseLogInARecoveryIsNeverApplied(t *testing.T) {
+	for _, entry := range []string{"of an earlier term", "of the last term"} {
+		t.Run(entry, func(t *testing.T) {
+			const kindEntries = 7
+			l, lied := newForger(t, 1, fourWitnessOffices), false
+			l.commit("of an earlier term")
+			l.followHonestLeader()
+			l.commit("of the last term", "c")
+			l.settle()
+			l.Drop = func(e world.Event) bool {
+				if e.Machine != l.signer.ID() || e.Message != host.KindLog || e.Body[1] != kindEntries {
+					return false
+				}
+				lie := bytes.Replace(e.Body, []byte(entry), []byte(strings.ToUpper(entry)), 1)
+				l.After(0, func() { l.deliver(l.machines[2], e.Message, lie) })
+				lied = true
+				return true
+			}
+			wipe(l.machines[2])
+			if l.settle(); !lied || !strings.Contains(l.node(2).Status().Alarm, "has lied") {
+				t.Errorf("it was lied to (%v), and says %+v", lied, l.node(2).Status())
+			}
+		})
+	}
+}
+
+// TestStormWithALyingLeader lets a forger do at random all that it can, while the other replicas restart and elect each other.
+func TestStormWithALyingLeader(t *testing.T) {
+	seeds := seeds
+	if seeds == defaultSeeds {
+		seeds.To /= 5
+	}
+	seeds.Each(t, func(t *testing.T, seed uint64) {
+		l := newForger(t, seed, stormFederations[seed%uint64(len(stormFederations))])
+		if *trace {
+			l.Trace(t.Output())
+		}
+		l.turn()
+		for n := range 10 + l.Rand.IntN(40) {
+			l.lieAtRandom(fmt.Sprint("entry ", n))
+		}
+		l.machines[0].Kill()
+		l.Drop = nil
+		if !l.RunUntil(10*time.Second, func() bool { return l.leader() != replica.NoLeader }) {
+			wipe(l.machines[0]) // officials replace the liar
+		}
+		l.keepBusy(3 * time.Second)
+		l.expectHonestService()
+	})
+}
+
+func (l *forger) lieAtRandom(data string) {
+	end := world.Pick(l.World, l.heads[max(0, len(l.heads)-1-l.Rand.IntN(8)):])
+	var keepers []*world.Machine
+	for office := range slices.Chunk(l.witnesses, len(l.machines)) {
+		keepers = append(keepers, office[world.Pick(l.World, []int{0, 0, 0, 1, len(office)}):]...)
+	}
+	peers := l.Rand.Perm(len(l.machines) - 1)[:1+l.Rand.IntN(len(l.machines)-1)]
+	for i := range peers {
+		peers[i]++
+	}
+	switch l.Rand.IntN(12) {
+	case 0:
+		l.machines[peers[0]].CutPower()
+		l.machines[peers[0]].Start()
+		l.Run(l.Between(0, time.Second))
+	case 1:
+		l.keepBusy(l.Between(0, 3*time.Second))
+	case 2:
+		l.moveOn(peers...)
+	case 3, 4, 5:
+		end = l.usurp(end, keepers, peers...)
+	case 6:
+		end = l.leaveOut(end, smallset.Set(l.Rand.IntN(1<<(len(l.witnesses)/len(l.machines)))), end)
+	default:
+		end = l.write(end, data)
+	}
+	l.show(end, peers...)
+	l.press(end, peers[0], keepers)
+}
