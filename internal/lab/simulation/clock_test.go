@@ -16,19 +16,21 @@ import (
 func TestASlowClockDoesNotTakeOverAtARestart(t *testing.T) {
 	t.Parallel()
 	for _, slow := range []time.Duration{15 * time.Second, time.Hour} {
-		s := newTown(t, 1, 200, townCloses)
-		office := s.Offices[leaf]
-		s.After(time.Second, func() { office[0].Skew -= slow })
-		s.After(4*time.Second, office[2].Kill)
-		for _, m := range office[:2] {
-			s.After(5*time.Second, func() { s.After(500*time.Millisecond, outages["kill"](m)) })
-		}
-		inTime, late := addFinalBatch(s), addHonest(s, 40, townCloses+time.Second, townCloses+3*time.Second)
-		s.Pass(townCloses + 5*time.Second)
-		expectSaved(t, s, inTime)
-		for _, v := range late {
-			expectRefusal(t, v, 0, protocol.Closed)
-		}
+		withOneKeeperAndTwo(t, 200, townCloses, func(t *testing.T, s *simulation.Simulation, needPeer func(int)) {
+			office := s.Offices[leaf]
+			s.After(time.Second, func() { office[0].Skew -= slow })
+			s.After(4*time.Second, office[2].Kill)
+			for _, m := range office[:2] {
+				s.After(5*time.Second, func() { s.After(500*time.Millisecond, outages["kill"](m)) })
+			}
+			s.After(10*time.Second, func() { needPeer(2) })
+			inTime, late := addFinalBatch(s), addHonest(s, 40, townCloses+time.Second, townCloses+3*time.Second)
+			s.Pass(townCloses + 5*time.Second)
+			expectSaved(t, s, inTime)
+			for _, v := range late {
+				expectRefusal(t, v, 0, protocol.Closed)
+			}
+		})
 	}
 }
 

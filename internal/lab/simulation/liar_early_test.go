@@ -60,8 +60,11 @@ func TestAFollowerWithASlowClockHoldsUpNoClose(t *testing.T) {
 // A follower that restarts copies what it lacks, and the leader puts the close into that.
 func TestLeaderCannotCloseEarlyThroughAFollowersRestart(t *testing.T) {
 	t.Parallel()
+	withOneKeeperAndTwo(t, 400, 5*time.Minute, closeEarlyThroughARestart)
+}
+
+func closeEarlyThroughARestart(t *testing.T, s *simulation.Simulation, needPeer func(int)) {
 	const closes, kindEntries = 5 * time.Minute, 7 // as in package replica
-	s := newTown(t, 1, 400, closes)
 	voters, follower, lied := addHonest(s, 100, 2*time.Second, 3*time.Second), s.Offices[leaf][1], false
 	early := ballotbox.Close{Closes: s.Manifest.Referenda[0].Closes, At: s.Manifest.Referenda[0].Closes}
 	l := lyingLeader(s)
@@ -81,6 +84,8 @@ func TestLeaderCannotCloseEarlyThroughAFollowersRestart(t *testing.T) {
 		t.Fatalf("%s: it was told (%t), and the vote is %v", lieWorks, lied, phase)
 	}
 	s.Offices[leaf][0].Kill()
+	s.WrapHost, s.WrapNode = nil, nil
+	s.After(20*time.Second, func() { needPeer(0) })
 	voters = slices.Concat(voters, addHonest(s, 100, time.Minute, time.Minute+time.Second))
 	s.Run(closes + time.Minute)
 	expectSaved(t, s, voters)

@@ -1,13 +1,19 @@
 package simulation_test
 
 import (
+	"bytes"
+	"strings"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/replica"
+	"referendum/internal/node/witness"
 	"referendum/protocol"
 )
 
@@ -50,4 +56,68 @@ func TestLeaderCannotStopAFollowerWithAFalseMessage(t *testing.T) {
 			expectSaved(t, s, voters)
 		})
 	}
+}
+
+// The liar signs no seal but the short one, until officials switch it off.
+func TestALeaderThatForksItsLogLosesNoBallot(t *testing.T) {
+	t.Parallel()
+	const parent = 1
+	for name, head := range map[string][]byte{"a run": runHead, "lodgements": lodgementsHead} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 400, townCloses)
+			lyingLeader(s).forkAndSeal(head, false)
+			addHonest(s, 100, time.Second, 2*time.Second)
+			addFinalBatch(s)
+			s.After(townCloses+20*time.Second, s.Offices[leaf][0].Kill)
+			s.Run(townCloses + time.Minute)
+			if alarm := simulation.NodeOn(s.Offices[leaf][shownJunk]).Replica().Alarm; !strings.Contains(alarm, "has lied") {
+				t.Errorf("the follower that was shown junk has the alarm %q", alarm)
+			}
+			if seal := s.Seal(parent, 0); seal == nil || seal.Saved() != uint64(len(s.Voters)) || s.Err() != nil {
+				t.Errorf("%s: %d have voted, and the total is %+v; the simulator: %v", lieWorks, len(s.Voters), seal, s.Err())
+			}
+		})
+	}
+}
+
+// certifyWithStolenKey has the liar prove its altered entries to one follower. It signs for the other
+// follower too, so the office has a lying majority.
+func (l *liar) certifyWithStolenKey(victim, robbed int) {
+	keys := chain.NewKeys(l.s.Manifest, leaf, l.s.Federation.Secrets[leaf][l.id.Replica])
+	heads := []chain.Head{{}} // of the victim's log, by index
+	l.onRaft(func(follower int, m *pb.Message) {
+		if follower != victim || m.GetType() != pb.MsgApp && m.GetType() != pb.MsgHeartbeat {
+			return
+		}
+		if m.Context = nil; m.GetType() == pb.MsgApp {
+			m.Context = bytes.Clone(heads[m.GetIndex()].Hash[:])
+		}
+		for _, e := range m.GetEntries() {
+			if last := heads[len(heads)-1]; e.GetIndex() > last.Index {
+				heads = append(heads, keys.Extend(last, e.GetTerm(), e.GetData()))
+			}
+		}
+		head := heads[m.GetCommit()]
+		ack := witness.SignAck(l.s.Federation.Signer(leaf, robbed), head, 0)
+		m.Context = witness.Certificate{Head: head, Word: witness.SignCounted(l.signer, head), Acks: []witness.SignedAck{ack}}.Append(m.Context)
+	})
+}
+
+// withOneKeeperAndTwo plays a test in which a replica restarts while a peer is down. With two keeper offices the town does
+// without that peer. With one it must wait, so the test calls needPeer, which then checks that, and starts the peer.
+func withOneKeeperAndTwo(t *testing.T, roll int, closes time.Duration, play func(*testing.T, *simulation.Simulation, func(peer int))) {
+	t.Run("two keepers", func(t *testing.T) {
+		spec := newSpec(1, 3, roll, []int{40}, 1, hours{0, closes})
+		spec.Mixing = townMixing
+		play(t, newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)}), func(int) {})
+	})
+	t.Run("one keeper", func(t *testing.T) {
+		s := newTown(t, 1, roll, closes)
+		play(t, s, func(peer int) {
+			if status := simulation.NodeOn(s.Offices[leaf][1]).Replica(); status.Ready || !strings.Contains(status.Waiting, "an answer from replicas") {
+				t.Errorf("replica 1 says %+v", status)
+			}
+			s.Offices[leaf][peer].Start()
+		})
+	})
 }
