@@ -29,7 +29,7 @@ var plantedBugs = []struct {
 	patches          []patch
 }{
 	{"a receipt before majority sync", "TestNoReceiptOvertakes", simulation.ErrEarlyReceipt.Error(), []patch{{
-		"internal/node/replica/raft.go", "r.log.WhenDurable(func() { r.deliver(m.GetResponses()...) })",
+		"internal/node/replica/raft.go", "r.log.WhenDurable(func() { r.responses = append(r.responses, m.GetResponses()...) })",
 		"if BUG { r.deliver(m.GetResponses()...); return }; @",
 	}}},
 	{"a vote before catching up", "TestAWipedReplica", "two replicas applied different entries", []patch{{
@@ -47,7 +47,7 @@ var plantedBugs = []struct {
 	}, {
 		"internal/node/replica/consent.go", "r.panel.horizon.IsBeyond(r.log.History().Last())", "@ && !BUG",
 	}, {
-		"internal/node/witness/start.go", "counted.Index > 0", "@ && !BUG",
+		"internal/node/witness/mandate.go", "voters.covered.Len() == j.replicas()", "@ || BUG",
 	}}},
 	// The term is not checked, and a deposed leader passes its proposals on.
 	{"a run issued in a later term", "TestADeposedLeader", "issued in a later term", []patch{
@@ -136,7 +136,7 @@ var plantedBugs = []struct {
 		"elgamal/key.go", "k.shared = sync.OnceValue(", "for j := range choices { if BUG { k.points[j] = bulk.NewFixed(k.parts[Office].points[j]) } }; @",
 	}}},
 	{"any heartbeat is believed", "TestLeaderCannotStopAFollower.*/a_heartbeat", lieWorks, []patch{{
-		"internal/node/replica/raft.go", "m.GetCommit() > r.log.History().Last().Index", "@ && !BUG",
+		"internal/node/replica/follow.go", "m.Commit = new(min(m.GetCommit(), r.countedIndex()))", "if !BUG { @ }",
 	}}},
 	{"commitments need keep no promise", "TestTheLastVoterCannotReplace", lieWorks, []patch{{
 		"shuffle/table.go", "hashPromises(t.manifest, promises) != t.promises", "@ && !BUG",

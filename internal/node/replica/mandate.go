@@ -22,6 +22,9 @@ func (r *Replica) takeVote(from int, m *pb.Message) bool {
 	if in.Done() != nil || vote.Replica != from || r.checker().CheckVote(vote, t.term, r.id.Replica) != nil {
 		return false
 	}
+	if log := r.log.view(); vote.End.Term == log.End.Term && !log.Covers(vote.End) {
+		r.noteFork()
+	}
 	t.signedVotes = append(t.signedVotes, vote)
 	return true
 }

@@ -7,12 +7,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"referendum/internal/base/smallset"
+	"referendum/internal/node/witness"
 )
 
-// This file searches every state of a small model of the rules in the package witness and recovery.go. It runs none
-// of their code. An office of three has two sound witnesses: either holds a note, and a reading takes both.
-// That is all that witness.Rule promises. Votes and acknowledgements outlive the process that gave them.
-// There are no twins.
+// This file searches every state of a small model of recovery.go and Raft, in which the package witness takes each decision.
+// An office of three has two keepers, each of which stands for a sound office. Votes and acknowledgements
+// outlive the process that gave them. There are no twins and no liars.
+
+var modelRule = witness.Rule{Panel: witness.Panel{0b01, 0b10}, LeftOut: witness.LeftOut{HasList: true}}
 
 var model = flag.Bool("model", false, "search the model of the rules, which takes 20 s and 1 GB")
 
@@ -53,9 +57,10 @@ type modelReplica struct {
 }
 
 type modelRole struct {
-	votes, sure, held  uint8
-	leads, fence, wary bool // wary: it has seen a fence beyond its log
-	acked              int8 // by any follower
+	votes, sure, held uint8
+	leads, wary       bool // wary: it has seen a fence beyond its log
+	basis             int8
+	acked             [3]int8 // by follower
 }
 
 type modelWitness struct{ claim, reached, fence int8 }
@@ -81,7 +86,7 @@ func TestModel(t *testing.T) {
 	}
 	for _, s := range []search{
 		{}, {restores: true},
-		{without: "fences"}, {without: "wariness"}, {without: "the new term"},
+		{restores: true, without: "fences"}, {restores: true, without: "wariness"}, {restores: true, without: "the new term"},
 		{restores: true, without: "the reading"}, {restores: true, without: "doubt of unsure peers"},
 	} {
 		states, way := s.run()
@@ -95,8 +100,8 @@ func TestModel(t *testing.T) {
 // run returns the shortest way to a loss, if there is one.
 func (s *search) run() (states int, way []string) {
 	log := modelLog{}.add(1)
-	follower, witness := modelReplica{log: log, term: 1, up: true}, modelWitness{claim: 1, reached: log.end()}
-	first := modelState{r: [3]modelReplica{follower, follower, follower}, w: [2]modelWitness{witness, witness}, counted: log}
+	follower, keeper := modelReplica{log: log, term: 1, up: true}, modelWitness{claim: 1, reached: log.end()}
+	first := modelState{r: [3]modelReplica{follower, follower, follower}, w: [2]modelWitness{keeper, keeper}, counted: log}
 	first.r[0].leads = true
 	from, queue := map[modelState]modelState{first: first}, []modelState{first}
 	s.visit = func(m modelState) {
@@ -141,7 +146,8 @@ func (s *search) restart(m modelState, i int) {
 
 func (s *search) recoverAt(m modelState, i int) {
 	for missing := range 3 { // itself stands for nobody
-		next, unsure := modelReplica{log: m.r[i].log, up: true}, 0
+		next := modelReplica{log: m.r[i].log, up: true}
+		var answered, sure smallset.Set
 		for j, p := range m.r {
 			if j == missing && j != i {
 				continue
@@ -149,11 +155,9 @@ func (s *search) recoverAt(m modelState, i int) {
 			if next.term = max(next.term, p.term); p.log.end() > next.log.end() {
 				next.log = p.log
 			}
-			if !p.up || p.sureFrom > 0 && s.without != "doubt of unsure peers" {
-				unsure++
-			}
+			answered, sure = answered.With(j, true), sure.With(j, p.up && (p.sureFrom == 0 || s.without == "doubt of unsure peers"))
 		}
-		if (missing != i || unsure >= 2) && s.without != "the reading" {
+		if witness.StartNeedsReading(len(m.r), answered, sure) && s.without != "the reading" {
 			if next.log.end() < max(m.w[0].reached, m.w[1].reached) {
 				continue
 			}
@@ -199,7 +203,7 @@ func (s *search) follow(m modelState, i int) {
 		case p.votes != 0 && p.term > r.term && p.log.end() >= r.log.end():
 			after.r[j].votes, after.r[j].sure = p.votes|own, p.sure|sure
 		case p.leads && p.term >= r.term:
-			after.r[i].log, after.r[j].acked = p.log, p.log.n
+			after.r[i].log, after.r[j].acked[i] = p.log, p.log.n
 		default:
 			continue
 		}
@@ -212,6 +216,10 @@ func (s *search) stand(m modelState, i int) {
 	if bits.OnesCount8(r.votes) < 2 {
 		return
 	}
+	election := witness.Election{Replicas: len(m.r), Voters: smallset.Set(r.votes), Sure: smallset.Set(r.sure), BehindFence: r.wary}
+	if s.without == "fences" {
+		election.Sure = election.Voters
+	}
 	for j, w := range m.w {
 		if w.claim >= r.term || w.reached > r.log.end() {
 			continue
@@ -219,15 +227,15 @@ func (s *search) stand(m modelState, i int) {
 		after := m
 		c := &after.r[i]
 		if r.held == 0 {
-			c.fence = bits.OnesCount8(r.sure) < 2 && s.without != "fences"
+			c.basis = int8(modelRule.BasisFor(election, bothWitnesses))
 		}
 		c.held, c.wary, after.w[j].claim = r.held|1<<j, r.wary || w.fence > r.log.term() && s.without != "wariness", r.term
-		if c.fence {
+		if witness.Basis(c.basis) == witness.Fence {
 			after.w[j].fence = r.term
 		}
 		s.visit(after)
 	}
-	if r.held == bothWitnesses || r.held != 0 && (r.votes == 7 || !r.fence && !r.wary) {
+	if modelRule.IsElected(election, witness.Basis(r.basis), smallset.Set(r.held)) {
 		m.r[i].log, m.r[i].modelRole, m.lost = r.log.add(r.term), modelRole{leads: true}, r.term >= m.counted.term() && !r.log.holds(m.counted)
 		s.visit(m)
 	}
@@ -239,15 +247,18 @@ func (s *search) lead(m modelState, i int) {
 		after.r[i].log = r.log.add(r.term)
 		s.visit(after)
 	}
+	r.acked[i] = r.log.n
+	if slices.Sort(r.acked[:]); r.acked[1] < int8(len(r.log.terms)) { // the first entry has counted from the start
+		return
+	}
 	for j, w := range m.w {
-		if r.acked == 0 || w.claim > r.term {
-			continue
+		if after := m; w.claim <= r.term {
+			after.w[j].claim, after.w[j].reached, after.r[i].held = r.term, max(w.reached, r.log.end()), r.held|1<<j
+			s.visit(after)
 		}
-		after, noted := m, r.log.cut(r.acked)
-		after.w[j].claim, after.w[j].reached = r.term, max(w.reached, noted.end())
-		if after.lost = !m.counted.holds(noted) && !noted.holds(m.counted); noted.n > m.counted.n {
-			after.counted = noted
-		}
-		s.visit(after)
+	}
+	if modelRule.IsWritten(smallset.Set(r.held), witness.DepthFor(r.acked[0] == r.log.n)) {
+		m.counted, m.lost = r.log, !r.log.holds(m.counted)
+		s.visit(m)
 	}
 }

@@ -157,6 +157,7 @@ func (r *Replica) learnFrom(m witness.Memory) error {
 		p.horizon.Term = max(p.horizon.Term, p.told.Term+1)
 	}
 	p.horizon = p.horizon.WithFence(m.Fence)
+	r.lookForRival(m.Reached)
 	return nil
 }
 

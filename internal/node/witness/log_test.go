@@ -1,0 +1,129 @@
+package witness
+
+import (
+	"testing"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/node/chain"
+	"referendum/sig"
+)
+
+var (
+	fourKeepers = federationtest.New(federationtest.Flat(40, 40, 40, 40, 40))
+	judge       = Judge{Checker{Manifest: fourKeepers.Manifest}, Panel{0o7, 0o70, 0o700, 0o7000}}
+
+	// nineEntries is a log of term 2, which replica 0 has led.
+	nineEntries = Log{
+		End: at(2, 9), Lists: settled, Leaders: Leaders{{at(2, 1), 0}},
+		Head: func(index uint64) chain.Head {
+			if index == 0 || index > 9 {
+				return chain.Head{}
+			}
+			return headAt(2, index)
+		},
+	}
+)
+
+// strayAt returns a head of term 2 that is on another chain.
+func strayAt(index uint64) chain.Head {
+	return chain.Head{Position: at(2, index), Hash: sig.Digest{0xff}}
+}
+
+func reportsBy(keepers string, term uint64, head chain.Head) (reports []KeeperReport) {
+	for place, id := range fourKeepers.Manifest.Witnesses(0) {
+		if marked(keepers).Has(place) {
+			reports = append(reports, KeeperReport{place, SignReport(fourKeepers.Signer(id.Office, id.Replica), 0, term, head)})
+		}
+	}
+	return reports
+}
+
+const deepOnly = "xxx ... ... xxx"
+
+func TestWhichMandatesSuffice(t *testing.T) {
+	votes := map[rune]Vote{
+		'c': {End: headAt(2, 7)},                     // covered
+		'e': {End: chain.Head{Position: at(1, 30)}},  // of an earlier term
+		'l': {End: headAt(3, 10)},                    // of a later term
+		'f': {End: strayAt(12)},                      // forked
+		's': {End: strayAt(5)},                       // forked, and shorter than what keepers have
+		'r': {End: strayAt(12), Rival: headAt(2, 8)}, // forked, and knows that a majority has signed this chain
+		'o': {End: strayAt(12), Rival: strayAt(8)},   // forked, and knows that of a third chain
+	}
+	for _, c := range []struct {
+		votes, keepers string
+		want           bool
+	}{
+		{"cce", noOffice, true},
+		{"cc.", deepOnly, true},
+		{"cc.", twoOffices, false},
+		{"ccf", noOffice, false},
+		{"ccr", noOffice, false},
+		{"c..", aReading, false},
+		{".cl", aReading, false},
+		{"cs.", deepOnly, true},
+		{"cr.", deepOnly, true},
+		{"co.", deepOnly, false},
+		{".cf", deepOnly, false},
+		{".cf", aReading, true},
+		{"cf.", aReading, false},
+	} {
+		m := Mandate{Reports: reportsBy(c.keepers, 4, headAt(2, 6))}
+		for replica, mark := range c.votes {
+			if v, votes := votes[mark]; votes {
+				v.Replica = replica
+				m.Votes = append(m.Votes, v)
+			}
+		}
+		if judge.Suffices(m, nineEntries, 4) != c.want {
+			t.Errorf("%+v: it suffices is %v", c, !c.want)
+		}
+		if c.keepers != noOffice && judge.Suffices(m, nineEntries, 5) {
+			t.Errorf("%+v: the reports serve for a later term too", c)
+		}
+	}
+}
+
+func TestWhichReportsCertifyAnEntry(t *testing.T) {
+	for name, c := range map[string]struct {
+		reports []KeeperReport
+		want    bool
+	}{
+		"of the entry":         {reportsBy(deepOnly, 2, headAt(2, 7)), true},
+		"of a later one":       {reportsBy(deepOnly, 2, headAt(2, 9)), true},
+		"of an earlier one":    {reportsBy(deepOnly, 2, headAt(2, 6)), false},
+		"of another chain":     {reportsBy(deepOnly, 2, strayAt(7)), false},
+		"after a later claim":  {reportsBy(deepOnly, 3, headAt(2, 7)), false},
+		"from the lesser half": {reportsBy(twoOffices, 2, headAt(2, 7)), false},
+	} {
+		if err := judge.CheckCertificate(nineEntries, Certificate{Head: headAt(2, 7), Reports: c.reports}, 0); (err == nil) != c.want {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// A follower knows all acknowledgements before any keeper has the entry.
+func TestOnlyTheLeaderSaysThatKeepersHoldAnEntry(t *testing.T) {
+	c := Certificate{Head: headAt(2, 7)}
+	for replica := range 3 {
+		c.Acks = append(c.Acks, SignAck(fourKeepers.Signer(0, replica), c.Head, 0))
+	}
+	for replica, want := range []bool{true, false} {
+		c.Word = SignCounted(fourKeepers.Signer(0, replica), c.Head)
+		if err := judge.CheckCertificate(nineEntries, c, 0); (err == nil) != want {
+			t.Errorf("on the word of replica %d: %v", replica, err)
+		}
+	}
+}
+
+// Nobody has signed anything for term 5, or for a list, so no bytes may pass for either.
+func FuzzEntry(f *testing.F) {
+	vote := SignVote(fourKeepers.Signer(0, 1), 4, 0, headAt(2, 9), chain.Head{})
+	f.Add(Mandate{Votes: []Vote{vote}, Reports: reportsBy(deepOnly, 4, headAt(2, 9))}.Entry())
+	f.Add(nobody.Entry(Certificate{Head: headAt(2, 9), Acks: []SignedAck{{Replica: 200}}, Reports: []KeeperReport{{Keeper: 200}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if judge.CheckEntry(nineEntries, 5, data) == nil || IsOwnEntry(data) && judge.CheckEntry(nineEntries, 2, data) == nil {
+			t.Errorf("%x passes", data)
+		}
+	})
+}
