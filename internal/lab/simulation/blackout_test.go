@@ -93,9 +93,7 @@ func TestAnOfficeWaitsAWhileForVotersWhoseConnectionsWereClosed(t *testing.T) {
 		if s.Pass(45 * time.Second); s.Seal(leaf, 0) == nil {
 			t.Fatal("the office is still open")
 		}
-		expectSeal(t, s, 0, served, 0)
-		s.Pass(returns)
-		expectAccountedFor(t, s, voters)
+		expectSeal(t, s, 0, served, len(voters)-served)
 	}
 }
 

@@ -7,7 +7,7 @@ package simulation_test
 //  2. An outage that lasts until the hard stop excuses that, if the seal says that it could not count.
 //  3. So does an outage of which the office can know nothing, for the voters whom it kept out.
 //  4. A voter who is owed it, and is neither counted nor listed, is in the notices.
-//  5. The log lists only those who have lodged. The notices name no honest latecomer, and nobody who is counted.
+//  5. Neither the list nor the notices name a voter who is counted, or an honest latecomer who is not held.
 //  6. Nobody who began after the closing time counts, unless it lied and a real outage covered last call.
 //  7. The seal says that it could not count only after an outage until the hard stop.
 //  8. An office without a fault closes on time, and any other once those whom it kept out can be back.
@@ -67,10 +67,11 @@ func (e *evening) breachesOf(q int) map[string][]int {
 		}
 		standing, counted := e.standingOf(p, q), p.resultOf(q).State == voter.Saved
 		isListed, isNoticed := listed[p.Credential.Public()], noticed[p.Credential.Public()]
-		leftOut := standing == owed && !counted && !isListed
+		held := isListed && e.Seal(leaf, q).Tokens == 0 && p.hasCast(q)
+		leftOut := standing == owed && !counted && !held
 		breach("unserved", leftOut && !ownedUp && !e.unseen(p, q))
-		breach("no-notice", leftOut && !isNoticed)
-		breach("falsely-listed", isListed && (e.Seal(leaf, q).Tokens > 0 || !p.hasCast(q)))
+		breach("no-notice", leftOut && !isListed && !isNoticed)
+		breach("falsely-listed", isListed && (counted || standing == latecomer && !held))
 		breach("false-notice", isNoticed && (counted || standing == latecomer))
 		breach("latecomer-served", counted && p.Arrives > e.closes(q)+sec && (!p.lies || !e.blind(q)))
 	}

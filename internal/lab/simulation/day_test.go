@@ -156,7 +156,10 @@ func failovers(gap time.Duration) func(*simulation.Simulation) {
 // relaysDown stops all the relays between two times.
 func relaysDown(from, to time.Duration) func(*simulation.Simulation) {
 	return func(s *simulation.Simulation) {
-		s.After(from, func() { s.After(to-from, stopRelays(s)) })
+		for _, m := range relaysOf(s) {
+			s.After(from, m.Kill)
+			s.After(to, m.Start)
+		}
 	}
 }
 
@@ -164,20 +167,22 @@ func calm(*simulation.Simulation) {}
 
 func TestEveryoneIsCountedAfterOneVisit(t *testing.T) {
 	t.Parallel()
-	const onPage = 12 * time.Second // for 99 in 100
+	const brief = 12 * time.Second
 	for _, c := range []struct {
 		name   string
 		roll   int
 		length time.Duration
 		fault  func(*simulation.Simulation)
-		joint  float64 // the least share that shuffles
+		joint  float64       // the least share that shuffles
+		onPage time.Duration // for 99 in 100
 	}{
-		{"the smallest village", 150, time.Hour, calm, 0},
-		{"a village whose leaders fail", 600, 2 * time.Hour, failovers(10 * time.Minute), 0},
-		{"a town that is busy at times", 4000, 8 * time.Minute, calm, 0.5},
-		{"a village", 600, 2 * time.Hour, calm, 0},
-		{"a town that is quiet only at times", 2000, 20 * time.Minute, calm, 0},
-		{"a town whose relays are down for a while", 2000, 20 * time.Minute, relaysDown(5*time.Minute, 7*time.Minute), 0},
+		{"the smallest village", 150, time.Hour, calm, 0, brief},
+		{"a village whose leaders fail", 600, 2 * time.Hour, failovers(10 * time.Minute), 0, brief},
+		{"a town that is busy at times", 4000, 8 * time.Minute, calm, 0.5, brief},
+		{"a village", 600, 2 * time.Hour, calm, 0, brief},
+		{"a town that is quiet only at times", 2000, 20 * time.Minute, calm, 0, brief},
+		// They are also its only keepers, so it saves nothing meanwhile.
+		{"a town whose relays are down for a while", 2000, 20 * time.Minute, relaysDown(5*time.Minute, 7*time.Minute), 0, habits.Patience},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -186,8 +191,8 @@ func TestEveryoneIsCountedAfterOneVisit(t *testing.T) {
 			if t.Log(habits.Table([]int{0}, []habits.Tally{day})); t.Failed() {
 				return
 			}
-			if slices.ContainsFunc(day, func(p *habits.Person) bool { return p.Sent > 0 }) || day.OnPage(99) > onPage {
-				t.Errorf("want nobody sent away, and at most %v on the page", onPage)
+			if slices.ContainsFunc(day, func(p *habits.Person) bool { return p.Sent > 0 }) || day.OnPage(99) > c.onPage {
+				t.Errorf("want nobody sent away, and at most %v on the page", c.onPage)
 			}
 			if seal := s.Seal(leaf, 0); seal.Saved() != uint64(len(day)) || float64(seal.Joint()) < c.joint*float64(len(day)) {
 				t.Errorf("%d of %d are counted, and %d have shuffled jointly", seal.Saved(), len(day), seal.Joint())

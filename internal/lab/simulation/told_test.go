@@ -41,20 +41,22 @@ func keepWaiting(s *simulation.Simulation, voters []*simulation.Voter, wait time
 	}
 }
 
-// expectTold ends a vote whose lane misses its floor. Those whom it lists must be told that, and the rest that it has
-// closed. Each who began by last call is listed or in the notices, and no other is in the notices.
+// expectTold ends a vote whose lane misses its floor, as each voter whom it lists must be told. Any other who began by
+// last call is told that it was unheard, and is in the notices. The rest are told that it has closed, and are not.
 func expectTold(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter) {
 	t.Helper()
 	finishVote(t, s)
 	listed, noticed := must.Get(s.NotServed(leaf, 0)), must.Get(s.KeptOut(leaf, 0))
 	for _, v := range voters {
+		want := protocol.Closed
 		if listed[v.Credential.Public()] {
-			expectRefusal(t, v, 0, protocol.Stranded)
-			continue
+			want = protocol.Stranded
+		} else if v.Arrives <= townLastCall {
+			want = protocol.Unheard
 		}
-		expectRefusal(t, v, 0, protocol.Closed)
-		if punctual := v.Arrives <= townLastCall; punctual != noticed[v.Credential.Public()] {
-			t.Errorf("voter %d is punctual: %v, and the notices say otherwise", v.Number, punctual)
+		expectRefusal(t, v, 0, want)
+		if isNoticed := noticed[v.Credential.Public()]; isNoticed != (want == protocol.Unheard) {
+			t.Errorf("voter %d is in the notices: %v", v.Number, isNoticed)
 		}
 	}
 }
