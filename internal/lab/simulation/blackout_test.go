@@ -478,30 +478,45 @@ func TestOneVoterWhoComesBackHidesNoBlackoutFromANewLeader(t *testing.T) {
 	expectSaved(t, s, s.Voters[1:])
 }
 
+// A rift is an outage of one of the voters' two networks. Ten have come by that one before it fails, and 40 begin while it is down.
+type rift struct {
+	stay, come int // on the other network, before and during the outage
+	failover   time.Duration
+}
+
+func (c rift) play(t *testing.T) *simulation.Simulation {
+	const fails, mended = townLastCall - 4*time.Second, townCloses + 45*time.Second
+	s := newTown(t, 1, 200, townCloses)
+	addHonest(s, c.stay, fails-5*time.Second, fails-4*time.Second)
+	addHonest(s, c.come, townLastCall-time.Second, townLastCall)
+	if cutVoters(s, fails, mended, s.Voters...); c.failover != 0 {
+		s.After(c.failover, func() { s.Leader(leaf).Kill() })
+	}
+	addHonest(s, 10, fails-5*time.Second, fails-4*time.Second)
+	addHonest(s, 40, fails, townLastCall)
+	s.Pass(mended)
+	return s
+}
+
 func TestVotersOnAnotherNetworkEndNoBlackout(t *testing.T) {
 	t.Parallel()
-	const fails, mended = townLastCall - 4*time.Second, townCloses + 45*time.Second
-	for _, c := range []struct {
-		stay, come int // on the other network
-		failover   time.Duration
-	}{
+	for _, c := range []rift{
 		{0, 1, 0}, {0, 20, 0}, {25, 5, 0},
-		{3, 10, fails + time.Second}, {0, 1, townCloses}, {20, 5, townCloses},
+		{3, 10, townLastCall - 3*time.Second}, {0, 1, townCloses}, {19, 5, townCloses},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			s := newTown(t, 1, 200, townCloses)
-			addHonest(s, c.stay, fails-5*time.Second, fails-4*time.Second)
-			addHonest(s, c.come, townLastCall-time.Second, townLastCall)
-			if cutVoters(s, fails, mended, s.Voters...); c.failover != 0 {
-				s.After(c.failover, func() { s.Leader(leaf).Kill() })
-			}
-			addHonest(s, 10, fails-5*time.Second, fails-4*time.Second)
-			addHonest(s, 40, fails, townLastCall)
-			s.Pass(mended)
+			s := c.play(t)
 			expectSaved(t, s, s.Voters)
 			expectSeal(t, s, 0, len(s.Voters), 0)
 		})
 	}
+}
+
+// The ten make up the floor, and so have left with their receipts. The office misses nobody.
+func TestAnOutageOfANetworkOnWhichNobodyWaitsLeavesNobodyInNoCount(t *testing.T) {
+	t.Parallel()
+	s := rift{20, 5, townCloses}.play(t)
+	expectAccountedFor(t, s, s.Voters)
 }
 
 // The leader lives, and all its line is at doors that can report nothing.

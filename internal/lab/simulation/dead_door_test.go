@@ -15,11 +15,15 @@ import (
 	"referendum/voter"
 )
 
-func newTownOf(t *testing.T, replicas int) *simulation.Simulation {
-	return newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+func newTownOf(t *testing.T, replicas int, neighbours ...string) *simulation.Simulation {
+	spec := federationtest.Spec{
 		Seed: 1, Replicas: replicas, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
 		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
-	})})
+	}
+	for _, id := range neighbours {
+		spec.Offices = append(spec.Offices, federationtest.Office{ID: id, Parent: "P", Voters: 40})
+	}
+	return newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
 }
 
 func TestASlowVoterWhoTriesDeadReplicasFirstIsServed(t *testing.T) {
@@ -79,7 +83,7 @@ func TestAMemberWhoseDoorDiesIsServedPastAnotherDeadOne(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{sec / 4, sec / 3, sec / 2, 2 * sec / 3, sec} {
 		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
-			s := newTownOf(t, 5)
+			s := newTownOf(t, 5, "N", "O") // whose keepers let a replica restart while another is off
 			fillPoolFirst(t, s)
 			town := s.Offices[leaf]
 			for _, v := range addHonest(s, 38, 10*sec, 12*sec) {

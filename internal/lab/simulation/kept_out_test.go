@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"referendum/federation"
-	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
@@ -173,12 +171,7 @@ func TestNoOtherFaultHidesAnOutageOfTheUplink(t *testing.T) {
 	}
 }
 
-func newTownAmongTwo(t *testing.T) *simulation.Simulation {
-	return newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
-		Seed: 1, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
-		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}, {ID: "N", Parent: "P", Voters: 40}, {ID: "O", Parent: "P", Voters: 40}},
-	})})
-}
+func newTownAmongTwo(t *testing.T) *simulation.Simulation { return newTownOf(t, 3, "N", "O") }
 
 // cutApart cuts the links between two sets of machines for a while.
 func cutApart(s *simulation.Simulation, these, those []*world.Machine, d time.Duration) {

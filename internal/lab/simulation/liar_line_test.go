@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/node/host"
@@ -16,7 +17,6 @@ import (
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
-	"referendum/wire"
 )
 
 // lure has one voter try the liar's door first.
@@ -135,22 +135,58 @@ func TestADoorCannotMakeAVoterMissTheClose(t *testing.T) {
 	}
 }
 
-// The door sends just what it would if its voters' network had failed before last call.
-func TestADoorCannotFeignABlackout(t *testing.T) {
-	s := newTown(t, 1, 200, townCloses)
-	l, lost := lyingDoor(s), []door.Note{}
+// feignBlackout has a door send just what it would if the packets of five of its voters stopped 4 s from now.
+func (l *liar) feignBlackout(firstPlace int) {
+	s, lost := l.s, []door.Note{}
 	offer := shuffle.Offer{Pad: sig.NewExchange([32]byte{1: 1}).Public}
-	s.Run(townLastCall - 5*time.Second)
-	for i := range 5 {
-		key := s.Federation.Credentials[leaf][i].Key()
-		place, _ := s.Federation.Rolls[leaf].Index(key.Public())
-		join := protocol.Join{Credential: key.Public(), Lanes: federation.Lane(0), Offer: offer, Ticket: protocol.Ticket{Asked: s.Wall().UnixMilli()}}
-		l.passOn(door.Stay(1+i), door.Arrival{Join: join, Voter: place, Began: s.Wall().UnixMilli()})
-		lost = append(lost, door.Note{Kind: door.Left, Stays: []door.Stay{door.Stay(1 + i)}}, door.Note{Kind: door.Lost, Body: wire.AppendU32(nil, place)})
+	asked := federationtest.Opens.Add(min(s.Now(), townLastCall-sec)).UnixMilli()
+	for place := firstPlace; place < firstPlace+5; place++ {
+		join := protocol.Join{Credential: s.Federation.Rolls[leaf].Key(place), Lanes: federation.Lane(0), Offer: offer, Ticket: protocol.Ticket{Asked: asked}}
+		l.passOn(door.Stay(place), door.Arrival{Join: join, Voter: place, Began: asked})
+		lost = append(lost, door.Note{Kind: door.Left, Stays: []door.Stay{door.Stay(place)}, Body: []byte(door.Stopped)})
 	}
-	s.Run(4 * time.Second)
-	l.host.Send(s.Leader(leaf).ID, host.KindDoor, door.EncodeNotes(l.Replica().Term, lost))
-	if s.Run(2 * time.Minute); s.Seal(leaf, 0) == nil {
-		t.Error("after two minutes the office has not closed")
+	s.After(4*sec, func() { l.tellLeader(lost...) })
+}
+
+// The office cannot know that the door lies, so it waits for a while. It must then close, and call nobody uncounted.
+func TestOneDoorCannotHaveARollCalledUncounted(t *testing.T) {
+	t.Parallel()
+	const lies = townLastCall - 5*sec
+	for name, lie := range map[string]func(*simulation.Simulation, *liar){
+		"it reports a blackout": func(s *simulation.Simulation, l *liar) { s.After(lies, func() { l.feignBlackout(10) }) },
+		"it reports one after another": func(s *simulation.Simulation, l *liar) {
+			for i := range 200 {
+				s.After(lies+time.Duration(i)*3*sec, func() { l.feignBlackout(10 + 5*(i%30)) })
+			}
+		},
+		"a voter of another door loses its signal meanwhile": func(s *simulation.Simulation, l *liar) {
+			arriving(s, sec, 20*time.Millisecond)
+			cutVoters(s, lies+sec, townCloses+townMixing.Overtime)
+			s.After(lies, func() { l.feignBlackout(10) })
+		},
+		"the leader fails meanwhile": func(s *simulation.Simulation, l *liar) {
+			s.After(lies, func() { l.feignBlackout(10) })
+			s.After(townCloses, func() { s.After(sec, outages["kill"](s.Offices[leaf][0])) })
+		},
+		"it reports trouble without end": func(s *simulation.Simulation, l *liar) {
+			for at := lies; at < townCloses+townMixing.Overtime; at += sec {
+				s.After(at, func() {
+					l.tellLeader(door.Note{Kind: door.Troubled, Body: door.Trouble{Began: -time.Hour}.Encode(0)})
+				})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newTown(t, 1, 200, townCloses)
+			lie(s, lyingDoor(s))
+			if err := s.Await("the seal", 2*townMixing.Overtime, func() bool { return s.Seal(leaf, 0) != nil }); err != nil {
+				t.Fatal(err)
+			}
+			uncounted, late := s.Seal(leaf, 0).Uncounted, closedAfter(s, townCloses)
+			if t.Logf("the office closed %v late", late); uncounted > 0 || late > 2*time.Minute {
+				t.Errorf("%s, and %d are uncounted", lieWorks, uncounted)
+			}
+		})
 	}
 }

@@ -1,10 +1,13 @@
 package simulation_test
 
 import (
+	"bytes"
 	"testing"
+	"time"
 
 	"referendum/internal/base/must"
 	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/protocol"
 	"referendum/record"
 )
@@ -43,4 +46,28 @@ func TestADoorCannotSayThatALodgementStands(t *testing.T) {
 func TestALeaderCannotCallALodgementThatCountsNotSaved(t *testing.T) {
 	t.Parallel()
 	callBallotsNotSaved(t, true)
+}
+
+// Each voter leaves with a majority's word that its ballot is held. The leader's close names none of them.
+func TestALeaderCannotHideAVoterWhomAMajorityHasAnswered(t *testing.T) {
+	t.Parallel()
+	s, lies := newTown(t, 1, 200, townCloses), 0
+	for _, v := range addHonest(s, 10, time.Second, 2*time.Second) {
+		v.LeavesHeld = true
+	}
+	closes := s.Manifest.Referenda[0].Closes
+	empty := (&ballotbox.Close{Closes: closes, At: closes}).Entry()
+	lyingLeader(s).onEntry(func(_ int, entry []byte) []byte {
+		if bytes.HasPrefix(entry, empty[:2]) {
+			lies++
+			return empty
+		}
+		return entry
+	})
+	if s.Run(townCloses + time.Minute); lies == 0 || s.Seal(leaf, 0) == nil {
+		t.Fatalf("after %d lies there is no seal", lies)
+	}
+	if listed := s.Seal(leaf, 0).NotServed; listed != uint64(len(s.Voters)) {
+		t.Errorf("%s, and %d are listed", lieWorks, listed)
+	}
 }

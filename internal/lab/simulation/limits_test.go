@@ -1,7 +1,6 @@
 package simulation_test
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"referendum/federation"
 	"referendum/internal/lab/known"
 	"referendum/internal/node/host"
-	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/protocol"
 )
@@ -50,22 +48,6 @@ func TestALeaderCannotWithholdService(t *testing.T) {
 	if left := slices.DeleteFunc(slices.Clone(voters), hasVoted); len(left) > 0 {
 		t.Errorf("%d of %d voters have no receipt", len(left), len(voters))
 	}
-}
-
-func TestALeaderCannotLeaveVotersOutOfThoseNotServed(t *testing.T) {
-	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
-	addHonest(s, 10, time.Second, 2*time.Second)
-	closes := s.Manifest.Referenda[0].Closes
-	empty := (&ballotbox.Close{Closes: closes, At: closes}).Entry()
-	lyingLeader(s).onEntry(func(_ int, entry []byte) []byte {
-		if bytes.HasPrefix(entry, empty[:2]) {
-			return empty
-		}
-		return entry
-	})
-	s.Run(townCloses + time.Minute)
-	expectSeal(t, s, 0, 0, len(s.Voters))
 }
 
 func TestAnOfficeAndAHolderReadNoChoice(t *testing.T) {

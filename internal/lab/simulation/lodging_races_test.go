@@ -211,7 +211,7 @@ func TestAVoterWhoNeverLodgesKeepsNoLaneOpenUntilTheHardStop(t *testing.T) {
 	editLodgements(s, func(e *voter.Effect) { e.Action = 0 }, pest)
 	expectSaved(t, s, honest)
 	expectSeal(t, s, 0, villageFloor, 1)
-	if expectRefusal(t, pest, 0, protocol.Closed); closedAfter(s, townCloses) > 20*sec {
+	if expectRefusal(t, pest, 0, protocol.Unheard); closedAfter(s, townCloses) > 20*sec {
 		t.Errorf("the lane closed %v late", closedAfter(s, townCloses))
 	}
 }
@@ -296,7 +296,7 @@ func TestALeaderGetsNoReceiptForALodgementThatItsFollowersLack(t *testing.T) {
 				return lie(entry)
 			})
 			counts := countStages(addFirstLodgers(s, 1))
-			s.Pass(15 * sec)
+			s.RunUntil(15*sec, func() bool { return lies > 0 && s.Leader(leaf) != s.Offices[leaf][0] }) // since the next leader is honest
 			if pool := s.Running(leaf)[1].Status().Referenda[0].Pool; lies == 0 || pool.Held > 0 || counts.most(voter.Pooled) > 0 {
 				t.Errorf("after %d lies a follower's pool is %+v, and the voter was told %d times that it is held", lies, pool, counts.most(voter.Pooled))
 			}
