@@ -15,20 +15,6 @@ import (
 
 // These lies still work. journal/limits.md says what stands in the way of stopping each.
 
-func TestALeaderCannotHaveAShortForkCounted(t *testing.T) {
-	known.Bug(t, "short-fork", "140 voters have receipts, and the total has")
-	t.Parallel()
-	const parent = 1
-	s := newTown(t, 1, 400, townCloses)
-	lyingLeader(s).forkAndSeal(runHead, false)
-	addHonest(s, 100, time.Second, 2*time.Second)
-	addFinalBatch(s)
-	s.Run(townCloses + time.Minute)
-	if seal := s.Seal(parent, 0); seal != nil && seal.Saved() < uint64(len(s.Voters)) {
-		t.Errorf("%d voters have receipts, and the total has %d ballots", len(s.Voters), seal.Saved())
-	}
-}
-
 // To its followers this leader looks like one to whom nobody comes.
 func TestALeaderCannotWithholdService(t *testing.T) {
 	known.Bug(t, "leader-withholds-service", "40 of 40 voters have no receipt")

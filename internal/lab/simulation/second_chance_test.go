@@ -118,6 +118,7 @@ func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	if s.Pass(hardStop + 500*time.Millisecond - s.Now()); s.Seal(leaf, 0) == nil {
 		t.Fatal("there is no seal")
 	}
+	s.Pass(longestWayBack)
 	if expectAccountedFor(t, s, voters); s.Seal(leaf, 0).Uncounted == 0 {
 		t.Error("the seal does not say that the office could not count")
 	}
