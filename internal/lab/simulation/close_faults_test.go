@@ -29,7 +29,7 @@ type outage struct {
 }
 
 func (o outage) String() string {
-	return fmt.Sprintf("%.1f-%.1f(traceless %v)", o.from.Seconds(), o.to.Seconds(), o.traceless)
+	return fmt.Sprintf("%.1f-%.1f/%t", o.from.Seconds(), o.to.Seconds(), o.traceless)
 }
 
 // strike has a fault begin near the first last call.
@@ -84,7 +84,7 @@ func (e *evening) fail(name string) (mends []func()) {
 	}
 	cutUplink := func(machines ...*world.Machine) {
 		for _, m := range machines {
-			for _, other := range e.Offices[parent] {
+			for _, other := range slices.Concat(e.Offices[parent:]...) {
 				mends = append(mends, e.Cut(m, other), e.Cut(other, m))
 			}
 		}
@@ -109,8 +109,8 @@ func (e *evening) fail(name string) (mends []func()) {
 		pause(office...)
 	case "followers-pause":
 		pause(slices.DeleteFunc(slices.Clone(office), func(m *world.Machine) bool { return m == leader })...)
-	case "parent-pause":
-		pause(e.Offices[parent]...)
+	case "others-pause":
+		pause(slices.Concat(e.Offices[parent:]...)...)
 	case "leader-isolated":
 		mends = append(mends, leader.Isolate())
 	case "door-restart":

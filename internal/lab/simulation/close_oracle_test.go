@@ -36,7 +36,7 @@ const (
 )
 
 // longestWayBack is the longest that a voter stays away after an outage has ended.
-const longestWayBack = 45 * sec
+const longestWayBack = time.Minute
 
 // judge returns the breaches of all questions, each with its number of voters and the first of them.
 func (e *evening) judge() (breaches []string) {
@@ -123,9 +123,9 @@ func (e *evening) standingOf(p *resident, q int) standing {
 // blind reports whether an outage, or the way back from it, covered a question's last call and the
 // moments in which punctual voters join. The office then has only a voter's word for when it began.
 func (e *evening) blind(q int) bool {
-	const joining = 8 * sec
+	const joining, wayBack = 8 * sec, 45 * sec
 	return slices.ContainsFunc(e.outages, func(o outage) bool {
-		return o.from < e.lastCall(q)+joining && o.to+longestWayBack > e.lastCall(q)
+		return o.from < e.lastCall(q)+joining && o.to+wayBack > e.lastCall(q)
 	})
 }
 

@@ -109,11 +109,11 @@ func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	s := newTown(t, 1, 200, townCloses)
 	voters, hardStop := addFinalBatch(s), townCloses+townMixing.Overtime
 	for _, v := range voters[:11] {
-		v.RoundTrip = 2500 * time.Millisecond
+		v.RoundTrip = slowLine
 	}
 	s.Pass(townLastCall - 4*time.Second)
 	for _, m := range s.Offices[leaf] {
-		s.After(hardStop-8*time.Second-s.Now(), m.Pause())
+		s.After(hardStop-4*time.Second-s.Now(), m.Pause())
 	}
 	if s.Pass(hardStop + 500*time.Millisecond - s.Now()); s.Seal(leaf, 0) == nil {
 		t.Fatal("there is no seal")
