@@ -1,7 +1,7 @@
 # One rule for witnesses
 
 [witnesses.md](witnesses.md) chose not to wait for witnesses while all replicas keep up, and patched what that let through case by case. Restores still lost ballots, and the log could fork.
-This round took the option that it had turned down: **nothing counts before witnesses hold it.** [docs/storage.md](../docs/storage.md#witnesses) has the rule.
+This round took the option that it had turned down: **nothing counts before witnesses hold it.** [docs/storage.md](../docs/storage.md#keepers) has the rule.
 
 ## Choices
 
