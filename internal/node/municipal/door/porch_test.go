@@ -105,7 +105,7 @@ func (p *porch) arrival(join protocol.Join) Arrival {
 // expectNotes checks and takes the notes to the leader.
 func (p *porch) expectNotes(want ...Kind) []Note {
 	p.t.Helper()
-	notes := slices.DeleteFunc(p.Outbox.Take(leader), func(n Note) bool { return n.Kind == Troubled || n.Kind == Dialling || n.Kind == Probe })
+	notes := slices.DeleteFunc(p.Outbox.Take(leader), func(n Note) bool { return n.Kind == Troubled || n.Kind == Probe })
 	if !slices.EqualFunc(notes, want, func(n Note, kind Kind) bool { return n.Kind == kind }) {
 		p.t.Fatalf("the leader got %v, want notes of the kinds %v", notes, want)
 	}

@@ -121,10 +121,14 @@ func (l *Line) await(v *voter, wait time.Duration) {
 	l.awaited[v.index] = absence{a.lanes | owed, max(a.until, l.Host.Now()+wait)}
 }
 
-// excuse is await where the fault may be the voter's. One who has left since last call, and come again, gets
-// less time, or every busy office would close late for somebody who drops out twice. A page stays through a reload.
+// excuse is await where the fault may be the voter's. The whole wait is for one who has stayed since last call, as a page
+// does through a reload, and only until everyone is heard. Otherwise every busy office would close late for a last dropout.
 func (l *Line) excuse(v *voter, wait time.Duration) {
-	if stayed := l.calledBy(v.began.Add(-timing.Slow), v.lanes); !v.page && l.inTime(v)&stayed == 0 {
+	stayed := l.calledBy(v.began.Add(-timing.Slow), v.lanes)
+	if v.page {
+		stayed = l.inTime(v)
+	}
+	if stayed&^l.heard() == 0 {
 		wait = max(v.spoke+timing.MostSilence-l.Host.Now(), v.pace.Allowed()+timing.Resent) + timing.Detour(v.pace.RoundTrip)
 	}
 	l.await(v, wait)
