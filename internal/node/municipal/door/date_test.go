@@ -150,7 +150,7 @@ func TestAJoinThatSeemsLateIsAskedForOnceMore(t *testing.T) {
 		conn := p.come(join)
 		p.expectFrames(conn, protocol.KindAgain)
 		p.Note(Note{Kind: Drain})
-		p.expectNotes()
+		p.expectNotes(Dialling)
 		join.Waited = waited
 		p.Frame(conn, join.Frame())
 		p.world.Run(timing.Soon)

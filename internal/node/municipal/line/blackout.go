@@ -166,14 +166,18 @@ func (l *Line) hearExpected(from int, body []byte) {
 	}
 }
 
-// inheritMissing misses those of an earlier leader's voters who have neither voted nor come back.
+// inheritMissing misses those of an earlier leader's voters who have not come back. Of those who were only
+// connected, some have been served since and will not.
 func (l *Line) inheritMissing(places []int, how ending) {
 	fell := l.Host.Now() - timing.MostBackOff
 	if l.hearing.settled != 0 {
 		fell = max(fell, l.steadyOf(l.hearing.at)+timing.Tick) // that leader had missed nobody by then
 	}
 	for _, index := range places {
-		if index < l.Roll.Len() && l.callers[index] == nil && (l.Box.Held(index)&^l.Box.Closed() != 0 || l.Box.Spent(index) == 0) {
+		if index >= l.Roll.Len() || l.callers[index] != nil {
+			continue
+		}
+		if how == stopped || l.Box.Held(index)&^l.Box.Closed() != 0 || l.Box.Spent(index) == 0 {
 			l.miss(index, loss{how, l.Signer.ID().Replica, len(places)}, fell)
 		}
 	}
