@@ -121,7 +121,7 @@ func (l *liar) on(topic protocol.Topic, alter func(peer federation.ReplicaID, d 
 }
 
 // headerSize is that of a message to a peer.
-func (l *liar) headerSize() int { return 91 + 16*len(l.s.Offices[l.id.Office]) }
+func (l *liar) headerSize() int { return 92 + 16*len(l.s.Offices[l.id.Office]) }
 
 // onRaft lets alter change each Raft message to a follower.
 func (l *liar) onRaft(alter func(follower int, m *pb.Message)) {

@@ -17,6 +17,7 @@ type consent struct {
 	term           uint64
 	votes          []*pb.Message // for this replica, by voter
 	sureVoters     smallset.Set  // those that were sure when they voted
+	informedVoters smallset.Set  // likewise; see [witness.Election]
 	basis          witness.Basis // of this replica's claim to the term
 	claimedAt      time.Duration
 	acks           []heardAcks    // by replica
@@ -39,6 +40,7 @@ func (r *Replica) step(m *pb.Message) error {
 		}
 		r.takeAck(from, m)
 		t.votes[from], t.sureVoters = m, t.sureVoters.With(from, r.isSure(from))
+		t.informedVoters = t.informedVoters.With(from, r.isInformed(from))
 		return nil
 	case counts && m.GetType() == pb.MsgAppResp && now.state == raft.StateLeader:
 		t := r.consentOf(now.term)
@@ -134,6 +136,7 @@ func (r *Replica) tally() witness.Election {
 		Voters:      r.consent.voters(),
 		Sure:        r.consent.sureVoters,
 		Rested:      r.rested,
+		Informed:    r.consent.informedVoters,
 		BehindFence: r.panel.horizon.HasFenceBeyond(r.log.History().Last()),
 	}
 }
@@ -181,6 +184,14 @@ func (r *Replica) isSure(replica int) bool {
 	default:
 		return true
 	}
+}
+
+// isInformed reports whether a replica has recovered with the answers of all its peers, or a leader has confirmed its log since.
+func (r *Replica) isInformed(replica int) bool {
+	if replica != r.id.Replica {
+		return r.peers[replica].informed
+	}
+	return r.recovery == nil && r.appliedTerm >= r.sureFrom
 }
 
 // lacksWitnessed reports whether a witness knows of a log that went further than this one.

@@ -77,3 +77,34 @@ func TestEntryOutlivesTheRestoreOfItsOnlyKeeperOffice(t *testing.T) {
 	g.expectService(10 * time.Second)
 	g.settle()
 }
+
+// Replica 0 answers its peers, and cannot recover itself.
+func TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink(t *testing.T) {
+	g := newGroupIn(t, 1, newFederation(1, 3))
+	g.commit("a")
+	g.sever(g.machines[:1], g.witnesses)
+	cutPower(g.machines...)
+	start(g.machines...)
+	g.expectService(5 * time.Second)
+	g.settle()
+}
+
+// Replica 2 has lost an entry that then counts at a majority of each keeper office. One of each of those is put back too,
+// so a majority of each backs a candidate without the entry.
+func TestOneSoundKeeperStopsACandidateThatLacksAnEntry(t *testing.T) {
+	g, deliver, mend := lateNote(t, 3*time.Second)
+	g.Run(time.Second)
+	var numbered [3][]*world.Machine
+	for _, m := range g.witnesses {
+		numbered[m.ID.Replica] = append(numbered[m.ID.Replica], m)
+	}
+	rewind := backUp(numbered[1]...)
+	g.sever(numbered[2], slices.Concat(g.machines[:1], numbered[0], numbered[1]))
+	g.sever(numbered[0], numbered[1])
+	deliver()
+	g.await("the commit", time.Second, func() bool { return g.isCommitted("late") })
+	g.machines[0].Isolate()
+	rewind()
+	mend()
+	g.keepBusy(10 * time.Second)
+}

@@ -16,7 +16,11 @@ import (
 // An office of three has two keepers, each of which stands for a sound office. Votes and acknowledgements
 // outlive the process that gave them. There are no twins and no liars.
 
-var modelRule = witness.Rule{Panel: witness.Panel{0b01, 0b10}, LeftOut: witness.LeftOut{HasList: true}}
+var modelRule = witness.Rule{Panel: witness.Panel{0b001, 0b010, 0b100}, LeftOut: witness.LeftOut{HasList: true}}
+
+// withThird adds a third keeper, which takes whatever a sound one does and forgets it, as if it were restored each time.
+// So either sound keeper completes a note, and a reading takes both.
+func withThird(held uint8) smallset.Set { return smallset.Set(held).With(2, held != 0) }
 
 var model = flag.Bool("model", false, "search the model of the rules, which takes 20 s and 1 GB")
 
@@ -86,7 +90,7 @@ func TestModel(t *testing.T) {
 	}
 	for _, s := range []search{
 		{}, {restores: true},
-		{restores: true, without: "fences"}, {restores: true, without: "wariness"}, {restores: true, without: "the new term"},
+		{without: "fences"}, {without: "wariness"}, {without: "the new term"},
 		{restores: true, without: "the reading"}, {restores: true, without: "doubt of unsure peers"},
 	} {
 		states, way := s.run()
@@ -227,7 +231,7 @@ func (s *search) stand(m modelState, i int) {
 		after := m
 		c := &after.r[i]
 		if r.held == 0 {
-			c.basis = int8(modelRule.BasisFor(election, bothWitnesses))
+			c.basis = int8(modelRule.BasisFor(election, withThird(bothWitnesses)))
 		}
 		c.held, c.wary, after.w[j].claim = r.held|1<<j, r.wary || w.fence > r.log.term() && s.without != "wariness", r.term
 		if witness.Basis(c.basis) == witness.Fence {
@@ -235,7 +239,7 @@ func (s *search) stand(m modelState, i int) {
 		}
 		s.visit(after)
 	}
-	if modelRule.IsElected(election, witness.Basis(r.basis), smallset.Set(r.held)) {
+	if modelRule.IsElected(election, witness.Basis(r.basis), withThird(r.held)) {
 		m.r[i].log, m.r[i].modelRole, m.lost = r.log.add(r.term), modelRole{leads: true}, r.term >= m.counted.term() && !r.log.holds(m.counted)
 		s.visit(m)
 	}
@@ -257,7 +261,7 @@ func (s *search) lead(m modelState, i int) {
 			s.visit(after)
 		}
 	}
-	if modelRule.IsWritten(smallset.Set(r.held), witness.DepthFor(r.acked[0] == r.log.n)) {
+	if modelRule.IsWritten(withThird(r.held), witness.DepthFor(r.acked[0] == r.log.n)) {
 		m.counted, m.lost = r.log, !r.log.holds(m.counted)
 		s.visit(m)
 	}

@@ -79,13 +79,13 @@ type condition struct {
 	lag            int // of its disk
 	applied        uint64
 	brisk, aside   bool
-	sure           bool
+	sure, informed bool
 	lacks, reaches smallset.Set
 }
 
 func (r *Replica) appendCondition(b []byte) []byte {
 	b = wire.AppendU16(b, min(r.watch.lag(), math.MaxUint16))
-	for _, flag := range []bool{r.isBrisk(), r.aside(), r.isSure(r.id.Replica)} {
+	for _, flag := range []bool{r.isBrisk(), r.aside(), r.isSure(r.id.Replica), r.isInformed(r.id.Replica)} {
 		b = wire.AppendBool(b, flag)
 	}
 	lacks, reaches := r.needs()
@@ -94,7 +94,7 @@ func (r *Replica) appendCondition(b []byte) []byte {
 
 func readCondition(in *wire.Reader) condition {
 	return condition{
-		lag: in.U16(), brisk: in.Bool(), aside: in.Bool(), sure: in.Bool(),
+		lag: in.U16(), brisk: in.Bool(), aside: in.Bool(), sure: in.Bool(), informed: in.Bool(),
 		lacks: smallset.Set(in.U8()), reaches: smallset.Set(in.U8()), applied: in.U64(),
 	}
 }

@@ -49,7 +49,7 @@ func TestLostDiskGetsFromTheKeepersWhatOnlyAMissingPeerHas(t *testing.T) {
 }
 
 // headerSize returns that of a message to a peer.
-func headerSize(message []byte) int { return 91 + 16*int(message[90]) }
+func headerSize(message []byte) int { return 92 + 16*int(message[91]) }
 
 // raftMessage returns the message of Raft that an event holds, or nil.
 func raftMessage(e world.Event) *pb.Message {

@@ -13,6 +13,8 @@ import (
 type Election struct {
 	Replicas     int
 	Voters, Sure smallset.Set
+	// Informed holds the voters that heard every peer at their start, or are sure.
+	Informed smallset.Set
 	// BehindFence says that the candidate's log ends before the term of a fence.
 	BehindFence bool
 	// Rested says that the candidate has started from a clean shutdown; see [Panel.FollowsCleanShutdown].
@@ -20,6 +22,13 @@ type Election struct {
 }
 
 func (e Election) isUnanimous() bool { return e.Voters.Len() == e.Replicas }
+
+// readingDepth returns the depth of an election's reading. With one keeper office there is no deep one. But a majority that
+// has heard every peer has made up for any one old disk, so it relies on that keeper only if its own office was restored.
+func (r Rule) readingDepth(e Election) Depth {
+	hasOneKeeper := (r.Panel.offices() &^ r.LeftOut.InBoth.Offices).Len() == 1
+	return DepthFor(e.isUnanimous() || hasOneKeeper && e.Informed.Len() >= majorityOf(e.Replicas))
+}
 
 // A Basis is the ground on which a candidate claims its term at the witnesses.
 type Basis int
@@ -42,7 +51,7 @@ func (r Rule) BasisFor(e Election, responsive smallset.Set) Basis {
 	switch {
 	case e.Sure.Len() >= majorityOf(e.Replicas):
 		return SureMajority
-	case r.IsRead(responsive, DepthFor(e.isUnanimous())):
+	case r.IsRead(responsive, r.readingDepth(e)):
 		return Fence
 	case !r.LeftOut.HasList:
 		// A new office claims before its witnesses are set up, and waits for them.
@@ -59,12 +68,11 @@ func (r Rule) BasisFor(e Election, responsive smallset.Set) Basis {
 // The caller has made sure that none of them knows of a longer log; see [Horizon.IsBeyond].
 func (r Rule) IsElected(e Election, basis Basis, holders smallset.Set) bool {
 	unanimous := e.isUnanimous()
-	depth := DepthFor(unanimous)
 	switch {
-	case !r.IsWritten(holders, depth):
+	case !r.IsWritten(holders, DepthFor(unanimous)):
 		// A later start could miss this term.
 		return false
-	case r.IsRead(holders, depth):
+	case r.IsRead(holders, r.readingDepth(e)):
 		// These witnesses know of every entry that has counted, and none has named one that this log lacks.
 		return true
 	case unanimous && r.Panel.isEveryOffice(r.Panel.wholeOffices(holders)):
