@@ -10,7 +10,7 @@ package simulation_test
 //  5. Neither the list nor the notices name a voter who is counted, or an honest latecomer who is not held.
 //  6. Nobody who began after the closing time counts, unless it lied and a real outage covered last call.
 //  7. The seal says that it could not count only after an outage until the hard stop.
-//  8. An office without a fault closes on time, and any other once those whom it kept out can be back.
+//  8. An office closes on time, or else as soon as those whom it has kept out or lost can be back.
 
 import (
 	"fmt"
@@ -88,6 +88,11 @@ func (e *evening) mustCloseBy(q int) time.Duration {
 	}
 	for _, o := range e.outages {
 		due = max(due, o.to+longestWayBack)
+	}
+	for _, p := range e.people {
+		if p.quitAt > 0 && e.standingOf(p, q) != latecomer {
+			due = max(due, p.quitAt+10*sec) // it has said no goodbye, and so may be dialling again
+		}
 	}
 	return due + 2*sec
 }
