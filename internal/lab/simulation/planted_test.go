@@ -78,14 +78,39 @@ var plantedBugs = []struct {
 	{"a token counted in two batches", "TestATokenInTwoBatches", simulation.ErrCountedTwice.Error(), []patch{
 		{"record/intake.go", "b.tokens.Has(x.Token())", "@ && !BUG"},
 	}},
-	{"a close that waits for no relay", "TestTheCloseWaitsForSlowRelays", "have no receipt", []patch{{
-		lineDir + "closing.go", "case !s.stopped && s.enough", "@ && (s.relay || !BUG)",
-	}}},
 	{"a rerun for whoever names an earlier term", "TestVoterCannotStartShortBatches", "where there are usually", []patch{{
 		lineDir + "admission.go", "a.Term < l.Runs.Term && l.seen.Bit(v.index) == 0", "a.Term < l.Runs.Term && (l.seen.Bit(v.index) == 0 || BUG)",
 	}}},
-	{"a new leader that waits for no ticket", "TestTicketsAre", "have no receipt", []patch{{
-		lineDir + "trouble.go", "l.passed(l.troubles.calmAt)", "@ || BUG",
+
+	{"a leader that owes no lost time", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
+		lineDir + "ledger.go", "return max(g.backFrom(atDoors", "if BUG { return 0 }; @",
+	}}},
+	{"a way back that does not grow with the outage", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
+		"internal/timing/wayback.go", "pause := office.Pause(trouble)", "if BUG { trouble = 0 }; @",
+	}}},
+	{"a new leader that misses nobody", "TestVotersOnAnotherNetworkEndNoBlackout", "have no receipt", []patch{{
+		lineDir + "blackout.go", "fell := l.Host.Now() - timing.MostBackOff", "if BUG { return }; @",
+	}}},
+	{"a silence of the other offices that costs no time", "TestALineInTheTownHall", "have no receipt", []patch{{
+		lineDir + "trouble.go", "if cut != t.cut", "@ && !BUG",
+	}}},
+	{"a close that waits for nobody who is lodging", "TestALaneDoesNotCloseOnAPunctualVoter", "have no receipt", []patch{{
+		lineDir + "callers.go", "func (l *Line) busy(lane int) bool {", "@ if BUG { return false }",
+	}}},
+	{"a voter's word that is taken after everyone has been heard", "TestOutageLetsNoLatecomerIn", "a latecomer has voted", []patch{{
+		lineDir + "hearing.go", "return l.hours.overdue & l.heard()", "if BUG { return 0 }; @",
+	}}},
+	{"lost time that is made up for everybody", "TestLostTimeIsMadeUpForNoLatecomer", "a latecomer has voted", []patch{{
+		lineDir + "hours.go", "refuse((closed|l.hours.overdue)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})", "if !BUG { @ }",
+	}}},
+	{"a seal that never says that it could not count", "TestNothingIsLodgedAfterTheHardStop", "the seal does not say", []patch{{
+		lineDir + "closing.go", "!l.counted(lane)", "@ && !BUG",
+	}}},
+	{"one door's word is certain", "TestOneDoorCannotHaveARoll", lieWorks, []patch{{
+		lineDir + "missing.go", "m.certain = m.certain ||", "@ BUG ||",
+	}}},
+	{"a close that lists only whom its leader names", "TestALeaderCannotHideAVoter", lieWorks, []patch{{
+		ballotboxDir + "close.go", "range b.pools[lane].held() {", "@ if BUG { break }",
 	}}},
 
 	{"a device that takes any deal", "TestADeviceTakesNoFalseKeys/dealt", lieWorks, []patch{{
@@ -204,18 +229,8 @@ var plantedBugs = []struct {
 	}, {
 		runDir + "mix.go", "r.n.relays[r.relay].lied = true", "@ && !BUG",
 	}}},
-	// The final batch's second chance would mend what these two let through, so it goes too.
-	{"a relay's word is taken in the final batch", "TestALyingRelay/it_bars_all", lieWorks, []patch{{
-		runDir + "mix.go", "if r.recheck &&", "@ !BUG &&",
-	}, {
-		lineDir + "final.go", "case r.leftOut", "@ && !BUG",
-	}}},
-	{"a rerun goes to the relay in turn", "TestVotersWhomARelayBars", lieWorks, []patch{{
-		runDir + "relays.go", "n.nextRelay = i + 1", "if !BUG { @ }",
-	}, {
-		runDir + "mix.go", "*v.Accuser == *relay", "@ && !BUG",
-	}, {
-		lineDir + "final.go", "r.enough || !r.possible", "@ || BUG",
+	{"a line that waits for relays until the hard stop", "TestWithAllRelaysDeadEveryVoter", simulation.ErrStuck.Error(), []patch{{
+		lineDir + "company.go", "if !l.relayAnswers()", "@ && !BUG",
 	}}},
 	{"a leader that checks no checksum", "TestALyingRelay/it_swaps", lieWorks, []patch{{
 		"shuffle/transcript.go", "slices.Equal(checksum, sumChecksums(m, lane))", "@ || BUG",

@@ -103,6 +103,21 @@ func TestVotersWhoBeganInAnOutageAreServed(t *testing.T) {
 	}
 }
 
+// The office is open past its closing time for the first 40. The others begin after that time, and say so.
+func TestLostTimeIsMadeUpForNoLatecomer(t *testing.T) {
+	t.Parallel()
+	const back = townCloses + 5*time.Second
+	s := newTown(t, 1, 200, townCloses)
+	voters := addHonest(s, 40, townLastCall-3*time.Second, townLastCall)
+	late := addHonest(s, 10, townCloses+time.Second, back+5*time.Second)
+	s.Pass(townLastCall - 3*time.Second)
+	for _, m := range s.Offices[leaf] {
+		s.After(back-s.Now(), outages["kill"](m))
+	}
+	expectSaved(t, s, voters)
+	expectNoneSaved(t, late)
+}
+
 // The office is back so late that they would finish only after it.
 func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	t.Parallel()
