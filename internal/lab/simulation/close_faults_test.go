@@ -142,7 +142,7 @@ func (e *evening) flap() {
 // connected counts the voters whom the office has for certain.
 func (e *evening) connected() (n int) {
 	for _, p := range e.people {
-		if len(p.heard) > 0 && !p.Done {
+		if len(p.heard) > 0 && !p.Done && !p.searching {
 			n++
 		}
 	}

@@ -86,7 +86,7 @@ var plantedBugs = []struct {
 		lineDir + "ledger.go", "return max(g.backFrom(atDoors", "if BUG { return 0 }; @",
 	}}},
 	{"a way back that does not grow with the outage", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
-		"internal/timing/wayback.go", "pause := office.Pause(trouble)", "if BUG { trouble = 0 }; @",
+		lineDir + "ledger.go", "over, longest := ", "if BUG { trouble.Began = trouble.Ended }; @",
 	}}},
 	{"a new leader that misses nobody", "TestVotersOnAnotherNetworkEndNoBlackout", "have no receipt", []patch{{
 		lineDir + "blackout.go", "fell := l.Host.Now() - timing.MostBackOff", "if BUG { return }; @",
