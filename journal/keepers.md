@@ -113,6 +113,8 @@ A rebuilt replica has no `effects`, and judges every entry again. That, more tha
 
 ## Design of the proof against forks
 
+[forks.md](forks.md) has what was built, and where it differs.
+
 A *certificate* is a head with every replica's signature, or with a majority's and the signed answers of a strict quorum. The core gains `Rule.CheckCertificate`.
 
 | place in `replica` | change |

@@ -32,9 +32,10 @@ A lying L plays the first to A and the second to B, while messages between A and
 The witnesses do not help, since a note has a position and no content, and L gives both logs the same positions. Holders could ask all three replicas, but must go on without A, who may be dead.
 So it takes a fourth party that knows the log's content: a fourth replica with quorums of three, or witnesses that sign a hash of the log for the followers. Both are another replication protocol.
 The fork is [proved](bugs/proof-of-a-fork.md), and the audit fails. A voter who is told "not saved" from one of the two logs has the same cause.
+Release 0.9.0 [ended it](forks.md) with keepers that sign a hash.
 
 **A peer's well-formed lie** (*peer-can-stop-a-replica*). A follower can claim a log as long as any, be elected, and do the same. The replica that elects it cannot tell that from an election after a crash, in which it must go on.
-No signature helps, since the liar signs both of its accounts. That part is impossible to mend. Two other lies are not, and are merely open: a peer can depose each leader by naming a higher term, and silence a replica until its restart by inventing a twin.
+No signature helps, since the liar signs both of its accounts. That part was thought impossible to mend, until [mandates](forks.md) did. Two other lies are not, and are merely open: a peer can depose each leader by naming a higher term, and silence a replica until its restart by inventing a twin.
 Signed tenures would stop the second, which is the one that the test shows. The first would still stop the office, unless terms rose only on a majority's signed word, which Raft lacks. The messages that we know to crash a replica are refused (`TestLeaderCannotStopAFollowerWithAFalseMessage`).
 
 **A leader that hides unserved voters** (*leader-hides-unserved*). A waiting voter's request is at one machine. If that one drops it and goes on saying "queued", every other machine
@@ -69,7 +70,7 @@ A holder that is vouched for on old disks has forgotten its closings in the same
 
 **Witnesses that lose the note too** (*witness-office-restored-too*). With four offices or more this is [mended](bugs/witness-office-restored-too.md). With fewer, an office that lacks a replica may have one witness office left.
 If that is restored while a replica is away and another is on an old disk, the machines that answer look just as they do after a power cut that leaves one down. To wait in the first case is to stall in the second.
-With three offices the loss could be confined to times when one of them is gone, at the price of a stall if a leader dies just then. That was not built.
+With three offices the loss could be confined to times when one of them is gone, at the price of a stall if a leader dies just then. Release 0.9.0 [chose the stall](forks.md), which ended it.
 
 **Witnesses that change places** (*returned-witness-is-not-counted*). If an office may restart on the word of replicas 1 and 2 of a witness office, a note that only 0 and 2 hold can be missed, since 2 may be on an old disk.
 So either the restart waits while 0 is dead, or the note waits when 0 comes back as 1 fails. We chose the second, which takes two faults at once in [each witness office](bugs/returned-witness.md).

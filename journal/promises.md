@@ -140,6 +140,23 @@ An office now needs two holders [for its keys](bugs/lying-dealer.md), and [for a
 | `TestAnExtendedOfficeCanBeRecordedAsFailedAfterItsNewTime` | No further message about extensions | None until the declaration |
 | `TestOnlyRelatedReplicasOfTheSameManifestLink` | A town has no link to its grandparent | A town has no link to a neighbour that does nothing for it |
 
+## Tests that needed too few keepers, or a fork, and were replaced in 0.9.0
+
+[forks.md](forks.md) says why. Only their author has checked these changes.
+
+| Test | It expected | Now |
+| --- | --- | --- |
+| `TestTwinsMakeNoSecondMajority`, `TestTermThatARestingReplicaHadOnlyHeardOfIsNoExcuse`, `TestVoteOfADeadProcessElectsNobodyBehindAFence`, `TestUnanimousVotesOfDeadProcessesElectNobodyBehindAFence` | Either half of two or four keepers writes while a replica is missing | Each runs with both halves of both. The parent's half of four writes as before. With any other the office must wait, and then go on without loss |
+| `TestRestTrustsNoOfficeThatAnyDiskLeavesOut` | A restart without a peer, with one of two keepers left | The same with two of four. With one of two it must wait, and then serve |
+| `TestASlowClockDoesNotTakeOverAtARestart`, `TestLeaderCannotCloseEarlyThroughAFollowersRestart` | A restart without a peer, with one keeper | The same with two. With one it must wait until the peer is started, and then meet the old checks |
+| `TestEntryOutlivesTheRestoreOfItsOnlyWitnessOffice`, which was marked | | `TestEntryOutlivesARestoreOfAReplicaAndAKeeperOffice` and `TestEntryOutlivesTheRestoreOfItsOnlyKeeperOffice` |
+| `TestALeaderCannotHaveAShortForkCounted`, which was marked | No short total | `TestALeaderThatForksItsLogLosesNoBallot` also needs the full total, once the liar is switched off |
+| `TestLeaderThatSealsWithoutABatchThatHasReceiptsIsCaught` | One liar's fork succeeds, and is proven | The liar also has a follower's key. The checks are the same |
+| `TestWipedReplicaCopiesLargeEntries` | Entry 1 is empty | That is a mandate, so it reads the last entry in its place |
+| The tables of `witness` | The old quorums, and `vouch` | The new quorums |
+| The planted bugs *a candidate ignores a fence* and *an unsure vote is no fence* | The test of a majority's votes notices | That of unanimous votes does. Strict quorums now stop the other candidate by themselves |
+| The planted bugs *a candidate ignores the witnesses' entry* and *a vote before catching up* | | The mandate also stops both. So the first has a test with old disks at the keepers, and the second takes out the mandate too |
+
 ## Tests of a wallet that forgot, replaced in 0.9.0
 
 The wallet [keeps every token that may count](lodging-client.md#false-voids).
