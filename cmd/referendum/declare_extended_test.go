@@ -79,3 +79,24 @@ func TestAnExtensionIsHeardOnASlowLineWhateverTheTimeout(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestATownInOvertimeIsNotDeclaredFailed(t *testing.T) {
+	for name, c := range map[string]struct {
+		phase   api.Phase
+		late    time.Duration
+		refused bool
+	}{"in overtime": {api.Open, time.Second, true}, "closed": {api.Closed, time.Second, false}, "open after its hard stop": {api.Open, time.Hour, false}} {
+		spec := federationtest.Flat(30, 30)
+		spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-2 * time.Hour), Closes: time.Now().Add(-c.late)}}
+		f := federationtest.New(spec)
+		n := publictest.Start(t, f)
+		town, top := n.Offices[0], n.Offices[f.Manifest.Top]
+		town.Change(func() { town.Standing = []api.ReferendumStatus{{ID: "rail", Phase: c.phase}} })
+		top.Change(func() { top.OnDeclare = func([]byte) error { return api.ErrRefused } })
+		command := declareFailedCmd{errand: errand{Timeout: time.Minute}}
+		err := command.submit(t.Context(), n.Client(), recordtest.Failed(f, 0, 0, "No word").Declaration)
+		if strings.Contains(fmt.Sprint(err), "has not failed") != c.refused {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
