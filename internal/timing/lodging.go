@@ -13,3 +13,13 @@ const (
 	// A relay that is only busy answers sooner.
 	NoRelay = 3 * time.Second
 )
+
+// GapAfter returns the least time from an entry with the lodgements of some voters to the next. Where
+// they come so densely that every gap would end in an entry, a longer one halves what the office spends on them.
+func GapAfter(voters int) time.Duration {
+	const dense = 3
+	if voters >= dense {
+		return 2 * LodgeGap
+	}
+	return LodgeGap
+}

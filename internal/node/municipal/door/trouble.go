@@ -109,7 +109,7 @@ func (d *Door) keepDiary() {
 		return
 	}
 	now, mixing := d.Clock(), d.Signer.Manifest().Mixing
-	if now.Sub(d.Diary.last).Abs() < timing.Heartbeat {
+	if now.Sub(d.Diary.last).Abs() < timing.Pulse {
 		return
 	}
 	for lane := range d.office().Lanes().All() {

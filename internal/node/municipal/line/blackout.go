@@ -64,18 +64,17 @@ func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
 	return !prompt
 }
 
-// miss has a loss judged in this turn. Those who are unseen first get the time to come back by another door.
+// miss has a loss judged soon. Those who are unseen first get the time to come back by another door.
 func (l *Line) miss(index int, how loss, fell time.Duration) {
 	m, now := &l.blackout.missing, l.Host.Now()
 	if how.ending == unseen && m.outUntil == never {
 		return // their return would pass for that of the others
 	}
 	m.lose(index, how, fell, now)
-	if m.judgeAt == 0 {
-		m.judgeAt = now
-		if how.ending == unseen {
-			m.judgeAt += timing.WayBack(timing.Unnoticed, l.ledger.breadth)
-		}
+	if how.ending == unseen && m.judgeAt <= now+timing.Tick {
+		m.judgeAt = now + timing.WayBack(timing.Unnoticed, l.ledger.breadth)
+	} else if m.judgeAt == 0 && len(m.lost) >= fewestStopped {
+		m.judgeAt = now + timing.Tick // in an overload thousands go, and they are not counted anew for each
 	}
 }
 

@@ -18,11 +18,11 @@ import (
 
 // lodgers are those whose lodgements are on their way into the log. One entry is at a time.
 type lodgers struct {
-	next      []*voter      // wait for an entry
-	entering  []*voter      // are in the one that is being checked or has been proposed
-	enteredAt time.Duration // when the last was begun, or zero if the next is not to wait
-	behind    []*voter      // are to hear what the log makes of an earlier join's lodgements
-	asks      map[int]int   // by place on the roll: how often it has been asked since it last lodged
+	next     []*voter      // wait for an entry
+	entering []*voter      // are in the one that is being checked or has been proposed
+	nextAt   time.Duration // before which the next is not begun
+	behind   []*voter      // are to hear what the log makes of an earlier join's lodgements
+	asks     map[int]int   // by place on the roll: how often it has been asked since it last lodged
 }
 
 // freeAsks is how often a voter may be asked in vain, and still be waited for.
@@ -129,7 +129,7 @@ func (l *Line) enterLodgements() {
 	}
 	// A crowd that waits for a pool's floor, a backlog and a close are each worth an entry at once.
 	hurry := l.queue.wanting.atLeast(1, l.Box.BelowFloor()) != 0 || len(g.next) >= l.manifest.Mixing.Batch || l.hours.overdue != 0
-	if wait := g.enteredAt + timing.LodgeGap - l.Host.Now(); wait > 0 && g.enteredAt != 0 && !hurry {
+	if wait := g.nextAt - l.Host.Now(); wait > 0 && !hurry {
 		l.wakeIn(wait)
 		return
 	}
@@ -138,7 +138,7 @@ func (l *Line) enterLodgements() {
 		lodgements = append(lodgements, g.next[0].lodgements...)
 		g.entering, g.next = append(g.entering, g.next[0]), g.next[1:]
 	}
-	g.enteredAt = l.Host.Now()
+	g.nextAt = l.Host.Now() + timing.GapAfter(len(g.entering))
 	var isTrue []bool
 	l.Host.Check(func() { isTrue = l.Box.CheckLodgements(lodgements) }, func() { l.proposeLodgements(isTrue) })
 }

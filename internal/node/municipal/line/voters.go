@@ -141,7 +141,7 @@ func (l *Line) leave(v *voter) {
 	case seated:
 		l.Runs.Leave(v.batch.id, v.position)
 	case handedIn:
-		l.lodgers.enteredAt, l.stale = 0, true // it would not repeat them to the next leader
+		l.lodgers.nextAt, l.stale = 0, true // it would not repeat them to the next leader
 	case asked:
 		l.become(v, gone)
 		l.stale = true // a pool may need another in its place
