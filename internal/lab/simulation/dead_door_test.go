@@ -9,7 +9,6 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/voter"
@@ -61,7 +60,6 @@ func TestASlowVoterWhoCannotReachTheFirstReplicaIsServed(t *testing.T) {
 
 // This voter joins at both leaders, and keeps the old one, which answers first and then refuses her.
 func TestASlowVoterWhomACutOffLeaderHoldsIsServed(t *testing.T) {
-	known.Bug(t, "cut-off-leader-holds-a-slow-voter", "1 of 41 voters have no receipt")
 	t.Parallel()
 	s := newTownOf(t, 3)
 	town := s.Offices[leaf]

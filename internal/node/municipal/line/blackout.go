@@ -48,7 +48,8 @@ func (l *Line) lose(v *voter, how ending) {
 	if how == unseen {
 		noticing += timing.Unheard // a link is slower to break than a voter's connection
 	}
-	l.miss(v.index, loss{how, v.door, max(v.company, len(l.stays), 1)}, max(now-noticing, v.spoke))
+	lost := loss{ending: how, door: v.door, company: max(v.company, len(l.stays), 1), served: v.state == answered && v.heldIn == 0}
+	l.miss(v.index, lost, max(now-noticing, v.spoke))
 }
 
 // hasReasonToReturn reports whether a voter whose connection has ended lacks an answer, or was staying for a floor.
@@ -57,7 +58,8 @@ func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
 	if v.state != answered {
 		return v.lanes&^l.Box.Closed() != 0
 	}
-	prompt := l.Host.Now()-v.answeredAt < v.pace.Allowed()+timing.Leeway
+	took := l.Host.Now() - v.answeredAt
+	prompt := took >= v.pace.RoundTrip*3/4 && took < v.pace.Allowed()+timing.Leeway
 	if v.heldIn == 0 {
 		return how != unseen && !prompt && l.calm()
 	}
@@ -177,7 +179,7 @@ func (l *Line) inheritMissing(places []int, how ending) {
 			continue
 		}
 		if how == stopped || l.Box.Held(index)&^l.Box.Closed() != 0 || l.Box.Spent(index) == 0 {
-			l.miss(index, loss{how, l.Signer.ID().Replica, len(places)}, fell)
+			l.miss(index, loss{ending: how, door: l.Signer.ID().Replica, company: len(places)}, fell)
 		}
 	}
 }

@@ -52,6 +52,9 @@ func (l *Line) pastDoors(lastCall, now time.Time) bool {
 		d.called, d.unheard, d.dialling = lastCall, 1<<l.doorCount()-1, 0
 		l.askDoors(door.Note{Kind: door.Drain, Body: d.call()})
 	}
+	if d.unheard != 0 && l.oldLeaderMayHold(lastCall, now) {
+		return false
+	}
 	pastTheDead := d.down == 0 || now.Sub(d.called) >= timing.WayBack(0, l.ledger.breadth)
 	if d.unheard&^d.down == 0 && pastTheDead && l.Host.Now() >= d.detoured {
 		d.drained = d.called // a door that fails later has none of those voters
@@ -62,6 +65,14 @@ func (l *Line) pastDoors(lastCall, now time.Time) bool {
 		limit = latest(limit, seen.Add(door.SlowJoin(l.manifest, l.Signer.ID().Office)))
 	}
 	return !lastCall.After(d.drained) || l.reached(limit, now)
+}
+
+// oldLeaderMayHold reports whether a voter on the slowest line may be on her way from a leader that fell silent near
+// a last call. If that is only cut off, it has taken her join and then refused it, so she has had to dial twice.
+func (l *Line) oldLeaderMayHold(lastCall, now time.Time) bool {
+	trouble, _ := l.ledger.atDoors()
+	fellSilent := trouble.Ended-trouble.Began >= timing.Unnoticed && trouble.Over(l.ledger.breadth) > l.steadyOf(lastCall)
+	return fellSilent && now.Sub(lastCall) < 2*timing.SlowDialTime+timing.SlowLine+door.SlowJoin(l.manifest, l.Signer.ID().Office)
 }
 
 // hearDrained takes a door's answer.

@@ -31,7 +31,8 @@ const (
 type loss struct {
 	ending
 	door    int
-	company int // how many were connected with it, itself included
+	company int  // how many were connected with it, itself included
+	served  bool // it may have all its receipts, and so never come back
 }
 
 // missing weighs some voters who went unbidden, each soon after the last, against those who have got
@@ -81,7 +82,7 @@ func (m *missing) hear(index int) {
 // as its share of its company, so the few whom every batch loses show none, even if nobody comes after them.
 func (m *missing) judge(ownDoor int) {
 	var share, cutShare float64
-	var cut, seen int
+	var cut, seen, sure int
 	var seenBy [federation.MaxServers]int
 	for _, lost := range m.lost {
 		share += 1 / float64(lost.company)
@@ -90,6 +91,9 @@ func (m *missing) judge(ownDoor int) {
 		}
 		if lost.ending == stopped {
 			seen++
+		}
+		if lost.ending == stopped && !lost.served {
+			sure++
 			seenBy[lost.door]++
 		}
 	}
@@ -97,7 +101,7 @@ func (m *missing) judge(ownDoor int) {
 	switch {
 	case (cut >= fewestMissed || seen >= fewestStopped) && cutShare >= oneNetwork:
 		m.outUntil = never
-		m.certain = m.certain || seen-slices.Max(seenBy[:]) >= fewestMissed
+		m.certain = m.certain || sure-slices.Max(seenBy[:]) >= fewestMissed
 	case len(m.lost) >= max(fewestMissed, outweighs*len(m.heard)) && share >= nearlyHalf:
 		m.outUntil = max(m.outUntil, m.last+timing.DialLimit) // they may just be gone for good
 	}
