@@ -23,8 +23,7 @@ import (
 
 // An outage is a time in which voters may have been unable to reach a leader who could serve them.
 type outage struct {
-	from, to time.Duration
-	// traceless says that only the voters' network failed, while hardly any were connected.
+	from, to  time.Duration
 	traceless bool
 }
 
@@ -53,7 +52,7 @@ func (e *evening) strike(name string) {
 		case "leader-uplink", "replica0-off": // the others take over
 			e.outages = append(e.outages, outage{from: at, to: at + 12*sec})
 		default:
-			e.outages = append(e.outages, outage{at, at + lasts, (name == "voters-cut" || name == "packets-stop") && e.connected() < 3})
+			e.outages = append(e.outages, outage{at, at + lasts, e.leavesNoTrace(name, lasts)})
 		}
 		mends := e.fail(name)
 		e.After(lasts, func() {
@@ -62,6 +61,14 @@ func (e *evening) strike(name string) {
 			}
 		})
 	})
+}
+
+// leavesNoTrace reports whether a fault that begins now shows the office nothing but what an evening without it could. That
+// is so if only the voters' network fails, and hardly any are connected. Connections that a proxy closes look like
+// programs that are ended, for which an office waits only a while.
+func (e *evening) leavesNoTrace(name string, lasts time.Duration) bool {
+	const few, aWhile = 3, 15 * sec
+	return name == "packets-stop" && e.connected() < few || name == "voters-cut" && (e.connected() < few || lasts > aWhile)
 }
 
 // fail starts a fault, and returns what ends it.
