@@ -89,6 +89,9 @@ func (e *evening) mustCloseBy(q int) time.Duration {
 	for _, o := range e.outages {
 		due = max(due, o.to+longestWayBack)
 	}
+	if slices.Contains(e.Faults, "packets-stop") {
+		due += time.Minute // voters whose goodbyes were lost are missed, and never come back
+	}
 	for _, p := range e.people {
 		if p.quitAt > 0 && e.standingOf(p, q) != latecomer {
 			due = max(due, p.quitAt+10*sec) // it has said no goodbye, and so may be dialling again
