@@ -65,6 +65,7 @@ type officeCopy struct {
 	working *batch // or nil
 	refill  refill
 
+	retryAt  time.Duration // it could not be loaded, and is not tried again before
 	ledUntil time.Duration // the office counts as having a leader
 }
 
@@ -263,6 +264,10 @@ func (k *Keeper) begin(c *officeCopy) {
 		k.answer(c, b)
 		return
 	}
+	began := k.host.Now()
+	if began < c.retryAt {
+		return
+	}
 	c.working = b
 	var after state
 	var refused error
@@ -274,6 +279,9 @@ func (k *Keeper) begin(c *officeCopy) {
 		c.state, c.working = after, nil
 		if len(b.tells) > 0 && after.kept != before.kept {
 			c.ledUntil = k.host.Now() + timing.LeaderSilence
+		}
+		if !after.durable { // or a long file that cannot be read to its end would keep the disk busy
+			c.retryAt = k.host.Now() + min(9*(k.host.Now()-began), timing.KeeperLag)
 		}
 		if refused != nil {
 			k.host.Log().Warn("refused a note", "office", c.office, "error", refused)

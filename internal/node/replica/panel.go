@@ -210,7 +210,10 @@ func (r *Replica) receiveKeepersAnswer(from federation.ReplicaID, a keeper.Answe
 	if a.Report != nil {
 		s.takeReport(*a.Report)
 	}
-	s.answered, s.known, s.reached, s.kept = true, s.known || a.Memory.Known, a.Memory.Reached.Position, a.Kept.Position
+	if a.Memory.Reached.Compare(s.reached) > 0 {
+		s.reached = a.Memory.Reached.Position
+	}
+	s.answered, s.known, s.kept = true, s.known || a.Memory.Known, a.Kept.Position
 	// One that takes no entries goes on owing, so that it is named and left out as a silent one is.
 	s.heardAt, s.owes, s.broken = now, s.owes && a.Stuck, false
 	s.origin, s.hearsLeader = a.Wall.Add(-now), a.Led

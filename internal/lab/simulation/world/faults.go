@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/keeper"
 )
 
 func (s *Storm) kill(m *Machine, _ []*Machine)     { m.Kill() }
@@ -173,7 +174,7 @@ func (s *Storm) rewind(m *Machine, office []*Machine) {
 }
 
 func (s *Storm) flip(m *Machine, office []*Machine) {
-	name := Pick(s.world, []string{disklog.LogFile, disklog.LogFile, disklog.EffectsFile})
+	name := Pick(s.world, []string{disklog.LogFile, disklog.LogFile, disklog.EffectsFile, keeper.FileName(0)})
 	if size := len(m.Disk.Bytes(name)); size > 0 && s.mayDamage(m, office) {
 		m.Disk.Flip(name, s.world.Rand.IntN(8*size))
 	}

@@ -1,0 +1,20 @@
+package replica_test
+
+// These bugs are in the keepers' copies, in fetching those, and in the order that leaves out a keeper.
+func init() {
+	const lostItsLog = "TestOfficeThatHasLostItsLog"
+	plantedBugs = append(plantedBugs, []struct{ name, file, old, new, test string }{
+		{"a start ignores the keepers' entry", "recovery.go", "if r.panel.horizon.IsBeyond(r.recovery.goal)", "if false", "TestRebuildNeverGivesUp"},
+		{"a start does not wait for keepers", "recovery.go", "(!r.needsWitnesses() ||", "(true ||", lostItsLog},
+		{"empty disks trust an empty keeper", "recovery.go", "if r.hasLostMajority() {", "if false {", "TestOfficeThatIsWipedWithAKeeperWaits"},
+		{"a keeper answers before its sync", "../keeper/keeper.go", "\tc.working = b\n", "_ = c.shelf.serve(b)\nc.state = c.shelf.state()\nk.answer(c, b)\nc.working = b\n", "TestWitnessAnswersOnlyAfter"},
+		{"a keeper waits for its own office", "raft.go", "r.keeper.Flush()", "if r.recovery == nil { r.keeper.Flush() }", "TestFederationComesBack"},
+		{"a replaced keeper says zero", "../keeper/first.go", "Known: c.Unused", "Known: true", "TestWitnessesThatForget"},
+		{"a rebuild gives up a note without a reading", "rebuild.go", "s.answered, s.known, s.reached = false, false, ", "s.reached = ", "TestRebuildNeverGivesUp"},
+		{"an abandoned branch replaces a tail", "rebuild.go", "replacesTail && end.Term <= last.Term", "false", "TestAbandonedBranch"},
+		{"replaced machines take their office back", "rebuild.go", "t.sureVoters.Len() < r.majority() ||", "true ||", "TestReplacedMachines"},
+		{"a replacement leaves the old leader a keeper", "../witness/election.go", "e.Rested && ", "", "TestReplacementLeadsOnly"},
+		{"one replica's order skips a keeper", "order.go", "offices &= r.peers", "offices |= r.peers", "TestOfficeStartsAfterABlackoutWithout"},
+		{"an order outweighs a keeper that has more", "order.go", "With(s.office, false)", "With(s.office, offices.Has(s.office))", "TestMistakenOrder"},
+	}...)
+}
