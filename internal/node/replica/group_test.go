@@ -43,6 +43,7 @@ type group struct {
 	leaders   map[uint64]int    // by term
 	proposed  map[string]uint64 // the term in which each entry was proposed
 	hasLiar   bool              // which may pass for another term's leader, and say falsely that keepers hold what all replicas have
+	ordered   bool              // the officials have given an order to leave out a keeper
 	errs      []error           // with which processes stopped
 }
 
@@ -178,7 +179,7 @@ func (g *group) expectKept(sealed []byte, readErr error) {
 			majorities++
 		}
 	}
-	if 2*majorities < len(offices) {
+	if majorities == 0 || 2*majorities < len(offices) && !g.ordered {
 		g.t.Fatalf("entry %d has counted, and only %d keeper offices have a majority with its bytes", len(g.committed), majorities)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/smallset"
 	"referendum/internal/timing"
-	"referendum/wire"
 )
 
 // The officials can order their office to do without a keeper that is gone for good.
@@ -16,7 +15,7 @@ import (
 // A leader that has the order leaves that keeper out by a list, even if it is then without more than half.
 // That is an entry like any other, so a mistaken order loses nothing, and a keeper that comes back is taken back.
 //
-// An office that cannot start has no leader. If all its replicas have the order, their reading skips that keeper.
+// An office that cannot start has no leader. If all its replicas are there, each that has the order skips that keeper in its reading.
 // That loses an entry only if the office's own disks have lost it too, and that keeper alone held it.
 
 // orderLasts is how long a replica goes by an order. Its sender repeats it until it is carried out,
@@ -62,39 +61,17 @@ func (r *Replica) LeaveOut(keeper int) (done bool, _ error) {
 	r.guard(func() {
 		r.orders[office] = r.host.Now() + orderLasts
 		r.callWitnesses(timing.PeerDoubt) // an idle leader may not know that the keeper is gone
-		for to := range r.peers {
-			if r.isPeer(to) {
-				r.send(to, wire.AppendU8(r.header(to, kindOrdered), office))
-			}
-		}
 	})
 	return false, nil
 }
 
-func (r *Replica) receiveOrdered(from int, in *wire.Reader) error {
-	office := in.U8()
-	if office >= len(r.panel.offices) {
-		in.Fail("the office has no keeper %d", office)
-	}
-	if err := in.Done(); err != nil {
-		return err
-	}
-	r.peers[from].orders[office] = r.host.Now() + orderLasts
-	return nil
-}
-
-// skipped returns the keeper offices for which every replica has an order. One that is there after
+// skipped returns the keeper offices that this replica has been ordered to do without. One that is there after
 // all has first had time to answer, and whatever it knows of is fetched.
 func (r *Replica) skipped() smallset.Set {
 	now := r.host.Now()
 	offices := r.orders.inForce(now)
 	if offices == 0 || now-r.openedAt < overdue {
 		return 0
-	}
-	for i := range r.peers {
-		if r.isPeer(i) {
-			offices &= r.peers[i].orders.inForce(now)
-		}
 	}
 	// No order outweighs a keeper that is known to have more, even if it has yet to give that.
 	for _, s := range r.panel.panelists {

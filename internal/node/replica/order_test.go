@@ -14,6 +14,7 @@ import (
 
 // order gives some replicas the order to leave out a machine's office, as the officials' command does, for up to 20 s.
 func (g *group) order(keeper *world.Machine, replicas ...*world.Machine) (done bool, err error) {
+	g.ordered = true
 	for end := g.Now() + 20*time.Second; !done && err == nil && g.Now() < end; g.Run(250 * time.Millisecond) {
 		for _, m := range replicas {
 			m.Turn(func() {
@@ -60,9 +61,11 @@ func TestOfficeStartsAfterABlackoutWithoutAKeeperOnceEveryReplicaHasTheOrder(t *
 		cutPower(g.witnesses[:size]...)
 		g.restart()
 		g.expectStall("referendum leave-out", 0, 1, 2)
+		g.machines[0].Kill()
 		if done, err := g.order(g.witnesses[0], g.machines[1:]...); done || err != nil || g.node(1).Status().Ready {
 			t.Fatalf("the order has had an effect without replica 0; error: %v", err)
 		}
+		g.machines[0].Start()
 		g.leaveOut(g.witnesses[0], g.machines...)
 		g.expectRebuild(time.Second)
 		wipe(g.machines...) // the list needs no second order

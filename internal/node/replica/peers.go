@@ -33,7 +33,6 @@ const (
 	kindPoll     = 11 // has the last fetch been answered?
 	kindPolled   = 12 // it has, or it never came
 	kindSyncing  = 13 // only a header: the sender has no leader, and its vote may be waiting for its disk
-	kindOrdered  = 14 // the sender has the order to leave out a keeper
 )
 
 // lately is how long a peer's last message counts as a sign of life, and as a
@@ -61,7 +60,6 @@ type peer struct {
 	copied    bool   // and has its memories
 	lied      bool   // or that one has given it a false log, and counts as missing
 
-	orders    orders        // that it has said it has
 	twinUntil time.Duration // two machines were found to run as this peer; the end of the alarm
 
 	heard      bool
@@ -212,8 +210,6 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		return r.receiveHandover(from, in)
 	case kindPoll, kindPolled:
 		return r.receivePoll(from, kind, in)
-	case kindOrdered:
-		return r.receiveOrdered(from, in)
 	case kindProbe:
 		return r.receiveProbe(from, in)
 	case kindAnswer:

@@ -14,7 +14,7 @@ func init() {
 		{"an abandoned branch replaces a tail", "rebuild.go", "replacesTail && end.Term <= last.Term", "false", "TestAbandonedBranch"},
 		{"replaced machines take their office back", "rebuild.go", "t.sureVoters.Len() < r.majority() ||", "true ||", "TestReplacedMachines"},
 		{"a replacement leaves the old leader a keeper", "../witness/election.go", "e.Rested && ", "", "TestReplacementLeadsOnly"},
-		{"one replica's order skips a keeper", "order.go", "offices &= r.peers", "offices |= r.peers", "TestOfficeStartsAfterABlackoutWithout"},
+		{"an order excuses a missing replica too", "../witness/quorum.go", "r.Skipped != 0 && d == Shallow", "r.Skipped != 0", "TestOfficeStartsAfterABlackoutWithout"},
 		{"an order outweighs a keeper that has more", "order.go", "With(s.office, false)", "With(s.office, offices.Has(s.office))", "TestMistakenOrder"},
 	}...)
 }

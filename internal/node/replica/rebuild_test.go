@@ -252,11 +252,9 @@ func TestReplacementLeadsOnlyOnceTheOldLeaderCanWriteNowhere(t *testing.T) {
 	g.commit("a")
 	old, fresh := g.machines, g.Replace(g.machines)
 	g.sever(old, slices.Concat(fresh, g.witnesses[3:]))
-	g.Tap(func(e world.Event) {
-		if raftMessage(e).GetType() == pb.MsgVote {
-			g.sever(fresh, g.witnesses[:3])
-		}
-	})
+	g.Drop = func(e world.Event) bool { return raftMessage(e).GetType() == pb.MsgPreVote && g.Now() < 5*time.Second }
 	g.Run(time.Second)
+	g.sever(fresh, g.witnesses[:3])
+	g.Run(8 * time.Second)
 	g.commit("of the old") // the group checks that the new ones have not used its index
 }

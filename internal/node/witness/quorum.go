@@ -18,7 +18,7 @@ type Rule struct {
 	Founding bool
 	// Blank holds the witnesses that have said that they lost their memory.
 	Blank smallset.Set
-	// Skipped holds the offices that every replica has been ordered to do without. It bears only on what all replicas take part in.
+	// Skipped holds the offices that the officials have ordered to do without. It bears only on what all replicas take part in.
 	Skipped smallset.Set
 }
 
