@@ -18,6 +18,7 @@ type doors struct {
 	unheard  int       // a bit for each door that has yet to say so
 	dialling int       // and for each that has said that somebody is still connecting
 	down     int       // and for each whose link has broken since its last note
+	failed   int       // and for each that has been down since it was asked, and so may never answer
 
 	detoured time.Duration                        // when those who were at a door that failed, or dialling it, have joined
 	silent   [federation.MaxServers]time.Duration // since when each has owed an answer and sent no note, or zero
@@ -49,14 +50,14 @@ func (l *Line) pastDoors(lastCall, now time.Time) bool {
 		return false
 	}
 	if lastCall.After(d.called) {
-		d.called, d.unheard, d.dialling = lastCall, 1<<l.doorCount()-1, 0
+		d.called, d.unheard, d.dialling, d.failed = lastCall, 1<<l.doorCount()-1, 0, d.down
 		l.askDoors(door.Note{Kind: door.Drain, Body: d.call()})
 	}
 	if d.unheard != 0 && l.oldLeaderMayHold(lastCall, now) {
 		return false
 	}
-	pastTheDead := d.down == 0 || now.Sub(d.called) >= timing.WayBack(0, l.ledger.breadth)
-	if d.unheard&^d.down == 0 && pastTheDead && l.Host.Now() >= d.detoured {
+	pastTheDead := d.failed == 0 || now.Sub(d.called) >= timing.WayBack(0, l.ledger.breadth)
+	if d.unheard&^d.failed == 0 && pastTheDead && l.Host.Now() >= d.detoured {
 		d.drained = d.called // a door that fails later has none of those voters
 	}
 	// By this time a door that is silent or cut off has lost its voters to the others.
@@ -80,7 +81,7 @@ func (l *Line) hearDrained(from int, note door.Note) {
 	switch d := &l.doors; {
 	case !bytes.Equal(note.Body, d.call()):
 	case note.Kind == door.Dialling:
-		d.dialling |= 1 << from
+		d.dialling, d.failed = d.dialling|1<<from, d.failed&^(1<<from)
 	default:
 		d.unheard, l.stale = d.unheard&^(1<<from), true
 	}
@@ -95,6 +96,7 @@ func (l *Line) loseDoor(peer federation.ReplicaID) {
 	if d.down&(1<<peer.Replica) == 0 {
 		d.down, d.detoured, l.stale = d.down|1<<peer.Replica, max(d.detoured, l.Host.Now()+detour), true
 	}
+	d.failed |= 1 << peer.Replica
 	l.orphan(peer.Replica)
 }
 
