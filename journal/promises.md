@@ -124,7 +124,7 @@ All are subtests of `page.TestBrowser`, which now runs with lodging. Those of a 
 ## Tests of known bugs that lodging ended in 0.9.0
 
 `TestTheLastFewToComeAreServed`, `TestManyWhoLeaveCannotStrandThoseHeldBack`, `TestTwoDevicesWithAQuestionEachBothVote` and `TestAVoterOnAThinLineWhoComesJustBeforeLastCallIsServed` were expected to fail.
-Their names now end in `UnderLodging`, so their votes have lodging. With the same voters, times and checks, they must pass.
+Their votes now have lodging, and the second is `TestManyWhoLeaveCannotStrandThoseWhoWait`. With the same voters, times and checks, they must pass.
 
 ## Tests that needed too few holders, and were replaced in 0.9.0
 
@@ -134,7 +134,7 @@ An office now needs two holders [for its keys](bugs/lying-dealer.md), and [for a
 | --- | --- | --- |
 | `TestAnyOneHolderDealsAndTheOthersConfirmLater` | Keys with one holder in reach | As `TestAnyTwoHoldersGiveTheKeysAndTheThirdConfirmsLater`: none with one, and keys with any two |
 | `TestBallotsAreCountedThoughTheDealerLies` | A seal, although no honest holder's deal ever arrives | The honest deals arrive a second late. Each holder lies in turn and then vanishes, and all 24 ballots count |
-| `TestAnOfficeWaitsForTwoHoldersThatAreAwayAndSaysSo` | A signed log while two holders are away | The same without lodging. With it, `TestALastMixWaitsForTwoHoldersThatAreAwayAndSaysSo` has the log only once one is back |
+| `TestAnOfficeWaitsForTwoHoldersThatAreAwayAndSaysSo` | A signed log while two holders are away | It is gone, and `TestALastMixWaitsForTwoHoldersThatAreAwayAndSaysSo` has the log only once one is back |
 | `TestATownThatIsCutOffFromItsParentIsNotRecordedAsFailedWhileItIsOpen` | A declaration is refused just as the extension ends | Declarations of the town and of its parent are refused twice a second, until a second before that |
 | `TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension` | The town carries out the order before any holder knows | The officials tell the holders first. The town still tells nobody |
 | `TestAnExtendedOfficeCanBeRecordedAsFailedAfterItsNewTime` | No further message about extensions | None until the declaration |
@@ -184,7 +184,7 @@ No existing scenario's times, load or seed changed, and no floor fell.
 | --- | --- | --- |
 | `TestEveryReleaseStillOpens` | Voters went on voting in the sets of 0.7.0 and 0.8.0 | Manifest 4 takes no voter. Those sets still seal and pass the audit, and must count all who were kept out |
 | `ballotbox.TestALeaderCannotKeepToTheStoredRule` | Expected to fail: a run in the form of 0.7.0 must cover every repeat | Such a run must be ignored under manifest 5 |
-| `TestRecovery` | Recovered a sum | That is `TestRecoveryOfASum`, and this one also mixes. Its voter stays for the receipt |
+| `TestRecovery` | Recovered a sum | It mixes first, and then makes the same checks of the sum. Its voter stays for the receipt |
 | `TestSkippingRefusesTheFirstNameServerEveryTime` | One order of name servers | Every order, in `TestOneSoundNameServerIsFoundWhereverEachTryBegins` |
 | `TestAChangedCertificateIsFoundWithoutASignal` | Any new certificate is taken | One that shares a name with the old is taken, and another is not |
 | `TestAReplicaWhoseNameResolvesToLoopbackListensEverywhere` | | `TestAReplicaListensEverywhereIfCallsMayComeInElsewhere`, with two more cases |
@@ -246,4 +246,46 @@ The tests of some known issues were also played once with lodging:
 **Lodging's cryptography** was read again, with the holder, the mixer and the pool's entries. That found no way for one office to link a voter or to change the ballots unseen. It is no proof.
 One delay was argued and not shown. Once a closed lane has signed its list for recovery, a lying holder can flood the office with false mixes, and a replica begins no new round of asking while it checks one.
 
-`TestRandomCloseUnderLodging` skips seed 142, which runs unchanged as `TestLiarsCannotFeignAnOutageAtAnIdleOfficeUnderLodging`, marked as *liars-after-outage-over-last-call*. That seed passes without lodging. Nobody but its author has checked this change.
+## Tests of the old line and close, ported in 0.9.0
+
+At first 56 of the 137 tests that the guarantees cite ran only without lodging. Every vote of a test now has pools. A model that wrote none of the new close ported them, and then used them to [check it](oracle.md).
+
+**A test of a run must have one.** With an empty pool the first floor of voters lodge, so many tests passed without the run that they were written for. About 80 now have a floor of other residents lodge first, and fail if nobody answers a run.
+Hostile voters took their credentials from the same end of the roll as those residents, and so had voted before they could do harm. They now have their own.
+
+Tests that are not listed keep their voters, times, faults, seeds and checks. Names with *final batch*, *gathering*, *reserve* or *roll call* have changed.
+
+| Test | Expected | Expects |
+| --- | --- | --- |
+| Both `TestWithAllRelaysDead…`, `TestVoterCutFromTheFinalBatch…`, `TestVotersWhoKeepLeaving…`, `TestAVoterWhoMissesAFullGathering…`, `TestNobodyIsToldOfTheHardStopBeforeIt`, `TestVotersWhoAreLostForGood…` | Some voters are listed | They are counted |
+| `TestWaitForAVerdictDoesNotChangeTheRefusal`, `TestAVoterWhoMissesTheEndOfItsRunAsksAgain` | Those who are too few after a jam are listed | They are counted. Each has 40 voters, since 36 or 30 start no run. In the first, now `TestThoseWhoAreTooFewAfterAVerdictAreServed`, they come up to 3 s before last call |
+| `TestJunkEnvelopesLoseNoOtherBallot`, `TestAFinalBatchAtTheFloor…` | A run of a bare floor | Ten more who send junk, or nine more who leave, so that a run starts |
+| `TestTheFirstBatchOfTheDayWaitsForNobody` | 100 have voted after 2 s | 130 have, of whom a floor lodge |
+| `TestADropoutsDelayEndsBeforeLastCall` | | Its patience is 10 s. With 1 s everybody lodged |
+| `TestDropoutCannotWipeItsStrikes…` | It is delayed at some time | It is in two runs at most |
+| `TestATokenInTwoBatchesCountsOnce` | | Its first colluder comes 0.2 s later, once the pool is full |
+| `TestNobodyLeavesAnHonestDoor` | All wait for minutes | Its patience is five minutes. Its two slow voters lodge |
+| `TestAnOfficeWithFarRelays…` | All are served in one run | All are served, after one run at most |
+| `TestMembersWhoseDoorIsCutOffInTheFinalRerun…` | The door is cut off in the repeated last run | No last run is repeated, so it is cut off in the first |
+| `TestANewLeaderMissesNobodyWhomTheLastHasServed` | Roll calls are lost before the leader dies | There are none to lose |
+| The tests that a wait does not change a refusal | *Stranded* before last call, and *closed* after it | Whoever lodges before the closing time is held, and so stranded. Any other is *unheard* and in the notices if punctual, and otherwise *closed* and not in them. One case more waits past the close |
+| `TestTheSealCountsWhoWasNotServed` | 12 after a batch of 100 are listed | The 100 answer another question, so that the lane of the 12 misses its floor |
+| `TestSlowVotersCannotPutOffTheHardStop` | Relays are back 2 s before it, and 11 voters have round trips of 2.5 s | Those would lodge at once. The office is back 4 s before it, and they have 1.5 s. With 2.5 s a voter who has searched for minutes never connects |
+| `TestVotersOnAnotherNetworkEndNoBlackout`, with 20 and 5 | All are served | **Weaker.** Those 20 and the ten make a floor and leave, so nobody is missed. The 40 are in the notices. With 19 and 5 all must be served |
+| `TestOutageLetsNoLatecomerIn` | Liars are *unheard* or *stranded* | They get any refusal |
+| `TestACrashAfterTheMixShowsNoChoice` and the other plots | The control reads a difference of one voter | That of the victim and of any who lodged in place of the rerun |
+| `TestAHolderIsSentTheKeySetWithOneWarrantOnly` | No other question repeats the key set | **Weaker.** No warrant does. Each batch of lodgements carries it |
+| `TestASoundOfficeShowsNoBatchesComing` | A closing and a seal | Also one docket |
+| `TestThoseWhoKeepTheirTimeAreServed` | 99% of those who come back, with 2 or 4 minutes on the page | Its cases are in `TestEveryoneIsCountedAfterOneVisit`: everybody, with 12 s or 2 minutes |
+| `TestNoRelayIsStillTheReasonAfterAFailover` | A refusal that no longer exists | It is gone. Its voters are those of `TestWithAllRelaysDeadEveryVoterIsServed` |
+| `TestADoorCannotFeignABlackout` | To fail | As `TestOneDoorCannotHaveARollCalledUncounted`, five lies must end in a seal within the same two minutes, with nobody uncounted |
+| `TestALeaderCannotLeaveVotersOutOfThoseNotServed` | To fail | It passes as `TestALeaderCannotHideAVoterWhomAMajorityHasAnswered` |
+| `TestALeaderCannotWithholdService` | To fail, since the leader has no run mixed | Still to fail, since it ignores every join |
+| The tests of *outage-without-a-trace* | To fail, since not all are served | Each voter is served, listed or in the notices. **They are still not all served** |
+| `TestAFailoverForgetsNobodyWhoJoinedInItsLastSecond` | To fail, since not all are listed | Each whom a majority answered is listed, and each other is in the notices once it comes back. **One who never does is still in no count** |
+| `TestRandomClose` | Fewer than a floor go unserved, and seed 142 was skipped | Nobody does, and the close must be on time. A voter of an outage with fewer than three connected may be in the notices, though another has told the office of it. A restart beside a dead replica has three keeper offices |
+| `unlinkability`'s village | A voter every 2 s | That lodges, and is compared as before. Its runs have five a second |
+| Its later visits | Their runs are analysed | They lodge, so their mixed batches are |
+| `server.TestAnOverloadedOffice…` | All but a batch have receipts | All have |
+| `audit.TestDownloadResumesAfterACutAtAnyPoint` | Only growing lists are fetched again | A holder's list of batches is one of them |
+| `ballotbox`'s tests of runs | | Their pools pass for full and mixed |
