@@ -43,8 +43,6 @@ type Enquiry struct {
 	Voted     []int // the referenda in which the credential has its token
 	Held      []int // those in which its ballot is held, or was at the close
 	NotOnRoll bool
-	// Gathering is the time of the next batch, if the office will not fill one soon.
-	Gathering time.Time
 	// Skew is how far the office's clock is ahead of this device's.
 	Skew time.Duration
 }
@@ -91,12 +89,12 @@ func (q enquirer) askOffice(ctx context.Context) account {
 		a.line.close() // it has no join to take, or nobody to pass one to
 		a.line = nil
 	case leader != a.line.to && !large(q.office()):
-		// Only the leader knows the queue. A large office's has no time for every voter, nor any need of gatherings.
+		// A join is quickest at the leader's own door. A large office's leader has no time for every voter.
 		ctx, cancel := context.WithTimeout(ctx, enquiryAlone)
 		defer cancel()
-		if own := q.ask(ctx, leader); own.err == nil { // or else the voter hears the time on joining
+		if own := q.ask(ctx, leader); own.err == nil {
 			a.line.close()
-			a.Gathering, a.line = own.Gathering, own.line
+			a.line = own.line
 		}
 	}
 	return a
@@ -210,9 +208,6 @@ func (c *Config) enquiryOf(b *protocol.Briefing, now time.Time) Enquiry {
 	e := Enquiry{
 		Hours: map[int]Hours{}, Closes: map[int]time.Time{},
 		Voted: c.office().ReferendaOf(b.Voted), Held: c.office().ReferendaOf(b.Held), NotOnRoll: !b.OnRoll, Skew: b.Clock.Sub(now),
-	}
-	if b.Gathering.After(b.Clock) { // one that is under way has no time to give
-		e.Gathering = b.Gathering
 	}
 	for lane, referendum := range c.office().Referenda {
 		r := &c.Manifest.Referenda[referendum]

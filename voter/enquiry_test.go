@@ -23,7 +23,7 @@ type reply struct {
 	phase api.Phase
 	voted []string
 
-	closes, gathering time.Time
+	closes time.Time
 }
 
 type replies [3]reply
@@ -36,7 +36,7 @@ func (r replies) Dial(ctx context.Context, to federation.ReplicaID, _ []byte) (v
 	}
 	config, _ := residents()
 	b := protocol.Briefing{
-		Manifest: config.Manifest.Hash, Clock: said.clock, Leader: 1, Gathering: said.gathering, OnRoll: true,
+		Manifest: config.Manifest.Hash, Clock: said.clock, Leader: 1, OnRoll: true,
 		Voted: federation.Lanes(len(said.voted)), Closes: []time.Time{said.closes},
 	}
 	if said.phase == api.Open {
@@ -109,20 +109,6 @@ func TestSilentAddedDoorsDoNotHideTheirOffice(t *testing.T) {
 				t.Fatalf("got %+v, %v", e, err)
 			}
 		})
-	}
-}
-
-func TestTheLeaderNamesTheGathering(t *testing.T) {
-	config, _ := residents()
-	follower := reply{clock: federationtest.Opens, phase: api.Open}
-	leader := follower
-	leader.gathering = federationtest.Opens.Add(time.Hour)
-	if e, err := voter.Enquire(t.Context(), config, replies{follower, leader, follower}); err != nil || !e.Gathering.Equal(leader.gathering) {
-		t.Errorf("got %+v, %v", e, err)
-	}
-	leader.clock = leader.gathering.Add(time.Second)
-	if e, err := voter.Enquire(t.Context(), config, replies{follower, leader, follower}); err != nil || !e.Gathering.IsZero() {
-		t.Errorf("while it is under way, got %+v, %v", e, err)
 	}
 }
 

@@ -35,7 +35,7 @@ func (s *Session) StopWaiting(now time.Duration) []Effect {
 // lodges reports whether the voter will take no more seats in runs.
 func (s *Session) lodges() bool {
 	hasSent := s.wanted()&s.awaitsLodged() != 0
-	return s.config.Manifest.Mixing.Lodging && (s.config.Lodge || hasSent || s.wallet.mostAnswers() >= runsBeforeLodging)
+	return s.config.Lodge || hasSent || s.wallet.mostAnswers() >= runsBeforeLodging
 }
 
 // awaitsLodged returns the lanes in which a lodgement has been sent or is held, and has no final answer.
@@ -72,9 +72,6 @@ func (s *Session) isOnlyOfPool(kind protocol.Kind) bool {
 	routine := kind == protocol.KindQueued || kind == protocol.KindConfirmation
 	return routine && s.lodging && s.wanted()&^s.pooled != 0
 }
-
-// canLodge reports whether the office takes lodgements, and the voter has its keys.
-func (s *Session) canLodge() bool { return s.config.Manifest.Mixing.Lodging && s.config.Keys != nil }
 
 // lodge answers the office's request. The wallet has each lodgement before it leaves, so one that the wallet lacks cannot count.
 func (s *Session) lodge(body []byte) error {

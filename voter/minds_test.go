@@ -71,7 +71,7 @@ func TestKillsAndChangesOfMind(t *testing.T) {
 	for seed := range *mindSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { killAndChangeMinds(t, newTown(t), rand.New(rand.NewPCG(seed, 0))) })
 		t.Run(fmt.Sprint("under lodging, seed ", seed), func(t *testing.T) {
-			killAndChangeMinds(t, townOf(t, lodgingVale), rand.New(rand.NewPCG(seed, 0)))
+			killAndChangeMinds(t, townOf(t, lanvale), rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
 }
@@ -98,7 +98,7 @@ func killAndChangeMinds(t *testing.T, w *town, random *rand.Rand) {
 			return false
 		}
 		f.steps, v.Choices, v.Returns = 1+random.IntN(steps), choose(), time.Duration(random.IntN(3000))*time.Millisecond
-		v.Lodge = w.Manifest.Mixing.Lodging && random.IntN(2) == 0
+		v.Lodge = random.IntN(2) == 0
 		return true
 	}
 	var all []*simulation.Voter

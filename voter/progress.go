@@ -15,7 +15,7 @@ type Stage uint8
 // to Voided, and the last three have one of Referenda. The stages may start again at Joined, as after LeftOut or Voided.
 const (
 	Joined    Stage = iota + 1 // asked Replica for a place in a batch
-	Queued                     // Count voters are waiting, a batch needs Needed, and Gathering may be set
+	Queued                     // Count voters are waiting, and a batch needs Needed
 	Invited                    // is on the roster of Run, in the lanes of Referenda
 	Deposited                  // sends Ballot, of Choice, with its answer; it counts if Run is issued with this voter in it
 	Mixing                     // the answer is sent
@@ -47,6 +47,5 @@ type Progress struct {
 	Blame     bool
 	OfPool    bool // Count and Needed are the lodgements in a pool, and its floor
 	Wait      time.Duration
-	Gathering time.Time // the time of the next batch, if the office will not fill one soon
 	Err       error
 }

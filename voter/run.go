@@ -33,9 +33,9 @@ func (s *Session) take(kind protocol.Kind, body []byte) error {
 		return s.takeReceipts(body)
 	case kind == protocol.KindVoid:
 		return s.takeVoid(body)
-	case kind == protocol.KindLodge && s.canLodge():
+	case kind == protocol.KindLodge && s.config.Keys != nil:
 		return s.lodge(body)
-	case kind == protocol.KindLodged && s.canLodge():
+	case kind == protocol.KindLodged && s.config.Keys != nil:
 		return s.takeLodged(body)
 	}
 	return unexpected(kind)
@@ -118,7 +118,7 @@ func (s *Session) weary() bool {
 }
 
 func (s *Session) reportJoined() {
-	s.trust.joined, s.trust.withheld = s.now, nil
+	s.trust.joined = s.now
 	s.out.report(Progress{Stage: Joined, Replica: s.dialer.replicas[s.dialer.chosen.replica]})
 }
 
@@ -138,8 +138,8 @@ func (s *Session) queued(body []byte) error {
 		s.reportQueued(queued) // it is of the pool
 		return nil
 	}
-	if err != nil || s.unsettled() && queued.Gathering.IsZero() {
-		return err // one who is in a run, or is to hear its end, is told this too, but is given no time
+	if err != nil || s.unsettled() {
+		return err // one who is in a run, or is to hear its end, is told this too
 	}
 	s.leave(Progress{Stage: LeftOut})
 	s.admitted()
@@ -152,6 +152,10 @@ func (s *Session) queued(body []byte) error {
 		s.reportQueued(queued)
 	}
 	return nil
+}
+
+func (s *Session) reportQueued(q protocol.Queued) {
+	s.out.report(Progress{Stage: Queued, Count: q.Waiting, Needed: q.Needed, OfPool: s.lodging})
 }
 
 // stopAsking gives up those of some lanes that the voter has only asked about, and reports whether there were any.

@@ -30,7 +30,7 @@ func (w *town) countDown() map[*simulation.Voter]int {
 
 // The first round meets a pool below its floor, and a later one a pool above it.
 func TestALodgerIsKilledAtEveryStep(t *testing.T) {
-	w := townOf(t, lodgingVale)
+	w := townOf(t, lanvale)
 	left, states := w.countDown(), map[voter.State]int{}
 	for states[voter.Saved] < batch {
 		for step, killed := 1, true; killed; step++ {

@@ -29,13 +29,11 @@ const (
 	roundTrip = 50 * time.Millisecond
 )
 
-var lanvale, lodgingVale = lanvaleUnder(federation.Version), newLanvale(federation.Version, true)
+var lanvale = lanvaleUnder(federation.Version)
 
-func lanvaleUnder(version int) *federationtest.Federation { return newLanvale(version, false) }
-
-func newLanvale(version int, lodging bool) *federationtest.Federation {
+func lanvaleUnder(version int) *federationtest.Federation {
 	spec := federationtest.Flat(400, 1, 1, 1)
-	spec.Version, spec.Lodging = version, lodging
+	spec.Version = version
 	spec.Mixing = federation.Mixing{Batch: batch, Floor: federation.MinFloor, Patience: 10 * time.Second, LastCall: time.Minute}
 	opens := federationtest.Opens
 	spec.Referenda = []federation.DraftReferendum{

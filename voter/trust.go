@@ -21,9 +21,6 @@ type trust struct {
 	joined time.Duration // when a door took that
 	until  time.Duration // when the chosen connection is given up, unless the join is confirmed
 
-	gathering time.Time        // the last time that was confirmed
-	withheld  *protocol.Queued // names another, and is shown once that is confirmed too
-
 	putOffBy    federation.ReplicaID // the door that has had the voter ask again
 	putOffUntil time.Duration        // for how long it may go on with that, or zero if none has
 }
@@ -36,20 +33,8 @@ func (s *Session) takeConfirmation(body []byte) error {
 		return err
 	}
 	made := min(t.joined+confirmation.Places[i].Held, s.now)
-	t.until, t.gathering, t.putOffUntil = max(t.until, made+timing.Unconfirmed+s.reach), confirmation.Gathering, 0
-	if t.withheld != nil && t.withheld.Gathering.Equal(t.gathering) && !s.unsettled() {
-		s.reportQueued(*t.withheld)
-	}
+	t.until, t.putOffUntil = max(t.until, made+timing.Unconfirmed+s.reach), 0
 	return nil
-}
-
-// reportQueued shows how the line stands. A voter goes home for a gathering, so none is shown on a door's word.
-func (s *Session) reportQueued(q protocol.Queued) {
-	if s.trust.withheld = nil; !q.Gathering.IsZero() && !q.Gathering.Equal(s.trust.gathering) {
-		s.trust.withheld = &q
-		return
-	}
-	s.out.report(Progress{Stage: Queued, Count: q.Waiting, Needed: q.Needed, Gathering: q.Gathering, OfPool: s.lodging})
 }
 
 // putOff returns where and when to ask again after a temporary refusal. That is at the same door

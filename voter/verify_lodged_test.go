@@ -28,7 +28,7 @@ type pooledCount struct {
 
 func newPooledCount(t *testing.T) pooledCount {
 	spec := federationtest.Tree(4*floor, 1, 1)
-	spec.Lodging, spec.Mixing = true, federation.Mixing{Batch: floor, Floor: floor, Patience: time.Second, LastCall: time.Minute}
+	spec.Mixing = federation.Mixing{Batch: floor, Floor: floor, Patience: time.Second, LastCall: time.Minute}
 	f := federationtest.New(spec)
 	c := &count{Federation: f, town: f.Office("O-0-0"), province: f.Office("O-0"), top: f.Manifest.Top}
 	return pooledCount{liveCount{c, publictest.Start(t, f)}, recordtest.NewPool(f, c.town, 0), record.NewBox(f.Manifest, c.town, 0)}

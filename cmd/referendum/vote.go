@@ -87,7 +87,7 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		defer cancel()
 	}
 	noteLeftOut(os.Stderr, config, wallet)
-	results, err := voter.Vote(ctx, config, native.Transport{Manifest: m}, store, narrate(os.Stderr, m, c.reminderFile()))
+	results, err := voter.Vote(ctx, config, native.Transport{Manifest: m}, store, narrate(os.Stderr, m))
 	switch {
 	case errors.Is(err, voter.ErrNoChoice):
 		printQuestions(ctx, config)
@@ -173,7 +173,7 @@ func openWallet(config voter.Config, store voter.Store) (*voter.Wallet, error) {
 // checkOwnFile keeps the receipts from replacing the wallet, or a file that goes with it.
 func (c *voteCmd) checkOwnFile() error {
 	resolved, err := native.Resolve(c.Receipts)
-	if err == nil && slices.Contains([]string{c.Wallet, c.choicesFile(), c.reminderFile(), c.Wallet + ".lock"}, resolved) {
+	if err == nil && slices.Contains([]string{c.Wallet, c.choicesFile(), c.Wallet + ".lock"}, resolved) {
 		return errors.New("the wallet and the receipts need a file each")
 	}
 	return err
@@ -225,8 +225,6 @@ func (c *voteCmd) readChoices(ctx context.Context) error {
 		c.Choices = append(c.Choices, line)
 	}
 }
-
-func (c *voteCmd) reminderFile() string { return c.Wallet + ".ics" }
 
 func (c *voteCmd) choicesFile() string { return c.Wallet + ".choices" }
 

@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/base/calendar"
 	"referendum/protocol"
 	"referendum/voter"
-	"referendum/voter/native"
 )
 
 // This file is what the vote command tells the voter.
@@ -98,8 +96,6 @@ func printQuestions(ctx context.Context, config voter.Config) {
 		fmt.Fprintf(stdout, "\nThe office did not say whether this code has voted: %v\n", err)
 	case enquiry.NotOnRoll:
 		fmt.Fprintln(stdout, "\nThis code is not on the office's roll. Contact your office.")
-	case !enquiry.Gathering.IsZero():
-		fmt.Fprintf(stdout, "\nFew are voting now. The office's next batch gathers on %s, and a vote is saved only then.\n", localTime(enquiry.Gathering))
 	}
 }
 
@@ -122,7 +118,7 @@ func exampleChoice(m *federation.Manifest, office int) string {
 
 // narrate prints a line for each new turn of events. It never prints a choice
 // or a token, since standard error often ends up in a log.
-func narrate(w io.Writer, m *federation.Manifest, reminderFile string) func(voter.Progress) {
+func narrate(w io.Writer, m *federation.Manifest) func(voter.Progress) {
 	said := map[string]bool{} // since things last moved on
 	return func(p voter.Progress) {
 		line := describe(m, p)
@@ -134,19 +130,7 @@ func narrate(w io.Writer, m *federation.Manifest, reminderFile string) func(vote
 		}
 		said[line] = true
 		fmt.Fprintln(w, line)
-		if !p.Gathering.IsZero() {
-			offerReminder(w, m, p.Gathering, reminderFile)
-		}
 	}
-}
-
-func offerReminder(w io.Writer, m *federation.Manifest, at time.Time, path string) {
-	reminder := calendar.Reminder(at, "Vote: "+m.Name, "Your vote is not saved yet. Run referendum vote with the same wallet before this time, and leave it running.")
-	if err := native.ReplaceFile(path, reminder); err != nil {
-		fmt.Fprintln(w, "No reminder could be written:", err)
-		return
-	}
-	fmt.Fprintln(w, "A reminder for your calendar is in", path)
 }
 
 func describe(m *federation.Manifest, p voter.Progress) string {
@@ -156,10 +140,6 @@ func describe(m *federation.Manifest, p voter.Progress) string {
 	case voter.Queued:
 		if p.OfPool {
 			return fmt.Sprintf("Ballots are saved once %d have voted. So far: %d.", p.Needed, p.Count)
-		}
-		if !p.Gathering.IsZero() {
-			return "Few are voting now, so the next batch gathers on " + localTime(p.Gathering) + ". Nothing is saved until then.\n" +
-				"Leave this running, or stop it and run it again before that time. Your choices are kept."
 		}
 		return fmt.Sprintf("Waiting for other voters: %d here, and a batch needs %d.", p.Count, p.Needed)
 	case voter.Invited:

@@ -12,7 +12,6 @@ const (
 	startReplica = "Start each silent replica, or mend its network. If its machine is lost, replace it with “referendum init --replace”."
 	startOffice  = "Start its replicas, or mend its network or its power. Keep their disks as they are: they hold its saved ballots."
 	deliverSeal  = "It has sealed, but the office above is not known to have the seal. The total waits until it is back."
-	awaitBatch   = "No run is under way. A batch starts only with some more voters than the floor, since a few may drop out."
 	startDoor    = "Start each added door that is silent, or mend its network. Until then its voters go to the others, which must bear that load."
 	freezeAnew   = "Nobody can vote under this manifest. Let it close with the ballots that it has, or set the vote up again. An earlier release cannot open these disks any more."
 	correctVote  = "Keep its replicas running until the corrected rolls are imported, and then start the new vote."
@@ -20,15 +19,13 @@ const (
 	readReplica  = "The replica says what it waits for. If that does not pass within a minute, see to the cause that it names."
 	awaitAnswer  = "A busy replica may still be serving voters. If it stays too busy to answer, look at its load and at any proxy before it."
 	reachHolders = "Nobody can vote there until one of the offices that hold its keys has answered. “referendum check” names them."
-	saveStranded = "Ask more residents to vote before last call, or give them longer with “referendum extend”. " +
-		"If too few are left on the roll, those in line can still vote on paper, after “referendum cancel”."
-	fillPool = "Held ballots count only once there are a floor of them. Ask more residents to vote online, or give them longer with “referendum extend”. " +
+	fillPool     = "Held ballots count only once there are a floor of them. Ask more residents to vote online, or give them longer with “referendum extend”. " +
 		"A voter whose ballot is held can still vote on paper, after “referendum cancel”."
 	useManifest  = "Give the monitor the manifest of the vote that is running, or start the replica from this vote's directory."
 	setClock     = "Set the clock of that machine, or of this one, from a time server."
 	openToRelays = "See that the office can reach its relays, which are replicas of other offices, and that those are running."
 	joinPeers    = "See that the office's replicas can reach each other. They then elect a leader within seconds."
-	inviteVoters = "Too few voters are in line to fill a batch. They are served once more of them come."
+	lookAtLine   = "No run is under way, and voters without company should have lodged by now. Read the leader's log for the cause, and look at its load and its disk."
 	lookAtRuns   = "Enough voters are in line, but their runs do not finish. Read the leader's log for the cause."
 	waitOrFail   = "Its count is added by itself once it is back. Only if it will never come back should two officials of the office above run " +
 		"“referendum declare-failed”, which leaves its ballots out for good."

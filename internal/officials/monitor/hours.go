@@ -48,29 +48,3 @@ func (s *Snapshot) hearParent(o *Office) {
 		}
 	}
 }
-
-// stranded returns how many voters are in a line that will not reach the floor
-// by a last call, and that last call. It takes voters to go on coming as they have
-// since the first in line came. A wait shorter than the patience says too little.
-func (o *Office) stranded(m *federation.Manifest, now time.Time) (voters uint64, lastCall time.Time) {
-	listed, floor := &m.Offices[o.Index], uint64(m.Mixing.Floor)
-	if m.Mixing.Lodging {
-		return 0, lastCall // those in line will lodge
-	}
-	if o.Queue == 0 || o.Queue >= floor || o.OldestWait < max(m.Mixing.Patience, time.Second) {
-		return 0, lastCall
-	}
-	for _, referendum := range listed.Referenda {
-		q, h := &m.Referenda[referendum], o.Hours[referendum]
-		r, call := o.status.Referendum(q.ID), h.Closes.Add(-m.Mixing.LastCall)
-		if r == nil || h.Closed || now.Before(q.Opens) || !now.Before(h.Closes) {
-			continue
-		}
-		expected := float64(o.Queue) * (1 + max(call.Sub(now), 0).Seconds()/o.OldestWait.Seconds())
-		tooFew := expected < float64(floor) || r.TokensIssued+floor > listed.Electorate
-		if tooFew && (voters == 0 || call.Before(lastCall)) {
-			voters, lastCall = o.Queue, call
-		}
-	}
-	return voters, lastCall
-}

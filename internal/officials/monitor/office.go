@@ -9,7 +9,6 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/base/figure"
 	"referendum/internal/server/transport"
 	"referendum/internal/timing"
 )
@@ -42,7 +41,6 @@ type Office struct {
 	answers []answer    // by replica, and then by added door
 	status  *api.Status // of its most advanced ready replica, or nil
 	heard   bool        // some replica gave a status
-	gathers bool        // it has named a gathering
 	advice  []string    // what to do about Problem
 }
 
@@ -60,7 +58,7 @@ type Sums struct {
 	Ready    uint64 `json:"ready"`
 
 	Queue      uint64        `json:"queue"`           // voters waiting for a batch
-	Stranded   uint64        `json:"about_to_strand"` // held ballots, or voters in line, that are too few for the floor
+	Stranded   uint64        `json:"about_to_strand"` // held ballots that are too few for the floor
 	OldestWait time.Duration `json:"-"`
 
 	InFlight uint64 `json:"runs_in_flight"`
@@ -120,7 +118,7 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 	}
 	if listed.Municipal() {
 		o.hearHours(m, before)
-		problems = slices.Concat(problems, o.judgeLine(m, before, now), o.judgePools(m, now))
+		problems = slices.Concat(problems, o.judgeLine(m, before), o.judgePools(m, now))
 	}
 	if o.awaitedHolders() != nil {
 		problems = slices.Insert(problems, 0, "it waits for its holders")
@@ -160,34 +158,17 @@ func leads(answers []answer, leader int) bool {
 }
 
 // judgeLine returns what is wrong with a municipal office's line of voters.
-func (o *Office) judgeLine(m *federation.Manifest, before *Office, now time.Time) (problems []string) {
-	var lastCall time.Time
-	if o.Stranded, lastCall = o.stranded(m, now); o.Stranded > 0 {
-		o.advise(saveStranded)
-		return []string{fmt.Sprintf("it is about to strand %s: a batch needs %d, and too few are coming before last call on %s",
-			figure.CountOf(o.Stranded, "voter"), m.Mixing.Floor, figure.Moment(lastCall.Local()))}
-	}
-	if !o.waitsTooLong(m.Mixing) {
+// A voter without company lodges, so no long wait is in order.
+func (o *Office) judgeLine(m *federation.Manifest, before *Office) (problems []string) {
+	if o.OldestWait < max(longWait*m.Mixing.Patience, timing.LongWait) {
 		return nil
 	}
-	switch {
-	case o.Queue < uint64(m.Mixing.Floor):
-		o.advise(inviteVoters)
-	case o.InFlight > 0 || before != nil && o.Void > before.Void:
+	if o.InFlight > 0 || before != nil && o.Void > before.Void {
 		o.advise(lookAtRuns)
-	default:
-		o.advise(awaitBatch)
+	} else {
+		o.advise(lookAtLine)
 	}
 	return []string{fmt.Sprintf("a voter has waited %v in a queue of %d", o.OldestWait, o.Queue)}
-}
-
-// waitsTooLong excuses voters who keep a page open for a gathering, unless they
-// are more than a batch and its reserve account for.
-func (o *Office) waitsTooLong(mixing federation.Mixing) bool {
-	if o.gathers && o.Queue <= uint64(max(mixing.Batch, 4*mixing.Floor)) {
-		return false
-	}
-	return o.OldestWait >= max(longWait*mixing.Patience, timing.LongWait)
 }
 
 // hear takes the highest of each figure. The replicas share one log, so adding
@@ -198,7 +179,6 @@ func (o *Office) hear(s *api.Status) {
 	}
 	o.Queue, o.InFlight = max(o.Queue, uint64(max(s.Queue.Length, 0))), max(o.InFlight, uint64(max(s.Runs.InFlight, 0)))
 	o.OldestWait = max(o.OldestWait, (time.Duration(s.Queue.OldestWaitMS) * time.Millisecond).Round(100*time.Millisecond))
-	o.gathers = o.gathers || !s.Queue.Gathering.IsZero()
 	o.Issued, o.Void = max(o.Issued, s.Runs.Issued), max(o.Void, s.Runs.Void)
 }
 

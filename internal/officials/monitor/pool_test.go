@@ -26,7 +26,6 @@ func TestItWarnsOfAPoolThatMayMissItsFloor(t *testing.T) {
 				}
 				return true
 			}, 2)
-			r.Manifest().Mixing.Lodging = true
 			wantText(t, r.poll(t, nil).View(0), c.want...)
 		})
 	}

@@ -117,10 +117,8 @@ func (s *Snapshot) verdict(v *View) Verdict {
 	if c.unsure > 0 {
 		verdict.warn("%s cannot say whether voting was extended there", figure.CountOf(c.unsure, "municipal office"))
 	}
-	if v.Stranded > 0 && s.Manifest.Mixing.Lodging {
+	if v.Stranded > 0 {
 		verdict.warn("%s will not be counted unless more voters come", figure.CountOf(v.Stranded, "held ballot"))
-	} else if v.Stranded > 0 {
-		verdict.warn("%s in line will be stranded unless more come", figure.CountOf(v.Stranded, "voter"))
 	}
 	return verdict
 }

@@ -547,7 +547,6 @@ func (s *polling) searchProfile(t *testing.T) {
 // serveSilentVote serves the page of a vote whose office nothing serves.
 func serveSilentVote(t *testing.T, spec federationtest.Spec) (b *browser, url, code string) {
 	browsertest.Find(t)
-	spec.Lodging = true
 	f := federationtest.New(spec)
 	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, buildClient(t))))
 	t.Cleanup(site.Close)

@@ -114,7 +114,6 @@ func TestAShareThatMissesItsThresholdIsNotShownAsIt(t *testing.T) {
 
 func TestResultsGiveTheShareThatShuffledJointly(t *testing.T) {
 	spec := federationtest.Flat(100, 100)
-	spec.Lodging = true
 	n := publictest.Start(t, federationtest.New(spec))
 	n.RollUp(0, func(office int) record.Filling {
 		if office == n.Manifest.Top {

@@ -211,7 +211,7 @@ func newCount(m *federation.Manifest, t record.Tally, missing uint64, seal [32]b
 	if m.Version >= closeVersion {
 		c.Uncounted, c.Paper = &t.Uncounted, &t.Paper
 	}
-	if m.Mixing.Lodging {
+	if m.HasPools() {
 		c.Joint, c.Lodged, c.Spoilt = new(t.Joint()), &t.Lodged, &t.Spoilt
 	}
 	return c
