@@ -2,6 +2,8 @@ package api
 
 import (
 	"encoding/hex"
+	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,7 +55,7 @@ const (
 // Grows reports whether a name is that of a list which can get longer even after
 // the seal.
 func Grows(name string) bool {
-	return name == VerdictsName || strings.HasSuffix(name, "/"+ConflictsName) || strings.HasSuffix(name, "/"+SignedName)
+	return slices.Contains([]string{VerdictsName, ConflictsName, SignedName, KeptOutName}, path.Base(name))
 }
 
 func runName(dir string, run shuffle.RunID) string { return dir + run.String() }

@@ -36,6 +36,9 @@ type Status struct {
 	Relays  Reach `json:"relays"`           // the office's relays
 	Holders Reach `json:"holders,omitzero"` // the replicas of a municipal office's holders
 	Parent  Reach `json:"parent,omitzero"`  // those of the office above
+	Keepers Reach `json:"keepers,omitzero"` // those of its keepers that are neither
+
+	FreeBytes *int64 `json:"free_bytes,omitempty"` // the room left on its disk; a door has none
 
 	Keys *KeyStatus `json:"keys,omitempty"` // at an office that needs keys
 
@@ -64,9 +67,6 @@ type KeyStatus struct {
 type QueueStatus struct {
 	Length       int   `json:"length"`
 	OldestWaitMS int64 `json:"oldest_wait_ms"`
-	// Gathering is the time of the next batch, if the office will not fill one soon. It
-	// is just past while the office waits for those who keep it.
-	Gathering time.Time `json:"gathering,omitzero"`
 }
 
 // RunStatus counts runs of the shuffle.
@@ -106,6 +106,14 @@ type ReferendumStatus struct {
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// Pool is set at a municipal office of a vote with lodging.
 	Pool *PoolStatus `json:"pool,omitempty"`
+	// KeptOut is set once a municipal office has closed, if its vote takes notices.
+	KeptOut *KeptOutStatus `json:"kept_out,omitempty"`
+}
+
+// KeptOutStatus counts the voters who say that they were kept out of one referendum at one office.
+type KeptOutStatus struct {
+	Notices int       `json:"notices"`
+	Until   time.Time `json:"until"` // when the office takes the last
 }
 
 // PoolStatus counts the lodgements of one referendum at one office.

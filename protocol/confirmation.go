@@ -12,9 +12,7 @@ import (
 // A Confirmation is two replicas' word that the leader has some joins. All else that a waiting
 // voter hears could be its door's invention.
 type Confirmation struct {
-	// Gathering is the time that these voters have been given, if any.
-	Gathering time.Time
-	Places    []Place
+	Places []Place
 }
 
 // MaxPlaces is how many joins share one confirmation, and so its signatures.
@@ -41,7 +39,7 @@ const PurposeConfirmation sig.Purpose = "confirmation"
 
 // Body returns what the replicas sign.
 func (c Confirmation) Body() []byte {
-	return wire.AppendList(appendGathering(nil, c.Gathering), c.Places, func(b []byte, p Place) []byte {
+	return wire.AppendList(nil, c.Places, func(b []byte, p Place) []byte {
 		return wire.AppendDuration(append(b, p.Mark[:]...), p.Held)
 	})
 }
@@ -49,7 +47,6 @@ func (c Confirmation) Body() []byte {
 // ParseConfirmation decodes what Body made.
 func ParseConfirmation(body []byte) (c Confirmation, err error) {
 	r := wire.NewReader(body)
-	c.Gathering = readGathering(r)
 	c.Places = wire.ReadList(r, MaxPlaces, func(r *wire.Reader) (p Place) {
 		r.Fill(p.Mark[:])
 		p.Held = r.Duration()

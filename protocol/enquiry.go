@@ -40,20 +40,18 @@ type Briefing struct {
 	Manifest sig.Digest // the hash of the one that the replica runs
 	Clock    time.Time
 	Leader   int // -1 if there is none
-	// Gathering is the time of the next batch, if the office will not fill one soon. Only a leader knows it.
-	Gathering time.Time
-	OnRoll    bool
-	Voted     federation.Lanes // in which the credential has its token
-	Held      federation.Lanes // in which its lodgement waits for the floor, or was waiting at the close
-	Open      federation.Lanes // that have opened, and that the office has not closed
-	Closes    []time.Time      // by lane, with any extension
-	Keys      []byte           // the office's set of keys, if it was wanted and is in the log
+	OnRoll   bool
+	Voted    federation.Lanes // in which the credential has its token
+	Held     federation.Lanes // in which its lodgement waits for the floor, or was waiting at the close
+	Open     federation.Lanes // that have opened, and that the office has not closed
+	Closes   []time.Time      // by lane, with any extension
+	Keys     []byte           // the office's set of keys, if it was wanted and is in the log
 }
 
 // Frame encodes b.
 func (b *Briefing) Frame() []byte {
 	f := append(append(make([]byte, 0, 128+len(b.Keys)), byte(KindBriefing)), b.Manifest[:]...)
-	f = appendTime(wire.AppendU8(appendTime(f, b.Clock), b.Leader+1), b.Gathering)
+	f = wire.AppendU8(appendTime(f, b.Clock), b.Leader+1)
 	f = wire.AppendU32(wire.AppendU32(wire.AppendBool(f, b.OnRoll), int(b.Voted)), int(b.Open))
 	f = wire.AppendU32(f, int(b.Held))
 	return wire.AppendBytes(wire.AppendList(f, b.Closes, appendTime), b.Keys)
@@ -82,7 +80,7 @@ func KeyTime(m *federation.Manifest, office int) time.Duration {
 func ParseBriefing(body []byte) (b Briefing, err error) {
 	r := wire.NewReader(body)
 	r.Fill(b.Manifest[:])
-	b.Clock, b.Leader, b.Gathering = readTime(r), r.U8()-1, readTime(r)
+	b.Clock, b.Leader = readTime(r), r.U8()-1
 	b.OnRoll, b.Voted, b.Open = r.Bool(), federation.Lanes(r.U32()), federation.Lanes(r.U32())
 	b.Held = federation.Lanes(r.U32())
 	b.Closes, b.Keys = wire.ReadList(r, federation.MaxLanes, readTime), r.Bytes(MaxServerFrame)

@@ -19,6 +19,8 @@ const (
 	KindAnswer Kind = 2 // Answer
 	// KindLodgements answers KindLodge.
 	KindLodgements Kind = 3 // Lodgements
+	// KindNotice is the only frame of its connection.
+	KindNotice Kind = 14 // see NoticeFrame
 	// KindEnquiry may come before the first join.
 	KindEnquiry Kind = 15 // Enquiry
 
@@ -34,6 +36,8 @@ const (
 	KindConfirmation Kind = 25 // a signed Confirmation
 	KindLodge        Kind = 26 // Lodge
 	KindLodged       Kind = 27 // see LodgedFrame
+	// KindNoted answers KindNotice.
+	KindNoted Kind = 30 // a signed Noted
 	// KindBriefing answers KindEnquiry.
 	KindBriefing Kind = 31 // Briefing
 )

@@ -122,32 +122,16 @@ func ReadTicket(r *wire.Reader) Ticket {
 type Queued struct {
 	Waiting int // voters in the queue
 	Needed  int // the fewest with which a batch starts before last call
-	// Gathering is the time of the next batch, if the office will not fill one soon.
-	Gathering time.Time
 }
 
 // Frame encodes q.
 func (q Queued) Frame() []byte {
-	return appendGathering(wire.AppendU32(wire.AppendU32([]byte{byte(KindQueued)}, q.Waiting), q.Needed), q.Gathering)
+	return wire.AppendU32(wire.AppendU32([]byte{byte(KindQueued)}, q.Waiting), q.Needed)
 }
 
 // ParseQueued decodes the body of a frame.
 func ParseQueued(body []byte) (q Queued, err error) {
 	r := wire.NewReader(body)
-	q.Waiting, q.Needed, q.Gathering = r.U32(), r.U32(), readGathering(r)
+	q.Waiting, q.Needed = r.U32(), r.U32()
 	return q, r.Done()
-}
-
-func appendGathering(b []byte, at time.Time) []byte {
-	if at.IsZero() {
-		return wire.AppendU64(b, 0)
-	}
-	return wire.AppendU64(b, uint64(at.UnixMilli()))
-}
-
-func readGathering(r *wire.Reader) time.Time {
-	if at := int64(r.U64()); at != 0 {
-		return time.UnixMilli(at).UTC()
-	}
-	return time.Time{}
 }

@@ -58,8 +58,8 @@ func messages() map[string]message {
 	receipts := &record.Receipts{Bundle: record.NewBundle(run, 1, shuffle.AllPositions(30), record.Ballot{}), Signatures: f.Majority(0, record.PurposeReceipt, nil).Signatures}
 	return map[string]message{
 		"join":   codec(join(), func(j protocol.Join) []byte { return body(j.Frame()) }, protocol.ParseJoin),
-		"queued": codec(protocol.Queued{Waiting: 1, Needed: 2, Gathering: federationtest.Opens}, func(q protocol.Queued) []byte { return body(q.Frame()) }, protocol.ParseQueued),
-		"confirmation": codec(protocol.Confirmation{Gathering: federationtest.Opens, Places: []protocol.Place{{Mark: protocol.Mark{1}, Held: time.Second}}},
+		"queued": codec(protocol.Queued{Waiting: 1, Needed: 2}, func(q protocol.Queued) []byte { return body(q.Frame()) }, protocol.ParseQueued),
+		"confirmation": codec(protocol.Confirmation{Places: []protocol.Place{{Mark: protocol.Mark{1}, Held: time.Second}}},
 			protocol.Confirmation.Body, protocol.ParseConfirmation),
 		"void":     codec(protocol.Void{Run: run, Jammed: true}, func(v protocol.Void) []byte { return body(v.Frame()) }, protocol.ParseVoid),
 		"receipts": codec(receipts, func(r *record.Receipts) []byte { return body(protocol.ReceiptsFrame(r)) }, protocol.ParseReceipts),

@@ -40,9 +40,8 @@ type desk struct {
 }
 
 // newDesk starts the same visit each time, in two referenda.
-func newDesk() *desk { return deskOf(lanvale) }
-
-func deskOf(vote *federationtest.Federation) *desk {
+func newDesk() *desk {
+	vote := lanvale
 	d := &desk{vote: vote, config: must.Get(voter.NewConfig(vote.Manifest, vote.Credentials[home][0])), rand: rand.NewChaCha8([32]byte{1})}
 	d.config.Keys = recordtest.KeySet(vote, home)
 	d.config.Choices, d.config.Rand = voter.Choices{rail: yes, park: no}, rand.NewChaCha8([32]byte{2})

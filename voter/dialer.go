@@ -55,10 +55,11 @@ type call struct {
 	link     Link
 	replica  int
 	dialled  time.Duration
-	deadline time.Duration // to be given up at this time, unless it speaks
-	opened   bool          // its dial has succeeded
-	excused  bool          // it has had more time for a standstill, and not spoken since
-	briefed  bool          // it began with an enquiry, which has been answered
+	deadline time.Duration    // to be given up at this time, unless it speaks
+	opened   bool             // its dial has succeeded
+	excused  bool             // it has had more time for a standstill, and not spoken since
+	briefed  bool             // it began with an enquiry, which has been answered
+	notice   federation.Lanes // those of the notice with which it began, if any
 }
 
 // spread gives a voter of a large office its own order. Replica 0 usually leads, and
@@ -77,9 +78,11 @@ func (d *dialer) close() {
 	d.calls, d.chosen, d.dialAt = nil, nil, never
 }
 
-func (d *dialer) find(link Link) *call {
-	if i := slices.IndexFunc(d.calls, func(c *call) bool { return c.link == link }); i >= 0 {
-		return d.calls[i]
+func (d *dialer) find(link Link) *call { return findCall(d.calls, link) }
+
+func findCall(calls []*call, link Link) *call {
+	if i := slices.IndexFunc(calls, func(c *call) bool { return c.link == link }); i >= 0 {
+		return calls[i]
 	}
 	return nil
 }

@@ -169,9 +169,9 @@ func TestWalletsOfEveryVersionOpenWhole(t *testing.T) {
 	if got := must.Get(voter.ParseWallet(lodgersWallet())); len(got.Lodgements) != 2 || !bytes.Equal(got.Encode(), lodgersWallet()) {
 		t.Errorf("a lodger's reads as %+v", got)
 	}
-	const lodgementsAndChecksum = 4 + len(sig.Digest{}) // with which version 7 ends
+	const listsAndChecksum = 2*4 + len(sig.Digest{}) // with which version 7 ends
 	sixth := append([]byte{6}, someWallet().Encode()[1:]...)
-	if got := must.Get(voter.ParseWallet(withChecksum(sixth[:len(sixth)-lodgementsAndChecksum]))); !reflect.DeepEqual(got, someWallet()) {
+	if got := must.Get(voter.ParseWallet(withChecksum(sixth[:len(sixth)-listsAndChecksum]))); !reflect.DeepEqual(got, someWallet()) {
 		t.Errorf("version 6 reads as %+v", got)
 	}
 	old := lanvaleUnder(federation.MixVersion - 1)

@@ -50,7 +50,7 @@ func (d *desk) comeBack(choices voter.Choices) {
 
 // lodger has sent its lodgement for yes in one referendum.
 func lodger() (*desk, lodging.Lodgement) {
-	d := deskOf(lanvale)
+	d := newDesk()
 	d.comeBack(voter.Choices{rail: yes})
 	return d, d.askToLodge(1 << rail)[rail]
 }
@@ -68,7 +68,7 @@ func (d *desk) want(t *testing.T, referendum int, state voter.State, choice int)
 }
 
 func TestEachLaneHasItsOwnAnswer(t *testing.T) {
-	d := deskOf(lanvale)
+	d := newDesk()
 	d.comeBack(voter.Choices{rail: yes, park: no, later: yes})
 	d.refuse(protocol.Closed, later)
 	lodged := d.askToLodge(bothLanes)
@@ -163,7 +163,7 @@ func TestALaterVisitTurnsHeldIntoAReceipt(t *testing.T) {
 }
 
 func TestAVoterWhoStaysGetsItsReceiptInOneVisit(t *testing.T) {
-	d := deskOf(lanvale)
+	d := newDesk()
 	d.config.Stay = true
 	d.comeBack(voter.Choices{rail: yes})
 	g := d.askToLodge(1 << rail)[rail]
@@ -179,7 +179,7 @@ func TestAVoterWhoStaysGetsItsReceiptInOneVisit(t *testing.T) {
 // The office takes the voter for answered, and some of its answers were lost on the way to the door.
 func TestNewsOfAPoolKeepsNoVoterWhoLacksAnAnswer(t *testing.T) {
 	for _, answered := range []federation.Lanes{0, 1 << rail, bothLanes} {
-		d := deskOf(lanvale)
+		d := newDesk()
 		d.config.Stay = true
 		d.visit()
 		for referendum, g := range d.askToLodge(bothLanes) {
@@ -201,7 +201,7 @@ func TestNewsOfAPoolKeepsNoVoterWhoLacksAnAnswer(t *testing.T) {
 
 func TestAVoterWhoStaysAsksForALaterQuestionWhenItOpens(t *testing.T) {
 	const opens = 5 * time.Second
-	d := deskOf(lanvale)
+	d := newDesk()
 	d.config.Stay = true
 	d.comeBack(voter.Choices{rail: yes, later: no})
 	g := d.askToLodge(1 << rail)[rail]
@@ -259,7 +259,7 @@ func TestServedEndsNoLodgementWithoutAReceipt(t *testing.T) {
 
 func TestTheVoterLearnsWhetherItsRunOrItsLodgementCounted(t *testing.T) {
 	for _, runWins := range []bool{true, false} {
-		d := deskOf(lanvale)
+		d := newDesk()
 		d.offerRun()
 		receipts, inRun := d.issued(1<<rail), d.casts(1 << rail)[0].Token
 		d.config.Lodge = true
@@ -340,17 +340,16 @@ func TestWhenAVoterAsksToLodge(t *testing.T) {
 		"one void run":      {void, false},
 		"two void runs":     {func(d *desk) { void(d); void(d) }, true},
 	} {
-		d, old := deskOf(lanvale), newDesk()
-		c.happens(d)
-		if c.happens(old); d.join.Lodges != c.lodges || old.join.Lodges {
-			t.Errorf("%s: it asks to lodge: %t; in a vote without lodging: %t", name, d.join.Lodges, old.join.Lodges)
+		d := newDesk()
+		if c.happens(d); d.join.Lodges != c.lodges {
+			t.Errorf("%s: it asks to lodge: %t", name, d.join.Lodges)
 		}
 	}
 }
 
 func TestVoteStopsWaitingWhenItIsToldTo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config, stop, stopAt := deskOf(lanvale).config, make(chan struct{}), time.Now().Add(time.Minute)
+		config, stop, stopAt := newDesk().config, make(chan struct{}), time.Now().Add(time.Minute)
 		config.StopWaiting = stop
 		time.AfterFunc(time.Minute, func() { close(stop) })
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -382,7 +381,7 @@ func TestKeptReceiptsNeverGoBackToHeld(t *testing.T) {
 
 // lodgersWallet has a lodgement that is held, and one without an answer.
 func lodgersWallet() []byte {
-	d := deskOf(lanvale)
+	d := newDesk()
 	d.tell(rail, d.askToLodge(bothLanes)[rail], record.Held)
 	return d.wallet
 }

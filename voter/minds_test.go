@@ -70,8 +70,8 @@ func (f *fickle) cut(t *testing.T, v *simulation.Voter, e voter.Effect) bool {
 func TestKillsAndChangesOfMind(t *testing.T) {
 	for seed := range *mindSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { killAndChangeMinds(t, newTown(t), rand.New(rand.NewPCG(seed, 0))) })
-		t.Run(fmt.Sprint("under lodging, seed ", seed), func(t *testing.T) {
-			killAndChangeMinds(t, townOf(t, lanvale), rand.New(rand.NewPCG(seed, 0)))
+		t.Run(fmt.Sprint("from an empty pool, seed ", seed), func(t *testing.T) {
+			killAndChangeMinds(t, newVillage(t), rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
 }

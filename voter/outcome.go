@@ -54,7 +54,7 @@ func (s *Session) takeReceipts(body []byte) error {
 	// Whatever the voter does on the wire is settled here, before it looks for its own
 	// ballots. An office that left one out must not learn whose it was.
 	s.retire(c.office().Lanes())
-	if s.served, s.answers = true, 0; s.wanted() == 0 {
+	if s.served = true; s.wanted() == 0 {
 		s.conclude()
 	}
 	s.out.report(Progress{Stage: Issued, Run: receipts.Run, Referenda: referenda, Count: receipts.Members.Len()})

@@ -31,7 +31,12 @@ func TestReceiptsOfAnEarlierRunStillCount(t *testing.T) {
 			if d.say(word(d)); reload == 1 {
 				d.visit()
 			}
-			if d.offerRun() != bothLanes {
+			if d.join.Lodges {
+				d.say(protocol.Lodge{Lanes: bothLanes}.Frame())
+			} else {
+				d.offerRun()
+			}
+			if len(d.answers)+len(d.lodged) != 2 {
 				t.Fatalf("%s, reload %d: the voter does not answer again", name, reload)
 			}
 			if reload == 2 {
@@ -160,7 +165,10 @@ func TestNothingPreparedAnswersTwice(t *testing.T) {
 	d.config.Rand = nil // or each visit would draw the same
 	promised := map[shuffle.Promise]bool{}
 	for step := range 12 {
-		if step%4 == 3 {
+		if step%2 == 0 { // a wallet answers only two runs
+			d.wallet = nil
+		}
+		if step%4 != 1 {
 			d.visit()
 		}
 		if d.offer == nil {
@@ -196,8 +204,8 @@ func TestARunThatCountsHasItsReceiptAfterAnyNumberOfFalseVoids(t *testing.T) {
 		if got := d.Results()[rail]; !d.Done() || got.State != voter.Saved || got.Receipt.Cast.Run != counted.Run {
 			t.Errorf("after %d false voids: %+v", voids, got)
 		}
-		if len(d.answers) != min(voids, 32) {
-			t.Errorf("the voter answered %d of %d runs, with room for 32", len(d.answers), voids)
+		if len(d.answers) != 2 {
+			t.Errorf("the voter answered %d of %d runs, and should lodge after two", len(d.answers), voids)
 		}
 	}
 }

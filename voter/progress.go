@@ -12,7 +12,7 @@ import (
 type Stage uint8
 
 // The stages, with the fields of Progress that each one sets. Run is set from Invited
-// to Voided, and the last three have one of Referenda. The stages may start again at Joined, as after LeftOut or Voided.
+// to Voided, and Lodging, Pooled and Lodged have one of Referenda. The stages may start again at Joined, as after LeftOut or Voided.
 const (
 	Joined    Stage = iota + 1 // asked Replica for a place in a batch
 	Queued                     // Count voters are waiting, and a batch needs Needed
@@ -30,6 +30,9 @@ const (
 	Lodging // sends Ballot, of Choice, in a lodgement, for the first time or again; it counts if the office logs it first
 	Pooled  // Ballot is [Held], and Receipt proves it
 	Lodged  // Ballot is saved in the pool, and Receipt proves it
+
+	KeptOut // began in time in Referenda and got through too late, so it leaves a notice
+	Noticed // a majority has recorded that notice in Referenda
 )
 
 // Progress tells the user what has just happened. It holds choices and tokens,

@@ -22,7 +22,8 @@ func TestARefusalIsCheckedWithAnotherReplica(t *testing.T) {
 			} else if d.offerRun() == bothLanes {
 				d.give(d.issued(bothLanes))
 			}
-			if got := d.Results()[rail]; !d.Done() || (got.State == voter.Saved) == upheld {
+			leavesNotice := upheld && code == protocol.HardStop
+			if got := d.Results()[rail]; d.Done() == leavesNotice || (got.State == voter.Saved) == upheld {
 				t.Errorf("%q, upheld %t: %+v", code, upheld, got)
 			}
 		}

@@ -25,6 +25,9 @@ var (
 	ErrOldVote = errors.New("this vote was set up for an earlier release, and can only be checked with this one")
 )
 
+// lateRefusals are the refusals after which a voter may leave a notice.
+var lateRefusals = []protocol.Code{protocol.Closed, protocol.Unheard, protocol.HardStop}
+
 // A State says what became of a ballot.
 type State uint8
 
@@ -55,7 +58,12 @@ type Result struct {
 	State  State
 	// Receipt is set if the ballot is Saved or Held, or was held before it was refused. Its Lodged is nil for a ballot of a run.
 	Receipt *record.Receipt
-	Err     error // why it is not Saved; nil if it is Held, or the visit was cut short
+	Err     error  // why it is not Saved; nil if it is Held, or the visit was cut short
+	Notice  Notice // of a voter who began in time, and was kept out
+}
+
+func (s *Session) whyNot(referendum int) error {
+	return cmp.Or(s.taken[referendum], s.denied[referendum], s.doubted[referendum])
 }
 
 // Results says what has become of each ballot so far, in manifest order: those of the config's choices, and
@@ -63,7 +71,7 @@ type Result struct {
 func (s *Session) Results() []Result {
 	var results []Result
 	for _, referendum := range slices.Sorted(maps.Keys(s.choices)) {
-		result := Result{Referendum: referendum, Choice: s.choices[referendum], Err: cmp.Or(s.taken[referendum], s.denied[referendum], s.doubted[referendum])}
+		result := Result{Referendum: referendum, Choice: s.choices[referendum], Err: s.whyNot(referendum)}
 		if s.wallet.MayCount(referendum) {
 			result.State = NotKnown
 		}
@@ -86,6 +94,9 @@ func (s *Session) Results() []Result {
 			result.Err = ErrOldVote
 		case t.Issued:
 			result.Err = ErrNoReceipt
+		}
+		if refusal, _ := errors.AsType[protocol.Refusal](result.Err); slices.Contains(lateRefusals, refusal.Code) {
+			result.Notice = s.wallet.attempt(referendum).Notice
 		}
 		results = append(results, result)
 	}

@@ -99,22 +99,10 @@ func (s *Session) joinAgain(tooLate bool) error {
 		s.leave(Progress{Stage: LeftOut})
 		s.config.Lodge = true // a voter who was too slow for one run may be for the next
 	}
-	if s.weary() {
-		return errManyRuns
-	}
 	s.dialer.send(s.joinFrame())
 	s.join = nil
 	s.reportJoined()
 	return nil
-}
-
-// weary reports whether the voter has answered all the runs in a row that it will at this door, or all that its wallet holds.
-// With the last it makes no next offer, so the office waits for its join by another door, and no run goes without it.
-func (s *Session) weary() bool {
-	if s.wallet.mostAnswers() >= maxOthers {
-		return true
-	}
-	return s.dialer.replicas[s.dialer.chosen.replica] == s.door && s.answers == maxAnswers
 }
 
 func (s *Session) reportJoined() {
@@ -187,10 +175,7 @@ func (s *Session) admitted() { s.doubted = nil }
 //
 // The wallet has the answer's tokens before it leaves, so a ballot that the wallet lacks cannot count.
 func (s *Session) answer(invitation []byte) error {
-	c, door := &s.config, s.dialer.replicas[s.dialer.chosen.replica]
-	if s.weary() {
-		return errManyRuns
-	}
+	c := &s.config
 	if s.stopAsking(c.office().Lanes()); s.wanted() == 0 {
 		s.conclude()
 		return nil
@@ -198,9 +183,6 @@ func (s *Session) answer(invitation []byte) error {
 	body, seat, err := s.member.Answer(invitation, s.wanted())
 	if err != nil {
 		return err
-	}
-	if s.answers++; door != s.door {
-		s.door, s.answers = door, 1
 	}
 	s.admitted()
 	s.leave(Progress{Stage: LeftOut})
@@ -215,7 +197,7 @@ func (s *Session) answer(invitation []byte) error {
 	s.settleChoices()
 	s.member, s.stakes, s.offered, s.unsure = nil, shuffle.Stakes{}, nil, true
 	answer := protocol.Answer{Body: body}
-	if !s.weary() && !s.lodges() && s.preparation().ready(s.wanted()) { // or else its batch would wait while it is made
+	if !s.lodges() && s.preparation().ready(s.wanted()) { // or else its batch would wait while it is made
 		answer.Next = new(s.offer(s.wanted()))
 	}
 	s.save()

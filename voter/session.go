@@ -21,7 +21,6 @@ var (
 	errSilent    = errors.New("no answer")
 	errHungUp    = errors.New("the connection was closed")
 	errUntold    = errors.New("the office has not said what became of the voter's last ballot")
-	errManyRuns  = errors.New("too many shuffles in a row have given the voter nothing")
 	errForgotten = errors.New("the office's leader has said nothing for a long time")
 )
 
@@ -36,7 +35,8 @@ type Session struct {
 	doubted map[int]error // the same, as one replica had it, while another is asked
 	taken   map[int]error // the referenda in which a majority has signed for another device's lodgement
 	denier  int           // the replica that passed on the last denial
-	done    bool
+	done    bool          // every ballot has its final answer
+	errand  *errand       // nil until then
 
 	seconded map[int]bool  // the referenda whose refusal two replicas have signed
 	pause    time.Duration // before it next asks for one
@@ -61,9 +61,6 @@ type Session struct {
 	member  *shuffle.Member
 	stakes  shuffle.Stakes
 	offered []Token
-
-	door    federation.ReplicaID // at which the voter last answered
-	answers int                  // there, in a row and without receipts
 
 	asked  federation.Lanes // in which the office has taken the voter on, so that it has no receipts to give for the wallet's ballots
 	pooled federation.Lanes // in which this visit has heard that the ballot is held
@@ -94,6 +91,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if len(s.choices) == 0 {
 		return nil, ErrNoChoice
 	}
+	s.noteAttempts()
 	s.dialer = newDialer(config.Manifest, config.Office, s.random, config.open)
 	s.servers = s.dialer.replicas
 	s.dialer.out, s.dialer.random = &s.out, s.random
@@ -157,6 +155,8 @@ func (s *Session) Frame(now time.Duration, link Link, frame []byte) []Effect {
 		} else if fromLeader(kind) && s.dialer.chosen == c {
 			s.dialer.found()
 		}
+	} else if c := s.errandCall(link); c != nil {
+		s.takeOnErrand(c, frame)
 	}
 	return s.flush()
 }
@@ -194,6 +194,8 @@ func (s *Session) Closed(now time.Duration, link Link, cause error) []Effect {
 	s.now = now
 	if c := s.dialer.find(link); c != nil {
 		s.fail(c, cmp.Or(cause, errHungUp))
+	} else if c := s.errandCall(link); c != nil {
+		s.endErrandCall(c)
 	}
 	return s.flush()
 }
@@ -221,18 +223,19 @@ func (s *Session) Timer(now time.Duration) []Effect {
 	return s.flush()
 }
 
-// Done reports whether every ballot has its final answer.
-func (s *Session) Done() bool { return s.done }
+// Done reports whether every ballot has its final answer, and any notice has one too or is given up.
+func (s *Session) Done() bool { return s.errand != nil && s.errand.isOver() }
 
 // flush ends an event. The timer is only ever brought forward, because waking
 // early is harmless and most frames push a deadline back.
 func (s *Session) flush() []Effect {
+	errandAt := s.runErrand()
 	if s.changed {
 		s.save()
 	}
 	s.dialer.dial(s.now, s.firstFrame)
 	s.prepareRerun()
-	at := min(s.dialer.deadline(), s.prepareAt)
+	at := min(s.dialer.deadline(), errandAt, s.prepareAt)
 	if s.dialer.chosen != nil {
 		at = min(at, s.newsBy, s.trust.until, s.opensAt)
 	}

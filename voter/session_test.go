@@ -30,7 +30,7 @@ func (w *town) countDown() map[*simulation.Voter]int {
 
 // The first round meets a pool below its floor, and a later one a pool above it.
 func TestALodgerIsKilledAtEveryStep(t *testing.T) {
-	w := townOf(t, lanvale)
+	w := newVillage(t)
 	left, states := w.countDown(), map[voter.State]int{}
 	for states[voter.Saved] < batch {
 		for step, killed := 1, true; killed; step++ {
@@ -152,7 +152,7 @@ func TestFailover(t *testing.T) {
 // replicas. They must not take that for a second device. It gives none of them up.
 func TestFarVoterGetsThrough(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Second, 1500 * time.Millisecond} {
-		w, dialled := newTown(t), []int{}
+		w, dialled := newVillage(t), []int{}
 		v := w.add(func(p *simulation.Plan) { p.RoundTrip = roundTrip })
 		w.cut = func(who *simulation.Voter, e voter.Effect) bool {
 			if who == v && e.Action == voter.Dial {
@@ -164,7 +164,7 @@ func TestFarVoterGetsThrough(t *testing.T) {
 		t.Log(w.serve(v))
 		w.wantSaved(v)
 		if len(dialled) != 3 || w.count(v, voter.Retrying)+w.count(v, voter.Refused) > 0 ||
-			w.count(v, voter.Joined) != 1 || w.count(v, voter.Invited) != 1 {
+			w.count(v, voter.Joined) != 1 || w.count(v, voter.Lodging) != len(v.Choices) {
 			t.Errorf("at %v, after dials to %v: %+v", roundTrip, dialled, w.seen[v])
 		}
 	}
@@ -217,7 +217,7 @@ func TestVisits(t *testing.T) {
 	for range batch {
 		w.add(func(p *simulation.Plan) { p.Choices = voter.Choices{later: yes} })
 	}
-	w.RunUntil(closes, func() bool { return third.Done }) // so few may be kept for the final batch
+	w.RunUntil(closes, func() bool { return third.Done })
 	w.wantSaved(third)
 	if len(third.Results) != 3 {
 		t.Errorf("the earlier receipts are gone: %+v", third.Results)
@@ -235,7 +235,7 @@ func TestNoAnswerIsAFinalBallotThatAddsToNoTurnout(t *testing.T) {
 	}
 	wantRefusal(t, resultOf(elsewhere, park), protocol.Served)
 	w.Run(closes + time.Minute)
-	if seal := w.Seal(home, park); seal.NoAnswer != 1 || seal.Ballots() != batch-1 {
+	if seal := w.Seal(home, park); seal.NoAnswer != uint64(1+len(w.Fillers)) || seal.Ballots() != batch-1 {
 		t.Errorf("the seal has %+v", seal.Tally)
 	}
 }
@@ -265,8 +265,11 @@ func TestReturnAfterTheClose(t *testing.T) {
 	}
 	w.Run(closes + time.Minute)
 	w.wantSaved(mixed, issued)
-	wantRefusal(t, resultOf(missing, rail), protocol.Stranded) // its ticket says that it asked in time
-	if wantRefusal(t, resultOf(queued, rail), protocol.Stranded); hasToken(queued) {
+	for _, v := range []*simulation.Voter{missing, queued} {
+		wantRefusal(t, resultOf(v, rail), protocol.Unheard) // its ticket says that it asked in time
+		wantNotice(t, v, voter.NoticeInSeal)
+	}
+	if hasToken(queued) {
 		t.Error("a voter who sent no answer has a token")
 	}
 }

@@ -48,7 +48,7 @@ func (w *Wallet) Unsettled() (shuffle.RunID, bool) {
 }
 
 // retire moves some of the unsettled tokens to the others. Any of those may have counted behind the
-// voter's back, so none is dropped to make room. A voter whose wallet is full answers no more runs.
+// voter's back, so none is dropped to make room. They stay few, since a voter lodges after two runs.
 func (w *Wallet) retire(which func(*Token) bool) {
 	w.Tokens = slices.DeleteFunc(w.Tokens, func(t Token) bool {
 		if t.Issued || !which(&t) {

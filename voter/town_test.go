@@ -60,11 +60,23 @@ type town struct {
 	drawn map[[32]byte]bool
 }
 
-func newTown(t *testing.T) *town { return townOf(t, lanvale) }
+// newTown returns one whose pools have reached the floor, so that a crowd shuffles. Its test must have a run.
+func newTown(t *testing.T) *town {
+	w := newVillage(t)
+	w.FillPool(home, 0, 0)
+	w.Run(time.Second)
+	t.Cleanup(func() {
+		if !w.HadRun() {
+			t.Error("no voter has answered a run")
+		}
+	})
+	return w
+}
 
-func townOf(t *testing.T, vote *federationtest.Federation) *town {
+// newVillage returns one in which nobody has voted.
+func newVillage(t *testing.T) *town {
 	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}, drawn: map[[32]byte]bool{}}
-	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: vote, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
+	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: lanvale, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
 		return &watched{Session: s, town: w, voter: v}
 	}})
 	w.Run(2 * time.Second)

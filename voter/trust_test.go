@@ -56,20 +56,3 @@ func TestAVoterWhoseAnswerWasLostAnswersTheNextRun(t *testing.T) {
 		t.Error("the voter does not answer the next run")
 	}
 }
-
-func TestAVoterTurnsToAnotherDoorBeforeItIsSeatedAgain(t *testing.T) {
-	d := newDesk()
-	first := d.dial.To
-	for range protocol.MaxAnswers {
-		if d.offerRun() == 0 || d.dial.To != first {
-			t.Fatalf("it has left after %d answers", len(d.answers))
-		}
-		d.say(d.void())
-	}
-	if d.offer != nil {
-		t.Fatal("it has made an offer for a run that it will not answer")
-	}
-	if d.say(protocol.Frame(protocol.KindAgain, nil)); d.dial.To == first {
-		t.Error("it joins again at the same door")
-	}
-}

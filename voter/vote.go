@@ -73,22 +73,25 @@ func vote(ctx context.Context, cast time.Time, config Config, transport Transpor
 	if err != nil {
 		return nil, fmt.Errorf("loading the wallet: %w", err)
 	}
+	config.Began = time.Time{} // until the visit is dated
 	session, err := NewSession(config, wallet)
 	if err != nil {
 		return nil, err
 	}
+	// A ticket has the date already, and the office would take the time since for time that it kept the voter out.
+	if config.Cast = config.askingSince(cast); session.undated() {
+		cast = config.Cast
+		config.keepTrying(time.Now())
+	}
+	session.config.Began = cast
+	session.noteAttempts()
 	if session.wanted() != 0 && config.Manifest.TakesVoters() {
 		// A whole batch would wait for an answer that cannot be saved, and must be told how long a save takes.
 		began := time.Now()
 		if err := store.Save(session.wallet.Encode()); err != nil {
 			return session.Results(), fmt.Errorf("%w: %w", ErrNotKept, err)
 		}
-		session.disk = diskAllowance(time.Since(began))
-	}
-	// A ticket has the date already, and the office would take the time since for time that it kept the voter out.
-	if config.Cast = config.askingSince(cast); session.undated() {
-		cast = config.Cast
-		config.keepTrying(time.Now())
+		session.disk, session.changed = diskAllowance(time.Since(began)), false
 	}
 	session.started = time.Since(cast) // a slow device must not make the voter late
 	d := &driver{

@@ -18,13 +18,8 @@ const (
 	walletWithDeposit, walletWithFingerprint, walletWithToken, walletWithSeat, walletWithSecrets = 2, 3, 4, 5, 6
 	// MaxWalletSize fits the longest receipts in every lane.
 	MaxWalletSize = 16 << 20
-	// maxOthers is how many other tokens a wallet has room for in each referendum.
-	maxOthers = 32
 	// maxOthersRead allows for a wallet of 0.8.0, which kept most of them without their ballots.
 	maxOthersRead = 72
-	// maxAnswers is how many runs in a row a voter answers at one door. The first may have counted
-	// behind that door's back, and another door will then give its receipts.
-	maxAnswers = protocol.MaxAnswers
 
 	// NoChoice marks a token that was never given a choice. Only wallets of version 4
 	// or earlier have such.
@@ -53,6 +48,8 @@ type Wallet struct {
 	// Lodgements are all that may have left the device, the last sent last. Each choice has at most one.
 	// Once one has a receipt, it is all that the wallet has of its referendum.
 	Lodgements []Lodgement
+	// Attempts has at most one for each referendum.
+	Attempts []Attempt
 }
 
 // A Token is the voter's own copy of a ballot. One from a wallet of version 5 or
@@ -72,7 +69,7 @@ type Token struct {
 func (w *Wallet) Encode() []byte {
 	b := append(wire.AppendU8(nil, walletVersion), w.Owner[:]...)
 	b = wire.AppendList(wire.AppendList(w.Ticket.Append(b), w.Tokens, appendToken), w.Others, appendToken)
-	b = wire.AppendList(b, w.Lodgements, appendLodgement)
+	b = wire.AppendList(wire.AppendList(b, w.Lodgements, appendLodgement), w.Attempts, appendAttempt)
 	checksum := sig.Hash([32]byte{}, purposeChecksum, b)
 	return append(b, checksum[:]...)
 }
@@ -111,6 +108,7 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	}
 	if version == walletVersion {
 		w.Lodgements = wire.ReadList(r, maxLodgements, readLodgement)
+		w.Attempts = wire.ReadList(r, federation.MaxLanes, readAttempt)
 	}
 	body := b[:len(b)-r.Len()]
 	var checksum sig.Digest

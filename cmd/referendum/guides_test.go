@@ -219,7 +219,7 @@ func (v *vote) neighbour(code, option string, memo *sig.Memo) error {
 		return err
 	}
 	var story strings.Builder
-	results, err := voter.Vote(v.t.Context(), config, native.Transport{Manifest: v.manifest}, new(voter.Memory), narrate(&story, v.manifest, ""))
+	results, err := voter.Vote(v.t.Context(), config, native.Transport{Manifest: v.manifest}, new(voter.Memory), narrate(&story, v.manifest))
 	if err != nil || results[0].State != voter.Saved {
 		return fmt.Errorf("a neighbour's ballot was not saved: %v, %w\n%s", results, err, &story)
 	}

@@ -252,7 +252,10 @@ func (c *voteCmd) keepChoices(config *voter.Config) error {
 // conclude tells the voter the results, which the wallet may not have kept, and writes the receipts.
 func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept bool) error {
 	var verdict error
-	if !slices.ContainsFunc(results, func(r voter.Result) bool { return r.Receipt == nil && r.Err == nil }) {
+	unfinished := func(r voter.Result) bool {
+		return r.Receipt == nil && r.Err == nil || r.Notice == voter.NoticeUnconfirmed
+	}
+	if !slices.ContainsFunc(results, unfinished) {
 		_ = os.Remove(c.choicesFile()) // choices that are left over only lead to the same answers
 	}
 	for _, result := range results {

@@ -87,16 +87,10 @@ func TestVoteAndVerify(t *testing.T) {
 		t.Errorf("choices on both sides of a flag gave %s", kept)
 	}
 	vote(exitFailure, ann, "ann", "--no-answer", "rail", "rail=yes")
-	// There is no batch to join, so the office names a gathering as soon as it is up.
-	for tries, reminder := 0, []byte(nil); !bytes.Contains(reminder, []byte("DTSTART")); tries++ {
-		if tries == 100 {
-			t.Fatal("no reminder was written")
-		}
-		vote(exitNo, ann, "ann", "--timeout", "500ms", "--no-answer", "park", "rail=yes")
-		reminder, _ = os.ReadFile(in("ann.ics"))
-	}
+	vote(exitNo, ann, "ann", "--timeout", "1ns", "--no-answer", "park", "rail=yes")
 	vote(exitNo, stranger, "stranger", "rail=yes")
 
+	f.Bustle()
 	stopNeighbours := f.KeepNeighbours()
 	if err := begin(t.Context(), ann, new(fullDisk), nil); !errors.Is(err, errFullDisk) {
 		t.Errorf("a full disk gave %v", err)

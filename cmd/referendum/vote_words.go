@@ -12,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/protocol"
 	"referendum/voter"
+	"referendum/voter/native"
 )
 
 // This file is what the vote command tells the voter.
@@ -61,7 +62,18 @@ func printResult(config voter.Config, result voter.Result) {
 			fmt.Fprint(stdout, "\n  "+votedElsewhere)
 		}
 	}
+	if words := noticeWords[result.Notice]; words != "" {
+		fmt.Fprint(stdout, "\n  "+words)
+	}
 	fmt.Fprintln(stdout)
+}
+
+var noticeWords = map[voter.Notice]string{
+	voter.NoticeRecorded: "You began in time. A majority of your office's servers have recorded your notice that you were kept out. " +
+		"It holds no choice and is no vote. The results show how many left one.",
+	voter.NoticeInSeal:      "You began in time, and your office's result counts you among those whom it did not serve, or could not count.",
+	voter.NoticeUnconfirmed: "You began in time, but your office has not confirmed your notice that you were kept out. Run this command again within a day of the close.",
+	voter.NoticeDeclined:    "You began in time, but your office did not record your notice that you were kept out. It takes them only for a day after it closes. You can still tell its officials.",
 }
 
 func printHeld(m *federation.Manifest) {
@@ -154,6 +166,8 @@ func describe(m *federation.Manifest, p voter.Progress) string {
 		return "Lodging your sealed ballots with the office, to be mixed with others later."
 	case voter.LeftOut, voter.Voided:
 		return "That shuffle gave you no token, and cost you nothing."
+	case voter.KeptOut:
+		return "The office stopped taking votes before yours got through. Leaving a notice that you were kept out."
 	case voter.Retrying:
 		return fmt.Sprintf("%s: %v. Still trying.", m.ReplicaName(p.Replica), p.Err)
 	}

@@ -104,7 +104,7 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	}
 	office := &t.manifest.Offices[t.self.Office]
 	b := protocol.Briefing{
-		Manifest: t.manifest.Hash, Clock: clock, Leader: status.Leader, Gathering: status.Queue.Gathering,
+		Manifest: t.manifest.Hash, Clock: clock, Leader: status.Leader,
 		OnRoll: err == nil, Voted: ballots.Voted, Held: ballots.Held, Keys: keys,
 	}
 	for lane, r := range status.Referenda {

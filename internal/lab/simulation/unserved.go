@@ -15,4 +15,11 @@ func (s *Simulation) NotServed(office, referendum int) (map[sig.PublicKey]bool, 
 }
 
 // KeptOut returns the credentials whose notices a municipal office publishes.
-func (s *Simulation) KeptOut(_, _ int) (map[sig.PublicKey]bool, error) { return nil, nil }
+func (s *Simulation) KeptOut(office, referendum int) (map[sig.PublicKey]bool, error) {
+	notices, err := s.Running(office)[0].KeptOut(referendum)
+	listed := map[sig.PublicKey]bool{}
+	for _, notice := range notices {
+		listed[notice.Credential] = true
+	}
+	return listed, err
+}

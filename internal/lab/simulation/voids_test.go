@@ -36,7 +36,7 @@ func (p *pest) reconnect(times int) {
 
 func expectFewVoids(t *testing.T, counts stages) {
 	t.Helper()
-	if voids := counts.most(voter.Voided); voids >= protocol.MaxAnswers {
+	if voids := counts.most(voter.Voided); voids > 2 { // after which it lodges
 		t.Errorf("a voter saw %d void runs", voids)
 	}
 }

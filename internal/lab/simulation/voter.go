@@ -121,7 +121,7 @@ func (v *Voter) arrive() {
 	s := v.sim
 	session, err := voter.NewSession(voter.Config{
 		Manifest: s.Manifest, Office: v.Office, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo,
-		Keys: s.Keys(v.Office), Household: v.Household, Lodge: v.Lodge, Stay: !v.LeavesHeld,
+		Keys: s.Keys(v.Office), Household: v.Household, Lodge: v.Lodge, Stay: !v.LeavesHeld, Began: s.Wall(),
 	}, v.Wallet)
 	if err != nil {
 		s.violate(ErrStuck, "voter %d cannot start: %v", v.Number, err)

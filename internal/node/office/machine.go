@@ -4,6 +4,7 @@ import (
 	"referendum/internal/node/extension"
 	"referendum/internal/node/holder"
 	"referendum/internal/node/municipal/keyring"
+	"referendum/internal/node/municipal/notices"
 	"referendum/internal/node/replica"
 )
 
@@ -22,6 +23,7 @@ type machine struct {
 	holder     *holder.Holder
 	extensions *extension.Ledger
 	keyring    *keyring.Keyring // nil above the municipal level
+	notices    *notices.Desk    // the same
 }
 
 // guestOf returns nil for an entry or effect of the main machine.
@@ -34,6 +36,8 @@ func (m *machine) guestOf(data []byte) guest {
 		return m.extensions
 	case m.keyring != nil && (data[0] == keyring.KeysMark || data[0] == keyring.AdoptionMark || data[0] == keyring.OpeningMark):
 		return m.keyring
+	case m.notices != nil && data[0] == notices.EntryMark:
+		return m.notices
 	}
 	return nil
 }
@@ -71,5 +75,6 @@ func (m *machine) Changed(status replica.Status) {
 	}
 	if m.keyring != nil {
 		m.keyring.Changed(status)
+		m.notices.Changed(status)
 	}
 }

@@ -19,9 +19,11 @@ import (
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/keyring"
 	"referendum/internal/node/municipal/mixer"
+	"referendum/internal/node/municipal/notices"
 	"referendum/internal/node/relay"
 	"referendum/internal/node/replica"
 	"referendum/internal/node/rollup"
+	"referendum/protocol"
 	"referendum/sig"
 )
 
@@ -100,6 +102,7 @@ func Open(c Config) (*Node, error) {
 		n.municipal.mixer = mixer.New(mixer.Config{
 			Host: c.Host, Secrets: c.Secrets, Roll: c.Roll, Box: n.municipal.box, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Keys: n.keyring.Signed,
 		})
+		n.notices = notices.New(notices.Config{Host: c.Host, Signer: n.signer, Roll: c.Roll, Box: n.municipal.box, Clock: n.clock, Propose: propose})
 		n.main, n.examine, config.Due = n.municipal, n.municipal.box.Examine, ballotbox.Due
 	} else {
 		n.parent = rollup.NewParent(n.Publisher)
@@ -250,7 +253,11 @@ func (n *Node) Connected(conn host.Conn, opening host.Opening) {
 
 // Frame takes a voter's frame.
 func (n *Node) Frame(conn host.Conn, frame []byte) {
-	if n.municipal != nil {
+	switch kind, body := protocol.Split(frame); {
+	case n.municipal == nil:
+	case kind == protocol.KindNotice:
+		n.takeNotice(conn, body)
+	default:
 		n.municipal.door.Frame(conn, frame)
 	}
 }

@@ -53,36 +53,6 @@ func TestNoTotalIsSaidToBeOutWhileOneWaits(t *testing.T) {
 	wantText(t, r.poll(t, first).View(r.Office("O-1")), "Voting has closed.", "Office O-1 does not say how it stands")
 }
 
-func TestItWarnsBeforeAnOfficeStrandsVoters(t *testing.T) {
-	const minute = 60_000
-	for name, c := range map[string]struct {
-		left, extended time.Duration
-		queue          api.QueueStatus
-		tokens         uint64
-		want           bool
-	}{
-		"a trickle near the close":   {5 * time.Minute, 0, api.QueueStatus{Length: 4, OldestWaitMS: 10 * minute}, 0, true},
-		"a trickle with hours to go": {50 * time.Minute, 5 * time.Hour, api.QueueStatus{Length: 4, OldestWaitMS: 10 * minute}, 0, false},
-		"an extended trickle":        {-time.Minute, 3 * time.Minute, api.QueueStatus{Length: 4, OldestWaitMS: 10 * minute}, 0, true},
-		"too few left on the roll":   {50 * time.Minute, 5 * time.Hour, api.QueueStatus{Length: 4, OldestWaitMS: minute}, 90, true},
-		"between two batches":        {time.Second, 0, api.QueueStatus{Length: 4, OldestWaitMS: 300}, 0, false},
-		"enough for a batch":         {time.Minute, 0, api.QueueStatus{Length: 40, OldestWaitMS: minute}, 0, false},
-	} {
-		r := closingIn(c.left, func(replica string, s *api.Status) bool {
-			if q := &s.Referenda[0]; strings.HasPrefix(replica, "O-1") {
-				s.Queue, q.TokensIssued, q.Closes = c.queue, c.tokens, time.Now().Add(c.left+c.extended)
-			}
-			s.Referenda[0].Phase = api.Open
-			return true
-		}, 2)
-		if v := r.poll(t, nil).View(0); (v.Stranded > 0) != c.want || v.Verdict.Alarm != c.want {
-			t.Errorf("%s: %d stranded, and the verdict %v", name, v.Stranded, v.Verdict)
-		} else if c.want {
-			wantText(t, v, "4 voters in line will be stranded", "about to strand 4 voters", "O-1: Ask more residents")
-		}
-	}
-}
-
 func TestAnOfficeWithoutKeysTakesNoVotes(t *testing.T) {
 	r := closingIn(time.Minute, func(name string, s *api.Status) bool {
 		if s.Keys = new(api.KeyStatus); !strings.HasPrefix(name, "O-1") {

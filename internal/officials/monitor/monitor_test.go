@@ -118,17 +118,14 @@ warning O-6: replica 0 raises an alarm: "a twin is running; stop it"`
 	}
 }
 
-func TestAGatheringExplainsALongWaitButNotALongLine(t *testing.T) {
+func TestALongWaitIsAWarning(t *testing.T) {
 	const hour = 3_600_000
-	gathering := time.Now().Add(time.Hour)
 	for _, c := range []struct {
 		queue    api.QueueStatus
 		warnings uint64
 	}{
 		{api.QueueStatus{Length: 30, OldestWaitMS: 45_000}, 0},
 		{api.QueueStatus{Length: 60, OldestWaitMS: hour}, 1},
-		{api.QueueStatus{Length: 60, OldestWaitMS: hour, Gathering: gathering}, 0},
-		{api.QueueStatus{Length: 600, OldestWaitMS: hour, Gathering: gathering}, 1},
 	} {
 		r := newReplicas(func(name string, s *api.Status) bool {
 			if name == "O-0/1" {

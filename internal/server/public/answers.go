@@ -124,6 +124,14 @@ func (h *Handler) verdicts(query) ([]byte, error) {
 	return api.SignVerdicts(h.config.Signer, verdicts), nil
 }
 
+func (h *Handler) keptOut(q query) ([]byte, error) {
+	notices, err := locked(h, func(s Source) ([]record.KeptOut, error) { return s.KeptOut(q.referendum) })
+	if err != nil {
+		return nil, err
+	}
+	return api.SignKeptOut(h.config.Signer, q.referendum, notices), nil
+}
+
 func (h *Handler) slots(q query) ([]byte, error) {
 	fillings, err := locked(h, func(s Source) ([]record.Filling, error) { return s.Fillings(q.referendum) })
 	if err != nil {

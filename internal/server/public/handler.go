@@ -191,6 +191,7 @@ func (h *Handler) route() {
 	get(referendum+api.BatchListName, resource{bulk: true, answer: h.batchList})
 	post(referendum+api.DepositsName, resource{bulk: true, maxRequest: record.MaxRecoverySize, answer: h.deposits})
 	post(referendum+api.MixName, resource{bulk: true, maxRequest: api.MaxMixRequest(h.manifest, h.config.Signer.ID().Office), answer: h.recoverMix})
+	get(referendum+api.KeptOutName, resource{bulk: true, answer: h.keptOut})
 	get(api.VerdictsName, resource{bulk: true, answer: h.verdicts})
 	get(api.BlameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
 	get(referendum+api.CheckpointName, resource{contentType: plainText, answer: h.checkpoint})

@@ -84,6 +84,10 @@ type Source interface {
 	// ErrNotReady. A slice that is only ever appended to may be shared.
 	Verdicts() ([]record.Outcome, error)
 
+	// KeptOut returns the notices of a municipal office's voters, in log order, or ErrNotSealed before
+	// the close, or ErrNotReady, or ErrNotFound under a manifest that takes no voters.
+	KeptOut(referendum int) ([]record.KeptOut, error)
+
 	// Blame finds the encoded evidence of a run, or returns ErrNotFound or
 	// ErrNotReady.
 	Blame(run shuffle.RunID) (Read, error)

@@ -90,7 +90,12 @@ interface Progress {
   lastCall?: number;
 }
 
-interface Problem { key: string; detail: string }
+interface Problem {
+  key: string;
+  detail: string;
+  /** What became of the notice of a voter who began in time, and was kept out. */
+  notice?: "unconfirmed" | "recorded" | "inSeal" | "declined";
+}
 
 interface Check {
   referendum: number;

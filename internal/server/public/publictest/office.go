@@ -42,6 +42,7 @@ type Published struct {
 	Opening    *record.Opening
 	Fillings   []record.Filling
 	Conflicts  []federation.Statement
+	KeptOut    []record.KeptOut
 	Signed     []federation.Statement
 }
 
@@ -146,6 +147,11 @@ func (o *Office) Cancellation(sig.PublicKey) (*record.Order, error) { return nil
 
 // Verdicts implements public.Source.
 func (o *Office) Verdicts() ([]record.Outcome, error) { return o.Judged, nil }
+
+// KeptOut implements public.Source.
+func (o *Office) KeptOut(referendum int) ([]record.KeptOut, error) {
+	return o.Referenda[referendum].KeptOut, nil
+}
 
 // Blame implements public.Source.
 func (o *Office) Blame(run shuffle.RunID) (public.Read, error) { return find(o.Evidence, run) }

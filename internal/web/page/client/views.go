@@ -87,11 +87,17 @@ type sealView struct {
 type problem struct {
 	Key    string `json:"key"`
 	Detail string `json:"detail"`
+	Notice string `json:"notice,omitempty"` // what became of the word that the voter was kept out
 }
 
 var stageNames = map[voter.Stage]string{
 	voter.Joined: "joined", voter.Queued: "queued", voter.Invited: "invited", voter.Mixing: "mixing", voter.Lodging: "lodging",
 	voter.Resumed: "resumed", voter.Issued: "issued", voter.LeftOut: "again", voter.Voided: "again", voter.Retrying: "retrying",
+	voter.KeptOut: "keptOut",
+}
+
+var noticeNames = [...]string{
+	voter.NoticeUnconfirmed: "unconfirmed", voter.NoticeRecorded: "recorded", voter.NoticeInSeal: "inSeal", voter.NoticeDeclined: "declined",
 }
 
 var stateNames = [...]string{voter.NotSaved: "notSaved", voter.NotKnown: "notKnown", voter.Saved: "saved", voter.Held: "held"}
@@ -116,17 +122,26 @@ func problemOf(err error) *problem {
 		return nil
 	}
 	if errors.Is(err, voter.ErrHeldElsewhere) { // which comes with a refusal that says less
-		return &problem{"heldElsewhere", err.Error()}
+		return &problem{Key: "heldElsewhere", Detail: err.Error()}
 	}
 	if refusal, ok := errors.AsType[protocol.Refusal](err); ok && refusalKeys[refusal.Code] != "" {
-		return &problem{refusalKeys[refusal.Code], err.Error()}
+		return &problem{Key: refusalKeys[refusal.Code], Detail: err.Error()}
 	}
 	for known, key := range errorKeys {
 		if errors.Is(err, known) {
-			return &problem{key, err.Error()}
+			return &problem{Key: key, Detail: err.Error()}
 		}
 	}
-	return &problem{"other", err.Error()}
+	return &problem{Key: "other", Detail: err.Error()}
+}
+
+// refusalOf returns why a ballot is not saved, or nil.
+func refusalOf(result voter.Result) *problem {
+	p := problemOf(result.Err)
+	if p != nil {
+		p.Notice = noticeNames[result.Notice]
+	}
+	return p
 }
 
 func milliseconds(t time.Time) int64 { return max(t.UnixMilli(), 0) }
@@ -161,15 +176,15 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 	for _, result := range results {
 		switch closed := hours(result.Referendum) == "closed"; {
 		case !unfinished(result):
-		case result.State == voter.NotSaved: // a choice that never reached a batch ends with the vote
-			view.Unfinished = view.Unfinished || !closed
+		case result.State == voter.NotSaved: // after the close it may still leave a notice
+			view.Unfinished = true
 		case !v.stopped(result) || closed || slices.Contains(taken, result.Referendum):
 			view.Unfinished = true
 		default: // the office has nothing to say of it yet
 			result.Err = voter.ErrNotRecast
 		}
 		lodged := result.Receipt != nil && result.Receipt.Lodged != nil
-		answers[result.Referendum] = &resultView{max(result.Choice, skipped), stateNames[result.State], lodged, problemOf(result.Err)}
+		answers[result.Referendum] = &resultView{max(result.Choice, skipped), stateNames[result.State], lodged, refusalOf(result)}
 	}
 	for _, i := range office.Referenda {
 		if answer, refusal := answers[i], v.refusals[i]; refusal != nil && (answer == nil || answer.State == "notSaved" && answer.Problem == nil) &&

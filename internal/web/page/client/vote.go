@@ -148,14 +148,18 @@ func (c *client) restore(args []js.Value) (any, error) {
 }
 
 // conclude drops the choices, and keeps the refusals for a voter who is no longer at the screen.
+// While a notice is unconfirmed the choices stay, so that the next visit tries again.
 func (v *visit) conclude(results []voter.Result) error {
+	if slices.ContainsFunc(results, func(r voter.Result) bool { return r.Notice == voter.NoticeUnconfirmed }) {
+		return nil
+	}
 	if err := v.choices.Save(nil); err != nil {
 		return err
 	}
 	refusals := map[int]*problem{}
 	for _, result := range results {
 		if result.Err != nil && result.State == voter.NotSaved {
-			refusals[result.Referendum] = problemOf(result.Err)
+			refusals[result.Referendum] = refusalOf(result)
 		}
 	}
 	if len(refusals)+len(v.refusals) == 0 {

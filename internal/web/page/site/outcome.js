@@ -12,13 +12,14 @@ function stateOf({ result, used, held, hours }) {
   const problem = result?.problem?.key;
   if (problem ? problem === "served" : used) return "elsewhere";
   if (problem ? problem === "heldElsewhere" : held) return hours === "closed" ? "refused" : "heldElsewhere";
+  if (result?.problem?.notice) return "keptOut";
   if (problem && problem !== "closed") return "refused";
   if (hours === "closed" || (problem && hours === "unknown")) return "missed";
   return problem ? "refused" : hours;
 }
 
 /** The first of these states that any question has gives the screen its title. */
-const titles = ["notKnown", "refused", "held", "heldElsewhere", "saved", "elsewhere", "unknown", "open", "early", "late", "missed"];
+const titles = ["notKnown", "keptOut", "refused", "held", "heldElsewhere", "saved", "elsewhere", "unknown", "open", "early", "late", "missed"];
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawDone() {
@@ -29,8 +30,9 @@ export function drawDone() {
   const held = questions.filter((_, i) => isHeld(states[i]));
   let title = titles.find((state) => states.some((other) => other === state)) ?? "none";
   const saved = states.includes("saved"); // or else the file has only the office's word that it held the ballots
-  if ((saved || states.includes("held")) && (title === "refused" || lost)) title = "partly";
+  if ((saved || states.includes("held")) && (title === "refused" || title === "keptOut" || lost)) title = "partly";
   const more = title === "refused" ? "again" : ["open", "unknown", "notKnown"].includes(title) ? "done.vote" : "done.more";
+  const unconfirmed = questions.some(({ result }) => result?.problem?.notice === "unconfirmed");
   return [text(`done.${title}`),
     states.includes("elsewhere") && paragraph(text("done.elsewhereHelp", { office }), "card notice"),
     states.includes("heldElsewhere") && paragraph(text("done.heldElsewhereHelp", { office }), "card notice"),
@@ -40,7 +42,7 @@ export function drawDone() {
     receipts !== "" && (visit.unkept ? paragraph(text("done.unkept"), "card notice") : paragraph(text(saved ? "done.keep" : "done.keepHeld"), "quiet")),
     actions(
       answerable(visit).length > 0 && button("more", text(more), () => signIn("choose")),
-      (["notKnown", "early"].includes(title) || visit.unkept) && button("again", text("again"), () => signIn()),
+      (["notKnown", "early"].includes(title) || visit.unkept || unconfirmed) && button("again", text("again"), () => signIn()),
       leaveButton(),
       receipts !== "" && button("download", text(saved ? "done.download" : "done.downloadHeld"), () => download(visit)),
       receipts !== "" && button("check", text("done.check"), () => check(receipts)))];
@@ -76,7 +78,8 @@ function cardOf(question, state) {
     paragraph(text(`question.${state}`), voted ? "good" : state === "early" || state === "open" ? "" : "bad"),
     !voted && result?.problem && result.problem.key !== "closed" && paragraph(explain(result.problem)),
     state === "refused" && !result?.problem && paragraph(text("problem.stranded")),
-    state === "missed" && result && !result.problem && paragraph(text("question.absent")),
+    state === "keptOut" && paragraph(text(`notice.${result?.problem?.notice}`)),
+    state === "missed" && result && paragraph(text("question.absent")),
     !voted && state !== "notKnown" && result?.problem?.key !== "cancelled" && paragraph(hoursOf(question), "quiet"));
 }
 

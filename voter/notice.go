@@ -1,0 +1,206 @@
+package voter
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/record"
+)
+
+// This file ends the visit of a voter who began in time, and got through only after the close.
+
+// An errand takes a voter's notice round the office's replicas, until a majority have given the same answer in each lane.
+// The line has no part in that, so a leader cannot say that a notice is recorded which is not.
+type errand struct {
+	lanes   federation.Lanes // in which the voter began in time, and that have no answer yet
+	undated federation.Lanes // in which an earlier visit began, which may have been in time
+
+	answers  map[answer]uint32 // a bit for each replica that has given it
+	replicas int
+	calls    []*call
+	next     int // the replica to dial
+	left     int // dials of this round
+
+	dialAt, pause time.Duration
+	until, latest time.Duration // when the voter gives up, and how far the office can put that off
+}
+
+type answer struct {
+	lane   int
+	notice Notice
+}
+
+func (e *errand) isOver() bool { return e.lanes|e.undated == 0 }
+
+// beginErrand is called once every ballot has its final answer.
+func (s *Session) beginErrand() {
+	e, office := new(errand), s.config.office()
+	for lane, referendum := range office.Referenda {
+		a := s.wallet.attempt(referendum)
+		switch refusal, _ := errors.AsType[protocol.Refusal](s.whyNot(referendum)); {
+		case a.Notice == NoticeRecorded || a.Notice == NoticeInSeal:
+		case refusal.Code == protocol.Unheard || refusal.Code == protocol.HardStop: // the office has dated the voter by last call
+			e.lanes |= federation.Lane(lane)
+		case refusal.Code == protocol.Closed && a.Notice == NoticeUnconfirmed:
+			e.lanes |= federation.Lane(lane)
+		case refusal.Code == protocol.Closed && s.beforeVisit(a) > 0:
+			e.undated |= federation.Lane(lane)
+		}
+	}
+	if s.errand = e; e.isOver() {
+		return
+	}
+	e.replicas, e.answers = len(office.Replicas), map[answer]uint32{}
+	e.next, e.left = int(s.random()%uint64(e.replicas)), e.replicas
+	e.dialAt, e.pause, e.until = s.now, time.Second, s.now+timing.NoticePatience
+	e.latest = e.until + s.config.Manifest.Mixing.Overtime
+	s.noteNotice(e.lanes, NoticeUnconfirmed)
+}
+
+// noteNotice keeps and reports how the notice stands in some lanes.
+func (s *Session) noteNotice(lanes federation.Lanes, notice Notice) {
+	if lanes == 0 {
+		return
+	}
+	referenda := s.config.office().ReferendaOf(lanes)
+	for _, referendum := range referenda {
+		a := s.wallet.attempt(referendum)
+		a.Notice = notice
+		s.keepAttempt(a)
+	}
+	switch notice {
+	case NoticeUnconfirmed:
+		s.out.report(Progress{Stage: KeptOut, Referenda: referenda})
+	case NoticeRecorded:
+		s.out.report(Progress{Stage: Noticed, Referenda: referenda})
+	}
+}
+
+// runErrand does what is due, and returns when it next has something to do.
+func (s *Session) runErrand() time.Duration {
+	if !s.done {
+		return never
+	}
+	if s.errand == nil {
+		s.beginErrand()
+	}
+	e := s.errand
+	if s.now >= e.until {
+		e.lanes, e.undated = 0, 0
+	}
+	for _, c := range slices.Clone(e.calls) {
+		if e.isOver() || c.deadline <= s.now {
+			s.endErrandCall(c)
+		}
+	}
+	if e.isOver() {
+		return never
+	}
+	for e.dialAt <= s.now {
+		s.dialForErrand()
+	}
+	at := min(e.until, e.dialAt)
+	for _, c := range e.calls {
+		at = min(at, c.deadline)
+	}
+	return at
+}
+
+// dialForErrand gives the next replica its turn. The one after it follows at its answer, or once that is overdue.
+func (s *Session) dialForErrand() {
+	e, c := s.errand, &s.config
+	replica := e.next
+	e.next, e.left = (replica+1)%e.replicas, e.left-1
+	if !slices.ContainsFunc(e.calls, func(other *call) bool { return other.replica == replica }) {
+		first := protocol.NoticeFrame(record.SignKeptOut(c.Manifest, c.Office, &c.Key, e.lanes))
+		link := s.out.dial(federation.ReplicaID{Office: c.Office, Replica: replica}, first)
+		e.calls = append(e.calls, &call{link: link, replica: replica, notice: e.lanes, deadline: s.now + timing.DialLimit + timing.NoticeWait})
+		e.dialAt = s.now + timing.DialWait
+	}
+	if e.left == 0 {
+		s.pauseErrand()
+	}
+}
+
+// pauseErrand ends a round. Those who were refused together return apart.
+func (s *Session) pauseErrand() {
+	e := s.errand
+	e.left, e.dialAt = e.replicas, s.now+e.pause-time.Duration(s.random()%uint64(e.pause/4))
+	e.pause = min(2*e.pause, timing.NoticePause)
+}
+
+// errandCall returns the errand's call on a link, or nil.
+func (s *Session) errandCall(link Link) *call {
+	if s.errand == nil {
+		return nil
+	}
+	return findCall(s.errand.calls, link)
+}
+
+func (s *Session) endErrandCall(c *call) {
+	e := s.errand
+	s.out.close(c.link)
+	e.calls = slices.DeleteFunc(e.calls, func(other *call) bool { return other == c })
+	if e.left < e.replicas { // or else the voter pauses between two rounds
+		e.dialAt = s.now
+	}
+}
+
+// takeOnErrand takes the one frame of an errand's call. A false one counts as no answer.
+func (s *Session) takeOnErrand(c *call, frame []byte) {
+	s.endErrandCall(c)
+	kind, body := protocol.Split(frame)
+	noted, err := protocol.CheckNoted(s.config.Manifest, federation.ReplicaID{Office: s.config.Office, Replica: c.replica}, body, s.config.Memo)
+	if kind == protocol.KindNoted && err == nil && noted.Credential == s.config.Key.Public() && len(noted.Closes) == len(s.config.office().Referenda) {
+		s.takeNoted(c, &noted)
+		s.dateAttempts(&noted)
+	}
+}
+
+// dateAttempts decides whether earlier visits began by last call. It counts back from the office's clock, and
+// goes by the office's hours, since the device's clock may be wrong and voting may have been extended.
+func (s *Session) dateAttempts(noted *protocol.Noted) {
+	e := s.errand
+	var inTime federation.Lanes
+	for lane := range e.undated.All() {
+		ago := s.beforeVisit(s.wallet.attempt(s.config.office().Referenda[lane])) + s.now - s.started
+		if !noted.Clock.Add(-ago).After(noted.Closes[lane].Add(-s.config.Manifest.Mixing.LastCall)) {
+			inTime |= federation.Lane(lane)
+		}
+	}
+	e.lanes, e.undated = e.lanes|inTime, 0
+	s.noteNotice(inTime, NoticeUnconfirmed)
+}
+
+// takeNoted counts a replica's answer in those lanes that its call asked about.
+func (s *Session) takeNoted(c *call, noted *protocol.Noted) {
+	e := s.errand
+	for lane := range (e.lanes & c.notice &^ noted.Closing).All() {
+		said := answer{lane, noticeOf(noted, lane)}
+		e.answers[said] |= 1 << c.replica
+		if bits.OnesCount32(e.answers[said]) >= s.config.office().Majority() {
+			e.lanes &^= federation.Lane(lane)
+			s.noteNotice(federation.Lane(lane), said.notice)
+		}
+	}
+	if e.lanes&noted.Closing != 0 { // an office that is still serving its line is asked seldom
+		e.until = min(s.now+timing.NoticePatience, e.latest)
+		s.pauseErrand()
+	}
+}
+
+// noticeOf returns what an answer says of a lane that is not closing.
+func noticeOf(noted *protocol.Noted, lane int) Notice {
+	switch {
+	case noted.Recorded.Has(lane):
+		return NoticeRecorded
+	case noted.InSeal.Has(lane):
+		return NoticeInSeal
+	}
+	return NoticeDeclined
+}
