@@ -136,7 +136,7 @@ func TestOnlyAMajorityRecordsANotice(t *testing.T) {
 		for seen := 0; !d.Done() && d.now < 2*timing.NoticePatience; d.now += time.Second {
 			for d.note(d.Timer(d.now)); seen < len(d.effects); seen++ {
 				if e := d.effects[seen]; e.Action == voter.Dial && e.Data[0] == byte(protocol.KindNotice) {
-					noted := protocol.Noted{Credential: d.config.Key.Public(), Recorded: must.Get(protocol.ParseNotice(e.Data[1:])).Lanes}
+					noted := protocol.Noted{Credential: d.config.Key.Public(), Recorded: must.Get(protocol.ParseNotice(e.Data[1:])).Lanes, Closes: make([]time.Time, 3)}
 					d.note(d.Frame(d.now, e.Link, noted.Frame(lanvale.Signer(home, c.signer(e.To.Replica)))))
 				}
 			}
