@@ -93,6 +93,9 @@ func (o *options) try(t trial, cores []int) (passed bool) {
 	}
 	text := fmt.Sprintf("%s %-38s %3.0f s on %2d cores; %5.1f%% served, %3.0f%% jointly, %4d stranded; lag %.2f s\n",
 		verdict, t.name, time.Since(before.at).Seconds(), len(cores), 100*served(r), 100*r.Ballots.JointShare, r.Voters.Stranded, r.Generator.LagP99)
+	if len(r.BelowFloor) > 0 {
+		text += "       below the floor: " + r.PoolsBelowFloor() + "\n"
+	}
 	for _, fault := range faults {
 		text += "       " + fault + "\n"
 	}

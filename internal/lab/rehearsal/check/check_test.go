@@ -57,23 +57,19 @@ func TestWhatBreaksNoPromiseIsNoViolation(t *testing.T) {
 			v.answer(31, town, 0, "seal", encoded(sealOf(19, 1).Seal.Statement))
 			v.serverLog = "msg=serving address=127.5.0.1:9000"
 		}},
-		"no answer after a fault": {0, func(v *vote) { v.voters[members].Events, v.Faults = v.voters[members].Events[:1], killed }},
-		"no answer from an office that has lost its disks": {0, func(v *vote) {
-			v.voters[members].Events, v.Faults = v.voters[members].Events[:1], []history.Fault{{Do: scenario.Rewind, Replicas: []int{0, 1}, From: 5, To: 6}}
-		}},
+		"no answer after a fault":            {0, func(v *vote) { v.voters[members].Events, v.Faults = v.voters[members].Events[:1], killed }},
 		"a join that a fault held up":        {0, func(v *vote) { v.refuseLast(protocol.Closed, 29); v.Faults = killed }},
 		"a lost ballot of a failed town":     {1, func(v *vote) { v.loseBallot(); v.failed = true }},
-		"a lost ballot that is owned up":     {1, func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(0)) }},
 		"a floor that an outage stranded":    {0, func(v *vote) { v.strandFloor(); v.Faults = down }},
-		"no count after an outage, owned up": {0, func(v *vote) { v.notServed, v.uncounted, v.Faults = nil, 79, down }},
+		"no count after an outage, owned up": {0, func(v *vote) { v.unlist(); v.uncounted, v.Faults = 79, down }},
 		"a seal that could not count, after overload": {0, func(v *vote) {
-			v.add(history.Event{At: 40, What: history.Retrying})
+			v.retryLast(nil)
 			v.uncounted = 78
 		}},
 		"a latecomer who is dated early":     {0, func(v *vote) { v.beginLast(lastCall+slack+0.74, 1500) }},
-		"no count of a latecomer":            {0, func(v *vote) { v.notServed, v.voters[members].Began = nil, lastCall+0.001 }},
+		"no count of a latecomer":            {0, func(v *vote) { v.unlist(); v.voters[members].Began = lastCall + 0.001 }},
 		"no count of one who came back late": {0, func(v *vote) { v.leaveLast(lastCall + 1) }},
-		"no count in a failed town":          {0, func(v *vote) { v.notServed, v.failed = nil, true }},
+		"no count in a failed town":          {0, func(v *vote) { v.unlist(); v.failed = true }},
 		"a majority of wrong clocks": {0, func(v *vote) {
 			v.Seen[0].At, v.moreFields = 20, `"faults": [{"do": "skew", "offices": "TOWN", "replicas": "majority", "by_s": 10}],`
 		}},
@@ -99,6 +95,7 @@ var ballotBreaches = []breach{
 	{saved, "false receipt", func(v *vote) { signed := v.voters[0].Events[receipted].Signed; signed[len(signed)-9] ^= 1 }},
 	{counted, "no ballot of theirs", (*vote).loseBallot},
 	{counted, "no ballot of theirs", func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(members)) }},
+	{counted, "no ballot of theirs", func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(0)) }},
 	{counted, "told to give up", func(v *vote) { v.voters[0].Events[issued].What = history.LeftOut }},
 	{once, "got two tokens", func(v *vote) { v.add(inRun(history.Issued, otherRun)) }},
 	{once, "(ineligible) got a token", func(v *vote) { v.voters[0].Kind = scenario.Ineligible }},
@@ -109,7 +106,7 @@ var ballotBreaches = []breach{
 	{once, "does not have that batch", func(v *vote) { v.batch.Run = otherRun }},
 	{once, "19 of the voters got one", func(v *vote) { v.batch.Members[0] = 50 }},
 	{once, "sent it no vector", func(v *vote) { v.voters[0].Events[mixing].What = history.Resumed }},
-	{once, "is void, and the log has its tokens", func(v *vote) { *v.refuseLast(protocol.Stranded, 29) = inRun(history.Voided, run) }},
+	{once, "is void, and the log has its tokens", func(v *vote) { v.joinFirst(); *v.refuseLast(protocol.Stranded, 29) = inRun(history.Voided, run) }},
 	{once, "ended in a verdict", func(v *vote) { v.verdicts = []record.Outcome{{Run: run}} }},
 	{anonymous, "has only 19 members", func(v *vote) { v.batch.Members = v.batch.Members[1:] }},
 	{anonymous, "among only 19", func(v *vote) { v.voters[0].Events[issued].Count = 19 }},
@@ -166,13 +163,15 @@ var refusalBreaches = []breach{
 	{told, "refused as unheard", func(v *vote) { v.refuseLast(protocol.Unheard, closes+1) }},
 	{told, "refused as unheard", func(v *vote) { v.refuseLast(protocol.Unheard, closes-1); v.Faults = killed }},
 	{punctual, "nothing kept anyone out", func(v *vote) {
-		v.add(history.Event{At: 40, What: history.Retrying, Server: &history.Server{town, 0}})
+		v.retryLast(&history.Server{village, 0})
+		v.voters[members].Began = lastCall + 1
 		v.uncounted, v.Faults = 78, []history.Fault{{Do: scenario.Kill, Office: town, Replicas: []int{0}, From: -20, To: history.Never}}
 	}},
 	{punctual, "left them behind", (*vote).joinFirst},
 	{punctual, "in no count", func(v *vote) { v.notServed, v.Faults = nil, down }},
 	{punctual, "in no count", func(v *vote) { v.notServed, v.uncounted, v.Faults = nil, 79, killed }},
 	{punctual, "calls 78 voters uncounted", func(v *vote) { v.uncounted, v.Faults = 78, killed }},
+	{told, "refused as stranded", func(v *vote) { v.notServed = nil }},
 	{told, "refused as no_relay", func(v *vote) { v.refuseLast(protocol.NoRelay, hardStop) }},
 	{told, "refused as stranded", func(v *vote) { v.beginLast(lastCall+slack+0.76, 1500) }},
 	{told, "refused as closed", func(v *vote) { v.refuseLast(protocol.Closed, 29) }},
@@ -186,7 +185,7 @@ var refusalBreaches = []breach{
 	{told, "had no answer", func(v *vote) { v.voters[0].Events = v.voters[0].Events[:receipted] }},
 	{told, "had no answer", func(v *vote) { v.refuseLast(protocol.Backoff, 29); v.Faults, v.voters[members].Ended = killed, 50 }},
 	{told, "had no answer", func(v *vote) {
-		v.voters[members].Events, v.Faults = v.voters[members].Events[:1], []history.Fault{{Do: scenario.Rewind, Replicas: []int{0}, From: 5, To: 6}}
+		v.voters[members].Events, v.Faults = v.voters[members].Events[:1], []history.Fault{{Do: scenario.Rewind, Replicas: []int{0, 1, 2}, From: 5, To: 6}}
 	}},
 	{told, "stop with an error", func(v *vote) { v.voters[0].Events[joined].What = history.Failed }},
 }

@@ -146,9 +146,7 @@ func (t *trial) checkLodger(w *Witness, at Place) {
 }
 
 // servesAll reports whether a log shows a pool that reached its floor. From then on no voter needs company.
-func (t *trial) servesAll(at Place) bool {
-	return t.manifest.HasPools() && t.Logs.at(at).reachedFloor()
-}
+func (t *trial) servesAll(at Place) bool { return t.Logs.at(at).reachedFloor() }
 
 // reachedFloor reports whether any ballot was saved. No run starts before the pool has its floor.
 func (log sealedLog) reachedFloor() bool { return len(log.batches) > 0 }

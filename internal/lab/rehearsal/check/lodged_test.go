@@ -155,6 +155,7 @@ func TestEachPromiseBrokenToALodgerIsFound(t *testing.T) {
 			v.missFloor()
 			v.voters[0].Arrival, v.voters[0].Events = lastCall+1, slices.Delete(v.voters[0].Events, sent, lodged)
 		}},
+		{told, "refused as stranded", func(v *vote) { v.missFloor(); v.voters[0].Arrival = closes + 1 }},
 		{told, "refused as no_relay", func(v *vote) { v.turnOneAway(protocol.NoRelay); v.Faults = down }},
 		{told, "had no answer", func(v *vote) { v.voters[0].Events = v.voters[0].Events[:lodged] }},
 		{punctual, "there was time to lodge", func(v *vote) { v.turnOneAway(protocol.HardStop) }},

@@ -3,7 +3,6 @@ package check
 import (
 	"slices"
 
-	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/protocol"
@@ -45,15 +44,6 @@ func outBefore(s *scenario.Scenario, faults []history.Fault, office int, moment 
 	return len(hit) > s.Replicas/2
 }
 
-// relaysOutBefore reports whether every relay of an office had a fault in that time.
-func (t *trial) relaysOutBefore(office int, moment float64) bool {
-	return !slices.ContainsFunc(t.manifest.Offices[office].Relays, func(relay federation.ReplicaID) bool {
-		return !slices.ContainsFunc(t.Faults[relay.Office], func(f history.Fault) bool {
-			return hinders(f) && f.During(moment-recovery, moment) && slices.Contains(f.Replicas, relay.Replica)
-		})
-	})
-}
-
 // noteTurnedAway adds the places at which a voter failed to get in at a sound server, so near the
 // hard stop that others may still have been pausing then. That is the history's sign of overload. A latecomer
 // counts too, since an office cannot know whose dial it drops.
@@ -83,5 +73,5 @@ func hardStopOf(s *scenario.Scenario, referendum int) float64 {
 // ranOutOfTime reports whether faults left an office no time to serve its line before a hard stop.
 func (t *trial) ranOutOfTime(at Place) bool {
 	stop := hardStopOf(t.scenario, at.Referendum)
-	return outBefore(t.scenario, t.Faults[at.Office], at.Office, stop) || !t.manifest.HasPools() && t.relaysOutBefore(at.Office, stop)
+	return outBefore(t.scenario, t.Faults[at.Office], at.Office, stop)
 }

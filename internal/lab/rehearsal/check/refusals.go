@@ -91,7 +91,7 @@ func (h *hearing) misplaced(code protocol.Code, referendum int) bool {
 func (t *trial) checkRefusal(w *Witness, r refusal) {
 	at, name := Place{w.Office, r.referendum}, history.RefusalName(r.code)
 	// Whoever comes between last call and the closing time may still lodge, and is then stranded with the pool.
-	pooled := r.code == protocol.Stranded && t.listsLodger(w, at)
+	pooled := r.code == protocol.Stranded && t.listsLodger(w, at) && w.arrival <= t.scenario.Referenda[r.referendum].Closes+slack
 	misplaced := r.misplaced && !pooled && !t.untimely[w.Office] && !t.delayed(w.Office, w.began, r.at)
 	if !t.truthful(w, r) || misplaced {
 		t.add(told, at, "%s was refused as %s at %.3f s, without cause", w, name, r.at)
@@ -108,7 +108,7 @@ func (t *trial) truthful(w *Witness, r refusal) bool {
 		_, member := t.runOf(w, at)
 		sent := len(w.Runs()) > 0 || w.HasLodged()
 		return sent && (member || !t.Audited(at) || t.Logs.at(at).notServed[w.credential])
-	case r.code == protocol.Stranded && t.servesAll(at), r.code == protocol.NoRelay && t.manifest.HasPools():
+	case r.code == protocol.Stranded && !t.strands(w, at), r.code == protocol.NoRelay:
 		return false
 	case t.untimely[w.Office]:
 		return true
@@ -124,17 +124,19 @@ func (t *trial) truthful(w *Witness, r refusal) bool {
 	return true
 }
 
-// checkAnswered excuses the want of an answer only by a recent fault, or by one
-// after which the office must stop for good.
+// strands reports whether a pool has missed its floor, and its log lists a voter, as far as it was read.
+func (t *trial) strands(w *Witness, at Place) bool {
+	log := t.Logs.at(at)
+	return !log.reachedFloor() && (!t.Audited(at) || log.partial || log.notServed[w.credential])
+}
+
+// checkAnswered excuses the want of an answer only by a recent fault.
 func (t *trial) checkAnswered(w *Witness) {
 	if w.kind != scenario.Honest || len(w.unanswered) == 0 {
 		return
 	}
 	from := w.ended - longestDial
-	excused := t.met(w.Office, from, w.ended) || t.metRelay(w.Office, from, w.ended) || slices.ContainsFunc(t.Faults[w.Office], func(f history.Fault) bool {
-		return (f.Do == scenario.Wipe || f.Do == scenario.Rewind) && len(f.Replicas) > t.scenario.Replicas/2 && f.From <= w.ended
-	})
-	if !excused {
+	if !t.met(w.Office, from, w.ended) && !t.metRelay(w.Office, from, w.ended) {
 		t.add(told, Place{w.Office, w.unanswered[0]}, "%s had no answer at %.3f s, with no fault in the last %d s", w, w.ended, longestDial)
 	}
 }

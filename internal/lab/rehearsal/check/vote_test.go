@@ -32,16 +32,16 @@ var (
 )
 
 // A vote is all that the checks look at. It starts with every promise kept: 20
-// voters in the town, the first of whom chose "no", one more who was stranded,
-// and nobody in the village.
+// voters in the town, the first of whom chose "no", and one in the village, who was stranded.
+// Its faults strike both.
 type vote struct {
 	manifest   *federation.Manifest
 	voters     []*history.Voter
 	batch      audit.Batch
 	verdicts   []record.Outcome
 	notServed  []sig.PublicKey
-	failed     bool // the total leaves the town out
-	uncounted  uint64
+	failed     bool   // the total leaves both out
+	uncounted  uint64 // in the village
 	answers    []history.Answer
 	serverLog  string
 	moreFields string // of the scenario
@@ -77,7 +77,11 @@ func inRun(what history.What, run shuffle.RunID) history.Event {
 func credential(resident int) sig.PublicKey { return offices.Rolls[town].Key(resident) }
 
 func refused(resident int, code protocol.Code, at float64) history.Event {
-	signed := protocol.Refusal{Code: code, Subject: credential(resident), Referenda: []int{0}}.Sign(offices.Signer(town, 0))
+	return refusedAt(town, resident, code, at)
+}
+
+func refusedAt(office, resident int, code protocol.Code, at float64) history.Event {
+	signed := protocol.Refusal{Code: code, Subject: credential(resident), Referenda: []int{0}}.Sign(offices.Signer(office, 0))
 	return history.Event{At: at, What: history.Refused, Detail: history.RefusalName(code), Final: !code.Temporary(), Referenda: []int{0}, Signed: signed}
 }
 
@@ -106,6 +110,7 @@ func soundVote() *vote {
 		v.voters[i].Events = append(v.voters[i].Events,
 			inRun(history.Invited, run), deposit(v.batch.Ballots[i]), inRun(history.Mixing, run), inRun(history.Issued, run), receipt)
 	}
+	v.voters[members].Office = village
 	v.refuseLast(protocol.Stranded, 29)
 	v.notServed = []sig.PublicKey{credential(members)}
 	return v
@@ -116,11 +121,17 @@ func (v *vote) add(events ...history.Event) {
 	v.voters[0].Events = append(v.voters[0].Events, events...)
 }
 
+// retryLast has the voter without a token give up on a connection, shortly before the hard stop.
+func (v *vote) retryLast(server *history.Server) {
+	last := v.voters[members]
+	last.Events = append(last.Events, history.Event{At: 40, What: history.Retrying, Server: server})
+}
+
 // strandFloor has a whole floor stranded, whom the log lists.
 func (v *vote) strandFloor() {
 	for i := members + 1; i < 2*members; i++ {
 		other := *v.voters[members]
-		other.Resident, other.Credential, other.Events = i, credential(i), []history.Event{other.Events[joined], refused(i, protocol.Stranded, 29)}
+		other.Resident, other.Credential, other.Events = i, credential(i), []history.Event{other.Events[joined], refusedAt(village, i, protocol.Stranded, 29)}
 		v.voters, v.notServed = append(v.voters, &other), append(v.notServed, credential(i))
 	}
 }
@@ -131,8 +142,10 @@ func (v *vote) beginLast(at, roundTripMS float64) {
 	last.Arrival, last.Began, last.Events[joined].At, last.RoundTripMS = at, at, at+3, roundTripMS
 }
 
-// joinFirst has the voter without a token stand in line long before the run.
+// joinFirst has the voter without a token stand in the town's line long before the run.
 func (v *vote) joinFirst() {
+	v.voters[members].Office = town
+	v.refuseLast(protocol.Stranded, 29)
 	v.voters[members].Began, v.voters[members].Events[joined].At = opens, opens
 	for _, other := range v.voters[:members] {
 		other.Events[invited].At = 9
@@ -143,13 +156,19 @@ func (v *vote) joinFirst() {
 func (v *vote) leaveLast(back float64) {
 	last := v.voters[members]
 	last.Events = slices.Insert(last.Events, 1, history.Event{At: 5, What: history.Vanished}, history.Event{At: back, What: history.Returned})
-	v.notServed = nil
+	v.unlist()
+}
+
+// unlist takes the voter without a token off the log's list. Only those on it are told "stranded".
+func (v *vote) unlist() {
+	last := v.voters[members]
+	v.notServed, last.Events[len(last.Events)-1] = nil, refusedAt(village, members, protocol.HardStop, hardStop)
 }
 
 // refuseLast sets what the voter without a token was told.
 func (v *vote) refuseLast(code protocol.Code, at float64) *history.Event {
 	last := v.voters[members]
-	last.Events = append(last.Events[:1], refused(members, code, at))
+	last.Events = append(last.Events[:1], refusedAt(last.Office, members, code, at))
 	return &last.Events[1]
 }
 
@@ -165,20 +184,30 @@ func (v *vote) judge(t *testing.T) (violations []string, lost int64) {
 		logs.Add(v.batch)
 	}
 	logs.AddVerdicts(town, v.verdicts)
+	logs.AddVerdicts(village, nil)
 	for _, credential := range v.notServed {
 		logs.AddNotServed(town, 0, credential)
+		logs.AddNotServed(village, 0, credential)
 	}
 	var witnesses []*Witness
 	for _, voter := range v.voters {
 		witnesses = append(witnesses, c.Testify(voter))
 	}
+	inVillage := slices.Clone(v.Faults)
+	for i := range inVillage {
+		inVillage[i].Office = village
+	}
 	j := c.Voters(witnesses, Evidence{
-		Logs: logs, Faults: map[int][]history.Fault{town: v.Faults},
+		Logs: logs, Faults: map[int][]history.Fault{town: v.Faults, village: inVillage},
 		Audited: func(Place) bool { return true }, Failed: func(Place) bool { return v.failed },
 	})
 	v.Recount = j.Recount
 	sealed := map[Place]*record.SignedSeal{{town, 0}: sealOf(19, 1).Seal}
-	_, unkept := Claims(s, j.Claims, j.TurnedAway, map[Place]Total{{town, 0}: {Tally: record.Tally{Uncounted: v.uncounted}, Listed: logs.NotServed(Place{town, 0})}}, v.Faults)
+	totals := map[Place]Total{
+		{town, 0}:    {Listed: logs.NotServed(Place{town, 0})},
+		{village, 0}: {Listed: logs.NotServed(Place{village, 0}), Tally: record.Tally{Uncounted: v.uncounted}},
+	}
+	_, unkept := Claims(s, j.Claims, j.TurnedAway, totals, slices.Concat(v.Faults, inVillage))
 	return slices.Concat(
 		j.Violations, unkept, c.Batches(logs, Place{town, 0}), Totals(s, v.Published),
 		c.Answers(v.answers, sealed), c.ServerLogs(map[int][]string{town: {v.serverLog}}, witnesses),

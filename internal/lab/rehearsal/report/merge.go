@@ -167,11 +167,15 @@ func (r *Report) addTotals(s *scenario.Scenario, all *Partial) {
 		if total.Uncounted > 0 && s.Offices[at.Office].Municipal {
 			r.CouldNotCount = append(r.CouldNotCount, s.Offices[at.Office].ID)
 		}
+		if office := &s.Offices[at.Office]; office.Municipal && total.Tokens == 0 && total.NotServed > 0 {
+			r.BelowFloor = append(r.BelowFloor, q.ID+" at "+office.ID)
+		}
 		for _, office := range total.Failed {
 			r.FailedOffices = append(r.FailedOffices, s.Offices[office].ID)
 		}
 	}
 	r.FailedOffices, r.CouldNotCount = distinct(r.FailedOffices), distinct(r.CouldNotCount)
+	r.BelowFloor = distinct(r.BelowFloor)
 	for referendum, q := range s.Referenda {
 		delay, came := delayOf(s, all, referendum)
 		if !came {

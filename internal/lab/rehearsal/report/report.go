@@ -44,6 +44,7 @@ type Report struct {
 
 	FailedOffices []string                                `json:"failed_offices"`
 	CouldNotCount []string                                `json:"could_not_count"` // the municipal offices whose seals say so
+	BelowFloor    []string                                `json:"below_floor"`     // the pools that saved nothing, and left voters unserved
 	NotServed     map[string]map[string]uint64            `json:"not_served"`      // by referendum and office
 	Totals        map[string]map[string]map[string]uint64 `json:"totals"`          // by referendum, office and option
 }

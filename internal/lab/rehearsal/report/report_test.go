@@ -142,3 +142,16 @@ func FuzzReadPartial(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAPoolThatSavedNothingAndListsVotersIsBelowItsFloor(t *testing.T) {
+	for _, test := range []struct {
+		tally record.Tally
+		pools int
+	}{{record.Tally{NotServed: 4}, 1}, {record.Tally{Tokens: 30, NotServed: 4}, 0}, {record.Tally{}, 0}} {
+		both := partials(t)
+		both[0].Totals = map[check.Place]check.Total{{Office: 0}: {Tally: test.tally}, {Office: 11}: {Tally: test.tally}}
+		if r, err := Merge(both); err != nil || len(r.BelowFloor) != test.pools {
+			t.Errorf("with %+v: %+v, %v", test.tally, r, err)
+		}
+	}
+}

@@ -57,6 +57,9 @@ func (r *Report) Print(to io.Writer) error {
 	if len(r.CouldNotCount) > 0 {
 		row("could_not_count", "%s", strings.Join(r.CouldNotCount, ", "))
 	}
+	if len(r.BelowFloor) > 0 {
+		row("below_floor", "%s", r.PoolsBelowFloor())
+	}
 	row("violations", "%d", len(r.Violations))
 	if err := table.Flush(); err != nil {
 		return err
@@ -65,6 +68,15 @@ func (r *Report) Print(to io.Writer) error {
 	printList(to, "PROBLEM", r.Problems)
 	printList(to, "VIOLATION", r.Violations)
 	return nil
+}
+
+// PoolsBelowFloor names the first of the pools that have missed their floor, and counts the others.
+func (r *Report) PoolsBelowFloor() string {
+	const named = 3
+	if len(r.BelowFloor) <= named {
+		return strings.Join(r.BelowFloor, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(r.BelowFloor[:named], ", "), len(r.BelowFloor)-named)
 }
 
 func (t Times) String() string {
