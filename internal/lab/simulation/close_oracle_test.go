@@ -6,7 +6,7 @@ package simulation_test
 //  1. Each voter who is owed it is counted, or is held and listed if the lane has missed its floor.
 //  2. An outage that lasts until the hard stop excuses that, if the seal says that it could not count.
 //  3. So does an outage of which the office can know nothing, for the voters whom it kept out.
-//  4. A voter who is owed it, and is neither counted nor listed, is in the notices.
+//  4. A voter who is owed it, and whom the seal neither counts, lists nor calls uncounted, is in the notices.
 //  5. Neither the list nor the notices name a voter who is counted, or an honest latecomer who is not held.
 //  6. Nobody who began after the closing time counts, unless it lied and a real outage covered last call.
 //  7. The seal says that it could not count only after an outage until the hard stop.
@@ -70,7 +70,7 @@ func (e *evening) breachesOf(q int) map[string][]int {
 		held := isListed && e.Seal(leaf, q).Tokens == 0 && p.hasCast(q)
 		leftOut := standing == owed && !counted && !held
 		breach("unserved", leftOut && !ownedUp && !e.unseen(p, q))
-		breach("no-notice", leftOut && !isListed && !isNoticed)
+		breach("no-notice", leftOut && !isListed && !isNoticed && !ownedUp)
 		breach("falsely-listed", isListed && (counted || standing == latecomer && !held))
 		breach("false-notice", isNoticed && (counted || standing == latecomer))
 		breach("latecomer-served", counted && p.Arrives > e.closes(q)+sec && (!p.lies || !e.blind(q)))

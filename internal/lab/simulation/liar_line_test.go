@@ -122,7 +122,7 @@ func TestNobodyLeavesAnHonestDoor(t *testing.T) {
 
 // The voter leaves the door after timing.Unconfirmed, and by then the office has closed.
 func TestADoorCannotMakeAVoterMissTheClose(t *testing.T) {
-	known.Bug(t, "door-delays-its-voters", "is in no count")
+	known.Bug(t, "door-delays-its-voters", "has only left a notice")
 	s := newTown(t, 1, 200, townCloses)
 	l, voters := lyingDoor(s), addFinalBatch(s)
 	l.lure(voters[0])
@@ -130,8 +130,8 @@ func TestADoorCannotMakeAVoterMissTheClose(t *testing.T) {
 	if s.Run(2 * townCloses); !voters[0].Done {
 		t.Fatal("the door's voter is still waiting")
 	}
-	if seal := s.Seal(leaf, 0); seal.Saved()+seal.NotServed < uint64(len(voters)) {
-		t.Error("the door's voter is in no count")
+	if expectAccountedFor(t, s, voters); !t.Failed() && !hasVoted(voters[0]) {
+		t.Error("the door's voter has only left a notice")
 	}
 }
 
