@@ -112,14 +112,9 @@ const (
 	LastRun = 5 * time.Second
 )
 
-// At an office that few come to.
-const (
-	// LongWait is the longest that a voter waits without being given a time: for a batch,
-	// for voting to open, or after leaving run after run unfinished.
-	LongWait = time.Minute
-	// Gather is how long before and after that time a batch waits for those who keep it.
-	Gather = 45 * time.Second
-)
+// LongWait is the longest that a voter waits for voting to open. It also outlasts every way back,
+// so an office begins to watch for outages so long before last call.
+const LongWait = time.Minute
 
 // Between an office and its relays.
 const (

@@ -13,6 +13,7 @@ func TestRelations(t *testing.T) {
 	}{
 		{"an ordinary voter dials only one replica", 3 * roundTrip, Stagger},
 		{"a dial has time for the slowest line that is promised service", 3 * SlowLine, LeastDial},
+		{"an outage that is not watched for is made up by last call", WayBack(time.Hour, Office{Replicas: 7, Doors: 2, Large: true}) + Detour(time.Hour), LongWait},
 		{"a call that is answered makes no silence", 2 * Pulse, Unheard},
 		{"a door sees an ordinary voter before it is asked who is still connecting", roundTrip * 3 / 2, DialTime},
 		{"and has that voter's join within the grace", DialTime + roundTrip + Linger, Grace},

@@ -40,8 +40,11 @@ const (
 	Expect  Kind = 28 // the places on the roll of some voters who would come to the next leader; no stay
 )
 
-// Goodbye is the body of Left for a voter who has chosen to go, and Stopped for one whose packets have.
-const Goodbye, Stopped = "\x01", "\x02"
+// The bodies of Left.
+const (
+	Goodbye = "\x01" // the voter has chosen to go
+	Stopped = "\x02" // its packets have stopped
+)
 
 // ForDoor reports whether notes of this kind come from the leader.
 func (k Kind) ForDoor() bool { return k >= Tell }

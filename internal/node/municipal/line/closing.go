@@ -47,7 +47,8 @@ func (l *Line) awaitsVoters(lane int) bool {
 		return true
 	}
 	// These two may yet take the hearing back.
-	if m := &l.blackout.missing; m.mayShowOutage() && l.timeOf(m.fell).Before(l.heardBy(lane)) {
+	m := &l.blackout.missing
+	if m.mayShowOutage() && l.timeOf(m.fell).Before(l.heardBy(lane)) && l.now().Sub(l.lastCall(lane)) < timing.Doubt {
 		return true
 	}
 	if !l.outsideHeardSince(l.heardBy(lane)) {

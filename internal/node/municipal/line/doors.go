@@ -19,6 +19,8 @@ type doors struct {
 	dialling int       // and for each that has said that somebody is still connecting
 	down     int       // and for each whose link has broken since its last note
 	failed   int       // and for each that has been down since it was asked, and so may never answer
+	forgers  int       // and for each that has passed on a false join
+	joins    int64     // how many all have passed on
 
 	detoured time.Duration                        // when those who were at a door that failed, or dialling it, have joined
 	silent   [federation.MaxServers]time.Duration // since when each has owed an answer and sent no note, or zero

@@ -52,7 +52,7 @@ type voter struct {
 //	thin          a join waits behind the answer before it
 //	asked=T     the time on their tickets, if not now
 //	waited=D    how long the door believes them to have waited
-//	fails=HOW   "answer" to go silent for good once invited or asked to lodge, "jam" to send a false vector, "next" to make no next offer
+//	fails=HOW   "answer" to go silent for good once invited or asked to lodge, "jam" to send a false vector, "next" to make no next offer, "signature" to be forged
 func (o *office) join(c command) {
 	for i, number := range c.voters() {
 		v := &voter{
@@ -90,6 +90,9 @@ func (v *voter) join() {
 		a.Term = v.answered.Term
 	}
 	a.Sign(v.Manifest, 0, &v.seat.Credential)
+	if v.fails == "signature" {
+		a.Signature[0]++
+	}
 	v.connected, v.stay, v.stays = true, door.Stay(len(v.stays)), append(v.stays, v)
 	v.post(door.Joined, a.Encode())
 }

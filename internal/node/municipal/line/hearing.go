@@ -93,7 +93,7 @@ func (l *Line) hear(now time.Time) {
 // unsettle notes a voter who has come after the hearing. The next leader will not have met it, and must take its word.
 func (l *Line) unsettle(v *voter) {
 	if h, owed := &l.hearing, l.owed(v); h.settled&owed != 0 {
-		h.settled, h.lookAt = h.settled&^owed, l.Host.Now()+timing.Hearing
+		h.settled, h.lookAt = h.settled&^owed, l.Host.Now()+timing.Pulse
 	}
 }
 

@@ -55,7 +55,6 @@ type voter struct {
 	heldIn     federation.Lanes      // in which it has been told that it is held
 
 	member   shuffle.RunID    // the last run whose entry has it as a member
-	quit     bool             // it has said goodbye
 	orphaned bool             // its door has failed
 	unsure   bool             // it may have answered a run before this stay
 	reopened federation.Lanes // extended after it may have been refused them
@@ -105,16 +104,26 @@ func (l *Line) Note(from int, note door.Note) {
 	}
 }
 
-// genuine makes sure that a door's word harms no other join of the same credential. Only for
-// that does the leader check a signature again.
+// spotCheck is one in how many of another door's joins the leader checks again. A busy one has no time for all.
+const spotCheck = 16
+
+// genuine makes sure that a door's word harms no other join of the same credential, and that no door
+// fills the line with joins of its own making. Once one is caught, all its joins are checked.
 func (l *Line) genuine(from int, a *door.Arrival) bool {
 	if index, onRoll := l.Roll.Index(a.Credential); !onRoll || index != a.Voter {
 		return false
 	}
-	if from == l.Signer.ID().Replica || l.callers[a.Voter] == nil {
+	d := &l.doors
+	d.joins++
+	drawn := (d.joins+l.Host.Now().Microseconds())%spotCheck == 0 // no door knows this clock so well
+	if from == l.Signer.ID().Replica || l.callers[a.Voter] == nil && !drawn && d.forgers&(1<<from) == 0 {
 		return true
 	}
-	return a.Signed(l.Signer)
+	signed := a.Signed(l.Signer)
+	if !signed {
+		d.forgers |= 1 << from
+	}
+	return signed
 }
 
 // hearLeft takes a door's word on how a voter's connection has ended.
