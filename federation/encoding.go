@@ -166,7 +166,7 @@ func readHead(r *wire.Reader, version int) *Manifest {
 		m.Mixing.Largest = r.U16()
 	}
 	if version >= LodgingVersion {
-		m.Mixing.Lodging, m.Zone = true, readZone(r)
+		m.Zone = readZone(r)
 		r.Fill(m.Replaces[:])
 		voterClasses.readEmpty(r)
 		questionGroups.readEmpty(r)

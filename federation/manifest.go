@@ -115,11 +115,6 @@ type Mixing struct {
 	// Largest is the size of the largest batch that anyone accepts. It is MaxBatch in
 	// manifests of versions 1 to 3.
 	Largest int
-	// Lodging lets a voter without company leave a wrapped ballot in the office's pool,
-	// so that nobody is told to come back. It is no option for users: only tests of the
-	// rules that it replaces (gatherings, the live reserve, final batches) leave it off.
-	// It is false in manifests of versions 1 to 4.
-	Lodging bool
 }
 
 // leastLargest lets a line that is too long for one batch be split into two that

@@ -37,7 +37,6 @@ type Spec struct {
 	Referenda []federation.DraftReferendum
 	Replicas  int                               // of each office; default 3
 	Mixing    federation.Mixing                 // default federation.DefaultMixing
-	Lodging   bool                              // sets Mixing.Lodging, whatever the rest of Mixing is
 	Zone      *time.Location                    // default none
 	Replaces  [32]byte                          // the hash of a manifest that this one corrects
 	Address   func(federation.ReplicaID) string // default: names under .invalid

@@ -52,7 +52,8 @@ func (e *evening) strike(name string) {
 		case "leader-uplink", "replica0-off": // the others take over
 			e.outages = append(e.outages, outage{from: at, to: at + 12*sec})
 		default:
-			e.outages = append(e.outages, outage{at, at + lasts, e.leavesNoTrace(name, lasts)})
+			e.outages = append(e.outages, outage{from: at, to: at + lasts})
+			e.judgeTrace(name, len(e.outages)-1)
 		}
 		mends := e.fail(name)
 		e.After(lasts, func() {
@@ -63,12 +64,19 @@ func (e *evening) strike(name string) {
 	})
 }
 
-// leavesNoTrace reports whether a fault that begins now shows the office nothing but what an evening without it could. That
-// is so if only the voters' network fails, and hardly any are connected. Connections that a proxy closes look like
-// programs that are ended, for which an office waits only a while.
-func (e *evening) leavesNoTrace(name string, lasts time.Duration) bool {
+// judgeTrace notes whether an outage that begins now shows the office nothing that a calm evening could not. That is so if
+// only the voters' network fails, and cuts hardly any off. Connections that a proxy closes look like programs that are
+// ended, for which an office waits only a while.
+func (e *evening) judgeTrace(name string, index int) {
 	const few, aWhile = 3, 15 * sec
-	return name == "packets-stop" && e.connected() < few || name == "voters-cut" && (e.connected() < few || lasts > aWhile)
+	if name != "packets-stop" && name != "voters-cut" {
+		return
+	}
+	connected := slices.DeleteFunc(slices.Clone(e.people), func(p *resident) bool { return len(p.heard) == 0 || p.searching })
+	e.After(sec, func() { // by when those have left whose answers were on their way
+		o, cutOff := &e.outages[index], slices.DeleteFunc(connected, func(p *resident) bool { return p.Done })
+		o.traceless = len(cutOff) < few || name == "voters-cut" && o.to-o.from > aWhile
+	})
 }
 
 // fail starts a fault, and returns what ends it.
@@ -144,16 +152,6 @@ func (e *evening) fail(name string) (mends []func()) {
 func (e *evening) flap() {
 	e.After(2*sec, outages["kill"](e.Doors[leaf][0]))
 	e.After(4*sec, e.flap)
-}
-
-// connected counts the voters whom the office has for certain.
-func (e *evening) connected() (n int) {
-	for _, p := range e.people {
-		if len(p.heard) > 0 && !p.Done && !p.searching {
-			n++
-		}
-	}
-	return n
 }
 
 // extend asks every replica for the extension, as officials do, until it is carried out or refused.

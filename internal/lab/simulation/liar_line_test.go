@@ -127,9 +127,11 @@ func TestADoorCannotMakeAVoterMissTheClose(t *testing.T) {
 	l, voters := lyingDoor(s), addFinalBatch(s)
 	l.lure(voters[0])
 	l.answerJoinsWith(protocol.Queued{Waiting: 1}.Frame())
-	if s.Run(2 * townCloses); !voters[0].Done {
+	counts := countStages(voters[:1])
+	if s.Run(2 * townCloses); !voters[0].Done && counts.most(voter.KeptOut) == 0 {
 		t.Fatal("the door's voter is still waiting")
 	}
+	s.Run(time.Minute) // the door holds up the notice too
 	if expectAccountedFor(t, s, voters); !t.Failed() && !hasVoted(voters[0]) {
 		t.Error("the door's voter has only left a notice")
 	}

@@ -134,7 +134,7 @@ func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 		t.Fatal("there is no seal")
 	}
 	s.Pass(longestWayBack)
-	if expectAccountedFor(t, s, voters); s.Seal(leaf, 0).Uncounted == 0 {
+	if finishVote(t, s); s.Seal(leaf, 0).Uncounted == 0 {
 		t.Error("the seal does not say that the office could not count")
 	}
 }
