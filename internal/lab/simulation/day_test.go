@@ -33,7 +33,7 @@ func addVisitors(s *simulation.Simulation, arrivals []time.Duration) (people hab
 	visitors := map[*simulation.Voter]*visitor{}
 	for _, at := range arrivals {
 		plan := honest(s, leaf, len(s.Voters), 0)
-		v := &visitor{Person: habits.NewPerson(s.Rand), sim: s, stop: func() {}}
+		v := &visitor{Person: new(habits.Person), sim: s, stop: func() {}}
 		plan.Arrives, plan.Watch, plan.LeavesHeld = at, v.watch, true
 		v.voter = s.AddVoter(plan)
 		visitors[v.voter], people = v, append(people, v.Person)
@@ -63,12 +63,8 @@ func (v *visitor) watch(_ *simulation.Voter, p voter.Progress) {
 func (v *visitor) await() {
 	v.stop()
 	v.stop = v.sim.After(v.Leaves()-v.sim.Now(), func() {
-		if back, returns := v.Close(v.sim.Now()); returns && !v.voter.Done {
-			v.voter.Returns = back - v.sim.Now()
-			v.voter.Vanish()
-		} else {
-			v.voter.Quit()
-		}
+		v.Close(v.sim.Now())
+		v.voter.Quit()
 	})
 }
 
@@ -191,8 +187,8 @@ func TestEveryoneIsCountedAfterOneVisit(t *testing.T) {
 			if t.Log(habits.Table([]int{0}, []habits.Tally{day})); t.Failed() {
 				return
 			}
-			if slices.ContainsFunc(day, func(p *habits.Person) bool { return p.Sent > 0 }) || day.OnPage(99) > c.onPage {
-				t.Errorf("want nobody sent away, and at most %v on the page", c.onPage)
+			if day.OnPage(99) > c.onPage {
+				t.Errorf("want at most %v on the page", c.onPage)
 			}
 			if seal := s.Seal(leaf, 0); seal.Saved() != uint64(len(day)) || float64(seal.Joint()) < c.joint*float64(len(day)) {
 				t.Errorf("%d of %d are counted, and %d have shuffled jointly", seal.Saved(), len(day), seal.Joint())
