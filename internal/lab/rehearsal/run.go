@@ -134,7 +134,7 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 	logs := check.NewLogs()
 	work := r.audit(ctx, interrupted, logs)
 	r.update(func(p *report.Partial) { p.Audit = work })
-	r.lookAgain(interrupted)
+	r.lookAgain(interrupted, logs)
 	r.archive(interrupted)
 	if interrupted.Err() != nil {
 		return nil, interrupted.Err()

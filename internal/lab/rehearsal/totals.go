@@ -11,6 +11,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/lab/rehearsal/check"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/report"
 	"referendum/record"
@@ -95,8 +96,8 @@ func (r *run) sighted(seal *record.SignedSeal) {
 }
 
 // lookAgain asks every replica that still answers for its seals, at the very
-// end, to see that none has changed.
-func (r *run) lookAgain(ctx context.Context) {
+// end, to see that none has changed. It reads their notices too.
+func (r *run) lookAgain(ctx context.Context, logs *check.Logs) {
 	const patience = 2 * time.Second // for a replica that is paused or cut off
 	var asking errgroup.Group
 	asking.SetLimit(64)
@@ -111,6 +112,9 @@ func (r *run) lookAgain(ctx context.Context) {
 				for _, referendum := range r.Manifest.Offices[office].Referenda {
 					if seal, err := replica.Seal(referendum); err == nil {
 						r.sighted(seal)
+					}
+					if notices, err := replica.KeptOut(referendum); err == nil {
+						logs.AddNotices(check.Place{Office: office, Referendum: referendum}, notices)
 					}
 				}
 				return api.ErrNotFound // which moves on to the next replica

@@ -22,6 +22,7 @@ type sealedLog struct {
 	spent     map[sig.PublicKey]shuffle.RunID // by credential, the run that gave it a token
 	mixed     map[sig.PublicKey]shuffle.RunID // by token, the batch that has a lodged ballot
 	notServed map[sig.PublicKey]bool          // by credential
+	notices   notices                         // which are beside the log
 	// partial says that only some batches were read, and so no credentials. A member
 	// without a ballot then shows as a token too many in the [Recount].
 	partial bool
@@ -48,6 +49,7 @@ func (l *Logs) change(at Place, change func(*sealedLog)) {
 		l.logs[at] = &sealedLog{
 			batches: map[shuffle.RunID]*batch{}, spent: map[sig.PublicKey]shuffle.RunID{},
 			mixed: map[sig.PublicKey]shuffle.RunID{}, notServed: map[sig.PublicKey]bool{},
+			notices: notices{from: map[sig.PublicKey]bool{}},
 		}
 	}
 	change(l.logs[at])

@@ -40,6 +40,7 @@ type vote struct {
 	batch      audit.Batch
 	verdicts   []record.Outcome
 	notServed  []sig.PublicKey
+	notices    []record.KeptOut
 	failed     bool   // the total leaves both out
 	uncounted  uint64 // in the village
 	answers    []history.Answer
@@ -188,6 +189,10 @@ func (v *vote) judge(t *testing.T) (violations []string, lost int64) {
 	for _, credential := range v.notServed {
 		logs.AddNotServed(town, 0, credential)
 		logs.AddNotServed(village, 0, credential)
+	}
+	for range s.Replicas {
+		logs.AddNotices(Place{town, 0}, v.notices)
+		logs.AddNotices(Place{village, 0}, v.notices)
 	}
 	var witnesses []*Witness
 	for _, voter := range v.voters {

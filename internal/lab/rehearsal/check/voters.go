@@ -65,6 +65,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 		t.checkStandings(w)
 		for _, referendum := range t.scenario.Offices[w.Office].Referenda {
 			t.checkRuns(w, Place{w.Office, referendum})
+			t.checkNotice(w, Place{w.Office, referendum})
 		}
 		for _, r := range w.refusals {
 			t.checkRefusal(w, r)

@@ -64,6 +64,7 @@ type Witness struct {
 	roots      []root    // of their receipts
 	refusals   []refusal // those that stood: a client asks a second replica before it takes one for final
 	unanswered []int     // referenda
+	noticed    []int     // those in which a majority has recorded their notice
 
 	firstLodged map[Ballot]float64 // when each lodged ballot was first sent
 	standings   []standing
@@ -164,6 +165,8 @@ func (h *hearing) hear(e *history.Event) {
 		h.hearReceipt(e)
 	case history.Refused:
 		h.hearRefusal(e)
+	case history.Noticed:
+		h.noticed = append(h.noticed, e.Referenda...)
 	case history.Leaked:
 		h.breach(anonymous, anyReferendum, "sent a token in the clear")
 	case history.Failed:

@@ -97,6 +97,8 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 		}
 	case voter.Refused:
 		e = l.refusalEvent(p)
+	case voter.Noticed:
+		e = history.Event{What: history.Noticed, Referenda: p.Referenda}
 	case voter.Retrying:
 		e = history.Event{What: history.Retrying, Server: serverOf(p.Replica), Detail: p.Err.Error()}
 	}

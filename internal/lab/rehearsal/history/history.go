@@ -86,6 +86,7 @@ const (
 	LeftOut   What = "left_out"  // Run
 	Voided    What = "voided"    // Run, Detail "blame" if it was jammed
 	Refused   What = "refused"   // Detail, Final, Signed or Standing, Referenda
+	Noticed   What = "noticed"   // Referenda, in which a majority has recorded that they were kept out
 	Retrying  What = "retrying"  // Server, Detail
 	Vanished  What = "vanished"  // Detail
 	Returned  What = "returned"  //
