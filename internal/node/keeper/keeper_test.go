@@ -247,22 +247,29 @@ func TestEachDiskOperationGoesWrong(t *testing.T) {
 						break
 					}
 				}
-				for range 2 {
-					b.machine.Disk.Mishap = nil
-					b.machine.Start()
-					a := b.send(keeper.Ask{})
-					if a.Kept.Compare(answered.Position) < 0 || !a.Memory.Known || a.Kept != a.Memory.Reached.Head {
-						t.Fatalf("it had answered for %v, and now says %+v", answered.Position, a)
-					}
-					answered = a.Kept
-					b.machine.CutPower()
-				}
-				b.machine.Start()
+				b.machine.Disk.Mishap = nil
+				b.expectToRemember(answered)
 				b.send(second.tell(0, 4))
 				b.expectToHold(second)
 			})
 		}
 	}
+}
+
+// expectToRemember checks that the keeper has come as far as a head, and that no power cut takes back what it then says.
+func (b *bench) expectToRemember(answered chain.Head) {
+	b.t.Helper()
+	for range 2 {
+		b.machine.Start()
+		b.Run(time.Second) // in which a copy that has failed is not tried again
+		a := b.send(keeper.Ask{})
+		if a.Kept.Compare(answered.Position) < 0 || !a.Memory.Known || a.Kept != a.Memory.Reached.Head {
+			b.t.Fatalf("it had answered for %v, and now says %+v", answered.Position, a)
+		}
+		answered = a.Kept
+		b.machine.CutPower()
+	}
+	b.machine.Start()
 }
 
 // Damage in the last write looks like a power cut. Before that, the keeper must know that it has lost something.

@@ -160,10 +160,10 @@ func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNo
 
 func (r *Replica) describeWitnesses() string {
 	var silent, blank, back []string
-	out := r.log.lists.LeftOut().InEither
+	out, lost := r.log.lists.LeftOut().InEither, r.blankKeepers()
 	for _, s := range r.panel.panelists {
 		switch office := r.signer.Manifest().Offices[s.id.Office].ID; {
-		case s.isBlank() && r.answersWithin(overdue)(s):
+		case lost.Has(s.place) && r.answersWithin(overdue)(s):
 			blank = append(blank, office)
 		case !r.inReach(s):
 			silent = append(silent, office)

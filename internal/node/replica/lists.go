@@ -13,7 +13,7 @@ func (r *Replica) settleLists() {
 		return
 	}
 	next, step := r.panel.members.NextList(r.log.lists, witness.Attendance{
-		Answered:         r.panel.those(panelist.hasAnswered),
+		Answered:         r.panel.those(r.holdsClaim),
 		Current:          r.panel.those(r.isUpToDate),
 		Present:          r.panel.those(r.answersWithin(timing.LeaveOutWitness)),
 		PresentForOffice: r.panel.those(r.answersWithin(timing.LeaveOutOffice)),

@@ -152,9 +152,8 @@ func (r *Replica) receiveFetched(from federation.ReplicaID, piece keeper.Piece) 
 		}
 		return nil
 	}
-	if state := r.log.State(); state.Term < end.Term { // no entry is ahead of its log's term
-		r.log.SetState(disklog.State{Term: end.Term, Vote: raftID(r.id.Replica), Whole: state.Whole})
-	}
+	// No entry is ahead of its log's term. And the disk is now known to have lost data, also to a later process.
+	r.log.SetState(disklog.State{Term: max(r.log.State().Term, end.Term), Vote: raftID(r.id.Replica), Whole: false})
 	r.log.Put(entries...)
 	b.pending, b.syncing = nil, true
 	r.log.WhenDurable(func() {

@@ -84,17 +84,30 @@ func TestEmptyDisksMakeNoGroupWithoutAReading(t *testing.T) {
 }
 
 // Only the first keeper office holds the last entry. Everybody answers, and nobody knows of it.
+// The others hold the entry before it, which shows the office that it has lost something.
 func TestOfficeThatIsWipedWithAKeeperWaitsForOneOfTheirDisks(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.commit("a")
-	mend := g.sever(g.machines, g.witnesses[3:])
-	g.commit("saved")
-	found := backUp(g.witnesses[:3]...)
-	wipe(slices.Concat(g.machines, g.witnesses[:3])...)
-	mend()
-	g.expectStall("have lost their copies", 0, 1, 2)
-	found()
-	g.expectRebuild(3 * time.Second)
+	for how, prepare := range losses {
+		for _, howTheKeeper := range []string{"wiped", "set up anew"} {
+			t.Run(how+", and its keeper "+howTheKeeper, func(t *testing.T) {
+				g := newGroup(t, 1, 3)
+				g.commit("a")
+				strike, strikeKeeper := prepare(g, g.machines), losses[howTheKeeper](g, g.witnesses[:3])
+				g.commit("b")
+				g.Run(15 * time.Second)
+				mend := g.sever(g.machines, g.witnesses[3:])
+				g.commit("saved")
+				found := backUp(g.witnesses[:3]...)
+				strike()
+				strikeKeeper()
+				mend()
+				g.Run(time.Second)
+				g.restart()
+				g.expectStall("have lost their copies", 0, 1, 2)
+				found()
+				g.expectRebuild(3 * time.Second)
+			})
+		}
+	}
 }
 
 func TestWipedOfficeFetchesLargeEntriesOnce(t *testing.T) {

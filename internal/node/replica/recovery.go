@@ -264,12 +264,33 @@ func (r *Replica) findLoss() string {
 }
 
 // hasLostMajority reports whether a majority of the office's disks is known to have lost data.
+// So it has if only disks that say so have an entry which a majority has synced.
 func (r *Replica) hasLostMajority() bool {
-	var lost smallset.Set
+	var lost, current smallset.Set
 	for i, a := range r.recovery.answers {
-		lost = lost.With(i, a != nil && !a.whole)
+		if a != nil {
+			lost, current = lost.With(i, !a.whole), current.With(i, !r.panel.horizon.IsBeyond(a.history.Last()))
+		}
 	}
-	return lost.Len() >= r.majority()
+	return lost.Len() >= r.majority() || current&^lost == 0
+}
+
+// blankKeepers returns the witnesses that have lost their memory, as a starting replica sees it.
+//
+// One that was set up anew by init does not know that. But an office writes its first list only once each keeper office holds a
+// claim. So after a loss, and with a log that has a list, a keeper office in which nobody knows of any claim counts as blank too.
+func (r *Replica) blankKeepers() smallset.Set {
+	blank := r.panel.those(panelist.isBlank)
+	if r.recovery == nil || !r.hasLostMajority() || !r.recovery.answers[r.best()].leftOut.HasList {
+		return blank
+	}
+	answered, claimed := r.panel.those(panelist.hasAnswered), r.panel.those(func(s panelist) bool { return s.knowsAClaim })
+	for _, office := range r.panel.members {
+		if office&claimed == 0 {
+			blank |= office & answered
+		}
+	}
+	return blank
 }
 
 // describeRewrite says so if a peer's log would replace an entry that was applied here.
@@ -304,6 +325,7 @@ func (r *Replica) hasReadWitnesses() bool {
 	answered, allReplicas := r.panel.those(panelist.hasAnswered), len(r.unanswered()) == 0
 	if r.hasLostMajority() {
 		// It is not enough that nobody knows more. A keeper that has lost its disks too may have been the only one to hold an entry.
+		rule.Blank = r.blankKeepers()
 		return rule.IsRead(answered, witness.DepthFor(allReplicas))
 	}
 	return rule.IsReadAtStart(answered, allReplicas)

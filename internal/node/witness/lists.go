@@ -119,7 +119,7 @@ func ReadLeftOut(in *wire.Reader) LeftOut {
 
 // Attendance is what a leader has seen of its witnesses. Each set but the last holds witnesses.
 type Attendance struct {
-	Answered smallset.Set // they have answered this process at some time
+	Answered smallset.Set // they hold a note of this term
 	Current  smallset.Set // they owe no answer, and hold a note of this term
 	// Present have not been silent for so long that a single witness is left out.
 	Present smallset.Set
