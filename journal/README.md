@@ -49,7 +49,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | Entry | Subject | Status |
 | --- | --- | --- |
 | [witness-rule](witness-rule.md) | Nothing counts before witnesses hold it | Current |
-| [keepers](keepers.md) | The rule as a pure core, and a design for an encrypted copy of the log | The core is current. The copy is not built |
+| [keepers](keepers.md) | The rule as a pure core, the encrypted copy of the log, and rebuilding an office from it | Current |
 | [forks](forks.md) | Strict quorums, and proofs that each follower checks | Current |
 | [recovery](recovery.md) | Recovery after every start | Current, with [witness-rule](witness-rule.md) |
 | [witnesses](witnesses.md) | Telling a restore from a restart | The idea is current. Its rules are superseded by [witness-rule](witness-rule.md) |

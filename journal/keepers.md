@@ -1,7 +1,7 @@
-# Keepers: the rule as a core, and a design for the copy
+# Keepers: an encrypted copy of each log, and rebuilding an office from it
 
-Witnesses notice that an office was restored, but cannot give back what it lost. As *keepers* they would store an encrypted copy of its log.
-The first part of this entry is the split that prepares for that. **The rest is a design: none of it is built, and none of it has run against Raft.**
+Witnesses noticed that an office was restored, but could not give back what it had lost. It stopped for good, and in one rehearsal 619 voters' ballots were in no total. A restored province took its sound towns with it.
+As *keepers* they store the log itself, encrypted. Restart, restore and rebuild are now one path: fetch what is lacking. [forks.md](forks.md) has the rule for when an entry counts, and [the package's README](../internal/node/keeper/README.md) the formats.
 
 ## The split
 
@@ -29,135 +29,90 @@ Two planted bugs had already escaped at e0fdd5b8, and each now has a test of its
 - **A receipt before a majority's sync.** Three minutes of storms did not show it, and making all work uneven did not help. [Storms show it in under one seed in a hundred](promises.md#the-second-check-of-090), as in 0.8.0, probably because a receipt waits for other syncs too.
   `TestNoReceiptOvertakesASlowSync` delays only work that starts when a run's entry arrives, and catches it in 4 seeds of 40.
 
-### What it showed
+## What a keeper stores
 
-These come from reading the code. Each matters to the copy.
+A keeper takes a note only with all entries up to it. So the rule needed no change for the copy: to hold a note now means to have its bytes.
 
-- **Only the leader applies the rule.** A follower believes Raft's commit index, and a note names a position and no content. That is all of `short-fork`.
-- **A note's signatures may be for different indexes,** each at or beyond the note's. With hashes, a keeper can check those only if it has the chain up to the furthest.
-- **Three fields are unsigned:** `Note.Counted`, `Memory.Fence` and `Memory.Known`. The first can stop a replica for good, and is there to catch a false `vouch`.
-- **A note of an entry also claims its term,** at a witness that missed the claim. That witness then has no record of a fence.
-- **A start that hears every replica and every witness goes on, even if the witnesses are blank.** Today `findLoss` stops a wiped office first. Once that stop goes, this case must not turn wiped disks into an empty log.
-- **`model_test.go` runs none of the code.** It can now call `BasisFor`, `IsElected` and `Memory.Accept`, and should before the rule changes.
-- The core imports `disklog` for the values `Position` and `History`. `isSure`, `noteMajority` and the rounds of recovery still hold safety logic in `replica`.
-
-## The rule to reach
-
-A *head* is a position and the hash of the chain up to it. Keepers that are left out do not count. An entry or a claim counts by either path.
-
-| | light | strict |
+| question | options | choice |
 | --- | --- | --- |
-| Replicas that sign the head | All | A majority |
-| Keepers that sync it | One office whole, or a majority of each | Two whole, or a majority of each. Of four, two whole need the parent among them, or a majority of a third |
-| Their answers | Unsigned | Signed, and followers check them |
-| A reading | One whole, and a majority of each | Two whole, and a majority of each. With one keeper there is none |
+| When entries travel | Beside Raft's append, with the note later; or with the note | With the note. The first hides the transfer, but costs a second message, and a second sync or a buffer for each sender |
+| Entries that come before their note | In memory; sent backwards, so that each is proven by the hash after it; or as a draft at the file's end | The draft. Memory cannot work: a new leader has only its latest note, and a refill may be a gigabyte. Sending backwards needs a second index |
+| Files | One for all offices, which shares syncs; or one for each | One for each, so that a quota or a failure ends one copy only |
+| A failed write | Stop the copy until a restart; or go back to the last sync | Go back. Otherwise a moment's full disk costs a keeper for the whole vote |
+| Votes of earlier releases | Keep notes without entries for them; or one path | One path. Their notes load as a floor, and their next leader sends the whole log |
 
-One round is enough against one liar. If it is a replica, two strict quorums share an honest keeper. If it is a keeper, the office's majorities share an honest replica.
-`Shallow` and `Deep` become these paths, and `DepthFor` loses its exception for small panels. The top office has no parent, so its last keeper breaks the tie.
-Not covered are a lying replica together with an old disk, and an office restored together with a keeper.
+A lying follower has its leader's note, and can send rubbish with it. If a later record were written behind such a draft, the rubbish would use up the quota for good. So a draft is cut off before any other record.
+The price is that an election begins a long refill anew. A lying follower can also keep disturbing a refill of more than one piece, which delays that keeper and loses nothing.
 
-## Design of the copy
+## What it costs
 
-It applies from manifest 5. Older votes keep today's notes, so their files need no migration.
+Twelve synced notes for each entry were already a large part of the servers' CPU. So a note goes at once only to the quickest quorum, and to the rest in batches.
+Each figure is one run on four shared cores, in turn, with only the keepers' packages changed against e81d3554. They include the certificates.
 
-### The chain
-
-A new pure package, `internal/node/chain`, has `Seal` and `Open`. Two keys come from `Secrets.Shared` and the manifest's hash.
-An entry's header is its term, its index and the previous hash. The nonce is a keyed hash of the header **and the data**, since a restore can repeat a position.
-The cipher is XChaCha20-Poly1305, with the header as associated data. The next hash is SHA-256 of the header, the nonce and the ciphertext.
-
-Sealing is deterministic, so each replica works out the hash from its own log, and a leader cannot deposit rubbish. The local log stays plain.
-`diskLog.NoteEntry` already sees each entry that is loaded, added or replaced, and keeps 32 bytes more for each. Sealing 25 MiB must not hold the turn: do it in the work of `writeLog`, which every acknowledgement waits for.
-
-### Messages
-
-A `SignedAck` signs a head under a new purpose, and a vote signs the candidate's head. Raft's `Context` grows from 64 to 96 bytes, and a request for a vote gets the hash, so `wellFormed` changes.
-Messages between peers become version 5, and those with keepers version 4.
-
-| message | link | content |
-| --- | --- | --- |
-| ask, tell, fence | `KindWitness` | As today, with heads |
-| memory | `KindWitness` | Also the head up to which the copy is whole, and whether the quota is full |
-| piece | `KindCopy` | The head that it follows, and up to 4 MiB of sealed entries, or one entry |
-| outline, its answer | `KindCopy` | The last head of each term of the copy, from which the asker finds where two chains part |
-| fetch | `KindCopy` | A random number, the first index, and the head to reach. A piece answers it |
-
-`KindWitness` is urgent in the transport, so bytes must not travel on it. `KindCopy` is new, and needs a connection to itself, as `KindLog` has in `transport/peers.go`.
-The leader sends a piece as soon as it is sealed, beside Raft's append, so the later note waits only for its sync. A note that overtakes its piece waits at the keeper.
-First send to every keeper directly. At 86 Mbit/s a copy (calculated for 8,000 voters a second), twelve are too many for a capital. So the next step sends to one replica of each office, which passes the piece on.
-Each keeper has a window like Raft's 32 MiB, and one that lags is fed from the log on disk.
-
-### Files
-
-A keeper has one `disklog.RecordFile`, `copy-N`, for each office N. It only grows, and has two kinds of record: a piece, and a note of an entry.
-A note is written behind its pieces, so one sync covers both. Claims and fences stay in `witness`, and loading joins the two.
-
-- **A keeper takes a note only if it has the whole chain up to it.** So `HeldFor` means bytes, and `CountsUpTo` needs no change.
-- **A piece replaces nothing until a note covers it.** Otherwise one replica could erase a copy. Until then it waits in memory, within the window for its sender.
-- `Memory.Merge` may still take a peer's note, for readings, but it does not move the copy's head. The keeper fetches the bytes from that peer in the background.
-- Each copy has its own write in flight, apart from `answerAskers`. It must not use `Replica.work`, which stops the replica at an error. A full or failed copy only stops acknowledging, and raises an alarm.
-- The quota follows from the roll and the questions. The log takes 793, 1,345 and 1,903 bytes a voter for one to three questions, without lodging, which must be measured.
-
-### Fetching after a restore
-
-`recovery.source` becomes a peer or a keeper. The rounds of probes stay.
-
-1. Where `findLoss` finds the best log short of `Horizon.Floor`, or a majority of disks lost, the replica waits for a reading. Lost disks need `IsRead`, without the exception for blank witnesses.
-2. It asks a keeper whose copy reaches the floor for its outline, and fetches from where the chains part. `copy.go`'s polling serves, and a silent or false source gives way to the next.
-3. It opens each piece and calls `log.Put`, with `State.Whole` false until the last hash equals the note's. It replaces a tail of its own only once that hash is checked, and never an applied entry.
-4. It begins a new round, because the fetched lists may change who must be heard. An old log cannot know that a dead keeper was left out, so steps 2 and 3 may run before the reading is complete. Only `adopt` must wait.
-5. It is unsure, so its election is a fence. The fetched tail counts with the new leader's first entry, as any tail does in Raft.
-
-A running candidate for which `lacksWitnessed` holds, and which hears no leader, ends as with `ErrOutdated` and is opened again. So nothing changes the log beneath a running `RawNode`.
-A rebuilt replica has no `effects`, and judges every entry again. That, more than the transfer, will decide whether a million ballots are back in 60 s.
-
-## Design of the proof against forks
-
-[forks.md](forks.md) has what was built, and where it differs.
-
-A *certificate* is a head with every replica's signature, or with a majority's and the signed answers of a strict quorum. The core gains `Rule.CheckCertificate`.
-
-| place in `replica` | change |
+| `checks/calm` | servers' CPU for a voter, ms |
 | --- | --- |
-| `tell` | Asks for signed answers while a replica is late. A keeper signs only after its sync |
-| `settleEntries`, `settleVotes` | Build the certificate before Raft hears of the majority |
-| `deliver` | Sends the latest certificate with the first append or heartbeat that commits by it, and again after a break |
-| `receiveInRaft` | Checks it against the follower's own chain, and cuts the message's commit index down to what is certified. One that is ahead of the log is kept |
-| `receiveInRaft` | Drops a term's appends until it has seen the certificate of that term's claim, so that Raft drops no entry without it |
-| `adopt`, `finishRecovery` | A peer's answer carries both certificates. Without them its log replaces no tail, and its commit index does not set `readyAt` |
-| `attachAck`, and `Memory.Accept` in the core | Agree to one chain in a term. Agree to a claim only if it extends their own last entry, or builds on a claim that counted in a later term than that entry's |
+| Notes alone, to all at once (e81d3554) | 12.3, 12.9, 12.0 |
+| Notes and entries, to all at once | 13.5, 13.5, 14.0 |
+| Notes and entries, to a quorum first | 11.8, 10.7, 11.3 |
 
-A claim's certificate is stored as a new kind of record in `log` and in the copy, since a restart must show it. A follower judges a quorum by the lists of its own log, and by the old list too until a certificate covers the new one.
-Two chains that a majority signed in one term prove a lie. They go to `proofs`, and a voter may then leave its side, on the strict path only.
+So the copy and the certificates cost 10%, and the quorum first saves 17%. In a rush of 450 voters a second at four towns, with 20 ms between offices, runs are large and notes few:
 
-## Order of landing
-
-| step | ends | measure |
+| | median service, ms | servers' CPU for a voter, ms |
 | --- | --- | --- |
-| 1. The model calls the core | | |
-| 2. The chain, and heads in notes | | CPU of `rush.json`; time to load a log |
-| 3. Keepers store pieces, with quotas and refilling; notes need the bytes | | Median of `rush.json`: at most 30 ms and 10% of CPU more |
-| 4. Recovery fetches | `restored-top-office` | A million ballots in 60 s |
-| 5. An order leaves out a keeper. `vouch`, `Excused`, `termLeap`, `Note.Counted` and `restore.go` go | `false-vouch` | |
-| 6. The strict quorums | `witness-office-restored-too` | Stalls in storms |
-| 7. Certificates | `short-fork` | `rush.json`, also with a replica down |
+| e81d3554 | 697, 668, 646 | 3.38, 3.39, 3.08 |
+| With keepers | 707, 654, 907 | 3.31, 3.35, 3.08 |
 
-## Tests to replace
+In the run of 907 ms the simulated voters themselves lagged by 0.11 s, and its report says that it had too few cores. `rush.json` was not run for this.
 
-| step | tests | they then expect |
-| --- | --- | --- |
-| 4 | `expectRestoreToBeNoticed` in `TestStorm`; the exemptions for old disks in `TestStormInEveryOffice` and `TestStormWithRestores`; the scenarios `restore-unnoticed` and `majority-rewound` | Service, no failed office, and every entry that counted |
-| 4 | `TestRestoredOfficeStopsUntilANewerDiskIsFound`, `TestBusyOfficeIsRestored`, `TestLostMajorityStopsAndSaysSo`, `TestRestoreOfAColdBackupIsNoticed`, `TestRestoredMajorityDoesNotTrustARunningPeer`, `TestRestoreThatOnlySlowWitnessesKnowOf` | A wait while the keepers are away, and then the same. Planted bugs name most of these |
-| 5 | The six tests with `Vouch` in their name that are not marked as a known bug; `TestOfficeOutlivesItsWitnessesOnAnOfficialsWord`; `TestOneBackupWithoutProofsAsksForAnOfficialsWordAndThenServesItsSeal` | The same faults, met by an order or a fetch |
-| 6 | `TestTwinsMakeNoSecondMajority`, `TestTermThatARestingReplicaHadOnlyHeardOfIsNoExcuse`, `TestVoteOfADeadProcessElectsNobodyBehindAFence`, which let either half of the keepers write | Two tests each: the same faults with enough keepers, and the original case waiting and then losing nothing |
-| 6 | `TestRestTrustsNoOfficeThatAnyDiskLeavesOut`, `TestASlowClockDoesNotTakeOverAtARestart`, `TestLeaderCannotCloseEarlyThroughAFollowersRestart`, which restart without a peer on one keeper; the setup of `TestEntryOutlivesTheRestoreOfItsOnlyWitnessOffice` | The same |
+**When a batch leaves** decides how soon a dead keeper is noticed, and so left out. A fixed second saves nothing in a village, which has fewer entries than that. A fixed 10 s would leave a busy office exposed to *restart-waits-for-witness-office* for 13 s in place of 3.
+So a batch leaves after eight notes or 10 s, and adds about a third to the quorum's syncs at most, unless entries are rare anyway. Until then one keeper office may have the only other copy.
 
-The tests of step 6 stalled in a trial of the quorums alone on 0.8.0, which ran only part of the simulations. `TestUnanimousVotesOfDeadProcessesElectNobodyBehindAFence` is newer, and also uses halves.
-Those of steps 4 and 5 were chosen by their names. The storms need one new check: whenever an entry is applied, its bytes are synced at a quorum of keepers.
+**Which quorum.** Taking the quickest for every note changed offices on noise, and each change puts a batch on the critical path. The last one is now kept until another is twice as quick.
 
-## Open questions
+**Large pieces** go to one replica of each office, which passes them on. The leader then sends four copies in place of twelve, and one at once. The first version sent 6.9: a batch filled the window, the carrier acknowledged first, and was fed alone from then on.
+Keepers that have got the same pieces now wait for each other.
 
-- The furthest note may be at one keeper that then dies. It has not counted, but `Horizon.Floor` never falls. Recovery must be able to begin again with a reading that lacks that keeper.
-- A rebuild while the old machines still run relies on tenures, which spread only among peers. The fence keeps the old leader from writing, but not the old machines from fetching and standing again. Keepers probably must remember tenures.
-- `served` and `proofs` are outside the log, and are lost with the disks.
-- A vote under an older manifest has no copy, so deleting `vouch` takes away its only way past witnesses that are gone.
+A follower used to acknowledge the entries of one sync in order, and each became a note. It now sends the furthest first.
+
+## Fetching
+
+Fetching needs no reading, and must not wait for one: an old log cannot know that a dead keeper was left out. It is safe at any time, because only this office's entries open, and the log's end only moves on.
+
+| question | answer |
+| --- | --- |
+| The furthest note is at one keeper, which dies or gives nothing | After 5 s its answer is forgotten, which is as if it had been lost. The others must be a reading by themselves |
+| Empty disks, and a keeper that is empty too | The office waits for an order, although nobody could know more. At first only `init --replace` at both led there. Five of the six ways to lose both lost an entry in silence, so having had to fetch now counts as a loss, and a keeper that knows no claim as empty |
+| `served` and `proofs` are lost with the disks | Without the first a restart only waits longer. Seals are signed again from the log. A proof against a leader is gone, but followers no longer count a fork |
+| Old votes without `vouch` | One disk beside empty ones needs only a reading. The order works under any manifest |
+
+### Machines that were replaced and still run
+
+The design guessed that keepers must remember tenures. That would not have helped: a process that learns of a later one ends, is opened again, and takes a later tenure still.
+A restarted majority cannot be told from a rebuild, so it may take the office, and that loses nothing. What must not happen is that two groups take it from each other by themselves.
+
+The evidence is in the votes. A sure majority that lacks a noted entry has lost nothing, so it has been replaced, and must not fetch. Tests found four holes in that:
+
+- The old machines could win the first race for a term, and the new ones then took themselves for the replaced. One that has seen nothing count since its start now fetches again.
+- An old follower that had not asked the keepers claimed a term blindly, and deposed the new leader once. The first to know now has its peers ask.
+- A restarted follower and a sleeping twin fetched the log, and took the office from a majority that was at work. Before the copy they had merely stopped. Keepers now say whether they hear a leader.
+- A unanimous claim held by most keeper offices left the old leader a whole office to write to, and both counted entries. That shortcut is now only for an orderly stop.
+
+The storms found one stall, in 7 of the first 6,000 seeds with wiped offices: an election whose keeper office was empty could never be read. Now all votes and all keepers elect, as they already let a replica start.
+
+### How long it takes
+
+`go run ./internal/lab/benchmark rebuild --ballots 100000 --cores 4` wipes a town of real processes. All three replicas shared four cores with their keepers.
+
+| ballots | log | a restart | a rebuild | CPU of one replica in it |
+| --- | --- | --- | --- | --- |
+| 20,000, with one core each | 16 MB | 0.4 s | 1.6 s | 1.3 s |
+| 100,000 | 70 MB | 0.7 s | 5.0 s | 5.5 s |
+
+That is 55 µs a ballot, nearly all in the checks, which run side by side. So a million would take about 50 s on those four cores. That is extrapolated, and with AVX-512 IFMA.
+Skipping the checks of entries that had counted was not needed, and is not possible as the log is: a false ballot is in its entry too, and only the check leaves it out.
+One thing was serial. The first 16 MiB were examined before the keys were applied, and so checked one by one in the turns. The look ahead now grows with the log. Its gain was not measured by itself.
+
+## The order
+
+`vouch` let an office do without all witnesses on one official's word, and a mistake let residents vote twice. The order names one keeper, and one must remain.
+It is held in memory for a minute, since the list in the log takes over. At first the replicas told each other that they had it. A planted bug showed that this changed nothing, so that message went.

@@ -67,6 +67,7 @@ And a list in which a dead resident has a new id and a new name has the very byt
 
 **A false `vouch`** (*false-vouch*), **or a new start after a loss.** With its witnesses gone, a restored office and one that only lost power have the same bytes. `vouch` is the official's word on which it is, and without it the second would stall for good.
 A holder that is vouched for on old disks has forgotten its closings in the same way. An office that is set up anew cannot know who had voted.
+[Keepers](keepers.md) have since ended *false-vouch* and *restored-top-office*.
 
 **Witnesses that lose the note too** (*witness-office-restored-too*). With four offices or more this is [mended](bugs/witness-office-restored-too.md). With fewer, an office that lacks a replica may have one witness office left.
 If that is restored while a replica is away and another is on an old disk, the machines that answer look just as they do after a power cut that leaves one down. To wait in the first case is to stall in the second.

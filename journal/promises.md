@@ -289,3 +289,23 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 | `server.TestAnOverloadedOffice…` | All but a batch have receipts | All have |
 | `audit.TestDownloadResumesAfterACutAtAnyPoint` | Only growing lists are fetched again | A holder's list of batches is one of them |
 | `ballotbox`'s tests of runs | | Their pools pass for full and mixed |
+
+## Tests that expected a restored office to stop, and were replaced in 0.9.0
+
+[keepers.md](keepers.md) says why. Only their author has checked these changes. In every test of `replica`, each applied entry is compared with the first that was applied at its index, and must now also be synced at a quorum of keepers.
+
+| Test | It expected | Now |
+| --- | --- | --- |
+| The end of `replica.TestStorm`, `TestStormInEveryOffice`, `TestStormWithRestores` | A stop, or excused one. An official could find the newer disks | Service and every entry, also on empty disks, and nobody finds newer ones. Bits also flip in copies |
+| `TestRestoredOfficeStopsUntilANewerDiskIsFound`, `TestLostMajorityStopsAndSaysSo`, and the marked `TestEntryOutlivesAFalseVouch` | A stop | `TestOfficeThatHasLostItsLogWaitsForItsKeepersAndThenHasEveryEntry`, and `TestRebuildNeverGivesUpAnEntryThatCounted` |
+| `TestBusyOfficeIsRestored`, `TestRestoreThatOnlySlowWitnessesKnowOf`, `TestReplacedWitnessesLearn…`, `TestRestoredMajorityDoesNotTrust…`, `TestOfficeRestartsWithoutAWitnessOffice…`, `TestNewOfficeIsReady…`, `TestNoteThatComesBeforeAnElection…`, `TestTermThatARestingReplica…`, three cases of `TestWitnessesThatForget` | A stop at the end | The same faults, a wait while there is no reading, and then service |
+| `TestLostDiskWaitsForThePeerThatHasMore` | A wait for that peer | `TestLostDiskGetsFromTheKeepers…` waits while the keepers are out of reach, and then serves without the peer |
+| `TestEmptyDisksMakeNoGroup` | Never a group | `…WithoutAReading`. With a reading that shows no entry, they do |
+| `TestANoteOutlivesEachOfItsWitnessesDisksInTurn` | A stop | `TestACopyOutlivesEachOfItsKeepersDisksInTurn` needs every ballot |
+| `TestABackupMadeAfterTheLastSealServesIt` | The seal from a stopped office | The same with its keepers gone, since it would otherwise recover |
+| The eight other tests of `vouch` in `replica` | Service without any witness | `order_test.go`. An office no longer serves without any keeper |
+| `TestOneBackupWithoutProofsAsksForAnOfficialsWord…` | The seal after `vouch` | `TestOneBackupWithoutProofsServesItsSealOnceItsKeepersAnswer`. Each release's stored vote is also finished from one disk of a town |
+| `TestOfficeWaitsOnlyForItsNearestWitnessOffice` | One entry in 9 ms, just after the other offices have become slow | **Looser for that entry,** which has 45 ms, since it may first go to a slow office. The next 499 have 9 ms each, with each office as the near one |
+| `TestUnhurriedEntriesShareOneNote` | Nine messages | Three |
+| `TestTwinsMakeNoSecondMajority`, after its wait | Entries offered to the old process of replica 2 | They are offered to its twin, which may lead by then |
+| `TestWhenAnElectionCounts` | Any whole restart is elected by wide keepers | Only one after an orderly stop |
