@@ -89,7 +89,7 @@ func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
 		return nil, err
 	}
 	m.Zone = zoneAround(d.Zone, m.Referenda) // whose times are now known to be in range
-	m.assignKeepers()
+	m.chooseKeepers()
 	assignRelays(m.Offices)
 	if err := cmp.Or(m.Zone.check(), m.checkRelays()); err != nil {
 		return nil, err

@@ -90,7 +90,7 @@ func parseManifest(data []byte) (*Manifest, error) {
 		return nil, err
 	}
 	if version < LodgingVersion {
-		m.assignKeepers()
+		m.implyKeepers()
 	}
 	if err := cmp.Or(m.check(), m.checkRelays(), m.checkKeepers()); err != nil {
 		return nil, err

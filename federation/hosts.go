@@ -19,3 +19,18 @@ func (r Replica) Host() string {
 func (o *Office) RunsOn(host string) bool {
 	return slices.ContainsFunc(o.Replicas, func(r Replica) bool { return r.Host() == host })
 }
+
+// numberHosts returns a number for the host of each replica of each office, which is the same for all on one host.
+func numberHosts(offices []Office) [][]int {
+	numbers, hosts := map[string]int{}, make([][]int, len(offices))
+	for i := range offices {
+		for _, replica := range offices[i].Replicas {
+			host := replica.Host()
+			if numbers[host] == 0 {
+				numbers[host] = len(numbers) + 1
+			}
+			hosts[i] = append(hosts[i], numbers[host])
+		}
+	}
+	return hosts
+}

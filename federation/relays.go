@@ -22,20 +22,13 @@ type candidate struct {
 func assignRelays(offices []Office) {
 	municipal := largestFirst(offices)
 	var candidates []candidate
-	hosts := map[string]int{}
-	hostOf := func(r Replica) int {
-		host := r.Host()
-		if hosts[host] == 0 {
-			hosts[host] = len(hosts) + 1
-		}
-		return hosts[host]
-	}
+	hosts := numberHosts(offices)
 	for i := range offices {
 		// Relays must lie in two offices to outlast the failure of one. Where there are not
 		// two other municipal ones, those above help out.
 		if office := &offices[i]; office.Municipal() || len(municipal) <= 2 {
-			for replica, r := range office.Replicas {
-				candidates = append(candidates, candidate{id: ReplicaID{i, replica}, province: office.Parent, host: hostOf(r), voters: office.Electorate})
+			for replica := range office.Replicas {
+				candidates = append(candidates, candidate{id: ReplicaID{i, replica}, province: office.Parent, host: hosts[i][replica], voters: office.Electorate})
 			}
 		}
 	}

@@ -13,6 +13,11 @@ const MaxKeepers = MaxHolders + 1
 // The caller may change the list.
 func (m *Manifest) WitnessOffices(office int) []int { return slices.Clone(m.Offices[office].Keepers) }
 
+// OtherKeepers returns the keepers of an office that are neither its holders nor its parent.
+func (m *Manifest) OtherKeepers(office int) []int {
+	return slices.DeleteFunc(m.WitnessOffices(office), func(keeper int) bool { return keeper == m.Offices[office].Parent || m.HoldsFor(keeper, office) })
+}
+
 // Witnesses returns all replicas of an office's [Manifest.WitnessOffices].
 func (m *Manifest) Witnesses(office int) (witnesses []ReplicaID) {
 	for _, other := range m.WitnessOffices(office) {
@@ -40,29 +45,6 @@ func (m *Manifest) indexKept() {
 			if keepers := m.Offices[office].Keepers; position < len(keepers) {
 				m.kept[keepers[position]] = append(m.kept[keepers[position]], office)
 			}
-		}
-	}
-}
-
-// assignKeepers spaces an office's holders evenly over the manifest, which usually lists neighbours
-// together, so that one outage or one restore strikes few of them. Manifests of versions 1 to 4
-// list neither holders nor keepers, and mean just this choice.
-func (m *Manifest) assignKeepers() {
-	for i := range m.Offices {
-		var spaced []int
-		for k := 1; k <= MaxHolders; k++ {
-			other := (i + k*len(m.Offices)/(MaxHolders+1)) % len(m.Offices)
-			if other != i && !slices.Contains(spaced, other) {
-				spaced = append(spaced, other)
-			}
-		}
-		office := &m.Offices[i]
-		office.Keepers = spaced
-		if office.Municipal() {
-			office.Holders = slices.Clone(spaced)
-		}
-		if i != m.Top && !slices.Contains(spaced, office.Parent) {
-			office.Keepers = append(office.Keepers, office.Parent)
 		}
 	}
 }

@@ -1,0 +1,149 @@
+package federation
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// leastCapacity is the roll that even the smallest office's machines are taken to be fit for.
+	leastCapacity = 20_000
+	// Keeping and mixing a ballot costs a fraction of taking it. So an office is given, where there
+	// is a choice, no roll of more than easyRoll times its capacity, nor easyTotal times in all.
+	easyRoll, easyTotal = 2, 4
+)
+
+// Capacity returns the roll that an office's machines and line are taken to be fit for. The manifest
+// says nothing of machines, so it is the office's own roll. An office above has none.
+func (o *Office) Capacity() uint64 { return max(o.ownVoters(), leastCapacity) }
+
+// CanCarry reports whether an office is large enough to be a holder of another without more machines than it needs itself.
+func (o *Office) CanCarry(other *Office) bool { return other.ownVoters() <= easyTotal*o.Capacity() }
+
+// isSmall reports whether any office can carry this one.
+func (o *Office) isSmall() bool { return o.ownVoters() <= leastCapacity }
+
+func (o *Office) ownVoters() uint64 {
+	if o.Municipal() {
+		return o.Electorate
+	}
+	return 0
+}
+
+// spacedFrom returns other offices at even steps through the manifest. That usually lists neighbours
+// together, so one outage or one restore strikes few of them.
+func (m *Manifest) spacedFrom(office int) (spaced []int) {
+	for k := 1; k <= MaxHolders; k++ {
+		other := (office + k*len(m.Offices)/(MaxHolders+1)) % len(m.Offices)
+		if other != office && !slices.Contains(spaced, other) {
+			spaced = append(spaced, other)
+		}
+	}
+	return spaced
+}
+
+// setKeepers makes some offices and its parent the keepers of an office, and the former its holders.
+func (m *Manifest) setKeepers(office int, chosen []int) {
+	o := &m.Offices[office]
+	o.Keepers = chosen
+	if o.Municipal() {
+		o.Holders = slices.Clone(chosen)
+	}
+	if office != m.Top && !slices.Contains(chosen, o.Parent) {
+		o.Keepers = append(o.Keepers, o.Parent)
+	}
+}
+
+// implyKeepers fills in what manifests of versions 1 to 4 mean, which list neither holders nor keepers.
+func (m *Manifest) implyKeepers() {
+	for office := range m.Offices {
+		m.setKeepers(office, m.spacedFrom(office))
+	}
+}
+
+// A placement is a choice of keepers in the making.
+type placement struct {
+	offices []Office
+	hosts   [][]int  // of each office's replicas, by number
+	carried []uint64 // the voters that each office has been chosen for
+	chosen  []int    // how often each has been
+}
+
+// chooseKeepers departs from the evenly spaced offices where one of them shares a host or is too small.
+// The result depends on the offices alone, so the same draft always freezes to the same manifest.
+func (m *Manifest) chooseKeepers() {
+	p := placement{offices: m.Offices, hosts: numberHosts(m.Offices), carried: make([]uint64, len(m.Offices)), chosen: make([]int, len(m.Offices))}
+	// Small offices go by spacing alone, so their load is known beforehand. Few can carry the largest, so those come next.
+	var small []int
+	for office := range m.Offices {
+		if m.Offices[office].isSmall() {
+			small = append(small, office)
+		}
+	}
+	large := slices.DeleteFunc(largestFirst(m.Offices), func(office int) bool { return m.Offices[office].isSmall() })
+	for _, office := range slices.Concat(small, large) {
+		var chosen []int
+		for _, spaced := range m.spacedFrom(office) {
+			keeper := p.best(office, chosen, spaced)
+			chosen = append(chosen, keeper)
+			p.carried[keeper] += m.Offices[office].ownVoters()
+			p.chosen[keeper]++
+		}
+		m.setKeepers(office, chosen)
+	}
+}
+
+// A drawback is what speaks against a keeper, with the gravest first. The zero value is nothing.
+type drawback struct {
+	hosts  int     // 2 if it shares a host with the office, or else 1 if with another of its keepers
+	strain float64 // how far it would be past what it carries easily
+	near   int     // 1 if it has the parent of the office or of another keeper
+	keeps  int     // the offices that its failure would strike already
+}
+
+func (d drawback) less(other drawback) bool {
+	return cmp.Or(d.hosts-other.hosts, cmp.Compare(d.strain, other.strain), d.near-other.near, d.keeps-other.keeps) < 0
+}
+
+// best returns the office's next keeper: of those with the least drawback, the first from the spaced one on.
+func (p *placement) best(office int, chosen []int, spaced int) int {
+	best, least := -1, drawback{}
+	for step := range p.offices {
+		other := (spaced + step) % len(p.offices)
+		if other == office || slices.Contains(chosen, other) {
+			continue
+		}
+		d := drawback{hosts: p.sharedHosts(office, chosen, other), strain: p.strain(office, other)}
+		if other != spaced { // the spaced ones lie far apart, and are spread evenly
+			isSibling := func(i int) bool { return p.offices[i].Parent == p.offices[other].Parent }
+			d.near = oneIf(isSibling(office) || slices.ContainsFunc(chosen, isSibling))
+			d.keeps = p.chosen[other]
+		}
+		if d == (drawback{}) {
+			return other
+		}
+		if best < 0 || d.less(least) {
+			best, least = other, d
+		}
+	}
+	return best
+}
+
+func (p *placement) sharedHosts(office int, chosen []int, keeper int) int {
+	shares := func(other int) bool {
+		return other != keeper && slices.ContainsFunc(p.hosts[other], func(host int) bool { return slices.Contains(p.hosts[keeper], host) })
+	}
+	if shares(office) {
+		return 2
+	}
+	parent := p.offices[office].Parent
+	return oneIf(parent >= 0 && shares(parent) || slices.ContainsFunc(chosen, shares))
+}
+
+func (p *placement) strain(office, keeper int) float64 {
+	if p.offices[office].isSmall() {
+		return 0
+	}
+	voters, capacity := float64(p.offices[office].ownVoters()), float64(p.offices[keeper].Capacity())
+	return max(1, voters/(easyRoll*capacity), (float64(p.carried[keeper])+voters)/(easyTotal*capacity)) - 1
+}
