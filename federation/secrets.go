@@ -13,7 +13,11 @@ const (
 	hiddenSecrets = "(secrets)"
 )
 
-// Secrets are all that one replica must keep to itself.
+// ErrDestroyed means that only a replica's signing key is left of its secrets.
+var ErrDestroyed = errors.New("the secrets of this vote have been destroyed, so only its archive can be served")
+
+// Secrets are all that one replica must keep to itself. The key only signs, and may serve many votes.
+// The others open ballots and the keepers' copies, so they serve one vote and are destroyed after it.
 type Secrets struct {
 	Key     sig.PrivateKey
 	Gateway [32]byte // X25519 secret of the office's gateway; unused above the municipal level
@@ -67,9 +71,12 @@ func (m *Manifest) CheckSecrets(s Secrets) (ReplicaID, error) {
 	if m.IsDoor(id) { // which has only its key
 		return id, nil
 	}
+	if s.Shared == [32]byte{} && s.Gateway == [32]byte{} && m.Version >= LodgingVersion {
+		return id, ErrDestroyed
+	}
 	office := &m.Offices[id.Office]
 	if m.Version >= KeysVersion && s.Exchange().Public != office.Exchange {
-		return id, fmt.Errorf("the exchange key in these secrets is not the one that the manifest holds for %s", office.ID)
+		return id, fmt.Errorf("the exchange key in these secrets is not the one that the manifest holds for %s: they are those of another vote", office.ID)
 	}
 	if office.Municipal() && sig.NewExchange(s.Gateway).Public != office.Gateway {
 		return id, fmt.Errorf("the gateway key in these secrets is not the one that the manifest holds for %s", office.ID)

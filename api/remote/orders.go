@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"referendum/api"
 	"referendum/federation"
@@ -14,6 +15,9 @@ import (
 	"referendum/record"
 	"referendum/sig"
 )
+
+// leaveOutPause gives a leader time to call the keeper between two copies of the order.
+const leaveOutPause = time.Second
 
 var errPending = errors.New("the order is not in the log yet")
 
@@ -25,16 +29,43 @@ func (c *Client) Order(ctx context.Context, office int, order *record.Order) err
 	return c.insist(ctx, office, api.OrdersName, order.Dispatched())
 }
 
+// LeaveOut is [Client.Order] for an order to leave out a keeper, at an office of any level. Only the
+// leader says that it is carried out. Replicas keep it in memory until then, so all get it again and again.
+func (c *Client) LeaveOut(ctx context.Context, order *record.Order) error {
+	o := &c.manifest.Offices[order.Office]
+	refusing, trouble := map[int]bool{}, errPending
+	for a := range fan.Again(ctx, len(o.Replicas), leaveOutPause, c.handOver(api.OrdersName, order.Encode()).at(order.Office)) {
+		delete(refusing, a.From)
+		switch {
+		case a.Err == nil:
+			return nil
+		case plainNo(a.Err):
+			refusing[a.From], trouble = true, a.Err
+		case len(refusing) == 0 && ctx.Err() == nil:
+			trouble = a.Err
+		}
+		if len(refusing) >= o.Majority() {
+			break
+		}
+	}
+	return trouble
+}
+
 func (c *Client) insist(ctx context.Context, office int, name string, body []byte) error {
-	_, err := agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (struct{}, error) {
+	_, err := agreed(ctx, c, office, c.handOver(name, body), func(_, _ struct{}) bool { return true })
+	return err
+}
+
+// handOver posts an order or a notice to one replica, and fails unless it is carried out.
+func (c *Client) handOver(name string, body []byte) question[struct{}] {
+	return func(ctx context.Context, id federation.ReplicaID) (struct{}, error) {
 		var answer api.OrderAnswer
 		err := c.exchangeJSON(ctx, request{to: id, name: name, body: body}, &answer)
 		if err == nil && !answer.Done {
 			err = errPending
 		}
 		return struct{}{}, err
-	}, func(_, _ struct{}) bool { return true })
-	return err
+	}
 }
 
 // Cancellation returns the order that cancelled a credential, or nil if a majority of the office's replicas

@@ -49,6 +49,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	printProblems(problems, forBrowsers)
 	warn(unchecked)
 	warn(preflight.SharedHosts(m, offices))
+	warn(preflight.UnfitKeepers(m, offices))
 	if len(problems) > 0 {
 		return errors.New("not ready to open")
 	}

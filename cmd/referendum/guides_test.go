@@ -283,7 +283,17 @@ func (v *vote) holdTheNextVote() {
 	v.run("rm next && sed -i '2s/Anna/Anne/' residents.csv")
 	v.expectFailure("referendum roll check residents.csv --manifest manifest", "NORTH has as many residents .* but not the same")
 	v.handInRolls("/voters", "/next-voters")
+	v.expectFailure(freeze+"organiser.key", "(?s)LV: its secrets belong to the vote .*secrets renew")
+	v.fingerprint = exampleFingerprint.FindString(v.run(freeze + "clerk.key"))
+	v.expectFailure(initNext+"next-voters/roll", "Secrets serve one vote")
+
+	v.run("rm next")
+	for _, office := range append([]string{"lv"}, towns...) {
+		v.follow(v.officials, "Hold the next vote", as(office)...)
+	}
 	v.fingerprint = exampleFingerprint.FindString(v.run(freeze + "organiser.key"))
+	v.expectFailure(initNext+"next-voters/roll", "with other secrets")
+	initNext = strings.Replace(initNext, "north/keys", "north/next-keys", 1)
 	v.expectFailure(initNext+"voters/roll", "holds another roll")
 	v.expectFailure(strings.Replace(v.officials.take(v.t, "sh", "Print the letters"), "--manifest manifest", "--manifest next", 1), "not the roll that the manifest holds")
 	v.run(initNext + "next-voters/roll\nreferendum serve north/next/replica-0\n")

@@ -28,34 +28,25 @@ func (a *announced) read() (*federation.Manifest, error) {
 type initCmd struct {
 	Dir string `arg:"" help:"A new or empty directory: for all of the office's replicas with --keys, or for one with --secrets."`
 	announced
-	Keys    string   `required:"" xor:"whose" placeholder:"DIR" help:"The directory that referendum office made. Checks the office's entry, and makes each replica's directory."`
+	Keys    string   `required:"" xor:"whose" placeholder:"DIR" help:"The directory that office or secrets renew made for this vote. Checks the office's entry, and makes each replica's directory."`
 	Secrets string   `required:"" xor:"whose" placeholder:"FILE" help:"One replica's .secrets file."`
 	Roll    []string `placeholder:"FILE" sep:"none" help:"The office's roll, if it takes votes. Repeat it for each place that the office counts."`
-	// Replace makes a disk that claims no history, so the replica copies its peers' log. It is off
-	// because such disks never form a new group. Turn it on for every init after the office's
-	// first start: without it, a majority of new disks opens an empty box. See journal/recovery.md.
-	Replace bool `help:"Stand in for a replica that has run before: take the log from its peers."`
+	// Replace makes a disk that claims no history, and skips the records of what has served, which a new machine
+	// lacks. It is off so that those are consulted for a new vote. See journal/recovery.md.
+	Replace bool `help:"Stand in for a replica that has run before: take the log from its peers or its keepers."`
 	// WithoutOrders takes a corrected manifest although the office's roll has kept no cancellation. It is off
 	// because the dead and paper voters then have good letters. See journal/corrections.md.
 	WithoutOrders bool `help:"For a corrected manifest: this office cancelled nobody in the vote that it replaces, or has lost that vote for good."`
 }
 
 func (c *initCmd) Run() (err error) {
-	if c.Replace && c.Keys != "" {
-		return errors.New("replace one replica at a time, with --secrets")
-	}
 	contents := setup.Contents{Replacement: c.Replace}
 	if contents.Manifest, err = c.read(); err != nil {
 		return err
 	}
-	rolls, err := readEach(c.Roll, setup.ReadRoll)
-	if err != nil {
+	var rolls []*federation.Roll
+	if rolls, contents.Roll, err = readBox(c.Roll); err != nil {
 		return err
-	}
-	if len(rolls) > 0 {
-		if contents.Roll, err = federation.JoinRolls(rolls...); err != nil {
-			return err
-		}
 	}
 	secrets, err := c.secrets(contents.Manifest, rolls)
 	if err != nil {
@@ -69,10 +60,23 @@ func (c *initCmd) Run() (err error) {
 	if err := c.noteServing(contents.Manifest, rolls); err != nil {
 		return err
 	}
+	return writeServers(c.Dir, contents, secrets)
+}
+
+// readBox returns the rolls of all who share a ballot box, and the one that they make together. Without files there is none.
+func readBox(files []string) (rolls []*federation.Roll, joined *federation.Roll, err error) {
+	if rolls, err = readEach(files, setup.ReadRoll); err == nil && len(rolls) > 0 {
+		joined, err = federation.JoinRolls(rolls...)
+	}
+	return rolls, joined, err
+}
+
+// writeServers makes the directory of one server at a path, or those of several beneath it: all, or none.
+func writeServers(path string, contents setup.Contents, secrets []federation.Secrets) error {
 	var made []*setup.Directory
 	for i := range secrets {
-		dir := c.Dir
-		if contents.Secrets = secrets[i]; c.Keys != "" {
+		dir := path
+		if contents.Secrets = secrets[i]; len(secrets) > 1 {
 			id, _ := contents.Manifest.FindReplica(secrets[i].Key.Public()) // Check has found it
 			dir = filepath.Join(dir, setup.ServerName(len(contents.Manifest.Offices[id.Office].Replicas), i))
 		}

@@ -43,9 +43,12 @@ type commands struct {
 	Manifest      manifestCmd      `cmd:"" group:"officials" help:"Freeze the manifest, or read one."`
 	Letters       lettersCmd       `cmd:"" group:"officials" help:"Write an office's letters, ready to print."`
 	Init          initCmd          `cmd:"" group:"officials" help:"Make the directories of an office's replicas."`
+	Secrets       secretsCmd       `cmd:"" group:"officials" help:"Back up, renew or destroy an office's secrets for one vote."`
 	Serve         serveCmd         `cmd:"" group:"officials" help:"Run one replica."`
 	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
 	Monitor       monitorCmd       `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`
+	Rebuild       rebuildCmd       `cmd:"" group:"officials" help:"Make a lost office's replicas anew, from its locked backup."`
+	LeaveOut      leaveOutCmd      `cmd:"" group:"officials" help:"Let an office go on without a keeper that is gone for good."`
 	Recover       recoverCmd       `cmd:"" group:"officials" help:"Decrypt an office's sum from a backup, when its holders are gone for good."`
 	Voted         votedCmd         `cmd:"" group:"officials" help:"See whether a resident has voted."`
 	List          listCmd          `cmd:"" group:"officials" help:"List by name those who voted, or who were not served."`

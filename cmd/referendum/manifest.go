@@ -10,6 +10,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/base/figure"
+	"referendum/internal/officials/preflight"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
@@ -79,7 +80,7 @@ func (c *manifestFreezeCmd) Run() error {
 
 type manifestShowCmd struct {
 	File  string   `arg:"" optional:"" default:"manifest" help:"The frozen manifest (default: ${default})."`
-	Entry string   `placeholder:"FILE" help:"An office's entry: check that the manifest holds it unchanged, and list its relays."`
+	Entry string   `placeholder:"FILE" help:"An office's entry: check that the manifest holds it unchanged, and list its relays and keepers."`
 	Roll  []string `placeholder:"FILE" sep:"none" help:"That office's roll, and any other in its ballot box."`
 }
 
@@ -117,6 +118,8 @@ func acceptEntry(m *federation.Manifest, sent federation.DraftOffice, rolls []*f
 	for _, relay := range o.Relays {
 		fmt.Fprintf(stdout, "  relay %s at %s\n", m.ReplicaName(relay), m.Replica(relay).Address)
 	}
+	fmt.Fprintf(stdout, "Its keepers are %s. Each replica needs %s of disk, with the copies that it keeps for others.\n",
+		officeIDs(m, o.Keepers), preflight.Size(m.Room(office)))
 	return nil
 }
 

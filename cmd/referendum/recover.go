@@ -14,15 +14,13 @@ import (
 )
 
 type recoverCmd struct {
-	Office     string `arg:"" help:"The office that waits for its holders."`
-	Referendum string `required:"" placeholder:"ID" help:"The referendum that it cannot count."`
-	Secrets    string `placeholder:"FILE" help:"The backup of a .secrets file of any replica of one of its holders."`
-	Batches    string `xor:"step" placeholder:"FINGERPRINT" help:"The list of batches that was announced, if some are still to be mixed. Without it, the command only shows the list."`
-	Closing    string `xor:"step" placeholder:"FINGERPRINT" help:"The closing that was announced. Without it, the command only shows the closing."`
-	// SecondSum gets a count for an office that has signed two closings. It is off because the
-	// two sums can be subtracted. Turn it on only if losing that office's ballots is judged worse
-	// than showing those in which the closings differ. See journal/holders.md.
-	SecondSum bool `help:"Go on although a holder has recorded another closing. The difference of two sums can show one voter's choice."`
+	Office     string   `arg:"" help:"The office that waits for its holders."`
+	Referendum string   `required:"" placeholder:"ID" help:"The referendum that it cannot count."`
+	Backup     string   `xor:"secrets" and:"locked" placeholder:"FILE" help:"The locked backup of one of its holders."`
+	Key        []string `and:"locked" placeholder:"FILE" sep:"none" help:"The .key file of an official who can open the backup. It takes two."`
+	Secrets    string   `xor:"secrets" placeholder:"FILE" help:"In place of a backup: the .secrets file of any replica of one of its holders."`
+	Batches    string   `xor:"step" placeholder:"FINGERPRINT" help:"The list of batches that was announced, if some are still to be mixed. Without it, the command only shows the list."`
+	Closing    string   `xor:"step" placeholder:"FINGERPRINT" help:"The closing that was announced. Without it, the command only shows the closing."`
 	errand
 }
 
@@ -33,8 +31,8 @@ func (*recoverCmd) Help() string {
 
 // Validate is called once the flags are read.
 func (c *recoverCmd) Validate() error {
-	if announced := c.Batches != "" || c.Closing != ""; announced != (c.Secrets != "") {
-		return errors.New("--secrets must be used together with --batches or --closing")
+	if announced := c.Batches != "" || c.Closing != ""; announced != (c.Backup != "" || c.Secrets != "") {
+		return errors.New("--backup or --secrets must be used together with --batches or --closing")
 	}
 	return nil
 }
@@ -59,13 +57,25 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	return c.decrypt(ctx, client, found)
 }
 
+// secrets returns those of one replica of a holder.
+func (c *recoverCmd) secrets() (federation.Secrets, error) {
+	if c.Backup == "" {
+		return setup.ReadSecrets(c.Secrets)
+	}
+	b, err := openBackup(c.Backup, c.Key)
+	if err != nil {
+		return federation.Secrets{}, err
+	}
+	return b.Secrets[0], nil
+}
+
 func (c *recoverCmd) mix(ctx context.Context, client *remote.Client, found *recovery.Case) error {
 	m := client.Manifest()
 	fingerprint := federation.Fingerprint(found.List.Hash(m))
 	fmt.Fprintf(stdout, "%s has closed %s, and its lodged ballots are not all mixed.\nBatches: %s\n", c.Office, c.Referendum, fingerprint)
 	showHolders(m, found)
 	if c.Batches == "" && c.Closing == "" {
-		fmt.Fprintln(stdout, "Nothing was mixed. Announce this list of batches, and then give it with --batches, and a backup with --secrets.")
+		fmt.Fprintln(stdout, "Nothing was mixed. Announce this list of batches, and then give it with --batches, and a holder's --backup.")
 		return nil
 	}
 	switch {
@@ -74,7 +84,7 @@ func (c *recoverCmd) mix(ctx context.Context, client *remote.Client, found *reco
 	case !setup.SameFingerprint(c.Batches, fingerprint):
 		return errors.New("this is not the list that you gave: if you typed it right, the office has signed two, and nothing was mixed")
 	}
-	backup, err := setup.ReadSecrets(c.Secrets)
+	backup, err := c.secrets()
 	if err != nil {
 		return err
 	}
@@ -88,7 +98,7 @@ func (c *recoverCmd) mix(ctx context.Context, client *remote.Client, found *reco
 	return nil
 }
 
-const announceClosing = "Nothing was decrypted. Announce this closing, and then give it with --closing, and a backup with --secrets."
+const announceClosing = "Nothing was decrypted. Announce this closing, and then give it with --closing, and a holder's --backup."
 
 func (c *recoverCmd) showClosing(m *federation.Manifest, closing *record.Closing) {
 	fmt.Fprintf(stdout, "%s has closed %s with %d ballots.\nClosing: %s\n", c.Office, c.Referendum, closing.Saved, federation.Fingerprint(closing.Hash(m)))
@@ -103,7 +113,7 @@ func (c *recoverCmd) decrypt(ctx context.Context, client *remote.Client, found *
 	c.showClosing(m, found.Closing)
 	showHolders(m, found)
 	switch {
-	case found.Contradicting != nil && !c.SecondSum:
+	case found.Contradicting != nil:
 		return fmt.Errorf("%s has signed two closings, and the other is recorded at %s: to decrypt both can show a voter's choice",
 			c.Office, officeIDs(m, found.Contradicting))
 	case c.Closing == "":
@@ -112,7 +122,7 @@ func (c *recoverCmd) decrypt(ctx context.Context, client *remote.Client, found *
 	case !setup.SameFingerprint(c.Closing, federation.Fingerprint(found.Closing.Hash(m))):
 		return errors.New("this is not the closing that you gave: if you typed it right, the office has signed two, and nothing was decrypted")
 	}
-	backup, err := setup.ReadSecrets(c.Secrets)
+	backup, err := c.secrets()
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -17,27 +16,30 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/officials/setup"
+	"referendum/internal/officials/vault"
 	"referendum/sig"
 )
 
-// TestRecovery follows all of docs/backup.md.
+const holdersBackup = "--backup isle.backup --key chair.key --key clerk.key"
+
+// TestRecovery follows all of docs/recover.md.
 func TestRecovery(t *testing.T) {
-	v, backup := loseHolders(t), readGuide(t, "backup.md")
-	shown := v.follow(backup, "Find what it waits for")
+	v, steps := loseHolders(t), readGuide(t, "recover.md")
+	shown := v.follow(steps, "Find what it waits for")
 	v.expect(shown, "not all mixed", "Silent: +SOUTH, ISLE, WEST", "Nothing was mixed")
-	mix := backup.take(t, "sh", "Mix its batches")
+	mix := steps.take(t, "sh", "Mix its batches")
 	v.fingerprint = v.manifest.Fingerprint()
 	v.expectFailure(mix, "not the list that you gave")
 	list := exampleFingerprint.FindString(shown)
 	v.fingerprint = list
-	v.expectFailure(strings.Replace(mix, "safe/replica-1.secrets", "LV-0/secrets", 1), "LV, which is no holder of NORTH")
+	v.expectFailure(strings.Replace(mix, holdersBackup, "--secrets LV-0/secrets", 1), "LV, which is no holder of NORTH")
 	v.expectFailure(strings.Replace(mix, "--batches", "--closing", 1), "no closing until its batches are mixed")
-	v.expectFailure(strings.Replace(mix, "--secrets safe/replica-1.secrets", "", 1), "--secrets must be used together")
+	v.expectFailure(strings.Replace(mix, holdersBackup, "", 1), "--secrets must be used together")
 	_, shown, _ = strings.Cut(v.run(mix), "Every batch is mixed")
 	v.expectFailure("referendum verify my.receipts", "in the log that Office NORTH .* has signed")
 	v.expect(v.run(mix), exampleFingerprint.FindString(shown), "Nothing was decrypted")
-	v.expect(v.decryptFromBackup(shown, backup.take(t, "sh", "Decrypt it")), list)
-	backup.checkAllRan(t)
+	v.expect(v.decryptFromBackup(shown, steps.take(t, "sh", "Decrypt it")), list)
+	steps.checkAllRan(t)
 }
 
 // loseHolders holds a vote at NORTH, loses every machine of all its holders, and waits for the close.
@@ -79,8 +81,13 @@ func loseHolders(t *testing.T) *vote {
 		t.Fatal(err)
 	}
 
-	must.Do(os.Mkdir(filepath.Join(v.dir, "safe"), 0o700))
-	v.write("safe/replica-1.secrets", string(f.Secrets[f.Office("ISLE")][1].Encode()))
+	var officials []sig.PublicKey
+	for _, name := range []string{"chair", "clerk", "deputy"} {
+		v.run("referendum keygen " + name)
+		officials = append(officials, must.Get(setup.ReadPublicKey(filepath.Join(v.dir, name+".pub"))))
+	}
+	backup := vault.Backup{Manifest: f.Manifest, Office: f.Office("ISLE"), Roll: f.Rolls[f.Office("ISLE")], Secrets: f.Secrets[f.Office("ISLE")]}
+	v.write("isle.backup", string(must.Get(backup.Lock(officials))))
 	for _, holder := range []string{"SOUTH", "ISLE", "WEST"} {
 		v.stop(holder, syscall.SIGKILL)
 		v.run("rm -r " + holder + "-?")

@@ -44,6 +44,21 @@ func TestAnOfficeOnOneHostWithItsRelayOrHolderIsNamed(t *testing.T) {
 	}
 }
 
+func TestKeepersThatShareAHostOrAreTooSmallAreNamed(t *testing.T) {
+	apart := hostedOn(4, func(id federation.ReplicaID) string { return fmt.Sprintf("o%d.example", id.Office) })
+	if got := preflight.UnfitKeepers(apart, []int{0, 4}); got != nil {
+		t.Errorf("got %q", got)
+	}
+	apart.Offices[0].Electorate = 1e6
+	together := hostedOn(4, func(federation.ReplicaID) string { return "one.example" })
+	got := strings.Join(append(preflight.UnfitKeepers(apart, []int{0}), preflight.UnfitKeepers(together, []int{0})...), "\n")
+	for _, want := range []string{"M1 is a holder for the 1000000 voters of M0", "M0 and its keeper TOP both run on one.example", "M2 and another keeper of M0"} {
+		if !strings.Contains(got, want) {
+			t.Errorf("%q is not in:\n%s", want, got)
+		}
+	}
+}
+
 // Each of two providers has every other town.
 func TestRelaysAreOnOtherHostsWhereThereAreEnough(t *testing.T) {
 	m := hostedOn(8, func(id federation.ReplicaID) string { return fmt.Sprintf("m%d.p%d.example", id.Replica, id.Office%2) })

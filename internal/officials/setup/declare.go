@@ -53,7 +53,7 @@ func SignDocuments(m *federation.Manifest, keys []sig.PrivateKey, file string, d
 }
 
 func takeSignatures(m *federation.Manifest, documents []*record.Document, file string) error {
-	text, err := parseFile(file, maxSignedFile, toUTF8)
+	text, err := ParseFile(file, maxSignedFile, toUTF8)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

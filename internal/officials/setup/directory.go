@@ -134,7 +134,7 @@ func Open(path string) (*Directory, error) {
 }
 
 func (d *Directory) read() (err error) {
-	if d.Manifest, err = parseFile(d.ManifestFile(), federation.MaxManifestBytes, federation.ParseManifest); err != nil {
+	if d.Manifest, err = ParseFile(d.ManifestFile(), federation.MaxManifestBytes, federation.ParseManifest); err != nil {
 		return err
 	}
 	if d.Secrets, err = ReadSecrets(filepath.Join(d.Path, secretsName)); err != nil {

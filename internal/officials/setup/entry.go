@@ -91,7 +91,7 @@ func hasRoll(o federation.DraftOffice) bool { return o.RollRoot != merkle.Hash{}
 
 // ReadEntry reads what one office sent in.
 func ReadEntry(path string) (federation.DraftOffice, error) {
-	return parseFile(path, maxSmallFile, parseEntry)
+	return ParseFile(path, maxSmallFile, parseEntry)
 }
 
 // readEntries reads every entry in a directory, and reports all that are faulty.
@@ -153,6 +153,9 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 	}
 	if frozen.RollRoot != sent.RollRoot {
 		return 0, fmt.Errorf("the manifest holds another roll for %s: give --roll with the one that it handed in for this vote, or do not use this manifest", sent.ID)
+	}
+	if frozen.Exchange != sent.Exchange {
+		return 0, fmt.Errorf("the manifest does not hold %s as it was sent in, but with other secrets: give the keys that were made for this vote, or do not use this manifest", sent.ID)
 	}
 	if !reflect.DeepEqual(frozen, sent) {
 		return 0, fmt.Errorf("the manifest does not hold %s as it was sent in: do not use this manifest", sent.ID)

@@ -15,7 +15,7 @@ const maxSmallFile = 64 << 10
 
 // ReadManifest reads and checks a frozen manifest.
 func ReadManifest(path string) (*federation.Manifest, error) {
-	m, err := parseFile(path, federation.MaxManifestBytes, federation.ParseManifest)
+	m, err := ParseFile(path, federation.MaxManifestBytes, federation.ParseManifest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("the manifest, which the vote's organiser publishes, is needed: %w", err)
 	}
@@ -24,21 +24,22 @@ func ReadManifest(path string) (*federation.Manifest, error) {
 
 // ReadRoll reads a roll.
 func ReadRoll(path string) (*federation.Roll, error) {
-	return parseFile(path, federation.MaxRollBytes, federation.ParseRoll)
+	return ParseFile(path, federation.MaxRollBytes, federation.ParseRoll)
 }
 
 // ReadText reads a text that a person saved.
 func ReadText(path string) (string, error) {
-	text, err := parseFile(path, federation.MaxManifestBytes, toUTF8)
+	text, err := ParseFile(path, federation.MaxManifestBytes, toUTF8)
 	return string(text), err
 }
 
 // ReadSecrets reads one replica's secrets.
 func ReadSecrets(path string) (federation.Secrets, error) {
-	return parseFile(path, maxSmallFile, federation.ParseSecrets)
+	return ParseFile(path, maxSmallFile, federation.ParseSecrets)
 }
 
-func parseFile[T any](path string, limit int, parse func([]byte) (T, error)) (value T, err error) {
+// ParseFile reads a plain file of at most limit bytes, and names it in any error.
+func ParseFile[T any](path string, limit int, parse func([]byte) (T, error)) (value T, err error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return value, err

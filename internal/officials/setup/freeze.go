@@ -32,7 +32,7 @@ type Assembly struct {
 
 // Freeze checks the papers against each other, and signs the manifest that they give.
 func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
-	p, err := parseFile(papers.Plan, federation.MaxManifestBytes, parsePlan)
+	p, err := ParseFile(papers.Plan, federation.MaxManifestBytes, parsePlan)
 	if err != nil {
 		return nil, err
 	}
@@ -124,6 +124,7 @@ func Warnings(m *federation.Manifest, now time.Time, onlinePercent float64) []st
 				warnings = append(warnings, fmt.Sprintf("%s has a replica at %s, but %v", office.ID, replica.Address, err))
 			}
 		}
+		warnings = append(warnings, preflight.UnfitKeepers(m, []int{i})...)
 		switch {
 		case !office.Municipal():
 		case len(office.Referenda) == 0:

@@ -49,7 +49,7 @@ func keyLine(label string, key [32]byte) []byte {
 
 // readKeyLine never quotes the file, which may hold a secret.
 func readKeyLine(path, label, otherwise string) ([32]byte, error) {
-	return parseFile(path, maxSmallFile, func(data []byte) (key [32]byte, err error) {
+	return ParseFile(path, maxSmallFile, func(data []byte) (key [32]byte, err error) {
 		text, found := bytes.CutPrefix(bytes.TrimSpace(data), []byte(label))
 		if !found {
 			return key, errors.New(otherwise)

@@ -19,13 +19,15 @@ const (
 	servedLine        = "%s %s %d %d\n"
 	questionLine      = "question %s %s %s %d\n"
 	replacedLine      = "replaced %s\n"
+	secretsLine       = "secrets %s %s\n"
 )
 
 // A ledger is what one record says. It only ever grows.
 type ledger struct {
 	rolls     map[string]service // by root
 	questions []question
-	replaced  []string // the manifests that a correction has taken the place of
+	replaced  []string          // the manifests that a correction has taken the place of
+	secrets   map[string]string // the first manifest of each exchange key, both in hex
 }
 
 // A service is one roll in one manifest.
@@ -42,9 +44,11 @@ type question struct {
 	closes   int64
 }
 
-func newLedger() *ledger { return &ledger{rolls: map[string]service{}} }
+func newLedger() *ledger { return &ledger{rolls: map[string]service{}, secrets: map[string]string{}} }
 
-func (l *ledger) lines() int { return len(l.rolls) + len(l.questions) + len(l.replaced) }
+func (l *ledger) lines() int {
+	return len(l.rolls) + len(l.questions) + len(l.replaced) + len(l.secrets)
+}
 
 // knows reports whether the ledger has the questions of a manifest.
 func (l *ledger) knows(manifest [32]byte) bool {
@@ -57,7 +61,32 @@ func (l *ledger) serve(m *federation.Manifest, rolls namedRolls) error {
 	if err := l.serveRolls(m, rolls); err != nil {
 		return err
 	}
-	return l.serveQuestions(m, time.Now())
+	if err := l.serveQuestions(m, time.Now()); err != nil {
+		return err
+	}
+	return l.serveSecrets(m)
+}
+
+// serveSecrets refuses an office's secrets for a second vote, since they could then not be destroyed after
+// the first. The exchange key stands for them. A correction keeps them, and they are destroyed after that.
+func (l *ledger) serveSecrets(m *federation.Manifest) error {
+	if m.Version < federation.LodgingVersion { // whose secrets were made to serve every vote
+		return nil
+	}
+	var faults []string
+	this := fmt.Sprintf("%x", m.Hash)
+	for i := range m.Offices {
+		key := fmt.Sprintf("%x", m.Offices[i].Exchange)
+		if first, used := l.secrets[key]; !used {
+			l.secrets[key] = this
+		} else if first != this && m.Replaces == [32]byte{} {
+			faults = append(faults, fmt.Sprintf("%s: its secrets belong to the vote whose fingerprint starts with %.4s", m.Offices[i].ID, first))
+		}
+	}
+	if err := listFaults(faults); err != nil {
+		return fmt.Errorf("%w\nSecrets serve one vote, so that they can be destroyed after it. Each of these offices runs `referendum secrets renew`, and sends in its new entry", err)
+	}
+	return nil
 }
 
 // serveRolls adds the rolls that are new, and refuses those of another manifest.
@@ -78,7 +107,7 @@ func (l *ledger) serveRolls(m *federation.Manifest, rolls namedRolls) error {
 	}
 	if err := listFaults(faults); err != nil {
 		return fmt.Errorf("%w\nA roll serves one vote, or its lost and cancelled letters would be good again, and a corrected manifest is a new vote. "+
-			"Every town and village makes a new roll with `referendum roll import`, and hands it in; the offices' keys stay", err)
+			"Every town and village makes a new roll with `referendum roll import`, and hands it in", err)
 	}
 	return nil
 }
@@ -130,6 +159,9 @@ func (l *ledger) encode() []byte {
 	for _, manifest := range l.replaced {
 		text = fmt.Appendf(text, replacedLine, manifest)
 	}
+	for _, key := range slices.Sorted(maps.Keys(l.secrets)) {
+		text = fmt.Appendf(text, secretsLine, key, l.secrets[key])
+	}
 	return text
 }
 
@@ -165,6 +197,10 @@ func (l *ledger) addLine(line string) (err error) {
 		var manifest string
 		_, err = fmt.Sscanf(line, replacedLine, &manifest)
 		l.replaced = append(l.replaced, manifest)
+	case "secrets":
+		var key, manifest string
+		_, err = fmt.Sscanf(line, secretsLine, &key, &manifest)
+		l.secrets[key] = manifest
 	default:
 		var s service
 		_, err = fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes)

@@ -47,20 +47,30 @@ func CreateOffice(dir string, office Office) (OfficeFiles, error) {
 	if err := checkPorts(office.Addresses); err != nil {
 		return OfficeFiles{}, err
 	}
+	return writeOffice(dir, draft, secrets, newLedger())
+}
+
+// writeOffice makes the directory that [ReadOffice] reads.
+func writeOffice(dir string, draft federation.DraftOffice, secrets []federation.Secrets, served *ledger) (OfficeFiles, error) {
 	entry, err := encodeEntry(draft)
 	if err != nil {
 		return OfficeFiles{}, err
 	}
-	files := OfficeFiles{Entry: filepath.Join(dir, office.ID+entrySuffix)}
+	files := OfficeFiles{Entry: filepath.Join(dir, draft.ID+entrySuffix)}
 	err = durable.CreateDir(dir, func(unfinished string) error {
 		for i := range secrets {
-			name := secretsFile(len(secrets), i)
+			name := secretsFile(len(draft.Replicas), i)
 			files.Secrets = append(files.Secrets, filepath.Join(dir, name))
 			if err := durable.WriteFile(filepath.Join(unfinished, name), durable.Secret, secrets[i].Encode()); err != nil {
 				return err
 			}
 		}
-		return durable.WriteFile(filepath.Join(unfinished, office.ID+entrySuffix), durable.Public, entry)
+		if served.lines() > 0 {
+			if err := durable.WriteFile(filepath.Join(unfinished, officeRecord+servedSuffix), durable.Public, served.encode()); err != nil {
+				return err
+			}
+		}
+		return durable.WriteFile(filepath.Join(unfinished, draft.ID+entrySuffix), durable.Public, entry)
 	})
 	return files, err
 }
@@ -118,23 +128,29 @@ func ReadOffice(dir string) (sent federation.DraftOffice, secrets []federation.S
 
 func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
 	draft := federation.DraftOffice{ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials}
-	var gateway sig.Exchange
 	if o.Roll != nil {
 		setRoll(&draft, o.Roll)
 	}
-	if o.TakesVotes || o.Roll != nil {
-		gateway = sig.NewExchange(sig.Random(rand.Reader))
-		draft.Gateway = gateway.Public
-	}
-	shared := federation.Secrets{Gateway: gateway.Secret, Shared: sig.Random(rand.Reader)}
-	draft.Exchange = shared.Exchange().Public
 	secrets := make([]federation.Secrets, len(o.Addresses))
 	for i, address := range o.Addresses {
-		secrets[i] = shared
 		secrets[i].Key = sig.NewKey(sig.Random(rand.Reader))
 		draft.Replicas = append(draft.Replicas, federation.Replica{Address: address, Key: secrets[i].Key.Public()})
 	}
+	drawVoteSecrets(&draft, o.TakesVotes || o.Roll != nil, secrets)
 	return draft, secrets
+}
+
+// drawVoteSecrets gives an office's replicas what they share in one vote, and its entry the public halves.
+func drawVoteSecrets(draft *federation.DraftOffice, municipal bool, replicas []federation.Secrets) {
+	var gateway sig.Exchange
+	if municipal {
+		gateway = sig.NewExchange(sig.Random(rand.Reader))
+	}
+	shared := sig.Random(rand.Reader)
+	draft.Gateway, draft.Exchange = gateway.Public, federation.Secrets{Shared: shared}.Exchange().Public
+	for i := range replicas {
+		replicas[i].Gateway, replicas[i].Shared = gateway.Secret, shared
+	}
 }
 
 // checkEntry finds an office's mistakes before its entry travels.

@@ -166,7 +166,7 @@ func TestAVillageWithoutReplicasMustShareABox(t *testing.T) {
 func TestPlansAsPeopleWriteThem(t *testing.T) {
 	f := federationtest.New(federationtest.Spec{Offices: []federationtest.Office{{ID: "LV"}, {ID: "NORTH", Parent: "LV", Voters: 150}}})
 	freeze := func(file string, blank ...string) (*federation.Manifest, error) {
-		p, err := parseFile(filepath.Join("testdata", file), maxSmallFile, parsePlan)
+		p, err := ParseFile(filepath.Join("testdata", file), maxSmallFile, parsePlan)
 		if err != nil {
 			return nil, err
 		}

@@ -147,7 +147,7 @@ func tryServed(beside string, m *federation.Manifest, rolls namedRolls) (_ *ledg
 
 // readRecord takes a record that does not exist for an empty one.
 func readRecord(path string) (*ledger, error) {
-	l, err := parseFile(path, maxServedBytes, parseServed)
+	l, err := ParseFile(path, maxServedBytes, parseServed)
 	if errors.Is(err, fs.ErrNotExist) {
 		return newLedger(), nil
 	}

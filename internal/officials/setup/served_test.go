@@ -17,13 +17,17 @@ import (
 
 const spent = "A roll serves one vote"
 
-// twoManifests have the same rolls, and the second opens later by the given time.
+// twoManifests have the same rolls but other secrets, and the second opens later by the given time.
 func twoManifests(later time.Duration) (first, second *federationtest.Federation) {
 	first = federationtest.New(federationtest.Flat(3, 3))
 	ref := first.Manifest.Referenda[0]
-	return first, federationtest.New(federationtest.Spec{Offices: federationtest.Flat(3, 3).Offices, Referenda: []federation.DraftReferendum{
+	second = federationtest.New(federationtest.Spec{Offices: federationtest.Flat(3, 3).Offices, Referenda: []federation.DraftReferendum{
 		{ID: "corrected", Opens: ref.Opens.Add(later), Closes: ref.Closes.Add(later)},
 	}})
+	for i := range second.Manifest.Offices {
+		second.Manifest.Offices[i].Exchange[0]++
+	}
+	return first, second
 }
 
 // bareCopy is a town's roll with no record beside it.
@@ -55,6 +59,17 @@ func TestAnyOneRecordRefusesASecondManifest(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSecretsServeOneVoteAndItsCorrections(t *testing.T) {
+	first, second := twoManifests(0)
+	key, next := filepath.Join(t.TempDir(), "key"), &Assembly{Manifest: second.Manifest}
+	must.Do((&Assembly{Manifest: first.Manifest}).NoteFrozen(key))
+	must.Do(next.CheckUnserved(key))
+	next.Offices[1].Exchange = first.Manifest.Offices[1].Exchange
+	wantError(t, next.CheckUnserved(key), "M1: its secrets belong to the vote")
+	next.Replaces = first.Manifest.Hash
+	must.Do(next.CheckUnserved(key))
 }
 
 // A backup or a snapshot from any time at which an order could be given has these bytes.

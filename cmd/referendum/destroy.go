@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/base/durable"
+	"referendum/internal/officials/setup"
+	"referendum/internal/officials/vault"
+	"referendum/record"
+)
+
+type secretsDestroyCmd struct {
+	Paths    []string `arg:"" name:"path" help:"Each copy at this machine: the directory of the office's keys, a stopped replica's directory, or a backup."`
+	Archive  string   `required:"" type:"existingdir" placeholder:"DIR" help:"The archive of the vote, which must show that every count is final."`
+	Manifest string   `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	Record   string   `and:"record" placeholder:"FILE" help:"With the last copies: the record to sign. A second official may add to it later."`
+	Key      []string `and:"record" placeholder:"FILE" sep:"none" help:"An official's .key file. The record takes two."`
+	// Abandon lets secrets go although a question has no total. It is empty by default, because that
+	// question can then never be counted. Use it for an office that is lost with its backup. See journal/vote-secrets.md.
+	Abandon []string `placeholder:"ID" help:"A referendum that will never have a total, a week or more after its close."`
+}
+
+func (*secretsDestroyCmd) Help() string {
+	return "This is final: the office can never serve this vote again, and its ballots can never be opened. Its signing keys stay, for the next vote."
+}
+
+func (c *secretsDestroyCmd) Run(ctx context.Context) error {
+	m, office, copies, err := c.find(ctx)
+	if err != nil {
+		return fmt.Errorf("%w\nNothing was destroyed", err)
+	}
+	// The record is signed first, so that a wrong key stops the command, and written last, so that it is true.
+	signed, err := c.sign(m, office)
+	if err != nil {
+		return fmt.Errorf("%w\nNothing was destroyed", err)
+	}
+	for _, one := range copies {
+		if err := one.Destroy(); err != nil {
+			return err
+		}
+		fmt.Fprintf(stdout, "The secrets in %s are destroyed.\n", one.Path)
+	}
+	if signed == nil {
+		return nil
+	}
+	if err := durable.Replace(c.Record, durable.Public, signed.Encode()); err != nil {
+		return err
+	}
+	if signed.Complete() {
+		fmt.Fprintf(stdout, "%s says that %s has no copy left. Publish it.\n", c.Record, m.Offices[office].ID)
+	} else {
+		fmt.Fprintf(stdout, "%s needs a second official, who runs this command on the same directories with their own key.\n", c.Record)
+	}
+	return nil
+}
+
+// find returns the copies, if they can go without the loss of a count.
+func (c *secretsDestroyCmd) find(ctx context.Context) (m *federation.Manifest, office int, copies []vault.Copy, _ error) {
+	archive, err := openArchive(c.Archive, c.Manifest)
+	if err != nil {
+		return nil, 0, nil, err
+	}
+	m = archive.Manifest()
+	abandoned, err := readEach(c.Abandon, func(id string) (int, error) { return findReferendum(m, id) })
+	if err != nil {
+		return nil, 0, nil, err
+	}
+	if office, copies, err = vault.FindCopies(m, c.Paths); err != nil {
+		return nil, 0, nil, err
+	}
+	return m, office, copies, vault.CheckFinal(ctx, archive, office, abandoned, time.Now())
+}
+
+// sign returns the record with these officials' signatures added, or nil if none is wanted.
+func (c *secretsDestroyCmd) sign(m *federation.Manifest, office int) (d *record.Destruction, _ error) {
+	keys, err := readEach(c.Key, setup.ReadKey)
+	if err != nil || c.Record == "" {
+		return nil, err
+	}
+	switch d, err = readDestruction(m, c.Record); {
+	case errors.Is(err, fs.ErrNotExist):
+		d = record.NewDestruction(m, office, time.Now())
+	case err != nil:
+		return nil, err
+	case d.Office != office:
+		return nil, fmt.Errorf("%s is the record of %s", c.Record, m.Offices[d.Office].ID)
+	}
+	return d, setup.SignDocuments(m, keys, "", &d.Document)
+}
+
+// readDestruction takes a record as mail or an editor may have left it.
+func readDestruction(m *federation.Manifest, path string) (*record.Destruction, error) {
+	text, err := setup.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	lines := strings.FieldsFunc(strings.TrimSpace(text), func(c rune) bool { return c == '\r' || c == '\n' })
+	d, err := record.ParseDestruction(m, []byte(strings.Join(lines, "\n")+"\n"))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return d, nil
+}
+
+type secretsRecordsCmd struct {
+	Files    []string `arg:"" name:"file" help:"The records that offices have published."`
+	Manifest string   `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+}
+
+func (c *secretsRecordsCmd) Run() error {
+	m, err := setup.ReadManifest(c.Manifest)
+	if err != nil {
+		return err
+	}
+	recorded := map[int]bool{}
+	for _, file := range c.Files {
+		d, err := readDestruction(m, file)
+		if err != nil {
+			return err
+		}
+		if !d.Complete() {
+			return fmt.Errorf("%s: it takes %d officials, and %d signed", file, federation.OfficialsQuorum, len(d.Signatures))
+		}
+		recorded[d.Office] = true
+		fmt.Fprintf(stdout, "%s destroyed its secrets at %s, say %d officials of %s.\n",
+			m.Offices[d.Office].ID, d.Time.Format(time.RFC3339), len(d.Signatures), m.Offices[d.Signers].ID)
+	}
+	var missing []int
+	for office := range m.Offices {
+		if !recorded[office] {
+			missing = append(missing, office)
+		}
+	}
+	fmt.Fprintf(stdout, "Offices without a record: %s\n", officeIDs(m, missing))
+	return nil
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"referendum/api/remote"
+	"referendum/internal/officials/setup"
+	"referendum/record"
+)
+
+type leaveOutCmd struct {
+	Keeper string `arg:"" help:"The keeper that is gone for good."`
+	Office string `required:"" placeholder:"ID" help:"The office that waits for it."`
+	signing
+	errand
+}
+
+func (*leaveOutCmd) Help() string {
+	return "Have the keeper rebuilt instead if that can be done. " +
+		"If the office was restored or rebuilt too, and that keeper alone had its last entries, this order loses them."
+}
+
+func (c *leaveOutCmd) Run(ctx context.Context) error {
+	m, office, err := c.findOffice(c.Office)
+	if err != nil {
+		return err
+	}
+	keeper, err := setup.FindOffice(m, c.Keeper)
+	if err != nil {
+		return err
+	}
+	// Noon of the next day in UTC is the same for two officials who sign at different machines.
+	until := time.Now().Truncate(24 * time.Hour).Add(36 * time.Hour)
+	order, err := record.NewLeaveOut(m, office, record.LeaveOut{Keeper: keeper, Until: until})
+	if err != nil {
+		return err
+	}
+	if complete, err := c.sign(m, &order.Document); !complete {
+		return err
+	}
+	client := remote.NewClient(m, remote.ClientConfig{Official: true})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	if err := client.LeaveOut(ctx, order); err != nil {
+		return fmt.Errorf("%s has not confirmed the order, and it is safe to run this again: %w", c.Office, err)
+	}
+	fmt.Fprintf(stdout, "%s goes on without %s.\n", c.Office, c.Keeper)
+	return nil
+}

@@ -1,0 +1,106 @@
+package vault
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/base/durable"
+	"referendum/internal/officials/setup"
+)
+
+// A Copy is one file that holds a vote's secrets.
+type Copy struct {
+	Path   string
+	office int
+	// remains is what the file keeps: a replica's signing key, which opens nothing and serves
+	// the next vote. Of a backup nothing remains.
+	remains []byte
+}
+
+// FindCopies returns the files with one office's secrets for a vote. Each path is a backup, a replica's
+// directory or the directory of the office's keys. Anything of another office or vote is refused.
+func FindCopies(m *federation.Manifest, paths []string) (office int, copies []Copy, _ error) {
+	for _, path := range paths {
+		found, err := copiesAt(m, path)
+		if err != nil {
+			return 0, nil, err
+		}
+		for _, c := range found {
+			// The file behind a link is what must go, and only once.
+			if c.Path, err = filepath.EvalSymlinks(c.Path); err != nil {
+				return 0, nil, err
+			}
+			if !slices.ContainsFunc(copies, func(other Copy) bool { return other.Path == c.Path }) {
+				copies = append(copies, c)
+			}
+		}
+	}
+	if len(copies) == 0 || slices.ContainsFunc(copies, func(c Copy) bool { return c.office != copies[0].office }) {
+		return 0, nil, errors.New("name the files of exactly one office")
+	}
+	return copies[0].office, copies, nil
+}
+
+func copiesAt(m *federation.Manifest, path string) (copies []Copy, _ error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() {
+		l, err := ReadLocked(path)
+		if err != nil {
+			return nil, err
+		}
+		if l.Manifest != m.Hash || !m.HasOffice(l.Office) {
+			return nil, fmt.Errorf("%s is the backup of another vote, whose fingerprint is %s", path, federation.Fingerprint(l.Manifest))
+		}
+		return []Copy{{Path: path, office: l.Office}}, nil
+	}
+	files, err := setup.RetiredSecrets(path, m)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		s, err := setup.ReadSecrets(file)
+		if err != nil {
+			return nil, err
+		}
+		id, err := m.CheckSecrets(s)
+		if err != nil && !errors.Is(err, federation.ErrDestroyed) {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		}
+		copies = append(copies, Copy{file, id.Office, federation.Secrets{Key: s.Key}.Encode()})
+	}
+	return copies, nil
+}
+
+// Destroy takes the secrets out of the file, and writes zeros over the bytes that held them,
+// which also reaches any hard link. The zeros come last, so that no crash costs the signing key.
+func (c Copy) Destroy() error {
+	old, err := os.OpenFile(c.Path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	size, err := old.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	if c.remains != nil {
+		err = durable.Replace(c.Path, durable.Secret, c.remains)
+	} else {
+		err = errors.Join(os.Remove(c.Path), durable.SyncDir(filepath.Dir(c.Path)))
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := old.WriteAt(make([]byte, size), 0); err != nil {
+		return err
+	}
+	return old.Sync()
+}

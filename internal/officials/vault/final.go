@@ -1,0 +1,62 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/record"
+)
+
+// CheckFinal returns an error while an office's secrets could still be needed. The archive must have
+// the total of every question in which the office, or one whose keeper it is, takes part. A total never
+// changes, so no key can add to it. The office's own log is recounted too, since it will serve that no more.
+// The abandoned referenda are those that officials know will never have a total.
+func CheckFinal(ctx context.Context, archive audit.Source, office int, abandoned []int, now time.Time) error {
+	m := archive.Manifest()
+	if m.Version < federation.LodgingVersion {
+		return errors.New("this vote is of an earlier release, whose secrets may serve a later vote too: give the archive of the last vote that they served")
+	}
+	for _, referendum := range abandoned {
+		if ref := &m.Referenda[referendum]; now.Before(ref.Closes.Add(record.MaxExtension)) {
+			return fmt.Errorf("%s cannot be abandoned until seven days after its closing time, since voting may be going on", ref.ID)
+		}
+	}
+	needed := slices.DeleteFunc(concerning(m, office), func(referendum int) bool { return slices.Contains(abandoned, referendum) })
+	if len(needed) == 0 {
+		return nil
+	}
+	report, err := audit.Run(ctx, archive, audit.Options{Referenda: needed, Offices: func(other int) bool {
+		return other == office || slices.ContainsFunc(needed, func(referendum int) bool { return m.Referenda[referendum].District == other })
+	}})
+	if err != nil {
+		return err
+	}
+	if len(report.Findings) > 0 {
+		return fmt.Errorf("the archive does not show that every count is final: %s", report.Findings[0])
+	}
+	for _, referendum := range needed {
+		ref := &m.Referenda[referendum]
+		at := slices.IndexFunc(report.Seals, func(s *record.SignedSeal) bool { return s.Referendum == referendum && s.Office == ref.District })
+		if at < 0 {
+			return fmt.Errorf("the archive has no total of %s", ref.ID)
+		}
+		if report.Seals[at].Withdrawn > 0 {
+			return fmt.Errorf("%s was withdrawn, and a correction has the same secrets: give the archive of the correction", ref.ID)
+		}
+	}
+	return nil
+}
+
+// concerning returns the referenda of an office, and of those whose keeper it is.
+func concerning(m *federation.Manifest, office int) (referenda []int) {
+	for _, other := range append(m.Witnessed(federation.ReplicaID{Office: office}), office) {
+		referenda = append(referenda, m.Offices[other].Referenda...)
+	}
+	slices.Sort(referenda)
+	return slices.Compact(referenda)
+}

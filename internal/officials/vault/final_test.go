@@ -1,0 +1,47 @@
+package vault
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// M0 has no part in M1's own question, but is a holder of its keys.
+func TestSecretsStayWhileAnyCountCouldNeedThem(t *testing.T) {
+	const federal, local, top = 0, 1, 2
+	spec := federationtest.Flat(40, 40)
+	spec.Referenda = []federation.DraftReferendum{{ID: "federal"}, {ID: "local", District: "M1"}}
+	f := federationtest.New(spec)
+	n := publictest.Start(t, f)
+	seal := func(office, referendum int, orders ...*record.Order) {
+		box := record.NewBox(f.Manifest, office, referendum)
+		for _, order := range orders {
+			box.Order(recordtest.Signed(f, order))
+		}
+		box.Close(federationtest.Closes, orders == nil)
+		n.SealLog(box.Seal())
+	}
+	expect := func(want string, afterClose time.Duration, abandoned ...int) {
+		t.Helper()
+		err := CheckFinal(t.Context(), n.Client(), 0, abandoned, federationtest.Closes.Add(afterClose))
+		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	seal(0, federal)
+	seal(1, federal)
+	expect("office TOP, referendum federal", record.MaxExtension, local)
+	n.SealParent(top, federal)
+	expect("office M1, referendum local", 0)
+	expect("cannot be abandoned", record.MaxExtension-time.Second, local)
+	expect("", record.MaxExtension, local)
+	seal(1, local, must.Get(record.NewWithdrawal(f.Manifest, top, record.Withdrawal{Reason: "A misprint"})))
+	expect("local was withdrawn", 0)
+}
