@@ -50,7 +50,7 @@ func TestCitiesHoldTheCapital(t *testing.T) {
 func TestTheLoadOfLargeTownsIsSpread(t *testing.T) {
 	m := freezeTowns(slices.Concat(slices.Repeat([]int{200_000}, 12), slices.Repeat([]int{3000}, 60)), 2, ownHosts)
 	carried := make([]uint64, len(m.Offices))
-	for _, o := range m.Offices {
+	for _, o := range m.Offices[:12] {
 		for _, holder := range o.Holders {
 			carried[holder] += o.Electorate
 		}
