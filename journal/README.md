@@ -11,7 +11,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [one-round](one-round.md) | One answer from each voter, and one log entry for a run | Current |
 | [lodging](lodging.md) | Two mixes for lodged ballots, and their place in the public record | Current |
 | [encryption](encryption.md) | Encrypted ballots, their proof and their cost | Current |
-| [holders](holders.md) | Three other offices hold part of the keys | Current |
+| [holders](holders.md) | Three other offices hold part of the keys | Current, but `--second-sum` is [gone](vote-secrets.md) |
 | [mixer](mixer.md) | Getting a pool's batches recorded and mixed | Current |
 | [shuffle](shuffle.md) | Power sums on a sparse ring | Current, but its rounds and shares are superseded by [one-round](one-round.md) |
 | [one-connection](one-connection.md) | A voter talks only to its own office | Current, but its steps are superseded by [one-round](one-round.md) |
@@ -89,7 +89,9 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [manifest](manifest.md) | A binary manifest, small rolls and relays | Current |
 | [manifest-5](manifest-5.md) | An office's part, the time zone, and rolls judged by their online share | Current |
 | [corrections](corrections.md) | A correction keeps the cancellations of the vote that it replaces | Current |
-| [set-up](set-up.md) | One tree, and rolls that serve one vote | Current |
+| [choosing-keepers](choosing-keepers.md) | Keepers by size and host, and the quota and room of their copies | Current |
+| [vote-secrets](vote-secrets.md) | Secrets for one vote, a locked backup, and their destruction | Current |
+| [set-up](set-up.md) | One tree, and rolls that serve one vote | Current, but its lasting keys are superseded by [vote-secrets](vote-secrets.md) |
 | [residents](residents.md) | Reading 22 million rows | Current |
 | [orders](orders.md) | Cancellations and extensions | Current |
 | [results](results.md) | Results and the monitor | Current |

@@ -309,3 +309,13 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 | `TestUnhurriedEntriesShareOneNote` | Nine messages | Three |
 | `TestTwinsMakeNoSecondMajority`, after its wait | Entries offered to the old process of replica 2 | They are offered to its twin, which may lead by then |
 | `TestWhenAnElectionCounts` | Any whole restart is elected by wide keepers | Only one after an orderly stop |
+
+## Tests that used one office's secrets for two votes, and were changed in 0.9.0
+
+[vote-secrets.md](vote-secrets.md) says why. Only their author has checked these changes.
+
+| Test | It expected | Now |
+| --- | --- | --- |
+| `referendum.TestGuides` | A next vote on the same entries | That is refused by `freeze` and by `init`, and goes through after `secrets renew` |
+| `setup`'s tests of `.served` records | | Their second manifest has other exchange keys |
+| `referendum.TestRecovery` | A count from a bare `.secrets` file | From a locked backup. A bare file of an office that is no holder is still refused |
