@@ -25,7 +25,8 @@ var (
 // than theirs. The mandate of that term shows that none of them has counted. So a lying peer cannot take an
 // entry from this log, and the log's end, which this replica signs in each vote, never goes back.
 type branch struct {
-	term    uint64 // in which a leader is sending it
+	sender  int    // if it comes from a leader
+	term    uint64 // and that leader's
 	base    uint64 // the last index that the two logs share
 	entries []*pb.Entry
 	heads   []chain.Head // of as many of those as were needed
@@ -34,9 +35,9 @@ type branch struct {
 	leaders witness.Leaders
 }
 
-// holds reports whether an entry is among those that wait.
-func (b *branch) holds(p disklog.Position) bool {
-	return p.Index > b.base && p.Index-b.base <= uint64(len(b.entries)) && b.entries[p.Index-b.base-1].GetTerm() == p.Term
+// leadsThrough reports whether entries are waiting, and a head is on their chain.
+func (b *branch) leadsThrough(log *diskLog, h chain.Head) bool {
+	return len(b.entries) > 0 && b.head(log, h.Index) == h
 }
 
 func (b *branch) end(log *diskLog) disklog.Position {

@@ -83,9 +83,15 @@ func (r *Replica) takeAppend(from int, prev chain.Head, m *pb.Message) {
 	answer := &pb.Message{Type: pb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term, Index: m.Index}
 	hasItsTerm := r.log.History().Last().Term == m.GetTerm()
 	switch {
-	case b.term == m.GetTerm() && b.holds(prev.Position):
+	case b.term == m.GetTerm() && b.sender != from:
+		// One of the two is an impostor. The other counts on entries that must now be dropped.
+		r.moveToTerm(m.GetTerm() + 1)
+		*b = branch{}
+		return
+	case b.term == m.GetTerm() && b.leadsThrough(r.log, prev):
+		// The leader has been told that these entries have come, so not even a late message may drop them.
 	case r.log.has(prev):
-		*b = branch{term: m.GetTerm(), base: prev.Index}
+		*b = branch{sender: from, term: m.GetTerm(), base: prev.Index}
 	case r.log.head(prev.Index).Position != prev.Position:
 		m.Entries = nil
 		must(r.node.Step(m)) // Raft refuses it, and says where to try next

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"referendum/internal/base/smallset"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
@@ -103,12 +104,14 @@ func (l *forger) expectHonestService() {
 	})
 }
 
+// The longer log takes several messages, some of which come twice.
 func TestHonestReplicasGoOnFromTwoLogsThatNoKeeperHas(t *testing.T) {
 	l := newForger(t, 1, fourWitnessOffices)
 	end := l.turn()
 	l.show(l.write(end, "one"), 1)
-	l.show(l.write(end, "other", strings.Repeat("long", 1<<19), strings.Repeat("longer", 1<<18)), 2)
+	l.show(l.write(end, "other", strings.Repeat("long", 1<<18), strings.Repeat("more", 1<<18)), 2)
 	l.machines[0].Kill()
+	l.Weather.Repeat = 0.5
 	l.expectHonestService()
 }
 
@@ -120,6 +123,33 @@ func TestFollowerThatIsShownTwoLogsEndsTheTermAndSaysSo(t *testing.T) {
 	if s := l.node(1).Status(); s.Term == end.Term || !strings.Contains(s.Alarm, "The log of replica 0 was refused") {
 		t.Errorf("it says %+v", s)
 	}
+}
+
+// The liar leaves entries waiting at replica 1, in the name of the term that replica 2 then wins.
+func TestImpostorsEntriesDoNotPassForTheNextLeaders(t *testing.T) {
+	l := newForger(t, 1, fourWitnessOffices)
+	end := l.turn()
+	l.show(l.write(end, "one"), 1)
+	l.show(l.write(end, "other", "longer"), 2)
+	l.term++
+	l.show(l.write(end, "other", "longer", "still"), 1)
+	l.machines[0].Kill()
+	l.expectHonestService()
+}
+
+// Both logs have a list that is not shown to have counted. The keepers of one are a quorum by it, and those of the other by the list before.
+func TestHonestReplicasGoOnFromAForkDuringAChangeOfKeepers(t *testing.T) {
+	known.Bug(t, "fork-while-keepers-change", "for a leader")
+	const parent = 0b1000
+	l := newForger(t, 1, fourWitnessOffices)
+	end := l.write(l.turn(), "b")
+	l.press(end, 1, l.witnesses)
+	end = l.leaveOut(end, parent, end)
+	l.press(l.write(end, "one"), 1, l.witnesses[:6])
+	l.press(l.write(end, "other"), 2, l.witnesses[6:])
+	l.Drop = nil
+	wipe(l.machines[0])
+	l.expectHonestService()
 }
 
 // followHonestLeader has replica 1 lead, with the forger as a follower.
@@ -191,23 +221,25 @@ func TestStormWithALyingLeader(t *testing.T) {
 	if seeds == defaultSeeds {
 		seeds.To /= 5
 	}
-	seeds.Each(t, func(t *testing.T, seed uint64) {
-		l := newForger(t, seed, stormFederations[seed%uint64(len(stormFederations))])
-		if *trace {
-			l.Trace(t.Output())
-		}
-		l.turn()
-		for n := range 10 + l.Rand.IntN(40) {
-			l.lieAtRandom(fmt.Sprint("entry ", n))
-		}
-		l.machines[0].Kill()
-		l.Drop = nil
-		if !l.RunUntil(10*time.Second, func() bool { return l.leader() != replica.NoLeader }) {
-			wipe(l.machines[0]) // officials replace the liar
-		}
-		l.keepBusy(3 * time.Second)
-		l.expectHonestService()
-	})
+	seeds.Each(t, stormWithALyingLeader)
+}
+
+func stormWithALyingLeader(t *testing.T, seed uint64) {
+	l := newForger(t, seed, stormFederations[seed%uint64(len(stormFederations))])
+	if *trace {
+		l.Trace(t.Output())
+	}
+	l.turn()
+	for n := range 10 + l.Rand.IntN(40) {
+		l.lieAtRandom(fmt.Sprint("entry ", n))
+	}
+	l.machines[0].Kill()
+	l.Drop = nil
+	if !l.RunUntil(10*time.Second, func() bool { return l.leader() != replica.NoLeader }) {
+		wipe(l.machines[0]) // officials replace the liar
+	}
+	l.keepBusy(3 * time.Second)
+	l.expectHonestService()
 }
 
 func (l *forger) lieAtRandom(data string) {
