@@ -36,6 +36,8 @@ The chain that has counted may be the shorter one. Raft then refuses its candida
 | A voter's own chain is excused if a majority has signed the other. Only the longer side can see that, so its vote says so | The two honest replicas are no majority for either chain |
 | It is also excused by a reading, if a covered voter did not lead the forked term | The same, when no keeper has either chain |
 | A candidate learns of a fork from a vote | Seed 6 of `TestStormWithALyingLeader` stalls, the only one of the first 400 |
+| A report on a claim also gives the copy's head at the candidate's last list | During a change of list, each side's keepers can be a quorum by one of the two lists, and block the other side |
+| A waiting branch belongs to its sender | An impostor's entries pass for the next leader's, and a follower never catches up. That was three of about 5,000 storms. The first guess, a late append, was wrong |
 
 With five replicas the reading needs two such voters, so that a second liar cannot be the one. A leader that gives its four followers four logs therefore stalls them until more of them agree. That was reasoned, and no storm has shown it.
 

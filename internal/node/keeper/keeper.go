@@ -304,7 +304,7 @@ func (k *Keeper) answer(c *officeCopy, b *batch) {
 			Stuck: c.trouble != nil, Led: k.host.Now() < c.ledUntil, Missed: asked.missed, Wall: k.host.Wall(),
 		}
 		if asked.wantsReport {
-			a.Report = new(witness.SignReport(k.signer, c.office, c.memory.Claim.Term, c.kept))
+			a.Report = new(witness.SignReport(k.signer, c.office, witness.Report{Term: c.memory.Claim.Term, Head: c.kept, Sample: asked.sample}))
 		}
 		if a.Missed {
 			a.Landmarks = c.landmarks

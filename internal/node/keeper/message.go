@@ -65,6 +65,8 @@ type Goal struct {
 	IsFence bool
 	// WantsReport asks the keeper to sign its answer.
 	WantsReport bool
+	// SampleAt is the index at which that report is to give the copy's head too, or 0.
+	SampleAt uint64
 }
 
 // Encode returns the message.
@@ -73,7 +75,7 @@ func (t Tell) Encode() []byte {
 	if t.IsFence {
 		kind = kindFence
 	}
-	b := wire.AppendU8(wire.AppendBool(t.Note.Append(t.begin(kind)), t.WantsReport), int(t.PassOn))
+	b := wire.AppendU8(wire.AppendU64(wire.AppendBool(t.Note.Append(t.begin(kind)), t.WantsReport), t.SampleAt), int(t.PassOn))
 	return t.end(t.Piece.append(slices.Grow(b, entryOverhead+t.Piece.size())))
 }
 
@@ -180,7 +182,7 @@ func Decode(body []byte) (message any, err error) {
 }
 
 func readTell(in *wire.Reader, isFence bool) (t Tell) {
-	t.Incarnation, t.Goal = in.U64(), Goal{Note: witness.ReadNote(in), IsFence: isFence, WantsReport: in.Bool()}
+	t.Incarnation, t.Goal = in.U64(), Goal{Note: witness.ReadNote(in), IsFence: isFence, WantsReport: in.Bool(), SampleAt: in.U64()}
 	t.PassOn, t.Piece, t.SentAt = smallset.Set(in.U8()), readPiece(in), time.Duration(in.U64())
 	return t
 }

@@ -27,7 +27,8 @@ type asker struct {
 	id federation.ReplicaID
 	Ask
 	wantsReport bool
-	outcome     // of its last tell
+	sample      chain.Head // for that report
+	outcome                // of its last tell
 }
 
 // An outcome is what became of a piece.
@@ -98,6 +99,7 @@ func (s *shelf) serve(b *batch) (refused error) {
 		err = s.file.sync()
 	}
 	if err == nil {
+		s.sample(b)
 		err = s.read(b.fetchers)
 	}
 	switch {
@@ -189,6 +191,16 @@ func (s *shelf) reach(m witness.Memory, piece Piece) (missed bool, err error) {
 	}
 	s.trouble = nil
 	return false, f.remember(m)
+}
+
+// sample looks up the heads that reports are to give, in the copy as it has been synced.
+func (s *shelf) sample(b *batch) {
+	kept := s.file.withoutDraft()
+	for _, t := range b.tells {
+		if t.SampleAt <= kept.Len() {
+			b.asker(t.From).sample = kept.Head(t.SampleAt)
+		}
+	}
 }
 
 // read gives out only kept entries, for which a majority has signed.

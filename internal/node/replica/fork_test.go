@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"referendum/internal/base/smallset"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
@@ -65,6 +64,20 @@ func TestLyingLeaderForksNothing(t *testing.T) {
 			l.moveOn(2)
 			l.show(other, 2)
 			l.press(l.usurp(other, l.witnesses, 2), 2, l.witnesses)
+		},
+		"it begins a term behind a list that has not counted": func(l *forger, end chain.Head) {
+			const lastTwo = 0b1100
+			other := l.leaveOut(end, lastTwo, end)
+			l.press(l.write(end, "saved"), 1, l.witnesses[6:])
+			l.press(other, 2, l.witnesses[:6])
+			l.press(l.usurp(other, l.witnesses, 2), 2, l.witnesses)
+		},
+		"it begins a term behind a list that has counted": func(l *forger, end chain.Head) {
+			const lastTwo = 0b1100
+			list := l.leaveOut(end, lastTwo, end)
+			l.press(list, 1, l.witnesses)
+			l.press(l.write(l.leaveOut(list, lastTwo, list), "saved"), 1, l.witnesses[:6])
+			l.press(l.usurp(list, l.witnesses, 2), 2, l.witnesses)
 		},
 		"it leaves out other keepers in each log": func(l *forger, end chain.Head) {
 			l.press(l.write(end, "saved", "and", "longer", "still"), 1, l.witnesses[6:])
@@ -139,7 +152,6 @@ func TestImpostorsEntriesDoNotPassForTheNextLeaders(t *testing.T) {
 
 // Both logs have a list that is not shown to have counted. The keepers of one are a quorum by it, and those of the other by the list before.
 func TestHonestReplicasGoOnFromAForkDuringAChangeOfKeepers(t *testing.T) {
-	known.Bug(t, "fork-while-keepers-change", "for a leader")
 	const parent = 0b1000
 	l := newForger(t, 1, fourWitnessOffices)
 	end := l.write(l.turn(), "b")

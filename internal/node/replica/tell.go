@@ -60,7 +60,11 @@ func (r *Replica) tellWitnesses(n witness.Note) {
 func (r *Replica) tell(keepers smallset.Set, depth witness.Depth) {
 	p := &r.panel
 	isFence := p.told.IsClaim() && p.told.Term == r.consent.term && r.consent.basis == witness.Fence
-	must(r.feeder.Aim(keepers, keeper.Goal{Note: p.told, IsFence: isFence, WantsReport: depth == witness.Deep}))
+	goal := keeper.Goal{Note: p.told, IsFence: isFence, WantsReport: depth == witness.Deep}
+	if p.told.IsClaim() {
+		goal.SampleAt = r.log.lists.Last().Index
+	}
+	must(r.feeder.Aim(keepers, goal))
 	if r.feeder.Aiming(p.told) == p.all() {
 		r.telling.batched = 0
 	}

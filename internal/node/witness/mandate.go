@@ -10,10 +10,10 @@ import (
 	"referendum/wire"
 )
 
-const (
-	purposeVote sig.Purpose = "leader vote"
-	mandateMark             = 0xfe // the first byte of a mandate
-)
+const purposeVote sig.Purpose = "leader vote"
+
+// mandateMark is the first byte of a mandate.
+const mandateMark = 0xfe
 
 // A Vote is a replica's signed word that it has voted for a candidate, and where its own log then ended.
 type Vote struct {
@@ -74,15 +74,15 @@ func readMandate(in *wire.Reader) Mandate {
 	return Mandate{Leader: in.U8(), Votes: wire.ReadList(in, federation.MaxReplicas, ReadVote), Reports: readReports(in)}
 }
 
-// Backs reports whether a keeper's report is for a claim to the term that is to follow a log.
-func (r Report) Backs(log Log, term uint64) bool { return r.Term == term && log.Covers(r.Head) }
+// backs reports whether a keeper's report is for a claim to the term that is to follow a log.
+func (r Report) backs(log Log, term uint64) bool { return r.Term == term && log.Covers(r.Head) }
 
 // Suffices reports whether a mandate lets a term follow a log, if its signatures are true.
 func (j Judge) Suffices(m Mandate, log Log, term uint64) bool {
 	var backers smallset.Set
 	var noted uint64 // the last entry of the log's last term that a keeper has, and so a majority has signed
 	for _, report := range m.Reports {
-		if !report.Backs(log, term) {
+		if !report.backs(log, term) {
 			continue
 		}
 		if backers = backers.With(report.Keeper, true); report.Head.Term == log.End.Term {
@@ -95,7 +95,7 @@ func (j Judge) Suffices(m Mandate, log Log, term uint64) bool {
 	case voters.covered.Len() == j.replicas():
 		// Whatever has counted is in an honest replica's log.
 		return true
-	case !rule.meetsEveryDeepQuorum(backers):
+	case j.Panel.leavesDeepQuorum(m.Reports, log, term):
 		// An entry may have counted on the strict path, with only the liar among these voters.
 		return false
 	case (voters.covered | voters.outsigned).Len() >= majority:
@@ -137,11 +137,27 @@ func sortVoters(votes []Vote, log Log, noted uint64) (voters sortedVoters) {
 	return voters
 }
 
-// meetsEveryDeepQuorum reports whether the other witnesses are too few for a deep note, by either list. That asks
-// less than being a deep quorum. If a liar has split the keepers between two chains, it holds for one of the sides.
-func (r Rule) meetsEveryDeepQuorum(witnesses smallset.Set) bool {
-	others := ^witnesses
-	return !r.Panel.isWrittenBy(r.LeftOut.Last, others, Deep) && !r.Panel.isWrittenBy(r.LeftOut.Before, others, Deep)
+// leavesDeepQuorum reports whether the keepers that do not back a claim could have made an entry count that its log lacks.
+// That asks less of the backers than being a deep quorum. If a liar has split the keepers between two chains, one side passes.
+//
+// A chain with the log's last list needs a quorum by that list, and any other chain one by the list before.
+func (p Panel) leavesDeepQuorum(reports []KeeperReport, log Log, term uint64) bool {
+	list := log.Lists.Last().Index
+	mayHaveList, mayLackList := ^smallset.Set(0), ^smallset.Set(0)
+	for _, r := range reports {
+		if r.Term != term {
+			continue
+		}
+		backs, isSampled := r.backs(log, term), r.Sample.Index == list
+		if backs || r.Head.Index < list || isSampled && !log.has(r.Sample) {
+			mayHaveList = mayHaveList.With(r.Keeper, false)
+		}
+		if backs || isSampled && log.has(r.Sample) {
+			mayLackList = mayLackList.With(r.Keeper, false)
+		}
+	}
+	leftOut := log.Lists.LeftOut()
+	return p.isWrittenBy(leftOut.Last, mayHaveList, Deep) || p.isWrittenBy(leftOut.Before, mayLackList, Deep)
 }
 
 func (j Judge) checkMandate(log Log, term uint64, m Mandate) error {
@@ -150,7 +166,7 @@ func (j Judge) checkMandate(log Log, term uint64, m Mandate) error {
 			return err
 		}
 	}
-	_, err := j.checkReports(m.Reports, func(report Report) bool { return report.Backs(log, term) })
+	_, err := j.checkReports(m.Reports, func(report Report) bool { return report.Term == term })
 	if err == nil && !j.Suffices(m, log, term) {
 		return fmt.Errorf("the election of term %d: %w", term, ErrUnproven)
 	}

@@ -15,28 +15,31 @@ const purposeReport sig.Purpose = "keeper report"
 // A Report is a keeper's signed word that it takes nothing more of the terms before
 // Term, and that its synced copy ends at Head. Followers check reports for themselves.
 type Report struct {
-	Term      uint64
-	Head      chain.Head
+	Term uint64
+	Head chain.Head
+	// Sample is the head of the copy at an index that a candidate has asked about, or zero.
+	Sample    chain.Head
 	Signature sig.Signature
 }
 
-func reportBody(office int, term uint64, head chain.Head) []byte {
-	return head.Append(wire.AppendU64(wire.AppendU32(nil, office), term))
+func (r Report) body(office int) []byte {
+	return r.Sample.Append(r.Head.Append(wire.AppendU64(wire.AppendU32(nil, office), r.Term)))
 }
 
 // SignReport signs a keeper's report on its copy of an office's log.
-func SignReport(keeper *federation.Signer, office int, term uint64, head chain.Head) Report {
-	return Report{Term: term, Head: head, Signature: keeper.Sign(purposeReport, reportBody(office, term, head))}
+func SignReport(keeper *federation.Signer, office int, r Report) Report {
+	r.Signature = keeper.Sign(purposeReport, r.body(office))
+	return r
 }
 
 // Append appends the encoding.
 func (r Report) Append(b []byte) []byte {
-	return append(r.Head.Append(wire.AppendU64(b, r.Term)), r.Signature[:]...)
+	return append(r.Sample.Append(r.Head.Append(wire.AppendU64(b, r.Term))), r.Signature[:]...)
 }
 
 // ReadReport is the inverse of [Report.Append]. It does not check the signature.
 func ReadReport(in *wire.Reader) Report {
-	r := Report{Term: in.U64(), Head: chain.ReadHead(in)}
+	r := Report{Term: in.U64(), Head: chain.ReadHead(in), Sample: chain.ReadHead(in)}
 	in.Fill(r.Signature[:])
 	return r
 }
@@ -61,7 +64,7 @@ func (c Checker) CheckReport(r KeeperReport) error {
 	if r.Keeper >= len(keepers) {
 		return fmt.Errorf("a report %w: the office has no keeper %d", federation.ErrNotSigned, r.Keeper)
 	}
-	return c.checkSignature(purposeReport, keepers[r.Keeper], reportBody(c.Office, r.Term, r.Head), r.Signature)
+	return c.checkSignature(purposeReport, keepers[r.Keeper], r.body(c.Office), r.Signature)
 }
 
 // checkReports returns the keepers whose reports pass a test. Each of those must be truly signed.
