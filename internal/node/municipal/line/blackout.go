@@ -32,6 +32,9 @@ func (l *Line) hearVoter(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
 	l.noteOutage()
 	b.missing.hear(v.index)
+	if b.missing.certain && b.missing.judgeAt == 0 {
+		b.missing.judgeAt = now + timing.Tick
+	}
 	if now-b.spoke >= shutOut {
 		l.noteLull(door.Trouble{Began: b.spoke, Ended: now})
 	}
@@ -146,7 +149,7 @@ func (l *Line) nameLine() {
 	case l.nearsLastCall(l.office.Lanes() &^ (l.Box.Closed() | l.hearing.settled)):
 		places = slices.Collect(maps.Keys(b.missing.lost))
 		for _, v := range l.stays {
-			if v.state == waiting || v.state == seated || v.heldIn != 0 && now-v.answeredAt >= timing.Pulse {
+			if v.state.isPresent() || v.heldIn != 0 && now-v.answeredAt >= timing.Pulse {
 				places = append(places, v.index)
 			}
 		}

@@ -46,6 +46,7 @@ type missing struct {
 	judgeAt    time.Duration // when they are next to be judged, or zero
 	outUntil   time.Duration // until when they show an outage, or zero
 	certain    bool          // no one door can have made that up
+	mostSure   int           // the most who have been missing at once, of those on whom that rests
 }
 
 func (m *missing) lose(index int, how loss, fell, now time.Duration) {
@@ -98,12 +99,16 @@ func (m *missing) judge(ownDoor int) {
 		}
 	}
 	m.judgeAt, seenBy[ownDoor] = 0, 0
+	m.mostSure = max(m.mostSure, sure)
 	switch {
 	case (cut >= fewestMissed || seen >= fewestStopped) && cutShare >= oneNetwork:
 		m.outUntil = never
 		m.certain = m.certain || sure-slices.Max(seenBy[:]) >= fewestMissed
 	case len(m.lost) >= max(fewestMissed, outweighs*len(m.heard)) && share >= nearlyHalf:
 		m.outUntil = max(m.outUntil, m.last+timing.DialLimit) // they may just be gone for good
+	}
+	if m.certain && 2*sure <= m.mostSure {
+		*m = missing{} // half of those are back who must come
 	}
 }
 

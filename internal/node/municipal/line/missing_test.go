@@ -45,3 +45,16 @@ func TestWhatTheMissingShow(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageLastsOnlyUntilThoseWhoLackAnswersAreBack(t *testing.T) {
+	var m missing
+	for index := range 17 {
+		m.lose(index, loss{ending: stopped, company: 17, served: index >= fewestMissed}, 0, 0)
+	}
+	for index := range fewestMissed {
+		if m.judge(0); m.certain != (index < 2) || m.certain != (m.outUntil == never) {
+			t.Errorf("with %d back the outage is certain: %v", index, m.certain)
+		}
+		m.hear(index)
+	}
+}
