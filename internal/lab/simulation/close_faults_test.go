@@ -72,7 +72,7 @@ func (e *evening) judgeTrace(name string, index int) {
 	if name != "packets-stop" && name != "voters-cut" {
 		return
 	}
-	connected := slices.DeleteFunc(slices.Clone(e.people), func(p *resident) bool { return len(p.heard) == 0 || p.searching })
+	connected := slices.DeleteFunc(slices.Clone(e.people), func(p *resident) bool { return !e.isConnected(p) })
 	e.After(sec, func() { // by when those have left whose answers were on their way
 		o, cutOff := &e.outages[index], slices.DeleteFunc(connected, func(p *resident) bool { return p.Done })
 		o.traceless = len(cutOff) < few || name == "voters-cut" && o.to-o.from > aWhile
