@@ -39,7 +39,8 @@ The chain that has counted may be the shorter one. Raft then refuses its candida
 | A report on a claim also gives the copy's head at the candidate's last list | During a change of list, each side's keepers can be a quorum by one of the two lists, and block the other side |
 | A waiting branch belongs to its sender | An impostor's entries pass for the next leader's, and a follower never catches up. That was three of about 5,000 storms. The first guess, a late append, was wrong |
 
-With five replicas the reading needs two such voters, so that a second liar cannot be the one. A leader that gives its four followers four logs therefore stalls them until more of them agree. That was reasoned, and no storm has shown it.
+With five replicas the reading at first needed two such voters, so that a second liar could not be the one. But one leader that gave its four followers four logs then stopped them for good, as seed 5783 did.
+One voter is now enough, so the rule holds against one liar, however many replicas an office has.
 
 ## The quorums
 

@@ -128,6 +128,16 @@ func TestHonestReplicasGoOnFromTwoLogsThatNoKeeperHas(t *testing.T) {
 	l.expectHonestService()
 }
 
+func TestFourHonestReplicasGoOnFromFourLogs(t *testing.T) {
+	l := newForger(t, 1, federations[5])
+	end := l.turn()
+	for follower := 1; follower < 5; follower++ {
+		l.show(l.write(end, fmt.Sprint("for replica ", follower)), follower)
+	}
+	l.machines[0].Kill()
+	l.expectHonestService()
+}
+
 func TestFollowerThatIsShownTwoLogsEndsTheTermAndSaysSo(t *testing.T) {
 	l := newForger(t, 1, fourWitnessOffices)
 	end := l.turn()

@@ -105,9 +105,9 @@ func (j Judge) Suffices(m Mandate, log Log, term uint64) bool {
 		return false
 	default:
 		// Somebody has lied in the log's last term. If that term's leader is honest, keepers hold what has counted on the light
-		// path, and a reading meets them. If it is the liar, every honest replica has that, and one is among the other covered voters.
+		// path, and a reading meets them. If it is the liar, any other replica is honest and has that.
 		lastLeader, known := log.Leaders.Of(log.End.Term)
-		return known && rule.IsRead(backers, Shallow) && voters.covered.With(lastLeader, true).Len() >= majority
+		return known && rule.IsRead(backers, Shallow) && voters.covered.With(lastLeader, false) != 0
 	}
 }
 
