@@ -1,10 +1,12 @@
 package simulation_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
@@ -12,6 +14,8 @@ import (
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
+	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 // diskLosses each give one machine the disk that it has after a loss, given its backup.
@@ -128,4 +132,39 @@ func TestOneBackupWithoutProofsServesItsSealOnceItsKeepersAnswer(t *testing.T) {
 	if _, err := simulation.NodeOn(kept).Seal(0); err != nil || s.Err() != nil {
 		t.Errorf("it says %q, and of its seal %v; the simulator: %v", simulation.NodeOn(kept).Replica().Waiting, err, s.Err())
 	}
+}
+
+// The power fails everywhere, and a village that keeps the town and its parent never comes back.
+func TestAnOrderLetsOfficesOfAnyLevelStartWithoutAKeeper(t *testing.T) {
+	t.Parallel()
+	f := federationtest.New(newSpec(1, 3, 40, []int{3, 3}, 1, hours{0, time.Minute}))
+	s, gone, top := newSimulation(t, simulation.Config{Seed: 1, Federation: f}), f.Office("N2"), f.Manifest.Top
+	s.Pass(2 * time.Second)
+	killOffice(s, gone)
+	restartOffices(s, leaf, top)
+	s.Pass(5 * time.Second)
+	give := func(to, of int, life time.Duration) (done bool, err error) {
+		order := recordtest.Signed(f, must.Get(record.NewLeaveOut(f.Manifest, of, record.LeaveOut{Keeper: gone, Until: federationtest.Opens.Add(life)})))
+		for range 10 {
+			each(s.Offices[to], func(m *world.Machine) {
+				m.Turn(func() {
+					isOut, refusal := simulation.NodeOn(m).Order(order)
+					done, err = done || isOut, errors.Join(err, refusal)
+				})
+			})
+			s.Pass(time.Second / 2)
+		}
+		return done, err
+	}
+	_, expired := give(leaf, leaf, time.Second)
+	_, misplaced := give(leaf, top, time.Hour)
+	if !errors.Is(expired, api.ErrRefused) || !errors.Is(misplaced, api.ErrRefused) || s.Leader(leaf) != nil {
+		t.Fatalf("an expired order gives %v, and another office's %v", expired, misplaced)
+	}
+	for _, office := range []int{leaf, top} {
+		if done, err := give(office, office, time.Hour); !done || err != nil {
+			t.Fatalf("office %d has not carried out its order: %v", office, err)
+		}
+	}
+	voteAll(t, s, addHonest(s, 40, 0, time.Second), 20*time.Second)
 }
