@@ -72,6 +72,9 @@ So a batch leaves after eight notes or 10 s, and adds about a third to the quoru
 **Large pieces** go to one replica of each office, which passes them on. The leader then sends four copies in place of twelve, and one at once. The first version sent 6.9: a batch filled the window, the carrier acknowledged first, and was fed alone from then on.
 Keepers that have got the same pieces now wait for each other.
 
+**A thin line** is filled by four copies. In the simulator, 20 entries that the line carries in 60 s took 247 s to count. So the leader times its large pieces, and under 2 Mbit/s puts off the batches while the line is busy. They then took 74 s.
+The quorum's copy still comes on top of the deposits, so such a town is about half as fast as it was. That was not measured on real lines.
+
 A follower used to acknowledge the entries of one sync in order, and each became a note. It now sends the furthest first.
 
 ## Fetching

@@ -8,6 +8,8 @@ const (
 	KeeperLag     = 10 * time.Second
 	BusyKeeperLag = 750 * time.Millisecond
 	KeeperBatch   = 8
+	// While a thin line is busy, a batch waits for up to ThinLineKeeperLag.
+	ThinLineKeeperLag = 5 * time.Minute
 	// A quorum is late once it has taken QuorumSlack more than twice its usual time. The note then goes to all.
 	QuorumSlack = 20 * time.Millisecond
 	// For StrictFor after a replica was late to sign, a leader asks for enough to do without it.

@@ -44,6 +44,7 @@ type line struct {
 	movedAt time.Duration // when it last acknowledged a flight, or had none
 	resetAt time.Duration // answers to messages from before then say nothing about the flights
 	misses  int           // pieces that it did not take, since the last that it did
+	perByte time.Duration // how long its last large piece took, or 0
 	alone   bool          // it has been slow, so it neither passes pieces on nor waits for a peer to
 }
 
@@ -76,6 +77,27 @@ func (f *Feeder) Aiming(n witness.Note) (keepers smallset.Set) {
 
 // Stalled returns for how long a keeper that has not reached its goal has made no way towards it.
 func (f *Feeder) Stalled(keeper int) time.Duration { return f.host.Now() - f.lines[keeper].movedAt }
+
+// ThinLine reports whether even the quickest keeper has taken its last large piece at under 2 Mbit/s.
+// If so, it also returns how long all that is on its way will take.
+func (f *Feeder) ThinLine() (isThin bool, backlog time.Duration) {
+	const thin = 4 * time.Microsecond
+	var perByte time.Duration
+	bytes := 0
+	for i := range f.lines {
+		l := &f.lines[i]
+		if l.perByte > 0 && (perByte == 0 || l.perByte < perByte) {
+			perByte = l.perByte
+		}
+		if !l.isIdle() && !l.flights[0].passedOn {
+			bytes += l.inFlight()
+		}
+	}
+	if perByte < thin {
+		return false, 0
+	}
+	return true, perByte * time.Duration(bytes)
+}
 
 // Aim gives some keepers a goal, which is a claim or on the log. An error is that of reading the log.
 func (f *Feeder) Aim(keepers smallset.Set, goal Goal) error {
@@ -117,12 +139,13 @@ func (f *Feeder) isDue(l *line) bool {
 }
 
 // isFull reports whether the window has no room. A keeper that has missed a piece gets only one at a time.
-func (l *line) isFull() bool {
-	bytes := 0
+func (l *line) isFull() bool { return l.inFlight() >= windowBytes || l.misses > 0 && !l.isIdle() }
+
+func (l *line) inFlight() (bytes int) {
 	for _, flight := range l.flights {
 		bytes += flight.bytes
 	}
-	return bytes >= windowBytes || l.misses > 0 && bytes > 0
+	return bytes
 }
 
 func (l *line) isIdle() bool { return len(l.flights) == 0 }
@@ -224,6 +247,9 @@ func (f *Feeder) Heard(keeper int, a Answer) error {
 
 func (l *line) acknowledge(has chain.Head, now time.Duration) {
 	for len(l.flights) > 0 && l.flights[0].end <= has.Index {
+		if bytes := l.flights[0].bytes; bytes > smallBytes && now > l.movedAt {
+			l.perByte = max((now-l.movedAt)/time.Duration(bytes), 1)
+		}
 		l.flights, l.movedAt, l.misses = l.flights[1:], now, 0
 	}
 	if len(l.flights) == 0 {

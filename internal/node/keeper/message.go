@@ -123,9 +123,12 @@ func (a Answer) HeldFor(incarnation uint64) disklog.Position {
 	return held
 }
 
-// Encode returns the message.
+// Encode returns the message. The usual one is just short enough for its link not to confirm it.
 func (a Answer) Encode() []byte {
-	b := a.Has.Append(a.Kept.Append(a.Memory.Append(a.begin(kindAnswer))))
+	b := a.Kept.Append(a.Memory.Append(a.begin(kindAnswer)))
+	if b = wire.AppendBool(b, a.Has != a.Kept); a.Has != a.Kept {
+		b = a.Has.Append(b)
+	}
 	b = a.Landmarks.append(wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.Stuck), a.Led), a.Missed))
 	if b = wire.AppendBool(b, a.Report != nil); a.Report != nil {
 		b = a.Report.Append(b)
@@ -188,7 +191,10 @@ func readTell(in *wire.Reader, isFence bool) (t Tell) {
 }
 
 func readAnswer(in *wire.Reader) (a Answer) {
-	a.Incarnation, a.Memory, a.Kept, a.Has = in.U64(), witness.ReadMemory(in), chain.ReadHead(in), chain.ReadHead(in)
+	a.Incarnation, a.Memory, a.Kept = in.U64(), witness.ReadMemory(in), chain.ReadHead(in)
+	if a.Has = a.Kept; in.Bool() {
+		a.Has = chain.ReadHead(in)
+	}
 	a.Stuck, a.Led, a.Missed, a.Landmarks = in.Bool(), in.Bool(), in.Bool(), readLandmarks(in)
 	if in.Bool() {
 		a.Report = new(witness.ReadReport(in))

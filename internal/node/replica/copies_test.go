@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
 	"referendum/internal/node/keeper"
 	"referendum/internal/timing"
 )
@@ -170,4 +172,35 @@ func TestCopyThatFailsRaisesAnAlarmAndStopsNeitherOffice(t *testing.T) {
 			t.Errorf("the keeper's replica %d still has the alarm %q", i, alarm)
 		}
 	}
+}
+
+// The leader's line carries one entry in three seconds. The first two, which show that, may go to all four keeper offices.
+func TestOnAThinLineTheOtherKeepersWaitUntilTheRushIsOver(t *testing.T) {
+	const size, entries, each = 100 << 10, 20, 3 * time.Second
+	g := newGroupIn(t, 1, fourWitnessOffices)
+	g.settle()
+	var free time.Duration // when the line will have carried all that it has taken
+	g.Drop = func(e world.Event) bool {
+		if e.Message != host.KindCopy || e.Machine.Office != 0 {
+			return false
+		}
+		free = max(free, g.Now()) + each*time.Duration(len(e.Body))/size
+		for at := timing.SlowMessage; at < free-g.Now(); at += time.Second {
+			g.After(at, func() { g.machines[0].Turn(g.node(0).LineIsBusy) })
+		}
+		to := g.witnesses[slices.IndexFunc(g.witnesses, func(m *world.Machine) bool { return m.ID == e.Peer })]
+		g.After(free-g.Now(), func() { to.Turn(func() { to.Program().Peer(e.Machine, e.Message, e.Body) }) })
+		return true
+	}
+	began := g.Now()
+	for n := range entries {
+		entry := fmt.Sprint(n, strings.Repeat(".", size))
+		g.propose(0, entry)
+		g.await("the entry", time.Minute, func() bool { return g.isCommitted(entry) })
+	}
+	if took := g.Now() - began; took > (entries+2*3)*each {
+		t.Errorf("%d entries took %v", entries, took)
+	}
+	g.Run(4*entries*each + 3*timing.KeeperLag)
+	g.expectFullCopies()
 }

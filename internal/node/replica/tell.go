@@ -51,7 +51,7 @@ func (r *Replica) tellWitnesses(n witness.Note) {
 		t.first = r.quickestQuorum(depth)
 	}
 	r.tell(t.first, depth)
-	if t.batched >= timing.KeeperBatch && now-t.batchedAt >= timing.BusyKeeperLag {
+	if t.batched >= timing.KeeperBatch && now-t.batchedAt >= timing.BusyKeeperLag && !r.thinLineIsBusy() {
 		r.tellTheRest()
 	}
 }
@@ -74,6 +74,12 @@ func (r *Replica) tellTheRest() {
 	r.tell(r.panel.all()&^r.feeder.Aiming(r.panel.told), witness.Shallow)
 }
 
+// thinLineIsBusy reports whether three more copies would take the office's line from its voters' ballots.
+func (r *Replica) thinLineIsBusy() bool {
+	isThin, _ := r.feeder.ThinLine()
+	return isThin && r.host.Now() < r.handover.busyUntil
+}
+
 // quickestQuorum returns as few whole offices as can hold a note, or all keepers if too few are whole.
 func (r *Replica) quickestQuorum(depth witness.Depth) (quorum smallset.Set) {
 	rule, offices := r.rule(), slices.Clone(r.panel.members)
@@ -84,8 +90,12 @@ func (r *Replica) quickestQuorum(depth witness.Depth) (quorum smallset.Set) {
 		return r.slowestOf(office)
 	}
 	slices.SortStableFunc(offices, func(a, b smallset.Set) int { return cmp.Compare(cost(a), cost(b)) })
+	tooSlow := timing.WitnessSilence
+	if isThin, _ := r.feeder.ThinLine(); isThin { // then all are slow, and more copies would only be slower
+		tooSlow = math.MaxInt64
+	}
 	for _, office := range offices {
-		if r.slowestOf(office) >= timing.WitnessSilence {
+		if r.slowestOf(office) >= tooSlow {
 			continue
 		}
 		if quorum |= office; rule.IsWritten(quorum, depth) {
@@ -119,7 +129,8 @@ func (r *Replica) timeQuorum() {
 		t.endWait()
 	}
 	if leads && t.awaited == 0 && told.Index > r.consent.witnessedIndex {
-		usual := min(r.slowestOf(t.first), timing.Heartbeat)
+		_, backlog := r.feeder.ThinLine()
+		usual := min(r.slowestOf(t.first), timing.Heartbeat) + min(backlog, timing.BusyLine)
 		if r.feeder.Aiming(*told) == r.panel.all() { // only a replica can then be made up for
 			usual = 0
 		}
@@ -155,7 +166,11 @@ func (r *Replica) remindWitnesses() {
 		return s.holds.Compare(goal.Note.Position) < 0 || goal.WantsReport && !s.hasReported(goal.Note)
 	}
 	must(r.feeder.Poll(isBehind, now < r.handover.busyUntil))
-	if r.telling.batched > 0 && now-r.telling.batchedAt >= timing.KeeperLag {
+	lag := timing.KeeperLag
+	if r.thinLineIsBusy() {
+		lag = timing.ThinLineKeeperLag
+	}
+	if r.telling.batched > 0 && now-r.telling.batchedAt >= lag {
 		r.tellTheRest()
 	}
 	for i, s := range p.panelists {
