@@ -34,6 +34,8 @@ type Options struct {
 	// NotServed is called with each checked request of a voter who was not served.
 	// Calls for different offices overlap.
 	NotServed func(office, referendum int, credential sig.PublicKey)
+	// KeptOut is called likewise with each checked notice of a voter who says that it was kept out.
+	KeptOut func(office, referendum int, credential sig.PublicKey)
 	// Order is called with each checked order, once for each log that holds it.
 	// Calls for different offices overlap.
 	Order func(*record.Order)

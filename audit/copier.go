@@ -36,11 +36,12 @@ func (c copier) visitMunicipal(ctx context.Context, office, width int) {
 	if len(seals) == 0 {
 		return
 	}
-	_, err := read(ctx, c.walker, office, api.Reader.Roll)
+	roll, err := read(ctx, c.walker, office, api.Reader.Roll)
 	if err == nil {
 		var transcripts sync.Map // the hashes of those that have been copied
 		for _, seal := range seals {
 			c.settle(seal, c.copyLog(ctx, seal, width, &transcripts))
+			c.checkKeptOut(ctx, seal.Seal, roll, func(int) bool { return true })
 		}
 		err = c.checkBlame(ctx, office, width)
 	}

@@ -37,6 +37,7 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	}
 	o.noteBatchList(opening, count.batchIDs)
 	o.checkCuts(ctx, seal.Seal, count.batchIDs)
+	o.checkKeptOut(ctx, seal.Seal, o.roll, count.absent)
 	if len(count.changes.Cancelled)+len(count.changes.Extensions) > 0 || count.changes.Withdrawn != "" {
 		o.update(func(r *Report) { r.Changes = append(r.Changes, count.changes) })
 	}

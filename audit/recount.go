@@ -22,6 +22,7 @@ type recount struct {
 	tokens      record.Tokens   // the same
 	runs        []shuffle.RunID // the batches of those tokens, by their numbers
 	served      []bool          // by place on the roll: who has had a token
+	listed      map[int]bool    // the places of those who were not served
 	amendments  *record.Amendments
 	changes     Changes
 	lastRequest sig.PublicKey
@@ -35,8 +36,8 @@ func newRecount(m *federation.Manifest, roll *federation.Roll, seal *record.Seal
 	return &recount{
 		manifest: m, roll: roll, seal: seal, opening: opening,
 		sum: elgamal.EmptySum(record.Choices(m, seal.Referendum)), tokens: record.Tokens{}, opened: lodging.Opened{},
-		tally:      record.StartingTally(m, seal.Office, seal.Referendum),
-		served:     make([]bool, roll.Len()),
+		tally:  record.StartingTally(m, seal.Office, seal.Referendum),
+		listed: map[int]bool{}, served: make([]bool, roll.Len()),
 		amendments: record.NewAmendments(m, seal.Office, roll),
 		changes:    Changes{Office: m.Offices[seal.Office].ID, Referendum: m.Referenda[seal.Referendum].ID, Cancelled: map[record.Cause]int{}},
 	}

@@ -23,6 +23,9 @@ type Report struct {
 	Notes []string
 	// Changes lists the sealed logs that hold officials' orders.
 	Changes []Changes
+	// KeptOut counts the notices of voters who say that they were kept out, by referendum and then
+	// municipal office. It lacks the offices that showed no list. See [record.SumKeptOut].
+	KeptOut map[int]map[int]uint64
 
 	Ballots, Batches, Blames int64
 	Bytes                    int64         // read from the source

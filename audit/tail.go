@@ -80,7 +80,8 @@ func (c *recount) addOrder(order *record.Order) error {
 
 func (c *recount) addRequest(q *federation.Request) error {
 	office := &c.manifest.Offices[c.seal.Office]
-	switch place, found := c.roll.Index(q.Credential); {
+	place, found := c.roll.Index(q.Credential)
+	switch {
 	case c.tally.NotServed > 0 && bytes.Compare(c.lastRequest[:], q.Credential[:]) >= 0:
 		return errors.New("the request is repeated or out of order")
 	case !found || !c.amendments.Entitled(place):
@@ -90,7 +91,7 @@ func (c *recount) addRequest(q *federation.Request) error {
 	case c.served[place]:
 		return errors.New("the request is of a voter who has a token")
 	}
-	c.lastRequest = q.Credential
+	c.lastRequest, c.listed[place] = q.Credential, true
 	c.tally.NotServed++
 	return nil
 }

@@ -60,3 +60,66 @@ func SignedKeptOut(m *federation.Manifest, office int, notices []KeptOut) []Kept
 	}
 	return signed
 }
+
+// ValidKeptOut returns those of a published list that count in a referendum: the first signed notice
+// of each credential that could have been kept out of it.
+func ValidKeptOut(m *federation.Manifest, office, referendum int, notices []KeptOut, eligible func(sig.PublicKey) bool) (valid []KeptOut) {
+	seen, lane := map[sig.PublicKey]bool{}, m.Offices[office].LanesOf(referendum)
+	for _, k := range SignedKeptOut(m, office, notices) {
+		if k.Lanes&lane != 0 && !seen[k.Credential] && eligible(k.Credential) {
+			valid, seen[k.Credential] = append(valid, k), true
+		}
+	}
+	return valid
+}
+
+// A KeptOutSum adds up the notices at the municipal offices that a seal counts.
+type KeptOutSum struct {
+	Notices uint64 `json:"notices"`
+	Unasked uint64 `json:"offices_not_asked"` // whose notices are not known
+	// CouldChange says that there are notices, and that their voters could have turned the
+	// decision around, together with all whom the seal leaves out.
+	CouldChange bool `json:"could_change"`
+}
+
+// Towns returns the municipal offices whose ballots a seal counts.
+func (s *Seal) Towns(m *federation.Manifest) (towns []int) {
+	for next := []int{s.Office}; len(next) > 0; next = next[1:] {
+		switch office := &m.Offices[next[0]]; {
+		case s.hasGap(next[0]):
+		case office.Municipal():
+			towns = append(towns, next[0])
+		default:
+			next = append(next, office.Children...)
+		}
+	}
+	return towns
+}
+
+// SumKeptOut takes the number of notices by municipal office. An office takes none from a voter whom
+// its seal counts in any way, so they can be added to those who were not served.
+func SumKeptOut(m *federation.Manifest, s *Seal, notices map[int]uint64) (sum KeptOutSum) {
+	beneath := map[int]uint64{}
+	for _, town := range s.Towns(m) {
+		n, known := notices[town]
+		if !known {
+			sum.Unasked++
+		}
+		for office := town; n > 0 && office >= 0; office = m.Offices[office].Parent {
+			beneath[office] += n
+		}
+	}
+	if sum.Notices = beneath[s.Office]; sum.Notices == 0 {
+		return sum
+	}
+	supposed := *s
+	supposed.NotServed += sum.Notices
+	supposed.Slots, supposed.Areas = slices.Clone(s.Slots), slices.Clone(s.Areas)
+	for _, slots := range [][]Slot{supposed.Slots, supposed.Areas} {
+		for i := range slots {
+			slots[i].NotServed += beneath[slots[i].Office]
+		}
+	}
+	sum.CouldChange = Decide(m, &supposed).CouldChange
+	return sum
+}

@@ -153,6 +153,7 @@ func (c *auditCmd) print(w io.Writer, m *federation.Manifest, report *audit.Repo
 	for _, seal := range report.Proven() {
 		if seal.Office == m.Referenda[seal.Referendum].District || m.Offices[seal.Office].ID == c.Office {
 			printRecounted(w, m, seal)
+			printKeptOut(w, keptOutOf(m, seal, report))
 		}
 	}
 	fmt.Fprintln(w)
@@ -238,7 +239,7 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 		d := record.Decide(m, seal.Seal)
 		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
 			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
-			"lodged": seal.Lodged, "spoilt": seal.Spoilt,
+			"lodged": seal.Lodged, "spoilt": seal.Spoilt, "kept_out": keptOutOf(m, seal, report),
 		}
 		totals[referendum.ID][m.Offices[seal.Office].ID] = counts
 	}

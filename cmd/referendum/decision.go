@@ -38,6 +38,27 @@ func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal) {
 	}
 }
 
+// keptOutOf returns nil for a vote that takes no notices.
+func keptOutOf(m *federation.Manifest, seal *record.SignedSeal, report *audit.Report) *record.KeptOutSum {
+	if !m.TakesVoters() {
+		return nil
+	}
+	return new(record.SumKeptOut(m, seal.Seal, report.KeptOut[seal.Referendum]))
+}
+
+func printKeptOut(w io.Writer, sum *record.KeptOutSum) {
+	if sum == nil {
+		return
+	}
+	fmt.Fprintf(w, "  Non-voters who have signed that they were kept out, which nobody can check: %d.\n", sum.Notices)
+	if sum.Unasked > 0 {
+		fmt.Fprintf(w, "    offices that showed no list of them: %d\n", sum.Unasked)
+	}
+	if sum.CouldChange {
+		fmt.Fprintln(w, "    With the others whom the total leaves out, they could have changed the outcome.")
+	}
+}
+
 // couldChange names the voters left out who could have turned a decision.
 func couldChange(d record.Decision) string {
 	var groups []string

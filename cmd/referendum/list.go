@@ -14,10 +14,11 @@ import (
 	"referendum/internal/base/spreadsheet"
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/setup"
+	"referendum/record"
 )
 
 type listCmd struct {
-	Who        clerk.Part    `arg:"" enum:"voted,not-served,paper,not-voted,died,other" help:"One of ${enum}."`
+	Who        clerk.Part    `arg:"" enum:"voted,not-served,kept-out,paper,not-voted,died,other" help:"One of ${enum}."`
 	Office     string        `required:"" placeholder:"ID" help:"The residents' office."`
 	Referendum string        `required:"" placeholder:"ID" help:"The referendum."`
 	PollBook   []string      `default:"pollbook.csv" placeholder:"FILE" sep:"none" help:"The office's poll book (default: ${default}). Repeat it for each place that shares its box."`
@@ -93,15 +94,24 @@ func (c *listCmd) parts(ctx context.Context, residents []clerk.Row) ([]clerk.Par
 	if err := clerk.CheckPollBook(ctx, source, office, residents); err != nil {
 		return nil, err
 	}
-	parts, seal, err := clerk.SealedParts(ctx, source, office, referendum, residents)
-	if err == nil && seal.Uncounted > 0 {
+	parts, report, err := clerk.SealedParts(ctx, source, office, referendum, residents)
+	if err == nil && report.Seals[0].Uncounted > 0 {
 		fmt.Fprintf(os.Stderr, "%s could not count who was waiting at its hard stop, so all who did not vote are taken as not served.\n", c.Office)
+	}
+	if err == nil && c.Who == clerk.KeptOut {
+		sum := keptOutOf(m, report.Seals[0], report)
+		if sum == nil || sum.Unasked > 0 {
+			return nil, fmt.Errorf("%s shows no list of notices, so it is not known who says that they were kept out", c.Office)
+		}
+		fmt.Fprintf(os.Stderr, "These residents say that they began in time and were kept out. That is their own word, and nobody has checked it.\n"+
+			"%s takes such notices until %s. “referendum results” says whether so many could have changed the outcome.\n",
+			c.Office, localTime(report.Seals[0].Closed.Add(record.NoticeTime)))
 	}
 	client, live := source.(*remote.Client)
 	switch {
 	case !live || !errors.Is(err, api.ErrNotSealed):
 		return parts, err
-	case c.Who == clerk.NotServed:
+	case c.Who == clerk.NotServed || c.Who == clerk.KeptOut:
 		return nil, fmt.Errorf("%s has not sealed %s, so it may still serve everyone", c.Office, c.Referendum)
 	}
 	fmt.Fprintf(os.Stderr, "%s has not sealed %s, so this list can still change.\n", c.Office, c.Referendum)

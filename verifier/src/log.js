@@ -53,8 +53,12 @@ export function countLog(m, referendum, office, roll, entries, issueOf, pool, op
   if (ballots instanceof EncryptedBallots) pool.checkComplete((ballot) => ballots.runOf(ballot));
   const counts = ballots.counts();
   const paper = m.version >= 4 ? office.paper + (orders.changes.cancelled.paper ?? 0) : 0;
-  const total = { tokens: voters.size, counts: counts.slice(0, -1), noAnswer: counts[counts.length - 1], notServed: count.notServed, paper };
-  return { total: { ...total, lodged: pool.lodged, spoilt: pool.mixed - pool.lodged }, changes: orders.changes, runs: count.runs };
+  const total = { tokens: voters.size, counts: counts.slice(0, -1), noAnswer: counts[counts.length - 1], notServed: count.notServed.size, paper };
+  const absent = (/** @type {string} */ credential) => {
+    const voter = roll.get(credential);
+    return voter !== undefined && orders.entitled(voter) && !voters.has(voter) && !count.notServed.has(voter);
+  };
+  return { total: { ...total, lodged: pool.lodged, spoilt: pool.mixed - pool.lodged }, changes: orders.changes, runs: count.runs, absent };
 }
 
 class Count {
@@ -64,7 +68,8 @@ class Count {
   voters = new Set();
   /** @type {Set<string>} */
   runs = new Set();
-  notServed = 0;
+  /** @type {Set<number>} */
+  notServed = new Set();
   lastKind = kinds.batch;
   lastRequest = "";
 
@@ -120,7 +125,7 @@ class Count {
     must(!this.voters.has(voter), "the request is of a voter who has a token");
     must(signedByCredential(this.m, this.office, request), "the request's signature is false");
     this.lastRequest = credential;
-    this.notServed++;
+    this.notServed.add(voter);
   }
 
   /** @param {Reader} r */

@@ -2,9 +2,10 @@
 import { strayCut } from "./cuts.js";
 import { decide } from "./decision.js";
 import { about, Fault, holds, Missing, must } from "./fault.js";
-import { distinct } from "./lists.js";
+import { distinct, sum } from "./lists.js";
 import { countLog } from "./log.js";
 import { holdersOf } from "./manifest.js";
+import { countNotices } from "./notices.js";
 import { parseClosing, parseOpening } from "./opening.js";
 import { Pool } from "./pool.js";
 import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
@@ -30,6 +31,7 @@ import { decode, hex } from "./wire.js";
  * @property {boolean} owed False at and beneath an office that is recorded as failed.
  * @property {string} [known] The hash of a seal of this office that its parent has.
  * @property {Seal} [seal]
+ * @property {number} [notices] At a municipal office whose list of them is in the archive.
  * @property {Part[]} children In the order of the slots.
  * @property {boolean} sound Whether the seal was found to follow from the office's log or slots.
  */
@@ -42,7 +44,7 @@ import { decode, hex } from "./wire.js";
 export function recount({ m, offices }) {
   const walk = new Walk(m, offices);
   walk.visit(m.top, []);
-  const totals = walk.parts.flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal }] : []));
+  const totals = walk.parts.flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal, keptOut: keptOut(part) }] : []));
   const districts = totals.filter(({ referendum, seal }) => seal.office === referendum.district);
   const results = districts.map((total) => ({ ...total, decision: decide(total.referendum.rule, total.seal) }));
   return { m, totals, results, findings: walk.findings, changes: walk.changes, blames: walk.blames };
@@ -53,6 +55,17 @@ export function recount({ m, offices }) {
  * @returns {boolean}
  */
 const proven = ({ seal, sound, children }) => sound && !!seal?.slots.every((slot, i) => !slot.total || proven(children[i]));
+
+/**
+ * Adds up the notices at the municipal offices that a seal counts.
+ * @param {Part} part
+ * @returns {{notices: number, offices_not_asked: number}}
+ */
+function keptOut({ seal, children, notices }) {
+  if (children.length === 0) return { notices: notices ?? 0, offices_not_asked: notices === undefined ? 1 : 0 };
+  const sums = children.filter((_, i) => seal?.slots[i].total).map(keptOut);
+  return { notices: sum(sums.map((s) => s.notices)), offices_not_asked: sum(sums.map((s) => s.offices_not_asked)) };
+}
 
 /**
  * @param {Office} office
@@ -255,7 +268,7 @@ class Walk {
     const opening = seal.closing ? log.parse("opening", (file) => parseOpening(this.m, referendum, seal, file)) : undefined;
     if (opening) this.checkHolders(part, opening);
     const pool = new Pool(this.m, referendum, seal, this.offices.folder(part.office.id), opening);
-    const { total, changes, runs } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
+    const { total, changes, runs, absent } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
     // No entry shows who was uncounted. That number's arithmetic was checked with the seal.
     must(sameTotal({ ...total, uncounted: seal.uncounted }, seal), "the seal's total is not that of the entries");
     this.checkCuts(part, pool.ids);
@@ -267,6 +280,20 @@ class Walk {
       this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });
     }
     part.sound = true;
+    this.attempt(part, () => this.checkNotices(part, (credential) => seal.uncounted === 0 && absent(credential)));
+  }
+
+  /**
+   * No total rests on the notices, so an office owes no list of them, and a false one is only left out.
+   * @param {Part} part
+   * @param {(credential: string) => boolean} absent
+   */
+  checkNotices(part, absent) {
+    const folder = this.folderOf(part);
+    if (!this.m.lodging || !folder.has("kept-out")) return;
+    const { valid, invalid } = folder.parse("kept-out", (file) => countNotices(this.m, part.referendum, part.office, file, absent));
+    if (invalid > 0) this.note(part, `its list of voters who say that they were kept out has ${invalid} false notices, which are not counted`);
+    part.notices = valid;
   }
 
   /**

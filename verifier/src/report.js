@@ -21,7 +21,7 @@ const lastLines = {
 
 /** @param {Report} report */
 export function asJson({ m, totals, results, findings, changes, blames }) {
-  const rows = totals.map(({ referendum, seal }) => ({
+  const rows = totals.map(({ referendum, seal, keptOut }) => ({
     referendum: referendum.id,
     office: seal.office.id,
     counts: Object.fromEntries(referendum.options.map((option, i) => [option, seal.counts[i]])),
@@ -31,6 +31,7 @@ export function asJson({ m, totals, results, findings, changes, blames }) {
     uncounted: seal.uncounted,
     lodged: seal.lodged,
     spoilt: seal.spoilt,
+    kept_out: m.lodging ? keptOut : null,
     tokens: seal.tokens,
     electorate: seal.office.electorate,
     gaps: seal.gaps.map((gap) => gap.id),
@@ -65,7 +66,7 @@ function changeLines({ office, referendum, cancelled, extensions, withdrawn }) {
  * @param {Report["m"]} m
  * @param {Report["results"][number]} result
  */
-function resultText(m, { referendum, seal, decision }) {
+function resultText(m, { referendum, seal, decision, keptOut }) {
   const row = (/** @type {number} */ n, /** @type {string} */ what) => `${String(n).padStart(12)}  ${what}\n`;
   return [
     `${referendum.id}, at ${seal.office.id}: ${referendum.question}\n`,
@@ -79,6 +80,8 @@ function resultText(m, { referendum, seal, decision }) {
     seal.gaps.length > 0 ? row(sum(seal.gaps.map((gap) => gap.electorate)), "voters are in offices recorded as failed") : "",
     `  The proposal is ${outcomeText(decision)}.\n`,
     decision.could_change ? "  The voters whom the total leaves out could have changed that.\n" : "",
+    m.lodging ? row(keptOut.notices, "non-voters have signed that they were kept out, which nobody can check") : "",
+    m.lodging && keptOut.offices_not_asked > 0 ? row(keptOut.offices_not_asked, "offices have no list of them in the archive") : "",
   ].join("");
 }
 

@@ -25,6 +25,7 @@ type Part string
 const (
 	Voted     Part = "voted"
 	NotServed Part = "not-served"
+	KeptOut   Part = "kept-out" // by the resident's own word
 	OnPaper   Part = "paper"
 	NotVoted  Part = "not-voted"
 	Died      Part = Part(record.Died)
@@ -40,7 +41,7 @@ func (p Part) On(list Part) (bool, error) {
 		return false, errors.New("the office has cancelled the credential for paper, but does not say for which questions: " +
 			"upgrade its replicas if they run an earlier release, and ask again")
 	}
-	return p == list || list == NotVoted && (p == Died || p == Other), nil
+	return p == list || list == NotVoted && (p == Died || p == Other || p == KeptOut), nil
 }
 
 // ResidentsAtOnce bounds the load that a list puts on an office that is taking votes.
@@ -80,8 +81,8 @@ func CheckResidents(roll *federation.Roll, residents []Row) error {
 }
 
 // SealedParts returns each resident's part in a referendum, from the office's sealed log, which it
-// audits. Before the seal, the error is api.ErrNotSealed.
-func SealedParts(ctx context.Context, source audit.Source, office, referendum int, residents []Row) ([]Part, *record.Seal, error) {
+// audits. The report has that one seal. Before the seal, the error is api.ErrNotSealed.
+func SealedParts(ctx context.Context, source audit.Source, office, referendum int, residents []Row) ([]Part, *audit.Report, error) {
 	known, replaced := map[sig.PublicKey]Part{}, map[sig.PublicKey]sig.PublicKey{}
 	report, err := audit.Run(ctx, source, audit.Options{ // for one office, the calls do not overlap
 		Referenda: []int{referendum}, Offices: func(o int) bool { return o == office },
@@ -91,6 +92,7 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 			}
 		},
 		NotServed: func(_, _ int, credential sig.PublicKey) { known[credential] = NotServed },
+		KeptOut:   func(_, _ int, credential sig.PublicKey) { known[credential] = KeptOut },
 		Order: func(o *record.Order) {
 			switch c := o.Cancel; {
 			case c == nil:
@@ -130,7 +132,7 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 			parts[i] = OnPaper
 		}
 	}
-	return parts, seal, nil
+	return parts, report, nil
 }
 
 // PresentParts asks an office that has not sealed for each resident's part so far.

@@ -113,6 +113,9 @@ func (s *Snapshot) verdict(v *View) Verdict {
 		if p.stuck && (!verdict.Alarm || c.open.offices+c.pending.offices > 0) {
 			verdict.warn("The total of %s is held up", p.ID)
 		}
+		if p.KeptOut > 0 {
+			verdict.Lines = append(verdict.Lines, figure.Say("Voters who say that they were kept out of %s: %s. “referendum list kept-out” names them", p.ID, figure.Count(p.KeptOut)))
+		}
 	}
 	if c.unsure > 0 {
 		verdict.warn("%s cannot say whether voting was extended there", figure.CountOf(c.unsure, "municipal office"))

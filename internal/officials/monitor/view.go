@@ -53,6 +53,7 @@ type Progress struct {
 	Municipal, Sealed  uint64
 	Unheard            uint64 // municipal offices that the figures lack
 	Pools              Pools
+	KeptOut            uint64              // voters who have left a notice
 	Waits              figure.List[Holdup] // after the close
 
 	referendum int
@@ -153,6 +154,9 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 		}
 		p.Municipal++
 		p.Pools.add(o.Says(q.ID))
+		if said := o.Says(q.ID); said != nil && said.KeptOut != nil {
+			p.KeptOut += uint64(max(said.KeptOut.Notices, 0))
+		}
 		town, most := part{referendum, o.Index}, m.Offices[o.Index].Electorate
 		e, ended := s.ends[town]
 		if r := o.status.Referendum(q.ID); ended && !e.failed {

@@ -209,8 +209,14 @@ func (s *polling) missFloor(t *testing.T) {
 	hiddenTab.until(`window.cut && document.querySelector("[data-stage=retrying], [data-stage=blocked]")`)
 	hiddenTab.click("#leave")
 	s.Lodge(s.Manifest.Mixing.Floor - 3)
+	offline, offlineTab := s.Resident().Code(), s.otherDevice(t)
+	offlineTab.run(outOfReach)
+	offlineTab.signIn(offline)
+	offlineTab.voteNo()
+	offlineTab.until(`document.querySelector("[data-stage=retrying], [data-stage=blocked]")`)
 
 	s.closeAndCount(t)
+	t.Run("kept out", func(t *testing.T) { s.leaveNotice(offlineTab.in(t), offline) })
 	t.Run("behind a cleared screen", func(t *testing.T) {
 		p := hiddenTab.in(t)
 		p.run("window.cut = false")
@@ -234,4 +240,19 @@ func (p *tab) learnOfFloor(code string) {
 	p.says("Your vote is not saved")
 	p.says("Too few people voted online")
 	p.hides("paper ballot")
+}
+
+// leaveNotice takes a voter who has cast in time and reached no door. Her device's clock leaps as the office's has.
+func (s *polling) leaveNotice(p *tab, code string) {
+	q := &s.Manifest.Referenda[0]
+	p.onEachLoad(fmt.Sprintf(`window.Date = class extends Date {
+		constructor(...given) { super(...(given.length ? given : [Date.now() + %d])); }
+	}`, q.Closes.Sub(q.Opens).Milliseconds()))
+	p.reload()
+	p.says("Vote 1 was not saved")
+	p.signIn(code)
+	p.says("Your vote did not get through, and is not counted")
+	p.says("have recorded your notice")
+	p.hides("Your choice", "Try again")
+	p.photograph("kept-out")
 }

@@ -217,12 +217,13 @@ func (s *polling) askAfterClose(t *testing.T, voted, tooLate string) {
 	p.until(`document.body.innerText.split("Counted in the total").length == 3`)
 	p.until(`/quarry.*No answer.*Recorded apart/s.test(document.querySelectorAll("#screen section")[1].innerText)`)
 	p.says(fmt.Sprintf("Counted apart as “No answer”: %d", s.noes))
-	for _, code := range []string{s.Resident().Code(), tooLate} {
-		p.click("#leave")
-		p.signIn(code)
-		p.says("Voting has closed. You did not vote")
-	}
-	p.says("your office did not get it while this page was open")
+	p.click("#leave")
+	p.signIn(s.Resident().Code())
+	p.says("Voting has closed. You did not vote")
+	p.click("#leave")
+	p.signIn(tooLate)
+	p.says("Your vote did not get through, and is not counted")
+	p.says("counts you among those whom it did not serve")
 	p.keepsNothing()
 	p.photograph("missed")
 

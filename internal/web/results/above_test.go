@@ -161,3 +161,5 @@ func TestALateSealIsInNoFigureOfTheOfficeAbove(t *testing.T) {
 		t.Errorf("the report counts %q", counts)
 	}
 }
+
+func (*longLog) Notices(context.Context, int) map[int]results.Notices { return nil }

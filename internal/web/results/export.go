@@ -24,7 +24,7 @@ func WriteJSON(w io.Writer, results ...*Result) error {
 var columns = []string{
 	"referendum", "office", "name", "parent", "state", "electorate", "reason",
 	"option", "count", "ballots", "tokens", "missing", "seal",
-	"no_answer", "not_served", "outcome", "could_change", "uncounted", "paper",
+	"no_answer", "not_served", "outcome", "could_change", "uncounted", "paper", "kept_out",
 }
 
 // WriteCSV writes a row for each option at each office, so that referenda with
@@ -68,7 +68,7 @@ func (a Area) rows(q *Referendum, outcome *Outcome) (rows [][]string) {
 	}
 	tail := []string{
 		number(&c.Ballots), number(&c.Tokens), number(&c.Missing), c.Seal,
-		number(c.NoAnswer), number(c.NotServed), ground, couldChange, number(c.Uncounted), number(c.Paper),
+		number(c.NoAnswer), number(c.NotServed), ground, couldChange, number(c.Uncounted), number(c.Paper), number(a.KeptOut),
 	}
 	for i, option := range q.Options {
 		rows = append(rows, slices.Concat(head, []string{option, number(&c.Options[i])}, tail))

@@ -129,3 +129,5 @@ func TestASealThatHasNotReachedItsParentIsNotCalledMissing(t *testing.T) {
 	province.Change(func() { clear(province.Referenda[0].Fillings) })
 	wantWords(t, read(t, n, "TOP", results.Alone), "(O-1-0)  Counted, but its count has not reached the office above")
 }
+
+func (*aftermath) Notices(context.Context, int) map[int]results.Notices { return nil }

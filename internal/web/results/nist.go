@@ -116,6 +116,9 @@ func (r *Result) nistNote() string {
 		return head + r.News.Headline + "."
 	}
 	note := strings.TrimSpace(head + r.Outcome.Headline + ". " + r.Outcome.Detail + " " + r.Outcome.Caveat)
+	if r.KeptOut != nil {
+		note += " " + r.KeptOut.Words
+	}
 	for _, gap := range r.Gaps {
 		note += fmt.Sprintf(" %s: %s.", r.l.Say("state.failed"), gap.ID)
 	}

@@ -159,3 +159,5 @@ func TestATownOnASlowLineIsNotSaidToBeStopped(t *testing.T) {
 		time.Sleep(time.Hour) // so that nothing is watched any more
 	})
 }
+
+func (*town) Notices(context.Context, int) map[int]results.Notices { return nil }

@@ -43,13 +43,14 @@ type Reader struct {
 	fillings   cache[[]record.Filling]
 	glances    cache[*monitor.Office] // the key has no referendum
 	extensions cache[[]record.Extension]
+	notices    noticeBoard
 	// sealsOfLogs has, by key, the *record.Seal against which the extensions are checked.
 	sealsOfLogs sync.Map
 }
 
 // NewReader returns a Reader of the source's federation.
 func NewReader(source Source) *Reader {
-	r := &Reader{m: source.Manifest()}
+	r := &Reader{m: source.Manifest(), notices: noticeBoard{source: source, wait: noticesWait, towns: map[int]*posting{}}}
 	r.seals.fetch = func(ctx context.Context, k key, _ *record.SignedSeal) (*record.SignedSeal, bool, error) {
 		seal, err := source.Seal(ctx, k.office, k.referendum)
 		return seal, err == nil, err
@@ -73,6 +74,7 @@ func NewReader(source Source) *Reader {
 // Patient makes a new Reader wait as long as its source does. A page cannot, but a command on a slow line must.
 func (r *Reader) Patient() *Reader {
 	r.seals.limit, r.fillings.limit, r.glances.limit = logTimeout, logTimeout, logTimeout
+	r.notices.wait = logTimeout
 	return r
 }
 
@@ -116,6 +118,9 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	}
 	if result.Beneath != nil && !slices.ContainsFunc(result.Beneath, func(a Area) bool { return a.Count == nil && !a.declared }) {
 		result.Office.hoursKnown = true // even if it is silent, since all beneath it have ended
+	}
+	if seal != nil && r.m.TakesVoters() {
+		r.findKeptOut(ctx, result)
 	}
 	result.word(english(), result.question().Wording())
 	return result, ctx.Err()

@@ -39,6 +39,8 @@ type Result struct {
 	Voting     Voting     `json:"voting"`
 	Office     Area       `json:"office"`
 	Outcome    *Outcome   `json:"outcome"` // nil without a count
+	// KeptOut is nil without a count, and in a vote that takes no notices.
+	KeptOut *KeptOut `json:"kept_out,omitempty"`
 	// Failure is the office, this one or one above, whose recorded failure keeps
 	// this office out of the totals from there on.
 	Failure *Area `json:"failure,omitempty"`
@@ -106,6 +108,8 @@ type Area struct {
 	Electorate uint64  `json:"electorate"`
 	State      State   `json:"state"`
 	Count      *Count  `json:"count"`
+	// KeptOut counts the notices at or beneath it. It is nil unless all of those offices have been asked.
+	KeptOut *uint64 `json:"kept_out,omitempty"`
 	// Reason is the officials' for the failure behind Failed or Excluded, or the error behind Unknown.
 	Reason string `json:"reason,omitempty"`
 	Cause  Cause  `json:"cause,omitempty"` // of Unknown

@@ -9,19 +9,57 @@ import (
 	"referendum/api/remote"
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/base/fan"
 	"referendum/internal/officials/monitor"
 	"referendum/internal/server/transport"
+	"referendum/internal/timing"
 	"referendum/record"
+	"referendum/sig"
 )
 
 // A Source gives what offices have published, once it has checked the signatures.
 type Source interface {
 	monitor.Source
 	Extensions(ctx context.Context, seal *record.Seal) ([]record.Extension, error)
+	// Notices returns those of a municipal office by referendum, as far as they can be had.
+	Notices(ctx context.Context, office int) map[int]Notices
 }
 
 // Live reads from the offices themselves.
-func Live(client *remote.Client) Source { return remote.AtOnce{Client: client} }
+func Live(client *remote.Client) Source { return live{remote.AtOnce{Client: client}} }
+
+type live struct{ remote.AtOnce }
+
+// Notices goes by the replicas' statuses, since one of those covers all of an office's
+// referenda. It takes a count only from a majority, so that no replica can make one up.
+func (l live) Notices(ctx context.Context, office int) map[int]Notices {
+	type word struct{ referendum, count int }
+	m := l.Manifest()
+	o, agreed := &m.Offices[office], map[int]Notices{}
+	said, saidLast := map[word]int{}, map[word]int{}
+	for a := range fan.Once(ctx, len(o.Replicas), func(ctx context.Context, replica int) (api.Status, error) {
+		return l.Status(ctx, federation.ReplicaID{Office: office, Replica: replica})
+	}) {
+		for _, referendum := range o.Referenda {
+			r := a.Value.Referendum(m.Referenda[referendum].ID)
+			if r == nil || r.KeptOut == nil || r.KeptOut.Notices < 0 {
+				continue
+			}
+			w := word{referendum, r.KeptOut.Notices}
+			said[w]++
+			if a.Value.Clock.After(r.KeptOut.Until.Add(timing.NoticePatience)) {
+				saidLast[w]++
+			}
+			if said[w] >= o.Majority() {
+				agreed[referendum] = Notices{Count: min(uint64(w.count), o.Electorate), Final: saidLast[w] >= o.Majority()}
+			}
+		}
+		if len(agreed) == len(o.Referenda) {
+			break
+		}
+	}
+	return agreed
+}
 
 // Archived reads from an archive, and asks no server.
 func Archived(archive *audit.Archive) Source { return archived{archive} }
@@ -55,6 +93,29 @@ func (a archived) Extensions(ctx context.Context, seal *record.Seal) (extensions
 		return err
 	})
 	return extensions, err
+}
+
+// Notices checks that voters of the roll signed them, and leaves the rest to an audit. An archive does not say when it was made, so none is final.
+func (a archived) Notices(ctx context.Context, office int) map[int]Notices {
+	m, found := a.Manifest(), map[int]Notices{}
+	var roll *federation.Roll
+	onRoll := func(credential sig.PublicKey) bool {
+		_, found := roll.Index(credential)
+		return found
+	}
+	for _, referendum := range m.Offices[office].Referenda {
+		_ = a.Read(ctx, office, func(r api.Reader) error { // the result says that the office could not be asked
+			notices, err := r.KeptOut(referendum)
+			if err == nil && len(notices) > 0 && roll == nil {
+				roll, err = r.Roll()
+			}
+			if err == nil {
+				found[referendum] = Notices{Count: uint64(len(record.ValidKeptOut(m, office, referendum, notices, onRoll)))}
+			}
+			return err
+		})
+	}
+	return found
 }
 
 func (archived) Status(context.Context, federation.ReplicaID) (api.Status, error) {

@@ -60,6 +60,9 @@ func (r *Result) writeOwn(w io.Writer) {
 	if c.Paper != nil {
 		fmt.Fprintf(w, "On paper: %s. Non-voters in offices that could not count their line: %s.\n", figure.Count(*c.Paper), figure.Count(*c.Uncounted))
 	}
+	if r.KeptOut != nil {
+		fmt.Fprintln(w, r.KeptOut.Words)
+	}
 	if mixing := r.Mixing(); mixing != "" {
 		fmt.Fprintln(w, mixing)
 	}

@@ -47,6 +47,10 @@ func (r *Result) word(l *texts.Language, wording federation.Wording) {
 	} else {
 		r.News = r.news()
 	}
+	if r.KeptOut != nil {
+		r.KeptOut = new(*r.KeptOut) // the original may be in another language
+		r.KeptOut.Words = r.keptOutWords()
+	}
 }
 
 // rule is what [federation.Rule.String] says, in the reader's language and with the options' names.
@@ -105,7 +109,11 @@ func (r *Result) Note(a Area) string {
 	case a.State != Sealed:
 		return r.l.Say("state." + string(a.State))
 	}
-	return strings.Join(r.leftOut("note.", a.Count), "; ")
+	notes := r.leftOut("note.", a.Count)
+	if positive(a.KeptOut) {
+		notes = append(notes, r.l.Say("note.keptOut", "count", a.KeptOut))
+	}
+	return strings.Join(notes, "; ")
 }
 
 // leftOut words each group of voters that a count leaves out.

@@ -1,0 +1,117 @@
+package results
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// noticesFreshPerTown spreads the questions about notices. However large a federation is and however
+	// many read its results, about seven of its offices are asked each second: each of 1,800 every 4.5 minutes.
+	noticesFreshPerTown = 150 * time.Millisecond
+	// noticesWait is how long a page waits for offices that have never been asked.
+	noticesWait = 500 * time.Millisecond
+)
+
+// Notices is how many voters say that they were kept out of one referendum at one municipal office.
+type Notices struct {
+	Count uint64
+	Final bool
+}
+
+// noticeBoard remembers the notices of the municipal offices. No seal carries them upward, so each office is asked, but only
+// while somebody reads, and no more once its day is over. Readers get what is known while it is asked again.
+type noticeBoard struct {
+	source Source
+	wait   time.Duration
+
+	mu    sync.Mutex
+	towns map[int]*posting
+}
+
+type posting struct {
+	notices map[int]Notices // by referendum
+	asked   map[int]bool    // the referenda for whose readers the office has been asked
+	at      time.Time
+	round   chan struct{} // is closed when the round that is asking it ends; nil if none is
+}
+
+// of returns the known counts by office, whether all are final, and whether some are still being fetched for the first time.
+func (b *noticeBoard) of(ctx context.Context, referendum int, towns []int) (counts map[int]uint64, final, asking bool) {
+	ctx, cancel := context.WithTimeout(ctx, b.wait)
+	defer cancel()
+	for round := b.renew(referendum, towns); round != nil && ctx.Err() == nil; round = b.renew(referendum, towns) {
+		select {
+		case <-round:
+		case <-ctx.Done():
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	counts, final = map[int]uint64{}, true
+	for _, town := range towns {
+		notices, known := b.towns[town].notices[referendum]
+		if known {
+			counts[town] = notices.Count
+		}
+		final, asking = final && notices.Final, asking || !b.towns[town].asked[referendum]
+	}
+	return counts, final, asking
+}
+
+// renew starts a round of the offices that are due. It returns one that a reader should wait for, or nil.
+func (b *noticeBoard) renew(referendum int, towns []int) (awaited chan struct{}) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var due []int
+	round, fresh := make(chan struct{}), max(freshFor, time.Duration(len(towns))*noticesFreshPerTown)
+	for _, town := range towns {
+		p := b.towns[town]
+		if p == nil {
+			p = &posting{notices: map[int]Notices{}, asked: map[int]bool{}}
+			b.towns[town] = p
+		}
+		if p.round == nil && !p.notices[referendum].Final && (!p.asked[referendum] || time.Since(p.at) > fresh) {
+			due, p.round = append(due, town), round
+		}
+		if !p.asked[referendum] {
+			awaited = p.round
+		}
+	}
+	if due != nil {
+		go b.ask(referendum, due, round)
+	}
+	return awaited
+}
+
+// ask does not end with the request that began it, since its answers are shared.
+func (b *noticeBoard) ask(referendum int, towns []int, round chan struct{}) {
+	defer close(round)
+	var group errgroup.Group
+	group.SetLimit(askAtOnce)
+	for _, town := range towns {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
+			defer cancel()
+			b.post(referendum, town, b.source.Notices(ctx, town))
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+}
+
+// post replaces what an office last said. An old count that is not final may be too low by now, so silence erases it.
+func (b *noticeBoard) post(referendum, town int, said map[int]Notices) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	p := b.towns[town]
+	p.at, p.round, p.asked[referendum] = time.Now(), nil, true
+	maps.DeleteFunc(p.notices, func(_ int, old Notices) bool { return !old.Final })
+	for referendum, notices := range said {
+		p.notices[referendum], p.asked[referendum] = notices, true
+	}
+}
