@@ -83,6 +83,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [page-floor](page-floor.md) | The page from Cast to "saved" | Current |
 | [one-booth](one-booth.md) | What one tab may show after another was used | Current |
 | [page-lodging](page-lodging.md) | Lodging on the page, and its browser tests | Current |
+| [notices](notices.md) | The word of voters who were kept out, from the client to the results | Current |
 | [lodging-client](lodging-client.md) | Lodging in the client, and the simulator under it | Current |
 | [client](client.md) | One client, as a state machine | Current, but what it saves and prepares is superseded by [one-round](one-round.md) |
 | [credentials](credentials.md) | What a code is | Current |

@@ -319,3 +319,22 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 | `referendum.TestGuides` | A next vote on the same entries | That is refused by `freeze` and by `init`, and goes through after `secrets renew` |
 | `setup`'s tests of `.served` records | | Their second manifest has other exchange keys |
 | `referendum.TestRecovery` | A count from a bare `.secrets` file | From a locked backup. A bare file of an office that is no holder is still refused |
+
+## Tests of the client, the page and the monitor that changed with the new close
+
+Only their author has checked these changes.
+
+| Test | It expected | Now |
+| --- | --- | --- |
+| `voter`'s towns | A vote without lodging | Their pools are filled first, and each test fails unless it has a run |
+| `voter.TestNoGatheringIsShownOnADoorsWord` | No time shown on four false confirmations | `TestOnlyTwoReplicasKeepAVoterAtItsDoor`: the same four do not keep a voter at its door, and a true one does |
+| `voter.TestAVoterWhoseAnswerWasLostIsToldTheGathering` | A time, and an answer to the next run | `TestAVoterWhoseAnswerWasLostAnswersTheNextRun` |
+| `voter.TestTheLeaderNamesTheGathering`, `TestAVoterTurnsToAnotherDoorBeforeItIsSeatedAgain`, the tests of `calendar` | A time; a change of doors after six runs; a reminder | Gone with those rules. `TestWhenAVoterAsksToLodge` has a voter lodge after two runs |
+| `voter.TestARunThatCountsHasItsReceiptAfterAnyNumberOfFalseVoids` | Up to 32 answers | Two answers, and the same receipt |
+| `voter.TestNothingPreparedAnswersTwice` | Twelve runs of one wallet | Two runs each of six wallets |
+| `voter.TestReceiptsOfAnEarlierRunStillCount` | A second run after "too late" | A lodgement there, and the same receipts |
+| `voter.TestFarVoterGetsThrough` | One join and one run | One join and one lodgement, since a slow voter lodges |
+| `voter.TestReturnAfterTheClose` | Two leavers are told *stranded* | *Unheard*, and a majority's word that the seal counts them |
+| `monitor.TestItWarnsBeforeAnOfficeStrandsVoters`, `TestAGatheringExplainsALongWaitButNotALongLine` | A warning for a short line; none for a long wait at a gathering | The first is gone, and `pool_test.go` has the warning for a pool. `TestALongWaitIsAWarning` |
+| `referendum.TestVoteAndVerify` | A reminder, and kept choices | Kept choices |
+| The page, *after the close* | "You did not vote" for one who had cast and left the line | That the vote did not get through, and that the result counts that voter |

@@ -78,6 +78,14 @@ func TestThoseKeptOutLeaveOneNoticeEach(t *testing.T) {
 	}
 	w.Run(30 * time.Second)
 	w.wantNotices(crowd)
+
+	for _, m := range w.Offices[home] { // it is rebuilt from its keepers
+		m.CutPower()
+		m.Disk.Restore(nil)
+		m.Start()
+	}
+	w.Run(30 * time.Second)
+	w.wantNotices(crowd)
 }
 
 func TestANoticeOutlivesItsLeader(t *testing.T) {

@@ -10,15 +10,17 @@ import (
 // What the officials can do about each problem. docs/officials.md has the steps.
 const (
 	startReplica = "Start each silent replica, or mend its network. If its machine is lost, replace it with “referendum init --replace”."
-	startOffice  = "Start its replicas, or mend its network or its power. Keep their disks as they are: they hold its saved ballots."
-	deliverSeal  = "It has sealed, but the office above is not known to have the seal. The total waits until it is back."
-	startDoor    = "Start each added door that is silent, or mend its network. Until then its voters go to the others, which must bear that load."
-	freezeAnew   = "Nobody can vote under this manifest. Let it close with the ballots that it has, or set the vote up again. An earlier release cannot open these disks any more."
-	correctVote  = "Keep its replicas running until the corrected rolls are imported, and then start the new vote."
-	reachParent  = "It has sealed, and the office above does not have the seal. See that their replicas can reach each other."
-	readReplica  = "The replica says what it waits for. If that does not pass within a minute, see to the cause that it names."
+	startOffice  = "Start its replicas, or mend its network or its power. Keep their disks as they are. " +
+		"If its machines are lost, “referendum rebuild” sets it up again, and it fetches its saved ballots from its keepers."
+	deliverSeal = "It has sealed, but the office above is not known to have the seal. The total waits until it is back."
+	startDoor   = "Start each added door that is silent, or mend its network. Until then its voters go to the others, which must bear that load."
+	freezeAnew  = "Nobody can vote under this manifest. Let it close with the ballots that it has, or set the vote up again. An earlier release cannot open these disks any more."
+	correctVote = "Keep its replicas running until the corrected rolls are imported, and then start the new vote."
+	reachParent = "It has sealed, and the office above does not have the seal. See that their replicas can reach each other."
+	readReplica = "The replica says what it waits for. One that is fetching or copying its log needs only time, as long as its count of entries grows. " +
+		"If anything else does not pass within a minute, see to the cause that it names."
 	awaitAnswer  = "A busy replica may still be serving voters. If it stays too busy to answer, look at its load and at any proxy before it."
-	reachHolders = "Nobody can vote there until one of the offices that hold its keys has answered. “referendum check” names them."
+	reachHolders = "Nobody can vote there until two of the offices that hold its keys have answered. “referendum check” names them."
 	fillPool     = "Held ballots count only once there are a floor of them. Ask more residents to vote online, or give them longer with “referendum extend”. " +
 		"A voter whose ballot is held can still vote on paper, after “referendum cancel”."
 	useManifest  = "Give the monitor the manifest of the vote that is running, or start the replica from this vote's directory."
@@ -27,9 +29,10 @@ const (
 	joinPeers    = "See that the office's replicas can reach each other. They then elect a leader within seconds."
 	lookAtLine   = "No run is under way, and voters without company should have lodged by now. Read the leader's log for the cause, and look at its load and its disk."
 	lookAtRuns   = "Enough voters are in line, but their runs do not finish. Read the leader's log for the cause."
-	waitOrFail   = "Its count is added by itself once it is back. Only if it will never come back should two officials of the office above run " +
+	waitOrFail   = "Its count is added by itself once it is back or rebuilt. Only if it will never come back should two officials of the office above run " +
 		"“referendum declare-failed”, which leaves its ballots out for good."
-	awaitHolders  = "It counts by itself once two of its holders are back. If they will never be, use “referendum recover”, and do not record it as failed."
+	awaitHolders = "It counts by itself once two of its holders are back. A holder whose machines are lost comes back with “referendum rebuild”. " +
+		"Only if that cannot be done, use “referendum recover”. Do not record the office as failed."
 	holdsKeys     = "Another office cannot count without it, as it holds that office's keys. Start it, even if it has sealed or is recorded as failed."
 	keepForChecks = "No total waits for it. Keep its replicas running until voters have checked their receipts and an archive is made."
 )

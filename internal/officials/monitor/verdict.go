@@ -107,7 +107,7 @@ func (s *Snapshot) verdict(v *View) Verdict {
 		verdict = s.afterClose(v)
 	}
 	if c.downAbove > 0 && c.open.offices+c.pending.offices > 0 {
-		verdict.warn("Offices above the towns that are down: %s. No total passes through them, and a town saves no ballot while too many of its witnesses are down", figure.Count(c.downAbove))
+		verdict.warn("Offices above the towns that are down: %s. No total passes through them, and a town saves no ballot while too many of its keepers are down", figure.Count(c.downAbove))
 	}
 	for _, p := range v.Referenda {
 		if p.stuck && (!verdict.Alarm || c.open.offices+c.pending.offices > 0) {
