@@ -20,7 +20,7 @@ const (
 // askEvery limits how often monitoring makes a replica call its peers and relays.
 const askEvery = 900 * time.Millisecond
 
-// presence finds out which of a replica's peers, relays, holders and parent's replicas answer. It asks only
+// presence finds out which of a replica's peers, relays, holders, parent's and keepers' replicas answer. It asks only
 // when somebody wants to know, so it costs an idle replica nothing.
 type presence struct {
 	host     host.Host
@@ -28,8 +28,8 @@ type presence struct {
 	peers    int
 	next     time.Duration // no round of pings starts before it
 
-	holders, parent []contact // these are asked only for a status
-	nextOutside     time.Duration
+	holders, parent, keepers []contact // these are asked only for a status
+	nextOutside              time.Duration
 
 	awaited      bool // something was sent to a relay, and none has been heard since
 	awaitedSince time.Duration
@@ -61,6 +61,7 @@ func newPresence(h host.Host, m *federation.Manifest, self federation.ReplicaID)
 	if office.Parent >= 0 {
 		p.parent = contactsAt(m, office.Parent)
 	}
+	p.keepers = contactsAt(m, m.OtherKeepers(self.Office)...)
 	return p
 }
 
@@ -129,6 +130,7 @@ func (p *presence) heard(id federation.ReplicaID, reachable bool) {
 	}
 	mark(p.holders)
 	mark(p.parent)
+	mark(p.keepers)
 	if mark(p.contacts) >= p.peers && reachable {
 		p.awaited, p.reachedUntil = false, p.host.Now()+2*askEvery
 	}
@@ -137,8 +139,9 @@ func (p *presence) heard(id federation.ReplicaID, reachable bool) {
 // report puts what the pings so far have shown into a status, and sends new ones.
 func (p *presence) report(s *api.Status) {
 	p.ask()
-	p.ping(&p.nextOutside, p.holders, p.parent)
-	s.Peers, s.Relays, s.Holders, s.Parent = count(p.contacts[:p.peers]), count(p.contacts[p.peers:]), count(p.holders), count(p.parent)
+	p.ping(&p.nextOutside, p.holders, p.parent, p.keepers)
+	s.Peers, s.Relays = count(p.contacts[:p.peers]), count(p.contacts[p.peers:])
+	s.Holders, s.Parent, s.Keepers = count(p.holders), count(p.parent), count(p.keepers)
 }
 
 // watching is a host that lets presence see what is sent to relays.

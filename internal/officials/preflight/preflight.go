@@ -34,12 +34,14 @@ const (
 	Relays   Topic = "relays"   // every relay answers, and every replica reaches every relay
 	Holders  Topic = "holders"  // the keys for the ballots are dealt, and every holder has confirmed them and is at work
 	Parent   Topic = "parent"   // the office above is at work
+	Keepers  Topic = "keepers"  // every other keeper answers, and every replica reaches it
+	Disks    Topic = "disks"    // every replica and keeper has room for its log and its copies
 	Browsers Topic = "browsers" // browsers accept every certificate and port that they need
 	Box      Topic = "box"      // no token is issued, so there is no ballot, and nothing has closed
 )
 
 // Topics lists all topics, in the order of a report.
-var Topics = []Topic{Keys, Network, Clocks, Peers, Relays, Holders, Parent, Browsers, Box}
+var Topics = []Topic{Keys, Network, Clocks, Peers, Relays, Holders, Parent, Keepers, Disks, Browsers, Box}
 
 // A Problem is one thing to mend before opening.
 type Problem struct {
@@ -119,6 +121,9 @@ func needs(m *federation.Manifest, office int) (all []need) {
 		}
 	}
 	add(Parent, replicas(m, m.Offices[office].Parent))
+	for _, keeper := range m.OtherKeepers(office) {
+		add(Keepers, replicas(m, keeper))
+	}
 	return all
 }
 
@@ -161,7 +166,7 @@ func inParallel[T any](ids map[federation.ReplicaID]bool, ask func(federation.Re
 
 // unsure reports whether a replica misses a link or a confirmation, which may be on its way.
 func unsure(a api.Reading) bool {
-	return a.Peers.Short() || a.Relays.Short() || a.Holders.Short() || a.Parent.Short() || keysProblem(a.Keys) != ""
+	return a.Peers.Short() || a.Relays.Short() || a.Holders.Short() || a.Parent.Short() || a.Keepers.Short() || keysProblem(a.Keys) != ""
 }
 
 // askAgain replaces some answers, once their replicas have had time to try their links.
@@ -190,6 +195,7 @@ func (c *check) replica(id federation.ReplicaID) {
 		return
 	}
 	c.clock(id)
+	c.room(id)
 	switch {
 	case trouble(a.Status) != "":
 		c.report(Peers, id, "%s", trouble(a.Status))
@@ -206,6 +212,9 @@ func (c *check) replica(id federation.ReplicaID) {
 	}
 	if a.Parent.Short() {
 		c.report(Parent, id, "reaches %d of its parent's %d replicas", a.Parent.Reachable, a.Parent.Total)
+	}
+	if a.Keepers.Short() {
+		c.report(Keepers, id, "reaches %d of its other keepers' %d replicas", a.Keepers.Reachable, a.Keepers.Total)
 	}
 	if problem := keysProblem(a.Keys); problem != "" && a.Ready {
 		c.report(Holders, id, "%s", problem)
@@ -266,12 +275,24 @@ func (c *check) dependency(n need, office int, judged bool) {
 	}
 	if !judged {
 		c.clock(n.id)
+		c.room(n.id)
 	}
 	switch {
-	case n.topic == Relays: // which works whatever its own office does
+	case n.topic == Relays || n.topic == Keepers: // which work whatever their own office does
 	case !a.Ready:
 		c.report(n.topic, n.id, "is needed by %s, and %s", needer, trouble(a.Status))
 	case a.Leader < 0:
 		c.report(n.topic, n.id, "is needed by %s, and knows of no leader", needer)
+	}
+}
+
+// room judges a replica's disk, which must hold its own log and every copy that it keeps.
+func (c *check) room(id federation.ReplicaID) {
+	free := c.answers[id].FreeBytes
+	if free == nil {
+		return
+	}
+	if needed := c.m.Room(id.Office); *free < needed {
+		c.report(Disks, id, "has %s free, and needs %s for its log and the copies that it keeps", Size(*free), Size(needed))
 	}
 }

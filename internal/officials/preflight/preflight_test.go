@@ -50,6 +50,9 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 		"links missing":   {"M0/1", func(s *status) { s.Peers.Reachable, s.Relays.Reachable = 1, 2 }, []Topic{Peers, Relays}},
 		"links come late": {"M0/1", func(s *status) { s.Peers.Reachable = int(asked.Add(1)) - 1 }, nil},
 		"links just lost": {"M0/1", func(s *status) { s.Relays.Reachable = 3 / int(pinged.Add(1)) }, []Topic{Relays}},
+		"a full disk":     {"M0/1", func(s *status) { s.FreeBytes = new(int64) }, []Topic{Disks}},
+		"a keeper's disk": {"M2/0", func(s *status) { s.FreeBytes = new(m.Room(2) - 1) }, []Topic{Disks}},
+		"room enough":     {"M2/0", func(s *status) { s.FreeBytes = new(m.Room(2)) }, nil},
 		"a token issued":  {"M0/1", func(s *status) { s.Referenda[0].TokensIssued = 30 }, []Topic{Box}},
 		"sealed already":  {"M0/1", func(s *status) { s.Referenda[0].Phase = api.Sealed }, []Topic{Box}},
 	} {
@@ -70,6 +73,23 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 				t.Errorf("got %v, %v; want %v", problems, err, c.want)
 			}
 		})
+	}
+}
+
+func TestAnOfficeAboveNeedsItsKeepers(t *testing.T) {
+	m := federationtest.New(federationtest.Flat(1, 1, 1)).Manifest
+	problems, _ := Run(t.Context(), m, []int{m.Top}, func(_ context.Context, id federation.ReplicaID) (api.Status, error) {
+		s := healthy()
+		switch m.ReplicaName(id) {
+		case "M1/0":
+			return s, errors.New("no answer")
+		case "TOP/2":
+			s.Keepers = api.Reach{Reachable: 8, Total: 9}
+		}
+		return s, nil
+	})
+	if len(problems) != 2 || problems[0].Topic != Keepers || problems[1].Topic != Keepers {
+		t.Errorf("got %v", problems)
 	}
 }
 
