@@ -36,7 +36,7 @@ func TestRecovery(t *testing.T) {
 	v.expectFailure(strings.Replace(mix, "--batches", "--closing", 1), "no closing until its batches are mixed")
 	v.expectFailure(strings.Replace(mix, holdersBackup, "", 1), "--secrets must be used together")
 	_, shown, _ = strings.Cut(v.run(mix), "Every batch is mixed")
-	v.expectFailure("referendum verify my.receipts", "in the log that Office NORTH .* has signed")
+	v.expectFailure("referendum verify my.receipts", "(?s)lodged, and saved by Office NORTH.*no seal from Office NORTH")
 	v.expect(v.run(mix), exampleFingerprint.FindString(shown), "Nothing was decrypted")
 	v.expect(v.decryptFromBackup(shown, steps.take(t, "sh", "Decrypt it")), list)
 	steps.checkAllRan(t)
@@ -110,6 +110,7 @@ func (v *vote) decryptFromBackup(shown, decrypt string) string {
 	report := v.run("referendum audit --office NORTH")
 	v.expect(report, `16 +yes\s+8 +no`, "ISLE.*backup", "PASSED")
 	v.expectFailure(decrypt, "sealed already")
+	v.expectFailure("referendum verify my.receipts", "no seal from Office LV")
 	return report
 }
 
