@@ -59,8 +59,8 @@ So the copy and the certificates cost 10%, and the quorum first saves 17%. In a 
 
 | | median service, ms | servers' CPU for a voter, ms |
 | --- | --- | --- |
-| e81d3554 | 697, 668, 646 | 3.38, 3.39, 3.08 |
-| With keepers | 707, 654, 907 | 3.31, 3.35, 3.08 |
+| e81d3554 | 697, 668, 646, 642, 640 | 3.38, 3.39, 3.08, 2.99, 3.06 |
+| With keepers | 707, 654, 907, 659, 633 | 3.31, 3.35, 3.08, 3.08, 2.81 |
 
 In the run of 907 ms the simulated voters themselves lagged by 0.11 s, and its report says that it had too few cores. `rush.json` was not run for this.
 
