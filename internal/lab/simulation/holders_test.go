@@ -221,7 +221,7 @@ func TestStormAtTheCount(t *testing.T) {
 		storm.Revive()
 		// The dead office is also a witness of the others. One that restarts whole before it has
 		// left that one out waits for it, as docs/storage.md says.
-		if s.RunUntil(patience, func() bool { return s.Seal(leaf, 0) != nil }); lacksWitnesses(s) {
+		if s.RunUntil(patience, func() bool { return s.Seal(leaf, 0) != nil }); lacksKeepers(s) {
 			t.Log("an office waits for the dead one as its witness")
 			each(s.Offices[dead], (*world.Machine).Start)
 			s.Pass(patience)
@@ -235,9 +235,9 @@ func TestStormAtTheCount(t *testing.T) {
 	})
 }
 
-func lacksWitnesses(s *simulation.Simulation) bool {
+func lacksKeepers(s *simulation.Simulation) bool {
 	return s.Seal(leaf, 0) == nil && slices.ContainsFunc(append([]int{leaf}, heldHolders...), func(office int) bool {
-		return slices.ContainsFunc(s.Running(office), func(n simulation.Node) bool { return strings.Contains(n.Replica().Waiting, "witnesses") })
+		return slices.ContainsFunc(s.Running(office), func(n simulation.Node) bool { return strings.Contains(n.Replica().Waiting, "keepers") })
 	})
 }
 

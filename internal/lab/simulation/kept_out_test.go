@@ -78,7 +78,7 @@ func TestAnOutageJustAfterAJamStrandsNobody(t *testing.T) {
 	e.expectNoBreach()
 }
 
-// The outage takes the punctual few out of a batch of latecomers. That cannot be run again after the closing time.
+// The punctual few need the latecomers for their floor, and the outage begins as those lodge.
 func TestABatchOfLatecomersLeavesNoPunctualVoterBehind(t *testing.T) {
 	t.Parallel()
 	e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute})
@@ -91,12 +91,14 @@ func TestABatchOfLatecomersLeavesNoPunctualVoterBehind(t *testing.T) {
 	}
 	watch := late[0].Watch
 	late[0].Watch = func(v *simulation.Voter, progress voter.Progress) {
-		if watch(v, progress); progress.Stage == voter.Mixing && !cut {
+		if watch(v, progress); progress.Stage == voter.Lodging && !cut {
 			cut = true
 			e.After(sec/10, func() { e.deafen(4 * sec) })
 		}
 	}
-	e.expectNoBreach()
+	if e.expectNoBreach(); !cut {
+		t.Error("there was no outage")
+	}
 }
 
 // Those who have answered keep the floor only with their latecomers, but with those who were cut off they need none.

@@ -60,7 +60,7 @@ func TestVotersWhoComeBackForALaterQuestionGoWithEveryoneElse(t *testing.T) {
 		delete(v.Choices, 1)
 	}
 	s.Pass(opens)
-	s.FillPool(leaf, 0, time.Second)
+	s.FillPool(leaf, 0, time.Second/2)
 	newcomers := addHonest(s, 90, time.Second, 2*time.Second)
 	var back []*simulation.Voter
 	for i, v := range early[:10] {

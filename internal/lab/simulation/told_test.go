@@ -24,8 +24,8 @@ func (k *keptWaiting) Start(now time.Duration) []voter.Effect {
 // A boaster adds to the time for which its joins say that it has been trying.
 func boaster(session simulation.Session, waited time.Duration) simulation.Session {
 	return edited{session, func(e *voter.Effect) {
-		if e.Action == voter.Dial {
-			join := must.Get(protocol.ParseJoin(e.Data[1:]))
+		if kind, body := protocol.Split(e.Data); e.Action == voter.Dial && kind == protocol.KindJoin {
+			join := must.Get(protocol.ParseJoin(body))
 			join.Waited += waited
 			e.Data = join.Frame()
 		}
