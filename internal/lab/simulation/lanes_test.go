@@ -60,7 +60,7 @@ func TestVotersWhoComeBackForALaterQuestionGoWithEveryoneElse(t *testing.T) {
 		delete(v.Choices, 1)
 	}
 	s.Pass(opens)
-	s.FillPool(leaf, 0, time.Second/2)
+	s.AddFillers(leaf, 500, townMixing.Batch, 0, time.Second) // who fill the second pool, and show the leader a crowd
 	newcomers := addHonest(s, 90, time.Second, 2*time.Second)
 	var back []*simulation.Voter
 	for i, v := range early[:10] {
