@@ -64,7 +64,7 @@ func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
 	took := l.Host.Now() - v.answeredAt
 	prompt := took >= v.pace.RoundTrip*3/4 && took < v.pace.Allowed()+timing.Leeway
 	if v.heldIn == 0 {
-		return how != unseen && !prompt && l.calm()
+		return how == stopped || how == hungUp && !prompt && l.calm()
 	}
 	return !prompt
 }
@@ -147,7 +147,11 @@ func (l *Line) nameLine() {
 	case b.missing.outUntil == never:
 		places = slices.Collect(maps.Keys(b.missing.lost))
 	case l.nearsLastCall(l.office.Lanes() &^ (l.Box.Closed() | l.hearing.settled)):
-		places = slices.Collect(maps.Keys(b.missing.lost))
+		for index, lost := range b.missing.lost {
+			if lost.ending != hungUp || now < b.missing.outUntil {
+				places = append(places, index)
+			}
+		}
 		for _, v := range l.stays {
 			if v.state.isPresent() || v.heldIn != 0 && now-v.answeredAt >= timing.Pulse {
 				places = append(places, v.index)
