@@ -34,7 +34,8 @@ func (l *Line) callerOf(v *voter) *caller {
 // register notes a new join. It takes the place of those that it covers.
 func (l *Line) register(v *voter) {
 	c := l.callerOf(v)
-	if l.present[v.index] == nil {
+	isTwin := l.connected(c.last) && c.last.request == v.request // a slow voter dials several doors, and keeps the first
+	if l.present[v.index] == nil && !isTwin {
 		c.last = v
 	}
 	c.met |= l.office.Lanes() &^ l.barred()
