@@ -324,7 +324,7 @@ func expectNoneSaved(t testing.TB, voters []*simulation.Voter) {
 func TestVotersCannotTalkAnOfficeIntoServingLatecomers(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	addFinalBatch(s)
+	addLastCrowd(s)
 	liars := lateLiars(s, slices.Clone(addHonest(s, 3, townLastCall+3*time.Second, townLastCall+4*time.Second))...)
 	finishVote(t, s)
 	expectNoneSaved(t, liars)
@@ -360,7 +360,7 @@ func TestLiarsCannotFeignAnOutageAtAnEmptyOffice(t *testing.T) {
 func TestAVoterOnASlowLineWhoBeginsJustBeforeLastCallIsServed(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	addFinalBatch(s)
+	addLastCrowd(s)
 	arriving(s, townLastCall-100*time.Millisecond, slowLine)
 	expectSaved(t, s, s.Voters)
 }

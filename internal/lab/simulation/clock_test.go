@@ -24,7 +24,7 @@ func TestASlowClockDoesNotTakeOverAtARestart(t *testing.T) {
 				s.After(5*time.Second, func() { s.After(500*time.Millisecond, outages["kill"](m)) })
 			}
 			s.After(10*time.Second, func() { needPeer(2) })
-			inTime, late := addFinalBatch(s), addHonest(s, 40, townCloses+time.Second, townCloses+3*time.Second)
+			inTime, late := addLastCrowd(s), addHonest(s, 40, townCloses+time.Second, townCloses+3*time.Second)
 			s.Pass(townCloses + 5*time.Second)
 			expectSaved(t, s, inTime)
 			for _, v := range late {

@@ -49,11 +49,11 @@ func addVisitors(s *simulation.Simulation, arrivals []time.Duration) (people hab
 }
 
 func (v *visitor) watch(_ *simulation.Voter, p voter.Progress) {
-	switch {
-	case p.Stage == voter.Receipted, p.Stage == voter.Lodged, p.Stage == voter.Pooled:
+	switch p.Stage {
+	case voter.Receipted, voter.Lodged, voter.Pooled:
 		v.stop()
 		v.Serve(v.sim.Now())
-	case p.Stage == voter.Invited:
+	case voter.Invited:
 		v.Invite(v.sim.Now())
 		v.await()
 	}
@@ -90,7 +90,7 @@ func playVote(t testing.TB, s *simulation.Simulation, turnout float64, fault fun
 
 // BenchmarkDay plays twelve hours at every office of scenarios/region.csv, with real
 // replicas, clients and cryptography, and prints a table by size of roll. An
-// iteration takes about 30 minutes of processor time, and 13 GB on six cores.
+// iteration takes over an hour of processor time, and 70 GB on three cores unless GOMEMLIMIT is set.
 func BenchmarkDay(b *testing.B) {
 	rows := must.Get(csv.NewReader(bytes.NewReader(must.Get(os.ReadFile("../../../scenarios/region.csv")))).ReadAll())
 	var rolls []int

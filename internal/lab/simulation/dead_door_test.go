@@ -31,7 +31,7 @@ func TestASlowVoterWhoTriesDeadReplicasFirstIsServed(t *testing.T) {
 		for name, fault := range map[string]func(*world.Machine){"killed": (*world.Machine).Kill, "off": (*world.Machine).CutPower} {
 			t.Run(fmt.Sprint(replicas/2, " ", name), func(t *testing.T) {
 				s := newTownOf(t, replicas)
-				addFinalBatch(s)
+				addLastCrowd(s)
 				arriving(s, townLastCall-100*time.Millisecond, slowLine)
 				s.Pass(sec)
 				each(s.Offices[leaf][:replicas/2], fault)
@@ -45,7 +45,7 @@ func TestASlowVoterWhoTriesDeadReplicasFirstIsServed(t *testing.T) {
 func TestASlowVoterWhoCannotReachTheFirstReplicaIsServed(t *testing.T) {
 	t.Parallel()
 	s := newTownOf(t, 3)
-	addFinalBatch(s)
+	addLastCrowd(s)
 	slow := arriving(s, townLastCall-100*time.Millisecond, slowLine)
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		lost := map[voter.Link]bool{}

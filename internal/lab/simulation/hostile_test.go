@@ -153,7 +153,7 @@ func TestOneCheatCannotStrandTheLastRun(t *testing.T) {
 		t.Run(offence.String(), func(t *testing.T) {
 			for seed := range uint64(3) {
 				s := newBusyTown(t, seed, 200, 15*time.Second)
-				voters := addFinalBatch(s)
+				voters := addLastCrowd(s)
 				voters[0].Offence = offence
 				expectSaved(t, s, voters[1:])
 			}

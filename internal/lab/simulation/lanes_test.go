@@ -92,7 +92,7 @@ func TestAQuestionLeftOutKeepsItsEntitlement(t *testing.T) {
 	for _, v := range first[10:] {
 		delete(v.Choices, 1)
 	}
-	addFinalBatch(s)
+	addLastCrowd(s)
 	expectSaved(t, s, s.Voters)
 	expectSeal(t, s, 1, 50, 0)
 }
@@ -100,7 +100,7 @@ func TestAQuestionLeftOutKeepsItsEntitlement(t *testing.T) {
 func TestEachQuestionHasItsOwnClose(t *testing.T) {
 	t.Parallel()
 	s := busyTownWith(t, 1, 1000, hours{0, townCloses}, hours{0, 2 * townCloses})
-	first := addFinalBatch(s)
+	first := addLastCrowd(s)
 	s.Pass(townLastCall)
 	s.Leader(leaf).Kill()
 	s.Pass(townCloses + time.Second - s.Now())

@@ -90,7 +90,7 @@ func TestCheatsCannotRunOutTheClock(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBusyTown(t, 1, 200, townCloses)
-			voters := addFinalBatch(s)
+			voters := addLastCrowd(s)
 			keepCrowdComing(s, townLastCall-6*time.Second, townLastCall-3*time.Second)
 			for range c.cheats {
 				arriving(s, townLastCall-6*time.Second, c.roundTrip).Offence = c.offence
@@ -119,7 +119,7 @@ func takeTurns(s *simulation.Simulation, cheats []*simulation.Voter, dawdle time
 func TestLateAnswersAfterLastCallVoidNoRun(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	keepCrowdComing(s, townLastCall-6*time.Second, townLastCall-3*time.Second)
 	for _, v := range voters {
 		v.Watch = func(_ *simulation.Voter, p voter.Progress) {
@@ -177,7 +177,7 @@ func answerless(session simulation.Session) simulation.Session {
 func TestAVoterWhoIsCutFromTheLastRunIsServed(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	arriving(s, townLastCall+2*time.Second, 20*time.Millisecond)
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		if v == voters[0] {

@@ -46,7 +46,7 @@ func TestLeaderCannotCloseEarly(t *testing.T) {
 func TestAFollowerWithASlowClockHoldsUpNoClose(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	s.Run(5 * time.Second)
 	s.Offices[leaf][1].Skew = -time.Hour
 	s.Offices[leaf][2].Kill()
@@ -95,7 +95,7 @@ func closeEarlyThroughARestart(t *testing.T, s *simulation.Simulation, needPeer 
 func TestAFollowerWithASlowClockCopiesTheClose(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	addFinalBatch(s)
+	addLastCrowd(s)
 	s.Run(townCloses + 10*time.Second)
 	follower := s.Offices[leaf][1]
 	follower.Disk.Restore(nil)

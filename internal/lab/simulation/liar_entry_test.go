@@ -98,7 +98,7 @@ type forgery struct {
 
 func newForgery(t *testing.T, forge func(f *forgery, d *draft) (entry []byte)) *forgery {
 	s := newBusyTown(t, 1, 200, townCloses)
-	f, r := &forgery{liar: lyingLeader(s), voters: addFinalBatch(s)}, newReader(s)
+	f, r := &forgery{liar: lyingLeader(s), voters: addLastCrowd(s)}, newReader(s)
 	var forged []byte
 	f.onEntry(func(_ int, entry []byte) []byte {
 		if r.mixed == nil || !bytes.HasPrefix(entry, ballotbox.IssueHead(r.mixed[0].Run)) {

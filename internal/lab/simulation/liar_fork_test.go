@@ -39,7 +39,7 @@ func TestLeaderCannotStopAFollowerWithAFalseMessage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, struck := newBusyTown(t, 1, 200, townCloses), false
-			voters, r := addFinalBatch(s), newReader(s)
+			voters, r := addLastCrowd(s), newReader(s)
 			lyingLeader(s).onRaft(func(to int, m *pb.Message) {
 				if to == follower && !struck && s.Running(leaf)[follower].Status().Runs.Issued > 0 {
 					struck = true
@@ -67,7 +67,7 @@ func TestALeaderThatForksItsLogLosesNoBallot(t *testing.T) {
 			s := newTown(t, 1, 400, townCloses)
 			lyingLeader(s).forkAndSeal(head, false)
 			addHonest(s, 100, time.Second, 2*time.Second)
-			addFinalBatch(s)
+			addLastCrowd(s)
 			s.After(townCloses+20*time.Second, s.Offices[leaf][0].Kill)
 			s.Run(townCloses + time.Minute)
 			if alarm := simulation.NodeOn(s.Offices[leaf][shownJunk]).Replica().Alarm; !strings.Contains(alarm, "has lied") {

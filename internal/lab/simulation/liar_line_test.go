@@ -83,7 +83,7 @@ func TestADoorCannotKeepItsVotersOutOfTheLine(t *testing.T) {
 			t.Parallel()
 			s := newBusyTown(t, 1, 200, 45*time.Second)
 			l, victim := lyingDoor(s), arriving(s, 3*time.Second, 50*time.Millisecond)
-			addFinalBatch(s)
+			addLastCrowd(s)
 			l.lure(victim)
 			lie(l)
 			if s.Run(time.Minute); len(l.kept) == 0 || !hasVoted(victim) {
@@ -124,7 +124,7 @@ func TestNobodyLeavesAnHonestDoor(t *testing.T) {
 func TestADoorCannotMakeAVoterMissTheClose(t *testing.T) {
 	known.Bug(t, "door-delays-its-voters", "has only left a notice")
 	s := newTown(t, 1, 200, townCloses)
-	l, voters := lyingDoor(s), addFinalBatch(s)
+	l, voters := lyingDoor(s), addLastCrowd(s)
 	l.lure(voters[0])
 	l.answerJoinsWith(protocol.Queued{Waiting: 1}.Frame())
 	counts := countStages(voters[:1])

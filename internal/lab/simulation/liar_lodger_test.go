@@ -19,7 +19,7 @@ func TestADoorCannotSayThatALodgementStands(t *testing.T) {
 		s, lies := newTown(t, 1, 200, townCloses), 0
 		l := lyingDoor(s)
 		useDoor(s, l.id.Replica)
-		for _, v := range addFinalBatch(s) {
+		for _, v := range addLastCrowd(s) {
 			v.Lodge, v.LeavesHeld = true, true
 		}
 		l.takes = append(l.takes, func(conn host.Conn, frame []byte) []byte {

@@ -97,7 +97,7 @@ type plot struct {
 
 func newPlot(t *testing.T) *plot {
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	voters[0].Watch = func(v *simulation.Voter, p voter.Progress) {
 		if p.Stage == voter.Mixing {
 			v.Quit()
@@ -174,7 +174,7 @@ func TestALaneBelowTheFloorIsNotRead(t *testing.T) {
 		}
 		return session
 	}
-	addFinalBatch(s)
+	addLastCrowd(s)
 	s.Run(townCloses)
 	if slices.ContainsFunc(r.read(1), func(batch reading) bool { return len(batch.voters) < townMixing.Floor }) {
 		t.Fatal(lieWorks)
@@ -189,7 +189,7 @@ func TestALaneBelowTheFloorIsNotRead(t *testing.T) {
 func TestADoorCannotSeeWhoMissesALeaf(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	l, voters, lied := lyingLeader(s), addFinalBatch(s), time.Duration(0)
+	l, voters, lied := lyingLeader(s), addLastCrowd(s), time.Duration(0)
 	l.replies = append(l.replies, func(_ host.Conn, frame []byte) []byte {
 		kind, body := protocol.Split(frame)
 		if kind != protocol.KindReceipts || lied != 0 && lied != s.Now() {

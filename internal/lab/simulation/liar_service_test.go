@@ -110,7 +110,7 @@ func TestALyingRelayCostsNobodyTheirVote(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, lies := newBusyTown(t, 1, 200, townCloses), 0
-			addFinalBatch(s)
+			addLastCrowd(s)
 			lie(lyingRelay(s), &lies)
 			expectAllServed(t, s, &lies)
 		})
@@ -139,7 +139,7 @@ func TestOneDoorThatAnswersClosedEndsNoBallot(t *testing.T) {
 					l := newLiar(s, federation.ReplicaID{Office: leaf, Replica: replica})
 					useDoor(s, replica)
 					addHonest(s, 100, time.Second, 2*time.Second)
-					addFinalBatch(s)
+					addLastCrowd(s)
 					l.refuse(s.Voters[40:100], at, code, &lies)
 					expectAllServed(t, s, &lies)
 				})
@@ -193,7 +193,7 @@ func TestAFalseWordOfAVoidCostsNoReceipt(t *testing.T) {
 			s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
 				return hideVoids(sideDoor(session, l.id.Replica))
 			}
-			addFinalBatch(s)
+			addLastCrowd(s)
 			l.replies = append(l.replies, func(conn host.Conn, frame []byte) []byte {
 				kind, body := protocol.Split(frame)
 				if kind != protocol.KindReceipts {

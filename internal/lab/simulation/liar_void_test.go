@@ -79,7 +79,7 @@ func callBallotsNotSaved(t *testing.T, lodged bool) {
 		if !lodged {
 			fillPoolFirst(t, s)
 		}
-		l, voters := lyingLeader(s), addFinalBatch(s)
+		l, voters := lyingLeader(s), addLastCrowd(s)
 		for _, v := range voters {
 			v.Lodge = lodged
 		}

@@ -35,7 +35,7 @@ func castBy(s *simulation.Simulation, secret elgamal.Secret, choice int) (sig.Pu
 func TestAColludersSecondEnvelopeVoidsNoRun(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	counts := countStages(addFinalBatch(s))
+	counts := countStages(addLastCrowd(s))
 	s.Run(townLastCall - time.Second)
 	token, yes := castBy(s, elgamal.Secret{1}, 0)
 	_, no := castBy(s, elgamal.Secret{1}, 1)
@@ -54,7 +54,7 @@ func TestATokenInTwoBatchesCountsOnce(t *testing.T) {
 	s := newBusyTown(t, 1, 1000, townCloses)
 	addHonest(s, 99, 1100*time.Millisecond, 1200*time.Millisecond)
 	s.AddFillers(leaf, 500, townMixing.Batch, townLastCall-4*time.Second, townLastCall-3*time.Second) // who show the leader a second crowd
-	addFinalBatch(s)
+	addLastCrowd(s)
 	for i, at := range []time.Duration{1200 * time.Millisecond, townLastCall - time.Second} {
 		s.Run(at - s.Now())
 		token, envelope := castBy(s, elgamal.Secret{1}, i)
@@ -85,7 +85,7 @@ func TestNoVoterJamsUnnamed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := busyTownWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
-			voters := addFinalBatch(s)
+			voters := addLastCrowd(s)
 			jammer := voters[0]
 			delete(jammer.Choices, 1)
 			s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
@@ -134,7 +134,7 @@ func TestNoVoterAnswersARosterOverTheLargest(t *testing.T) {
 func TestAPadKeyOffTheCurveJamsNoRun(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	counts := countStages(addFinalBatch(s))
+	counts := countStages(addLastCrowd(s))
 	for i := range 8 { // about half of all numbers are on the twist, and most of the rest outside the subgroup
 		p := newPest(s, i)
 		p.pad = &sig.ExchangeKey{byte(2 + i)}

@@ -29,7 +29,7 @@ func TestALeaderCannotWithholdService(t *testing.T) {
 		term, notes, _ := door.ParseNotes(body)
 		return door.EncodeNotes(term, slices.DeleteFunc(notes, func(n door.Note) bool { return n.Kind == door.Joined }))
 	})
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	s.Run(townCloses + time.Minute)
 	if left := slices.DeleteFunc(slices.Clone(voters), hasVoted); len(left) > 0 {
 		t.Errorf("%d of %d voters have no receipt", len(left), len(voters))

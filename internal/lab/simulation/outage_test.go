@@ -96,7 +96,7 @@ func TestAnIssuedRunHasItsReceiptsHoweverLateTheOfficeRecovers(t *testing.T) {
 func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters, office := addFinalBatch(s), s.Offices[leaf]
+	voters, office := addLastCrowd(s), s.Offices[leaf]
 	s.Pass(townLastCall - time.Second)
 	mend := s.Cut(office[0], office[2])
 	if err := s.Await("the receipts", 6*time.Second, func() bool { return saved(s) == len(voters) }); err != nil {
@@ -116,7 +116,7 @@ func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
 func TestADeposedLeaderIssuesNoRun(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters, r, proposed := addFinalBatch(s), newReader(s), false
+	voters, r, proposed := addLastCrowd(s), newReader(s), false
 	s.Drop = func(e world.Event) bool {
 		proposed = proposed || r.mixed != nil && bytes.Contains(e.Body, ballotbox.IssueHead(r.mixed[0].Run))
 		return proposed
@@ -155,7 +155,7 @@ func TestFollowersAwayAcrossTheCloseLoseNoBallot(t *testing.T) {
 			t.Run(name+" at "+step.name, func(t *testing.T) {
 				t.Parallel()
 				s := newBusyTown(t, 1, 200, townCloses)
-				voters := addFinalBatch(s)
+				voters := addLastCrowd(s)
 				step.await(t, s)
 				for _, m := range s.Offices[leaf][1:] {
 					s.After(townCloses+10*time.Second-s.Now(), fault(s, m))
@@ -194,7 +194,7 @@ func TestTicketsAreServedThroughFailoversAtLastCall(t *testing.T) {
 func TestTicketsAreGivenWithoutALeader(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	const back = townCloses + 20*time.Second
 	for _, m := range s.Offices[leaf][:2] {
 		s.After(10*time.Second, func() { s.After(back-s.Now(), outages["kill"](m)) })
@@ -212,7 +212,7 @@ func TestAQuickFailoverAtTheCloseCostsTwoSeconds(t *testing.T) {
 	for _, served := range []bool{true, false} {
 		s := newTown(t, 1, 200, townCloses)
 		fillPoolForLastCall(s)
-		voters, resume := addFinalBatch(s), func() {}
+		voters, resume := addLastCrowd(s), func() {}
 		if !served {
 			resume = stopRelays(s)
 		}
@@ -281,7 +281,7 @@ func TestNoRunStartsAfterTheHardStop(t *testing.T) {
 	for margin, served := range map[time.Duration]bool{-15 * time.Second: true, time.Second: false} {
 		s := newTown(t, 1, 200, townCloses)
 		fillPoolForLastCall(s)
-		voters := addFinalBatch(s)
+		voters := addLastCrowd(s)
 		back := townCloses + townMixing.Overtime + margin
 		s.Pass(townLastCall)
 		for _, m := range s.Offices[leaf] {

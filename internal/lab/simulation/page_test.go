@@ -36,7 +36,7 @@ func TestAReloadAtLastCallCostsNoVote(t *testing.T) {
 			t.Run(fmt.Sprintf("%v, at %v", roundTrip, at), func(t *testing.T) {
 				t.Parallel()
 				s := newBusyTown(t, 1, 200, townCloses)
-				voters := addFinalBatch(s)
+				voters := addLastCrowd(s)
 				keepCrowdComing(s, townLastCall-9*time.Second, townLastCall-3*time.Second)
 				ann := addHousehold(s, 1, townLastCall-9*time.Second, 0, roundTrip)[0]
 				ann.Returns = 2*time.Second + 6*roundTrip
@@ -73,7 +73,7 @@ func TestAHouseholdOnASlowLineIsServedThroughAFailover(t *testing.T) {
 func TestAPageThatKeepsReloadingHoldsNoOfficeOpen(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	for _, v := range addHousehold(s, 2, townLastCall-time.Second, 0, 100*time.Millisecond) {
 		v.Returns = time.Second
 		v.Watch = func(v *simulation.Voter, p voter.Progress) {

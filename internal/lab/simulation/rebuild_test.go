@@ -116,7 +116,7 @@ func TestADeclarationOutlivesTheLossOfTheTopOffice(t *testing.T) {
 func TestOneBackupWithoutProofsServesItsSealOnceItsKeepersAnswer(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	expectSaved(t, s, addFinalBatch(s))
+	expectSaved(t, s, addLastCrowd(s))
 	s.Pass(3 * time.Second)
 	kept := s.Offices[leaf][0]
 	backup := kept.Disk.Image()

@@ -44,7 +44,7 @@ func TestARelaysFailureCostsOneRerunOnTheSameConnection(t *testing.T) {
 			t.Run(name+" at "+step.name, func(t *testing.T) {
 				t.Parallel()
 				s := newBusyTown(t, 1, 200, townCloses)
-				voters, relay := addFinalBatch(s), firstRelay(s)
+				voters, relay := addLastCrowd(s), firstRelay(s)
 				counts := countStages(voters)
 				step.await(t, s)
 				fault(relay())
@@ -80,7 +80,7 @@ func TestRelaysThatStopInTheLastRunCostNoVote(t *testing.T) {
 			t.Run(fmt.Sprintf("from %s until %v after the close", step.name, late), func(t *testing.T) {
 				t.Parallel()
 				s := newBusyTown(t, 1, 200, townCloses)
-				voters := addFinalBatch(s)
+				voters := addLastCrowd(s)
 				step.await(t, s)
 				resume := stopRelays(s)
 				s.Pass(townCloses + late - s.Now())
@@ -101,7 +101,7 @@ func TestWithAllRelaysDeadForGoodEveryVoterIsServed(t *testing.T) {
 	spec.Offices = append(spec.Offices, federationtest.Office{ID: "P"})
 	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
 	fillPoolForLastCall(s)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	s.Pass(time.Second)
 	each(relaysOf(s), (*world.Machine).Kill)
 	if err := s.Await("the seal", townCloses+patience, func() bool { return s.Seal(leaf, 0) != nil }); err != nil {
@@ -119,7 +119,7 @@ func TestWithAllRelaysDeadEveryVoterIsServed(t *testing.T) {
 			t.Parallel()
 			s := newTown(t, 1, 200, townCloses)
 			fillPoolForLastCall(s)
-			voters := addFinalBatch(s)
+			voters := addLastCrowd(s)
 			if step.await(t, s); step.name == start.name {
 				s.Pass(time.Second)
 			}
@@ -144,7 +144,7 @@ func TestOneDeadFollowerInEachOfficeLeavesAVillageARelay(t *testing.T) {
 	spec.Mixing, spec.Referenda = townMixing, []federation.DraftReferendum{{ID: "q", Closes: federationtest.Opens.Add(townCloses)}}
 	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
 	fillPoolFirst(t, s)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	s.Pass(5 * time.Second)
 	for _, m := range relaysOf(s) {
 		if len(s.Running(m.ID.Office)) == len(s.Offices[m.ID.Office]) {

@@ -53,7 +53,7 @@ func TestANewLeaderWaitsForTheSlowLinesThatTheLastOneSaw(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
 	arriving(s, time.Second, slowLine)
-	addFinalBatch(s)
+	addLastCrowd(s)
 	s.After(townLastCall, func() { s.Leader(leaf).Kill() })
 	expectSaved(t, s, s.Voters)
 }
@@ -62,7 +62,7 @@ func TestANewLeaderWaitsForTheSlowLinesThatTheLastOneSaw(t *testing.T) {
 func TestRefusedLatecomersAreNoSignOfAnOutage(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	s.After(townCloses+2*time.Second, stopRelays(s))
 	keepWaiting(s, addHonest(s, 10, townCloses-4*time.Second, townCloses-3500*time.Millisecond), 4500*time.Millisecond)
 	if expectSaved(t, s, voters); closedAfter(s, townCloses) > 6*time.Second {
@@ -90,7 +90,7 @@ func TestVotersOfALaterQuestionCannotHoldAnEarlierOneOpen(t *testing.T) {
 		Seed: 1, Mixing: townMixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
 		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0), hours{0, 2 * townCloses}.referendum(1)},
 	})})
-	addFinalBatch(s)
+	addLastCrowd(s)
 	s.After(townCloses+3*time.Second, stopRelays(s))
 	talkers := slices.Clone(addHonest(s, 3, townCloses+time.Second, townCloses+2*time.Second))
 	for _, v := range talkers {

@@ -47,7 +47,7 @@ func TestAVoterWhoChangesNetworkInTheLastRunIsServed(t *testing.T) {
 			t.Run(fmt.Sprintf("noticed %v, seed %d", noticed, seed), func(t *testing.T) {
 				t.Parallel()
 				s := newBusyTown(t, seed, 200, townCloses)
-				voters := addFinalBatch(s)
+				voters := addLastCrowd(s)
 				roam(s, voters[:2], 1, noticed)
 				expectSaved(t, s, voters)
 			})
@@ -60,7 +60,7 @@ func TestAnExtensionInTheLastRunCostsNobodyTheVote(t *testing.T) {
 	t.Parallel()
 	for _, noticed := range []bool{true, false} {
 		s := newBusyTown(t, 1, 200, townCloses)
-		voters, invited := addFinalBatch(s), false
+		voters, invited := addLastCrowd(s), false
 		roam(s, voters[:1], 1, noticed)
 		voters[0].RoundTrip = 600 * time.Millisecond // so that the order is there before this voter is back
 		voters[1].Watch = func(_ *simulation.Voter, p voter.Progress) { invited = invited || p.Stage == voter.Invited }
@@ -75,7 +75,7 @@ func TestAnExtensionInTheLastRunCostsNobodyTheVote(t *testing.T) {
 func TestVotersWhoKeepLeavingCannotHoldTheLastRunForLong(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	roam(s, voters[:8], 1000, false)
 	if s.Pass(townLastCall + 20*time.Second); saved(s) != len(voters) || s.Seal(leaf, 0) == nil {
 		t.Fatalf("20 s after last call %d have voted, and the seal is %v", saved(s), s.Seal(leaf, 0))
@@ -122,7 +122,7 @@ func TestLostTimeIsMadeUpForNoLatecomer(t *testing.T) {
 func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	voters, hardStop := addFinalBatch(s), townCloses+townMixing.Overtime
+	voters, hardStop := addLastCrowd(s), townCloses+townMixing.Overtime
 	for _, v := range voters[:11] {
 		v.RoundTrip = slowLine
 	}

@@ -29,7 +29,7 @@ func TestAnOfficeWithLittleOvertimeGivesUpNoLastRun(t *testing.T) {
 	t.Parallel()
 	s := townWithLittleOvertime(t)
 	fillPoolFirst(t, s)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	vanishesWhenInvited(voters[0])
 	if s.Pass(townLastCall + 1800*time.Millisecond); saved(s) != len(voters)-1 {
 		t.Errorf("%d are saved, and a failover now would outlast the hard stop", saved(s))
@@ -41,7 +41,7 @@ func TestAnOfficeWithLittleOvertimeStartsItsLastRunWithoutThoseWhoAreAway(t *tes
 	t.Parallel()
 	s := townWithLittleOvertime(t)
 	fillPoolFirst(t, s)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	voters[0].Silent, voters[0].Returns = false, time.Hour
 	s.After(townLastCall-100*time.Millisecond, voters[0].Vanish)
 	if s.Pass(townLastCall + 1800*time.Millisecond); saved(s) != len(voters)-1 {

@@ -44,7 +44,7 @@ func TestARelayThatIsStillTakingInARequestIsNotLost(t *testing.T) {
 	t.Parallel()
 	for _, takes := range []time.Duration{3 * time.Second, timing.MixLimit + 500*time.Millisecond} {
 		s := newBusyTown(t, 1, 200, townCloses)
-		voters, requests := addFinalBatch(s), slowRequests(s, takes)
+		voters, requests := addLastCrowd(s), slowRequests(s, takes)
 		counts := countStages(voters)
 		if expectSaved(t, s, voters); counts.most(voter.Invited) != 1 || *requests != 1 {
 			t.Errorf("with %v for a request: %d runs and %d requests", takes, counts.most(voter.Invited), *requests)
@@ -55,7 +55,7 @@ func TestARelayThatIsStillTakingInARequestIsNotLost(t *testing.T) {
 func TestARelayThatPretendsToBeSlowLosesItsRun(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	slowRequests(s, time.Minute)
 	awaitDispatch(t, s, protocol.TopicMix)
 	s.Pass(time.Second)
@@ -121,7 +121,7 @@ func TestOnASlowLineRunsStartOneAtATime(t *testing.T) {
 func TestALeaderWhoseRequestFillsTheLineDoesNotHandOver(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	counts := countStages(voters)
 	slowRequests(s, 6*time.Second)
 	awaitDispatch(t, s, protocol.TopicMix)

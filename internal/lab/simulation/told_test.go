@@ -86,7 +86,7 @@ func TestWaitToGetInDoesNotChangeTheRefusal(t *testing.T) {
 func TestThoseWhoAreTooFewAfterAVerdictAreServed(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	voters[0].Offence = shuffle.WrongVector
 	for _, v := range voters[1:15] { // so many that the rest are too few
 		v.Returns, v.Watch = townCloses, func(v *simulation.Voter, p voter.Progress) {
@@ -204,7 +204,7 @@ func TestNobodyIsToldOfTheHardStopBeforeIt(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
 	fillPoolForLastCall(s)
-	inTime := slices.Clone(addFinalBatch(s))
+	inTime := slices.Clone(addLastCrowd(s))
 	s.After(townCloses+time.Second, stopRelays(s))
 	for _, v := range inTime[:20] {
 		late := v.Plan

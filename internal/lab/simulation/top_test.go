@@ -12,7 +12,7 @@ func TestATotalOutlivesARestoredTopOffice(t *testing.T) {
 	t.Parallel()
 	const top = 1
 	s := newTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	s.Pass(2 * time.Second)
 	old := map[*world.Machine]world.Image{}
 	for _, m := range s.Offices[top] {

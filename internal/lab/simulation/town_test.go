@@ -68,8 +68,8 @@ func addHonest(s *simulation.Simulation, n int, from, to time.Duration) []*simul
 	return s.Voters[first:]
 }
 
-// addFinalBatch has 40 voters come just before last call.
-func addFinalBatch(s *simulation.Simulation) []*simulation.Voter {
+// addLastCrowd has 40 voters come just before last call.
+func addLastCrowd(s *simulation.Simulation) []*simulation.Voter {
 	last := s.Manifest.Referenda[0].Closes.Sub(s.Wall()) - townMixing.LastCall
 	return addHonest(s, 40, last-3*time.Second, last-time.Second)
 }

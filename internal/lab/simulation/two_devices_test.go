@@ -16,7 +16,7 @@ func twoDevices(t *testing.T, first, second voter.Choices) {
 		if i%2 == 1 {
 			fillPoolFirst(t, s)
 		}
-		voters := addFinalBatch(s)
+		voters := addLastCrowd(s)
 		voters[0].Choices = first
 		other := voters[0].Plan
 		other.Arrives, other.Choices, other.RoundTrip = townLastCall-4*time.Second+time.Duration(step)*300*time.Millisecond, second, 400*time.Millisecond
@@ -43,7 +43,7 @@ func TestASecondDeviceWithFewerQuestionsCostsNoVote(t *testing.T) {
 func TestADeadDeviceWithMoreQuestionsKeepsNoOtherOut(t *testing.T) {
 	t.Parallel()
 	s := busyTownWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
-	voters := addFinalBatch(s)
+	voters := addLastCrowd(s)
 	other := voters[0].Plan
 	other.Arrives, other.Choices = townLastCall-500*time.Millisecond, voter.Choices{1: 0}
 	voters[0].Choices, voters[0].Silent, voters[0].Returns = voter.Choices{0: 0, 1: 0}, true, townCloses

@@ -20,7 +20,7 @@ func TestNoReceiptOvertakesASlowSync(t *testing.T) {
 		delayWork(s, func(message []byte) bool {
 			return r.mixed != nil && bytes.Contains(message, ballotbox.IssueHead(r.mixed[0].Run))
 		})
-		expectSaved(t, s, addFinalBatch(s))
+		expectSaved(t, s, addLastCrowd(s))
 	})
 }
 

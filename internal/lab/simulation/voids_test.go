@@ -86,7 +86,7 @@ func TestCheatsWhoJamInTurnStrandNobody(t *testing.T) {
 func TestASlowVoterCannotUseUpTheTimeUntilTheHardStop(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	voters, hardStop := addFinalBatch(s), townCloses+townMixing.Overtime
+	voters, hardStop := addLastCrowd(s), townCloses+townMixing.Overtime
 	voters[0].RoundTrip = 2500 * time.Millisecond
 	s.After(hardStop-2*time.Second, stopRelays(s))
 	s.Pass(hardStop)
@@ -101,7 +101,7 @@ func TestARelayAndACheatStrandNobody(t *testing.T) {
 			t.Run(fmt.Sprintf("relay %d bars %d", liar, barred), func(t *testing.T) {
 				t.Parallel()
 				s, lies := newBusyTown(t, 1, 200, townCloses), 0
-				voters := addFinalBatch(s)
+				voters := addLastCrowd(s)
 				voters[0].Offence = cheat.SpoiltDeposit
 				newLiar(s, s.Manifest.Offices[leaf].Relays[liar]).callSpoilt(voters[1:1+barred], &lies)
 				counts := countStages(voters[1:])

@@ -86,7 +86,7 @@ func TestABackupMadeAfterTheLastSealServesIt(t *testing.T) {
 	t.Parallel()
 	for _, office := range []int{leaf, 1} {
 		s := newTown(t, 1, 200, townCloses)
-		expectSaved(t, s, addFinalBatch(s))
+		expectSaved(t, s, addLastCrowd(s))
 		s.Pass(2 * time.Second)
 		killOffice(s, office)
 		var backups []world.Image
@@ -114,7 +114,7 @@ func TestOneBackupMadeJustAfterTheLastSealServesIt(t *testing.T) {
 	t.Parallel()
 	for _, office := range []int{leaf, 1} {
 		s := newTown(t, 1, 200, townCloses)
-		addFinalBatch(s)
+		addLastCrowd(s)
 		if err := s.Await("the seal", time.Minute, func() bool { return s.Seal(office, 0) != nil }); err != nil {
 			t.Fatal(err)
 		}
@@ -150,7 +150,7 @@ func TestWitnessOfficesThatCannotTellTheTimeHoldUpNoClose(t *testing.T) {
 func TestAFollowerWithASlowClockAsksItsWitnessesAgain(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	voters, slow := addFinalBatch(s), s.Offices[leaf][2]
+	voters, slow := addLastCrowd(s), s.Offices[leaf][2]
 	s.Pass(time.Second)
 	slow.Kill()
 	slow.Skew = -time.Hour
