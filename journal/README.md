@@ -32,9 +32,9 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [dispatch-lanes](dispatch-lanes.md) | Why a changed dispatch can neither stop a seal nor give two votes | Current |
 | [rush-with-lodging](rush-with-lodging.md) | The rush before and after lodging, with the runs that failed | Current |
 | [ten-minutes](ten-minutes.md) | The default time between last call and the close | Current |
-| [roll-call](roll-call.md) | Who is owed at the close | Current |
+| [roll-call](roll-call.md) | Who is owed at the close | Superseded by [lost-time](lost-time.md) |
 | [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |
-| [lost-time](lost-time.md) | The close makes up lost time | Current, but whom it admits and counts is superseded by [roll-call](roll-call.md) |
+| [lost-time](lost-time.md) | The close makes up lost time | Current |
 | [second-chance](second-chance.md) | The final batch may run again | Superseded by [pool](pool.md) |
 | [gatherings](gatherings.md) | Named times at quiet offices | Superseded by [pool](pool.md) |
 | [queue](queue.md) | How many voters are held back | Superseded by [pool](pool.md) |

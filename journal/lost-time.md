@@ -1,6 +1,6 @@
 # The close makes up lost time
 
-Current, but for what [roll-call.md](roll-call.md) changes. It replaces the stamped tickets, the note of the line and the fixed wait in [close.md](close.md).
+It replaces the stamped tickets, the note of the line and the fixed wait in [close.md](close.md). The first sections are of 0.7.0. [One rule, once voters can lodge](#one-rule-once-voters-can-lodge) is current, and replaces [roll-call.md](roll-call.md).
 
 ## The problem
 
@@ -85,3 +85,71 @@ By arithmetic that is 150 ms sooner on a line of 200 ms. We have no clean measur
 
 With all three, 20 runs of 20 passed. In `rush.json` on a crowded machine, a voter who began 2 ms before last call was dated after it, and missed the final batch. A first join that is dated up to 0.2 s late now has that batch run again.
 Counting such a voter as in time everywhere was tried, and told true latecomers *stranded*.
+
+## One rule, once voters can lodge
+
+### The problem
+
+The close had been built for voters who wait in line, and [lodging](pool.md) was first put under it. Its roll calls cost an entry whenever the line changed near last call. The rush's total took 5 to 19 s, where it had taken 2 to 4. Many runs with faults sealed "could not count", and liars could feign an outage at an idle office.
+
+The slow totals were dropouts, it seems. The old signs compared those who had just been lost with those who were still connected, and after the last batch nobody is. We did not trace that in the old code, but the one run that showed it stopped doing so with the new signs.
+
+### What we built
+
+- **A ledger with two columns.** Time that the office knows it has lost is *owed*. Time for which it has only the word of voters or of one door is *in doubt*: it is made up for at most 100 s, and never shows in a seal. That one bound ended *door-feigns-blackout*, and with ten minutes after last call it makes a doubt harmless by itself.
+- **A pulse** in the log, only for news. A calm office logs one for each last call, and one in trouble one every 2 s.
+- **No claims in the log.** The pulse says "heard" only while no punctual voter is left, so a new leader either has nobody to wait for, or takes everybody's word again.
+- **Each missing voter counts as its share of its company.** Three dropouts of a batch of 35 are a twelfth, however empty the office is afterwards.
+
+| Option | What came of it |
+| --- | --- |
+| A pulse every half second, with gaps as the only sign | Not built. It is about 130 witnessed entries for each last call, at some 10 ms of CPU each |
+| Drop the door's diary | Not built. Without steady pulses, a restart of 1 s would cost the longest way back, 19 s. The diary is an unsynced write each second |
+| Log the size of the line for the next leader, as before | The leader names up to 64 voters to the other replicas instead, in a note. A restart of all forgets them, which ended *leavers-pass-for-an-outage*. It also leaves a failure of the voters' network unseen that begins with that restart |
+| Arrivals that stop against the forecast | Not built. In a third of the random closes the crowd stops 12 s before last call with no fault, and each would then close late and admit liars |
+| List only the held as not served | Not built. The leader's memory lists its punctual leavers for no entry. A failover now forgets those |
+| Wait for no voter who drops out twice | It failed `TestALaneDoesNotCloseOnAPunctualVoterWhoIsLodging`. Such a voter gets 3 s, where it got 5 |
+| Delays for voters who keep leaving runs | Deleted. They lodge after the second, so no delay could be earned |
+
+We had hoped to keep one sign of a blackout. Each was switched off in turn, for the 49 tests of blackouts, and for the 32 of the random closes 17 to 500 in which the voters' network fails like a proxy.
+
+| Without | Tests that fail | Closes with a punctual voter unserved |
+| --- | --- | --- |
+| Nothing | 0 | 0 |
+| The silence of the other offices | 10 | not run |
+| Packets that stop | 7 | not run |
+| The voters of a failed door or leader | 4 | not run |
+| Connections that close | 2 | 7 |
+| Of those two, only lodgers whose answer had been sent | 1 | 1 |
+| The word of newcomers | 2, but `TestLiarsCannotFeignAnOutageAtAnEmptyOffice` passes | 0 |
+
+So all stay. The last row is a true conflict, since a liar at an idle office sends the bytes of a voter who was kept out. The word now counts only if the wait began within the lull, and no closing time has passed since.
+
+### Figures
+
+A small rush on real processes: eight towns, 150 voters a second for 20 s, the voters of `rush.json`, and five cores of a busy machine. The old build is e81d3554. The new one has other changes too.
+
+| Seed | From the closing time to the total, old | New | Voted, in both |
+| --- | --- | --- | --- |
+| 1 | 17.62 s | 0.76 s | 3,000 of 3,013 |
+| 2 | 0.69 s | 0.66 s | 2,985 of 2,998 |
+| 3 | 0.63 s | 0.68 s | 3,060 of 3,074 |
+
+In a full rush some dropout will come back just before the closing time and vanish again, so we expect about 3 s more there.
+One city with 1,900 voters a second for 12 s, twice what those cores serve, drained: 22,085 of 22,426 voted, the rest had dropped out, and the seal could count. The total took 25 s, since a large office owes a long way back.
+
+The package `line` has about 3,350 lines. It had 3,819 in 0.8.0, and 4,625 with lodging under the old close.
+
+### What went wrong
+
+- **Lodgers who had their receipts, and whose goodbyes were lost, made an outage certain.** They never came back, so the office waited until its hard stop. They now raise only a doubt, and an outage ends once half of those are back who lack an answer.
+- **"Two doors have seen it" was no proof.** A lying door and one sleeping phone would do. Three must now remain without any one door's word. A door could also have filled the line with forged joins, so the leader checks one in sixteen.
+- **A slow voter dials every replica, and hangs up on all but one.** Four of them passed for a failing proxy.
+- **A door that restarted just after it was asked about last call never answered.** The hearing then came 2 s after the closing time, and liars voted (seed 499).
+- **A lodger's hanging up is still judged by its timing.** One that comes sooner than a round trip after the answer cannot have had it, and seed 1 needed that.
+
+### What is left
+
+- A punctual voter who comes after the hearing takes it out of the log until it is served. A failover in that moment lets liars in for a way back, which 0.8.0 did not.
+- Three voters who stop their packets at the leader's door can still hold a quiet office until its hard stop, and have its roll called uncounted.
+- After several short outages in a row the office owes the longest way back, since a voter's pauses go by the age of its search. With an overtime of under a minute the seal may then say that it could not count, though everyone was served.
