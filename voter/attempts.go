@@ -54,12 +54,15 @@ func (w *Wallet) attempt(referendum int) Attempt {
 }
 
 func (s *Session) keepAttempt(a Attempt) {
-	others := slices.DeleteFunc(s.wallet.Attempts, func(other Attempt) bool { return other.Referendum == a.Referendum })
-	s.wallet.Attempts, s.changed = append(others, a), true
+	s.wallet.Attempts = slices.DeleteFunc(s.wallet.Attempts, func(other Attempt) bool { return other.Referendum == a.Referendum })
+	s.wallet.Attempts, s.changed = append(s.wallet.Attempts, a), true
 }
 
 // noteAttempts dates the referenda in which this visit is the wallet's first.
 func (s *Session) noteAttempts() {
+	if !s.config.Manifest.TakesVoters() {
+		return // nor notices, so the wallet stays as its release wrote it
+	}
 	for _, referendum := range s.config.office().ReferendaOf(s.wanted()) {
 		if a := s.wallet.attempt(referendum); a.Began == 0 && !s.config.Began.IsZero() {
 			a.Began = s.config.Began.UnixMilli()
