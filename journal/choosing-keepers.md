@@ -38,6 +38,7 @@ One number could not serve both. The quota must never stop an honest office, and
 
 So the quota only bounds what a lying office can make a keeper store, and it can exceed a small keeper's disk. `check` asks for the room.
 The sizes come from the formats, rounded up. A test holds the quota to those of deposits, ballots and vectors. No run has had every voter cheat.
+On real processes, 67 voters who lodged one at a time left a copy of 133 kB: 2.0 kB each, where 2.6 are allowed for. Their own replica had 281 kB.
 Void runs, elections and pulses have no bound but time, and get 4 KiB a second until nine days after the close.
 
 `check` tests that each replica reaches its keepers, but not how fast. That would take a bulk message between offices which anyone could set off.

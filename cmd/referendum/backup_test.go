@@ -106,6 +106,7 @@ func (k keeping) destroy() {
 	k.expect(k.run(strings.Replace(last, "--key clerk.key", "", 1)), "needs a second official")
 	k.expectFailure(check, "takes 2 officials")
 	k.expect(k.run(strings.NewReplacer("--key chair.key", "", "north.backup", "").Replace(last)), "Publish it")
+	k.run(`sed -i 's/$/ \r/' north.destroyed`) // as mail may leave it
 	k.expect(k.run(check), "NORTH destroyed its secrets", "without a record: ISLE, LV, SOUTH")
 	k.run("test ! -e north.backup && referendum secrets renew north/keys --out north/next-keys")
 	k.run("sed -i s/NORTH/SOUTH/ north.destroyed")

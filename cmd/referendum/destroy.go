@@ -100,8 +100,13 @@ func readDestruction(m *federation.Manifest, path string) (*record.Destruction, 
 	if err != nil {
 		return nil, err
 	}
-	lines := strings.FieldsFunc(strings.TrimSpace(text), func(c rune) bool { return c == '\r' || c == '\n' })
-	d, err := record.ParseDestruction(m, []byte(strings.Join(lines, "\n")+"\n"))
+	var tidy []byte
+	for line := range strings.Lines(text) {
+		if line = strings.TrimSpace(line); line != "" {
+			tidy = fmt.Appendln(tidy, line)
+		}
+	}
+	d, err := record.ParseDestruction(m, tidy)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
