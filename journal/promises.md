@@ -318,7 +318,7 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 | --- | --- | --- |
 | `referendum.TestGuides` | A next vote on the same entries | That is refused by `freeze` and by `init`, and goes through after `secrets renew` |
 | `setup`'s tests of `.served` records | | Their second manifest has other exchange keys |
-| `referendum.TestRecovery` | A count from a bare `.secrets` file | From a locked backup. A bare file of an office that is no holder is still refused |
+| `referendum.TestRecovery` | A count from a bare `.secrets` file | From a locked backup. A bare file of an office that is no holder is still refused. **Looser:** its reader lodges, so `verify` finds no seal yet, and checks nothing against the closing |
 
 ## Tests of the client, the page and the monitor that changed with the new close
 

@@ -2,12 +2,16 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"referendum/audit"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
+	"referendum/voter"
 )
 
 // TestBackupGuide follows docs/backup.md on real processes. NORTH loses its machines, its keys, its roll
@@ -21,6 +25,11 @@ func TestBackupGuide(t *testing.T) {
 	k.burnNorth()
 	k.rebuildNorth()
 	k.awaitWords("referendum voted 0000000"+northDesk, "has voted")
+	codes := k.codes("north")
+	k.code = codes[1]
+	k.expectFailure("referendum vote rail=no --lodge --code "+k.code, "already")
+	k.code = codes[votersPerTown]
+	k.expect(k.run("referendum vote rail=no --lodge --code "+k.code), "rail=no: saved")
 	k.try("referendum archive archive --patience 0s")
 	if time.Now().Before(k.manifest.Referenda[0].Closes) { // which a slow machine has passed
 		k.expectFailure("referendum secrets destroy north.backup --archive archive", "(?s)does not show that every count is final.*Nothing was destroyed")
@@ -29,8 +38,13 @@ func TestBackupGuide(t *testing.T) {
 	time.Sleep(time.Until(k.manifest.Referenda[0].Closes))
 	k.await("the total", func() bool { return k.succeeds("referendum archive archive --patience 0s") })
 	k.destroy()
-	k.expect(k.run("referendum audit archive"), `90 +yes\s+45 +no\s+15 +blank`, "PASSED")
+	k.expect(k.run("referendum audit archive"), `90 +yes\s+46 +no\s+15 +blank`, "PASSED")
 	k.expect(k.run("referendum verify my.receipts --archive archive"), "counted in the total of Lanvale")
+	for i, found := range voter.VerifyArchived(t.Context(), must.Get(audit.OpenArchive(filepath.Join(k.dir, "archive"))), k.receipts) {
+		if found.Err != nil || found.Standing != voter.Counted || found.Proof == nil {
+			t.Errorf("receipt %d of %d: %+v", i, len(k.receipts), found)
+		}
+	}
 	k.expect(k.run("referendum results --archive archive"), `90 for “yes”`)
 	k.guide.take(t, "sh", "Leave out a keeper") // which the next test runs
 	k.guide.checkAllRan(t)

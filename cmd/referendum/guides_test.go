@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/officials/setup"
+	"referendum/record"
 	"referendum/sig"
 	"referendum/voter"
 	"referendum/voter/native"
@@ -43,6 +45,9 @@ type vote struct {
 	*shell
 	officials, voters, auditors, results *guide
 	manifest                             *federation.Manifest
+
+	mu       sync.Mutex
+	receipts []*record.Receipt // of the neighbours
 }
 
 // TestGuides holds a vote with the commands that the four guides give. On the
@@ -223,6 +228,9 @@ func (v *vote) neighbour(code, option string, memo *sig.Memo) error {
 	if err != nil || results[0].State != voter.Saved {
 		return fmt.Errorf("a neighbour's ballot was not saved: %v, %w\n%s", results, err, &story)
 	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.receipts = append(v.receipts, results[0].Receipt)
 	return nil
 }
 
