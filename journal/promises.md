@@ -155,7 +155,7 @@ An office now needs two holders [for its keys](bugs/lying-dealer.md), and [for a
 | `TestWipedReplicaCopiesLargeEntries` | Entry 1 is empty | That is a mandate, so it reads the last entry in its place |
 | The tables of `witness` | The old quorums, and `vouch` | The new quorums |
 | The planted bugs *a candidate ignores a fence* and *an unsure vote is no fence* | The test of a majority's votes notices | That of unanimous votes does. Strict quorums now stop the other candidate by themselves |
-| The planted bugs *a candidate ignores the witnesses' entry* and *a vote before catching up* | | The mandate also stops both. So the first has a test with old disks at the keepers, and the second takes out the mandate too |
+| The planted bugs *a candidate ignores the witnesses' entry* and *a vote before catching up* | | The mandate also stops both. So the first has a test with old disks at the keepers, and the second takes out the mandate and the strict reading too. Its test then fails because the old leader refuses the new log |
 
 ## Tests of a wallet that forgot, replaced in 0.9.0
 

@@ -32,7 +32,7 @@ var plantedBugs = []struct {
 		"internal/node/replica/raft.go", "r.log.WhenDurable(func() { r.responses = append(r.responses, m.GetResponses()...) })",
 		"if BUG { r.deliver(m.GetResponses()...); return }; @",
 	}}},
-	{"a vote before catching up", "TestAWipedReplica", "two replicas applied different entries", []patch{{
+	{"a vote before catching up", "TestAWipedReplica", "it replaces an entry that has counted", []patch{{
 		"internal/node/replica/raft.go", "	if r.node == nil {\n		return nil\n",
 		`if m := new(pb.Message); BUG && r.node == nil && proto.Unmarshal(body[1:], m) == nil &&
 			(m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote) &&
@@ -48,6 +48,8 @@ var plantedBugs = []struct {
 		"internal/node/replica/consent.go", "r.panel.horizon.IsBeyond(r.log.History().Last())", "@ && !BUG",
 	}, {
 		"internal/node/witness/mandate.go", "voters.covered.Len() == j.replicas()", "@ || BUG",
+	}, {
+		"internal/node/witness/quorum.go", "listed.Len() < int(d)", "@ && !BUG",
 	}}},
 	// The term is not checked, and a deposed leader passes its proposals on.
 	{"a run issued in a later term", "TestADeposedLeader", "issued in a later term", []patch{
