@@ -18,6 +18,13 @@ type Conditions struct {
 	Skew     time.Duration
 }
 
+func (c *Conditions) reaches(address string) bool {
+	return !c.Isolated && !slices.Contains(c.Cut, address)
+}
+
+// spares reports whether no fault touches the way to an address.
+func (c *Conditions) spares(address string) bool { return c.Delay == 0 && c.reaches(address) }
+
 // A World is one replica's surroundings. It is safe for concurrent use.
 type World struct{ now atomic.Pointer[epoch] }
 
@@ -45,7 +52,7 @@ func (w *World) Wall() time.Time { return time.Now().Add(w.now.Load().Skew) }
 func (w *World) awaitRoute(address string, done <-chan struct{}) bool {
 	for {
 		now := w.now.Load()
-		if !now.Isolated && !slices.Contains(now.Cut, address) {
+		if now.reaches(address) {
 			return true
 		}
 		select {
@@ -65,6 +72,9 @@ func (w *World) Dial(ctx context.Context, network, address string, roundTrip tim
 	socket, err := DialFar(ctx, network, address, roundTrip)
 	if err != nil {
 		return nil, err
+	}
+	if roundTrip > 0 {
+		socket = withReadDeadlines(socket)
 	}
 	return w.wrap(socket, address), nil
 }

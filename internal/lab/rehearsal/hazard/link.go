@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -30,7 +31,7 @@ func DialFar(ctx context.Context, network, address string, roundTrip time.Durati
 	if err != nil || roundTrip == 0 {
 		return socket, err
 	}
-	return newLink(socket, roundTrip/2, newSleeper), nil
+	return newLink(transport.NewWire(socket), roundTrip/2, newSleeper), nil
 }
 
 // A link is a connection on which everything arrives late, and in order.
@@ -100,6 +101,25 @@ func (l *link) Close() error {
 	_ = l.SetWriteDeadline(time.Now().Add(linger)) // it fails only if the socket is closed already
 	return nil
 }
+
+// A piped link is read through a pipe, and so outlives a deadline for reading.
+type piped struct {
+	net.Conn
+	pipe net.Conn
+}
+
+func withReadDeadlines(link net.Conn) net.Conn {
+	near, far := net.Pipe()
+	go func() {
+		_, _ = io.Copy(far, link) // whatever ends it, the reader sees the end
+		_ = far.Close()
+	}()
+	return piped{link, near}
+}
+
+func (p piped) Read(b []byte) (int, error)        { return p.pipe.Read(b) }
+func (p piped) SetReadDeadline(t time.Time) error { return p.pipe.SetReadDeadline(t) }
+func (p piped) Close() error                      { return errors.Join(p.pipe.Close(), p.Conn.Close()) }
 
 // A flight is the bytes on their way in one direction. One goroutine awaits them.
 type flight struct {
