@@ -3,16 +3,12 @@ package rehearsal
 import (
 	"bytes"
 	"context"
-	"io"
-	"net/http"
 	"sync"
-	"time"
 
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/check"
 	"referendum/internal/lab/rehearsal/history"
-	"referendum/internal/server/transport"
 )
 
 // Times, in seconds.
@@ -29,35 +25,33 @@ var probes = []string{api.CheckpointName, "tile/entries/000", "tile/entries/000.
 // watch asks each replica of the offices that this machine audits again and
 // again, until ctx ends, and keeps every answer that differs from the one before.
 func (r *run) watch(ctx context.Context) {
-	web := transport.OfficialHTTP(r.Manifest, nil)
-	defer web.CloseIdleConnections()
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	for office := range r.Manifest.Offices {
 		for replica := range r.Manifest.Offices[office].Replicas {
 			if r.Plan.Auditor(office) == r.Machine {
-				watchers.Go(func() { r.poll(ctx, web, federation.ReplicaID{Office: office, Replica: replica}) })
+				watchers.Go(func() { r.poll(ctx, federation.ReplicaID{Office: office, Replica: replica}) })
 			}
 		}
 	}
 }
 
-func (r *run) poll(ctx context.Context, web http.RoundTripper, id federation.ReplicaID) {
+func (r *run) poll(ctx context.Context, id federation.ReplicaID) {
+	o := observer{replica: r.Manifest.Replica(id)}
+	defer o.hangUp()
 	last := map[string][]byte{}
-	for round := 0; r.Clock.Await(ctx.Done(), r.Clock.Now()+watchEvery); round++ {
-		for _, a := range r.questions(id.Office, round) {
-			body, err := get(ctx, web, "https://"+r.Manifest.Replica(id).Address+a.Name)
-			if err != nil {
-				break // the replica may well be down
-			}
-			if body != nil && !bytes.Equal(body, last[a.Name]) {
-				a.At, a.Server, a.Body, last[a.Name] = r.Clock.Now(), history.Server{id.Office, id.Replica}, body, body
-				r.history.Write(history.Record{Answer: &a})
-				r.mu.Lock()
-				r.answers = append(r.answers, a)
-				r.mu.Unlock()
-			}
+	keep := func(a history.Answer) {
+		if bytes.Equal(a.Body, last[a.Name]) {
+			return
 		}
+		a.At, a.Server, last[a.Name] = r.Clock.Now(), history.Server{id.Office, id.Replica}, a.Body
+		r.history.Write(history.Record{Answer: &a})
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.answers = append(r.answers, a)
+	}
+	for round := 0; r.Clock.Await(ctx.Done(), r.Clock.Now()+watchEvery); round++ {
+		_ = o.ask(ctx, r.questions(id.Office, round), keep) // the replica may well be down
 	}
 }
 
@@ -76,26 +70,6 @@ func (r *run) questions(office, round int) []history.Answer {
 		}
 	}
 	return questions
-}
-
-// get returns nil for any answer but a success.
-func get(ctx context.Context, web http.RoundTripper, url string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := web.RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		body = nil
-	}
-	return body, err
 }
 
 // restart starts every replica again from its disk, the dead ones too, and audits

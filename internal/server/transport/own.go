@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/netip"
@@ -79,10 +80,19 @@ func (p *Peers) Inside() (sockets []net.Conn) {
 	return sockets
 }
 
+var officialProtocols = []string{"http/1.1", officialProtocol}
+
 // OfficialHTTP is [HTTP] for orders, checks and monitoring. Its connections pass a busy replica's gate and lobby.
 func OfficialHTTP(m *federation.Manifest, dial DialFunc) *http.Transport {
 	if dial == nil {
 		dial = ByName(OwnDialer().DialContext)
 	}
-	return newHTTP(m, dial, []string{"http/1.1", officialProtocol})
+	return newHTTP(m, dial, officialProtocols)
+}
+
+// DialAsOfficial opens one connection of the kind that [OfficialHTTP] does.
+func DialAsOfficial(ctx context.Context, to federation.Replica) (*tls.Conn, error) {
+	config := ClientTLS(to.Key)
+	config.NextProtos = officialProtocols
+	return ByName(OwnDialer().DialContext).open(ctx, to.Address, config)
 }
