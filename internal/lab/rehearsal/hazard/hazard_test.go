@@ -13,7 +13,8 @@ import (
 
 // connect returns the replica's end of a connection to "parent", and the other end.
 func connect(t *testing.T, w *World) (replica, parent net.Conn) {
-	socket, parent := net.Pipe()
+	socket, far := net.Pipe()
+	parent = newLink(far, 0, func() sleeper { return plainSleeper{} }) // for the buffers that a socket has
 	replica = w.wrap(socket, "parent")
 	t.Cleanup(func() { _ = errors.Join(replica.Close(), parent.Close()); time.Sleep(2 * linger) })
 	return replica, parent
