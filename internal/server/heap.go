@@ -14,6 +14,9 @@ const (
 	collectEvery = 2 * time.Second
 	// roomPerProcessor is the most garbage that it lets pile up for that.
 	roomPerProcessor = 128 << 20
+	// A server with little to do collects only every calmlyEvery, if that takes no more than calmRoom.
+	calmlyEvery = 10 * time.Second
+	calmRoom    = 24 << 20
 	// usualPercent is Go's own setting.
 	usualPercent = 100
 )
@@ -43,7 +46,8 @@ func (h *heapRoom) fit(now time.Duration) {
 	}
 	allocated, live := self.Heap()
 	if h.since != 0 { // or it would count the work of starting up
-		wanted := float64(allocated-h.allocated) * collectEvery.Seconds() / (now - h.since).Seconds()
+		rate := float64(allocated-h.allocated) / (now - h.since).Seconds()
+		wanted := max(rate*collectEvery.Seconds(), min(rate*calmlyEvery.Seconds(), calmRoom))
 		h.set(percentFor(min(wanted, float64(runtime.GOMAXPROCS(0))*roomPerProcessor), live))
 	}
 	h.since, h.allocated = now, allocated
