@@ -188,7 +188,8 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	defer fail(nil)
 	t.fail, t.peers = fail, transport.NewPeers(s.identity, options.Dial, t)
 	defer t.peers.Close()
-	t.alarm = time.AfterFunc(longestTimer, t.ring)
+	defer t.crew.Dismiss()
+	t.alarm = time.AfterFunc(longestTimer, func() { t.crew.Go(t.ring) })
 	defer t.alarm.Stop()
 
 	t.Lock()

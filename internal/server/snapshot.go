@@ -70,7 +70,11 @@ func (t *turns) orderReading(now time.Duration) (read <-chan struct{}, ordered t
 		if last := s.last.Load(); last != nil {
 			pause = last.at + statusGap - now
 		}
-		time.AfterFunc(pause, t.readStatus)
+		if pause > 0 {
+			time.AfterFunc(pause, t.readStatus)
+		} else {
+			t.crew.Go(t.readStatus)
+		}
 	}
 	return s.next, s.ordered
 }

@@ -13,6 +13,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/base/crew"
 	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
@@ -55,6 +56,7 @@ type turns struct {
 	fail     func(error) // stops the server
 	stopped  chan struct{}
 	working  sync.WaitGroup
+	crew     crew.Crew
 
 	trouble                        trouble
 	slowdown                       slowdown
@@ -109,7 +111,7 @@ func (t *turns) Unlock() {
 		_ = link.Flush() // its reader reports a failure
 	}
 	for some := range slices.Chunk(replies, repliesTogether) {
-		go flushAll(some)
+		t.crew.Go(func() { flushAll(some) })
 	}
 }
 

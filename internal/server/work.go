@@ -6,7 +6,9 @@ import (
 )
 
 func (t *turns) Work(work, done func()) {
-	t.working.Go(func() {
+	t.working.Add(1)
+	t.crew.Go(func() {
+		defer t.working.Done()
 		work()
 		t.take(func(node) { done() })
 	})

@@ -47,6 +47,7 @@ func (l *link) newConn(conn *tls.Conn) *peerConn {
 		link: l, stream: newStream(conn, l.limits.backlog), process: conn.ConnectionState().PeerCertificates[0], ended: make(chan struct{}),
 		timed: !l.bulk && l.peer.Office == l.peers.identity.self.Office,
 	}
+	c.start = l.peers.writers.Go
 	if l.peer.Office != l.peers.identity.self.Office {
 		// The kernel takes more only once a third of its buffer has left. A dead peer is found by its silence.
 		c.stall = timing.SlowMixLimit

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/base/crew"
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
 )
@@ -53,6 +54,7 @@ type Peers struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	writers crew.Crew
 	slowFor atomic.Int32 // pulses, for which the line counts as slow
 
 	mu    sync.Mutex
@@ -166,4 +168,5 @@ func (p *Peers) Close() {
 	p.cancel()
 	p.mu.Unlock()
 	p.running.Wait()
+	p.writers.Dismiss()
 }

@@ -33,10 +33,11 @@ type parcel struct {
 func (p parcel) size() int { return len(p.head) + len(p.body) }
 
 // A stream is a TLS connection whose senders never wait. Queueing a parcel copies
-// nothing, so it is fit for a turn. A goroutine, which exists only while parcels
+// nothing, so it is fit for a turn. A goroutine, which it has only while parcels
 // wait, encrypts and writes them, and small ones share a system call.
 type stream struct {
 	tls   *tls.Conn
+	start func(func())          // runs the writer on another goroutine
 	limit int                   // of the bytes that wait
 	stall time.Duration         // the time in which it must take a record
 	cause atomic.Pointer[error] // of the first failure
@@ -50,7 +51,7 @@ type stream struct {
 }
 
 func newStream(conn *tls.Conn, limit int) *stream {
-	return &stream{tls: conn, limit: limit, stall: stallTimeout}
+	return &stream{tls: conn, limit: limit, stall: stallTimeout, start: func(write func()) { go write() }}
 }
 
 func (s *stream) queue(p parcel) {
@@ -83,7 +84,7 @@ func (s *stream) Flush() error {
 	s.queued = s.queued[:0]
 	if !s.writing && len(s.urgent)+len(s.others) > 0 {
 		s.writing = true
-		go s.write()
+		s.start(s.write)
 	}
 	if cause := s.cause.Load(); cause != nil {
 		return *cause
