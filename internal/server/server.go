@@ -205,9 +205,15 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	}
 
 	source, _ := logic.(public.Source)
+	disk := &diskRoom{dir: dir.DataDir()}
+	status := func() api.Status {
+		status := t.status(0)
+		status.FreeBytes = disk.lastMeasure()
+		return status
+	}
 	handler := public.NewHandler(public.Config{
 		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: source, Lock: t, Dial: options.Dial,
-		Status: func() api.Status { return t.status(0) }, Room: int(s.limits.requests.limit),
+		Status: status, Room: int(s.limits.requests.limit),
 	})
 	greeters := newGreeters(s, listener)
 	s.lobby.greet = greeters.take
