@@ -68,4 +68,4 @@ The three stalls of the README stay. The design's model loses an entry when any 
 So an entry costs about 45% less than before, and about 20% more while a replica is down. A follower checks one signature for a light certificate, since the link vouches for its leader. For a strict one it checks six.
 The chain runs at 455 MB/s (`BenchmarkExtend`), in the turn. That is 0.3 ms for a run, and by calculation 60 ms for the largest entry and 3 s to load a million ballots.
 
-`checks/calm` ran once on each of e81d3554 and 6d1c0485, on four cores. Its servers took 12.0 and 8.9 ms of CPU a voter. The second also has other savings, in the transport among them, so that is not the keepers' gain alone.
+`checks/calm` ran once on each of e81d3554 and 6d1c0485, on four cores. Its servers took 12.0 and 8.9 ms of CPU a voter. The second also has other changes, so that need not be the keepers' gain alone.
