@@ -191,7 +191,7 @@ var plantedBugs = []struct {
 		"voter/tokens.go", "		w.Others = append(w.Others, t)\n", "if !BUG { @ }\n",
 	}}},
 	{"a client that answers one door for ever, and drops old tokens", "TestADoorCannotMakeAVoterForget", lieWorks, []patch{{
-		"voter/run.go", "s.answers == maxAnswers", "@ && !BUG",
+		"voter/lodge.go", "s.wallet.mostAnswers() >= runsBeforeLodging", "@ && !BUG",
 	}, {
 		"voter/tokens.go", "func (w *Wallet) settle(t Token) {", "@ if BUG && len(w.Others) > 8 { w.Others = w.Others[1:] }",
 	}}},
