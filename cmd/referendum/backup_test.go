@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api/remote"
 	"referendum/audit"
+	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/voter"
@@ -53,6 +55,11 @@ func TestBackupGuide(t *testing.T) {
 // NORTH and its keeper ISLE burn together, and only NORTH has a backup.
 func TestARebuiltOfficeLeavesOutALostKeeper(t *testing.T) {
 	k := startKeeping(t, 12*time.Hour)
+	client := remote.NewClient(k.manifest, remote.ClientConfig{})
+	defer client.Close()
+	if s := must.Get(client.Status(t.Context(), federation.ReplicaID{Office: k.manifest.Top})); s.FreeBytes == nil || s.Keepers.Total != 9 {
+		t.Errorf("check has passed without a replica's room or its keepers: %+v", s)
+	}
 	order := k.guide.take(t, "sh", "Leave out a keeper")
 	k.expectFailure(strings.Replace(order, "ISLE", "NORTH", 1), "NORTH is no keeper of NORTH")
 	k.expectFailure(strings.Replace(order, "clerk.key", "chair.key", 1), "two different officials")
