@@ -338,3 +338,15 @@ Only their author has checked these changes.
 | `monitor.TestItWarnsBeforeAnOfficeStrandsVoters`, `TestAGatheringExplainsALongWaitButNotALongLine` | A warning for a short line; none for a long wait at a gathering | The first is gone, and `pool_test.go` has the warning for a pool. `TestALongWaitIsAWarning` |
 | `referendum.TestVoteAndVerify` | A reminder, and kept choices | Kept choices |
 | The page, *after the close* | "You did not vote" for one who had cast and left the line | That the vote did not get through, and that the result counts that voter |
+
+## The line's own tests, under the new close
+
+Nobody but their author has checked these changes.
+
+| Test | Change |
+| --- | --- |
+| The scripts `gatherings`, `reserve` and `spend`, the model of the policy, `TestTheFateOfALanesLastRun`, `TestAFinalBatchWaitsForNoRegathering`, and the door's test of a glance | Deleted with what they tested |
+| The scripts `close` and `last_call` | Written anew. Voters who were stranded, or refused for want of a relay, now lodge |
+| The other scripts | Their pools start full, a crowd comes in one turn, and a voter who is cut or slow lodges. The blocks of `lanes`, `cut` and `slow_voters` about final batches and sitting out are gone, and so is the one in which a voter hangs up in another lane's run. In `kept_out`, liars who come after the close are no longer listed |
+| `TestWhoLosesAVote`, `TestAVoterWhoIsSentBackWithinATurnKeepsTheLaneOpen` | Deleted with the cached standing that they read. The script `close` plays the decisions |
+| `TestLastCallIsAnsweredOnceNobodyIsStillConnecting` | A door says once that somebody is connecting, and waits as long as the slowest takes. It has taken in `TestTheLeaderIsToldOfASlowVoterForAsLongAsOneCanTake` |
