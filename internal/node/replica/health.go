@@ -153,7 +153,7 @@ func (r *Replica) inReach(s panelist) bool {
 	if r.recovery != nil {
 		return s.remembers()
 	}
-	return r.answersWithin(overdue)(s)
+	return !s.owes || r.answersWithin(overdue)(s)
 }
 
 func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNow()) }
