@@ -39,22 +39,22 @@ func (n Noted) Frame(signer *federation.Signer) []byte {
 	return signer.Statement(purposeNoted, body).Append([]byte{byte(KindNoted)})
 }
 
-// CheckNoted decodes the body of a frame, and checks that a certain replica signed it.
-func CheckNoted(m *federation.Manifest, from federation.ReplicaID, body []byte, memo *sig.Memo) (n Noted, _ error) {
+// CheckNoted decodes the body of a frame, and returns the replica of an office that signed it.
+func CheckNoted(m *federation.Manifest, office int, body []byte, memo *sig.Memo) (n Noted, replica int, _ error) {
 	r := wire.NewReader(body)
 	signed := federation.ReadStatement(r)
-	if signed.Office != from.Office || len(signed.Signatures) != 1 || signed.Signatures[0].Replica != from.Replica {
-		r.Fail("an answer of another replica")
+	if signed.Office != office || len(signed.Signatures) != 1 {
+		r.Fail("an answer that is not of one replica of the office")
 	}
 	if err := r.Done(); err != nil {
-		return n, err
+		return n, 0, err
 	}
 	if err := m.CheckSigned(purposeNoted, signed, memo); err != nil {
-		return n, err
+		return n, 0, err
 	}
 	r = wire.NewReader(signed.Body)
 	r.Fill(n.Credential[:])
 	n.Recorded, n.InSeal, n.Closing = federation.Lanes(r.U32()), federation.Lanes(r.U32()), federation.Lanes(r.U32())
 	n.Clock, n.Closes = readTime(r), wire.ReadList(r, federation.MaxLanes, readTime)
-	return n, r.Done()
+	return n, signed.Signatures[0].Replica, r.Done()
 }

@@ -22,7 +22,7 @@ func FuzzNotice(f *testing.F) {
 		if passes := err == nil && len(record.SignedKeptOut(m, 0, []record.KeptOut{k})) == 1; passes != bytes.Equal(body, notice) {
 			t.Errorf("it passes for the notice: %t", passes)
 		}
-		if _, err := protocol.CheckNoted(m, signer.ID(), body, nil); (err == nil) != bytes.Equal(body, answer) {
+		if _, _, err := protocol.CheckNoted(m, 0, body, nil); (err == nil) != bytes.Equal(body, answer) {
 			t.Errorf("as the answer it gives %v", err)
 		}
 	})

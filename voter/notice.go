@@ -155,9 +155,9 @@ func (s *Session) endErrandCall(c *call) {
 func (s *Session) takeOnErrand(c *call, frame []byte) {
 	s.endErrandCall(c)
 	kind, body := protocol.Split(frame)
-	noted, err := protocol.CheckNoted(s.config.Manifest, federation.ReplicaID{Office: s.config.Office, Replica: c.replica}, body, s.config.Memo)
+	noted, signer, err := protocol.CheckNoted(s.config.Manifest, s.config.Office, body, s.config.Memo)
 	if kind == protocol.KindNoted && err == nil && noted.Credential == s.config.Key.Public() && len(noted.Closes) == len(s.config.office().Referenda) {
-		s.takeNoted(c, &noted)
+		s.takeNoted(&noted, signer, c.notice)
 		s.dateAttempts(&noted)
 	}
 }
@@ -177,12 +177,12 @@ func (s *Session) dateAttempts(noted *protocol.Noted) {
 	s.noteNotice(inTime, NoticeUnconfirmed)
 }
 
-// takeNoted counts a replica's answer in those lanes that its call asked about.
-func (s *Session) takeNoted(c *call, noted *protocol.Noted) {
+// takeNoted counts an answer for the replica that signed it, whichever was dialled.
+func (s *Session) takeNoted(noted *protocol.Noted, signer int, asked federation.Lanes) {
 	e := s.errand
-	for lane := range (e.lanes & c.notice &^ noted.Closing).All() {
+	for lane := range (e.lanes & asked &^ noted.Closing).All() {
 		said := answer{lane, noticeOf(noted, lane)}
-		e.answers[said] |= 1 << c.replica
+		e.answers[said] |= 1 << signer
 		if bits.OnesCount32(e.answers[said]) >= s.config.office().Majority() {
 			e.lanes &^= federation.Lane(lane)
 			s.noteNotice(federation.Lane(lane), said.notice)
