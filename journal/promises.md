@@ -175,7 +175,8 @@ No existing scenario's times, load or seed changed, and no floor fell.
 | --- | --- | --- |
 | A machine's only process of voters competed for cores like one replica | It may take half of them | [Real voters have their own processors](collapse.md). The replicas get less than before when cores are short |
 | A simulated voter was dated when the generator reached them, and a test excused those who so became late | They are dated by the schedule, and none is excused. The checker takes a latecomer's time from the schedule too | [The same](collapse.md#voters-who-began-late) |
-| Nobody who began after last call may be told *stranded* | Unless they have lodged, and the log lists them | [It is then true](lodging-rehearsal.md) |
+| Nobody who began after last call may be told *stranded* | Unless they came by the closing time and have lodged. Nobody may be told so whom the log does not list | [It is then true](lodging-rehearsal.md) |
+| `restore-unnoticed` and `majority-rewound` had to end with a failed office, and lost disks excused a missing answer | No office may fail, and they excuse nothing | [The office is rebuilt](keepers-check.md) |
 | Every refusal must be signed as one | *Served* may rest on a majority's word for the voter's other lodgement | The office sends nothing else |
 
 ## Other tests that changed in 0.9.0
@@ -193,7 +194,7 @@ No existing scenario's times, load or seed changed, and no floor fell.
 | The oracle of the random close | No honest latecomer is listed | None but one whose lodgement was held |
 | Every simulated voter | Hung up without a goodbye | Says goodbye at the end of its visit, and not on a connection that it has given up |
 | `checks/shared` | Ran beside other scenarios | Has the same six cores, on an otherwise idle machine |
-| `faults/ticket-holders-miss-the-close`, `faults/long-line-failover` | Dead relays made a long line, which then met the fault | Those voters lodge at once, so no line meets it. `faults/line-misses-the-close` stands in for the first |
+| `faults/ticket-holders-miss-the-close`, `faults/long-line-failover` | Dead relays made a long line, which then met the fault | Those voters lodge at once, so no line meets it. `faults/line-misses-the-close` stands in for the first, and `faults/long-line-meets-a-failover` for the second |
 
 ## Promises that are narrower in 0.9.0
 
@@ -211,7 +212,7 @@ A model that wrote none of them read the changes to existing tests, the simulato
 
 - The second verifier's tests of altered archives, blames and decisions no longer ran under manifest 4. They do again.
 - `replica.TestStorm` now excuses a known stall in two default seeds. The new rule is sound, but for those seeds it is looser, and stays so.
-- `faults/long-line-failover` no longer has its long line, and no scenario has taken its place.
+- `faults/long-line-failover` no longer has its long line, and the line of the scenario that stands in for it has hundreds, not thousands.
 
 On real processes it found two faults, which are mended. A vote of 0.8.0 that was upgraded midway turned everybody away, and then sealed "Passed" with nobody uncounted. And [one roll of a shared box](corrections.md#what-we-first-got-wrong) could excuse the others from keeping their cancellations.
 
