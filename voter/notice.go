@@ -42,7 +42,9 @@ func (s *Session) beginErrand() {
 	e, office := new(errand), s.config.office()
 	for lane, referendum := range office.Referenda {
 		a := s.wallet.attempt(referendum)
+		_, chosen := s.config.Choices[referendum]
 		switch refusal, _ := errors.AsType[protocol.Refusal](s.whyNot(referendum)); {
+		case !chosen: // a voter who has withdrawn its choice was not kept out
 		case a.Notice == NoticeRecorded || a.Notice == NoticeInSeal:
 		case refusal.Code == protocol.Unheard || refusal.Code == protocol.HardStop: // the office has dated the voter by last call
 			e.lanes |= federation.Lane(lane)

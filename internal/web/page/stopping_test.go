@@ -151,5 +151,5 @@ func (p *tab) learnOfNoVote(code string) {
 	p.signIn(code)
 	p.at("done")
 	p.hides("Too few")
-	p.says("Voting has closed. You did not vote")
+	p.says("Your vote did not get through, and is not counted")
 }
