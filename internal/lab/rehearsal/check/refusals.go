@@ -118,8 +118,6 @@ func (t *trial) truthful(w *Witness, r refusal) bool {
 		return r.at >= t.scenario.Referenda[r.referendum].Closes-slack
 	case r.code == protocol.HardStop:
 		return r.at >= hardStopOf(t.scenario, r.referendum)-slack
-	case r.code == protocol.NoRelay:
-		return t.metRelay(w.Office, r.at-recovery, r.at) || t.met(w.Office, r.at-recovery, r.at)
 	}
 	return true
 }

@@ -94,6 +94,9 @@ func (f *Fleet) play(ctx context.Context, number, office int, begun func(history
 	if !f.Clock.Await(ctx.Done(), fault.At) {
 		return
 	}
+	if f.awaitRebuilds(ctx, fault); ctx.Err() != nil {
+		return
+	}
 	record := history.Fault{
 		Number: number, Do: fault.Do, Office: office, From: f.Clock.Now(), To: history.Never,
 		Replicas: f.Plan.Scenario.Victims(number, office, leader),
