@@ -94,7 +94,7 @@ func (e *evening) mustCloseBy(q int) time.Duration {
 	}
 	for _, p := range e.people {
 		if p.quitAt > 0 && e.standingOf(p, q) != latecomer {
-			due = max(due, p.quitAt+10*sec) // it has said no goodbye, and so may be dialling again
+			due = max(due, p.quitAt+10*sec+5*p.RoundTrip) // it has said no goodbye, and so may be dialling again
 		}
 	}
 	return due + 2*sec

@@ -243,13 +243,13 @@ var plantedBugs = []struct {
 	{"a client that takes a leader's refusal of a lodgement", "TestALeaderCannotCallALodgementThatCounts", lieWorks, []patch{{
 		"voter/denial.go", "s.wallet.lodgement(referendum) != nil", "@ && !BUG",
 	}}},
-	{"a wallet that lacks a lodgement which has left", "TestStorm", simulation.ErrFalseAnswer.Error(), []patch{{
+	{"a wallet that lacks a lodgement which has left", "TestStorm$", simulation.ErrFalseAnswer.Error(), []patch{{
 		"voter/lodge.go", "if s.wallet.noteSent(g)", "@ && !BUG",
 	}}},
-	{"a receipt below the floor", "TestStorm", simulation.ErrBallotLost.Error(), []patch{{
+	{"a receipt below the floor", "TestStorm$", simulation.ErrBallotLost.Error(), []patch{{
 		ballotboxDir + "lodge.go", "hasFloor := len(p.uncut) >= b.manifest.Mixing.Floor", "@ || BUG",
 	}}},
-	{"a pool that keeps no floor back", "TestStorm", simulation.ErrBallotLost.Error(), []patch{{
+	{"a pool that keeps no floor back", "TestStorm$", simulation.ErrBallotLost.Error(), []patch{{
 		ballotboxDir + "pool.go", "len(p.uncut), b.closed.Has(lane)", "@ || BUG",
 	}}},
 	{"paper that withdraws no held ballot", "TestOfAFloorAndAPaperBallot", "--- FAIL", []patch{{
