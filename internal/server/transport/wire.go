@@ -39,10 +39,13 @@ func NewWire(conn net.Conn) *Wire {
 
 // SyscallConn implements syscall.Conn.
 func (w *Wire) SyscallConn() (syscall.RawConn, error) {
-	if w.raw == nil {
-		return nil, errors.ErrUnsupported
+	if w.raw != nil {
+		return w.raw, nil
 	}
-	return w.raw, nil
+	if wrapper, ok := w.Conn.(syscall.Conn); ok {
+		return wrapper.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 // Read must not be called on two goroutines at once, which TLS sees to.

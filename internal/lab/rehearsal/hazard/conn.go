@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"referendum/internal/server/transport"
@@ -20,9 +21,9 @@ const (
 
 // A conn is a socket whose bytes pass late, or not at all, while a fault is in force.
 // At other times they pass straight through, so that a replica costs what a real one does.
-// It hides the socket from the replica, since the kernel knows nothing of the fault.
 type conn struct {
 	net.Conn
+	socket  syscall.Conn
 	world   *World
 	address string
 
@@ -61,7 +62,17 @@ func (h *held) remove(n int) {
 }
 
 func (w *World) wrap(socket net.Conn, address string) net.Conn {
-	return &conn{Conn: transport.NewWire(socket), world: w, address: address}
+	wire := transport.NewWire(socket)
+	return &conn{Conn: wire, socket: wire, world: w, address: address}
+}
+
+// SyscallConn lets a crowded replica see who is a peer and who has left, as a real one does.
+// It hides the socket during a fault, of which the kernel knows nothing.
+func (c *conn) SyscallConn() (syscall.RawConn, error) {
+	if !c.world.now.Load().spares(c.address) {
+		return nil, errors.ErrUnsupported
+	}
+	return c.socket.SyscallConn()
 }
 
 // Read also takes in what comes while it waits, so a reader who is busy elsewhere can only make the way longer.
