@@ -87,7 +87,7 @@ func TestAVoterGivesUpOnAnOfficeThatClosedWithoutKeys(t *testing.T) {
 		s.Frame(time.Millisecond, effects[join].Link, protocol.Ticket{}.Frame())
 		effects = s.Frame(time.Millisecond, effects[join].Link, protocol.Refusal{Code: protocol.HardStop}.Frame(lanvale.Signer(home, replica)))
 	}
-	if refusal, _ := errors.AsType[protocol.Refusal](s.Results()[0].Err); !s.Done() || refusal.Code != protocol.HardStop {
+	if refusal, _ := errors.AsType[protocol.Refusal](s.Results()[0].Err); s.Results()[0].Notice != voter.NoticeUnconfirmed || refusal.Code != protocol.HardStop {
 		t.Errorf("got %+v", s.Results())
 	}
 }

@@ -69,8 +69,12 @@ func (f *fickle) cut(t *testing.T, v *simulation.Voter, e voter.Effect) bool {
 // for a kill, an interrupt, or a save that fails with or without taking effect. Some runs are jammed.
 func TestKillsAndChangesOfMind(t *testing.T) {
 	for seed := range *mindSeeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { killAndChangeMinds(t, newTown(t), rand.New(rand.NewPCG(seed, 0))) })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			killAndChangeMinds(t, newTown(t), rand.New(rand.NewPCG(seed, 0)))
+		})
 		t.Run(fmt.Sprint("from an empty pool, seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			killAndChangeMinds(t, newVillage(t), rand.New(rand.NewPCG(seed, 0)))
 		})
 	}

@@ -65,6 +65,9 @@ func newTown(t *testing.T) *town {
 	w := newVillage(t)
 	w.FillPool(home, 0, 0)
 	w.Run(time.Second)
+	for _, v := range w.Fillers {
+		v.Quit() // or it would keep coming back for the question that opens later
+	}
 	t.Cleanup(func() {
 		if !w.HadRun() {
 			t.Error("no voter has answered a run")
