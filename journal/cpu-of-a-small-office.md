@@ -65,6 +65,10 @@ Each row is one run, while other work kept much of the machine busy. All but the
 | all six | both, side by side | 3 each | stopped, after totals at 80 to 87 s | |
 | all six | shared | 4 | 100% | 296 |
 | all six | shared-standstill | 6 | 100.0% | 347 |
+| all six | shared-standstill | 4 | 100% | 325 |
+
+The last three shares are those that the suite reports, and the others are of all who arrived. In the last run, 5,795 of 5,821 voted and 26 dropped out.
+Those three runs took 137 to 151 s, against 79 s for the first.
 
 ## What did not settle anything
 
