@@ -34,7 +34,8 @@ Their offices are ordered so that none is struck after one of its keepers. Other
 That order was not enough. In a later run, restarts took about 6 s, and the province was wiped before the city had a leader. The city had fetched its log, but with an empty keeper it waited for an order until the run ended.
 So the loss of a whole office now waits until the earlier ones have leaders.
 
-Two further recorded votes ran at that time, on 17026fb9, with clients that lagged by over 5 s. They lost no receipt, but broke rules of time: a latecomer voted, latecomers left notices, two punctual voters went unserved before the hard stop, and `recover` did not end in time. We put that down to the lag, and did not prove it.
+Four further recorded votes ran at that time, on 17026fb9, with clients that lagged by 1.4 to 6.8 s. They lost no receipt, but three broke rules of time: a latecomer voted, latecomers left notices, seven punctual voters went unserved before the hard stop, and `recover` did not end in time.
+The same three seeds passed on a calmer machine. So we put it down to the lag, which we have not proved.
 
 The 3 to 19 stranded voters of `checks/` had looked like a fault. In the two scenarios that we looked at, all were in the hamlet of 60, of whom fewer than the floor come. The report now names such pools.
 
