@@ -26,6 +26,7 @@ The logs were small, so a fetch was over in moments, and a fault that was aimed 
 - **Old machines that start again can stop a new one.** It says so, and needs a restart once they are off. Nothing was lost.
 - **A stall after a power cut, which an earlier check had left unexplained,** is `restart-waits-for-witness-office`. Every office lacked one replica, so no keeper office was whole. It recurs with keepers, and ends when the replicas are back.
 - **Voters who left the line and returned after the seal had been told *closed*.** The same seed now passes, and two leave notices.
+- **Notices from voters whom nobody had kept out.** On 75bd0e5d, 206 voters who had cast before one of their questions opened, and came back after its seal, each left a notice for it.
 
 ## The scenarios
 
