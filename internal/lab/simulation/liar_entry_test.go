@@ -143,7 +143,7 @@ func (f *forgery) expectWhole(t *testing.T) {
 	if !f.issued(t) {
 		t.Fatal("the run is void")
 	}
-	if saved := f.s.Seal(leaf, 0).Saved(); saved < uint64(len(f.voters)) {
+	if saved := f.s.Seal(leaf, 0).Saved(); saved < uint64(len(f.voters)+len(f.s.Fillers)) {
 		t.Fatal(lieWorks, "and the seal has", saved, "ballots")
 	}
 	expectSaved(t, f.s, f.voters)

@@ -137,17 +137,18 @@ func TestADoorCannotMakeAVoterMissTheClose(t *testing.T) {
 	}
 }
 
-// feignBlackout has a door send just what it would if the packets of five of its voters stopped 4 s from now.
+// feignBlackout has a door send just what it would if the packets of five of its voters stopped just after they have joined.
 func (l *liar) feignBlackout(firstPlace int) {
 	s, lost := l.s, []door.Note{}
 	offer := shuffle.Offer{Pad: sig.NewExchange([32]byte{1: 1}).Public}
 	asked := federationtest.Opens.Add(min(s.Now(), townLastCall-sec)).UnixMilli()
 	for place := firstPlace; place < firstPlace+5; place++ {
 		join := protocol.Join{Credential: s.Federation.Rolls[leaf].Key(place), Lanes: federation.Lane(0), Offer: offer, Ticket: protocol.Ticket{Asked: asked}}
+		join.Sign(s.Manifest, leaf, new(s.Federation.Credentials[leaf][place].Key()))
 		l.passOn(door.Stay(place), door.Arrival{Join: join, Voter: place, Began: asked})
 		lost = append(lost, door.Note{Kind: door.Left, Stays: []door.Stay{door.Stay(place)}, Body: []byte(door.Stopped)})
 	}
-	s.After(4*sec, func() { l.tellLeader(lost...) })
+	s.After(sec/4, func() { l.tellLeader(lost...) })
 }
 
 // The office cannot know that the door lies, so it waits for a while. It must then close, and call nobody uncounted.

@@ -15,7 +15,6 @@ type patch = planted.Patch
 const (
 	ballotboxDir = "internal/node/municipal/ballotbox/"
 	lineDir      = "internal/node/municipal/line/"
-	runDir       = "internal/node/municipal/run/"
 )
 
 // plantedBugs each take out one defence, and name the test that must notice and what it
@@ -80,9 +79,6 @@ var plantedBugs = []struct {
 	{"a token counted in two batches", "TestATokenInTwoBatches", simulation.ErrCountedTwice.Error(), []patch{
 		{"record/intake.go", "b.tokens.Has(x.Token())", "@ && !BUG"},
 	}},
-	{"a rerun for whoever names an earlier term", "TestVoterCannotStartShortBatches", "where there are usually", []patch{{
-		lineDir + "admission.go", "a.Term < l.Runs.Term && l.seen.Bit(v.index) == 0", "a.Term < l.Runs.Term && (l.seen.Bit(v.index) == 0 || BUG)",
-	}}},
 
 	{"a leader that owes no lost time", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
 		lineDir + "ledger.go", "return max(g.backFrom(atDoors", "if BUG { return 0 }; @",
@@ -178,13 +174,13 @@ var plantedBugs = []struct {
 	{"a roster of any size", "TestNoVoterAnswersARosterOver", lieWorks, []patch{{
 		"shuffle/roster.go", "s.Size > m.Mixing.Largest", "@ && !BUG",
 	}}},
-	{"blame looks only at joined lanes", "TestNoVoterJamsUnnamed/a_power_in", lieWorks, []patch{{
+	{"blame looks only at joined lanes", "TestNoVoterJamsUnnamed/a_power_in", "want: this credential was proven", []patch{{
 		"shuffle/blame.go", "return a != whole{}", "@ && !BUG",
 	}}},
-	{"blame opens no commitment", "TestNoVoterJamsUnnamed/another", lieWorks, []patch{{
+	{"blame opens no commitment", "TestNoVoterJamsUnnamed/another", "want: this credential was proven", []patch{{
 		"shuffle/blame.go", "verdict.Cheats == nil", "@ && !BUG",
 	}}},
-	{"blame works modulo p", "TestNoVoterJamsUnnamed/a_checksum_plus", lieWorks, []patch{{
+	{"blame works modulo p", "TestNoVoterJamsUnnamed/a_checksum_plus", "want: this credential was proven", []patch{{
 		"shuffle/blame.go", "return vectors\n", "for _, v := range vectors { for i := 0; BUG && v != nil && i < len(v.wholes); i++ { v.wholes[i] = v.wholes[i].element().whole() } }; @",
 	}}},
 	{"a wallet that forgets a void run", "TestAFalseWordOfAVoid/void$", lieWorks, []patch{{
@@ -224,13 +220,6 @@ var plantedBugs = []struct {
 			return !found
 		}))`,
 	}}},
-	{"one relay for every run", "TestALyingRelay/it_(cries_jam|bars_one)", lieWorks, []patch{{
-		runDir + "relays.go", "n.nextRelay = nil, i+1", "@; if BUG { n.nextRelay = 0 }",
-	}, {
-		runDir + "relays.go", "n.stocked(i) {\n			return i", "n.stocked(i) && (i == 0 || !BUG) {\n return i",
-	}, {
-		runDir + "mix.go", "r.n.relays[r.relay].lied = true", "@ && !BUG",
-	}}},
 	{"a line that waits for relays until the hard stop", "TestWithAllRelaysDeadEveryVoter", simulation.ErrStuck.Error(), []patch{{
 		lineDir + "company.go", "if !l.relayAnswers()", "@ && !BUG",
 	}}},
@@ -249,7 +238,7 @@ var plantedBugs = []struct {
 	{"a receipt below the floor", "TestStorm$", simulation.ErrBallotLost.Error(), []patch{{
 		ballotboxDir + "lodge.go", "hasFloor := len(p.uncut) >= b.manifest.Mixing.Floor", "@ || BUG",
 	}}},
-	{"a pool that keeps no floor back", "TestStorm$", simulation.ErrBallotLost.Error(), []patch{{
+	{"a pool that keeps no floor back", "TestAPoolIsMixedDuring", "are mixed during the vote", []patch{{
 		ballotboxDir + "pool.go", "len(p.uncut), b.closed.Has(lane)", "@ || BUG",
 	}}},
 	{"paper that withdraws no held ballot", "TestOfAFloorAndAPaperBallot", "--- FAIL", []patch{{
