@@ -64,4 +64,4 @@ One guess was wrong. We expected a town whose relays are down for two minutes to
 | `BenchmarkMonthUnderLodging`: 27 days, 17% online, rolls of 600 and 20,000 | All 102 and all 3,400 were counted after one visit. The slowest 1% spent 1 s on the page |
 | A town of 4,000 that votes in eight minutes | All 2,200 were counted after one visit. The slowest 1% spent 10 s on the page |
 
-The whole region's day, `BenchmarkDayUnderLodging`, has not been run.
+In the whole region's day, `BenchmarkDay`, all 1,008,078 voters were counted after one visit, and the slowest 1% spent 9 s on the page. That build had lodging, and not yet the rule for lost time. It took 94 minutes of processor time and 70 GB.

@@ -285,6 +285,9 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 | The tests of *outage-without-a-trace* | To fail, since not all are served | Each voter is served, listed or in the notices. **They are still not all served** |
 | `TestAFailoverForgetsNobodyWhoJoinedInItsLastSecond` | To fail, since not all are listed | Each whom a majority answered is listed, and each other is in the notices once it comes back. **One who never does is still in no count** |
 | `TestRandomClose` | Fewer than a floor go unserved, and seed 142 was skipped | Nobody does, and the close must be on time. A voter of an outage with fewer than three connected may be in the notices, though another has told the office of it. A restart beside a dead replica has three keeper offices |
+| The planted bugs *one relay for every run*, *a rerun goes to the relay in turn*, *a relay's word is taken in the final batch* and *a rerun for whoever names an earlier term* | They cost votes, or start short batches | **They are gone.** The middle two patched the final batch, and the tests of the others now pass with the bug. Eleven new ones try the line and the close |
+| Those of the blame | The others have no receipt | Those lodge, so the test must say that the jammer is not named |
+| *A pool that keeps no floor back* | A storm loses a ballot | Too many are mixed during the vote |
 | `unlinkability`'s village | A voter every 2 s | That lodges, and is compared as before. Its runs have five a second |
 | Its later visits | Their runs are analysed | They lodge, so their mixed batches are |
 | `server.TestAnOverloadedOffice…` | All but a batch have receipts | All have |

@@ -144,7 +144,9 @@ func (l *liar) feignBlackout(firstPlace int) {
 	asked := federationtest.Opens.Add(min(s.Now(), townLastCall-sec)).UnixMilli()
 	for place := firstPlace; place < firstPlace+5; place++ {
 		join := protocol.Join{Credential: s.Federation.Rolls[leaf].Key(place), Lanes: federation.Lane(0), Offer: offer, Ticket: protocol.Ticket{Asked: asked}}
-		join.Sign(s.Manifest, leaf, new(s.Federation.Credentials[leaf][place].Key()))
+		if place < 15 { // five voters have really joined there, and a door has no other's signature
+			join.Sign(s.Manifest, leaf, new(s.Federation.Credentials[leaf][place].Key()))
+		}
 		l.passOn(door.Stay(place), door.Arrival{Join: join, Voter: place, Began: asked})
 		lost = append(lost, door.Note{Kind: door.Left, Stays: []door.Stay{door.Stay(place)}, Body: []byte(door.Stopped)})
 	}
@@ -182,7 +184,9 @@ func TestOneDoorCannotHaveARollCalledUncounted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newTown(t, 1, 200, townCloses)
-			lie(s, lyingDoor(s))
+			l := lyingDoor(s)
+			l.ignoreNotes(func(n door.Note) bool { return len(n.Stays) > 0 }) // or its own code would say that it has no such voters
+			lie(s, l)
 			if err := s.Await("the seal", 2*townMixing.Overtime, func() bool { return s.Seal(leaf, 0) != nil }); err != nil {
 				t.Fatal(err)
 			}

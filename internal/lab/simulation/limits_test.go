@@ -22,13 +22,7 @@ func TestALeaderCannotWithholdService(t *testing.T) {
 	s := newTown(t, 1, 200, townCloses)
 	l := lyingLeader(s)
 	l.takes = append(l.takes, func(host.Conn, []byte) []byte { return nil })
-	l.hears = append(l.hears, func(_ federation.ReplicaID, kind host.Kind, body []byte) []byte {
-		if kind != host.KindDoor {
-			return body
-		}
-		term, notes, _ := door.ParseNotes(body)
-		return door.EncodeNotes(term, slices.DeleteFunc(notes, func(n door.Note) bool { return n.Kind == door.Joined }))
-	})
+	l.ignoreNotes(func(n door.Note) bool { return n.Kind == door.Joined })
 	voters := addLastCrowd(s)
 	s.Run(townCloses + time.Minute)
 	if left := slices.DeleteFunc(slices.Clone(voters), hasVoted); len(left) > 0 {
