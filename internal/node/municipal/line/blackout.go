@@ -61,8 +61,10 @@ func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
 	if v.state != answered {
 		return v.lanes&^l.Box.Closed() != 0
 	}
-	took := l.Host.Now() - v.answeredAt
-	prompt := took >= v.pace.RoundTrip*3/4 && took < v.pace.Allowed()+timing.Leeway
+	took, m := l.Host.Now()-v.answeredAt, &l.blackout.missing
+	// One who seems to have gone before the answer could arrive counts only beside another, since whose loss nobody has spoken.
+	tooSoon := took < v.pace.RoundTrip*3/4 && len(m.lost) > 0 && len(m.heard) == 0
+	prompt := !tooSoon && took < v.pace.Allowed()+timing.Leeway
 	if v.heldIn == 0 {
 		return how == stopped || how == hungUp && !prompt && l.calm()
 	}
