@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -104,10 +105,15 @@ func TestAnyChangedByteFailsTheAudit(t *testing.T) {
 }
 
 func TestAnyMissingFileMakesTheAuditIncomplete(t *testing.T) {
-	archive := load(t, download(t, finishedVote(t, townRuns()...).Client()))
+	dir := download(t, finishedVote(t, townRuns()...).Client())
+	archive, whole := load(t, dir), recount(t, must.Get(audit.OpenArchive(dir)))
 	for _, name := range archive.published() {
 		if office, report := archive.auditWith(t, name, nil); office == "ISLAND" {
 			wantFindings(t, report)
+		} else if strings.HasSuffix(name, "/kept-out") { // no total rests on it, and the report lacks that office's number
+			if wantFindings(t, report); reflect.DeepEqual(report.KeptOut, whole.KeptOut) {
+				t.Errorf("without %s the notices are still known", name)
+			}
 		} else {
 			wantFindings(t, report, "unreachable: office "+office)
 		}
