@@ -68,6 +68,9 @@ func (a *Amendments) Final() []*Order {
 // Cancellation returns the order that cancelled the credential at a place, or nil.
 func (a *Amendments) Cancellation(place int) *Order { return a.cancelled[place] }
 
+// Issue returns the order that gave out the credential at a place of the reserve, or nil.
+func (a *Amendments) Issue(place int) *Order { return a.issued[place] }
+
 // Replacements returns the proof for each of some credentials that an order has issued.
 func (a *Amendments) Replacements(credentials []sig.PublicKey) map[sig.PublicKey]federation.Replacement {
 	if len(a.issued) == 0 {

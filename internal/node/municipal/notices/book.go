@@ -4,8 +4,8 @@
 // Invariants:
 //
 //   - A lane has at most one notice of each credential, and none until it has closed.
-//   - It has none of a credential that voted or was cancelled, or that its seal counts as not served or as uncounted.
-//     So the notices can be added to those two counts.
+//   - It has none of a credential that voted, was cancelled or was issued after its close, or that its seal counts
+//     as not served or as uncounted. So the notices can be added to those two counts.
 //   - An office that gets no notice sets no timer and logs nothing.
 package notices
 
@@ -76,7 +76,7 @@ func (b *book) lacks(k record.KeptOut) (voter int, lanes federation.Lanes) {
 	if !onRoll || !b.manifest.TakesVoters() || !b.box.Entitled(voter) {
 		return voter, 0
 	}
-	return voter, k.Lanes & b.box.Closed() &^ (b.box.Spent(voter) | b.inSeal(voter) | b.recorded[voter])
+	return voter, k.Lanes & b.box.Closed() &^ (b.box.Spent(voter) | b.box.ClosedBeforeIssue(voter) | b.inSeal(voter) | b.recorded[voter])
 }
 
 // inSeal returns the lanes whose seals count a voter as not served or as uncounted.

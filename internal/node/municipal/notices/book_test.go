@@ -24,10 +24,18 @@ func noticeOf(place int) record.KeptOut {
 
 // bookAfter returns that of an office which has handed out one paper ballot, and then logged some entries.
 func bookAfter(entries ...[]byte) *book {
-	m, roll := vote.Manifest, vote.Rolls[0]
-	b := &book{manifest: m, roll: roll, box: ballotbox.New(m, 0, roll, vote.Secrets[0][0].Gateway), recorded: map[int]federation.Lanes{}}
-	paper := must.Get(record.NewCancellation(m, 0, record.Cancellation{Credential: roll.Key(onPaper), Cause: record.Paper}))
-	for _, data := range slices.Insert(entries, 0, ballotbox.OrderEntry(recordtest.Signed(vote, paper))) {
+	paper := cancelling(vote, record.Cancellation{Credential: vote.Rolls[0].Key(onPaper), Cause: record.Paper})
+	return bookOf(vote, slices.Insert(entries, 0, paper)...)
+}
+
+func cancelling(f *federationtest.Federation, c record.Cancellation) []byte {
+	return ballotbox.OrderEntry(recordtest.Signed(f, must.Get(record.NewCancellation(f.Manifest, 0, c))))
+}
+
+func bookOf(f *federationtest.Federation, entries ...[]byte) *book {
+	m, roll := f.Manifest, f.Rolls[0]
+	b := &book{manifest: m, roll: roll, box: ballotbox.New(m, 0, roll, f.Secrets[0][0].Gateway), recorded: map[int]federation.Lanes{}}
+	for _, data := range entries {
 		if e := (replica.Entry{Data: data}); len(data) > 0 && data[0] == EntryMark {
 			b.apply(b.Judge(e))
 		} else {
@@ -60,6 +68,23 @@ func TestALeaderCanLogOnlyTheNoticesThatCount(t *testing.T) {
 		if got := bookAfter(c.log...).Of(0); len(got) != c.want {
 			t.Errorf("%s: %d notices, want %d", name, len(got), c.want)
 		}
+	}
+}
+
+// Its owner may have voted there with the lost letter, or left a notice already.
+func TestANewLetterLeavesNoNoticeInAQuestionThatHadClosed(t *testing.T) {
+	spec := federationtest.Flat(40, 1)
+	spec.Offices[0].Reserve, spec.Referenda = 1, []federation.DraftReferendum{{ID: "rail"}, {ID: "road"}}
+	f := federationtest.New(spec)
+	letter := f.Credentials[0][f.Rolls[0].Electorate()].Key()
+	b := bookOf(f,
+		(&ballotbox.Close{Lane: 0, Closes: federationtest.Closes, At: federationtest.Closes}).Entry(),
+		cancelling(f, record.Cancellation{Credential: f.Rolls[0].Key(absent), Cause: record.Lost, Replacement: letter.Public()}),
+		(&ballotbox.Close{Lane: 1, Closes: federationtest.Closes, At: federationtest.Closes}).Entry(),
+		encode(3, []record.KeptOut{record.SignKeptOut(f.Manifest, 0, &letter, 3)}),
+	)
+	if len(b.Of(0)) != 0 || len(b.Of(1)) != 1 {
+		t.Errorf("the questions have %d and %d notices, want 0 and 1", len(b.Of(0)), len(b.Of(1)))
 	}
 }
 
