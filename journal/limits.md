@@ -19,6 +19,11 @@ And no word holds past the closing time unless those who give it outnumber the l
 **The last joins before a failover** (*failover-forgets-last-joins*). Every join is now proposed for the log within 0.8 s. No wait can be short enough: a door has a join before the log can, and an office that dies just then is to that voter one that was down. If she never asks again, nothing is left to count her by.
 The leader could keep back its "waiting for other voters" until the log has her. She would be in no count all the same, and a slow log would make her take the join for lost and dial again. That was not built.
 
+**Those who leave the line before a failover** (*failover-forgets-leavers*). Release 0.9.0 logs no joins, since those entries were much of an office's cost. So only the leader knows who has waited and left.
+It could tell its followers without an entry, or log only those who leave without an answer. Neither was built.
+
+**An entry that goes to a slow keeper** (*slow-keeper-delays-an-entry*). To ask every keeper at once takes nine messages and syncs for each entry, in place of three.
+
 **A line that gives up in a restart** (*leavers-pass-for-an-outage*) [cannot be told from one that is kept out](bugs/leavers-pass-for-an-outage.md).
 
 **What 6,500 more seeds left** were batches that left one to five voters behind, whom the seal listed: 801446 and 801691 after the voters' network failed, and 710132 and 801985 around an extension. Only 710132 was read. Its voter dropped out of a run that emptied the line long before last call, and nobody else came: *last-few-stranded*.

@@ -174,6 +174,32 @@ func TestVerify(t *testing.T) {
 	}
 }
 
+// The office has signed its log, and waits for its holders to count it.
+func TestVerifyAgainstAClosing(t *testing.T) {
+	c := newCount()
+	receipt := c.receipts[0][0]
+	for name, test := range map[string]struct {
+		log *record.SealedLog
+		err error
+	}{
+		"ballot kept":    {c.log(receipt), nil},
+		"ballot dropped": {c.log(), voter.ErrBroken},
+		"ballot swapped": {c.log(c.receipt(0, 0, 1)), voter.ErrBroken},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := publictest.Start(t, c.Federation)
+			n.SealLog(test.log)
+			town := n.Offices[c.town]
+			town.Change(func() { town.Referenda[0].Seal = nil })
+			got, err := voter.Verify(t.Context(), c.Manifest, receipt, native.Transport{Manifest: c.Manifest, DialTCP: n.Dial}, nil)
+			isInClosing := got.Standing == voter.Pending && got.Closing != nil && got.Closing.Saved == 2*checkers
+			if !errors.Is(err, test.err) || isInClosing != (test.err == nil) {
+				t.Errorf("got %+v, %v", got, err)
+			}
+		})
+	}
+}
+
 func TestAnOfficeCannotHideTheTotalFromAVoterWhoWaits(t *testing.T) {
 	c := newCount()
 	n := publictest.Start(t, c.Federation)

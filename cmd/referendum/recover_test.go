@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -17,7 +18,9 @@ import (
 	"referendum/internal/lab/cores"
 	"referendum/internal/officials/setup"
 	"referendum/internal/officials/vault"
+	"referendum/record"
 	"referendum/sig"
+	"referendum/voter"
 )
 
 const holdersBackup = "--backup isle.backup --key chair.key --key clerk.key"
@@ -40,6 +43,17 @@ func TestRecovery(t *testing.T) {
 	v.expect(v.run(mix), exampleFingerprint.FindString(shown), "Nothing was decrypted")
 	v.expect(v.decryptFromBackup(shown, steps.take(t, "sh", "Decrypt it")), list)
 	steps.checkAllRan(t)
+}
+
+func TestAVoterIsToldThatItsBallotIsInALogThatWaitsForItsCount(t *testing.T) {
+	m := federationtest.New(federationtest.Flat(40, 40)).Manifest
+	var err error
+	printed := printedBy(t, func() {
+		err = printVerification(m, new(record.Receipt), voter.Verification{Closing: &record.Closing{Saved: 24}}, nil)
+	})
+	if !errors.Is(err, errNotCountedYet) || !strings.Contains(printed, "in the log that Office M0 (M0) has signed, whose 24 ballots") {
+		t.Errorf("it is told %q, and %v", printed, err)
+	}
 }
 
 // loseHolders holds a vote at NORTH, loses every machine of all its holders, and waits for the close.

@@ -189,13 +189,27 @@ func TestWhoeverAskedInTimeIsListedHoweverLongAgoItLeft(t *testing.T) {
 }
 
 // Twelve leave just before the leader is killed, or give up while the whole office is down.
-func TestAFailoverForgetsNobodyWhoLeftTheLine(t *testing.T) {
+func TestAFailoverForgetsNobodyWhoLeftWhileHeld(t *testing.T) {
 	t.Parallel()
+	failAroundLeavers(t, false)
+}
+
+func TestAFailoverForgetsNobodyWhoLeftTheLine(t *testing.T) {
+	known.Bug(t, "failover-forgets-leavers", "0 voters not served, want 30 and 12")
+	t.Parallel()
+	failAroundLeavers(t, true)
+}
+
+// failAroundLeavers kills an office just before or after twelve have given up. They have waited in line only if the pool is full.
+func failAroundLeavers(t *testing.T, hasFullPool bool) {
 	const closes, fails = 5 * time.Minute, 20 * time.Second
 	for _, c := range []struct{ join, leave time.Duration }{
 		{fails - 3*time.Second, fails - 400*time.Millisecond}, {time.Second, fails - 3*time.Second}, {time.Second, fails + time.Second},
 	} {
 		s := newTown(t, 1, 200, closes)
+		if hasFullPool {
+			s.FillPool(leaf, c.join-time.Second, c.join)
+		}
 		for _, v := range addHonest(s, 12, c.join, c.join+time.Second) {
 			s.After(c.leave, v.Quit)
 		}
@@ -534,6 +548,14 @@ func TestAnOutageOfANetworkOnWhichNobodyWaitsLeavesNobodyInNoCount(t *testing.T)
 	expectAccountedFor(t, s, s.Voters)
 }
 
+func TestThoseOnANetworkOnWhichNobodyWaitsAreServedAfterItsOutage(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", "have no receipt")
+	t.Parallel()
+	s := rift{20, 5, townCloses}.play(t)
+	expectSaved(t, s, s.Voters)
+	expectSeal(t, s, 0, len(s.Voters), 0)
+}
+
 // The leader lives, and all its line is at doors that can report nothing.
 func TestDoorsThatFailWithTheVotersNetworkHideNoBlackout(t *testing.T) {
 	t.Parallel()
@@ -566,6 +588,13 @@ func TestAProxyThatStaysDownLongerLeavesNobodyInNoCount(t *testing.T) {
 	t.Parallel()
 	s := failProxy(t, townCloses+25*time.Second)
 	expectAccountedFor(t, s, s.Voters[1:])
+}
+
+func TestThoseBehindAProxyThatStaysDownLongerAreServed(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", "have no receipt")
+	t.Parallel()
+	s := failProxy(t, townCloses+25*time.Second)
+	expectSaved(t, s, s.Voters[1:])
 }
 
 func failProxy(t *testing.T, mended time.Duration) *simulation.Simulation {
@@ -641,14 +670,26 @@ func TestAnEarlierQuestionsLastCallHidesNoBlackout(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 }
 
-// The first few lodge and leave, so the office misses nobody.
 func TestAnOutageAtAQuietOfficeLeavesNobodyInNoCount(t *testing.T) {
 	t.Parallel()
+	s := cutOffAQuietOffice(t)
+	expectAccountedFor(t, s, s.Voters)
+}
+
+func TestAQuietOfficeSeesItsVotersNetworkFail(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", "have no receipt")
+	t.Parallel()
+	s := cutOffAQuietOffice(t)
+	expectSaved(t, s, s.Voters)
+}
+
+// cutOffAQuietOffice fails the voters' network once a few have lodged and left, so that the office misses nobody.
+func cutOffAQuietOffice(t *testing.T) *simulation.Simulation {
 	s := newTown(t, 1, 200, townCloses)
 	s.FillPool(leaf, 0, sec)
 	addHonest(s, 10, 10*sec, 12*sec)
 	s.Pass(townLastCall - 8*sec)
 	cutVoters(s, 0, townCloses+3*sec-s.Now())
 	addHonest(s, 40, sec, 7*sec)
-	expectAccountedFor(t, s, s.Voters)
+	return s
 }

@@ -38,6 +38,10 @@ func fillPoolFirst(t testing.TB, s *simulation.Simulation) {
 		crowd := firstCrowd(arrivals, s.Manifest.Mixing)
 		s.FillPool(leaf, max(crowd-lead, 0), crowd)
 	})
+	expectARun(t, s)
+}
+
+func expectARun(t testing.TB, s *simulation.Simulation) {
 	t.Cleanup(func() {
 		if !s.HadRun() {
 			t.Error("no voter has answered a run")

@@ -3,7 +3,7 @@ package simulation_test
 // This file judges a random close by what really happened in it. It knows nothing of how an office decides
 // to close. A voter is owed a question if it is honest, began by last call, and stayed.
 //
-//  1. Each voter who is owed it is counted, or is held and listed if the lane has missed its floor.
+//  1. Each voter who is owed it is counted, or is held and listed if the lane has missed its floor. None is told "closed".
 //  2. An outage that lasts until the hard stop excuses that, if the seal says that it could not count.
 //  3. So does an outage of which the office can know nothing, for the voters whom it kept out.
 //  4. A voter who is owed it, and whom the seal neither counts, lists nor calls uncounted, is in the notices.
@@ -13,6 +13,7 @@ package simulation_test
 //  8. An office closes on time, or else as soon as those whom it has kept out or lost can be back.
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,7 @@ import (
 
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/protocol"
 	"referendum/record"
 	"referendum/voter"
 )
@@ -68,9 +70,11 @@ func (e *evening) breachesOf(q int) map[string][]int {
 		standing, counted := e.standingOf(p, q), p.resultOf(q).State == voter.Saved
 		isListed, isNoticed := listed[p.Credential.Public()], noticed[p.Credential.Public()]
 		held := isListed && e.Seal(leaf, q).Tokens == 0 && p.hasCast(q)
+		refusal, _ := errors.AsType[protocol.Refusal](p.resultOf(q).Err)
 		leftOut := standing == owed && !counted && !held
 		breach("unserved", leftOut && !ownedUp && !e.unseen(p, q))
 		breach("no-notice", leftOut && !isListed && !isNoticed && !ownedUp)
+		breach("told-closed", standing == owed && refusal.Code == protocol.Closed)
 		breach("falsely-listed", isListed && (counted || standing == latecomer && !held))
 		breach("false-notice", isNoticed && (counted || standing == latecomer))
 		breach("latecomer-served", counted && p.Arrives > e.closes(q)+sec && (!p.lies || !e.blind(q)))
@@ -140,7 +144,12 @@ func (e *evening) blind(q int) bool {
 // unseen reports whether a voter was kept out until the closing time by an outage that no office can tell from an empty town.
 func (e *evening) unseen(p *resident, q int) bool {
 	return slices.ContainsFunc(e.outages, func(o outage) bool {
-		gotIn := slices.ContainsFunc(p.heard, func(at time.Duration) bool { return at > o.to && at < e.closes(q) })
-		return o.traceless && p.Arrives < o.to && !gotIn
+		gotIn := func(w *resident) bool {
+			return slices.ContainsFunc(w.heard, func(at time.Duration) bool { return at > o.to && at < e.closes(q) })
+		}
+		tells := func(w *resident) bool { return w.Arrives < o.to && gotIn(w) }
+		// Only in a village can those who tell of it be too few to be believed.
+		isUntold := e.Village || p.Arrives+3*p.RoundTrip > o.from && !slices.ContainsFunc(e.people, tells)
+		return o.traceless && p.Arrives < o.to && !gotIn(p) && isUntold
 	})
 }

@@ -103,6 +103,22 @@ func TestAMemberWhoseDoorDiesIsServedPastAnotherDeadOne(t *testing.T) {
 	}
 }
 
+// With one keeper office, a replica that restarts waits for the peer that is off. The other three serve meanwhile.
+func TestAReplicaThatWaitsForItsPeerCostsNoVote(t *testing.T) {
+	t.Parallel()
+	s := newTownOf(t, 5)
+	fillPoolFirst(t, s)
+	town, voters := s.Offices[leaf], addHonest(s, 40, 10*sec, 12*sec)
+	s.Pass(sec)
+	town[1].CutPower()
+	s.After(3*sec, outages["kill"](town[0]))
+	if voteAll(t, s, voters, townCloses); simulation.NodeOn(town[0]).Replica().Ready {
+		t.Error("replica 0 trusts its disk on the word of one keeper office")
+	}
+	town[1].Start()
+	expectSaved(t, s, voters)
+}
+
 // The door goes on beating, so its voters notice nothing. It has answered all that the leader asked about last call.
 func TestMembersWhoseDoorIsCutOffInTheLastRunAreServed(t *testing.T) {
 	t.Parallel()

@@ -25,6 +25,14 @@ func (e *evening) deafen(lasts time.Duration) {
 	e.After(lasts, func() { e.cut-- })
 }
 
+// fillPoolBy has a floor of other residents lodge in the second before some time. The test fails unless a run follows.
+func (e *evening) fillPoolBy(at time.Duration) {
+	for _, p := range e.add(e.mixing.Floor, at-sec, at) {
+		p.Lodge, p.RoundTrip = true, sec/50
+	}
+	expectARun(e.t, e.Simulation)
+}
+
 func (e *evening) expectNoBreach() {
 	e.t.Helper()
 	if breaches := e.play(); len(breaches) > 0 {
@@ -61,6 +69,7 @@ func TestAnOutageJustAfterAJamStrandsNobody(t *testing.T) {
 	t.Parallel()
 	e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute, AddedDoors: 2})
 	people := e.add(45, e.Day-3*sec, e.Day-sec)
+	e.fillPoolBy(e.Day - 3*sec)
 	people[0].Offence = shuffle.WrongVector
 	e.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		return e.wrap(v, withoutNextOffers(session))
@@ -75,7 +84,9 @@ func TestAnOutageJustAfterAJamStrandsNobody(t *testing.T) {
 			}
 		}
 	}
-	e.expectNoBreach()
+	if e.expectNoBreach(); !jammed {
+		t.Error("there was no jam, and so no outage")
+	}
 }
 
 // The punctual few need the latecomers for their floor, and the outage begins as those lodge.
@@ -113,6 +124,7 @@ func TestTheLastRunWaitsPastTheClosingTimeForThoseWhoWereCutOff(t *testing.T) {
 	for _, p := range e.add(5, e.Day+sec/10, e.Day+sec/9) {
 		p.RoundTrip = sec / 50
 	}
+	e.fillPoolBy(e.Day - 9*sec)
 	e.After(e.Day+sec/2, func() { e.deafen(10 * sec) })
 	e.expectNoBreach()
 }

@@ -191,7 +191,7 @@ func TestOneDoorCannotHaveARollCalledUncounted(t *testing.T) {
 				t.Fatal(err)
 			}
 			uncounted, late := s.Seal(leaf, 0).Uncounted, closedAfter(s, townCloses)
-			if t.Logf("the office closed %v late", late); uncounted > 0 || late > 2*time.Minute {
+			if t.Logf("the office closed %v late", late); uncounted > 0 || townCloses+late > lies+4*sec+2*time.Minute {
 				t.Errorf("%s, and %d are uncounted", lieWorks, uncounted)
 			}
 		})

@@ -54,12 +54,20 @@ func TestOutageLetsNoLatecomerIn(t *testing.T) {
 				for _, v := range honest {
 					expectRefusal(t, v, 0, protocol.Closed)
 				}
-				expectNoneSaved(t, lying)
-				// A liar is listed if the office was still open, since it sends what a voter whose own network was down does.
-				expectSeal(t, s, 0, len(voters), min(int(s.Seal(leaf, 0).NotServed), len(lying)))
+				expectUnheard(t, s, lying, len(voters))
 			}
 		})
 	}
+}
+
+// expectUnheard checks that liars were refused. One is listed if the office was still open, since it
+// sends what a voter whose own network was down does.
+func expectUnheard(t *testing.T, s *simulation.Simulation, liars []*simulation.Voter, served int) {
+	t.Helper()
+	for _, v := range liars {
+		expectRefusal(t, v, 0, protocol.Unheard)
+	}
+	expectSeal(t, s, 0, served, min(int(s.Seal(leaf, 0).NotServed), len(liars)))
 }
 
 // The office goes once its log has the run and before any receipt, and is back after the

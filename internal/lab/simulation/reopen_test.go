@@ -62,6 +62,7 @@ func TestANewLeaderWaitsForTheSlowLinesThatTheLastOneSaw(t *testing.T) {
 func TestRefusedLatecomersAreNoSignOfAnOutage(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
+	fillPoolForLastCall(s)
 	voters := addLastCrowd(s)
 	s.After(townCloses+2*time.Second, stopRelays(s))
 	keepWaiting(s, addHonest(s, 10, townCloses-4*time.Second, townCloses-3500*time.Millisecond), 4500*time.Millisecond)
@@ -90,6 +91,7 @@ func TestVotersOfALaterQuestionCannotHoldAnEarlierOneOpen(t *testing.T) {
 		Seed: 1, Mixing: townMixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
 		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0), hours{0, 2 * townCloses}.referendum(1)},
 	})})
+	fillPoolForLastCall(s)
 	addLastCrowd(s)
 	s.After(townCloses+3*time.Second, stopRelays(s))
 	talkers := slices.Clone(addHonest(s, 3, townCloses+time.Second, townCloses+2*time.Second))

@@ -118,6 +118,21 @@ func TestLostTimeIsMadeUpForNoLatecomer(t *testing.T) {
 	expectNoneSaved(t, late)
 }
 
+func TestSlowVotersAreServedThoughTheRelaysStayAwayUntilTheHardStop(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	fillPoolForLastCall(s)
+	voters, hardStop := addLastCrowd(s), townCloses+townMixing.Overtime
+	for _, v := range voters[:11] {
+		v.RoundTrip = 2500 * time.Millisecond
+	}
+	s.After(hardStop-2*time.Second, stopRelays(s))
+	if s.Pass(hardStop + 500*time.Millisecond); s.Seal(leaf, 0) == nil {
+		t.Fatal("there is no seal")
+	}
+	expectSaved(t, s, voters)
+}
+
 // The office is back so late that they would finish only after it.
 func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	t.Parallel()
@@ -136,6 +151,11 @@ func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	s.Pass(longestWayBack)
 	if finishVote(t, s); s.Seal(leaf, 0).Uncounted == 0 {
 		t.Error("the seal does not say that the office could not count")
+	}
+	for _, v := range voters {
+		if code := refusalOf(v); code != protocol.HardStop && (code != protocol.Stranded || len(v.Cast) == 0) {
+			t.Errorf("voter %d ended with %+v", v.Number, v.Results)
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func TestASoundOfficeShowsNoBatchesComing(t *testing.T) {
 			}
 		}
 	}
-	if m := s.Offices[leaf][1]; len(simulation.NodeOn(m).Signed(1)) > 3 || runsShown(m, 1) != nil {
+	if m := s.Offices[leaf][1]; len(simulation.NodeOn(m).Signed(1)) != 3 || runsShown(m, 1) != nil {
 		t.Error("a sealed replica shows something else than its closing, its seal and one docket")
 	}
 }

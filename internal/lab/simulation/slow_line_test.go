@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,6 +68,7 @@ func TestARelayThatPretendsToBeSlowLosesItsRun(t *testing.T) {
 
 func TestAHolderIsSentTheKeySetWithOneWarrantOnly(t *testing.T) {
 	t.Parallel()
+	alwaysCarry := []holding.Topic{holding.Deal, holding.Confirm, holding.Batch, holding.Mix}
 	for _, restart := range []bool{false, true} {
 		open := hours{0, townCloses}
 		s := townWith(t, 1, 200, open, open, open, hours{0, townCloses + 10*time.Second})
@@ -76,7 +78,7 @@ func TestAHolderIsSentTheKeySetWithOneWarrantOnly(t *testing.T) {
 			if e.Kind != world.Sent || e.Message != host.KindToHolder {
 				return
 			}
-			if q, _ := holding.ParseMessage(e.Body); (q.Topic == holding.Record || q.Topic == holding.Share) && bytes.Contains(q.Body, s.Keys(leaf).Body()) {
+			if q, _ := holding.ParseMessage(e.Body); !slices.Contains(alwaysCarry, q.Topic) && bytes.Contains(q.Body, s.Keys(leaf).Body()) {
 				way := [2]federation.ReplicaID{e.Machine, e.Peer}
 				if carried[way]++; carried[way] > 1 && !restart {
 					t.Errorf("%v was sent the key set again", e.Peer)

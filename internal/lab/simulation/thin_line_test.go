@@ -63,8 +63,10 @@ func TestAVoterOnAThinLineIsNotCutFromRunAfterRun(t *testing.T) {
 	const closes = 80 * sec
 	s, thin := thinTown(t, closes, 5*sec)
 	addHonest(s, 300, sec, closes-10*sec)
+	s.FillPool(leaf, 3*sec, 4*sec)
+	addHonest(s, 40, 4*sec, 6*sec) // her company
 	counts := countStages([]*simulation.Voter{thin})
-	if expectSaved(t, s, s.Voters); counts.most(voter.Invited) > 4 {
+	if expectSaved(t, s, s.Voters); counts.most(voter.Invited) == 0 || counts.most(voter.Invited) > 4 {
 		t.Errorf("she was in %d runs", counts.most(voter.Invited))
 	}
 }

@@ -41,22 +41,24 @@ func keepWaiting(s *simulation.Simulation, voters []*simulation.Voter, wait time
 	}
 }
 
-// expectTold ends a vote whose lane misses its floor, as each voter whom it lists must be told. Any other who began by
-// last call is told that it was unheard, and is in the notices. The rest are told that it has closed, and are not.
-func expectTold(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter) {
+// expectTold ends a vote whose lane misses its floor. Those who began by last call or are held must be listed and told
+// stranded, and the rest closed. But a punctual voter whom the office first meets after the close is unheard, and leaves a notice.
+func expectTold(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter, unmet ...*simulation.Voter) {
 	t.Helper()
 	finishVote(t, s)
 	listed, noticed := must.Get(s.NotServed(leaf, 0)), must.Get(s.KeptOut(leaf, 0))
 	for _, v := range voters {
 		want := protocol.Closed
-		if listed[v.Credential.Public()] {
-			want = protocol.Stranded
-		} else if v.Arrives <= townLastCall {
+		switch isPunctual := v.Arrives <= townLastCall; {
+		case isPunctual && slices.Contains(unmet, v):
 			want = protocol.Unheard
+		case isPunctual || v.Results[0].Receipt != nil:
+			want = protocol.Stranded
 		}
 		expectRefusal(t, v, 0, want)
-		if isNoticed := noticed[v.Credential.Public()]; isNoticed != (want == protocol.Unheard) {
-			t.Errorf("voter %d is in the notices: %v", v.Number, isNoticed)
+		isListed, isNoticed := listed[v.Credential.Public()], noticed[v.Credential.Public()]
+		if isListed != (want == protocol.Stranded) || isNoticed != (want == protocol.Unheard) {
+			t.Errorf("voter %d is listed: %v, and in the notices: %v", v.Number, isListed, isNoticed)
 		}
 	}
 }
@@ -77,8 +79,11 @@ func TestWaitToGetInDoesNotChangeTheRefusal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newTown(t, 1, 40, townCloses)
 			voters := aroundLastCall(s)
-			keepWaiting(s, voters, wait)
-			expectTold(t, s, voters)
+			if keepWaiting(s, voters, wait); wait > townMixing.LastCall {
+				expectTold(t, s, voters, voters...)
+			} else {
+				expectTold(t, s, voters)
+			}
 		})
 	}
 }
@@ -144,7 +149,7 @@ func TestAVoterWhoGetsThroughOnlyAfterTheCloseIsToldSo(t *testing.T) {
 	}
 	without := arriving(s, townLastCall-50*time.Millisecond, 20*time.Millisecond)
 	keepWaiting(s, []*simulation.Voter{without}, 9*time.Second)
-	expectTold(t, s, s.Voters)
+	expectTold(t, s, s.Voters, without)
 }
 
 // The first question misses its floor. Its seal counts once each voter who has lodged, and none who wanted only the second.

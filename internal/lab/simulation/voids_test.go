@@ -86,6 +86,7 @@ func TestCheatsWhoJamInTurnStrandNobody(t *testing.T) {
 func TestASlowVoterCannotUseUpTheTimeUntilTheHardStop(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
+	fillPoolForLastCall(s)
 	voters, hardStop := addLastCrowd(s), townCloses+townMixing.Overtime
 	voters[0].RoundTrip = 2500 * time.Millisecond
 	s.After(hardStop-2*time.Second, stopRelays(s))

@@ -78,7 +78,13 @@ func TestALeaderThatReachesNoRelayHandsOver(t *testing.T) {
 	s.Drop = func(e world.Event) bool {
 		return e.Machine == leader && e.Peer.Office != leaf && e.Message != host.KindWitness
 	}
+	s.FillPool(leaf, 0, time.Second)
+	expectARun(t, s)
 	voteAll(t, s, addHonest(s, 48, time.Second, 2*time.Second), 20*time.Second)
+	if err := s.Await("another leader", 21*time.Second-s.Now(), func() bool { return s.Leader(leaf) != nil && s.Leader(leaf).ID != leader }); err != nil {
+		t.Fatal(err)
+	}
+	voteAll(t, s, addHonest(s, 100, time.Second, 2*time.Second), 20*time.Second)
 }
 
 // The office is started once more after its backup, so the backup lacks entries. Its keepers are gone.

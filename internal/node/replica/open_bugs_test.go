@@ -75,3 +75,12 @@ func TestWitnessOfficeThatComesBackStandsInForAnother(t *testing.T) {
 	start(g.witnesses[:3]...)
 	g.expectService(time.Minute)
 }
+
+func TestFirstEntryWaitsOnlyForTheNearestKeeperOffice(t *testing.T) {
+	known.Bug(t, "slow-keeper-delays-an-entry", "the commit")
+	for nearest := range 3 {
+		g := newGroupNear(t, nearest)
+		g.propose(0, "a")
+		g.await("the commit", 9*time.Millisecond, func() bool { return g.isCommitted("a") })
+	}
+}

@@ -19,7 +19,8 @@ import (
 // That loses an entry only if the office's own disks have lost it too, and that keeper alone held it.
 
 // orderLasts is how long a replica goes by an order. Its sender repeats it until it is carried out,
-// and the log has the list from then on. So no order is stored, and none can excuse a later restore.
+// and the log has the list from then on. So no order is stored. Only a copy that is posted again before it
+// expires can excuse a later restore.
 const orderLasts = time.Minute
 
 // orders says until when a replica has an order, for each keeper office by its place in the panel.

@@ -400,16 +400,22 @@ func TestWitnessCannotInventAnEntry(t *testing.T) {
 	}
 }
 
+// newGroupNear returns a group whose keeper offices have just become slow, but for one.
+func newGroupNear(t *testing.T, nearest int) *group {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	for i, m := range g.witnesses {
+		if i/3 != nearest {
+			m.Lag = time.Second
+		}
+	}
+	return g
+}
+
 // The first entry may go to an office that has just become slow, and then to all.
 func TestOfficeWaitsOnlyForItsNearestWitnessOffice(t *testing.T) {
 	for nearest := range 3 {
-		g := newGroup(t, 1, 3)
-		g.settle()
-		for i, m := range g.witnesses {
-			if i/3 != nearest {
-				m.Lag = time.Second
-			}
-		}
+		g := newGroupNear(t, nearest)
 		for n, limit := 0, 45*time.Millisecond; n < 500; n, limit = n+1, 9*time.Millisecond {
 			g.propose(0, fmt.Sprint(n))
 			g.await(fmt.Sprint("commit ", n), limit, func() bool { return g.isCommitted(fmt.Sprint(n)) })
