@@ -289,6 +289,7 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 | Those of the blame | The others have no receipt | Those lodge, so the test must say that the jammer is not named |
 | *A pool that keeps no floor back* | A storm loses a ballot | Too many are mixed during the vote |
 | `unlinkability`'s village | A voter every 2 s | That lodges, and is compared as before. Its runs have five a second |
+| Its planned pair to subtract | The leader is cut off | It then dies too, so that there is a rerun. **Its default storms no longer give such a pair** |
 | Its later visits | Their runs are analysed | They lodge, so their mixed batches are |
 | `server.TestAnOverloadedOffice…` | All but a batch have receipts | All have |
 | `audit.TestDownloadResumesAfterACutAtAnyPoint` | Only growing lists are fetched again | A holder's list of batches is one of them |

@@ -100,6 +100,9 @@ func rerunWithoutOne() *vote {
 		}
 		struck = true
 		v.After(0, v.Voters[0].Quit)
+		// Its death brings the others to the next leader together. Coming one by one, they would lodge.
+		v.After(time.Second/10, v.machine(e.Peer).Kill)
+		v.After(2*downTime, v.machine(e.Peer).Start)
 		for _, other := range v.Offices[office] {
 			if leader := v.machine(e.Peer); other != leader {
 				v.After(2*downTime, v.Cut(leader, other))
