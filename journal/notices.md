@@ -39,6 +39,7 @@ A count is kept for 150 ms times the number of towns beneath the page, and renew
 ## Wrong guesses
 
 - The client first asked for the office's clock with an enquiry. The server answers those outside the node, so no simulation could test the later visit, and the answer is unsigned. The signed answer to a notice now carries the hours.
+- We first counted any attempt from before last call. In one rehearsal 206 of a question's 208 notices were of voters who had come before it opened, and returned only after the seal. An attempt now counts only from the opening on.
 - We expected to port the client's rule of changing doors after six runs. A voter lodges after two, so the rule could never fire, and it is gone.
 
 ## What remains

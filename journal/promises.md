@@ -355,3 +355,6 @@ Nobody but their author has checked these changes.
 | The other scripts | Their pools start full, a crowd comes in one turn, and a voter who is cut or slow lodges. The blocks of `lanes`, `cut` and `slow_voters` about final batches and sitting out are gone, and so is the one in which a voter hangs up in another lane's run. In `kept_out`, liars who come after the close are no longer listed |
 | `TestWhoLosesAVote`, `TestAVoterWhoIsSentBackWithinATurnKeepsTheLaneOpen` | Deleted with the cached standing that they read. The script `close` plays the decisions |
 | `TestLastCallIsAnsweredOnceNobodyIsStillConnecting` | A door says once that somebody is connecting, and waits as long as the slowest takes. It has taken in `TestTheLeaderIsToldOfASlowVoterForAsLongAsOneCanTake` |
+| The page, *gave up after a lost run* | "You did not vote" | That the vote did not get through |
+| `voter.TestARefusalIsCheckedWithAnotherReplica`, `TestAVoterGivesUpOnAnOfficeThatClosedWithoutKeys` | The visit ends at *hard stop* | The same refusal, and the visit goes on for its notice |
+| `audit.TestAnyMissingFileMakesTheAuditIncomplete` | A finding for each missing file | The same, but a missing list of notices only makes their number unknown |

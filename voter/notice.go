@@ -46,6 +46,8 @@ func (s *Session) beginErrand() {
 		switch refusal, _ := errors.AsType[protocol.Refusal](s.whyNot(referendum)); {
 		case !chosen: // a voter who has withdrawn its choice was not kept out
 		case a.Notice == NoticeRecorded || a.Notice == NoticeInSeal:
+		case refusal.Code == protocol.Unheard && s.ticketPredates(lane):
+			e.undated |= federation.Lane(lane)
 		case refusal.Code == protocol.Unheard || refusal.Code == protocol.HardStop: // the office has dated the voter by last call
 			e.lanes |= federation.Lane(lane)
 		case refusal.Code == protocol.Closed && a.Notice == NoticeUnconfirmed:
@@ -62,6 +64,12 @@ func (s *Session) beginErrand() {
 	e.dialAt, e.pause, e.until = s.now, time.Second, s.now+timing.NoticePatience
 	e.latest = e.until + s.config.Manifest.Mixing.Overtime
 	s.noteNotice(e.lanes, NoticeUnconfirmed)
+}
+
+// ticketPredates reports whether the office dates the voter by a visit from before a lane opened.
+func (s *Session) ticketPredates(lane int) bool {
+	ticket, opens := s.wallet.Ticket, s.config.Manifest.Referenda[s.config.office().Referenda[lane]].Opens
+	return ticket.Lanes.Has(lane) && ticket.Asked < opens.UnixMilli()
 }
 
 // noteNotice keeps and reports how the notice stands in some lanes.
@@ -170,8 +178,12 @@ func (s *Session) dateAttempts(noted *protocol.Noted) {
 	e := s.errand
 	var inTime federation.Lanes
 	for lane := range e.undated.All() {
-		ago := s.beforeVisit(s.wallet.attempt(s.config.office().Referenda[lane])) + s.now - s.started
-		if !noted.Clock.Add(-ago).After(noted.Closes[lane].Add(-s.config.Manifest.Mixing.LastCall)) {
+		referendum := s.config.office().Referenda[lane]
+		earlier := s.beforeVisit(s.wallet.attempt(referendum))
+		ago := earlier + s.now - s.started
+		began, opens := noted.Clock.Add(-ago), s.config.Manifest.Referenda[referendum].Opens
+		triedWhileOpen := earlier == 0 || !began.Before(opens) // this visit has gone on until now
+		if triedWhileOpen && !began.After(noted.Closes[lane].Add(-s.config.Manifest.Mixing.LastCall)) {
 			inTime |= federation.Lane(lane)
 		}
 	}

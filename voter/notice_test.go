@@ -154,3 +154,12 @@ func TestOnlyAMajorityRecordsANotice(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterWhoCameBeforeTheOpeningWasNotKeptOut(t *testing.T) {
+	w := newVillage(t)
+	early := w.add(func(p *simulation.Plan) { p.Choices, p.Returns = voter.Choices{later: yes}, 3*closes+time.Minute })
+	w.Run(3*closes + 2*time.Minute)
+	if notices := must.Get(w.Running(home)[0].KeptOut(later)); len(notices) > 0 || resultOf(early, later).Notice != voter.NoNotice {
+		t.Errorf("%d notices, and the voter has %+v", len(notices), early.Results)
+	}
+}
