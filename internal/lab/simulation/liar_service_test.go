@@ -106,13 +106,16 @@ var relayLies = map[string]func(l *liar, lies *int){
 // The liar gets the last run, after which there is no other.
 func TestALyingRelayCostsNobodyTheirVote(t *testing.T) {
 	t.Parallel()
+	leaveTooFew := []string{"it bars all it can", "it bars half the batch"} // for a run at another relay
 	for name, lie := range relayLies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, lies := newBusyTown(t, 1, 200, townCloses), 0
 			addLastCrowd(s)
 			lie(lyingRelay(s), &lies)
-			expectAllServed(t, s, &lies)
+			if expectAllServed(t, s, &lies); s.Seal(leaf, 0).Joint() == 0 && !slices.Contains(leaveTooFew, name) {
+				t.Errorf("%s, and everybody had to lodge", lieWorks)
+			}
 		})
 	}
 }

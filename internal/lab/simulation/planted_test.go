@@ -15,6 +15,7 @@ type patch = planted.Patch
 const (
 	ballotboxDir = "internal/node/municipal/ballotbox/"
 	lineDir      = "internal/node/municipal/line/"
+	runDir       = "internal/node/municipal/run/"
 )
 
 // plantedBugs each take out one defence, and name the test that must notice and what it
@@ -219,6 +220,13 @@ var plantedBugs = []struct {
 			_, found := receipts.Of(t.Ballot)
 			return !found
 		}))`,
+	}}},
+	{"one relay for every run", "TestALyingRelay/it_(cries_jam|bars_one)", lieWorks, []patch{{
+		runDir + "relays.go", "n.nextRelay = nil, i+1", "@; if BUG { n.nextRelay = 0 }",
+	}, {
+		runDir + "relays.go", "n.stocked(i) {\n			return i", "n.stocked(i) && (i == 0 || !BUG) {\n return i",
+	}, {
+		runDir + "mix.go", "r.n.relays[r.relay].lied = true", "@ && !BUG",
 	}}},
 	{"a line that waits for relays until the hard stop", "TestWithAllRelaysDeadEveryVoter", simulation.ErrStuck.Error(), []patch{{
 		lineDir + "company.go", "if !l.relayAnswers()", "@ && !BUG",
