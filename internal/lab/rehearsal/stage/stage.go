@@ -135,7 +135,7 @@ func (s *Stage) stockTime() time.Duration {
 	const (
 		perBallot = 2500 * time.Microsecond // of one core, for its two drafts; a busy one takes 1.5 ms
 		forKeys   = 2 * time.Second
-		few       = 10_000
+		few       = 20_000
 		longest   = time.Minute
 	)
 	ballots := 0
