@@ -142,7 +142,7 @@ An office now needs two holders [for its keys](bugs/lying-dealer.md), and [for a
 
 ## Tests that needed too few keepers, or a fork, and were replaced in 0.9.0
 
-[forks.md](forks.md) says why. Only their author has checked these changes.
+[forks.md](forks.md) says why. A [second reader](#the-third-check-of-090) has checked these changes.
 
 | Test | It expected | Now |
 | --- | --- | --- |
@@ -249,7 +249,7 @@ One delay was argued and not shown. Once a closed lane has signed its list for r
 
 ## Tests of the old line and close, ported in 0.9.0
 
-At first 56 of the 137 tests that the guarantees cite ran only without lodging. Every vote of a test now has pools. A model that wrote none of the new close ported them, and then used them to [check it](oracle.md).
+At first 56 of the 137 tests that the guarantees cite ran only without lodging. Every vote of a test now has pools. A model that wrote none of the new close ported them, and then used them to [check it](oracle.md). A [second reader](#the-third-check-of-090) has since made several rows stricter.
 
 **A test of a run must have one.** With an empty pool the first floor of voters lodge, so many tests passed without the run that they were written for. About 80 now have a floor of other residents lodge first, and fail if nobody answers a run.
 Hostile voters took their credentials from the same end of the roll as those residents, and so had voted before they could do harm. They now have their own.
@@ -297,7 +297,7 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 
 ## Tests that expected a restored office to stop, and were replaced in 0.9.0
 
-[keepers.md](keepers.md) says why. Only their author has checked these changes. In every test of `replica`, each applied entry is compared with the first that was applied at its index, and must now also be synced at a quorum of keepers.
+[keepers.md](keepers.md) says why. A [second reader](#the-third-check-of-090) has checked these changes. In every test of `replica`, each applied entry is compared with the first that was applied at its index, and must now also be synced at a quorum of keepers.
 
 | Test | It expected | Now |
 | --- | --- | --- |
@@ -317,7 +317,7 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 
 ## Tests that used one office's secrets for two votes, and were changed in 0.9.0
 
-[vote-secrets.md](vote-secrets.md) says why. Only their author has checked these changes.
+[vote-secrets.md](vote-secrets.md) says why. A [second reader](#the-third-check-of-090) has checked these changes.
 
 | Test | It expected | Now |
 | --- | --- | --- |
@@ -327,7 +327,7 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 
 ## Tests of the client, the page and the monitor that changed with the new close
 
-Only their author has checked these changes.
+A [second reader](#the-third-check-of-090) has checked these changes.
 
 | Test | It expected | Now |
 | --- | --- | --- |
@@ -346,7 +346,7 @@ Only their author has checked these changes.
 
 ## The line's own tests, under the new close
 
-Nobody but their author has checked these changes.
+A [second reader](#the-third-check-of-090) has checked these changes.
 
 | Test | Change |
 | --- | --- |
@@ -358,3 +358,78 @@ Nobody but their author has checked these changes.
 | The page, *gave up after a lost run* | "You did not vote" | That the vote did not get through |
 | `voter.TestARefusalIsCheckedWithAnotherReplica`, `TestAVoterGivesUpOnAnOfficeThatClosedWithoutKeys` | The visit ends at *hard stop* | The same refusal, and the visit goes on for its notice |
 | `audit.TestAnyMissingFileMakesTheAuditIncomplete` | A finding for each missing file | The same, but a missing list of notices only makes their number unknown |
+
+## The third check of 0.9.0
+
+A model that wrote none of the keepers, the close or their tests read every change to an existing test, the simulator, the rehearsal and CI from e81d3554 to dec6a818.
+It compared them by reading, and ran nothing on 0.8.0. It read few of the wholly new tests.
+
+**A test that did not change can still have lost its subject.** With an empty pool its voters lodge, and never meet its line, run or jam.
+A search of the tests' text gave 24 that speak of runs and did not demand one. Sixteen of them had a vote without any run, in some cases on purpose. The search may have missed others.
+
+### Regressions that are now marked
+
+| Known issue | Test | What was found |
+| --- | --- | --- |
+| *failover-forgets-leavers* | `TestAFailoverForgetsNobodyWhoLeftTheLine` | It passed only since its twelve were held. With a full pool they wait in line, and none is listed after the restart. Without the fault all are |
+| *outage-without-a-trace* | `TestThoseOnANetworkOnWhichNobodyWaitsAreServedAfterItsOutage` | This is the case of 20 and 5, whose 40 voters were served before. It expects that again |
+| | `TestAQuietOfficeSeesItsVotersNetworkFail`, `TestThoseBehindAProxyThatStaysDownLongerAreServed` | They had lost their marks by expecting only notices. Both forms now exist |
+| | `TestAVoterWhoWasKeptOutShowsAnOutageThoughAnEarlierQuestionCloses` | The oracle had come to excuse an outage of which a voter had told the office. Outside villages it no longer does. Of seeds 1 to 500, only 309 then fails, with two unserved. The sweep skips it |
+| *slow-keeper-delays-an-entry* | `replica.TestFirstEntryWaitsOnlyForTheNearestKeeperOffice` | The limit of 9 ms had become 45. The old one is back, beside the new test |
+
+### Strict again, and passing
+
+| Test | It had | It has |
+| --- | --- | --- |
+| `TestAnOutageJustAfterAJamStrandsNobody` | No run, so no jam, and so no outage | All three |
+| `TestTheLastRunWaitsPastTheClosingTime…`, `TestAVoterOnAThinLineIsNotCutFromRunAfterRun`, `TestALeaderThatReachesNoRelayHandsOver` | No run. The third passed whether or not the leader handed over | A run, with more voters to start it, and a new leader |
+| `TestASlowVoterCannotUseUpTheTime…`, `TestRefusedLatecomersAreNoSignOfAnOutage`, `TestVotersOfALaterQuestion…` | An empty pool, so that stopped relays meant nothing | A full one |
+| `TestALyingRelayCostsNobodyTheirVote` | It passed with the planted bug *one relay for every run*, which was deleted for that | A joint shuffle, wherever enough are left for one. The bug is back, and is caught |
+| The tests that a wait does not change a refusal | They took the office's own list as right, so it could drop a punctual voter | Each punctual voter whom the office met before the close must be listed |
+| `TestOutageLetsNoLatecomerIn` | Any refusal of liars | *Unheard* |
+| `TestSlowVotersCannotPutOffTheHardStop` | Another fault, quicker voters, and no check of their answers | That check. The old voters and fault are in `TestSlowVotersAreServedThoughTheRelaysStayAwayUntilTheHardStop` |
+| `TestOneDoorCannotHaveARollCalledUncounted` | A limit that was 9 s later than the old one | The old one |
+| `TestAHolderIsSentTheKeySet…`, `TestASoundOfficeShowsNoBatchesComing` | Two topics; at most three statements | All topics but the two of lodged batches; exactly three |
+| The oracle | No rule against telling a punctual voter *closed* | That rule |
+| `TestAMemberWhoseDoorDies…` | More keepers, which this page did not say, and no second replacement | `TestAReplicaThatWaitsForItsPeerCostsNoVote` has the restart with one keeper, but not the later power cut |
+| `TestRecoveryOfASum`, which was deleted | The only check of `verify` against a closing | `voter.TestVerifyAgainstAClosing` and a test of the command's words. Neither has real processes |
+
+### Still looser
+
+| Test | How, and why |
+| --- | --- |
+| `TestAFailoverForgetsNobodyWhoHadJustJoined`, `…WhoJoinedInItsLastSecond`, `TestALeaderCannotHideAVoter…` | They cover only voters who are held or come back, since joins are no longer logged. The last two were marked before |
+| `TestAnOutageThatLeavesHardlyATrace…` | It accepts notices. It was marked before, and other marked tests now expect service |
+| `TestRandomClose` | It counts as connected only those who still lack an answer a second later. A restart beside a dead replica gets three keeper offices, since with one it must wait |
+| The blackout tests with a small line | Their sign is held voters who stay connected. A client does that only if it is asked to stay |
+| `TestVoterCannotStartShortBatchesByNamingAnEarlierTerm` | It passes with its planted bug, which is gone. Probably that voter now lodges after one run, but this was not traced |
+| `TestNoRunEmptiesTheLine…`, `…StartsNoBareFloor…`, `TestOneVoterCannotPassForACrowd`, `TestOneVoterCannotDriveAFloorOutOfTheCount` | They have no run, since their voters now lodge. The same voters must be served or counted |
+| The tests that needed too few keepers, and those of `vouch` with their four planted bugs | An office waits where it served, since to go on could lose a ballot. `TestOnlyALaterTermWithoutTheEntryProvesARestore` went with the function that stopped a vouched office |
+| `replica.TestStorm` | It excuses a known stall by its cause, as it did at e81d3554 |
+| The line's scripts | `kept_out` lists 4 and 0 in place of 40 and 37, since the lane has closed when those liars come. `relays` waits 1 s and not 20, and a case of `reruns` has other times, since their voters would lodge |
+| `referendum.TestVoteAndVerify` | It gives up after 1 ns and not in line, since a lone voter no longer waits |
+| `TestRecovery` | No test on real processes recovers a sum that has no lodgements |
+| `audit.TestDownloadResumes…` | More lists may be fetched twice, since they can grow |
+
+### Judged sound
+
+- **A held latecomer is told *stranded*.** The office took her ballot before the closing time, and a majority signed that it counts if the floor is reached. So the floor is the true reason, and *closed* would contradict her receipt. The checker is looser than that of 0.8.0 for just these voters, and stricter in that each must be listed. But the results count her among those who "asked in time".
+- **The rehearsal's connections and observer** have the same faults, questions and pace. A connection hides its socket during a fault, and its test's pipe has only gained a socket's buffers. Both cost less, so replicas on shared cores get more of them: most of the CPU that was [won back](cpu-of-a-small-office.md) is the rehearsal's own.
+- **A second loss of a whole office waits for the first to be rebuilt.** That bears only on two new scenarios. They therefore show no bound on the time of a rebuild.
+- **The benchmark of proofs** restarts its town at the hard stop. It measures only what follows the seal.
+- **The limit of `TestOnAThinLineTheOtherKeepersWait…`** went from 72 s to 78 before it was committed. The test is new, and 78 s is 20 entries and two that go to three more offices.
+- **Changes that this page lacked:** `TestAVoterWhoNeverLodges…` expects *unheard*. `TestALeaderGetsNoReceiptForALodgement…` ends when an honest leader follows. `TestALaneBelowTheFloorIsNotRead` needs one batch of the first question, and not two. The storms' form without lodging is gone. `TestModel` now calls the real rule.
+
+One change was undone. Crowds from 10,000 ballots had come to make their drafts before the vote. The servers got the same requests, but `checks/shared` had failed for want of CPU, and this took 0.4 cores off its peak.
+
+### The new cryptography
+
+This was a reading, and is no proof. It found no reuse of a key and nonce in the chain, and no way to replay a report, vote or certificate for another office, term or log.
+
+| Part | Finding |
+| --- | --- |
+| The chain | A keeper learns each entry's size and time. An office above the towns whose secrets have version 1 seals under a key that anyone can derive, so its copies are not secret. Signed hashes still protect them |
+| Notices | A letter that replaced a lost one after a question had closed could leave a notice there, though its owner had voted. That is mended, and `TestANewLetterLeavesNoNoticeInAQuestionThatHadClosed` failed before. A voter who was kept out of one question, and then takes paper for a later one, can no longer leave a notice |
+| The order to leave out a keeper | It names no incident. Until it lapses, after 12 to 36 hours, whoever has a copy can post it again. After a second restore in that time, with that keeper silent, it can lose what only that keeper holds |
+| `secrets destroy` | It demands the totals of the office and of all that it keeps, and every holder is a keeper. It does not look for an unfinished vote of an earlier release that has the same secrets |
+| The locked backup | Anyone can lock a file for the officials, so `rebuild` rightly demands the fingerprint |
