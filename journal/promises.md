@@ -401,7 +401,7 @@ A search of the tests' text gave 24 that speak of runs and did not demand one. S
 | `TestAFailoverForgetsNobodyWhoHadJustJoined`, `…WhoJoinedInItsLastSecond`, `TestALeaderCannotHideAVoter…` | They cover only voters who are held or come back, since joins are no longer logged. The last two were marked before |
 | `TestAnOutageThatLeavesHardlyATrace…` | It accepts notices. It was marked before, and other marked tests now expect service |
 | `TestRandomClose` | It counts as connected only those who still lack an answer a second later. A restart beside a dead replica gets three keeper offices, since with one it must wait |
-| The blackout tests with a small line | Their sign is held voters who stay connected. A client does that only if it is asked to stay |
+| The blackout tests with a small line | Their sign is held voters who stay connected. The page never does, and `vote` only with `--stay`. So real voters show an office fewer outages than these do |
 | `TestVoterCannotStartShortBatchesByNamingAnEarlierTerm` | It passes with its planted bug, which is gone. Probably that voter now lodges after one run, but this was not traced |
 | `TestNoRunEmptiesTheLine…`, `…StartsNoBareFloor…`, `TestOneVoterCannotPassForACrowd`, `TestOneVoterCannotDriveAFloorOutOfTheCount` | They have no run, since their voters now lodge. The same voters must be served or counted |
 | The tests that needed too few keepers, and those of `vouch` with their four planted bugs | An office waits where it served, since to go on could lose a ballot. `TestOnlyALaterTermWithoutTheEntryProvesARestore` went with the function that stopped a vouched office |
@@ -409,7 +409,8 @@ A search of the tests' text gave 24 that speak of runs and did not demand one. S
 | The line's scripts | `kept_out` lists 4 and 0 in place of 40 and 37, since the lane has closed when those liars come. `relays` waits 1 s and not 20, and a case of `reruns` has other times, since their voters would lodge |
 | `referendum.TestVoteAndVerify` | It gives up after 1 ns and not in line, since a lone voter no longer waits |
 | `TestRecovery` | No test on real processes recovers a sum that has no lodgements |
-| `audit.TestDownloadResumes…` | More lists may be fetched twice, since they can grow |
+| `audit.TestDownloadResumes…`, `TestAnyMissingFile…` | More lists may be fetched twice, since they can grow. A missing list of notices is no finding |
+| `unlinkability.TestNoBatchCanBeSubtractedFromItsRerun` | Its default storms give no pair, since their voters lodge. The planned pair and its control remain |
 
 ### Judged sound
 

@@ -16,3 +16,5 @@ That broke `TestALeaderThatReachesNoRelayHandsOver`: a new leader took any claim
 To log each join before it is answered would only move that moment, since a voter can leave before the answer too.
 
 **Test.** `TestAFailoverForgetsNobodyWhoLeftTheLine` and `TestAFailoverForgetsNobodyWhoHadJustJoined`. `TestAFailoverForgetsNobodyWhoJoinedInItsLastSecond` is expected to fail.
+
+**Open again in 0.9.0,** which logs no joins. [limits.md](../limits.md) says what could end it.
