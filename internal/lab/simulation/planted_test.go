@@ -96,7 +96,7 @@ var plantedBugs = []struct {
 	{"a close that waits for nobody who is lodging", "TestALaneDoesNotCloseOnAPunctualVoter", "have no receipt", []patch{{
 		lineDir + "callers.go", "func (l *Line) busy(lane int) bool {", "@ if BUG { return false }",
 	}}},
-	{"a voter's word that is taken after everyone has been heard", "TestOutageLetsNoLatecomerIn", "a latecomer has voted", []patch{{
+	{"a voter's word that is taken after everyone has been heard", "TestOutageLetsNoLatecomerIn", "was told of referendum 0: saved", []patch{{
 		lineDir + "hearing.go", "return l.hours.overdue & l.heard()", "if BUG { return 0 }; @",
 	}}},
 	{"lost time that is made up for everybody", "TestLostTimeIsMadeUpForNoLatecomer", "a latecomer has voted", []patch{{
