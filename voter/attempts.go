@@ -58,14 +58,13 @@ func (s *Session) keepAttempt(a Attempt) {
 	s.wallet.Attempts, s.changed = append(s.wallet.Attempts, a), true
 }
 
-// noteAttempts dates the referenda in which this visit is the wallet's first. One from before the opening was kept out of nothing.
+// noteAttempts dates the referenda in which this visit is the wallet's first.
 func (s *Session) noteAttempts() {
 	if !s.config.Manifest.TakesVoters() {
 		return // nor notices, so the wallet stays as its release wrote it
 	}
 	for _, referendum := range s.config.office().ReferendaOf(s.wanted()) {
-		a, opens := s.wallet.attempt(referendum), s.config.Manifest.Referenda[referendum].Opens
-		if (a.Began == 0 || a.Began < opens.UnixMilli()) && !s.config.Began.IsZero() {
+		if a := s.wallet.attempt(referendum); a.Began == 0 && !s.config.Began.IsZero() {
 			a.Began = s.config.Began.UnixMilli()
 			s.keepAttempt(a)
 		}

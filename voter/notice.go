@@ -46,6 +46,8 @@ func (s *Session) beginErrand() {
 		switch refusal, _ := errors.AsType[protocol.Refusal](s.whyNot(referendum)); {
 		case !chosen: // a voter who has withdrawn its choice was not kept out
 		case a.Notice == NoticeRecorded || a.Notice == NoticeInSeal:
+		case refusal.Code == protocol.NotOpen && a.Began != 0: // the first visit after the opening is the one to date
+			s.keepAttempt(Attempt{Referendum: referendum})
 		case refusal.Code == protocol.Unheard && s.ticketPredates(lane):
 			e.undated |= federation.Lane(lane)
 		case refusal.Code == protocol.Unheard || refusal.Code == protocol.HardStop: // the office has dated the voter by last call
@@ -175,15 +177,15 @@ func (s *Session) takeOnErrand(c *call, frame []byte) {
 // dateAttempts decides whether earlier visits began by last call. It counts back from the office's clock, and
 // goes by the office's hours, since the device's clock may be wrong and voting may have been extended.
 func (s *Session) dateAttempts(noted *protocol.Noted) {
-	e := s.errand
+	e, thisVisit := s.errand, noted.Clock.Add(s.started-s.now)
 	var inTime federation.Lanes
 	for lane := range e.undated.All() {
 		referendum := s.config.office().Referenda[lane]
-		earlier := s.beforeVisit(s.wallet.attempt(referendum))
-		ago := earlier + s.now - s.started
-		began, opens := noted.Clock.Add(-ago), s.config.Manifest.Referenda[referendum].Opens
-		triedWhileOpen := earlier == 0 || !began.Before(opens) // this visit has gone on until now
-		if triedWhileOpen && !began.After(noted.Closes[lane].Add(-s.config.Manifest.Mixing.LastCall)) {
+		opens, lastCall := s.config.Manifest.Referenda[referendum].Opens, noted.Closes[lane].Add(-s.config.Manifest.Mixing.LastCall)
+		firstVisit := thisVisit.Add(-s.beforeVisit(s.wallet.attempt(referendum)))
+		// An earlier visit from before the opening was kept out of nothing. This one has gone on until now.
+		firstInTime := !firstVisit.Before(opens) && !firstVisit.After(lastCall)
+		if firstInTime || !thisVisit.After(lastCall) {
 			inTime |= federation.Lane(lane)
 		}
 	}
