@@ -13,3 +13,15 @@ func TestAVoterWhomTheGeneratorStartedLateIsNamedSo(t *testing.T) {
 		t.Errorf("unserved: %v", u)
 	}
 }
+
+func TestOnlyADropoutWhoReturnsAfterLastCallIsToBlameForBeingUnheard(t *testing.T) {
+	vanished, unheard := history.Event{At: 13, What: history.Vanished}, history.Event{At: 105, What: history.Refused, Detail: "unheard"}
+	u := tally(t, Circumstances{},
+		comes(11, vanished, history.Event{At: 104, What: history.Returned}, unheard),
+		comes(11, vanished, history.Event{At: 20, What: history.Returned}, unheard),
+		comes(11, unheard),
+	).Unserved
+	if len(u) != 2 || u["dropped_out"] != 1 || u["unheard"] != 2 {
+		t.Errorf("unserved: %v", u)
+	}
+}

@@ -228,7 +228,9 @@ func (story *Story) failure() string {
 	}
 	for _, referendum := range slices.Sorted(maps.Keys(story.owed)) {
 		owed := story.owed[referendum]
-		if tooLate := story.vanished && story.returned > owed.lastCall; !tooLate || !turnedAway(owed.cause) {
+		cameBackLate := story.vanished && story.returned > owed.lastCall
+		foundItClosed := turnedAway(owed.cause) || owed.cause == history.RefusalName(protocol.Unheard)
+		if !cameBackLate || !foundItClosed {
 			if story.began > owed.lastCall && owed.cause == history.RefusalName(protocol.Closed) {
 				return beganLate
 			}
