@@ -16,11 +16,8 @@ Punctual voters who are cut from a batch that needs its latecomers are stranded,
 An outage that begins just as a batch is sent its receipts goes unseen, since a door does not watch a connection that it has closed. That could be mended.
 And no word holds past the closing time unless those who give it outnumber the line, or a few liars could let every latecomer in.
 
-**The last joins before a failover** (*failover-forgets-last-joins*). Every join is now proposed for the log within 0.8 s. No wait can be short enough: a door has a join before the log can, and an office that dies just then is to that voter one that was down. If she never asks again, nothing is left to count her by.
+**The last joins before a failover** (*failover-forgets-last-joins*). A join that waits in line is now proposed for the log within 1.5 s. No wait can be short enough: a door has a join before the log can, and an office that dies just then is to that voter one that was down. If she never asks again, nothing is left to count her by.
 The leader could keep back its "waiting for other voters" until the log has her. She would be in no count all the same, and a slow log would make her take the join for lost and dial again. That was not built.
-
-**Those who leave the line before a failover** (*failover-forgets-leavers*). Release 0.9.0 logs no joins, since those entries were much of an office's cost. So only the leader knows who has waited and left.
-It could tell its followers without an entry, or log only those who leave without an answer. Neither was built.
 
 **An entry that goes to a slow keeper** (*slow-keeper-delays-an-entry*). To ask every keeper at once takes nine messages and syncs for each entry, in place of three.
 

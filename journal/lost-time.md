@@ -98,7 +98,7 @@ The slow totals were dropouts, it seems. The old signs compared those who had ju
 
 - **A ledger with two columns.** Time that the office knows it has lost is *owed*. Time for which it has only the word of voters or of one door is *in doubt*: it is made up for at most 100 s, and never shows in a seal. That one bound ended *door-feigns-blackout*, and with ten minutes after last call it makes a doubt harmless by itself.
 - **A pulse** in the log, only for news. A calm office logs one for each last call, and one in trouble one every 2 s.
-- **No claims in the log.** The pulse says "heard" only while no punctual voter is left, so a new leader either has nobody to wait for, or takes everybody's word again.
+- **The log gives no voter a claim to be waited for.** The pulse says "heard" only while no punctual voter is left, so a new leader either has nobody to wait for, or takes everybody's word again.
 - **Each missing voter counts as its share of its company.** Three dropouts of a batch of 35 are a twelfth, however empty the office is afterwards.
 
 | Option | What came of it |
@@ -107,7 +107,7 @@ The slow totals were dropouts, it seems. The old signs compared those who had ju
 | Drop the door's diary | Not built. Without steady pulses, a restart of 1 s would cost the longest way back, 19 s. The diary is an unsynced write each second |
 | Log the size of the line for the next leader, as before | The leader names up to 64 voters to the other replicas instead, in a note. A restart of all forgets them, which ended *leavers-pass-for-an-outage*. It also leaves a failure of the voters' network unseen that begins with that restart |
 | Arrivals that stop against the forecast | Not built. In a third of the random closes the crowd stops 12 s before last call with no fault, and each would then close late and admit liars |
-| List only the held as not served | Not built. The leader's memory lists its punctual leavers for no entry. A failover now forgets those |
+| List only the held as not served | Not built. It would leave out punctual voters who gave up in line |
 | Wait for no voter who drops out twice | It failed `TestALaneDoesNotCloseOnAPunctualVoterWhoIsLodging`. Such a voter gets 3 s, where it got 5 |
 | Delays for voters who keep leaving runs | Deleted. They lodge after the second, so no delay could be earned |
 
@@ -147,6 +147,19 @@ The package `line` has about 3,350 lines. It had 3,819 in 0.8.0, and 4,625 with 
 - **A slow voter dials every replica, and hangs up on all but one.** Four of them passed for a failing proxy.
 - **A door that restarted just after it was asked about last call never answered.** The hearing then came 2 s after the closing time, and liars voted (seed 499).
 - **A lodger's hanging up is still judged by its timing.** We also counted one that came sooner than a round trip after the answer, since it could not have had it. On real processes ten of the last lodgers ended so, with their receipts, and the total of `relay-restart-slow-links` took 30 s. Seed 1 needs it, so it now counts only beside another loss, since which nobody has spoken.
+
+### Those who leave before a failover
+
+At first only the leader's memory had them. Their two tests still passed, since their twelve voters were now held. With a full pool none of the twelve was listed.
+
+| Option | What came of it |
+| --- | --- |
+| Tell the followers in a note | Not built. A restart of the whole office forgets it |
+| Log only those who leave | Not built. It misses those who give up while the office is down |
+| Log them only beside another entry | Not built. Where voters wait, the next entry can be 10 s away |
+| Look once a second, and log those who have left or waited in an unhurried entry | Built. The script `waiters` shows that a prompt lodger and a full batch cost no entry, and that a voter who keeps leaving costs two |
+
+An office whose voters wait for their batches pays for it: about one entry and one sync a second at each replica, and 136 bytes for each such voter. Release 0.8.0 had one every 0.8 s wherever voters came.
 
 ### What is left
 

@@ -371,7 +371,7 @@ A search of the tests' text gave 24 that speak of runs and did not demand one. S
 
 | Known issue | Test | What was found |
 | --- | --- | --- |
-| *failover-forgets-leavers* | `TestAFailoverForgetsNobodyWhoLeftTheLine` | It passed only since its twelve were held. With a full pool they wait in line, and none is listed after the restart. Without the fault all are |
+| *failover-forgets-leavers* | `TestAFailoverForgetsNobodyWhoLeftTheLine` | It passed only since its twelve were held. With a full pool they wait in line, and none is listed after the restart. Without the fault all are. This is now fixed, and the mark is gone. In two of its cases the twelve outstay their patience and lodge, so those expect 12 ballots. A fourth case has them leave the line 3 s before the restart |
 | *outage-without-a-trace* | `TestThoseOnANetworkOnWhichNobodyWaitsAreServedAfterItsOutage` | This is the case of 20 and 5, whose 40 voters were served before. It expects that again |
 | | `TestAQuietOfficeSeesItsVotersNetworkFail`, `TestThoseBehindAProxyThatStaysDownLongerAreServed` | They had lost their marks by expecting only notices. Both forms now exist |
 | | `TestAVoterWhoWasKeptOutShowsAnOutageThoughAnEarlierQuestionCloses` | The oracle had come to excuse an outage of which a voter had told the office. Outside villages it no longer does. Of seeds 1 to 500, only 309 then fails, with two unserved. The sweep skips it |

@@ -17,4 +17,4 @@ To log each join before it is answered would only move that moment, since a vote
 
 **Test.** `TestAFailoverForgetsNobodyWhoLeftTheLine` and `TestAFailoverForgetsNobodyWhoHadJustJoined`. `TestAFailoverForgetsNobodyWhoJoinedInItsLastSecond` is expected to fail.
 
-**Open again in 0.9.0,** which logs no joins. [limits.md](../limits.md) says what could end it.
+It came back with the close of 0.9.0, and was [fixed anew](../lost-time.md#those-who-leave-before-a-failover).

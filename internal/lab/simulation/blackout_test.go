@@ -195,7 +195,6 @@ func TestAFailoverForgetsNobodyWhoLeftWhileHeld(t *testing.T) {
 }
 
 func TestAFailoverForgetsNobodyWhoLeftTheLine(t *testing.T) {
-	known.Bug(t, "failover-forgets-leavers", "0 voters not served, want 30 and 12")
 	t.Parallel()
 	failAroundLeavers(t, true)
 }
@@ -205,6 +204,7 @@ func failAroundLeavers(t *testing.T, hasFullPool bool) {
 	const closes, fails = 5 * time.Minute, 20 * time.Second
 	for _, c := range []struct{ join, leave time.Duration }{
 		{fails - 3*time.Second, fails - 400*time.Millisecond}, {time.Second, fails - 3*time.Second}, {time.Second, fails + time.Second},
+		{fails - 5*time.Second, fails - 3*time.Second},
 	} {
 		s := newTown(t, 1, 200, closes)
 		if hasFullPool {
@@ -219,20 +219,26 @@ func failAroundLeavers(t *testing.T, hasFullPool bool) {
 		}
 		s.Pass(closes - fails)
 		finishVote(t, s)
-		expectSeal(t, s, 0, 0, 12)
+		if hasFullPool && c.leave-c.join > townMixing.Patience {
+			expectSeal(t, s, 0, 12, 0) // they have lodged before they leave
+		} else {
+			expectSeal(t, s, 0, 0, 12)
+		}
 	}
 }
 
 func TestAFailoverForgetsNobodyWhoHadJustJoined(t *testing.T) {
 	t.Parallel()
-	s, _ := failAfterJoins(t, 2*time.Second)
-	expectSeal(t, s, 0, 0, len(s.Voters))
+	for _, hasFullPool := range []bool{false, true} {
+		s, _ := failAfterJoins(t, 2*time.Second, hasFullPool)
+		expectSeal(t, s, 0, 0, len(s.Voters))
+	}
 }
 
 // Some had no answer yet. They open their wallets again after the close.
 func TestAFailoverForgetsNobodyWhoJoinedInItsLastSecond(t *testing.T) {
 	t.Parallel()
-	s, counts := failAfterJoins(t, 300*time.Millisecond)
+	s, counts := failAfterJoins(t, 300*time.Millisecond, false)
 	first, listed := s.Voters, must.Get(s.NotServed(leaf, 0))
 	for _, v := range first {
 		if counts[v][voter.Pooled] == 0 {
@@ -248,9 +254,12 @@ func TestAFailoverForgetsNobodyWhoJoinedInItsLastSecond(t *testing.T) {
 }
 
 // failAfterJoins kills an office soon after the last of twelve has begun. They give up while it is down.
-func failAfterJoins(t *testing.T, after time.Duration) (*simulation.Simulation, stages) {
+func failAfterJoins(t *testing.T, after time.Duration, hasFullPool bool) (*simulation.Simulation, stages) {
 	const closes, fails = 5 * time.Minute, 20 * time.Second
 	s := newTown(t, 1, 200, closes)
+	if hasFullPool {
+		s.FillPool(leaf, fails-after-2*time.Second, fails-after-time.Second)
+	}
 	for _, v := range addHonest(s, 12, fails-after-time.Second, fails-after) {
 		s.After(fails+time.Second, v.Quit)
 	}

@@ -57,6 +57,7 @@ type Box struct {
 
 	clock      Clock
 	pulse      Pulse
+	waiters    waiters
 	amendments *record.Amendments
 	orders     map[merkle.Hash]bool // those carried out
 	lapsed     time.Time            // the last closing time that the log knows to have come
@@ -93,7 +94,7 @@ func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]b
 		spent: make([]federation.Lanes, roll.Len()), cheats: map[int]bool{}, listed: map[int]federation.Lanes{},
 		amendments: record.NewAmendments(m, office, roll), orders: map[merkle.Hash]bool{},
 		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{},
-		held: map[int]federation.Lanes{}, docketBodies: map[string]bool{},
+		held: map[int]federation.Lanes{}, docketBodies: map[string]bool{}, waiters: waiters{byPlace: map[int][]Waiter{}},
 	}
 	for _, referendum := range b.own().Referenda {
 		b.lanes = append(b.lanes, record.NewBox(m, office, referendum))
@@ -151,6 +152,8 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return judgeClock(e.Data)
 	case kindPulse:
 		return judgePulse(e.Data)
+	case kindWaiters:
+		return judgeWaiters(e.Data)
 	case kindOrder:
 		return b.judgeOrder(f)
 	case kindLapse:
@@ -194,6 +197,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		event = b.applyClock(r)
 	case kindPulse:
 		b.pulse, event = readPulse(r), Event{}
+	case kindWaiters:
+		event = b.applyWaiters(r)
 	case kindOrder:
 		event = b.applyOrder(r)
 	case kindLapse:

@@ -29,6 +29,7 @@ const (
 	kindLodge   = 18
 	kindMixed   = 19
 	kindPulse   = 21
+	kindWaiters = 22
 )
 
 // maxField bounds any part of an entry or effect.

@@ -10,14 +10,15 @@ import (
 )
 
 // This file remembers who has asked in time and has no ballot in the log. A close waits for
-// those who may be on their way back, and lists the rest. None of it outlasts the term: whoever
-// stays tells the next leader, or leaves a notice if that has closed.
+// those who may be on their way back, and lists the rest. The next leader has only the requests
+// that waiters.go has logged. Whoever stays asks it again, or leaves a notice if it has closed.
 
 // A caller is a credential that is connected, held, or owed a lane.
 type caller struct {
 	joins   []*voter         // those that a close must list. There are several only if devices ask for different lanes
 	last    *voter           // the one that it is taken to be using
 	met     federation.Lanes // in which it came while a voter's word was taken
+	logged  federation.Lanes // for which the log has a request that is known to be genuine
 	excuses int              // how often it has been waited for after a last call
 }
 
@@ -33,6 +34,7 @@ func (l *Line) callerOf(v *voter) *caller {
 
 // register notes a new join. It takes the place of those that it covers.
 func (l *Line) register(v *voter) {
+	v.checked = l.callers[v.index] != nil
 	c := l.callerOf(v)
 	isTwin := l.connected(c.last) && c.last.request == v.request // a slow voter dials several doors, and keeps the first
 	if l.present[v.index] == nil && !isTwin {
@@ -80,19 +82,32 @@ func (l *Line) release(v *voter) {
 		return
 	}
 	c.joins = slices.DeleteFunc(c.joins, func(join *voter) bool { return l.unlisted(join) == 0 })
+	if len(c.joins) > 0 {
+		l.waiters.left = append(l.waiters.left, v.index)
+	}
 	if len(c.joins) == 0 && (c.last == v || c.last.state == gone) {
 		delete(l.callers, v.index)
 	}
 }
 
-// unserved returns the requests of each voter who asked for a lane in time and has no token in it:
-// all of them, since a door may have forged one. Their order is one that a simulation can replay.
+// unserved returns the requests of each voter who asked any leader for a lane in time and has no token in it:
+// several, if a door may have forged one. Their order is one that a simulation can replay.
 func (l *Line) unserved(lane int) (requests []federation.Request) {
-	for _, index := range slices.Sorted(maps.Keys(l.callers)) {
-		for _, v := range l.callers[index].joins {
-			if l.unlisted(v).Has(lane) {
-				requests = append(requests, v.request)
+	byPlace := l.Box.Waiters(lane)
+	for index, c := range l.callers {
+		for _, v := range c.joins {
+			switch {
+			case !l.unlisted(v).Has(lane):
+			case v.checked:
+				byPlace[index] = []federation.Request{v.request}
+			case !slices.Contains(byPlace[index], v.request):
+				byPlace[index] = append(byPlace[index], v.request)
 			}
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(byPlace)) {
+		if l.mayCast(index).Has(lane) {
+			requests = append(requests, byPlace[index]...)
 		}
 	}
 	return requests

@@ -234,6 +234,9 @@ func (o *office) Propose(entry []byte) error {
 	return nil
 }
 
+// ProposeUnhurried implements line.Log.
+func (o *office) ProposeUnhurried(entry []byte) error { return o.Propose(entry) }
+
 func (o *office) entry(data []byte) replica.Entry {
 	o.index++
 	return replica.Entry{Index: o.index, Term: o.term, Data: data}

@@ -51,6 +51,7 @@ const (
 // A Log is what a Line needs of its replica.
 type Log interface {
 	Propose(entry []byte) error
+	ProposeUnhurried(entry []byte) error
 	Clock() (time.Time, bool)
 }
 
@@ -89,6 +90,7 @@ type Line struct {
 	prospects  prospects
 	lodgers    lodgers
 	dockets    dockets
+	waiters    waiters
 	hours      hours
 	lateness   lateness
 
@@ -182,6 +184,7 @@ func (l *Line) Flush() {
 		l.nameLine()
 		l.tellQueued()
 	}
+	l.logWaiters()
 }
 
 // wakeBy makes sure of a Flush by a time of the office's, unless it is zero. That

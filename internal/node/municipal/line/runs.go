@@ -157,7 +157,9 @@ func (l *Line) restart(voters []*voter) {
 func (l *Line) propose(entry []byte) {
 	if l.Log.Propose(entry) != nil {
 		l.Host.After(timing.Soon, func() { l.propose(entry) })
+		return
 	}
+	l.waiters.canFollow = true
 }
 
 // Applied says that the log has ended a run. It frees the run's credentials.

@@ -29,6 +29,8 @@ type voter struct {
 	request federation.Request
 	lanes   federation.Lanes // those that it still wants
 	claims  federation.Lanes // those in which a close lists it, if it was in time and has no ballot
+	logged  federation.Lanes // those for which its request has been proposed as a waiter's
+	checked bool             // it is known to be genuine, as each join is of a credential that is a caller already
 	offer   *shuffle.Offer   // for its next run, if it has made one
 	pace    run.Pace
 	asked   time.Time     // by its ticket

@@ -1,0 +1,77 @@
+package ballotbox
+
+import (
+	"maps"
+	"slices"
+
+	"referendum/federation"
+	"referendum/shuffle"
+	"referendum/wire"
+)
+
+// A Waiter is the request of a voter who has asked in time for some lanes, and has no ballot in them.
+// The log keeps it so that a later leader can list that voter as not served.
+type Waiter struct {
+	Lanes   federation.Lanes
+	Request federation.Request
+}
+
+// waiters are those that the log has. Some have been served since.
+type waiters struct {
+	byPlace map[int][]Waiter
+	swept   int // how many places the last sweep left
+}
+
+// maxWaiters is how many are kept of one credential. One would not do, since a door may have forged it.
+const maxWaiters = 8
+
+// WaitersEntry returns the entry that notes up to MaxRequests waiters.
+func WaitersEntry(some []Waiter) []byte {
+	return wire.AppendList(head(kindWaiters, shuffle.RunID{}, len(some)*(4+federation.RequestSize)), some, func(b []byte, w Waiter) []byte {
+		return w.Request.Append(wire.AppendU32(b, int(w.Lanes)))
+	})
+}
+
+func readWaiters(r *wire.Reader) []Waiter {
+	return wire.ReadList(r, MaxRequests, func(r *wire.Reader) Waiter { return Waiter{federation.Lanes(r.U32()), federation.ReadRequest(r)} })
+}
+
+// judgeWaiters checks no signature, since a close checks each request that it lists. The entry is its own effect.
+func judgeWaiters(entry []byte) []byte {
+	_, _, r := split(entry)
+	if readWaiters(r); r.Done() != nil {
+		return nil
+	}
+	return entry
+}
+
+func (b *Box) applyWaiters(r *wire.Reader) Event {
+	all := b.waiters.byPlace
+	for _, w := range readWaiters(r) {
+		if voter, onRoll := b.roll.Index(w.Request.Credential); onRoll {
+			kept := all[voter]
+			all[voter] = append(kept[:min(len(kept), maxWaiters-1)], w)
+		}
+	}
+	// Nearly all are served within seconds. A sweep each time that they have doubled costs a constant for each.
+	if len(all) > 2*b.waiters.swept {
+		maps.DeleteFunc(all, func(voter int, kept []Waiter) bool {
+			return !slices.ContainsFunc(kept, func(w Waiter) bool { return w.Lanes&^b.Settled(voter) != 0 })
+		})
+		b.waiters.swept = len(all)
+	}
+	return Event{}
+}
+
+// Waiters returns the logged requests of those who still lack a ballot in an open lane, by place on the roll.
+func (b *Box) Waiters(lane int) map[int][]federation.Request {
+	requests := map[int][]federation.Request{}
+	for voter, kept := range b.waiters.byPlace {
+		for _, w := range kept {
+			if (w.Lanes &^ b.Settled(voter)).Has(lane) {
+				requests[voter] = append(requests[voter], w.Request)
+			}
+		}
+	}
+	return requests
+}
