@@ -146,6 +146,7 @@ The package `line` has about 3,350 lines. It had 3,819 in 0.8.0, and 4,625 with 
 - **"Two doors have seen it" was no proof.** A lying door and one sleeping phone would do. Three must now remain without any one door's word. A door could also have filled the line with forged joins, so the leader checks one in sixteen.
 - **A slow voter dials every replica, and hangs up on all but one.** Four of them passed for a failing proxy.
 - **A door that restarted just after it was asked about last call never answered.** The hearing then came 2 s after the closing time, and liars voted (seed 499).
+- **A ticket from before a question's opening made its holder punctual for it.** An honest voter who came back only after the closing time was served, if the office was making up time. Such a ticket no longer counts there. That alone turned away a voter who had also come while the question was open, since a ticket kept its first date. So the door moves it up.
 - **A lodger's hanging up is still judged by its timing.** We also counted one that came sooner than a round trip after the answer, since it could not have had it. On real processes ten of the last lodgers ended so, with their receipts, and the total of `relay-restart-slow-links` took 30 s. Seed 1 needs it, so it now counts only beside another loss, since which nobody has spoken.
 
 ### Those who leave before a failover

@@ -353,6 +353,7 @@ A [second reader](#the-third-check-of-090) has checked these changes.
 | The scripts `gatherings`, `reserve` and `spend`, the model of the policy, `TestTheFateOfALanesLastRun`, `TestAFinalBatchWaitsForNoRegathering`, and the door's test of a glance | Deleted with what they tested |
 | The scripts `close` and `last_call` | Written anew. Voters who were stranded, or refused for want of a relay, now lodge |
 | The other scripts | Their pools start full, a crowd comes in one turn, and a voter who is cut or slow lodges. The blocks of `lanes`, `cut` and `slow_voters` about final batches and sitting out are gone, and so is the one in which a voter hangs up in another lane's run. In `kept_out`, liars who come after the close are no longer listed |
+| `door.TestAVotersWordIsTakenForAnyWait` | It runs a minute later, since a ticket now reaches back only to the opening |
 | `TestWhoLosesAVote`, `TestAVoterWhoIsSentBackWithinATurnKeepsTheLaneOpen` | Deleted with the cached standing that they read. The script `close` plays the decisions |
 | `TestLastCallIsAnsweredOnceNobodyIsStillConnecting` | A door says once that somebody is connecting, and waits as long as the slowest takes. It has taken in `TestTheLeaderIsToldOfASlowVoterForAsLongAsOneCanTake` |
 | The page, *gave up after a lost run* | "You did not vote" | That the vote did not get through |

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"slices"
 	"time"
 
 	"referendum/internal/timing"
@@ -40,6 +41,31 @@ func (d *Door) date(g *guest, a *Arrival) {
 		// only in part, or each delay of a device would date its voter earlier.
 		a.Ticket = protocol.Ticket{Lanes: shown.Lanes, Asked: min(shown.Asked, a.Began+max(way-timing.Resent, 0).Milliseconds())}
 	}
+	d.renew(a, now)
+}
+
+// renew moves a ticket up to the opening of each lane for which this visit is in time, since it counts in none
+// that opened after it. It is never moved past a last call that it has made.
+func (d *Door) renew(a *Arrival, now time.Time) {
+	for lane := range a.Lanes.All() {
+		opens := d.opens(lane)
+		if opens <= a.Ticket.Asked || opens > now.UnixMilli() || a.Began > d.lastCall(lane) {
+			continue
+		}
+		wouldMiss := func(other int) bool { return a.Ticket.Asked <= d.lastCall(other) && d.lastCall(other) < opens }
+		if !slices.ContainsFunc(slices.Collect(a.Lanes.All()), wouldMiss) {
+			a.Ticket.Asked = opens
+		}
+	}
+}
+
+// opens and lastCall return a lane's times as a ticket has them, in Unix milliseconds.
+func (d *Door) opens(lane int) int64 {
+	return d.Signer.Manifest().Referenda[d.office().Referenda[lane]].Opens.UnixMilli()
+}
+
+func (d *Door) lastCall(lane int) int64 {
+	return d.Closes(lane).Add(-d.Signer.Manifest().Mixing.LastCall).UnixMilli()
 }
 
 // doubtful reports whether a connection's first join may only seem to have missed a last call.
@@ -47,7 +73,11 @@ func (d *Door) date(g *guest, a *Arrival) {
 // retransmissions or in a kernel's queue.
 func (d *Door) doubtful(g *guest, a *Arrival) bool {
 	for lane := range a.Lanes.All() {
-		if by := time.UnixMilli(a.Ticket.Asked).Sub(d.Closes(lane)) + d.Signer.Manifest().Mixing.LastCall; by > 0 && by < timing.DialLimit {
+		asked := a.Ticket.Asked
+		if asked < d.opens(lane) {
+			asked = a.Began
+		}
+		if by := time.UnixMilli(asked).Sub(time.UnixMilli(d.lastCall(lane))); by > 0 && by < timing.DialLimit {
 			return g.joins == 0
 		}
 	}

@@ -102,6 +102,7 @@ func TestATicketDatesOnlyItsOwnLanes(t *testing.T) {
 
 func TestAVotersWordIsTakenForAnyWait(t *testing.T) {
 	p, join := newPorch(t), joinOf(0, both)
+	p.world.Run(time.Minute) // so that the wait began after the opening
 	join.Waited, join.Work = time.Hour, time.Second
 	if a := p.arrival(join); p.age(a.Ticket) != time.Hour+time.Second || a.Waited != time.Hour {
 		t.Errorf("the ticket is %v old, and the wait %v", p.age(a.Ticket), a.Waited)

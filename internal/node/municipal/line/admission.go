@@ -21,7 +21,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 		l.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter})
 		return
 	}
-	v.claims = v.lanes
+	v.claims, v.unopened = v.lanes, l.unopenedAt(v.asked)
 	l.hearRoundTrip(a.RoundTrip)
 	l.hearVoter(v)
 	l.keepTime(l.now())

@@ -63,7 +63,7 @@ func (l *Line) mayCast(index int) federation.Lanes {
 
 // unlisted returns the lanes in which a join is still to be served or listed.
 func (l *Line) unlisted(v *voter) federation.Lanes {
-	return l.calledBy(v.asked, v.claims) & l.mayCast(v.index)
+	return l.inTimeFor(v, v.claims) & l.mayCast(v.index)
 }
 
 // owed returns the lanes that stay open for a voter.

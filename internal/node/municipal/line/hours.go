@@ -130,8 +130,21 @@ func (l *Line) keepTime(now time.Time) {
 }
 
 // inTime returns the lanes whose last call a voter made.
-func (l *Line) inTime(v *voter) federation.Lanes {
-	return l.calledBy(v.asked, v.lanes)
+func (l *Line) inTime(v *voter) federation.Lanes { return l.inTimeFor(v, v.lanes) }
+
+// inTimeFor is the same for any lanes. A ticket says nothing of one that had yet to open, so there this visit counts.
+func (l *Line) inTimeFor(v *voter, lanes federation.Lanes) federation.Lanes {
+	return l.calledBy(v.asked, lanes&^v.unopened) | l.calledBy(v.began, lanes&v.unopened)
+}
+
+// unopenedAt returns the lanes that open after some time.
+func (l *Line) unopenedAt(at time.Time) (lanes federation.Lanes) {
+	for lane := range l.office.Lanes().All() {
+		if at.UnixMilli() < l.opens(lane).UnixMilli() {
+			lanes |= federation.Lane(lane)
+		}
+	}
+	return lanes
 }
 
 // calledBy returns those of some lanes whose last call had not passed at a time.

@@ -60,6 +60,7 @@ type voter struct {
 	orphaned bool             // its door has failed
 	unsure   bool             // it may have answered a run before this stay
 	reopened federation.Lanes // extended after it may have been refused them
+	unopened federation.Lanes // at the time on its ticket
 	told     federation.Lanes // those whose receipts it has been sent
 
 	page   bool // it carries on by itself after a reload
