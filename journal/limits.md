@@ -19,6 +19,10 @@ And no word holds past the closing time unless those who give it outnumber the l
 **The last joins before a failover** (*failover-forgets-last-joins*). A join that waits in line is now proposed for the log within 1.5 s. No wait can be short enough: a door has a join before the log can, and an office that dies just then is to that voter one that was down. If she never asks again, nothing is left to count her by.
 The leader could keep back its "waiting for other voters" until the log has her. She would be in no count all the same, and a slow log would make her take the join for lost and dial again. That was not built.
 
+**Three voters who stop their packets** (*three-voters-feign-a-blackout*) show a quiet office just what a network shows that stays down. `TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount` wants that seal from five. A higher number would only take more accomplices, and miss more true outages.
+
+**Credentials that leave in turn** (*leavers-hold-an-office-open*). The limit of 100 s ends the hearing, but by then the leader has met them all, and it waits eight times for each. We thought of waiting for no leaver after that limit. The same credentials could then stay connected in turn, and send no lodgement. A limit on those too would close on an honest line that an overload has made long. Neither was built.
+
 **An entry that goes to a slow keeper** (*slow-keeper-delays-an-entry*). To ask every keeper at once takes nine messages and syncs for each entry, in place of three.
 
 **A line that gives up in a restart** (*leavers-pass-for-an-outage*) [cannot be told from one that is kept out](bugs/leavers-pass-for-an-outage.md).

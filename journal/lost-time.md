@@ -165,5 +165,5 @@ An office whose voters wait for their batches pays for it: about one entry and o
 ### What is left
 
 - A punctual voter who comes after the hearing takes it out of the log until it is served. A failover in that moment lets liars in for a way back, which 0.8.0 did not.
-- Three voters who stop their packets at the leader's door can still hold a quiet office until its hard stop, and have its roll called uncounted.
+- Three voters who stop their packets at the leader's door can still hold a quiet office until its hard stop, and have its roll called uncounted. Many credentials that keep leaving can hold it open too. [limits.md](limits.md) says why neither is mended.
 - After several short outages in a row the office owes the longest way back, since a voter's pauses go by the age of its search. With an overtime of under a minute the seal may then say that it could not count, though everyone was served.

@@ -79,6 +79,23 @@ func TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount(t *testing.T
 	}
 }
 
+// The network is well, and nobody else comes. The office gets just what it gets in the test above.
+func TestThreeVotersCannotHaveARollCalledUncounted(t *testing.T) {
+	known.Bug(t, "three-voters-feign-a-blackout", "197 are uncounted")
+	t.Parallel()
+	const stop, hardStop = townLastCall - 4*time.Second, townCloses + 10*time.Minute
+	s := newTown(t, 1, 200, townCloses)
+	for _, v := range addHonest(s, 3, stop-3*time.Second, stop-time.Second) {
+		s.After(townCloses, v.Quit)
+	}
+	cutVoters(s, stop, townCloses+time.Second)
+	s.Pass(hardStop)
+	finishVote(t, s)
+	if uncounted := s.Seal(leaf, 0).Uncounted; uncounted > 0 {
+		t.Errorf("the office closed %v late, and %d are uncounted", closedAfter(s, townCloses), uncounted)
+	}
+}
+
 // A proxy that fails closes its connections, and so do voters whose programs are ended.
 func TestAnOfficeWaitsAWhileForVotersWhoseConnectionsWereClosed(t *testing.T) {
 	t.Parallel()

@@ -139,12 +139,17 @@ func TestADoorCannotMakeAVoterMissTheClose(t *testing.T) {
 
 // feignBlackout has a door send just what it would if the packets of five of its voters stopped just after they have joined.
 func (l *liar) feignBlackout(firstPlace int) {
+	l.reportStopped(firstPlace, firstPlace < 15) // five voters have really joined there, and a door has no other's signature
+}
+
+// reportStopped passes on punctual joins of five credentials, and then says that their packets have stopped.
+func (l *liar) reportStopped(firstPlace int, signed bool) {
 	s, lost := l.s, []door.Note{}
 	offer := shuffle.Offer{Pad: sig.NewExchange([32]byte{1: 1}).Public}
 	asked := federationtest.Opens.Add(min(s.Now(), townLastCall-sec)).UnixMilli()
 	for place := firstPlace; place < firstPlace+5; place++ {
 		join := protocol.Join{Credential: s.Federation.Rolls[leaf].Key(place), Lanes: federation.Lane(0), Offer: offer, Ticket: protocol.Ticket{Asked: asked}}
-		if place < 15 { // five voters have really joined there, and a door has no other's signature
+		if signed {
 			join.Sign(s.Manifest, leaf, new(s.Federation.Credentials[leaf][place].Key()))
 		}
 		l.passOn(door.Stay(place), door.Arrival{Join: join, Voter: place, Began: asked})
@@ -195,5 +200,26 @@ func TestOneDoorCannotHaveARollCalledUncounted(t *testing.T) {
 				t.Errorf("%s, and %d are uncounted", lieWorks, uncounted)
 			}
 		})
+	}
+}
+
+// The joins are signed, so the leader waits for each of these voters as for any who has lost its connection.
+func TestManyVotersWhoKeepLeavingHoldNoOfficeOpen(t *testing.T) {
+	known.Bug(t, "leavers-hold-an-office-open", "the office closed .* late")
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	l := lyingDoor(s)
+	l.ignoreNotes(func(n door.Note) bool { return len(n.Stays) > 0 })
+	for i := range 200 {
+		s.After(townLastCall-5*sec+time.Duration(i)*3*sec, func() { l.reportStopped(10+5*(i%30), true) })
+	}
+	if err := s.Await("the seal", 2*townMixing.Overtime, func() bool { return s.Seal(leaf, 0) != nil }); err != nil {
+		t.Fatal(err)
+	}
+	if uncounted := s.Seal(leaf, 0).Uncounted; uncounted > 0 {
+		t.Fatalf("%d are uncounted", uncounted)
+	}
+	if late := closedAfter(s, townCloses); late > 2*time.Minute {
+		t.Errorf("the office closed %v late", late)
 	}
 }
