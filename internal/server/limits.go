@@ -179,9 +179,6 @@ func (l *limits) idleClients(test func(*client) bool) (found []*client) {
 	return found
 }
 
-// Choosing implements host.Host.
-func (t *turns) Choosing() bool { return t.limits.enquirers.open.Load() > 0 }
-
 // Arriving implements host.Host.
 func (t *turns) Arriving(by time.Duration) bool {
 	now := t.Now()

@@ -73,7 +73,7 @@ const (
 const (
 	// Slack is what a step allows for jitter on a quiet machine and network.
 	Slack = 50 * time.Millisecond
-	// Leeway is the extra time of a voter who was too slow for one run. It doubles with each.
+	// Leeway is how late a voter's acknowledgement or goodbye may be, and still count as prompt.
 	Leeway = 100 * time.Millisecond
 	// Stall is the extra time of a step that many have yet to answer, when the fault is
 	// more likely the office's than theirs. A timer this late shows that the leader was held up.

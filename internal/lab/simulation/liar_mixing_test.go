@@ -174,7 +174,7 @@ func TestHoldersMixNoBatchThatIsSmallOrHasOneRecord(t *testing.T) {
 	}
 }
 
-// The holders have recorded a batch that M's log lacks, as after a restore that somebody has vouched for.
+// The holders have recorded a batch that M's log lacks, as after a loss that its keepers have shared.
 func TestAnOfficeWhoseHoldersHaveRecordedAnotherBatchStopsAndSaysSo(t *testing.T) {
 	t.Parallel()
 	f := newForgedPool(t)

@@ -36,8 +36,6 @@ type Host interface {
 	// Arriving reports whether a connection that was accepted by the given time
 	// is still in its handshakes, or has just been briefed and may have a join on its way.
 	Arriving(by time.Duration) bool
-	// Choosing reports whether a connection is open whose voter has been briefed and has yet to join.
-	Choosing() bool
 	// Troubled returns the last time at which the process may have failed someone who
 	// dialled it: it was starting, paused or held up, dropped dials or turned them away,
 	// kept one waiting, or had no descriptors. While that lasts, the time is about now.

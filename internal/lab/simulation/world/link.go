@@ -197,9 +197,6 @@ func (p *process) Reply(conn host.Conn, frame []byte) {
 	}
 }
 
-// Choosing is false, since a simulated voter dials when it casts.
-func (p *process) Choosing() bool { return false }
-
 func (p *process) Arriving(by time.Duration) bool {
 	return slices.ContainsFunc(p.links, func(l *Link) bool { return l.arriving && !l.serverClosed && l.accepted <= by })
 }

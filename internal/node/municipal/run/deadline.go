@@ -11,12 +11,8 @@ import (
 type Pace struct {
 	RoundTrip time.Duration // as its door measured it
 	Work      time.Duration // of its device, as it states
-	Extra     time.Duration // granted because it was too slow before
-	Alone     time.Duration // granted as well, unless more than Few are missing
+	Extra     time.Duration // granted for a lost packet
 }
-
-// Few is how many members may be missing from a run by mishap. More show that voters here vanish.
-const Few = 2
 
 func (p Pace) usual() time.Duration { return p.RoundTrip + p.Work }
 
@@ -63,14 +59,10 @@ func (w *stopwatch) slack() time.Duration {
 }
 
 // deadline returns when to stop waiting for the pending, who are some of all the step's voters.
-// Some others have left.
-func (w *stopwatch) deadline(pending []Pace, left, all int) time.Duration {
+func (w *stopwatch) deadline(pending []Pace, all int) time.Duration {
 	var longest time.Duration
 	for _, p := range pending {
-		if len(pending)+left > Few {
-			p.Alone = 0
-		}
-		longest = max(longest, p.Allowed()+p.Alone)
+		longest = max(longest, p.Allowed())
 	}
 	if len(pending) > all/4 {
 		longest += longest + timing.Stall

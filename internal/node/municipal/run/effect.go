@@ -1,9 +1,6 @@
 package run
 
-import (
-	"referendum/federation"
-	"referendum/shuffle"
-)
+import "referendum/shuffle"
 
 // An Effect is something that a Runner needs done, or has to report: one of the
 // types in this file. Voters are named by their positions in the batch.
@@ -44,10 +41,6 @@ type Ended struct {
 	Blamed    []int // jammed it
 
 	Next []*shuffle.Offer // by position, what each has offered for another run, if anything
-	// Doubted is the relay that the next run of these voters should avoid, or nil.
-	Doubted *federation.ReplicaID
-	// Accused are those whose deposits that relay alone has called spoilt.
-	Accused []int
 }
 
 func (Stocked) effect()   {}

@@ -105,19 +105,6 @@ func (r *run) spoilt(body []byte) {
 	if in.Done() != nil || !slices.ContainsFunc(slices.Collect(positions.All()), members.Has) {
 		return // it answers a request that has been replaced
 	}
-	// After last call they may find no other batch, so it takes the word of two relays to leave one out.
-	relay, unconfirmed := &r.n.office.Relays[r.relay], []int(nil)
-	for _, v := range r.voters {
-		if positions.Has(v.position) && (v.Accuser == nil || *v.Accuser == *relay) {
-			unconfirmed = append(unconfirmed, v.position)
-		}
-	}
-	if r.recheck && unconfirmed != nil {
-		end := r.voided()
-		end.Doubted, end.Accused = relay, unconfirmed
-		r.end(end)
-		return
-	}
 	var request []byte
 	var err error
 	r.work(func() { request, err = r.shuffle.Shed(positions) }, func() { r.summed(request, err) })
@@ -211,10 +198,8 @@ func (r *run) abandon() {
 	}
 }
 
-func (r *run) void() { r.end(r.voided()) }
-
-// voided tells those who have answered that the run comes to nothing, and returns its end.
-func (r *run) voided() Ended {
+// void tells those who have answered that the run comes to nothing, and ends it.
+func (r *run) void() {
 	end := Ended{Entry: ballotbox.VoidEntry(r.id), Void: true}
 	for _, v := range r.voters {
 		if r.shuffle.Members().Has(v.position) {
@@ -224,7 +209,7 @@ func (r *run) voided() Ended {
 		}
 	}
 	r.n.emit(Send{r.id, end.Cleared, protocol.Void{Run: r.id}.Frame()})
-	return end
+	r.end(end)
 }
 
 func (r *run) end(end Ended) {

@@ -52,13 +52,9 @@ func (n *Runner) stockedRelay() int {
 	return -1
 }
 
-// takeKey uses up the key of the stocked relay, or of the next if a batch has reason to doubt that one.
-func (n *Runner) takeKey(batch []Seat) shuffle.RunKey {
+// takeKey uses up the key of the stocked relay.
+func (n *Runner) takeKey() shuffle.RunKey {
 	i := n.stockedRelay()
-	if slices.ContainsFunc(batch, func(v Seat) bool { return v.Doubts != nil && *v.Doubts == n.office.Relays[i] }) {
-		n.nextRelay = i + 1
-		i = n.stockedRelay()
-	}
 	key := *n.relays[i].key
 	n.relays[i].key, n.nextRelay = nil, i+1
 	n.askKey(i)

@@ -32,7 +32,6 @@ type run struct {
 	busy      bool // with work outside the turn, so it takes no input
 	sent      bool // its request to mix has gone
 	abandoned bool
-	recheck   bool // as in its Batch
 
 	pending   int // voters whose answer is awaited
 	watch     stopwatch
@@ -52,8 +51,8 @@ type seat struct {
 // Start signs a batch's roster and invites its voters. The Runner must be [Runner.Ready].
 func (n *Runner) Start(batch Batch) shuffle.RunID {
 	size := len(batch.Seats)
-	r := &run{n: n, recheck: batch.Recheck, seats: make([]seat, size), voters: make([]*seat, size), stopTimer: func() {}}
-	draft := shuffle.Draft{Term: n.Term, Lanes: batch.Lanes, Key: n.takeKey(batch.Seats), KeySet: n.Box.Keys().Hash()}
+	r := &run{n: n, seats: make([]seat, size), voters: make([]*seat, size), stopTimer: func() {}}
+	draft := shuffle.Draft{Term: n.Term, Lanes: batch.Lanes, Key: n.takeKey(), KeySet: n.Box.Keys().Hash()}
 	for position, v := range batch.Seats {
 		r.seats[position] = seat{Seat: v, position: position, pending: true}
 		r.voters[position] = &r.seats[position]
@@ -88,7 +87,7 @@ func (r *run) due() time.Duration {
 			pending = append(pending, v.Pace)
 		}
 	}
-	return r.watch.deadline(pending, len(r.voters)-len(pending)-len(r.watch.late), len(r.voters))
+	return r.watch.deadline(pending, len(r.voters))
 }
 
 func (r *run) answer(v *seat, frame []byte) {

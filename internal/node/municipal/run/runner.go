@@ -49,8 +49,6 @@ type Runner struct {
 type Batch struct {
 	Lanes federation.Lanes
 	Seats []Seat
-	// Recheck has the run given up if its relay alone calls a deposit spoilt, so that another relay is heard.
-	Recheck bool
 	// Left is the time until the hard stop.
 	Left time.Duration
 }
@@ -61,10 +59,6 @@ type Seat struct {
 	Lanes      federation.Lanes // those that it wants
 	Offer      shuffle.Offer
 	Pace       Pace
-	// Doubts is the [Ended.Doubted] of an earlier run, or nil.
-	Doubts *federation.ReplicaID
-	// Accuser is the same, if the voter was among that run's [Ended.Accused].
-	Accuser *federation.ReplicaID
 }
 
 // New returns a Runner with no keys in stock.
