@@ -162,6 +162,8 @@ At first only the leader's memory had them. Their two tests still passed, since 
 
 An office whose voters wait for their batches pays for it: about one entry and one sync a second at each replica, and 136 bytes for each such voter. Release 0.8.0 had one every 0.8 s wherever voters came.
 
+A waiter also counts as met. Without that, a punctual dropout who came back just after the closing time was served if the leader lived, and refused if it had changed. So only those are logged whose word was taken, or a liar who had been refused could ask again a second later.
+
 ### What is left
 
 - A punctual voter who comes after the hearing takes it out of the log until it is served. A failover in that moment lets liars in for a way back, which 0.8.0 did not.

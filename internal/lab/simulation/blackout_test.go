@@ -252,6 +252,34 @@ func TestAFailoverForgetsNobodyWhoHadJustJoined(t *testing.T) {
 	}
 }
 
+// She drops out before she has lodged. The lane is still open when she is back, since its new leader waits for another
+// voter, whom it has met. That leader refuses one who only says that she began in time, however often she asks.
+func TestTheNextLeaderServesAVoterWhomTheLastHadMet(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	s.FillPool(leaf, 0, sec)
+	dropout, other := arriving(s, 10*sec, 20*time.Millisecond), arriving(s, 10*sec, 20*time.Millisecond)
+	dropout.Silent, other.Silent = false, false
+	leaveWithTicket(s, dropout, townCloses+2*sec)
+	leaveWithTicket(s, other, townCloses-sec/2)
+	liar := arriving(s, townCloses+sec/2, 20*time.Millisecond)
+	again := liar.Plan
+	again.Arrives += 4 * sec
+	liars := []*simulation.Voter{liar, s.AddVoter(again)}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		switch v {
+		case dropout:
+			return withoutLodgements(s, session, 0, townCloses)
+		case other:
+			return withoutLodgements(s, session, 0, townCloses+10*sec)
+		}
+		return boaster(session, 30*sec)
+	}
+	s.After(townCloses-2*sec, func() { s.Leader(leaf).Kill() })
+	expectSaved(t, s, []*simulation.Voter{dropout, other})
+	expectNoneSaved(t, liars)
+}
+
 // Some had no answer yet. They open their wallets again after the close.
 func TestAFailoverForgetsNobodyWhoJoinedInItsLastSecond(t *testing.T) {
 	t.Parallel()

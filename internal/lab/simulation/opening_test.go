@@ -44,11 +44,10 @@ func returnWithAnEarlyTicket(t *testing.T, joinsInBetween bool) *simulation.Simu
 		early.Returns = opens
 		s.After(opens, func() { leaveWithTicket(s, early, closes+4*sec) })
 		s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
-			return edited{session, func(e *voter.Effect) {
-				if kind, _ := protocol.Split(e.Data); v == early && e.Action == voter.Send && kind == protocol.KindLodgements && s.Now() > opens && s.Now() < closes {
-					e.Action = 0
-				}
-			}}
+			if v != early {
+				return session
+			}
+			return withoutLodgements(s, session, opens, closes)
 		}
 	}
 	s.FillPool(leaf, opens, opens+sec)

@@ -120,6 +120,15 @@ func (e edited) apply(effects []voter.Effect) []voter.Effect {
 	return effects
 }
 
+// withoutLodgements loses those that a session sends between two times.
+func withoutLodgements(s *simulation.Simulation, session simulation.Session, from, to time.Duration) simulation.Session {
+	return edited{session, func(e *voter.Effect) {
+		if kind, _ := protocol.Split(e.Data); e.Action == voter.Send && kind == protocol.KindLodgements && s.Now() > from && s.Now() < to {
+			e.Action = 0
+		}
+	}}
+}
+
 // sideDoor has a session visit some replica first, and the rest in turn from there.
 func sideDoor(session simulation.Session, replica int) simulation.Session {
 	return edited{session, func(e *voter.Effect) { e.To.Replica = (e.To.Replica + replica) % 3 }}

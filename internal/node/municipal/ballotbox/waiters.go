@@ -10,7 +10,7 @@ import (
 )
 
 // A Waiter is the request of a voter who has asked in time for some lanes, and has no ballot in them.
-// The log keeps it so that a later leader can list that voter as not served.
+// The log keeps it so that a later leader can still serve that voter, or list it as not served.
 type Waiter struct {
 	Lanes   federation.Lanes
 	Request federation.Request
@@ -74,4 +74,12 @@ func (b *Box) Waiters(lane int) map[int][]federation.Request {
 		}
 	}
 	return requests
+}
+
+// Waited returns the lanes for which the log has a voter as a waiter. It may leave out those that are settled.
+func (b *Box) Waited(voter int) (lanes federation.Lanes) {
+	for _, w := range b.waiters.byPlace[voter] {
+		lanes |= w.Lanes
+	}
+	return lanes
 }

@@ -40,7 +40,7 @@ func (l *Line) register(v *voter) {
 	if l.present[v.index] == nil && !isTwin {
 		c.last = v
 	}
-	c.met |= l.office.Lanes() &^ l.barred()
+	c.met |= l.office.Lanes()&^l.barred() | l.Box.Waited(v.index)
 	c.joins = slices.DeleteFunc(c.joins, func(earlier *voter) bool { return l.unlisted(earlier)&^l.unlisted(v) == 0 })
 	c.joins = append(c.joins[:min(len(c.joins), maxJoins-1)], v)
 }

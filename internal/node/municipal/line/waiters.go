@@ -64,7 +64,8 @@ func (l *Line) proposeWaiters() {
 			continue
 		}
 		for _, v := range c.joins {
-			lanes := l.unlisted(v) & l.hours.opened &^ (l.hours.closing | v.logged | c.logged)
+			// A waiter counts as met, so one whose word was not taken must not become one.
+			lanes := l.unlisted(v) & c.met & l.hours.opened &^ (l.hours.closing | v.logged | c.logged)
 			if lanes != 0 && len(news) < ballotbox.MaxRequests {
 				joins, news = append(joins, v), append(news, ballotbox.Waiter{Lanes: lanes, Request: v.request})
 			}
