@@ -435,3 +435,5 @@ This was a reading, and is no proof. It found no reuse of a key and nonce in the
 | The order to leave out a keeper | It names no incident. Until it lapses, after 12 to 36 hours, whoever has a copy can post it again. After a second restore in that time, with that keeper silent, it can lose what only that keeper holds |
 | `secrets destroy` | It demands the totals of the office and of all that it keeps, and every holder is a keeper. It does not look for an unfinished vote of an earlier release that has the same secrets |
 | The locked backup | Anyone can lock a file for the officials, so `rebuild` rightly demands the fingerprint |
+
+The rehearsal counts a dropout who returns after last call, and is refused as *unheard*, as having dropped out. A second reader found that as strict as before: 0.8.0 told such a voter *closed* or *stranded*, and both were counted so. A voter who stayed, or was back by last call, still counts as kept out.
