@@ -437,3 +437,5 @@ This was a reading, and is no proof. It found no reuse of a key and nonce in the
 | The locked backup | Anyone can lock a file for the officials, so `rebuild` rightly demands the fingerprint |
 
 The rehearsal counts a dropout who returns after last call, and is refused as *unheard*, as having dropped out. A second reader found that as strict as before: 0.8.0 told such a voter *closed* or *stranded*, and both were counted so. A voter who stayed, or was back by last call, still counts as kept out.
+
+Since waiters are logged, the planted *vote before catching up* shows as two replicas that apply different entries, and no longer as a refused log. Its test catches it either way, and now stops at the first broken promise. Only its author has checked that change.

@@ -114,7 +114,8 @@ func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
 	mend()
 	office[1].Disk.Restore(nil)
 	office[1].Start()
-	if s.RunUntil(time.Minute, func() bool { return s.Seal(leaf, 0) != nil }) && s.Seal(leaf, 0).Saved() < uint64(len(voters)) {
+	s.RunUntil(time.Minute, func() bool { return s.Err() != nil || s.Seal(leaf, 0) != nil })
+	if seal := s.Seal(leaf, 0); seal != nil && seal.Saved() < uint64(len(voters)) {
 		t.Fatal("the seal lacks ballots that had receipts")
 	}
 	expectSaved(t, s, voters)

@@ -32,7 +32,7 @@ var plantedBugs = []struct {
 		"internal/node/replica/raft.go", "r.log.WhenDurable(func() { r.responses = append(r.responses, m.GetResponses()...) })",
 		"if BUG { r.deliver(m.GetResponses()...); return }; @",
 	}}},
-	{"a vote before catching up", "TestAWipedReplica", "it replaces an entry that has counted", []patch{{
+	{"a vote before catching up", "TestAWipedReplica", simulation.ErrForked.Error(), []patch{{
 		"internal/node/replica/raft.go", "	if r.node == nil {\n		return nil\n",
 		`if m := new(pb.Message); BUG && r.node == nil && proto.Unmarshal(body[1:], m) == nil &&
 			(m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote) &&
@@ -107,6 +107,12 @@ var plantedBugs = []struct {
 	}}},
 	{"one door's word is certain", "TestOneDoorCannotHaveARoll", lieWorks, []patch{{
 		lineDir + "missing.go", "m.certain = m.certain ||", "@ BUG ||",
+	}}},
+	{"a leader that logs no waiters", "TestAFailoverForgetsNobodyWhoHadJustJoined", "voters not served", []patch{{
+		lineDir + "line.go", "l.logWaiters()", "if !BUG { @ }",
+	}}},
+	{"a waiter whose word was not taken", "TestTheNextLeaderServesAVoter", "a latecomer has voted", []patch{{
+		lineDir + "waiters.go", "for _, v := range c.joins {", "if BUG { c = &caller{joins: c.joins, met: l.office.Lanes()} }; @",
 	}}},
 	{"a close that lists only whom its leader names", "TestALeaderCannotHideAVoter", lieWorks, []patch{{
 		ballotboxDir + "close.go", "range b.pools[lane].held() {", "@ if BUG { break }",
