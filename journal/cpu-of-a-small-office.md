@@ -71,6 +71,21 @@ Each row is one run, while other work kept much of the machine busy. All but the
 The last three shares are those that the suite reports, and the others are of all who arrived. In the last run, 5,795 of 5,821 voted and 26 dropped out.
 Those three runs took 137 to 151 s, against 79 s for the first.
 
+### On a quiet machine
+
+`checks/shared` ran on six cores of a machine without AVX-512 IFMA that did nothing else. There were two series, each of three alternating runs of two builds. All served 100%.
+The peak is the busiest five seconds by `vmstat`, which resolves a third of a core.
+
+| series | build | CPU-seconds, as the host saw them | cores at the peak | servers' ms for a voter |
+| --- | --- | --- | --- | --- |
+| 1 | 0.8.0 | 257, 254, 255 | 4.8, 4.5, 4.2 | 15.6, 15.0, 15.1 |
+| 1 | e81d3554 | 270, 273, 280 | 5.4, 5.8, 5.4 | 17.8, 18.5, 18.5 |
+| 2 | e81d3554 | 267, 282, 270 | 5.4, 5.8, 5.4 | 17.9, 18.9, 18.1 |
+| 2 | c59c2b4b: keepers, pulses, and all changes but the fifth | 229, 214, 209 | 4.5, 3.5, 3.5 | 14.2, 12.5, 11.9 |
+
+So e81d3554 had at most a tenth of its cores to spare, and a passing run had not shown that. The fall is of all these changes together, and part of it is the rehearsal's own cost.
+With the entries that log who waits, `shared-standstill` then passed once on four cores of the busy development machine.
+
 ## What did not settle anything
 
 A timer slack of 1 ms for all processes should slow the monitor thread, which sleeps for 20 µs at a time. Beside the run that served 69%, it served 81%.
@@ -83,4 +98,3 @@ Both had collapsed, so that shows little. It was not adopted: Go also sleeps for
 - Each message of 512 bytes or more between offices is acknowledged at once by a message of its own, which could ride on the answer.
 - A voter makes the draft for a rerun even if it then lodges.
 - Every turn flushes the whole node, which took 12 s.
-- `rush.json` was not measured again.

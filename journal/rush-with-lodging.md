@@ -1,6 +1,21 @@
 # The rush, before and after lodging
 
-[performance.md](../docs/performance.md#the-rush-with-lodging) has three alternating runs of `rush.json` at bac3e5e5. An earlier series, at e0fdd5b8 and on the same kind of machine, had a failure on each side.
+[performance.md](../docs/performance.md#the-rush-with-lodging) has the present figures of `rush.json`. These are of bac3e5e5, which had lodging under the old close and no keepers, on seeds 81310 to 81312.
+
+| | 0.8.0 | bac3e5e5 | target |
+| --- | --- | --- | --- |
+| **`service_s.p99`** | 5.53, 4.89, 5.10 s | **1.71, 1.77, 1.36 s** | 1.0 s, **missed** |
+| `service_s.p50` | 0.88, 0.61, 0.67 s | 0.65, 0.67, 0.59 s | 0.50 s, **missed** |
+| `wait_s.p99` | 22.0, 21.5, 23.4 s | 13.9, 13.8, 13.8 s | |
+| `leave_s.p99` | | 9.7, 9.7, 9.6 s | |
+| voted | 99.42, 99.40, 99.44% | 99.89, 99.88, 99.91% | |
+| stranded | 81, 83, 57 | 63, 66, 41 | |
+| shuffled jointly | all | 91.4, 91.3, 91.1% | 80%, met |
+| `total_s` | 1.6, 3.5, 4.3 s | **16.9, 5.4, 18.6 s** | 1.5 s, **missed** |
+| all servers' CPU for a voter | 7.3, 7.2, 7.3 ms | 7.8, 7.7, 7.6 ms | 0.6 of 0.8.0's, **missed** |
+| the machine's load at its peak | 87, 85, 86% | 86, 87, 85% | |
+
+An earlier series, at e0fdd5b8 and on the same kind of machine, had a failure on each side.
 
 | Seed | 0.8.0: p99, total | With lodging: p99, total |
 | --- | --- | --- |
@@ -13,7 +28,7 @@ The collapse was not traced. A leap of 74 s brings last call to the start of the
 Two guesses were wrong:
 
 - We expected the cheaper roll calls to lower the servers' CPU. By themselves they and the cheaper links saved about 14%, but with lodging the whole is 4 to 7% above 0.8.0.
-- We took the 10 s until the total for one silent lodger, and cut that wait to 4 s. The next series took 16.9, 5.4 and 18.6 s. The long ones are near the 15 s that the old close allows for a blackout, so dropouts may pass for one. That is unchecked.
+- We took the 10 s until the total for one silent lodger, and cut that wait to 4 s. The next series took 16.9, 5.4 and 18.6 s. The long ones are near the 15 s that the old close allows for a blackout, so dropouts may pass for one. [The new close](lost-time.md) has shown no such wait in three runs.
 
 ## At half the rate
 
