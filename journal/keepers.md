@@ -112,6 +112,7 @@ The storms found one stall, in 7 of the first 6,000 seeds with wiped offices: an
 | 100,000 | 70 MB | 0.7 s | 5.0 s | 5.5 s |
 
 That is 55 µs a ballot, nearly all in the checks, which run side by side. So a million would take about 50 s on those four cores. That is extrapolated, and with AVX-512 IFMA.
+With `--ballots 1000000 --cores 10`, in one run at 15dbb322 on a quiet machine, the log had 693 MB. A restart took 4.6 s, and a rebuild 13.1 s, with 53 s of CPU at one replica.
 Skipping the checks of entries that had counted was not needed, and is not possible as the log is: a false ballot is in its entry too, and only the check leaves it out.
 One thing was serial. The first 16 MiB were examined before the keys were applied, and so checked one by one in the turns. The look ahead now grows with the log. Its gain was not measured by itself.
 

@@ -40,6 +40,16 @@ The same rush with 1,250 voters a second, at 090fda63. Lodgers are a larger shar
 | 81321 | 5.77 s, 41.9 s, 2.7 s, 62% | 2.10 s, 17.2 s, 7.3 s, 63% |
 | 81322 | 5.99 s, 43.0 s, 1.6 s, 59% | 1.55 s, 17.3 s, 18.1 s, 66% |
 
+With keepers and the new close, at 15dbb322, 85% shuffled jointly and no run broke a promise.
+
+| Seed | 0.8.0: p99, p99 of the whole wait, total, load, servers' CPU for a voter | 15dbb322 |
+| --- | --- | --- |
+| 81340 | 6.74 s, 45.7 s, 2.5 s, 75%, 12.6 ms, on a busy host | 1.95 s, 17.2 s, 3.4 s, 56%, 9.7 ms |
+| 81341 | 7.16 s, 45.0 s, 1.7 s, 62%, 11.2 ms | 1.72 s, 16.9 s, 3.5 s, 51%, 9.2 ms |
+| 81342 | 6.23 s, 43.0 s, 1.5 s, 64%, 11.2 ms | 1.73 s, 17.3 s, 3.3 s, 52%, 9.0 ms |
+
+The p99 is no lower than at the full rate, on a machine that is half idle, so CPU does not set it. Our guess is the gap of up to a second between entries of lodgements. That is unchecked.
+
 ## What the fixes of 0.8.0 had cost
 
 On one machine, 0.7.0 and 0.8.0 ran in turn, three times each: `referendum rehearse scenarios/rush.json --seed 9701` at 2e249b6, and `scenarios/silence.json --seed 7101` at b4c5638. No run that ended broke a promise.
