@@ -32,6 +32,8 @@ type Status struct {
 	Applied uint64    `json:"applied"` // index of the last log entry applied
 	Clock   time.Time `json:"clock"`   // this replica's own wall clock
 
+	Occasion uint64 `json:"occasion,omitempty,string"` // what an order to leave out a keeper must name
+
 	Peers   Reach `json:"peers"`            // the office's other replicas
 	Relays  Reach `json:"relays"`           // the office's relays
 	Holders Reach `json:"holders,omitzero"` // the replicas of a municipal office's holders

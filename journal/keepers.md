@@ -120,3 +120,21 @@ One thing was serial. The first 16 MiB were examined before the keys were applie
 
 `vouch` let an office do without all witnesses on one official's word, and a mistake let residents vote twice. The order names one keeper, and one must remain.
 It is held in memory for a minute, since the list in the log takes over. At first the replicas told each other that they had it. A planted bug showed that this changed nothing, so that message went.
+
+At first it named only a day, and a copy could be posted again for 12 to 36 hours. After a second restore in that time it lost what only that keeper held: `TestCopyOfAnOrderExcusesNoLaterRestore`.
+
+| what the order could name | verdict |
+| --- | --- |
+| The log's end, or the term | A second restore of the same backup has the same |
+| Nothing, if the log recorded it as spent | The restore takes that record too |
+| A random number of each replica's process | Taken. Every restore starts new processes. The number also changes when a working leader is lost, so that machines which run on cannot use the order twice |
+
+The price is that both officials' machines must reach the office, and that a restart between their signatures voids the first.
+
+## A parent without a shared secret
+
+Secrets of version 1 give a parent's replicas nothing in common, so anybody can derive the key of its copy. That concerns only votes under manifests 1 to 3.
+Three signing keys give no common secret without an exchange, whose result a wiped office would have lost. Nor is there anything to hide: such a log has seals, declarations and extensions, which the office publishes, and no holder's record.
+
+We had thought that signed hashes protected such a copy. They did not, since a rebuild took any entry that opened. So one lying keeper could give a wiped parent a forged log: `TestKeeperCannotForgeTheLogOfAParentWithoutASharedSecret`.
+Under such a key, fetched entries now wait in memory until they reach a note that the office's majority has signed.

@@ -23,6 +23,11 @@ The leader could keep back its "waiting for other voters" until the log has her.
 
 **Credentials that leave in turn** (*leavers-hold-an-office-open*). The limit of 100 s ends the hearing, but by then the leader has met them all, and it waits eight times for each. We thought of waiting for no leaver after that limit. The same credentials could then stay connected in turn, and send no lodgement. A limit on those too would close on an honest line that an overload has made long. Neither was built.
 
+**An office that is lost together with a keeper** (*office-and-keeper-lost-together*). For about 10 s, one keeper office can have the only other copy of an entry. Suppose that it is restored to a moment before that entry, and the office is wiped.
+Every disk then has the very bytes that it would have if the office had burnt before the entry, and the keeper had lost power. That office must go on, so no rule can notice the first case. A keeper cannot tell a restore from a restart.
+To wait whenever a keeper has restarted would make each rebuild after a blackout need an order, from officials who know no more. The only mend is a second keeper office for each entry, if only for its note. That doubles the keepers' syncs, and moves the limit to three offices that are lost within 10 s.
+The voters concerned do notice: their receipts cannot be proven in the sealed log.
+
 **An entry that goes to a slow keeper** (*slow-keeper-delays-an-entry*). To ask every keeper at once takes nine messages and syncs for each entry, in place of three.
 
 **A line that gives up in a restart** (*leavers-pass-for-an-outage*) [cannot be told from one that is kept out](bugs/leavers-pass-for-an-outage.md).

@@ -13,7 +13,7 @@ const (
 	leaveOutLabel = "referendum leave out v1"
 
 	// MaxLeaveOutLife is how far ahead of an office's clock an order to leave out a keeper may end.
-	// Officials judge the faults of one day, and a copy of their order must not decide a later restore.
+	// Officials judge the faults of one day, and a virtual machine that is resumed later still has its occasion.
 	MaxLeaveOutLife = 48 * time.Hour
 )
 
@@ -23,6 +23,9 @@ const (
 type LeaveOut struct {
 	Keeper int       // an office
 	Until  time.Time // in whole seconds; from then on no replica takes the order
+	// Occasions has a number for each of the office's replicas, as its status gave it, or 0. A replica has a new one
+	// after each start and each loss of a leader, and then refuses the order. So no copy of it decides a later restore.
+	Occasions []uint64
 }
 
 // HoldsAt reports whether a replica whose clock shows that time takes the order.
@@ -41,10 +44,15 @@ func NewLeaveOut(m *federation.Manifest, office int, l LeaveOut) (*Order, error)
 		return nil, malformed("%s is no keeper of %s", m.Offices[l.Keeper].ID, id)
 	case len(keepers) == 1:
 		return nil, malformed("%s is the only keeper of %s, so it must be rebuilt", m.Offices[l.Keeper].ID, id)
+	case len(l.Occasions) != len(m.Offices[office].Replicas):
+		return nil, malformed("the order must name an occasion for each replica of %s", id)
 	}
 	l.Until = l.Until.UTC().Truncate(time.Second)
 	body := fmt.Appendf(nil, "%s\nmanifest %x\noffice %s\nkeeper %s\nuntil %s\n",
 		leaveOutLabel, m.Hash[:], id, m.Offices[l.Keeper].ID, l.Until.Format(time.RFC3339))
+	for _, occasion := range l.Occasions {
+		body = fmt.Appendf(body, "occasion %d\n", occasion)
+	}
 	document := Document{Signers: m.OrderSigners(office), purpose: federation.PurposeOrder, body: body}
 	return &Order{Document: document, Office: office, LeaveOut: &l}, nil
 }
@@ -59,6 +67,9 @@ func OpenPosted(m *federation.Manifest, text []byte) (*Order, error) {
 	p.opening(leaveOutLabel)
 	office := p.key("office").office()
 	l := LeaveOut{Keeper: p.key("keeper").office(), Until: p.key("until").time()}
+	for p.err == nil && len(l.Occasions) < len(m.Offices[office].Replicas) {
+		l.Occasions = append(l.Occasions, p.key("occasion").number())
+	}
 	if p.err != nil {
 		return nil, p.err
 	}

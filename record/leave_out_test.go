@@ -2,6 +2,8 @@ package record_test
 
 import (
 	"bytes"
+	"math"
+	"reflect"
 	"testing"
 	"time"
 
@@ -24,14 +26,14 @@ func TestAnOrderToLeaveOutTakesTwoOfficialsUnderAnyManifestAndEntersNoLog(t *tes
 		spec := federationtest.Flat(1, 1, 1)
 		spec.Version = version
 		f := federationtest.New(spec)
-		m, l := f.Manifest, record.LeaveOut{Keeper: 1, Until: time.Unix(2e9, 0).UTC()}
+		m, l := f.Manifest, record.LeaveOut{Keeper: 1, Until: time.Unix(2e9, 0).UTC(), Occasions: []uint64{math.MaxUint64, 0, 7}}
 		for _, office := range []int{0, m.Top} {
 			order := must.Get(record.NewLeaveOut(m, office, l))
 			if _, err := record.OpenPosted(m, signedBy(f, &order.Document, 1)); err == nil {
 				t.Error("one official is enough")
 			}
 			text := signedBy(f, &order.Document, 2)
-			if got, err := record.OpenPosted(m, text); err != nil || *got.LeaveOut != l || got.Office != office {
+			if got, err := record.OpenPosted(m, text); err != nil || !reflect.DeepEqual(*got.LeaveOut, l) || got.Office != office {
 				t.Errorf("version %d: got %+v, %v", version, got, err)
 			}
 			if _, err := record.OpenDispatched(m, text); err == nil {
@@ -53,7 +55,7 @@ func TestAnOrderToLeaveOutHoldsForTwoDaysAtMost(t *testing.T) {
 func FuzzLeaveOutAndDestruction(f *testing.F) {
 	fed := federationtest.New(federationtest.Flat(1, 1, 1))
 	m, at := fed.Manifest, time.Unix(2e9, 0)
-	order := signedBy(fed, &must.Get(record.NewLeaveOut(m, 0, record.LeaveOut{Keeper: 1, Until: at})).Document, 2)
+	order := signedBy(fed, &must.Get(record.NewLeaveOut(m, 0, record.LeaveOut{Keeper: 1, Until: at, Occasions: []uint64{1, 2, 3}})).Document, 2)
 	destruction := signedBy(fed, &record.NewDestruction(m, 0, at).Document, 2)
 	f.Add(order)
 	f.Add(destruction)

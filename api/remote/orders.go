@@ -29,6 +29,25 @@ func (c *Client) Order(ctx context.Context, office int, order *record.Order) err
 	return c.insist(ctx, office, api.OrdersName, order.Dispatched())
 }
 
+// Occasions returns [record.LeaveOut.Occasions] for an office as it is now. A majority of its replicas must answer.
+func (c *Client) Occasions(ctx context.Context, office int) ([]uint64, error) {
+	const patience = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	o := &c.manifest.Offices[office]
+	occasions := make([]uint64, len(o.Replicas))
+	var failures []error
+	for a := range fan.Once(ctx, len(o.Replicas), question[api.Status](c.Status).at(office)) {
+		if occasions[a.From] = a.Value.Occasion; a.Err != nil {
+			failures = append(failures, a.Err)
+		}
+	}
+	if len(o.Replicas)-len(failures) < o.Majority() {
+		return nil, fmt.Errorf("no majority of %s answers: %w", o.ID, failures[0])
+	}
+	return occasions, nil
+}
+
 // LeaveOut is [Client.Order] for an order to leave out a keeper, at an office of any level. Only the
 // leader says that it is carried out. Replicas keep it in memory until then, so all get it again and again.
 func (c *Client) LeaveOut(ctx context.Context, order *record.Order) error {

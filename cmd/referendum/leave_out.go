@@ -31,17 +31,21 @@ func (c *leaveOutCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	client := remote.NewClient(m, remote.ClientConfig{Official: true})
+	defer client.Close()
+	occasions, err := client.Occasions(ctx, office)
+	if err != nil {
+		return err
+	}
 	// Noon of the next day in UTC is the same for two officials who sign at different machines.
 	until := time.Now().Truncate(24 * time.Hour).Add(36 * time.Hour)
-	order, err := record.NewLeaveOut(m, office, record.LeaveOut{Keeper: keeper, Until: until})
+	order, err := record.NewLeaveOut(m, office, record.LeaveOut{Keeper: keeper, Until: until, Occasions: occasions})
 	if err != nil {
 		return err
 	}
 	if complete, err := c.sign(m, &order.Document); !complete {
 		return err
 	}
-	client := remote.NewClient(m, remote.ClientConfig{Official: true})
-	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	if err := client.LeaveOut(ctx, order); err != nil {

@@ -144,7 +144,11 @@ func TestAnOrderLetsOfficesOfAnyLevelStartWithoutAKeeper(t *testing.T) {
 	restartOffices(s, leaf, top)
 	s.Pass(5 * time.Second)
 	give := func(to, of int, life time.Duration) (done bool, err error) {
-		order := recordtest.Signed(f, must.Get(record.NewLeaveOut(f.Manifest, of, record.LeaveOut{Keeper: gone, Until: federationtest.Opens.Add(life)})))
+		l := record.LeaveOut{Keeper: gone, Until: federationtest.Opens.Add(life)}
+		each(s.Offices[of], func(m *world.Machine) {
+			m.Turn(func() { l.Occasions = append(l.Occasions, simulation.NodeOn(m).Status().Occasion) })
+		})
+		order := recordtest.Signed(f, must.Get(record.NewLeaveOut(f.Manifest, of, l)))
 		for range 10 {
 			each(s.Offices[to], func(m *world.Machine) {
 				m.Turn(func() {

@@ -57,16 +57,20 @@ func placeAfter(prev Head, term uint64) sig.Digest {
 }
 
 // Keys seal and open the entries of one office under one manifest.
-type Keys struct{ secret sig.Digest }
+type Keys struct {
+	secret sig.Digest
+	// Public says that anybody can derive them, so that an entry which opens need not be the office's own.
+	Public bool
+}
 
 // NewKeys derives the keys from secrets that all the office's replicas have alike.
 func NewKeys(m *federation.Manifest, office int, s federation.Secrets) Keys {
 	secret := s.Shared
 	if secret == [32]byte{} && m.Offices[office].Municipal() {
-		// Secrets of version 1 have only the gateway's in common. A parent had none, and its log is public.
+		// Secrets of version 1 have only the gateway's in common. A parent had nothing, and publishes all that its log holds.
 		secret = s.Gateway
 	}
-	return Keys{sig.Hash(secret, "chain keys", m.Hash[:], wire.AppendU32(nil, office))}
+	return Keys{secret: sig.Hash(secret, "chain keys", m.Hash[:], wire.AppendU32(nil, office)), Public: secret == [32]byte{}}
 }
 
 // Seal encrypts the data of an entry of some term that follows prev.

@@ -53,7 +53,7 @@ func (n *Node) leaveOut(order *record.Order) (done bool, _ error) {
 	case !order.LeaveOut.HoldsAt(n.timeOrOwn()):
 		return false, fmt.Errorf("%w: the order has expired, or this replica's clock is wrong", api.ErrRefused)
 	}
-	done, err := n.replica.LeaveOut(order.LeaveOut.Keeper)
+	done, err := n.replica.LeaveOut(order.LeaveOut.Keeper, order.LeaveOut.Occasions[n.id.Replica])
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", api.ErrRefused, err)
 	}

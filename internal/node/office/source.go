@@ -21,7 +21,7 @@ func (n *Node) Status() api.Status {
 	n.replica.Check()
 	r := n.replica.Status()
 	status := api.Status{Ready: r.Ready && r.Waiting == "", Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
-	status.Alarm = cmp.Or(n.cosign.Alarm(), r.Alarm)
+	status.Alarm, status.Occasion = cmp.Or(n.cosign.Alarm(), r.Alarm), n.replica.Occasion()
 	n.presence.report(&status)
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()

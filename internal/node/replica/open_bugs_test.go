@@ -84,3 +84,17 @@ func TestFirstEntryWaitsOnlyForTheNearestKeeperOffice(t *testing.T) {
 		g.await("the commit", 9*time.Millisecond, func() bool { return g.isCommitted("a") })
 	}
 }
+
+// Only the first keeper office holds the last entry, and it is restored as the office burns down.
+func TestOfficeNoticesWhatItHasLostTogetherWithARestoredKeeper(t *testing.T) {
+	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was \"saved\"")
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(15 * time.Second)
+	restoreKeeper, mend := backUp(g.witnesses[:3]...), g.sever(g.machines, g.witnesses[3:])
+	g.commit("saved")
+	wipe(g.machines...)
+	restoreKeeper()
+	mend()
+	g.expectStall("keepers", 0, 1, 2)
+}

@@ -19,8 +19,7 @@ import (
 // That loses an entry only if the office's own disks have lost it too, and that keeper alone held it.
 
 // orderLasts is how long a replica goes by an order. Its sender repeats it until it is carried out,
-// and the log has the list from then on. So no order is stored. Only a copy that is posted again before it
-// expires can excuse a later restore.
+// and the log has the list from then on. So no order is stored.
 const orderLasts = time.Minute
 
 // orders says until when a replica has an order, for each keeper office by its place in the panel.
@@ -37,12 +36,27 @@ func (o *orders) inForce(now time.Duration) (offices smallset.Set) {
 var (
 	ErrNoSuchKeeper  = errors.New("that office is no keeper of this one")
 	ErrKeeperIsThere = errors.New("that keeper answers and has its copy, and this office is at work, so it needs no order")
+	ErrOtherOccasion = errors.New("this replica has restarted or lost its leader since the order was signed, so it must be signed anew")
 	ErrLastKeeper    = errors.New("that is the last keeper that this office has left")
 )
 
+// Occasion returns the number that an order must name. Nobody can foresee that of a later process, and every restore starts one.
+func (r *Replica) Occasion() uint64 { return r.incarnation + r.pastOccasions }
+
+// endOccasionWithLeader is called before the status changes. An order has done its work once
+// a leader's entries count, so whatever befalls the office after that leader is another occasion.
+func (r *Replica) endOccasionWithLeader(next Status) {
+	was := r.status
+	wasAtWork := was.Leader != NoLeader && r.appliedTerm == was.Term
+	if wasAtWork && (next.Leader != was.Leader || next.Term != was.Term) {
+		r.orders = orders{}
+		r.pastOccasions++
+	}
+}
+
 // LeaveOut takes the officials' order to do without a keeper office, given by its index
 // in the manifest. It works in any state, and reports whether the log now leaves that keeper out.
-func (r *Replica) LeaveOut(keeper int) (done bool, _ error) {
+func (r *Replica) LeaveOut(keeper int, occasion uint64) (done bool, _ error) {
 	office := slices.Index(r.panel.offices, keeper)
 	if office < 0 {
 		return false, ErrNoSuchKeeper
@@ -54,6 +68,8 @@ func (r *Replica) LeaveOut(keeper int) (done bool, _ error) {
 	switch {
 	case r.status.Leading && out.Has(office):
 		return true, nil
+	case occasion != r.Occasion():
+		return false, ErrOtherOccasion
 	case r.status.Leading && r.panel.hasMajorityIn(office, r.panel.those(isThere)):
 		return false, ErrKeeperIsThere
 	case r.log.lists.LeftOut().InBoth.Offices.With(office, true).Len() == len(r.panel.offices):

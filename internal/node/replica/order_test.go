@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -14,11 +15,18 @@ import (
 
 // order gives some replicas the order to leave out a machine's office, as the officials' command does, for up to 20 s.
 func (g *group) order(keeper *world.Machine, replicas ...*world.Machine) (done bool, err error) {
+	return g.orderFor(map[*world.Machine]uint64{}, keeper, replicas...)
+}
+
+// orderFor is order for given occasions. It adds those that are missing.
+func (g *group) orderFor(occasions map[*world.Machine]uint64, keeper *world.Machine, replicas ...*world.Machine) (done bool, err error) {
 	g.ordered = true
 	for end := g.Now() + 20*time.Second; !done && err == nil && g.Now() < end; g.Run(250 * time.Millisecond) {
 		for _, m := range replicas {
 			m.Turn(func() {
-				isOut, refusal := m.Program().(*notebook).LeaveOut(keeper.ID.Office)
+				n := m.Program().(*notebook)
+				occasions[m] = cmp.Or(occasions[m], n.Occasion())
+				isOut, refusal := n.LeaveOut(keeper.ID.Office, occasions[m])
 				done, err = done || isOut, errors.Join(err, refusal)
 			})
 		}
@@ -147,4 +155,45 @@ func TestKeeperThatIsRebuiltEmptyEndsTheWaitAfterABlackout(t *testing.T) {
 	g.expectStall(awaitsReading, 0, 1, 2)
 	wipe(g.witnesses[:3]...)
 	g.expectRebuild(3 * time.Second)
+}
+
+// The keeper comes back after the order, and alone holds an entry when the office is restored. It is silent then.
+func TestCopyOfAnOrderExcusesNoLaterRestore(t *testing.T) {
+	g, signed := newGroup(t, 1, 3), map[*world.Machine]uint64{}
+	g.commit("a")
+	keeper := g.witnesses[:3]
+	cutPower(keeper...)
+	g.restart()
+	if done, err := g.orderFor(signed, keeper[0], g.machines...); !done || err != nil {
+		t.Fatalf("the order is not carried out: %v", err)
+	}
+	start(keeper...)
+	g.keepBusy(3 * time.Second)
+	g.Run(15 * time.Second)
+	restore, mend := backUp(g.machines...), g.sever(g.machines, g.witnesses[3:])
+	g.commit("saved")
+	cutPower(keeper...)
+	restore()
+	mend()
+	if _, err := g.orderFor(signed, keeper[0], g.machines...); !errors.Is(err, replica.ErrOtherOccasion) {
+		t.Errorf("the copy gives %v", err)
+	}
+	start(keeper...)
+	g.expectRebuild(3 * time.Second)
+}
+
+func TestOrderEndsWithTheLeaderThatCarriedItOut(t *testing.T) {
+	g, signed := newGroup(t, 1, 3), map[*world.Machine]uint64{}
+	g.commit("a")
+	cutPower(g.witnesses[:3]...)
+	if done, err := g.orderFor(signed, g.witnesses[0], g.machines...); !done || err != nil {
+		t.Fatalf("the order is not carried out: %v", err)
+	}
+	start(g.witnesses...)
+	g.keepBusy(3 * time.Second)
+	g.machines[0].Kill()
+	g.expectService(time.Second)
+	if _, err := g.orderFor(signed, g.witnesses[0], g.machines[1]); !errors.Is(err, replica.ErrOtherOccasion) {
+		t.Errorf("the copy gives %v", err)
+	}
 }

@@ -34,11 +34,12 @@ type panelist struct {
 	holds    disklog.Position // of this process's notes; zero again once its link breaks
 	report   heardReport
 
-	reached, kept disklog.Position // its furthest note, and the end of its copy
-	knowsAClaim   bool
-	hearsLeader   bool          // by its last answer
-	ignoredUntil  time.Duration // it has named a note and not given its entries
-	took          time.Duration // to answer that it holds its last note
+	reached      witness.Note     // its furthest, which nobody need have checked
+	kept         disklog.Position // the end of its copy
+	knowsAClaim  bool
+	hearsLeader  bool          // by its last answer
+	ignoredUntil time.Duration // it has named a note and not given its entries
+	took         time.Duration // to answer that it holds its last note
 
 	heardAt time.Duration
 	origin  time.Time     // of its clock, by the answer heard then
@@ -211,8 +212,8 @@ func (r *Replica) receiveKeepersAnswer(from federation.ReplicaID, a keeper.Answe
 	if a.Report != nil {
 		s.takeReport(*a.Report)
 	}
-	if a.Memory.Reached.Compare(s.reached) > 0 {
-		s.reached = a.Memory.Reached.Position
+	if a.Memory.Reached.Compare(s.reached.Position) > 0 {
+		s.reached = a.Memory.Reached
 	}
 	s.answered, s.known, s.kept = true, s.known || a.Memory.Known, a.Kept.Position
 	// One that takes no entries goes on owing, so that it is named and left out as a silent one is.

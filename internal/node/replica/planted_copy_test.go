@@ -16,5 +16,7 @@ func init() {
 		{"a replacement leaves the old leader a keeper", "../witness/election.go", "e.Rested && ", "", "TestReplacementLeadsOnly"},
 		{"an order excuses a missing replica too", "../witness/quorum.go", "r.Skipped != 0 && d == Shallow", "r.Skipped != 0", "TestOfficeStartsAfterABlackoutWithout"},
 		{"an order outweighs a keeper that has more", "order.go", "With(s.office, false)", "With(s.office, offices.Has(s.office))", "TestMistakenOrder"},
+		{"an order holds for any occasion", "order.go", "case occasion != r.Occasion():", "case false:", "TestCopyOfAnOrder"},
+		{"a public key vouches for entries", "rebuild.go", "r.log.keys.Public &&", "false &&", "TestKeeperCannotForge"},
 	}...)
 }

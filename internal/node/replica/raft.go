@@ -182,6 +182,7 @@ func (r *Replica) announce() {
 		Leading: seen.state == raft.StateLeader && r.appliedTerm == seen.term,
 	}
 	if s != r.status {
+		r.endOccasionWithLeader(s)
 		r.status = s
 		r.machine.Changed(r.machineStatus())
 	}

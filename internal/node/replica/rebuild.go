@@ -15,6 +15,7 @@ import (
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/keeper"
+	"referendum/internal/node/witness"
 )
 
 // A rebuild fetches from the keepers what no replica of the office has, as after a restore or a fire.
@@ -144,6 +145,10 @@ func (r *Replica) receiveFetched(from federation.ReplicaID, piece keeper.Piece) 
 	if replacesTail && first <= r.lastAppliedOnDisk().Index {
 		return fmt.Errorf("its copy lacks entry %d, which was applied here", first)
 	}
+	if r.log.keys.Public && !r.isSignedByMajority(s, end) {
+		r.fetchUpToNote(s, entries, end)
+		return nil
+	}
 	if replacesTail && end.Term <= last.Term {
 		// These may be of a branch that was given up, and the tail that they would replace may have counted.
 		if len(entries) > len(b.pending) {
@@ -167,6 +172,29 @@ func (r *Replica) receiveFetched(from federation.ReplicaID, piece keeper.Piece) 
 		r.weighAnswers()
 	})
 	return nil
+}
+
+// isSignedByMajority reports whether a keeper's note vouches for a head, and so by its hash for all entries before it.
+func (r *Replica) isSignedByMajority(s *panelist, end chain.Head) bool {
+	return end == s.reached.Head && r.checker().CheckNote(s.reached) == nil
+}
+
+// fetchUpToNote lets entries that anybody could have sealed wait in memory, until they reach their keeper's note.
+// They may be forged, so they give way to those of the next keeper that is asked.
+func (r *Replica) fetchUpToNote(s *panelist, entries []*pb.Entry, end chain.Head) {
+	b, bytes := &r.rebuild, 0
+	if s.place != b.source || end == b.end && len(b.pending) > 0 {
+		return
+	}
+	for _, e := range entries {
+		bytes += len(e.GetData()) + entryOverhead
+	}
+	if end.Index >= s.reached.Index || bytes > maxBranch {
+		b.pending = nil
+		return
+	}
+	b.pending, b.end = entries, end
+	r.fetchFromKeeper(s.place)
 }
 
 // openPiece returns the entries that the log lacks of a piece, behind those that are pending, and their end.
@@ -197,7 +225,7 @@ func (r *Replica) giveUpNotesBeyond(best disklog.Position) {
 	b, p := &r.rebuild, &r.panel
 	for i := range p.panelists {
 		if s := &p.panelists[i]; s.reached.Compare(best) > 0 {
-			s.answered, s.known, s.reached = false, false, disklog.Position{}
+			s.answered, s.known, s.reached = false, false, witness.Note{}
 			s.ignoredUntil = r.host.Now() + backOff(giveUpAfter, b.givenUp, 3)
 		}
 	}

@@ -10,8 +10,11 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/keeper"
@@ -189,6 +192,37 @@ func TestKeeperCannotChangeWhatItGivesBack(t *testing.T) {
 		lie[len(lie)-1-lies%20]++
 		lies++
 		g.After(0, func() { g.machines[e.Peer.Replica].Turn(func() { g.node(e.Peer.Replica).Outside(e.Machine, lie) }) })
+		return true
+	}
+	wipe(g.machines...)
+	if g.expectRebuild(20 * time.Second); lies == 0 {
+		t.Error("no keeper lied")
+	}
+}
+
+// A parent's secrets of version 1 have nothing in common, so a keeper can seal entries for it.
+func TestKeeperCannotForgeTheLogOfAParentWithoutASharedSecret(t *testing.T) {
+	f := newFederation(3, 3)
+	top := f.Manifest.Top
+	for i := range f.Secrets[top] {
+		f.Secrets[top][i].Shared = [32]byte{}
+	}
+	groups, _ := startEveryOffice(t, world.New(1, federationtest.Opens), f)
+	g, lies := groups[top], 0
+	g.commit(strings.Repeat("a", 3<<20), strings.Repeat("b", 3<<20), "saved")
+	g.Run(15 * time.Second)
+	keys, honest := chain.NewKeys(f.Manifest, top, federation.Secrets{}), g.witnesses[len(g.witnesses)-1].ID.Office
+	g.Drop = func(e world.Event) bool {
+		fetched, _ := keeperMessage[keeper.Fetched](e)
+		if len(fetched.Piece.Entries) == 0 || e.Machine.Office == honest {
+			return false
+		}
+		const term = 9
+		fetched.Piece.Entries = []keeper.Sealed{{Term: term, Bytes: keys.Seal(fetched.Piece.After, term, []byte("forged"))}}
+		lies++
+		g.After(0, func() {
+			g.machines[e.Peer.Replica].Turn(func() { g.node(e.Peer.Replica).Outside(e.Machine, fetched.Encode()) })
+		})
 		return true
 	}
 	wipe(g.machines...)

@@ -182,6 +182,7 @@ type Replica struct {
 	cleanShutdown witness.CleanShutdown // as its disk had it at the start
 	rested        bool                  // and the whole office has started from that
 	orders        orders
+	pastOccasions uint64 // for orders, in this process
 	doubtful      bool   // no replica was sure at its start, so it is not until it knows of a leader
 	early         bool   // it has started on an empty log, without witnesses
 	replaced      bool   // with a majority of its office, as its last campaign has shown
