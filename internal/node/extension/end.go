@@ -5,6 +5,7 @@ import (
 
 	"referendum/federation"
 	"referendum/record"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -32,15 +33,13 @@ func (l *Ledger) askedToEnd(from federation.ReplicaID, entry []byte) {
 	switch s, _, valid := l.openEnd(entry); {
 	case !valid || !l.ready:
 	case l.ended[s], s.office == l.Self.Office && l.Closed(s.referendum):
-		l.send(from, endedMessage(s))
+		l.send(from, l.signed(endedAnswer(s)))
 	case l.mayEnd(s):
 		l.endBacklog.Offer(s, entry)
 	case l.known[s].order != nil: // the asker has missed it
 		l.send(from, noticeMessage(record.Notice{Office: s.office, Order: l.known[s].order}))
 	}
 }
-
-func endedMessage(s subject) []byte { return s.append([]byte{version, topicEnded}) }
 
 func (l *Ledger) lacksEnd(s subject) bool {
 	return l.Manifest.HoldsFor(l.Self.Office, s.office) && !l.ended[s]
@@ -71,7 +70,7 @@ func (l *Ledger) applyEnd(effect []byte) {
 	l.ended[s] = true
 	l.endBacklog.Settle(s)
 	if l.ready {
-		l.sendToOffice(l.Manifest.Offices[d.Office].Parent, endedMessage(s))
+		l.sendToOffice(l.Manifest.Offices[d.Office].Parent, l.signed(endedAnswer(s)))
 	}
 }
 
@@ -93,20 +92,49 @@ type enquiry struct {
 // MayBeOpen returns the towns, at or beneath a declaration's office, that may be serving an extension for all
 // that this replica knows. It asks them and their holders, and Config.Cleared says when there is news.
 func (l *Ledger) MayBeOpen(d *record.Declaration) (towns []int) {
-	m := l.Manifest
-	if !m.TakesVoters() || !l.Clock().Before(m.Referenda[d.Referendum].Closes.Add(record.MaxExtension)) {
+	if !l.needsClearance(d) {
 		return nil
 	}
-	for town := range m.Offices {
-		if o := &m.Offices[town]; !o.Municipal() || o.Electorate == 0 || !m.Covers(d.Office, town) {
-			continue
-		}
+	for _, town := range townsOf(l.Manifest, d) {
 		if s := (subject{town, d.Referendum}); !l.hasEnded(s) {
 			towns = append(towns, town)
 			l.enquire(s, d)
 		}
 	}
 	return towns
+}
+
+// WithClearance returns what to propose for the entry of a declaration, once [Ledger.MayBeOpen] has no town left.
+func (l *Ledger) WithClearance(d *record.Declaration, entry []byte) []byte {
+	m := l.Manifest
+	var c Clearance
+	for _, town := range townsOf(m, d) {
+		s := subject{town, d.Referendum}
+		if !l.hasEnded(s) { // so it is late enough to do without
+			return entry
+		}
+		c = append(c, l.enquiries[s].ended.statements(m, askedAbout(m, town), endedAnswer(s))...)
+	}
+	return c.Attach(entry)
+}
+
+func (l *Ledger) needsClearance(d *record.Declaration) bool {
+	return l.Clock().Before(NeedsClearanceUntil(l.Manifest, d))
+}
+
+// townsOf returns the towns with voters at or beneath a declaration's office.
+func townsOf(m *federation.Manifest, d *record.Declaration) (towns []int) {
+	for town := range m.Offices {
+		if o := &m.Offices[town]; o.Municipal() && o.Electorate > 0 && m.Covers(d.Office, town) {
+			towns = append(towns, town)
+		}
+	}
+	return towns
+}
+
+// askedAbout returns the offices that can tell of a town's end.
+func askedAbout(m *federation.Manifest, town int) []int {
+	return append([]int{town}, m.Holders(town)...)
 }
 
 func (l *Ledger) enquire(s subject, d *record.Declaration) {
@@ -116,7 +144,7 @@ func (l *Ledger) enquire(s subject, d *record.Declaration) {
 	if q, now := l.enquiries[s], l.Host.Now(); now >= q.next {
 		q.next = now + tellEvery
 		question := append(wire.AppendU32([]byte{version, topicEnd}, s.office), d.Encode()...)
-		l.ask(append([]int{s.office}, l.Manifest.Holders(s.office)...), q.ended, question)
+		l.ask(askedAbout(l.Manifest, s.office), q.ended, question)
 	}
 }
 
@@ -130,11 +158,11 @@ func (l *Ledger) hasEnded(s subject) bool {
 	return l.Manifest.MostHolders(s.office, holders) || q.ended.missing(l.Manifest, s.office) == nil
 }
 
-func (l *Ledger) takeEnded(from federation.ReplicaID, s subject) {
+func (l *Ledger) takeEnded(from federation.ReplicaID, signature sig.Signature, s subject) {
 	if l.enquiries[s] == nil || l.hasEnded(s) {
 		return
 	}
-	l.enquiries[s].ended[from] = true
+	l.enquiries[s].ended[from] = signature
 	if l.hasEnded(s) {
 		l.Cleared()
 	}

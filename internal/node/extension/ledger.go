@@ -28,6 +28,7 @@ type Config struct {
 	Host     host.Host
 	Manifest *federation.Manifest
 	Self     federation.ReplicaID
+	Signer   *federation.Signer
 	Propose  func(entry []byte) error
 	// Ended says what in the applied state has taken an office for closed. It is empty if nothing has.
 	Ended func(office, referendum int) string

@@ -6,18 +6,45 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/record"
+	"referendum/sig"
 	"referendum/wire"
 )
 
-// A message of host.KindExtension has a version and a topic.
+// A message of host.KindExtension has a version and a topic. An answer ends with its sender's signature of the rest.
 const (
-	version = 2
+	version = 3
 
 	topicNotice = 1 // a notice follows
 	topicLogged = 2 // the answer, once the log has it: a subject, u64 closing time in Unix seconds, u8 whether it came too late
 	topicEnd    = 3 // u32 town, and a declaration of its failure, or of that of an office above it
 	topicEnded  = 4 // the answer, once no extension can follow: a subject
 )
+
+const purposeAnswer sig.Purpose = "closing time"
+
+func loggedAnswer(s subject, closes time.Time, late bool) []byte {
+	return wire.AppendBool(wire.AppendU64(s.append([]byte{version, topicLogged}), uint64(closes.Unix())), late)
+}
+
+func endedAnswer(s subject) []byte { return s.append([]byte{version, topicEnded}) }
+
+func (l *Ledger) signed(answer []byte) []byte {
+	signature := l.Signer.Sign(purposeAnswer, answer)
+	return append(answer, signature[:]...)
+}
+
+// readSignature reads the end of an answer, and reports whether all of it is well formed and truly signed.
+func (l *Ledger) readSignature(r *wire.Reader, from federation.ReplicaID, message []byte) (signature sig.Signature, valid bool) {
+	r.Fill(signature[:])
+	if r.Done() != nil {
+		return signature, false
+	}
+	s := federation.Statement{
+		Office: from.Office, Body: message[:len(message)-len(signature)],
+		Signatures: []federation.ReplicaSignature{{Replica: from.Replica, Signature: signature}},
+	}
+	return signature, l.Manifest.CheckSigned(purposeAnswer, s, nil) == nil
+}
 
 func (s subject) append(b []byte) []byte {
 	return wire.AppendU32(wire.AppendU32(b, s.office), s.referendum)
@@ -53,26 +80,29 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 			l.send(from, l.loggedMessage(n))
 		}
 	case topicLogged:
-		if s, closes, late := readSubject(r), time.Unix(int64(r.U64()), 0), r.Bool(); r.Done() == nil {
-			l.takeLogged(from, s, closes, late)
+		s, closes, late := readSubject(r), time.Unix(int64(r.U64()), 0), r.Bool()
+		if signature, valid := l.readSignature(r, from, body); valid {
+			l.takeLogged(from, signature, s, closes, late)
 		}
 	case topicEnd:
 		l.askedToEnd(from, append([]byte{EndMark}, r.Rest()...))
 	case topicEnded:
-		if s := readSubject(r); r.Done() == nil {
-			l.takeEnded(from, s)
+		s := readSubject(r)
+		if signature, valid := l.readSignature(r, from, body); valid {
+			l.takeEnded(from, signature, s)
 		}
 	}
 }
 
-// voices are the replicas that have said one thing.
-type voices map[federation.ReplicaID]bool
+// voices are the replicas that have said one thing, with their signatures of it.
+type voices map[federation.ReplicaID]sig.Signature
 
 // missing returns the replicas of an office that have not said it, unless a majority has.
 func (v voices) missing(m *federation.Manifest, office int) (replicas []federation.ReplicaID) {
 	o := &m.Offices[office]
 	for i := range o.Replicas {
-		if id := (federation.ReplicaID{Office: office, Replica: i}); !v[id] {
+		id := federation.ReplicaID{Office: office, Replica: i}
+		if _, said := v[id]; !said {
 			replicas = append(replicas, id)
 		}
 	}

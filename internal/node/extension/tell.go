@@ -7,7 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/record"
-	"referendum/wire"
+	"referendum/sig"
 )
 
 // tellEvery paces a question that has had no answer.
@@ -25,27 +25,27 @@ type intentionKey struct {
 	closes     int64 // in Unix seconds
 }
 
-// Intend reports whether most of this town's holders have logged an extension in time, so that the town may
-// carry it out. If not it asks them, and calls agreed once they have. It repeats nothing by itself, since the
+// Intend returns the clearance with which this town may carry out an extension, once most of its holders
+// have logged that in time. Until then it returns nil, asks them, and calls agreed once they have. It repeats nothing by itself, since the
 // officials repeat their order. It is record.ErrCannotAmend if too many of them have taken the town for closed.
-func (l *Ledger) Intend(order *record.Order, agreed func()) (bool, error) {
+func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
 	m, town, key := l.Manifest, l.Self.Office, intentionKey{order.Extend.Referendum, order.Extend.Closes.Unix()}
 	if l.intentions[key] == nil {
 		l.intentions[key] = &intention{timely: voices{}, late: voices{}}
 	}
 	i := l.intentions[key]
 	if l.isAgreed(i) {
-		return true, nil
+		return i.timely.statements(m, m.Holders(town), loggedAnswer(subject{town, key.referendum}, order.Extend.Closes, false)), nil
 	}
 	if _, left := i.late.split(m, town); !m.MostHolders(town, left) {
-		return false, fmt.Errorf("%w: its holders have taken %s for closed, so that it can be recorded as failed or counted", record.ErrCannotAmend, m.Offices[town].ID)
+		return nil, fmt.Errorf("%w: its holders have taken %s for closed, so that it can be recorded as failed or counted", record.ErrCannotAmend, m.Offices[town].ID)
 	}
 	i.agreed = agreed
 	if now := l.Host.Now(); now >= i.next {
 		i.next = now + tellEvery
 		l.ask(m.Holders(town), i.timely, noticeMessage(record.Notice{Office: town, Order: order}))
 	}
-	return false, nil
+	return nil, nil
 }
 
 func (l *Ledger) isAgreed(i *intention) bool {
@@ -57,19 +57,19 @@ func noticeMessage(n record.Notice) []byte { return n.Append([]byte{version, top
 
 func (l *Ledger) loggedMessage(n record.Notice) []byte {
 	s := subject{n.Office, n.Order.Extend.Referendum}
-	return wire.AppendBool(wire.AppendU64(s.append([]byte{version, topicLogged}), uint64(n.Order.Extend.Closes.Unix())), l.known[s].late != "")
+	return l.signed(loggedAnswer(s, n.Order.Extend.Closes, l.known[s].late != ""))
 }
 
-func (l *Ledger) takeLogged(from federation.ReplicaID, s subject, closes time.Time, late bool) {
+func (l *Ledger) takeLogged(from federation.ReplicaID, signature sig.Signature, s subject, closes time.Time, late bool) {
 	if last := l.latest[s.referendum]; last.Order != nil && last.Office == s.office && last.Order.Extend.Closes.Unix() == closes.Unix() {
-		l.told[s.referendum][from] = true
+		l.told[s.referendum][from] = signature
 	}
 	switch i := l.intentions[intentionKey{s.referendum, closes.Unix()}]; {
 	case i == nil || s.office != l.Self.Office || l.isAgreed(i):
 	case late:
-		i.late[from] = true
+		i.late[from] = signature
 	default:
-		i.timely[from] = true
+		i.timely[from] = signature
 		if l.isAgreed(i) {
 			i.agreed()
 		}

@@ -3,6 +3,7 @@ package office
 import (
 	"time"
 
+	"referendum/internal/node/extension"
 	"referendum/record"
 )
 
@@ -37,7 +38,7 @@ func (n *Node) hasClosed(referendum int) bool {
 	return n.municipal != nil && n.municipal.box.Closed()&n.office().LanesOf(referendum) != 0
 }
 
-// holdersAgree reports whether an extension may go into the log. If it may only later, the order is taken up again then.
-func (n *Node) holdersAgree(order *record.Order) (bool, error) {
+// askHolders returns the clearance with which an extension may go into the log, or nil. If one comes later, the order is taken up again then.
+func (n *Node) askHolders(order *record.Order) (extension.Clearance, error) {
 	return n.extensions.Intend(order, func() { _, _ = n.Order(order) }) // the officials learn how it went when they ask again
 }

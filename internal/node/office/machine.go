@@ -24,6 +24,8 @@ type machine struct {
 	extensions *extension.Ledger
 	keyring    *keyring.Keyring // nil above the municipal level
 	notices    *notices.Desk    // the same
+
+	admit func(replica.Entry) (_ replica.Entry, allowed bool) // see [Node.cleared]
 }
 
 // guestOf returns nil for an entry or effect of the main machine.
@@ -61,7 +63,16 @@ func (m *machine) Examine(e replica.Entry) (finding any, checks []func()) {
 }
 
 // Judge implements replica.Machine.
-func (m *machine) Judge(e replica.Entry) []byte { return m.ownerOf(e.Data).Judge(e) }
+func (m *machine) Judge(e replica.Entry) []byte {
+	if g := m.guestOf(e.Data); g != nil {
+		return g.Judge(e)
+	}
+	e, allowed := m.admit(e)
+	if !allowed {
+		return nil
+	}
+	return m.main.Judge(e)
+}
 
 // Apply implements replica.Machine. It goes by the effect, since a replay has no data.
 func (m *machine) Apply(e replica.Entry, effect []byte) { m.ownerOf(effect).Apply(e, effect) }

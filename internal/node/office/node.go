@@ -81,7 +81,7 @@ func Open(c Config) (*Node, error) {
 		c.Memo = sig.NewMemo(remembered)
 	}
 	n.extensions = extension.New(extension.Config{
-		Host: c.Host, Manifest: c.Manifest, Self: c.ID, Propose: propose, Ended: n.ended, Clock: n.clock, Closed: n.hasClosed,
+		Host: c.Host, Manifest: c.Manifest, Self: c.ID, Signer: n.signer, Propose: propose, Ended: n.ended, Clock: n.clock, Closed: n.hasClosed,
 		Cleared: func() { n.parent.Resend() },
 		Moved:   func(office, referendum int) { n.holder.Withdraw(office, referendum) },
 	})
@@ -107,7 +107,9 @@ func Open(c Config) (*Node, error) {
 	} else {
 		n.parent = rollup.NewParent(n.Publisher)
 		n.main, n.parent.Closes, n.parent.MayBeOpen = n.parent, n.extensions.OpenUntil, n.extensions.MayBeOpen
+		n.parent.WithClearance, config.Due = n.extensions.WithClearance, n.failureDue
 	}
+	n.admit = n.cleared
 	var err error
 	n.replica, err = replica.Open(config)
 	if err != nil {

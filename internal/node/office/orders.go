@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"referendum/api"
+	"referendum/internal/node/extension"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -24,8 +25,9 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if err := box.CheckOrder(order); err != nil {
 		return false, err
 	}
+	var clearance extension.Clearance
 	if order.Extend != nil {
-		if agreed, err := n.holdersAgree(order); !agreed {
+		if clearance, err = n.askHolders(order); clearance == nil {
 			return false, err
 		}
 	}
@@ -35,6 +37,9 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	}
 	if entry == nil || n.municipal.leading == nil || n.municipal.awaitsExtension(order) {
 		return false, nil
+	}
+	if clearance != nil {
+		entry = clearance.Attach(entry)
 	}
 	if n.replica.Propose(entry) != nil {
 		return false, api.ErrNotReady

@@ -143,9 +143,16 @@ func (p *Parent) forward(held *proposal) {
 		p.host.Send(federation.ReplicaID{Office: p.self.Office, Replica: leader}, host.KindToParent, held.encoded)
 	case held.proposed == p.status.Term:
 		// A leader keeps its entry for as long as it keeps its term.
-	case p.due(held.filling) && p.log.Propose(held.encoded) == nil:
+	case p.due(held.filling) && p.log.Propose(p.entryOf(held)) == nil:
 		held.proposed = p.status.Term
 	}
+}
+
+func (p *Parent) entryOf(held *proposal) []byte {
+	if d := held.filling.Declaration; d != nil {
+		return p.WithClearance(d, held.encoded)
+	}
+	return held.encoded
 }
 
 // due keeps a declaration out of the log until a majority's clocks have passed

@@ -27,6 +27,8 @@ type Parent struct {
 	Closes func(child, referendum int) time.Time
 	// MayBeOpen returns the towns whose extensions could make a declaration premature, and tries to find out. At first it knows of none.
 	MayBeOpen func(*record.Declaration) []int
+	// WithClearance returns what to propose for the entry of a declaration. At first that is the entry itself.
+	WithClearance func(_ *record.Declaration, entry []byte) []byte
 
 	publisher *Publisher
 	host      host.Host
@@ -50,9 +52,10 @@ func NewParent(publisher *Publisher) *Parent {
 	return &Parent{
 		publisher: publisher, host: publisher.host, m: publisher.m, self: publisher.self,
 		status: replica.Status{Leader: replica.NoLeader}, memo: sig.NewMemo(rememberedSeals),
-		Closes:    func(_, referendum int) time.Time { return publisher.m.Referenda[referendum].Closes },
-		MayBeOpen: func(*record.Declaration) []int { return nil },
-		sheets:    newSheets(publisher.office()),
+		Closes:        func(_, referendum int) time.Time { return publisher.m.Referenda[referendum].Closes },
+		MayBeOpen:     func(*record.Declaration) []int { return nil },
+		WithClearance: func(_ *record.Declaration, entry []byte) []byte { return entry },
+		sheets:        newSheets(publisher.office()),
 	}
 }
 
@@ -69,6 +72,12 @@ func (p *Parent) open(encoded []byte) (record.Filling, *slot, error) {
 	}
 	s, err := p.slot(f)
 	return f, s, err
+}
+
+// DeclarationIn returns the failure that an entry records, or nil.
+func (p *Parent) DeclarationIn(entry []byte) *record.Declaration {
+	f, _ := openFilling(p.m, entry, p.memo) // an entry that does not open records nothing
+	return f.Declaration
 }
 
 func (p *Parent) slot(f record.Filling) (*slot, error) {
