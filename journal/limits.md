@@ -53,7 +53,9 @@ Signed tenures would stop the second, which is the one that the test shows. The 
 gets the same messages as if the voter had never come. So no rule of theirs can count it. Followers could add their own doors' voters to a close, but a small office's voters all try one door first, and that may be the liar's.
 A follower now signs the leader's word that a voter is in line, but sees only a mark, and so cannot hold the leader to it. Followers that kept the requests which they confirm could, for voters who have waited that long. That is possible, and was not built. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log.
 
-**A leader that skips the holders** (*leader-skips-the-holders*). The holders' answers about an extension are unsigned, so the followers take the leader's word that it has them. An entry that carried a majority's signed answers would end this. That is possible, and was not built.
+**A leader that skips the holders** (*leader-skips-the-holders*, ended). The holders' answers about an extension were unsigned, so the followers took the leader's word that it had them. They are now signed, and the entry carries them as its *clearance*.
+The other way was for each follower to ask the holders before it stores the entry. That makes a replay depend on who can be reached, and stalls the log for a follower that is cut off.
+A failure that is recorded seven days late needs no clearance, and no entry can prove the time, so followers go by their clocks as they do for a close. A clearance would hide an early close from that check, so it is valid only around an extension or a failure.
 
 **A door that delays its voters** (*door-delays-its-voters*). A voter [leaves a door](bugs/door-keeps-voters-waiting.md) that cannot show that the leader has it. That takes 20 s, since an honest door under load may hold a join for 7 s, and a confirmation may be lost or wait behind an invitation.
 By then the office may have closed. A door can also pass a join on and drop its invitation; the voter is then listed. Only a voter who stays connected to two doors would be safe, which doubles every office's connections and shows each voter to a second possible liar. It was not built.

@@ -439,3 +439,8 @@ This was a reading, and is no proof. It found no reuse of a key and nonce in the
 The rehearsal counts a dropout who returns after last call, and is refused as *unheard*, as having dropped out. A second reader found that as strict as before: 0.8.0 told such a voter *closed* or *stranded*, and both were counted so. A voter who stayed, or was back by last call, still counts as kept out.
 
 Since waiters are logged, the planted *vote before catching up* shows as two replicas that apply different entries, and no longer as a refused log. Its test catches it either way, and now stops at the first broken promise. Only its author has checked that change.
+
+## Tests replaced with the clearance
+
+`TestALeaderCannotExtendWithoutTheHolders` and `TestALeaderCannotRecordAFailureWithoutTheHolders` were marked as known bugs. They handed the leader unsigned answers, which its own honest code now drops, so they would pass without testing its followers.
+The leader now gets signed ones, and shows its followers five kinds of false clearance, with the same faults and times. All ten cases fail without the followers' check. In a control the holders lie too, and both orders take effect.
