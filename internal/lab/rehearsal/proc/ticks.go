@@ -3,19 +3,37 @@ package proc
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
 )
 
-// Ticks are the time that all of a machine's cores have spent.
+// Ticks are the time that some of a machine's cores have spent.
 type Ticks struct{ all, idle, stolen int64 }
 
-// MachineTicks reads them from Linux. Elsewhere they stay zero.
+// MachineTicks reads from Linux those of the cores that this process may use. Elsewhere they stay zero.
 func MachineTicks() Ticks {
-	var user, nice, system, idle, waiting, hard, soft, stolen int64
 	text, _ := os.ReadFile("/proc/stat")
-	if _, err := fmt.Sscanf(string(text), "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &waiting, &hard, &soft, &stolen); err != nil {
-		return Ticks{}
+	cores, _ := Cores()
+	return ticksOf(string(text), cores)
+}
+
+func ticksOf(stat string, cores []int) (t Ticks) {
+	for line := range strings.Lines(stat) {
+		name, counts, _ := strings.Cut(line, " ")
+		core, err := strconv.Atoi(strings.TrimPrefix(name, "cpu"))
+		if err != nil || !slices.Contains(cores, core) {
+			continue
+		}
+		var user, nice, system, idle, waiting, hard, soft, stolen int64
+		if _, err := fmt.Sscan(counts, &user, &nice, &system, &idle, &waiting, &hard, &soft, &stolen); err != nil {
+			return Ticks{}
+		}
+		t.all += user + nice + system + idle + waiting + hard + soft + stolen
+		t.idle += idle + waiting
+		t.stolen += stolen
 	}
-	return Ticks{all: user + nice + system + idle + waiting + hard + soft + stolen, idle: idle + waiting, stolen: stolen}
+	return t
 }
 
 // BusySince returns the share of the time since earlier in which a core was not idle.

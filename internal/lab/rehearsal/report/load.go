@@ -11,7 +11,7 @@ import (
 const (
 	// tooLate is the generator's lag, in seconds, that shows a lack of cores.
 	tooLate = 0.1
-	// A machine has collapsed if its voters lag by collapsedLag seconds, and more than collapsedShare of them are kept out.
+	// A machine has collapsed if it is saturated or its voters lag by collapsedLag seconds, and more than collapsedShare of them are kept out.
 	collapsedLag, collapsedShare = 1, 0.05
 	// saturated is the share of a machine's cores from which it holds up its processes.
 	saturated = 0.9
@@ -29,15 +29,17 @@ type Load struct {
 	LagP99   float64 `json:"lag_p99_s"`
 }
 
+func (l Load) lackedCores() bool { return l.LagP99 >= collapsedLag || l.Peak >= saturated }
+
 func (r *Report) addLoads(partials []*Partial) {
 	for _, p := range partials {
 		l := p.Load
 		l.Voters, l.LagP99 = p.Tally.Counts[figures.Visitors], round(p.Tally.Of(figures.Lag).Percentile(99))
 		l.Mean, l.Peak, l.PeakAt = round(l.Mean), round(l.Peak), round(l.PeakAt)
 		r.Loads = append(r.Loads, l)
-		if keptOut := per(p.Tally.Counts[figures.KeptOut], p.Tally.Counts[figures.Servable]); l.LagP99 >= collapsedLag && keptOut > collapsedShare {
-			r.Problems = append(r.Problems, fmt.Sprintf("machine %d (%s) collapsed: its simulated voters lagged by %.1f s, and %.0f%% of them were not served. "+
-				"The rehearsal is void, and needs more cores or fewer voters", l.Machine, l.Host, l.LagP99, 100*keptOut))
+		if keptOut := per(p.Tally.Counts[figures.KeptOut], p.Tally.Counts[figures.Servable]); l.lackedCores() && keptOut > collapsedShare {
+			r.Problems = append(r.Problems, fmt.Sprintf("machine %d (%s) collapsed: it was %.0f%% busy, its simulated voters lagged by %.1f s, and %.0f%% of them were not served. "+
+				"The rehearsal is void, and needs more cores or fewer voters", l.Machine, l.Host, 100*l.Peak, l.LagP99, 100*keptOut))
 		}
 	}
 	slices.SortFunc(r.Loads, func(a, b Load) int { return a.Machine - b.Machine })

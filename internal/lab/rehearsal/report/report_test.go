@@ -96,14 +96,17 @@ func TestTheMachineThatLaggedIsNamed(t *testing.T) {
 func TestARehearsalThatCollapsedDoesNotPass(t *testing.T) {
 	for name, test := range map[string]struct {
 		lag     float64
+		busy    float64
 		keptOut int64 // of 100
 		passes  bool
 	}{
-		"a collapse":                  {6, 30, false},
-		"a standstill that it got by": {6, 1, true},
-		"an office that was down":     {0.05, 30, true},
+		"a collapse":                  {6, 0.5, 30, false},
+		"one of the replicas alone":   {0.3, 0.99, 19, false},
+		"a standstill that it got by": {6, 0.99, 1, true},
+		"an office that was down":     {0.05, 0.5, 30, true},
 	} {
 		both := partials(t)
+		both[1].Load.Peak = test.busy
 		tally := both[1].Tally
 		tally.Of(figures.Lag).Add(test.lag)
 		tally.Counts[figures.Servable], tally.Counts[figures.KeptOut] = 100, test.keptOut
