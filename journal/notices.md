@@ -24,7 +24,7 @@ An office without notices sets no timer and logs nothing. In the simulation, 40 
 
 ## Who began in time
 
-If the office has dated the voter by last call, its refusal says so. The hard case is a visit that reached no door, and another hours later. The wallet now keeps when it first tried each question.
+If the office has dated the voter by last call, its refusal says so. The hard case is a visit that reached no door, and another hours later. The wallet keeps [when it tried](bugs/early-visit-costs-a-notice.md) each question.
 The later visit takes the time since then from the office's clock, and compares that with the office's last call. So a wrong clock on the device and an extension both come out right, and an honest latecomer never signs a notice.
 The test has one voter begin a second before last call, and one a second after.
 

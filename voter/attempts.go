@@ -26,19 +26,46 @@ const (
 	NoticeDeclined
 )
 
-// An Attempt says when this wallet first tried to vote in a referendum.
+// An Attempt says when this wallet has tried to vote in a referendum.
 type Attempt struct {
 	Referendum int
-	Began      int64 // in Unix milliseconds by the device's clock, or 0 if that is not known
-	Notice     Notice
+	// Tried has times in Unix milliseconds by the device's clock, in ascending order. That clock may be wrong
+	// by any amount, so only the office's can tell later which of them lay between the opening and last call.
+	Tried  []int64
+	Notice Notice
+}
+
+// maxTried is how many times an attempt keeps. They span at least fifteen times the length of the vote.
+const maxTried = 32
+
+// note adds a time. A time between two others that are no further apart than the vote is long is dropped:
+// whenever it lies within the hours, so does one of those.
+func (a *Attempt) note(tried time.Time, hours time.Duration) {
+	all := append(slices.Clone(a.Tried), tried.UnixMilli())
+	slices.Sort(all)
+	a.Tried = nil
+	for _, t := range slices.Compact(all) {
+		if n := len(a.Tried); n >= 2 && t-a.Tried[n-2] <= hours.Milliseconds() {
+			a.Tried = a.Tried[:n-1]
+		}
+		a.Tried = append(a.Tried, t)
+	}
+	a.Tried = a.Tried[max(len(a.Tried)-maxTried, 0):]
+}
+
+// triedBetween reports whether one of the attempt's times lies between two, by the device's clock.
+func (a *Attempt) triedBetween(from, to time.Time) bool {
+	return slices.ContainsFunc(a.Tried, func(t int64) bool { return from.UnixMilli() <= t && t <= to.UnixMilli() })
 }
 
 func appendAttempt(b []byte, a Attempt) []byte {
-	return wire.AppendU8(wire.AppendU64(wire.AppendU32(b, a.Referendum), uint64(a.Began)), int(a.Notice))
+	b = wire.AppendList(wire.AppendU32(b, a.Referendum), a.Tried, func(b []byte, t int64) []byte { return wire.AppendU64(b, uint64(t)) })
+	return wire.AppendU8(b, int(a.Notice))
 }
 
 func readAttempt(r *wire.Reader) Attempt {
-	a := Attempt{Referendum: r.U32(), Began: int64(r.U64()), Notice: Notice(r.U8())}
+	readTime := func(r *wire.Reader) int64 { return int64(r.U64()) }
+	a := Attempt{Referendum: r.U32(), Tried: wire.ReadList(r, maxTried, readTime), Notice: Notice(r.U8())}
 	if a.Notice > NoticeDeclined {
 		r.Fail("a notice has the unknown state %d", a.Notice)
 	}
@@ -58,23 +85,28 @@ func (s *Session) keepAttempt(a Attempt) {
 	s.wallet.Attempts, s.changed = append(s.wallet.Attempts, a), true
 }
 
-// noteAttempts dates the referenda in which this visit is the wallet's first.
-func (s *Session) noteAttempts() {
-	if !s.config.Manifest.TakesVoters() {
-		return // nor notices, so the wallet stays as its release wrote it
+// noteAttempts notes that the voter is trying in the referenda that it wants, some time into this visit.
+func (s *Session) noteAttempts(into time.Duration) {
+	m := s.config.Manifest
+	if !m.TakesVoters() || s.config.Began.IsZero() {
+		return // an older vote takes no notices, so its wallet stays as its release wrote it
 	}
-	for _, referendum := range s.config.office().ReferendaOf(s.wanted()) {
-		if a := s.wallet.attempt(referendum); a.Began == 0 && !s.config.Began.IsZero() {
-			a.Began = s.config.Began.UnixMilli()
-			s.keepAttempt(a)
-		}
+	s.noted = into
+	for _, referendum := range s.config.office().ReferendaOf(s.wanted() &^ s.pooled) {
+		a, r := s.wallet.attempt(referendum), &m.Referenda[referendum]
+		a.note(s.config.Began.Add(into), r.Closes.Sub(r.Opens)-m.Mixing.LastCall)
+		s.keepAttempt(a)
 	}
 }
 
-// beforeVisit returns how long before this visit an attempt began, or 0 if that is not known.
-func (s *Session) beforeVisit(a Attempt) time.Duration {
-	if a.Began == 0 || s.config.Began.IsZero() {
-		return 0
+// noteStillTrying dates a visit anew while it cannot get in, since it may have begun before the opening.
+func (s *Session) noteStillTrying() {
+	if into := s.now - s.started; into-s.noted >= keepEvery {
+		s.noteAttempts(into)
 	}
-	return time.UnixMilli(s.config.Began.UnixMilli()).Sub(time.UnixMilli(a.Began))
+}
+
+// triedEarlier reports whether an attempt is known to have begun before this visit.
+func (s *Session) triedEarlier(a Attempt) bool {
+	return len(a.Tried) > 0 && a.Tried[0] < s.config.Began.UnixMilli()
 }

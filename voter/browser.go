@@ -108,6 +108,9 @@ func (b *Browser) end(dial *browserDial, to federation.ReplicaID, err error) {
 			b.failures = map[federation.ReplicaID]int{}
 		}
 		b.failures[to]++
+	} else if b.failures[to] >= blindDials {
+		// The replica has answered, and that took so long that the dial ran out. The next gets all its time.
+		b.failures[to] = blindDials - 1
 	}
 }
 

@@ -69,3 +69,20 @@ func TestARequestOnAKeptConnectionOvertakesNoDialOfASlowLine(t *testing.T) {
 		}
 	})
 }
+
+func TestAskingFirstDoesNotUseUpEveryDialOfASlowLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := &slowBrowser{down: true, fetches: map[int]int{}}
+		b := &voter.Browser{Manifest: lanvale.Manifest, Sockets: line, Web: line}
+		var err error
+		for dial := range 4 {
+			line.down = dial < 2
+			ctx, cancel := context.WithTimeout(t.Context(), timing.LeastDial)
+			_, err = b.Dial(ctx, federation.ReplicaID{}, nil)
+			cancel()
+		}
+		if err != nil {
+			t.Errorf("the second dial after the outage ended with: %v", err)
+		}
+	})
+}

@@ -48,7 +48,7 @@ type Config struct {
 	// send them, by its clock. So a visit that carries on one which reached no door is dated as that one was,
 	// unless the voter had given up. See [Config.CastOver].
 	Cast, Tried time.Time
-	// Began is the time of day at which this visit began, by this device's clock. The wallet keeps the first, so that a
+	// Began is the time of day at which this visit began, by this device's clock. The wallet keeps it, so that a
 	// visit after the close can leave a [Notice] for one that reached no door. [Vote] sets it. Any other driver should.
 	Began time.Time
 	// Keep, if set, stores [Config.EncodeChoices] anew while no door has dated the voter. A failure costs only the date.

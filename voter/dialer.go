@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -15,6 +16,9 @@ const never = time.Duration(math.MaxInt64)
 
 // early ends a dial just before the kernel would send it once more, which it does on the second.
 const early = 50 * time.Millisecond
+
+// pausesPerLongDial is how far apart the long dials of a long search are, in pauses between rounds.
+const pausesPerLongDial = 6
 
 // A dialer keeps one working connection to one of an office's replicas. It searches in the
 // rounds that package timing describes, and so is back within [timing.WayBack]. While a dial
@@ -36,6 +40,10 @@ type dialer struct {
 	since     time.Duration // when that began
 	silent    uint32        // a bit for each door at which a dial of it has run out
 	round     round
+
+	quickest  time.Duration // of the visit's dials that succeeded, or 0
+	longAt    time.Duration // when a dial last had the longest time
+	longTried uint32        // a bit for each door that has had such a dial, until all have
 }
 
 // A round is one try at each replica.
@@ -107,7 +115,7 @@ func (d *dialer) send(frame []byte) {
 func (d *dialer) after(replica int) int { return (replica + 1) % len(d.replicas) }
 
 // found ends the search.
-func (d *dialer) found() { d.searching, d.silent, d.round = false, 0, round{} }
+func (d *dialer) found() { d.searching, d.silent, d.longTried, d.round = false, 0, 0, round{} }
 
 // searched returns how long the search has lasted.
 func (d *dialer) searched(now time.Duration) time.Duration {
@@ -195,7 +203,7 @@ func (d *dialer) dial(now time.Duration, first func() []byte) {
 			d.round.passed = append(d.round.passed, replica)
 			continue
 		}
-		d.calls = append(d.calls, &call{link: d.out.dial(d.replicas[replica], first()), replica: replica, dialled: now, deadline: now + d.patience() - early})
+		d.calls = append(d.calls, &call{link: d.out.dial(d.replicas[replica], first()), replica: replica, dialled: now, deadline: now + d.patience(now, replica) - early})
 		d.dialAt = now + timing.Gap(d.round.search)
 	}
 }
@@ -209,16 +217,32 @@ func (d *dialer) beginRound(now time.Duration) {
 	d.round = round{began: now, search: now - d.since, luck: d.random()}
 }
 
-// patience returns how long a new dial may take. Each has time for a slow line, and some
-// for one that is slower still.
-func (d *dialer) patience() time.Duration {
-	switch {
-	case len(d.calls) == 0 && !d.sparing():
-		return timing.DialLimit
-	case d.round.search > 0 && d.round.tried == 1 && (d.round.search < timing.DialLimit || d.round.luck%3 == 0):
-		return timing.Slowest
+// patience returns how long a new dial may take. Each has time for a slow line, and some for one that
+// is slower still. The longest time comes round to every door in turn, so a search of any length
+// connects on each line on which a first dial would.
+func (d *dialer) patience(now time.Duration, replica int) time.Duration {
+	due := d.longDialIsDue(now)
+	if due && bits.OnesCount32(d.longTried) >= len(d.replicas) {
+		d.longTried = 0
 	}
-	return timing.LeastDial
+	switch {
+	case len(d.calls) == 0 && !d.sparing(), due && d.longTried&(1<<replica) == 0:
+		d.longAt, d.longTried = now, d.longTried|1<<replica
+		return timing.DialLimit
+	case d.round.search > 0 && d.round.search < timing.DialLimit && d.round.tried == 1:
+		return max(timing.Slowest, d.leastDial())
+	}
+	return d.leastDial()
+}
+
+// leastDial gives a line that has shown itself slower than any promised one the same time to spare.
+func (d *dialer) leastDial() time.Duration {
+	return min(timing.LeastDial+max(d.quickest-3*timing.SlowLine, 0), timing.DialLimit)
+}
+
+// longDialIsDue spaces the long dials, since each sends an overloaded office three times the packets.
+func (d *dialer) longDialIsDue(now time.Duration) bool {
+	return d.round.search >= timing.DialLimit && (d.longTried == 0 || now-d.longAt >= pausesPerLongDial*d.office.Pause(d.round.search))
 }
 
 // connected notes that a dial has succeeded. If that took long, the line is slow, or the office or
@@ -227,6 +251,7 @@ func (d *dialer) patience() time.Duration {
 func (d *dialer) connected(c *call, now time.Duration) {
 	c.opened = true
 	took := now - c.dialled
+	d.quickest = min(cmp.Or(d.quickest, took), took)
 	if took <= timing.DialWait {
 		return
 	}

@@ -46,15 +46,13 @@ func (s *Session) beginErrand() {
 		switch refusal, _ := errors.AsType[protocol.Refusal](s.whyNot(referendum)); {
 		case !chosen: // a voter who has withdrawn its choice was not kept out
 		case a.Notice == NoticeRecorded || a.Notice == NoticeInSeal:
-		case refusal.Code == protocol.NotOpen && a.Began != 0: // the first visit after the opening is the one to date
-			s.keepAttempt(Attempt{Referendum: referendum})
 		case refusal.Code == protocol.Unheard && s.ticketPredates(lane):
 			e.undated |= federation.Lane(lane)
 		case refusal.Code == protocol.Unheard || refusal.Code == protocol.HardStop: // the office has dated the voter by last call
 			e.lanes |= federation.Lane(lane)
 		case refusal.Code == protocol.Closed && a.Notice == NoticeUnconfirmed:
 			e.lanes |= federation.Lane(lane)
-		case refusal.Code == protocol.Closed && s.beforeVisit(a) > 0:
+		case refusal.Code == protocol.Closed && s.triedEarlier(a):
 			e.undated |= federation.Lane(lane)
 		}
 	}
@@ -178,14 +176,14 @@ func (s *Session) takeOnErrand(c *call, frame []byte) {
 // goes by the office's hours, since the device's clock may be wrong and voting may have been extended.
 func (s *Session) dateAttempts(noted *protocol.Noted) {
 	e, thisVisit := s.errand, noted.Clock.Add(s.started-s.now)
+	deviceAhead := s.config.Began.Sub(thisVisit)
 	var inTime federation.Lanes
 	for lane := range e.undated.All() {
 		referendum := s.config.office().Referenda[lane]
 		opens, lastCall := s.config.Manifest.Referenda[referendum].Opens, noted.Closes[lane].Add(-s.config.Manifest.Mixing.LastCall)
-		firstVisit := thisVisit.Add(-s.beforeVisit(s.wallet.attempt(referendum)))
-		// An earlier visit from before the opening was kept out of nothing. This one has gone on until now.
-		firstInTime := !firstVisit.Before(opens) && !firstVisit.After(lastCall)
-		if firstInTime || !thisVisit.After(lastCall) {
+		// A try before the opening was kept out of nothing. This visit has gone on until now.
+		a := s.wallet.attempt(referendum)
+		if a.triedBetween(opens.Add(deviceAhead), lastCall.Add(deviceAhead)) || !thisVisit.After(lastCall) {
 			inTime |= federation.Lane(lane)
 		}
 	}

@@ -115,7 +115,7 @@ func TestAnOfficeTakesNoticesForADay(t *testing.T) {
 	for _, v := range w.Voters {
 		wallet := must.Get(voter.ParseWallet(v.Wallet))
 		for i := range wallet.Attempts {
-			wallet.Attempts[i].Began -= away.Milliseconds()
+			wallet.Attempts[i].Tried[0] -= away.Milliseconds()
 		}
 		v.Wallet = wallet.Encode()
 	}
@@ -161,5 +161,37 @@ func TestAVoterWhoCameBeforeTheOpeningWasNotKeptOut(t *testing.T) {
 	w.Run(3*closes + 2*time.Minute)
 	if notices := must.Get(w.Running(home)[0].KeptOut(later)); len(notices) > 0 || resultOf(early, later).Notice != voter.NoNotice {
 		t.Errorf("%d notices, and the voter has %+v", len(notices), early.Results)
+	}
+}
+
+func TestAVisitBeforeTheOpeningCostsNoNotice(t *testing.T) {
+	const opens, lastCall, back = 2 * closes, 3*closes - time.Minute, 3*closes + time.Minute
+	w := newVillage(t)
+	w.cut = func(_ *simulation.Voter, e voter.Effect) bool { return e.Action == voter.Dial && w.Now() < back }
+	visitsEvery := func(pause time.Duration) *simulation.Voter {
+		return w.add(func(p *simulation.Plan) { p.Choices, p.Returns = voter.Choices{later: yes}, pause })
+	}
+	once, often, late := visitsEvery(opens+time.Minute), visitsEvery(7*time.Second), visitsEvery(lastCall+time.Second)
+	w.Run(2*lastCall + time.Minute)
+	for v, want := range map[*simulation.Voter]voter.Notice{once: voter.NoticeRecorded, often: voter.NoticeRecorded, late: voter.NoNotice} {
+		if got := resultOf(v, later); got.Notice != want {
+			t.Errorf("a voter who tried every %v has %+v, want the notice %d", v.Returns, got, want)
+		}
+	}
+}
+
+func TestAVisitThatGoesOnPastTheOpeningLeavesANotice(t *testing.T) {
+	const opens = 2 * closes
+	w := newVillage(t)
+	w.Run(opens - time.Minute)
+	for _, m := range w.Offices[home] {
+		m.Stop()
+		w.After(3*time.Minute, m.Start)
+	}
+	v := w.add(func(p *simulation.Plan) { p.Choices, p.Returns = voter.Choices{later: yes}, closes+time.Minute })
+	w.After(2*time.Minute, v.Vanish)
+	w.Run(closes + 5*time.Minute)
+	if got := resultOf(v, later); got.Notice != voter.NoticeRecorded {
+		t.Errorf("the voter has %+v", got)
 	}
 }

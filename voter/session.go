@@ -53,6 +53,7 @@ type Session struct {
 	newsBy       time.Duration // when a connection that brings only beats is given up
 	prepareAt    time.Duration // when the next step towards a rerun is due
 	opensAt      time.Duration // when a referendum that was refused as not open may be
+	noted        time.Duration // how far into the visit the wallet last noted that the voter was trying
 	silences     int           // connections given up as silent
 	disk         time.Duration // what an answer is allowed for saving the wallet
 
@@ -91,7 +92,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if len(s.choices) == 0 {
 		return nil, ErrNoChoice
 	}
-	s.noteAttempts()
+	s.noteAttempts(0)
 	s.dialer = newDialer(config.Manifest, config.Office, s.random, config.open)
 	s.servers = s.dialer.replicas
 	s.dialer.out, s.dialer.random = &s.out, s.random
@@ -293,6 +294,7 @@ func (s *Session) fail(c *call, cause error) {
 	d := &s.dialer
 	spoke := d.chosen == c
 	d.drop(c, s.now)
+	s.noteStillTrying()
 	if d.exhausted() && len(s.doubted) > 0 && !s.mayCount() && !isRefusal(cause) {
 		d.close() // no other replica has anything else to say
 		s.done = true

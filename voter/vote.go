@@ -84,7 +84,7 @@ func vote(ctx context.Context, cast time.Time, config Config, transport Transpor
 		config.keepTrying(time.Now())
 	}
 	session.config.Began = cast
-	session.noteAttempts()
+	session.noteAttempts(0)
 	if session.wanted() != 0 && config.Manifest.TakesVoters() {
 		// A whole batch would wait for an answer that cannot be saved, and must be told how long a save takes.
 		began := time.Now()

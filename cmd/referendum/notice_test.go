@@ -39,7 +39,7 @@ func TestANoticeGoesFromTheVoterToThePublic(t *testing.T) {
 
 	f.CloseVote()
 	wallet := must.Get(voter.ParseWallet(must.Get(os.ReadFile(walletFile))))
-	wallet.Attempts[0].Began -= rail.Closes.Sub(rail.Opens).Milliseconds() // as much time has passed for her as for the office
+	wallet.Attempts[0].Tried[0] -= rail.Closes.Sub(rail.Opens).Milliseconds() // as much time has passed for her as for the office
 	must.Do(os.WriteFile(walletFile, wallet.Encode(), 0o600))
 	awaitTotals(t, f.Manifest)
 	f.Kill(federation.ReplicaID{Office: livetest.Home})

@@ -36,6 +36,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One leader could close a vote at any time](early-close.md)
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
 - [Voters who came back early used up a gathering](early-return-splits-the-gathering.md)
+- [A visit before the opening cost a later notice](early-visit-costs-a-notice.md)
 - [An empty wallet was taken for none](empty-wallet-taken-for-none.md)
 - [An extended town could be recorded as failed while it was open](extended-town-cut-off.md)
 - [An extension in overtime did not reach those in line](extension-in-overtime.md)
@@ -88,6 +89,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Lists of results still disagreed with an office's own](lists-disagree-with-own-results.md)
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [Long keys outlast a slow voter's dial](long-briefing-outlasts-the-dial.md)
+- [After a long search, a very slow line never connected](long-search-never-connects.md)
 - [A dealer could make saved ballots uncountable](lying-dealer.md)
 - [An office that was upgraded first called the others silent, and pointed to `vouch`](mixed-releases.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
