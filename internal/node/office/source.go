@@ -140,7 +140,7 @@ func (n *Node) Ballots(credential sig.PublicKey) (annex.Ballots, error) {
 		return annex.Ballots{}, err
 	}
 	voter, onRoll := n.municipal.roll.Index(credential)
-	if !onRoll || !box.Entitled(voter) && box.Cancellation(voter) == nil { // or of the reserve, and never issued
+	if !onRoll || box.EntitledIn(voter)|box.CancelledIn(voter) == 0 { // or of the reserve, and never issued
 		return annex.Ballots{}, api.ErrNotFound
 	}
 	return annex.Ballots{Voted: box.Spent(voter), Held: box.Held(voter)}, nil

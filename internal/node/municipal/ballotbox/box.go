@@ -250,11 +250,7 @@ func (b *Box) Settled(voter int) federation.Lanes { return b.closed | b.spent[vo
 
 // Barred returns the referenda in which a voter has no token, and never will.
 func (b *Box) Barred(voter int) federation.Lanes {
-	over := b.closed
-	if b.Cancellation(voter) != nil {
-		over |= b.own().Lanes() &^ b.held[voter] // what the order has not withdrawn may still be saved
-	}
-	return over &^ b.spent[voter]
+	return (b.closed | b.CancelledIn(voter)) &^ b.spent[voter]
 }
 
 // Cheated reports whether a verdict has named a voter.

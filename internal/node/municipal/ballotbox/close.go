@@ -92,7 +92,7 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 		b.list(g.voter, lane, b.lodgingLane(lane).Request(g.Member()))
 	}
 	for _, q := range requests {
-		if voter := b.voterOf(&q); q.Lanes.Has(lane) && b.Entitled(voter) && !b.spent[voter].Has(lane) {
+		if voter := b.voterOf(&q); q.Lanes.Has(lane) && b.EntitledIn(voter).Has(lane) && !b.spent[voter].Has(lane) {
 			b.list(voter, lane, q)
 		}
 	}

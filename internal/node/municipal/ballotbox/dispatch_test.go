@@ -15,7 +15,7 @@ func TestOnlyPaperCanLeaveOutALane(t *testing.T) {
 	lost := record.Cancellation{Credential: f.Rolls[0].Key(0), Cause: record.Lost, Replacement: f.Rolls[0].Key(poolRoll)}
 	order := recordtest.Signed(f, must.Get(record.NewCancellation(f.Manifest, 0, lost)))
 	order.Dispatch.Open = 2
-	if l.add(OrderEntry(order)); !l.Entitled(poolRoll) {
+	if l.add(OrderEntry(order)); l.EntitledIn(poolRoll) == 0 {
 		t.Fatal("the new letter is not issued")
 	}
 	if l.Held(0) != 0 {

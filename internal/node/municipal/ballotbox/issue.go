@@ -146,7 +146,7 @@ func (b *Box) open(referendum int, envelopes []shuffle.Envelope, ciphers []sig.C
 func (b *Box) maySpend(result *shuffle.Result) bool {
 	for i, referendum := range result.Lanes {
 		lane, _ := b.lane(referendum)
-		if (b.closed | b.BelowFloor()).Has(lane) || slices.ContainsFunc(result.Voters[i], func(voter int) bool { return !b.Entitled(voter) || b.spent[voter].Has(lane) }) {
+		if (b.closed | b.BelowFloor()).Has(lane) || slices.ContainsFunc(result.Voters[i], func(voter int) bool { return !b.EntitledIn(voter).Has(lane) || b.spent[voter].Has(lane) }) {
 			return false
 		}
 	}

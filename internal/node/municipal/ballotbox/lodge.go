@@ -92,7 +92,7 @@ func (b *Box) judgeLodged(x *lodged) []byte {
 	inEntry := map[int]federation.Lanes{}
 	for _, g := range x.lodgements {
 		voter, onRoll := b.roll.Index(g.Credential)
-		if onRoll && b.Entitled(voter) && !(b.Settled(voter) | inEntry[voter]).Has(g.Lane) {
+		if onRoll && b.EntitledIn(voter).Has(g.Lane) && !(b.Settled(voter) | inEntry[voter]).Has(g.Lane) {
 			inEntry[voter] |= federation.Lane(g.Lane)
 			taken = append(taken, g)
 		}

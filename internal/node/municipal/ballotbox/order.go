@@ -108,14 +108,6 @@ func (b *Box) enforce(order *record.Order, lane int) {
 	}
 }
 
-// ClosedBeforeIssue returns the lanes that had closed when a place replaced a lost letter. It never had a vote in those.
-func (b *Box) ClosedBeforeIssue(voter int) federation.Lanes {
-	if order := b.amendments.Issue(voter); order != nil {
-		return b.closed &^ order.Dispatch.Open
-	}
-	return 0
-}
-
 // Electorate returns the number of entitled places.
 func (b *Box) Electorate() int { return b.amendments.Electorate() }
 

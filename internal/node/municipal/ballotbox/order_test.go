@@ -61,7 +61,7 @@ func (c *clerk) extend(until time.Time) bool {
 }
 
 func TestOfARunAndACancellationOnlyTheFirstTakesEffect(t *testing.T) {
-	if c := newClerk(); !c.issue(0, 1) || c.replace(0, 40) || c.Entitled(40) {
+	if c := newClerk(); !c.issue(0, 1) || c.replace(0, 40) || c.EntitledIn(40) != 0 {
 		t.Error("a voter got no token, or was given a replacement")
 	}
 	c := newClerk()
@@ -100,7 +100,7 @@ func TestAnOrderOfOneOfficialChangesNothing(t *testing.T) {
 	c, m := newClerk(), withReserve.Manifest
 	order := must.Get(record.NewCancellation(m, 0, record.Cancellation{Credential: withReserve.Rolls[0].Key(0), Cause: record.Died}))
 	must.Do(order.Sign(m, &withReserve.Officials[m.Top][0]))
-	if c.enter(ballotbox.OrderEntry(order)); !c.Entitled(0) {
+	if c.enter(ballotbox.OrderEntry(order)); c.EntitledIn(0) == 0 {
 		t.Error("the credential was cancelled")
 	}
 }

@@ -55,3 +55,16 @@ func TestPaperIsForTheQuestionsWhoseClosingTimeHasNotCome(t *testing.T) {
 		}
 	}
 }
+
+func TestPaperForALaterQuestionLeavesAVoterListedInOneInOvertime(t *testing.T) {
+	spec, closes := federationtest.Flat(30, 30), federationtest.Closes
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "road", Opens: closes.Add(-time.Hour), Closes: closes.Add(time.Hour)}}
+	f := federationtest.New(spec)
+	c := &clerk{Box: ballotbox.New(f.Manifest, 0, f.Rolls[0], f.Secrets[0][0].Gateway)}
+	order := recordtest.Signed(f, must.Get(record.NewCancellation(f.Manifest, 0, record.Cancellation{Credential: f.Rolls[0].Key(0), Cause: record.Paper})))
+	order.Dispatch.Open = f.Manifest.Offices[0].LanesOf(1)
+	c.enter(ballotbox.OrderEntry(order))
+	if c.enter(ballotbox.CloseEntry(0, closes, []federation.Request{recordtest.Request(f, 0, 0)})); !c.CarriedOut(order) || !c.Listed(0).Has(0) {
+		t.Error("the voter asked for rail in time, and has neither a ballot nor paper nor a place among those not served")
+	}
+}

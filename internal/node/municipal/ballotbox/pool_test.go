@@ -253,7 +253,7 @@ func (l *log) expectSoundPool(said map[int]record.Standing) {
 		if before, promised := said[voter]; promised && s != before {
 			l.t.Fatalf("voter %d had %+v, and now has %+v", voter, before, s)
 		}
-		if stands && (inRun || !l.Entitled(voter) && l.Closed() == 0) || l.Spent(voter).Has(0) != (saved || inRun) {
+		if stands && (inRun || !l.EntitledIn(voter).Has(0)) || l.Spent(voter).Has(0) != (saved || inRun) {
 			l.t.Fatalf("voter %d has two votes, or the wrong entitlement", voter)
 		}
 		if saved {

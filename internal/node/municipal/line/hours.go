@@ -177,11 +177,13 @@ func (l *Line) narrow(v *voter, now time.Time) bool {
 			v.lanes, refusals = v.lanes&^lanes, append(refusals, refusal)
 		}
 	}
-	closed := l.Box.Closed()
-	if l.Box.Cancellation(v.index) != nil {
-		refuse(v.lanes, protocol.Refusal{Code: protocol.Cancelled})
-	} else if !l.Box.Entitled(v.index) {
-		refuse(v.lanes, protocol.Refusal{Code: protocol.NotOnRoll})
+	closed, entitled := l.Box.Closed(), l.Box.EntitledIn(v.index)
+	if v.lanes&^entitled != 0 {
+		refuse(l.Box.CancelledIn(v.index), protocol.Refusal{Code: protocol.Cancelled})
+		if entitled != 0 { // a letter of the reserve, say, that was issued after some lanes had closed
+			refuse(closed&^entitled, protocol.Refusal{Code: protocol.Closed})
+		}
+		refuse(^entitled, protocol.Refusal{Code: protocol.NotOnRoll})
 	}
 	refuse(l.Box.Spent(v.index), protocol.Refusal{Code: protocol.Served})
 	if !l.manifest.TakesVoters() {

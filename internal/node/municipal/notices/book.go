@@ -4,8 +4,8 @@
 // Invariants:
 //
 //   - A lane has at most one notice of each credential, and none until it has closed.
-//   - It has none of a credential that voted, was cancelled or was issued after its close, or that its seal counts
-//     as not served or as uncounted. So the notices can be added to those two counts.
+//   - It has none of a credential that voted, was cancelled before its close or issued after it, or that its seal
+//     counts as not served or as uncounted. So the notices can be added to those two counts.
 //   - An office that gets no notice sets no timer and logs nothing.
 package notices
 
@@ -73,17 +73,17 @@ func (b *book) apply(effect []byte) {
 // lacks returns the lanes in which the book would take a notice.
 func (b *book) lacks(k record.KeptOut) (voter int, lanes federation.Lanes) {
 	voter, onRoll := b.roll.Index(k.Credential)
-	if !onRoll || !b.manifest.TakesVoters() || !b.box.Entitled(voter) {
+	if !onRoll || !b.manifest.TakesVoters() {
 		return voter, 0
 	}
-	return voter, k.Lanes & b.box.Closed() &^ (b.box.Spent(voter) | b.box.ClosedBeforeIssue(voter) | b.inSeal(voter) | b.recorded[voter])
+	return voter, k.Lanes & b.box.Closed() & b.box.EntitledIn(voter) &^ (b.box.Spent(voter) | b.inSeal(voter) | b.recorded[voter])
 }
 
 // inSeal returns the lanes whose seals count a voter as not served or as uncounted.
 func (b *book) inSeal(voter int) federation.Lanes {
 	lanes := b.box.Listed(voter)
 	for lane := range (b.box.Closed() &^ b.box.Spent(voter)).All() {
-		if b.box.End(lane).Uncounted && b.box.Entitled(voter) {
+		if b.box.End(lane).Uncounted && b.box.EntitledIn(voter).Has(lane) {
 			lanes |= federation.Lane(lane)
 		}
 	}
