@@ -19,14 +19,7 @@ And no word holds past the closing time unless those who give it outnumber the l
 **The last joins before a failover** (*failover-forgets-last-joins*). A join that waits in line is now proposed for the log within 1.5 s. No wait can be short enough: a door has a join before the log can, and an office that dies just then is to that voter one that was down. If she never asks again, nothing is left to count her by.
 The leader could keep back its "waiting for other voters" until the log has her. She would be in no count all the same, and a slow log would make her take the join for lost and dial again. That was not built.
 
-**Three voters who stop their packets** (*three-voters-feign-a-blackout*) show a quiet office just what a network shows that stays down. `TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount` wants that seal from five. A higher number would only take more accomplices, and miss more true outages.
-
-**Credentials that leave in turn** (*leavers-hold-an-office-open*). The limit of 100 s ends the hearing, but by then the leader has met them all, and it waits eight times for each. We thought of waiting for no leaver after that limit. The same credentials could then stay connected in turn, and send no lodgement. A limit on those too would close on an honest line that an overload has made long. Neither was built.
-
-**An office that is lost together with a keeper** (*office-and-keeper-lost-together*). For about 10 s, one keeper office can have the only other copy of an entry. Suppose that it is restored to a moment before that entry, and the office is wiped.
-Every disk then has the very bytes that it would have if the office had burnt before the entry, and the keeper had lost power. That office must go on, so no rule can notice the first case. A keeper cannot tell a restore from a restart.
-To wait whenever a keeper has restarted would make each rebuild after a blackout need an order, from officials who know no more. The only mend is a second keeper office for each entry, if only for its note. That doubles the keepers' syncs, and moves the limit to three offices that are lost within 10 s.
-The voters concerned do notice: their receipts cannot be proven in the sealed log.
+**Three voters who stop their packets** (*three-voters-feign-a-blackout*) show a quiet office just what a network shows that stays down. [No seal shows that any more](lost-time.md#what-a-seal-may-say), but the office waits until its hard stop. To stop waiting would cost votes in a true outage, where waiting costs only time. A higher number would only take more accomplices, and miss more true outages.
 
 **An entry that goes to a slow keeper** (*slow-keeper-delays-an-entry*). To ask every keeper at once takes nine messages and syncs for each entry, in place of three.
 

@@ -167,5 +167,22 @@ A waiter also counts as met. Without that, a punctual dropout who came back just
 ### What is left
 
 - A punctual voter who comes after the hearing takes it out of the log until it is served. A failover in that moment lets liars in for a way back, which 0.8.0 did not.
-- Three voters who stop their packets at the leader's door can still hold a quiet office until its hard stop, and have its roll called uncounted. Many credentials that keep leaving can hold it open too. [limits.md](limits.md) says why neither is mended.
-- After several short outages in a row the office owes the longest way back, since a voter's pauses go by the age of its search. With an overtime of under a minute the seal may then say that it could not count, though everyone was served.
+- Three voters who stop their packets at the leader's door can still hold a quiet office until its hard stop. [limits.md](limits.md) says why that is not mended.
+
+## What a seal may say
+
+A seal called the whole roll uncounted whenever the hard stop came while time was owed. Three voters who stopped their packets could bring that about. So could short outages in a row, since they add up to the longest way back: with 30 s of overtime, six tests of six sealed 180 uncounted with every voter served. Each such seal can make a result say that the outcome could have changed.
+
+Before notices, that word was all that stood for a voter who had been kept out. Now `uncounted 0` claims nothing, so to leave the word out is never false, and to say it can be.
+
+| Option | What came of it |
+| --- | --- |
+| Ask for a floor of missing voters, and not three | Not built. It only takes more accomplices |
+| Treat every blackout as a doubt, which ends after 100 s | Not built. It would delete the certain blackout, but close on a town whose network the office can see to be down |
+| **A blackout keeps the lane open, and never shows in the seal** | Built. Those whom it keeps out leave notices, which name them, where the seal had named everyone |
+| Say *uncounted* only if the last trouble ended within 5 s of the hard stop | Not built. Of the six tests it mends two. It is also silent about a city whose crowd is still coming back 10 s after an overload |
+| **Say it unless the office has since served for 5 s without a punctual voter coming** | Built. A pulse carries that to the next leader, and a later punctual join takes it back. A calm office logs nothing more |
+
+A client's pause is at most 15 s at a small office. If K voters are still out, a spell of 5 s passes without one with a chance of about (2/3)^K, by arithmetic. So those who are left with only a notice are few, and the rehearsal's checker allows fewer than a floor.
+
+**Credentials that leave in turn** held an office for 347 s. We had seen no limit that would spare an honest long line. One on *when the join came* does: a line that is long keeps its connections, and an overload is owed time, from whose end the 100 s count. A voter who loses its connection after that is still served while the line keeps the lane open, and is otherwise listed.

@@ -49,4 +49,4 @@ Those came from about 4,700 village closes on three builds. On later builds 500 
 
 Our first limits for a late close were guesses, and too tight. They grew to what protocol.md says: a minute after an outage, one more if packets stopped, and 10 s and five round trips after a voter hangs up.
 The first test of a door that feigns a blackout passed for a wrong reason, since the liar's own code reported its invented voters as gone. A planted bug showed that.
-A door that also had 150 voters sign fresh joins, five every 3 s, held its office open for 347 s, with nobody uncounted. That is *leavers-hold-an-office-open*.
+A door that also had 150 voters sign fresh joins, five every 3 s, held its office open for 347 s, with nobody uncounted. That was *leavers-hold-an-office-open*, which has [since been bounded](lost-time.md#what-a-seal-may-say).

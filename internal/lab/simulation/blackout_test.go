@@ -66,22 +66,24 @@ func TestAnOfficeWhoseVotersAllLoseTheirConnectionsWaitsForTheirNetwork(t *testi
 	}
 }
 
-func TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount(t *testing.T) {
+// Five are connected when it fails, and five more begin while it is down.
+func TestAVotersNetworkThatStaysDownLeavesNobodyInNoCount(t *testing.T) {
 	t.Parallel()
-	const fails, hardStop = townLastCall - 4*time.Second, townCloses + 5*time.Second
+	const fails, hardStop = townLastCall - 4*time.Second, townCloses + 10*time.Minute
 	s := newTown(t, 1, 200, townCloses)
 	addHonest(s, 5, fails-3*time.Second, fails-time.Second)
-	cutVoters(s, fails, hardStop+townMixing.Overtime)
-	s.Pass(hardStop + townMixing.Overtime)
-	finishVote(t, s)
-	if seal := s.Seal(leaf, 0); seal.NotServed != 5 || seal.Uncounted != 195 {
-		t.Errorf("the seal is %+v", seal.Seal)
+	addHonest(s, 5, fails, townLastCall)
+	cutVoters(s, fails, hardStop+5*time.Second)
+	s.Pass(hardStop + 5*time.Second)
+	expectAccountedFor(t, s, s.Voters)
+	if expectSeal(t, s, 0, 0, 5); closedAfter(s, hardStop) < 0 {
+		t.Error("the office did not wait until its hard stop")
 	}
 }
 
 // The network is well, and nobody else comes. The office gets just what it gets in the test above.
-func TestThreeVotersCannotHaveARollCalledUncounted(t *testing.T) {
-	known.Bug(t, "three-voters-feign-a-blackout", "197 are uncounted")
+func TestThreeVotersCannotHoldAnOfficeUntilItsHardStop(t *testing.T) {
+	known.Bug(t, "three-voters-feign-a-blackout", "the office closed 10m0s late")
 	t.Parallel()
 	const stop, hardStop = townLastCall - 4*time.Second, townCloses + 10*time.Minute
 	s := newTown(t, 1, 200, townCloses)
@@ -91,8 +93,8 @@ func TestThreeVotersCannotHaveARollCalledUncounted(t *testing.T) {
 	cutVoters(s, stop, townCloses+time.Second)
 	s.Pass(hardStop)
 	finishVote(t, s)
-	if uncounted := s.Seal(leaf, 0).Uncounted; uncounted > 0 {
-		t.Errorf("the office closed %v late, and %d are uncounted", closedAfter(s, townCloses), uncounted)
+	if late := closedAfter(s, townCloses); late > 2*time.Minute {
+		t.Errorf("the office closed %v late", late)
 	}
 }
 

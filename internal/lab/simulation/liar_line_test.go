@@ -205,7 +205,6 @@ func TestOneDoorCannotHaveARollCalledUncounted(t *testing.T) {
 
 // The joins are signed, so the leader waits for each of these voters as for any who has lost its connection.
 func TestManyVotersWhoKeepLeavingHoldNoOfficeOpen(t *testing.T) {
-	known.Bug(t, "leavers-hold-an-office-open", "the office closed .* late")
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
 	l := lyingDoor(s)

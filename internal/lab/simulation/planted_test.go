@@ -105,6 +105,12 @@ var plantedBugs = []struct {
 	{"a seal that never says that it could not count", "TestNothingIsLodgedAfterTheHardStop", "the seal does not say", []patch{{
 		lineDir + "closing.go", "!l.counted(lane)", "@ && !BUG",
 	}}},
+	{"a quiet spell that no later voter ends", "TestAnOfficeWhoseVotersAreStillComingBack", "the seal does not say", []patch{{
+		lineDir + "hearing.go", "l.breakQuiet(owed)", "if !BUG { @ }",
+	}}},
+	{"a blackout that shows in the seal", "TestVotersCannotHaveARollCalled", "are uncounted", []patch{{
+		lineDir + "blackout.go", "l.ledger.oweBlackout(m.fell, now)", "@; if BUG { l.ledger.owe(m.fell, now) }",
+	}}},
 	{"one door's word is certain", "TestOneDoorCannotHaveARoll", lieWorks, []patch{{
 		lineDir + "missing.go", "m.certain = m.certain ||", "@ BUG ||",
 	}}},

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/protocol"
 	"referendum/record"
 )
 
@@ -28,4 +30,17 @@ func TestNoticesAreHeldAgainstWhatVotersWereTold(t *testing.T) {
 		{told, "was never refused", func(v *vote) { v.voters[members].Events = nil }},
 		{hours, "came after the close, and has a notice", func(v *vote) { v.voters[members].Arrival = closes + 1 }},
 	})
+}
+
+func TestANoticeExcusesOnlyAnOfficeThatRanOutOfTime(t *testing.T) {
+	down := []history.Fault{{Do: scenario.Kill, Office: village, Replicas: []int{0, 1, 2}, From: lastCall, To: hardStop - 10}}
+	for _, faults := range [][]history.Fault{nil, down} {
+		v := noticedVote()
+		last := v.voters[members]
+		last.Events = []history.Event{last.Events[0], refusedAt(village, members, protocol.Unheard, hardStop), last.Events[len(last.Events)-1]}
+		v.Faults = faults
+		if lines, _ := v.judge(t); (len(lines) == 0) != (faults != nil) {
+			t.Errorf("the faults %v gave %q", faults, lines)
+		}
+	}
 }

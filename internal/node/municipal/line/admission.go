@@ -36,6 +36,9 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	l.giveUpEarlier(v)
 	// Anyone can name an earlier term, so only a voter's first join of this one is owed a rerun for it.
 	v.rerun = v.rerun || a.Term > 0 && a.Term < l.Runs.Term && l.seen.Bit(v.index) == 0
+	if !v.rerun {
+		v.tardy = l.outstayed()
+	}
 	l.admit(v)
 	l.awaitHousemate(v)
 	l.unsettle(v)

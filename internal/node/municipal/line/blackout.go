@@ -119,7 +119,7 @@ func (l *Line) noteOutage() {
 	}
 	l.unhear(m.fell)
 	if m.certain {
-		l.ledger.owe(m.fell, now)
+		l.ledger.oweBlackout(m.fell, now)
 	} else {
 		l.ledger.doubt(m.fell, now)
 	}

@@ -71,7 +71,18 @@ func (l *Line) owed(v *voter) federation.Lanes {
 	if l.unreliable(v) {
 		return 0
 	}
-	return l.inTime(v) & l.met(v) & l.mayCast(v.index)
+	return l.inTime(v) & l.met(v) & l.mayCast(v.index) &^ v.tardy
+}
+
+// outstayed returns the lanes that have had timing.Doubt since their closing time, and since they made up all lost time.
+// A join that comes then is served if the lane is still open, but does not keep it so, or credentials could do that in turn.
+func (l *Line) outstayed() (lanes federation.Lanes) {
+	for lane := range l.hours.overdue.All() {
+		if l.Host.Now()-timing.Doubt >= max(l.steadyOf(l.Box.Closes(lane)), l.ledger.owedUntil(timing.SlowLine)) {
+			lanes |= federation.Lane(lane)
+		}
+	}
+	return lanes
 }
 
 // release notes that a voter has gone. It has no claim to a lane that has yet to open.

@@ -58,14 +58,6 @@ func (l *Line) awaitsVoters(lane int) bool {
 	return false
 }
 
-// counted reports whether the office knows of no lost time that may still keep a punctual voter out of a lane.
-func (l *Line) counted(lane int) bool {
-	if !l.manifest.TakesVoters() {
-		return false // no client even asks under an earlier release's manifest
-	}
-	return l.heard().Has(lane) || l.calm() && l.troubles.silent.IsZero()
-}
-
 // Amended says that the log has carried out an officials' order.
 func (l *Line) Amended(order *record.Order) {
 	if order.Extend != nil {

@@ -15,27 +15,32 @@ const never = time.Duration(math.MaxInt64)
 // A ledger is the rule for lost time: an office stays open for as long as anyone whom it kept out
 // needs to come back. It has no clock, and all its times are on the host's.
 //
-// Time that the office knows it has lost is owed in full, and the seal says so if the hard stop comes
-// first. Time for which it has only the word of voters or of one door is in doubt. That is made up too,
-// but for timing.Doubt at most, and it never shows in a seal.
+// Time that the office knows it has lost is owed in full. Time for which it has only the word of voters or
+// of one door is in doubt. That is made up too, but for timing.Doubt at most. Only the office's own trouble can show in a seal.
 type ledger struct {
 	breadth  timing.Office
 	own      door.Trouble                         // what the leader knows of by itself
+	fault    door.Trouble                         // the same without blackouts, which voters can feign
 	doors    [federation.MaxServers]*door.Trouble // nil until it has reported in this term
 	doubtful door.Trouble
 	farthest time.Duration // the longest round trip of a join in this term
 
 	// These are when what earlier leaders owed and doubted has been made up.
-	owedBefore, doubtedBefore time.Duration
+	owedBefore, atFaultBefore, doubtedBefore time.Duration
 }
 
 // newLedger returns that of a leader who has just been elected, which no voter knows yet.
 func newLedger(breadth timing.Office, now time.Duration) ledger {
-	longAgo := now - time.Hour
-	return ledger{breadth: breadth, own: door.Trouble{Began: now, Ended: now}, doubtful: door.Trouble{Began: longAgo, Ended: longAgo}}
+	longAgo, election := now-time.Hour, door.Trouble{Began: now, Ended: now}
+	return ledger{breadth: breadth, own: election, fault: election, doubtful: door.Trouble{Began: longAgo, Ended: longAgo}}
 }
 
 func (g *ledger) owe(began, ended time.Duration) {
+	g.fault.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
+	g.oweBlackout(began, ended)
+}
+
+func (g *ledger) oweBlackout(began, ended time.Duration) {
 	g.own.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
 }
 
@@ -82,7 +87,25 @@ func (g *ledger) owedUntil(roundTrip time.Duration) time.Duration {
 	return max(g.backFrom(atDoors, roundTrip), g.backFrom(g.own, roundTrip), g.owedBefore)
 }
 
-// doubtedUntil is the same for the time in doubt.
+// atFaultUntil is the same for the office's own trouble, and the voters that it has seen.
+func (g *ledger) atFaultUntil() time.Duration {
+	atDoors, known := g.atDoors()
+	if !known {
+		return never
+	}
+	return max(g.backFrom(atDoors, 0), g.backFrom(g.fault, 0), g.atFaultBefore)
+}
+
+// servingSince returns when the last of that trouble ended.
+func (g *ledger) servingSince() time.Duration {
+	atDoors, known := g.atDoors()
+	if !known {
+		return never
+	}
+	return max(atDoors.Ended, g.fault.Ended)
+}
+
+// doubtedUntil is owedUntil for the time in doubt.
 func (g *ledger) doubtedUntil(roundTrip time.Duration) time.Duration {
 	return max(g.backFrom(g.doubtful, roundTrip), g.doubtedBefore)
 }

@@ -187,7 +187,7 @@ func (l *Line) Lodged(docket *record.Docket) {
 // or, before the hard stop, one that a voter has been asked for.
 func (l *Line) isLodging(lane int) bool {
 	for _, v := range l.present {
-		awaited := v.state == asked && !l.hours.stopped.Has(lane) && !l.unreliable(v)
+		awaited := v.state == asked && !(l.hours.stopped | v.tardy).Has(lane) && !l.unreliable(v)
 		if v.askedFor.Has(lane) && (v.state == handedIn || awaited) {
 			return true
 		}

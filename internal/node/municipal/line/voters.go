@@ -61,6 +61,7 @@ type voter struct {
 	unsure   bool             // it may have answered a run before this stay
 	reopened federation.Lanes // extended after it may have been refused them
 	unopened federation.Lanes // at the time on its ticket
+	tardy    federation.Lanes // had been held open too long when it joined
 	told     federation.Lanes // those whose receipts it has been sent
 
 	page   bool // it carries on by itself after a reload

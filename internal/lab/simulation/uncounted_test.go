@@ -1,0 +1,85 @@
+package simulation_test
+
+// This file has offices that come to their hard stop while they still owe time, and what their seals then say.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation"
+)
+
+const shortOvertime, shortHardStop = 30 * sec, townCloses + shortOvertime
+
+func townWithShortOvertime(t *testing.T) *simulation.Simulation {
+	mixing := villageMixing
+	mixing.Overtime = shortOvertime
+	return townMixedBy(t, 1, 200, mixing, hours{0, townCloses})
+}
+
+// failOffice strikes all of the town's replicas for a span of time.
+func failOffice(s *simulation.Simulation, fault string, from, to time.Duration) {
+	s.After(from, func() {
+		for _, m := range s.Offices[leaf] {
+			s.After(to-from, outages[fault](m))
+		}
+	})
+}
+
+// Each outage begins before the office has made up for the last. Everyone is served after the first.
+func TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"kill", "pause"} {
+		for _, lastEnds := range []time.Duration{shortHardStop - 9*sec, shortHardStop - sec, shortHardStop + 5*sec} {
+			t.Run(fmt.Sprint(fault, " until ", lastEnds), func(t *testing.T) {
+				s := townWithShortOvertime(t)
+				addHonest(s, 20, townLastCall-6*sec, townLastCall)
+				failOffice(s, fault, townLastCall-4*sec, townLastCall+sec)
+				failOffice(s, fault, townLastCall+9*sec, townLastCall+13*sec)
+				failOffice(s, fault, townLastCall+25*sec, lastEnds)
+				s.Pass(lastEnds)
+				expectSaved(t, s, s.Voters)
+				if expectSeal(t, s, 0, len(s.Voters), 0); closedAfter(s, shortHardStop) < 0 {
+					t.Error("the office had made up its time before the hard stop")
+				}
+			})
+		}
+	}
+}
+
+// The office is back well before its hard stop, but a voter who has paused for long gets in only just before it.
+func TestAnOfficeWhoseVotersAreStillComingBackSaysThatItCouldNotCount(t *testing.T) {
+	t.Parallel()
+	s := townWithShortOvertime(t)
+	s.FillPool(leaf, 0, sec)
+	arriving(s, shortHardStop-2*sec, 20*time.Millisecond)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return boaster(session, v.Arrives-townLastCall+sec)
+	}
+	failOffice(s, "pause", townLastCall-4*sec, shortHardStop-12*sec)
+	s.Pass(shortHardStop)
+	if expectSaved(t, s, s.Voters); s.Seal(leaf, 0).Uncounted == 0 {
+		t.Error("the seal does not say that the office could not count")
+	}
+}
+
+// Their packets stop, and they stay away. The office is well, and one more comes just before its hard stop.
+func TestVotersCannotHaveARollCalledUncounted(t *testing.T) {
+	t.Parallel()
+	const stop = townLastCall - 4*sec
+	for _, n := range []int{3, villageFloor - 2} {
+		s := townWithShortOvertime(t)
+		for _, v := range addHonest(s, n, stop-3*sec, stop-sec) {
+			s.After(townCloses, v.Quit)
+		}
+		arriving(s, shortHardStop-2*sec, 20*time.Millisecond)
+		s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+			return boaster(session, max(v.Arrives-stop, 0))
+		}
+		cutVoters(s, stop, townCloses+sec)
+		s.Pass(shortHardStop)
+		finishVote(t, s)
+		expectSeal(t, s, 0, 0, n+1)
+	}
+}
