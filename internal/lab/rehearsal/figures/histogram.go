@@ -55,6 +55,16 @@ func (h *Histogram) Len() (n int64) {
 	return n
 }
 
+// Above returns how many values exceed one, once they are rounded.
+func (h *Histogram) Above(value float64) (n int64) {
+	for millionths, times := range h.Counts {
+		if float64(millionths)/1e6 > value {
+			n += times
+		}
+	}
+	return n
+}
+
 // Percentile returns the least value that at least percent of all do not
 // exceed (the nearest rank), or zero if there are none.
 func (h *Histogram) Percentile(percent int64) float64 {

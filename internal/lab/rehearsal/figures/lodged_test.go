@@ -1,6 +1,7 @@
 package figures
 
 import (
+	"slices"
 	"testing"
 
 	"referendum/federation"
@@ -34,6 +35,25 @@ func TestALodgersTimes(t *testing.T) {
 		expectNear(t, name+": the wait to leave", got.Of(Leave).Max, test.leave)
 		if n := got.Counts; n[Voted] != 1 || n[Saved] != 1 || n[Lodged] != 1 || n[Alone] != 0 || got.Of(StepStart).Len() != 0 {
 			t.Errorf("%s: %v", name, n)
+		}
+	}
+}
+
+func TestTheLegsOfAPathAddUpToItsServiceTime(t *testing.T) {
+	joined := []history.Event{{At: 10.1, What: history.Joined}}
+	for path, test := range map[Path]struct {
+		events []history.Event
+		legs   [3]float64
+	}{
+		AtOnce:   {slices.Concat(joined, lodges(10.2, 10.5)), [3]float64{0.2, 0, 0.3}},
+		InVain:   {slices.Concat(joined, lodges(20, 20.5)), [3]float64{10, 0, 0.5}},
+		HeldBack: {slices.Concat(joined, lodges(10.2, 41, heldAt11)), [3]float64{0, 0, 1}},
+		AfterRun: {slices.Concat(served(1, 40, 21)[:2], lodges(23, 24)), [3]float64{1, 2, 1}},
+	} {
+		got := tally(t, Circumstances{FloorCame: 40}, comes(10, test.events...))
+		expectNear(t, string(path), got.Of(Service.On(path)).Max, got.Of(Service).Max)
+		for i, leg := range Legs {
+			expectNear(t, string(Service.On(path).Leg(leg)), got.Of(Service.On(path).Leg(leg)).Max, test.legs[i])
 		}
 	}
 }

@@ -59,6 +59,9 @@ type Stay struct {
 	// count in, if any, and Receipt their last one, after Arrived.
 	Measure Measure
 	Receipt Millis
+	// Path is how they came to that, and the other two when they were first and last called, after Arrived.
+	Path                Path
+	FirstCalled, Called Millis
 	// Lodged says that some receipt was for a lodgement. If that was held, Floor is when it could have been saved.
 	Lodged bool
 	Floor  Millis
@@ -119,6 +122,7 @@ func (t *Tally) AddQueue(mixing scenario.Mixing, q *Queue) {
 			from = max(stay.Floor, stay.Arrived)
 		}
 		t.Of(stay.Measure).Add((stay.Arrived + stay.Receipt - from).seconds())
+		t.addPath(stay, from)
 		if stay.Measure == Service && !stay.Lodged {
 			t.Of(StepStart).Add((q.Runs[stay.Run].Start - from).seconds())
 		}

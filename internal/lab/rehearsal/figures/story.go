@@ -1,6 +1,7 @@
 package figures
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"maps"
 	"math"
@@ -39,6 +40,8 @@ type Story struct {
 
 	// The last time that each of these happened, but for firstInvited.
 	firstInvited, invited, mixing, issued, returned float64
+	// These are the same for joins, and for calls to a run or to lodge.
+	firstJoined, firstCalled, called float64
 
 	vanished, away bool   // ever, and at the end
 	awayAs         string // the cause that they are unserved for, while they are away
@@ -116,7 +119,12 @@ func (story *Story) addClaims(s *scenario.Scenario, v *history.Voter) {
 // followVote keeps track of what the voter got.
 func (story *Story) followVote(s *scenario.Scenario, v *history.Voter, e *history.Event) {
 	switch e.What {
+	case history.Joined:
+		story.firstJoined = cmp.Or(story.firstJoined, e.At)
+	case history.Lodging:
+		story.call(e.At)
 	case history.Invited:
+		story.call(e.At)
 		story.relays = append(story.relays, federation.ReplicaID{Office: e.Server[0], Replica: e.Server[1]})
 	case history.Mixing:
 		story.mixing, story.late = e.At, false

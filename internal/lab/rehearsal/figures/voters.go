@@ -104,7 +104,8 @@ func (t *Tally) addVoted(story *Story, c Circumstances, first *Stay) {
 	}
 	t.Of(SteadyWait).Add(done - story.arrival)
 	first.Measure, first.Receipt = c.measure(story, done), ceilMillis(done)-first.Arrived
-	first.Lodged = story.lodged()
+	first.Lodged, first.Path = story.lodged(), story.path()
+	first.FirstCalled, first.Called = floorMillis(story.firstCalled)-first.Arrived, floorMillis(story.called)-first.Arrived
 	if story.held {
 		first.Floor = floorMillis(max(c.FloorCame, story.heldFrom))
 	}

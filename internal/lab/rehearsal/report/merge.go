@@ -124,6 +124,7 @@ func (r *Report) addVoters(t *figures.Tally, uncounted int64) {
 	}
 	r.Wait, r.IdealFill, r.Return = timesOf(t.Of(figures.Wait)), timesOf(t.Of(figures.IdealFill)), timesOf(t.Of(figures.Return))
 	r.Service, r.ServiceFaulted = timesOf(t.Of(figures.Service)), timesOf(t.Of(figures.ServiceFaulted))
+	r.Paths, r.FaultedPaths = pathsOf(t, figures.Service), pathsOf(t, figures.ServiceFaulted)
 	r.SteadyWait, r.Leave = timesOf(t.Of(figures.SteadyWait)), timesOf(t.Of(figures.Leave))
 	r.Enquiries = Enquiries{n[figures.Enquiries], n[figures.Unheard]}
 	r.Steps = map[string]Times{}

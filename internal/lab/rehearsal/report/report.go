@@ -29,6 +29,8 @@ type Report struct {
 	Service        Times            `json:"service_s"`
 	ServiceFaulted Times            `json:"service_faulted_s"`
 	Steps          map[string]Times `json:"service_steps_s"`
+	Paths          []Path           `json:"service_paths_s"`
+	FaultedPaths   []Path           `json:"service_faulted_paths_s"`
 	Return         Times            `json:"return_s"`
 	Anonymity      Anonymity        `json:"anonymity"`
 	Runs           Runs             `json:"runs"`

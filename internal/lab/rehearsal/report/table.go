@@ -31,7 +31,13 @@ func (r *Report) Print(to io.Writer) error {
 	for _, step := range figures.Steps {
 		row("  "+string(step), "%v", r.Steps[string(step)])
 	}
+	for _, path := range r.Paths {
+		row("  if "+path.Name, "%v", path)
+	}
 	row("service_faulted_s", "%v", r.ServiceFaulted)
+	for _, path := range r.FaultedPaths {
+		row("  if "+path.Name, "%v", path)
+	}
 	row("wait_s", "%v", r.Wait)
 	row("steady_wait_s", "%v", r.SteadyWait)
 	row("leave_s", "%v", r.Leave)
