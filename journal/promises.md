@@ -433,7 +433,7 @@ This was a reading, and is no proof. It found no reuse of a key and nonce in the
 | The chain | A keeper learns each entry's size and time. An office above the towns whose secrets have version 1 seals under a key that anyone can derive, so its copies are not secret. We thought that signed hashes still protected them, which [they now do](keepers.md#a-parent-without-a-shared-secret) |
 | Notices | A letter that replaced a lost one after a question had closed could leave a notice there, though its owner had voted. That is mended, and `TestANewLetterLeavesNoNoticeInAQuestionThatHadClosed` failed before. A voter who was kept out of one question, and then takes paper for a later one, can no longer leave a notice |
 | The order to leave out a keeper | It names no incident. Until it lapses, after 12 to 36 hours, whoever has a copy can post it again. After a second restore in that time, with that keeper silent, it can lose what only that keeper holds. That is [mended](keepers.md#the-order) |
-| `secrets destroy` | It demands the totals of the office and of all that it keeps, and every holder is a keeper. It does not look for an unfinished vote of an earlier release that has the same secrets |
+| `secrets destroy` | It demands the totals of the office and of all that it keeps, and every holder is a keeper. It did not look for another unfinished vote with the same secrets. [No two votes have the same now](vote-secrets.md#no-vote-shares-its-secrets) |
 | The locked backup | Anyone can lock a file for the officials, so `rebuild` rightly demands the fingerprint |
 
 The rehearsal counts a dropout who returns after last call, and is refused as *unheard*, as having dropped out. A second reader found that as strict as before: 0.8.0 told such a voter *closed* or *stranded*, and both were counted so. A voter who stayed, or was back by last call, still counts as kept out.

@@ -13,9 +13,23 @@ Encrypted ballots are public for good, and with keepers the same secret opens co
 | A new entry for each vote | Taken. The manifest already pins the secret by its exchange key, so no replica and no format changes, and wrong secrets are refused at once |
 
 The price is one command and one file for each office before each later vote. `secrets renew` keeps the signing keys, which open nothing. So `verify` can still tell a voter that her office runs another vote.
-The `.served` records refuse an exchange key for a second manifest, as they do a roll. Those of 0.8.0 list no keys, so old secrets serve one more vote.
+The `.served` records refuse an exchange key for a second manifest, as they do a roll.
 
 A correction keeps the secrets. Otherwise every office above would need a new step in an emergency, and a withdrawn vote, which may never seal, would need its own rule for destruction.
+
+## No vote shares its secrets
+
+At first the secrets of earlier releases served one more vote, since the records of 0.8.0 list no keys. `secrets destroy` then went by that vote's archive alone. An older vote that still waited for a holder could never be counted after it.
+
+| option | verdict |
+| --- | --- |
+| `destroy` asks for the archive of every vote that the record names | The record may lie beside the manifest, or not exist. It goes along with `renew`, so it also names votes of other secrets. A replica's directory and a backup have none |
+| A new version of the secrets' file, which `init` demands | It would refuse only after the freeze, which has then used up every roll |
+| A new version of the entry, which `freeze` demands | Taken. 0.8.0 cannot freeze that entry, so the secrets of the two releases never meet. The old manual's backups, which were to be kept, also open no new vote |
+
+The price is `secrets renew` before the first vote of this release, as before every later one.
+
+The search for others of the kind found one. A correction could have the secrets of any vote, such as the next, whose entry had already come in. It may now have only those of the votes that it corrects.
 
 ## The backup
 

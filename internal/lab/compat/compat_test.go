@@ -119,20 +119,24 @@ func (v *vote) checkOfficialsFiles() {
 	}
 }
 
-// entriesForToday returns a directory of entries that can be frozen. Those from before
-// 0.7.0 must be refused, and here get the exchange key that a new entry would have.
+// entriesForToday returns a directory of entries that can be frozen. Those from before 0.9.0 must be
+// refused, and here get the version of a new entry, and an exchange key if they have none.
 func (v *vote) entriesForToday(organiser sig.PrivateKey) string {
-	if v.m.Version >= federation.KeysVersion {
-		return v.path("entries")
-	}
-	if _, err := setup.Freeze(setup.Papers{Plan: v.path("plan.toml"), Entries: v.path("entries")}, organiser); !errors.Is(err, federation.ErrNoExchange) {
+	_, err := setup.Freeze(setup.Papers{Plan: v.path("plan.toml"), Entries: v.path("entries")}, organiser)
+	if v.m.Version < federation.LodgingVersion && !errors.Is(err, setup.ErrOldSecrets) {
 		v.t.Errorf("old entries gave %v", err)
+	}
+	if err == nil {
+		return v.path("entries")
 	}
 	must.Do(os.Mkdir(v.path("new entries"), 0o700))
 	for _, file := range must.Get(os.ReadDir(v.path("entries"))) {
 		var entry map[string]any
 		must.Do(json.Unmarshal(v.read(filepath.Join("entries", file.Name())), &entry))
-		entry["exchange"] = organiser.Public()
+		entry["version"] = 3
+		if v.m.Version < federation.KeysVersion {
+			entry["exchange"] = organiser.Public()
+		}
 		v.write(filepath.Join("new entries", file.Name()), must.Get(json.Marshal(entry)))
 	}
 	return v.path("new entries")

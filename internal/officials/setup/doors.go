@@ -20,6 +20,12 @@ func AddDoors(dir string, addresses []string) (files OfficeFiles, err error) {
 	if err != nil {
 		return files, err
 	}
+	if files.Entry, err = entryIn(dir); err != nil {
+		return files, err
+	}
+	if err := checkForOneVote(files.Entry); err != nil { // which the new entry would hide
+		return files, err
+	}
 	var secrets []federation.Secrets
 	for _, address := range addresses {
 		key := sig.NewKey(sig.Random(rand.Reader))
@@ -41,9 +47,6 @@ func AddDoors(dir string, addresses []string) (files OfficeFiles, err error) {
 		if err := durable.WriteFile(file, durable.Secret, secrets[i].Encode()); err != nil {
 			return files, err
 		}
-	}
-	if files.Entry, err = entryIn(dir); err != nil {
-		return files, err
 	}
 	if err := durable.Replace(files.Entry, durable.Public, entry); err != nil {
 		return files, fmt.Errorf("replacing the entry: %w", err)

@@ -16,8 +16,15 @@ import (
 
 const (
 	entrySuffix  = ".json"
-	entryVersion = 2 // version 1 has no exchange key
+	entryVersion = 3 // version 1 has no exchange key
+	// oneVoteVersion is the first whose secrets were drawn for one vote. No earlier release can freeze such an entry,
+	// and this one freezes no other. So the end of a vote is the end of all that its secrets have served.
+	oneVoteVersion = 3
 )
+
+// ErrOldSecrets means that an office's secrets may serve no new vote.
+var ErrOldSecrets = errors.New("its secrets are from an earlier release, and a vote of that release may still need them after this one's are destroyed: " +
+	"the office runs `referendum secrets renew`, and uses the new directory and its entry")
 
 // An entry is all that an office sends to the organiser. None of it is secret.
 type entry struct {
@@ -56,21 +63,28 @@ func encodeEntry(o federation.DraftOffice) ([]byte, error) {
 	return append(text, '\n'), err
 }
 
-func parseEntry(file []byte) (federation.DraftOffice, error) {
+func decodeEntry(file []byte) (e entry, _ error) {
 	text, err := toUTF8(file)
 	if err != nil {
-		return federation.DraftOffice{}, fmt.Errorf("this is not an office's entry: %w", err)
+		return e, fmt.Errorf("this is not an office's entry: %w", err)
 	}
-	var e entry
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	switch err := decoder.Decode(&e); {
 	case err != nil:
-		return federation.DraftOffice{}, fmt.Errorf("this is not an office's entry, as `referendum office` writes it: %w", err)
+		return e, fmt.Errorf("this is not an office's entry, as `referendum office` writes it: %w", err)
 	case decoder.More():
-		return federation.DraftOffice{}, errors.New("something follows the office's entry: each needs a file of its own")
+		return e, errors.New("something follows the office's entry: each needs a file of its own")
 	case e.Version < 1 || e.Version > entryVersion:
-		return federation.DraftOffice{}, fmt.Errorf("an entry of version %d, but this program reads up to version %d", e.Version, entryVersion)
+		return e, fmt.Errorf("an entry of version %d, but this program reads up to version %d", e.Version, entryVersion)
+	}
+	return e, nil
+}
+
+func parseEntry(file []byte) (federation.DraftOffice, error) {
+	e, err := decodeEntry(file)
+	if err != nil {
+		return federation.DraftOffice{}, err
 	}
 	o := federation.DraftOffice{
 		ID: e.ID, Name: e.Name, Parent: e.Parent, Officials: e.Officials, Exchange: e.Exchange,
@@ -94,6 +108,15 @@ func ReadEntry(path string) (federation.DraftOffice, error) {
 	return ParseFile(path, maxSmallFile, parseEntry)
 }
 
+// checkForOneVote refuses the sound entry in a file if its secrets may have served a vote of an earlier release.
+func checkForOneVote(path string) error {
+	e, err := ParseFile(path, maxSmallFile, decodeEntry)
+	if err == nil && e.Version < oneVoteVersion && len(e.Replicas) > 0 {
+		return fmt.Errorf("%s: %w", path, ErrOldSecrets)
+	}
+	return err
+}
+
 // readEntries reads every entry in a directory, and reports all that are faulty.
 func readEntries(dir string) ([]federation.DraftOffice, error) {
 	files, err := ListFiles(dir)
@@ -104,6 +127,9 @@ func readEntries(dir string) ([]federation.DraftOffice, error) {
 	var faults []error
 	for _, file := range files {
 		office, err := ReadEntry(file)
+		if err == nil {
+			err = checkForOneVote(file)
+		}
 		offices, faults = append(offices, office), append(faults, err)
 	}
 	if len(offices) == 0 {

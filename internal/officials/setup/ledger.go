@@ -51,8 +51,9 @@ func (l *ledger) lines() int {
 }
 
 // knows reports whether the ledger has the questions of a manifest.
-func (l *ledger) knows(manifest [32]byte) bool {
-	hash := fmt.Sprintf("%x", manifest)
+func (l *ledger) knows(manifest [32]byte) bool { return l.hasQuestionsOf(fmt.Sprintf("%x", manifest)) }
+
+func (l *ledger) hasQuestionsOf(hash string) bool {
 	return slices.ContainsFunc(l.questions, func(q question) bool { return q.manifest == hash })
 }
 
@@ -79,7 +80,7 @@ func (l *ledger) serveSecrets(m *federation.Manifest) error {
 		key := fmt.Sprintf("%x", m.Offices[i].Exchange)
 		if first, used := l.secrets[key]; !used {
 			l.secrets[key] = this
-		} else if first != this && m.Replaces == [32]byte{} {
+		} else if first != this && !l.mayCorrect(m, first) {
 			faults = append(faults, fmt.Sprintf("%s: its secrets belong to the vote whose fingerprint starts with %.4s", m.Offices[i].ID, first))
 		}
 	}
@@ -87,6 +88,13 @@ func (l *ledger) serveSecrets(m *federation.Manifest) error {
 		return fmt.Errorf("%w\nSecrets serve one vote, so that they can be destroyed after it. Each of these offices runs `referendum secrets renew`, and sends in its new entry", err)
 	}
 	return nil
+}
+
+// mayCorrect reports whether a manifest can be a correction of an earlier one, perhaps through others.
+// A ledger that has missed one of a row of corrections cannot tell, but the organiser's has them all.
+func (l *ledger) mayCorrect(m *federation.Manifest, earlier string) bool {
+	isOrHides := func(replaced string) bool { return replaced == earlier || !l.hasQuestionsOf(replaced) }
+	return m.Replaces != [32]byte{} && slices.ContainsFunc(l.replaced, isOrHides)
 }
 
 // serveRolls adds the rolls that are new, and refuses those of another manifest.

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"os"
@@ -70,6 +71,32 @@ func TestSecretsServeOneVoteAndItsCorrections(t *testing.T) {
 	wantError(t, next.CheckUnserved(key), "M1: its secrets belong to the vote")
 	next.Replaces = first.Manifest.Hash
 	must.Do(next.CheckUnserved(key))
+}
+
+func TestACorrectionTakesNoSecretsOfAnotherVote(t *testing.T) {
+	first, other := twoManifests(0)
+	key := filepath.Join(t.TempDir(), "key")
+	must.Do((&Assembly{Manifest: first.Manifest}).NoteFrozen(key))
+	must.Do((&Assembly{Manifest: other.Manifest}).NoteFrozen(key))
+	correction := other.Manifest
+	correction.Hash[0]++
+	correction.Replaces, correction.Referenda = first.Manifest.Hash, first.Manifest.Referenda
+	wantError(t, (&Assembly{Manifest: correction}).CheckUnserved(key), "M1: its secrets belong to the vote")
+}
+
+// The earlier vote may be unfinished when the secrets of the new one are destroyed.
+func TestSecretsOfAnEarlierReleaseServeNoNewVote(t *testing.T) {
+	c := newCeremony(t)
+	keys, sent := filepath.Dir(c.files["TOP"].Entry), filepath.Join(c.entries, "TOP.json")
+	old := bytes.Replace(must.Get(os.ReadFile(sent)), fmt.Append(nil, `"version": `, entryVersion), []byte(`"version": 2`), 1)
+	put(t, sent, old)
+	put(t, c.files["TOP"].Entry, old)
+	_, err := c.freeze(t, samplePlan)
+	wantError(t, err, "secrets renew")
+	_, err = AddDoors(keys, []string{"door.example:7100"})
+	wantError(t, err, "secrets renew")
+	put(t, sent, must.Get(os.ReadFile(must.Get(Renew(keys, filepath.Join(t.TempDir(), "next"))).Entry)))
+	must.Get(c.freeze(t, samplePlan))
 }
 
 // A backup or a snapshot from any time at which an order could be given has these bytes.
