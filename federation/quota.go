@@ -96,10 +96,18 @@ func (m *Manifest) LogSize(office int) int64 {
 	return size
 }
 
-// Room returns the disk that each replica of an office needs: for its log, as much again for what
-// it works out from that, and for the copies that it keeps.
+// SpareRoom is what the copies that a replica keeps leave free on its disk, beyond [Manifest.OwnRoom].
+const SpareRoom = 64 << 20
+
+// OwnRoom returns the disk that a replica has yet to need for its own office, once its log has some size.
+// That is for the rest of the log, and as much again for what it works out from that.
+func (m *Manifest) OwnRoom(office int, written int64) int64 {
+	return 2 * max(0, m.LogSize(office)-written)
+}
+
+// Room returns the disk that each replica of an office needs: for that office, for the copies that it keeps, and to spare.
 func (m *Manifest) Room(office int) int64 {
-	room := 2 * m.LogSize(office)
+	room := m.OwnRoom(office, 0) + SpareRoom
 	for _, other := range m.kept[office] {
 		room += m.LogSize(other)
 	}

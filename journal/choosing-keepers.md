@@ -36,9 +36,23 @@ One number could not serve both. The quota must never stop an honest office, and
 | The quota of each copy | 56 GB | About 4 GB |
 | A replica's disk, with all copies | At most 11 GB, the largest of any office | 160 MB |
 
-So the quota only bounds what a lying office can make a keeper store, and it can exceed a small keeper's disk. `check` asks for the room.
+So the quota only bounds what a lying office can make a keeper store, and it can exceed a small keeper's disk. `check` asks for the room, and now for 64 MiB more.
 The sizes come from the formats, rounded up. A test holds the quota to those of deposits, ballots and vectors. No run has had every voter cheat.
 On real processes, 67 voters who lodged one at a time left a copy of 133 kB: 2.0 kB each, where 2.6 are allowed for. Their own replica had 281 kB.
 Void runs, elections and pulses have no bound but time, and get 4 KiB a second until nine days after the close.
+
+### Copies that fill the disk
+
+A full disk stops a replica. So an office whose majority lied could stop each of its keepers, well within its quota, and so could an honest one on a disk that was too small. Claims had no limit at all.
+
+| option | verdict |
+| --- | --- |
+| Demand a disk for all quotas | 4 GB for each village that a province keeps, and a warning stops nobody |
+| Scale the quotas to the disk at the start | Other programs use the disk too, and a copy could not have what the others leave |
+| Delete a copy when the own log fails | The keeper has answered for it |
+| Measure the disk as a copy grows, and leave the own office its room | Taken. It costs one `statfs` for each 256 KiB |
+
+A flat reserve would have let one liar take the room of the honest copies. So a copy beyond its expected size leaves theirs too. It also leaves half of the surplus, because the own log can be longer than expected for the same reasons.
+An office whose own log outgrows all that still stops.
 
 `check` tests that each replica reaches its keepers, but not how fast. That would take a bulk message between offices which anyone could set off.

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
+	"referendum/internal/node/disklog"
 )
 
 // diskRoom measures what is free on a replica's disk, when somebody asks. A disk can hang, and the
@@ -25,10 +25,9 @@ func (r *diskRoom) lastMeasure() *int64 {
 
 func (r *diskRoom) measure() {
 	defer r.measuring.Unlock()
-	var disk unix.Statfs_t
-	if unix.Statfs(r.dir, &disk) == nil {
+	if free, err := disklog.Dir(r.dir).Free(); err == nil {
 		// The figure is public, and so is too coarse to show when one entry was written.
 		const step = 1 << 24
-		r.free.Store(new(int64(disk.Bavail*uint64(disk.Bsize)) / step * step))
+		r.free.Store(new(free / step * step))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
 
 	"referendum/internal/base/durable"
 )
@@ -17,6 +18,8 @@ type Disk interface {
 	// Open opens a file for this process alone. A missing file is created
 	// empty, and its name survives a loss of power.
 	Open(name string) (File, error)
+	// Free returns by how many bytes the files can grow.
+	Free() (int64, error)
 }
 
 // A File may be read while it is written. A loss of power may leave anything in
@@ -50,6 +53,15 @@ func (d Dir) Open(name string) (File, error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
+}
+
+// Free implements [Disk].
+func (d Dir) Free() (int64, error) {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(string(d), &disk); err != nil {
+		return 0, fmt.Errorf("measuring the disk of %s: %w", d, err)
+	}
+	return int64(disk.Bavail * uint64(disk.Bsize)), nil
 }
 
 type osFile struct {

@@ -5,6 +5,7 @@
 package disklog
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 
@@ -86,6 +87,9 @@ func (l *Log) OpeningSize() int64 { return l.file.size }
 
 // Synced returns how many bytes of the file this process has found sound, or has synced.
 func (l *Log) Synced() int64 { return l.synced }
+
+// Written returns about how many bytes the file has. Any goroutine may call it.
+func (l *Log) Written() int64 { return cmp.Or(l.landed.Load(), l.file.size) }
 
 // State returns the state as it was last set.
 func (l *Log) State() State { return l.state }

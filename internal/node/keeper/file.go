@@ -22,6 +22,9 @@ var mark = disklog.Record{Head: []byte{recordMark}}
 
 var errFull = errors.New("it has reached its quota")
 
+// isFull reports whether an error says that a copy is sound, and may not grow.
+func isFull(err error) bool { return errors.Is(err, errFull) || errors.Is(err, errNoRoom) }
+
 // FileName returns the name of the file with the copy of an office's log.
 func FileName(office int) string { return fmt.Sprint("copy-", office) }
 
@@ -50,6 +53,7 @@ type contents struct {
 type file struct {
 	records *disklog.RecordFile
 	quota   int64
+	plot    *plot
 	contents
 
 	synced   contents // as of the last sync
@@ -62,8 +66,8 @@ type file struct {
 }
 
 // loadFile reads a copy up to its first unsound record. One that has no memory yet starts with the given one.
-func loadFile(records *disklog.RecordFile, quota int64, first witness.Memory) (*file, error) {
-	f := &file{records: records, quota: quota, contents: contents{end: records.Start()}, doubtful: records.OpeningSize() > 0}
+func loadFile(records *disklog.RecordFile, quota int64, plot *plot, first witness.Memory) (*file, error) {
+	f := &file{records: records, quota: quota, plot: plot, contents: contents{end: records.Start()}, doubtful: records.OpeningSize() > 0}
 	sound, err := f.scan()
 	if err != nil {
 		return nil, records.Wrap(err)
@@ -74,6 +78,7 @@ func loadFile(records *disklog.RecordFile, quota int64, first witness.Memory) (*
 		return nil, err
 	}
 	f.draft, f.tail, f.queuedAt, f.lastMark = nil, f.end, f.end, f.marked
+	plot.written.Store(f.end)
 	isNew, isDamaged := f.end == records.Start(), laterMark > 0
 	if isNew {
 		f.memory = first
@@ -182,6 +187,9 @@ func (f *file) extend(piece Piece) error {
 		if f.tail+record.Size() > f.quota {
 			return errFull
 		}
+		if err := f.plot.admitEntries(f.tail + record.Size()); err != nil {
+			return err
+		}
 		f.draft = append(f.draft, stored{head, f.queue(record)})
 	}
 	return nil
@@ -198,6 +206,7 @@ func (f *file) cutDraft(index uint64) error {
 	}
 	f.tail, f.draft = f.draft[n].at.Offset, slices.Clip(f.draft[:n])
 	f.queuedAt, f.lastMark, f.synced = f.tail, f.marked, f.contents
+	f.plot.written.Store(f.tail)
 	return f.records.Cut(f.tail)
 }
 
@@ -255,10 +264,14 @@ func (f *file) sync() error {
 		f.doubtful = false
 	}
 	if len(f.queued) > 0 {
+		if err := f.plot.admitNotes(f.tail); err != nil {
+			return err
+		}
 		if err := f.records.WriteAndSync(f.queuedAt, f.queued); err != nil {
 			return err
 		}
 	}
+	f.plot.written.Store(f.tail)
 	f.queued, f.queuedAt, f.synced = nil, f.tail, f.contents
 	return nil
 }

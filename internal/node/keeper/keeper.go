@@ -38,6 +38,8 @@ type Config struct {
 	Unused, Whole bool
 	// Quota returns how many bytes the copy of an office may take.
 	Quota func(office int) int64
+	// OwnLog returns how many bytes the replica's own log has. Any goroutine may call it.
+	OwnLog func() int64
 }
 
 // A Keeper has one replica's copies. It answers from its own files, whether or not its own office
@@ -77,9 +79,13 @@ func Open(c Config) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
+	room := &room{disk: c.Disk, ownNeed: func() int64 { return k.manifest.OwnRoom(k.id.Office, c.OwnLog()) }}
+	for _, office := range offices {
+		room.plots = append(room.plots, &plot{room: room, expected: k.manifest.LogSize(office)})
+	}
 	for i, office := range offices {
 		s := &shelf{
-			open:    func() (*file, error) { return k.openFile(c, office, first[i]) },
+			open:    func() (*file, error) { return k.openFile(c, office, room.plots[i], first[i]) },
 			checker: witness.Checker{Manifest: k.manifest, Office: office, Memo: c.Memo},
 		}
 		s.load()
@@ -89,12 +95,12 @@ func Open(c Config) (*Keeper, error) {
 	return k, nil
 }
 
-func (k *Keeper) openFile(c Config, office int, first witness.Memory) (*file, error) {
+func (k *Keeper) openFile(c Config, office int, plot *plot, first witness.Memory) (*file, error) {
 	records, err := k.openRecords(c.Disk, office)
 	if err != nil {
 		return nil, err
 	}
-	f, err := loadFile(records, c.Quota(office), first)
+	f, err := loadFile(records, c.Quota(office), plot, first)
 	if err != nil {
 		return nil, errors.Join(err, records.Close())
 	}
@@ -326,8 +332,11 @@ func (k *Keeper) Alarm() string {
 
 func (k *Keeper) describeTrouble(c *officeCopy) string {
 	advice := "Check the disk"
-	if errors.Is(c.trouble, errFull) {
+	switch {
+	case errors.Is(c.trouble, errFull):
 		advice = "Tell that office's officials, since its log is longer than its roll explains"
+	case errors.Is(c.trouble, errNoRoom):
+		advice = "Free some of the disk, or enlarge it"
 	}
 	return fmt.Sprintf("the copy that this replica keeps for the office %s, in data/%s, takes no more: %v. %s",
 		k.manifest.Offices[c.office].ID, FileName(c.office), c.trouble, advice)

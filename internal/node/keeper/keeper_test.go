@@ -49,17 +49,21 @@ func (l log) end() (head chain.Head) {
 	return head
 }
 
-func noteOf(head chain.Head) witness.Note {
+func noteOf(head chain.Head) witness.Note { return noteBy(leader.Office, head) }
+
+func noteBy(office int, head chain.Head) witness.Note {
 	n := witness.Note{Head: head, Incarnation: incarnation, Signers: 2}
 	for i := range n.Signers {
-		n.Acks[i] = witness.SignAck(town.Signer(0, i), head, incarnation)
+		n.Acks[i] = witness.SignAck(town.Signer(office, i), head, incarnation)
 	}
 	return n
 }
 
 // tell returns the note of the log's end, with the entries between two indexes.
-func (l log) tell(after, upTo int) keeper.Tell {
-	return keeper.Tell{Goal: keeper.Goal{Note: noteOf(l.end())}, Piece: keeper.Piece{After: l[:after].end(), Entries: l[after:upTo]}}
+func (l log) tell(after, upTo int) keeper.Tell { return l.tellOf(leader.Office, after, upTo) }
+
+func (l log) tellOf(office, after, upTo int) keeper.Tell {
+	return keeper.Tell{Goal: keeper.Goal{Note: noteBy(office, l.end())}, Piece: keeper.Piece{After: l[:after].end(), Entries: l[after:upTo]}}
 }
 
 // A bench is one keeper's replica in a simulated world, whose messages go nowhere.
@@ -81,6 +85,7 @@ func newBench(t testing.TB, seed uint64, quota int64) *bench {
 	b.machine = b.Add(federation.ReplicaID{Office: top}, func(h host.Host, disk disklog.Disk) (world.Program, error) {
 		k, err := keeper.Open(keeper.Config{
 			Host: h, Signer: town.Signer(top, 0), Disk: disk, Memo: memo, Unused: unused, Whole: true, Quota: func(int) int64 { return quota },
+			OwnLog: func() int64 { return 0 },
 		})
 		return program{k}, err
 	})
@@ -213,6 +218,46 @@ func TestFullCopyRaisesAnAlarmAndStillTakesClaimsAndGivesBack(t *testing.T) {
 		t.Errorf("of another office's copy it says %+v", a)
 	}
 	b.expectToHold(l)
+}
+
+// One office sends entries, and then claims, without end. Its quota is far above the keeper's disk.
+func TestCopiesLeaveTheDiskToTheKeepersOwnOfficeAndToEachOther(t *testing.T) {
+	t.Parallel()
+	m, b := town.Manifest, newBench(t, 1, roomy)
+	disk := b.machine.Disk
+	disk.Capacity = m.Room(m.Top) + 1<<20
+	entry := strings.Repeat("a", 1<<18)
+	sendUntilStuck := func(from federation.ReplicaID) (l log) {
+		for len(l) < 40 && !exchange[keeper.Answer](b, from, l.with(1, entry).tellOf(from.Office, len(l), len(l)+1)).Stuck {
+			l = l.with(1, entry)
+		}
+		return l
+	}
+	liars := sendUntilStuck(leader)
+	if alarm := b.keeper().Alarm(); !strings.Contains(alarm, "Free some of the disk") {
+		t.Errorf("the alarm is %q", alarm)
+	}
+	if others := sendUntilStuck(stranger); int64(len(others)+2)*int64(len(entry)) < m.LogSize(stranger.Office) {
+		t.Errorf("another office's copy takes only %d entries", len(others))
+	}
+	if free := must.Get(disk.Free()); free < m.OwnRoom(m.Top, 0)+federation.SpareRoom {
+		t.Errorf("the copies leave %d bytes", free)
+	}
+	claim := keeper.Tell{Goal: keeper.Goal{Note: noteOf(witness.ClaimOf(2))}}
+	if a := b.send(claim); a.Memory.Claim.Term != 2 || !a.Stuck {
+		t.Errorf("to a claim it answers %+v", a)
+	}
+
+	disk.Capacity -= federation.SpareRoom
+	b.expectToHold(liars)
+	claim.Note = noteOf(witness.ClaimOf(3))
+	if a := b.send(claim); a.Memory.Claim.Term != 2 || !a.Stuck {
+		t.Errorf("with nothing to spare it answers a claim with %+v", a)
+	}
+	disk.Capacity = 0
+	if a := b.send(liars.with(3, entry).tell(len(liars), len(liars)+1)); a.Stuck || a.Kept != liars.with(3, entry).end() {
+		t.Errorf("with a larger disk it answers %+v", a)
+	}
 }
 
 func TestOnlyItsOfficeAndTheKeepersPeersGetACopy(t *testing.T) {

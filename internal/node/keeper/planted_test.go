@@ -14,6 +14,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"TestEntriesWithoutTheirNote":         {File: file, Old: "f.cutDraft(upTo)", New: "f.cutDraft(f.Len())"},
 		"TestOnlyALaterTermReplacesEntries":   {File: file, Old: ".head.Term == term", New: ".head.Term > term"},
 		"TestEachDiskOperationGoesWrong":      {File: file, Old: "doubtful: records.OpeningSize() > 0", New: "doubtful: false"},
+		"TestCopiesLeaveTheDisk":              {File: "internal/node/keeper/room.go", Old: "free < needed", New: "free < min(needed, 0)"},
 		"TestDamagedOrMissingCopySaysSo":      {File: file, Old: "laterMark > 0", New: "laterMark < 0"},
 	} {
 		t.Run(test, func(t *testing.T) {

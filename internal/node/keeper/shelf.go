@@ -111,7 +111,7 @@ func (s *shelf) serve(b *batch) (refused error) {
 		for i := range b.askers {
 			b.askers[i].outcome = outcome{missed: true}
 		}
-	case s.file.end > endBefore && !errors.Is(s.trouble, errFull):
+	case s.file.end > endBefore && !isFull(s.trouble):
 		s.trouble = nil
 	}
 	return refused
@@ -178,7 +178,7 @@ func (s *shelf) reach(m witness.Memory, piece Piece) (missed bool, err error) {
 		return true, nil
 	}
 	switch err := f.extend(piece); {
-	case errors.Is(err, errFull):
+	case isFull(err):
 		s.trouble = err
 		return true, nil
 	case err != nil:

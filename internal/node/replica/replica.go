@@ -231,7 +231,8 @@ func Open(c Config) (*Replica, error) {
 			c.Host.Log().Warn("the log ends in a torn or damaged record", "sound_bytes", log.Synced(), "bytes", log.OpeningSize(), "entries_lost", !log.State().Whole)
 		}
 		r.keeper, err = keeper.Open(keeper.Config{
-			Host: c.Host, Signer: c.Signer, Disk: c.Disk, Memo: checkedAcks, Unused: r.Unused(), Whole: log.State().Whole, Quota: m.CopyQuota,
+			Host: c.Host, Signer: c.Signer, Disk: c.Disk, Memo: checkedAcks, Unused: r.Unused(), Whole: log.State().Whole,
+			Quota: m.CopyQuota, OwnLog: log.Written,
 		})
 	}
 	if err != nil {

@@ -49,6 +49,9 @@ type Disk struct {
 	// Delay is added to all background work that syncs.
 	Delay Delay
 
+	// Capacity is the size that the disk says it has, or zero for a large one.
+	Capacity int64
+
 	hang          stall // of the ends of work
 	writes, syncs int
 	machine       *Machine
@@ -69,6 +72,15 @@ const sector = 64
 
 // Open implements [disklog.Disk].
 func (d *Disk) Open(name string) (disklog.File, error) { return mount{disk: d}.Open(name) }
+
+// Free implements [disklog.Disk].
+func (d *Disk) Free() (int64, error) {
+	free := cmp.Or(d.Capacity, 1<<40)
+	for _, f := range d.files {
+		free -= int64(len(f.data))
+	}
+	return free, nil
+}
 
 // Bytes returns what a file holds. Nobody may change it.
 func (d *Disk) Bytes(name string) []byte { return d.file(name).data }
@@ -178,6 +190,8 @@ type mount struct {
 func (m mount) Open(name string) (disklog.File, error) {
 	return &handle{mount: m, name: name, file: m.disk.file(name)}, nil
 }
+
+func (m mount) Free() (int64, error) { return m.disk.Free() }
 
 type handle struct {
 	mount
