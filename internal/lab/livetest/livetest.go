@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,6 +71,23 @@ func StartVillage(t testing.TB, referenda ...federation.DraftReferendum) *Federa
 	return startWith(t, federationtest.Flat(villagers, 1, 1), mixing, referenda)
 }
 
+// StartAmong is StartVillage for any offices, of which the first is Home. Only those near enough to matter to it run.
+func StartAmong(t testing.TB, spec federationtest.Spec, referenda ...federation.DraftReferendum) *Federation {
+	return startWith(t, spec, federation.Mixing{Patience: federation.DefaultMixing().Patience}, referenda)
+}
+
+// withHelpers adds the parents, relays and keepers of some offices.
+func withHelpers(m *federation.Manifest, offices ...int) []int {
+	all := slices.Clone(offices)
+	for _, office := range offices {
+		all = slices.Concat(all, m.Ancestors(office), m.Offices[office].Keepers)
+		for _, relay := range m.Offices[office].Relays {
+			all = append(all, relay.Office)
+		}
+	}
+	return all
+}
+
 func startWith(t testing.TB, spec federationtest.Spec, mixing federation.Mixing, referenda []federation.DraftReferendum) *Federation {
 	dir, listeners := t.TempDir(), map[federation.ReplicaID]*net.TCPListener{}
 	mixing.Batch, mixing.Floor, mixing.LastCall = Batch, federation.MinFloor, time.Minute
@@ -87,7 +105,12 @@ func startWith(t testing.TB, spec federationtest.Spec, mixing federation.Mixing,
 	write(f.ManifestFile, f.Frozen)
 	o := options{CertFile: filepath.Join(dir, "cert"), KeyFile: filepath.Join(dir, "key")}
 	f.Certificate = writeCertificate(o.CertFile, o.KeyFile)
+	near := withHelpers(f.Manifest, withHelpers(f.Manifest, Home)...)
 	for id, listener := range listeners {
+		if !slices.Contains(near, id.Office) {
+			t.Cleanup(func() { listener.Close() }) // until then it is silent
+			continue
+		}
 		o.Dir = filepath.Join(dir, fmt.Sprint(id.Office, "-", id.Replica))
 		must.Get(setup.Write(o.Dir, setup.Contents{Manifest: f.Manifest, Secrets: f.Secrets[id.Office][id.Replica], Roll: f.Rolls[id.Office]}))
 		f.start(id, o, listener)

@@ -2,6 +2,7 @@ package page
 
 import (
 	"fmt"
+	"io/fs"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -9,8 +10,10 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/livetest"
 )
 
 // medians gathers times in milliseconds, by name.
@@ -36,29 +39,31 @@ const noteScreens = `window.shown = {};
 	new MutationObserver(() => shown[document.getElementById("screen")?.dataset.name] ??= performance.now())
 		.observe(document, {subtree: true, attributes: true});`
 
-// BenchmarkLoad times a first visit at 4 Mbit/s with 100 ms for each request: until the
-// code can be typed, and until the client is ready, which it shows by refusing a mistyped code.
+// BenchmarkLoad times a first visit to a vote of 1,953 offices: until the code can be typed, and until a voter who
+// pastes it has the questions. That voter then casts at once, and the benchmark times the answer of the office.
 func BenchmarkLoad(b *testing.B) {
-	client := buildClient(b)
-	for _, spec := range []federationtest.Spec{federationtest.Flat(1, 1), lanvale()} {
-		handler := must.Get(newHandler(Config{Manifest: federationtest.New(spec).Manifest}, client))
-		b.Run(fmt.Sprint(len(spec.Offices), "_offices"), func(b *testing.B) {
-			site := httptest.NewUnstartedServer(handler)
-			site.EnableHTTP2 = true
-			site.StartTLS()
-			defer site.Close()
+	f := livetest.StartAmong(b, lanvale(), federation.DraftReferendum{ID: "rail"}, federation.DraftReferendum{ID: "park"})
+	f.Lodge(f.Manifest.Mixing.Floor)
+	site := httptest.NewUnstartedServer(must.Get(newHandler(Config{Manifest: f.Manifest}, servedClient(b))))
+	site.EnableHTTP2 = true
+	site.StartTLS()
+	defer site.Close()
+	for _, line := range []struct{ mbit, latency float64 }{{4, 100}, {0.4, 400}} {
+		b.Run(fmt.Sprint(line.mbit, "_Mbit"), func(b *testing.B) {
 			times := medians{}
 			for b.Loop() {
-				browser := startBrowser(b, site.TLS.Certificates[0])
+				browser := startBrowser(b, f.Certificate)
 				p := browser.newTab(b)
 				p.onEachLoad(noteScreens)
 				must.Get(chromedp.Call(p.ctx, network.EmulateNetworkConditionsByRule, network.EmulateNetworkConditionsByRuleParams{
-					MatchedNetworkConditions: []*network.Conditions{{Latency: 100, DownloadThroughput: 4e6 / 8, UploadThroughput: 1e6 / 8}},
+					MatchedNetworkConditions: []*network.Conditions{{Latency: line.latency, DownloadThroughput: line.mbit * 1e6 / 8, UploadThroughput: line.mbit * 1e6 / 32}},
 				}))
 				p.visit(site.URL)
-				p.signIn("X")
-				p.says("That code is not right")
-				times.add(evaluate[map[string]float64](p, "({typing: shown.code, client: performance.now()})"))
+				p.signIn(f.Resident().Code())
+				p.await("loaded", func() bool { return evaluate[bool](p, `!(document.getElementById("loaded")?.position < 0.5)`) })
+				p.voteNo()
+				p.says("Your vote is saved")
+				times.add(evaluate[map[string]float64](p, "({typing: shown.code, questions: shown.choose, saved: shown.done})"))
 				browser.stop()
 			}
 			times.report(b)
@@ -66,16 +71,20 @@ func BenchmarkLoad(b *testing.B) {
 	}
 }
 
-// lanvale has 1,800 municipal offices under 140, 12 and one.
-func lanvale() federationtest.Spec {
-	spec := federationtest.Spec{Offices: []federationtest.Office{{ID: "L0N0"}}}
+// servedClient returns the client as it is served.
+func servedClient(b *testing.B) fs.FS { return buildClient(b) }
+
+// lanvale has 1,800 municipal offices under 140, 12 and one. The first has a village's roll.
+func lanvale() (spec federationtest.Spec) {
 	sizes := []int{1, 12, 140, 1800}
-	for level := 1; level < len(sizes); level++ {
+	for level := len(sizes) - 1; level > 0; level-- {
 		for i := range sizes[level] {
 			spec.Offices = append(spec.Offices, federationtest.Office{
 				ID: fmt.Sprint("L", level, "N", i), Parent: fmt.Sprint("L", level-1, "N", i%sizes[level-1]), Voters: 1,
 			})
 		}
 	}
+	spec.Offices = append(spec.Offices, federationtest.Office{ID: "L0N0"})
+	spec.Offices[livetest.Home].Voters = 300
 	return spec
 }

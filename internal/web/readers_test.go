@@ -1,0 +1,28 @@
+//go:build unix
+
+package web_test
+
+import (
+	"flag"
+	"net"
+	"testing"
+	"time"
+
+	"referendum/internal/base/must"
+	"referendum/internal/web"
+	"referendum/internal/web/visitors"
+)
+
+var readers = flag.Int("readers", 50_000, "the open pages of BenchmarkOpenPages")
+
+// BenchmarkOpenPages has readers open the results within 10 s, while the total waits for one town, and update them
+// twice. Half watch the country, a quarter the first page, and a quarter any office. The replicas' CPU counts as the server's.
+func BenchmarkOpenPages(b *testing.B) {
+	n, listener := start(b, lanvale(), "M0900", "M1800"), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { must.Do(web.Serve(b.Context(), listener, resultsOf(n))) }()
+	plan := visitors.Plan{URL: "http://" + listener.Addr().String(), Visitors: *readers, Over: 10 * time.Second, Rounds: 3}
+	for _, office := range n.Manifest.Offices {
+		plan.Pages = append(plan.Pages, []string{"/federal/LV"}, []string{"/"}, []string{"/federal/LV"}, []string{"/federal/" + office.ID})
+	}
+	visitors.Measure(b, plan)
+}
