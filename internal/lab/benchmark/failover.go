@@ -24,7 +24,7 @@ func (c *failoverCmd) Run(ctx context.Context, out io.Writer) error {
 	if c.Times < 1 {
 		return errors.New("want --times of 1 or more")
 	}
-	f, err := startFleet(ctx, c.shape, 1)
+	f, err := startFleet(ctx, c.shape, 1, 1)
 	if err != nil {
 		return err
 	}

@@ -51,10 +51,10 @@ type fleet struct {
 	client *remote.Client
 }
 
-// startFleet starts every office, with so many voters on the town's roll.
-func startFleet(ctx context.Context, s shape, voters int) (_ *fleet, err error) {
-	if s.Cores < 1 || voters < 1 || voters > federation.MaxRoll {
-		return nil, errors.New("want a core or more, and voters that fit a roll")
+// startFleet starts every office, with so many voters on the town's roll, and so many questions.
+func startFleet(ctx context.Context, s shape, voters, questions int) (_ *fleet, err error) {
+	if s.Cores < 1 || voters < 1 || voters > federation.MaxRoll || questions < 1 || questions > federation.MaxLanes {
+		return nil, errors.New("want a core or more, and voters and questions that fit an office")
 	}
 	f := &fleet{dir: s.Dir, keep: s.Dir != ""}
 	if f.keep {
@@ -73,7 +73,7 @@ func startFleet(ctx context.Context, s shape, voters int) (_ *fleet, err error) 
 	if f.cores[town], err = lastCores(s.Cores); err != nil {
 		return nil, err
 	}
-	if err := f.freeze(voters); err != nil {
+	if err := f.freeze(voters, questions); err != nil {
 		return nil, err
 	}
 	return f, f.restartOffices(ctx, town, province, region, top, village)
@@ -92,17 +92,21 @@ func lastCores(each int) (cores [replicas][]int, err error) {
 }
 
 // freeze makes the manifest and the replicas' directories.
-func (f *fleet) freeze(voters int) error {
+func (f *fleet) freeze(voters, questions int) error {
 	listeners, err := listenLocally(offices * replicas)
 	if err != nil {
 		return err
+	}
+	referenda, opens := make([]federation.DraftReferendum, questions), time.Now()
+	for i := range referenda {
+		referenda[i] = federation.DraftReferendum{ID: fmt.Sprint("question-", i), Opens: opens, Closes: opens.Add(24 * time.Hour)}
 	}
 	f.Federation = federationtest.New(federationtest.Spec{
 		Offices: []federationtest.Office{
 			town: {ID: "TOWN", Parent: "PROVINCE", Voters: voters}, province: {ID: "PROVINCE", Parent: "REGION"},
 			region: {ID: "REGION", Parent: "TOP"}, top: {ID: "TOP"}, village: {ID: "VILLAGE", Parent: "TOP", Voters: 1},
 		},
-		Referenda: []federation.DraftReferendum{{ID: "federal", Opens: time.Now(), Closes: time.Now().Add(24 * time.Hour)}},
+		Referenda: referenda,
 		Address:   func(id federation.ReplicaID) string { return listeners[id.Office*replicas+id.Replica].Addr().String() },
 	})
 	f.client = remote.NewClient(f.Manifest, remote.ClientConfig{Patience: patience})

@@ -38,13 +38,13 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 	if c.Voters < 1 {
 		return errors.New("want --voters of 1 or more")
 	}
-	f, err := startFleet(ctx, c.shape, c.Batches*federation.DefaultMixing().Batch)
+	f, err := startFleet(ctx, c.shape, c.Batches*federation.DefaultMixing().Batch, 1)
 	if err != nil {
 		return err
 	}
 	defer f.close()
 	memo := sig.NewMemo(1 << 12)
-	receipts, err := f.vote(ctx, memo)
+	receipts, err := f.vote(ctx, memo, 0)
 	if err != nil {
 		return err
 	}
@@ -86,8 +86,8 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 	return nil
 }
 
-// vote has the whole town vote, as fast as it can.
-func (f *fleet) vote(ctx context.Context, memo *sig.Memo) ([]*record.Receipt, error) {
+// vote has the whole town vote, as fast as it can, and returns the receipts of the first question.
+func (f *fleet) vote(ctx context.Context, memo *sig.Memo, percentLodged int) ([]*record.Receipt, error) {
 	const votersPerCore = 400
 	receipts := make([]*record.Receipt, len(f.Credentials[town]))
 	group, ctx := errgroup.WithContext(ctx)
@@ -100,7 +100,11 @@ func (f *fleet) vote(ctx context.Context, memo *sig.Memo) ([]*record.Receipt, er
 			if err != nil {
 				return err
 			}
-			config.Choices[0], config.Memo, config.Work = i%2, memo, time.Second // they share few cores
+			for question := range f.Manifest.Referenda {
+				config.Choices[question] = i % 2
+			}
+			config.Lodge = i%100 < percentLodged
+			config.Memo, config.Work = memo, time.Second // they share few cores
 			results, err := voter.Vote(ctx, config, native.Transport{Manifest: f.Manifest}, new(voter.Memory), nil)
 			if err != nil {
 				return err
