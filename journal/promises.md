@@ -444,3 +444,13 @@ Since waiters are logged, the planted *vote before catching up* shows as two rep
 
 `TestALeaderCannotExtendWithoutTheHolders` and `TestALeaderCannotRecordAFailureWithoutTheHolders` were marked as known bugs. They handed the leader unsigned answers, which its own honest code now drops, so they would pass without testing its followers.
 The leader now gets signed ones, and shows its followers five kinds of false clearance, with the same faults and times. All ten cases fail without the followers' check. In a control the holders lie too, and both orders take effect.
+
+### When a seal says that it could not count
+
+[The rule changed](lost-time.md#what-a-seal-may-say), and with it these tests. Only their author has checked them.
+
+| Test | Change |
+| --- | --- |
+| `TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount`, and the same case in the script `close` | It wanted of five voters the seal that three must not be able to bring about. `TestAVotersNetworkThatStaysDownLeavesNobodyInNoCount` has the same five listed, the wait until the hard stop, and a notice from each of five more who are kept out |
+| `TestThreeVotersCannotHaveARollCalledUncounted` | It is now `TestVotersCannotHaveARollCalledUncounted`, which passes. The marked test keeps the old case, and shows the delay |
+| The rehearsal's checker | At an office that ran out of time, fewer than a floor of punctual voters may have a published notice in place of a seal that could not count |
