@@ -121,7 +121,7 @@ func (a auditor) checkSlots(ctx context.Context, seal *record.SignedSeal) error 
 	for _, f := range fillings {
 		if d := f.Declaration; d != nil {
 			a.note(place{d.Office, d.Referendum}, "recorded as failed, with an electorate of %d: %q",
-				a.manifest.Offices[d.Office].Electorate, d.Reason)
+				a.manifest.Electorate(d.Office, d.Referendum), d.Reason)
 		}
 	}
 	return nil

@@ -19,18 +19,21 @@ func (m *Manifest) check() error {
 	if err := CheckText("federation's name", m.Name, MaxNameBytes); err != nil {
 		return err
 	}
-	if err := cmp.Or(m.Mixing.check(m.Version), m.Zone.check()); err != nil {
+	if err := cmp.Or(m.Mixing.check(m.Version), m.Zone.check(), m.checkClasses()); err != nil {
 		return err
 	}
+	if m.PaperFloor < 1 || m.PaperFloor > MaxPaperFloor {
+		return fmt.Errorf("the floor for paper counts is %d, and must be from 1 to %d", m.PaperFloor, MaxPaperFloor)
+	}
 	for i := range m.Offices {
-		if err := m.Offices[i].check(m.Offices[i].Municipal()); err != nil {
+		if err := cmp.Or(m.Offices[i].check(m.Offices[i].Municipal()), m.checkCohorts(&m.Offices[i])); err != nil {
 			return fmt.Errorf("office %s: %w", m.Offices[i].ID, err)
 		}
 		if m.Version >= KeysVersion && m.Offices[i].Exchange == (sig.ExchangeKey{}) {
 			return fmt.Errorf("office %s: %w", m.Offices[i].ID, ErrNoExchange)
 		}
 		if m.Version >= LodgingVersion && !m.Offices[i].listsJoinedRoots() {
-			return fmt.Errorf("office %s: a shared box must list the root of each roll in it, and no other office any", m.Offices[i].ID)
+			return fmt.Errorf("office %s: a box that is shared or has classes must list the root of each roll in it, and no other any", m.Offices[i].ID)
 		}
 	}
 	for i := range m.Referenda {
@@ -38,12 +41,15 @@ func (m *Manifest) check() error {
 		if err := cmp.Or(ref.check(m.Version), m.checkAreas(ref.Rule, ref.District)); err != nil {
 			return fmt.Errorf("referendum %s: %w", ref.ID, err)
 		}
+		if err := m.checkFranchise(i); err != nil { // which needs sound areas
+			return fmt.Errorf("referendum %s: %w", ref.ID, err)
+		}
 	}
 	return m.checkReplicaKeys()
 }
 
 func (o *Office) check(municipal bool) error {
-	if err := CheckText("name", o.Name, MaxNameBytes); err != nil {
+	if err := cmp.Or(CheckText("name", o.Name, MaxNameBytes), CheckNumber(o.Number)); err != nil {
 		return err
 	}
 	if err := o.checkDoors(municipal); err != nil {
@@ -77,7 +83,7 @@ func (o *Office) checkPlaces(municipal bool) error {
 	}
 	left := o.Electorate
 	for _, place := range o.Places {
-		if err := CheckText("name", place.Name, MaxNameBytes); err != nil {
+		if err := cmp.Or(CheckText("name", place.Name, MaxNameBytes), CheckNumber(place.Number)); err != nil {
 			return fmt.Errorf("place %s: %w", place.ID, err)
 		}
 		if place.Voters < 0 || uint64(place.Voters) > left {
@@ -89,14 +95,14 @@ func (o *Office) checkPlaces(municipal bool) error {
 }
 
 func (o *Office) listsJoinedRoots() bool {
-	if len(o.Places) == 0 {
+	if len(o.Places) == 0 && len(o.Cohorts) == 0 {
 		return len(o.JoinedRoots) == 0
 	}
 	return len(o.JoinedRoots) == 1+len(o.Places)
 }
 
 func (ref *Referendum) check(version int) error {
-	if err := ref.checkWordings(version); err != nil {
+	if err := cmp.Or(ref.checkWordings(version), CheckNumber(ref.Number)); err != nil {
 		return err
 	}
 	switch {
@@ -104,6 +110,10 @@ func (ref *Referendum) check(version int) error {
 		return errors.New("its times must lie in the years 1970 to 2199")
 	case ref.Closes.UnixMilli() <= ref.Opens.UnixMilli():
 		return errors.New("it must open before it closes")
+	case !ref.PaperCloses.IsZero() && (!inRange(ref.PaperCloses) || ref.PaperCloses.UnixMilli() < ref.Closes.UnixMilli()):
+		return errors.New("its paper polls must not close before it closes online, nor after the year 2199")
+	case ref.Level != "" && !slices.Contains(Levels, ref.Level):
+		return fmt.Errorf("its level %.40q is not one of %q", ref.Level, Levels)
 	}
 	return ref.Rule.check(len(ref.Options))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -20,6 +21,7 @@ const (
 	checksumSymbols = 4   // one typing error in a million passes
 	maxReadings     = 256 // of an office's id; enough for its last six doubtful characters
 	maxTypedBytes   = 400
+	classMark       = "X" // and one symbol follow the id, for any class but the roll's first
 )
 
 var (
@@ -27,6 +29,8 @@ var (
 	ErrMistyped = errors.New("the code is mistyped")
 	// ErrForeignCredential means that a code's office is not in the manifest.
 	ErrForeignCredential = errors.New("the code is from an office that takes no part in this vote")
+
+	errNoChecksum = fmt.Errorf("%w: compare each character with your letter", ErrMistyped)
 )
 
 // A Credential is the secret that proves a voter to be on a roll. It has no
@@ -34,6 +38,9 @@ var (
 type Credential struct {
 	office string // folded id
 	secret [secretSymbols]byte
+	// class is a position among the classes of the roll that it was drawn for. The code
+	// holds it, so a voter's device knows its questions without taking a server's word.
+	class int
 }
 
 // NewCredential draws a credential for the office with the given id.
@@ -45,6 +52,24 @@ func NewCredential(officeID string, random io.Reader) (Credential, error) {
 	c := Credential{office: FoldID(officeID)}
 	spell(c.secret[:], drawn[:])
 	return c, nil
+}
+
+// NewClassCredential is [NewCredential] for a voter whose class has a position in [Label].Classes.
+func NewClassCredential(officeID string, class int, random io.Reader) (Credential, error) {
+	if CheckID(officeID) != nil || class < 0 || class >= MaxClasses {
+		return Credential{}, fmt.Errorf("drawing a credential: %q can have no class number %d", officeID, class)
+	}
+	for {
+		c, err := NewCredential(officeID, random)
+		if err != nil || class == 0 {
+			return c, err
+		}
+		// By a rare chance the checksum also fits another reading of the code, which would come first.
+		c.class = class
+		if read, err := ParseCredential(c.Code()); err == nil && read == c {
+			return c, nil
+		}
+	}
 }
 
 // ParseCredential reads a code as a person typed it. It ignores case, spaces,
@@ -59,15 +84,40 @@ func ParseCredential(code string) (Credential, error) {
 		return Credential{}, fmt.Errorf("%w: it is too short; type all of it, from the first character", ErrMistyped)
 	}
 	symbols := strings.Map(readLookalike, typed[split:])
-	if CheckID(typed[:split]) == nil && strings.Trim(symbols, codeAlphabet) == "" {
-		for _, office := range readings(typed[:split]) {
-			c := Credential{office: office, secret: [secretSymbols]byte([]byte(symbols))}
-			if checksum := c.checksum(); symbols[secretSymbols:] == string(checksum[:]) {
-				return c, nil
-			}
+	if strings.Trim(symbols, codeAlphabet) != "" {
+		return Credential{}, errNoChecksum
+	}
+	c, found := matchChecksum(typed[:split], 0, symbols)
+	if office, class := cutClass(typed[:split]); !found && class > 0 {
+		c, found = matchChecksum(office, class, symbols)
+	}
+	if !found {
+		return Credential{}, errNoChecksum
+	}
+	return c, nil
+}
+
+// cutClass reads what stands before a code's secret as an id and a class. An id may
+// itself end like a class, so only the checksum tells which was meant.
+func cutClass(start string) (office string, class int) {
+	office, marked := strings.CutSuffix(start[:len(start)-1], classMark)
+	if !marked {
+		return start, 0
+	}
+	return office, strings.IndexRune(codeAlphabet[:MaxClasses], readLookalike(rune(start[len(start)-1])))
+}
+
+func matchChecksum(typedOffice string, class int, symbols string) (Credential, bool) {
+	if CheckID(typedOffice) != nil {
+		return Credential{}, false
+	}
+	for _, office := range readings(typedOffice) {
+		c := Credential{office: office, secret: [secretSymbols]byte([]byte(symbols)), class: class}
+		if checksum := c.checksum(); symbols[secretSymbols:] == string(checksum[:]) {
+			return c, true
 		}
 	}
-	return Credential{}, fmt.Errorf("%w: compare each character with your letter", ErrMistyped)
+	return Credential{}, false
 }
 
 // readings lists the ids that a typed one may stand for, itself first. An id can
@@ -90,7 +140,11 @@ func readings(typed string) []string {
 // M0001-7Q2M-X0AD-93KE-WZ4T-B8HC-5RNF.
 func (c Credential) Code() string {
 	checksum := c.checksum()
-	return c.office + "-" + strings.Join(groupsOfFour(string(c.secret[:])+string(checksum[:])), "-")
+	start := c.office
+	if c.class > 0 {
+		start += "-" + classMark + codeAlphabet[c.class:][:1]
+	}
+	return start + "-" + strings.Join(groupsOfFour(string(c.secret[:])+string(checksum[:])), "-")
 }
 
 // Key derives the key whose public half is on the roll. The office is part of
@@ -118,11 +172,18 @@ func (m *Manifest) OfficeOf(c Credential) (int, error) {
 	if !found || !m.Offices[office].Municipal() {
 		return 0, fmt.Errorf("%w (%s)", ErrForeignCredential, c.office)
 	}
+	if _, found := m.Offices[office].cohortOf(c); !found {
+		return 0, fmt.Errorf("%w (%s has no such class)", ErrForeignCredential, c.office)
+	}
 	return office, nil
 }
 
 func (c Credential) checksum() (symbols [checksumSymbols]byte) {
-	digest := c.digest("referendum credential checksum 1\n")
+	label := "referendum credential checksum 1\n"
+	if c.class > 0 {
+		label += "class " + strconv.Itoa(c.class) + "\n"
+	}
+	digest := c.digest(label)
 	spell(symbols[:], digest[:])
 	return symbols
 }

@@ -19,11 +19,15 @@ type Draft struct {
 	Replaces  [32]byte
 	Offices   []DraftOffice
 	Referenda []DraftReferendum
+
+	Classes    []Class
+	PaperFloor int // zero stands for the floor of Mixing
 }
 
 // A DraftOffice is what an office sends in, and its place in the tree.
 type DraftOffice struct {
 	ID, Name  string
+	Number    string
 	Parent    string // an id; empty at the top
 	Replicas  []Replica
 	Officials []sig.PublicKey // an office with children needs OfficialsQuorum
@@ -38,6 +42,7 @@ type DraftOffice struct {
 	Gateway     [32]byte
 	Doors       []Replica
 	Places      []Place // the roll must hold their voters too
+	Cohorts     []Cohort
 	JoinedRoots []merkle.Hash
 }
 
@@ -58,7 +63,7 @@ func (o DraftOffice) under(parent int) Office {
 	return Office{
 		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Doors: o.Doors, Officials: o.Officials, Exchange: o.Exchange,
 		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway,
-		Paper: uint64(o.Paper), Places: o.Places, JoinedRoots: o.JoinedRoots,
+		Paper: uint64(o.Paper), Places: o.Places, Cohorts: o.Cohorts, JoinedRoots: o.JoinedRoots, Number: o.Number,
 	}
 }
 
@@ -68,7 +73,10 @@ type DraftReferendum struct {
 	District      string
 	Options       []string
 	Opens, Closes time.Time // kept to the millisecond
+	PaperCloses   time.Time
 	Rule          Rule
+	Franchise
+	Number, Level string
 
 	Language     string
 	Translations []Wording
@@ -78,14 +86,8 @@ type DraftReferendum struct {
 // the signed file for [ParseManifest], of the newest version. Equal drafts and
 // keys give equal files.
 func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
-	m, err := d.resolve()
+	m, err := d.Outline()
 	if err != nil {
-		return nil, err
-	}
-	if err := m.link(); err != nil {
-		return nil, err
-	}
-	if err := m.check(); err != nil {
 		return nil, err
 	}
 	m.Zone = zoneAround(d.Zone, m.Referenda) // whose times are now known to be in range
@@ -103,9 +105,23 @@ func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
 	return frozen, nil
 }
 
+// Outline checks the draft, and returns as much of its manifest as says who votes on what. That is enough
+// for [Manifest.JoinRolls], whose roots the draft needs before it is frozen.
+func (d *Draft) Outline() (*Manifest, error) {
+	m, err := d.resolve()
+	if err != nil {
+		return nil, err
+	}
+	if err := m.link(); err != nil {
+		return nil, err
+	}
+	return m, m.check()
+}
+
 // resolve turns ids into indexes.
 func (d *Draft) resolve() (*Manifest, error) {
 	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing.withDefaults(), Replaces: d.Replaces}
+	m.Classes, m.PaperFloor = d.Classes, cmp.Or(d.PaperFloor, d.Mixing.Floor)
 	index := make(map[string]int, len(d.Offices))
 	for i, o := range d.Offices {
 		index[o.ID] = i
@@ -128,6 +144,7 @@ func (d *Draft) resolve() (*Manifest, error) {
 		m.Referenda = append(m.Referenda, Referendum{
 			ID: ref.ID, Question: ref.Question, District: district, Options: ref.Options,
 			Opens: ref.Opens, Closes: ref.Closes, Rule: ref.Rule, Language: ref.Language, Translations: ref.Translations,
+			PaperCloses: ref.PaperCloses, Franchise: ref.Franchise, Number: ref.Number, Level: ref.Level,
 		})
 	}
 	return m, nil

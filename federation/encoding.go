@@ -24,7 +24,8 @@ const (
 	// It has an office's Exchange and Mixing.Largest.
 	KeysVersion = 4
 	// LodgingVersion is the first with pools, a time zone, listed holders and keepers,
-	// the roll roots of places, the manifest that it replaces, and a [Part] for each office.
+	// the roll roots of places, the manifest that it replaces, classes of voters, the rules for paper,
+	// official numbers, and a [Part] for each office.
 	LodgingVersion = 5
 	// Version is that of a new manifest.
 	Version = 5
@@ -141,7 +142,7 @@ func (m *Manifest) encodeHead() []byte {
 	}
 	if m.Version >= LodgingVersion {
 		b = append(appendZone(b, m.Zone), m.Replaces[:]...)
-		b = questionGroups.appendEmpty(voterClasses.appendEmpty(b))
+		b = questionGroups.appendEmpty(wire.AppendList(wire.AppendU16(b, m.PaperFloor), m.Classes, appendClass))
 	}
 	return b
 }
@@ -165,10 +166,11 @@ func readHead(r *wire.Reader, version int) *Manifest {
 	if version >= KeysVersion {
 		m.Mixing.Largest = r.U16()
 	}
+	m.PaperFloor = m.Mixing.Floor
 	if version >= LodgingVersion {
 		m.Zone = readZone(r)
 		r.Fill(m.Replaces[:])
-		voterClasses.readEmpty(r)
+		m.PaperFloor, m.Classes = r.U16(), wire.ReadList(r, MaxClasses, readClass)
 		questionGroups.readEmpty(r)
 	}
 	return m
@@ -182,7 +184,7 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 		b = append(b, o.Exchange[:]...)
 	}
 	if m.Version >= LodgingVersion {
-		b = wire.AppendList(rootKeys.appendEmpty(b), o.Keepers, wire.AppendU16)
+		b = wire.AppendList(rootKeys.appendEmpty(appendText(b, o.Number)), o.Keepers, wire.AppendU16)
 	}
 	// Only a municipal office has relays, so their number says what follows.
 	b = wire.AppendList(b, o.Relays, func(b []byte, id ReplicaID) []byte {
@@ -199,13 +201,17 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 		return b
 	}
 	b = wire.AppendList(wire.AppendU32(b, int(o.Reserve)), o.Places, func(b []byte, place Place) []byte {
-		return wire.AppendU32(appendText(appendText(b, place.ID), place.Name), place.Voters)
+		b = wire.AppendU32(appendText(appendText(b, place.ID), place.Name), place.Voters)
+		if m.Version >= LodgingVersion {
+			b = appendText(b, place.Number)
+		}
+		return b
 	})
 	if m.Version < LodgingVersion {
 		return b
 	}
 	b = wire.AppendU32(appendRoots(b, o.JoinedRoots), int(o.Paper))
-	return voterClasses.appendEmpty(wire.AppendList(b, o.Holders, wire.AppendU16))
+	return wire.AppendList(wire.AppendList(b, o.Holders, wire.AppendU16), o.Cohorts, appendCohort)
 }
 
 func (m *Manifest) readOffice(r *wire.Reader) Office {
@@ -219,6 +225,7 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 		r.Fill(o.Exchange[:])
 	}
 	if m.Version >= LodgingVersion {
+		o.Number = readText(r)
 		rootKeys.readEmpty(r)
 		o.Keepers = readIndexes(r, MaxKeepers)
 	}
@@ -237,15 +244,18 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	if m.Version >= placesVersion {
 		o.Reserve = uint64(r.U32())
 		o.Places = wire.ReadList(r, MaxPlaces, func(r *wire.Reader) Place {
-			return Place{ID: readText(r), Name: readText(r), Voters: r.U32()}
+			place := Place{ID: readText(r), Name: readText(r), Voters: r.U32()}
+			if m.Version >= LodgingVersion {
+				place.Number = readText(r)
+			}
+			return place
 		})
 	}
 	if m.Version < LodgingVersion {
 		return o
 	}
 	o.JoinedRoots, o.Paper = readRoots(r, 1+MaxPlaces), uint64(r.U32())
-	o.Holders = readIndexes(r, MaxHolders)
-	voterClasses.readEmpty(r)
+	o.Holders, o.Cohorts = readIndexes(r, MaxHolders), wire.ReadList(r, MaxCohorts, readCohort)
 	return o
 }
 
@@ -255,7 +265,8 @@ func (m *Manifest) appendReferendum(b []byte, ref Referendum) []byte {
 	b = wire.AppendU64(wire.AppendU64(b, uint64(ref.Opens.UnixMilli())), uint64(ref.Closes.UnixMilli()))
 	b = m.appendRule(b, ref.Rule)
 	if m.Version >= LodgingVersion {
-		b = voterClasses.appendEmpty(b)
+		b = appendFranchise(appendOptionalTime(b, ref.PaperCloses), ref.Franchise)
+		b = appendText(appendText(b, ref.Number), ref.Level)
 	}
 	if m.Version < wordingVersion {
 		return b
@@ -276,7 +287,8 @@ func (m *Manifest) readReferendum(r *wire.Reader) Referendum {
 	}
 	ref.Rule = m.readRule(r, ref.District)
 	if m.Version >= LodgingVersion {
-		voterClasses.readEmpty(r)
+		ref.PaperCloses, ref.Franchise = readOptionalTime(r), readFranchise(r)
+		ref.Number, ref.Level = readText(r), readText(r)
 	}
 	if m.Version >= wordingVersion {
 		ref.Language = readText(r)
@@ -285,6 +297,20 @@ func (m *Manifest) readReferendum(r *wire.Reader) Referendum {
 		})
 	}
 	return ref
+}
+
+func appendOptionalTime(b []byte, t time.Time) []byte {
+	if t.IsZero() {
+		return wire.AppendU64(b, 0)
+	}
+	return wire.AppendU64(b, uint64(t.UnixMilli()))
+}
+
+func readOptionalTime(r *wire.Reader) time.Time {
+	if milliseconds := r.U64(); milliseconds != 0 {
+		return time.UnixMilli(int64(milliseconds)).UTC()
+	}
+	return time.Time{}
 }
 
 func appendReplica(b []byte, replica Replica) []byte {

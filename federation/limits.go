@@ -24,6 +24,9 @@ const (
 	MaxRelays        = 32
 	MaxPlaces        = 32      // that one office counts beside its own
 	MaxRoll          = 1 << 25 // voters on one office's roll
+	MaxClasses       = 16
+	MaxCohorts       = (1 + MaxPlaces) * MaxClasses
+	MaxPaperFloor    = 1000
 
 	MaxReferenda    = 10_000
 	MaxLanes        = 32 // referenda that one office takes part in
@@ -50,6 +53,14 @@ func CheckID(id string) error {
 		if !isAlphanumeric(c) && (i == 0 || c != '-' && c != '_') {
 			return fmt.Errorf("the id %q must start with a letter or digit, and hold only A-Z, a-z, 0-9, - and _", id)
 		}
+	}
+	return nil
+}
+
+// CheckNumber reports why a text cannot be an official number, which is empty or spelt like an id.
+func CheckNumber(number string) error {
+	if number != "" && CheckID(number) != nil {
+		return fmt.Errorf("the official number %.40q must have up to %d characters from A-Z, a-z, 0-9, - and _, and start with a letter or digit", number, MaxIDBytes)
 	}
 	return nil
 }

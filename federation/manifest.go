@@ -29,13 +29,14 @@ type Replica struct {
 // An Office is one node of the federation's tree.
 type Office struct {
 	ID, Name   string
-	Parent     int   // -1 at the top
-	Children   []int // ascending, which is also the order of the office's slots
+	Number     string // the official one, for exports; may be empty
+	Parent     int    // -1 at the top
+	Children   []int  // ascending, which is also the order of the office's slots
 	Replicas   []Replica
 	Officials  []sig.PublicKey // OfficialsQuorum of them can record a child as failed
 	Exchange   sig.ExchangeKey // a dealer seals to it what the office is to know as a holder
 	Keepers    []int           // the other offices that remember its log; see [Manifest.WitnessOffices]
-	Electorate uint64          // the residents on its roll, or the sum beneath
+	Electorate uint64          // the residents on its roll, or the sum beneath; a question has its own [Manifest.Electorate]
 	Referenda  []int           // those it holds a log or slots for, ascending
 
 	// Only a municipal office has these.
@@ -48,16 +49,39 @@ type Office struct {
 	Holders  []int     // see [Manifest.Holders]
 	Doors    []Replica // added ones, which are no replicas
 	Places   []Place   // the others that share its ballot box
+	Cohorts  []Cohort
 	// JoinedRoots are those of the rolls that were joined into its own: first the one that it handed in,
-	// and then each place's. There are none without places, or in manifests of versions 1 to 4.
+	// and then each place's. There are none without places or cohorts, or in manifests of versions 1 to 4.
 	JoinedRoots []merkle.Hash
+
+	byClass  []uint64 // the parts of Electorate
+	sections []Section
 }
 
 // A Place is a municipality that is counted with a neighbour. Its voters are on
 // that office's roll, and their codes start with the place's own id.
 type Place struct {
 	ID, Name string
-	Voters   int // its part of the office's electorate
+	Voters   int    // its part of the office's electorate
+	Number   string // the official one; may be empty
+}
+
+// Sharers lists all whose votes go into an office's box, itself first, each with
+// its own voters. An office without a box has none.
+func (o *Office) Sharers() []Place {
+	if !o.Municipal() {
+		return nil
+	}
+	own := Place{ID: o.ID, Name: o.Name, Voters: int(o.Electorate), Number: o.Number}
+	for _, place := range o.Places {
+		own.Voters -= place.Voters
+	}
+	return append([]Place{own}, o.Places...)
+}
+
+// PlaceIndex finds a folded id among [Office.Sharers], or returns -1.
+func (o *Office) PlaceIndex(folded string) int {
+	return slices.IndexFunc(o.Sharers(), func(p Place) bool { return FoldID(p.ID) == folded })
 }
 
 // FullName names the office and every place that it counts, as in "North + Isle".
@@ -89,18 +113,27 @@ func (o *Office) Holds(referendum int) bool {
 	return found
 }
 
-// A Referendum is one question put to every voter under one office.
+// A Referendum is one question put to the voters under one office.
 type Referendum struct {
 	ID            string
 	Question      string // may have paragraphs; see [Wording.Paragraphs]
 	District      int    // the office that publishes the final total
 	Options       []string
 	Opens, Closes time.Time
+	PaperCloses   time.Time // when the paper polls close, if the vote says so; not before Closes
 	Rule          Rule
+	Franchise
+
+	Number string // the official one, for exports; may be empty
+	Level  string // one of [Levels], for exports; may be empty
 
 	Language     string // of Question and Options; may be empty if there is no translation
 	Translations []Wording
 }
+
+// Levels are those of government, from the top, at which a question may be put. A region
+// can run its part of a federal vote, so the tree does not always show a question's level.
+var Levels = []string{"federal", "regional", "provincial", "municipal"}
 
 // Mixing is the policy by which every municipal office forms batches.
 type Mixing struct {
@@ -147,6 +180,9 @@ type Manifest struct {
 	Offices   []Office
 	Referenda []Referendum
 	Top       int // the one office without a parent
+
+	Classes    []Class
+	PaperFloor int // no count of fewer paper ballots is published
 
 	signature sig.Signature
 	kept      [][]int        // for each office, those whose keeper it is

@@ -21,10 +21,10 @@ func NewPaperKey(random io.Reader) sig.PublicKey {
 func IsPaperKey(key sig.PublicKey) bool { return string(key[:len(paperMark)]) == paperMark }
 
 // Paper returns how many of the electorate vote on paper from the start.
-func (r *Roll) Paper() int { return r.paper }
+func (r *Roll) Paper() int { return r.size.Paper }
 
 // OnPaper reports whether the resident at a place votes on paper from the start.
-func (r *Roll) OnPaper(place int) bool { return r.paper > 0 && IsPaperKey(r.keys[place]) }
+func (r *Roll) OnPaper(place int) bool { return r.size.Paper > 0 && IsPaperKey(r.keys[place]) }
 
 func countPaper(keys []sig.PublicKey) (count int) {
 	for _, key := range keys {

@@ -132,6 +132,7 @@ func parsePart(data []byte) (*Part, error) {
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
+	m.linkSections(office)
 	unsigned.Write(trailer(root))
 	return &Part{Office: office, Manifest: m}, m.finishHash(unsigned)
 }
@@ -155,6 +156,9 @@ func (in *partReader) office(r *wire.Reader) int {
 		r.Fail("office %d has two electorates", index)
 	}
 	o.Electorate, o.Children, o.Referenda = electorate, readIndexes(r, MaxOffices), readIndexes(r, MaxLanes)
+	for range in.m.Classes {
+		o.byClass = append(o.byClass, r.U64())
+	}
 	in.m.Offices[index], in.m.offices[FoldID(o.ID)] = o, index
 	for _, place := range o.Places {
 		in.m.offices[FoldID(place.ID)] = index
@@ -225,5 +229,9 @@ func (m *Manifest) headRecord() []byte {
 func (m *Manifest) appendOfficeRecord(b []byte, office int) []byte {
 	o := m.Offices[office]
 	b = wire.AppendU64(m.appendOffice(b, o), o.Electorate)
-	return wire.AppendList(wire.AppendList(b, o.Children, wire.AppendU16), o.Referenda, wire.AppendU16)
+	b = wire.AppendList(wire.AppendList(b, o.Children, wire.AppendU16), o.Referenda, wire.AppendU16)
+	for _, voters := range o.byClass {
+		b = wire.AppendU64(b, voters)
+	}
+	return b
 }

@@ -2,12 +2,11 @@ package federation
 
 import "referendum/wire"
 
-// A reservedList has its place in a manifest, but must be empty. Each would change who may vote,
+// A reservedList has its place in a manifest, but must be empty. Each would change
 // whose signature counts or how a vote is decided, so a reader that passed over one would be wrong.
 type reservedList string
 
 const (
-	voterClasses   reservedList = "classes of voters"
 	questionGroups reservedList = "groups of questions"
 	rootKeys       reservedList = "root keys of replicas"
 )

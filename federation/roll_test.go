@@ -55,14 +55,14 @@ func TestRollRefusesRepeatsAndDisorder(t *testing.T) {
 	if _, err := federation.NewRoll([]sig.PublicKey{low, high, low}); err == nil {
 		t.Error("a key stands twice")
 	}
-	if _, err := federation.ParseRoll(slices.Concat(federation.RollStart(federation.Label{}, 2, 0), high[:], low[:])); err == nil {
+	if _, err := federation.ParseRoll(slices.Concat(federation.RollStart(federation.Label{}, federation.Headcount{Voters: 2}), high[:], low[:])); err == nil {
 		t.Error("the keys are out of order")
 	}
 }
 
 func FuzzParseRoll(f *testing.F) {
 	f.Add(uneven().Rolls[0].Encode())
-	f.Add(federation.RollStart(federation.Label{}, federation.MaxRoll, 0))
+	f.Add(federation.RollStart(federation.Label{}, federation.Headcount{Voters: federation.MaxRoll}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if roll, err := federation.ParseRoll(data); err == nil && !bytes.Equal(roll.Encode(), data) {
 			t.Error("a roll has two encodings")
@@ -90,7 +90,8 @@ func BenchmarkParseRollOfAMillion(b *testing.B) {
 func TestAReserveFollowsTheElectorate(t *testing.T) {
 	a := must.Get(federation.NewRoll([]sig.PublicKey{{7}, {3}}, sig.PublicKey{5}))
 	b := must.Get(federation.NewRoll([]sig.PublicKey{{4}}, sig.PublicKey{1}))
-	joined := must.Get(federation.ParseRoll(must.Get(federation.JoinRolls(a, b)).Encode()))
+	m := uneven().Manifest
+	joined := must.Get(federation.ParseRoll(must.Get(m.JoinRolls(0, a, b)).Encode()))
 	for want, first := range []byte{3, 4, 7, 1, 5} {
 		if place, found := joined.Index(sig.PublicKey{first}); !found || place != want || joined.Electorate() != 3 {
 			t.Errorf("key %d is at %d, want %d", first, place, want)
@@ -99,7 +100,7 @@ func TestAReserveFollowsTheElectorate(t *testing.T) {
 	if _, err := federation.NewRoll([]sig.PublicKey{{7}, {3}}, sig.PublicKey{3}); err == nil {
 		t.Error("a key stands in both parts")
 	}
-	if _, err := federation.JoinRolls(a, a); err == nil {
+	if _, err := m.JoinRolls(0, a, a); err == nil {
 		t.Error("a roll was joined with itself")
 	}
 }

@@ -118,5 +118,7 @@ func (m *Manifest) descend(index int, inherited []int, depth int) (reached int, 
 		reached += beneath
 		office.Electorate += m.Offices[child].Electorate
 	}
+	m.sumClasses(office)
+	m.linkSections(index)
 	return reached + 1, nil
 }

@@ -51,7 +51,7 @@ func (s *Seal) checkAreas(m *federation.Manifest) error {
 		return inconsistent("the areas are not the rule's, each once and in order")
 	}
 	for _, slot := range s.Areas {
-		if err := slot.check(m.Offices[slot.Office].Electorate); err != nil {
+		if err := slot.check(m.Electorate(slot.Office, s.Referendum)); err != nil {
 			return err
 		}
 	}

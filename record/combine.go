@@ -80,7 +80,7 @@ func Combine(m *federation.Manifest, referendum, office int, fillings []Filling)
 	if len(fillings) != len(parent.Children) {
 		return nil, inconsistent("%d slots for %d children", len(fillings), len(parent.Children))
 	}
-	s := &Seal{Referendum: referendum, Office: office, Size: uint64(len(fillings)), Electorate: parent.Electorate}
+	s := &Seal{Referendum: referendum, Office: office, Size: uint64(len(fillings)), Electorate: m.Electorate(office, referendum)}
 	for i, child := range parent.Children {
 		if err := s.fill(m, child, fillings[i]); err != nil {
 			return nil, fmt.Errorf("slot of %s: %w", m.Offices[child].ID, err)
@@ -106,7 +106,7 @@ func (s *Seal) fill(m *federation.Manifest, child int, f Filling) error {
 		s.Gaps, s.Areas = append(s.Gaps, f.Seal.Gaps...), append(s.Areas, f.Seal.sealedAreas(m)...)
 	case f.Seal == nil && f.Declaration.Office == child && f.Declaration.Referendum == s.Referendum:
 		s.Slots = append(s.Slots, Slot{Office: child, Failed: true, Hash: f.Declaration.Hash()})
-		s.Gaps = append(s.Gaps, Gap{Office: child, Electorate: m.Offices[child].Electorate})
+		s.Gaps = append(s.Gaps, Gap{Office: child, Electorate: m.Electorate(child, s.Referendum)})
 	default:
 		return inconsistent("filled for another office or referendum")
 	}

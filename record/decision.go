@@ -146,7 +146,7 @@ func (x supposition) areasWon(m *federation.Manifest, s *Seal) (weight uint64) {
 		slot, _ := s.area(area.Office) // empty if it is lost
 		missing := s.MissingUnder(m, area.Office)
 		if s.lost(m, area.Office) {
-			missing = m.Offices[area.Office].Electorate
+			missing = m.Electorate(area.Office, s.Referendum)
 		}
 		if d := x.count(rule, slot.Tally, missing); d.For > d.Against {
 			weight += uint64(area.Weight)

@@ -30,7 +30,8 @@ func RequestedKey(request []byte) (RunKey, error) {
 // NewMix checks that the members of an office's request are distinct voters on its
 // roll and a crowd, and that each signed its deposit for this roster. An office can
 // therefore not hide one voter among deposits of its own making, nor among the letters
-// of its reserve: one of those is a voter only with the order that issued it.
+// of its reserve: one of those is a voter only with the order that issued it. Nor can it
+// fill a lane's floor with credentials whose class or place has no vote there.
 func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 	r := wire.NewReader(request)
 	roster, err := readRoster(m, r)
@@ -44,6 +45,7 @@ func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 	o := &m.Offices[office]
 	var voters []merkle.Leaf
 	reserve := map[sig.PublicKey]federation.Replacement{}
+	var usurped federation.Lanes
 	x.readParts(r, func(_ int, p *part) {
 		r.Fill(p.vectorHash[:])
 		r.Fill(p.contents[:])
@@ -51,6 +53,7 @@ func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 		if voters = append(voters, merkle.Leaf{Index: index, Hash: merkle.LeafHash(p.credential[:])}); uint64(index) >= o.Electorate {
 			reserve[p.credential] = federation.ReadReplacement(r)
 		}
+		usurped |= p.lanes &^ o.LanesAt(index)
 		p.deposit = r.Take(depositSize(m, office, p.lanes))
 		p.hash(x.run)
 	})
@@ -60,6 +63,8 @@ func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 		return nil, fmt.Errorf("reading a request to mix: %w", err)
 	case rollRoot != o.RollRoot:
 		return nil, invalid("a member is not on the roll")
+	case usurped != 0:
+		return nil, invalid("a member has no right to one of its lanes")
 	case x.forged().Len() > 0:
 		return nil, invalid("a member's signature is false")
 	case !x.replaces(reserve):

@@ -170,7 +170,7 @@ func (c *auditCmd) print(w io.Writer, m *federation.Manifest, report *audit.Repo
 
 func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal) {
 	referendum := &m.Referenda[seal.Referendum]
-	fmt.Fprintf(w, "\n%s, at %s: %s\n", referendum.ID, m.Offices[seal.Office].FullName(), referendum.Question)
+	fmt.Fprintf(w, "\n%s, at %s: %s\n", referendum.ID, m.NameIn(seal.Office, seal.Referendum), referendum.Question)
 	for option, count := range seal.Counts {
 		fmt.Fprintf(w, "  %10d  %s\n", count, referendum.Options[option])
 	}

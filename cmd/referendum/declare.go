@@ -71,7 +71,7 @@ func (c *declareFailedCmd) submit(ctx context.Context, client *remote.Client, d 
 		return fmt.Errorf("the seal of %s reached %s first: its ballots count, and it is not recorded as failed", office.ID, parent)
 	}
 	fmt.Fprintf(stdout, "%s has recorded %s as failed in %s: %s\nIts %d voters show as missing in every total above it.\n",
-		parent, office.ID, c.Referendum, filling.Declaration.Reason, office.Electorate)
+		parent, office.ID, c.Referendum, filling.Declaration.Reason, m.Electorate(d.Office, d.Referendum))
 	return nil
 }
 

@@ -45,7 +45,7 @@ func (c *initCmd) Run() (err error) {
 		return err
 	}
 	var rolls []*federation.Roll
-	if rolls, contents.Roll, err = readBox(c.Roll); err != nil {
+	if rolls, contents.Roll, err = readBox(contents.Manifest, c.Roll); err != nil {
 		return err
 	}
 	secrets, err := c.secrets(contents.Manifest, rolls)
@@ -64,9 +64,9 @@ func (c *initCmd) Run() (err error) {
 }
 
 // readBox returns the rolls of all who share a ballot box, and the one that they make together. Without files there is none.
-func readBox(files []string) (rolls []*federation.Roll, joined *federation.Roll, err error) {
+func readBox(m *federation.Manifest, files []string) (rolls []*federation.Roll, joined *federation.Roll, err error) {
 	if rolls, err = readEach(files, setup.ReadRoll); err == nil && len(rolls) > 0 {
-		joined, err = federation.JoinRolls(rolls...)
+		joined, err = setup.JoinBox(m, rolls)
 	}
 	return rolls, joined, err
 }

@@ -184,6 +184,9 @@ func printManifest(m *federation.Manifest) {
 	fmt.Fprintf(stdout, "Time zone:   %s\n", cmp.Or(m.Zone.Name, "none in the plan, so these times are by this machine's"))
 	fmt.Fprintf(stdout, "Mixing:      batch %d, floor %d, largest %d, patience %v, last call %v, overtime %v\n",
 		m.Mixing.Batch, m.Mixing.Floor, m.Mixing.Largest, m.Mixing.Patience, m.Mixing.LastCall, m.Mixing.Overtime)
+	if m.Version >= federation.LodgingVersion {
+		fmt.Fprintf(stdout, "Paper:       no count of fewer than %d ballots is published\n", m.PaperFloor)
+	}
 	for _, office := range m.Offices {
 		if !office.Municipal() {
 			fmt.Fprintf(stdout, "Under %s: %s\n", office.ID, strings.Join(idsOf(m, office.Children), ", "))
@@ -194,22 +197,35 @@ func printManifest(m *federation.Manifest) {
 			fmt.Fprintf(stdout, "Shared box:  %s (%s), %d voters, is counted with %s (%s)\n", place.Name, place.ID, place.Voters, office.Name, office.ID)
 		}
 	}
-	for _, ref := range m.Referenda {
-		district := &m.Offices[ref.District]
-		fmt.Fprintf(stdout, "\n%s: %s\n", ref.ID, strings.Join(ref.Wording().Paragraphs(), "\n  "))
-		fmt.Fprintf(stdout, "  district  %s (%s), %d voters\n", district.FullName(), district.ID, district.Electorate)
-		opens, closes := setup.LocalTime(m, ref.Opens), setup.LocalTime(m, ref.Closes)
-		fmt.Fprintf(stdout, "  open      from %s to %s\n", ref.Opens.Format(time.RFC3339), ref.Closes.Format(time.RFC3339))
-		fmt.Fprintf(stdout, "  that is   from %s to %s\n", figure.Moment(opens), figure.Moment(closes))
-		fmt.Fprintf(stdout, "  last call %s, which voters are told as their deadline\n", figure.Moment(setup.LocalTime(m, ref.Closes.Add(-m.Mixing.LastCall))))
-		fmt.Fprintf(stdout, "  options   %s\n  needs     %v\n", describeOptions(ref.Options, ref.Rule), ref.Rule)
-		for _, area := range ref.Rule.Areas {
-			o := &m.Offices[area.Office]
-			fmt.Fprintf(stdout, "  area      %s (%s), %d voters, weight %d\n", o.FullName(), o.ID, o.Electorate, area.Weight)
-		}
-		for _, w := range ref.Translations {
-			fmt.Fprintf(stdout, "  in %-6s %s\n            %s\n", w.Language, strings.Join(w.Paragraphs(), "\n            "), describeOptions(w.Options, ref.Rule))
-		}
+	for referendum := range m.Referenda {
+		printQuestion(m, referendum)
+	}
+}
+
+func printQuestion(m *federation.Manifest, referendum int) {
+	ref := &m.Referenda[referendum]
+	fmt.Fprintf(stdout, "\n%s: %s\n", ref.ID, strings.Join(ref.Wording().Paragraphs(), "\n  "))
+	fmt.Fprintf(stdout, "  district  %s (%s), %d voters\n", m.NameIn(ref.District, referendum), m.Offices[ref.District].ID, m.Electorate(ref.District, referendum))
+	for _, class := range ref.Classes {
+		fmt.Fprintf(stdout, "  class     %s (%s)\n", m.Classes[class].Name, m.Classes[class].ID)
+	}
+	if official := strings.TrimSpace(ref.Level + " " + ref.Number); official != "" {
+		fmt.Fprintf(stdout, "  official  %s\n", official)
+	}
+	moment := func(t time.Time) string { return figure.Moment(setup.LocalTime(m, t)) }
+	fmt.Fprintf(stdout, "  open      from %s to %s\n", ref.Opens.Format(time.RFC3339), ref.Closes.Format(time.RFC3339))
+	fmt.Fprintf(stdout, "  that is   from %s to %s\n", moment(ref.Opens), moment(ref.Closes))
+	fmt.Fprintf(stdout, "  last call %s, which voters are told as their deadline\n", moment(ref.Closes.Add(-m.Mixing.LastCall)))
+	if !ref.PaperCloses.IsZero() {
+		fmt.Fprintf(stdout, "  on paper  until %s\n", moment(ref.PaperCloses))
+	}
+	fmt.Fprintf(stdout, "  options   %s\n  needs     %v\n", describeOptions(ref.Options, ref.Rule), ref.Rule)
+	for _, area := range ref.Rule.Areas {
+		o := &m.Offices[area.Office]
+		fmt.Fprintf(stdout, "  area      %s (%s), %d voters, weight %d\n", o.FullName(), o.ID, m.Electorate(area.Office, referendum), area.Weight)
+	}
+	for _, w := range ref.Translations {
+		fmt.Fprintf(stdout, "  in %-6s %s\n            %s\n", w.Language, strings.Join(w.Paragraphs(), "\n            "), describeOptions(w.Options, ref.Rule))
 	}
 }
 

@@ -44,6 +44,25 @@ type residentsFile struct {
 	OfficeColumn string   `placeholder:"HEADING" help:"The column of offices, if it is not called office."`
 	Place        []string `placeholder:"NAME=ID" sep:"none" help:"The office of a place that the list calls by its name. Repeat it for each."`
 	Places       string   `placeholder:"FILE" help:"The same for many places: a table with the columns place and office."`
+
+	Class       []string `placeholder:"[NAME=]ID" sep:"none" help:"A class of voters, by its id in the plan, and by the list's own name for it if that differs. Repeat it for each."`
+	ClassColumn string   `placeholder:"HEADING" help:"The column of classes, if it is not called class."`
+}
+
+func (f *residentsFile) classes() (classes residents.Classes, _ error) {
+	if f.ClassColumn != "" && len(f.Class) == 0 {
+		return classes, errors.New("--class-column needs a --class for each class in that column")
+	}
+	for _, pair := range f.Class {
+		name, id, found := strings.Cut(pair, "=")
+		if !found {
+			id = name
+		}
+		if err := classes.Add(name, strings.TrimSpace(id)); err != nil {
+			return classes, err
+		}
+	}
+	return classes, nil
 }
 
 func (f *residentsFile) places() (residents.Places, error) {
@@ -69,6 +88,10 @@ func (f *residentsFile) read(office string, job func(residents.List) (*residents
 	if err != nil {
 		return nil, err
 	}
+	classes, err := f.classes()
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.Open(f.File)
 	if err != nil {
 		return nil, err
@@ -82,7 +105,8 @@ func (f *residentsFile) read(office string, job func(residents.List) (*residents
 	faults := bufio.NewWriter(stdout)
 	summary, err := job(residents.List{
 		Reader: file, Size: info.Size(), Encoding: f.Encoding, Sheet: f.Sheet, AnyID: f.AnyID, Progress: bar.show,
-		Columns: residents.Columns{ID: f.IDColumn, Name: f.NameColumn, Office: f.OfficeColumn}, Places: places, Office: office,
+		Columns: residents.Columns{ID: f.IDColumn, Name: f.NameColumn, Office: f.OfficeColumn, Class: f.ClassColumn},
+		Places:  places, Office: office, Classes: classes,
 		Fault: func(fault residents.Fault) {
 			bar.clear()
 			fmt.Fprintln(faults, fault)
@@ -107,6 +131,17 @@ func (f *residentsFile) read(office string, job func(residents.List) (*residents
 	if summary.OneOffice {
 		fmt.Fprintf(stdout, "The list has no column called office, so ALL of its residents were taken for those of %s.\n"+
 			"If one of its columns gives each resident's place, name it with --office-column.\n", office)
+	}
+	if summary.OneClass {
+		fmt.Fprintf(stdout, "The list has no column called class, so ALL of its residents were taken to be of the class %s.\n"+
+			"If one of its columns gives each resident's class, name it with --class-column.\n", classes.IDs()[0])
+	}
+	for _, class := range classes.IDs() {
+		count := 0
+		for _, rows := range summary.Offices {
+			count += rows.Classes[federation.FoldID(class)]
+		}
+		fmt.Fprintf(stdout, "Class:       %s has %s in the list\n", class, english.Plural(count, "resident", ""))
 	}
 	return summary, nil
 }
@@ -148,6 +183,11 @@ func (c *rollCheckCmd) Run(ctx context.Context) (err error) {
 	if c.Manifest != "" {
 		if m, err = setup.ReadManifest(c.Manifest); err != nil {
 			return err
+		}
+	}
+	if m != nil && len(c.Class) == 0 {
+		for _, class := range m.Classes {
+			c.Class = append(c.Class, class.ID)
 		}
 	}
 	summary, err := c.read(c.Office, func(list residents.List) (*residents.Summary, error) { return residents.Check(ctx, list) })

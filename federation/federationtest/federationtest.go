@@ -34,12 +34,14 @@ type Spec struct {
 	// Referenda defaults to one, "federal". In each, an empty District means the
 	// top office, no Options means yes, no and blank, and zero times and a zero
 	// Rule mean Opens, Closes and federation.DefaultRule.
-	Referenda []federation.DraftReferendum
-	Replicas  int                               // of each office; default 3
-	Mixing    federation.Mixing                 // default federation.DefaultMixing
-	Zone      *time.Location                    // default none
-	Replaces  [32]byte                          // the hash of a manifest that this one corrects
-	Address   func(federation.ReplicaID) string // default: names under .invalid
+	Referenda  []federation.DraftReferendum
+	Replicas   int                               // of each office; default 3
+	Mixing     federation.Mixing                 // default federation.DefaultMixing
+	Zone       *time.Location                    // default none
+	Replaces   [32]byte                          // the hash of a manifest that this one corrects
+	Classes    []federation.Class                // with any, each municipal office needs Cohorts
+	PaperFloor int                               // default the floor of Mixing
+	Address    func(federation.ReplicaID) string // default: names under .invalid
 }
 
 // An Office is one office of a Spec. It is municipal if no other names it as
@@ -52,6 +54,9 @@ type Office struct {
 	Doors      int                // their secrets follow those of the replicas
 	Officials  int                // at a municipal office; a parent always has three
 	Places     []federation.Place // their voters are among Voters, with codes of the office itself
+	// Cohorts, if any, give Voters, Reserve, Paper and the voters of each place, who then have that place's codes.
+	Cohorts []federation.Cohort
+	Number  string
 }
 
 // Flat describes one municipal office for each roll size, M0, M1 and so on,
@@ -109,7 +114,7 @@ type Federation struct {
 // breaks a rule of the manifest.
 func New(spec Spec) *Federation {
 	f := &Federation{Draft: federation.Draft{Name: "Test Federation", Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
-	f.Draft.Zone, f.Draft.Replaces = spec.Zone, spec.Replaces
+	f.Draft.Zone, f.Draft.Replaces, f.Draft.Classes, f.Draft.PaperFloor = spec.Zone, spec.Replaces, spec.Classes, spec.PaperFloor
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "federationtest ", spec.Seed)))
 	f.Organiser = sig.NewKey(sig.Random(random))
 	parents := make(map[string]bool)
@@ -127,6 +132,7 @@ func New(spec Spec) *Federation {
 	for _, ref := range referenda {
 		f.Draft.Referenda = append(f.Draft.Referenda, withDefaults(ref, spec.Offices[top].ID))
 	}
+	f.enrolCohorts(random)
 	f.Frozen = must.Get(f.Draft.Freeze(f.Organiser))
 	f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
 	if spec.Version != 0 {
@@ -147,7 +153,7 @@ func SignAnew(organiser sig.PrivateKey, frozen []byte) []byte {
 
 func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.ChaCha8) {
 	office := spec.Offices[index]
-	draft := federation.DraftOffice{ID: office.ID, Name: "Office " + office.ID, Parent: office.Parent, Places: office.Places}
+	draft := federation.DraftOffice{ID: office.ID, Name: "Office " + office.ID, Parent: office.Parent, Places: office.Places, Number: office.Number}
 	gateway := sig.NewExchange(sig.Random(random))
 	secrets := make([]federation.Secrets, cmp.Or(spec.Replicas, 3)+office.Doors)
 	for i := range secrets {
@@ -175,7 +181,10 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 		key := sig.NewKey(sig.Random(random))
 		officials, draft.Officials = append(officials, key), append(draft.Officials, key.Public())
 	}
-	if !parent {
+	if len(office.Cohorts) > 0 {
+		draft.Gateway = gateway.Public
+		countCohorts(&draft, office.Cohorts)
+	} else if !parent {
 		roll, credentials = newRoll(office, random)
 		draft.RollSize, draft.Reserve, draft.RollRoot, draft.Gateway = roll.Electorate(), roll.Reserve(), roll.Root(), gateway.Public
 		draft.JoinedRoots, draft.Paper = joinedRoots(roll, office.Places), roll.Paper()

@@ -22,7 +22,7 @@ func Sealed(f *federationtest.Federation, referendum, office int, counts ...uint
 
 // SealedTally is Sealed for a whole tally, whose Tokens it fills in.
 func SealedTally(f *federationtest.Federation, referendum, office int, tally record.Tally) record.Filling {
-	seal := &record.Seal{Referendum: referendum, Office: office, Electorate: f.Manifest.Offices[office].Electorate, Tally: tally}
+	seal := &record.Seal{Referendum: referendum, Office: office, Electorate: f.Manifest.Electorate(office, referendum), Tally: tally}
 	seal.Tokens, seal.Size = seal.Saved(), seal.Saved()+min(seal.Saved(), 1)+seal.NotServed
 	return record.Filling{Seal: Sign(f, seal)}
 }

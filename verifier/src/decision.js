@@ -23,7 +23,7 @@ export function decide(rule, seal) {
   const decision = apply(rule, seal);
   const side = decision.carried ? "against" : "pro";
   const [byAll, byPaper] = [false, true].map((onlyPaper) => apply(rule, seal, { side, onlyPaper }).carried !== decision.carried);
-  const everywhere = seal.withdrawn + sum(seal.gaps.map((gap) => gap.electorate)) === seal.office.electorate;
+  const everywhere = seal.withdrawn + sum(seal.gaps.map(seal.electorate)) === seal.electorate(seal.office);
   const withdrawn = seal.withdrawn > 0 && (byAll || everywhere);
   const stated = withdrawn || byPaper ? { ...decision, carried: null, ground: withdrawn ? "withdrawn" : "awaits_paper" } : decision;
   return { ...stated, could_change: byAll };
@@ -41,7 +41,7 @@ function apply(rule, seal, supposed) {
     return votes.pro > votes.against;
   });
   const [areas, areasWon] = [rule.areas, won].map((list) => sum(list.map(({ weight }) => weight)));
-  const [forNeeded, quorum, areasNeeded] = [needs(rule.majority, pro + against), needs(rule.quorum, seal.office.electorate), needs(rule.areaMajority, areas)];
+  const [forNeeded, quorum, areasNeeded] = [needs(rule.majority, pro + against), needs(rule.quorum, seal.electorate(seal.office)), needs(rule.areaMajority, areas)];
   const grounds = {
     no_ballots: pro + against + blanks === 0,
     quorum_missed: pro + against + blanks < quorum,
@@ -67,8 +67,8 @@ function votesIn(rule, seal, office, supposed) {
   const counts = total?.counts ?? [];
   const [pro, blanks] = [counts[rule.proposal] ?? 0, sum(counts.filter((_, option) => rule.blanks.includes(option)))];
   const votes = { pro, against: sum(counts) - pro - blanks, blanks };
-  const missing = sum(seal.gaps.filter((gap) => within(gap, office)).map((gap) => gap.electorate));
+  const missing = sum(seal.gaps.filter((gap) => within(gap, office)).map(seal.electorate));
   if (supposed?.onlyPaper) votes[supposed.side] += total?.paper ?? 0;
-  else if (supposed) votes[supposed.side] += total ? missing + total.notServed + total.uncounted + total.paper : office.electorate;
+  else if (supposed) votes[supposed.side] += total ? missing + total.notServed + total.uncounted + total.paper : seal.electorate(office);
   return votes;
 }

@@ -1,7 +1,8 @@
 // The manifest: docs/manifest.md.
+import { checkFranchise, sectionsOf } from "./classes.js";
 import { digest, sha256, signed } from "./crypto.js";
 import { about, must } from "./fault.js";
-import { between, distinct } from "./lists.js";
+import { between, distinct, sum, times } from "./lists.js";
 import { rootOf } from "./merkle.js";
 import { readRule } from "./rule.js";
 import { decode, plainText, u16, u32 } from "./wire.js";
@@ -21,16 +22,31 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {{size: number, root: Buffer}} [roll]
  * @property {number} reserve The keys on its roll after those of the electorate.
  * @property {{id: string, name: string, voters: number}[]} places The others that it counts.
- * @property {number} electorate
+ * @property {number} electorate A referendum has its own: see electorateOf.
+ * @property {import("./classes.js").Cohort[]} cohorts
+ * @property {import("./classes.js").Section[]} sections
  * @property {number} paper Those of its roll who vote on paper from the start.
  * @property {number[]} keepers Empty before version 5.
  * @property {number[]} holders Empty before version 5: see holdersOf.
  */
-/** @typedef {{index: number, id: string, question: string, district: Office, options: string[], closes: number, rule: import("./rule.js").Rule}} Referendum */
-/** @typedef {{version: number, hash: Buffer, replaces?: Buffer, batch: number, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
+/**
+ * @typedef {object} Referendum
+ * @property {number} index
+ * @property {string} id
+ * @property {string} question
+ * @property {Office} district
+ * @property {string[]} options
+ * @property {number} closes
+ * @property {number} paperCloses Zero if the manifest does not say.
+ * @property {import("./rule.js").Rule} rule
+ * @property {number[]} classes
+ * @property {number[]} places
+ */
+/** @typedef {{version: number, hash: Buffer, replaces?: Buffer, paperFloor: number, batch: number, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 
 const largestBatch = 200;
 const noParent = 0xffff;
+const idPattern = /^[A-Za-z0-9][\w-]{0,31}$/;
 const day = 24 * 3600 * 1000;
 
 /**
@@ -42,7 +58,7 @@ export const within = (office, other) => office.path.includes(other);
 
 /**
  * The referenda that an office holds. Their places in this list are its lanes.
- * @param {Manifest} m
+ * @param {{referenda: Referendum[]}} m
  * @param {Office} office
  */
 export const lanesOf = (m, office) => m.referenda.filter(({ district }) => within(office, district));
@@ -71,19 +87,21 @@ export function parseManifest(file) {
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
     const mixing = readMixing(r, version);
-    const replaces = version >= 5 ? readRestOfHead(r) : undefined;
+    const { replaces, paperFloor, classes } = version >= 5 ? readRestOfHead(r) : { replaces: undefined, paperFloor: mixing.floor, classes: 0 };
     const records = [r.since(0)];
     const offices = readRecords(r, records, () => readOffice(r, version));
     const top = linkTree(offices);
     const referenda = readRecords(r, records, () => readReferendum(r, offices, version)).map((referendum, index) => ({ ...referendum, index }));
     checkReferenda(referenda, offices);
+    for (const office of offices) office.sections = about(`office ${office.id}`, () => sectionsOf(office, lanesOf({ referenda }, office), classes));
+    for (const referendum of referenda) about(`referendum ${referendum.id}`, () => checkFranchise(referendum, classes));
     if (version >= 5) {
       for (const office of offices) about(`office ${office.id}`, () => checkKeepers(office, offices));
-      must(r.take(32).equals(rootOfRecords(records, offices, referenda)) && r.u8() === 0xff, "its root is not that of its records");
+      must(r.take(32).equals(rootOfRecords(records, offices, referenda, classes)) && r.u8() === 0xff, "its root is not that of its records");
     }
     const message = digest(sha256(r.since(0)), "manifest");
     must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
-    return { version, hash: sha256(file), replaces, ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
+    return { version, hash: sha256(file), replaces, paperFloor, ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
   });
 }
 
@@ -108,13 +126,16 @@ function readRecords(r, records, read) {
  * @param {Buffer[]} records The head, the offices and the referenda, as they stand in the file.
  * @param {Office[]} offices
  * @param {Referendum[]} referenda
+ * @param {number} classes
  */
-function rootOfRecords(records, offices, referenda) {
+function rootOfRecords(records, offices, referenda, classes) {
   const cat = (/** @type {Buffer[]} */ ...parts) => Buffer.concat(parts);
   const u64 = (/** @type {number} */ n) => cat(u32(Math.floor(n / 2 ** 32)), u32(n % 2 ** 32));
   const indexes = (/** @type {{index: number}[]} */ items) => cat(u32(items.length), ...items.map(({ index }) => u16(index)));
+  /** @type {(office: Office, index: number) => number} */
+  const inClass = (office, index) => sum([...office.cohorts.map((c) => (c.class === index ? c.voters : 0)), ...office.children.map((child) => inClass(child, index))]);
   const derived = (/** @type {Office} */ office) =>
-    cat(u64(office.electorate), indexes(office.children), indexes(referenda.filter(({ district }) => within(office, district))));
+    cat(u64(office.electorate), indexes(office.children), indexes(lanesOf({ referenda }, office)), ...times(classes, (i) => u64(inClass(office, i))));
   return rootOf([
     cat(records[0], u32(offices.length), u32(referenda.length)),
     ...offices.map((office) => cat(records[1 + office.index], derived(office))),
@@ -129,7 +150,7 @@ function rootOfRecords(records, offices, referenda) {
 const readReserved = (r, what) => must(r.u32() === 0, `it has ${what}, which this verifier does not support`);
 
 /**
- * Checks the time zone, and gives the hash of the manifest that this one replaces, if any.
+ * Checks the time zone, and gives the hash of the manifest that this one replaces, if any, the floor for paper, and the number of classes.
  * @param {Reader} r
  */
 function readRestOfHead(r) {
@@ -143,9 +164,12 @@ function readRestOfHead(r) {
   must(starts.length === 0 ? name === "" : zoneName.test(name), "the time zone is malformed");
   must(starts.length <= 1024 && starts.every((from, i) => i === 0 || from > starts[i - 1]), "the time zone's periods are too many, or out of order");
   const replaces = r.take(32);
-  readReserved(r, "classes of voters");
+  const paperFloor = r.u16();
+  must(between(paperFloor, 1, 1000), "the floor for paper is out of range");
+  const classes = r.list(() => ({ id: readId(r), name: plainText(r.bytes(), 200), number: readNumber(r) }));
+  must(classes.length <= 16 && distinct(classes.map(folded)), "the classes are too many, or two fold alike");
   readReserved(r, "groups of questions");
-  return replaces.some((byte) => byte !== 0) ? replaces : undefined;
+  return { replaces: replaces.some((byte) => byte !== 0) ? replaces : undefined, paperFloor, classes: classes.length };
 }
 
 /**
@@ -184,8 +208,15 @@ function readMixing(r, version) {
  */
 function readId(r) {
   const id = r.bytes().toString("latin1");
-  must(/^[A-Za-z0-9][\w-]{0,31}$/.test(id), "an id is malformed");
+  must(idPattern.test(id), "an id is malformed");
   return id;
+}
+
+/** @param {Reader} r */
+function readNumber(r) {
+  const number = r.bytes().toString("latin1");
+  must(number === "" || idPattern.test(number), "an official number is malformed");
+  return number;
 }
 
 /** @param {{id: string}} named */
@@ -210,6 +241,7 @@ function readOffice(r, version) {
   const replicas = r.list(readReplica);
   const officials = r.list(() => r.take(32));
   must(version < 4 || r.take(32).some((byte) => byte !== 0), "an exchange key is zero");
+  if (version >= 5) readNumber(r);
   if (version >= 5) readReserved(r, "root keys of replicas");
   const keepers = version >= 5 ? r.list(() => r.u16()) : [];
   const relays = r.list(() => ({ office: r.u16(), replica: r.u8() }));
@@ -223,8 +255,8 @@ function readOffice(r, version) {
   const paper = roll && version >= 5 ? r.u32() : 0;
   must(paper <= (roll?.size ?? 0), "more voters are on paper than a roll has");
   const holders = roll && version >= 5 ? r.list(() => r.u16()) : [];
-  if (roll && version >= 5) readReserved(r, "classes of voters");
-  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, places, electorate: 0, keepers, holders, paper };
+  const cohorts = roll && version >= 5 ? r.list(() => ({ place: r.u8(), class: r.u8(), voters: r.u32(), reserve: r.u32(), paper: r.u32() })) : [];
+  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, places, electorate: 0, keepers, holders, paper, cohorts, sections: [] };
 }
 
 /**
@@ -233,7 +265,7 @@ function readOffice(r, version) {
  * @param {number} rollSize
  */
 function readPlaces(r, version, rollSize) {
-  const places = r.list(() => ({ id: readId(r), name: plainText(r.bytes(), 200), voters: r.u32() }));
+  const places = r.list(() => ({ id: readId(r), name: plainText(r.bytes(), 200), voters: r.u32(), number: version >= 5 ? readNumber(r) : "" }));
   // Only officials have the rolls from before they were joined, so only the number of their roots can be checked.
   const joined = places.length > 0 ? 1 + places.length : 0;
   must(version < 5 || r.list(() => r.take(32)).length === joined, "the roots of a shared box do not fit its places");
@@ -299,10 +331,24 @@ function readReferendum(r, offices, version) {
     const [opens, closes] = [r.u64(), r.u64()];
     must(opens < closes && closes < Date.UTC(2200, 0), "its times are out of order or range");
     const rule = readRule(r, version, offices, district, options.length);
-    if (version >= 5) readReserved(r, "classes of voters");
+    const terms = version >= 5 ? readTerms(r, Number(closes)) : { paperCloses: 0, classes: [], places: [] };
     if (version >= 3) checkTranslations(r, version, options.length);
-    return { id, question, district, options, closes: Number(closes), rule };
+    return { id, question, district, options, closes: Number(closes), rule, ...terms };
   });
+}
+
+/**
+ * Reads when the paper polls close and who may vote, and checks what only exports use.
+ * @param {Reader} r
+ * @param {number} closes
+ */
+function readTerms(r, closes) {
+  const paperCloses = Number(r.u64());
+  must(paperCloses === 0 || between(paperCloses, closes, Date.UTC(2200, 0) - 1), "its paper polls close too early or too late");
+  const [classes, places] = [r.list(() => r.u16()), r.list(() => r.u16())];
+  readNumber(r);
+  must(["", "federal", "regional", "provincial", "municipal"].includes(r.bytes().toString("latin1")), "its level is unknown");
+  return { paperCloses, classes, places };
 }
 
 /**

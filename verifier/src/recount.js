@@ -192,7 +192,7 @@ class Walk {
         }
         const { hash, reason } = parseDeclaration(this.m, referendum, slot.child, r.bytes());
         must(hash === slot.hash, "the slot names another declaration");
-        this.note(children[i], `recorded as failed, with an electorate of ${slot.child.electorate}: ${JSON.stringify(reason)}`);
+        this.note(children[i], `recorded as failed, with an electorate of ${seal.electorate(slot.child)}: ${JSON.stringify(reason)}`);
       }),
     );
     must(seal.withdrawn === withdrawn, "its withdrawn voters are not its children's");
@@ -274,8 +274,8 @@ class Walk {
     this.checkCuts(part, pool.ids);
     this.checkSigned(part, seal, runs);
     const accounted = seal.tokens + seal.notServed + seal.paper + seal.uncounted;
-    must(!changes.withdrawn || accounted === part.office.electorate, "the vote was withdrawn, but not all who have not voted are uncounted");
-    must(seal.withdrawn === (changes.withdrawn ? part.office.electorate : 0), "the seal and the log differ on whether the vote was withdrawn");
+    must(!changes.withdrawn || accounted === seal.electorate(part.office), "the vote was withdrawn, but not all who have not voted are uncounted");
+    must(seal.withdrawn === (changes.withdrawn ? seal.electorate(part.office) : 0), "the seal and the log differ on whether the vote was withdrawn");
     if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn) {
       this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });
     }

@@ -33,7 +33,7 @@ export function asJson({ m, totals, results, findings, changes, blames }) {
     spoilt: seal.spoilt,
     kept_out: m.lodging ? keptOut : null,
     tokens: seal.tokens,
-    electorate: seal.office.electorate,
+    electorate: seal.electorate(seal.office),
     gaps: seal.gaps.map((gap) => gap.id),
   }));
   const decisions = Object.fromEntries(results.map(({ referendum, decision }) => [referendum.id, decision]));
@@ -71,13 +71,13 @@ function resultText(m, { referendum, seal, decision, keptOut }) {
   return [
     `${referendum.id}, at ${seal.office.id}: ${referendum.question}\n`,
     ...referendum.options.map((option, i) => row(seal.counts[i], option)),
-    row(sum(seal.counts), `ballots, from ${seal.tokens} tokens and an electorate of ${seal.office.electorate}`),
+    row(sum(seal.counts), `ballots, from ${seal.tokens} tokens and an electorate of ${seal.electorate(seal.office)}`),
     m.version >= 3 ? row(seal.noAnswer, "gave no answer") + row(seal.notServed, "asked in time and were not served") : "",
     m.lodging ? row(seal.lodged, "lodged their ballot; the others shuffled jointly") : "",
     seal.spoilt > 0 ? row(seal.spoilt, "lodgements were spoilt") : "",
     seal.uncounted > 0 ? row(seal.uncounted, "may have been waiting at an office that could not count them") : "",
     seal.paper > 0 ? row(seal.paper, "vote on paper") : "",
-    seal.gaps.length > 0 ? row(sum(seal.gaps.map((gap) => gap.electorate)), "voters are in offices recorded as failed") : "",
+    seal.gaps.length > 0 ? row(sum(seal.gaps.map(seal.electorate)), "voters are in offices recorded as failed") : "",
     `  The proposal is ${outcomeText(decision)}.\n`,
     decision.could_change ? "  The voters whom the total leaves out could have changed that.\n" : "",
     m.lodging ? row(keptOut.notices, "non-voters have signed that they were kept out, which nobody can check") : "",

@@ -11,17 +11,25 @@ const paperMark = Buffer.from("votes on paper: ");
 // A power of two, so that the root of so many keys is a node of the whole tree.
 const keysAtOnce = 2 ** 12;
 
+/** @param {import("./manifest.js").Office} office */
+function versionOf({ sections, reserve }) {
+  if (sections.length > 1) return 5;
+  return reserve > 0 ? 2 : 1;
+}
+
 /**
  * @param {import("./manifest.js").Office} office
  * @param {Buffer} file
  * @returns {Roll}
  */
 export function parseRoll(office, file) {
+  const { sections } = office;
   const size = office.electorate + office.reserve;
   const keys = decode(file, (r) => {
-    const version = r.version("referendum roll\n", 2);
-    must((version === 2) === office.reserve > 0, "its version does not fit the office's reserve");
-    must(r.u32() === office.electorate && (version === 2 ? r.u32() : 0) === office.reserve, "it is not the manifest's roll");
+    const version = r.version("referendum roll\n", 5);
+    must(version === versionOf(office), "its version does not fit the office's reserve and sections");
+    must(version < 5 || r.u32() === sections.length, "it is not the manifest's roll");
+    for (const { voters, reserve } of sections) must(r.u32() === voters && (version > 1 ? r.u32() : 0) === reserve, "it is not the manifest's roll");
     return r.take(size * keyBytes);
   });
   const at = (/** @type {number} */ index) => keys.subarray(index * keyBytes, (index + 1) * keyBytes);
@@ -36,17 +44,22 @@ export function parseRoll(office, file) {
     if (order === 0) return middle;
     return order < 0 ? search(key, low, middle) : search(key, middle + 1, high);
   };
-  for (let i = 1; i < size; i++) must(i === office.electorate || at(i - 1).compare(at(i)) < 0, "its keys do not rise strictly");
-  for (let i = office.electorate; i < size; i++) must(search(at(i), 0, office.electorate) === undefined, "a voter's key is in the reserve too");
   const onPaper = (/** @type {number} */ index) => paperMark.compare(keys, index * keyBytes, index * keyBytes + paperMark.length) === 0;
-  let paper = 0;
-  for (let i = 0; i < office.electorate; i++) paper += Number(onPaper(i));
-  must(paper === office.paper, "it has not as many paper keys as the manifest says");
-  return {
-    onPaper,
-    get(hex) {
-      const key = Buffer.from(hex, "hex");
-      return search(key, 0, office.electorate) ?? search(key, office.electorate, size);
-    },
-  };
+  /** @type {[number, number][]} The sorted stretches that have been checked. */
+  const stretches = [];
+  const find = (/** @type {Buffer} */ key) => stretches.map(([low, high]) => search(key, low, high)).find((index) => index !== undefined);
+  for (const length of [...sections.map(({ voters }) => voters), ...sections.map(({ reserve }) => reserve)]) {
+    const start = stretches.at(-1)?.[1] ?? 0;
+    for (let i = start; i < start + length; i++) {
+      must(i === start || at(i - 1).compare(at(i)) < 0, "its keys do not rise strictly");
+      must(find(at(i)) === undefined, "a voter's key is in the reserve too, or in two sections");
+    }
+    stretches.push([start, start + length]);
+  }
+  for (const [n, section] of sections.entries()) {
+    let paper = 0;
+    for (let i = stretches[n][0]; i < stretches[n][1]; i++) paper += Number(onPaper(i));
+    must(paper === section.paper, "it has not as many paper keys as the manifest says");
+  }
+  return { onPaper, get: (hex) => find(Buffer.from(hex, "hex")) };
 }

@@ -1,4 +1,5 @@
 // Seals and declarations of failure: docs/formats.md.
+import { electorateOf } from "./classes.js";
 import { sha256 } from "./crypto.js";
 import { must } from "./fault.js";
 import { ascending, between, sum } from "./lists.js";
@@ -16,6 +17,7 @@ import { hex } from "./wire.js";
 /**
  * @typedef {object} Tree
  * @property {Office} office
+ * @property {(office: Office) => number} electorate In the seal's referendum.
  * @property {string} hash
  * @property {number} size
  * @property {string} root
@@ -68,7 +70,8 @@ export function parseSeal(m, referendum, office, statement) {
   lines.takeHead(`seal v${version}`, m, `referendum ${referendum.id}`, `office ${office.id}`);
   const size = Number(lines.take(`size (${number})`, "a size")[1]);
   const root = lines.take(`root (${hash})`, "a root")[1];
-  lines.take(`electorate ${office.electorate}`, "the manifest's electorate");
+  const electorate = (/** @type {Office} */ of) => electorateOf(referendum, of);
+  lines.take(`electorate ${electorate(office)}`, "the manifest's electorate");
   const numbers = [
     lines.take(`tokens${numbersPattern(1)}`, "the tokens"),
     lines.take(`counts${numbersPattern(referendum.options.length)}`, "one count for each option"),
@@ -80,12 +83,12 @@ export function parseSeal(m, referendum, office, statement) {
   const closing = version >= 3 && office.children.length === 0 ? takeClose(lines, saved) : undefined;
   const slots = office.children.map((child) => takeSlot(lines, m, referendum, child));
   const areas = takeAreas(lines, m, referendum);
-  const gaps = takeGaps(lines, m, office);
+  const gaps = takeGaps(lines, m, referendum, office);
   const due = referendum.rule.areas.filter((area) => area.office.path.indexOf(office) >= 2 && !gaps.some((gap) => within(area.office, gap)));
   must(idsOf(areas.map((area) => area.child)) === idsOf(due.map((area) => area.office)), "its areas are not those beneath its children and in no gap");
   const quoted = new Map([...slots, ...areas].map((slot) => [slot.child, slot]));
-  const seal = { office, hash: hex(sha256(body)), size, root, ...total, withdrawn, closing, slots, quoted, gaps };
-  const voters = office.electorate - sum(gaps.map((gap) => gap.electorate));
+  const seal = { office, electorate, hash: hex(sha256(body)), size, root, ...total, withdrawn, closing, slots, quoted, gaps };
+  const voters = electorate(office) - sum(gaps.map(electorate));
   must(withdrawn <= voters, "it was withdrawn for more voters than it has");
   const spare = checkTotal(seal, voters);
   if (slots.length > 0) {
@@ -144,15 +147,16 @@ function takeAreas(lines, m, referendum) {
 /**
  * @param {Lines} lines
  * @param {Manifest} m
+ * @param {Referendum} referendum
  * @param {Office} office
  */
-function takeGaps(lines, m, office) {
+function takeGaps(lines, m, referendum, office) {
   const gaps = [];
   while (lines.more()) {
     const [, id, electorate] = lines.take(`gap ([\\w-]+) (${number})`, "a gap");
     const gap = m.byId.get(id);
     must(gap && gap !== office && within(gap, office), `the gap ${id} is not beneath the office`);
-    must(gap.electorate === Number(electorate), `the gap ${id} has not the manifest's electorate`);
+    must(electorateOf(referendum, gap) === Number(electorate), `the gap ${id} has not the manifest's electorate`);
     gaps.push(gap);
   }
   must(ascending(gaps.map((gap) => gap.index)), "the gaps are out of order");
@@ -185,7 +189,7 @@ export const sameTotal = (a, b) => numbersOf(a).join() === numbersOf(b).join();
 function checkSlots(seal) {
   for (const { child, total } of seal.quoted.values()) {
     must(seal.gaps.includes(child) === !total, `the slot of ${child.id} disagrees with the gaps`);
-    if (total) checkTotal(total, child.electorate);
+    if (total) checkTotal(total, seal.electorate(child));
   }
   const sealed = seal.slots.flatMap(({ total }) => (total ? [numbersOf(total)] : []));
   must(numbersOf(seal).every((n, i) => n === sum(sealed.map((numbers) => numbers[i]))), "its total is not the sum of its slots");

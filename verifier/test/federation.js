@@ -71,10 +71,10 @@ function officeBytes(id, index) {
   const gateway = publicOf(importSecret("X25519", sha256(id)));
   const exchange = sinceVersion4(publicOf(importSecret("X25519", sha256(`${id} exchange`))));
   const holders = [1, 2, 3].map((k) => (index + k) % ids.length);
-  const keepers = sinceVersion5(list([]), indexes([...new Set([...holders, parents[index]])].filter((office) => office < ids.length)));
+  const keepers = sinceVersion5(bytes(`${index}`), list([]), indexes([...new Set([...holders, parents[index]])].filter((office) => office < ids.length)));
   if (parents.includes(index)) return cat(head, list(times(2, (i) => keyOf(`${id} official ${i}`).key)), exchange, keepers, list([]));
   const doors = sinceVersion4(u64(7), list(id === "TOWN" ? [cat(bytes("127.0.0.1:7303"), keyOf("TOWN replica 3").key)] : []));
-  const places = sinceVersion3(u32(reserveOf(id).length), list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9))] : []));
+  const places = sinceVersion3(u32(reserveOf(id).length), list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9), sinceVersion5(bytes("")))] : []));
   const rest = sinceVersion5(list(id === "TOWN" ? [sha256("TOWN"), sha256("HAMLET")] : []), u32(0), indexes(holders), list([]));
   const [relays, root] = [list(times(3, (i) => cat(u16(0), u8(i)))), rootOf([...rollOf(id), ...reserveOf(id)])];
   return cat(head, list([]), exchange, keepers, relays, u32(electorates[id]), root, gateway, doors, places, rest);
@@ -93,7 +93,7 @@ const rule = version < 4 ? [u8(0), proposal, blanks, u8(0)] : [proposal, blanks,
 
 const rail = cat(
   ...[bytes("rail"), bytes("Build it?"), u16(0), list(options.map(bytes))],
-  ...[u64(1000), u64(2000), ...rule, sinceVersion5(list([]))],
+  ...[u64(1000), u64(2000), ...rule, sinceVersion5(u64(0), list([]), list([]), bytes("677"), bytes("federal"))],
   sinceVersion3(bytes("en"), list([cat(bytes("de-CH"), bytes("Eine Bahn.\n\nBauen?"), list(times(optionCount, (i) => bytes(`Wahl ${i}`))))])),
 );
 
@@ -103,7 +103,7 @@ export const takesMenus = version > 1 && choiceCount <= 8;
 const head = cat(
   ...["referendum manifest\n", u8(version), bytes("A test"), keyOf("organiser").key],
   ...[u16(40), u16(20), u32(1000), u32(1000), sinceVersion3(u32(60000)), sinceVersion4(u16(50))],
-  sinceVersion5(bytes(""), list([]), Buffer.alloc(32), list([]), list([])),
+  sinceVersion5(bytes(""), list([]), Buffer.alloc(32), u16(20), list([]), list([])),
 );
 const pieces = [head, u32(ids.length), ...ids.map(officeBytes), u32(1), rail];
 

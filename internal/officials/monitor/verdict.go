@@ -195,7 +195,7 @@ func (s *Snapshot) afterClose(v *View) Verdict {
 			how = "may not be out: this monitor has not heard from there"
 		}
 		verdict.Headline = "Voting has closed, and the counts here are out"
-		verdict.Lines = append(verdict.Lines, figure.Say("The total of %s at %s %s", p.ID, s.Manifest.Offices[district].FullName(), how))
+		verdict.Lines = append(verdict.Lines, figure.Say("The total of %s at %s %s", p.ID, s.Manifest.NameIn(district, p.referendum), how))
 	}
 	if slices.ContainsFunc(v.Referenda, func(p Progress) bool { return p.Phase != string(api.Sealed) }) {
 		verdict.Headline = "Voting has closed, and no total waits for this office"

@@ -140,14 +140,14 @@ func (s *Snapshot) referendaAround(office int) (referenda []int) {
 			referenda = append(referenda, i)
 		}
 	}
-	electorate := func(referendum int) uint64 { return m.Offices[m.Referenda[referendum].District].Electorate }
+	electorate := func(referendum int) uint64 { return m.Electorate(m.Referenda[referendum].District, referendum) }
 	slices.SortStableFunc(referenda, func(a, b int) int { return cmp.Compare(electorate(b), electorate(a)) })
 	return referenda
 }
 
 func (s *Snapshot) progress(referendum, office int) Progress {
 	m, q := s.Manifest, &s.Manifest.Referenda[referendum]
-	p := Progress{ID: q.ID, referendum: referendum, Office: &s.offices[office], Phase: "not known", Electorate: m.Offices[office].Electorate}
+	p := Progress{ID: q.ID, referendum: referendum, Office: &s.offices[office], Phase: "not known", Electorate: m.Electorate(office, referendum)}
 	for _, o := range s.under(office) {
 		if !m.Offices[o.Index].Municipal() {
 			continue
@@ -157,7 +157,7 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 		if said := o.Says(q.ID); said != nil && said.KeptOut != nil {
 			p.KeptOut += uint64(max(said.KeptOut.Notices, 0))
 		}
-		town, most := part{referendum, o.Index}, m.Offices[o.Index].Electorate
+		town, most := part{referendum, o.Index}, m.Electorate(o.Index, referendum)
 		e, ended := s.ends[town]
 		if r := o.status.Referendum(q.ID); ended && !e.failed {
 			p.Sealed++

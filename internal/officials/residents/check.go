@@ -31,6 +31,7 @@ type List struct {
 	Columns  Columns
 	Places   Places  // for a column of offices that holds names, and not ids
 	Office   string  // everybody's office, if the list has no such column
+	Classes  Classes // with any, each resident has one; a single class needs no column
 	Earlier  Earlier // for a correction; the list is read as if it lacked those who are left out
 
 	// Fault, if set, is told of every fault, in the order of the lines.
@@ -60,16 +61,19 @@ type Summary struct {
 	Cancelled Rows             // of those whom List.Earlier leaves out
 	Paper     int              // the voters whom Import gave no letter, by List.Earlier
 	OneOffice bool             // the list has no column of offices, so all were taken for List.Office's
+	OneClass  bool             // the same for its one class
 	Reserve   int              // the spare credentials that Import drew
 	// Hash is SHA-256 of a line "id TAB office TAB name LF" for each resident, in
 	// byte order. So it ignores the order of rows and how the file was saved.
+	// In a list with classes, a TAB and the folded id of the class follow the name.
 	Hash [32]byte
 }
 
 // Rows are some rows of a list that have something in common.
 type Rows struct {
-	Count int
-	Lines []int // of the first few
+	Count   int
+	Lines   []int          // of the first few
+	Classes map[string]int // the parts of an office's Count, by folded id
 
 	hash hash.Hash // of an office's lines, as in Summary.Hash but with the office left out
 }
@@ -103,6 +107,7 @@ type scan struct {
 	summary Summary
 	carrier *carrier
 	offices map[string]string // what officeOf made of each cell so far
+	classes map[string]string // and classOf
 	spelt   map[string]string // the first spelling of each office, by federation.FoldID
 
 	firstID string
@@ -118,13 +123,14 @@ func newScan(list List) (s *scan, err error) {
 			return nil, err
 		}
 	}
-	s = &scan{list: list, input: countingReader{Reader: list.Reader}, offices: map[string]string{}, spelt: map[string]string{}}
+	s = &scan{list: list, input: countingReader{Reader: list.Reader}, offices: map[string]string{}, classes: map[string]string{}, spelt: map[string]string{}}
 	s.carrier = newCarrier(list.Earlier, list.Office)
 	list.Reader = &s.input
 	if s.table, err = openTable(list); err != nil {
 		return nil, err
 	}
 	s.summary = Summary{Offices: map[string]*Rows{}, OneOffice: len(s.table.columns[columnOffice]) == 0}
+	s.summary.OneClass = len(list.Classes.ids) > 0 && len(s.table.columns[columnClass]) == 0
 	return s, nil
 }
 
@@ -194,9 +200,13 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 		s.summary.Cancelled.add(r.line)
 		return nil
 	}
+	class, described := federation.FoldID(person[columnClass]), person[columnName]
+	if class != "" {
+		described += "\t" + class
+	}
 	if person[columnID] != "" {
 		// No cell holds a control character, so these sort by id and then by line.
-		s.byID.add(person[columnID], "\t", lineKey(r.line), person[columnOffice], "\t", person[columnName])
+		s.byID.add(person[columnID], "\t", lineKey(r.line), person[columnOffice], "\t", described)
 	}
 	s.summary.Residents++
 	if s.faulty {
@@ -208,10 +218,13 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 		if len(s.summary.Offices) == federation.MaxOffices {
 			return fmt.Errorf("line %d: the list names more than %d offices", r.line, federation.MaxOffices)
 		}
-		rows = &Rows{hash: sha256.New()}
+		rows = &Rows{hash: sha256.New(), Classes: map[string]int{}}
 		s.summary.Offices[office] = rows
 	}
 	rows.add(r.line)
+	if class != "" {
+		rows.Classes[class]++
+	}
 	return visit(person, r)
 }
 

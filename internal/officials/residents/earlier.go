@@ -3,7 +3,6 @@ package residents
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/hex"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -109,12 +108,11 @@ func (c *carrier) checkFound() error {
 }
 
 // enrolOnPaper enters a resident who gets no letter.
-func (im *importer) enrolOnPaper(person Person) error {
+func (im *importer) enrolOnPaper(person resident) error {
 	key := federation.NewPaperKey(rand.Reader)
-	im.keys.add(string(key[:]))
+	im.addVoter(person, key)
 	im.scan.summary.Paper++
-	cells := []string{person.ID, person.Name, hex.EncodeToString(key[:])}
-	return im.pollbook.Write(append(cells, CheckValue(cells...), "")...)
+	return im.enterInPollbook(person, key, "", "")
 }
 
 func (c *carrier) writeLeftOut(dir string) error {

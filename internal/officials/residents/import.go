@@ -28,6 +28,9 @@ const (
 // CredentialColumn is the heading of the codes, in the letters and the reserve.
 const CredentialColumn = "credential"
 
+// CardColumn is the heading, in the poll book, of the numbers that the letters show as barcodes.
+const CardColumn = "card"
+
 const (
 	// keysAtOnce is how many credentials' keys are derived together, on all cores.
 	keysAtOnce  = 1 << 16
@@ -35,14 +38,14 @@ const (
 	sparePrefix = "reserve-"
 )
 
-// UsualReserve asks Import for one spare credential for every hundred voters, and at least five.
+// UsualReserve asks Import for one spare credential for every hundred voters, and at least five, in each class.
 const UsualReserve = -1
 
 var errRollFull = fmt.Errorf("a roll holds at most %d credentials, its reserve included", federation.MaxRoll)
 
 // Import checks a whole list, and draws a credential for each resident of
 // list.Office. It also draws a reserve of credentials that belong to nobody, which
-// officials may issue in place of cancelled ones. It makes a new directory with the
+// officials may issue in place of cancelled ones; each class has its own. It makes a new directory with the
 // files above. After any fault or error there is no directory.
 //
 // It serves one office only, so that no two offices' credentials are ever in
@@ -62,12 +65,16 @@ func Import(ctx context.Context, list List, reserve int, dir string) (*Summary, 
 	if find(s.table.header, CredentialColumn) >= 0 {
 		return nil, errors.New("the list already has a column of credentials: import the list of residents, not the letters")
 	}
-	im := &importer{scan: s, office: federation.FoldID(list.Office), reserve: reserve}
+	im := &importer{scan: s, office: federation.FoldID(list.Office), reserve: reserve, classes: list.Classes.ids}
+	if len(im.classes) == 0 {
+		im.classes = []string{""}
+	}
+	im.divisions = make([]federation.Headcount, len(im.classes))
 	defer im.keys.close()
 	if err := durable.CreateDir(dir, func(dir string) error { return im.write(ctx, dir) }); err != nil {
 		return nil, err
 	}
-	s.summary.Reserve = im.reserve
+	s.summary.Reserve = im.spares
 	return &s.summary, nil
 }
 
@@ -75,6 +82,7 @@ type importer struct {
 	scan    *scan
 	office  string // folded
 	reserve int
+	classes []string // of the roll's divisions; a list without classes has one, which is empty
 
 	pollbook *spreadsheet.Writer
 	// The credentials whose keys are not derived yet, and whose they are.
@@ -82,28 +90,27 @@ type importer struct {
 	holders []resident
 	letters []string // the check values of their lines
 
-	keys        sorter
-	voters      int
-	reserveKeys []sig.PublicKey
+	keys           sorter // the electorate's, each after a byte for its division
+	voters, spares int
+	divisions      []federation.Headcount
+	reserveKeys    []sig.PublicKey // in the order of the roll
 }
 
 func (im *importer) write(ctx context.Context, dir string) error {
-	err := writeTable(filepath.Join(dir, PollbookName), []string{"id", "name", "key", RowCheckColumn, LetterCheckColumn}, func(pollbook *spreadsheet.Writer) error {
+	err := writeTable(filepath.Join(dir, PollbookName), im.withClass(ClassColumn, "id", "name", "key", RowCheckColumn, LetterCheckColumn, CardColumn), func(pollbook *spreadsheet.Writer) error {
 		im.pollbook = pollbook
 		enrolAll := func(letters *spreadsheet.Writer) error { return im.enrolAll(ctx, letters) }
 		if err := writeTable(filepath.Join(dir, LettersName), im.lettersHeader(), enrolAll); err != nil {
 			return err
 		}
-		if im.reserve == UsualReserve {
-			im.reserve = max(5, (im.voters+99)/100)
-		}
-		if im.voters+im.reserve > federation.MaxRoll {
+		im.sizeReserve()
+		if im.voters+im.spares > federation.MaxRoll {
 			return errRollFull
 		}
-		if im.reserve == 0 {
+		if im.spares == 0 {
 			return nil
 		}
-		return writeTable(filepath.Join(dir, ReserveName), []string{"id", CredentialColumn}, im.drawReserve)
+		return writeTable(filepath.Join(dir, ReserveName), append(im.withClass(ClassColumn, "id"), CredentialColumn), im.drawReserve)
 	})
 	if err != nil {
 		return err
@@ -112,6 +119,24 @@ func (im *importer) write(ctx context.Context, dir string) error {
 		return err
 	}
 	return durable.Create(filepath.Join(dir, RollName), durable.Public, func(w io.Writer) error { return im.writeRoll(ctx, w) })
+}
+
+func (im *importer) sizeReserve() {
+	for i := range im.divisions {
+		d := &im.divisions[i]
+		if d.Reserve = im.reserve; im.reserve == UsualReserve {
+			d.Reserve = max(5, (d.Voters+99)/100)
+		}
+		im.spares += d.Reserve
+	}
+}
+
+// withClass adds a cell for the class to some others, if the list has classes.
+func (im *importer) withClass(class string, cells ...string) []string {
+	if im.classes[0] == "" {
+		return cells
+	}
+	return append(cells, class)
 }
 
 // writeTable makes a CSV file that only its owner can read.
@@ -132,7 +157,7 @@ func writeTable(path string, header []string, writeRows func(*spreadsheet.Writer
 // case in the list.
 func (im *importer) lettersHeader() []string {
 	header := slices.Clone(im.scan.table.header)
-	for _, name := range columnNames {
+	for _, name := range columnNames[:columnClass] {
 		if place := find(header, name); place >= 0 {
 			header[place] = name
 		}
@@ -158,8 +183,9 @@ func (im *importer) enrol(letters *spreadsheet.Writer, person resident, r row) e
 	if im.voters++; im.voters > federation.MaxRoll {
 		return errRollFull
 	}
+	im.divisions[im.divisionOf(person)].Voters++
 	if im.scan.carrier.Fates[personOf(person)] == OnPaper {
-		return im.enrolOnPaper(personOf(person))
+		return im.enrolOnPaper(person)
 	}
 	cells := make([]string, len(im.scan.table.header), len(im.scan.table.header)+1)
 	copy(cells, r.cells)
@@ -171,7 +197,7 @@ func (im *importer) enrol(letters *spreadsheet.Writer, person resident, r row) e
 
 // draw makes one credential, and writes its letter: the cells, and then its code.
 func (im *importer) draw(letters *spreadsheet.Writer, holder resident, cells []string) error {
-	credential, err := federation.NewCredential(im.office, rand.Reader)
+	credential, err := federation.NewClassCredential(im.office, im.divisionOf(holder), rand.Reader)
 	if err != nil {
 		return err
 	}
@@ -181,53 +207,70 @@ func (im *importer) draw(letters *spreadsheet.Writer, holder resident, cells []s
 	return letters.Write(cells...)
 }
 
-func (im *importer) enterVoters() error {
-	keys, err := im.enterInPollbook()
-	for _, key := range keys {
-		im.keys.add(string(key[:]))
-	}
-	return err
+func (im *importer) divisionOf(person resident) int {
+	return slices.Index(im.classes, person[columnClass])
 }
 
-// enterInPollbook derives the keys of the credentials drawn since its last call.
-func (im *importer) enterInPollbook() ([]sig.PublicKey, error) {
-	keys := federation.PublicKeys(im.drawn)
-	for i, holder := range im.holders {
-		cells := []string{holder[columnID], holder[columnName], hex.EncodeToString(keys[i][:])}
-		if err := im.pollbook.Write(append(cells, CheckValue(cells...), im.letters[i])...); err != nil {
-			return nil, err
-		}
-	}
-	im.drawn, im.holders, im.letters = im.drawn[:0], im.holders[:0], im.letters[:0]
-	return keys, nil
+func (im *importer) enterVoters() error { return im.enterDrawn(im.addVoter) }
+
+func (im *importer) addVoter(holder resident, key sig.PublicKey) {
+	im.keys.add(string([]byte{byte(im.divisionOf(holder))}), string(key[:]))
 }
 
-func (im *importer) drawReserve(letters *spreadsheet.Writer) (err error) {
-	for i := range im.reserve {
-		id := fmt.Sprint(sparePrefix, i+1)
-		if err := im.draw(letters, resident{columnID: id}, []string{id}); err != nil {
+// enterDrawn derives the keys of the credentials drawn since its last call, enters them in the poll book, and hands each on.
+func (im *importer) enterDrawn(keep func(resident, sig.PublicKey)) error {
+	for i, key := range federation.PublicKeys(im.drawn) {
+		keep(im.holders[i], key)
+		if err := im.enterInPollbook(im.holders[i], key, im.letters[i], im.drawn[i].Card()); err != nil {
 			return err
 		}
 	}
-	im.reserveKeys, err = im.enterInPollbook()
-	return err
+	im.drawn, im.holders, im.letters = im.drawn[:0], im.holders[:0], im.letters[:0]
+	return nil
 }
 
-// writeRoll writes the keys sorted, which cuts their link with the list's order.
+func (im *importer) enterInPollbook(holder resident, key sig.PublicKey, letterCheck, card string) error {
+	cells := []string{holder[columnID], holder[columnName], hex.EncodeToString(key[:])}
+	return im.pollbook.Write(im.withClass(holder[columnClass], append(cells, CheckValue(cells...), letterCheck, card)...)...)
+}
+
+// drawReserve puts the class in a spare letter's id, which is all that a clerk sees of a sealed one.
+func (im *importer) drawReserve(letters *spreadsheet.Writer) error {
+	for division, class := range im.classes {
+		prefix := sparePrefix
+		if class != "" {
+			prefix += class + "-"
+		}
+		for i := range im.divisions[division].Reserve {
+			id := fmt.Sprint(prefix, i+1)
+			if err := im.draw(letters, resident{columnID: id, columnClass: class}, im.withClass(class, id)); err != nil {
+				return err
+			}
+		}
+		first := len(im.reserveKeys)
+		if err := im.enterDrawn(func(_ resident, key sig.PublicKey) { im.reserveKeys = append(im.reserveKeys, key) }); err != nil {
+			return err
+		}
+		slices.SortFunc(im.reserveKeys[first:], func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })
+	}
+	return nil
+}
+
+// writeRoll writes the keys of each class sorted, which cuts their link with the list's order.
 func (im *importer) writeRoll(ctx context.Context, w io.Writer) error {
-	label := federation.Label{Office: im.office, Register: im.scan.summary.Offices[im.office].Register(), Follows: im.scan.carrier.Rolls}
-	if _, err := w.Write(federation.RollStart(label, im.voters, im.reserve)); err != nil {
+	s := im.scan
+	label := federation.Label{Office: im.office, Register: s.summary.Offices[im.office].Register(), Follows: s.carrier.Rolls, Classes: s.list.Classes.folded()}
+	if _, err := w.Write(federation.RollStart(label, im.divisions...)); err != nil {
 		return err
 	}
 	var done int64
-	err := im.keys.each(ctx, func(key []byte) error {
+	err := im.keys.each(ctx, func(divisionAndKey []byte) error {
 		if done++; done%progressEvery == 0 {
-			im.scan.progress("writing the roll", done, int64(im.voters))
+			s.progress("writing the roll", done, int64(im.voters))
 		}
-		_, err := w.Write(key)
+		_, err := w.Write(divisionAndKey[1:])
 		return err
 	})
-	slices.SortFunc(im.reserveKeys, func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })
 	for i := 0; err == nil && i < len(im.reserveKeys); i++ {
 		_, err = w.Write(im.reserveKeys[i][:])
 	}

@@ -18,9 +18,9 @@ var maxCellBytes = [...]int{columnID: 64, columnName: 300}
 var rounded = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
 
 // spareID matches the ids that Import gives to the reserve.
-var spareID = regexp.MustCompile(`^` + sparePrefix + `\d+$`)
+var spareID = regexp.MustCompile(`^` + sparePrefix + `([\w-]+-)?\d+$`)
 
-// A resident is the id, name and office of one row. A faulty cell is left empty.
+// A resident is the id, name, office and class of one row. A faulty cell is left empty.
 type resident [len(columnNames)]string
 
 // resident reads a row below the header, and reports all that is wrong with it.
@@ -30,7 +30,7 @@ func (s *scan) resident(r row) (person resident) {
 	if rowProblem != "" {
 		s.report(Fault{r.line, rowProblem})
 	}
-	person[columnOffice] = s.officeOf(r)
+	person[columnOffice], person[columnClass] = s.officeOf(r), s.classOf(r)
 	for column := range maxCellBytes {
 		cell := plainText(t.cell(r, column))
 		if problem := checkCell(column, cell); problem != "" {

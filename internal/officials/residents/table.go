@@ -21,21 +21,23 @@ const (
 	columnID = iota
 	columnName
 	columnOffice
+	columnClass // only if the list has classes
 )
 
-var columnNames = [...]string{columnID: "id", columnName: "name", columnOffice: "office"}
+var columnNames = [...]string{columnID: "id", columnName: "name", columnOffice: "office", columnClass: ClassColumn}
 
-// Columns are the headings of a list's columns, where they are not id, name and office.
+// Columns are the headings of a list's columns, where they are not id, name, office and class.
 type Columns struct {
 	ID     string
 	Name   []string // these are joined with spaces, as a first and a last name are
 	Office string
+	Class  string
 }
 
 // A table reads the rows of a list, from its first line on.
 type table struct {
-	wanted         [len(columnNames)][]string // the headings to look for
-	officeOptional bool
+	wanted   [len(columnNames)][]string // the headings to look for
+	optional [len(columnNames)]bool
 
 	header     []string
 	headerLine int
@@ -86,7 +88,12 @@ func openTable(list List) (*table, error) {
 }
 
 func newTable(list List) *table {
-	t := &table{officeOptional: list.Office != "" && list.Columns.Office == "", close: func() {}}
+	t := &table{close: func() {}}
+	t.optional[columnOffice] = list.Office != "" && list.Columns.Office == ""
+	if classes := len(list.Classes.ids); classes > 0 {
+		t.wanted[columnClass] = []string{cmp.Or(list.Columns.Class, ClassColumn)}
+		t.optional[columnClass] = classes == 1 && list.Columns.Class == ""
+	}
 	for column, named := range [][]string{{list.Columns.ID}, list.Columns.Name, {list.Columns.Office}} {
 		if t.wanted[column] = named; len(named) == 0 || named[0] == "" {
 			t.wanted[column] = []string{columnNames[column]}
@@ -101,7 +108,7 @@ func (t *table) locate(cells []string) (columns [len(columnNames)][]int, isHeade
 		for _, heading := range headings {
 			if place := find(cells, heading); place >= 0 {
 				columns[column] = append(columns[column], place)
-			} else if column != columnOffice || !t.officeOptional {
+			} else if !t.optional[column] {
 				return columns, false
 			}
 		}
@@ -181,12 +188,14 @@ func (t *table) noHeader(first string) error {
 	if first == "" {
 		return errors.New("the file is empty")
 	}
-	wanted := slices.Concat(t.wanted[:]...)
-	if t.officeOptional {
-		wanted = wanted[:len(wanted)-1]
+	var wanted []string
+	for column, headings := range t.wanted {
+		if !t.optional[column] {
+			wanted = append(wanted, headings...)
+		}
 	}
 	return fmt.Errorf("%w %q; the first is %.200q. "+
-		"Name the list's own headings with --id-column, --name-column and --office-column; "+
+		"Name the list's own headings with --id-column, --name-column, --office-column and --class-column; "+
 		"if it has no column of offices, give --office", errNoHeader, wanted, first)
 }
 
@@ -202,7 +211,7 @@ func trimRow(cells []string) []string {
 	return cells[:used]
 }
 
-// cell returns what a row says in one of the three columns.
+// cell returns what a row says in one of the wanted columns.
 func (t *table) cell(r row, column int) (text string) {
 	for _, place := range t.columns[column] {
 		switch {

@@ -56,7 +56,7 @@ func (c Correction) excused(old *federation.Manifest) (map[string]bool, error) {
 	for _, id := range c.WithoutOrders {
 		named, isOffice := old.OfficeIndex(id)
 		for i := range old.Offices {
-			for _, place := range sharers(&old.Offices[i]) {
+			for _, place := range old.Offices[i].Sharers() {
 				if place.ID == id || isOffice && old.Covers(named, i) {
 					excused[place.ID] = true
 				}

@@ -86,7 +86,7 @@ func TestEachRollOfASharedBoxMustKeepItsCancellations(t *testing.T) {
 				label.Follows = []merkle.Hash{first.Rolls[i].Root()}
 			}
 			key := second.Rolls[i].Key(0)
-			rolls = append(rolls, must.Get(federation.ParseRoll(append(federation.RollStart(label, 1, 0), key[:]...))))
+			rolls = append(rolls, must.Get(federation.ParseRoll(append(federation.RollStart(label, federation.Headcount{Voters: 1}), key[:]...))))
 		}
 		if err := CheckOrdersKept(second.Manifest, rolls, keys); forgetful == "" {
 			must.Do(err)

@@ -162,14 +162,14 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 		frozen.RollSize, frozen.Reserve, frozen.RollRoot, frozen.Gateway = int(o.Electorate), int(o.Reserve), o.RollRoot, o.Gateway
 		frozen.Paper, frozen.Register, frozen.Doors = int(o.Paper), o.Register, append(frozen.Doors, o.Doors...)
 	}
-	if len(o.Places) > 0 {
+	if len(o.Places) > 0 || len(o.Cohorts) > 0 {
 		if err := checkSharedRoll(m, index, sent, rolls); err != nil {
 			return 0, err
 		}
 		if o.ID != sent.ID {
 			frozen = sent // the keys of a place are not used
 		}
-		all := sharers(o)
+		all := o.Sharers()
 		own := all[slices.IndexFunc(all, isSent)]
 		frozen.Name, frozen.RollSize, frozen.Reserve, frozen.RollRoot = own.Name, own.Voters, sent.Reserve, sent.RollRoot
 		frozen.Paper, frozen.Register = sent.Paper, sent.Register
@@ -192,10 +192,13 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 // checkSharedRoll makes sure that an office's roll is made of the given ones, of
 // which one is the entry's.
 func checkSharedRoll(m *federation.Manifest, office int, sent federation.DraftOffice, rolls []*federation.Roll) error {
-	if _, err := rollOf(sent, rolls); err != nil {
-		return err
+	isSent := func(roll *federation.Roll) bool {
+		return roll.Root() == sent.RollRoot && roll.Electorate() == sent.RollSize
 	}
-	joined, err := federation.JoinRolls(rolls...)
+	if !slices.ContainsFunc(rolls, isSent) {
+		return rollNeeded(sent.ID)
+	}
+	joined, err := m.JoinRolls(office, rolls...)
 	if err != nil {
 		return err
 	}
@@ -205,17 +208,35 @@ func checkSharedRoll(m *federation.Manifest, office int, sent federation.DraftOf
 // OfficeOfRoll returns the office whose box a labelled roll votes in, if the manifest holds
 // that roll. For a shared box it needs the other rolls in it, among which this one may be.
 func OfficeOfRoll(m *federation.Manifest, own *federation.Roll, shared []*federation.Roll) (int, error) {
-	isOwn := func(place federation.Place) bool { return federation.FoldID(place.ID) == own.Label().Office }
-	office := slices.IndexFunc(m.Offices, func(o federation.Office) bool { return slices.ContainsFunc(sharers(&o), isOwn) })
-	if office < 0 {
-		return 0, fmt.Errorf("the roll is that of %s, which takes no votes in this manifest", own.Label().Office)
+	office, err := boxOfLabel(m, own.Label())
+	if err != nil {
+		return 0, err
 	}
 	others := slices.DeleteFunc(slices.Clone(shared), func(roll *federation.Roll) bool { return roll.Root() == own.Root() })
-	joined, err := federation.JoinRolls(append(others, own)...)
+	joined, err := m.JoinRolls(office, append(others, own)...)
 	if err != nil {
 		return 0, err
 	}
 	return office, checkRoll(m, office, joined)
+}
+
+func boxOfLabel(m *federation.Manifest, label federation.Label) (int, error) {
+	office := slices.IndexFunc(m.Offices, func(o federation.Office) bool { return o.PlaceIndex(label.Office) >= 0 })
+	if office < 0 {
+		return 0, fmt.Errorf("the roll is that of %s, which takes no votes in this manifest", label.Office)
+	}
+	return office, nil
+}
+
+// JoinBox returns the roll that those of one box make together. The caller checks that it is the right office's.
+func JoinBox(m *federation.Manifest, rolls []*federation.Roll) (_ *federation.Roll, err error) {
+	office := m.Top // which has no cohorts, like the boxes of the releases whose rolls had no labels
+	if label := rolls[0].Label(); label.Office != "" {
+		if office, err = boxOfLabel(m, label); err != nil {
+			return nil, err
+		}
+	}
+	return m.JoinRolls(office, rolls...)
 }
 
 // FindOffice returns the index of an office whose id a person gave.

@@ -59,6 +59,21 @@ func (o Outlook) Risk(office string, voters int) string {
 	return ""
 }
 
+// risks says why a box, or some of its questions, may count nothing with fewer than least voters.
+func (o Outlook) risks(m *federation.Manifest, office, least int) (risks []string) {
+	box := &m.Offices[office]
+	if int(box.Electorate) < least {
+		risks = append(risks, o.Risk(box.ID, int(box.Electorate)))
+	}
+	// Each question needs a floor of its own. Where it has no voter, it loses nothing.
+	for _, referendum := range box.Referenda {
+		if voters := m.Electorate(office, referendum); 0 < voters && voters < box.Electorate && int(voters) < least {
+			risks = append(risks, o.Risk(fmt.Sprintf("the question %s at %s", m.Referenda[referendum].ID, box.ID), int(voters)))
+		}
+	}
+	return risks
+}
+
 func (s *smallRolls) setDefaults(version int) error {
 	if s.OnlinePercent == nil {
 		s.OnlinePercent, s.lenient = new(float64(UsualOnlinePercent)), version < zonedPlanVersion
@@ -69,7 +84,7 @@ func (s *smallRolls) setDefaults(version int) error {
 	return nil
 }
 
-// check refuses every roll that is too small, unless the plan accepts it, and proposes what to do.
+// check refuses every roll that is too small for one of its questions, unless the plan accepts it, and proposes what to do.
 func (s smallRolls) check(m *federation.Manifest) error {
 	accepted := make(map[int]bool)
 	for _, id := range s.Accept {
@@ -86,8 +101,11 @@ func (s smallRolls) check(m *federation.Manifest) error {
 	}
 	var faults, small []string
 	for i := range m.Offices {
-		if o := &m.Offices[i]; o.Municipal() && len(o.Referenda) > 0 && !accepted[i] && int(o.Electorate) < least {
-			faults, small = append(faults, outlook.Risk(o.ID, int(o.Electorate))), append(small, o.ID)
+		if o := &m.Offices[i]; !o.Municipal() || len(o.Referenda) == 0 || accepted[i] {
+			continue
+		}
+		if risks := outlook.risks(m, i, least); len(risks) > 0 {
+			faults, small = append(faults, risks...), append(small, m.Offices[i].ID)
 		}
 	}
 	if len(small) == 0 {
@@ -99,7 +117,28 @@ func (s smallRolls) check(m *federation.Manifest) error {
 // A box is a proposed ballot box.
 type box struct {
 	ids    []string // the office that counts it, and then its places
-	voters int
+	voters int      // in its smallest question from above
+	// smallLocal is set if it has a local question with too few voters, which no sharing helps.
+	smallLocal bool
+}
+
+// boxOf returns an office's box as it is, and whether sharing could help it.
+func boxOf(m *federation.Manifest, office, least int) (own box, mayShare bool) {
+	o := &m.Offices[office]
+	own.voters = int(o.Electorate)
+	for _, place := range o.Sharers() {
+		own.ids = append(own.ids, place.ID)
+	}
+	for _, referendum := range o.Referenda {
+		switch voters := int(m.Electorate(office, referendum)); {
+		case m.Referenda[referendum].District == office:
+			own.smallLocal = own.smallLocal || voters < least
+		case voters > 0:
+			own.voters, mayShare = min(own.voters, voters), true
+		}
+	}
+	isArea := func(referendum int) bool { return m.Referenda[referendum].Rule.IsArea(office) }
+	return own, mayShare && !slices.ContainsFunc(o.Referenda, isArea)
 }
 
 // proposeBoxes has every box of the manifest, with those of fewer than least voters joined to others where they can be.
@@ -110,12 +149,7 @@ func proposeBoxes(m *federation.Manifest, accepted map[int]bool, least int) (box
 		if !o.Municipal() || len(o.Referenda) == 0 || accepted[i] {
 			continue
 		}
-		own := box{voters: int(o.Electorate)}
-		for _, place := range sharers(o) {
-			own.ids = append(own.ids, place.ID)
-		}
-		needsOwnCount := func(ref int) bool { return m.Referenda[ref].District == i || m.Referenda[ref].Rule.IsArea(i) }
-		if slices.ContainsFunc(o.Referenda, needsOwnCount) {
+		if own, mayShare := boxOf(m, i, least); !mayShare {
 			boxes = append(boxes, own)
 		} else {
 			byParent[o.Parent] = append(byParent[o.Parent], own)
@@ -138,7 +172,7 @@ func joinSmallest(boxes []box, least int) (done []box) {
 		if smallest.voters >= least || host < 0 {
 			done = append(done, smallest)
 		} else {
-			boxes[host] = box{slices.Concat(boxes[host].ids, smallest.ids), boxes[host].voters + smallest.voters}
+			boxes[host] = box{slices.Concat(boxes[host].ids, smallest.ids), boxes[host].voters + smallest.voters, boxes[host].smallLocal || smallest.smallLocal}
 		}
 	}
 	return done
@@ -154,7 +188,7 @@ func advise(boxes []box, small []string, least int) string {
 		for _, place := range b.ids[1:] {
 			lines = append(lines, fmt.Sprintf("count_with.%s = %q", place, b.ids[0]))
 		}
-		if b.voters < least {
+		if b.voters < least || b.smallLocal {
 			left = append(left, b.ids[0])
 		}
 	}

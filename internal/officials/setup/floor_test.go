@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -31,8 +30,18 @@ func freezePlan(f *federationtest.Federation, text string) (*federation.Manifest
 	if err != nil {
 		return nil, err
 	}
-	rolls := slices.DeleteFunc(slices.Clone(f.Rolls), func(roll *federation.Roll) bool { return roll == nil })
-	return p.freeze(f.Draft.Offices, rolls, f.Organiser)
+	return p.freeze(f.Draft.Offices, rollsInMemory(f), f.Organiser)
+}
+
+func rollsInMemory(f *federationtest.Federation) handedRolls {
+	rolls := handedRolls{}
+	for i, roll := range f.Rolls {
+		if id := f.Draft.Offices[i].ID; roll != nil {
+			read := func() (*federation.Roll, error) { return federation.ParseRoll(labelled(federation.FoldID(id), roll)) }
+			rolls[id] = handedRoll{file: id, divisions: roll.Divisions(), read: read}
+		}
+	}
+	return rolls
 }
 
 // The sizes were worked out apart from the program, in exact fractions.

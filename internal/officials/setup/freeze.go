@@ -50,11 +50,12 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 	if err := tree.check(offices); err != nil {
 		return nil, err
 	}
-	rolls, err := takeRolls(offices, papers.Rolls, p.SmallRolls)
+	tree.number(offices)
+	rolls, err := takeRolls(offices, papers.Rolls)
 	if err != nil {
 		return nil, err
 	}
-	if p.replaces, err = papers.Correction.check(rolls.follows); err != nil {
+	if p.replaces, err = papers.Correction.check(rolls.follows()); err != nil {
 		return nil, err
 	}
 	a := &Assembly{rolls: map[merkle.Hash]string{}, OnlinePercent: *p.SmallRolls.OnlinePercent}
@@ -63,11 +64,11 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 			a.rolls[o.RollRoot] = o.ID
 		}
 	}
-	a.Manifest, err = p.freeze(offices, rolls.shared, organiser)
+	a.Manifest, err = p.freeze(offices, rolls, organiser)
 	return a, err
 }
 
-func (p *plan) freeze(offices []federation.DraftOffice, rolls []*federation.Roll, organiser sig.PrivateKey) (*federation.Manifest, error) {
+func (p *plan) freeze(offices []federation.DraftOffice, rolls handedRolls, organiser sig.PrivateKey) (*federation.Manifest, error) {
 	// The manifest must not depend on what the files happen to be called.
 	offices = slices.SortedStableFunc(slices.Values(offices), func(a, b federation.DraftOffice) int { return strings.Compare(a.ID, b.ID) })
 	offices, err := p.SmallRolls.share(offices, p.Referenda, rolls)
@@ -76,6 +77,12 @@ func (p *plan) freeze(offices []federation.DraftOffice, rolls []*federation.Roll
 	}
 	draft, err := p.draft(offices)
 	if err != nil {
+		return nil, err
+	}
+	if err := countCohorts(draft, rolls); err != nil {
+		return nil, err
+	}
+	if err := joinRolls(draft, rolls); err != nil {
 		return nil, err
 	}
 	frozen, err := draft.Freeze(organiser)
@@ -130,10 +137,7 @@ func Warnings(m *federation.Manifest, now time.Time, onlinePercent float64) []st
 		case len(office.Referenda) == 0:
 			warnings = append(warnings, fmt.Sprintf("%s lies in no referendum's district, so its voters have nothing to vote on", office.ID))
 		default:
-			if risk := outlook.Risk(office.ID, int(office.Electorate)); risk != "" {
-				warnings = append(warnings, risk)
-			}
-			warnings = append(warnings, preflight.SharedHosts(m, []int{i})...)
+			warnings = append(warnings, slices.Concat(outlook.risks(m, i, outlook.safeRoll), smallSections(m, i), preflight.SharedHosts(m, []int{i}))...)
 		}
 	}
 	for _, ref := range m.Referenda {

@@ -87,7 +87,7 @@ func (c ceremony) freeze(t *testing.T, plan string) (*federation.Manifest, error
 
 // labelled returns a roll's file as an office hands it in.
 func labelled(office string, roll *federation.Roll) []byte {
-	file := federation.RollStart(federation.Label{Office: office}, roll.Electorate(), roll.Reserve())
+	file := federation.RollStart(federation.Label{Office: office, Classes: roll.Label().Classes}, roll.Divisions()...)
 	for i := range roll.Len() {
 		key := roll.Key(i)
 		file = append(file, key[:]...)
@@ -271,7 +271,7 @@ func FuzzParsePlan(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, err := p.freeze(seed.Draft.Offices, seed.Rolls[:2], seed.Organiser); strings.HasPrefix(fmt.Sprint(err), "reading the manifest") {
+		if _, err := p.freeze(seed.Draft.Offices, rollsInMemory(seed), seed.Organiser); strings.HasPrefix(fmt.Sprint(err), "reading the manifest") {
 			t.Errorf("a frozen plan does not parse: %v", err)
 		}
 	})

@@ -63,7 +63,7 @@ func checkQuestionsDiffer(m *federation.Manifest) error {
 		for _, j := range m.Offices[a.District].Referenda {
 			b := &m.Referenda[j]
 			alike := func(l look) bool { return slices.ContainsFunc(looks[j], l.like) }
-			if i != j && a.Opens.Before(b.Closes) && b.Opens.Before(a.Closes) && slices.ContainsFunc(looks[i], alike) {
+			if i != j && shareVoters(a.Franchise, b.Franchise) && a.Opens.Before(b.Closes) && b.Opens.Before(a.Closes) && slices.ContainsFunc(looks[i], alike) {
 				return fmt.Errorf("the questions of %s and %s read the same, and are put to the same voters at the same time", a.ID, b.ID)
 			}
 		}

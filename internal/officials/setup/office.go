@@ -36,7 +36,7 @@ func CreateOffice(dir string, office Office) (OfficeFiles, error) {
 		if owner := office.Roll.Label().Office; owner != "" && owner != federation.FoldID(office.ID) {
 			return OfficeFiles{}, fmt.Errorf("this is the roll of %s, with which no resident of %s could vote", owner, office.ID)
 		}
-		if len(office.Roll.Label().Follows) > 0 { // an entry cannot say that, so the roll is handed in by itself
+		if label := office.Roll.Label(); len(label.Follows) > 0 || len(label.Classes) > 0 { // an entry cannot say that, so the roll is handed in by itself
 			office.Roll, office.TakesVotes = nil, true
 		}
 	}

@@ -25,6 +25,8 @@ type plan struct {
 	Version    int                 `toml:"version"` // every version gives the newest manifest
 	Name       string              `toml:"name"`
 	TimeZone   string              `toml:"time_zone"`
+	PaperFloor *int                `toml:"paper_floor"`
+	Classes    []plannedClass      `toml:"class"`
 	Mixing     plannedMixing       `toml:"mixing"`
 	SmallRolls smallRolls          `toml:"small_rolls"`
 	Referenda  []plannedReferendum `toml:"referendum"`
@@ -68,8 +70,16 @@ func (p *plan) draft(offices []federation.DraftOffice) (*federation.Draft, error
 		return nil, err
 	}
 	draft := &federation.Draft{Name: p.Name, Mixing: mixing, Zone: zone, Replaces: p.replaces, Offices: offices}
+	if p.PaperFloor != nil {
+		if draft.PaperFloor = *p.PaperFloor; draft.PaperFloor < 1 {
+			return nil, errors.New("paper_floor must be 1 or more")
+		}
+	}
+	for _, class := range p.Classes {
+		draft.Classes = append(draft.Classes, federation.Class(class))
+	}
 	for _, planned := range p.Referenda {
-		ref, err := planned.draft(mixing.LastCall, zone, offices)
+		ref, err := planned.draft(draft)
 		if err != nil {
 			return nil, fmt.Errorf("referendum %q: %w", planned.ID, err)
 		}

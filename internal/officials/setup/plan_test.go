@@ -92,7 +92,7 @@ func TestAVillageIsCountedWithItsNeighbour(t *testing.T) {
 	if o := m.Offices[host]; len(m.Offices) != 2 || o.Electorate != 58 || o.FullName() != "Office M1 + Office M0" {
 		t.Fatalf("got %+v", m.Offices)
 	}
-	joined := must.Get(federation.JoinRolls(c.rolls...))
+	joined := must.Get(m.JoinRolls(host, c.rolls...))
 	contents := Contents{Manifest: m, Secrets: must.Get(ReadSecrets(c.files["M1"].Secrets[0])), Roll: joined}
 	d := must.Get(Open(must.Get(Write(t.TempDir(), contents)).Path))
 	for _, credential := range slices.Concat(c.credentials...) {
@@ -120,7 +120,7 @@ func TestEachWhoSharesABoxCanCheckItsOwnPart(t *testing.T) {
 		if office, err := CheckEntry(m, sent, c.rolls...); err != nil || m.Offices[office].ID != "M1" {
 			t.Errorf("%s: office %d, %v", id, office, err)
 		}
-		_, err := CheckEntry(m, sent, must.Get(federation.JoinRolls(c.rolls...)))
+		_, err := CheckEntry(m, sent, must.Get(m.JoinRolls(0, c.rolls...)))
 		wantError(t, err, "its roll is needed")
 		_, err = CheckEntry(m, sent, c.rolls[i], other)
 		wantError(t, err, "not the roll that the manifest holds")
@@ -133,8 +133,6 @@ func TestEachWhoSharesABoxCanCheckItsOwnPart(t *testing.T) {
 func TestSharingABoxNeverChangesWhoDecides(t *testing.T) {
 	c := newCeremony(t)
 	for _, edit := range []struct{ from, to, want string }{
-		{`district = "TOP"`, `district = "M0"`, "only M0 votes on rail"},
-		{`district = "TOP"`, `district = "M1"`, "only M1 votes on rail"},
 		{"\"quorum\"\nquorum_percent = 40", `"double-majority"`, "a result from each"},
 		{`M0 = "M1"`, `M0 = "TOP"`, "both must have a roll"},
 		{`M0 = "M1"`, `M0 = "M0"`, "itself counted with"},

@@ -20,9 +20,13 @@ type plannedReferendum struct {
 	Question string   `toml:"question"`
 	District string   `toml:"district"`
 	Options  []string `toml:"options"`
+	Classes  []string `toml:"classes"`
+	Number   string   `toml:"official_number"`
+	Level    string   `toml:"level"`
 	// Decoded into a time.Time, a time without a zone would get this machine's.
-	Opens  any `toml:"opens"`
-	Closes any `toml:"closes"`
+	Opens       any `toml:"opens"`
+	Closes      any `toml:"closes"`
+	PaperCloses any `toml:"paper_closes"`
 	// OpenForDays confirms a length of voting that is more likely a slip of the pen.
 	OpenForDays int `toml:"open_for_days"`
 
@@ -39,18 +43,13 @@ type translation struct {
 	Options map[string]string `toml:"options"`
 }
 
-func (p plannedReferendum) draft(lastCall time.Duration, zone *time.Location, offices []federation.DraftOffice) (ref federation.DraftReferendum, err error) {
-	ref = federation.DraftReferendum{ID: p.ID, Question: paragraphs(p.Question), District: p.District, Options: p.Options}
-	if ref.Opens, err = zonedTime("opens", p.Opens, zone); err != nil {
+// draft returns the referendum for a draft that has all else.
+func (p plannedReferendum) draft(draft *federation.Draft) (ref federation.DraftReferendum, err error) {
+	ref = federation.DraftReferendum{ID: p.ID, Question: paragraphs(p.Question), District: p.District, Options: p.Options, Number: p.Number, Level: p.Level}
+	if err := p.setTimes(&ref, draft.Mixing.LastCall, draft.Zone); err != nil {
 		return ref, err
 	}
-	if ref.Closes, err = zonedTime("closes", p.Closes, zone); err != nil {
-		return ref, err
-	}
-	if !ref.Opens.Before(ref.Closes.Add(-lastCall)) {
-		return ref, fmt.Errorf("it leaves no time to vote: it must open before last call, which is %v before it closes", lastCall)
-	}
-	if err := p.checkLength(ref.Closes.Sub(ref.Opens)); err != nil {
+	if err := p.admit(&ref, draft); err != nil {
 		return ref, err
 	}
 	if err := checkOptionsDiffer(p.Options); err != nil {
@@ -71,7 +70,25 @@ func (p plannedReferendum) draft(lastCall time.Duration, zone *time.Location, of
 	if ref.Rule, err = p.sides(); err != nil {
 		return ref, err
 	}
-	return ref, p.addConditions(&ref.Rule, offices)
+	return ref, p.addConditions(&ref.Rule, draft.Offices)
+}
+
+func (p plannedReferendum) setTimes(ref *federation.DraftReferendum, lastCall time.Duration, zone *time.Location) (err error) {
+	if ref.Opens, err = zonedTime("opens", p.Opens, zone); err != nil {
+		return err
+	}
+	if ref.Closes, err = zonedTime("closes", p.Closes, zone); err != nil {
+		return err
+	}
+	if p.PaperCloses != nil {
+		if ref.PaperCloses, err = zonedTime("paper_closes", p.PaperCloses, zone); err != nil {
+			return err
+		}
+	}
+	if !ref.Opens.Before(ref.Closes.Add(-lastCall)) {
+		return fmt.Errorf("it leaves no time to vote: it must open before last call, which is %v before it closes", lastCall)
+	}
+	return p.checkLength(ref.Closes.Sub(ref.Opens))
 }
 
 // usualDays is the longest that voting lasts unless the plan says so twice. No order can close it early.

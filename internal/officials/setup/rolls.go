@@ -38,44 +38,91 @@ func setRoll(o *federation.DraftOffice, roll *federation.Roll) {
 	o.Paper = roll.Paper()
 }
 
-// takenRolls are what is kept in memory of the rolls that were handed in.
-type takenRolls struct {
-	shared  []*federation.Roll       // those that share a box
-	follows map[string][]merkle.Hash // for each office or place that takes votes, what its roll follows
+// A handedRoll is what is kept in memory of a roll that was handed in. It is zero for one that only an entry describes.
+type handedRoll struct {
+	file      string
+	label     federation.Label
+	divisions []federation.Headcount
+	read      func() (*federation.Roll, error) // gives the whole roll again
+}
+
+// handedRolls has the id of each office or place that takes votes.
+type handedRolls map[string]handedRoll
+
+// follows returns what each roll follows.
+func (rolls handedRolls) follows() map[string][]merkle.Hash {
+	roots := map[string][]merkle.Hash{}
+	for id, roll := range rolls {
+		roots[id] = roll.label.Follows
+	}
+	return roots
 }
 
 // takeRolls gives each office the roll that names it.
-func takeRolls(offices []federation.DraftOffice, files []string, small smallRolls) (rolls takenRolls, _ error) {
-	rolls.follows = map[string][]merkle.Hash{}
-	byID, sharing, taken := map[string]*federation.DraftOffice{}, map[string]bool{}, map[string]string{}
+func takeRolls(offices []federation.DraftOffice, files []string) (handedRolls, error) {
+	rolls, byID := handedRolls{}, map[string]*federation.DraftOffice{}
 	for i := range offices {
 		byID[federation.FoldID(offices[i].ID)] = &offices[i]
 		if takesVotes(offices[i]) {
-			rolls.follows[offices[i].ID] = nil
+			rolls[offices[i].ID] = handedRoll{}
 		}
-	}
-	for place, host := range small.CountWith {
-		sharing[place], sharing[host] = true, true
 	}
 	var faults []string
 	for _, file := range files {
 		roll, err := ReadOwnRoll(file)
 		if err != nil {
-			return rolls, err
+			return nil, err
 		}
 		switch o := byID[roll.Label().Office]; {
 		case o == nil || !takesVotes(*o):
 			faults = append(faults, fmt.Sprintf("%s is the roll of %s, but no office of that id takes votes", file, roll.Label().Office))
-		case taken[o.ID] != "":
-			faults = append(faults, fmt.Sprintf("%s has two rolls: %s and %s", o.ID, taken[o.ID], file))
+		case rolls[o.ID].file != "":
+			faults = append(faults, fmt.Sprintf("%s has two rolls: %s and %s", o.ID, rolls[o.ID].file, file))
 		default:
-			taken[o.ID], rolls.follows[o.ID] = file, roll.Label().Follows
-			if setRoll(o, roll); sharing[o.ID] {
-				rolls.shared = append(rolls.shared, roll)
-			}
+			rolls[o.ID] = handedRoll{file, roll.Label(), roll.Divisions(), func() (*federation.Roll, error) { return ReadRoll(file) }}
+			setRoll(o, roll)
 		}
 	}
 	return rolls, listFaults(append(faults, checkOwnRolls(offices)...))
+}
+
+// joinRolls gives each box that is shared, or has classes, the root of the roll that its replicas will hold.
+// It reads those rolls again, so that only one box's are in memory at a time.
+func joinRolls(draft *federation.Draft, rolls handedRolls) error {
+	outline, err := draft.Outline()
+	if err != nil {
+		return err
+	}
+	for i := range draft.Offices {
+		o := &draft.Offices[i]
+		if len(o.JoinedRoots) == 0 {
+			continue
+		}
+		parts, err := rolls.readBox(o)
+		if err != nil {
+			return err
+		}
+		joined, err := outline.JoinRolls(i, parts...)
+		if err != nil {
+			return fmt.Errorf("joining the rolls that %s counts: %w", o.ID, err)
+		}
+		o.RollRoot = joined.Root()
+	}
+	return nil
+}
+
+func (rolls handedRolls) readBox(o *federation.DraftOffice) (parts []*federation.Roll, _ error) {
+	for place, id := range sharerIDs(o) {
+		roll, err := rolls[id].read()
+		if err != nil {
+			return nil, err
+		}
+		if roll.Root() != o.JoinedRoots[place] {
+			return nil, fmt.Errorf("%s has changed while the manifest was being frozen", rolls[id].file)
+		}
+		parts = append(parts, roll)
+	}
+	return parts, nil
 }
 
 // checkOwnRolls makes sure that each office that takes votes has a roll of its own.

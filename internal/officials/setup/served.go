@@ -91,11 +91,11 @@ func handedIn(m *federation.Manifest) map[merkle.Hash]string {
 	rolls := namedRolls{}
 	for i := range m.Offices {
 		o := &m.Offices[i]
-		if o.Municipal() && len(o.Places) == 0 {
+		if o.Municipal() && len(o.Places) == 0 && len(o.Cohorts) == 0 {
 			rolls[o.RollRoot] = o.ID
 		}
 		for position, root := range o.JoinedRoots {
-			rolls[root] = sharers(o)[position].ID
+			rolls[root] = o.Sharers()[position].ID
 		}
 	}
 	return rolls

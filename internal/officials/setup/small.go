@@ -12,8 +12,8 @@ import (
 // smallRolls is what a plan says about rolls that may never reach the floor.
 type smallRolls struct {
 	CountWith map[string]string `toml:"count_with"` // from a place to the office that counts it
-	// Accept lets small offices keep their own counts and local referenda. It is empty by default,
-	// because such an office loses every vote if fewer than the floor come. Name one where a
+	// Accept lets small offices keep their own counts, and put questions to few of their voters. It is empty by default,
+	// because such a question loses every vote there if fewer than the floor come. Name one where a
 	// separate count is required. See journal/manifest.md.
 	Accept []string `toml:"accept"`
 	// OnlinePercent is the share of a roll that is expected to vote online.
@@ -24,7 +24,7 @@ type smallRolls struct {
 
 // share turns each office that is counted with a neighbour into a place of that
 // neighbour, whose roll becomes the union of theirs.
-func (s smallRolls) share(offices []federation.DraftOffice, referenda []plannedReferendum, rolls []*federation.Roll) ([]federation.DraftOffice, error) {
+func (s smallRolls) share(offices []federation.DraftOffice, referenda []plannedReferendum, rolls handedRolls) ([]federation.DraftOffice, error) {
 	entries := make(map[string]*federation.DraftOffice, len(offices))
 	for i := range offices {
 		if id := offices[i].ID; entries[id] != nil {
@@ -32,20 +32,20 @@ func (s smallRolls) share(offices []federation.DraftOffice, referenda []plannedR
 		}
 		entries[offices[i].ID] = &offices[i]
 	}
-	boxes := make(map[string][]federation.DraftOffice) // by host, which comes first
+	boxes := make(map[string][]federation.DraftOffice) // the places, by host
 	for _, id := range slices.Sorted(maps.Keys(s.CountWith)) {
 		hostID := s.CountWith[id]
 		if err := s.checkPair(referenda, entries[id], entries[hostID]); err != nil {
 			return nil, fmt.Errorf("%s cannot be counted with %s: %w", id, hostID, err)
 		}
-		if boxes[hostID] == nil {
-			boxes[hostID] = append(boxes[hostID], *entries[hostID])
-		}
 		boxes[hostID] = append(boxes[hostID], *entries[id])
 	}
 	for _, id := range slices.Sorted(maps.Keys(boxes)) {
-		if err := joinBox(entries[id], boxes[id], rolls); err != nil {
-			return nil, err
+		addPlaces(entries[id], boxes[id])
+		for _, sharer := range sharerIDs(entries[id]) {
+			if rolls[sharer].file == "" {
+				return nil, rollNeeded(sharer)
+			}
 		}
 	}
 	offices = slices.DeleteFunc(offices, func(o federation.DraftOffice) bool { return s.CountWith[o.ID] != "" })
@@ -57,8 +57,7 @@ func (s smallRolls) share(offices []federation.DraftOffice, referenda []plannedR
 	return offices, nil
 }
 
-// checkPair makes sure that sharing a box changes neither who may vote on a
-// question nor how it is decided.
+// checkPair makes sure that sharing a box does not change how any question is decided.
 func (s smallRolls) checkPair(referenda []plannedReferendum, place, host *federation.DraftOffice) error {
 	switch {
 	case place == nil || host == nil:
@@ -71,58 +70,32 @@ func (s smallRolls) checkPair(referenda []plannedReferendum, place, host *federa
 		return errors.New("they must be under the same office")
 	}
 	for _, ref := range referenda {
-		switch {
-		case ref.District == place.ID || ref.District == host.ID:
-			return fmt.Errorf("only %s votes on %s, and all who share a box must vote on the same questions", ref.District, ref.ID)
-		case ref.isArea(place) || ref.isArea(host):
+		if ref.isArea(place) || ref.isArea(host) {
 			return fmt.Errorf("the double majority of %s needs a result from each of them", ref.ID)
 		}
 	}
 	return nil
 }
 
-func joinBox(host *federation.DraftOffice, entries []federation.DraftOffice, rolls []*federation.Roll) error {
-	var parts []*federation.Roll
-	for i, sent := range entries {
-		roll, err := rollOf(sent, rolls)
-		if err != nil {
-			return err
-		}
-		parts, host.JoinedRoots = append(parts, roll), append(host.JoinedRoots, roll.Root())
-		if i > 0 {
-			host.Places = append(host.Places, federation.Place{ID: sent.ID, Name: sent.Name, Voters: sent.RollSize})
-		}
+// addPlaces gives a host the places that it counts. Its roll's root is left for joinRolls.
+func addPlaces(host *federation.DraftOffice, places []federation.DraftOffice) {
+	host.JoinedRoots = append(host.JoinedRoots, host.RollRoot)
+	for _, sent := range places {
+		host.Places = append(host.Places, federation.Place{ID: sent.ID, Name: sent.Name, Voters: sent.RollSize, Number: sent.Number})
+		host.JoinedRoots, host.Register = append(host.JoinedRoots, sent.RollRoot), host.Register^sent.Register
+		host.RollSize, host.Reserve, host.Paper = host.RollSize+sent.RollSize, host.Reserve+sent.Reserve, host.Paper+sent.Paper
 	}
-	joined, err := federation.JoinRolls(parts...)
-	if err != nil {
-		return fmt.Errorf("joining the rolls that %s counts: %w", host.ID, err)
-	}
-	for _, place := range entries[1:] {
-		host.Register ^= place.Register
-	}
-	host.RollSize, host.Reserve, host.Paper, host.RollRoot = joined.Electorate(), joined.Reserve(), joined.Paper(), joined.Root()
-	return nil
 }
 
-// rollOf picks the roll that an entry describes.
-func rollOf(sent federation.DraftOffice, rolls []*federation.Roll) (*federation.Roll, error) {
-	for _, roll := range rolls {
-		if roll.Root() == sent.RollRoot && roll.Electorate() == sent.RollSize {
-			return roll, nil
-		}
-	}
-	return nil, fmt.Errorf("%s shares a ballot box, so its roll is needed: give --roll for each roll in that box", sent.ID)
-}
-
-// sharers lists all whose votes go into an office's box, itself first, each with
-// its own voters. An office without a box has none.
-func sharers(o *federation.Office) []federation.Place {
-	if !o.Municipal() {
-		return nil
-	}
-	own := federation.Place{ID: o.ID, Name: o.Name, Voters: int(o.Electorate)}
+// sharerIDs lists an office, and then the places that it counts.
+func sharerIDs(o *federation.DraftOffice) []string {
+	ids := []string{o.ID}
 	for _, place := range o.Places {
-		own.Voters -= place.Voters
+		ids = append(ids, place.ID)
 	}
-	return append([]federation.Place{own}, o.Places...)
+	return ids
+}
+
+func rollNeeded(id string) error {
+	return fmt.Errorf("%s shares a ballot box, so its roll is needed: give --roll for each roll in that box", id)
 }

@@ -19,12 +19,13 @@ type Tree map[string]*Node
 // A Node is one office or place of a Tree.
 type Node struct {
 	ID, Parent, Name string
+	Number           string   // the official one; may be empty
 	Children         []string // in the order of the file
 
 	line int
 }
 
-// ReadTree reads a table with the columns id, parent and name.
+// ReadTree reads a table with the columns id, parent and name, and perhaps official_number.
 func ReadTree(path string) (Tree, error) {
 	lines, err := residents.ReadFile(path, "", "id", "parent", "name")
 	if err != nil {
@@ -44,7 +45,8 @@ func newTree(lines []residents.Line) (Tree, error) {
 	tree, folded := Tree{}, map[string]int{}
 	for _, line := range lines {
 		n := &Node{ID: line.Cells[0], Parent: line.Cells[1], Name: line.Cells[2], line: line.Number}
-		if err := errors.Join(federation.CheckID(n.ID), federation.CheckText("name", n.Name, federation.MaxNameBytes)); err != nil {
+		n.Number, _ = line.Under("official_number")
+		if err := errors.Join(federation.CheckID(n.ID), federation.CheckText("name", n.Name, federation.MaxNameBytes), federation.CheckNumber(n.Number)); err != nil {
 			return nil, fmt.Errorf("line %d: %w", n.line, err)
 		}
 		if other, repeated := folded[federation.FoldID(n.ID)]; repeated {
@@ -90,6 +92,15 @@ func (t Tree) addVillages(offices []federation.DraftOffice, countWith map[string
 		}
 	}
 	return offices
+}
+
+// number gives the offices their official numbers.
+func (t Tree) number(offices []federation.DraftOffice) {
+	for i := range offices {
+		if n := t[offices[i].ID]; n != nil {
+			offices[i].Number = n.Number
+		}
+	}
 }
 
 // check reports every difference between the entries and the tree. Without a tree, it makes

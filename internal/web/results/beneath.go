@@ -37,7 +37,7 @@ func (r *Reader) beneath(ctx context.Context, b branch) []Area {
 			if areas[slot] = []Area{a}; b.depth >= Descendants {
 				below := branch{key{b.referendum, child}, seal, seal, b.failure, b.lost || a.declared, b.depth}
 				if a.declared {
-					below.failure = new(r.failed(child, fillings[slot]))
+					below.failure = new(r.failed(key{b.referendum, child}, fillings[slot]))
 				}
 				if seal == nil {
 					below.nearest = b.nearest
@@ -78,7 +78,7 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 			seal = nil
 		}
 	}
-	a := r.area(office, count, err, b.failure)
+	a := r.area(key{b.referendum, office}, count, err, b.failure)
 	if b.depth == Full && municipal && count != nil {
 		r.findExtensions(ctx, here, seal, &a, b.depth)
 	}
@@ -95,7 +95,7 @@ func (r *Reader) failedChild(ctx context.Context, here key, f record.Filling, de
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	late, err := r.seals.get(ctx, here)
-	a := r.area(here.office, r.countOf(late), err, new(r.failed(here.office, f)))
+	a := r.area(here, r.countOf(late), err, new(r.failed(here, f)))
 	a.Count, a.declared = nil, true
 	return a, late
 }

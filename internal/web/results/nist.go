@@ -46,7 +46,7 @@ func WriteNIST(w io.Writer, results ...*Result) error {
 		"Issuer": top.Name, "IssuerAbbreviation": top.ID, "VendorApplicationId": "referendum",
 		"ExternalIdentifier": identifier("manifest-sha256", results[0].Manifest),
 		"Notes":              strings.Join(notes, "\n"),
-		"GpUnit":             units(m),
+		"GpUnit":             append(units(m), districts(results)...),
 		"Election": []object{class("Election", object{
 			"Name": untranslated(m.Name), "Type": "other", "OtherType": "referendum", "ElectionScopeId": unitID(top.ID),
 			"StartDate": m.Local(opens).Format(time.DateOnly), "EndDate": m.Local(closes).Format(time.DateOnly), "Contest": contests,
@@ -58,11 +58,14 @@ func WriteNIST(w io.Writer, results ...*Result) error {
 func unitID(office string) string { return "office." + office }
 
 func units(m *federation.Manifest) (all []object) {
-	for _, o := range m.Offices {
+	for office, o := range m.Offices {
 		unit := class("ReportingUnit", object{
-			"@id": unitID(o.ID), "Name": untranslated(o.FullName()), "Type": "municipality", "VotersRegistered": o.Electorate,
-			"ExternalIdentifier": identifier("office", o.ID),
+			"@id": unitID(o.ID), "Name": untranslated(o.FullName()), "Type": "municipality", "ExternalIdentifier": identifier("office", o.ID),
 		})
+		// The format has one number for all of a unit's contests, and a reader would divide each one's ballots by it.
+		if !slices.ContainsFunc(o.Referenda, func(referendum int) bool { return m.Electorate(office, referendum) != o.Electorate }) {
+			unit["VotersRegistered"] = o.Electorate
+		}
 		if !o.Municipal() {
 			var children []string
 			for _, child := range o.Children {
@@ -73,6 +76,26 @@ func units(m *federation.Manifest) (all []object) {
 		all = append(all, unit)
 	}
 	return all
+}
+
+// districts has a unit for each question that only some of its district's voters may answer.
+func districts(results []*Result) (all []object) {
+	for _, r := range results {
+		if district := r.question().District; r.districtUnitID() != unitID(r.Referendum.District) {
+			all = append(all, class("ReportingUnit", object{
+				"@id": r.districtUnitID(), "Name": untranslated(r.m.NameIn(district, r.referendum)),
+				"Type": "other", "OtherType": "electorate", "VotersRegistered": r.m.Electorate(district, r.referendum),
+			}))
+		}
+	}
+	return all
+}
+
+func (r *Result) districtUnitID() string {
+	if district := r.question().District; r.m.Electorate(district, r.referendum) < r.m.Offices[district].Electorate {
+		return "electorate." + r.Referendum.ID
+	}
+	return unitID(r.Referendum.District)
 }
 
 func (r *Result) contest() object {
@@ -95,7 +118,7 @@ func (r *Result) contest() object {
 		}
 	}
 	contest := class("BallotMeasureContest", object{
-		"@id": id, "Name": q.ID, "Type": "referendum", "ElectionDistrictId": unitID(r.Referendum.District), "ContestSelection": selections,
+		"@id": id, "Name": q.ID, "Type": "referendum", "ElectionDistrictId": r.districtUnitID(), "ContestSelection": selections,
 		"FullText":         translated(q, func(w federation.Wording) string { return w.Question }),
 		"PassageThreshold": class("InternationalizedText", object{"Text": []object{inLanguage(r.l.Speaks, r.Referendum.Rule)}}),
 		"CountStatus":      []object{class("CountStatus", object{"Type": "total", "Status": either(r.Seal != nil, "completed", "in-process")})},

@@ -64,7 +64,7 @@ func (r *Result) detail(d record.Decision) string {
 		split = l.Say("detail.online", "split", split)
 	}
 	if !d.Binding {
-		return split + ". " + l.Say("detail.local", "name", r.m.Offices[r.question().District].FullName())
+		return split + ". " + l.Say("detail.local", "name", r.m.NameIn(r.question().District, r.referendum))
 	}
 	sentences := []string{split + "."}
 	if rule.Majority != federation.MoreThanHalf {

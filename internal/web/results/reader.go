@@ -96,11 +96,11 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		}
 		seal, err = r.seals.get(ctx, here)
 	}
-	result.Office = r.area(office, r.countOf(seal), err, result.Failure)
+	result.Office = r.area(here, r.countOf(seal), err, result.Failure)
 	if seal != nil {
 		result.Seal = seal
 		for _, gap := range seal.Gaps {
-			result.Gaps = append(result.Gaps, r.failed(gap.Office, record.Filling{}))
+			result.Gaps = append(result.Gaps, r.failed(key{referendum, gap.Office}, record.Filling{}))
 		}
 		if result.Office.municipal {
 			r.findExtensions(ctx, here, seal, &result.Office, depth)
@@ -196,14 +196,14 @@ func (r *Reader) above(ctx context.Context, here key, result *Result) (own recor
 		}
 		switch {
 		case err != nil:
-			result.UnreadAbove = append(result.UnreadAbove, r.area(parent, nil, err, nil))
+			result.UnreadAbove = append(result.UnreadAbove, r.area(key{here.referendum, parent}, nil, err, nil))
 		case filling.Declaration != nil:
-			result.Failure, result.UnreadAbove = new(r.failed(child, filling)), nil
+			result.Failure, result.UnreadAbove = new(r.failed(key{here.referendum, child}, filling)), nil
 			return own, nearest
 		case filling.Seal != nil:
 			nearest, result.UnreadAbove = cmp.Or(nearest, filling.Seal), nil
 			if gap, found := filling.Seal.GapOver(r.m, here.office); found {
-				result.Failure = new(r.failed(gap.Office, record.Filling{}))
+				result.Failure = new(r.failed(key{here.referendum, gap.Office}, record.Filling{}))
 				return own, nearest
 			}
 		default:
@@ -216,8 +216,8 @@ func (r *Reader) above(ctx context.Context, here key, result *Result) (own recor
 
 // area gives an office its state, in its own result and in every list. It takes the office's count, or else the
 // error of asking for one, and the nearest recorded failure at or above the office, if any.
-func (r *Reader) area(office int, count *Count, err error, failure *Area) Area {
-	a := newArea(r.m, office, NotSealed)
+func (r *Reader) area(here key, count *Count, err error, failure *Area) Area {
+	a := newArea(r.m, here.referendum, here.office, NotSealed)
 	switch {
 	case count != nil && failure != nil:
 		a.State, a.Count, a.Reason = Excluded, count, failure.Reason
@@ -238,8 +238,8 @@ func (r *Reader) countOf(seal *record.SignedSeal) *Count {
 	return newCount(r.m, seal.Tally, seal.Missing(), seal.Hash)
 }
 
-func (r *Reader) failed(office int, f record.Filling) Area {
-	a := newArea(r.m, office, Failed)
+func (r *Reader) failed(here key, f record.Filling) Area {
+	a := newArea(r.m, here.referendum, here.office, Failed)
 	if a.declared = true; f.Declaration != nil {
 		a.Reason = f.Declaration.Reason
 	}

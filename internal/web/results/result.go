@@ -7,6 +7,7 @@ package results
 
 import (
 	"encoding/hex"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,13 +74,20 @@ type Referendum struct {
 	Wording
 	Translations []Wording `json:"translations,omitempty"`
 	District     string    `json:"district"`
-	Rule         string    `json:"rule"`            // in words
-	Proposal     int       `json:"proposal"`        // the option that must win
-	Blank        []int     `json:"blank,omitempty"` // the options that count for neither side
+	Classes      []Class   `json:"classes,omitempty"` // those that may vote, if the vote has any
+	Rule         string    `json:"rule"`              // in words
+	Proposal     int       `json:"proposal"`          // the option that must win
+	Blank        []int     `json:"blank,omitempty"`   // the options that count for neither side
 	Opens        time.Time `json:"opens"`
 	Closes       time.Time `json:"closes"`
 
 	quorum, majority figure.Threshold
+}
+
+// A Class is a kind of voter.
+type Class struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
 }
 
 // A Wording is the question and its options in one language.
@@ -178,23 +186,29 @@ func (q *Referendum) Turnout(a Area) string {
 
 func newResult(m *federation.Manifest, referendum int) *Result {
 	q := &m.Referenda[referendum]
+	var classes []Class
+	for _, i := range q.Classes {
+		classes = append(classes, Class{m.Classes[i].ID, m.Classes[i].Name})
+	}
 	return &Result{
 		Version: Version, Voting: Closed, Manifest: hex.EncodeToString(m.Hash[:]), m: m, referendum: referendum, at: time.Now(),
 		Referendum: Referendum{
-			ID: q.ID, District: m.Offices[q.District].ID, Opens: q.Opens, Closes: q.Closes,
+			ID: q.ID, District: m.Offices[q.District].ID, Classes: classes, Opens: q.Opens, Closes: q.Closes,
 			Proposal: q.Rule.Proposal, Blank: q.Rule.Blank, quorum: threshold(q.Rule.Quorum), majority: threshold(q.Rule.Majority),
 		},
 	}
 }
 
-func newArea(m *federation.Manifest, office int, state State) Area {
+func newArea(m *federation.Manifest, referendum, office int, state State) Area {
 	o := &m.Offices[office]
-	a := Area{ID: o.ID, Name: o.FullName(), Electorate: o.Electorate, State: state, municipal: o.Municipal()}
+	a := Area{ID: o.ID, Name: m.NameIn(office, referendum), Electorate: m.Electorate(office, referendum), State: state, municipal: o.Municipal()}
 	if o.Parent >= 0 {
 		a.Parent = m.Offices[o.Parent].ID
 	}
-	for _, place := range o.Places {
-		a.Places = append(a.Places, Place(place))
+	for i, place := range o.Places {
+		if only := m.Referenda[referendum].Places; len(only) == 0 || slices.Contains(only, i+1) {
+			a.Places = append(a.Places, Place{place.ID, place.Name, int(m.PlaceElectorate(office, i+1, referendum))})
+		}
 	}
 	return a
 }

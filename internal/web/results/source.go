@@ -51,7 +51,7 @@ func (l live) Notices(ctx context.Context, office int) map[int]Notices {
 				saidLast[w]++
 			}
 			if said[w] >= o.Majority() {
-				agreed[referendum] = Notices{Count: min(uint64(w.count), o.Electorate), Final: saidLast[w] >= o.Majority()}
+				agreed[referendum] = Notices{Count: min(uint64(w.count), m.Electorate(office, referendum)), Final: saidLast[w] >= o.Majority()}
 			}
 		}
 		if len(agreed) == len(o.Referenda) {

@@ -39,7 +39,7 @@ func (r *Reader) waitsFor(ctx context.Context, here key, failure *Area) []Area {
 	for i, h := range found {
 		group.Go(func() error {
 			seal, err := r.seals.get(ctx, key{here.referendum, h.office})
-			waits[i] = r.area(h.office, r.countOf(seal), err, failure)
+			waits[i] = r.area(key{here.referendum, h.office}, r.countOf(seal), err, failure)
 			waits[i].hoursKnown = h.ended || seal != nil
 			waits[i].awaited = true
 			return nil
