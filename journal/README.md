@@ -109,6 +109,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [generator](generator.md) | The simulated voters' CPU | Current |
 | [collapse](collapse.md) | A rehearsal that did not recover from ten seconds without CPU | Current |
 | [cpu-of-a-small-office](cpu-of-a-small-office.md) | Where the CPU of 60 small replicas and their rehearsal goes | Current |
+| [stalls](stalls.md) | Dating a voter while its device or its door stands still | Current |
 | [keepers-check](keepers-check.md) | Whole offices lost under load on real processes, and what the record showed | Current |
 | [lodging-rehearsal](lodging-rehearsal.md) | Checking lodged ballots, and what the scenarios found | Current |
 | [measurement](measurement.md) | Measuring a vote | Current, with [honest-rehearsal](honest-rehearsal.md) |

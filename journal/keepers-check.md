@@ -36,7 +36,7 @@ That order was not enough. In a later run, restarts took about 6 s, and the prov
 So the loss of a whole office now waits until the earlier ones have leaders.
 
 Four further recorded votes ran at that time, on 17026fb9, with clients that lagged by 1.4 to 6.8 s. They lost no receipt, but three broke rules of time: a latecomer voted, latecomers left notices, seven punctual voters went unserved before the hard stop, and `recover` did not end in time.
-The same three seeds passed on a calmer machine. So we put it down to the lag, which we have not proved.
+The same three seeds passed on a calmer machine. So we put it down to the lag, which was wrong: see [stalls](stalls.md).
 
 The 3 to 19 stranded voters of `checks/` had looked like a fault. In the two scenarios that we looked at, all were in the hamlet of 60, of whom fewer than the floor come. The report now names such pools.
 

@@ -36,6 +36,7 @@ type Plan struct {
 	Arrives       time.Duration // from now
 	RoundTrip     time.Duration
 	Household     func() voter.Household // is set for a web page
+	Device        *world.Device          // is set if it may stand still
 
 	Lodge      bool          // lodges at once
 	Tires      time.Duration // if set, stops waiting so long after a visit began
@@ -114,7 +115,9 @@ func (s *Simulation) newVoter(plan Plan, number int) *Voter {
 	return v
 }
 
-func (v *Voter) arrive() {
+func (v *Voter) arrive() { v.Device.Do(v.begin) }
+
+func (v *Voter) begin() {
 	if v.awaitsKeys() {
 		return
 	}
@@ -259,7 +262,9 @@ func (v *Voter) do(this *visit, e voter.Effect) {
 		v.Wallet = e.Data
 	case voter.SetTimer:
 		this.stopTimer()
-		this.stopTimer = s.After(e.At-s.Now(), func() { v.carryOut(this, this.Timer(s.Now())) })
+		this.stopTimer = s.After(e.At-s.Now(), func() {
+			v.Device.Do(func() { v.carryOut(this, this.Timer(s.Now())) })
+		})
 	case voter.Report:
 		v.report(*e.Progress)
 	}
@@ -268,7 +273,7 @@ func (v *Voter) do(this *visit, e voter.Effect) {
 func (v *Voter) dial(this *visit, e voter.Effect) {
 	s := v.sim
 	this.links[e.Link] = s.Dial(e.To, e.Data, world.Client{
-		Address: v.Number, RoundTrip: v.RoundTrip,
+		Address: v.Number, RoundTrip: v.RoundTrip, Device: v.Device,
 		Connected: func() { v.carryOut(this, this.Connected(s.Now(), e.Link)) },
 		Closed:    func(err error) { v.carryOut(this, this.Closed(s.Now(), e.Link, err)) },
 		Frame: func(frame []byte) {

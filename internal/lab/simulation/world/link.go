@@ -22,6 +22,7 @@ type Server interface {
 type Client struct {
 	Address   int // for the tap, and for CutVoters
 	RoundTrip time.Duration
+	Device    *Device // may be nil
 	Connected func()
 	Frame     func([]byte)
 	Closed    func(error)
@@ -57,9 +58,19 @@ type Link struct {
 // Dial opens a voter's connection to a machine that runs a [Server].
 // The server accepts it after a round trip and a half, and has the first frame one later.
 func (w *World) Dial(to federation.ReplicaID, first []byte, client Client) *Link {
-	l := &Link{client: client, machine: w.machines[to], first: first, up: w.now + client.RoundTrip*3/2}
-	l.carry(&l.up, l.accept)
+	l := &Link{client: client, machine: w.machines[to], first: first, up: w.now}
+	l.shakeHands(client.RoundTrip*3/2, func() { l.carry(&l.up, l.accept) })
 	return l
+}
+
+// shakeHands sends the client's next part of the handshakes. That arrives so long after its last, unless its device stands still.
+func (l *Link) shakeHands(after time.Duration, send func()) {
+	l.up += after
+	if l.client.Device == nil {
+		send()
+		return
+	}
+	l.machine.world.After(after-l.client.RoundTrip/2, func() { l.client.Device.Do(send) })
 }
 
 // CutVoters loses every packet between voters and servers, until mend is called. It spares
@@ -78,7 +89,11 @@ func (l *Link) accept() {
 	p.links = append(p.links, l)
 	l.process, l.conn = p, host.Conn(len(p.links))
 	l.accepted, l.arriving = p.Now(), true
-	l.up += l.client.RoundTrip
+	l.shakeHands(l.client.RoundTrip, l.request)
+}
+
+// request carries the first frame.
+func (l *Link) request() {
 	l.toServer(Connected, nil, func(s Server) {
 		l.toClient(l.client.Connected)
 		l.arriving = false
@@ -157,9 +172,11 @@ func (l *Link) serverTurn(kind EventKind, body []byte, fn func(Server)) {
 
 func (l *Link) toClient(fn func()) {
 	l.carry(&l.down, func() {
-		if !l.clientClosed {
-			fn()
-		}
+		l.client.Device.Do(func() {
+			if !l.clientClosed {
+				fn()
+			}
+		})
 	})
 }
 

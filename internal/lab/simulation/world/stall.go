@@ -27,3 +27,18 @@ func (s *stall) do(fn func()) {
 		fn()
 	}
 }
+
+// A Device is what a voter's program runs on. The zero value runs, and so does nil.
+type Device struct{ pause stall }
+
+// Pause has the device stand still, even in the middle of a dial, until resume is called.
+func (d *Device) Pause() (resume func()) { return d.pause.stop() }
+
+// Do runs fn as soon as the device runs.
+func (d *Device) Do(fn func()) {
+	if d == nil {
+		fn()
+		return
+	}
+	d.pause.do(fn)
+}

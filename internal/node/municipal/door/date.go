@@ -13,26 +13,21 @@ func (d *Door) knowsTime() bool { return d.Clock().Year() >= 1970 }
 
 // date works out since when a voter has been asking, at the earliest. Only the voter knows how long it
 // spent on doors that did not answer, so its word is taken. The leader decides how far that gets it.
-func (d *Door) date(g *guest, a *Arrival) {
+// It reports false if the voter must join once more to be dated.
+func (d *Door) date(g *guest, a *Arrival) bool {
 	d.Look()
 	now := d.Clock()
 	if g.joins == 0 {
 		a.Waited += g.held
 	}
-	// A join is written as soon as it is asked for. No door can tell how a round trip divides
-	// between the two ways, so the voter gets the benefit of that doubt.
-	way := a.RoundTrip
-	if g.joins == 0 && !g.briefed && d.trouble.Ended <= g.accepted {
-		// It was written at the dial, a round trip and a half before the connection was accepted.
-		// If the door has had trouble since, that round trip is unknown.
-		way += a.RoundTrip * 3 / 2
-	}
+	way, began := d.reckon(g, a, now)
+	// Whatever has stalled, and however often, no doubt takes a voter back from the closing time to last call.
+	most := max(d.Signer.Manifest().Mixing.LastCall*3/4, timing.SlowLine)
+	a.Began = min(max(began.earliest, now.Add(-a.Waited-most-timing.Linger).UnixMilli()), began.latest)
 	if d.trouble.Ended <= g.asked {
-		// A device that stalls seems to have a long way. That must not take it back from the closing time to last call.
-		way = min(way, max(d.Signer.Manifest().Mixing.LastCall*3/4, timing.SlowLine))
+		way = min(way, most)
 	}
 	a.Waited += way
-	a.Began = now.Add(-a.Waited - a.Work - timing.Linger).UnixMilli()
 
 	shown := a.Ticket
 	a.Ticket = protocol.Ticket{Lanes: a.Lanes, Asked: a.Began}
@@ -42,6 +37,27 @@ func (d *Door) date(g *guest, a *Arrival) {
 		a.Ticket = protocol.Ticket{Lanes: shown.Lanes, Asked: min(shown.Asked, a.Began+max(way-timing.Resent, 0).Milliseconds())}
 	}
 	d.renew(a, now)
+	return !d.doubtful(g, shown, a, began)
+}
+
+// reckon returns the longest that a join can have been on its way, and when its visit began.
+func (d *Door) reckon(g *guest, a *Arrival, now time.Time) (way time.Duration, began span) {
+	// A join is written as soon as it is asked for. No door can tell how a round trip divides between the two ways.
+	way = a.RoundTrip
+	var leastWay, work time.Duration
+	if g.joins == 0 {
+		work = a.Work // the voter read its clock before it made its offer. For a later join the round trip includes that
+	}
+	if g.joins == 0 && !g.briefed {
+		// It was written at the dial, a round trip and a half before the connection was accepted.
+		// If the door has had trouble since, that round trip is unknown.
+		leastWay = a.RoundTrip
+		if d.trouble.Ended <= g.accepted {
+			way += a.RoundTrip * 3 / 2
+		}
+	}
+	byItsWord := now.Add(-a.Waited)
+	return way, span{byItsWord.Add(-way - work - timing.Linger).UnixMilli(), byItsWord.Add(-leastWay).UnixMilli()}
 }
 
 // renew moves a ticket up to the opening of each lane for which this visit is in time, since it counts in none
@@ -68,18 +84,52 @@ func (d *Door) lastCall(lane int) int64 {
 	return d.Closes(lane).Add(-d.Signer.Manifest().Mixing.LastCall).UnixMilli()
 }
 
-// doubtful reports whether a connection's first join may only seem to have missed a last call.
-// It was written before its dial, and does not tell of the time that it then spent in
-// retransmissions or in a kernel's queue.
-func (d *Door) doubtful(g *guest, a *Arrival) bool {
+// A span is the times between which a visit began, in Unix milliseconds.
+type span struct{ earliest, latest int64 }
+
+// mostRedatings is how often a door asks one guest for another join to date it by.
+const mostRedatings = 4
+
+// doubtful reports whether a join leaves open on which side of a last call its voter began, and another may show it.
+func (d *Door) doubtful(g *guest, shown protocol.Ticket, a *Arrival, began span) bool {
 	for lane := range a.Lanes.All() {
-		asked := a.Ticket.Asked
-		if asked < d.opens(lane) {
-			asked = a.Began
+		if g.joins == 0 && d.seemsJustLate(a, lane) {
+			return true
 		}
-		if by := time.UnixMilli(asked).Sub(time.UnixMilli(d.lastCall(lane))); by > 0 && by < timing.DialLimit {
-			return g.joins == 0
+		lastCall := d.lastCall(lane)
+		hasTicket := a.Lanes&^shown.Lanes == 0 && d.opens(lane) <= shown.Asked && shown.Asked <= lastCall
+		isOpen := !hasTicket && began.earliest <= lastCall && lastCall < began.latest
+		if isOpen && g.redatings < mostRedatings && d.mayHaveStalled(g, a, began, lane) {
+			return true
 		}
 	}
 	return false
+}
+
+// mayHaveStalled reports whether the doubt of a join is likely to be a stall of either end, which the next will not have.
+// A slow line looks the same, so where another round trip could cost its voter the vote, it gets the benefit of the doubt.
+func (d *Door) mayHaveStalled(g *guest, a *Arrival, began span, lane int) bool {
+	delay := a.RoundTrip
+	if g.joins == 0 {
+		delay = max(delay, a.Work) // which a client works out from the time that its disk has just taken
+	}
+	if delay > timing.DialWait || a.Began > d.lastCall(lane) {
+		return true
+	}
+	if d.Log != nil && d.Log.Closed().Has(lane) {
+		return began.latest-began.earliest > timing.Slow.Milliseconds() // only a notice is at stake
+	}
+	hasTime := d.Closes(lane).Sub(d.Clock()) > a.RoundTrip+timing.Resent
+	return hasTime && delay > timing.SlowLine+timing.Resent
+}
+
+// seemsJustLate reports whether a connection's first join may only seem to have missed a lane's last call. It was
+// written before its dial, and does not tell of the time that it then spent in retransmissions or in a kernel's queue.
+func (d *Door) seemsJustLate(a *Arrival, lane int) bool {
+	asked := a.Ticket.Asked
+	if asked < d.opens(lane) {
+		asked = a.Began
+	}
+	by := time.UnixMilli(asked).Sub(time.UnixMilli(d.lastCall(lane)))
+	return by > 0 && by < timing.DialLimit
 }

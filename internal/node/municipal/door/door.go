@@ -72,6 +72,7 @@ type guest struct {
 	stale    bool          // a frame may still come that it sent before it was told to join again
 
 	unanswered time.Duration // since when it has joined with no sign that the leader has it, or never
+	redatings  int           // how often it has had to join again to be dated
 	cutIn      uint64        // the last term in which a broken link made it join again
 
 	voter  int              // on the roll
@@ -211,15 +212,15 @@ func (d *Door) join(g *guest, body []byte) {
 	// A connection's first join comes one round trip after it was accepted, and a
 	// later one as long after it was asked for.
 	a := &Arrival{Join: join, Voter: voter, RoundTrip: d.Host.Now() - g.asked}
-	d.date(g, a)
-	doubtful := d.doubtful(g, a)
+	dated := d.date(g, a)
 	if g.joins++; !d.knowsTime() {
 		g.expect, g.undated, g.joined, g.ticket = 0, true, d.Host.Now(), join.Ticket.Frame()
 		d.reply(g, g.ticket)
 		return
 	}
-	if doubtful {
+	if !dated {
 		g.expect = 0
+		g.redatings++
 		d.restart(g, nil)
 		return
 	}

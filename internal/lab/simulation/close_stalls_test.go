@@ -1,0 +1,171 @@
+package simulation_test
+
+// This file plays closes in which machines keep standing still, as on a host that is far short of processors.
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+// A pauser is a server's machine or a voter's device.
+type pauser interface{ Pause() (resume func()) }
+
+func TestRandomStallsAtAClose(t *testing.T) {
+	t.Parallel()
+	closeSeeds.Each(t, stallingClose)
+}
+
+func stallingClose(t *testing.T, seed uint64) {
+	r := rand.New(rand.NewPCG(seed, 9))
+	who := oneOf(r, "all-together", "all-together", "servers-together", "voters-alone", "all-apart")
+	e := newEvening(t, seed, setting{
+		Faults: []string{who}, Village: true, Questions: 1, Day: 20 * sec, Overtime: 150 * sec, Crowd: 40, Spread: oneOf(r, 3*sec, 10*sec), Late: 15,
+	})
+	devices, from, to := new(world.Device), e.Day-4*sec, e.closes(0)+10*sec
+	e.add(15, e.closes(0), to)
+	e.After(0, func() { e.putOn(devices) })
+
+	var servers []pauser
+	for _, m := range slices.Concat(e.Offices...) {
+		servers = append(servers, m)
+	}
+	longest := oneOf(r, 2*sec, 7*sec, 12*sec)
+	var away []outage // when the voters stood still by themselves
+	switch who {
+	case "all-together":
+		e.keepStalling(from, to, longest, append(servers, devices)...)
+	case "servers-together":
+		e.keepStalling(from, to, longest, servers...)
+	case "voters-alone":
+		away = e.keepStalling(from, to, longest, devices)
+	case "all-apart":
+		for _, p := range servers {
+			e.keepStalling(from, to, longest, p)
+		}
+		away = e.keepStalling(from, to, longest, devices)
+	}
+	e.outages = append(e.outages, outage{from: from, to: to + longest})
+	breaches := e.play()
+	breaches = slices.DeleteFunc(breaches, func(breach string) bool {
+		// Those who are unserved for that reason must still be listed, or leave notices.
+		return strings.HasPrefix(breach, "q0:unserved=") && wereAwayAtTheClose(e, away) ||
+			strings.HasPrefix(breach, "q0:falsely-listed=") && listsOnlyWhoMayHaveBeenPunctual(e)
+	})
+	if len(breaches) > 0 {
+		t.Errorf("CLOSE seed=%d breaches=%v %s for up to %v", seed, breaches, who, longest)
+	}
+}
+
+// wereAwayAtTheClose reports whether the voters stood still for most of the last seconds before their office closed.
+// No office can tell such a voter from one who has left, or has never come.
+func wereAwayAtTheClose(e *evening, away []outage) bool {
+	const last = 5 * sec
+	closed, still := e.Seal(leaf, 0).Closed.Sub(federationtest.Opens), time.Duration(0)
+	for _, o := range away {
+		still += max(min(o.to, closed)-max(o.from, closed-last), 0)
+	}
+	return still > last*3/4
+}
+
+// listsOnlyWhoMayHaveBeenPunctual allows for the stalls that look like a slow line, whose voter gets the benefit of the doubt.
+func listsOnlyWhoMayHaveBeenPunctual(e *evening) bool {
+	const benefit = 3600 * time.Millisecond
+	listed := must.Get(e.NotServed(leaf, 0))
+	return !slices.ContainsFunc(e.people, func(p *resident) bool {
+		return listed[p.Credential.Public()] && (hasVoted(p.Voter) || p.Arrives > e.lastCall(0)+benefit)
+	})
+}
+
+// putOn gives all voters one device. A voter who comes while that stands still begins only when it runs.
+func (e *evening) putOn(device *world.Device) {
+	for _, p := range e.people {
+		p.Device = device
+	}
+	e.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		v.Arrives = e.Now()
+		return session
+	}
+}
+
+// keepStalling has some machines stand still together again and again, between two times.
+func (e *evening) keepStalling(from, to, longest time.Duration, machines ...pauser) (stalls []outage) {
+	for at := from + e.Between(0, 4*sec); at < to; at += e.Between(sec/50, oneOf(e.Rand, sec/5, sec/2, 2*sec)) {
+		lasts := e.Between(sec/5, longest)
+		e.After(at, func() {
+			e.tell("%d stand still for %v", len(machines), lasts)
+			for _, m := range machines {
+				e.After(lasts, m.Pause())
+			}
+		})
+		stalls = append(stalls, outage{from: at, to: at + lasts})
+		at += lasts
+	}
+	return stalls
+}
+
+func TestNoStallMakesALatecomerPunctual(t *testing.T) {
+	t.Parallel()
+	const roundTrip = sec / 10
+	for name, c := range map[string]struct {
+		lasts      time.Duration
+		withOffice bool
+	}{"of its device": {7 * sec, false}, "of its device and its office": {5 * sec, true}, "a long one of both": {10 * sec, true}} {
+		for step := range 5 { // of its dial, its handshakes and its two joins
+			t.Run(fmt.Sprint(name, " at step ", step), func(t *testing.T) {
+				s, late := latecomerInOvertime(t, roundTrip)
+				late.Device = new(world.Device)
+				s.After(late.Arrives+roundTrip*time.Duration(step)+roundTrip*3/4, func() {
+					s.After(c.lasts, late.Device.Pause())
+					if c.withOffice {
+						each(s.Offices[leaf], func(m *world.Machine) { s.After(c.lasts, m.Pause()) })
+					}
+				})
+				expectLatecomer(t, s, late)
+			})
+		}
+	}
+}
+
+// A client asks its run to allow for four times what it took to save its wallet.
+func TestADiskThatStallsMakesNoLatecomerPunctual(t *testing.T) {
+	t.Parallel()
+	s, late := latecomerInOvertime(t, sec/10)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return edited{session, func(effect *voter.Effect) {
+			if kind, body := protocol.Split(effect.Data); v == late && kind == protocol.KindJoin && effect.Action != voter.Save {
+				join := must.Get(protocol.ParseJoin(body))
+				join.Work = 10 * sec
+				effect.Data = join.Frame()
+			}
+		}}
+	}
+	expectLatecomer(t, s, late)
+}
+
+// latecomerInOvertime has a voter begin just after the closing time, at an office that is still making up for a restart.
+func latecomerInOvertime(t *testing.T, roundTrip time.Duration) (*simulation.Simulation, *simulation.Voter) {
+	s := newTown(t, 1, 200, townCloses)
+	addHonest(s, townMixing.Floor, sec, 2*sec)
+	s.After(townLastCall-2*sec, func() {
+		each(s.Offices[leaf], func(m *world.Machine) { s.After(6*sec, outages["kill"](m)) })
+	})
+	return s, arriving(s, townCloses+sec/2, roundTrip)
+}
+
+func expectLatecomer(t *testing.T, s *simulation.Simulation, late *simulation.Voter) {
+	t.Helper()
+	finishVote(t, s)
+	expectRefusal(t, late, 0, protocol.Closed)
+	expectSeal(t, s, 0, townMixing.Floor, 0)
+}

@@ -1,0 +1,44 @@
+# Dating a voter through a stall
+
+## The problem
+
+Three recorded votes broke rules of time while their whole machine stalled ([keepers-check](keepers-check.md)). An honest latecomer voted, latecomers left notices, and seven punctual voters went unserved.
+We had put that down to the record's clock. **The product was at fault, for all but the last.** The records themselves are gone, so what follows shows causes that give the same breaches, and not which one struck then.
+
+## How we knew
+
+The simulator could pause servers, but no voter in the middle of a handshake. It now can. `TestRandomStallsAtAClose` has servers and voters stand still again and again, together or apart, for up to 12 s.
+We did the same to real processes with SIGSTOP, under the recorder of that check.
+
+| | Before | After |
+| --- | --- | --- |
+| Of 200 simulated closes: with a latecomer's notice; with a latecomer listed | 2; 4 | 0; 1 |
+| Of four recorded votes: with a latecomer's notice; with a punctual voter told *closed* | 1; 2 | 0; 0 |
+| A latecomer counted, in 16 aimed cases | 2 | 0 |
+
+The first two rows were measured before the last refinements of the fix. No random stall made a latecomer count. It has to fall within one round trip, so we found it by reading, and then aimed at it.
+
+## The causes
+
+A join says how long its voter had waited when it was written. A door knows only that this was between its request and the join's arrival, and took the earliest. So a stall before the writing counted twice.
+
+- **A stall of both ends.** The benefit was bounded by three quarters of `last_call`, but not if the door had had trouble itself. Ten seconds then took a voter from after the closing time to before last call.
+- **A stall of the voter's disk.** A client asks its run to allow for four times what a save took. The door also took that off the date, with no bound, although the wait included the save. A save of 2 s was worth 8 s.
+- **A stall after the writing.** Here the bound itself was wrong, and a punctual voter was told *closed*.
+
+With the default `last_call` of ten minutes, the first two take a stall of ten minutes, or of two and a half.
+
+## The fix
+
+A door now works out both ends of the time in which a visit began. If a last call lies between them, and the doubt looks like a stall, it asks for another join, up to four times. The bound applies always, and to the whole benefit.
+
+| Tried: ask again whenever the doubt is over 1 s | Outcome |
+| --- | --- |
+| At any time | Voters with round trips of 1.5 and 2.5 s lost their votes in three tests, since the office had stopped waiting |
+| Only if the answer can come before the closing time | One still did, whom a cut-off leader had held first |
+| **Only once the lane has closed. Before that, at a round trip of 1.8 s if there is time, and else of 3 s** | Kept |
+
+## What stays
+
+- **A short stall looks like a slow line.** Its voter can be dated up to 3.6 s early with a `last_call` of 8 s, and 4.5 s with a longer one. One who began that soon after last call, and then got no ballot, may be listed as not served, or leave a notice.
+- **Voters who stand still while their office runs** look like voters who have left, or never came. The office closes, and they are listed or leave notices. That is *outage-without-a-trace*, with the outage in the device. It gave unserved voters in 5 of the 200 closes, and in the recorded vote in which only the voters stalled. Stalls that the servers shared gave none before the hard stop.
