@@ -72,15 +72,28 @@ func Start(ctx context.Context, c Config) (*Fleet, error) {
 	if err := os.WriteFile(f.certificateFile(), plan.BrowserPEM(), 0o600); err != nil {
 		return f, err
 	}
-	exposed := f.exposedOffices()
-	for _, id := range c.Plan.Replicas(c.Machine) {
+	exposed, own := f.exposedOffices(), c.Plan.Replicas(c.Machine)
+	for _, id := range own {
 		f.replicas[id] = f.newReplica(id, exposed[id.Office])
+		if len(own) > crowded {
+			f.replicas[id].command.Env = []string{"GOMAXPROCS=" + strconv.Itoa(f.processorsFor(id.Office))}
+		}
 	}
 	// Writing waits for the disk more than for a core.
 	if err := f.each(ctx, 4*runtime.GOMAXPROCS(0), f.layOut); err != nil {
 		return f, err
 	}
 	return f, f.each(ctx, runtime.GOMAXPROCS(0), (*replica).boot)
+}
+
+// crowded is the number of replicas on one machine above which each is told how many processors it may use.
+// Otherwise Go starts about five threads more for each, and Linux often allows only 32,768 in all.
+const crowded = 1000
+
+func (f *Fleet) processorsFor(office int) int {
+	const headroom = 3
+	cores := runtime.GOMAXPROCS(0)
+	return min(1+int(headroom*float64(cores)*f.Plan.ShareOfVoters(office)), cores)
 }
 
 func (f *Fleet) certificateFile() string { return filepath.Join(f.Dir, "browsers.pem") }

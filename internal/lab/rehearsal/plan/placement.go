@@ -101,10 +101,7 @@ func (p *Plan) placeReplicas(offices, work []int) {
 }
 
 func (p *Plan) placeVoters(offices, work []int) {
-	var voters, machines int
-	for _, peak := range p.peaks {
-		voters += peak
-	}
+	voters, machines := p.allPeaks(), 0
 	for _, host := range p.Hosts {
 		if host.Voters {
 			machines++
@@ -150,6 +147,18 @@ func (p *Plan) Replicas(machine int) (ids []federation.ReplicaID) {
 		}
 	}
 	return ids
+}
+
+// ShareOfVoters returns an office's share of all offices' peaks.
+func (p *Plan) ShareOfVoters(office int) float64 {
+	return float64(p.peaks[office]) / float64(max(p.allPeaks(), 1))
+}
+
+func (p *Plan) allPeaks() (voters int) {
+	for _, peak := range p.peaks {
+		voters += peak
+	}
+	return voters
 }
 
 func (p *Plan) address(id federation.ReplicaID) string {

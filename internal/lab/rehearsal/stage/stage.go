@@ -104,6 +104,7 @@ func everyOffice(int) bool { return true }
 func (s *Stage) standAlone(ctx context.Context) error {
 	const (
 		perReplica = 60 * time.Millisecond  // of one core
+		perOffice  = 400 * time.Microsecond // more, since each replica checks the whole manifest
 		forVoters  = 500 * time.Millisecond // to start their processes
 		attempts   = 6
 	)
@@ -111,7 +112,8 @@ func (s *Stage) standAlone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	allowed := 1500*time.Millisecond + perReplica*time.Duration(len(s.Plan.Replicas(0))/runtime.GOMAXPROCS(0))
+	each := perReplica + perOffice*time.Duration(len(s.Scenario.Offices))
+	allowed := 1500*time.Millisecond + each*time.Duration(len(s.Plan.Replicas(0))/runtime.GOMAXPROCS(0))
 	for attempt := 1; ; attempt++ {
 		ready := time.Now().Add(allowed)
 		err := s.freeze(roots, ready.Add(forVoters+s.stockTime()+scenario.Duration(s.Scenario.Lead())))
