@@ -22,7 +22,7 @@ const (
 	Mixed
 	// NotServed means that it was held until the close, and that the log lists its voter.
 	NotServed
-	// Cancelled means that officials cancelled its credential while it was held.
+	// Cancelled means that its credential was cancelled or registered for paper while it was held.
 	Cancelled
 )
 
@@ -211,7 +211,7 @@ func (f *follower) searchTail() error {
 				return broken("its sealed log calls a held voter not served, although the pool reached its floor")
 			}
 			return nil
-		case entry.order != nil && entry.order.Cancel != nil && entry.order.Cancel.Credential == f.standing.Credential:
+		case entry.order != nil && entry.order.CauseFor(f.standing.Credential) != "":
 			f.found.Fate, f.found.Order = Cancelled, entry.order
 			return nil
 		}

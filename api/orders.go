@@ -24,6 +24,8 @@ type OrderAnswer struct {
 	// Done says that the order is in the office's log, and has been carried out.
 	// Until then its sender must send it again, to every replica.
 	Done bool `json:"done"`
+	// Cards says what became of each card of a registration that is done.
+	Cards []Card `json:"cards,omitempty"`
 }
 
 // Cancellation returns the order that cancelled a credential, or ErrNotFound.

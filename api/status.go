@@ -110,6 +110,8 @@ type ReferendumStatus struct {
 	Pool *PoolStatus `json:"pool,omitempty"`
 	// KeptOut is set once a municipal office has closed, if its vote takes notices.
 	KeptOut *KeptOutStatus `json:"kept_out,omitempty"`
+	// Desk is set at a municipal office once it has registered a resident for paper, or changed its roll.
+	Desk *DeskStatus `json:"desk,omitempty"`
 }
 
 // KeptOutStatus counts the voters who say that they were kept out of one referendum at one office.

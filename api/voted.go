@@ -15,6 +15,17 @@ func VotedName(credential sig.PublicKey) string { return VotedDir + hex.EncodeTo
 // Voted is one replica's unsigned word on where a credential has its token.
 type Voted struct {
 	Referenda []string `json:"referenda"` // ids
-	// Paper has the ids of those for which the credential was cancelled for a vote on paper.
+	// Paper has the ids of those in which the resident votes on paper.
 	Paper []string `json:"paper,omitempty"`
+	// NotAsked has the ids of the office's referenda that are put only to other classes or places.
+	NotAsked []string `json:"not_asked,omitempty"`
+	// Reinstated is how often a cancellation of the credential has been undone.
+	Reinstated int `json:"reinstated,omitempty"`
+}
+
+// Rights are what orders have left one credential.
+type Rights struct {
+	Paper      []int // the referenda in which its resident votes on paper
+	NotAsked   []int
+	Reinstated int
 }

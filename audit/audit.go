@@ -36,7 +36,9 @@ type Options struct {
 	NotServed func(office, referendum int, credential sig.PublicKey)
 	// KeptOut is called likewise with each checked notice of a voter who says that it was kept out.
 	KeptOut func(office, referendum int, credential sig.PublicKey)
-	// Order is called with each checked order, once for each log that holds it.
+	// Cancelled is called likewise with each credential that is cancelled or registered for paper after all orders.
+	Cancelled func(office, referendum int, credential sig.PublicKey, cause record.Cause)
+	// Order is called with each checked order, once for each referendum in which it stands.
 	// Calls for different offices overlap.
 	Order func(*record.Order)
 	// Progress is called as log entries are checked. Calls never overlap.

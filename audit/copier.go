@@ -41,6 +41,7 @@ func (c copier) visitMunicipal(ctx context.Context, office, width int) {
 		var transcripts sync.Map // the hashes of those that have been copied
 		for _, seal := range seals {
 			c.settle(seal, c.copyLog(ctx, seal, width, &transcripts))
+			c.readLateOrders(ctx, place{office, seal.Referendum})
 			c.checkKeptOut(ctx, seal.Seal, roll, func(int) bool { return true })
 		}
 		err = c.checkBlame(ctx, office, width)

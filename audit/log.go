@@ -38,7 +38,8 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	o.noteBatchList(opening, count.batchIDs)
 	o.checkCuts(ctx, seal.Seal, count.batchIDs)
 	o.checkKeptOut(ctx, seal.Seal, o.roll, count.absent)
-	if len(count.changes.Cancelled)+len(count.changes.Extensions) > 0 || count.changes.Withdrawn != "" {
+	o.checkLateOrders(ctx, count)
+	if count.changes.any() {
 		o.update(func(r *Report) { r.Changes = append(r.Changes, count.changes) })
 	}
 	return nil

@@ -25,6 +25,7 @@ type recount struct {
 	listed      map[int]bool    // the places of those who were not served
 	amendments  *record.Amendments
 	changes     Changes
+	moves       moves
 	lastRequest sig.PublicKey
 
 	opened    lodging.Opened
@@ -33,14 +34,15 @@ type recount struct {
 }
 
 func newRecount(m *federation.Manifest, roll *federation.Roll, seal *record.Seal, opening *record.Opening) *recount {
-	return &recount{
+	c := &recount{
 		manifest: m, roll: roll, seal: seal, opening: opening,
 		sum: elgamal.EmptySum(record.Choices(m, seal.Referendum)), tokens: record.Tokens{}, opened: lodging.Opened{},
 		tally:  record.StartingTally(m, seal.Office, seal.Referendum),
 		listed: map[int]bool{}, served: make([]bool, roll.Len()),
-		amendments: record.NewAmendments(m, seal.Office, roll),
-		changes:    Changes{Office: m.Offices[seal.Office].ID, Referendum: m.Referenda[seal.Referendum].ID, Cancelled: map[record.Cause]int{}},
+		changes: Changes{Office: m.Offices[seal.Office].ID, Referendum: m.Referenda[seal.Referendum].ID, Cancelled: map[record.Cause]int{}},
 	}
+	c.amendments = record.NewAmendments(m, seal.Office, seal.Referendum, roll, func(place int) bool { return c.served[place] })
+	return c
 }
 
 func (c *recount) add(b Batch) error {
@@ -78,7 +80,10 @@ func (c *recount) finish() error {
 	if got, want := c.tally.Paper, c.seal.Paper; got != want {
 		return invalid("the seal says that %d vote on paper, but the log holds %d such orders", want, got)
 	}
-	if s := c.seal; c.changes.Withdrawn != "" && s.Tokens+s.NotServed+s.Paper+s.Uncounted != s.Electorate {
+	if c.changes.Roll = c.tally.Roll; c.tally.Roll != c.seal.Roll {
+		return invalid("the seal says that the roll was changed by %+v, but the log holds orders for %+v", c.seal.Roll, c.tally.Roll)
+	}
+	if s := c.seal; c.changes.Withdrawn != "" && s.Tokens+s.NotServed+s.Paper+s.Uncounted != s.Electorate+s.Roll.Added() {
 		return invalid("the vote was withdrawn, but the seal does not take all who have not voted as uncounted")
 	}
 	if (c.changes.Withdrawn != "") != (c.seal.Withdrawn > 0) {

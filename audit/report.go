@@ -26,6 +26,8 @@ type Report struct {
 	// KeptOut counts the notices of voters who say that they were kept out, by referendum and then
 	// municipal office. It lacks the offices that showed no list. See [record.SumKeptOut].
 	KeptOut map[int]map[int]uint64
+	// Late counts likewise what orders have done after the close. It lacks the offices that owe a record of them and showed none.
+	Late map[int]map[int]record.Amended
 
 	Ballots, Batches, Blames int64
 	Bytes                    int64         // read from the source

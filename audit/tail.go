@@ -59,20 +59,21 @@ func (c *recount) addTail(t *tail, orders []*record.Order) error {
 }
 
 func (c *recount) addOrder(order *record.Order) error {
-	if !order.Concerns(c.seal.Referendum) {
-		return errors.New("the order is of another referendum")
-	}
 	if err := c.amendments.Check(order); err != nil {
 		return err
 	}
-	c.amendments.Apply(order)
+	ended := c.amendments.Apply(order)
 	c.tally.CountOrder(order)
+	c.noteMove(order, false)
 	switch {
 	case order.Withdraw != nil:
 		c.changes.Withdrawn = order.Withdraw.Reason
 	case order.Extend != nil:
 		c.changes.Extensions = append(c.changes.Extensions, Extension{order.Extend.Closes, order.Extend.Reason})
-	default:
+	case order.Register != nil:
+		c.tally.Paper += uint64(len(ended))
+		c.changes.Cards += len(ended)
+	case order.Cancel != nil:
 		c.changes.Cancelled[order.Cancel.Cause]++
 	}
 	return nil
@@ -105,6 +106,15 @@ type Changes struct {
 	Extensions []Extension          `json:"extensions,omitempty"`
 	// Withdrawn is the reason for which the office stopped taking ballots before the close, if it did.
 	Withdrawn string `json:"withdrawn,omitempty"`
+	// Cards counts the residents whom desks registered for paper.
+	Cards int                `json:"cards,omitempty"`
+	Roll  record.RollChanges `json:"roll,omitzero"`
+	// Late counts what orders did after the close. All the above are from before it.
+	Late record.Amended `json:"late,omitzero"`
+}
+
+func (c *Changes) any() bool {
+	return len(c.Cancelled)+len(c.Extensions)+c.Cards > 0 || c.Withdrawn != "" || !c.Roll.IsZero() || !c.Late.IsZero()
 }
 
 // An Extension is one order that moved the closing time.

@@ -24,6 +24,7 @@ import (
 // A walker goes through the offices of one audit or download. It reads what they signed,
 // and leaves it to a visitor to judge or keep that.
 type walker struct {
+	moves    map[place]moves // changed only within update
 	source   Source
 	manifest *federation.Manifest
 	options  Options
@@ -73,6 +74,7 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 		return nil, context.Cause(ctx)
 	}
 
+	w.checkMoves()
 	r := &w.report
 	slices.SortFunc(r.Seals, func(x, y *record.SignedSeal) int {
 		return cmp.Or(x.Referendum-y.Referendum, x.Office-y.Office)

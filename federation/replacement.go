@@ -14,6 +14,8 @@ const (
 	PurposeOrder sig.Purpose = "order"
 	// CancellationLabel is the first line of an order that cancels a credential.
 	CancellationLabel = "referendum cancellation v1"
+	// AdmissionLabel is the first line of an order that adds a resident.
+	AdmissionLabel = "referendum admission v1"
 	// CauseLost is the one cause for which a cancelled credential is replaced.
 	CauseLost = "lost"
 )
@@ -43,10 +45,20 @@ func (m *Manifest) CancellationText(office int, credential sig.PublicKey, cause 
 	return text
 }
 
+// AdmissionText returns what officials sign to issue a credential of the reserve to one who is not on the roll.
+// The former credential is that of the office which the resident has left. A newcomer's is the new one.
+func (m *Manifest) AdmissionText(office int, credential, formerly sig.PublicKey) []byte {
+	text := fmt.Appendf(nil, "%s\nmanifest %x\noffice %s\ncredential %x\n", AdmissionLabel, m.Hash[:], m.Offices[office].ID, credential[:])
+	if formerly != credential {
+		text = fmt.Appendf(text, "formerly %x\n", formerly[:])
+	}
+	return text
+}
+
 // A Replacement proves that officials have issued a credential of the reserve. It is their
 // order, less what its reader knows.
 type Replacement struct {
-	Lost       sig.PublicKey
+	Lost       sig.PublicKey                      // or the former credential of an admission
 	Signatures [OfficialsQuorum]OfficialSignature // by ascending official
 }
 
@@ -71,8 +83,13 @@ func ReadReplacement(in *wire.Reader) Replacement {
 
 // Issues reports whether the replacement issues a credential at an office.
 func (r *Replacement) Issues(m *Manifest, office int, credential sig.PublicKey) bool {
+	return r.signs(m, office, m.CancellationText(office, r.Lost, CauseLost, credential)) ||
+		r.signs(m, office, m.AdmissionText(office, credential, r.Lost))
+}
+
+func (r *Replacement) signs(m *Manifest, office int, text []byte) bool {
 	officials, next := m.Offices[m.OrderSigners(office)].Officials, 0
-	digest := sig.Hash(m.Hash, PurposeOrder, m.CancellationText(office, r.Lost, CauseLost, credential))
+	digest := sig.Hash(m.Hash, PurposeOrder, text)
 	for _, s := range r.Signatures {
 		if s.Official < next || s.Official >= len(officials) || !officials[s.Official].Verify(digest, s.Signature) {
 			return false

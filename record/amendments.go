@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -16,102 +17,168 @@ const MaxExtensions = 64
 // orders before it.
 var ErrCannotAmend = errors.New("the order cannot be carried out")
 
-// Amendments are what orders have changed at one municipal office: who on its
-// roll may vote, and until when. Offices and auditors both keep them, so both
-// follow the same rules.
-//
-// Each cancellation takes one entitled credential away and adds at most one, so
-// the number of entitled credentials never exceeds the manifest's electorate.
-type Amendments struct {
-	manifest *federation.Manifest
-	office   int
-	roll     *federation.Roll
+// ErrNotAsked is ErrCannotAmend where the order may well fit another referendum.
+var ErrNotAsked = cannotAmend("the letter has no vote on what is open")
 
-	cancelled  map[int]*Order       // by place
-	issued     map[int]*Order       // the same, of the reserve
-	extensions map[int][]*Extension // by referendum, in the order of their times
-	final      []*Order             // the cancellations in their order, and then any withdrawal
-	withdrawal *Order
+// Amendments are what orders have changed in one referendum at one municipal office: who on its
+// roll may vote, and until when. Offices and auditors both keep them, so both follow the same rules.
+//
+// A resident's right to vote is with one credential at a time. Paper, a replacement and a move each
+// pass it on, and are never undone. So the rights in a referendum never exceed its electorate and those admitted.
+type Amendments struct {
+	manifest           *federation.Manifest
+	office, referendum int
+	lane               federation.Lanes // the referendum's
+	roll               *federation.Roll
+	voted              func(place int) bool
+
+	rights     rights
+	reinstated map[int]int            // how often, by place
+	arrived    map[sig.PublicKey]bool // the former credentials of those who have moved in
+	desks      map[sig.PublicKey]bool // false once revoked
+	extensions []*Extension           // in the order of their times
+	withdrawn  bool
+	entitled   int
+
+	closed      bool
+	atClose     rights
+	total, late Amended
 }
 
-// NewAmendments returns those of an office that has had no order.
-func NewAmendments(m *federation.Manifest, office int, roll *federation.Roll) *Amendments {
+// rights has a byte for each place on a roll, or is empty until an order changes one.
+type rights []right
+
+// A right is what the latest order has left a place. Those from cancelled on stand for the Causes.
+type right uint8
+
+const (
+	asFrozen right = iota
+	granted
+	cancelled
+)
+
+func (r rights) of(place int) right {
+	if len(r) == 0 {
+		return asFrozen
+	}
+	return r[place]
+}
+
+// NewAmendments returns those of a referendum that has had no order at an office. The function voted says
+// whether a place has a token or a saved lodgement in it. An office answers for that moment and an auditor for
+// the whole log. Registrations take the same cards for both, since whoever they take can never vote afterwards.
+func NewAmendments(m *federation.Manifest, office, referendum int, roll *federation.Roll, voted func(place int) bool) *Amendments {
 	return &Amendments{
-		manifest: m, office: office, roll: roll,
-		cancelled: map[int]*Order{}, issued: map[int]*Order{}, extensions: map[int][]*Extension{},
+		manifest: m, office: office, referendum: referendum, roll: roll, voted: voted,
+		entitled: int(m.Electorate(office, referendum) - m.PaperAtStart(office, referendum)), lane: m.Offices[office].LanesOf(referendum),
+		reinstated: map[int]int{}, arrived: map[sig.PublicKey]bool{}, desks: map[sig.PublicKey]bool{},
 	}
 }
 
 // Entitled reports whether the credential at a place on the roll may have a token:
-// it is of the electorate or replaces a lost one, and is neither cancelled nor a paper key.
+// it is of the electorate or has been issued, and is neither cancelled nor a paper key.
 // A withdrawal does not change this, since the tokens from before it stand.
-func (a *Amendments) Entitled(place int) bool {
-	return (place < a.roll.Electorate() || a.issued[place] != nil) && a.cancelled[place] == nil && !a.roll.OnPaper(place)
+func (a *Amendments) Entitled(place int) bool { return a.entitledBy(a.rights, place) }
+
+// EntitledOnline is Entitled without the orders that came after the close.
+func (a *Amendments) EntitledOnline(place int) bool { return a.entitledBy(a.online(), place) }
+
+// CancelledOnline reports whether the orders from before the close leave a place cancelled.
+func (a *Amendments) CancelledOnline(place int) bool { return a.online().of(place) >= cancelled }
+
+func (a *Amendments) online() rights {
+	if a.closed {
+		return a.atClose
+	}
+	return a.rights
 }
+
+func (a *Amendments) entitledBy(r rights, place int) bool {
+	if r.of(place) != asFrozen {
+		return r.of(place) == granted
+	}
+	return place < a.roll.Electorate() && a.asks(place) && !a.roll.OnPaper(place)
+}
+
+// asks reports whether the referendum is put to the class and town that a place on the roll belongs to.
+func (a *Amendments) asks(place int) bool { return a.lanesAt(place)&a.lane != 0 }
+
+func (a *Amendments) lanesAt(place int) federation.Lanes {
+	return a.manifest.Offices[a.office].LanesAt(place)
+}
+
+// Cause returns why the credential at a place has lost its right to vote, or "" if it has not.
+// That is Paper for a paper key and for a registered card too.
+func (a *Amendments) Cause(place int) Cause {
+	switch r := a.rights.of(place); {
+	case r >= cancelled:
+		return Causes[r-cancelled]
+	case a.roll.OnPaper(place) && a.asks(place):
+		return Paper
+	}
+	return ""
+}
+
+// Reinstated returns how often the cancellation of a place has been undone.
+func (a *Amendments) Reinstated(place int) int { return a.reinstated[place] }
 
 // Electorate returns the number of entitled credentials.
-func (a *Amendments) Electorate() int {
-	return a.roll.Electorate() - a.roll.Paper() + len(a.issued) - len(a.cancelled)
+func (a *Amendments) Electorate() int { return a.entitled }
+
+// Counts returns what all orders have done, and what those after the close have.
+func (a *Amendments) Counts() (total, late Amended) { return a.total, a.late }
+
+// Closes returns the referendum's closing time at this office.
+func (a *Amendments) Closes() time.Time {
+	if n := len(a.extensions); n > 0 {
+		return a.extensions[n-1].Closes
+	}
+	return a.manifest.Referenda[a.referendum].Closes
 }
 
-// Withdrawal returns the order that withdrew the vote, or nil.
-func (a *Amendments) Withdrawal() *Order { return a.withdrawal }
-
-// Final returns all cancellations and then the withdrawal, or nil before that. The list never changes.
-func (a *Amendments) Final() []*Order {
-	if a.withdrawal == nil {
-		return nil
-	}
-	return a.final
+// TakesLateOrders reports whether the paper polls close after the online ones, so that orders can follow the close.
+func (a *Amendments) TakesLateOrders() bool {
+	return a.manifest.Referenda[a.referendum].PaperCloses.After(a.Closes())
 }
 
-// Cancellation returns the order that cancelled the credential at a place, or nil.
-func (a *Amendments) Cancellation(place int) *Order { return a.cancelled[place] }
+// Close notes the end of the sealed log. Later orders are those of the record beside it.
+func (a *Amendments) Close() { a.closed, a.atClose = true, slices.Clone(a.rights) }
 
-// Issue returns the order that gave out the credential at a place of the reserve, or nil.
-func (a *Amendments) Issue(place int) *Order { return a.issued[place] }
-
-// Replacements returns the proof for each of some credentials that an order has issued.
-func (a *Amendments) Replacements(credentials []sig.PublicKey) map[sig.PublicKey]federation.Replacement {
-	if len(a.issued) == 0 {
-		return nil
-	}
-	proofs := map[sig.PublicKey]federation.Replacement{}
-	for _, credential := range credentials {
-		if place, found := a.roll.Index(credential); found && a.issued[place] != nil {
-			proofs[credential] = a.issued[place].Replacement()
-		}
-	}
-	return proofs
-}
-
-// Closes returns a referendum's closing time at this office.
-func (a *Amendments) Closes(referendum int) time.Time {
-	if made := a.extensions[referendum]; len(made) > 0 {
-		return made[len(made)-1].Closes
-	}
-	return a.manifest.Referenda[referendum].Closes
-}
-
-// Check says why an opened order cannot be the next, and changes nothing. It does
-// not know who has a token: the caller must make sure that a cancelled credential has none.
+// Check says why an opened order cannot be the next, and changes nothing. An office must also make sure that
+// a cancelled credential has not voted, and an auditor that all who have are entitled at the end.
 func (a *Amendments) Check(o *Order) error {
-	if !a.manifest.Covers(o.Office, a.office) {
+	switch {
+	case !a.manifest.Covers(o.Office, a.office):
 		return cannotAmend("it is addressed to %s", a.manifest.Offices[o.Office].ID)
-	}
-	if a.withdrawal != nil {
+	case !o.Concerns(a.manifest, a.referendum):
+		return cannotAmend("it is of another referendum")
+	case a.withdrawn:
 		return cannotAmend("the vote is withdrawn")
-	}
-	if o.Withdraw != nil {
-		return nil
-	}
-	if o.Cancel != nil {
+	case a.closed && (o.Extend != nil || o.Withdraw != nil || !a.TakesLateOrders()):
+		return cannotAmend("the office has closed this referendum")
+	case o.Cancel != nil:
 		return a.checkCancellation(o.Cancel)
+	case o.Reinstate != nil:
+		return a.checkReinstatement(o.Reinstate)
+	case o.Admit != nil:
+		return a.checkAdmission(o.Admit)
+	case o.Extend != nil:
+		return a.checkExtension(o.Extend)
+	case o.Delegate != nil:
+		return a.checkDelegation(o.Delegate)
+	case o.Revoke != nil:
+		return a.checkDelegated(o.Revoke.Desk)
+	case o.Register != nil:
+		return a.checkDelegated(o.Register.Desk)
 	}
-	switch closes := a.Closes(o.Extend.Referendum); {
-	case !o.Extend.Closes.After(closes):
-		return cannotAmend("voting is extended until %s already", closes.Format(time.RFC3339))
-	case len(a.extensions[o.Extend.Referendum]) == MaxExtensions:
+	return nil
+}
+
+func (a *Amendments) checkExtension(e *Extension) error {
+	switch {
+	case !e.Closes.After(a.Closes()):
+		return cannotAmend("voting is extended until %s already", a.Closes().Format(time.RFC3339))
+	case len(a.extensions) == MaxExtensions:
 		return cannotAmend("voting has been extended %d times, which is the limit", MaxExtensions)
 	}
 	return nil
@@ -121,51 +188,166 @@ func (a *Amendments) checkCancellation(c *Cancellation) error {
 	switch place, found := a.roll.Index(c.Credential); {
 	case !found:
 		return cannotAmend("the credential is not on the roll")
-	case a.cancelled[place] != nil:
-		return cannotAmend("the credential is cancelled already")
 	case a.roll.OnPaper(place):
 		return cannotAmend("the resident votes on paper, and has no credential")
+	case a.Cause(place) != "":
+		return cannotAmend("the credential is cancelled already, with the cause %q", a.Cause(place))
+	case !a.asks(place):
+		return ErrNotAsked
 	case !a.Entitled(place):
 		return cannotAmend("the credential is of the reserve, and was never issued")
-	case c.Cause != Lost:
-		return nil
-	}
-	switch place, found := a.roll.Index(c.Replacement); {
-	case !found || place < a.roll.Electorate():
-		return cannotAmend("the replacement is not of the roll's reserve")
-	case a.issued[place] != nil:
-		return cannotAmend("the replacement has been issued already")
+	case c.Cause.CanBeUndone() && c.Reinstated != a.reinstated[place]:
+		return cannotAmend("it was signed for another time: the credential has been reinstated %d times", a.reinstated[place])
+	case c.Cause == Lost:
+		return a.checkReplacement(place, c.Replacement)
 	}
 	return nil
 }
 
-// Apply carries out an order that has passed Check.
-func (a *Amendments) Apply(o *Order) {
-	if o.Extend != nil {
-		a.extensions[o.Extend.Referendum] = append(a.extensions[o.Extend.Referendum], o.Extend)
-		return
+func (a *Amendments) checkReplacement(lost int, replacement sig.PublicKey) error {
+	if err := a.checkSpare("replacement", replacement); err != nil {
+		return err
 	}
-	a.final = append(a.final, o)
-	if o.Withdraw != nil {
-		a.withdrawal = o
-		return
+	if place, _ := a.roll.Index(replacement); a.lanesAt(place) != a.lanesAt(lost) {
+		return cannotAmend("the replacement is for other questions than the lost letter: take one of the resident's own class and place")
 	}
-	place, _ := a.roll.Index(o.Cancel.Credential)
-	if a.cancelled[place] = o; o.Cancel.Cause == Lost {
-		place, _ = a.roll.Index(o.Cancel.Replacement)
-		a.issued[place] = o
+	return nil
+}
+
+func (a *Amendments) checkSpare(what string, credential sig.PublicKey) error {
+	switch place, found := a.roll.Index(credential); {
+	case !found || place < a.roll.Electorate():
+		return cannotAmend("the %s is not of the roll's reserve", what)
+	case a.rights.of(place) != asFrozen:
+		return cannotAmend("the %s has been issued already", what)
 	}
+	return nil
+}
+
+func (a *Amendments) checkReinstatement(r *Reinstatement) error {
+	switch place, found := a.roll.Index(r.Credential); {
+	case !found || a.Cause(place) == "":
+		return cannotAmend("the credential is not cancelled")
+	case !a.Cause(place).CanBeUndone():
+		return cannotAmend("a cancellation with the cause %q cannot be undone", a.Cause(place))
+	case r.Reinstated != a.reinstated[place]:
+		return cannotAmend("it undoes another cancellation of this credential")
+	}
+	return nil
+}
+
+func (a *Amendments) checkAdmission(admission *Admission) error {
+	switch d := admission.Departure; {
+	case d != nil && a.arrived[d.Credential]:
+		return cannotAmend("the resident has been admitted already")
+	case d != nil && slices.Contains(d.Used, a.referendum):
+		return cannotAmend("the resident brings no vote on %s along", a.manifest.Referenda[a.referendum].ID)
+	}
+	if place, found := a.roll.Index(admission.Credential); found && !a.asks(place) {
+		return ErrNotAsked
+	}
+	return a.checkSpare("letter", admission.Credential)
+}
+
+// checkDelegation refuses a key that has been revoked, or anybody could send its delegation again.
+func (a *Amendments) checkDelegation(d *Delegation) error {
+	switch _, known := a.desks[d.Desk]; {
+	case known:
+		return cannotAmend("this key has been delegated before, so make a new one")
+	case len(a.desks) == MaxDesks:
+		return cannotAmend("%d keys have been delegated, which is the limit", MaxDesks)
+	}
+	return nil
+}
+
+func (a *Amendments) checkDelegated(desk sig.PublicKey) error {
+	switch good, known := a.desks[desk]; {
+	case !known:
+		return cannotAmend("officials have not delegated this key")
+	case !good:
+		return cannotAmend("officials have revoked this key")
+	}
+	return nil
+}
+
+// Apply carries out an order that has passed Check. It returns the places that it has cancelled, in the order of their credentials.
+func (a *Amendments) Apply(o *Order) (ended []int) {
+	done := Amended{RollChanges: rollChangeOf(o)}
+	switch {
+	case o.Extend != nil:
+		a.extensions = append(a.extensions, o.Extend)
+	case o.Withdraw != nil:
+		a.withdrawn = true
+	case o.Delegate != nil:
+		a.desks[o.Delegate.Desk] = true
+	case o.Revoke != nil:
+		a.desks[o.Revoke.Desk] = false
+	case o.Reinstate != nil:
+		a.reinstated[a.grant(o.Reinstate.Credential)]++
+	case o.Admit != nil:
+		a.grant(o.Admit.Credential)
+		a.arrived[o.Admit.formerly()] = true
+	case o.Register != nil:
+		ended = a.register(o.Register.Cards)
+		done.Paper = uint64(len(ended))
+	case o.Cancel != nil:
+		place, _ := a.roll.Index(o.Cancel.Credential)
+		a.cancel(place, o.Cancel.Cause)
+		ended = []int{place}
+		if o.Cancel.Cause == Lost {
+			a.grant(o.Cancel.Replacement)
+		}
+		if o.Cancel.Cause == Paper {
+			done.Paper = 1
+		}
+	}
+	a.total = a.total.Plus(done)
+	if a.closed {
+		a.late = a.late.Plus(done)
+	}
+	return ended
+}
+
+func (a *Amendments) register(cards []sig.PublicKey) (taken []int) {
+	for _, card := range cards {
+		if place, found := a.roll.Index(card); found && a.Entitled(place) && !a.voted(place) {
+			a.cancel(place, Paper)
+			taken = append(taken, place)
+		}
+	}
+	return taken
+}
+
+func (a *Amendments) grant(credential sig.PublicKey) (place int) {
+	place, _ = a.roll.Index(credential)
+	a.set(place, granted)
+	a.entitled++
+	return place
+}
+
+func (a *Amendments) cancel(place int, cause Cause) {
+	a.set(place, cancelled+right(slices.Index(Causes, cause)))
+	a.entitled--
+}
+
+func (a *Amendments) set(place int, r right) {
+	if a.rights == nil {
+		a.rights = make(rights, a.roll.Len())
+	}
+	a.rights[place] = r
 }
 
 func cannotAmend(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrCannotAmend, fmt.Sprintf(format, args...))
 }
 
-// maxOrders bounds the orders in one sealed log. A roll's credentials are
-// cancelled once at most, and it is withdrawn once at most.
+// maxOrders bounds the orders in one sealed log. It has only the registrations that took a card, and one withdrawal at most.
 func maxOrders(m *federation.Manifest) uint64 {
-	if !secondSeal(m) {
+	switch {
+	case !secondSeal(m):
 		return 0
+	case m.Version < federation.LodgingVersion:
+		return federation.MaxRoll + MaxExtensions + 1
 	}
-	return federation.MaxRoll + MaxExtensions + 1
+	return federation.MaxRoll*MaxOrdersOfCredential + 2*MaxDesks + MaxExtensions + 1
 }

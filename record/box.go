@@ -65,7 +65,7 @@ func NewBox(m *federation.Manifest, office, referendum int) *Box {
 	return &Box{
 		manifest: m,
 		seal: Seal{
-			Referendum: referendum, Office: office, Electorate: m.Offices[office].Electorate,
+			Referendum: referendum, Office: office, Electorate: m.Electorate(office, referendum),
 			Tally: StartingTally(m, office, referendum),
 		},
 		runs: make(map[shuffle.RunID]*lane), choices: Choices(m, referendum),
@@ -104,7 +104,7 @@ func (b *Box) Tokens() uint64 { return b.seal.Tokens }
 // Order keeps an order that the office has carried out, if it concerns this
 // referendum. The sealed log has the orders in the sequence of these calls.
 func (b *Box) Order(o *Order) {
-	if o.Concerns(b.seal.Referendum) {
+	if o.Concerns(b.manifest, b.seal.Referendum) {
 		b.orders = append(b.orders, OrderEntry(o))
 		b.seal.CountOrder(o)
 		if o.Withdraw != nil {

@@ -71,8 +71,8 @@ func openClosing(m *federation.Manifest, s federation.Statement, memo *sig.Memo)
 		c.Size = r.U64()
 		r.Fill(c.Root[:])
 		c.Saved, c.Sum = r.U64(), bytes.Clone(r.Take(elgamal.SumSize(Choices(m, c.Referendum))))
-		if c.Saved == 0 || c.Saved > office.Electorate || c.Size < c.Saved || c.Size > 2*office.Electorate+maxOrders(m) {
-			r.Fail("%d ballots in a log of %d entries, with an electorate of %d", c.Saved, c.Size, office.Electorate)
+		if c.Saved == 0 || c.Saved > office.RollSize() || c.Size < c.Saved || c.Size > 2*office.RollSize()+maxOrders(m) {
+			r.Fail("%d ballots in a log of %d entries, with a roll of %d", c.Saved, c.Size, office.RollSize())
 		}
 		return c
 	})

@@ -37,7 +37,7 @@ type Cut struct {
 }
 
 // NewCut returns the cut of a batch whose members are on the roll. The replacements
-// are those that [Amendments.Replacements] gives for them.
+// are those of the orders that issued any of them.
 func NewCut(
 	lane *lodging.Lane, batch lodging.Batch, roll *federation.Roll,
 	replacements map[sig.PublicKey]federation.Replacement, signatures []federation.ReplicaSignature,
@@ -80,6 +80,9 @@ func (c *Cut) checkRoll(m *federation.Manifest) error {
 	replacements := c.replacements
 	for i, credential := range c.Batch.Credentials() {
 		leaves = append(leaves, merkle.Leaf{Index: c.places[i], Hash: merkle.LeafHash(credential[:])})
+		if office.LanesAt(c.places[i])&office.LanesOf(c.Referendum) == 0 {
+			return inconsistent("member %d has no vote in this referendum", i)
+		}
 		if uint64(c.places[i]) < office.Electorate {
 			continue
 		}

@@ -29,6 +29,7 @@ type Document struct {
 	Signers    int                 // the office whose officials sign
 	Signatures []OfficialSignature // by ascending official
 
+	desk    *sig.PublicKey // if set, it signs alone, in place of the officials
 	purpose sig.Purpose
 	body    []byte
 }
@@ -41,7 +42,7 @@ func (d *Document) Hash() merkle.Hash { return sha256.Sum256(d.body) }
 
 // Sign adds an official's signature, unless it is there already.
 func (d *Document) Sign(m *federation.Manifest, key *sig.PrivateKey) error {
-	official := slices.Index(m.Offices[d.Signers].Officials, key.Public())
+	official := slices.Index(d.keys(m), key.Public())
 	if official < 0 {
 		return fmt.Errorf("%w of %s", ErrNotOfficial, m.Offices[d.Signers].ID)
 	}
@@ -53,7 +54,21 @@ func (d *Document) Sign(m *federation.Manifest, key *sig.PrivateKey) error {
 }
 
 // Complete reports whether enough officials have signed.
-func (d *Document) Complete() bool { return len(d.Signatures) >= federation.OfficialsQuorum }
+func (d *Document) Complete() bool { return len(d.Signatures) >= d.quorum() }
+
+func (d *Document) keys(m *federation.Manifest) []sig.PublicKey {
+	if d.desk != nil {
+		return []sig.PublicKey{*d.desk}
+	}
+	return m.Offices[d.Signers].Officials
+}
+
+func (d *Document) quorum() int {
+	if d.desk != nil {
+		return 1
+	}
+	return federation.OfficialsQuorum
+}
 
 // Encode returns the document's text, with a line for each signature.
 func (d *Document) Encode() []byte {
@@ -75,7 +90,7 @@ func (d *Document) TakeSignatures(m *federation.Manifest, text []byte) error {
 		return fmt.Errorf("%w: %w", ErrMalformed, ErrOtherDocument)
 	}
 	p := &textParser{m: m, what: string(d.purpose), rest: string(rest)}
-	officials, digest := m.Offices[d.Signers].Officials, d.digest(m)
+	officials, digest := d.keys(m), d.digest(m)
 	d.Signatures = nil
 	// Each official comes after the last, so nobody is counted twice.
 	for next := uint64(0); p.more(); {
@@ -104,7 +119,7 @@ func (d *Document) open(m *federation.Manifest, text []byte) error {
 		return err
 	}
 	if !d.Complete() {
-		return fmt.Errorf("%w: it takes %d officials, and %d signed", ErrSignature, federation.OfficialsQuorum, len(d.Signatures))
+		return fmt.Errorf("%w: it takes %d officials, and %d signed", ErrSignature, d.quorum(), len(d.Signatures))
 	}
 	return nil
 }
@@ -113,11 +128,15 @@ func (d *Document) digest(m *federation.Manifest) sig.Digest {
 	return sig.Hash(m.Hash, d.purpose, d.body)
 }
 
-// newDocumentParser refuses a text that is too large before anything is read.
 func newDocumentParser(m *federation.Manifest, what string, text []byte) *textParser {
+	return newBoundedParser(m, what, text, MaxDocumentSize)
+}
+
+// newBoundedParser refuses a text that is too large before anything is read.
+func newBoundedParser(m *federation.Manifest, what string, text []byte, limit int) *textParser {
 	p := &textParser{m: m, what: what}
-	if len(text) > MaxDocumentSize {
-		p.fail("%d bytes are over the limit of %d", len(text), MaxDocumentSize)
+	if len(text) > limit {
+		p.fail("%d bytes are over the limit of %d", len(text), limit)
 	} else {
 		p.rest = string(text)
 	}

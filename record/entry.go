@@ -107,7 +107,7 @@ func OrderEntry(o *Order) []byte { return wire.AppendBytes([]byte{version, entry
 
 func readOrder(r *wire.Reader) []byte {
 	readEntryHead(r, entryOrder)
-	text := r.Bytes(MaxDocumentSize)
+	text := r.Bytes(MaxOrderSize)
 	if len(text) == 0 {
 		r.Fail("it is empty")
 	}

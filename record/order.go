@@ -1,9 +1,9 @@
 package record
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"referendum/federation"
@@ -21,16 +21,24 @@ const (
 )
 
 // An Order is what officials tell offices during a vote. Exactly one of its pointers is set.
-// A municipal office that carries it out puts it in its sealed logs, unless it is a [LeaveOut].
+// A municipal office that carries it out puts it in its sealed logs, or after the close in the record
+// beside them, unless it is a [LeaveOut].
 type Order struct {
 	Document
-	Office   int // it binds this office, and all beneath it
-	Cancel   *Cancellation
-	Extend   *Extension
-	Withdraw *Withdrawal
-	LeaveOut *LeaveOut
+	Office    int // it binds this office, and all beneath it
+	Cancel    *Cancellation
+	Extend    *Extension
+	Withdraw  *Withdrawal
+	LeaveOut  *LeaveOut
+	Reinstate *Reinstatement
+	Admit     *Admission
+	Delegate  *Delegation
+	Revoke    *Revocation
+	Register  *Registration
 
-	Dispatch Dispatch // no part of the document
+	// These are no part of the document.
+	Dispatch Dispatch
+	Took     []federation.Lanes // in which the office has registered each card
 
 	counted bool // the vote's seals count those who vote on paper
 }
@@ -42,6 +50,11 @@ type Cancellation struct {
 	// Replacement is the credential of the roll's reserve that takes over, if the
 	// cause is Lost. Otherwise it is zero.
 	Replacement sig.PublicKey
+	// To is the office that may admit the resident, if the cause is Moved.
+	To int
+	// Reinstated is how often the credential has been reinstated before, if the cause can be undone.
+	// Orders are public, and this keeps one that has been undone from being sent again.
+	Reinstated int
 }
 
 // A Cause says why a credential is cancelled. It is published, so it is one of a
@@ -54,10 +67,14 @@ const (
 	Paper Cause = "paper"              // the resident votes on paper
 	Died  Cause = "died"
 	Other Cause = "other"
+	Moved Cause = "moved" // the resident takes the right to vote to another office
 )
 
 // Causes lists every cause.
-var Causes = []Cause{Lost, Paper, Died, Other}
+var Causes = []Cause{Lost, Paper, Died, Other, Moved}
+
+// CanBeUndone reports whether a cause gives the resident no other way to vote.
+func (c Cause) CanBeUndone() bool { return c == Died || c == Other }
 
 // An Extension moves a referendum's closing time later.
 type Extension struct {
@@ -79,8 +96,20 @@ func NewCancellation(m *federation.Manifest, office int, c Cancellation) (*Order
 		return nil, malformed("the cause %q is not one of %v", c.Cause, Causes)
 	case (c.Cause == Lost) != (c.Replacement != sig.PublicKey{}):
 		return nil, malformed("a lost credential needs a replacement, and no other gets one")
+	case c.Reinstated < 0 || c.Reinstated > MaxReinstatements || c.Reinstated > 0 && !c.Cause.CanBeUndone():
+		return nil, malformed("a cancellation with the cause %q cannot follow %d reinstatements", c.Cause, c.Reinstated)
 	}
-	return newOrder(m, &Order{Office: office, Cancel: &c}, m.CancellationText(office, c.Credential, string(c.Cause), c.Replacement))
+	body := m.CancellationText(office, c.Credential, string(c.Cause), c.Replacement)
+	if c.Cause == Moved {
+		if err := checkMove(m, office, c.To); err != nil {
+			return nil, err
+		}
+		body = fmt.Appendf(body, "to %s\n", m.Offices[c.To].ID)
+	}
+	if c.Reinstated > 0 {
+		body = fmt.Appendf(body, "reinstated %d\n", c.Reinstated)
+	}
+	return newOrder(m, &Order{Office: office, Cancel: &c}, body)
 }
 
 // NewExtension returns an order that nobody has signed yet, to an office of any
@@ -111,7 +140,7 @@ func NewWithdrawal(m *federation.Manifest, office int, w Withdrawal) (*Order, er
 	case !m.HasOffice(office):
 		return nil, malformed("the manifest has no office %d", office)
 	}
-	body, err := appendReason(fmt.Appendf(nil, "%s\nmanifest %x\noffice %s\n", withdrawalLabel, m.Hash[:], m.Offices[office].ID), w.Reason)
+	body, err := appendReason(orderHeading(m, withdrawalLabel, office), w.Reason)
 	if err != nil {
 		return nil, err
 	}
@@ -131,10 +160,21 @@ func newOrder(m *federation.Manifest, o *Order, body []byte) (*Order, error) {
 // Whether it can be carried out is for [Amendments.Check] to say.
 func OpenOrder(m *federation.Manifest, text []byte) (*Order, error) {
 	p, read := newDocumentParser(m, "order", text), readCancellation
-	if strings.HasPrefix(p.rest, extensionLabel) {
+	switch label, _, _ := bytes.Cut(text, []byte("\n")); string(label) {
+	case extensionLabel:
 		read = readExtension
-	} else if strings.HasPrefix(p.rest, withdrawalLabel) {
+	case withdrawalLabel:
 		read = readWithdrawal
+	case reinstatementLabel:
+		read = readReinstatement
+	case delegationLabel:
+		read = readDelegation
+	case revocationLabel:
+		read = readRevocation
+	case registrationLabel:
+		p, read = newBoundedParser(m, "order", text, MaxOrderSize), readRegistration
+	case federation.AdmissionLabel:
+		return openAdmission(m, text)
 	}
 	o, err := read(p)
 	if err != nil {
@@ -147,11 +187,15 @@ func OpenOrder(m *federation.Manifest, text []byte) (*Order, error) {
 }
 
 func readCancellation(p *textParser) (*Order, error) {
-	p.opening(federation.CancellationLabel)
-	office := p.key("office").office()
-	c := Cancellation{Credential: sig.PublicKey(p.key("credential").hash()), Cause: Cause(p.key("cause").word())}
-	if c.Cause == Lost {
-		c.Replacement = sig.PublicKey(p.key("replacement").hash())
+	office := p.orderHeading(federation.CancellationLabel)
+	c := Cancellation{Credential: p.publicKey("credential"), Cause: Cause(p.key("cause").word())}
+	switch {
+	case c.Cause == Lost:
+		c.Replacement = p.publicKey("replacement")
+	case c.Cause == Moved:
+		c.To = p.key("to").office()
+	case p.has("reinstated"):
+		c.Reinstated = int(p.key("reinstated").number())
 	}
 	if p.err != nil {
 		return nil, p.err
@@ -170,8 +214,7 @@ func readExtension(p *textParser) (*Order, error) {
 }
 
 func readWithdrawal(p *textParser) (*Order, error) {
-	p.opening(withdrawalLabel)
-	office := p.key("office").office()
+	office := p.orderHeading(withdrawalLabel)
 	reason := p.key("reason").until("\n")
 	if p.err != nil {
 		return nil, p.err
@@ -179,28 +222,68 @@ func readWithdrawal(p *textParser) (*Order, error) {
 	return NewWithdrawal(p.m, office, Withdrawal{reason})
 }
 
-// Replacement returns what shows a relay that a complete order has replaced a lost credential.
-func (o *Order) Replacement() federation.Replacement {
-	return federation.Replacement{Lost: o.Cancel.Credential, Signatures: [federation.OfficialsQuorum]OfficialSignature(o.Signatures)}
+// Encode returns the order's text, with a line for each signature.
+func (o *Order) Encode() []byte {
+	if o.Admit != nil {
+		return o.Admit.appendDeparture(o.Document.Encode())
+	}
+	return o.Document.Encode()
 }
 
-// Concerns reports whether the order belongs in a referendum's sealed log.
-func (o *Order) Concerns(referendum int) bool {
+// CauseFor returns why the order would end a credential's right to vote, or "" if it would not.
+func (o *Order) CauseFor(credential sig.PublicKey) Cause {
+	switch {
+	case o.Cancel != nil && o.Cancel.Credential == credential:
+		return o.Cancel.Cause
+	case o.Register != nil && slices.Contains(o.Register.Cards, credential):
+		return Paper
+	}
+	return ""
+}
+
+// Issues returns the credential of the reserve that the order gives out, if any.
+func (o *Order) Issues() (_ sig.PublicKey, issues bool) {
+	switch {
+	case o.Admit != nil:
+		return o.Admit.Credential, true
+	case o.Cancel != nil:
+		return o.Cancel.Replacement, o.Cancel.Cause == Lost
+	}
+	return sig.PublicKey{}, false
+}
+
+// Replacement returns what shows a relay that a complete order has issued a credential.
+func (o *Order) Replacement() federation.Replacement {
+	r := federation.Replacement{Signatures: [federation.OfficialsQuorum]OfficialSignature(o.Signatures)}
+	if o.Admit != nil {
+		r.Lost = o.Admit.formerly()
+	} else {
+		r.Lost = o.Cancel.Credential
+	}
+	return r
+}
+
+// Concerns reports whether the order may stand in a referendum's log.
+func (o *Order) Concerns(m *federation.Manifest, referendum int) bool {
+	if o.Register != nil {
+		return o.Register.Lanes&m.Offices[o.Office].LanesOf(referendum) != 0
+	}
 	return o.Extend == nil || o.Extend.Referendum == referendum
 }
 
 // StartingTally returns what a municipal office has counted before its first entry.
 func StartingTally(m *federation.Manifest, office, referendum int) Tally {
 	t := NewTally(m, referendum)
-	t.Paper = m.Offices[office].Paper
+	t.Paper = m.PaperAtStart(office, referendum)
 	return t
 }
 
-// CountOrder notes a resident whom a carried-out order sent to the paper ballot.
+// CountOrder notes what a carried-out order has changed, apart from the cards that a registration took.
 func (t *Tally) CountOrder(o *Order) {
 	if o.counted && o.Cancel != nil && o.Cancel.Cause == Paper {
 		t.Paper++
 	}
+	t.Roll = t.Roll.Plus(rollChangeOf(o))
 }
 
 // countsPaper reports whether a vote's seals have Tally.Paper.

@@ -55,7 +55,7 @@ func FuzzOpenDispatched(f *testing.F) {
 }
 
 func TestOrdersNeverAddAVoter(t *testing.T) {
-	a := record.NewAmendments(amended.Manifest, 0, amended.Rolls[0])
+	a := record.NewAmendments(amended.Manifest, 0, 0, amended.Rolls[0], nil)
 	for i, step := range []struct {
 		order *record.Order
 		fits  bool
@@ -91,7 +91,7 @@ func TestOrdersNeverAddAVoter(t *testing.T) {
 	if a.Electorate() != 29 {
 		t.Errorf("%d are entitled", a.Electorate())
 	}
-	if closes := a.Closes(0); !closes.Equal(federationtest.Closes.Add(2 * time.Hour)) {
+	if closes := a.Closes(); !closes.Equal(federationtest.Closes.Add(2 * time.Hour)) {
 		t.Errorf("closes at %v", closes)
 	}
 }

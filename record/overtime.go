@@ -11,9 +11,9 @@ func (b *Box) Close(at time.Time, counted bool) {
 	}
 }
 
-// unaccounted returns how many of an electorate have no token, and are in no other count.
+// unaccounted returns how many of an electorate and of those added to it have no token, and are in no other count.
 func (t Tally) unaccounted(electorate uint64) uint64 {
-	return electorate - t.Tokens - t.NotServed - t.Paper
+	return electorate + t.Roll.Added() - t.Tokens - t.NotServed - t.Paper
 }
 
 // checkClose makes sure that only a municipal office says when it closed, and that one

@@ -10,11 +10,14 @@ import (
 // children's seals or the log.
 func (s *Seal) check(m *federation.Manifest) error {
 	office := &m.Offices[s.Office]
-	if s.Electorate != office.Electorate {
-		return inconsistent("an electorate of %d, where the manifest has %d", s.Electorate, office.Electorate)
+	if want := m.Electorate(s.Office, s.Referendum); s.Electorate != want {
+		return inconsistent("an electorate of %d, where the manifest has %d", s.Electorate, want)
 	}
 	if s.Closing != [32]byte{} && (m.Version < federation.KeysVersion || !office.Municipal() || s.Saved() == 0) {
 		return inconsistent("a closing, where there is no encrypted ballot")
+	}
+	if office.Municipal() && s.Roll.Added() > office.Reserve {
+		return inconsistent("%d residents added from a reserve of %d", s.Roll.Added(), office.Reserve)
 	}
 	if err := s.checkGaps(m); err != nil {
 		return err
@@ -65,7 +68,7 @@ func (s *Seal) checkGaps(m *federation.Manifest) error {
 	}
 	for _, gap := range s.Gaps {
 		failed := &m.Offices[gap.Office]
-		if !m.Covers(s.Office, failed.Parent) || gap.Electorate != failed.Electorate {
+		if !m.Covers(s.Office, failed.Parent) || gap.Electorate != m.Electorate(gap.Office, s.Referendum) {
 			return inconsistent("the gap %s does not match the manifest", failed.ID)
 		}
 		for above := failed.Parent; above != s.Office; above = m.Offices[above].Parent {
@@ -95,7 +98,7 @@ func (s *Seal) checkSlots(m *federation.Manifest) error {
 		if slot.Failed != s.hasGap(slot.Office) {
 			return inconsistent("the slot of %s disagrees with the gaps", child.ID)
 		}
-		if err := slot.check(child.Electorate); err != nil {
+		if err := slot.check(m.Electorate(slot.Office, s.Referendum)); err != nil {
 			return err
 		}
 	}

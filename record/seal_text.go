@@ -40,6 +40,9 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 	if m.HasPools() {
 		text = fmt.Appendf(text, "lodged %d\nspoilt %d\n", s.Lodged, s.Spoilt)
 	}
+	if !s.Roll.IsZero() {
+		text = append(s.Roll.appendText(text), '\n')
+	}
 	if s.Withdrawn > 0 {
 		text = fmt.Appendf(text, "withdrawn %d\n", s.Withdrawn)
 	}
@@ -74,6 +77,9 @@ func (s Slot) appendLine(text []byte, m *federation.Manifest) []byte {
 	}
 	if m.HasPools() {
 		text = appendNumbers(text, s.Lodged, s.Spoilt)
+	}
+	if !s.Roll.IsZero() {
+		text = s.Roll.appendText(append(text, ' '))
 	}
 	return append(text, '\n')
 }
@@ -135,6 +141,7 @@ func readSeal(p *textParser) *Seal {
 	if p.m.HasPools() {
 		s.Lodged, s.Spoilt = p.key("lodged").number(), p.key("spoilt").number()
 	}
+	s.Roll = p.rollChanges()
 	for p.more() {
 		switch p.word() {
 		case "withdrawn":
@@ -169,5 +176,6 @@ func readSealedSlot(p *textParser, options int) Slot {
 	if p.m.HasPools() {
 		slot.Lodged, slot.Spoilt = p.number(), p.number()
 	}
+	slot.Roll = p.rollChanges()
 	return slot
 }

@@ -26,6 +26,8 @@ type Tally struct {
 	// Spoilt is the lodgements that gave no ballot: badly wrapped, false, or a copy of
 	// another. Only a cheat or a faulty client makes one. Each has spent a token.
 	Spoilt uint64
+	// Roll counts the changes from before the close. Those whom they added are in no electorate, and can be in every other count.
+	Roll RollChanges
 }
 
 // NewTally returns a referendum's empty tally.
@@ -64,7 +66,7 @@ func (t Tally) Joint() uint64 { return t.Saved() - t.Lodged }
 // Equal reports whether both tallies hold the same numbers.
 func (t Tally) Equal(u Tally) bool {
 	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && t.Paper == u.Paper &&
-		t.Uncounted == u.Uncounted && t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && slices.Equal(t.Counts, u.Counts)
+		t.Uncounted == u.Uncounted && t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && t.Roll == u.Roll && slices.Equal(t.Counts, u.Counts)
 }
 
 // Add adds a tally of the same referendum. After an error, t is of no use.
@@ -82,6 +84,7 @@ func (t *Tally) Add(u Tally) error {
 	add(&t.Uncounted, u.Uncounted)
 	add(&t.Lodged, u.Lodged)
 	add(&t.Spoilt, u.Spoilt)
+	t.Roll = t.Roll.Plus(u.Roll)
 	for option, count := range u.Counts {
 		add(&t.Counts[option], count)
 	}
@@ -94,14 +97,15 @@ func (t *Tally) Add(u Tally) error {
 // check enforces saved ballots <= tokens <= electorate - not served, without
 // wrapping around.
 func (t Tally) check(electorate uint64) error {
-	if t.Tokens > electorate {
-		return inconsistent("%d tokens for an electorate of %d", t.Tokens, electorate)
+	voters := electorate + t.Roll.Added()
+	if t.Tokens > voters {
+		return inconsistent("%d tokens for an electorate of %d", t.Tokens, voters)
 	}
-	if t.NotServed > electorate-t.Tokens {
-		return inconsistent("%d voters not served, where %d have no token", t.NotServed, electorate-t.Tokens)
+	if t.NotServed > voters-t.Tokens {
+		return inconsistent("%d voters not served, where %d have no token", t.NotServed, voters-t.Tokens)
 	}
-	if t.Paper > electorate-t.Tokens-t.NotServed {
-		return inconsistent("%d voters on paper, where %d are left", t.Paper, electorate-t.Tokens-t.NotServed)
+	if t.Paper > voters-t.Tokens-t.NotServed {
+		return inconsistent("%d voters on paper, where %d are left", t.Paper, voters-t.Tokens-t.NotServed)
 	}
 	if t.Uncounted > t.unaccounted(electorate) {
 		return inconsistent("%d voters uncounted, where %d are left", t.Uncounted, t.unaccounted(electorate))

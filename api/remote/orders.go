@@ -78,13 +78,17 @@ func (c *Client) insist(ctx context.Context, office int, name string, body []byt
 // handOver posts an order or a notice to one replica, and fails unless it is carried out.
 func (c *Client) handOver(name string, body []byte) question[struct{}] {
 	return func(ctx context.Context, id federation.ReplicaID) (struct{}, error) {
-		var answer api.OrderAnswer
-		err := c.exchangeJSON(ctx, request{to: id, name: name, body: body}, &answer)
-		if err == nil && !answer.Done {
-			err = errPending
-		}
+		_, err := c.post(ctx, id, name, body)
 		return struct{}{}, err
 	}
+}
+
+func (c *Client) post(ctx context.Context, id federation.ReplicaID, name string, body []byte) (answer api.OrderAnswer, err error) {
+	err = c.exchangeJSON(ctx, request{to: id, name: name, body: body}, &answer)
+	if err == nil && !answer.Done {
+		err = errPending
+	}
+	return answer, err
 }
 
 // Cancellation returns the order that cancelled a credential, or nil if a majority of the office's replicas
@@ -114,7 +118,8 @@ func (c *Client) Participation(ctx context.Context, office int, credential sig.P
 		err = c.exchangeJSON(ctx, request{to: id, name: api.VotedName(credential)}, &answer)
 		return answer, err
 	}, func(a, b api.Voted) bool {
-		return slices.Equal(a.Referenda, b.Referenda) && slices.Equal(a.Paper, b.Paper)
+		return slices.Equal(a.Referenda, b.Referenda) && slices.Equal(a.Paper, b.Paper) &&
+			slices.Equal(a.NotAsked, b.NotAsked) && a.Reinstated == b.Reinstated
 	})
 }
 

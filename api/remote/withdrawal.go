@@ -15,7 +15,7 @@ import (
 // majority of the office's replicas, each of which has applied the withdrawal, and so all before it.
 func (c *Client) FinalCancellations(ctx context.Context, office int) ([]record.Cancellation, error) {
 	var all []record.Cancellation
-	for page := 0; uint64(len(all)) <= c.manifest.Offices[office].RollSize(); page++ {
+	for page := 0; uint64(page)*api.OrdersPerPage <= c.manifest.Offices[office].RollSize()*record.MaxOrdersOfCredential; page++ {
 		text, err := agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) ([]byte, error) {
 			return c.exchange(ctx, request{to: id, name: api.WithdrawalName(page), limit: api.MaxOrdersPageSize})
 		}, bytes.Equal)
@@ -31,5 +31,5 @@ func (c *Client) FinalCancellations(ctx context.Context, office int) ([]record.C
 			return all, nil
 		}
 	}
-	return nil, errors.New("the office shows more cancellations than its roll has credentials")
+	return nil, errors.New("the office shows more orders than its roll allows")
 }

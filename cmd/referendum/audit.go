@@ -204,6 +204,12 @@ func printChanges(w io.Writer, changes []audit.Changes) {
 			lines = append(lines, at+fmt.Sprintf("credentials cancelled: %d lost and replaced, %d for a vote on paper, %d for a death, %d for another cause",
 				n[record.Lost], n[record.Paper], n[record.Died], n[record.Other]))
 		}
+		if before := (record.Amended{Paper: uint64(c.Cards), RollChanges: c.Roll}); !before.IsZero() {
+			lines = append(lines, at+"before the close: "+before.String())
+		}
+		if !c.Late.IsZero() {
+			lines = append(lines, at+"after the close: "+c.Late.String())
+		}
 		for _, e := range c.Extensions {
 			lines = append(lines, at+fmt.Sprintf("voting was extended until %s: %q", e.Closes.Format(time.RFC3339), e.Reason))
 		}

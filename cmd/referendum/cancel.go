@@ -16,6 +16,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/setup"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -24,9 +25,10 @@ type cancelCmd struct {
 	Resident string `arg:"" optional:"" help:"The resident's id in the poll book."`
 	List     string `placeholder:"FILE" help:"In place of one resident: a CSV file or workbook with a column id."`
 	deskFlags
-	Cause       record.Cause `required:"" enum:"lost,paper,died,other" placeholder:"CAUSE" help:"One of ${enum}. It is published."`
+	Cause       record.Cause `required:"" enum:"lost,paper,died,other,moved" placeholder:"CAUSE" help:"One of ${enum}. It is published."`
 	Replacement string       `placeholder:"ID" help:"For a lost letter: the id on the letter of the reserve that the resident gets."`
-	Referendum  []string     `placeholder:"ID" help:"For paper, once a referendum has closed: each that is still open (default: all of the office's)."`
+	To          string       `placeholder:"ID" help:"For a move: the office that will admit the resident."`
+	Referendum  []string     `placeholder:"ID" help:"For paper, once a referendum has closed: each that is still open (default: all of the resident's)."`
 	Sent        string       `placeholder:"FILE" help:"This desk's record of what it has sent (default: the poll book's name with .sent)."`
 	signing
 }
@@ -46,6 +48,8 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 		return errors.New("name one resident, or give a --list")
 	case (c.Cause == record.Lost) != (c.Replacement != ""):
 		return errors.New("--cause lost needs a --replacement, and no other cause takes one")
+	case (c.Cause == record.Moved) != (c.To != ""):
+		return errors.New("--cause moved needs --to, and no other cause takes it")
 	case c.Cause == record.Lost && c.List != "":
 		return errors.New("lost letters are replaced one at a time")
 	case c.Cause != record.Paper && c.Referendum != nil:
@@ -124,13 +128,8 @@ func (c *cancelCmd) openRows() (*desk, []clerk.Row, error) {
 
 // prepare makes every order.
 func (c *cancelCmd) prepare(ctx context.Context, d *desk, rows []clerk.Row, sent *clerk.Sent) (_ []cancellation, err error) {
-	var spare clerk.Row
-	if c.Cause == record.Lost {
-		if spare, err = d.book.Find(c.Replacement); err != nil {
-			return nil, err
-		}
-	}
-	paper, err := c.paperLanes(d)
+	m := d.client.Manifest()
+	ground, err := c.ground(d)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +142,12 @@ func (c *cancelCmd) prepare(ctx context.Context, d *desk, rows []clerk.Row, sent
 			if err != nil {
 				return fmt.Errorf("resident %v: %w", row, err)
 			}
-			order, refusal := standing.Cancellation(d.client.Manifest(), d.office, c.Cause, spare, paper, sent)
+			own := ground
+			for i := 0; c.Referendum == nil && i < len(standing.NotAsked); i++ {
+				referendum, _ := m.ReferendumIndex(standing.NotAsked[i])
+				own.Paper &^= m.Offices[d.office].LanesOf(referendum)
+			}
+			order, refusal := standing.Cancellation(m, d.office, own, sent)
 			all[i] = cancellation{Row: row, Standing: standing, order: order, err: refusal}
 			return nil
 		})
@@ -168,16 +172,26 @@ func refuseRepeats(all []cancellation) {
 	}
 }
 
-func (c *cancelCmd) paperLanes(d *desk) (federation.Lanes, error) {
-	m := d.client.Manifest()
-	office := &m.Offices[d.office]
-	if c.Cause != record.Paper {
-		return 0, nil
+func (c *cancelCmd) ground(d *desk) (g clerk.Ground, err error) {
+	g.Cause = c.Cause
+	switch m := d.client.Manifest(); c.Cause {
+	case record.Lost:
+		g.Spare, err = d.book.Find(c.Replacement)
+	case record.Paper:
+		g.Paper, err = findLanes(m, d.office, c.Referendum)
+	case record.Moved:
+		g.To, err = setup.FindOffice(m, c.To)
 	}
-	if c.Referendum == nil {
+	return g, err
+}
+
+// findLanes returns the lanes of some referenda's ids, or all of the office's if there are none.
+func findLanes(m *federation.Manifest, index int, ids []string) (federation.Lanes, error) {
+	office := &m.Offices[index]
+	if ids == nil {
 		return office.Lanes(), nil
 	}
-	referenda, err := readEach(c.Referendum, func(id string) (int, error) {
+	referenda, err := readEach(ids, func(id string) (int, error) {
 		referendum, err := findReferendum(m, id)
 		if err == nil && !office.Holds(referendum) {
 			err = fmt.Errorf("%s takes no part in %s", office.ID, id)
@@ -257,6 +271,9 @@ func (c *cancelCmd) done(d *desk, one cancellation, closed []int) []byte {
 		default:
 			text = fmt.Appendf(text, "  Hand out the paper ballot for %s.\n", r.ID)
 		}
+	}
+	if c.Cause == record.Moved {
+		text = fmt.Appendf(text, "  %s\n", departureOf(m, one.order))
 	}
 	if c.Cause == record.Lost {
 		text = fmt.Appendf(text, "  The letter %s is now good. Hand it to the resident unopened.\n", c.Replacement)

@@ -18,7 +18,7 @@ import (
 )
 
 type listCmd struct {
-	Who        clerk.Part    `arg:"" enum:"voted,not-served,kept-out,paper,not-voted,died,other" help:"One of ${enum}."`
+	Who        clerk.Part    `arg:"" enum:"voted,not-served,kept-out,paper,not-voted,died,other,moved" help:"One of ${enum}."`
 	Office     string        `required:"" placeholder:"ID" help:"The residents' office."`
 	Referendum string        `required:"" placeholder:"ID" help:"The referendum."`
 	PollBook   []string      `default:"pollbook.csv" placeholder:"FILE" sep:"none" help:"The office's poll book (default: ${default}). Repeat it for each place that shares its box."`
@@ -91,10 +91,34 @@ func (c *listCmd) parts(ctx context.Context, residents []clerk.Row) ([]clerk.Par
 	if o := &m.Offices[office]; !o.Municipal() || !o.Holds(referendum) {
 		return nil, fmt.Errorf("%s takes no votes on %s", c.Office, c.Referendum)
 	}
-	if err := clerk.CheckPollBook(ctx, source, office, residents); err != nil {
+	roll, err := clerk.ReadRoll(ctx, source, office)
+	if err == nil {
+		err = clerk.CheckResidents(roll, residents)
+	}
+	if err != nil {
 		return nil, err
 	}
+	parts, err := c.ask(ctx, source, office, referendum, residents)
+	for i := range parts {
+		if place, _ := roll.Index(residents[i].Key); m.Offices[office].LanesAt(place)&m.Offices[office].LanesOf(referendum) == 0 {
+			parts[i] = clerk.NoVote
+		}
+	}
+	return parts, err
+}
+
+// ask takes the residents' parts from the sealed log, or from the office if there is none yet.
+func (c *listCmd) ask(ctx context.Context, source api.Source, office, referendum int, residents []clerk.Row) ([]clerk.Part, error) {
+	m := source.Manifest()
 	parts, report, err := clerk.SealedParts(ctx, source, office, referendum, residents)
+	if err == nil {
+		if _, known := report.Late[referendum][office]; !known && c.Who != clerk.Voted {
+			return nil, fmt.Errorf("%s shows no record of its orders after the close, so the list would be wrong", c.Office)
+		}
+		if until := m.Referenda[referendum].PaperCloses; time.Now().Before(until) && c.Who != clerk.Voted {
+			fmt.Fprintf(os.Stderr, "The paper polls are open until %s, so this list can still change.\n", localTime(until))
+		}
+	}
 	if err == nil && report.Seals[0].Uncounted > 0 {
 		fmt.Fprintf(os.Stderr, "%s could not count who was waiting at its hard stop, so all who did not vote are taken as not served.\n", c.Office)
 	}

@@ -53,6 +53,9 @@ type commands struct {
 	Voted         votedCmd         `cmd:"" group:"officials" help:"See whether a resident has voted."`
 	List          listCmd          `cmd:"" group:"officials" help:"List by name those who voted, or who were not served."`
 	Cancel        cancelCmd        `cmd:"" group:"officials" help:"Cancel a credential that has not voted, and replace a lost letter."`
+	Reinstate     reinstateCmd     `cmd:"" group:"officials" help:"Undo a mistaken cancellation."`
+	Admit         admitCmd         `cmd:"" group:"officials" help:"Give a letter of the reserve to a newcomer, or to one who has moved here."`
+	Desk          deskCmd          `cmd:"" group:"officials" help:"Register those who vote on paper, by the barcodes of their letters."`
 	Extend        extendCmd        `cmd:"" group:"officials" help:"Extend voting at an office, or at all beneath one."`
 	Withdraw      withdrawCmd      `cmd:"" group:"officials" help:"End a vote for good, so that a corrected manifest can replace it."`
 	DeclareFailed declareFailedCmd `cmd:"" group:"officials" help:"Record an office as failed, so that totals go on without it."`

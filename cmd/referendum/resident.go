@@ -11,6 +11,7 @@ import (
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/monitor"
 	"referendum/internal/officials/setup"
+	"referendum/record"
 )
 
 // deskFlags are those of a clerk's commands about residents.
@@ -51,10 +52,21 @@ func (d *desk) look(ctx context.Context, row clerk.Row) (clerk.Standing, error) 
 	return clerk.Look(ctx, d.client, d.office, row.Key)
 }
 
-// closed returns the office's referenda whose closing time, with any extension, has come.
+// find looks up a resident by id.
+func (d *desk) find(ctx context.Context, id string) (clerk.Row, clerk.Standing, error) {
+	row, err := d.book.Find(id)
+	if err != nil {
+		return row, clerk.Standing{}, err
+	}
+	standing, err := d.look(ctx, row)
+	return row, standing, err
+}
+
+// closed returns the office's referenda whose closing times, online and on paper, have come.
 func (d *desk) closed(ctx context.Context) (referenda []int) {
 	for referendum, hours := range monitor.Glance(ctx, remote.AtOnce{Client: d.client}, d.office, nil).Hours {
-		if hours.Closed || !time.Now().Before(hours.Closes) {
+		online := !hours.Closed && time.Now().Before(hours.Closes)
+		if !online && !time.Now().Before(d.client.Manifest().Referenda[referendum].PaperCloses) {
 			referenda = append(referenda, referendum)
 		}
 	}
@@ -72,25 +84,32 @@ func (c *votedCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer d.client.Close()
-	row, err := d.book.Find(c.Resident)
-	if err != nil {
-		return err
-	}
-	standing, err := d.look(ctx, row)
+	row, standing, err := d.find(ctx, c.Resident)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(stdout, "Resident %v, of %s\n", row, c.Office)
 	m := d.client.Manifest()
 	for _, referendum := range m.Offices[d.office].Referenda {
-		if id := m.Referenda[referendum].ID; slices.Contains(standing.Voted, id) {
+		switch id := m.Referenda[referendum].ID; {
+		case slices.Contains(standing.Voted, id):
 			fmt.Fprintf(stdout, "  %s: has voted\n", id)
-		} else {
+		case slices.Contains(standing.NotAsked, id):
+			fmt.Fprintf(stdout, "  %s: has no vote\n", id)
+		case slices.Contains(standing.Paper, id):
+			fmt.Fprintf(stdout, "  %s: has not voted online, and is registered for paper\n", id)
+		default:
 			fmt.Fprintf(stdout, "  %s: has not voted\n", id)
 		}
 	}
 	for _, order := range standing.Cancellations {
 		fmt.Fprintf(stdout, "  a credential was cancelled, with the cause %q\n", order.Cancel.Cause)
+		if order.Cancel.Cause == record.Moved {
+			fmt.Fprintf(stdout, "  %s\n", departureOf(m, order))
+		}
+	}
+	if standing.Reinstated > 0 {
+		fmt.Fprintf(stdout, "  cancellations that were undone: %d\n", standing.Reinstated)
 	}
 	if federation.IsPaperKey(row.Key) {
 		fmt.Fprintln(stdout, "  votes on paper, as in the vote that this one corrects")

@@ -81,12 +81,11 @@ func (m *municipal) awaitsExtension(order *record.Order) bool {
 
 // Cancellation implements public.Source.
 func (n *Node) Cancellation(credential sig.PublicKey) (*record.Order, error) {
-	box, err := n.ballotBox()
+	box, voter, err := n.find(credential)
 	if err != nil {
 		return nil, err
 	}
-	voter, onRoll := n.municipal.roll.Index(credential)
-	if !onRoll || box.Cancellation(voter) == nil || box.Cancellation(voter).Cancel == nil {
+	if box.Cancellation(voter) == nil {
 		return nil, api.ErrNotFound
 	}
 	return new(*box.Cancellation(voter)), nil // a copy, since an extension can add to its lanes

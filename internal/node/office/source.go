@@ -46,6 +46,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
 		status.Closes, status.Withdrawn = n.municipal.box.Closes(lane), !closed && n.municipal.box.FinalOrders() != nil
 		status.Holders, status.OtherClosing = n.keyring.WaitsFor(referendum)
+		status.Desk = n.deskStatus(lane)
 		if notices, err := n.KeptOut(referendum); err == nil {
 			status.KeptOut = &api.KeptOutStatus{Notices: len(notices), Until: n.notices.Until(lane).UTC()}
 		}
@@ -140,7 +141,7 @@ func (n *Node) Ballots(credential sig.PublicKey) (annex.Ballots, error) {
 		return annex.Ballots{}, err
 	}
 	voter, onRoll := n.municipal.roll.Index(credential)
-	if !onRoll || box.EntitledIn(voter)|box.CancelledIn(voter) == 0 { // or of the reserve, and never issued
+	if !onRoll || !box.HandedOut(voter) {
 		return annex.Ballots{}, api.ErrNotFound
 	}
 	return annex.Ballots{Voted: box.Spent(voter), Held: box.Held(voter)}, nil

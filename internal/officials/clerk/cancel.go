@@ -12,12 +12,20 @@ import (
 	"referendum/record"
 )
 
-// Cancellation returns the order that cancels a resident's latest credential. For the
-// cause Lost it takes a row of the reserve, and for Paper the lanes whose paper ballots are handed out.
+// A Ground is why a credential is cancelled, and what the resident gets for it.
+type Ground struct {
+	Cause record.Cause
+	Spare Row              // of the reserve, for the cause Lost
+	Paper federation.Lanes // whose ballots are handed out, for Paper
+	To    int              // the office, for Moved
+}
+
+// Cancellation returns the order that cancels a resident's latest credential.
 // It is unsigned, unless it is one that has taken effect, which this desk has sent without learning the end.
-func (s *Standing) Cancellation(m *federation.Manifest, office int, cause record.Cause, spare Row, paper federation.Lanes, sent *Sent) (*record.Order, error) {
+func (s *Standing) Cancellation(m *federation.Manifest, office int, g Ground, sent *Sent) (*record.Order, error) {
+	cause, spare, paper := g.Cause, g.Spare, g.Paper
 	if n := len(s.Cancellations); n > 0 {
-		if last := s.Cancellations[n-1]; last.Cancel.Cause == cause && last.Cancel.Replacement == spare.Key {
+		if last := s.Cancellations[n-1]; last.Cancel.Cause == cause && last.Cancel.Replacement == spare.Key && last.Cancel.To == g.To {
 			switch sent.Step(last) {
 			case Sending:
 				last.Dispatch = sent.dispatch(sentCopy{paper, sent.run})
@@ -34,7 +42,11 @@ func (s *Standing) Cancellation(m *federation.Manifest, office int, cause record
 	if cause == record.Lost && s.ReplacedBy(spare.Key) {
 		return nil, fmt.Errorf("the resident was given %s earlier", spare.ID)
 	}
-	order, err := record.NewCancellation(m, office, record.Cancellation{Credential: s.Credential, Cause: cause, Replacement: spare.Key})
+	c := record.Cancellation{Credential: s.Credential, Cause: cause, Replacement: spare.Key, To: g.To}
+	if cause.CanBeUndone() {
+		c.Reinstated = s.Reinstated
+	}
+	order, err := record.NewCancellation(m, office, c)
 	if err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ func TestAMachinesCloneIsAnotherSender(t *testing.T) {
 	for range 2 { // each finds the same record, at the same place
 		sent := must.Get(OpenSent(t.Context(), path, func() {}))
 		standing := Standing{Credential: f.Rolls[0].Key(0)}
-		senders[must.Get(standing.Cancellation(f.Manifest, 0, record.Paper, Row{}, 1, sent)).Dispatch.Sender] = true
+		senders[must.Get(standing.Cancellation(f.Manifest, 0, Ground{Cause: record.Paper, Paper: 1}, sent)).Dispatch.Sender] = true
 		must.Do(sent.Close())
 	}
 	if len(senders) != 2 {

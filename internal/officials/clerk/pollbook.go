@@ -4,8 +4,11 @@
 package clerk
 
 import (
+	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -19,48 +22,82 @@ type Row struct {
 	ID, Name string
 	Key      sig.PublicKey // of the credential that was printed for it
 	Letter   string        // the check value of that letter's line, or empty
+	Card     string        // the number on that letter, or empty
+	Added    bool          // the resident was admitted after the freeze, with a letter of the reserve
 }
 
-func (r Row) String() string { return fmt.Sprintf("%s, %q", r.ID, r.Name) }
+func (r Row) String() string {
+	if r.Name == "" {
+		return r.ID
+	}
+	return fmt.Sprintf("%s, %q", r.ID, r.Name)
+}
 
 // A PollBook says whose each key on a roll is.
 type PollBook struct {
 	Rows []Row
 	byID map[string]int
+	path string
 }
 
-// ReadPollBook reads the poll book as `roll import` wrote it. If ids are given, it keeps only their rows,
-// and those whose ids a spreadsheet would turn into the same.
+// ReadPollBook reads the poll book as `roll import` wrote it, and then any supplement. If ids are given,
+// it keeps only their rows, and those whose ids a spreadsheet would turn into the same.
 func ReadPollBook(path string, ids ...string) (*PollBook, error) {
 	wanted := map[string]bool{}
 	for _, id := range ids {
 		wanted[asNumber(id)] = true
 	}
-	var lines []residents.Line
-	err := residents.VisitFile(path, "", []string{"id", "name", "key"}, func(line residents.Line) {
-		if !line.Title && (len(ids) == 0 || wanted[asNumber(line.Cells[0])]) {
-			lines = append(lines, line)
-		}
-	})
-	if err != nil {
+	book := &PollBook{byID: map[string]int{}, path: path}
+	if err := book.read(path, wanted); err != nil {
 		return nil, err
 	}
-	book := &PollBook{byID: make(map[string]int, len(lines))}
-	for _, line := range lines {
-		row := Row{ID: plainID(line.Cells[0]), Name: spreadsheet.Plain(line.Cells[1])}
-		key, err := hex.DecodeString(line.Cells[2])
-		if _, repeated := book.byID[row.ID]; repeated || err != nil || len(key) != len(row.Key) {
-			return nil, fmt.Errorf("%s: line %d: the id %q is repeated, or its key is damaged: give the poll book as `roll import` wrote it", path, line.Number, row.ID)
-		}
-		if check, has := line.Under(residents.RowCheckColumn); has && check != residents.CheckValue(line.Cells...) {
-			return nil, fmt.Errorf("%s: line %d: the id %q, its name and its key do not belong together, as after a spreadsheet has changed ids or sorted some columns alone: "+
-				"give the poll book as `roll import` wrote it", path, line.Number, row.ID)
-		}
-		row.Letter, _ = line.Under(residents.LetterCheckColumn)
-		row.Key, book.byID[row.ID] = sig.PublicKey(key), len(book.Rows)
-		book.Rows = append(book.Rows, row)
+	frozen := len(book.Rows)
+	if err := book.read(path+AddedSuffix, wanted); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for i := frozen; i < len(book.Rows); i++ {
+		book.Rows[i].Added = true
 	}
 	return book, nil
+}
+
+// BookColumns are those that every poll book has.
+var BookColumns = []string{"id", "name", "key"}
+
+func (b *PollBook) read(path string, wanted map[string]bool) (fault error) {
+	err := residents.VisitFile(path, "", BookColumns, func(line residents.Line) {
+		if fault != nil || line.Title || len(wanted) > 0 && !wanted[asNumber(line.Cells[0])] {
+			return
+		}
+		row, err := ParseRow(line)
+		if _, repeated := b.byID[row.ID]; repeated {
+			err = fmt.Errorf("the id %q is repeated: %w", row.ID, errChangedBook)
+		}
+		if err != nil {
+			fault = fmt.Errorf("%s: line %d: %w", path, line.Number, err)
+		}
+		b.byID[row.ID], b.Rows = len(b.Rows), append(b.Rows, row)
+	})
+	return cmp.Or(err, fault)
+}
+
+var errChangedBook = errors.New("give the poll book as `roll import` wrote it")
+
+// ParseRow checks a line of a poll book, which was read by its BookColumns.
+func ParseRow(line residents.Line) (Row, error) {
+	row := Row{ID: plainID(line.Cells[0]), Name: spreadsheet.Plain(line.Cells[1])}
+	key, err := hex.DecodeString(line.Cells[2])
+	if err != nil || len(key) != len(row.Key) {
+		return row, fmt.Errorf("the key of the id %q is damaged: %w", row.ID, errChangedBook)
+	}
+	row.Key = sig.PublicKey(key)
+	row.Letter, _ = line.Under(residents.LetterCheckColumn)
+	row.Card, _ = line.Under(residents.CardColumn)
+	if check, has := line.Under(residents.RowCheckColumn); has && check != residents.RowCheck(line.Cells[0], line.Cells[1], line.Cells[2], row.Card) {
+		return row, fmt.Errorf("the id %q, its name and its key do not belong together, as after a spreadsheet has changed ids or sorted some columns alone: %w",
+			row.ID, errChangedBook)
+	}
+	return row, nil
 }
 
 func plainID(id string) string { return spreadsheet.Plain(strings.TrimSpace(id)) }
@@ -74,7 +111,7 @@ func (b *PollBook) Find(id string) (Row, error) {
 	return b.Rows[i], nil
 }
 
-// Residents returns the rows that are not of the reserve, whose rows have no name.
+// Residents returns the rows that have a name. Those of the reserve have none.
 func (b *PollBook) Residents() []Row {
 	return slices.DeleteFunc(slices.Clone(b.Rows), func(r Row) bool { return r.Name == "" })
 }

@@ -24,17 +24,15 @@ type Standing struct {
 	Voted []string
 	// Paper has the ids of those in which the resident votes on paper.
 	Paper []string
+	// NotAsked has the ids of those that are put only to other classes or places.
+	NotAsked []string
+	// Reinstated is how often a cancellation of the latest credential has been undone.
+	Reinstated int
 }
 
 // Look follows a resident's first credential through its replacements.
 func Look(ctx context.Context, client *remote.Client, office int, credential sig.PublicKey) (Standing, error) {
 	s := Standing{Credential: credential}
-	if m := client.Manifest(); federation.IsPaperKey(credential) { // no order can change that
-		for _, referendum := range m.Offices[office].Referenda {
-			s.Paper = append(s.Paper, m.Referenda[referendum].ID)
-		}
-		return s, nil
-	}
 	for {
 		voted, err := client.Participation(ctx, office, s.Credential)
 		if errors.Is(err, api.ErrNotFound) {
@@ -42,9 +40,10 @@ func Look(ctx context.Context, client *remote.Client, office int, credential sig
 		} else if err != nil {
 			return s, err
 		}
-		s.Voted, s.Paper = append(s.Voted, voted.Referenda...), voted.Paper
+		s.Voted, s.Paper, s.Reinstated = append(s.Voted, voted.Referenda...), append(s.Paper, voted.Paper...), voted.Reinstated
+		s.NotAsked = voted.NotAsked
 		order, err := client.Cancellation(ctx, office, s.Credential)
-		if order == nil {
+		if order == nil || order.Cancel.Cause.CanBeUndone() && order.Cancel.Reinstated < s.Reinstated { // as a replica that lags still shows it
 			return s, err
 		}
 		if s.Cancellations = append(s.Cancellations, order); order.Cancel.Cause != record.Lost {
@@ -74,4 +73,22 @@ func (s *Standing) Ended() (record.Cause, bool) {
 // ReplacedBy reports whether the resident was given a credential of the reserve.
 func (s *Standing) ReplacedBy(credential sig.PublicKey) bool {
 	return slices.ContainsFunc(s.Cancellations, func(o *record.Order) bool { return o.Cancel.Replacement == credential })
+}
+
+// Reinstatement returns the unsigned order that undoes the resident's cancellation.
+// If the last one is undone already it returns that order again, which changes nothing.
+func (s *Standing) Reinstatement(m *federation.Manifest, office int) (*record.Order, error) {
+	r := record.Reinstatement{Credential: s.Credential, Reinstated: s.Reinstated}
+	switch cause, ended := s.Ended(); {
+	case cause.CanBeUndone():
+	case ended:
+		return nil, fmt.Errorf("a cancellation with the cause %q cannot be undone, since the resident has another way to vote", cause)
+	case len(s.Paper) > 0:
+		return nil, errors.New("a desk has registered the resident for paper, which cannot be undone")
+	case s.Reinstated > 0:
+		r.Reinstated--
+	default:
+		return nil, errors.New("the resident's latest letter is not cancelled, and one that was replaced stays cancelled")
+	}
+	return record.NewReinstatement(m, office, r)
 }

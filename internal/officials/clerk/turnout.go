@@ -1,7 +1,6 @@
 package clerk
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +29,9 @@ const (
 	NotVoted  Part = "not-voted"
 	Died      Part = Part(record.Died)
 	Other     Part = Part(record.Other)
+	Moved     Part = Part(record.Moved)
+	// NoVote is on no list: the referendum is not put to the resident at this office.
+	NoVote Part = "no-vote"
 
 	// somePaper is a vote on paper, at an office that does not say for which referenda.
 	somePaper Part = "some-paper"
@@ -41,27 +43,24 @@ func (p Part) On(list Part) (bool, error) {
 		return false, errors.New("the office has cancelled the credential for paper, but does not say for which questions: " +
 			"upgrade its replicas if they run an earlier release, and ask again")
 	}
-	return p == list || list == NotVoted && (p == Died || p == Other || p == KeptOut), nil
+	return p == list || list == NotVoted && (p == Died || p == Other || p == Moved || p == KeptOut), nil
 }
 
 // ResidentsAtOnce bounds the load that a list puts on an office that is taking votes.
 const ResidentsAtOnce = 16
 
-// CheckPollBook makes sure that a poll book was made with the office's roll.
-func CheckPollBook(ctx context.Context, source audit.Source, office int, residents []Row) error {
-	var roll *federation.Roll
+// ReadRoll fetches an office's roll.
+func ReadRoll(ctx context.Context, source audit.Source, office int) (roll *federation.Roll, _ error) {
 	err := source.Read(ctx, office, func(r api.Reader) (err error) {
 		roll, err = r.Roll()
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return CheckResidents(roll, residents)
+	return roll, err
 }
 
-// CheckResidents makes sure that some residents are just the voters of a roll.
+// CheckResidents makes sure that some residents are just the voters of a roll, apart from those who were added.
 func CheckResidents(roll *federation.Roll, residents []Row) error {
+	residents = slices.DeleteFunc(slices.Clone(residents), func(r Row) bool { return r.Added })
 	seen := make([]bool, roll.Electorate())
 	for _, resident := range residents {
 		place, found := roll.Index(resident.Key)
@@ -83,7 +82,7 @@ func CheckResidents(roll *federation.Roll, residents []Row) error {
 // SealedParts returns each resident's part in a referendum, from the office's sealed log, which it
 // audits. The report has that one seal. Before the seal, the error is api.ErrNotSealed.
 func SealedParts(ctx context.Context, source audit.Source, office, referendum int, residents []Row) ([]Part, *audit.Report, error) {
-	known, replaced := map[sig.PublicKey]Part{}, map[sig.PublicKey]sig.PublicKey{}
+	known, replaced, admitted := map[sig.PublicKey]Part{}, map[sig.PublicKey]sig.PublicKey{}, map[sig.PublicKey]bool{}
 	report, err := audit.Run(ctx, source, audit.Options{ // for one office, the calls do not overlap
 		Referenda: []int{referendum}, Offices: func(o int) bool { return o == office },
 		Batch: func(b audit.Batch) {
@@ -93,15 +92,16 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 		},
 		NotServed: func(_, _ int, credential sig.PublicKey) { known[credential] = NotServed },
 		KeptOut:   func(_, _ int, credential sig.PublicKey) { known[credential] = KeptOut },
+		Cancelled: func(_, _ int, credential sig.PublicKey, cause record.Cause) {
+			if cause == record.Paper || known[credential] == "" { // paper serves whoever was left out online
+				known[credential] = Part(cause)
+			}
+		},
 		Order: func(o *record.Order) {
-			switch c := o.Cancel; {
-			case c == nil:
-			case c.Cause == record.Lost:
-				replaced[c.Credential] = c.Replacement
-			case c.Cause == record.Paper:
-				known[c.Credential] = OnPaper
-			default:
-				known[c.Credential] = Part(c.Cause)
+			if o.Admit != nil {
+				admitted[o.Admit.Credential] = true
+			} else if spare, issues := o.Issues(); issues {
+				replaced[o.Cancel.Credential] = spare
 			}
 		},
 	})
@@ -123,13 +123,15 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 		others = NotServed
 	}
 	for i, resident := range residents {
-		credential := resident.Key
-		for replaced[credential] != (sig.PublicKey{}) { // the audit has shown that no spare is issued twice
-			credential = replaced[credential]
+		parts[i] = others
+		// The audit has shown that no spare is issued twice. A letter that was replaced after the close can have a part too.
+		for credential := resident.Key; credential != (sig.PublicKey{}); credential = replaced[credential] {
+			if part := known[credential]; part != "" && part != Part(record.Lost) {
+				parts[i] = part
+			}
 		}
-		parts[i] = cmp.Or(known[credential], others)
-		if federation.IsPaperKey(credential) {
-			parts[i] = OnPaper
+		if resident.Added && !admitted[resident.Key] {
+			parts[i] = NoVote
 		}
 	}
 	return parts, report, nil
@@ -170,7 +172,7 @@ func (s *Standing) part(referendum string) Part {
 		return OnPaper
 	case cause == record.Paper && len(s.Paper) == 0: // an order is carried out for one referendum at least
 		return somePaper
-	case cause == record.Died || cause == record.Other:
+	case cause.CanBeUndone() || cause == record.Moved:
 		return Part(cause)
 	}
 	return NotVoted

@@ -119,18 +119,23 @@ func readVoters(dir string) (*federation.Roll, []clerk.Row, error) {
 	return roll, rows, clerk.CheckResidents(roll, rows)
 }
 
-// fatesOf goes backward through the log, so that a lost credential can take the fate of its replacement.
+// fatesOf goes backward through the log, so that a lost credential can take the fate of its
+// replacement, and a reinstatement is known before what it undoes.
 func fatesOf(cancellations []record.Cancellation) map[sig.PublicKey]residents.Fate {
-	fates := map[sig.PublicKey]residents.Fate{}
+	fates, reinstated := map[sig.PublicKey]residents.Fate{}, map[sig.PublicKey]bool{}
 	for _, c := range slices.Backward(cancellations) {
-		switch c.Cause {
-		case record.Lost:
-			fates[c.Credential] = fates[c.Replacement]
-		case record.Paper:
-			fates[c.Credential] = residents.OnPaper
-		default:
-			fates[c.Credential] = residents.LeftOut
+		var fate residents.Fate
+		switch {
+		case c.Cause == "":
+			reinstated[c.Credential] = true
+		case c.Cause == record.Lost:
+			fate = fates[c.Replacement]
+		case c.Cause == record.Paper:
+			fate = residents.OnPaper
+		case !reinstated[c.Credential]:
+			fate = residents.LeftOut
 		}
+		fates[c.Credential] = max(fates[c.Credential], fate)
 	}
 	return fates
 }

@@ -12,7 +12,7 @@ import (
 // and sorts some columns without the others, and nothing else would show that. The poll books
 // of releases up to 0.7.0 lack both columns.
 const (
-	RowCheckColumn    = "check"        // of the row's own id, name and key
+	RowCheckColumn    = "check"        // of the row's own id, name, key and card
 	LetterCheckColumn = "letter_check" // of the line of the letters or the reserve, up to its code
 )
 
@@ -27,4 +27,12 @@ func CheckValue(cells ...string) string {
 		value[i] = "bcdfghjklmnpqrst"[value[i]%16] // no number, date or word
 	}
 	return string(value)
+}
+
+// RowCheck returns the check value of a poll book's row. One of release 0.8.0, or with a paper key, has no card.
+func RowCheck(id, name, key, card string) string {
+	if card == "" {
+		return CheckValue(id, name, key)
+	}
+	return CheckValue(id, name, key, card)
 }

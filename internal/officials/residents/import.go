@@ -231,7 +231,7 @@ func (im *importer) enterDrawn(keep func(resident, sig.PublicKey)) error {
 
 func (im *importer) enterInPollbook(holder resident, key sig.PublicKey, letterCheck, card string) error {
 	cells := []string{holder[columnID], holder[columnName], hex.EncodeToString(key[:])}
-	return im.pollbook.Write(im.withClass(holder[columnClass], append(cells, CheckValue(cells...), letterCheck, card)...)...)
+	return im.pollbook.Write(im.withClass(holder[columnClass], append(cells, RowCheck(cells[0], cells[1], cells[2], card), letterCheck, card)...)...)
 }
 
 // drawReserve puts the class in a spare letter's id, which is all that a clerk sees of a sealed one.

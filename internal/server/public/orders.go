@@ -15,7 +15,15 @@ func (h *Handler) order(q query) ([]byte, error) {
 	if err != nil {
 		return nil, refused("%v", err)
 	}
-	return orderAnswer(locked(h, func(s Source) (bool, error) { return s.Order(order) }))
+	done, err := locked(h, func(s Source) (bool, error) { return s.Order(order) })
+	if !done || order.Register == nil {
+		return orderAnswer(done, err)
+	}
+	cards, err := locked(h, func(s Source) ([]api.Card, error) { return s.Cards(order) })
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(api.OrderAnswer{Done: true, Cards: cards})
 }
 
 func (h *Handler) notice(q query) ([]byte, error) {

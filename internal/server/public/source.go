@@ -14,6 +14,7 @@ import (
 // afterwards. A referendum is always one of the office's own.
 type Source interface {
 	PoolSource
+	DeskSource
 
 	// OnSeal is called once, before any other method. From then on the replica
 	// calls notify, which does not block, whenever Seal may have a new answer:
@@ -76,7 +77,7 @@ type Source interface {
 	// or ErrNotReady.
 	Cancellation(credential sig.PublicKey) (*record.Order, error)
 
-	// FinalOrders returns a municipal office's cancellations and then its withdrawal,
+	// FinalOrders returns a municipal office's orders about residents and then its withdrawal,
 	// or ErrNotFound before that, or ErrNotReady.
 	FinalOrders() ([]*record.Order, error)
 

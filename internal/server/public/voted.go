@@ -2,10 +2,8 @@ package public
 
 import (
 	"encoding/json"
-	"errors"
 
 	"referendum/api"
-	"referendum/record"
 )
 
 // voted lets a voter's device say early that a code has been used. It tells
@@ -19,14 +17,11 @@ func (h *Handler) voted(q query) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	answer := api.Voted{Referenda: h.ids(referenda)}
-	order, err := locked(h, func(s Source) (*record.Order, error) { return s.Cancellation(credential) })
-	if err == nil && order.Cancel.Cause == record.Paper {
-		answer.Paper = h.ids(h.manifest.Offices[order.Office].ReferendaOf(order.Dispatch.Open))
-	} else if err != nil && !errors.Is(err, api.ErrNotFound) {
+	rights, err := locked(h, func(s Source) (api.Rights, error) { return s.Rights(credential) })
+	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(answer)
+	return json.Marshal(api.Voted{Referenda: h.ids(referenda), Paper: h.ids(rights.Paper), NotAsked: h.ids(rights.NotAsked), Reinstated: rights.Reinstated})
 }
 
 func (h *Handler) ids(referenda []int) []string {

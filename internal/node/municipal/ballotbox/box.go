@@ -9,17 +9,15 @@
 //
 //   - A run is issued at most once, and only by an entry of its own term.
 //   - In each lane a voter has at most one issued run or lodgement, and a token is saved at most once.
-//   - A cancelled credential has neither in a lane that was open then.
+//   - A credential has neither in a lane in which it is cancelled or registered for paper.
 //   - A lane saves nothing until its pool has a floor, and is sealed only with every saved lodgement mixed.
 package ballotbox
 
 import (
 	"slices"
-	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/replica"
-	"referendum/merkle"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -58,10 +56,7 @@ type Box struct {
 	clock      Clock
 	pulse      Pulse
 	waiters    waiters
-	amendments *record.Amendments
-	orders     map[merkle.Hash]bool // those carried out
-	lapsed     time.Time            // the last closing time that the log knows to have come
-	leftOut    []*record.Order      // orders for paper that left out a lane in its overtime
+	amendments amendments
 
 	trusted           map[shuffle.RunID]*finding // what this replica worked out as leader
 	trustedLodgements []byte                     // the entry that it last checked as leader
@@ -92,7 +87,6 @@ func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]b
 	b := &Box{
 		manifest: m, office: office, roll: roll, gateway: sig.NewExchange(secret),
 		spent: make([]federation.Lanes, roll.Len()), cheats: map[int]bool{}, listed: map[int]federation.Lanes{},
-		amendments: record.NewAmendments(m, office, roll), orders: map[merkle.Hash]bool{},
 		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{},
 		held: map[int]federation.Lanes{}, docketBodies: map[string]bool{}, waiters: waiters{byPlace: map[int][]Waiter{}},
 	}
@@ -100,6 +94,7 @@ func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]b
 		b.lanes = append(b.lanes, record.NewBox(m, office, referendum))
 		b.pools = append(b.pools, pool{places: map[int]place{}})
 	}
+	b.amendments = b.newAmendments()
 	return b
 }
 
@@ -202,7 +197,7 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 	case kindOrder:
 		event = b.applyOrder(r)
 	case kindLapse:
-		b.lapsed, event = readLapse(r), Event{}
+		b.amendments.lapsed, event = readLapse(r), Event{}
 	default:
 		return Event{}
 	}
@@ -250,7 +245,7 @@ func (b *Box) Settled(voter int) federation.Lanes { return b.closed | b.spent[vo
 
 // Barred returns the referenda in which a voter has no token, and never will.
 func (b *Box) Barred(voter int) federation.Lanes {
-	return (b.closed | b.CancelledIn(voter)) &^ b.spent[voter]
+	return (b.closed | b.cancelledForGood(voter)) &^ b.spent[voter]
 }
 
 // Cheated reports whether a verdict has named a voter.

@@ -87,6 +87,7 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	lane, requests := c.Lane, c.Requests
 	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted}
 	b.closed |= federation.Lane(lane)
+	b.amendments.lanes[lane].Close()
 	requests = append(requests, b.closeV2(lane)...)
 	for _, g := range b.pools[lane].held() {
 		b.list(g.voter, lane, b.lodgingLane(lane).Request(g.Member()))

@@ -3,6 +3,7 @@ package ballotbox
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -11,57 +12,162 @@ import (
 	"referendum/merkle"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 	"referendum/wire"
 )
 
-// OrderEntry returns the entry that carries out an officials' order.
+// amendments are what the orders in the log have changed.
+//
+// An order stands in each lane that still takes orders and whose own rules allow it. Those are the
+// rules by which auditors read that lane's record, so the two cannot differ.
+type amendments struct {
+	roll  *federation.Roll
+	lanes []laneOrders
+	done  map[merkle.Hash]*record.Order // by sentHash
+
+	cancelled  map[int]*record.Order    // by place on the roll, until it is undone
+	issued     map[int]*record.Order    // by place in the reserve
+	arrived    map[sig.PublicKey]bool   // the former credentials of those who have moved in
+	desks      map[sig.PublicKey]string // their names
+	final      []*record.Order          // those that changed a right to vote, and last any withdrawal
+	withdrawal *record.Order
+
+	lapsed  time.Time       // the last closing time that the log knows to have come
+	leftOut []*record.Order // orders for paper that left out a lane in its overtime
+}
+
+type laneOrders struct {
+	*record.Amendments
+	late []*record.Order // those after the close
+	// registeredBy has for each place the position in final, from 1, of the registration that took it. It is nil before the first.
+	registeredBy []uint32
+}
+
+func (b *Box) newAmendments() amendments {
+	o := amendments{
+		roll: b.roll, done: map[merkle.Hash]*record.Order{}, desks: map[sig.PublicKey]string{}, arrived: map[sig.PublicKey]bool{},
+		cancelled: map[int]*record.Order{}, issued: map[int]*record.Order{},
+	}
+	for lane, referendum := range b.own().Referenda {
+		voted := func(voter int) bool { return b.Spent(voter).Has(lane) }
+		o.lanes = append(o.lanes, laneOrders{Amendments: record.NewAmendments(b.manifest, b.office, referendum, b.roll, voted)})
+	}
+	return o
+}
+
+// OrderEntry returns the entry that carries out an order.
 func OrderEntry(order *record.Order) []byte {
 	text := order.Dispatched()
 	return append(head(kindOrder, shuffle.RunID{}, len(text)), text...)
 }
 
-// CarriedOut reports whether the log has this order with this dispatch, whoever signed it there.
-// The lanes are part of that, since a held lodgement still counts in one that a lying leader has left out.
-// One withdrawal is as good as another.
+// CarriedOut reports whether the log has this order, whoever signed it there. One withdrawal is as good as another.
+// A delegation that has been revoked no longer counts, or officials would take the key for good.
 func (b *Box) CarriedOut(order *record.Order) bool {
-	return b.orders[sentHash(order)] || order.Withdraw != nil && b.withdrawn()
+	if order.Delegate != nil && b.revoked(order.Delegate.Desk) {
+		return false
+	}
+	return b.amendments.done[sentHash(order)] != nil || order.Withdraw != nil && b.withdrawn()
 }
 
+func (b *Box) revoked(desk sig.PublicKey) bool {
+	revocation, err := record.NewRevocation(b.manifest, b.office, record.Revocation{Desk: desk})
+	return err == nil && b.CarriedOut(revocation)
+}
+
+// sentHash tells the copies of a cancellation apart by their dispatch. The lanes are part of that, since
+// a held lodgement still counts in one that a lying leader has left out. No other order is new by its dispatch alone.
 func sentHash(order *record.Order) merkle.Hash {
 	hash := order.Hash()
+	if order.Cancel == nil {
+		return hash
+	}
 	return sha256.Sum256(wire.AppendU64(append(hash[:], order.Dispatch.Sender[:]...), uint64(order.Dispatch.Open)))
 }
 
 // CheckOrder says why an order cannot be carried out now, with record.ErrCannotAmend.
+func (b *Box) CheckOrder(order *record.Order) error {
+	_, err := b.lanesFor(order)
+	return err
+}
+
+// takingOrders returns the lanes whose online or paper polls are open, as far as the log knows.
+func (b *Box) takingOrders() federation.Lanes { return b.own().Lanes()&^b.closed | b.PaperOpen() }
+
+// lanesFor returns the lanes in which an order could stand now.
+func (b *Box) lanesFor(order *record.Order) (federation.Lanes, error) {
+	switch {
+	case !b.manifest.Covers(order.Office, b.office):
+		return 0, refuse("it is addressed to " + b.manifest.Offices[order.Office].ID)
+	case b.withdrawn():
+		return 0, refuse("the vote is withdrawn")
+	case order.Withdraw != nil:
+		return b.own().Lanes() &^ b.closed, nil
+	case order.Extend != nil:
+		return b.allowing(order, b.own().LanesOf(order.Extend.Referendum))
+	case b.issuesAgain(order):
+		return 0, refuse("that letter of the reserve has been issued already")
+	case order.Admit != nil && order.Admit.Departure != nil && b.amendments.arrived[order.Admit.Departure.Credential]:
+		return 0, refuse("the resident has been admitted already")
+	case order.Cancel != nil:
+		return b.lanesToCancel(order)
+	case order.Register != nil:
+		return b.allowing(order, b.PaperOpen()&order.Register.Lanes)
+	}
+	return b.allowing(order, b.takingOrders())
+}
+
+// issuesAgain looks beyond each lane, since a letter that is good in only some is still one resident's.
+func (b *Box) issuesAgain(order *record.Order) bool {
+	spare, issues := order.Issues()
+	place, onRoll := b.roll.Index(spare)
+	return issues && onRoll && b.amendments.issued[place] != nil
+}
+
+// allowing returns those of some lanes whose rules allow an order, or else why none does.
+func (b *Box) allowing(order *record.Order, lanes federation.Lanes) (allowed federation.Lanes, why error) {
+	for lane := range lanes.All() {
+		switch err := b.amendments.lanes[lane].Check(order); {
+		case err == nil:
+			allowed |= federation.Lane(lane)
+		case why == nil || errors.Is(why, record.ErrNotAsked):
+			why = err
+		}
+	}
+	if allowed != 0 {
+		return allowed, nil
+	}
+	return 0, cmp.Or(why, refuse("every referendum has closed"))
+}
+
+// lanesToCancel leaves out those in which the credential has voted.
 //
 // An issued run has spent its members' entitlements, and a run with a cancelled member
 // is void. So whichever of the two entries comes first wins, and no resident gets a
 // token both for a credential and for its replacement. A saved lodgement bars the order
 // likewise. A held one may never count, so the order withdraws it.
-func (b *Box) CheckOrder(order *record.Order) error {
-	if err := b.amendments.Check(order); err != nil || order.Withdraw != nil {
-		return err
+func (b *Box) lanesToCancel(order *record.Order) (federation.Lanes, error) {
+	lanes, err := b.allowing(order, b.takingOrders())
+	if err != nil {
+		return 0, err
 	}
-	open, why := b.own().Lanes()&^b.closed, ""
-	if order.Extend != nil {
-		if open&b.own().LanesOf(order.Extend.Referendum) == 0 {
-			why = "the office has closed this referendum"
-		}
-	} else if voter, _ := b.roll.Index(order.Cancel.Credential); open == 0 {
-		why = "every referendum has closed"
-	} else if b.spent[voter]&open != 0 {
-		why = "the credential has voted"
-	} else if meant := order.Dispatch.Open; meant&^b.openAt(b.lapsed) != 0 {
-		return b.otherLanes(meant, b.openAt(b.lapsed))
+	voter, _ := b.roll.Index(order.Cancel.Credential)
+	lanes &^= b.Spent(voter)
+	switch meant, open := order.Dispatch.Open, lanes&b.PaperOpen(); {
+	case b.amendments.cancelled[voter] != nil:
+		return 0, refuse("the credential is cancelled already")
+	case lanes == 0 || b.Spent(voter)&^b.closed != 0:
+		return 0, refuse("the credential has voted")
+	case meant&^open != 0:
+		return 0, b.otherLanes(meant, open)
 	}
-	if why != "" {
-		return fmt.Errorf("%w: %s", record.ErrCannotAmend, why)
-	}
-	return nil
+	return lanes, nil
 }
 
+func refuse(why string) error { return fmt.Errorf("%w: %s", record.ErrCannotAmend, why) }
+
 func (b *Box) otherLanes(meant, open federation.Lanes) error {
-	return fmt.Errorf("%w: it is meant for %s, but what is open is %s", record.ErrCannotAmend, b.names(meant), cmp.Or(b.names(open), "nothing"))
+	return refuse(fmt.Sprintf("it is meant for %s, but what is open is %s", b.names(meant), cmp.Or(b.names(open), "nothing")))
 }
 
 func (b *Box) names(lanes federation.Lanes) string {
@@ -72,8 +178,9 @@ func (b *Box) names(lanes federation.Lanes) string {
 	return strings.Join(ids, ", ")
 }
 
+// judgeOrder takes no order twice. A second copy of a registration could take a card that the first passed over.
 func (b *Box) judgeOrder(f *finding) []byte {
-	if f.order == nil || b.CheckOrder(f.order) != nil {
+	if f.order == nil || b.CarriedOut(f.order) || b.CheckOrder(f.order) != nil {
 		return nil
 	}
 	return OrderEntry(f.order)
@@ -85,31 +192,89 @@ func (b *Box) applyOrder(r *wire.Reader) Event {
 		r.Fail("%v", err)
 		return Event{}
 	}
-	b.amendments.Apply(order)
-	b.orders[sentHash(order)] = true
-	// From here on, these are the lanes whose logs have it. Only paper can leave one out: a lost
-	// letter whose lodgement stood could share a batch with its replacement, which no holder would record.
-	if order.Cancel == nil || order.Cancel.Cause != record.Paper || order.Dispatch.Open == 0 {
-		order.Dispatch.Open = b.own().Lanes() &^ b.closed
+	b.amendments.done[sentHash(order)] = order
+	meant := order.Dispatch.Open
+	order.Dispatch.Open = 0 // Judge has dealt with it, by the rules of the release that ran then
+	lanes, _ := b.lanesFor(order)
+	// Only paper can leave a lane out: a lost letter whose lodgement stood could share a batch
+	// with its replacement, which no holder would record.
+	if order.Cancel != nil && order.Cancel.Cause == record.Paper && meant != 0 && meant != lanes {
+		lanes, b.amendments.leftOut = lanes&meant, append(b.amendments.leftOut, order)
 	}
-	for lane := range order.Dispatch.Open.All() {
+	order.Dispatch.Open = lanes // from here on, those in which it stands
+	b.remember(order)
+	for lane := range lanes.All() {
 		b.enforce(order, lane)
 	}
-	b.catchUpPaper(order)
+	if order.Extend != nil {
+		b.catchUpPaper(lanes)
+	}
 	return Event{Order: order}
 }
 
-// enforce makes an order stand in a lane.
+// remember keeps what an order means for the whole office.
+func (b *Box) remember(order *record.Order) {
+	o := &b.amendments
+	switch {
+	case order.Extend != nil || order.Revoke != nil:
+		return
+	case order.Delegate != nil:
+		o.desks[order.Delegate.Desk] = order.Delegate.Name
+		return
+	case order.Withdraw != nil:
+		o.withdrawal = order
+	case order.Register != nil:
+		order.Took = make([]federation.Lanes, len(order.Register.Cards))
+	case order.Cancel != nil:
+		o.cancelled[b.placeOf(order.Cancel.Credential)] = order
+	case order.Admit != nil && order.Admit.Departure != nil:
+		o.arrived[order.Admit.Departure.Credential] = true
+	case order.Reinstate != nil:
+		delete(o.cancelled, b.placeOf(order.Reinstate.Credential))
+	}
+	if spare, issues := order.Issues(); issues {
+		o.issued[b.placeOf(spare)] = order
+	}
+	o.final = append(o.final, order)
+}
+
+// placeOf finds a credential that is known to be on the roll.
+func (b *Box) placeOf(credential sig.PublicKey) int {
+	voter, _ := b.roll.Index(credential)
+	return voter
+}
+
+// enforce makes an order stand in a lane. A closed lane's box never changes, and what it holds can never be saved.
 func (b *Box) enforce(order *record.Order, lane int) {
-	b.lanes[lane].Order(order)
-	if order.Cancel != nil {
-		voter, _ := b.roll.Index(order.Cancel.Credential)
+	l := &b.amendments.lanes[lane]
+	ended := l.Apply(order)
+	if order.Register != nil {
+		if len(ended) == 0 {
+			return // so a pile that is read again adds nothing to the public record
+		}
+		b.noteCards(order, lane, ended)
+	}
+	switch {
+	case b.closed.Has(lane):
+		l.late = append(l.late, order)
+		return
+	case order.Register != nil:
+		b.lanes[lane].Registration(order, len(ended))
+	default:
+		b.lanes[lane].Order(order)
+	}
+	for _, voter := range ended {
 		b.withdraw(voter, lane)
 	}
 }
 
-// Electorate returns the number of entitled places.
-func (b *Box) Electorate() int { return b.amendments.Electorate() }
+// LateOrders returns those that came to stand in a lane after its close. The slice is only ever appended to.
+func (b *Box) LateOrders(lane int) []*record.Order { return b.amendments.lanes[lane].late }
+
+// Amended returns what all of a lane's orders have done, and what those after its close have.
+func (b *Box) Amended(lane int) (total, late record.Amended) {
+	return b.amendments.lanes[lane].Counts()
+}
 
 // Closes returns a lane's closing time, with any extension.
-func (b *Box) Closes(lane int) time.Time { return b.amendments.Closes(b.own().Referenda[lane]) }
+func (b *Box) Closes(lane int) time.Time { return b.amendments.lanes[lane].Closes() }

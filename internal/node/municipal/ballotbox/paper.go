@@ -9,9 +9,10 @@ import (
 	"referendum/wire"
 )
 
-// A paper ballot is for just the lanes whose closing time has not come. The log has no clock, and a
+// A paper ballot is for just the lanes whose paper polls have not closed. The log has no clock, and a
 // refusal must be final although a copy of the order may be on its way into the log. So a replica's clock
 // never refuses an order as late. The leader logs a lapse, and behind that every replica refuses it alike.
+// It does so only when somebody asks, so an idle office logs none.
 
 // paperDoubt is how long before a closing time another replica may take it to have come.
 const paperDoubt = 5 * time.Second
@@ -19,32 +20,42 @@ const paperDoubt = 5 * time.Second
 // EntryFor returns what a leader proposes at some time for an order that has passed [Box.CheckOrder], if anything.
 // It is record.ErrCannotAmend if the order is for paper, and leaves out a lane that will be open for a while.
 func (b *Box) EntryFor(order *record.Order, now time.Time) ([]byte, error) {
-	meant, open := order.Dispatch.Open, b.openAt(now)
+	lanes, err := b.lanesFor(order)
+	if err != nil {
+		return nil, err
+	}
+	meant, open := order.Dispatch.Open, lanes&b.paperOpenAt(now)
+	if order.Cancel == nil || meant == 0 {
+		if order.Register == nil {
+			lanes &= b.closed // such an order also stands in a lane in overtime
+		}
+		meant, open = lanes, lanes&open
+	}
 	switch {
-	case order.Cancel == nil || meant == 0 || meant == open:
+	case meant == open:
 		return OrderEntry(order), nil
 	case meant&^open != 0:
-		return wire.AppendU64(head(kindLapse, shuffle.RunID{}, 8), uint64(b.lastClosingBy(now).UnixMilli())), nil
-	case b.openAt(now.Add(paperDoubt))&^meant != 0:
+		return b.LapseEntry(now), nil
+	case lanes&b.paperOpenAt(now.Add(paperDoubt))&^meant != 0:
 		return nil, b.otherLanes(meant, open)
 	}
 	return nil, nil
 }
 
-// catchUpPaper takes each order that has been applied. A lane in overtime can still be extended, and whoever
-// has given up their code for the other lanes' paper ballots since its closing time is then owed its own too,
-// unless their held lodgement has been saved there meanwhile.
-func (b *Box) catchUpPaper(order *record.Order) {
-	if order.Extend == nil {
-		if order.Dispatch.Open != b.own().Lanes()&^b.closed {
-			b.leftOut = append(b.leftOut, order)
-		}
-		return
+// LapseEntry returns the entry that tells the log which paper polls have closed by some time, or nil if it knows.
+func (b *Box) LapseEntry(now time.Time) []byte {
+	if b.PaperOpen()&^b.paperOpenAt(now) == 0 {
+		return nil
 	}
-	extended := b.own().LanesOf(order.Extend.Referendum)
-	for _, paper := range b.leftOut {
-		voter, _ := b.roll.Index(paper.Cancel.Credential)
-		owed := extended &^ (paper.Dispatch.Open | b.spent[voter])
+	return wire.AppendU64(head(kindLapse, shuffle.RunID{}, 8), uint64(b.lastClosingBy(now).UnixMilli()))
+}
+
+// catchUpPaper follows an extension. A lane in overtime can still be extended, and whoever has given up their
+// letter for the other lanes' paper ballots since its closing time is then owed its own too, unless they have voted there.
+func (b *Box) catchUpPaper(extended federation.Lanes) {
+	for _, paper := range b.amendments.leftOut {
+		voter := b.placeOf(paper.Cancel.Credential)
+		owed := extended & b.EntitledIn(voter) &^ b.Spent(voter)
 		for lane := range owed.All() {
 			b.enforce(paper, lane)
 		}
@@ -52,12 +63,21 @@ func (b *Box) catchUpPaper(order *record.Order) {
 	}
 }
 
-// openAt returns the lanes that are not closed, and whose closing time is after a given one.
-func (b *Box) openAt(now time.Time) federation.Lanes {
-	open := b.own().Lanes() &^ b.closed
-	for lane := range open.All() {
-		if !now.Before(b.Closes(lane)) {
-			open &^= b.own().LanesOf(b.own().Referenda[lane])
+// PaperCloses returns when a lane's paper polls close. They close no earlier than the online ones.
+func (b *Box) PaperCloses(lane int) time.Time {
+	if b.amendments.lanes[lane].TakesLateOrders() {
+		return b.manifest.Referenda[b.own().Referenda[lane]].PaperCloses
+	}
+	return b.Closes(lane)
+}
+
+// PaperOpen returns the lanes whose paper polls are open, as far as the log knows.
+func (b *Box) PaperOpen() federation.Lanes { return b.paperOpenAt(b.amendments.lapsed) }
+
+func (b *Box) paperOpenAt(now time.Time) (open federation.Lanes) {
+	for lane, l := range b.amendments.lanes {
+		if now.Before(b.PaperCloses(lane)) && (l.TakesLateOrders() || !b.closed.Has(lane)) {
+			open |= federation.Lane(lane)
 		}
 	}
 	return open
@@ -66,7 +86,7 @@ func (b *Box) openAt(now time.Time) federation.Lanes {
 // lastClosingBy keeps the time at which a resident came out of the log.
 func (b *Box) lastClosingBy(now time.Time) (last time.Time) {
 	for lane := range b.own().Lanes().All() {
-		if closes := b.Closes(lane); !closes.After(now) && closes.After(last) {
+		if closes := b.PaperCloses(lane); !closes.After(now) && closes.After(last) {
 			last = closes
 		}
 	}
@@ -77,7 +97,7 @@ func readLapse(r *wire.Reader) time.Time { return time.UnixMilli(int64(r.U64()))
 
 // judgeLapse needs no clock, since no follower stores the entry early. The entry is its own effect.
 func (b *Box) judgeLapse(entry []byte) []byte {
-	if _, _, r := split(entry); !readLapse(r).After(b.lapsed) || r.Done() != nil {
+	if _, _, r := split(entry); !readLapse(r).After(b.amendments.lapsed) || r.Done() != nil {
 		return nil
 	}
 	return entry

@@ -55,10 +55,10 @@ func (l *Line) met(v *voter) federation.Lanes {
 
 // mayCast returns the lanes in which a place on the roll can still get a ballot into the log.
 func (l *Line) mayCast(index int) federation.Lanes {
-	if !l.Box.Entitled(index) || l.Box.Cheated(index) {
+	if l.Box.Cheated(index) {
 		return 0
 	}
-	return l.office.Lanes() &^ l.Box.Settled(index)
+	return l.Box.EntitledIn(index) &^ l.Box.Settled(index)
 }
 
 // unlisted returns the lanes in which a join is still to be served or listed.

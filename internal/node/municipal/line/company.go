@@ -216,7 +216,7 @@ func (l *Line) hasCompany(v *voter, lanes federation.Lanes, now time.Time) bool 
 
 // absent returns about how many on the roll have neither a token in a lane nor a join. It is never too many.
 func (l *Line) absent(lane int) int {
-	return max(l.Box.Electorate()-int(l.Box.Tokens(lane))-len(l.present), 0)
+	return max(l.Box.Electorate(lane)-int(l.Box.Tokens(lane))-len(l.present), 0)
 }
 
 // askLatecomers has those lodge who joined after last call, and are still waiting as the closing time of some lanes

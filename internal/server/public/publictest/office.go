@@ -43,6 +43,7 @@ type Published struct {
 	Fillings   []record.Filling
 	Conflicts  []federation.Statement
 	KeptOut    []record.KeptOut
+	LateOrders []*record.Order
 	Signed     []federation.Statement
 }
 

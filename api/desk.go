@@ -1,0 +1,71 @@
+package api
+
+import (
+	"encoding/hex"
+	"errors"
+	"strconv"
+
+	"referendum/federation"
+	"referendum/record"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+const (
+	// DepartureDir is where each replica signs that a credential was cancelled for a move.
+	DepartureDir = "departures/"
+	// LateOrdersDir lies in the directory of a municipal office's referendum. It has the orders that were
+	// carried out after the close, in pages of OrdersPerPage. The last page has fewer.
+	LateOrdersDir = "late-orders/"
+
+	// maxLatePages is room for a million orders, or 250 million cards. It bounds what a lying replica can make a reader fetch.
+	maxLatePages = 1024
+	maxLateBytes = 1 << 30
+)
+
+// DepartureName returns the name of a credential's departure.
+func DepartureName(credential sig.PublicKey) string {
+	return DepartureDir + hex.EncodeToString(credential[:])
+}
+
+func lateOrdersName(m *federation.Manifest, referendum, page int) string {
+	return ReferendumName(m, referendum, LateOrdersDir+strconv.Itoa(page))
+}
+
+// SignLateOrders encodes one page of what [Reader.LateOrders] reads, or returns ErrNotFound.
+func SignLateOrders(signer *federation.Signer, referendum, page int, all []*record.Order) ([]byte, error) {
+	if page < 0 || page > len(all)/OrdersPerPage {
+		return nil, ErrNotFound
+	}
+	return signList(signer, lateOrdersName(signer.Manifest(), referendum, page), pageOf(all, page), func(b []byte, o *record.Order) []byte {
+		return wire.AppendBytes(b, o.Encode())
+	}), nil
+}
+
+func pageOf(all []*record.Order, page int) []*record.Order {
+	return all[page*OrdersPerPage : min((page+1)*OrdersPerPage, len(all))]
+}
+
+// LateOrders returns the texts of the orders that one replica of a municipal office has carried out since a
+// referendum closed, in the order of its log. It checks none of them. The list can grow until the paper polls close.
+func (r Reader) LateOrders(referendum int) (all [][]byte, _ error) {
+	size := 0
+	for page := 0; page < maxLatePages && size < maxLateBytes; page++ {
+		texts, err := readList(r, lateOrdersName(r.Manifest, referendum, page), func(r *wire.Reader) []byte {
+			text := r.Bytes(record.MaxOrderSize)
+			size += len(text)
+			return text
+		})
+		if all = append(all, texts...); err != nil || len(texts) != OrdersPerPage {
+			return all, err
+		}
+	}
+	return nil, errors.New("the list of late orders is over its limit")
+}
+
+// DeskStatus counts what orders have done in one referendum at one municipal office.
+type DeskStatus struct {
+	record.Amended
+	// Late is the part of that which came after the close, and is in no seal.
+	Late record.Amended `json:"late"`
+}

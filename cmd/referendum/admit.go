@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/setup"
+	"referendum/record"
+	"referendum/sig"
+)
+
+type reinstateCmd struct {
+	Resident string `arg:"" help:"The resident's id in the poll book."`
+	deskFlags
+	signing
+}
+
+func (c *reinstateCmd) Run(ctx context.Context) error {
+	d, err := c.open(c.Resident)
+	if err != nil {
+		return err
+	}
+	defer d.client.Close()
+	row, standing, err := d.find(ctx, c.Resident)
+	if err != nil {
+		return err
+	}
+	order, err := standing.Reinstatement(d.client.Manifest(), d.office)
+	if err != nil {
+		return fmt.Errorf("resident %v: %w", row, err)
+	}
+	if done, err := d.give(ctx, &c.signing, order); !done {
+		return err
+	}
+	fmt.Fprintf(stdout, "%s has undone the cancellation of resident %v, whose letter is good again for all that is still open.\n"+
+		"  If a ballot of theirs was held, the cancellation withdrew it, and they must vote again.\n", c.Office, row)
+	return nil
+}
+
+type admitCmd struct {
+	Letter string `arg:"" help:"The id on the letter of the reserve that the resident gets."`
+	ID     string `required:"" help:"The resident's id in the register."`
+	Name   string `required:"" help:"The resident's name. Neither is published."`
+	Moved  string `xor:"origin" required:"" placeholder:"DEPARTURE" help:"What cancel --cause moved printed at the office that the resident has left."`
+	New    bool   `xor:"origin" required:"" help:"The resident is on no office's roll."`
+	deskFlags
+	signing
+}
+
+func (c *admitCmd) Run(ctx context.Context) error {
+	// Two commands that shared a supplement could give one resident two letters.
+	lock := flock.New(c.PollBook + clerk.AddedSuffix + ".lock")
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	d, err := c.open()
+	if err != nil {
+		return err
+	}
+	defer d.client.Close()
+	row, err := d.book.Newcomer(c.Letter, c.ID, c.Name)
+	if err != nil {
+		return err
+	}
+	m, admission := d.client.Manifest(), record.Admission{Credential: row.Key}
+	if !c.New {
+		if admission.Departure, err = d.departure(ctx, c.Moved); err != nil {
+			return err
+		}
+	}
+	order, err := record.NewAdmission(m, d.office, admission)
+	if err != nil {
+		return err
+	}
+	if done, err := d.give(ctx, &c.signing, order); !done {
+		return err
+	}
+	if err := d.book.Add(row); err != nil {
+		return fmt.Errorf("the resident is admitted, but is not in the poll book's supplement, so run this again: %w", err)
+	}
+	fmt.Fprintf(stdout, "%s has admitted resident %v. The letter %s is now good. Hand it to the resident unopened.\n", c.Office, row, c.Letter)
+	for i := 0; !c.New && i < len(admission.Departure.Used); i++ {
+		if referendum := admission.Departure.Used[i]; m.Offices[d.office].Holds(referendum) {
+			fmt.Fprintf(stdout, "  It has no vote on %s, since the resident had none left.\n", m.Referenda[referendum].ID)
+		}
+	}
+	return nil
+}
+
+// departureOf returns what one office's clerk passes to another's. It is public, and proves nothing by itself.
+func departureOf(m *federation.Manifest, move *record.Order) string {
+	return fmt.Sprintf("%s can admit the resident with --moved %s/%x", m.Offices[move.Cancel.To].ID, m.Offices[move.Office].ID, move.Cancel.Credential[:])
+}
+
+// departure fetches the proof from the office that the resident has left.
+func (d *desk) departure(ctx context.Context, name string) (*record.Departure, error) {
+	id, digits, _ := strings.Cut(name, "/")
+	credential, err := hex.DecodeString(digits)
+	if err != nil || len(credential) != len(sig.PublicKey{}) {
+		return nil, errors.New("--moved takes an office's id, a slash and 64 characters, as `cancel --cause moved` and `voted` print them")
+	}
+	from, err := setup.FindOffice(d.client.Manifest(), id)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, d.timeout)
+	defer cancel()
+	departure, err := d.client.Departure(ctx, from, sig.PublicKey(credential))
+	if errors.Is(err, api.ErrNotFound) {
+		return nil, fmt.Errorf("%s has not cancelled that letter for a move", id)
+	}
+	return departure, err
+}

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/setup"
+)
+
+// scansAtOnce is how many cards are registered before their lines are printed.
+const scansAtOnce = 4096
+
+type deskScanCmd struct {
+	List       string   `placeholder:"FILE" help:"In place of a scanner: a file with a card's number on each line, or a table with a column card or id."`
+	Office     string   `required:"" placeholder:"ID" help:"The desk's office."`
+	Key        string   `required:"" placeholder:"FILE" help:"The desk's .key file."`
+	PollBook   []string `default:"pollbook.csv" placeholder:"FILE" sep:"none" help:"The office's poll book (default: ${default}). Repeat it for each place that shares its box."`
+	Tray       string   `placeholder:"NAME" help:"A name for this pile of cards, by which it can be read again (default: a list's content, or a new name)."`
+	Referendum []string `placeholder:"ID" help:"Each question that these cards are for (default: all of the office's)."`
+	errand
+}
+
+// cardsRefusedError has its own exit status, since a desk that refuses a card has worked as it should.
+type cardsRefusedError struct{}
+
+func (cardsRefusedError) Error() string {
+	return "some ballots must stay out of the box: see the lines with REFUSE and PARTLY"
+}
+func (cardsRefusedError) ExitCode() int { return 2 }
+
+// A reading is one run of the command.
+type reading struct {
+	clerk.Tray
+	verdicts map[clerk.Verdict]int
+}
+
+func (c *deskScanCmd) Run(ctx context.Context) error {
+	r, err := c.begin()
+	if err != nil {
+		return err
+	}
+	defer r.Client.Close()
+	cards := clerk.Cards{}
+	books, err := readEach(c.PollBook, func(path string) (*clerk.PollBook, error) {
+		book, err := clerk.ReadPollBook(path)
+		if err != nil {
+			return nil, err
+		}
+		return book, cards.Add(book)
+	})
+	switch {
+	case err != nil:
+		return err
+	case c.List != "":
+		err = r.readList(ctx, c.List, cards, books)
+	case len(cards) == 0:
+		return errors.New("the poll book has no column card, so give a --list with a column id")
+	default:
+		err = r.readScanner(ctx, cards)
+	}
+	return r.finish(err)
+}
+
+func (c *deskScanCmd) begin() (*reading, error) {
+	m, office, err := c.findOffice(c.Office)
+	if err != nil {
+		return nil, err
+	}
+	r := &reading{clerk.Tray{Office: office, Name: c.Tray, Timeout: c.Timeout}, map[clerk.Verdict]int{}}
+	if r.Key, err = setup.ReadKey(c.Key); err != nil {
+		return nil, err
+	}
+	if r.Lanes, err = findLanes(m, office, c.Referendum); err != nil {
+		return nil, err
+	}
+	r.Client = remote.NewClient(m, remote.ClientConfig{Official: true})
+	return r, nil
+}
+
+func (r *reading) readList(ctx context.Context, path string, cards clerk.Cards, books []*clerk.PollBook) error {
+	scans, tray, notes, err := clerk.ReadScans(path, cards, books)
+	if err != nil {
+		return err
+	}
+	for _, note := range notes {
+		fmt.Fprintln(os.Stderr, note)
+	}
+	r.Name = cmp.Or(r.Name, tray)
+	for some := range slices.Chunk(scans, scansAtOnce) {
+		if err := r.register(ctx, some); err != nil {
+			return fmt.Errorf("the list is not done, and is safe to read again: %w", err)
+		}
+	}
+	return nil
+}
+
+// readScanner answers each card at once. Those that are read meanwhile go together.
+func (r *reading) readScanner(ctx context.Context, cards clerk.Cards) error {
+	if r.Name == "" {
+		r.Name = "tray-" + rand.Text()[:10]
+	}
+	fmt.Fprintf(os.Stderr, "Scan the cards, and end with Ctrl-D. To read these same cards again, give --tray %s.\n", r.Name)
+	lines, waiting := bufio.NewScanner(os.Stdin), make(chan clerk.Scan, scansAtOnce)
+	go func() {
+		defer close(waiting)
+		for lines.Scan() {
+			if strings.TrimSpace(lines.Text()) != "" {
+				waiting <- cards.Scan(lines.Text())
+			}
+		}
+	}()
+	for {
+		var scans []clerk.Scan
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case first, more := <-waiting:
+			if !more {
+				return lines.Err()
+			}
+			scans = append(scans, first)
+		}
+		for range len(waiting) {
+			scans = append(scans, <-waiting)
+		}
+		// An office that was silent may be back for the next card.
+		if err := r.register(ctx, scans); errors.Is(err, api.ErrRefused) || stdout.err.Load() != nil {
+			return err
+		} else if err != nil {
+			fmt.Fprintln(os.Stderr, err)
+		}
+	}
+}
+
+// register prints a line for each card, and returns the first reason why one is not known.
+func (r *reading) register(ctx context.Context, scans []clerk.Scan) (trouble error) {
+	r.Register(ctx, scans)
+	var text []byte
+	for i := range scans {
+		verdict, line := scans[i].Verdict()
+		r.verdicts[verdict]++
+		text, trouble = fmt.Appendln(text, line), cmp.Or(trouble, scans[i].Err)
+	}
+	_, err := stdout.Write(text)
+	return cmp.Or(err, trouble)
+}
+
+func (r *reading) finish(err error) error {
+	var counts []string
+	for _, verdict := range clerk.Verdicts {
+		if n := r.verdicts[verdict]; n > 0 {
+			counts = append(counts, fmt.Sprint(n, " ", verdict))
+		}
+	}
+	if counts != nil {
+		fmt.Fprintf(os.Stderr, "Tray %s: %s.\n", r.Name, strings.Join(counts, ", "))
+	}
+	switch {
+	case err != nil:
+		return err
+	case r.verdicts[clerk.Unknown] > 0:
+		return fmt.Errorf("read each card that is still UNKNOWN again, with --tray %s", r.Name)
+	case r.verdicts[clerk.Refuse]+r.verdicts[clerk.Partly] > 0:
+		return cardsRefusedError{}
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package ballotbox
+
+import (
+	"referendum/api"
+	"referendum/federation"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// noteCards keeps which places the latest order, a registration, has taken in a lane. They are in the order of its cards.
+func (b *Box) noteCards(order *record.Order, lane int, taken []int) {
+	l := &b.amendments.lanes[lane]
+	if l.registeredBy == nil {
+		l.registeredBy = make([]uint32, b.roll.Len())
+	}
+	for i, card := range order.Register.Cards {
+		if len(taken) > 0 && b.roll.Key(taken[0]) == card {
+			order.Took[i] |= federation.Lane(lane)
+			l.registeredBy[taken[0]], taken = uint32(len(b.amendments.final)), taken[1:]
+		}
+	}
+}
+
+// PaperIn returns the lanes in which a place votes on paper.
+func (b *Box) PaperIn(voter int) federation.Lanes {
+	return b.lanesWhere(voter, func(a *record.Amendments, voter int) bool { return a.Cause(voter) == record.Paper })
+}
+
+// RegisteredForPaper returns how many vote on paper in a lane, and whether no entry can change that any more.
+// After late paper polls have closed, that takes the entry of [Box.LapseEntry].
+func (b *Box) RegisteredForPaper(lane int) (n uint64, final bool) {
+	total, _ := b.Amended(lane)
+	return b.manifest.PaperAtStart(b.office, b.own().Referenda[lane]) + total.Paper, !b.takingOrders().Has(lane)
+}
+
+// Cards says what became of each card of a registration, or returns nil if that is not carried out.
+// Only the one registration that took a card in a lane ever has it as registered there.
+func (b *Box) Cards(sent *record.Order) []api.Card {
+	order := b.amendments.done[sentHash(sent)]
+	if order == nil {
+		return nil
+	}
+	cards := make([]api.Card, len(order.Took))
+	for i, credential := range order.Register.Cards {
+		cards[i] = api.Card{}
+		asked := order.Register.Lanes
+		if voter, onRoll := b.roll.Index(credential); onRoll {
+			asked &= b.own().LanesAt(voter)
+		}
+		for lane := range asked.All() {
+			fate := api.CardFate{Outcome: api.Registered}
+			if !order.Took[i].Has(lane) {
+				fate = b.passedOver(order, credential, lane)
+			}
+			cards[i][b.manifest.Referenda[b.own().Referenda[lane]].ID] = fate
+		}
+	}
+	return cards
+}
+
+// passedOver says why a registration has not taken a card in a lane.
+func (b *Box) passedOver(order *record.Order, credential sig.PublicKey, lane int) api.CardFate {
+	l := &b.amendments.lanes[lane]
+	switch voter, onRoll := b.roll.Index(credential); {
+	case !onRoll:
+	case l.registeredBy != nil && l.registeredBy[voter] != 0:
+		first := b.amendments.final[l.registeredBy[voter]-1].Register
+		if first.Desk == order.Register.Desk && first.Tray == order.Register.Tray {
+			return api.CardFate{Outcome: api.Repeated}
+		}
+		return api.CardFate{Outcome: api.SecondCard, Desk: b.amendments.desks[first.Desk]}
+	case b.Spent(voter).Has(lane):
+		return api.CardFate{Outcome: api.VotedOnline}
+	case l.Cause(voter) != "":
+		return api.CardFate{Outcome: api.WasCancelled, Cause: l.Cause(voter)}
+	case l.Entitled(voter) && !order.Dispatch.Open.Has(lane):
+		return api.CardFate{Outcome: api.PollsClosed}
+	}
+	return api.CardFate{Outcome: api.NoVote}
+}

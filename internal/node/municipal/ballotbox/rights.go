@@ -1,0 +1,118 @@
+package ballotbox
+
+import (
+	"slices"
+
+	"referendum/federation"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// This file says what the orders have left each place on the roll.
+//
+// A withdrawal cancels, from its place in the log on, every credential that is still good. So the rules
+// that keep a cancelled credential out of every later run and pool end the vote, and what was saved stays saved.
+
+// EntitledIn returns the lanes in which a place on the roll has the right to vote online, used or not.
+// An order changes that only in the lanes whose sealed logs have it, so it agrees with an audit of each.
+func (b *Box) EntitledIn(voter int) federation.Lanes {
+	return b.lanesWhere(voter, (*record.Amendments).EntitledOnline) &^ b.withdrawnIn()
+}
+
+// CancelledIn returns the lanes in which an order has taken a place's right to vote online.
+func (b *Box) CancelledIn(voter int) federation.Lanes {
+	return b.lanesWhere(voter, (*record.Amendments).CancelledOnline) | b.lanesWhere(voter, (*record.Amendments).EntitledOnline)&b.withdrawnIn()
+}
+
+// cancelledForGood is CancelledIn without what officials can undo. A run or a lodgement that is
+// on its way into the log would count behind a reinstatement.
+func (b *Box) cancelledForGood(voter int) federation.Lanes {
+	lanes := b.CancelledIn(voter)
+	if order := b.amendments.cancelled[voter]; order != nil && order.Cancel.Cause.CanBeUndone() && !b.withdrawn() {
+		lanes &^= order.Dispatch.Open
+	}
+	return lanes
+}
+
+func (b *Box) lanesWhere(voter int, holds func(*record.Amendments, int) bool) (lanes federation.Lanes) {
+	for lane := range b.amendments.lanes {
+		if holds(b.amendments.lanes[lane].Amendments, voter) {
+			lanes |= federation.Lane(lane)
+		}
+	}
+	return lanes
+}
+
+// HandedOut reports whether a place is some resident's: it is of the electorate, or an order has issued it.
+func (b *Box) HandedOut(voter int) bool {
+	return voter < b.roll.Electorate() || b.amendments.issued[voter] != nil
+}
+
+// Electorate returns the number of places that are entitled in a lane.
+func (b *Box) Electorate(lane int) int { return b.amendments.lanes[lane].Electorate() }
+
+// Cancellation returns the officials' order that has cancelled a place and is not undone, or nil.
+func (b *Box) Cancellation(voter int) *record.Order { return b.amendments.cancelled[voter] }
+
+// Reinstated returns how often a place's cancellation has been undone.
+func (b *Box) Reinstated(voter int) (times int) {
+	for _, l := range b.amendments.lanes {
+		times = max(times, l.Reinstated(voter))
+	}
+	return times
+}
+
+// Replacements returns the proof for each of some credentials that an order has issued.
+func (a *amendments) Replacements(credentials []sig.PublicKey) map[sig.PublicKey]federation.Replacement {
+	if len(a.issued) == 0 {
+		return nil
+	}
+	proofs := map[sig.PublicKey]federation.Replacement{}
+	for _, credential := range credentials {
+		if place, found := a.roll.Index(credential); found && a.issued[place] != nil {
+			proofs[credential] = a.issued[place].Replacement()
+		}
+	}
+	return proofs
+}
+
+// Departure returns what the office can sign of a place that was cancelled for a move, or nil. It never changes.
+func (b *Box) Departure(voter int) *record.Departure {
+	order := b.amendments.cancelled[voter]
+	if order == nil || order.Cancel.Cause != record.Moved {
+		return nil
+	}
+	used := slices.Concat(b.own().ReferendaOf(b.own().Lanes()&^order.Dispatch.Open), b.usedElsewhere(voter))
+	slices.Sort(used)
+	return &record.Departure{From: b.office, To: order.Cancel.To, Credential: order.Cancel.Credential, Used: slices.Compact(used)}
+}
+
+// usedElsewhere follows lost letters back to the departure by which a resident came, if any. Without it one could
+// vote on a province's question, move out of the province and back into it, and vote again.
+func (b *Box) usedElsewhere(voter int) (referenda []int) {
+	order := b.amendments.issued[voter]
+	for order != nil && order.Cancel != nil {
+		order = b.amendments.issued[b.placeOf(order.Cancel.Credential)]
+	}
+	if order == nil || order.Admit.Departure == nil {
+		return nil
+	}
+	return order.Admit.Departure.Used
+}
+
+// FinalOrders returns all that changed a right to vote and then the withdrawal, or nil before that. The list never changes.
+func (b *Box) FinalOrders() []*record.Order {
+	if !b.withdrawn() {
+		return nil
+	}
+	return b.amendments.final
+}
+
+func (b *Box) withdrawn() bool { return b.amendments.withdrawal != nil }
+
+func (b *Box) withdrawnIn() federation.Lanes {
+	if !b.withdrawn() {
+		return 0
+	}
+	return b.amendments.withdrawal.Dispatch.Open
+}

@@ -1,0 +1,76 @@
+package office
+
+import (
+	"slices"
+
+	"referendum/api"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// find returns the state of a municipal replica that has caught up, and a credential's place on its roll.
+func (n *Node) find(credential sig.PublicKey) (_ *ballotbox.Box, voter int, _ error) {
+	box, err := n.ballotBox()
+	if err != nil {
+		return nil, 0, err
+	}
+	voter, onRoll := n.municipal.roll.Index(credential)
+	if !onRoll {
+		return nil, 0, api.ErrNotFound
+	}
+	return box, voter, nil
+}
+
+// Cards implements public.Source.
+func (n *Node) Cards(registration *record.Order) ([]api.Card, error) {
+	box, err := n.ballotBox()
+	if err != nil {
+		return nil, err
+	}
+	return box.Cards(registration), nil
+}
+
+// Rights implements public.Source.
+func (n *Node) Rights(credential sig.PublicKey) (api.Rights, error) {
+	box, voter, err := n.find(credential)
+	if err != nil {
+		return api.Rights{}, err
+	}
+	o := n.office()
+	return api.Rights{
+		Paper: o.ReferendaOf(box.PaperIn(voter)), NotAsked: o.ReferendaOf(o.Lanes() &^ o.LanesAt(voter)), Reinstated: box.Reinstated(voter),
+	}, nil
+}
+
+// Departure implements public.Source.
+func (n *Node) Departure(credential sig.PublicKey) (*record.Departure, error) {
+	box, voter, err := n.find(credential)
+	if err != nil {
+		return nil, err
+	}
+	if departure := box.Departure(voter); departure != nil {
+		return departure, nil
+	}
+	return nil, api.ErrNotFound
+}
+
+// LateOrders implements public.Source.
+func (n *Node) LateOrders(referendum int) ([]*record.Order, error) {
+	lane := slices.Index(n.office().Referenda, referendum)
+	switch {
+	case n.municipal == nil || lane < 0:
+		return nil, api.ErrNotFound
+	case !n.knowsNotices(): // which also follow the seal
+		return nil, api.ErrNotReady
+	}
+	return n.municipal.box.LateOrders(lane), nil
+}
+
+// deskStatus is nil for a lane in which no order has counted for anything.
+func (n *Node) deskStatus(lane int) *api.DeskStatus {
+	if total, late := n.municipal.box.Amended(lane); !total.IsZero() {
+		return &api.DeskStatus{Amended: total, Late: late}
+	}
+	return nil
+}

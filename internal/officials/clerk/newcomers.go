@@ -1,0 +1,64 @@
+package clerk
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"referendum/federation"
+	"referendum/internal/base/durable"
+	"referendum/internal/base/spreadsheet"
+	"referendum/internal/officials/residents"
+)
+
+// AddedSuffix follows a poll book's name in that of its supplement, which has the residents whom officials have admitted.
+const AddedSuffix = ".added"
+
+// Newcomer returns the row of a resident who is to get a letter of the reserve. The book must be read whole.
+// Only the same resident with the same letter can be asked for twice.
+func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
+	if err := errors.Join(federation.CheckText("id", id, federation.MaxNameBytes), federation.CheckText("name", name, federation.MaxNameBytes)); err != nil {
+		return Row{}, err
+	}
+	spare, err := b.Find(spareID)
+	if err != nil {
+		return Row{}, err
+	}
+	row := Row{ID: plainID(id), Name: name, Key: spare.Key, Card: spare.Card, Added: true}
+	for _, other := range b.Rows {
+		switch {
+		case other.Added && other.ID == row.ID && other.Key == row.Key:
+			return other, nil
+		case other.ID == row.ID, asNumber(other.ID) == asNumber(row.ID) && compareNames(name, other.Name) != otherName:
+			return Row{}, fmt.Errorf("resident %v has a letter already", other)
+		case other.Key == row.Key && other.Name != "":
+			return Row{}, fmt.Errorf("the letter %s is that of resident %v", spareID, other)
+		}
+	}
+	return row, nil
+}
+
+// Add keeps a row of [PollBook.Newcomer] in the supplement.
+func (b *PollBook) Add(newcomer Row) error {
+	if slices.Contains(b.Rows, newcomer) {
+		return nil
+	}
+	b.byID[newcomer.ID], b.Rows = len(b.Rows), append(b.Rows, newcomer)
+	var text bytes.Buffer
+	out := spreadsheet.NewMarkedWriter(&text)
+	_ = out.Write("id", "name", "key", residents.RowCheckColumn, residents.CardColumn) // Flush reports every error
+	for _, row := range b.Rows {
+		if row.Added {
+			key := hex.EncodeToString(row.Key[:])
+			_ = out.Write(row.ID, row.Name, key, residents.RowCheck(row.ID, row.Name, key, row.Card), row.Card)
+		}
+	}
+	if err := out.Flush(); err != nil {
+		return err
+	}
+	return renameio.WriteFile(b.path+AddedSuffix, text.Bytes(), durable.Secret)
+}

@@ -1,0 +1,167 @@
+package clerk
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/federation"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// registrationsAtOnce bounds the load that a long list puts on an office that is taking votes.
+const registrationsAtOnce = 8
+
+// A Tray is one reading of a pile of cards at a desk.
+type Tray struct {
+	Client  *remote.Client
+	Office  int
+	Key     sig.PrivateKey // the desk's
+	Name    string         // the same for each reading of the pile
+	Lanes   federation.Lanes
+	Timeout time.Duration // for each registration
+
+	accepted map[ballot]bool // in this reading
+}
+
+// A ballot is one credential's paper ballot in one referendum.
+type ballot struct {
+	credential sig.PublicKey
+	referendum string
+}
+
+// A Scan is one card as it was read, and what became of it.
+type Scan struct {
+	Text string // what was read
+	Row  Row    // zero if no poll book has that card
+	ByID bool   // the row was named by its id, so it stands for the resident's latest letter
+
+	Card api.Card
+	Err  error // if set, nothing is known of the card
+}
+
+// Register fills in what becomes of some scans. Of two with one credential, only the first can be accepted.
+func (t *Tray) Register(ctx context.Context, scans []Scan) {
+	credentials := make([]sig.PublicKey, len(scans))
+	for i := range scans {
+		credentials[i] = scans[i].Row.Key
+	}
+	for i, answer := range t.ask(ctx, credentials) {
+		scans[i].Card, scans[i].Err = answer.card, answer.err
+	}
+	t.followReplacements(ctx, scans)
+}
+
+func replaced(fate api.CardFate) bool { return fate.Cause == record.Lost }
+
+// followReplacements registers the latest letter of each resident who was named by id, and has lost the first.
+func (t *Tray) followReplacements(ctx context.Context, scans []Scan) {
+	latest := make([]sig.PublicKey, len(scans))
+	for i := range scans {
+		if s := &scans[i]; s.ByID && slices.ContainsFunc(slices.Collect(maps.Values(s.Card)), replaced) {
+			latest[i], s.Err = t.latest(ctx, s.Row.Key)
+		}
+	}
+	for i, answer := range t.ask(ctx, latest) {
+		if answer.err != nil {
+			scans[i].Err = answer.err
+		}
+		for id, fate := range answer.card {
+			if replaced(scans[i].Card[id]) {
+				scans[i].Card[id] = fate
+			}
+		}
+	}
+}
+
+func (t *Tray) latest(ctx context.Context, first sig.PublicKey) (sig.PublicKey, error) {
+	ctx, cancel := context.WithTimeout(ctx, t.Timeout)
+	defer cancel()
+	standing, err := Look(ctx, t.Client, t.Office, first)
+	if err != nil {
+		return sig.PublicKey{}, err
+	}
+	return standing.Credential, nil
+}
+
+type answer struct {
+	card api.Card
+	err  error
+}
+
+// ask returns an answer for each credential, which is empty for a zero one.
+func (t *Tray) ask(ctx context.Context, credentials []sig.PublicKey) []answer {
+	cards := slices.DeleteFunc(slices.Clone(credentials), func(c sig.PublicKey) bool { return c == sig.PublicKey{} })
+	slices.SortFunc(cards, func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })
+	var mu sync.Mutex
+	var senders errgroup.Group
+	senders.SetLimit(registrationsAtOnce)
+	byCard := map[sig.PublicKey]answer{}
+	for some := range slices.Chunk(slices.Compact(cards), record.MaxCards) {
+		senders.Go(func() error {
+			fates, err := t.send(ctx, some)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, card := range some {
+				if byCard[card] = (answer{err: err}); err == nil {
+					byCard[card] = answer{card: fates[i]}
+				}
+			}
+			return nil
+		})
+	}
+	_ = senders.Wait() // each error is kept with its cards
+	answers := make([]answer, len(credentials))
+	for i, credential := range credentials {
+		answers[i] = answer{t.acceptOnce(credential, byCard[credential].card), byCard[credential].err}
+	}
+	return answers
+}
+
+func (t *Tray) send(ctx context.Context, cards []sig.PublicKey) ([]api.Card, error) {
+	m := t.Client.Manifest()
+	order, err := record.NewRegistration(m, t.Office, record.Registration{
+		Desk: t.Key.Public(), Lanes: t.Lanes, Tray: sha256.Sum256([]byte(t.Name)), Nonce: sig.Random(rand.Reader), Cards: cards,
+	})
+	if err == nil {
+		err = order.Sign(m, &t.Key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, t.Timeout)
+	defer cancel()
+	return t.Client.Register(ctx, order)
+}
+
+// acceptOnce catches a second card within one reading, which the office would take for the first one read again.
+func (t *Tray) acceptOnce(credential sig.PublicKey, said api.Card) api.Card {
+	if t.accepted == nil {
+		t.accepted = map[ballot]bool{}
+	}
+	card := maps.Clone(said)
+	for id, fate := range said {
+		switch b := (ballot{credential, id}); {
+		case !counts(fate):
+		case t.accepted[b]:
+			card[id] = api.CardFate{Outcome: api.SecondCard}
+		default:
+			t.accepted[b] = true
+		}
+	}
+	return card
+}
+
+func counts(fate api.CardFate) bool {
+	return fate.Outcome == api.Registered || fate.Outcome == api.Repeated
+}
