@@ -25,9 +25,10 @@ const NoAnswer = -2
 // Config says who votes, and how.
 type Config struct {
 	Manifest *federation.Manifest
-	// Office and Key come from a credential; see [NewConfig].
+	// Office, Key and Barred come from a credential; see [NewConfig].
 	Office int
 	Key    sig.PrivateKey
+	Barred federation.Lanes // the office's questions on which this voter's class or place has no vote
 	// Keys are the office's, from [record.OpenKeySet]. If nil they are fetched before
 	// the join, which takes one more round trip.
 	Keys *record.KeySet
@@ -82,6 +83,8 @@ var (
 	ErrChoice = errors.New("invalid choice")
 	// ErrNoChoice means that neither the Config nor the wallet holds a choice.
 	ErrNoChoice = errors.New("nothing was chosen")
+	// ErrNoQuestion means that no question of the vote is put to a credential's class and place.
+	ErrNoQuestion = errors.New("this code has a vote on none of the questions")
 )
 
 // NewConfig returns the Config, still without choices, for a credential.
@@ -90,13 +93,20 @@ func NewConfig(m *federation.Manifest, credential federation.Credential) (Config
 	if err != nil {
 		return Config{}, err
 	}
-	return Config{Manifest: m, Office: office, Key: credential.Key(), Choices: Choices{}}, nil
+	all, own := m.Offices[office].Lanes(), m.LanesOf(office, credential)
+	if own == 0 && all != 0 {
+		return Config{}, ErrNoQuestion
+	}
+	return Config{Manifest: m, Office: office, Key: credential.Key(), Barred: all &^ own, Choices: Choices{}}, nil
 }
+
+// Referenda returns those in which the voter may vote, in ascending order.
+func (c *Config) Referenda() []int { return c.office().ReferendaOf(^c.Barred) }
 
 // Choose adds a choice, given by the referendum's id and the option's name.
 func (c *Config) Choose(referendumID, option string) error {
 	referendum, ok := c.Manifest.ReferendumIndex(referendumID)
-	if !ok || !c.office().Holds(referendum) {
+	if !ok || !slices.Contains(c.Referenda(), referendum) {
 		return fmt.Errorf("%w: %q is not one of your referenda, which are %s", ErrChoice, referendumID, c.referendumIDs())
 	}
 	options := c.Manifest.Referenda[referendum].Options
@@ -122,7 +132,7 @@ func (c *Config) member() shuffle.MemberConfig {
 
 func (c *Config) referendumIDs() string {
 	var ids []string
-	for _, referendum := range c.office().Referenda {
+	for _, referendum := range c.Referenda() {
 		ids = append(ids, c.Manifest.Referenda[referendum].ID)
 	}
 	return strings.Join(ids, ", ")
@@ -138,6 +148,9 @@ func (c *Config) check() error {
 	for _, referendum := range slices.Sorted(maps.Keys(c.Choices)) {
 		if !c.office().Holds(referendum) {
 			return fmt.Errorf("%w: office %s does not vote in referendum %d", ErrChoice, c.office().ID, referendum)
+		}
+		if c.office().LanesOf(referendum)&c.Barred != 0 {
+			return fmt.Errorf("%w: %s is not one of your referenda", ErrChoice, c.Manifest.Referenda[referendum].ID)
 		}
 		if r, choice := &c.Manifest.Referenda[referendum], c.Choices[referendum]; choice != NoAnswer && (choice < 0 || choice >= len(r.Options)) {
 			return fmt.Errorf("%w: %s has no option %d", ErrChoice, r.ID, choice)

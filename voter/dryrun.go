@@ -30,7 +30,7 @@ func DryRun(config Config, rest func() bool, vote func(context.Context, Config, 
 		}
 	})
 	referendum := config.office().Referenda[0]
-	config.Rand, config.Key, config.Choices = rand.Reader, o.key, Choices{referendum: NoAnswer}
+	config.Rand, config.Key, config.Barred, config.Choices = rand.Reader, o.key, 0, Choices{referendum: NoAnswer}
 	foyer, p := NewFoyer(config, o), NewPreparation(config, referendum)
 	foyer.account, foyer.heard = account{Enquiry: config.Timetable(time.Now()), line: keepOpen(o, federation.ReplicaID{Office: config.Office}, time.Minute)}, time.Now()
 	defer foyer.Close()

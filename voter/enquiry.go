@@ -209,7 +209,8 @@ func (c *Config) enquiryOf(b *protocol.Briefing, now time.Time) Enquiry {
 		Hours: map[int]Hours{}, Closes: map[int]time.Time{},
 		Voted: c.office().ReferendaOf(b.Voted), Held: c.office().ReferendaOf(b.Held), NotOnRoll: !b.OnRoll, Skew: b.Clock.Sub(now),
 	}
-	for lane, referendum := range c.office().Referenda {
+	for lane := range (c.office().Lanes() &^ c.Barred).All() {
+		referendum := c.office().Referenda[lane]
 		r := &c.Manifest.Referenda[referendum]
 		closes := r.Closes
 		if lane < len(b.Closes) && b.Closes[lane].After(closes) {

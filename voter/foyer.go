@@ -51,7 +51,7 @@ func (f *Foyer) Enquire(ctx context.Context, results []Result) (Enquiry, error) 
 	switch {
 	case settled && fresh:
 		return last, nil
-	case settled && len(results) == len(f.office().Referenda):
+	case settled && len(results) == len(f.Referenda()):
 		return f.Timetable(time.Now()), nil
 	}
 	f.Close()
@@ -143,7 +143,7 @@ func (f *Foyer) Preparation() *Preparation {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.preparation == nil && f.keys != nil {
-		config, open := *f.Config, slices.Clone(f.office().Referenda)
+		config, open := *f.Config, f.Referenda()
 		config.Keys = f.keys
 		f.preparation = NewPreparation(config, slices.DeleteFunc(open, func(referendum int) bool {
 			return f.account.Hours[referendum] != Open || slices.Contains(f.account.Voted, referendum)

@@ -91,7 +91,7 @@ func (c *voteCmd) Run(ctx context.Context) error {
 	switch {
 	case errors.Is(err, voter.ErrNoChoice):
 		printQuestions(ctx, config)
-		return exitError{"nothing was chosen; add a choice such as " + exampleChoice(m, config.Office), exitNo}
+		return exitError{"nothing was chosen; add a choice such as " + exampleChoice(config), exitNo}
 	case errors.Is(err, voter.ErrWallet):
 		return fmt.Errorf("%s: %w", c.Wallet, err)
 	case results == nil:
@@ -143,7 +143,7 @@ func (c *voteCmd) config(ctx context.Context) (config voter.Config, err error) {
 	for _, choice := range c.Choices {
 		referendum, option, found := strings.Cut(choice, "=")
 		if !found {
-			return config, fmt.Errorf("%q is not a choice, such as %s", choice, exampleChoice(m, config.Office))
+			return config, fmt.Errorf("%q is not a choice, such as %s", choice, exampleChoice(config))
 		}
 		if err := config.Choose(referendum, option); err != nil {
 			return config, err
@@ -151,7 +151,7 @@ func (c *voteCmd) config(ctx context.Context) (config voter.Config, err error) {
 	}
 	for _, id := range c.NoAnswer {
 		referendum, found := m.ReferendumIndex(id)
-		if !found || !m.Offices[config.Office].Holds(referendum) {
+		if !found || !slices.Contains(config.Referenda(), referendum) {
 			return config, fmt.Errorf("--no-answer: %q is not one of your referenda", id)
 		}
 		if choice, chosen := config.Choices[referendum]; chosen && choice != voter.NoAnswer {

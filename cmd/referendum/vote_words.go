@@ -32,7 +32,7 @@ func noteLeftOut(w io.Writer, config voter.Config, wallet *voter.Wallet) {
 		return
 	}
 	hours := config.Timetable(time.Now()).Hours
-	for _, i := range config.Manifest.Offices[config.Office].Referenda {
+	for _, i := range config.Referenda() {
 		voted := wallet.MayCount(i) || slices.ContainsFunc(wallet.Tokens, func(t voter.Token) bool { return t.Referendum == i })
 		if _, chosen := config.Choices[i]; !chosen && !voted && hours[i] == voter.Open {
 			fmt.Fprintf(w, "You leave out %[1]s. You can still answer it until its last call. To skip it for good, add --no-answer %[1]s.\n", config.Manifest.Referenda[i].ID)
@@ -89,7 +89,7 @@ func printQuestions(ctx context.Context, config voter.Config) {
 	office := &m.Offices[config.Office]
 	fmt.Fprintf(stdout, "%s, at %s\nManifest %s\n", m.Name, office.FullName(), m.Fingerprint())
 	enquiry, err := voter.Enquire(ctx, config, native.Transport{Manifest: m})
-	for _, i := range office.Referenda {
+	for _, i := range config.Referenda() {
 		r := &m.Referenda[i]
 		fmt.Fprintf(stdout, "\n%s:", r.ID)
 		for _, wording := range r.Wordings() {
@@ -121,9 +121,9 @@ func openingHours(m *federation.Manifest, opens, closes time.Time) string {
 	return "open from " + localTime(opens) + " to last call on " + localTime(closes.Add(-m.Mixing.LastCall))
 }
 
-func exampleChoice(m *federation.Manifest, office int) string {
-	if referenda := m.Offices[office].Referenda; len(referenda) > 0 {
-		return m.Referenda[referenda[0]].ID + "=OPTION"
+func exampleChoice(config voter.Config) string {
+	if referenda := config.Referenda(); len(referenda) > 0 {
+		return config.Manifest.Referenda[referenda[0]].ID + "=OPTION"
 	}
 	return "REFERENDUM=OPTION"
 }

@@ -111,7 +111,7 @@ var refusalKeys = map[protocol.Code]string{
 }
 
 var errorKeys = map[error]string{
-	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign",
+	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign", voter.ErrNoQuestion: "foreign",
 	voter.ErrNoReceipt: "noReceipt", voter.ErrNotRecast: "notRecast", voter.ErrOldVote: "oldVote",
 	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", voter.ErrLocked: "locked", voter.ErrOtherCode: "otherCode",
 	api.ErrOtherVote: "otherVote", errStorage: "storage", errOwnOffice: "ownOffice",
@@ -154,7 +154,7 @@ func unfinished(result voter.Result) bool {
 
 func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unheard error) visitView {
 	m := v.config.Manifest
-	office := &m.Offices[v.config.Office]
+	office, own := &m.Offices[v.config.Office], v.config.Referenda()
 	view := visitView{
 		Wallet: v.wallet.name, Office: office.FullName(), Questions: []questionView{}, Chosen: len(v.config.Choices) > 0, Binding: v.sent.binding(),
 		Floor: m.Mixing.Floor, Skew: enquiry.Skew.Milliseconds(), NotOnRoll: enquiry.NotOnRoll, Unheard: problemOf(unheard),
@@ -165,7 +165,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 	hours := func(referendum int) string {
 		// This device's clock may be wrong, and it knows of no extension. So unless the office has spoken, the
 		// clock only keeps back a question that opens after another, whose skip would be called final and not be.
-		opensLater := slices.ContainsFunc(office.Referenda, func(i int) bool { return m.Referenda[i].Opens.Before(m.Referenda[referendum].Opens) })
+		opensLater := slices.ContainsFunc(own, func(i int) bool { return m.Referenda[i].Opens.Before(m.Referenda[referendum].Opens) })
 		if unheard != nil && (!opensLater || enquiry.Hours[referendum] != voter.BeforeOpening) {
 			return "unknown"
 		}
@@ -186,7 +186,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 		lodged := result.Receipt != nil && result.Receipt.Lodged != nil
 		answers[result.Referendum] = &resultView{max(result.Choice, skipped), stateNames[result.State], lodged, refusalOf(result)}
 	}
-	for _, i := range office.Referenda {
+	for _, i := range own {
 		if answer, refusal := answers[i], v.refusals[i]; refusal != nil && (answer == nil || answer.State == "notSaved" && answer.Problem == nil) &&
 			!slices.Contains(taken, i) && (hours(i) == "late" || hours(i) == "closed") {
 			answers[i] = &resultView{Choice: skipped, State: "notSaved", Problem: refusal}
