@@ -19,6 +19,7 @@ type pageCmd struct {
 	Cert     string `and:"tls" placeholder:"FILE" help:"A certificate that browsers trust, in PEM. Without one, put an HTTPS proxy in front."`
 	Key      string `and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
 	Texts    string `type:"existingdir" placeholder:"DIR" help:"Translations, named like de.json."`
+	Static   string `placeholder:"DIR" help:"Write the page as files for any web server, and exit."`
 	English  bool   `help:"Print the English texts, to start a translation from, and exit."`
 }
 
@@ -41,12 +42,15 @@ func (c *pageCmd) Run(ctx context.Context) error {
 	if c.Texts != "" {
 		config.Texts = os.DirFS(c.Texts)
 	}
-	handler, err := page.New(config)
+	site, err := page.New(config)
 	if err != nil {
 		return err
 	}
+	if c.Static != "" {
+		return site.Write(c.Static)
+	}
 	if c.Cert == "" {
-		return servePages(ctx, c.Listen, handler)
+		return servePages(ctx, c.Listen, site)
 	}
 	renewable, err := certificate.Open(c.Cert, c.Key)
 	if err != nil {
@@ -58,5 +62,5 @@ func (c *pageCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Serving at https://%s/\n", listener.Addr())
-	return web.ServeTLS(ctx, listener, handler, renewable.Current)
+	return web.ServeTLS(ctx, listener, site, renewable.Current)
 }

@@ -29,6 +29,7 @@ type resultsCmd struct {
 	Texts      string   `type:"existingdir" placeholder:"DIR" help:"Translations of the pages and records, named like de.json."`
 	English    bool     `help:"Print the English texts, to start a translation from, and exit."`
 	Listen     string   `placeholder:"ADDR" xor:"office,all" help:"Serve the results pages at this address, such as localhost:8080, and print nothing."`
+	Static     string   `placeholder:"DIR" xor:"office,all" help:"Write the pages as files for any web server, and renew them until none can change. From an archive, write them once."`
 }
 
 func (*resultsCmd) Help() string {
@@ -73,6 +74,9 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 	if c.Listen != "" {
 		return servePages(ctx, c.Listen, web.Results(source, languages))
 	}
+	if c.Static != "" {
+		return c.writeFolder(ctx, web.NewFolder(c.Static, source, languages))
+	}
 	all, err := c.read(ctx, source.Manifest(), results.NewReader(source).Patient())
 	if err != nil {
 		return err
@@ -100,6 +104,19 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 		return exitError{problem, exitNotKnown}
 	}
 	return nil
+}
+
+func (c *resultsCmd) writeFolder(ctx context.Context, folder *web.Folder) error {
+	if c.Archive != "" {
+		_, err := folder.Renew(ctx)
+		return err
+	}
+	outliveTerminal()
+	fmt.Printf("Keeping the results in %s\n", c.Static)
+	if err := folder.Follow(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil // like a server, it was told to stop
 }
 
 func (c *resultsCmd) printRecords(m *federation.Manifest, languages map[string]texts.Texts, all []*results.Result) error {

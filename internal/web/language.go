@@ -10,9 +10,15 @@ import (
 	"referendum/internal/web/texts"
 )
 
-// languageName is that of the query parameter with which a reader chooses a
-// language, and of the cookie that remembers the choice.
-const languageName = "lang"
+const (
+	// languageName is that of the query parameter with which a reader chooses a
+	// language, and of the cookie that remembers the choice.
+	languageName = "lang"
+	// fixedLanguage is the query parameter that names a language for one request, whose answer is then the same for everybody.
+	fixedLanguage = "in"
+	// languageFolder and a tag name the folder of a translation's static files. No referendum's id has a dot.
+	languageFolder = "in."
+)
 
 // editionFor takes the language in the address, or that last chosen in this
 // browser, or else the browser's best.
@@ -20,6 +26,9 @@ func (s site) editionFor(w http.ResponseWriter, r *http.Request) edition {
 	const year = 365 * 24 * 60 * 60
 	if len(s.editions) == 1 {
 		return s.editions[0]
+	}
+	if e, found := s.editionIn(r.URL.Query().Get(fixedLanguage)); found {
+		return e
 	}
 	w.Header().Set("Vary", "Accept-Language, Cookie")
 	if e, found := s.editionIn(r.URL.Query().Get(languageName)); found {

@@ -29,7 +29,14 @@ type resultsSite struct {
 // Results returns the results pages of the source's federation, in the languages
 // that results.ReadTexts has found. docs/results.md lists their paths.
 func Results(source results.Source, languages map[string]texts.Texts) http.Handler {
-	s := resultsSite{newSite(source.Manifest(), true, languages), results.NewReader(source), results.NewGazetteer(source.Manifest()), &wholeFiles{made: map[string]wholeFile{}}}
+	return newResultsSite(source, languages).pages()
+}
+
+func newResultsSite(source results.Source, languages map[string]texts.Texts) resultsSite {
+	return resultsSite{newSite(source.Manifest(), true, languages), results.NewReader(source), results.NewGazetteer(source.Manifest()), &wholeFiles{made: map[string]wholeFile{}}}
+}
+
+func (s resultsSite) pages() http.Handler {
 	return s.newMux(map[string]func(reply){"/{$}": s.index, "/search": s.search, "/{file}": s.everything, "/{referendum}/{file}": s.result})
 }
 

@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -34,6 +35,7 @@ var (
 type site struct {
 	m          *federation.Manifest
 	searchable bool
+	inFolder   bool      // its pages become static files, so no link may need a server
 	editions   []edition // in the order of their tags
 	policy     string
 }
@@ -46,7 +48,7 @@ type edition struct {
 
 func newSite(m *federation.Manifest, searchable bool, languages map[string]texts.Texts) site {
 	s := site{m: m, searchable: searchable, policy: fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; "+
-		"form-action 'self'; base-uri 'none'; frame-ancestors 'none'", hashSource(style), hashSource(script))}
+		"form-action 'self'; base-uri 'none'", hashSource(style), hashSource(script))}
 	if searchable {
 		languages = maps.Clone(languages)
 		texts.OfferWordings(languages, m)
@@ -111,6 +113,26 @@ type page struct {
 	Searchable bool
 	Language   *texts.Language
 	Languages  []edition
+	// These two are set only for a static file, which has no server to send its policy or to choose its language.
+	Policy, Path string
+}
+
+// LinkIn returns the link to this page in a language.
+func (p page) LinkIn(tag string) string {
+	switch {
+	case p.Path == "" && p.Query == "":
+		return "?" + url.Values{languageName: {tag}}.Encode()
+	case p.Path == "":
+		return "?" + url.Values{languageName: {tag}, "q": {p.Query}}.Encode()
+	}
+	root := p.Home
+	if p.Language.Tag != texts.Original {
+		root += "../"
+	}
+	if tag != texts.Original {
+		root += languageFolder + tag + "/"
+	}
+	return root + strings.TrimPrefix(p.Path, "/")
 }
 
 // trail lists the ancestors of an office up to top, from there downward.
@@ -140,6 +162,9 @@ func (a reply) renderAs(status int, name string, p page) {
 	depth := strings.Count(a.r.URL.EscapedPath(), "/") - 1
 	p.Manifest, p.Searchable, p.Home = a.m, a.searchable, "./"+strings.Repeat("../", depth)
 	p.Language, p.Languages = a.edition.Language, a.editions
+	if a.inFolder {
+		p.Policy, p.Path = a.policy, a.r.URL.Path
+	}
 	a.send(status, "text/html; charset=utf-8", func(body io.Writer) error { return a.edition.templates.ExecuteTemplate(body, name, p) })
 }
 
@@ -168,7 +193,7 @@ func (a reply) sendBytes(status int, contentType string, body []byte) {
 	w := a.w
 	h := w.Header()
 	h.Set("Content-Type", contentType)
-	h.Set("Content-Security-Policy", a.policy)
+	h.Set("Content-Security-Policy", a.policy+"; frame-ancestors 'none'")
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Referrer-Policy", "no-referrer")
 	h.Set("Cache-Control", "max-age=1")

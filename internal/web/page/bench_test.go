@@ -44,7 +44,7 @@ const noteScreens = `window.shown = {};
 func BenchmarkLoad(b *testing.B) {
 	f := livetest.StartAmong(b, lanvale(), federation.DraftReferendum{ID: "rail"}, federation.DraftReferendum{ID: "park"})
 	f.Lodge(f.Manifest.Mixing.Floor)
-	site := httptest.NewUnstartedServer(must.Get(newHandler(Config{Manifest: f.Manifest}, servedClient(b))))
+	site := httptest.NewUnstartedServer(must.Get(newSite(Config{Manifest: f.Manifest}, servedClient(b))))
 	site.EnableHTTP2 = true
 	site.StartTLS()
 	defer site.Close()

@@ -56,6 +56,7 @@ type polling struct {
 	*livetest.Federation
 	*browser
 	url    string
+	icon   string // the path of a file that runs no script
 	client fs.FS
 	// noes counts the votes that the page has called saved. Each says no to the railway.
 	noes uint64
@@ -90,9 +91,10 @@ func startPolling(t *testing.T, start place) *polling {
 		federation.DraftReferendum{ID: "park", Question: "Shall the old quarry become a park?"},
 		federation.DraftReferendum{ID: "odd", Question: markup, Options: []string{markup, strings.Repeat("long", 40)}})
 	s := &polling{Federation: f, browser: startBrowser(t, f.Certificate), client: buildClient(t)}
-	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, s.client)))
+	files := must.Get(newSite(Config{Manifest: f.Manifest}, s.client))
+	site := httptest.NewTLSServer(files)
 	t.Cleanup(site.Close)
-	s.url = site.URL
+	s.url, s.icon = site.URL, files.pathOf("icon.svg")
 	return s
 }
 
@@ -161,6 +163,7 @@ func (s *polling) followOneVoter(t *testing.T) {
 	s.step(t, "the profile after a vote", s.searchProfile)
 	s.step(t, "a closed database", s.closeDatabase)
 	s.step(t, "a failed download, then the bridge in Italian", s.voteThroughBridge)
+	s.step(t, "behind nginx", s.voteBehindNginx)
 	s.step(t, "unsaved ticks", s.loseTicks)
 	stopNeighbours()
 	tooLate := s.Resident().Code()
@@ -247,7 +250,7 @@ func (s *polling) step(t *testing.T, name string, test func(*testing.T)) bool {
 		t.Cleanup(func() { // after those that close its tabs
 			p := s.newTab(t)
 			defer p.close()
-			p.do(chromedp.Navigate(s.url + "/icon.svg"))
+			p.do(chromedp.Navigate(s.url + s.icon))
 			defer p.run("localStorage.clear()")
 			p.until(`Object.entries(localStorage).every(([name, note]) => !name.startsWith("cast ") || JSON.parse(note).outcome)`)
 		})
@@ -310,9 +313,9 @@ func (s *polling) saved(p *tab, heading string) {
 
 func (s *polling) voteThroughBridge(t *testing.T) {
 	var broken atomic.Bool
-	handler := must.Get(newHandler(Config{Manifest: s.Manifest, Bridge: true}, s.client))
+	handler := must.Get(newSite(Config{Manifest: s.Manifest, Bridge: true}, s.client))
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/client.wasm.gz" && broken.Load() {
+		if r.URL.Path == handler.pathOf("client.wasm.gz") && broken.Load() {
 			panic(http.ErrAbortHandler)
 		}
 		handler.ServeHTTP(w, r)
@@ -369,7 +372,7 @@ func (s *polling) refuseOwnOffice(t *testing.T) {
 		return fmt.Sprintf("office%d.localhost:%d", id.Office, 1+id.Replica)
 	}
 	f := federationtest.New(spec)
-	site := httptest.NewServer(must.Get(newHandler(Config{Manifest: f.Manifest}, s.client)))
+	site := httptest.NewServer(must.Get(newSite(Config{Manifest: f.Manifest}, s.client)))
 	defer site.Close()
 	for _, host := range []string{"office0.localhost", "office0.localhost."} {
 		p := s.open(t, strings.Replace(site.URL, "127.0.0.1", host, 1))

@@ -403,7 +403,7 @@ func (s *polling) discardWithCode(t *testing.T) {
 	first.do(chromedp.Navigate(s.url + "/icon.svg"))
 	p := s.openFallible(t, b, shiftClock(time.Minute))
 	p.freeOfLocks()
-	p.run(`import("./ledger.js").then((ledger) => ledger.openLedger()).then(() => window.swept = true)`)
+	p.run(imported("ledger.js") + `.then((ledger) => ledger.openLedger()).then(() => window.swept = true)`)
 	p.until("window.swept")
 	p.close()
 	first.visit(s.url)
@@ -473,7 +473,7 @@ func (s *polling) keepJoinAtLastCall(t *testing.T) {
 		p.castAndHide(s.Resident().Code())
 	}
 	p.until("window.named > 0")
-	p.run(`import("./casting.js").then(async ({tend}) => { await tend(); setTimeout(() => window.tended = true, 1000); })`)
+	p.run(imported("casting.js") + `.then(async ({tend}) => { await tend(); setTimeout(() => window.tended = true, 1000); })`)
 	p.until("window.tended")
 	if tries := evaluate[int](p, "tries"); tries != 2 {
 		t.Errorf("two votes took %d tries", tries)
@@ -548,7 +548,7 @@ func (s *polling) searchProfile(t *testing.T) {
 func serveSilentVote(t *testing.T, spec federationtest.Spec) (b *browser, url, code string) {
 	browsertest.Find(t)
 	f := federationtest.New(spec)
-	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, buildClient(t))))
+	site := httptest.NewTLSServer(must.Get(newSite(Config{Manifest: f.Manifest}, buildClient(t))))
 	t.Cleanup(site.Close)
 	return startBrowser(t, site.TLS.Certificates[0]), site.URL, f.Credentials[0][0].Code()
 }
@@ -578,7 +578,7 @@ func TestTheNextUserCannotReadAWaitingCode(t *testing.T) {
 	p.voteNo()
 	p.at("wait")
 	p.click("#leave")
-	p.run(`import("./ledger.js").then(({coded, codeOf}) => Promise.all(coded().map(codeOf))).then((codes) => window.codes = codes)`)
+	p.run(imported("ledger.js") + `.then(({coded, codeOf}) => Promise.all(coded().map(codeOf))).then((codes) => window.codes = codes)`)
 	p.until("window.codes")
 	if slices.Contains(evaluate[[]string](p, "codes"), code) {
 		t.Error("the browser's storage gives the code")
@@ -601,7 +601,7 @@ func TestAClosedTabsPadIsErasedWithinAMinute(t *testing.T) {
 	p.onEachLoad(shiftClock(time.Minute))
 	p.visit(url)
 	p.freeOfLocks()
-	p.run(`import("./ledger.js").then((ledger) => ledger.openLedger()).then(() => ` + countPads + `)`)
+	p.run(imported("ledger.js") + `.then((ledger) => ledger.openLedger()).then(() => ` + countPads + `)`)
 	if p.until("window.pads >= 0"); evaluate[int](p, "window.pads") > 0 {
 		t.Error("the pad is still there")
 	}

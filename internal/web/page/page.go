@@ -7,21 +7,22 @@
 package page
 
 import (
-	"bytes"
-	"compress/gzip"
+	"cmp"
 	"crypto/sha256"
 	"embed"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/http"
 	"path"
-	"time"
-
-	"golang.org/x/net/http/httpguts"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"referendum/federation"
-	"referendum/internal/base/must"
+	"referendum/internal/web/static"
 	"referendum/internal/web/texts"
 )
 
@@ -70,17 +71,47 @@ var retiredTexts = []string{
 // English returns the file that a translation starts from.
 func English() []byte { return texts.English(embedded) }
 
-// New returns the handler of the page. Its links are all relative.
-func New(config Config) (http.Handler, error) {
+// A Site is the page's files, and their handler. Its links are all relative.
+type Site struct {
+	http.Handler
+	files map[string]*static.File // by path
+}
+
+// New returns the page.
+func New(config Config) (*Site, error) {
 	client, err := fs.Sub(embedded, "generated")
 	if err != nil {
 		return nil, err
 	}
-	return newHandler(config, client)
+	return newSite(config, client)
 }
 
-func newHandler(config Config, client fs.FS) (http.Handler, error) {
-	files := map[string][]byte{"manifest": config.Manifest.Encode()}
+func newSite(config Config, client fs.FS) (*Site, error) {
+	program, err := readProgram(config, client)
+	if err != nil {
+		return nil, err
+	}
+	s := &Site{files: map[string]*static.File{}}
+	index, folder := string(program["index.html"]), "program/"+versionOf(program)+"/"
+	delete(program, "index.html")
+	for name, content := range program {
+		s.add(folder+name, forGood, content)
+	}
+	s.add("index.html", forASecond, []byte(strings.NewReplacer("PROGRAM/", folder, "POLICY", policyOf(config)).Replace(index)))
+	s.add("manifest", forASecond, config.Manifest.Encode())
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", s.serveFile)
+	if config.Bridge {
+		mux.Handle("/bridge/{address}/{rest...}", newBridge(config.Manifest))
+	}
+	s.Handler = guard(mux, policyOf(config))
+	return s, nil
+}
+
+// readProgram returns the scripts, the client and their settings, by name.
+func readProgram(config Config, client fs.FS) (map[string][]byte, error) {
+	files := map[string][]byte{}
 	if err := readFiles(files, embedded, "site/*"); err != nil {
 		return nil, err
 	}
@@ -94,24 +125,49 @@ func newHandler(config Config, client fs.FS) (http.Handler, error) {
 	texts.OfferWordings(languages, config.Manifest)
 	s, err := json.Marshal(settings{
 		Name: config.Manifest.Name, Vote: fmt.Sprintf("%x", config.Manifest.Hash), Bridge: config.Bridge,
-		Download: len(files["client.wasm.gz"]) + len(files["manifest"]), Texts: languages,
+		Download: len(files["client.wasm.gz"]) + len(config.Manifest.Encode()), Texts: languages,
 	})
-	if err != nil {
-		return nil, err
-	}
 	files["settings.js"] = fmt.Appendf(nil, "export default %s;\n", s)
-	mux := http.NewServeMux()
-	mux.Handle("GET /{$}", serveFile("index.html", files["index.html"]))
-	for name, content := range files {
-		mux.Handle("GET /"+name, serveFile(name, content))
+	return files, err
+}
+
+// versionOf names a program by its content. So caches may keep its files for good, and never mix two programs.
+func versionOf(program map[string][]byte) string {
+	hash := sha256.New()
+	for _, name := range slices.Sorted(maps.Keys(program)) {
+		fmt.Fprintf(hash, "%s %x\n", name, sha256.Sum256(program[name]))
 	}
-	// A manifest has too many replicas to list them in a header.
-	servers := "'self' https: wss:"
-	if config.Bridge {
-		servers = "'self'"
-		mux.Handle("/bridge/{address}/{rest...}", newBridge(config.Manifest))
+	return hex.EncodeToString(hash.Sum(nil)[:8])
+}
+
+// How long a cache may keep a file.
+const (
+	forGood    = "max-age=31536000, immutable"
+	forASecond = "max-age=1"
+)
+
+func (s *Site) add(name, lifetime string, content []byte) {
+	s.files[name] = static.New(http.Header{"Content-Type": {contentTypes[path.Ext(name)]}, "Cache-Control": {lifetime}}, content)
+}
+
+func (s *Site) serveFile(w http.ResponseWriter, r *http.Request) {
+	file, found := s.files[cmp.Or(strings.TrimPrefix(r.URL.Path, "/"), "index.html")]
+	if !found || r.Method != http.MethodGet && r.Method != http.MethodHead {
+		http.NotFound(w, r)
+		return
 	}
-	return guard(mux, servers), nil
+	file.ServeHTTP(w, r)
+}
+
+// Write writes the page into a folder, for any web server. The files of an earlier page stay, since it may still be open somewhere.
+func (s *Site) Write(dir string) error {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(s.files)), func(name string) bool { return name == "index.html" })
+	for _, name := range append(names, "index.html") { // it comes last, so that all that it names is there
+		if err := s.files[name].Write(filepath.Join(dir, filepath.FromSlash(name))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readFiles adds the files that match a pattern, by their base names.
@@ -128,44 +184,19 @@ func readFiles(files map[string][]byte, from fs.FS, pattern string) error {
 	return nil
 }
 
-// serveFile serves a file, compressed for the browsers that take that.
-func serveFile(name string, content []byte) http.HandlerFunc {
-	plain := serveBytes(name, content)
-	if path.Ext(name) == ".gz" {
-		return plain
+// policyOf lets the page run only its own scripts, and make no markup out of strings.
+func policyOf(config Config) string {
+	servers := "'self' https: wss:" // a manifest has too many replicas to list them
+	if config.Bridge {
+		servers = "'self'"
 	}
-	var packed bytes.Buffer
-	packer := gzip.NewWriter(&packed)
-	must.Get(packer.Write(content)) // a buffer takes everything
-	must.Do(packer.Close())
-	compressed := serveBytes(name, packed.Bytes())
-	return func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Vary", "Accept-Encoding")
-		if !httpguts.HeaderValuesContainsToken(r.Header["Accept-Encoding"], "gzip") {
-			plain(w, r)
-			return
-		}
-		w.Header().Set("Content-Encoding", "gzip")
-		compressed(w, r)
-	}
+	return "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; " +
+		"connect-src " + servers + "; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 }
 
-func serveBytes(name string, content []byte) http.HandlerFunc {
-	tag := fmt.Sprintf(`"%x"`, sha256.Sum256(content))
-	return func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", contentTypes[path.Ext(name)])
-		w.Header().Set("Cache-Control", "no-cache")
-		w.Header().Set("ETag", tag)
-		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
-	}
-}
-
-// guard lets the page run only its own scripts, make no markup out of strings,
-// and connect only to the given servers.
-func guard(next http.Handler, servers string) http.HandlerFunc {
-	policy := "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; " +
-		"connect-src " + servers + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
-		"require-trusted-types-for 'script'; trusted-types 'none'"
+// guard sends the policy with every file, and keeps other sites away from the page.
+func guard(next http.Handler, policy string) http.HandlerFunc {
+	policy += "; frame-ancestors 'none'"
 	return func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
 		header.Set("Content-Security-Policy", policy)

@@ -20,9 +20,27 @@ func get(h http.Handler, path string) *httptest.ResponseRecorder {
 	return response
 }
 
+// pathOf returns the path of the file with some name.
+func (s *Site) pathOf(name string) string {
+	for path := range s.files {
+		if strings.HasSuffix("/"+path, "/"+name) {
+			return "/" + path
+		}
+	}
+	return "/missing/" + name
+}
+
+func TestAnotherProgramHasOtherPaths(t *testing.T) {
+	texts := fstest.MapFS{"de.json": {Data: []byte(`{"again": "Noch einmal"}`)}}
+	first, same, other := must.Get(New(Config{Manifest: manifest})), must.Get(New(Config{Manifest: manifest})), must.Get(New(Config{Manifest: manifest, Texts: texts}))
+	if path := first.pathOf("app.js"); get(same, path).Code != http.StatusOK || get(other, path).Code != http.StatusNotFound {
+		t.Errorf("the paths are %s, %s and %s", path, same.pathOf("app.js"), other.pathOf("app.js"))
+	}
+}
+
 func TestFiles(t *testing.T) {
 	h := must.Get(New(Config{Manifest: manifest}))
-	for _, path := range []string{"/", "/app.js", "/wasm_exec.js", "/client.wasm.gz", "/manifest", "/settings.js"} {
+	for _, path := range []string{"/", h.pathOf("app.js"), h.pathOf("wasm_exec.js"), h.pathOf("client.wasm.gz"), "/manifest", h.pathOf("settings.js")} {
 		response := get(h, path)
 		header := response.Header()
 		if response.Code != http.StatusOK || response.Body.Len() == 0 || response.Body.Len() > 3_000_000 {
@@ -40,7 +58,8 @@ func TestFiles(t *testing.T) {
 
 func TestATranslationForTheLastReleaseIsTaken(t *testing.T) {
 	old := fstest.MapFS{"de.json": {Data: []byte(`{"gathering.time": "um {time}", "again": "Noch einmal"}`)}}
-	settings := get(must.Get(New(Config{Manifest: manifest, Texts: old})), "/settings.js").Body.String()
+	site := must.Get(New(Config{Manifest: manifest, Texts: old}))
+	settings := get(site, site.pathOf("settings.js")).Body.String()
 	if !strings.Contains(settings, "Noch einmal") || strings.Contains(settings, "gathering") {
 		t.Errorf("got %s", settings)
 	}

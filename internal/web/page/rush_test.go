@@ -76,7 +76,7 @@ func BenchmarkRush(b *testing.B) {
 	for _, slowdown := range []int{1, 6} {
 		b.Run(fmt.Sprint("slowdown_", slowdown), func(b *testing.B) {
 			r := startRush(b, program, slowdown)
-			site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: r.manifest}, client)))
+			site := httptest.NewTLSServer(must.Get(newSite(Config{Manifest: r.manifest}, client)))
 			defer site.Close()
 			times, opens := medians{}, r.manifest.Referenda[0].Opens
 			time.Sleep(time.Until(opens.Add(2 * time.Second)))

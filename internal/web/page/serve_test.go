@@ -19,11 +19,11 @@ func TestServedOverHTTP2AndCompressed(t *testing.T) {
 	defer lender.Close()
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	ctx, stop := context.WithCancel(t.Context())
-	served := make(chan error)
+	site, served := must.Get(New(Config{Manifest: manifest})), make(chan error)
 	go func() {
-		served <- web.ServeTLS(ctx, listener, must.Get(New(Config{Manifest: manifest})), func() *tls.Certificate { return &lender.TLS.Certificates[0] })
+		served <- web.ServeTLS(ctx, listener, site, func() *tls.Certificate { return &lender.TLS.Certificates[0] })
 	}()
-	response, err := lender.Client().Get("https://" + listener.Addr().String() + "/settings.js")
+	response, err := lender.Client().Get("https://" + listener.Addr().String() + site.pathOf("settings.js"))
 	must.Do(err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK || response.ProtoMajor != 2 || !response.Uncompressed {

@@ -220,6 +220,11 @@ func (p *tab) onEachLoad(script string) {
 	must.Get(chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
 }
 
+// imported returns the promise of one of the page's own modules.
+func imported(name string) string {
+	return fmt.Sprintf(`import(new URL(%q, document.querySelector("script").src))`, name)
+}
+
 const countPads = `caches.open("pads").then((cache) => cache.keys()).then((pads) => window.pads = pads.length)`
 
 // keepsNothing waits until the browser holds no code, and no note of a vote but that it has just ended.

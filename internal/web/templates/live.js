@@ -86,10 +86,14 @@ function keepingPlace(main, change) {
   if (heir instanceof HTMLElement) heir.focus({ preventScroll: true });
 }
 
-async function fetchMain() {
+/**
+ * Every open page in one language asks for the same address, whatever its browser's wishes, so a cache needs only one copy.
+ * @param {string} [edition]
+ */
+async function fetchMain(edition) {
   const limit = new AbortController();
   setTimeout(() => limit.abort(), timeout);
-  const response = await fetch(location.href, { cache: "no-store", signal: limit.signal });
+  const response = await fetch(`?in=${edition}`, { signal: limit.signal });
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
   if (!response.ok || !fresh) throw new Error(`the site answered ${response.status}`);
   return fresh;
@@ -100,7 +104,7 @@ async function keepFresh(main, stale) {
   while (main.dataset.refresh) {
     await new Promise((wake) => setTimeout(wake, 1000 * Number(main.dataset.refresh)));
     try {
-      const fresh = await fetchMain();
+      const fresh = await fetchMain(main.dataset.language);
       localise(fresh);
       keepingPlace(main, () => patch(main, fresh));
       stale.hidden = true;

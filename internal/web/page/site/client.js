@@ -42,7 +42,7 @@ async function load() {
   unchainTimers(go);
   const [manifest, { instance }] = await Promise.all([
     download("manifest", bar).then((body) => new Response(body).arrayBuffer()),
-    download("client.wasm.gz", bar).then((body) => WebAssembly.instantiateStreaming(
+    download(new URL("client.wasm.gz", import.meta.url).href, bar).then((body) => WebAssembly.instantiateStreaming(
       new Response(body?.pipeThrough(new DecompressionStream("gzip")), { headers: { "Content-Type": "application/wasm" } }), go.importObject)),
   ]).catch((error) => {
     throw { key: "download", detail: String(error) };

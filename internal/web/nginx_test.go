@@ -1,0 +1,106 @@
+package web_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
+	"referendum/internal/web"
+	"referendum/internal/web/nginxtest"
+	"referendum/internal/web/results"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+func fetch(url string, header http.Header) (*http.Response, string) {
+	request := must.Get(http.NewRequest(http.MethodGet, url, nil))
+	request.Header = header
+	response := must.Get(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	return response, string(must.Get(io.ReadAll(response.Body)))
+}
+
+func TestTheResultsBehindNginx(t *testing.T) {
+	t.Parallel()
+	n, dir := valley(t, time.Now().Truncate(time.Minute).Add(-time.Minute), ""), t.TempDir()
+	origin := httptest.NewServer(resultsOf(n))
+	defer origin.Close()
+	sites := []string{nginxtest.Cache(t, origin.URL), nginxtest.Files(t, dir, "results.conf")}
+	must.Get(web.NewFolder(dir, results.Live(n.Client()), must.Get(results.ReadTexts(nil))).Renew(t.Context()))
+	p, files := openTab(t), crawl(t, origin.Config.Handler)
+	for _, site := range sites {
+		for path, want := range files {
+			response, got := fetch(site+path, nil)
+			wantType := get(origin.Config.Handler, path).Header().Get("Content-Type")
+			if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != wantType || strings.HasSuffix(path, ".seal") && got != want {
+				t.Errorf("%s%s: %s, with %v", site, path, response.Status, response.Header)
+			}
+		}
+		p.do(chromedp.Navigate(site + "/rail/TOP"))
+		p.until(`document.body.innerText.includes("Passed") && !document.querySelector("a[lang=it]").click()`)
+		p.until(`document.body.innerText.includes("Aventi diritto") && !document.querySelector("a.home").click()`)
+		p.until(`document.body.innerText.includes("Non approvato") && !document.querySelector(".languages a[lang=en]").click()`)
+		p.until(`document.body.innerText.includes("Not passed") && document.body.innerText.includes("français")`) // which the script has named
+	}
+}
+
+func TestACacheGivesEachReaderTheirLanguage(t *testing.T) {
+	t.Parallel()
+	origin := httptest.NewServer(resultsOf(valley(t, time.Now().Truncate(time.Minute).Add(time.Hour), "")))
+	defer origin.Close()
+	cache := nginxtest.Cache(t, origin.URL)
+	for range 2 {
+		for _, reader := range []struct{ query, accepted, cookie, want string }{
+			{"", "en", "", "en"}, {"", "it", "", "it"}, {"", "en", "lang=it", "it"}, {"?in=it", "en", "lang=en", "it"}, {"?in=en", "it", "", "en"},
+		} {
+			response, body := fetch(cache+"/"+reader.query, http.Header{"Accept-Language": {reader.accepted}, "Cookie": {reader.cookie}})
+			if !strings.Contains(body, `<html lang="`+reader.want) {
+				t.Errorf("%+v got %.60s", reader, body)
+			}
+			if h := response.Header; reader.query != "" && (strings.Contains(h.Get("Vary"), "Cookie") || h.Get("Set-Cookie") != "") {
+				t.Errorf("the updates of open pages cannot share a copy: %v", h)
+			}
+		}
+	}
+}
+
+func TestAFolderFollowsTheCount(t *testing.T) {
+	t.Parallel()
+	f, dir := federationtest.New(closingIn(-time.Minute, federationtest.Tree(100, 2))), t.TempDir()
+	n := publictest.Start(t, f)
+	sealAllBut := func(late string) {
+		n.RollUp(0, func(office int) record.Filling {
+			if o := &f.Manifest.Offices[office]; !o.Municipal() || o.ID == late {
+				return record.Filling{}
+			}
+			return recordtest.Sealed(f, 0, office, 40, 30, 0)
+		})
+	}
+	sealAllBut("O-1")
+	folder := web.NewFolder(dir, results.Live(n.Client()), must.Get(results.ReadTexts(nil)))
+	read := func(name string) string {
+		return string(must.Get(os.ReadFile(filepath.Join(dir, "federal", name))))
+	}
+	if final := must.Get(folder.Renew(t.Context())); final || !strings.Contains(read("TOP"), "The total waits for") {
+		t.Fatal("the folder does not wait for the late town")
+	}
+	sealAllBut("")
+	for began := time.Now(); !strings.Contains(read("O-1"), "O-1.seal"); must.Get(folder.Renew(t.Context())) {
+		if time.Sleep(200 * time.Millisecond); time.Since(began) > time.Minute {
+			t.Fatalf("the page still says:\n%s", read("O-1"))
+		}
+	}
+	if got := read("O-1.seal"); got != string(n.Offices[n.Office("O-1")].Referenda[0].Seal.Statement.Append(nil)) {
+		t.Errorf("the page offers the seal %q", got)
+	}
+}

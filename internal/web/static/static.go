@@ -1,0 +1,109 @@
+// Package static holds an answer that is the same for every visitor. It is compressed
+// once, and can be served, or written as files for any web server.
+package static
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/hex"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"referendum/internal/base/must"
+)
+
+// A File may be used by several goroutines at once.
+type File struct {
+	// Hash tells its content from any other.
+	Hash string
+
+	header http.Header
+	forms  []form // the best first, and the plain one last
+}
+
+// A form is a file's content in one encoding.
+type form struct {
+	encoding, ending string
+	content          func() []byte
+}
+
+// New returns a file that is served with a header. Neither may change afterwards.
+func New(header http.Header, content []byte) *File {
+	hash := sha256.Sum256(content)
+	gzipped := sync.OnceValue(func() []byte {
+		return compress(content, func(to io.Writer) io.WriteCloser { return gzip.NewWriter(to) })
+	})
+	forms := []form{{"gzip", ".gz", gzipped}, {content: func() []byte { return content }}}
+	return &File{Hash: hex.EncodeToString(hash[:16]), header: header, forms: forms}
+}
+
+func compress(content []byte, compressor func(io.Writer) io.WriteCloser) []byte {
+	var compressed bytes.Buffer
+	w := compressor(&compressed)
+	must.Get(w.Write(content)) // a buffer takes everything
+	must.Do(w.Close())
+	return compressed.Bytes()
+}
+
+// ServeHTTP sends the best form that the visitor takes, or nothing if the visitor has that already.
+func (f *File) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	form, header := f.formFor(r), w.Header()
+	tag := `"` + f.Hash + form.ending + `"`
+	maps.Copy(header, f.header)
+	header.Add("Vary", "Accept-Encoding")
+	header.Set("Vary", strings.Join(header["Vary"], ", ")) // some caches read only one such line
+	header.Set("ETag", tag)
+	if strings.Contains(r.Header.Get("If-None-Match"), tag) {
+		w.WriteHeader(http.StatusNotModified)
+		return
+	}
+	if form.encoding != "" {
+		header.Set("Content-Encoding", form.encoding)
+	}
+	header.Set("Content-Length", strconv.Itoa(len(form.content())))
+	_, _ = w.Write(form.content()) // the visitor has gone
+}
+
+func (f *File) formFor(r *http.Request) form {
+	for _, form := range f.forms {
+		if form.encoding != "" && accepts(r, form.encoding) {
+			return form
+		}
+	}
+	return f.forms[len(f.forms)-1]
+}
+
+func accepts(r *http.Request, encoding string) bool {
+	for offer := range strings.SplitSeq(r.Header.Get("Accept-Encoding"), ",") {
+		name, weight, _ := strings.Cut(offer, ";")
+		if strings.EqualFold(strings.TrimSpace(name), encoding) {
+			return weight == "" || strings.ContainsAny(weight, "123456789")
+		}
+	}
+	return false
+}
+
+// Write writes the file at a path, and its compressed forms beside it, where web servers look for them.
+// No reader sees half a file. None is synced, since all can be written again.
+func (f *File) Write(path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	for _, form := range f.forms {
+		draft := path + form.ending + ".new"
+		if err := os.WriteFile(draft, form.content(), 0o644); err != nil {
+			return err
+		}
+		if err := os.Rename(draft, path+form.ending); err != nil {
+			return err
+		}
+	}
+	return nil
+}
