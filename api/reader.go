@@ -98,13 +98,6 @@ func (r Reader) openSeal(signed federation.Statement, office, referendum int) (*
 	return seal, nil
 }
 
-// Checkpoint returns the signed C2SP checkpoint that goes with a municipal seal.
-func (r Reader) Checkpoint(seal *record.Seal) ([]byte, error) {
-	return read(r, ReferendumName(r.Manifest, seal.Referendum, CheckpointName), maxCheckpointSize, func(body []byte) ([]byte, error) {
-		return body, seal.CheckCheckpoint(r.Manifest, body)
-	})
-}
-
 // Transcript returns the encoded transcript of a batch.
 func (r Reader) Transcript(batch *record.Batch) ([]byte, error) {
 	return r.hashed(runName(TranscriptDir, batch.Run), batch.Transcript)

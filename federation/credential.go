@@ -147,6 +147,9 @@ func (c Credential) Code() string {
 	return start + "-" + strings.Join(groupsOfFour(string(c.secret[:])+string(checksum[:])), "-")
 }
 
+// Issuer returns the folded id of the office or place with which the code starts.
+func (c Credential) Issuer() string { return c.office }
+
 // Key derives the key whose public half is on the roll. The office is part of
 // the derivation, so one guess at a secret is a guess at one roll only.
 func (c Credential) Key() sig.PrivateKey {

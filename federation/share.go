@@ -49,12 +49,13 @@ func (s Share) String() string {
 	return fmt.Sprintf("%s%d/%d", bound, s.Numerator, s.Denominator)
 }
 
-var shareText = regexp.MustCompile(`^(at least|more than) (?:half|(\d{1,7}) ?/ ?(\d{1,7})|(\d{1,3})(?:[.,](\d{1,2}))? ?%)$`)
+// shareText is compiled at each use, so that a program which reads no plan, as the page's client, has no regexp.
+const shareText = `^(at least|more than) (?:half|(\d{1,7}) ?/ ?(\d{1,7})|(\d{1,3})(?:[.,](\d{1,2}))? ?%)$`
 
 // ParseShare reads a share such as "at least 2/3", "more than half" or "at least 33.5%".
 // The first two words are never guessed, since they decide the closest votes.
 func ParseShare(text string) (Share, error) {
-	parts := shareText.FindStringSubmatch(strings.ToLower(strings.Join(strings.Fields(text), " ")))
+	parts := regexp.MustCompile(shareText).FindStringSubmatch(strings.ToLower(strings.Join(strings.Fields(text), " ")))
 	if parts == nil {
 		return Share{}, fmt.Errorf(`%q is not a share such as "at least 2/3", "more than half" or "at least 40%%"`, text)
 	}

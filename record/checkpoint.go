@@ -1,13 +1,10 @@
 package record
 
 import (
-	"bytes"
 	"encoding/base64"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"golang.org/x/mod/sumdb/note"
 
 	"referendum/federation"
 	"referendum/sig"
@@ -37,80 +34,4 @@ func SignCheckpoint(key *sig.PrivateKey, text []byte) sig.Signature {
 // VerifyCheckpoint reports whether SignCheckpoint made s.
 func VerifyCheckpoint(key sig.PublicKey, text []byte, s sig.Signature) bool {
 	return ed25519.Verify(key[:], text, s[:])
-}
-
-// VerifierKey returns a replica's key as other C2SP programs take it.
-func VerifierKey(m *federation.Manifest, id federation.ReplicaID, referendum int) (string, error) {
-	key := m.Replica(id).Key
-	return note.NewEd25519VerifierKey(Origin(m, id.Office, referendum), key[:])
-}
-
-// A verifier judges a note's signature by the rule of every other signature. The note
-// package's own would refuse some that a replica's peers have taken.
-type verifier struct {
-	note.Verifier
-	key sig.PublicKey
-}
-
-func (v verifier) Verify(text, signature []byte) bool {
-	return len(signature) == len(sig.Signature{}) && VerifyCheckpoint(v.key, text, sig.Signature(signature))
-}
-
-func (s *Seal) verifiers(m *federation.Manifest) ([]note.Verifier, error) {
-	verifiers := make([]note.Verifier, len(m.Offices[s.Office].Replicas))
-	for i := range verifiers {
-		key, err := VerifierKey(m, federation.ReplicaID{Office: s.Office, Replica: i}, s.Referendum)
-		if err != nil {
-			return nil, err
-		}
-		named, err := note.NewVerifier(key)
-		if err != nil {
-			return nil, err
-		}
-		verifiers[i] = verifier{named, m.Offices[s.Office].Replicas[i].Key}
-	}
-	return verifiers, nil
-}
-
-// Checkpoint returns the checkpoint as a C2SP signed note, given the replicas'
-// signatures on its text.
-func (s *Seal) Checkpoint(m *federation.Manifest, signatures []federation.ReplicaSignature) ([]byte, error) {
-	verifiers, err := s.verifiers(m)
-	if err != nil {
-		return nil, err
-	}
-	n := &note.Note{Text: string(s.CheckpointText(m))}
-	for _, signature := range signatures {
-		v := verifiers[signature.Replica]
-		raw := append(binary.BigEndian.AppendUint32(nil, v.KeyHash()), signature.Signature[:]...)
-		n.Sigs = append(n.Sigs, note.Signature{Name: v.Name(), Hash: v.KeyHash(), Base64: base64.StdEncoding.EncodeToString(raw)})
-	}
-	return note.Sign(n)
-}
-
-// CheckCheckpoint verifies that a signed note is what Checkpoint makes of this
-// seal and the signatures of a majority.
-func (s *Seal) CheckCheckpoint(m *federation.Manifest, checkpoint []byte) error {
-	verifiers, err := s.verifiers(m)
-	if err != nil {
-		return err
-	}
-	n, err := note.Open(checkpoint, note.VerifierList(verifiers...))
-	if err != nil {
-		return fmt.Errorf("%w on the checkpoint: %w", ErrSignature, err)
-	}
-	if len(n.Sigs) < m.Offices[s.Office].Majority() {
-		return fmt.Errorf("%w: no majority signed the checkpoint", ErrSignature)
-	}
-	// A note's reader skips what it does not know. Writing the note back from
-	// the verified signatures alone leaves no byte that could change unnoticed.
-	for i := range n.Sigs {
-		raw, _ := base64.StdEncoding.DecodeString(n.Sigs[i].Base64) // Open has decoded it
-		n.Sigs[i].Base64 = base64.StdEncoding.EncodeToString(raw)
-	}
-	want, err := note.Sign(&note.Note{Text: string(s.CheckpointText(m)), Sigs: n.Sigs})
-	if err != nil || !bytes.Equal(want, checkpoint) {
-		return inconsistent("the checkpoint is not that of the seal")
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package sig
 
 import (
-	circl "github.com/cloudflare/circl/dh/x25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"referendum/internal/base/bulk"
@@ -42,8 +41,7 @@ func (k PublicKey) Exchange() (key ExchangeKey, ok bool) {
 // Agree returns the secret shared with peer's owner. It reports false if peer
 // has small order, which would make the secret public.
 func (e *Exchange) Agree(peer ExchangeKey) (shared [32]byte, ok bool) {
-	ok = circl.Shared((*circl.Key)(&shared), (*circl.Key)(&e.Secret), (*circl.Key)(&peer))
-	return shared, ok
+	return bulk.Agree(&e.Secret, &peer)
 }
 
 // AgreeAll is Agree for many peers. It gives zeros for one of small order.

@@ -17,7 +17,11 @@ import (
 
 // tuned chooses the form. GODEBUG=cpu.avx512dq=off gives the plain one on any
 // processor. journal/encryption.md says what the tuned one gains.
-var tuned = ifma.Supported
+// It is a constant where no processor has that form, and the linker then leaves the form out.
+func tuned() bool { return ifma.Supported && !untuned }
+
+// untuned is set only by tests.
+var untuned bool
 
 // Encoded is a point's one encoding.
 type Encoded = [32]byte
@@ -38,7 +42,7 @@ type List struct {
 // Decode also returns the positions of the encodings that are no point, in ascending
 // order. The list has the identity there.
 func Decode(encoded []Encoded) (l List, bad []int) {
-	if tuned {
+	if tuned() {
 		l.tuned, bad = ifma.DecodeRistretto(encoded)
 		return l, bad
 	}
@@ -55,7 +59,7 @@ func Decode(encoded []Encoded) (l List, bad []int) {
 
 // ListOf returns the list of some points, which the caller must not change.
 func ListOf(points ...*curve.RistrettoPoint) List {
-	if !tuned {
+	if !tuned() {
 		return List{plain: points}
 	}
 	encoded := make([]Encoded, len(points))
@@ -88,7 +92,7 @@ func encode(p *curve.RistrettoPoint) Encoded {
 
 // Sums adds up the points at each of several sets of positions.
 func (l List) Sums(sets ...[]int) (sums []Encoded) {
-	if tuned {
+	if tuned() {
 		var totals []ifma.Point
 		for _, set := range sets {
 			totals = append(totals, ifma.Sum(len(set), func(i int) *ifma.Point { return &l.tuned[set[i]] }))
@@ -118,7 +122,7 @@ func (l List) Combine(terms []Term) Encoded {
 			return total
 		}
 	}
-	if tuned {
+	if tuned() {
 		total := ifma.Combine(len(terms),
 			func(i int) *ifma.Point { return &l.tuned[terms[i].At] },
 			func(i int) *Scalar { return &terms[i].Scalar })

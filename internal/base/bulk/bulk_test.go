@@ -17,9 +17,9 @@ import (
 // same returns what all forms give.
 func same[T any](t testing.TB, what string, compute func() T) T {
 	t.Helper()
-	defer func() { tuned = ifma.Supported }()
+	defer func() { untuned = false }()
 	got := compute()
-	tuned = false
+	untuned = true
 	exposed.Store(true)
 	third := compute()
 	exposed.Store(false)
@@ -221,10 +221,10 @@ func BenchmarkEachPoint(b *testing.B) {
 		terms[i].Scalar[31] &= 15
 		scalars = append(scalars, terms[i].Scalar)
 	}
-	defer func() { tuned = ifma.Supported }()
-	for _, tuned = range slices.Compact([]bool{false, ifma.Supported}) {
+	defer func() { untuned = false }()
+	for _, untuned = range slices.Compact([]bool{true, !ifma.Supported}) {
 		measure := func(name string, work func()) {
-			b.Run(fmt.Sprint(name, "/tuned=", tuned), func(b *testing.B) {
+			b.Run(fmt.Sprint(name, "/tuned=", tuned()), func(b *testing.B) {
 				for b.Loop() {
 					work()
 				}

@@ -16,7 +16,7 @@ var exposed atomic.Bool
 func ExposeSecrets() { exposed.Store(true) }
 
 // Exposed reports whether ExposeSecrets has been called.
-func Exposed() bool { return exposed.Load() }
+func Exposed() bool { return lookup.Supported && exposed.Load() }
 
 // BasePoint is X25519's.
 var BasePoint = Encoded{9}
@@ -55,7 +55,7 @@ func X25519Exposed(secret [32]byte, peers ...Encoded) []Encoded {
 
 // PublicBaseMultiples is BaseMultiples for scalars that need no hiding.
 func PublicBaseMultiples(scalars []Scalar) []Encoded {
-	if tuned {
+	if tuned() || !lookup.Supported {
 		return BaseMultiples(scalars)
 	}
 	points, table := make([]lookup.Point, len(scalars)), *peerTable(BasePoint)

@@ -19,10 +19,11 @@ type Fixed struct {
 
 // NewFixed takes a point, which the caller must not change. Its tables wait until they are needed.
 func NewFixed(p *curve.RistrettoPoint) *Fixed {
-	return &Fixed{
-		Point: p, table: sync.OnceValue(func() *ifma.Fixed { return ifma.NewFixed(&ListOf(p).tuned[0]) }),
-		lookup: sync.OnceValue(func() lookup.Fixed { return lookup.NewFixed(lookup.FromRistretto(encode(p))) }),
+	f := &Fixed{Point: p, lookup: sync.OnceValue(func() lookup.Fixed { return lookup.NewFixed(lookup.FromRistretto(encode(p))) })}
+	if ifma.Supported {
+		f.table = sync.OnceValue(func() *ifma.Fixed { return ifma.NewFixed(&ListOf(p).tuned[0]) })
 	}
+	return f
 }
 
 // Base is the group's generator.
@@ -44,7 +45,7 @@ func CombineSecret(sets ...[]Multiple) (sums []Encoded) {
 		}
 		return sums
 	}
-	if !tuned {
+	if !tuned() {
 		for _, set := range sets {
 			sums = append(sums, encode(combineSecret(set)))
 		}

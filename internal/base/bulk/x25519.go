@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	circl "github.com/cloudflare/circl/dh/x25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"referendum/internal/base/bulk/ifma"
@@ -20,20 +19,19 @@ func X25519(secret [32]byte, peers []Encoded) []Encoded {
 }
 
 func ladders(n int, pair func(int) (secret, peer *Encoded)) []Encoded {
-	if tuned && n >= worthLanes {
+	if tuned() && n >= worthLanes {
 		return ifma.X25519(n, pair)
 	}
 	shared := make([]Encoded, n)
 	for i := range shared {
-		secret, peer := pair(i)
-		circl.Shared((*circl.Key)(&shared[i]), (*circl.Key)(secret), (*circl.Key)(peer))
+		shared[i], _ = Agree(pair(i))
 	}
 	return shared
 }
 
 // X25519With returns what each of many secrets agrees on with one peer.
 func X25519With(secrets [][32]byte, peer Encoded) []Encoded {
-	if !tuned && len(secrets) >= worthATable {
+	if !tuned() && len(secrets) >= worthATable {
 		// A peer on the curve's twist has no such point. The sign is left open, and dropped again.
 		if point, err := new(curve.EdwardsPoint).SetMontgomery((*curve.MontgomeryPoint)(&peer), 0); err == nil {
 			clamped := make([]Scalar, len(secrets)) // and not reduced, so that they clear any part of small order
@@ -48,7 +46,7 @@ func X25519With(secrets [][32]byte, peer Encoded) []Encoded {
 
 // BaseMultiples returns the base point times each scalar, as X25519 encodes it.
 func BaseMultiples(scalars []Scalar) []Encoded {
-	if tuned && len(scalars) >= worthLanes {
+	if tuned() && len(scalars) >= worthLanes {
 		return ifma.BaseMultiples(scalars)
 	}
 	return multiples(curve.ED25519_BASEPOINT_TABLE, scalars)

@@ -1,3 +1,5 @@
+//go:build !js
+
 package lookup
 
 import fp "github.com/cloudflare/circl/math/fp25519"

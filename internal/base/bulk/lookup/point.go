@@ -1,8 +1,13 @@
+//go:build !js
+
 // Package lookup multiplies fixed points of Curve25519 by adding up entries of tables. Its time
 // and the memory that it touches depend on the scalars, so it hides none of them.
 package lookup
 
 import fp "github.com/cloudflare/circl/math/fp25519"
+
+// Supported reports whether this platform has the package.
+const Supported = true
 
 // A Point is one point of the Edwards curve, in extended coordinates.
 type Point struct{ x, y, z, t fp.Elt }
