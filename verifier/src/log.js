@@ -1,11 +1,12 @@
 // Counts the entries of a sealed log: "Sealed log" in docs/formats.md.
 import { PlainBallots } from "./ballot.js";
+import { paperKeysOf } from "./classes.js";
 import { EncryptedBallots } from "./encrypted.js";
 import { atEntry, must } from "./fault.js";
 import { isRoot, readElement } from "./field.js";
 import { between, times } from "./lists.js";
 import { lanesOf } from "./manifest.js";
-import { Orders } from "./orders.js";
+import { noRollChanges, Orders } from "./orders.js";
 import { isMixed } from "./pool.js";
 import { readRequest, signedByCredential } from "./request.js";
 import { decode, hex } from "./wire.js";
@@ -52,13 +53,13 @@ export function countLog(m, referendum, office, roll, entries, issueOf, pool, op
   for (const voter of voters) must(orders.entitled(voter), `voter ${voter} of the roll has a token, but is cancelled or in the reserve`);
   if (ballots instanceof EncryptedBallots) pool.checkComplete((ballot) => ballots.runOf(ballot));
   const counts = ballots.counts();
-  const paper = m.version >= 4 ? office.paper + (orders.changes.cancelled.paper ?? 0) : 0;
+  const paper = m.version >= 4 ? paperKeysOf(referendum, office) + (orders.changes.cancelled.paper ?? 0) + (orders.changes.cards ?? 0) : 0;
   const total = { tokens: voters.size, counts: counts.slice(0, -1), noAnswer: counts[counts.length - 1], notServed: count.notServed.size, paper };
   const absent = (/** @type {string} */ credential) => {
     const voter = roll.get(credential);
     return voter !== undefined && orders.entitled(voter) && !voters.has(voter) && !count.notServed.has(voter);
   };
-  return { total: { ...total, lodged: pool.lodged, spoilt: pool.mixed - pool.lodged }, changes: orders.changes, runs: count.runs, absent };
+  return { total: { ...total, lodged: pool.lodged, spoilt: pool.mixed - pool.lodged, roll: orders.changes.roll ?? noRollChanges }, orders, runs: count.runs, absent };
 }
 
 class Count {
@@ -87,7 +88,7 @@ class Count {
     this.referendum = referendum;
     this.office = office;
     this.roll = roll;
-    this.orders = new Orders(m, referendum, office, roll);
+    this.orders = new Orders(m, referendum, office, roll, this.voters);
     this.issueOf = issueOf;
     this.pool = pool;
     this.keySet = opening?.closing.keySet;

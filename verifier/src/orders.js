@@ -1,50 +1,114 @@
 // What officials change during a vote: "Orders" in docs/formats.md.
+import { mayVote, sectionAt } from "./classes.js";
 import { must } from "./fault.js";
-import { Document, hash } from "./text.js";
+import { between } from "./lists.js";
+import { lanesOf } from "./manifest.js";
+import { readStatement, signedBody } from "./statement.js";
+import { Document, hash, number } from "./text.js";
+import { decode, hex } from "./wire.js";
 
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
-/** @typedef {{cancelled: Record<string, number>, extensions: {closes: string, reason: string}[], withdrawn?: string}} Changes */
+/** @typedef {Record<"reinstated" | "newcomers" | "moved_in" | "moved_out", number>} RollChanges */
+/** @typedef {{paper: number} & RollChanges} Amended */
+/**
+ * @typedef {object} Changes All but the last are from before the close.
+ * @property {Record<string, number>} cancelled
+ * @property {{closes: string, reason: string}[]} extensions
+ * @property {string} [withdrawn]
+ * @property {number} [cards]
+ * @property {RollChanges} [roll]
+ * @property {Amended} [late]
+ */
+/** @typedef {{left: Map<string, Office>, arrived: {from: Office, credential: string, late: boolean}[]}} Moves */
 
 const week = 7 * 24 * 3600 * 1000;
+const [mostReinstatements, mostDesks, mostCards] = [8, 4096, 256];
+
+/** @type {RollChanges} */
+export const noRollChanges = { reinstated: 0, newcomers: 0, moved_in: 0, moved_out: 0 };
 
 /** @param {Office} office */
-const signersOf = (office) => (office.officials.length >= 2 ? office : office.path[1]);
+export const signersOf = (office) => (office.officials.length >= 2 ? office : office.path[1]);
 
-/** The orders of one sealed log, carried out one after another. */
+/** @param {string | undefined} cause */
+const canBeUndone = (cause) => cause === "died" || cause === "other";
+
+/** The orders of one referendum at one office, carried out one after another. One that is refused changes nothing. */
 export class Orders {
-  /** @type {Map<number, boolean>} By roll index, whether a credential that an order named may vote. */
+  /** @type {Map<number, string>} By roll index, "good" or the cause with which the latest order cancelled a credential. */
   amended = new Map();
+  /** @type {Map<number, number>} How often, by roll index. */
+  reinstated = new Map();
+  /** @type {Map<string, boolean>} By key, whether a desk is still delegated. */
+  desks = new Map();
   /** @type {Changes} */
   changes = { cancelled: {}, extensions: [] };
+  /** @type {Moves} */
+  moves = { left: new Map(), arrived: [] };
+  closed = false;
 
   /**
    * @param {Manifest} m
    * @param {Referendum} referendum
    * @param {Office} office
    * @param {import("./roll.js").Roll} roll
+   * @param {Set<number>} voters The roll indexes that have had a token.
    */
-  constructor(m, referendum, office, roll) {
+  constructor(m, referendum, office, roll, voters) {
     this.m = m;
     this.referendum = referendum;
     this.office = office;
     this.roll = roll;
+    this.voters = voters;
     this.closes = referendum.closes;
   }
 
   /** @param {number | undefined} index on the roll */
   entitled(index) {
-    return index !== undefined && (this.amended.get(index) ?? (index < this.office.electorate && !this.roll.onPaper(index)));
+    if (index === undefined) return false;
+    if (this.amended.has(index)) return this.amended.get(index) === "good";
+    return index < this.office.electorate && mayVote(this.referendum, this.office, index) && !this.roll.onPaper(index);
+  }
+
+  close() {
+    this.closed = true;
   }
 
   /** @param {Buffer} text */
   add(text) {
-    const order = new Document(text);
+    const kind = /^referendum (\w+) v1\n/.exec(text.toString("latin1", 0, 40))?.[1];
+    const order = new Document(text, kind === "registration" ? 20 << 10 : undefined);
     must(this.changes.withdrawn === undefined, "an order follows the withdrawal");
-    if (order.lines[0] === "referendum extension v1") this.extend(order);
-    else if (order.lines[0] === "referendum withdrawal v1") this.withdraw(order);
+    must(!this.closed || (this.referendum.paperCloses > this.closes && kind !== "extension" && kind !== "withdrawal"), "the order comes too late");
+    if (kind === "extension") this.extend(order);
+    else if (kind === "withdrawal") this.withdraw(order);
+    else if (this.m.version < 5) this.cancel(order);
+    else if (kind === "reinstatement") this.reinstate(order);
+    else if (kind === "admission") this.admit(order);
+    else if (kind === "delegation") this.delegate(order);
+    else if (kind === "revocation") this.revoke(order);
+    else if (kind === "registration") this.register(order);
     else this.cancel(order);
+  }
+
+  /** @param {keyof Amended} what */
+  count(what) {
+    if (this.closed) (this.changes.late ??= { paper: 0, ...noRollChanges })[what]++;
+    else if (what === "paper") this.changes.cards = (this.changes.cards ?? 0) + 1;
+    else (this.changes.roll ??= { ...noRollChanges })[what]++;
+  }
+
+  /**
+   * Takes the head of an order to this very office, and gives the key on the next line.
+   * @param {Document} order
+   * @param {string} kind
+   * @param {string} key
+   */
+  takeSubject(order, kind, key) {
+    order.takeHead(`${kind} v1`, this.m, `office ${this.office.id}`);
+    return order.take(`${key} (${hash})`, `a ${key}`)[1];
   }
 
   /** @param {Document} order */
@@ -59,19 +123,120 @@ export class Orders {
 
   /** @param {Document} order */
   cancel(order) {
-    order.takeHead("cancellation v1", this.m, `office ${this.office.id}`);
-    const index = this.roll.get(order.take(`credential (${hash})`, "a credential")[1]);
-    const cause = order.take("cause (lost|paper|died|other)", "a cause")[1];
+    const credential = this.takeSubject(order, "cancellation", "credential");
+    const index = this.roll.get(credential);
+    const cause = order.take(`cause (lost|paper|died|other${this.m.version >= 5 ? "|moved" : ""})`, "a cause")[1];
     const replacement = cause === "lost" && this.roll.get(order.take(`replacement (${hash})`, "a replacement")[1]);
+    const to = cause === "moved" && this.m.byId.get(order.take("to (.+)", "an office")[1]);
+    const reinstated = canBeUndone(cause) && order.peek().startsWith("reinstated ") ? Number(order.take("reinstated ([1-8])", "a count")[1]) : 0;
     order.takeSignatures(this.m, "order", signersOf(this.office));
     must(index !== undefined && this.entitled(index), "the cancelled credential is not an eligible voter's");
+    must(!canBeUndone(cause) || reinstated === (this.reinstated.get(index) ?? 0), "the cancellation is from another time");
+    must(to === false || (to?.roll && to !== this.office), "the move is not to another office that takes votes");
     if (replacement !== false) {
-      must(replacement !== undefined && replacement >= this.office.electorate, "the replacement is not of the reserve");
-      must(!this.amended.has(replacement), "the replacement was issued before");
-      this.amended.set(replacement, true);
+      const spare = this.spare(replacement, "replacement");
+      must(sectionAt(this.office, spare) === sectionAt(this.office, index), "the replacement is for other questions");
+      this.amended.set(spare, "good");
     }
-    this.amended.set(index, false);
-    this.changes.cancelled[cause] = (this.changes.cancelled[cause] ?? 0) + 1;
+    this.amended.set(index, cause);
+    if (to) {
+      this.moves.left.set(credential, to);
+      this.count("moved_out");
+    }
+    if (!this.closed) this.changes.cancelled[cause] = (this.changes.cancelled[cause] ?? 0) + 1;
+    else if (cause === "paper") this.count("paper");
+  }
+
+  /**
+   * Gives a roll index if it is that of a letter which can be issued.
+   * @param {number | undefined} index
+   * @param {string} what
+   */
+  spare(index, what) {
+    must(index !== undefined && index >= this.office.electorate, `the ${what} is not of the reserve`);
+    must(!this.amended.has(index), `the ${what} was issued before`);
+    return index;
+  }
+
+  /** @param {Document} order */
+  reinstate(order) {
+    const index = this.roll.get(this.takeSubject(order, "reinstatement", "credential"));
+    const before = Number(order.take(`reinstated (${number})`, "a count")[1]);
+    order.takeSignatures(this.m, "order", signersOf(this.office));
+    must(index !== undefined && canBeUndone(this.amended.get(index)), "the credential has no cancellation that can be undone");
+    must(before === (this.reinstated.get(index) ?? 0) && before < mostReinstatements, "it undoes another cancellation");
+    this.amended.set(index, "good");
+    this.reinstated.set(index, before + 1);
+    this.count("reinstated");
+  }
+
+  /** @param {Document} order */
+  admit(order) {
+    const credential = this.takeSubject(order, "admission", "credential");
+    const formerly = order.peek().startsWith("formerly ") && order.take(`formerly (?!${credential})(${hash})`, "a credential")[1];
+    const from = formerly && this.checkDeparture(order.lines.pop() ?? "", formerly);
+    order.takeSignatures(this.m, "order", signersOf(this.office));
+    const index = this.spare(this.roll.get(credential), "letter");
+    must(mayVote(this.referendum, this.office, index), "the letter is not for this referendum");
+    this.amended.set(index, "good");
+    if (formerly && from) this.moves.arrived.push({ from, credential: formerly, late: this.closed });
+    this.count(from ? "moved_in" : "newcomers");
+  }
+
+  /**
+   * Gives the office that a resident has left.
+   * @param {string} line
+   * @param {string} formerly
+   */
+  checkDeparture(line, formerly) {
+    const encoded = Buffer.from(line.slice("departure ".length), "base64");
+    must(line === `departure ${encoded.toString("base64")}`, "the last line is not a departure");
+    const statement = decode(encoded, readStatement);
+    const from = this.m.offices[statement.office];
+    must(from?.roll && from !== this.office, "the departure is not from another office that takes votes");
+    decode(signedBody(this.m, from, "departure", statement), (r) => {
+      r.version();
+      must(r.u32() === this.office.index && hex(r.take(32)) === formerly, "the departure is another's, or is to another office");
+      must(!r.list(() => r.u32()).includes(this.referendum.index), "the resident brings no vote along");
+    });
+    must(!this.moves.arrived.some(({ credential }) => credential === formerly), "the resident was admitted before");
+    return from;
+  }
+
+  /** @param {Document} order */
+  delegate(order) {
+    const desk = this.takeSubject(order, "delegation", "desk");
+    order.take("name [A-Za-z0-9][\\w-]{0,31}", "a name");
+    order.takeSignatures(this.m, "order", signersOf(this.office));
+    must(!this.desks.has(desk) && this.desks.size < mostDesks, "the key was delegated before, or is one too many");
+    this.desks.set(desk, true);
+  }
+
+  /** @param {Document} order */
+  revoke(order) {
+    const desk = this.takeSubject(order, "revocation", "desk");
+    order.takeSignatures(this.m, "order", signersOf(this.office));
+    must(this.desks.get(desk), "the key is not delegated");
+    this.desks.set(desk, false);
+  }
+
+  /** @param {Document} order */
+  register(order) {
+    const desk = this.takeSubject(order, "registration", "desk");
+    const [lanes, all] = [Number(order.take(`lanes (${number})`, "some lanes")[1]), lanesOf(this.m, this.office)];
+    for (const key of ["tray", "nonce"]) order.take(`${key} ${hash}`, `a ${key}`);
+    /** @type {string[]} */
+    const cards = [];
+    while (order.peek().startsWith("card ")) cards.push(order.take(`card (${hash})`, "a card")[1]);
+    order.takeSignatures(this.m, "registration", { officials: [Buffer.from(desk, "hex")] }, 1);
+    must(this.desks.get(desk), "the key is not delegated");
+    must(lanes < 2 ** all.length && (lanes >>> all.indexOf(this.referendum)) & 1, "the registration is not for this referendum");
+    must(between(cards.length, 1, mostCards) && cards.every((card, i) => i === 0 || cards[i - 1] < card), "the cards are too many, or out of order");
+    for (const index of cards.map((card) => this.roll.get(card))) {
+      if (index === undefined || !this.entitled(index) || this.voters.has(index)) continue;
+      this.amended.set(index, "paper");
+      this.count("paper");
+    }
   }
 
   /** @param {Document} order */

@@ -2,13 +2,14 @@
 import { strayCut } from "./cuts.js";
 import { decide } from "./decision.js";
 import { about, Fault, holds, Missing, must } from "./fault.js";
+import { addLateOrders, falseDepartures } from "./late.js";
 import { distinct, sum } from "./lists.js";
 import { countLog } from "./log.js";
 import { holdersOf } from "./manifest.js";
 import { countNotices } from "./notices.js";
 import { parseClosing, parseOpening } from "./opening.js";
 import { Pool } from "./pool.js";
-import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
+import { addedOf, checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
 import { parseRoll } from "./roll.js";
 import { checkSigned } from "./signed.js";
 import { parseSignedList, readStatement } from "./statement.js";
@@ -32,6 +33,8 @@ import { decode, hex } from "./wire.js";
  * @property {string} [known] The hash of a seal of this office that its parent has.
  * @property {Seal} [seal]
  * @property {number} [notices] At a municipal office whose list of them is in the archive.
+ * @property {{paper: number}} [late] What orders did after the close, at a municipal office, unless the archive lacks their record.
+ * @property {import("./orders.js").Moves} [moves] The same.
  * @property {Part[]} children In the order of the slots.
  * @property {boolean} sound Whether the seal was found to follow from the office's log or slots.
  */
@@ -44,6 +47,7 @@ import { decode, hex } from "./wire.js";
 export function recount({ m, offices }) {
   const walk = new Walk(m, offices);
   walk.visit(m.top, []);
+  walk.checkMoves();
   const totals = walk.parts.flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal, keptOut: keptOut(part) }] : []));
   const districts = totals.filter(({ referendum, seal }) => seal.office === referendum.district);
   const results = districts.map((total) => ({ ...total, decision: decide(total.referendum.rule, total.seal) }));
@@ -268,19 +272,45 @@ class Walk {
     const opening = seal.closing ? log.parse("opening", (file) => parseOpening(this.m, referendum, seal, file)) : undefined;
     if (opening) this.checkHolders(part, opening);
     const pool = new Pool(this.m, referendum, seal, this.offices.folder(part.office.id), opening);
-    const { total, changes, runs, absent } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
+    const { total, orders, runs, absent } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
+    const { changes } = orders;
     // No entry shows who was uncounted. That number's arithmetic was checked with the seal.
     must(sameTotal({ ...total, uncounted: seal.uncounted }, seal), "the seal's total is not that of the entries");
     this.checkCuts(part, pool.ids);
     this.checkSigned(part, seal, runs);
     const accounted = seal.tokens + seal.notServed + seal.paper + seal.uncounted;
-    must(!changes.withdrawn || accounted === seal.electorate(part.office), "the vote was withdrawn, but not all who have not voted are uncounted");
+    must(!changes.withdrawn || accounted === seal.electorate(part.office) + addedOf(seal), "the vote was withdrawn, but not all who have not voted are uncounted");
     must(seal.withdrawn === (changes.withdrawn ? seal.electorate(part.office) : 0), "the seal and the log differ on whether the vote was withdrawn");
-    if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn) {
-      this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });
-    }
     part.sound = true;
     this.attempt(part, () => this.checkNotices(part, (credential) => seal.uncounted === 0 && absent(credential)));
+    this.attempt(part, () => this.checkLateOrders(part, orders));
+    if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn || changes.cards || changes.roll || changes.late) {
+      this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });
+    }
+  }
+
+  /**
+   * One replica signs this list, so an order that does not fit is only left out.
+   * @param {Part} part
+   * @param {import("./orders.js").Orders} orders
+   */
+  checkLateOrders(part, orders) {
+    const unfit = addLateOrders(orders, this.folderOf(part));
+    if (unfit === undefined) {
+      this.note(part, "it shows no record of its orders after the close, so it is not known who was registered for paper since");
+      return;
+    }
+    if (unfit > 0) this.note(part, `its record of orders after the close has ${unfit} that are false or do not fit, which are not counted`);
+    part.late = orders.changes.late ?? { paper: 0 };
+    part.moves = orders.moves;
+  }
+
+  /** A move after the close may have come between the copies of the two offices' records. */
+  checkMoves() {
+    for (const { part, late, text } of falseDepartures(this.parts)) {
+      if (late) this.note(part, `${text} yet`);
+      else this.attempt(part, () => must(false, text));
+    }
   }
 
   /**

@@ -53,10 +53,23 @@ export function asText(report) {
   ].join("\n");
 }
 
+const amendedWords = { paper: "registered for paper", reinstated: "reinstated", newcomers: "added as newcomers", moved_in: "moved in", moved_out: "moved away" };
+
+/**
+ * @param {string} when
+ * @param {Record<string, number | undefined>} [counts]
+ */
+function amendedLines(when, counts = {}) {
+  const parts = Object.entries(amendedWords).flatMap(([key, words]) => (counts[key] ? [`${counts[key]} ${words}`] : []));
+  return parts.length > 0 ? [`${when} the close: ${parts.join(", ")}`] : [];
+}
+
 /** @param {Report["changes"][number]} changes */
-function changeLines({ office, referendum, cancelled, extensions, withdrawn }) {
+function changeLines({ office, referendum, cancelled, extensions, withdrawn, cards, roll, late }) {
   return [
     ...Object.entries(cancelled).map(([cause, n]) => `credentials cancelled with the cause ${cause}: ${n}`),
+    ...amendedLines("before", { paper: cards, ...roll }),
+    ...amendedLines("after", late),
     ...extensions.map(({ closes, reason }) => `voting was extended until ${closes}: ${JSON.stringify(reason)}`),
     ...(withdrawn ? [`the vote was WITHDRAWN before its close: ${JSON.stringify(withdrawn)}`] : []),
   ].map((text) => `order: office ${office}, referendum ${referendum}: ${text}`);

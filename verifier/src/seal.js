@@ -12,7 +12,7 @@ import { hex } from "./wire.js";
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
-/** @typedef {Record<"tokens" | "noAnswer" | "notServed" | "paper" | "uncounted" | "lodged" | "spoilt", number> & {counts: number[]}} Total */
+/** @typedef {Record<"tokens" | "noAnswer" | "notServed" | "paper" | "uncounted" | "lodged" | "spoilt", number> & {counts: number[], roll: import("./orders.js").RollChanges}} Total */
 /** @typedef {{child: Office, line: string, hash: string, total?: Total}} Slot A failed slot has no total. */
 /**
  * @typedef {object} Tree
@@ -29,7 +29,11 @@ import { hex } from "./wire.js";
  */
 /** @typedef {Total & Tree} Seal */
 
-const mostOrders = 2 ** 25 + 65;
+/** By the seal's version. */
+const mostOrders = [0, 2 ** 25 + 65, 2 ** 25 + 65, 18 * 2 ** 25 + 2 * 4096 + 65];
+
+/** @param {Total} total It gives how many have had the right to vote beside the frozen electorate. */
+export const addedOf = ({ roll }) => roll.newcomers + roll.moved_in;
 
 /** The numbers that follow the counts, by the seal's version. */
 const apartKeys = [0, 2, 4, 6].map((count) => ["no-answer", "not-served", "paper", "uncounted", "lodged", "spoilt"].slice(0, count));
@@ -38,7 +42,8 @@ const apartKeys = [0, 2, 4, 6].map((count) => ["no-answer", "not-served", "paper
 const sealVersionOf = (m) => (m.lodging ? 4 : runVersionOf(m));
 
 /** @param {Total} total It gives its numbers in the order of a seal. */
-const numbersOf = (total) => [total.tokens, ...total.counts, total.noAnswer, total.notServed, total.paper, total.uncounted, total.lodged, total.spoilt];
+const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll }) =>
+  [tokens, ...counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll.reinstated, roll.newcomers, roll.moved_in, roll.moved_out];
 
 /**
  * @param {Referendum} referendum
@@ -48,11 +53,16 @@ const numbersOf = (total) => [total.tokens, ...total.counts, total.noAnswer, tot
 function totalOf({ options }, text) {
   const [tokens, ...rest] = text.split(" ").slice(1).map(Number);
   const [noAnswer = 0, notServed = 0, paper = 0, uncounted = 0, lodged = 0, spoilt = 0] = rest.slice(options.length);
-  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted, lodged, spoilt };
+  const [reinstated = 0, newcomers = 0, moved_in = 0, moved_out = 0] = rest.slice(options.length + 6);
+  const roll = { reinstated, newcomers, moved_in, moved_out };
+  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted, lodged, spoilt, roll };
 }
 
 /** @param {number} count */
 const numbersPattern = (count) => `((?: ${number}){${count}})`;
+
+/** @param {Manifest} m Changes of the roll are stated only if there are any, and only from version 5 on. */
+const amendedPattern = (m) => `amended(?! 0 0 0 0$)${m.lodging ? "" : "(?!)"}${numbersPattern(4)}`;
 
 /**
  * Makes the checks on one seal, which must be this office's in this referendum.
@@ -76,6 +86,7 @@ export function parseSeal(m, referendum, office, statement) {
     lines.take(`tokens${numbersPattern(1)}`, "the tokens"),
     lines.take(`counts${numbersPattern(referendum.options.length)}`, "one count for each option"),
     ...apartKeys[version - 1].map((key) => lines.take(`${key}${numbersPattern(1)}`, key)),
+    ...(lines.peek().startsWith("amended ") ? [lines.take(amendedPattern(m), "the changes of the roll")] : []),
   ];
   const total = totalOf(referendum, numbers.map((match) => match[1]).join(""));
   const saved = sum(total.counts) + total.noAnswer;
@@ -90,11 +101,12 @@ export function parseSeal(m, referendum, office, statement) {
   const seal = { office, electorate, hash: hex(sha256(body)), size, root, ...total, withdrawn, closing, slots, quoted, gaps };
   const voters = electorate(office) - sum(gaps.map(electorate));
   must(withdrawn <= voters, "it was withdrawn for more voters than it has");
-  const spare = checkTotal(seal, voters);
+  const spare = checkTotal(seal, voters + addedOf(seal));
   if (slots.length > 0) {
     checkSlots(seal);
   } else {
-    must(between(size - saved - total.notServed, 0, total.tokens + (version >= 2 ? mostOrders : 0)), "its size does not fit its ballots and tokens");
+    must(between(size - saved - total.notServed, 0, total.tokens + mostOrders[version - 1]), "its size does not fit its ballots and tokens");
+    must(addedOf(total) <= office.reserve, "it has added more residents than its reserve has letters");
     must(total.uncounted === 0 || spare === 0, "its uncounted voters are not all the rest");
   }
   return seal;
@@ -124,11 +136,11 @@ function takeClose(lines, saved) {
  */
 function takeSlot(lines, m, referendum, child, prefix = "") {
   const count = 1 + referendum.options.length + apartKeys[sealVersionOf(m) - 1].length;
-  const [, line, failed, sealed, numbers] = lines.take(
-    `${prefix}(failed ${child.id} (${hash})|sealed ${child.id} (${hash})${numbersPattern(count)})`,
+  const [, line, failed, sealed, numbers, amended = ""] = lines.take(
+    `${prefix}(failed ${child.id} (${hash})|sealed ${child.id} (${hash})${numbersPattern(count)}(?: ${amendedPattern(m)})?)`,
     `the slot of ${child.id}`,
   );
-  return failed ? { child, line, hash: failed } : { child, line, hash: sealed, total: totalOf(referendum, numbers) };
+  return failed ? { child, line, hash: failed } : { child, line, hash: sealed, total: totalOf(referendum, numbers + amended) };
 }
 
 /**
@@ -189,7 +201,7 @@ export const sameTotal = (a, b) => numbersOf(a).join() === numbersOf(b).join();
 function checkSlots(seal) {
   for (const { child, total } of seal.quoted.values()) {
     must(seal.gaps.includes(child) === !total, `the slot of ${child.id} disagrees with the gaps`);
-    if (total) checkTotal(total, seal.electorate(child));
+    if (total) checkTotal(total, seal.electorate(child) + addedOf(total));
   }
   const sealed = seal.slots.flatMap(({ total }) => (total ? [numbersOf(total)] : []));
   must(numbersOf(seal).every((n, i) => n === sum(sealed.map((numbers) => numbers[i]))), "its total is not the sum of its slots");

@@ -60,8 +60,8 @@ export class Lines {
 /** A declaration or an order: a body, and then the signatures of two or more officials. */
 export class Document extends Lines {
   /** @param {Buffer} text */
-  constructor(text) {
-    must(text.length <= 4096, "the text is too large");
+  constructor(text, largest = 4096) {
+    must(text.length <= largest, "the text is too large");
     super(text);
   }
 
@@ -73,9 +73,9 @@ export class Document extends Lines {
    * Checks the remaining lines, and gives the body.
    * @param {Manifest} m
    * @param {string} purpose
-   * @param {Office} signers
+   * @param {Pick<Office, "officials">} signers
    */
-  takeSignatures(m, purpose, signers) {
+  takeSignatures(m, purpose, signers, enough = 2) {
     const body = Buffer.from(`${this.lines.slice(0, this.next).join("\n")}\n`, "latin1");
     const message = digest(m.hash, purpose, body);
     const officials = [];
@@ -85,7 +85,7 @@ export class Document extends Lines {
       must(key && signed(key, message, fromBase64(signature, 64)), `the signature of official ${official} is false`);
       officials.push(Number(official));
     }
-    must(officials.length >= 2 && ascending(officials), "it lacks two officials' signatures in ascending order");
+    must(officials.length >= enough && ascending(officials), "it lacks two officials' signatures in ascending order");
     return body;
   }
 }

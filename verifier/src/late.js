@@ -1,0 +1,46 @@
+// What follows a close, and what goes from one office to another: "Late orders" and "Departures" in docs/formats.md.
+import { holds } from "./fault.js";
+import { parseSignedList } from "./statement.js";
+
+/** @typedef {import("./orders.js").Orders} Orders */
+
+const [ordersPerPage, mostPages] = [1024, 1024];
+
+/**
+ * Carries a sealed log's orders on past the close. Gives how many of the late ones are false or do not fit,
+ * or undefined if the office owes a record of them and the archive lacks it.
+ * @param {Orders} orders
+ * @param {import("./archive.js").Folder} folder The referendum's.
+ */
+export function addLateOrders(orders, folder) {
+  const { m, office, referendum } = orders;
+  orders.close();
+  if (referendum.paperCloses <= referendum.closes) return 0;
+  /** @type {Buffer[]} */
+  const texts = [];
+  for (let page = 0; texts.length === page * ordersPerPage && page < mostPages; page++) {
+    const name = `late-orders/${page}`;
+    if (!folder.has(name)) return undefined;
+    texts.push(...folder.parse(name, (file) => parseSignedList(m, office, `referenda/${referendum.id}/${name}`, file, (r) => r.bytes())));
+  }
+  const fits = (/** @type {Buffer} */ text) => {
+    orders.add(text);
+    return true;
+  };
+  return texts.filter((text) => !holds(() => fits(text))).length;
+}
+
+/**
+ * Gives each departure that an office has signed and whose cancellation its own record lacks.
+ * @param {import("./recount.js").Part[]} parts
+ */
+export function falseDepartures(parts) {
+  const byPlace = new Map(parts.map((part) => [`${part.office.id}/${part.referendum.id}`, part]));
+  return parts.flatMap(({ office, referendum, moves }) =>
+    (moves?.arrived ?? []).flatMap(({ from, credential, late }) => {
+      const part = byPlace.get(`${from.id}/${referendum.id}`);
+      const text = `it signed that the credential ${credential} has moved to ${office.id}, but its own record has no such cancellation`;
+      return part?.moves && part.moves.left.get(credential) !== office ? [{ part, late, text }] : [];
+    }),
+  );
+}
