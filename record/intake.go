@@ -34,6 +34,9 @@ func CheckBallots(key *elgamal.Key, ballots []elgamal.Ballot) Checked {
 	return Checked{ballots, sum}
 }
 
+// AlreadyChecked returns ballots that the caller knows to be true, given their sum.
+func AlreadyChecked(ballots []elgamal.Ballot, sum elgamal.Sum) Checked { return Checked{ballots, sum} }
+
 // Ballots returns the ballots, as they stand under a run's batch.
 func (c Checked) Ballots(run shuffle.RunID, referendum int) []Ballot {
 	ballots := make([]Ballot, len(c.ballots))

@@ -16,15 +16,23 @@ import (
 // IssueEntry returns the entry that spends a run's entitlements, issues its tokens and
 // saves its ballots. It has each envelope's cipher, so that the other replicas need no
 // key agreement. It is costly, and may run outside any turn.
-func (b *Box) IssueEntry(issue *shuffle.Issue) []byte {
-	size := len(issue.Transcript)
-	for _, envelopes := range issue.Envelopes {
+func (b *Box) IssueEntry(mixed *shuffle.Issue) []byte {
+	x := &issue{transcript: mixed.Transcript, envelopes: mixed.Envelopes}
+	for _, envelopes := range x.envelopes {
+		x.ciphers = append(x.ciphers, b.gateway.CiphersOf(envelopes))
+	}
+	return x.entry(mixed.Run, b.own().LanesOf(mixed.Lanes...))
+}
+
+func (x *issue) entry(run shuffle.RunID, lanes federation.Lanes) []byte {
+	size := len(x.transcript)
+	for _, envelopes := range x.envelopes {
 		size += 2 + len(envelopes)*(len(envelopes[0])+len(sig.Cipher{}))
 	}
-	entry := wire.AppendU32(wire.AppendBytes(head(kindIssue, issue.Run, size), issue.Transcript), int(b.own().LanesOf(issue.Lanes...)))
-	for _, envelopes := range issue.Envelopes {
+	entry := wire.AppendU32(wire.AppendBytes(head(kindIssue, run, size), x.transcript), int(lanes))
+	for lane, envelopes := range x.envelopes {
 		entry = wire.AppendU16(entry, len(envelopes))
-		for i, cipher := range b.gateway.CiphersOf(envelopes) {
+		for i, cipher := range x.ciphers[lane] {
 			entry = append(append(entry, envelopes[i]...), cipher[:]...)
 		}
 	}
