@@ -110,6 +110,10 @@ type ReferendumStatus struct {
 	Pool *PoolStatus `json:"pool,omitempty"`
 	// KeptOut is set once a municipal office has closed, if its vote takes notices.
 	KeptOut *KeptOutStatus `json:"kept_out,omitempty"`
+	// OnPaper counts the residents who are registered for paper, once a municipal office has closed.
+	OnPaper *uint64 `json:"on_paper,omitempty"`
+	// Returns is set once the office's book has a filing.
+	Returns *ReturnsStatus `json:"returns,omitempty"`
 	// Desk is set at a municipal office once it has registered a resident for paper, or changed its roll.
 	Desk *DeskStatus `json:"desk,omitempty"`
 }

@@ -24,7 +24,7 @@ type Report struct {
 	// Changes lists the sealed logs that hold officials' orders.
 	Changes []Changes
 	// KeptOut counts the notices of voters who say that they were kept out, by referendum and then
-	// municipal office. It lacks the offices that showed no list. See [record.SumKeptOut].
+	// municipal office. It lacks the offices that showed no list. See [record.Canvass.SumKeptOut].
 	KeptOut map[int]map[int]uint64
 	// Late counts likewise what orders have done after the close. It lacks the offices that owe a record of them and showed none.
 	Late map[int]map[int]record.Amended
@@ -33,6 +33,8 @@ type Report struct {
 	Bytes                    int64         // read from the source
 	CPU                      time.Duration // used by the whole process meanwhile
 	Elapsed                  time.Duration
+
+	papers map[place]Paper // nil in a vote that takes no returns
 }
 
 // A Kind says what sort of fault a Finding is. The gravest has the lowest value.

@@ -44,6 +44,8 @@ type visitor interface {
 	visitParent(ctx context.Context, office int)
 	// visitTop is for a seal whose parent is not visited.
 	visitTop(ctx context.Context, at place)
+	// visitBooks comes last, with the books of returns that could be read.
+	visitBooks(map[place]*record.Book)
 }
 
 // A place is one referendum at one office.
@@ -69,7 +71,10 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 			}
 		}
 	}
+	// A return comes after the last registration for paper, so the logs that are read after it have them all.
+	books := w.readBooks(ctx, offices)
 	w.visitOffices(ctx, offices, v)
+	v.visitBooks(books)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

@@ -33,13 +33,13 @@ type Decision struct {
 	// CouldChange says that the voters whom the total leaves out, had all of them
 	// voted one way, would have turned Passed around. They are the electorate of
 	// the failed offices, the voters who were not served and those who vote on
-	// paper. The other three say that one of those groups would have been enough.
+	// paper and are not counted yet, and the contested ballots. The other three say that one of those groups would have been enough.
 	CouldChange, GapsCouldChange, NotServedCouldChange, PaperCouldChange bool
 	// Withdrawn says that the vote was withdrawn at every office that has sealed, or at some while the
 	// voters left out could have changed it.
 	Withdrawn bool
 
-	For, Against, Blank uint64
+	For, Against, Blank uint64 // Blank has all that counts toward turnout only
 	ForNeeded           uint64 // the fewest of For and Against that are the rule's majority
 	// QuorumBallots is the fewest ballots that meet the quorum, if one applies.
 	// It is a share of the whole electorate, gaps included.
@@ -76,18 +76,22 @@ func (d Decision) Stated() (passed *bool, ground string) {
 	return &d.Passed, d.Ground.String()
 }
 
-// Decide applies the referendum's rule to a checked seal. No count exceeds the
-// electorate, which is below 2⁴⁰, so nothing here overflows.
-func Decide(m *federation.Manifest, s *Seal) Decision {
-	d := supposition{}.decide(m, s)
+// Decide is [Canvass.Decide] before any return.
+func Decide(m *federation.Manifest, s *Seal) Decision { return Canvass{}.Decide(m, s) }
+
+// Decide applies the referendum's rule to a checked seal and the paper ballots together. No count
+// exceeds the rolls, which are below 2⁴⁰, so nothing here overflows.
+func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
+	p := c.poll(m, s)
+	d := p.decide(supposition{})
 	// It is enough to have everyone vote for the side that lost. One more ballot
 	// for the proposal never harms it, and one more against helps only to meet a
 	// quorum, which a ballot for it would meet as well.
 	turns := func(x supposition) bool {
 		x.inFavour = !d.Passed
-		return x.decide(m, s).Passed != d.Passed
+		return p.decide(x).Passed != d.Passed
 	}
-	d.CouldChange = turns(supposition{gaps: true, notServed: true, paper: true})
+	d.CouldChange = turns(supposition{gaps: true, notServed: true, paper: true, contested: true})
 	d.GapsCouldChange = turns(supposition{gaps: true})
 	d.NotServedCouldChange = turns(supposition{notServed: true})
 	d.PaperCouldChange = turns(supposition{paper: true})
@@ -96,24 +100,28 @@ func Decide(m *federation.Manifest, s *Seal) Decision {
 }
 
 // A supposition says which of the voters left out are taken to have voted, and how.
-type supposition struct{ gaps, notServed, paper, inFavour bool }
+type supposition struct{ gaps, notServed, paper, contested, inFavour bool }
 
-// count sorts the ballots of an area in which failed offices hold so many voters.
-func (x supposition) count(rule federation.Rule, t Tally, missing uint64) (d Decision) {
+// count sorts the ballots of an area.
+func (x supposition) count(rule federation.Rule, t Turnout) (d Decision) {
 	side := &d.Against
 	if x.inFavour {
 		side = &d.For
 	}
+	d.Blank = t.Paper.Blank + t.Paper.Invalid + t.Paper.Contested + t.Paper.Unopened
 	if x.gaps {
-		*side += missing
+		*side += t.Missing
 	}
 	if x.notServed {
-		*side += t.NotServed + t.Uncounted
+		*side += t.NotServed
 	}
 	if x.paper {
-		*side += t.Paper
+		*side, d.Blank = *side+t.Awaited+t.Paper.Unopened, d.Blank-t.Paper.Unopened
 	}
-	for option, n := range t.Counts {
+	if x.contested {
+		*side, d.Blank = *side+t.Paper.Contested, d.Blank-t.Paper.Contested
+	}
+	for option, n := range t.Paper.Plus(PaperCount{Options: t.Online.Counts}).Options {
 		switch {
 		case option == rule.Proposal:
 			d.For += n
@@ -126,33 +134,44 @@ func (x supposition) count(rule federation.Rule, t Tally, missing uint64) (d Dec
 	return d
 }
 
-func (x supposition) decide(m *federation.Manifest, s *Seal) Decision {
-	referendum := &m.Referenda[s.Referendum]
-	rule := referendum.Rule
-	d := x.count(rule, s.Tally, s.Missing())
+// A poll is all that a rule looks at.
+type poll struct {
+	rule       federation.Rule
+	binding    bool
+	electorate uint64
+	whole      Turnout
+	areas      []Turnout // in the rule's order, if it is binding
+}
+
+func (c Canvass) poll(m *federation.Manifest, s *Seal) poll {
+	if c.Sums == nil {
+		c = NewBook(m, s.Office, s.Referendum).Canvass()
+	}
+	q := &m.Referenda[s.Referendum]
+	p := poll{rule: q.Rule, binding: s.Office == q.District, electorate: s.Electorate, whole: c.Turnout(m, s, s.Office)}
+	if p.binding {
+		for _, area := range q.Rule.Areas {
+			p.areas = append(p.areas, c.Turnout(m, s, area.Office))
+		}
+	}
+	return p
+}
+
+func (p poll) decide(x supposition) Decision {
+	d := x.count(p.rule, p.whole)
 	d.ForNeeded = federation.MoreThanHalf.Of(d.For + d.Against)
-	if d.Binding = s.Office == referendum.District; d.Binding {
-		d.ForNeeded, d.QuorumBallots = rule.Majority.Of(d.For+d.Against), rule.Quorum.Of(s.Electorate)
-		d.Won, d.AreasNeeded, d.Areas = x.areasWon(m, s), rule.AreaMajority.Of(rule.Weight()), rule.Weight()
+	if d.Binding = p.binding; d.Binding {
+		d.ForNeeded, d.QuorumBallots = p.rule.Majority.Of(d.For+d.Against), p.rule.Quorum.Of(p.electorate)
+		d.AreasNeeded, d.Areas = p.rule.AreaMajority.Of(p.rule.Weight()), p.rule.Weight()
+	}
+	for i, turnout := range p.areas {
+		if area := x.count(p.rule, turnout); area.For > area.Against {
+			d.Won += uint64(p.rule.Areas[i].Weight)
+		}
 	}
 	d.Ground = d.ground()
 	d.Passed = d.Ground == Carried
 	return d
-}
-
-func (x supposition) areasWon(m *federation.Manifest, s *Seal) (weight uint64) {
-	rule := m.Referenda[s.Referendum].Rule
-	for _, area := range rule.Areas {
-		slot, _ := s.area(area.Office) // empty if it is lost
-		missing := s.MissingUnder(m, area.Office)
-		if s.lost(m, area.Office) {
-			missing = m.Electorate(area.Office, s.Referendum)
-		}
-		if d := x.count(rule, slot.Tally, missing); d.For > d.Against {
-			weight += uint64(area.Weight)
-		}
-	}
-	return weight
 }
 
 func (d Decision) ground() Ground {

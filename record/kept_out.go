@@ -98,7 +98,7 @@ func (s *Seal) Towns(m *federation.Manifest) (towns []int) {
 
 // SumKeptOut takes the number of notices by municipal office. An office takes none from a voter whom
 // its seal counts in any way, so they can be added to those who were not served.
-func SumKeptOut(m *federation.Manifest, s *Seal, notices map[int]uint64) (sum KeptOutSum) {
+func (c Canvass) SumKeptOut(m *federation.Manifest, s *Seal, notices map[int]uint64) (sum KeptOutSum) {
 	beneath := map[int]uint64{}
 	for _, town := range s.Towns(m) {
 		n, known := notices[town]
@@ -120,6 +120,6 @@ func SumKeptOut(m *federation.Manifest, s *Seal, notices map[int]uint64) (sum Ke
 			slots[i].NotServed += beneath[slots[i].Office]
 		}
 	}
-	sum.CouldChange = Decide(m, &supposed).CouldChange
+	sum.CouldChange = c.Decide(m, &supposed).CouldChange
 	return sum
 }

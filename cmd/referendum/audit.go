@@ -153,6 +153,7 @@ func (c *auditCmd) print(w io.Writer, m *federation.Manifest, report *audit.Repo
 	for _, seal := range report.Proven() {
 		if seal.Office == m.Referenda[seal.Referendum].District || m.Offices[seal.Office].ID == c.Office {
 			printRecounted(w, m, seal)
+			printPaper(w, m, seal.Seal, report)
 			printKeptOut(w, keptOutOf(m, seal, report))
 		}
 	}
@@ -191,9 +192,8 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 		fmt.Fprintf(w, "  %10d  voters are in offices recorded as failed\n", missing)
 	}
 	if seal.Paper > 0 {
-		fmt.Fprintf(w, "  %10d  vote on paper, and are in no count\n", seal.Paper)
+		fmt.Fprintf(w, "  %10d  vote on paper, and are not in this count\n", seal.Paper)
 	}
-	printDecision(w, m, seal.Seal)
 }
 
 func printChanges(w io.Writer, changes []audit.Changes) {
@@ -242,10 +242,11 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 		if totals[referendum.ID] == nil {
 			totals[referendum.ID], apart[referendum.ID] = map[string]map[string]uint64{}, map[string]map[string]any{}
 		}
-		d := record.Decide(m, seal.Seal)
+		paper, _ := report.Paper(seal.Seal)
+		d := paper.Decide(m, seal.Seal)
 		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
 			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
-			"lodged": seal.Lodged, "spoilt": seal.Spoilt, "kept_out": keptOutOf(m, seal, report),
+			"lodged": seal.Lodged, "spoilt": seal.Spoilt, "kept_out": keptOutOf(m, seal, report), "returns": paperJSON(paper.Sums[seal.Office]),
 		}
 		totals[referendum.ID][m.Offices[seal.Office].ID] = counts
 	}

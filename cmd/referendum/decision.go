@@ -11,8 +11,8 @@ import (
 )
 
 // printDecision says what the rule makes of a recounted seal, if it is the district's.
-func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal) {
-	d, q := record.Decide(m, seal), &m.Referenda[seal.Referendum]
+func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal, paper audit.Paper) {
+	d, q := paper.Decide(m, seal), &m.Referenda[seal.Referendum]
 	if !d.Binding {
 		return
 	}
@@ -28,7 +28,7 @@ func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal) {
 	fmt.Fprintf(w, "  Decision: %q is %s. It needs %v.\n", q.Options[q.Rule.Proposal], verdict, q.Rule)
 	fmt.Fprintf(w, "    for: %d of %d, with %d needed\n", d.For, d.For+d.Against, d.ForNeeded)
 	if d.QuorumBallots > 0 {
-		fmt.Fprintf(w, "    turnout: %d of %d, with %d needed\n", seal.Ballots(), seal.Electorate, d.QuorumBallots)
+		fmt.Fprintf(w, "    turnout: %d of %d, with %d needed\n", d.For+d.Against+d.Blank, seal.Electorate, d.QuorumBallots)
 	}
 	if d.Areas > 0 {
 		fmt.Fprintf(w, "    areas: %d of %d, with %d needed\n", d.Won, d.Areas, d.AreasNeeded)
@@ -38,12 +38,46 @@ func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal) {
 	}
 }
 
+// printPaper says what the returns add to a recounted seal, and then what is decided.
+func printPaper(w io.Writer, m *federation.Manifest, seal *record.Seal, report *audit.Report) {
+	paper, known := report.Paper(seal)
+	if !known {
+		fmt.Fprintln(w, "  Nothing is decided here, since the returns of paper ballots are missing or wrong.")
+		return
+	}
+	sum := paper.Sums[seal.Office]
+	if sum.Settled > 0 {
+		fmt.Fprintf(w, "  On paper, as the officials of %d of %d towns have signed:\n", sum.Settled, sum.Towns)
+		for option, count := range sum.Options {
+			fmt.Fprintf(w, "  %10d  %s\n", count, m.Referenda[seal.Referendum].Options[option])
+		}
+		fmt.Fprintf(w, "  %10d  received: %d blank, %d invalid, %d contested and %d unopened\n", sum.Received, sum.Blank, sum.Invalid, sum.Contested, sum.Unopened)
+	}
+	if printDecision(w, m, seal, paper); paper.Certified {
+		fmt.Fprintf(w, "  Officials have certified exactly these figures, in %x.\n", [32]byte(paper.Certificate.Hash()))
+	} else if sum.Settled > 0 && seal.Office == m.Referenda[seal.Referendum].District {
+		fmt.Fprintln(w, "  That is PROVISIONAL, since officials have not certified it.")
+	}
+}
+
+// paperJSON is nil where no return counts.
+func paperJSON(sum record.PaperSum) map[string]any {
+	if sum.Settled == 0 {
+		return nil
+	}
+	return map[string]any{
+		"towns": sum.Towns, "returned": sum.Settled, "registered": sum.Registered, "received": sum.Received, "unopened": sum.Unopened,
+		"blank": sum.Blank, "invalid": sum.Invalid, "contested": sum.Contested, "counts": sum.Options,
+	}
+}
+
 // keptOutOf returns nil for a vote that takes no notices.
 func keptOutOf(m *federation.Manifest, seal *record.SignedSeal, report *audit.Report) *record.KeptOutSum {
 	if !m.TakesVoters() {
 		return nil
 	}
-	return new(record.SumKeptOut(m, seal.Seal, report.KeptOut[seal.Referendum]))
+	paper, _ := report.Paper(seal.Seal)
+	return new(paper.SumKeptOut(m, seal.Seal, report.KeptOut[seal.Referendum]))
 }
 
 func printKeptOut(w io.Writer, sum *record.KeptOutSum) {
@@ -81,12 +115,13 @@ func couldChange(d record.Decision) string {
 func decisionsJSON(m *federation.Manifest, report *audit.Report) map[string]any {
 	decisions := map[string]any{}
 	for _, seal := range report.Proven() {
-		if d := record.Decide(m, seal.Seal); d.Binding {
+		paper, known := report.Paper(seal.Seal)
+		if d := paper.Decide(m, seal.Seal); d.Binding && known {
 			carried, ground := d.Stated()
 			decisions[m.Referenda[seal.Referendum].ID] = map[string]any{
 				"carried": carried, "ground": ground, "could_change": d.CouldChange,
 				"for": d.For, "against": d.Against, "for_needed": d.ForNeeded, "quorum_ballots": d.QuorumBallots,
-				"areas_won": d.Won, "areas_needed": d.AreasNeeded, "areas": d.Areas,
+				"areas_won": d.Won, "areas_needed": d.AreasNeeded, "areas": d.Areas, "certified": paper.Certified,
 			}
 		}
 	}

@@ -30,7 +30,7 @@ func wantDecision(t *testing.T, paper uint64, patterns ...string) {
 	towns := []record.Filling{recordtest.Sealed(f, 0, 0, 151, 139, 0), recordtest.SealedTally(f, 0, 1, record.Tally{Counts: []uint64{100, 102, 0}, Paper: paper})}
 	total := recordtest.Sign(f, must.Get(record.Combine(f.Manifest, 0, f.Manifest.Top, towns)))
 	var printed strings.Builder
-	printDecision(&printed, f.Manifest, total.Seal)
+	printDecision(&printed, f.Manifest, total.Seal, audit.Paper{})
 	must.Do(json.NewEncoder(&printed).Encode(decisionsJSON(f.Manifest, &audit.Report{Seals: []*record.SignedSeal{towns[0].Seal, towns[1].Seal, total}})))
 	(&vote{shell: &shell{t: t}}).expect(printed.String(), patterns...)
 }

@@ -59,6 +59,8 @@ type commands struct {
 	Extend        extendCmd        `cmd:"" group:"officials" help:"Extend voting at an office, or at all beneath one."`
 	Withdraw      withdrawCmd      `cmd:"" group:"officials" help:"End a vote for good, so that a corrected manifest can replace it."`
 	DeclareFailed declareFailedCmd `cmd:"" group:"officials" help:"Record an office as failed, so that totals go on without it."`
+	Return        returnCmd        `cmd:"" group:"officials" help:"Hand in a town's count of its paper ballots, or a recount."`
+	Certify       certifyCmd       `cmd:"" group:"officials" help:"Certify the result of the online and the paper ballots together."`
 }
 
 var audiences = kong.Groups{

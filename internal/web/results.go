@@ -50,7 +50,7 @@ func (s resultsSite) index(a reply) {
 
 func refreshFor(shown ...*results.Result) int {
 	for _, result := range shown {
-		if o := result.Office; o.State == results.NotSealed || o.State == results.Failed || o.ExtensionsUnknown || result.UnreadAbove != nil || result.Awaited ||
+		if o := result.Office; o.State == results.NotSealed || o.State == results.Failed || o.ExtensionsUnknown || result.UnreadAbove != nil || result.Awaited || result.Provisional() ||
 			o.State == results.Unknown && o.Cause != results.NotArchived || result.KeptOut != nil && result.KeptOut.Asking {
 			return unsealedRefresh
 		}

@@ -105,6 +105,7 @@ const (
 	KindExtension  Kind = 24 // from an office to its holders and its parent, and back: voting has been extended
 
 	KindCopy         Kind = 25 // what KindWitness would carry, if it holds many entries. It shares no connection with urgent messages
+	KindReturns      Kind = 26 // from an office to those above it, and back: counts of paper ballots
 	KindAmongHolders Kind = 30 // between two holders of one office: the batches that they have recorded
 
 	// KindSlow has no body, and comes from the link itself: a long message to or from that

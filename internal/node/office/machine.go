@@ -6,6 +6,7 @@ import (
 	"referendum/internal/node/municipal/keyring"
 	"referendum/internal/node/municipal/notices"
 	"referendum/internal/node/replica"
+	"referendum/internal/node/returns"
 )
 
 // A guest is a state machine whose entries lie among those of the office's main one.
@@ -22,6 +23,7 @@ type machine struct {
 	examine    replica.Examiner // of the main machine's entries; it may be nil
 	holder     *holder.Holder
 	extensions *extension.Ledger
+	returns    *returns.Registry
 	keyring    *keyring.Keyring // nil above the municipal level
 	notices    *notices.Desk    // the same
 
@@ -36,6 +38,8 @@ func (m *machine) guestOf(data []byte) guest {
 		return m.holder
 	case data[0] == extension.EntryMark || data[0] == extension.EndMark:
 		return m.extensions
+	case data[0] == returns.EntryMark:
+		return m.returns
 	case m.keyring != nil && (data[0] == keyring.KeysMark || data[0] == keyring.AdoptionMark || data[0] == keyring.OpeningMark):
 		return m.keyring
 	case m.notices != nil && data[0] == notices.EntryMark:
@@ -80,6 +84,7 @@ func (m *machine) Apply(e replica.Entry, effect []byte) { m.ownerOf(effect).Appl
 // Changed implements replica.Machine.
 func (m *machine) Changed(status replica.Status) {
 	m.main.Changed(status)
+	m.returns.Changed(status)
 	if !status.Retired { // what it knows of other offices may be out of date
 		m.holder.Changed(status)
 		m.extensions.Changed(status)

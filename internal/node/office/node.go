@@ -24,6 +24,7 @@ import (
 	"referendum/internal/node/replica"
 	"referendum/internal/node/rollup"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/sig"
 )
 
@@ -89,6 +90,7 @@ func Open(c Config) (*Node, error) {
 		Memo: c.Memo, Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose, Clock: n.clock, Closes: n.extensions.Closes,
 		Entry: func(index uint64) func() ([]byte, error) { return n.replica.Entry(index) },
 	})
+	n.returns = n.newRegistry(c.Memo, propose)
 
 	config := replica.Config{
 		Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Disk: c.Disk,
@@ -157,6 +159,9 @@ func (n *Node) timeOrOwn() time.Time {
 func (n *Node) Time() time.Time { return n.replica.LastAgreed() }
 
 func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
+	if purpose == record.PurposePaper {
+		return n.returns.Says(body)
+	}
 	return n.municipal != nil && n.municipal.ready && n.municipal.box.Says(purpose, body)
 }
 
@@ -206,6 +211,8 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 		}
 	case kind == host.KindExtension:
 		n.extensions.Peer(from, body)
+	case kind == host.KindReturns:
+		n.returns.Peer(from, body)
 	case kind == host.KindPresence:
 		n.presence.peer(from, body)
 	}

@@ -42,6 +42,7 @@ type progressJSON struct {
 	WaitsFor   []holdupJSON `json:"waits_for"`
 	Pools      Pools        `json:"pools"`
 	KeptOut    uint64       `json:"kept_out"`
+	Returns    *Returns     `json:"returns,omitempty"`
 }
 
 type holdupJSON struct {
@@ -68,7 +69,7 @@ func (v *View) WriteJSON(w io.Writer) error {
 		}),
 		Referenda: each(v.Referenda, func(p Progress) progressJSON {
 			waits := each(p.Waits.Whole, func(h Holdup) holdupJSON { return holdupJSON{h.ID, h.Why} })
-			return progressJSON{p.ID, p.Office.ID, p.Phase, p.Tokens, p.Electorate, p.Municipal, p.Sealed, p.Unheard, waits, p.Pools, p.KeptOut}
+			return progressJSON{p.ID, p.Office.ID, p.Phase, p.Tokens, p.Electorate, p.Municipal, p.Sealed, p.Unheard, waits, p.Pools, p.KeptOut, p.Returns}
 		}),
 		Failures: append([]Failure{}, v.Failures.Whole...),
 		Offices: each(v.all, func(o *Office) officeJSON {

@@ -113,6 +113,7 @@ func (s *Snapshot) verdict(v *View) Verdict {
 		if p.stuck && (!verdict.Alarm || c.open.offices+c.pending.offices > 0) {
 			verdict.warn("The total of %s is held up", p.ID)
 		}
+		verdict.Lines = append(verdict.Lines, p.Returns.lines(p.ID)...)
 		if p.KeptOut > 0 {
 			verdict.Lines = append(verdict.Lines, figure.Say("Voters who say that they were kept out of %s: %s. “referendum list kept-out” names them", p.ID, figure.Count(p.KeptOut)))
 		}

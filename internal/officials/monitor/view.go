@@ -54,6 +54,7 @@ type Progress struct {
 	Unheard            uint64 // municipal offices that the figures lack
 	Pools              Pools
 	KeptOut            uint64              // voters who have left a notice
+	Returns            *Returns            // may be nil
 	Waits              figure.List[Holdup] // after the close
 
 	referendum int
@@ -170,6 +171,7 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 			p.turnout += min(e.turnout, most)
 		}
 	}
+	p.Returns = s.returns(referendum, office)
 	here := part{referendum, office}
 	r := p.Office.status.Referendum(q.ID)
 	switch e, ended := s.ends[here]; {

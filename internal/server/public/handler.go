@@ -171,6 +171,9 @@ func (h *Handler) route() {
 	get(api.HeldBatchDir+"{office}/{question}/{batch}", resource{bulk: true, cache: final, answer: h.heldBatch})
 	get(api.NoticeDir+"{office}/{question}", resource{contentType: plainText, answer: h.extension})
 	post(api.NoticeDir+"{office}", resource{contentType: jsonText, maxRequest: record.MaxDocumentSize, answer: h.notice})
+	post(api.FilingsName, resource{contentType: jsonText, maxRequest: record.MaxFilingSize, answer: h.file})
+	get(referendum+api.PaperName, resource{answer: h.paperTotal})
+	get(referendum+api.BookDir+"{range}", resource{bulk: true, answer: h.bookPage})
 	if !h.office.Municipal() {
 		get(referendum+api.SlotsName, resource{bulk: true, answer: h.slots})
 		get(referendum+api.ConflictsName, resource{bulk: true, answer: h.conflicts})

@@ -14,6 +14,7 @@ import (
 // afterwards. A referendum is always one of the office's own.
 type Source interface {
 	PoolSource
+	PaperSource
 	DeskSource
 
 	// OnSeal is called once, before any other method. From then on the replica

@@ -3,7 +3,7 @@ package results
 import (
 	"encoding/json"
 	"io"
-	"slices"
+	"maps"
 	"strconv"
 
 	"referendum/internal/base/spreadsheet"
@@ -25,10 +25,11 @@ var columns = []string{
 	"referendum", "office", "name", "parent", "state", "electorate", "reason",
 	"option", "count", "ballots", "tokens", "missing", "seal",
 	"no_answer", "not_served", "outcome", "could_change", "uncounted", "paper", "kept_out",
+	"paper_count", "total_count", "total_ballots", "paper_received", "paper_blank", "paper_invalid", "paper_contested", "paper_unopened", "certified",
 }
 
 // WriteCSV writes a row for each option at each office, so that referenda with
-// different options share one table. An office without a count has one row, in
+// different options share one table. An office without a count or a return has one row, in
 // which the cells from the option on are empty.
 func WriteCSV(w io.Writer, results ...*Result) error {
 	return writeSheet(spreadsheet.NewWriter(w), results)
@@ -57,23 +58,51 @@ func writeSheet(sheet *spreadsheet.Writer, results []*Result) error {
 }
 
 func (a Area) rows(q *Referendum, outcome *Outcome) (rows [][]string) {
-	head := []string{q.ID, a.ID, a.Name, a.Parent, string(a.State), number(&a.Electorate), a.Reason}
-	c := a.Count
-	if c == nil {
-		return [][]string{slices.Concat(head, make([]string, len(columns)-len(head)))}
+	cells := map[string]string{
+		"referendum": q.ID, "office": a.ID, "name": a.Name, "parent": a.Parent, "state": string(a.State), "electorate": number(&a.Electorate), "reason": a.Reason,
 	}
-	ground, couldChange := "", ""
 	if outcome != nil {
-		ground, couldChange = outcome.Ground, strconv.FormatBool(outcome.CouldChange)
+		cells["outcome"], cells["could_change"], cells["certified"] = outcome.Ground, strconv.FormatBool(outcome.CouldChange), strconv.FormatBool(outcome.Certified)
 	}
-	tail := []string{
-		number(&c.Ballots), number(&c.Tokens), number(&c.Missing), c.Seal,
-		number(c.NoAnswer), number(c.NotServed), ground, couldChange, number(c.Uncounted), number(c.Paper), number(a.KeptOut),
+	if a.Shown() == nil {
+		return [][]string{inColumns(cells)}
+	}
+	if a.Count != nil {
+		cells["seal"] = a.Count.Seal
 	}
 	for i, option := range q.Options {
-		rows = append(rows, slices.Concat(head, []string{option, number(&c.Options[i])}, tail))
+		cells["option"] = option
+		for column, n := range a.numbers(i) {
+			cells[column] = number(n)
+		}
+		rows = append(rows, inColumns(cells))
 	}
 	return rows
+}
+
+// numbers returns those in an option's row, by column.
+func (a Area) numbers(option int) map[string]*uint64 {
+	all := map[string]*uint64{"total_count": &a.Shown().Options[option], "total_ballots": &a.Shown().Ballots, "kept_out": a.KeptOut}
+	if c := a.Count; c != nil {
+		maps.Copy(all, map[string]*uint64{
+			"count": &c.Options[option], "ballots": &c.Ballots, "tokens": &c.Tokens, "missing": &c.Missing,
+			"no_answer": c.NoAnswer, "not_served": c.NotServed, "uncounted": c.Uncounted, "paper": c.Paper,
+		})
+	}
+	if p := a.Paper; p != nil {
+		maps.Copy(all, map[string]*uint64{
+			"paper_count": &p.Options[option], "paper_received": &p.Received,
+			"paper_blank": &p.Blank, "paper_invalid": &p.Invalid, "paper_contested": &p.Contested, "paper_unopened": &p.Unopened,
+		})
+	}
+	return all
+}
+
+func inColumns(cells map[string]string) (row []string) {
+	for _, column := range columns {
+		row = append(row, cells[column])
+	}
+	return row
 }
 
 // number leaves the cell of an unknown number empty.

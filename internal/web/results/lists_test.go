@@ -61,6 +61,13 @@ func (*aftermath) Status(context.Context, federation.ReplicaID) (api.Status, err
 	return api.Status{}, api.ErrUnreachable
 }
 
+func (w *aftermath) Book(_ context.Context, office, referendum int, _ *record.Book) (*record.Book, error) {
+	if w.silent[office] {
+		return nil, api.ErrUnreachable
+	}
+	return record.NewBook(w.m, office, referendum), nil
+}
+
 func (w *aftermath) Seal(_ context.Context, office, _ int) (*record.SignedSeal, error) {
 	switch {
 	case w.silent[office]:

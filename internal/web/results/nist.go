@@ -30,18 +30,17 @@ func WriteNIST(w io.Writer, results ...*Result) error {
 	opens, closes := results[0].Referendum.Opens, results[0].Referendum.Closes
 	var contests []object
 	var notes []string
-	complete, detailed := true, false
+	complete, certified, detailed := true, true, false
 	for _, r := range results {
 		contests, notes = append(contests, r.contest()), append(notes, r.nistNote())
-		complete, detailed = complete && r.Seal != nil, detailed || r.Beneath != nil
+		complete, certified, detailed = complete && r.complete(), certified && r.canvass.Certified, detailed || r.Beneath != nil
 		opens = slices.MinFunc([]time.Time{opens, r.Referendum.Opens}, time.Time.Compare)
 		closes = slices.MaxFunc([]time.Time{closes, r.Referendum.Closes}, time.Time.Compare)
 	}
 	top := &m.Offices[m.Top]
 	return json.NewEncoder(w).Encode(class("ElectionReport", object{
-		"Format": either(detailed, "precinct-level", "summary-contest"),
-		// Only officials can certify a result.
-		"Status":        either(complete, "unofficial-complete", "unofficial-partial"),
+		"Format":        either(detailed, "precinct-level", "summary-contest"),
+		"Status":        either(certified, "certified", either(complete, "unofficial-complete", "unofficial-partial")),
 		"GeneratedDate": now.Format(time.RFC3339), "SequenceStart": 1, "SequenceEnd": 1,
 		"Issuer": top.Name, "IssuerAbbreviation": top.ID, "VendorApplicationId": "referendum",
 		"ExternalIdentifier": identifier("manifest-sha256", results[0].Manifest),
@@ -100,12 +99,12 @@ func (r *Result) districtUnitID() string {
 
 func (r *Result) contest() object {
 	q, id := r.question(), "referendum."+r.Referendum.ID
-	counted := slices.DeleteFunc(slices.Concat([]Area{r.Office}, r.Beneath), func(a Area) bool { return a.Count == nil || a.lost })
+	counted := slices.DeleteFunc(slices.Concat([]Area{r.Office}, r.Beneath), func(a Area) bool { return a.Paper == nil && (a.Count == nil || a.lost) })
 	var selections, skipped []object
 	for option := range q.Options {
 		counts := []object{}
 		for _, a := range counted {
-			counts = append(counts, class("VoteCounts", object{"GpUnitId": unitID(a.ID), "Type": "total", "Count": a.Count.Options[option]}))
+			counts = append(counts, a.voteCounts(option)...)
 		}
 		selections = append(selections, class("BallotMeasureSelection", object{
 			"@id": fmt.Sprint(id, ".", option), "SequenceOrder": option + 1, "VoteCounts": counts,
@@ -113,7 +112,7 @@ func (r *Result) contest() object {
 		}))
 	}
 	for _, a := range counted {
-		if a.Count.NoAnswer != nil {
+		if a.Count != nil && !a.lost && a.Count.NoAnswer != nil {
 			skipped = append(skipped, class("OtherCounts", object{"GpUnitId": unitID(a.ID), "Undervotes": a.Count.NoAnswer}))
 		}
 	}
@@ -121,7 +120,7 @@ func (r *Result) contest() object {
 		"@id": id, "Name": q.ID, "Type": "referendum", "ElectionDistrictId": r.districtUnitID(), "ContestSelection": selections,
 		"FullText":         translated(q, func(w federation.Wording) string { return w.Question }),
 		"PassageThreshold": class("InternationalizedText", object{"Text": []object{inLanguage(r.l.Speaks, r.Referendum.Rule)}}),
-		"CountStatus":      []object{class("CountStatus", object{"Type": "total", "Status": either(r.Seal != nil, "completed", "in-process")})},
+		"CountStatus":      []object{class("CountStatus", object{"Type": "total", "Status": either(r.complete(), "completed", "in-process")})},
 	})
 	if skipped != nil {
 		contest["OtherCounts"] = skipped
@@ -130,6 +129,24 @@ func (r *Result) contest() object {
 		contest["ExternalIdentifier"] = identifier("seal-sha256", r.Office.Count.Seal)
 	}
 	return contest
+}
+
+// complete reports whether all the ballots are counted, online and on paper.
+func (r *Result) complete() bool {
+	return r.Seal != nil && (r.Returns == nil || r.canvass.Complete(r.m, r.Seal.Seal))
+}
+
+// voteCounts gives an option's total, and its two parts if there is paper.
+func (a Area) voteCounts(option int) []object {
+	total := a.Shown().Options[option]
+	counts := []object{class("VoteCounts", object{"GpUnitId": unitID(a.ID), "Type": "total", "Count": total})}
+	if a.Paper == nil {
+		return counts
+	}
+	part := func(name string, n uint64) object {
+		return class("VoteCounts", object{"GpUnitId": unitID(a.ID), "Type": "other", "OtherType": name, "Count": n})
+	}
+	return append(counts, part("online", total-a.Paper.Options[option]), part("paper", a.Paper.Options[option]))
 }
 
 // nistNote has what the format has no field for: the decision, and whom it leaves out.
@@ -141,6 +158,9 @@ func (r *Result) nistNote() string {
 	note := strings.TrimSpace(head + r.Outcome.Headline + ". " + r.Outcome.Detail + " " + r.Outcome.Caveat)
 	if r.KeptOut != nil {
 		note += " " + r.KeptOut.Words
+	}
+	if r.Returns != nil {
+		note += " " + strings.Join(r.PaperWords(), " ")
 	}
 	for _, gap := range r.Gaps {
 		note += fmt.Sprintf(" %s: %s.", r.l.Say("state.failed"), gap.ID)

@@ -160,4 +160,8 @@ func TestATownOnASlowLineIsNotSaidToBeStopped(t *testing.T) {
 	})
 }
 
+func (o *town) Book(_ context.Context, office, referendum int, _ *record.Book) (*record.Book, error) {
+	return record.NewBook(o.m, office, referendum), nil
+}
+
 func (*town) Notices(context.Context, int) map[int]results.Notices { return nil }

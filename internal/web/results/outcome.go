@@ -11,9 +11,10 @@ import (
 
 // An Outcome is what the rule makes of a count; see record.Decision.
 type Outcome struct {
-	Binding bool   `json:"binding"`
-	Passed  *bool  `json:"passed"` // nil while paper ballots could change it
-	Ground  string `json:"ground"` // see record.Ground
+	Binding   bool   `json:"binding"` // it is the district's, and not provisional
+	Certified bool   `json:"certified"`
+	Passed    *bool  `json:"passed"` // nil while paper ballots could change it
+	Ground    string `json:"ground"` // see record.Ground
 	// Share is the proposal's part of the ballots for and against, or nil if there are none.
 	Share         *float64 `json:"share"`
 	QuorumBallots uint64   `json:"quorum_ballots,omitempty"`
@@ -34,14 +35,18 @@ type Outcome struct {
 func (o *Outcome) QuorumMissed() bool { return o.Ground == record.QuorumMissed.String() }
 
 func (r *Result) outcome() *Outcome {
-	d := record.Decide(r.m, r.Seal.Seal)
+	d := r.canvass.Decide(r.m, r.Seal.Seal)
 	passed, ground := d.Stated()
 	o := &Outcome{
-		Binding: d.Binding && passed != nil, Passed: passed, Ground: ground, QuorumBallots: d.QuorumBallots,
+		Binding: d.Binding && passed != nil && !r.Provisional(), Certified: r.canvass.Certified,
+		Passed: passed, Ground: ground, QuorumBallots: d.QuorumBallots,
 		CouldChange: d.CouldChange, GapsCouldChange: d.GapsCouldChange, NotServedCouldChange: d.NotServedCouldChange,
 		PaperCouldChange: d.PaperCouldChange,
 		// Below the district, only a simple majority is reported.
 		Headline: r.l.Say(either(d.Binding, "ground.", "local.") + ground), Detail: r.detail(d), Caveat: r.caveat(d),
+	}
+	if passed != nil && r.Provisional() {
+		o.Headline = r.l.Say("outcome.provisional", "outcome", o.Headline)
 	}
 	if share, found := d.Share(); found {
 		o.Share = &share
@@ -50,10 +55,10 @@ func (r *Result) outcome() *Outcome {
 }
 
 func (r *Result) detail(d record.Decision) string {
-	l, rule, seal := r.l, r.question().Rule, r.Seal
+	l, rule, ballots := r.l, r.question().Rule, d.For+d.Against+d.Blank
 	split := l.Say("detail.split", "for", d.For, "option", r.Referendum.Options[rule.Proposal], "against", d.Against)
-	quorum := l.Say("detail.quorum", "count", d.QuorumBallots, "share", r.share(rule.Quorum), "ballots", seal.Ballots(),
-		"percent", l.Decimals(figure.PercentNear(seal.Ballots(), seal.Electorate, threshold(rule.Quorum))))
+	quorum := l.Say("detail.quorum", "count", d.QuorumBallots, "share", r.share(rule.Quorum), "ballots", ballots,
+		"percent", l.Decimals(figure.PercentNear(ballots, r.Seal.Electorate, threshold(rule.Quorum))))
 	if d.Ground == record.QuorumMissed && !d.PaperCouldChange {
 		return quorum + " " + l.Say("detail.moot", "split", split)
 	}
@@ -61,7 +66,7 @@ func (r *Result) detail(d record.Decision) string {
 		split = l.Say("detail.share", "split", split, "percent", l.Decimals(figure.PercentNear(d.For, d.For+d.Against, threshold(rule.Majority))))
 	}
 	if d.PaperCouldChange {
-		split = l.Say("detail.online", "split", split)
+		split = l.Say(either(r.Office.Paper == nil, "detail.online", "detail.soFar"), "split", split)
 	}
 	if !d.Binding {
 		return split + ". " + l.Say("detail.local", "name", r.m.NameIn(r.question().District, r.referendum))
@@ -84,7 +89,7 @@ func threshold(s federation.Share) figure.Threshold {
 }
 
 func (r *Result) caveat(d record.Decision) string {
-	groups := r.leftOut("caveat.", r.Office.Count)
+	groups := r.leftOutOfTotal()
 	if len(groups) == 0 {
 		return ""
 	}
@@ -108,8 +113,8 @@ type Share struct {
 }
 
 // Shares returns a Share for each option.
-func (q *Referendum) Shares(c *Count) []Share {
-	deciding := c.Ballots
+func (q *Referendum) Shares(c *Total) []Share {
+	deciding := record.Tally{Counts: c.Options}.Ballots()
 	for _, option := range q.Blank {
 		deciding -= c.Options[option]
 	}

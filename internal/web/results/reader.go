@@ -43,6 +43,7 @@ type Reader struct {
 	fillings   cache[[]record.Filling]
 	glances    cache[*monitor.Office] // the key has no referendum
 	extensions cache[[]record.Extension]
+	ledgers    cache[*ledger]
 	notices    noticeBoard
 	// sealsOfLogs has, by key, the *record.Seal against which the extensions are checked.
 	sealsOfLogs sync.Map
@@ -62,6 +63,10 @@ func NewReader(source Source) *Reader {
 	r.glances.fetch = func(ctx context.Context, k key, last *monitor.Office) (*monitor.Office, bool, error) {
 		return monitor.Glance(ctx, source, k.office, last), false, nil
 	}
+	r.ledgers.fetch = func(ctx context.Context, k key, last *ledger) (*ledger, bool, error) {
+		l, err := r.fetchLedger(ctx, source, k, last)
+		return l, false, err
+	}
 	r.extensions.limit = logTimeout
 	r.extensions.fetch = func(ctx context.Context, k key, _ []record.Extension) ([]record.Extension, bool, error) {
 		seal, _ := r.sealsOfLogs.Load(k)
@@ -74,7 +79,7 @@ func NewReader(source Source) *Reader {
 // Patient makes a new Reader wait as long as its source does. A page cannot, but a command on a slow line must.
 func (r *Reader) Patient() *Reader {
 	r.seals.limit, r.fillings.limit, r.glances.limit = logTimeout, logTimeout, logTimeout
-	r.notices.wait = logTimeout
+	r.notices.wait, r.ledgers.limit = logTimeout, logTimeout
 	return r
 }
 
@@ -87,6 +92,9 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	result, here := newResult(r.m, referendum), key{referendum, office}
 	if office != r.m.Referenda[referendum].District && result.mayBeOpen() {
 		r.glances.start(key{office: r.m.Offices[office].Parent}) // so that a silent parent costs one wait
+	}
+	if q := result.question(); record.TakesReturns(r.m) && result.at.After(q.Closes) {
+		r.ledgers.start(key{referendum, q.District}) // so that a silent district costs one wait
 	}
 	own, nearest := r.above(ctx, here, result)
 	seal, err := own.Seal, error(nil)
@@ -118,6 +126,9 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	}
 	if result.Beneath != nil && !slices.ContainsFunc(result.Beneath, func(a Area) bool { return a.Count == nil && !a.declared }) {
 		result.Office.hoursKnown = true // even if it is silent, since all beneath it have ended
+	}
+	if seal != nil || result.Failure != nil {
+		r.findPaper(ctx, here, result)
 	}
 	if seal != nil && r.m.TakesVoters() {
 		r.findKeptOut(ctx, result)

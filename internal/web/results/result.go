@@ -2,7 +2,8 @@
 // referendum at one office, as values, JSON, CSV or text.
 //
 // Every count here comes from a seal that a majority of its office signed.
-// Where there is no such seal there is no count, not even a zero.
+// Where there is no such seal there is no count, not even a zero. Paper ballots come
+// from the returns that the towns' officials signed, and stand beside the counts.
 package results
 
 import (
@@ -40,6 +41,8 @@ type Result struct {
 	Voting     Voting     `json:"voting"`
 	Office     Area       `json:"office"`
 	Outcome    *Outcome   `json:"outcome"` // nil without a count
+	// Returns is nil if paper has no part in the vote, and until the office has sealed or failed.
+	Returns *Returns `json:"returns,omitempty"`
 	// KeptOut is nil without a count, and in a vote that takes no notices.
 	KeptOut *KeptOut `json:"kept_out,omitempty"`
 	// Failure is the office, this one or one above, whose recorded failure keeps
@@ -64,6 +67,7 @@ type Result struct {
 
 	m          *federation.Manifest
 	referendum int
+	canvass    record.Canvass
 	at         time.Time // when it was read
 	l          *texts.Language
 }
@@ -116,6 +120,9 @@ type Area struct {
 	Electorate uint64  `json:"electorate"`
 	State      State   `json:"state"`
 	Count      *Count  `json:"count"`
+	// Paper and Total are nil until a return counts here.
+	Paper *Paper `json:"paper_count,omitempty"`
+	Total *Total `json:"total,omitempty"`
 	// KeptOut counts the notices at or beneath it. It is nil unless all of those offices have been asked.
 	KeptOut *uint64 `json:"kept_out,omitempty"`
 	// Reason is the officials' for the failure behind Failed or Excluded, or the error behind Unknown.
@@ -176,12 +183,12 @@ type Count struct {
 	Seal string `json:"seal"` // the seal's hash, in hex
 }
 
-// Turnout returns the ballots of an area with a Count as a share of its whole electorate.
+// Turnout returns the ballots that are shown of an area as a share of its whole electorate.
 func (q *Referendum) Turnout(a Area) string {
 	if a.ID == q.District {
-		return figure.PercentNear(a.Count.Ballots, a.Electorate, q.quorum)
+		return figure.PercentNear(a.Shown().Ballots, a.Electorate, q.quorum)
 	}
-	return figure.Percent(a.Count.Ballots, a.Electorate)
+	return figure.Percent(a.Shown().Ballots, a.Electorate)
 }
 
 func newResult(m *federation.Manifest, referendum int) *Result {

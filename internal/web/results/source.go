@@ -21,6 +21,8 @@ import (
 type Source interface {
 	monitor.Source
 	Extensions(ctx context.Context, seal *record.Seal) ([]record.Extension, error)
+	// Book is like that of a remote.Client.
+	Book(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error)
 	// Notices returns those of a municipal office by referendum, as far as they can be had.
 	Notices(ctx context.Context, office int) map[int]Notices
 }

@@ -20,6 +20,7 @@ func WriteText(w io.Writer, results ...*Result) error {
 			fmt.Fprintln(table)
 		}
 		r.writeOwn(table)
+		r.writePaper(table)
 		r.writeBeneath(table)
 	}
 	return table.Flush()
@@ -45,15 +46,16 @@ func (r *Result) writeOwn(w io.Writer) {
 	figure.List[Area]{Items: r.Gaps}.Print(w, func(gap Area) string {
 		return fmt.Sprintf("%s (%s), with %s, was recorded as failed.", gap.Name, gap.ID, figure.CountOf(gap.Electorate, "eligible voter"))
 	})
-	for _, s := range r.Referendum.Shares(c) {
+	shown := r.Office.Shown()
+	for _, s := range r.Referendum.Shares(shown) {
 		bar := strings.Repeat("█", int(math.Round(barWidth*s.Fraction)))
 		if s.Blank {
 			bar = "counts for neither side"
 		}
-		fmt.Fprintf(w, "  %s\t%*s\t%6s\t%s\n", s.Name, len(figure.Count(c.Ballots)), figure.Count(s.Count), s.Percent, bar)
+		fmt.Fprintf(w, "  %s\t%*s\t%6s\t%s\n", s.Name, len(figure.Count(shown.Ballots)), figure.Count(s.Count), s.Percent, bar)
 	}
 	fmt.Fprintf(w, "Turnout %s: %s from %s.\n",
-		r.Referendum.Turnout(r.Office), figure.CountOf(c.Ballots, "ballot"), figure.CountOf(r.Office.Electorate, "eligible voter"))
+		r.Referendum.Turnout(r.Office), figure.CountOf(shown.Ballots, "ballot"), figure.CountOf(r.Office.Electorate, "eligible voter"))
 	if c.NotServed != nil {
 		fmt.Fprintf(w, "Gave no answer: %s. Asked in time and not served: %s.\n", figure.Count(*c.NoAnswer), figure.Count(*c.NotServed))
 	}
@@ -96,13 +98,10 @@ func (r *Result) writeBeneath(w io.Writer) {
 	fmt.Fprintf(w, "\n  office\tname\tturnout\t%s\t\n", strings.Join(r.Referendum.Options, "\t"))
 	for _, a := range r.Beneath {
 		fmt.Fprintf(w, "  %s\t%s\t", a.ID, a.Name)
-		if a.Count == nil {
+		if a.Shown() == nil {
 			fmt.Fprint(w, strings.Repeat("–\t", 1+len(r.Referendum.Options)))
 		} else {
-			fmt.Fprintf(w, "%s\t", r.Referendum.Turnout(a))
-			for _, n := range a.Count.Options {
-				fmt.Fprintf(w, "%s\t", figure.Count(n))
-			}
+			fmt.Fprintf(w, "%s\t%s", r.Referendum.Turnout(a), cells(a.Shown().Options))
 		}
 		fmt.Fprintln(w, r.Note(a))
 	}

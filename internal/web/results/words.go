@@ -91,8 +91,7 @@ func either(first bool, a, b string) string {
 	return b
 }
 
-// Note returns what a row about an area must say beside its figures, if anything.
-func (r *Result) Note(a Area) string {
+func (r *Result) onlineNote(a Area) string {
 	switch {
 	case a.declared && a.Reason != "":
 		return r.l.Say("state."+string(a.State)) + ": " + a.Reason
@@ -145,7 +144,9 @@ func (r *Result) Figures() (figures []Figure) {
 	add("noAnswer", c.NoAnswer)
 	add("notServed", c.NotServed)
 	add("uncounted", c.Uncounted)
-	add("paper", c.Paper)
+	if r.Office.Paper == nil {
+		add("paper", c.Paper)
+	}
 	return figures
 }
 

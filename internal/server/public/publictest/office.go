@@ -45,6 +45,8 @@ type Published struct {
 	KeptOut    []record.KeptOut
 	LateOrders []*record.Order
 	Signed     []federation.Statement
+	Book       *record.Book
+	PaperTotal *record.PaperTotal
 }
 
 func (o *Office) status() api.Status {

@@ -1,0 +1,99 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"referendum/record"
+	"referendum/wire"
+)
+
+const (
+	// FilingsName is where an office takes a return or a certificate.
+	FilingsName = "filings"
+	// PaperName lies in a referendum's directory, and is the office's latest paper total.
+	PaperName = "paper"
+	// BookDir lies beside it. A name in it is FIRST-END, and has those filings of the office's book.
+	BookDir = "book/"
+
+	// BookPage is the most filings under one name.
+	BookPage = 256
+)
+
+// ReturnsStatus describes an office's book of one referendum.
+type ReturnsStatus struct {
+	Filings     int  `json:"filings"`
+	Towns       int  `json:"towns"`       // whose returns count
+	Undelivered int  `json:"undelivered"` // filings that are not known to have reached the district
+	Certified   bool `json:"certified"`
+}
+
+// PaperTotal returns the office's latest, or ErrNotFound if its book is empty.
+func (r Reader) PaperTotal(referendum int) (*record.PaperTotal, error) {
+	return read(r, ReferendumName(r.Manifest, referendum, PaperName), 2*record.MaxDocumentSize, func(body []byte) (*record.PaperTotal, error) {
+		signed, err := parseStatement(body)
+		if err != nil {
+			return nil, err
+		}
+		total, err := record.OpenPaperTotal(r.Manifest, signed, r.Memo)
+		if err == nil && (total.Office != r.Office || total.Referendum != referendum) {
+			return nil, errors.New("the paper total is that of another office or referendum")
+		}
+		return total, err
+	})
+}
+
+// Book returns the filings that a total covers, and checks their signatures and its sums. It
+// fetches and checks only what an earlier copy lacks, which may be nil.
+func (r Reader) Book(total *record.PaperTotal, earlier *record.Book) (*record.Book, error) {
+	book := record.NewBook(r.Manifest, r.Office, total.Referendum)
+	var known []record.Filing
+	if earlier != nil && earlier.Len() <= total.Size {
+		book, known = earlier.Prefix(earlier.Len()/BookPage*BookPage), earlier.Filings()
+	}
+	for book.Len() < total.Size {
+		if err := r.readPage(book, min(book.Len()+BookPage, total.Size), known); err != nil {
+			return nil, err
+		}
+	}
+	switch same := book.Tree(book.Len()).Root() == total.Root; {
+	case !same && earlier != nil:
+		return r.Book(total, nil)
+	case !same:
+		return nil, fmt.Errorf("%s: the filings are not those that the office signed", ReferendumName(r.Manifest, total.Referendum, BookDir))
+	}
+	if err := book.CheckTotal(total); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return book, nil
+}
+
+// readPage adds the filings up to end to a book.
+func (r Reader) readPage(book *record.Book, end int, known []record.Filing) error {
+	name := ReferendumName(r.Manifest, book.Referendum, fmt.Sprintf("%s%d-%d", BookDir, book.Len(), end))
+	_, err := read(r, name, 16+BookPage*(4+record.MaxFilingSize), func(body []byte) (*record.Book, error) {
+		texts, err := parseList(body, BookPage, record.ReadFilingText)
+		if err != nil || book.Len()+len(texts) != end {
+			return nil, errors.Join(errors.New("these are not the filings that were asked for"), err)
+		}
+		for _, text := range texts {
+			var f record.Filing
+			if at := book.Len(); at < len(known) && bytes.Equal(known[at].Text, text) {
+				f = known[at]
+			} else if f, err = record.OpenFiling(r.Manifest, text); err != nil {
+				return nil, err
+			}
+			if err := book.Add(f); err != nil {
+				return nil, err
+			}
+		}
+		return book, nil
+	})
+	return err
+}
+
+// EncodeFilings encodes a page of a book.
+func EncodeFilings(filings []record.Filing) []byte {
+	return wire.AppendList([]byte{version}, filings, record.AppendFiling)
+}

@@ -1,0 +1,90 @@
+package remote
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/base/fan"
+	"referendum/record"
+)
+
+// File is like [Client.Order], for a return or a certificate.
+func (c *Client) File(ctx context.Context, f record.Filing) error {
+	office, _ := f.Address()
+	return c.insist(ctx, office, api.FilingsName, f.Text)
+}
+
+// Book returns an office's book, with all that it had said to be filed before the call. It
+// fetches only what an earlier copy lacks, which may be nil, and returns that very copy if nothing is new.
+func (c *Client) Book(ctx context.Context, office, referendum int, earlier *record.Book) (book *record.Book, err error) {
+	var total *record.PaperTotal
+	var holder federation.ReplicaID
+	err = c.persist(ctx, func() (again bool, err error) {
+		total, holder, err = c.paperTotal(ctx, office, referendum)
+		return api.Passing(err), err
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case total == nil:
+		return record.NewBook(c.manifest, office, referendum), nil
+	case earlier != nil && earlier.Len() == total.Size && bytes.Equal(earlier.TotalText(), total.Statement.Body):
+		return earlier, nil
+	}
+	read := func(r api.Reader) (err error) {
+		book, err = r.Book(total, earlier)
+		return err
+	}
+	if read(c.reader(ctx, holder, 0)) == nil { // which has just answered, where another may be silent
+		return book, nil
+	}
+	err = c.Read(ctx, office, read)
+	return book, err
+}
+
+// paperTotal returns the largest that a majority of the replicas show, and who has it. It is nil if they have none.
+func (c *Client) paperTotal(ctx context.Context, office, referendum int) (largest *record.PaperTotal, holder federation.ReplicaID, worst error) {
+	ask := question[*record.PaperTotal](func(ctx context.Context, id federation.ReplicaID) (*record.PaperTotal, error) {
+		return c.reader(ctx, id, 0).PaperTotal(referendum)
+	})
+	o, answers := &c.manifest.Offices[office], 0
+	for a := range fan.Once(ctx, len(o.Replicas), ask.at(office)) {
+		id := federation.ReplicaID{Office: office, Replica: a.From}
+		if a.Err != nil && !errors.Is(a.Err, api.ErrNotFound) {
+			if worst == nil || gravity(a.Err) > gravity(worst) {
+				worst = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), a.Err)
+			}
+			continue
+		}
+		if a.Err == nil && (largest == nil || a.Value.Size > largest.Size) {
+			largest, holder = a.Value, id
+		}
+		if answers++; answers == o.Majority() {
+			return largest, holder, nil
+		}
+	}
+	return nil, holder, cmp.Or(worst, ctx.Err())
+}
+
+// Registered returns how many of a municipal office's residents are registered for paper, as a majority
+// of its replicas give it. It is api.ErrNotSealed until the office has closed.
+func (c *Client) Registered(ctx context.Context, office, referendum int) (uint64, error) {
+	return agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (uint64, error) {
+		status, err := c.Status(ctx, id)
+		switch said := status.Referendum(c.manifest.Referenda[referendum].ID); {
+		case err != nil:
+			return 0, err
+		case !status.Ready:
+			return 0, api.ErrNotReady
+		case said == nil || said.OnPaper == nil:
+			return 0, fmt.Errorf("%w: online voting has not closed there", api.ErrNotSealed)
+		default:
+			return *said.OnPaper, nil
+		}
+	}, func(a, b uint64) bool { return a == b })
+}

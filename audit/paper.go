@@ -1,0 +1,205 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/record"
+)
+
+// A Paper is the count of paper ballots that a result rests on.
+type Paper struct {
+	record.Canvass
+	Certificate *record.Certificate // nil while the result is provisional
+}
+
+// Book returns an office's book, which is empty if the archive has none.
+func (a *Archive) Book(ctx context.Context, office, referendum int, _ *record.Book) (*record.Book, error) {
+	return (&walker{source: a, manifest: a.manifest}).readBook(ctx, place{office, referendum})
+}
+
+// readBook takes the fullest copy.
+func (w *walker) readBook(ctx context.Context, at place) (*record.Book, error) {
+	if w.seals[at].seal == nil { // it has been waited for once
+		ctx = remote.WithoutPatience(ctx)
+	}
+	total := func(r api.Reader) (*record.PaperTotal, error) { return r.PaperTotal(at.referendum) }
+	most, shown := survey(ctx, w, at.office, total, func(t *record.PaperTotal) int { return t.Size }), false
+	book, err := readAtLeast(ctx, w, at.office, func(r api.Reader) (*record.Book, error) {
+		t, err := total(r)
+		if err != nil {
+			return nil, err
+		}
+		shown = true
+		return r.Book(t, nil)
+	}, (*record.Book).Len, most)
+	if most <= 0 && !shown && (errors.Is(err, api.ErrNotFound) || errors.Is(err, errNoFile)) {
+		return record.NewBook(w.manifest, at.office, at.referendum), nil
+	}
+	return book, err
+}
+
+// readBooks returns those that could be had. It goes down the tree, so that
+// every return in a book was in the books beneath it when those were read.
+func (w *walker) readBooks(ctx context.Context, offices []int) map[place]*record.Book {
+	if !record.TakesReturns(w.manifest) {
+		return nil
+	}
+	w.report.papers = map[place]Paper{}
+	books, levels := map[place]*record.Book{}, map[int][]place{}
+	for _, office := range offices {
+		for _, referendum := range w.referendaOf(office) {
+			depth := len(w.manifest.Ancestors(office))
+			levels[depth] = append(levels[depth], place{office, referendum})
+		}
+	}
+	for _, depth := range slices.Sorted(maps.Keys(levels)) {
+		var readers errgroup.Group
+		readers.SetLimit(sealReaders)
+		for _, at := range levels[depth] {
+			if errors.Is(w.seals[at].err, api.ErrUnreachable) && !errors.Is(w.seals[at].err, errNoFile) {
+				continue
+			}
+			readers.Go(func() error {
+				if book := w.bookOf(ctx, at); book != nil {
+					w.update(func(*Report) { books[at] = book })
+				}
+				return nil
+			})
+		}
+		_ = readers.Wait() // each error is a finding
+	}
+	return books
+}
+
+// bookOf returns nil for a book that is wrong, or cannot be had. Only the top's is owed, since that has all that counts.
+func (w *walker) bookOf(ctx context.Context, at place) *record.Book {
+	book, err := w.readBook(ctx, at)
+	switch seal := w.seals[at].seal; {
+	case err == nil:
+		return book
+	case !api.Absent(err):
+		w.fail(at, err)
+	case seal == nil || !w.isTop(at):
+	case seal.ExpectsPaper(w.manifest):
+		w.fail(at, err)
+	default:
+		w.note(at, "it could not be asked for returns, and its seal has nobody on paper")
+		return record.NewBook(w.manifest, at.office, at.referendum)
+	}
+	return nil
+}
+
+// isTop reports whether the audit has no office above this one in a referendum.
+func (w *walker) isTop(at place) bool {
+	return at.office == w.manifest.Referenda[at.referendum].District || !w.selected(w.manifest.Offices[at.office].Parent)
+}
+
+func (c copier) visitBooks(map[place]*record.Book) {}
+
+func (a auditor) visitBooks(books map[place]*record.Book) {
+	for at, book := range books {
+		if err := a.checkFilings(at, book, books); err != nil {
+			a.fail(at, invalidError{err})
+		} else if a.isTop(at) {
+			a.canvass(at, book)
+		}
+	}
+}
+
+// checkFilings hands a book's own filings to it again, and follows the others to where they were handed in.
+func (a auditor) checkFilings(at place, book *record.Book, books map[place]*record.Book) error {
+	m := a.manifest
+	again, district := record.NewBook(m, at.office, at.referendum), books[place{m.Referenda[at.referendum].District, at.referendum}]
+	lacks := func(book *record.Book, f record.Filing) bool {
+		if book == nil {
+			return false
+		}
+		_, found := book.Find(f)
+		return !found
+	}
+	for _, f := range book.Filings() {
+		origin, _ := f.Address()
+		if lacks(books[place{origin, at.referendum}], f) {
+			return fmt.Errorf("it counts a return of %s which %s does not have", f.Return.Town.ID(m), m.Offices[origin].ID)
+		}
+		if origin == at.office {
+			if err := a.checkHandedIn(at, again, f); err != nil {
+				return fmt.Errorf("filing %d: %w", again.Len(), err)
+			}
+			if lacks(district, f) {
+				a.note(at, "return number %d of %s has not reached the district", f.Return.Revision, f.Return.Town.ID(m))
+			}
+		}
+		if err := again.Add(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a auditor) checkHandedIn(at place, before *record.Book, f record.Filing) error {
+	if err := before.CheckNext(f); err != nil || f.Return == nil {
+		return err
+	}
+	r, seal := f.Return, a.seals[at].seal
+	if why := r.NeedsReason(); why != "" {
+		a.note(at, "return number %d of %s %s: %q", r.Revision, r.Town.ID(a.manifest), why, r.Reason)
+	}
+	if r.BelowFloor(a.manifest) && seal != nil {
+		if err := before.CheckDecisive(r, seal.Seal); err != nil {
+			return err
+		}
+	}
+	if register, known := a.register(at); known {
+		return before.CheckRegister(r, register)
+	}
+	return nil
+}
+
+// canvass puts the paper of the audit's top office in the report.
+func (a auditor) canvass(at place, book *record.Book) {
+	seal := a.seals[at].seal
+	if seal == nil {
+		return
+	}
+	inForce, canvass, err := book.InForce(seal)
+	if err != nil {
+		a.fail(at, invalidError{err})
+		return
+	}
+	if later := book.Len() - inForce.Len() - 1; later > 0 {
+		a.note(at, "%d returns came after the certificate, and are no part of the result", later)
+	}
+	for office, sum := range canvass.Sums {
+		below := place{office, at.referendum}
+		a.report.papers[below] = Paper{canvass, book.LastCertificate()}
+		// No office has checked a return that passed it by, nor a shared box's corrections as a whole.
+		if register, known := a.register(below); known && sum.Settled == sum.Towns && sum.Registered != register.Paper {
+			a.note(below, "its log has %d residents registered for paper, and its returns have %d", register.Paper, sum.Registered)
+		}
+	}
+}
+
+// register returns what a municipal office's log says, if that and its orders after the close have been recounted.
+func (a auditor) register(at place) (record.Register, bool) {
+	late, known := a.report.Late[at.referendum][at.office]
+	if !known {
+		return record.Register{}, false
+	}
+	seal := a.seals[at].seal
+	return record.Register{Paper: seal.Paper + late.Paper, Tokens: seal.Tokens}, true
+}
+
+// Paper returns the paper ballots that go with a seal. It reports false if they could not be read, or are wrong.
+func (r *Report) Paper(seal *record.Seal) (Paper, bool) {
+	paper, found := r.papers[place{seal.Office, seal.Referendum}]
+	return paper, found || r.papers == nil
+}

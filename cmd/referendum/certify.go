@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/federation"
+	"referendum/internal/officials/canvass"
+	"referendum/internal/officials/setup"
+	"referendum/record"
+)
+
+type certifyCmd struct {
+	Referendum string   `arg:"" help:"The referendum."`
+	Count      []string `required:"" placeholder:"OPTION=N" sep:"none" help:"The ballots for an option, online and on paper together. Give it for each."`
+	Reason     string   `placeholder:"TEXT" help:"Why the result goes without the paper of a failed office. It is published."`
+	signing
+	errand
+}
+
+func (*certifyCmd) Help() string {
+	return `The keys are those of officials of the referendum's district. They state the figures, and nothing is certified unless the seal and the returns give exactly those.
+
+A recount that comes later changes the result only when it is certified again.`
+}
+
+func (c *certifyCmd) Run(ctx context.Context) error {
+	m, err := setup.ReadManifest(c.Manifest)
+	if err != nil {
+		return err
+	}
+	client := remote.NewClient(m, remote.ClientConfig{Official: true, Patience: c.Timeout / 2})
+	defer client.Close()
+	certificate, filed, err := c.draft(ctx, client)
+	if err == nil {
+		err = c.checkStated(m, certificate)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was certified: %w", err)
+	}
+	if !filed {
+		if complete, err := c.sign(m, &certificate.Document); !complete {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+		defer cancel()
+		if err := client.File(ctx, certificate.Filing()); errors.Is(err, api.ErrRefused) {
+			return fmt.Errorf("nothing was certified: %w", err)
+		} else if err != nil {
+			return fmt.Errorf("it is not known whether the certificate is filed, and it is safe to run this again: %w", err)
+		}
+	}
+	hash := certificate.Hash()
+	fmt.Fprintf(stdout, "The result of %s is certified: %s.\nCertificate %x\n", c.Referendum, certificate.Outcome, hash[:])
+	return nil
+}
+
+// draft returns the certificate of the figures as they stand, and whether the district has it already.
+func (c *certifyCmd) draft(ctx context.Context, client *remote.Client) (_ *record.Certificate, filed bool, _ error) {
+	m := client.Manifest()
+	referendum, err := findReferendum(m, c.Referendum)
+	if err != nil {
+		return nil, false, err
+	}
+	seal, err := client.Seal(ctx, m.Referenda[referendum].District, referendum)
+	if err != nil {
+		return nil, false, fmt.Errorf("the online total: %w", err)
+	}
+	book, err := client.Book(ctx, seal.Office, referendum, nil)
+	if err != nil {
+		return nil, false, err
+	}
+	if last := book.LastCertificate(); last != nil && last.Size == book.Len()-1 {
+		if _, err := book.Certified(last, seal); err == nil {
+			return last, true, nil
+		}
+	}
+	certificate, err := book.Certify(seal, c.Reason)
+	return certificate, false, err
+}
+
+func (c *certifyCmd) checkStated(m *federation.Manifest, certificate *record.Certificate) error {
+	stated, err := countsByOption(m, c.Referendum, c.Count)
+	if err != nil {
+		return err
+	}
+	for i, option := range m.Referenda[certificate.Referendum].Options {
+		if n, err := canvass.ParseBallots(stated[option]); err != nil || n != certificate.Count.Options[i] {
+			return fmt.Errorf("the seal and the returns give %d for %q, and you have stated %q", certificate.Count.Options[i], option, stated[option])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package office
+
+import (
+	"slices"
+	"time"
+
+	"referendum/api"
+	"referendum/internal/node/returns"
+	"referendum/record"
+	"referendum/sig"
+)
+
+func (n *Node) newRegistry(memo *sig.Memo, propose func(entry []byte) error) *returns.Registry {
+	c := returns.Config{Host: n.cosign.Host, Cosign: n.cosign, Memo: memo, Propose: propose, Clock: n.clock, Closes: n.closesAt, Seal: n.Seal}
+	if n.office().Municipal() {
+		c.Register, c.EndRegister = n.register, n.endRegister
+	}
+	return returns.New(c)
+}
+
+// closesAt returns the latest closing time that a municipal office at or beneath this one may have.
+func (n *Node) closesAt(office, referendum int) time.Time {
+	if n.municipal != nil {
+		return n.closes(referendum)
+	}
+	for n.manifest.Offices[office].Parent != n.id.Office {
+		office = n.manifest.Offices[office].Parent
+	}
+	return n.extensions.OpenUntil(office, referendum)
+}
+
+func (n *Node) register(referendum int) (_ record.Register, final bool) {
+	box, lane := n.municipal.box, slices.Index(n.office().Referenda, referendum)
+	paper, final := box.RegisteredForPaper(lane)
+	return record.Register{Paper: paper, Tokens: box.Tokens(lane)}, final
+}
+
+func (n *Node) endRegister() {
+	if entry := n.municipal.box.LapseEntry(n.clock()); entry != nil {
+		_ = n.replica.Propose(entry) // the officials ask again
+	}
+}
+
+// File implements public.Source.
+func (n *Node) File(f record.Filing) (done bool, _ error) { return n.returns.File(f) }
+
+// PaperTotal implements public.Source.
+func (n *Node) PaperTotal(referendum int) (*record.PaperTotal, []record.Filing, error) {
+	if !n.replica.HasApplied() { // an empty log may be an old one
+		return nil, nil, api.ErrNotReady
+	}
+	return n.returns.Total(referendum)
+}
+
+func (n *Node) reportPaper(status *api.ReferendumStatus, referendum int) {
+	if status.Returns = n.returns.Status(referendum); n.hasClosed(referendum) && record.TakesReturns(n.manifest) {
+		register, _ := n.register(referendum)
+		status.OnPaper = &register.Paper
+	}
+}

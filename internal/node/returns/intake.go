@@ -1,0 +1,132 @@
+package returns
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/api"
+	"referendum/record"
+)
+
+var errRegisterOpen = fmt.Errorf("%w: the office has not closed its polls yet", api.ErrNotReady)
+
+// File reports whether the office's signed total covers a filing, and otherwise tries to get it there. Its sender
+// asks every replica until a majority say so. Hence a follower has nothing to do, and a lost proposal is made again.
+func (r *Registry) File(f record.Filing) (done bool, _ error) {
+	office, referendum := f.Address()
+	switch {
+	case office != r.self.Office:
+		return false, r.checkLogged(f)
+	case !r.ready():
+		return false, api.ErrNotReady
+	}
+	s := r.shelf(referendum)
+	if position, found := s.Find(f); found {
+		return position < s.signed(), nil
+	}
+	if err := r.checkTimely(f); err != nil {
+		return false, err
+	}
+	if r.status.Leading && r.EndRegister != nil {
+		r.EndRegister()
+	}
+	if err := r.checkLogged(f); err != nil {
+		return false, err
+	}
+	if err := r.checkAgainstSeal(s, f); err != nil {
+		return false, err
+	}
+	if r.mayPropose(f) {
+		r.propose(append(head(kindFiling), f.Text...), f)
+	}
+	return false, nil
+}
+
+// checkLogged makes the checks that are a function of the applied log, and so come out alike at every replica.
+func (r *Registry) checkLogged(f record.Filing) error {
+	office, referendum := f.Address()
+	if office != r.self.Office {
+		return fmt.Errorf("%w: it is addressed to %s", record.ErrCannotFile, r.m.Offices[office].ID)
+	}
+	s := r.shelf(referendum)
+	if err := s.CheckNext(f); err != nil || f.Return == nil || r.Register == nil {
+		return err
+	}
+	register, final := r.Register(referendum)
+	if !final {
+		return errRegisterOpen
+	}
+	return s.CheckRegister(f.Return, register)
+}
+
+// checkTimely publishes no count while the town's residents can still vote.
+func (r *Registry) checkTimely(f record.Filing) error {
+	if f.Return == nil {
+		return nil
+	}
+	closes := r.Closes(f.Return.Town.Office, f.Return.Referendum)
+	if paper := r.m.Referenda[f.Return.Referendum].PaperCloses; paper.After(closes) {
+		closes = paper
+	}
+	switch {
+	case !r.Clock().Before(closes):
+		return nil
+	case !r.Host.Wall().Before(closes): // this replica's clock is fast, or it has not heard the others'
+		return errRegisterOpen
+	}
+	return fmt.Errorf("%w: the polls are open until %s", record.ErrCannotFile, r.m.Local(closes).Format(time.RFC3339))
+}
+
+// checkAgainstSeal is left to the replica that proposes, since a seal is signed outside the log. Every reader checks a certificate again.
+func (r *Registry) checkAgainstSeal(s *shelf, f record.Filing) error {
+	if f.Return != nil && !f.Return.BelowFloor(r.m) {
+		return nil
+	}
+	signed, err := r.Seal(s.Referendum)
+	if err != nil {
+		return fmt.Errorf("%w: the online total is not out yet", api.ErrNotReady)
+	}
+	seal, err := record.TrustSeal(r.m, signed)
+	if err != nil {
+		return err
+	}
+	if f.Return != nil {
+		return s.CheckDecisive(f.Return, seal.Seal)
+	}
+	due, err := s.Certify(seal, f.Certificate.Reason)
+	if err == nil && due.Hash() != f.Certificate.Hash() {
+		return fmt.Errorf("%w: its figures are not those of the seal and the returns", record.ErrCannotFile)
+	}
+	return err
+}
+
+// proposeAgain is how long a leader waits for its entry before it makes another of the same filing.
+// The first may have been refused for a reason that has since gone.
+const proposeAgain = 5 * time.Second
+
+func (r *Registry) mayPropose(f record.Filing) bool {
+	return r.status.Leading && r.Host.Now() >= r.proposed[f.Document().Hash()]
+}
+
+func (r *Registry) propose(entry []byte, filings ...record.Filing) {
+	if r.Propose(entry) != nil {
+		return // the sender asks again
+	}
+	for _, f := range filings {
+		r.proposed[f.Document().Hash()] = r.Host.Now() + proposeAgain
+	}
+}
+
+// lacks returns those of some filings that the book has a use for.
+func (s *shelf) lacks(filings []record.Filing) []record.Filing {
+	return slices.DeleteFunc(slices.Clone(filings), func(f record.Filing) bool {
+		_, found := s.Find(f)
+		return found
+	})
+}
+
+// signedOf drops the filings that their officials have not signed. So no office can make up a count.
+func (r *Registry) signedOf(filings []record.Filing) []record.Filing {
+	return slices.DeleteFunc(filings, func(f record.Filing) bool { return f.CheckSigned(r.m) != nil })
+}

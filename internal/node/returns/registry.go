@@ -1,0 +1,157 @@
+// Package returns takes the towns' counts of paper ballots, and carries them up the tree of offices.
+//
+// Each office keeps a [record.Book] for each referendum in its log. A majority of its replicas sign the book's
+// total, and with that as their proof the returns go to the office above. A book counts each town's highest
+// revision, so whatever is sent again, after a failover, a restart or a rebuild, changes nothing.
+//
+// It runs in host turns. An office that has no return sets no timer, and signs and sends nothing.
+package returns
+
+import (
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/node/cosign"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+	"referendum/merkle"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// Config ties a Registry to its replica.
+type Config struct {
+	Host    host.Host
+	Cosign  *cosign.Collector
+	Memo    *sig.Memo
+	Propose func(entry []byte) error
+	// Clock returns a time that most of the office's clocks have reached.
+	Clock func() time.Time
+	// Closes returns the online closing time of a town's office, as far as this one knows of extensions.
+	Closes func(office, referendum int) time.Time
+	// Seal returns this office's signed seal.
+	Seal func(referendum int) (federation.Statement, error)
+	// Register returns what a municipal office's applied log says, and whether that is final. It is nil above that level.
+	Register func(referendum int) (_ record.Register, final bool)
+	// EndRegister has a municipal leader log that the paper polls have closed.
+	EndRegister func()
+}
+
+// A Registry is one replica's books.
+type Registry struct {
+	Config
+	m      *federation.Manifest
+	self   federation.ReplicaID
+	status replica.Status
+
+	shelves  map[int]*shelf                // by referendum, once it is asked for
+	proposed map[merkle.Hash]time.Duration // by document: until when this leader waits for its entry
+}
+
+// A shelf holds a book, which is applied state, and what this process has done with it.
+type shelf struct {
+	*record.Book
+	total              *record.PaperTotal // the largest that a majority has signed, or nil
+	signing, insisting bool               // each has a timer
+	settled            int                // the towns whose returns count, when the book was last added up
+	courier
+}
+
+// New returns the state before the first entry.
+func New(c Config) *Registry {
+	signer := c.Cosign.Signer
+	return &Registry{Config: c, m: signer.Manifest(), self: signer.ID(), shelves: map[int]*shelf{}, proposed: map[merkle.Hash]time.Duration{}}
+}
+
+// shelf takes one of the office's referenda.
+func (r *Registry) shelf(referendum int) *shelf {
+	if r.shelves[referendum] == nil {
+		r.shelves[referendum] = &shelf{Book: record.NewBook(r.m, r.self.Office, referendum), courier: r.newCourier(referendum)}
+	}
+	return r.shelves[referendum]
+}
+
+// signed returns how many filings the signed total covers.
+func (s *shelf) signed() int {
+	if s.total == nil {
+		return 0
+	}
+	return s.total.Size
+}
+
+// Offer does nothing. No replica passes on an entry of this package, since its sender reaches the leader too.
+func (*Registry) Offer([]byte) {}
+
+// Judge implements replica.Machine. The effect lists the filings that are new.
+func (r *Registry) Judge(e replica.Entry) []byte {
+	var news []record.Filing
+	switch kind, body := split(e.Data); kind {
+	case kindFiling:
+		if f, err := record.OpenFiling(r.m, body); err == nil && r.checkLogged(f) == nil {
+			news = append(news, f)
+		}
+	case kindDelivery:
+		if d, err := r.openDelivery(body); err == nil {
+			news = r.signedOf(r.shelf(d.total.Referendum).lacks(d.filings))
+		}
+	}
+	if len(news) == 0 {
+		return nil
+	}
+	return encodeEffect(news)
+}
+
+// Apply implements replica.Machine.
+func (r *Registry) Apply(_ replica.Entry, effect []byte) {
+	for _, text := range parseEffect(effect) {
+		f, err := record.TrustFiling(r.m, text)
+		if err != nil {
+			r.Host.Log().Error("cannot read a return in the log", "error", err)
+			continue
+		}
+		_, referendum := f.Address()
+		if s := r.shelf(referendum); s.Add(f) == nil { // a lying office may have sent one twice in a delivery
+			r.signSoon(s)
+		}
+	}
+}
+
+// Changed implements replica.Machine.
+func (r *Registry) Changed(status replica.Status) {
+	if status.Term != r.status.Term || !status.Leading {
+		clear(r.proposed)
+	}
+	r.status = status
+	for _, referendum := range r.m.Offices[r.self.Office].Referenda {
+		if s := r.shelves[referendum]; s != nil {
+			r.signSoon(s)
+		}
+	}
+}
+
+// ready reports whether the replica has caught up. A retired one has its seals, but may lack what came after them.
+func (r *Registry) ready() bool { return r.status.Ready && !r.status.Retired }
+
+// Total returns the latest signed total, and the filings that it covers.
+func (r *Registry) Total(referendum int) (*record.PaperTotal, []record.Filing, error) {
+	switch s := r.shelves[referendum]; {
+	case !r.ready():
+		return nil, nil, api.ErrNotReady
+	case s == nil || s.Len() == 0:
+		return nil, nil, api.ErrNotFound
+	case s.total == nil:
+		return nil, nil, api.ErrNotReady
+	default:
+		return s.total, s.Filings()[:s.total.Size], nil
+	}
+}
+
+// Status describes a book. It is nil if there is nothing to say.
+func (r *Registry) Status(referendum int) *api.ReturnsStatus {
+	s := r.shelves[referendum]
+	if s == nil || s.Len() == 0 || !r.ready() {
+		return nil
+	}
+	return &api.ReturnsStatus{Filings: s.Len(), Towns: s.settled, Undelivered: s.Len() - s.delivered(), Certified: s.LastCertificate() != nil}
+}

@@ -1,0 +1,167 @@
+// Package canvass turns officials' counts of paper ballots into returns, and gets those to the district.
+package canvass
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"referendum/federation"
+	"referendum/record"
+)
+
+// The fields of a [Row], beside one for each option. They are a sheet's headings.
+const (
+	FieldTown         = "town"
+	FieldReferendum   = "referendum"
+	FieldReceived     = "received"
+	FieldBlank        = "blank"
+	FieldInvalid      = "invalid"
+	FieldContested    = "contested"
+	FieldRegistered   = "registered"
+	FieldUnregistered = "unregistered"
+	FieldCountedWith  = "counted_with"
+	FieldUnopened     = "unopened"
+	FieldVia          = "via"
+	FieldReason       = "reason"
+)
+
+// A Row is what officials state of one town in one referendum.
+type Row struct {
+	Where      string // in the input, for errors
+	Referendum int
+	Town       record.Town
+	HandedTo   int
+
+	Registered             *uint64 // nil leaves it to the office to say
+	Received, Unregistered uint64
+	Count                  *record.PaperCount
+	Host                   *record.Town
+	Reason                 string
+}
+
+// fields reads the fields of one row, and keeps the first error.
+type fields struct {
+	m    *federation.Manifest
+	text func(field string) string
+	err  error
+}
+
+// ParseRow reads a row from the text of its fields, which is empty for one that is not given.
+// An option that is called "blank" or "invalid" takes that field.
+func ParseRow(m *federation.Manifest, text func(field string) string) (Row, error) {
+	f := &fields{m: m, text: text}
+	r := Row{Town: f.town(FieldTown), Reason: text(FieldReason)}
+	r.Referendum, r.Received, r.Unregistered = f.referendum(), f.required(FieldReceived), f.number(FieldUnregistered)
+	if text(FieldRegistered) != "" {
+		r.Registered = new(f.number(FieldRegistered))
+	}
+	if text(FieldCountedWith) != "" {
+		r.Host = new(f.town(FieldCountedWith))
+	}
+	if r.HandedTo = r.Town.Office; text(FieldVia) != "" {
+		r.HandedTo = f.office(FieldVia)
+	}
+	if f.err != nil {
+		return Row{}, f.err
+	}
+	options, unopened := m.Referenda[r.Referendum].Options, f.number(FieldUnopened)
+	given := slices.ContainsFunc(append([]string{FieldBlank, FieldInvalid, FieldContested}, options...), func(field string) bool { return f.number(field) > 0 })
+	switch {
+	case unopened > 0 && (unopened != r.Received || given || r.Host != nil):
+		f.fail("a town leaves all of its ballots unopened, or none")
+	case r.Received == 0 && !given:
+		r.Count = &record.PaperCount{Options: make([]uint64, len(options))}
+	case given || unopened == 0 && r.Host == nil:
+		r.Count = f.count(options)
+	}
+	return r, f.err
+}
+
+func (f *fields) fail(format string, args ...any) {
+	if f.err == nil {
+		f.err = fmt.Errorf(format, args...)
+	}
+}
+
+func (f *fields) town(field string) record.Town {
+	town, found := record.FindTown(f.m, f.text(field))
+	if !found {
+		f.fail("the manifest has no town with the id %q", f.text(field))
+	}
+	return town
+}
+
+func (f *fields) office(field string) int {
+	office, found := f.m.OfficeIndex(f.text(field))
+	if !found {
+		f.fail("the manifest has no office %q", f.text(field))
+	}
+	return office
+}
+
+func (f *fields) referendum() int {
+	id := f.text(FieldReferendum)
+	referendum, found := f.m.ReferendumIndex(id)
+	switch {
+	case id == "":
+		f.fail("no referendum is named: give --referendum")
+	case !found:
+		f.fail("the manifest has no referendum %q", id)
+	}
+	return referendum
+}
+
+func (f *fields) count(options []string) *record.PaperCount {
+	apart := func(field string) uint64 {
+		if slices.ContainsFunc(options, func(option string) bool { return strings.EqualFold(option, field) }) {
+			return 0
+		}
+		return f.number(field)
+	}
+	c := &record.PaperCount{Blank: apart(FieldBlank), Invalid: apart(FieldInvalid), Contested: apart(FieldContested)}
+	for _, option := range options {
+		c.Options = append(c.Options, f.required(option))
+	}
+	return c
+}
+
+func (f *fields) required(field string) uint64 {
+	if f.text(field) == "" {
+		f.fail("there is no figure for %q", field)
+	}
+	return f.number(field)
+}
+
+// number returns 0 for a field that is not given.
+func (f *fields) number(field string) uint64 {
+	if f.text(field) == "" {
+		return 0
+	}
+	n, err := ParseBallots(f.text(field))
+	if err != nil {
+		f.fail("%s: %w", field, err)
+	}
+	return n
+}
+
+// Ballots are whole, so a mark before three digits can only part thousands.
+var (
+	wholeNumber = regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[.,'’\p{Zs}]\d{3})+)(?:[.,]00?)?$`)
+	notDigit    = regexp.MustCompile(`\D`)
+
+	errNotBallots = errors.New("is not a number of ballots")
+)
+
+// ParseBallots reads a whole number as people and spreadsheets write it.
+func ParseBallots(text string) (uint64, error) {
+	if parts := wholeNumber.FindStringSubmatch(text); parts != nil {
+		if n, err := strconv.ParseUint(notDigit.ReplaceAllString(parts[1], ""), 10, 40); err == nil {
+			return n, nil
+		}
+	}
+	return 0, fmt.Errorf("%.40q %w", text, errNotBallots)
+}

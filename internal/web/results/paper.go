@@ -1,0 +1,191 @@
+package results
+
+import (
+	"context"
+	"encoding/hex"
+	"slices"
+
+	"referendum/federation"
+	"referendum/record"
+)
+
+// Paper adds up the returns of the towns in an area.
+type Paper struct {
+	Towns        int    `json:"towns"`
+	Returned     int    `json:"returned"` // the towns whose returns count
+	Registered   uint64 `json:"registered"`
+	Received     uint64 `json:"received"`
+	Unregistered uint64 `json:"unregistered"`
+	Unopened     uint64 `json:"unopened"`
+	PaperCount
+}
+
+// A PaperCount sorts the ballots that were counted in an area.
+type PaperCount struct {
+	Options   []uint64 `json:"options"`
+	Blank     uint64   `json:"blank"`
+	Invalid   uint64   `json:"invalid"`
+	Contested uint64   `json:"contested"`
+}
+
+// A Total is the online and the paper ballots of an area together.
+type Total struct {
+	Options []uint64 `json:"options"`
+	Ballots uint64   `json:"ballots"` // the turnout, with the paper that is for no option
+}
+
+// Returns says how the count of paper ballots stands, at or beneath a result's office.
+type Returns struct {
+	// Unread says that the district could not be asked just now. It may have more returns, or a certificate.
+	Unread      bool         `json:"unread"`
+	Certificate *Certificate `json:"certificate"`
+	Later       int          `json:"after_certificate"` // returns in the whole district, which do not count
+	Unreturned  []Town       `json:"unreturned"`        // the towns without a return that counts
+	// List has every return of a municipal office. Above that it has those of the towns
+	// that have given a reason, or whose ballots were too few to be counted alone.
+	List []Return `json:"list"`
+}
+
+// A Certificate is the district's officials' word that the result is the legal one.
+type Certificate struct {
+	Hash   string `json:"hash"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// A Town makes a return of its own, even if it shares a ballot box.
+type Town struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
+}
+
+// A Return is what a town's officials have signed; see record.Figures.
+type Return struct {
+	Town        Town        `json:"town"`
+	Revision    int         `json:"revision"`
+	Counts      bool        `json:"counts"` // it is in the totals
+	HandedTo    string      `json:"handed_to"`
+	Registered  uint64      `json:"registered"`
+	Received    uint64      `json:"received"`
+	CountedWith *Town       `json:"counted_with,omitempty"`
+	Includes    []Town      `json:"includes,omitempty"`
+	Count       *PaperCount `json:"count"`
+	Reason      string      `json:"reason,omitempty"`
+}
+
+// A ledger is an office's book, with the part of it that the result rests on.
+type ledger struct {
+	whole, inForce *record.Book
+	record.Canvass
+}
+
+// fetchLedger keeps the last one if the office does not answer.
+func (r *Reader) fetchLedger(ctx context.Context, source Source, k key, last *ledger) (*ledger, error) {
+	var earlier *record.Book
+	if last != nil {
+		earlier = last.whole
+	}
+	if !record.TakesReturns(r.m) {
+		return nil, nil
+	}
+	book, err := source.Book(ctx, k.office, k.referendum, earlier)
+	if err != nil || book == earlier {
+		return last, err
+	}
+	var seal *record.SignedSeal
+	if book.LastCertificate() != nil {
+		if seal, err = r.seals.get(ctx, k); err != nil {
+			return last, err
+		}
+	}
+	inForce, canvass, err := book.InForce(seal)
+	if err != nil { // a false certificate certifies nothing, and the audit names it
+		inForce, canvass = book, book.Canvass()
+	}
+	return &ledger{book, inForce, canvass}, nil
+}
+
+// findPaper adds the paper ballots to a result whose office has sealed or failed. They come from the
+// district's book, so that all pages agree, and only if that cannot be had from the office's own.
+func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
+	l, err := r.ledgers.get(ctx, key{here.referendum, result.question().District})
+	if l == nil && result.Seal != nil {
+		l, _ = r.ledgers.get(ctx, here) // the result says that it is unread either way
+	}
+	if l == nil {
+		empty := record.NewBook(r.m, here.office, here.referendum)
+		l = &ledger{empty, empty, empty.Canvass()}
+	}
+	result.canvass = l.Canvass
+	expected := result.Seal != nil && result.Seal.ExpectsPaper(r.m)
+	if !record.TakesReturns(r.m) {
+		return
+	}
+	if !expected && l.whole.Len() == 0 && (err == nil || here.office != result.question().District) {
+		return
+	}
+	result.Returns = l.returns(r.m, here.office)
+	result.Returns.Unread = err != nil
+	for _, a := range append(pointers(result.Beneath), &result.Office) {
+		office, _ := r.m.OfficeIndex(a.ID)
+		if sum := l.Sums[office]; sum.Settled > 0 && (a.Count != nil || a.declared || a.lost || result.Failure != nil) {
+			a.addPaper(sum)
+		}
+	}
+}
+
+func (a *Area) addPaper(sum record.PaperSum) {
+	a.Paper = &Paper{sum.Towns, sum.Settled, sum.Registered, sum.Received, sum.Unregistered, sum.Unopened, PaperCount(sum.PaperCount)}
+	a.Total = &Total{sum.Options, sum.Turnout()}
+	if a.Count != nil && !a.lost {
+		a.Total = &Total{sum.Plus(record.PaperCount{Options: a.Count.Options}).Options, sum.Turnout() + a.Count.Ballots}
+	}
+}
+
+// Shown returns the figures that people are shown of an area, or nil if it has none.
+func (a Area) Shown() *Total {
+	if a.Total == nil && a.Count != nil {
+		return &Total{a.Count.Options, a.Count.Ballots}
+	}
+	return a.Total
+}
+
+func (l *ledger) returns(m *federation.Manifest, office int) *Returns {
+	all := &Returns{Unreturned: []Town{}, List: []Return{}}
+	if c := l.whole.LastCertificate(); l.Certified {
+		hash := c.Hash()
+		all.Certificate, all.Later = &Certificate{hex.EncodeToString(hash[:]), c.Reason}, l.whole.Len()-c.Size-1
+	}
+	notable := func(r *record.Return) bool { return r.Reason != "" || r.Count == nil || r.Guests != nil }
+	for _, town := range record.TownsUnder(m, office, l.inForce.Referendum) {
+		settled, made := l.inForce.Settled(town), l.inForce.Returns(town)
+		if settled == nil {
+			all.Unreturned = append(all.Unreturned, newTown(m, town))
+		}
+		if !m.Offices[office].Municipal() && !slices.ContainsFunc(made, notable) {
+			continue
+		}
+		for _, r := range made {
+			all.List = append(all.List, newReturn(m, r, r == settled))
+		}
+	}
+	return all
+}
+
+func newTown(m *federation.Manifest, town record.Town) Town { return Town{town.ID(m), town.Name(m)} }
+
+func newReturn(m *federation.Manifest, r *record.Return, counts bool) Return {
+	shown := Return{
+		Town: newTown(m, r.Town), Revision: r.Revision, Counts: counts, HandedTo: m.Offices[r.HandedTo].ID,
+		Registered: r.Registered, Received: r.Received, Count: (*PaperCount)(r.Count), Reason: r.Reason,
+	}
+	if r.Host != nil {
+		shown.CountedWith = new(newTown(m, *r.Host))
+	}
+	for _, guest := range r.Guests {
+		shown.Includes = append(shown.Includes, newTown(m, guest.Town))
+	}
+	return shown
+}
+
+// Provisional reports whether paper ballots have a part in the result, and officials have yet to certify it.
+func (r *Result) Provisional() bool { return r.Returns != nil && r.Returns.Certificate == nil }

@@ -1,0 +1,131 @@
+package results
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"referendum/internal/base/figure"
+	"referendum/record"
+)
+
+// PaperWords says how the count of paper ballots stands, in a result that has Returns.
+func (r *Result) PaperWords() (sentences []string) {
+	all := r.Returns
+	say := func(due bool, key string, values ...any) {
+		if due {
+			sentences = append(sentences, r.l.Say(key, values...))
+		}
+	}
+	say(all.Unread, "paper.unread")
+	if p := r.Office.Paper; p != nil {
+		say(true, "paper.towns", "returned", p.Returned, "towns", p.Towns)
+		say(true, "paper.figures", "registered", p.Registered, "received", p.Received, "blank", p.Blank, "invalid", p.Invalid, "contested", p.Contested)
+		say(p.Unregistered > 0, "paper.unregistered", "count", p.Unregistered)
+		say(len(all.Unreturned) > 0, "paper.unreturned", "names", r.names(all.Unreturned))
+	} else {
+		say(!all.Unread, "paper.none")
+	}
+	if c := all.Certificate; c != nil {
+		say(true, "paper.certified", "hash", c.Hash)
+		say(c.Reason != "", "paper.reason", "reason", c.Reason)
+		say(all.Later > 0, "paper.later", "count", all.Later)
+	}
+	say(r.Provisional() && !all.Unread, "paper.provisional")
+	return sentences
+}
+
+func (r *Result) names(towns []Town) string {
+	var names []string
+	first := figure.FirstOf(towns)
+	for _, town := range first.Items {
+		names = append(names, town.Name)
+	}
+	if first.More > 0 {
+		return strings.Join(names, ", ") + " " + r.l.Say("site.more", "count", first.More)
+	}
+	return strings.Join(names, ", ")
+}
+
+// ReturnNote returns what a row about a return must say beside its figures, if anything.
+func (r *Result) ReturnNote(made Return) string {
+	var notes []string
+	if !made.Counts {
+		notes = append(notes, r.l.Say("return.void"))
+	}
+	switch {
+	case made.CountedWith != nil:
+		notes = append(notes, r.l.Say("return.countedWith", "name", made.CountedWith.Name))
+	case made.Count == nil:
+		notes = append(notes, r.l.Say("return.unopened"))
+	case made.Includes != nil:
+		notes = append(notes, r.l.Say("return.includes", "names", r.names(made.Includes)))
+	}
+	if made.Reason != "" {
+		notes = append(notes, r.l.Say("paper.reason", "reason", made.Reason))
+	}
+	return strings.Join(notes, " ")
+}
+
+func (r *Result) writePaper(w io.Writer) {
+	if r.Returns == nil {
+		return
+	}
+	options := strings.Join(r.Referendum.Options, "\t")
+	fmt.Fprintf(w, "\n%s\n", strings.Join(r.PaperWords(), "\n"))
+	if p := r.Office.Paper; p != nil {
+		fmt.Fprintf(w, "  \t%s\t\n", options)
+		if c := r.Office.Count; c != nil {
+			fmt.Fprintf(w, "  %s\t%s\n", r.l.Say("paper.online"), cells(c.Options))
+		}
+		fmt.Fprintf(w, "  %s\t%s\n", r.l.Say("figure.paper"), cells(p.Options))
+	}
+	if len(r.Returns.List) > 0 {
+		fmt.Fprintf(w, "\n  town\treturn\treceived\t%s\t\n", options)
+	}
+	for _, made := range r.Returns.List {
+		counts := strings.Repeat("–\t", len(r.Referendum.Options))
+		if made.Count != nil {
+			counts = cells(made.Count.Options)
+		}
+		fmt.Fprintf(w, "  %s\t%d\t%s\t%s%s\n", made.Town.Name, made.Revision, figure.Count(made.Received), counts, r.ReturnNote(made))
+	}
+}
+
+// cells ends each number with a tab.
+func cells(numbers []uint64) string {
+	var row strings.Builder
+	for _, n := range numbers {
+		row.WriteString(figure.Count(n) + "\t")
+	}
+	return row.String()
+}
+
+// leftOutOfTotal words each group that is in no option's count of the result's office, online or on paper.
+func (r *Result) leftOutOfTotal() []string {
+	t, c := r.canvass.Turnout(r.m, r.Seal.Seal, r.Seal.Office), *r.Office.Count
+	c.Missing, c.Paper = t.Missing, nil
+	groups := r.leftOut("caveat.", &c)
+	add := func(key string, n uint64) {
+		if n > 0 {
+			groups = append(groups, r.l.Say(key, "count", n))
+		}
+	}
+	add(either(record.HasPaperPolls(r.m, r.referendum), "caveat.awaited", "caveat.paper"), t.Awaited)
+	add("caveat.unopened", t.Paper.Unopened)
+	add("caveat.contested", t.Paper.Contested)
+	return groups
+}
+
+// Note returns what a row about an area must say beside its figures, if anything.
+func (r *Result) Note(a Area) string {
+	if a.Paper == nil {
+		return r.onlineNote(a)
+	}
+	if a.Count != nil {
+		a.Count = new(*a.Count)
+		a.Count.Paper = nil
+	}
+	paper := r.l.Say(either(a.Count == nil || a.lost, "note.onlyPaper", "note.withPaper"), "count", a.Paper.Received, "returned", a.Paper.Returned, "towns", a.Paper.Towns)
+	return strings.TrimPrefix(r.onlineNote(a)+"; "+paper, "; ")
+}

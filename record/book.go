@@ -1,0 +1,181 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"referendum/federation"
+	"referendum/merkle"
+)
+
+// maxRivals is how many different returns of one town and revision a book keeps. Two show the dispute.
+const maxRivals = 2
+
+// ErrCannotFile means that a well-signed filing does not fit what its office knows.
+var ErrCannotFile = errors.New("it cannot be filed")
+
+func cannotFile(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrCannotFile, fmt.Sprintf(format, args...))
+}
+
+// A Book holds the filings of one referendum that have reached one office, in the order in which they came. It only grows.
+//
+// Every count is a function of the set of its returns: for each town the highest revision stands.
+// So a return that comes twice, late, out of order or by two ways is counted exactly once.
+type Book struct {
+	Office, Referendum int
+
+	m       *federation.Manifest
+	filings []Filing
+	leaves  []merkle.Hash
+	index   map[merkle.Hash]int // by the document's hash
+	returns map[Town][]*Return  // by ascending revision
+}
+
+// NewBook returns an empty book.
+func NewBook(m *federation.Manifest, office, referendum int) *Book {
+	return &Book{Office: office, Referendum: referendum, m: m, index: map[merkle.Hash]int{}, returns: map[Town][]*Return{}}
+}
+
+// Len returns the number of filings.
+func (b *Book) Len() int { return len(b.filings) }
+
+// Filings returns those so far. They never change.
+func (b *Book) Filings() []Filing { return slices.Clip(b.filings) }
+
+// Returns lists a town's, by ascending revision.
+func (b *Book) Returns(town Town) []*Return { return b.returns[town] }
+
+// Revision returns a town's highest, or 0.
+func (b *Book) Revision(town Town) int {
+	if all := b.returns[town]; len(all) > 0 {
+		return all[len(all)-1].Revision
+	}
+	return 0
+}
+
+// Standing returns a town's return of the highest revision. It is nil if there is none, or if
+// officials have handed two different ones to two offices. Their next revision settles that.
+func (b *Book) Standing(town Town) *Return {
+	if rivals := b.rivals(town, b.Revision(town)); len(rivals) == 1 {
+		return rivals[0]
+	}
+	return nil
+}
+
+func (b *Book) rivals(town Town, revision int) []*Return {
+	return slices.DeleteFunc(slices.Clone(b.returns[town]), func(r *Return) bool { return r.Revision != revision })
+}
+
+// Find returns the position of a filing, or of the one that made it needless.
+func (b *Book) Find(f Filing) (position int, found bool) {
+	if position, found = b.index[f.Document().Hash()]; found || f.Return == nil {
+		return position, found
+	}
+	if rivals := b.rivals(f.Return.Town, f.Return.Revision); len(rivals) == maxRivals {
+		return b.index[rivals[maxRivals-1].Hash()], true
+	}
+	return 0, false
+}
+
+// Add appends a filing, unless it is needless or belongs elsewhere.
+func (b *Book) Add(f Filing) error {
+	if office, referendum := f.Address(); referendum != b.Referendum || !b.m.Covers(b.Office, office) {
+		return inconsistent("a filing is of another referendum, or from outside %s", b.m.Offices[b.Office].ID)
+	}
+	if _, found := b.Find(f); found {
+		return inconsistent("a filing stands twice")
+	}
+	b.add(f, merkle.LeafHash(f.Text))
+	return nil
+}
+
+func (b *Book) add(f Filing, leaf merkle.Hash) {
+	b.index[f.Document().Hash()] = len(b.filings)
+	b.filings, b.leaves = append(b.filings, f), append(b.leaves, leaf)
+	if r := f.Return; r != nil {
+		b.returns[r.Town] = append(b.returns[r.Town], r)
+		slices.SortStableFunc(b.returns[r.Town], func(x, y *Return) int { return x.Revision - y.Revision })
+	}
+}
+
+// Prefix returns a copy of the book as it was with so many filings.
+func (b *Book) Prefix(size int) *Book {
+	prefix := NewBook(b.m, b.Office, b.Referendum)
+	for i, f := range b.filings[:size] {
+		prefix.add(f, b.leaves[i])
+	}
+	return prefix
+}
+
+// Tree returns the tree over the first filings.
+func (b *Book) Tree(size int) *merkle.Tree { return merkle.New(b.leaves[:size]) }
+
+// CheckNext says why officials cannot hand a filing to the book's office now, as far as the book shows.
+func (b *Book) CheckNext(f Filing) error {
+	if office, _ := f.Address(); office != b.Office {
+		return cannotFile("it is addressed to %s", b.m.Offices[office].ID)
+	}
+	if f.Return != nil {
+		return b.CheckRevision(f.Return)
+	}
+	if c := f.Certificate; c.Size != b.Len() || c.Root != b.Tree(b.Len()).Root() {
+		return cannotFile("the returns are no longer those that it certifies")
+	}
+	return nil
+}
+
+// CheckRevision makes sure that a return supersedes the town's earlier ones, and that taking
+// one of them from it does not give the count of a neighbour with too few ballots.
+func (b *Book) CheckRevision(r *Return) error {
+	if last := b.Revision(r.Town); r.Revision <= last {
+		return cannotFile("%s has made its return number %d already", r.Town.ID(b.m), last)
+	}
+	for _, earlier := range b.returns[r.Town] {
+		// A count of the same number of ballots only corrects whose they were.
+		if r.Count == nil || earlier.Count == nil || earlier.Count.Ballots() == 0 || earlier.Count.Ballots() == r.Count.Ballots() {
+			continue
+		}
+		if tooFew(b.m, onlyIn(r.Guests, earlier.Guests)) || tooFew(b.m, onlyIn(earlier.Guests, r.Guests)) {
+			return cannotFile("its difference from return number %d of %s would show how a neighbour with fewer than %d ballots voted",
+				earlier.Revision, r.Town.ID(b.m), b.m.PaperFloor)
+		}
+	}
+	return nil
+}
+
+// onlyIn returns the ballots of the guests who are not among the others.
+func onlyIn(guests, others []Guest) (ballots uint64) {
+	for _, guest := range guests {
+		if !slices.ContainsFunc(others, func(other Guest) bool { return other.Town == guest.Town }) {
+			ballots += guest.Ballots
+		}
+	}
+	return ballots
+}
+
+// A Register is what a municipal office's log says of one referendum, once nobody can be added.
+type Register struct{ Paper, Tokens uint64 }
+
+// CheckRegister holds the next return of a municipal office's book against its log. The log does not
+// say in which town a resident lives, so the towns of a shared box are checked together.
+func (b *Book) CheckRegister(r *Return, log Register) error {
+	registered, received, roll := r.Registered, r.Received, b.m.Offices[b.Office].Reserve
+	towns, others := TownsUnder(b.m, b.Office, b.Referendum), 0
+	for _, town := range towns {
+		roll += town.Electorate(b.m, b.Referendum)
+		if other := b.Standing(town); other != nil && town != r.Town {
+			registered, received, others = registered+other.Registered, received+other.Received, others+1
+		}
+	}
+	// Two towns can correct their parts only one after the other, so a later revision may fall short.
+	completes := others == len(towns)-1 && (others == 0 || b.Revision(r.Town) == 0)
+	switch id := b.m.Offices[b.Office].ID; {
+	case registered > log.Paper, registered < log.Paper && completes:
+		return cannotFile("%s has %d residents registered for paper, but with this one its returns would have %d", id, log.Paper, registered)
+	case received+log.Tokens > roll:
+		return cannotFile("%s would have %d ballots on paper and %d online, from a roll of %d", id, received, log.Tokens, roll)
+	}
+	return nil
+}
