@@ -105,10 +105,16 @@ func (w *walker) isTop(at place) bool {
 func (c copier) visitBooks(map[place]*record.Book) {}
 
 func (a auditor) visitBooks(books map[place]*record.Book) {
+	var wrong []place
 	for at, book := range books {
 		if err := a.checkFilings(at, book, books); err != nil {
 			a.fail(at, invalidError{err})
-		} else if a.isTop(at) {
+			wrong = append(wrong, at)
+		}
+	}
+	for at, book := range books {
+		beneath := func(p place) bool { return p.referendum == at.referendum && a.manifest.Covers(at.office, p.office) }
+		if a.isTop(at) && !slices.ContainsFunc(wrong, beneath) {
 			a.canvass(at, book)
 		}
 	}
@@ -127,7 +133,8 @@ func (a auditor) checkFilings(at place, book *record.Book, books map[place]*reco
 	}
 	for _, f := range book.Filings() {
 		origin, _ := f.Address()
-		if lacks(books[place{origin, at.referendum}], f) {
+		// An archive has no book of an office that could not be reached, so an empty one shows nothing.
+		if first := books[place{origin, at.referendum}]; lacks(first, f) && first.Len() > 0 {
 			return fmt.Errorf("it counts a return of %s which %s does not have", f.Return.Town.ID(m), m.Offices[origin].ID)
 		}
 		if origin == at.office {

@@ -2,7 +2,7 @@
 import { decide, leftOut } from "./decision.js";
 import { must } from "./fault.js";
 import { ballotsIn } from "./filing.js";
-import { sum } from "./lists.js";
+import { between, sum } from "./lists.js";
 import { within } from "./manifest.js";
 import { rootOf } from "./merkle.js";
 import { readStatement, signedBody } from "./statement.js";

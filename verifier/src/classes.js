@@ -32,6 +32,17 @@ export function electorateOf(referendum, office) {
   return sum(sectionsIn(referendum, office).map(({ voters }) => voters)) + sum(office.children.map((child) => electorateOf(referendum, child)));
 }
 
+/**
+ * The same for one town of a municipal office, whose own is place 0.
+ * @param {Referendum} referendum
+ * @param {Office} office
+ * @param {number} place
+ */
+export function townElectorateOf(referendum, { cohorts, places, electorate }, place) {
+  if (cohorts.length > 0) return headcountOf(cohorts.filter((cohort) => cohort.place === place && admits(referendum, cohort))).voters;
+  return place > 0 ? places[place - 1].voters : electorate - sum(places.map(({ voters }) => voters));
+}
+
 /** @type {(referendum: Referendum, office: Office) => number} Those of a municipal office's electorate in it who have paper keys. */
 export const paperKeysOf = (referendum, office) => sum(sectionsIn(referendum, office).map(({ paper }) => paper));
 

@@ -1,7 +1,10 @@
-// Applies a referendum's rule to its district's seal: "Decision" in docs/formats.md.
+// Applies a referendum's rule to its district's seal and returns: "Decision" in docs/formats.md.
 import { sum } from "./lists.js";
 import { within } from "./manifest.js";
+import { addedOf } from "./seal.js";
 
+/** @typedef {import("./book.js").Book} Book */
+/** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./rule.js").Rule} Rule */
 /** @typedef {import("./seal.js").Seal} Seal */
 /** @typedef {{ side: "pro" | "against", onlyPaper: boolean }} Supposed That side gets the voters whom the total leaves out, or those on paper. */
@@ -18,11 +21,14 @@ function needs({ n, d, exceed }, whole) {
 /**
  * @param {Rule} rule
  * @param {Seal} seal
+ * @param {Book} book
+ * @param {boolean} ended Whether no return is awaited from a failed office.
  */
-export function decide(rule, seal) {
-  const decision = apply(rule, seal);
+export function decide(rule, seal, book, ended) {
+  const counted = [seal.office, ...rule.areas.map(({ office }) => office)].map((office) => leftOut(seal, office, book, ended));
+  const decision = apply(rule, seal, counted);
   const side = decision.carried ? "against" : "pro";
-  const [byAll, byPaper] = [false, true].map((onlyPaper) => apply(rule, seal, { side, onlyPaper }).carried !== decision.carried);
+  const [byAll, byPaper] = [false, true].map((onlyPaper) => apply(rule, seal, counted, { side, onlyPaper }).carried !== decision.carried);
   const everywhere = seal.withdrawn + sum(seal.gaps.map(seal.electorate)) === seal.electorate(seal.office);
   const withdrawn = seal.withdrawn > 0 && (byAll || everywhere);
   const stated = withdrawn || byPaper ? { ...decision, carried: null, ground: withdrawn ? "withdrawn" : "awaits_paper" } : decision;
@@ -32,14 +38,12 @@ export function decide(rule, seal) {
 /**
  * @param {Rule} rule
  * @param {Seal} seal
+ * @param {ReturnType<typeof leftOut>[]} counted The district, and then each of its areas.
  * @param {Supposed} [supposed]
  */
-function apply(rule, seal, supposed) {
-  const { pro, against, blanks } = votesIn(rule, seal, seal.office, supposed);
-  const won = rule.areas.filter(({ office }) => {
-    const votes = votesIn(rule, seal, office, supposed);
-    return votes.pro > votes.against;
-  });
+function apply(rule, seal, counted, supposed) {
+  const [{ pro, against, blanks }, ...inAreas] = counted.map((office) => votesIn(rule, office, supposed));
+  const won = rule.areas.filter((_, i) => inAreas[i].pro > inAreas[i].against);
   const [areas, areasWon] = [rule.areas, won].map((list) => sum(list.map(({ weight }) => weight)));
   const [forNeeded, quorum, areasNeeded] = [needs(rule.majority, pro + against), needs(rule.quorum, seal.electorate(seal.office)), needs(rule.areaMajority, areas)];
   const grounds = {
@@ -57,18 +61,44 @@ function apply(rule, seal, supposed) {
 }
 
 /**
- * @param {Rule} rule
+ * The ballots of an office, online and on paper together, and the voters who are in neither count.
  * @param {Seal} seal
- * @param {import("./manifest.js").Office} office The district, or one of its areas.
+ * @param {Office} office The district, or one of its areas.
+ * @param {Book} book
+ * @param {boolean} ended
+ */
+export function leftOut(seal, office, book, ended) {
+  const total = office === seal.office ? seal : seal.quoted.get(office)?.total;
+  const gaps = total ? seal.gaps.filter((gap) => within(gap, office)) : [office];
+  const [paper, failed, lost] = [book.sum(office), book.sum(...gaps), sum(gaps.map(seal.electorate))];
+  const [registered, unsettled, polls] = [paper.registered - failed.registered, paper.unsettled - failed.unsettled, book.rules.referendum.paperCloses];
+  const added = total ? addedOf(total) : 0;
+  const absent = less(seal.electorate(office) + added, lost + (total?.tokens ?? 0) + registered);
+  const due = polls ? Math.min(unsettled + added, absent) : less(total?.paper ?? 0, registered);
+  const [awaited, fromFailed] = [unsettled > 0 ? due : 0, polls && !ended ? failed.unsettled : 0];
+  return {
+    ...paper,
+    counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),
+    awaited: awaited + fromFailed,
+    missing: less(lost, failed.received + fromFailed),
+    notServed: Math.min(total ? total.notServed + total.uncounted : 0, less(absent, awaited)),
+  };
+}
+
+/** @type {(a: number, b: number) => number} */
+const less = (a, b) => Math.max(a - b, 0);
+
+/**
+ * @param {Rule} rule
+ * @param {ReturnType<typeof leftOut>} office
  * @param {Supposed} [supposed]
  */
-function votesIn(rule, seal, office, supposed) {
-  const total = office === seal.office ? seal : seal.quoted.get(office)?.total;
-  const counts = total?.counts ?? [];
-  const [pro, blanks] = [counts[rule.proposal] ?? 0, sum(counts.filter((_, option) => rule.blanks.includes(option)))];
-  const votes = { pro, against: sum(counts) - pro - blanks, blanks };
-  const missing = sum(seal.gaps.filter((gap) => within(gap, office)).map(seal.electorate));
-  if (supposed?.onlyPaper) votes[supposed.side] += total?.paper ?? 0;
-  else if (supposed) votes[supposed.side] += total ? missing + total.notServed + total.uncounted + total.paper : seal.electorate(office);
+function votesIn(rule, { counts, blank, invalid, contested, unopened, awaited, missing, notServed }, supposed) {
+  const [pro, blanks] = [counts[rule.proposal], sum(counts.filter((_, option) => rule.blanks.includes(option)))];
+  const votes = { pro, against: sum(counts) - pro - blanks, blanks: blanks + blank + invalid + contested + unopened };
+  if (!supposed) return votes;
+  const [cast, others] = supposed.onlyPaper ? [unopened, awaited] : [unopened + contested, awaited + missing + notServed];
+  votes[supposed.side] += cast + others;
+  votes.blanks -= cast;
   return votes;
 }

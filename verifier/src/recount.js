@@ -1,8 +1,10 @@
 // Walks the tree of offices: "What is checked" in docs/auditors.md.
+import { Book } from "./book.js";
 import { strayCut } from "./cuts.js";
 import { decide } from "./decision.js";
 import { about, Fault, holds, Missing, must } from "./fault.js";
 import { addLateOrders, falseDepartures } from "./late.js";
+import { Filings } from "./filing.js";
 import { distinct, sum } from "./lists.js";
 import { countLog } from "./log.js";
 import { holdersOf } from "./manifest.js";
@@ -35,6 +37,8 @@ import { decode, hex } from "./wire.js";
  * @property {number} [notices] At a municipal office whose list of them is in the archive.
  * @property {{paper: number}} [late] What orders did after the close, at a municipal office, unless the archive lacks their record.
  * @property {import("./orders.js").Moves} [moves] The same.
+ * @property {Book} [book] Unless its returns are wrong or incomplete.
+ * @property {boolean} [falseReturns] Here or beneath.
  * @property {Part[]} children In the order of the slots.
  * @property {boolean} sound Whether the seal was found to follow from the office's log or slots.
  */
@@ -48,9 +52,13 @@ export function recount({ m, offices }) {
   const walk = new Walk(m, offices);
   walk.visit(m.top, []);
   walk.checkMoves();
-  const totals = walk.parts.flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal, keptOut: keptOut(part) }] : []));
+  const totals = walk.parts.flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal, keptOut: keptOut(part), book: part.falseReturns ? undefined : part.book }] : []));
   const districts = totals.filter(({ referendum, seal }) => seal.office === referendum.district);
-  const results = districts.map((total) => ({ ...total, decision: decide(total.referendum.rule, total.seal) }));
+  const results = districts.flatMap(({ book, ...total }) => {
+    if (!book) return [];
+    const [inForce, certified] = [book.certified?.book ?? book, book.certified !== undefined];
+    return [{ ...total, book: inForce, decision: { ...decide(total.referendum.rule, total.seal, inForce, certified), certified } }];
+  });
   return { m, totals, results, findings: walk.findings, changes: walk.changes, blames: walk.blames };
 }
 
@@ -88,6 +96,9 @@ function checkOnlySeal(part, seal) {
   must(part.known === seal.hash, `${part.office.id} signed two different seals`);
 }
 
+/** @type {(part: Part) => Book[]} */
+const booksBeneath = ({ children }) => children.flatMap((child) => [...(child.book ? [child.book] : []), ...booksBeneath(child)]);
+
 class Walk {
   /** @type {Finding[]} */
   findings = [];
@@ -96,6 +107,8 @@ class Walk {
   /** @type {({office: string, referendum: string} & import("./orders.js").Changes)[]} */
   changes = [];
   blames = 0;
+  /** @type {Map<Referendum, Filings>} */
+  filings = new Map();
 
   /**
    * @param {Manifest} m
@@ -150,6 +163,11 @@ class Walk {
     if (office.children.length > 0) parts.forEach((part) => this.checkParent(part));
     else if (parts.length > 0) this.checkMunicipal(office, parts);
     office.children.forEach((child, slot) => this.visit(child, parts.map((part) => part.children[slot])));
+    for (const part of parts) {
+      const before = this.findings.length;
+      part.book = this.attempt({ ...part, owed: office === part.referendum.district }, () => this.readBook(part));
+      part.falseReturns = this.findings[before]?.kind === "wrong" || part.children.some((child) => child.falseReturns);
+    }
   }
 
   /** @param {Part} part */
@@ -159,6 +177,21 @@ class Walk {
       checkOnlySeal(part, seal);
       return seal;
     });
+  }
+
+  /** @param {Part} part An office without a filing publishes no book. */
+  readBook(part) {
+    const rules = this.filings.get(part.referendum) ?? new Filings(this.m, part.referendum);
+    this.filings.set(part.referendum, rules);
+    const [book, folder] = [new Book(rules, part.office), this.folderOf(part)];
+    const register = part.seal && part.late && { paper: part.seal.paper + part.late.paper, tokens: part.seal.tokens };
+    if (this.m.lodging && folder.has("paper")) book.read(folder, part.seal, register);
+    const beneath = new Map(booksBeneath(part).map((other) => [other.office, new Set(other.filings.map(({ hash }) => hash))]));
+    for (const { made, hash } of book.filings) {
+      const first = made && beneath.get(made.handedTo);
+      must(!first?.size || first.has(hash), "it counts a return which the office that it was handed to does not have");
+    }
+    return book;
   }
 
   /** @param {Part} part */

@@ -79,8 +79,9 @@ function changeLines({ office, referendum, cancelled, extensions, withdrawn, car
  * @param {Report["m"]} m
  * @param {Report["results"][number]} result
  */
-function resultText(m, { referendum, seal, decision, keptOut }) {
+function resultText(m, { referendum, seal, decision, keptOut, book }) {
   const row = (/** @type {number} */ n, /** @type {string} */ what) => `${String(n).padStart(12)}  ${what}\n`;
+  const paper = book.sum(seal.office);
   return [
     `${referendum.id}, at ${seal.office.id}: ${referendum.question}\n`,
     ...referendum.options.map((option, i) => row(seal.counts[i], option)),
@@ -91,7 +92,11 @@ function resultText(m, { referendum, seal, decision, keptOut }) {
     seal.uncounted > 0 ? row(seal.uncounted, "may have been waiting at an office that could not count them") : "",
     seal.paper > 0 ? row(seal.paper, "vote on paper") : "",
     seal.gaps.length > 0 ? row(sum(seal.gaps.map(seal.electorate)), "voters are in offices recorded as failed") : "",
+    paper.returned > 0 ? row(paper.received, `paper ballots were returned by ${paper.returned} of ${paper.towns} towns`) : "",
+    ...(paper.returned > 0 ? referendum.options.map((option, i) => row(paper.counts[i], `${option}, on paper`)) : []),
     `  The proposal is ${outcomeText(decision)}.\n`,
+    decision.certified ? "  Officials have certified exactly these figures.\n" : "",
+    !decision.certified && paper.returned > 0 ? "  That is provisional, since officials have not certified it.\n" : "",
     decision.could_change ? "  The voters whom the total leaves out could have changed that.\n" : "",
     m.lodging ? row(keptOut.notices, "non-voters have signed that they were kept out, which nobody can check") : "",
     m.lodging && keptOut.offices_not_asked > 0 ? row(keptOut.offices_not_asked, "offices have no list of them in the archive") : "",

@@ -8,4 +8,4 @@ readonly out=dist/rehearsal
 rm -rf "$out"
 go build -o "$out/referendum" ./cmd/referendum
 "$out/referendum" rehearse scenarios/gauntlet.json --archive "$out/archive" --report "$out/report.json"
-go test ./audit -count 1 -run 'TestAuditorsAndMembersJudgeEachPool|TestWhatAnOfficeSignedBesideItsPool|TestADesksOrders|TestNoListOfLateOrders' -archives "$PWD/$out/pools"
+go test ./audit -count 1 -run 'TestAuditorsAndMembersJudgeEachPool|TestWhatAnOfficeSignedBesideItsPool|TestADesksOrders|TestNoListOfLateOrders|TestTheAuditOfPaper' -archives "$PWD/$out/pools"

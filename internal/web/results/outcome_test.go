@@ -55,7 +55,7 @@ func TestAnOutcomeIsToldAsItIs(t *testing.T) {
 			"No outcome until the paper", `"binding": false`, `"passed": null`, ",awaits_paper,", "!Not passed", "!makes no difference",
 		}},
 		"too little paper to matter": {0, 0, &record.Tally{Counts: []uint64{20, 10, 0}, Paper: 9}, cast(0, 0, 0), "TOP", []string{"Passed (provisional).", `"binding": false`}},
-		"blanks decide nothing":      {0, 0, cast(43, 37, 10), cast(0, 0, 0), "TOP", []string{"Passed (provisional).", "53.8% in favour", "!47.8%", `"share": 0.5375`}},
+		"blanks decide nothing":      {0, 0, cast(43, 37, 10), cast(0, 0, 0), "TOP", []string{"Passed.", "53.8% in favour", "!47.8%", `"share": 0.5375`}},
 		"a missed quorum":            {0, 50, cast(40, 10, 0), cast(0, 0, 0), "TOP", []string{"too few people voted", "quorum is 70 ballots", "35.7%", "!Rejected"}},
 		"no ballots":                 {0, 0, cast(0, 0, 0), cast(0, 0, 0), "TOP", []string{"no ballots were cast", "! tie", `"share": null`}},
 		"no ballots here":            {0, 0, cast(1, 0, 0), cast(0, 0, 0), "M1", []string{"No ballots here", "! tie"}},

@@ -1,0 +1,58 @@
+package results_test
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/santhosh-tekuri/jsonschema/v6"
+
+	"referendum/internal/base/must"
+	"referendum/internal/web/results"
+	"referendum/record"
+	rt "referendum/record/recordtest"
+)
+
+func wantWritten(t *testing.T, write func(io.Writer, ...*results.Result) error, r *results.Result, parts ...string) *bytes.Buffer {
+	t.Helper()
+	var out bytes.Buffer
+	must.Do(write(&out, r))
+	for _, part := range parts {
+		if !strings.Contains(out.String(), part) {
+			t.Errorf("%q is not in\n%s", part, &out)
+		}
+	}
+	return &out
+}
+
+// Online it is 90 to 60, without the failed O-0-0.
+func TestPaperStandsBesideTheSealsInEveryForm(t *testing.T) {
+	t.Parallel()
+	n := start(t, "O-0-0", "")
+	f, top := n.Federation, n.Offices[0].Referenda[0]
+	guest := rt.Uncounted(f, "O-1-1", 3, "O-1-0")
+	host := rt.Hosting(rt.PaperCount(f, "O-1-0", 10, 30, 0), guest)
+	for _, figures := range []record.Figures{rt.Via(rt.PaperCount(f, "O-0-0", 30, 65, 5), n.Office("O-0")), guest, host} {
+		n.File(rt.Returned(f, figures))
+	}
+	r := read(t, n, "TOP", results.Descendants)
+	wantStates(t, read(t, n, "TOP", results.Alone), "TOP sealed[90 60 0]")
+	if o := r.Outcome; o.Binding || o.Certified || *o.Passed || o.CouldChange {
+		t.Errorf("the outcome is %+v", o)
+	}
+	wantWritten(t, results.WriteText, r, "Rejected (provisional). 130 for “yes” and 155 against", "290 ballots from 400", "Counted with Office O-1-0", "Without a return that counts: Office O-0-1")
+	wantWritten(t, results.WriteCSV, r, ",40,130,290,140,0,0,0,0,false\r\n", "failed,100,'=flooded,no,,,,,,,,,,,,,65,65,100,100,")
+	wantWritten(t, results.WriteText, read(t, n, "O-0-0", results.Alone), "Received: 100")
+
+	n.File(rt.Certified(f, must.Get(top.Book.Certify(top.Seal, ""))))
+	n.File(rt.Returned(f, rt.Revised(rt.Hosting(rt.PaperCount(f, "O-1-0", 30, 10, 0), guest), 2)))
+	r = read(t, n, "TOP", results.Descendants)
+	wantWritten(t, results.WriteJSON, r, `"headline": "Rejected"`, `"binding": true`, `"certified": true`, `"after_certificate": 1`)
+	wantWritten(t, results.WriteText, read(t, n, "O-1-0", results.Alone), "40 for “yes” and 50 against", "With the ballots of Office O-1-1")
+	report := wantWritten(t, results.WriteNIST, r, `"Status":"certified"`, `"Count":130,"GpUnitId":"office.TOP","Type":"total"`, `"Count":30,"GpUnitId":"office.O-0-0","OtherType":"paper"`)
+	must.Do(must.Get(jsonschema.NewCompiler().Compile("testdata/NIST_V2_election_results_reporting.json")).Validate(must.Get(jsonschema.UnmarshalJSON(report))))
+
+	n.StopOffice(0)
+	wantWritten(t, results.WriteText, read(t, n, "O-1-0", results.Alone), "(provisional). 60 for", "cannot be read just now")
+}

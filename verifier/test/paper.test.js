@@ -1,0 +1,22 @@
+// Returns and certificates. The tests of package audit make their archives, and rehearse.sh keeps those.
+import assert from "node:assert/strict";
+import { readdirSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { openArchive } from "../src/archive.js";
+import { recount } from "../src/recount.js";
+import { asJson, asText, statusOf } from "../src/report.js";
+import { referendum, rehearsal } from "./programs.js";
+
+const papers = join(rehearsal, "papers");
+
+test("there are archives of each kind", () => assert.match(readdirSync(papers).join(), /forged.*honest.*random/));
+
+for (const name of readdirSync(papers)) {
+  test(`both programs agree: ${name}`, () => {
+    const [report, audit] = [recount(openArchive(join(papers, name))), referendum("audit", join(papers, name), "--json")];
+    const status = name.startsWith("forged") ? 2 : 0;
+    assert.deepEqual([statusOf(report), audit.status], [status, status], asText(report));
+    assert.deepEqual(asJson(report).decisions, JSON.parse(audit.stdout).decisions);
+  });
+}
