@@ -454,3 +454,14 @@ The leader now gets signed ones, and shows its followers five kinds of false cle
 | `TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount`, and the same case in the script `close` | It wanted of five voters the seal that three must not be able to bring about. `TestAVotersNetworkThatStaysDownLeavesNobodyInNoCount` has the same five listed, the wait until the hard stop, and a notice from each of five more who are kept out |
 | `TestThreeVotersCannotHaveARollCalledUncounted` | It is now `TestVotersCannotHaveARollCalledUncounted`, which passes. The marked test keeps the old case, and shows the delay |
 | The rehearsal's checker | At an office that ran out of time, fewer than a floor of punctual voters may have a published notice in place of a seal that could not count |
+
+### Tests changed for paper returns
+
+Only their author has checked these.
+
+| Test | Change |
+| --- | --- |
+| `results.TestAnOutcomeIsToldAsItIs`, "too little paper to matter" | The outcome is now provisional and not binding, until it is certified |
+| `web.TestARecordHasAllThatIsToBeCertified` | It expects the new columns at the end of a row |
+| `audit.TestDownloadResumesAfterACutAtAnyPoint` | `paper` may be fetched again, like the other lists that grow |
+| The archive in memory of the audit's tests | A missing file is "not found" and no longer "unreachable". The audit reports both alike |
