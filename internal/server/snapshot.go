@@ -19,7 +19,8 @@ const (
 
 // A snapshot is the node's status, kept for those who must not wait for the lock or crowd it.
 type snapshot struct {
-	last atomic.Pointer[reading]
+	last    atomic.Pointer[reading]
+	watched atomic.Bool // the next reading is for monitoring, and not only for voters
 
 	mu      sync.Mutex
 	next    chan struct{} // closed once a reading has been made that has not begun yet; nil if nobody waits
@@ -31,9 +32,17 @@ type reading struct {
 	at     time.Duration
 }
 
+// A quiet node can give its status without calling other servers.
+type quiet interface{ QuietStatus() api.Status }
+
 // status returns a status that was read no more than age before the call. If turns
 // are slow it returns an older one. Nobody may change its slices.
+//
+// Monitoring asks with an age of zero. Only that has the node call other servers, which a voter's briefing must not.
 func (t *turns) status(age time.Duration) api.Status {
+	if age == 0 {
+		t.snapshot.watched.Store(true)
+	}
 	r, asked := t.snapshot.last.Load(), t.Now()
 	if r == nil || asked-r.at > age {
 		read, ordered := t.orderReading(asked)
@@ -88,6 +97,13 @@ func (t *turns) readStatus() {
 	s.next = nil
 	s.mu.Unlock()
 	var r *reading // which stays nil if the node has stopped
-	t.call(func(n node) { r = &reading{n.Status(), t.Now()} })
+	watched := s.watched.Swap(false)
+	t.call(func(n node) {
+		if q, ok := n.(quiet); ok && !watched {
+			r = &reading{q.QuietStatus(), t.Now()}
+		} else {
+			r = &reading{n.Status(), t.Now()}
+		}
+	})
 	s.last.Store(r)
 }

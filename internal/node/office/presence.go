@@ -136,10 +136,14 @@ func (p *presence) heard(id federation.ReplicaID, reachable bool) {
 	}
 }
 
-// report puts what the pings so far have shown into a status, and sends new ones.
-func (p *presence) report(s *api.Status) {
+// askAll pings everybody of whom a status speaks.
+func (p *presence) askAll() {
 	p.ask()
 	p.ping(&p.nextOutside, p.holders, p.parent, p.keepers)
+}
+
+// report puts what the pings so far have shown into a status.
+func (p *presence) report(s *api.Status) {
 	s.Peers, s.Relays = count(p.contacts[:p.peers]), count(p.contacts[p.peers:])
 	s.Holders, s.Parent, s.Keepers = count(p.holders), count(p.parent), count(p.keepers)
 }

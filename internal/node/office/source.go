@@ -16,9 +16,15 @@ import (
 // A Node is the Source of package public. Seals and checkpoints come from the
 // embedded publisher.
 
-// Status describes the replica, ready or not.
+// Status describes the replica, ready or not. It also calls all whom the replica needs, so that the next one shows who answers.
 func (n *Node) Status() api.Status {
 	n.replica.Check()
+	n.presence.askAll()
+	return n.QuietStatus()
+}
+
+// QuietStatus is Status without the calls, which come to some fifty messages. What it says of other servers may be old.
+func (n *Node) QuietStatus() api.Status {
 	r := n.replica.Status()
 	status := api.Status{Ready: r.Ready && r.Waiting == "", Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
 	status.Alarm, status.Occasion = cmp.Or(n.cosign.Alarm(), r.Alarm), n.replica.Occasion()
