@@ -16,6 +16,11 @@ const (
 	loadWindow = 250 * time.Millisecond
 	// headroom is how many processors a replica takes for each that it keeps busy.
 	headroom = 3
+	// After each ordinary system call, Go's monitor thread wakes every 20 µs for as long as anything runs.
+	// So a replica with one processor lets each sleep last up to calmSlack longer. With more it
+	// keeps the kernel's usualSlack, since they sleep for microseconds as they take work from each other.
+	calmSlack  = time.Millisecond
+	usualSlack = 50 * time.Microsecond
 )
 
 // processors suits the Go scheduler to the load. Each processor more than a replica
@@ -34,6 +39,7 @@ func newProcessors() processors {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return processors{heap: newHeapRoom()}
 	}
+	self.SetTimerSlack(calmSlack)
 	return processors{taken: 1, most: runtime.GOMAXPROCS(1), heap: newHeapRoom()}
 }
 
@@ -51,6 +57,9 @@ func (p *processors) fit(now time.Duration) {
 	before := *p
 	p.start(now)
 	if needed := 1 + int(headroom*(p.cpu-before.cpu)/(now-before.since)); needed > p.taken {
+		if p.taken == 1 {
+			self.SetTimerSlack(usualSlack)
+		}
 		p.taken = min(needed, p.most)
 		runtime.GOMAXPROCS(p.taken)
 	}

@@ -6,10 +6,12 @@ import (
 	"time"
 )
 
+// tasks has a directory for each of this process's threads.
+const tasks = "/proc/self/task/"
+
 // Waited returns how long this process's threads have been ready to run, while the kernel
 // ran others. Only Linux says, and elsewhere it is zero.
 func Waited() (all time.Duration) {
-	const tasks = "/proc/self/task/"
 	threads, _ := os.ReadDir(tasks)
 	for _, thread := range threads {
 		var ran, waited time.Duration

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package self
+
+import "time"
+
+// SetTimerSlack does nothing, since only Linux has that setting.
+func SetTimerSlack(time.Duration) {}
