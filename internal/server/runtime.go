@@ -29,6 +29,7 @@ const (
 type processors struct {
 	taken, most int
 	since, cpu  time.Duration // the window's start, and the CPU time used before it
+	spare       bool          // it has one more than it has taken
 	heap        *heapRoom
 }
 
@@ -60,7 +61,30 @@ func (p *processors) fit(now time.Duration) {
 		if p.taken == 1 {
 			self.SetTimerSlack(usualSlack)
 		}
-		p.taken = min(needed, p.most)
+		p.taken, p.spare = min(needed, p.most), false
+		runtime.GOMAXPROCS(p.taken)
+	}
+}
+
+// forJobs returns how many jobs may run at once.
+func (p *processors) forJobs() int {
+	if p.spare {
+		return p.taken
+	}
+	return runtime.GOMAXPROCS(0)
+}
+
+// keepSpare gives a small replica one more processor while long jobs have its own. Go would leave
+// each message unread for up to 10 ms behind them, and an entry waits for several in a row.
+// A larger replica has headroom, and each change would stop all that it runs.
+func (p *processors) keepSpare(wanted bool) {
+	isSmall := p.taken < min(headroom, p.most)
+	if !isSmall || wanted == p.spare {
+		return
+	}
+	if p.spare = wanted; wanted {
+		runtime.GOMAXPROCS(p.taken + 1)
+	} else {
 		runtime.GOMAXPROCS(p.taken)
 	}
 }

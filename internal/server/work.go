@@ -28,6 +28,9 @@ type jobs struct {
 
 func (j *jobs) len() int { return len(j.steps) + len(j.checks) }
 
+// areLong reports whether the jobs are a run's or a mix's. A few lodgements make a single check.
+func (j *jobs) areLong() bool { return len(j.steps) > 0 || len(j.checks) > 1 }
+
 // take must not be called without a job.
 func (j *jobs) take() job {
 	queue := &j.steps
@@ -51,7 +54,8 @@ func (t *turns) Check(work, done func()) {
 // share the processors among any number. Every message and timer would then wait
 // behind them all, and voters would take a busy replica for a dead one.
 func (t *turns) startJobs() {
-	for t.jobs.len() > 0 && t.node != nil && t.computing < runtime.GOMAXPROCS(0) {
+	t.processors.keepSpare(t.jobs.areLong() || t.processors.spare && t.computing+t.jobs.len() > 0)
+	for t.jobs.len() > 0 && t.node != nil && t.computing < t.processors.forJobs() {
 		next := t.jobs.take()
 		t.computing++
 		t.jobWaits.observe(t.began - next.asked)
