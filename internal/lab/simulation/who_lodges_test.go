@@ -139,6 +139,22 @@ func TestOnlyAFloorOfACrowdLodge(t *testing.T) {
 	expectLodged(t, s, 1, villageFloor)
 }
 
+// The last whom the pool lacks falls silent when she is asked. The next comes alone, or in a crowd.
+func TestASilentLodgerKeepsNoPoolFromItsFloor(t *testing.T) {
+	t.Parallel()
+	for _, others := range []int{1, villageMixing.Batch} {
+		s := newVillage(t)
+		held := addFirstLodgers(s, villageFloor-1)[0]
+		editLodgements(s, func(e *voter.Effect) { e.Action = 0 }, arriving(s, 15*sec, 20*time.Millisecond))
+		for range others {
+			arriving(s, 15100*time.Millisecond, 20*time.Millisecond)
+		}
+		times := timeStages(s, held)
+		s.Pass(18 * sec)
+		times.expectWithin(t, held, voter.Lodged, 15*sec, sec)
+	}
+}
+
 func TestACrowdAfterALullIsNoticed(t *testing.T) {
 	t.Parallel()
 	s := newVillage(t, hours{0, 2 * time.Minute})

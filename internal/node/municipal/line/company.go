@@ -44,7 +44,7 @@ func (l *Line) serveLine(now time.Time) {
 		}
 		l.start(voters, lanes, now)
 	}
-	l.askLonely(shuffling, open, now)
+	l.askLonely(shuffling|open&l.Box.BelowFloor(), open, now)
 }
 
 func (l *Line) hasRoom() bool {
@@ -182,13 +182,13 @@ func (l *Line) steadyTime() time.Time { return time.Time{}.Add(l.Host.Now()) }
 
 // askLonely has voters lodge from the front of the queue, until it comes to one whose batch is
 // likely. Those behind that one have more time.
-func (l *Line) askLonely(shuffling, open federation.Lanes, now time.Time) {
+func (l *Line) askLonely(lanes, open federation.Lanes, now time.Time) {
 	if !l.hasRegathered() {
 		return
 	}
-	for l.queue.wanting.atLeast(1, shuffling) != 0 {
-		v := l.queue.first(shuffling, 1)[0]
-		if v.hopeful = l.hasCompany(v, v.lanes&shuffling, now); v.hopeful {
+	for l.queue.wanting.atLeast(1, lanes) != 0 {
+		v := l.queue.first(lanes, 1)[0]
+		if v.hopeful = l.hasCompany(v, v.lanes&lanes, now); v.hopeful {
 			l.wakeIn(timing.Tick) // the forecast falls while nobody comes
 			return
 		}

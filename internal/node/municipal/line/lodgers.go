@@ -18,11 +18,11 @@ import (
 
 // lodgers are those whose lodgements are on their way into the log. One entry is at a time.
 type lodgers struct {
-	next     []*voter      // wait for an entry
-	entering []*voter      // are in the one that is being checked or has been proposed
-	nextAt   time.Duration // before which the next is not begun
-	behind   []*voter      // are to hear what the log makes of an earlier join's lodgements
-	asks     map[int]int   // by place on the roll: how often it has been asked since it last lodged
+	next     []*voter // wait for an entry
+	entering []*voter // are in the one that is being checked or has been proposed
+	pacer    pacer
+	behind   []*voter    // are to hear what the log makes of an earlier join's lodgements
+	asks     map[int]int // by place on the roll: how often it has been asked since it last lodged
 }
 
 // freeAsks is how often a voter may be asked in vain, and still be waited for.
@@ -37,10 +37,16 @@ func (l *Line) ask(v *voter, open federation.Lanes) {
 		return
 	}
 	l.become(v, asked)
-	v.lodges, v.askedFor, v.company = true, v.lanes&open, len(l.stays)
+	v.lodges, v.askedFor, v.called, v.company = true, v.lanes&open, l.Host.Now(), len(l.stays)
 	l.note(door.Tell, protocol.Lodge{Lanes: v.askedFor}.Frame(), v)
 	l.awaitLodgements(v, l.lodgingTime(v), l.Host.Now()+timing.Forgotten)
 	l.lodgers.asks[v.index]++
+}
+
+// usualLodging returns how long a voter takes for its lodgements if at most a packet is lost.
+func (v *voter) usualLodging() time.Duration {
+	const answersWork = 5 // a device computes no longer for a lodgement than for so many answers
+	return v.pace.Allowed() + time.Duration(answersWork*v.askedFor.Len())*v.pace.Work + timing.Resent
 }
 
 // lodgingTime returns how long a voter has for its lodgements. It holds nobody else up, so it is taken
@@ -74,10 +80,11 @@ func (l *Line) giveUpAsking(v *voter) {
 	l.stale = true
 }
 
-// coming counts the lodgements that a lane's pool can expect. One who has failed before is not relied on.
+// coming counts the lodgements that a lane's pool can expect. One who has failed before, or is late, is not relied on.
 func (l *Line) coming(lane int) (lodgements int) {
 	for _, v := range l.present {
-		if v.askedFor.Has(lane) && (v.state == handedIn || v.state == asked && l.lodgers.asks[v.index] == 1) {
+		expected := v.state == asked && l.lodgers.asks[v.index] == 1 && l.Host.Now() < v.called+v.usualLodging()
+		if v.askedFor.Has(lane) && (v.state == handedIn || expected) {
 			lodgements++
 		}
 	}
@@ -111,6 +118,13 @@ func (l *Line) handIn(v *voter, frame []byte) {
 	}
 	l.become(v, handedIn)
 	l.lodgers.next = append(l.lodgers.next, v)
+	l.lodgers.pacer.add(v.entryDue(), l.Host.Now())
+}
+
+// entryDue returns by when the entry must begin that gives a lodger its receipts in time.
+func (v *voter) entryDue() time.Duration {
+	wayBack := v.pace.RoundTrip/2 + time.Duration(v.askedFor.Len())*v.pace.Work
+	return v.joined - v.waited + timing.LodgeWithin - wayBack
 }
 
 // handedIn returns the lanes in which the lodgements of a place on the roll are on their way into the log.
@@ -127,9 +141,9 @@ func (l *Line) enterLodgements() {
 	if len(g.next) == 0 || len(g.entering) > 0 {
 		return
 	}
-	// A crowd that waits for a pool's floor, a backlog and a close are each worth an entry at once.
-	hurry := l.queue.wanting.atLeast(1, l.Box.BelowFloor()) != 0 || len(g.next) >= l.manifest.Mixing.Batch || l.hours.overdue != 0
-	if wait := g.nextAt - l.Host.Now(); wait > 0 && !hurry {
+	// A pool's floor, a backlog and a close are each worth an entry at once.
+	hurry := l.completesFloor() || len(g.next) >= l.manifest.Mixing.Batch || l.hours.overdue != 0
+	if wait := g.pacer.next() - l.Host.Now(); wait > 0 && !hurry {
 		l.wakeIn(wait)
 		return
 	}
@@ -138,9 +152,30 @@ func (l *Line) enterLodgements() {
 		lodgements = append(lodgements, g.next[0].lodgements...)
 		g.entering, g.next = append(g.entering, g.next[0]), g.next[1:]
 	}
-	g.nextAt = l.Host.Now() + timing.GapAfter(len(g.entering))
+	g.pacer.began(len(g.entering), l.Host.Now())
+	for _, v := range g.next {
+		g.pacer.add(v.entryDue(), l.Host.Now())
+	}
 	var isTrue []bool
 	l.Host.Check(func() { isTrue = l.Box.CheckLodgements(lodgements) }, func() { l.proposeLodgements(isTrue) })
+}
+
+// completesFloor reports whether the next entry would bring a pool to its floor, for which all its held voters wait.
+func (l *Line) completesFloor() bool {
+	belowFloor := l.Box.BelowFloor()
+	if belowFloor == 0 {
+		return false
+	}
+	var next census
+	for _, v := range l.lodgers.next {
+		next.add(v.askedFor, 1)
+	}
+	for lane := range belowFloor.All() {
+		if l.Box.Pool(lane).Held+next[lane] >= l.manifest.Mixing.Floor {
+			return true
+		}
+	}
+	return false
 }
 
 // proposeLodgements proposes those of the voters whose lodgements are all true, and refuses the others.

@@ -46,7 +46,7 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	lossy := l.lateness.allows(len(voters)) && l.prospects.arrivals.rate(l.steadyTime())*timing.Resent.Seconds() < float64(l.manifest.Mixing.Batch)/2
 	for position, v := range voters {
 		l.become(v, seated)
-		v.batch, v.position, v.rerun, v.company = b, position, false, len(l.stays)
+		v.batch, v.position, v.rerun, v.called, v.company = b, position, false, b.began, len(l.stays)
 		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: v.pace}
 		if lossy && l.inTime(v) != 0 {
 			seats[position].Pace.Extra = v.pace.Resent()

@@ -41,7 +41,8 @@ type voter struct {
 	turn    uint64        // orders those in the queue who have waited equally long
 	rerun   bool          // its last run came to nothing through no fault of its own
 	spoke   time.Duration // when it last sent a frame
-	company int           // how many were connected when it was last seated or asked to lodge
+	called  time.Duration // when it was last seated or asked to lodge
+	company int           // how many were connected then
 
 	batch    *batch // while it is seated
 	position int    // in that batch
@@ -154,7 +155,8 @@ func (l *Line) leave(v *voter) {
 	case seated:
 		l.Runs.Leave(v.batch.id, v.position)
 	case handedIn:
-		l.lodgers.nextAt, l.stale = 0, true // it would not repeat them to the next leader
+		l.lodgers.pacer.hurry() // it would not repeat them to the next leader
+		l.stale = true
 	case asked:
 		l.become(v, gone)
 		l.stale = true // a pool may need another in its place
