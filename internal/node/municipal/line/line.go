@@ -92,7 +92,6 @@ type Line struct {
 	dockets    dockets
 	waiters    waiters
 	hours      hours
-	lateness   lateness
 
 	ledger      ledger
 	hearing     hearing

@@ -1,8 +1,6 @@
 package line
 
 import (
-	"time"
-
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
 	"referendum/protocol"
@@ -13,30 +11,7 @@ type past struct {
 	strikes int  // runs left unfinished
 	voids   int  // runs that came to nothing, since it was last served
 	tooSlow bool // a run has gone on without it
-	cut     *cut // the last such run, until it is back
 	rerun   bool // its last run came to nothing through no fault of its own
-}
-
-// A cut is the loss of a voter who was still awaited when a run went on.
-type cut struct {
-	at   time.Time
-	door int
-}
-
-// lateness is for how many more seats every run waits out a lost packet.
-type lateness int
-
-// Each voter who was merely late earns that for so many seats, up to a limit. One run
-// in some forty then goes without, and shows whether packets are still being lost.
-const leniency, mostLeniency = 2000, 4000
-
-func (n *lateness) seen() { *n = min(*n+leniency, mostLeniency) }
-
-// allows takes the seats of a run, and reports whether that is to wait.
-func (n *lateness) allows(seats int) bool {
-	before := *n
-	*n = max(before-lateness(seats), 0)
-	return before > 0
 }
 
 func (l *Line) pastOf(v *voter) *past {
@@ -51,7 +26,7 @@ func (l *Line) strike(v *voter, tooSlow bool) {
 	p := l.pastOf(v)
 	p.strikes++
 	if tooSlow {
-		p.tooSlow, p.cut = true, &cut{l.now(), v.door}
+		p.tooSlow = true
 	}
 }
 
@@ -70,10 +45,7 @@ func (l *Line) remember(v *voter) {
 	if p == nil {
 		return
 	}
-	if c := p.cut; c != nil && v.began.Before(c.at) && c.door == v.door && l.calm() {
-		l.lateness.seen() // it was only late
-	}
-	v.rerun, p.rerun, p.cut = p.rerun, false, nil
+	v.rerun, p.rerun = p.rerun, false
 	if p.strikes > 0 {
 		v.since = l.now() // or with one long wait it could start batch after batch early
 	}

@@ -43,14 +43,10 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	// Voters must not choose their neighbours, and those who fail together are best apart.
 	rand.New(rand.NewChaCha8(sig.Random(l.Host.Rand()))).Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	b, seats := &batch{began: l.Host.Now(), lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
-	lossy := l.lateness.allows(len(voters)) && l.prospects.arrivals.rate(l.steadyTime())*timing.Resent.Seconds() < float64(l.manifest.Mixing.Batch)/2
 	for position, v := range voters {
 		l.become(v, seated)
 		v.batch, v.position, v.rerun, v.called, v.company = b, position, false, b.began, len(l.stays)
 		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: v.pace}
-		if lossy && l.inTime(v) != 0 {
-			seats[position].Pace.Extra = v.pace.Resent()
-		}
 	}
 	left := l.firstLastCall(lanes).Sub(now) + l.manifest.Mixing.LastCall + l.manifest.Mixing.Overtime
 	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, Left: left})
@@ -132,12 +128,25 @@ func (l *Line) end(b *batch, e run.Ended) {
 		l.noteEnd(v, e)
 	}
 	l.restart(b.at(e.Restarted))
+	l.spareRerun(cleared)
 	l.readmit(cleared)
 	for _, v := range followers {
 		v.member = b.id
 		l.follow(b.id, v)
 	}
 	l.propose(e.Entry)
+}
+
+// spareRerun has those of a void run lodge who have no offer for another, if the rest can run again without them.
+// All would otherwise wait for their joins.
+func (l *Line) spareRerun(cleared []*voter) {
+	unoffered := slices.DeleteFunc(slices.Clone(cleared), func(v *voter) bool { return v.offer != nil })
+	if len(cleared)-len(unoffered) < l.policy.needed() {
+		return
+	}
+	for _, v := range unoffered {
+		v.lodges = true
+	}
 }
 
 // restart has voters join again whose run has failed through no fault of theirs.

@@ -11,18 +11,18 @@ import (
 type Pace struct {
 	RoundTrip time.Duration // as its door measured it
 	Work      time.Duration // of its device, as it states
-	Extra     time.Duration // granted for a lost packet
 }
 
 func (p Pace) usual() time.Duration { return p.RoundTrip + p.Work }
 
 // Allowed returns what an answer may take, before any slack for load.
 func (p Pace) Allowed() time.Duration {
-	return min(p.usual()+p.RoundTrip/4, timing.Slowest) + p.Extra
+	return min(p.usual()+p.RoundTrip/4, timing.Slowest)
 }
 
-// Resent returns how much more than that, with the least slack, an answer takes if a packet is lost.
-func (p Pace) Resent() time.Duration { return p.RoundTrip*3/4 + timing.Resent - timing.Slack/2 }
+// inRun is the same in a run, whose slack serves as a voter's margin too. A whole batch waits
+// for a silent member, and one who is cut only has to lodge.
+func (p Pace) inRun() time.Duration { return p.Allowed() - min(p.RoundTrip/4, timing.Slack) }
 
 // A stopwatch times the answers to one step. A step waits for each voter as long
 // as that voter needs, not for a fixed time. A silent dropout with a short round
@@ -62,7 +62,7 @@ func (w *stopwatch) slack() time.Duration {
 func (w *stopwatch) deadline(pending []Pace, all int) time.Duration {
 	var longest time.Duration
 	for _, p := range pending {
-		longest = max(longest, p.Allowed())
+		longest = max(longest, p.inRun())
 	}
 	if len(pending) > all/4 {
 		longest += longest + timing.Stall
