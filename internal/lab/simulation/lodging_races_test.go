@@ -148,6 +148,41 @@ func TestALaneDoesNotCloseOnAPunctualVoterWhoIsLodging(t *testing.T) {
 	}
 }
 
+// She is back just before the closing time, and her connection dies without a word as she is asked to lodge.
+func TestALaneWaitsForASilentDropoutOnlyUntilSheCouldHaveDialledAgain(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
+		for _, changesNetwork := range []bool{false, true} {
+			s := newVillage(t)
+			addFirstLodgers(s, villageFloor)
+			v := arriving(s, townLastCall-sec, roundTrip)
+			v.Silent = false
+			leaveWithTicket(s, v, townCloses-3*roundTrip)
+			s.WrapSession = func(who *simulation.Voter, session simulation.Session) simulation.Session {
+				return edited{session, func(e *voter.Effect) {
+					isLost := who == v && (e.Link == 1 || !changesNetwork) && (e.Action == voter.Send || e.Action == voter.Close)
+					if isLost {
+						e.Action = 0
+					}
+				}}
+			}
+			var dead *world.Machine
+			s.Drop = func(e world.Event) bool { return dead != nil && e.Kind == world.FrameOut && e.Machine == dead.ID }
+			s.Pass(townCloses - sec)
+			awaitEvent(t, s, framed(world.FrameOut, protocol.KindLodge))
+			if dead = s.Offices[leaf][0]; changesNetwork {
+				expectSaved(t, s, s.Voters)
+				continue
+			}
+			v.Silent, v.Returns = true, time.Hour
+			v.Vanish()
+			if s.Pass(1200*time.Millisecond + 7*roundTrip); s.Seal(leaf, 0) == nil {
+				t.Errorf("the lane still waits for a voter whose round trip is %v", roundTrip)
+			}
+		}
+	}
+}
+
 // Each device wants another question. Both are back just before the closing time, and the second displaces the first.
 func TestALaneWaitsForADeviceThatHadToGiveWay(t *testing.T) {
 	t.Parallel()

@@ -148,15 +148,41 @@ func (l *Line) await(v *voter, wait time.Duration) {
 	l.awaited[v.index] = absence{a.lanes | owed, max(a.until, l.Host.Now()+wait)}
 }
 
-// excuse is await where the fault may be the voter's. The whole wait is for one who has stayed since last call, as a page
-// does through a reload, and only until everyone is heard. Otherwise every busy office would close late for a last dropout.
-func (l *Line) excuse(v *voter, wait time.Duration) {
+// hasStayed reports whether a voter has been here since last call, as a page is through a reload, and not everyone is heard yet.
+func (l *Line) hasStayed(v *voter) bool {
 	stayed := l.calledBy(v.began.Add(-timing.Slow), v.lanes)
 	if v.page {
 		stayed = l.inTime(v)
 	}
-	if stayed&^l.heard() == 0 {
-		wait = max(v.spoke+timing.MostSilence-l.Host.Now(), v.pace.Allowed()+timing.Resent) + timing.Detour(v.pace.RoundTrip)
+	return stayed&^l.heard() != 0
+}
+
+// excuse is await where the fault may be the voter's. The whole wait is only for one who has
+// stayed. Otherwise every busy office would close late for a last dropout.
+func (l *Line) excuse(v *voter, wait time.Duration) {
+	l.excuseUntil(v, wait, v.spoke+timing.MostSilence)
+}
+
+// excuseSilent is the same for a voter who has left a call unanswered. If it is there, it joins again as it is told to. If its
+// connection has died, it dials once it has missed a beat. That takes the longest only after earlier silences, and a visit that has just begun has had none.
+func (l *Line) excuseSilent(v *voter, wait time.Duration) {
+	back := v.spoke + timing.MostSilence
+	if l.cameBackLate(v) {
+		visit := v.waited + v.called - v.joined
+		back = min(back, v.called+timing.Silence(0)+visit+4*v.pace.RoundTrip+timing.Slack)
+	}
+	l.excuseUntil(v, wait, back)
+}
+
+// cameBackLate reports whether a voter is in time only by the ticket of an earlier visit.
+func (l *Line) cameBackLate(v *voter) bool {
+	return l.inTime(v) == v.lanes && l.calledBy(v.began.Add(-timing.Slow), v.lanes) == 0
+}
+
+// excuseUntil is excuse for a voter who is back by some time, if it has only lost its connection.
+func (l *Line) excuseUntil(v *voter, wait, back time.Duration) {
+	if !l.hasStayed(v) {
+		wait = max(back-l.Host.Now(), v.pace.Allowed()+timing.Resent) + timing.Detour(v.pace.RoundTrip)
 	}
 	l.await(v, wait)
 }

@@ -39,8 +39,23 @@ func (l *Line) ask(v *voter, open federation.Lanes) {
 	l.become(v, asked)
 	v.lodges, v.askedFor, v.called, v.company = true, v.lanes&open, l.Host.Now(), len(l.stays)
 	l.note(door.Tell, protocol.Lodge{Lanes: v.askedFor}.Frame(), v)
-	l.awaitLodgements(v, l.lodgingTime(v), l.Host.Now()+timing.Forgotten)
-	l.lodgers.asks[v.index]++
+	wait := l.lodgingTime(v)
+	if short := l.timeAtClose(v); short < wait {
+		wait, l.pastOf(v).hurried = short, true
+	} else {
+		l.lodgers.asks[v.index]++
+	}
+	l.awaitLodgements(v, wait, l.Host.Now()+timing.Forgotten)
+}
+
+// timeAtClose returns a shorter time for a voter who has left before, and whose silence would hold up the totals. It is no loss to
+// one who is only slow, or whose frame was lost: that voter joins again, and then has its whole time and all its chances.
+func (l *Line) timeAtClose(v *voter) time.Duration {
+	if p := l.pasts[v.index]; !l.cameBackLate(v) || p != nil && p.hurried {
+		return never
+	}
+	closes := l.firstLastCall(v.askedFor).Add(l.manifest.Mixing.LastCall)
+	return max(v.usualLodging()+l.thinLodging(v), closes.Sub(l.now())-v.pace.Allowed()-timing.Resent)
 }
 
 // usualLodging returns how long a voter takes for its lodgements if at most a packet is lost.
@@ -52,11 +67,16 @@ func (v *voter) usualLodging() time.Duration {
 // lodgingTime returns how long a voter has for its lodgements. It holds nobody else up, so it is taken
 // to have the thinnest line, and it gets more each time.
 func (l *Line) lodgingTime(v *voter) time.Duration {
+	return v.pace.Allowed() + l.thinLodging(v) + timing.Stall<<min(l.lodgers.asks[v.index], freeAsks)
+}
+
+// thinLodging returns how long a voter's lodgements take on that line.
+func (l *Line) thinLodging(v *voter) time.Duration {
 	size := 0
 	for _, referendum := range l.office.ReferendaOf(v.askedFor) {
 		size += federation.RequestSize + lodging.DepositSize(record.Choices(l.manifest, referendum))
 	}
-	return v.pace.Allowed() + time.Duration(size)*time.Second/timing.ThinnestLine + timing.Stall<<min(l.lodgers.asks[v.index], freeAsks)
+	return time.Duration(size) * time.Second / timing.ThinnestLine
 }
 
 // awaitLodgements gives a voter so long. While the office itself is in trouble it gives more, up to a
@@ -75,7 +95,7 @@ func (l *Line) awaitLodgements(v *voter, wait, limit time.Duration) {
 
 // giveUpAsking has a voter join again whose lodgements have not come. A frame may have been lost.
 func (l *Line) giveUpAsking(v *voter) {
-	l.excuse(v, l.wayBack(v))
+	l.excuseSilent(v, l.wayBack(v))
 	l.endStay(door.Restart, nil, v)
 	l.stale = true
 }

@@ -11,6 +11,7 @@ type past struct {
 	strikes int  // runs left unfinished
 	voids   int  // runs that came to nothing, since it was last served
 	tooSlow bool // a run has gone on without it
+	hurried bool // it has had less than its time for a lodgement
 	rerun   bool // its last run came to nothing through no fault of its own
 }
 

@@ -99,7 +99,7 @@ func (l *Line) drop(voters []*voter, cut bool) {
 			l.strike(v, cut)
 		}
 		if cut {
-			l.excuse(v, max(l.wayBack(v), l.thinAnswer(v)))
+			l.excuseSilent(v, max(l.wayBack(v), l.thinAnswer(v)))
 		} else if l.connected(v) {
 			l.await(v, l.wayBack(v))
 		}
