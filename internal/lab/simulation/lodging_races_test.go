@@ -158,19 +158,12 @@ func TestALaneWaitsForASilentDropoutOnlyUntilSheCouldHaveDialledAgain(t *testing
 			v := arriving(s, townLastCall-sec, roundTrip)
 			v.Silent = false
 			leaveWithTicket(s, v, townCloses-3*roundTrip)
-			s.WrapSession = func(who *simulation.Voter, session simulation.Session) simulation.Session {
-				return edited{session, func(e *voter.Effect) {
-					isLost := who == v && (e.Link == 1 || !changesNetwork) && (e.Action == voter.Send || e.Action == voter.Close)
-					if isLost {
-						e.Action = 0
-					}
-				}}
-			}
-			var dead *world.Machine
-			s.Drop = func(e world.Event) bool { return dead != nil && e.Kind == world.FrameOut && e.Machine == dead.ID }
+			editLodgements(s, func(e *voter.Effect) { e.Action = 0 }, v) // in her first visit
 			s.Pass(townCloses - sec)
-			awaitEvent(t, s, framed(world.FrameOut, protocol.KindLodge))
-			if dead = s.Offices[leaf][0]; changesNetwork {
+			s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+				return &cutWhenAsked{Session: session}
+			}
+			if awaitEvent(t, s, framed(world.FrameOut, protocol.KindLodge)); changesNetwork {
 				expectSaved(t, s, s.Voters)
 				continue
 			}
@@ -181,6 +174,28 @@ func TestALaneWaitsForASilentDropoutOnlyUntilSheCouldHaveDialledAgain(t *testing
 			}
 		}
 	}
+}
+
+// cutWhenAsked is a session whose connection passes nothing more, either way, once it has brought the first request to lodge.
+type cutWhenAsked struct {
+	simulation.Session
+	dead voter.Link
+}
+
+func (c *cutWhenAsked) alive(effects []voter.Effect) []voter.Effect {
+	return slices.DeleteFunc(effects, func(e voter.Effect) bool { return c.dead != 0 && e.Link == c.dead })
+}
+
+func (c *cutWhenAsked) Timer(now time.Duration) []voter.Effect { return c.alive(c.Session.Timer(now)) }
+
+func (c *cutWhenAsked) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	if link == c.dead {
+		return nil
+	}
+	if kind, _ := protocol.Split(frame); kind == protocol.KindLodge && c.dead == 0 {
+		c.dead = link
+	}
+	return c.alive(c.Session.Frame(now, link, frame))
 }
 
 // Each device wants another question. Both are back just before the closing time, and the second displaces the first.

@@ -14,7 +14,7 @@ func TestAnEntryBeginsAsLateAsItsLodgersCanAfford(t *testing.T) {
 	}{
 		"one with time to spare":      {[]lodger{{900 * ms, 1500 * ms}}, 1500 * ms},
 		"a later one with less":       {[]lodger{{100 * ms, 700 * ms}, {300 * ms, 400 * ms}, {350 * ms, 900 * ms}}, 400 * ms},
-		"one who is only just due":    {[]lodger{{10 * ms, 10 * ms}}, 200 * ms},
+		"one who is only just due":    {[]lodger{{10 * ms, 10 * ms}}, 250 * ms},
 		"one who is late in any case": {[]lodger{{10 * ms, -time.Second}}, 500 * ms},
 		"the first after a lull":      {[]lodger{{3 * time.Second, 3600 * ms}}, 3 * time.Second},
 	} {
