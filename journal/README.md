@@ -88,6 +88,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [client](client.md) | One client, as a state machine | Current, but what it saves and prepares is superseded by [one-round](one-round.md) |
 | [credentials](credentials.md) | What a code is | Current |
 | [manifest](manifest.md) | A binary manifest, small rolls and relays | Current |
+| [classes](classes.md) | A question's own electorate, the sections of a roll, and what a class could give away | Current |
 | [manifest-5](manifest-5.md) | An office's part, the time zone, and rolls judged by their online share | Current |
 | [corrections](corrections.md) | A correction keeps the cancellations of the vote that it replaces | Current |
 | [choosing-keepers](choosing-keepers.md) | Keepers by size and host, and the quota and room of their copies | Current |

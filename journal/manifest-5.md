@@ -23,7 +23,7 @@ Our first idea was to end with the bare root. But the last bytes of a manifest o
 
 The page does not fetch parts yet, so until it does the new version costs it a tenth more manifest.
 
-Classes of voters, groups of questions and root keys have places in the format, as lists that must be empty. Fields without their features would have been code that nothing tests, and a reader that skipped them would count wrongly.
+[Classes of voters](classes.md), groups of questions and root keys first had only places in the format, as lists that had to be empty. Fields without their features would have been code that nothing tests, and a reader that skipped them would count wrongly.
 
 ## The time zone
 

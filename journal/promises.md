@@ -465,3 +465,13 @@ Only their author has checked these.
 | `web.TestARecordHasAllThatIsToBeCertified` | It expects the new columns at the end of a row |
 | `audit.TestDownloadResumesAfterACutAtAnyPoint` | `paper` may be fetched again, like the other lists that grow |
 | The archive in memory of the audit's tests | A missing file is "not found" and no longer "unreachable". The audit reports both alike |
+
+### Tests changed for classes of voters
+
+Only their author has checked these.
+
+| Test | Change |
+| --- | --- |
+| `setup.TestSharingABoxNeverChangesWhoDecides` | Two cases expected a local question in a shared box to be refused. `TestSharingABoxLetsNobodyVoteOnANeighboursQuestion` freezes the same two plans, and checks each resident's right |
+| `federation.TestAManifestThatUsesAReservedListIsRefused` | Classes are no longer among those lists |
+| `federation.TestManifestFormatIsStable` | It has the fingerprint of the new layout of version 5, which no release has written |

@@ -261,7 +261,11 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 		fmt.Fprintf(stdout, "Left out:    %s of other offices. Look for a mistyped one:\n", english.Plural(summary.Residents-voters, "resident", ""))
 		printOffices(summary.Offices)
 	}
-	fmt.Fprintf(stdout, "\n%s is public: the keys of the %d voters of %s, without names. Hand it in to the organiser, for one vote only.\n", filepath.Join(c.Out, residents.RollName), voters, c.Office)
+	holds := "is public: the keys"
+	if len(c.Class) > 0 {
+		holds = "is not for publication: the keys and classes"
+	}
+	fmt.Fprintf(stdout, "\n%s %s of the %d voters of %s, without names. Hand it in to the organiser, for one vote only.\n", filepath.Join(c.Out, residents.RollName), holds, voters, c.Office)
 	fmt.Fprintf(stdout, "%s is secret: their credentials, for `referendum letters print`.\n", filepath.Join(c.Out, residents.LettersName))
 	fmt.Fprintf(stdout, "%s is confidential: whose each key is, for the clerks.\n", filepath.Join(c.Out, residents.PollbookName))
 	if summary.Reserve > 0 {

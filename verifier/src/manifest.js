@@ -252,10 +252,13 @@ function readOffice(r, version) {
   must(doors.length <= 27, "an office has too many doors");
   const reserve = roll && version >= 3 ? r.u32() : 0;
   const places = roll && version >= 3 ? readPlaces(r, version, roll.size) : [];
+  const joinedRoots = roll && version >= 5 ? r.list(() => r.take(32)) : [];
   const paper = roll && version >= 5 ? r.u32() : 0;
   must(paper <= (roll?.size ?? 0), "more voters are on paper than a roll has");
   const holders = roll && version >= 5 ? r.list(() => r.u16()) : [];
   const cohorts = roll && version >= 5 ? r.list(() => ({ place: r.u8(), class: r.u8(), voters: r.u32(), reserve: r.u32(), paper: r.u32() })) : [];
+  // Only officials have the rolls from before they were joined, so only the number of their roots can be checked.
+  must(version < 5 || joinedRoots.length === (places.length + cohorts.length > 0 ? 1 + places.length : 0), "the roots of a box do not fit its places");
   return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, places, electorate: 0, keepers, holders, paper, cohorts, sections: [] };
 }
 
@@ -266,9 +269,6 @@ function readOffice(r, version) {
  */
 function readPlaces(r, version, rollSize) {
   const places = r.list(() => ({ id: readId(r), name: plainText(r.bytes(), 200), voters: r.u32(), number: version >= 5 ? readNumber(r) : "" }));
-  // Only officials have the rolls from before they were joined, so only the number of their roots can be checked.
-  const joined = places.length > 0 ? 1 + places.length : 0;
-  must(version < 5 || r.list(() => r.take(32)).length === joined, "the roots of a shared box do not fit its places");
   must(places.length <= 32, "an office counts too many places");
   must(places.reduce((sum, place) => sum + place.voters, 0) <= rollSize, "places have more voters than their office's roll");
   return places;

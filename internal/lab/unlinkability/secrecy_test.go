@@ -101,15 +101,24 @@ func TestAUnanimousBatchAndTheRunningCountStayHidden(t *testing.T) {
 	}
 }
 
+// A shape is all of an event but its bytes.
+type shape struct {
+	at            time.Duration
+	machine, peer federation.ReplicaID
+	kind          world.EventKind
+	address, size int
+}
+
+func shapesOf(events []world.Event) (shapes []shape) {
+	for _, e := range events {
+		shapes = append(shapes, shape{e.At, e.Machine, e.Peer, e.Kind, e.Address, len(e.Body)})
+	}
+	return shapes
+}
+
 // Two villages differ only in who chose what. Nobody may tell them apart by the time,
 // size or kind of any message. In the control each voter also sends its choice in plain.
 func TestNoMachineCanTellHowTheFirstBatchVoted(t *testing.T) {
-	type shape struct {
-		at            time.Duration
-		machine, peer federation.ReplicaID
-		kind          world.EventKind
-		address, size int
-	}
 	alike := func(s setting) bool {
 		var shapes [2][]shape
 		for first := range shapes {
@@ -117,9 +126,7 @@ func TestNoMachineCanTellHowTheFirstBatchVoted(t *testing.T) {
 			if seal := v.finish().Seal(office, rail); !slices.Equal(seal.Counts, []uint64{60, 40, 0}) {
 				t.Fatalf("the village voted %v", seal.Counts)
 			}
-			for _, e := range v.seen {
-				shapes[first] = append(shapes[first], shape{e.At, e.Machine, e.Peer, e.Kind, e.Address, len(e.Body)})
-			}
+			shapes[first] = shapesOf(v.seen)
 		}
 		return slices.Equal(shapes[yes], shapes[no])
 	}

@@ -49,6 +49,7 @@ type setting struct {
 	steady   bool          // nobody drops out or leaves
 	unfilled bool          // no floor of other residents lodges first
 
+	spec       func(*federationtest.Spec)
 	plan       func(*vote, int, *simulation.Plan) // may change the plan of each voter, by its turn
 	wrapOffice func(*vote, simulation.Node) simulation.Node
 	wrapVoter  func(*vote, *simulation.Voter, simulation.Session) simulation.Session
@@ -98,6 +99,9 @@ func newVote(s setting) *vote {
 	spec.Referenda = []federation.DraftReferendum{
 		{ID: "rail", Question: "Rail?", District: town, Closes: closes},
 		{ID: "name", Question: "Its name?", District: town, Closes: closes, Options: strings.Split("abcdefghi", "")},
+	}
+	if s.spec != nil {
+		s.spec(&spec)
 	}
 	v := &vote{
 		runSecrets: map[sig.ExchangeKey]*sig.Exchange{},
