@@ -174,3 +174,24 @@ func TestTheAuditOfPaperPassesRandomCounts(t *testing.T) {
 		wantFindings(t, report)
 	}
 }
+
+// And each of these, in which the three questions are counted on paper.
+func TestTheAuditOfPaperPassesRandomGroups(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		v := newPaperVote(t, federationtest.WithGroup(paperSpec(), federation.Area{Office: province, Weight: 2}, federation.Area{Office: island, Weight: 3}))
+		for referendum, least := range []uint64{32, 32, 22} {
+			for _, figures := range v.returns(least+random.Uint64N(20), least/2+random.Uint64N(9)) {
+				if figures.Referendum = referendum; figures.Count != nil {
+					figures.Count.Options = figures.Count.Options[:2]
+				}
+				if random.IntN(20) > 0 {
+					v.file(figures)
+				}
+			}
+		}
+		_, report := v.audit(t, fmt.Sprint("random group ", seed))
+		wantFindings(t, report)
+	}
+}

@@ -21,6 +21,7 @@ type Draft struct {
 	Referenda []DraftReferendum
 
 	Classes    []Class
+	Groups     []Group
 	PaperFloor int // zero stands for the floor of Mixing
 }
 
@@ -120,7 +121,7 @@ func (d *Draft) Outline() (*Manifest, error) {
 
 // resolve turns ids into indexes.
 func (d *Draft) resolve() (*Manifest, error) {
-	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing.withDefaults(), Replaces: d.Replaces}
+	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing.withDefaults(), Replaces: d.Replaces, Groups: d.Groups}
 	m.Classes, m.PaperFloor = d.Classes, cmp.Or(d.PaperFloor, d.Mixing.Floor)
 	index := make(map[string]int, len(d.Offices))
 	for i, o := range d.Offices {

@@ -142,7 +142,7 @@ func (m *Manifest) encodeHead() []byte {
 	}
 	if m.Version >= LodgingVersion {
 		b = append(appendZone(b, m.Zone), m.Replaces[:]...)
-		b = questionGroups.appendEmpty(wire.AppendList(wire.AppendU16(b, m.PaperFloor), m.Classes, appendClass))
+		b = wire.AppendList(wire.AppendList(wire.AppendU16(b, m.PaperFloor), m.Classes, appendClass), m.Groups, appendGroup)
 	}
 	return b
 }
@@ -171,7 +171,7 @@ func readHead(r *wire.Reader, version int) *Manifest {
 		m.Zone = readZone(r)
 		r.Fill(m.Replaces[:])
 		m.PaperFloor, m.Classes = r.U16(), wire.ReadList(r, MaxClasses, readClass)
-		questionGroups.readEmpty(r)
+		m.Groups = wire.ReadList(r, MaxReferenda/Roles, readGroup)
 	}
 	return m
 }

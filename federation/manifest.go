@@ -182,6 +182,7 @@ type Manifest struct {
 	Top       int // the one office without a parent
 
 	Classes    []Class
+	Groups     []Group
 	PaperFloor int // no count of fewer paper ballots is published
 
 	signature sig.Signature

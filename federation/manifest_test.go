@@ -95,14 +95,14 @@ func TestAManifestThatUsesAReservedListIsRefused(t *testing.T) {
 		changed := slices.Clone(f.Frozen)
 		changed[i] ^= 1
 		if _, err := federation.ParseManifest(federationtest.SignAnew(f.Organiser, changed)); err != nil {
-			for _, list := range []string{"groups of questions", "root keys of replicas"} {
+			for _, list := range []string{"root keys of replicas"} {
 				if strings.Contains(err.Error(), list+", which this release does not support") {
 					refused[list] = true
 				}
 			}
 		}
 	}
-	if len(refused) != 2 {
+	if len(refused) != 1 {
 		t.Errorf("only these were refused by name: %v", refused)
 	}
 }

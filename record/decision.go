@@ -47,6 +47,7 @@ type Decision struct {
 	// Won, AreasNeeded and Areas are the weights of the areas with a majority for the
 	// proposal, of those that it needs, and of all. A failed area is not won.
 	Won, AreasNeeded, Areas uint64
+	Lost                    uint64 // the weight of those with a majority against it
 }
 
 // Share returns the share that decides: the proposal's, of the ballots for and
@@ -88,6 +89,11 @@ func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
 	// for the proposal never harms it, and one more against helps only to meet a
 	// quorum, which a ballot for it would meet as well.
 	turns := func(x supposition) bool {
+		if p.tieBreak { // which has three outcomes
+			against := p.decide(x).Ground
+			x.inFavour = true
+			return against != p.decide(x).Ground
+		}
 		x.inFavour = !d.Passed
 		return p.decide(x).Passed != d.Passed
 	}
@@ -138,6 +144,7 @@ func (x supposition) count(rule federation.Rule, t Turnout) (d Decision) {
 type poll struct {
 	rule       federation.Rule
 	binding    bool
+	tieBreak   bool
 	electorate uint64
 	whole      Turnout
 	areas      []Turnout // in the rule's order, if it is binding
@@ -149,7 +156,7 @@ func (c Canvass) poll(m *federation.Manifest, s *Seal) poll {
 	}
 	q := &m.Referenda[s.Referendum]
 	p := poll{rule: q.Rule, binding: s.Office == q.District, electorate: s.Electorate, whole: c.Turnout(m, s, s.Office)}
-	if p.binding {
+	if p.tieBreak = m.IsTieBreak(s.Referendum); p.binding {
 		for _, area := range q.Rule.Areas {
 			p.areas = append(p.areas, c.Turnout(m, s, area.Office))
 		}
@@ -167,9 +174,13 @@ func (p poll) decide(x supposition) Decision {
 	for i, turnout := range p.areas {
 		if area := x.count(p.rule, turnout); area.For > area.Against {
 			d.Won += uint64(p.rule.Areas[i].Weight)
+		} else if area.For < area.Against {
+			d.Lost += uint64(p.rule.Areas[i].Weight)
 		}
 	}
-	d.Ground = d.ground()
+	if d.Ground = d.ground(); p.tieBreak {
+		d.Ground = d.preference()
+	}
 	d.Passed = d.Ground == Carried
 	return d
 }

@@ -25,16 +25,24 @@ func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal, paper
 	case !d.Passed:
 		verdict = fmt.Sprintf("NOT CARRIED (%s)", strings.ReplaceAll(d.Ground.String(), "_", " "))
 	}
-	fmt.Fprintf(w, "  Decision: %q is %s. It needs %v.\n", q.Options[q.Rule.Proposal], verdict, q.Rule)
+	fmt.Fprintf(w, "  Decision: %q is %s. It needs %v.\n", q.Options[q.Rule.Proposal], verdict, m.Needs(seal.Referendum))
+	if m.IsTieBreak(seal.Referendum) && d.Areas > 0 {
+		fmt.Fprintf(w, "    ballots: %d to %d\n    areas: %d to %d, of %d\n", d.For, d.Against, d.Won, d.Lost, d.Areas)
+	} else {
+		printNeeds(w, d, seal)
+	}
+	if d.CouldChange {
+		fmt.Fprintf(w, "  The outcome could have been changed by %s.\n", couldChange(d))
+	}
+}
+
+func printNeeds(w io.Writer, d record.Decision, seal *record.Seal) {
 	fmt.Fprintf(w, "    for: %d of %d, with %d needed\n", d.For, d.For+d.Against, d.ForNeeded)
 	if d.QuorumBallots > 0 {
 		fmt.Fprintf(w, "    turnout: %d of %d, with %d needed\n", d.For+d.Against+d.Blank, seal.Electorate, d.QuorumBallots)
 	}
 	if d.Areas > 0 {
 		fmt.Fprintf(w, "    areas: %d of %d, with %d needed\n", d.Won, d.Areas, d.AreasNeeded)
-	}
-	if d.CouldChange {
-		fmt.Fprintf(w, "  The outcome could have been changed by %s.\n", couldChange(d))
 	}
 }
 
@@ -126,4 +134,42 @@ func decisionsJSON(m *federation.Manifest, report *audit.Report) map[string]any 
 		}
 	}
 	return decisions
+}
+
+// A groupOutcome is that of a group whose three totals were all recounted.
+type groupOutcome struct {
+	record.GroupDecision
+	Certified bool `json:"certified"`
+}
+
+// groupOutcomes returns them by id.
+func groupOutcomes(m *federation.Manifest, report *audit.Report) map[string]groupOutcome {
+	decisions, certified := map[int]record.Decision{}, map[int]bool{}
+	for _, seal := range report.Proven() {
+		if paper, known := report.Paper(seal.Seal); known && seal.Office == m.Referenda[seal.Referendum].District {
+			decisions[seal.Referendum], certified[seal.Referendum] = paper.Decide(m, seal.Seal), paper.Certified
+		}
+	}
+	outcomes := map[string]groupOutcome{}
+	for _, group := range m.Groups {
+		var three [federation.Roles]record.Decision
+		whole, final := true, true
+		for role, referendum := range group.Referenda() {
+			three[role] = decisions[referendum]
+			whole, final = whole && three[role].Binding, final && certified[referendum]
+		}
+		if whole {
+			outcomes[group.ID] = groupOutcome{record.DecideGroup(three), final}
+		}
+	}
+	return outcomes
+}
+
+func printGroups(w io.Writer, m *federation.Manifest, report *audit.Report) {
+	outcomes := groupOutcomes(m, report)
+	for _, group := range m.Groups {
+		if outcome, found := outcomes[group.ID]; found {
+			fmt.Fprintf(w, "\nThe outcome of the group %s: %s.\n", group.ID, strings.ToUpper(strings.ReplaceAll(string(outcome.Adopted), "_", " ")))
+		}
+	}
 }

@@ -219,7 +219,13 @@ func printQuestion(m *federation.Manifest, referendum int) {
 	if !ref.PaperCloses.IsZero() {
 		fmt.Fprintf(stdout, "  on paper  until %s\n", moment(ref.PaperCloses))
 	}
-	fmt.Fprintf(stdout, "  options   %s\n  needs     %v\n", describeOptions(ref.Options, ref.Rule), ref.Rule)
+	fmt.Fprintf(stdout, "  options   %s\n  needs     %v\n", describeOptions(ref.Options, ref.Rule), m.Needs(referendum))
+	if group, role, found := m.GroupOf(referendum); found {
+		fmt.Fprintf(stdout, "  group     %s, as its %v\n", group.ID, role)
+	}
+	if m.IsTieBreak(referendum) {
+		fmt.Fprintf(stdout, "            %q stands for the initiative, %s\n", ref.Options[ref.Rule.Proposal], m.Referenda[referendum-int(federation.TieBreak)].ID)
+	}
 	for _, area := range ref.Rule.Areas {
 		o := &m.Offices[area.Office]
 		fmt.Fprintf(stdout, "  area      %s (%s), %d voters, weight %d\n", o.FullName(), o.ID, m.Electorate(area.Office, referendum), area.Weight)

@@ -35,6 +35,7 @@ type Spec struct {
 	// top office, no Options means yes, no and blank, and zero times and a zero
 	// Rule mean Opens, Closes and federation.DefaultRule.
 	Referenda  []federation.DraftReferendum
+	Groups     []federation.Group
 	Replicas   int                               // of each office; default 3
 	Mixing     federation.Mixing                 // default federation.DefaultMixing
 	Zone       *time.Location                    // default none
@@ -113,7 +114,7 @@ type Federation struct {
 // New builds a federation, the same for the same spec. It panics if the spec
 // breaks a rule of the manifest.
 func New(spec Spec) *Federation {
-	f := &Federation{Draft: federation.Draft{Name: "Test Federation", Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
+	f := &Federation{Draft: federation.Draft{Name: "Test Federation", Groups: spec.Groups, Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
 	f.Draft.Zone, f.Draft.Replaces, f.Draft.Classes, f.Draft.PaperFloor = spec.Zone, spec.Replaces, spec.Classes, spec.PaperFloor
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "federationtest ", spec.Seed)))
 	f.Organiser = sig.NewKey(sig.Random(random))

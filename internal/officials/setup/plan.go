@@ -30,6 +30,7 @@ type plan struct {
 	Mixing     plannedMixing       `toml:"mixing"`
 	SmallRolls smallRolls          `toml:"small_rolls"`
 	Referenda  []plannedReferendum `toml:"referendum"`
+	Groups     []plannedGroup      `toml:"group"`
 
 	replaces [32]byte // the hash of the manifest that it corrects
 }
@@ -85,7 +86,8 @@ func (p *plan) draft(offices []federation.DraftOffice) (*federation.Draft, error
 		}
 		draft.Referenda = append(draft.Referenda, ref)
 	}
-	return draft, nil
+	draft.Groups, err = p.groups()
+	return draft, err
 }
 
 func (p plannedMixing) policy() (federation.Mixing, error) {

@@ -26,6 +26,7 @@ var columns = []string{
 	"option", "count", "ballots", "tokens", "missing", "seal",
 	"no_answer", "not_served", "outcome", "could_change", "uncounted", "paper", "kept_out",
 	"paper_count", "total_count", "total_ballots", "paper_received", "paper_blank", "paper_invalid", "paper_contested", "paper_unopened", "certified",
+	"group", "adopted",
 }
 
 // WriteCSV writes a row for each option at each office, so that referenda with
@@ -44,7 +45,7 @@ func WriteSpreadsheet(w io.Writer, results ...*Result) error {
 func writeSheet(sheet *spreadsheet.Writer, results []*Result) error {
 	rows := [][]string{columns}
 	for _, r := range results {
-		rows = append(rows, r.Office.rows(&r.Referendum, r.Outcome)...)
+		rows = append(rows, r.Office.rows(&r.Referendum, r.decided())...)
 		for _, a := range r.Beneath {
 			rows = append(rows, a.rows(&r.Referendum, nil)...)
 		}
@@ -57,13 +58,23 @@ func writeSheet(sheet *spreadsheet.Writer, results []*Result) error {
 	return sheet.Flush()
 }
 
-func (a Area) rows(q *Referendum, outcome *Outcome) (rows [][]string) {
+// decided returns the cells that only the rows of the result's own office have.
+func (r *Result) decided() map[string]string {
+	cells := map[string]string{}
+	if o := r.Outcome; o != nil {
+		cells["outcome"], cells["could_change"], cells["certified"] = o.Ground, strconv.FormatBool(o.CouldChange), strconv.FormatBool(o.Certified)
+	}
+	if g := r.Group; g != nil {
+		cells["group"], cells["adopted"] = g.ID, string(g.Adopted)
+	}
+	return cells
+}
+
+func (a Area) rows(q *Referendum, decided map[string]string) (rows [][]string) {
 	cells := map[string]string{
 		"referendum": q.ID, "office": a.ID, "name": a.Name, "parent": a.Parent, "state": string(a.State), "electorate": number(&a.Electorate), "reason": a.Reason,
 	}
-	if outcome != nil {
-		cells["outcome"], cells["could_change"], cells["certified"] = outcome.Ground, strconv.FormatBool(outcome.CouldChange), strconv.FormatBool(outcome.Certified)
-	}
+	maps.Copy(cells, decided)
 	if a.Shown() == nil {
 		return [][]string{inColumns(cells)}
 	}

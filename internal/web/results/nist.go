@@ -159,6 +159,9 @@ func (r *Result) nistNote() string {
 	if r.KeptOut != nil {
 		note += " " + r.KeptOut.Words
 	}
+	if r.Group != nil {
+		note += " " + r.Group.Headline + ". " + r.GroupWords()
+	}
 	if r.Returns != nil {
 		note += " " + strings.Join(r.PaperWords(), " ")
 	}

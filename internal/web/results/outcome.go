@@ -42,8 +42,7 @@ func (r *Result) outcome() *Outcome {
 		Passed: passed, Ground: ground, QuorumBallots: d.QuorumBallots,
 		CouldChange: d.CouldChange, GapsCouldChange: d.GapsCouldChange, NotServedCouldChange: d.NotServedCouldChange,
 		PaperCouldChange: d.PaperCouldChange,
-		// Below the district, only a simple majority is reported.
-		Headline: r.l.Say(either(d.Binding, "ground.", "local.") + ground), Detail: r.detail(d), Caveat: r.caveat(d),
+		Headline:         r.headline(d, ground), Detail: r.detail(d), Caveat: r.caveat(d),
 	}
 	if passed != nil && r.Provisional() {
 		o.Headline = r.l.Say("outcome.provisional", "outcome", o.Headline)
@@ -78,7 +77,9 @@ func (r *Result) detail(d record.Decision) string {
 	if d.QuorumBallots > 0 {
 		sentences = append(sentences, quorum)
 	}
-	if d.Areas > 0 {
+	if d.Areas > 0 && r.m.IsTieBreak(r.referendum) {
+		sentences = append(sentences, r.percentages(d))
+	} else if d.Areas > 0 {
 		sentences = append(sentences, l.Say(either(rule.Weighted(), "detail.weights", "detail.areas"), "won", d.Won, "areas", d.Areas, "needed", d.AreasNeeded))
 	}
 	return strings.Join(sentences, " ")

@@ -133,6 +133,7 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	if seal != nil && r.m.TakesVoters() {
 		r.findKeptOut(ctx, result)
 	}
+	r.findGroup(ctx, result)
 	result.word(english(), result.question().Wording())
 	return result, ctx.Err()
 }

@@ -41,6 +41,8 @@ type Result struct {
 	Voting     Voting     `json:"voting"`
 	Office     Area       `json:"office"`
 	Outcome    *Outcome   `json:"outcome"` // nil without a count
+	// Group is set beside a district's count of a question that is in one.
+	Group *Group `json:"group,omitempty"`
 	// Returns is nil if paper has no part in the vote, and until the office has sealed or failed.
 	Returns *Returns `json:"returns,omitempty"`
 	// KeptOut is nil without a count, and in a vote that takes no notices.

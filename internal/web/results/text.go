@@ -39,6 +39,9 @@ func (r *Result) writeOwn(w io.Writer) {
 		r.writeNews(w)
 		return
 	}
+	if r.Group != nil {
+		fmt.Fprintf(w, "%s. %s\n", r.Group.Headline, r.GroupWords())
+	}
 	fmt.Fprintf(w, "%s. %s\n", r.Outcome.Headline, r.Outcome.Detail)
 	if r.Outcome.Caveat != "" {
 		fmt.Fprintln(w, r.Outcome.Caveat)

@@ -47,6 +47,10 @@ func (r *Result) word(l *texts.Language, wording federation.Wording) {
 	} else {
 		r.News = r.news()
 	}
+	if r.Group != nil {
+		r.Group = new(*r.Group)
+		r.Group.Headline = r.groupHeadline()
+	}
 	if r.KeptOut != nil {
 		r.KeptOut = new(*r.KeptOut) // the original may be in another language
 		r.KeptOut.Words = r.keptOutWords()
@@ -56,6 +60,9 @@ func (r *Result) word(l *texts.Language, wording federation.Wording) {
 // rule is what [federation.Rule.String] says, in the reader's language and with the options' names.
 func (r *Result) rule() string {
 	rule, options := r.question().Rule, r.Referendum.Options
+	if r.m.IsTieBreak(r.referendum) {
+		return r.l.Say(either(len(rule.Areas) > 0, "rule.tieBreak.areas", "rule.tieBreak"), "option", options[rule.Proposal])
+	}
 	needs := []string{r.l.Say("rule.majority", "share", r.share(rule.Majority))}
 	if rule.Quorum != (federation.Share{}) {
 		needs = append(needs, r.l.Say("rule.quorum", "share", r.share(rule.Quorum)))

@@ -1,0 +1,100 @@
+package results
+
+import (
+	"context"
+
+	"referendum/federation"
+	"referendum/internal/base/figure"
+	"referendum/record"
+)
+
+// notCounted stands for a group's outcome while the total of one of its questions cannot be had.
+const notCounted record.Adoption = "not_counted"
+
+// A Group is the one outcome of an initiative, its counter-proposal and the tie-break, at their district.
+type Group struct {
+	ID        string   `json:"id"`
+	Role      string   `json:"role"`      // of this referendum
+	Referenda []string `json:"referenda"` // in that order
+	record.GroupDecision
+	Certified bool   `json:"certified"`
+	Binding   bool   `json:"binding"`
+	Headline  string `json:"headline"`
+}
+
+// findGroup reads the three questions, if the result is a district's count of one that is in a group.
+func (r *Reader) findGroup(ctx context.Context, result *Result) {
+	group, role, grouped := r.m.GroupOf(result.referendum)
+	if !grouped || result.Seal == nil || result.Seal.Office != result.question().District {
+		return
+	}
+	g, counted := &Group{ID: group.ID, Role: role.String(), Certified: true, Binding: true}, true
+	var decisions [federation.Roles]record.Decision
+	for role, referendum := range group.Referenda() {
+		other := result
+		if g.Referenda = append(g.Referenda, r.m.Referenda[referendum].ID); referendum != result.referendum {
+			other = r.readTotal(ctx, key{referendum, result.Seal.Office})
+		}
+		if counted = counted && other.Seal != nil; counted {
+			decisions[role] = other.canvass.Decide(r.m, other.Seal.Seal)
+		}
+		g.Certified, g.Binding = g.Certified && other.canvass.Certified, g.Binding && !other.Provisional()
+	}
+	if g.Adopted = notCounted; counted {
+		g.GroupDecision = record.DecideGroup(decisions)
+	}
+	g.Binding = g.Binding && g.stated()
+	result.Group = g
+}
+
+// readTotal returns a result with no more than its decision needs.
+func (r *Reader) readTotal(ctx context.Context, district key) *Result {
+	result := newResult(r.m, district.referendum)
+	if result.Seal, _ = r.seals.get(ctx, district); result.Seal != nil { // that question's own result says why there is none
+		r.findPaper(ctx, district, result)
+	}
+	return result
+}
+
+func (g *Group) stated() bool {
+	return g.Adopted != notCounted && g.Adopted != record.AwaitsPaper && g.Adopted != record.WasWithdrawn
+}
+
+func (r *Result) groupHeadline() string {
+	words := r.l.Say("group." + string(r.Group.Adopted))
+	if r.Group.stated() && !r.Group.Binding {
+		return r.l.Say("outcome.provisional", "outcome", words)
+	}
+	return words
+}
+
+// GroupWords says how the outcome of the result's Group came about.
+func (r *Result) GroupWords() string {
+	words := r.l.Say("role." + r.Group.Role)
+	if r.Group.ByTieBreak {
+		words += " " + r.l.Say("group.byTieBreak")
+	}
+	if r.Group.CouldChange && r.Group.stated() {
+		words += " " + r.l.Say("group.couldChange")
+	}
+	return words
+}
+
+// headline says what a ground means where the result's office stands.
+func (r *Result) headline(d record.Decision, ground string) string {
+	preferred := ground == record.Carried.String() || ground == record.Outvoted.String()
+	switch stated, _ := d.Stated(); {
+	case !r.m.IsTieBreak(r.referendum) || stated == nil:
+		return r.l.Say(either(d.Binding, "ground.", "local.") + ground) // below the district, only a simple majority is reported
+	case preferred:
+		return r.l.Say(either(d.Binding, "prefer.", "prefer.local.") + ground)
+	}
+	return r.l.Say("prefer.neither")
+}
+
+// percentages gives each text's part of the ballots and of the areas, in a tie-break.
+func (r *Result) percentages(d record.Decision) string {
+	percent := func(part, whole uint64) string { return r.l.Decimals(figure.Percent(part, whole)) }
+	return r.l.Say("detail.percentages", "ballots", percent(d.For, d.For+d.Against), "areas", percent(d.Won, d.Areas),
+		"otherBallots", percent(d.Against, d.For+d.Against), "otherAreas", percent(d.Lost, d.Areas))
+}
