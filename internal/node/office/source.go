@@ -66,6 +66,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.WaitsFor = n.parent.WaitsFor(referendum)
 		status.Closes, status.Extended = n.extensions.Beneath(referendum)
 	}
+	n.reportPaper(&status, referendum)
 	switch _, err := n.Seal(referendum); {
 	case err == nil:
 		status.Phase = api.Sealed
