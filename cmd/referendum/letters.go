@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"referendum/federation"
@@ -31,7 +32,7 @@ type lettersPrintCmd struct {
 	Address  []string `required:"" placeholder:"HEADING" sep:"none" help:"The column for one line of the address, or several joined by +. Repeat it for each line."`
 	Roll     []string `placeholder:"FILE" sep:"none" help:"If the office shares a ballot box: each roll in the box."`
 	Template string   `placeholder:"FILE" help:"Your own template."`
-	Language string   `placeholder:"TAG" help:"The language of the questions, if the plan translates them."`
+	Language string   `placeholder:"TAG" help:"A language that the plan has the questions in. The letter itself is built in for de, en, fr and it."`
 	Zone     string   `placeholder:"NAME" help:"The time zone, such as Europe/Zurich (default: the plan's, or if it names none this machine's)."`
 	Out      string   `required:"" placeholder:"DIR" help:"A new directory for the letters."`
 }
@@ -67,15 +68,17 @@ func (c *lettersPrintCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	voters, spares, err := letters.Read(c.Voters, own, c.Address)
+	// Nearly all that stays in memory is the roll, which has no pointers. So collecting often costs little.
+	defer debug.SetGCPercent(debug.SetGCPercent(30))
+	printed, err := mailing.Print(ctx, template, letters.Codes{Dir: c.Voters, Roll: own, Address: c.Address}, c.Out)
 	if err != nil {
 		return err
 	}
-	if err := mailing.Print(ctx, template, voters, spares, c.Out); err != nil {
-		return err
-	}
 	fmt.Fprintf(stdout, "%s is secret: %d letters and %d spares, each with a code that the manifest holds.\n"+
-		"Print its files from a browser, and then delete it, %s and %s.\n", c.Out, len(voters), len(spares), residents.LettersName, residents.ReserveName)
+		"Print its files from a browser, and then delete it, %s and %s.\n", c.Out, printed.Voters, printed.Spares, residents.LettersName, residents.ReserveName)
+	if printed.LeftOut > 0 {
+		fmt.Fprintf(stdout, "Codes that get no letter, since no question is put to their class: %d.\n", printed.LeftOut)
+	}
 	return nil
 }
 

@@ -4,11 +4,11 @@
 package clerk
 
 import (
-	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"slices"
 	"strings"
 
@@ -61,30 +61,46 @@ func ReadPollBook(path string, ids ...string) (*PollBook, error) {
 	return book, nil
 }
 
-// BookColumns are those that every poll book has.
-var BookColumns = []string{"id", "name", "key"}
-
-func (b *PollBook) read(path string, wanted map[string]bool) (fault error) {
-	err := residents.VisitFile(path, "", BookColumns, func(line residents.Line) {
-		if fault != nil || line.Title || len(wanted) > 0 && !wanted[asNumber(line.Cells[0])] {
-			return
-		}
-		row, err := ParseRow(line)
-		if _, repeated := b.byID[row.ID]; repeated {
-			err = fmt.Errorf("the id %q is repeated: %w", row.ID, errChangedBook)
-		}
+func (b *PollBook) read(path string, wanted map[string]bool) error {
+	for row, err := range rowsOf(path, wanted) {
 		if err != nil {
-			fault = fmt.Errorf("%s: line %d: %w", path, line.Number, err)
+			return err
+		}
+		if _, repeated := b.byID[row.ID]; repeated {
+			return fmt.Errorf("%s: the id %q is repeated: %w", path, row.ID, errChangedBook)
 		}
 		b.byID[row.ID], b.Rows = len(b.Rows), append(b.Rows, row)
-	})
-	return cmp.Or(err, fault)
+	}
+	return nil
+}
+
+// PollBookRows yields each row of a poll book that is too long to keep.
+func PollBookRows(path string) iter.Seq2[Row, error] { return rowsOf(path, nil) }
+
+func rowsOf(path string, wanted map[string]bool) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		for line, err := range residents.Lines(path, "id", "name", "key") {
+			if err != nil {
+				yield(Row{}, err)
+				return
+			}
+			if len(wanted) > 0 && !wanted[asNumber(line.Cells[0])] {
+				continue
+			}
+			row, err := parseRow(line)
+			if err != nil {
+				err = fmt.Errorf("%s: line %d: %w", path, line.Number, err)
+			}
+			if !yield(row, err) {
+				return
+			}
+		}
+	}
 }
 
 var errChangedBook = errors.New("give the poll book as `roll import` wrote it")
 
-// ParseRow checks a line of a poll book, which was read by its BookColumns.
-func ParseRow(line residents.Line) (Row, error) {
+func parseRow(line residents.Line) (Row, error) {
 	row := Row{ID: plainID(line.Cells[0]), Name: spreadsheet.Plain(line.Cells[1])}
 	key, err := hex.DecodeString(line.Cells[2])
 	if err != nil || len(key) != len(row.Key) {

@@ -4,7 +4,9 @@ package letters
 import (
 	"errors"
 	"fmt"
+	"html/template"
 	"io/fs"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,10 +23,21 @@ type Letter struct {
 	ID, Name string
 	Address  []string // its lines
 	Code     string
-	Spare    bool // it is of the reserve, and has no name or address
+	Card     string // the number of its barcode
+	Spare    bool   // it is of the reserve, and has no name or address
 
-	row  residents.Line
-	page string
+	row        residents.Line
+	credential federation.Credential
+	qr         template.URL
+}
+
+// Window returns what the envelope shows: the name and the address, or a spare letter's id.
+func (l *Letter) Window() template.HTML {
+	if l.Spare {
+		return template.HTML("<strong>" + template.HTMLEscapeString(l.ID) + "</strong>")
+	}
+	lines := template.HTMLEscapeString(l.Name + "\n" + strings.Join(l.Address, "\n"))
+	return template.HTML(strings.ReplaceAll(lines, "\n", "<br>"))
 }
 
 // Column returns what the list of residents says of the resident under a heading.
@@ -36,76 +49,132 @@ func (l *Letter) Column(heading string) (string, error) {
 	return spreadsheet.Plain(cell), nil
 }
 
-// Read reads what `roll import` wrote into a directory, and makes sure that it is a letter for each
-// key of the roll, once, and that each is addressed to the resident whom the poll book has for that key.
-// Each line of the address is given by its columns' headings, joined by "+".
-func Read(dir string, roll *federation.Roll, address []string) (voters, spares []*Letter, _ error) {
-	book, err := clerk.ReadPollBook(filepath.Join(dir, residents.PollbookName))
-	if err != nil {
-		return nil, nil, err
-	}
-	holders := make(map[sig.PublicKey]clerk.Row, len(book.Rows))
-	for _, row := range book.Rows {
-		holders[row.Key] = row
-	}
-	if voters, err = readCodes(filepath.Join(dir, residents.LettersName), roll, holders, false); err != nil {
-		return nil, nil, err
-	}
-	if spares, err = readCodes(filepath.Join(dir, residents.ReserveName), roll, holders, true); err != nil && (roll.Reserve() > 0 || !errors.Is(err, fs.ErrNotExist)) {
-		return nil, nil, err
-	}
-	for _, letter := range voters {
-		if err := letter.setAddress(address); err != nil {
-			return nil, nil, err
-		}
-	}
-	return voters, spares, nil
+// codesAtOnce is how many codes' keys are derived together, on all cores.
+const codesAtOnce = 1 << 14
+
+// Codes are what `roll import` wrote into a directory.
+type Codes struct {
+	Dir  string
+	Roll *federation.Roll
+	// Address has the headings of the columns for each line of an address, joined by "+".
+	Address []string
 }
 
-// readCodes takes each key that it finds out of holders.
-func readCodes(path string, roll *federation.Roll, holders map[sig.PublicKey]clerk.Row, spare bool) (all []*Letter, _ error) {
-	lines, err := residents.ReadFile(path, "", residents.CredentialColumn)
-	if err != nil {
-		return nil, err
+// A reader goes through the codes and the poll book side by side.
+type reader struct {
+	Codes
+	visit func(*Letter) error
+
+	nextRow func() (clerk.Row, error, bool)
+	// passed has the rows that were read in search of another. It stays empty unless one of the files was sorted anew.
+	passed map[sig.PublicKey]clerk.Row
+}
+
+// Visit hands on each letter, the spares last. It fails unless there is one for each key of the roll, once, and each is addressed
+// to the resident whom the poll book has for that key. That is known only at the end, since it keeps none of them.
+func (c Codes) Visit(visit func(*Letter) error) error {
+	r := reader{Codes: c, visit: visit, passed: map[sig.PublicKey]clerk.Row{}}
+	var stop func()
+	r.nextRow, stop = iter.Pull2(clerk.PollBookRows(filepath.Join(c.Dir, residents.PollbookName)))
+	defer stop()
+	if err := r.read(residents.LettersName, c.Roll.Electorate()-c.Roll.Paper()); err != nil {
+		return err
 	}
+	err := r.read(residents.ReserveName, c.Roll.Reserve())
+	if c.Roll.Reserve() == 0 && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (r *reader) read(name string, want int) error {
+	path, codes := filepath.Join(r.Dir, name), 0
+	var lines []residents.Line
+	for line, err := range residents.Lines(path, residents.CredentialColumn) {
+		if err != nil {
+			return err
+		}
+		lines, codes = append(lines, line), codes+1
+		if len(lines) < codesAtOnce {
+			continue
+		}
+		if err := r.take(path, lines); err != nil {
+			return err
+		}
+		lines = lines[:0]
+	}
+	if err := r.take(path, lines); err != nil {
+		return err
+	}
+	if codes != want {
+		return fmt.Errorf("%s has %d codes, but the roll has %d", path, codes, want)
+	}
+	return nil
+}
+
+func (r *reader) take(path string, lines []residents.Line) (err error) {
 	credentials := make([]federation.Credential, len(lines))
 	for i, line := range lines {
 		if credentials[i], err = federation.ParseCredential(line.Cells[0]); err != nil {
-			return nil, fmt.Errorf("%s: line %d: the code is damaged", path, line.Number)
+			return fmt.Errorf("%s: line %d: the code is damaged", path, line.Number)
 		}
 	}
+	spare := filepath.Base(path) == residents.ReserveName
 	for i, key := range federation.PublicKeys(credentials) {
-		place, onRoll := roll.Index(key)
-		holder, unused := holders[key]
-		delete(holders, key)
-		problem := ""
-		switch isHolder := func(cell string) bool { return spreadsheet.Plain(cell) == holder.ID }; {
-		case !onRoll || spare != (place >= roll.Electorate()):
-			problem = "the code is not on the roll that the manifest holds"
-		case !unused:
-			problem = "the code stands twice, or is not in the poll book"
-		case !slices.ContainsFunc(lines[i].All(), isHolder):
-			problem = fmt.Sprintf("the code was drawn for the id %q, which this line does not have: a spreadsheet may have changed the ids, or sorted one column alone", holder.ID)
-		case holder.Letter != "" && holder.Letter != residents.CheckValue(lines[i].Through(residents.CredentialColumn)...):
-			problem = fmt.Sprintf("this is not the line that `roll import` wrote for the id %q: a spreadsheet may have changed a cell, or sorted some columns alone. "+
-				"If you changed it on purpose, empty that id's %s in the poll book", holder.ID, residents.LetterCheckColumn)
+		holder, err := r.holderOf(key)
+		if err != nil {
+			return err
 		}
-		if problem != "" {
-			return nil, fmt.Errorf("%s: line %d: %s", path, lines[i].Number, problem)
+		c := credentials[i]
+		letter := &Letter{ID: holder.ID, Name: holder.Name, Code: c.Code(), Card: c.Card(), Spare: spare, row: lines[i], credential: c}
+		if problem := r.problem(letter, key, holder); problem != "" {
+			return fmt.Errorf("%s: line %d: %s", path, lines[i].Number, problem)
 		}
-		all = append(all, &Letter{ID: holder.ID, Name: holder.Name, Code: credentials[i].Code(), Spare: spare, row: lines[i]})
+		if err := letter.setAddress(r.Address); err != nil {
+			return err
+		}
+		if err := r.visit(letter); err != nil {
+			return err
+		}
 	}
-	want := roll.Electorate() - roll.Paper()
-	if spare {
-		want = roll.Reserve()
+	return nil
+}
+
+// holderOf gives each row of the poll book once, and a zero one if none is left for a key.
+func (r *reader) holderOf(key sig.PublicKey) (clerk.Row, error) {
+	if row, found := r.passed[key]; found {
+		delete(r.passed, key)
+		return row, nil
 	}
-	if len(all) != want {
-		return nil, fmt.Errorf("%s has %d codes, but the roll has %d", path, len(all), want)
+	for {
+		row, err, more := r.nextRow()
+		if !more || err != nil || row.Key == key {
+			return row, err
+		}
+		r.passed[row.Key] = row
 	}
-	return all, nil
+}
+
+func (r *reader) problem(l *Letter, key sig.PublicKey, holder clerk.Row) string {
+	isHolder := func(cell string) bool { return spreadsheet.Plain(cell) == holder.ID }
+	switch place, onRoll := r.Roll.Index(key); {
+	case !onRoll || l.Spare != (place >= r.Roll.Electorate()):
+		return "the code is not on the roll that the manifest holds"
+	case holder.Key != key:
+		return "the code stands twice, or is not in the poll book"
+	case !slices.ContainsFunc(l.row.All(), isHolder):
+		return fmt.Sprintf("the code was drawn for the id %q, which this line does not have: a spreadsheet may have changed the ids, or sorted one column alone", holder.ID)
+	case holder.Letter != "" && holder.Letter != residents.CheckValue(l.row.Through(residents.CredentialColumn)...):
+		return fmt.Sprintf("this is not the line that `roll import` wrote for the id %q: a spreadsheet may have changed a cell, or sorted some columns alone. "+
+			"If you changed it on purpose, empty that id's %s in the poll book", holder.ID, residents.LetterCheckColumn)
+	}
+	return ""
 }
 
 func (l *Letter) setAddress(lines []string) error {
+	if l.Spare {
+		return nil
+	}
 	for _, headings := range lines {
 		var cells []string
 		for heading := range strings.SplitSeq(headings, "+") {

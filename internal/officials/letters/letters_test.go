@@ -31,10 +31,19 @@ func draw(t *testing.T) (dir string, roll *federation.Roll) {
 	return dir, must.Get(federation.ParseRoll(must.Get(os.ReadFile(filepath.Join(dir, residents.RollName)))))
 }
 
+func read(codes Codes) (all []*Letter, err error) {
+	err = codes.Visit(func(l *Letter) error {
+		all = append(all, l)
+		return nil
+	})
+	return all, err
+}
+
 func TestALetterHasAllThatAVoterNeeds(t *testing.T) {
 	dir, roll := draw(t)
-	voters, spares, err := Read(dir, roll, address)
-	must.Do(err)
+	codes := Codes{dir, roll, address}
+	all := must.Get(read(codes))
+	voters, spares := all[:2], all[2:]
 	m := federationtest.New(federationtest.Flat(2)).Manifest
 	if _, err := NewMailing(m, 0, "M0", "https://vote.example.org/", "de", time.Time.UTC); err == nil {
 		t.Error("the letters would be in another language than was asked for")
@@ -44,11 +53,11 @@ func TestALetterHasAllThatAVoterNeeds(t *testing.T) {
 		"must print":         "{{range .Letters}}{{.Code}}{{end}}",
 		`no column "county"`: `{{range .Letters}}{{.Column "county"}}{{.Code}}{{$.Fingerprint}}{{end}}`,
 	} {
-		if err := mailing.Print(t.Context(), template, voters, spares, out); !strings.Contains(fmt.Sprint(err), want) {
+		if _, err := mailing.Print(t.Context(), template, codes, out); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
-	must.Do(mailing.Print(t.Context(), Template, voters, spares, out))
+	must.Get(mailing.Print(t.Context(), Template, codes, out))
 	text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html"))))
 	lastCall := Moment{m.Referenda[0].Closes.Add(-m.Mixing.LastCall).UTC()}
 	for _, want := range []string{"&lt;b&gt;Anna&lt;/b&gt;<br>1 Quay<br>0815 Port", voters[1].Code, m.Fingerprint(), m.Referenda[0].Question, lastCall.String()} {
@@ -79,7 +88,7 @@ func TestNoLetterIsPrintedFromCodesThatWereSpoilt(t *testing.T) {
 		"the code is damaged":             strings.Replace(sound, "M0-", "M1-", 1),
 	} {
 		must.Do(os.WriteFile(path, []byte(text), 0o600))
-		if _, _, err := Read(dir, roll, address); !strings.Contains(fmt.Sprint(err), want) {
+		if _, err := read(Codes{dir, roll, address}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

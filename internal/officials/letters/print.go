@@ -2,154 +2,135 @@ package letters
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	_ "embed"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"html/template"
-	"image"
-	"image/color"
-	"image/png"
-	"net/url"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
-	"time"
+	"sync"
 
-	qr "github.com/piglig/go-qr"
 	"golang.org/x/sync/errgroup"
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
-	"referendum/internal/base/figure"
 )
 
-// Template is the built-in letter.
-//
-//go:embed letter.html
-var Template string
+const (
+	// PerFile is the most letters in one file, which a browser can still lay out and print.
+	PerFile = 500
+	// maxPrinters is as many files at once as one reader of the codes can fill.
+	maxPrinters = 8
+)
 
-// PerFile is the most letters in one file, which a browser can still lay out and print.
-const PerFile = 500
-
-// A Mailing is what all letters of one office say. Templates use its fields.
-type Mailing struct {
-	Federation, Office string // names
-	Fingerprint, Page  string
-	Referenda          []Question
-	Letters            []*Letter // those of one file
+// Printed counts the codes of a mailing.
+type Printed struct {
+	Voters, Spares int
+	LeftOut        int // get no letter, since no question is put to their class and place
 }
 
-// A Question is one referendum, in a letter's language and time zone.
-type Question struct {
-	ID                  string
-	Paragraphs, Options []string
-	Opens, Closes       Moment
-	LastCall            Moment // the deadline for voters
+// A press sorts letters into files, and prints each file as soon as it is full.
+type press struct {
+	Mailing
+	Printed
+	dir      string
+	qr       template.URL
+	printers *errgroup.Group
+	buffers  sync.Pool
+
+	piles []*pile
+	files map[string]int // how many there are of each name
 }
 
-// A Moment prints itself in English. A template in another language calls its Format.
-type Moment struct{ time.Time }
-
-func (m Moment) String() string { return figure.Moment(m.Time) }
-
-// NewMailing describes the vote at an office, or at a place that it counts, which has this folded id.
-// The function local puts a time into the readers' zone.
-func NewMailing(m *federation.Manifest, office int, id, page, language string, local func(time.Time) time.Time) (Mailing, error) {
-	address, err := url.Parse(page)
-	if err != nil || address.Hostname() == "" || address.Fragment != "" ||
-		address.Scheme != "https" && (address.Scheme != "http" || !slices.Contains([]string{"localhost", "127.0.0.1"}, address.Hostname())) {
-		return Mailing{}, fmt.Errorf("the voting page %q must be an address such as https://vote.example.org/", page)
-	}
-	o := &m.Offices[office]
-	mailing := Mailing{Federation: m.Name, Office: o.Name, Fingerprint: m.Fingerprint(), Page: address.String()}
-	for _, place := range o.Places {
-		if federation.FoldID(place.ID) == id {
-			mailing.Office = place.Name
-		}
-	}
-	translated := language == "" || len(o.Referenda) == 0
-	for _, referendum := range o.Referenda {
-		ref := &m.Referenda[referendum]
-		wording := ref.Wording(language)
-		translated = translated || primary(wording.Language) == primary(language)
-		mailing.Referenda = append(mailing.Referenda, Question{
-			ref.ID, wording.Paragraphs(), wording.Options, Moment{local(ref.Opens)}, Moment{local(ref.Closes)},
-			Moment{local(ref.Closes.Add(-m.Mixing.LastCall))},
-		})
-	}
-	if !translated {
-		return Mailing{}, fmt.Errorf("the plan has none of this office's questions in the language %q", language)
-	}
-	return mailing, nil
-}
-
-// primary returns a language's tag without its region.
-func primary(tag string) string {
-	language, _, _ := strings.Cut(tag, "-")
-	return strings.ToLower(language)
+// A pile has the letters for one file. They all have the same questions.
+type pile struct {
+	name    string
+	lanes   federation.Lanes
+	letters []*Letter
 }
 
 // Print writes the letters into a new private directory: all of them, or after any error none.
-func (m Mailing) Print(ctx context.Context, templateText string, voters, spares []*Letter, out string) error {
-	t, err := template.New("letters").Parse(templateText)
-	if err != nil {
-		return err
+func (m Mailing) Print(ctx context.Context, templateText string, codes Codes, out string) (_ Printed, err error) {
+	p := &press{Mailing: m, files: map[string]int{}, buffers: sync.Pool{New: func() any { return new(bytes.Buffer) }}}
+	if p.template, err = template.New("letters").Parse(templateText); err != nil {
+		return Printed{}, err
 	}
-	return durable.CreateDir(out, func(dir string) error {
-		printers, ctx := errgroup.WithContext(ctx)
-		printers.SetLimit(runtime.GOMAXPROCS(0))
-		for name, all := range map[string][]*Letter{"letters": voters, "reserve": spares} {
-			for i, letters := range slices.Collect(slices.Chunk(all, PerFile)) {
-				printers.Go(func() error {
-					if ctx.Err() != nil {
-						return ctx.Err()
-					}
-					return m.printFile(t, letters, filepath.Join(dir, fmt.Sprintf("%s-%04d.html", name, i+1)))
-				})
-			}
+	if p.qr, err = drawQR(m.Page); err != nil {
+		return Printed{}, err
+	}
+	err = durable.CreateDir(out, func(dir string) error {
+		p.dir = dir
+		return p.run(ctx, codes)
+	})
+	return p.Printed, err
+}
+
+func (p *press) run(ctx context.Context, codes Codes) error {
+	p.printers, ctx = errgroup.WithContext(ctx)
+	p.printers.SetLimit(min(runtime.GOMAXPROCS(0), maxPrinters))
+	err := codes.Visit(func(letter *Letter) error {
+		p.take(letter)
+		return ctx.Err()
+	})
+	for _, pile := range p.piles {
+		if err == nil && len(pile.letters) > 0 {
+			p.start(pile)
 		}
-		return printers.Wait()
+	}
+	return cmp.Or(p.printers.Wait(), err)
+}
+
+func (p *press) take(letter *Letter) {
+	name, lanes := "letters", p.manifest.LanesOf(p.office, letter.credential)
+	switch {
+	case lanes == 0:
+		p.LeftOut++
+		return
+	case letter.Spare:
+		name = "reserve"
+		p.Spares++
+	default:
+		p.Voters++
+	}
+	i := slices.IndexFunc(p.piles, func(pile *pile) bool { return pile.name == name && pile.lanes == lanes })
+	if i < 0 {
+		i, p.piles = len(p.piles), append(p.piles, &pile{name: name, lanes: lanes})
+	}
+	letter.qr = p.qr
+	p.piles[i].letters = append(p.piles[i].letters, letter)
+	if len(p.piles[i].letters) == PerFile {
+		p.start(p.piles[i])
+	}
+}
+
+// start empties a pile into its next file, once a printer is free.
+func (p *press) start(pile *pile) {
+	p.files[pile.name]++
+	file, path := p.Mailing, filepath.Join(p.dir, fmt.Sprintf("%s-%04d.html", pile.name, p.files[pile.name]))
+	file.Letters, file.Referenda, pile.letters = pile.letters, nil, nil
+	for lane := range pile.lanes.All() {
+		file.Referenda = append(file.Referenda, p.Referenda[lane])
+	}
+	p.printers.Go(func() error {
+		text := p.buffers.Get().(*bytes.Buffer)
+		defer p.buffers.Put(text)
+		text.Reset()
+		return file.write(text, path)
 	})
 }
 
-func (m Mailing) printFile(t *template.Template, letters []*Letter, path string) error {
-	for _, letter := range letters {
-		letter.page = m.Page
-	}
-	var text bytes.Buffer
-	m.Letters = letters
-	if err := t.Execute(&text, m); err != nil {
+func (m Mailing) write(text *bytes.Buffer, path string) error {
+	if err := m.template.Execute(text, m); err != nil {
 		return err
 	}
-	rest, found := text.Bytes(), bytes.Count(text.Bytes(), []byte(m.Fingerprint)) >= len(letters)
-	for i := 0; found && i < len(letters); i++ {
-		_, rest, found = bytes.Cut(rest, []byte(letters[i].Code))
+	rest, found := text.Bytes(), bytes.Count(text.Bytes(), []byte(m.Fingerprint)) >= len(m.Letters)
+	for i := 0; found && i < len(m.Letters); i++ {
+		_, rest, found = bytes.Cut(rest, []byte(m.Letters[i].Code))
 	}
 	if !found {
 		return errors.New("the template must print {{.Code}} and {{$.Fingerprint}} in each of {{range .Letters}}")
 	}
 	return durable.WriteFile(path, durable.Secret, text.Bytes())
-}
-
-// QR returns an image of the voting page's address. It must not hold the code, because a
-// browser keeps every address in its history.
-func (l *Letter) QR() (template.URL, error) {
-	const margin, pixels = 4, 4 // modules around the symbol, and pixels across a module
-	symbol, err := qr.EncodeText(l.page, qr.Medium)
-	if err != nil {
-		return "", err
-	}
-	side := (symbol.Size() + 2*margin) * pixels
-	picture := image.NewPaletted(image.Rect(0, 0, side, side), color.Palette{color.White, color.Black})
-	for i := range picture.Pix {
-		if symbol.Module(i%side/pixels-margin, i/side/pixels-margin) {
-			picture.Pix[i] = 1
-		}
-	}
-	var file bytes.Buffer
-	err = png.Encode(&file, picture)
-	return template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(file.Bytes())), err
 }

@@ -28,7 +28,7 @@ func TestFilesThatWereSavedAgainMeanTheSameOrAreRefused(t *testing.T) {
 		dir, roll := draw(t)
 		path := filepath.Join(dir, c.file)
 		must.Do(os.WriteFile(path, []byte(strings.NewReplacer(c.changes...).Replace(string(must.Get(os.ReadFile(path))))), 0o600))
-		if _, _, err := Read(dir, roll, address); !strings.Contains(fmt.Sprint(err), c.want) {
+		if _, err := read(Codes{dir, roll, address}); !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%s with %q: got %v, want %q", c.file, c.changes, err, c.want)
 		}
 	}
@@ -39,7 +39,7 @@ func TestWhatImportWroteIsAlwaysRead(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "voters")
 	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader(list), Office: "M0"}, 1, dir))
 	roll := must.Get(federation.ParseRoll(must.Get(os.ReadFile(filepath.Join(dir, residents.RollName)))))
-	if _, _, err := Read(dir, roll, []string{"street"}); err != nil {
+	if _, err := read(Codes{dir, roll, []string{"street"}}); err != nil {
 		t.Error(err)
 	}
 }

@@ -2,7 +2,6 @@ package residents
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"strings"
 
 	"referendum/internal/base/spreadsheet"
@@ -18,11 +17,16 @@ const (
 
 // CheckValue returns ten letters that stand for some cells, however a sound file spells them.
 func CheckValue(cells ...string) string {
-	hash := sha256.New()
+	text := make([]byte, 0, 256)
 	for _, cell := range cells {
-		fmt.Fprintln(hash, strings.Join(strings.Fields(plainText(spreadsheet.Plain(cell))), " "))
+		separator := ""
+		for word := range strings.FieldsSeq(plainText(spreadsheet.Plain(cell))) {
+			text, separator = append(append(text, separator...), word...), " "
+		}
+		text = append(text, '\n')
 	}
-	value := hash.Sum(nil)[:10]
+	hash := sha256.Sum256(text)
+	value := hash[:10]
 	for i := range value {
 		value[i] = "bcdfghjklmnpqrst"[value[i]%16] // no number, date or word
 	}

@@ -23,11 +23,22 @@ type Line struct {
 func (l Line) All() []string { return l.all }
 
 // Through returns the row's cells up to and with that under a heading of the table.
-func (l Line) Through(heading string) []string { return l.all[:l.places[matchKey(heading)]+1] }
+func (l Line) Through(heading string) []string {
+	place, _ := l.placeOf(heading)
+	return l.all[:place+1]
+}
+
+// placeOf is asked for every row, and most headings are their own key.
+func (l Line) placeOf(heading string) (place int, found bool) {
+	if place, found = l.places[heading]; !found {
+		place, found = l.places[matchKey(heading)]
+	}
+	return place, found
+}
 
 // Under returns the row's cell under any heading, and whether the table has it.
 func (l Line) Under(heading string) (cell string, found bool) {
-	place, found := l.places[matchKey(heading)]
+	place, found := l.placeOf(heading)
 	if found {
 		cell = l.all[place]
 	}
