@@ -1,11 +1,10 @@
 package voter
 
 import (
-	"encoding/json"
 	"fmt"
 	"time"
 
-	"referendum/internal/base/must"
+	"referendum/internal/base/plainjson"
 )
 
 const (
@@ -30,7 +29,7 @@ func (c *Config) owner() string { return fmt.Sprintf("%x", c.WalletID()) }
 
 // EncodeChoices returns the choices in a form that a later visit can recall.
 func (c *Config) EncodeChoices() []byte {
-	return must.Get(json.Marshal(kept{keptVersion, c.owner(), c.Choices, c.Cast.UTC(), c.Tried.UTC()}))
+	return plainjson.Marshal(kept{keptVersion, c.owner(), c.Choices, c.Cast.UTC(), c.Tried.UTC()})
 }
 
 // RecallChoices takes the choices that EncodeChoices gave, in place of the
@@ -40,7 +39,7 @@ func (c *Config) RecallChoices(saved []byte) error {
 		return nil
 	}
 	k := kept{Choices: Choices{}}
-	if err := json.Unmarshal(saved, &k); err != nil {
+	if err := plainjson.Unmarshal(saved, &k); err != nil {
 		return fmt.Errorf("%w: the kept choices are damaged: %w", ErrWallet, err)
 	}
 	if k.Version != keptVersion || k.Owner != c.owner() {

@@ -14,13 +14,14 @@ import (
 )
 
 type pageCmd struct {
-	Manifest string `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
-	Listen   string `default:"127.0.0.1:8000" placeholder:"ADDRESS" help:"Where to serve (default: ${default})."`
-	Cert     string `and:"tls" placeholder:"FILE" help:"A certificate that browsers trust, in PEM. Without one, put an HTTPS proxy in front."`
-	Key      string `and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
-	Texts    string `type:"existingdir" placeholder:"DIR" help:"Translations, named like de.json."`
-	Static   string `placeholder:"DIR" help:"Write the page as files for any web server, and exit."`
-	English  bool   `help:"Print the English texts, to start a translation from, and exit."`
+	Manifest      string `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	Listen        string `default:"127.0.0.1:8000" placeholder:"ADDRESS" help:"Where to serve (default: ${default})."`
+	Cert          string `and:"tls" placeholder:"FILE" help:"A certificate that browsers trust, in PEM. Without one, put an HTTPS proxy in front."`
+	Key           string `and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
+	Texts         string `type:"existingdir" placeholder:"DIR" help:"Translations, named like de.json."`
+	Static        string `placeholder:"DIR" help:"Write the page as files for any web server, and exit."`
+	WholeManifest bool   `help:"Have every voter fetch the whole manifest, so that no request shows the voter's office. The page then loads more slowly."`
+	English       bool   `help:"Print the English texts, to start a translation from, and exit."`
 }
 
 func (*pageCmd) Help() string {
@@ -38,7 +39,7 @@ func (c *pageCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := page.Config{Manifest: m}
+	config := page.Config{Manifest: m, WholeManifest: c.WholeManifest}
 	if c.Texts != "" {
 		config.Texts = os.DirFS(c.Texts)
 	}

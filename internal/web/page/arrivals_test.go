@@ -27,7 +27,7 @@ var arrivals = flag.Int("arrivals", 5000, "the new voters a second of BenchmarkA
 func BenchmarkArrivals(b *testing.B) {
 	const seconds = 10
 	f, certificate := federationtest.New(lanvale()), ellipticCertificate()
-	handler, listener := must.Get(newSite(Config{Manifest: f.Manifest}, servedClient(b))), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	handler, listener := must.Get(New(Config{Manifest: f.Manifest})), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() {
 		must.Do(web.ServeTLS(b.Context(), listener, handler, func() *tls.Certificate { return &certificate }))
 	}()

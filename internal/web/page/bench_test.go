@@ -2,7 +2,6 @@ package page
 
 import (
 	"fmt"
-	"io/fs"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -44,7 +43,7 @@ const noteScreens = `window.shown = {};
 func BenchmarkLoad(b *testing.B) {
 	f := livetest.StartAmong(b, lanvale(), federation.DraftReferendum{ID: "rail"}, federation.DraftReferendum{ID: "park"})
 	f.Lodge(f.Manifest.Mixing.Floor)
-	site := httptest.NewUnstartedServer(must.Get(newSite(Config{Manifest: f.Manifest}, servedClient(b))))
+	site := httptest.NewUnstartedServer(must.Get(New(Config{Manifest: f.Manifest})))
 	site.EnableHTTP2 = true
 	site.StartTLS()
 	defer site.Close()
@@ -70,9 +69,6 @@ func BenchmarkLoad(b *testing.B) {
 		})
 	}
 }
-
-// servedClient returns the client as it is served.
-func servedClient(b *testing.B) fs.FS { return buildClient(b) }
 
 // lanvale has 1,800 municipal offices under 140, 12 and one. The first has a village's roll.
 func lanvale() (spec federationtest.Spec) {

@@ -173,6 +173,7 @@ func (s *polling) followOneVoter(t *testing.T) {
 	t.Run("after the close", func(t *testing.T) { s.askAfterClose(t, first.Code(), tooLate) })
 	t.Run("a file of receipts", func(t *testing.T) { s.checkFile(t, first.Code(), downloads) })
 	t.Run("traffic", s.checkTraffic)
+	t.Run("wrong parts of the manifest", s.refuseWrongParts)
 	t.Run("from the voter's own office", s.refuseOwnOffice)
 }
 
@@ -262,7 +263,7 @@ func (s *polling) step(t *testing.T, name string, test func(*testing.T)) bool {
 var builtClient = sync.OnceValues(func() (fs.FS, error) {
 	dir := must.Get(os.MkdirTemp("", "client"))
 	defer os.RemoveAll(dir)
-	if output, err := exec.Command("go", "run", "./generate", dir).CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "run", "./generate", "-quick", dir).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%w: %s", err, output)
 	}
 	files := fstest.MapFS{}
@@ -313,9 +314,9 @@ func (s *polling) saved(p *tab, heading string) {
 
 func (s *polling) voteThroughBridge(t *testing.T) {
 	var broken atomic.Bool
-	handler := must.Get(newSite(Config{Manifest: s.Manifest, Bridge: true}, s.client))
+	handler := must.Get(newSite(Config{Manifest: s.Manifest, Bridge: true, WholeManifest: true}, s.client))
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == handler.pathOf("client.wasm.gz") && broken.Load() {
+		if r.URL.Path == handler.pathOf("whole.client") && broken.Load() {
 			panic(http.ErrAbortHandler)
 		}
 		handler.ServeHTTP(w, r)

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"testing"
 
@@ -15,6 +16,14 @@ func (s *polling) voteBehindNginx(t *testing.T) {
 	defer origin.Close()
 	must.Do(site.Write(dir))
 	for _, url := range []string{nginxtest.Cache(t, origin.URL), nginxtest.Files(t, dir, "page.conf")} {
+		for _, encoding := range []string{"br", "gzip"} {
+			request := must.Get(http.NewRequest(http.MethodHead, url+site.pathOf("casting.client"), nil))
+			request.Header.Set("Accept-Encoding", "gzip, "+encoding)
+			response := must.Get(http.DefaultClient.Do(request))
+			if response.Body.Close(); response.Header.Get("Content-Encoding") != encoding {
+				t.Errorf("a browser that takes %s gets %v", encoding, response.Header)
+			}
+		}
 		p := s.open(t, url+"/")
 		p.signIn(s.Resident().Code())
 		p.voteNo()

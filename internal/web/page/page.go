@@ -1,4 +1,4 @@
-// Package page serves the voting page: a few fixed files, the manifest, and
+// Package page serves the voting page: a few fixed files, the manifest and its parts, and
 // package voter compiled to WebAssembly. The browser then talks to the replicas
 // itself, so this server sees no code, token or ballot.
 //
@@ -41,25 +41,41 @@ type Config struct {
 	// need no certificate that browsers trust. The server then stands in for
 	// every office, so it is only for a trial on one machine.
 	Bridge bool
+	// WholeManifest has every voter fetch the same files, so that no request shows the voter's office. It is off by default,
+	// as it doubles the download in a federation of 2,000 offices. Set it if others can log the requests. See journal/page-weight.md.
+	WholeManifest bool
 }
 
-// settings are all that the page needs to ask for a code. The client and the
-// manifest are far larger, and come while the voter types.
+// inParts reports whether each voter fetches only one office's part of the manifest.
+func (c Config) inParts() bool { return !c.WholeManifest && c.Manifest.TakesVoters() }
+
+// client returns the name of the client with which the page starts.
+func (c Config) client() string {
+	if c.inParts() {
+		return "casting.client"
+	}
+	return "whole.client"
+}
+
+// settings are all that the page needs to ask for a code. The client is
+// far larger, and comes while the voter types.
 type settings struct {
-	Name     string                 `json:"name"`
-	Vote     string                 `json:"vote"` // the manifest's hash
-	Bridge   bool                   `json:"bridge"`
-	Download int                    `json:"download"` // the bytes of the client and the manifest
-	Texts    map[string]texts.Texts `json:"texts"`
+	Name   string                 `json:"name"`
+	Vote   string                 `json:"vote"` // the manifest's hash
+	Bridge bool                   `json:"bridge"`
+	Client string                 `json:"client"`
+	Folder string                 `json:"folder"` // of the manifest and its parts
+	Sizes  map[string]int         `json:"sizes"`  // of each client with what it needs to start, uncompressed
+	Texts  map[string]texts.Texts `json:"texts"`
 }
 
 var contentTypes = map[string]string{
-	".html": "text/html; charset=utf-8",
-	".css":  "text/css; charset=utf-8",
-	".js":   "text/javascript; charset=utf-8",
-	".svg":  "image/svg+xml",
-	".gz":   "application/gzip",
-	"":      "application/octet-stream",
+	".html":   "text/html; charset=utf-8",
+	".css":    "text/css; charset=utf-8",
+	".js":     "text/javascript; charset=utf-8",
+	".svg":    "image/svg+xml",
+	".client": "application/octet-stream",
+	"":        "application/octet-stream",
 }
 
 // retiredTexts spoke of gatherings. An organiser's translation for release 0.8.0 has them.
@@ -97,8 +113,10 @@ func newSite(config Config, client fs.FS) (*Site, error) {
 	for name, content := range program {
 		s.add(folder+name, forGood, content)
 	}
-	s.add("index.html", forASecond, []byte(strings.NewReplacer("PROGRAM/", folder, "POLICY", policyOf(config)).Replace(index)))
-	s.add("manifest", forASecond, config.Manifest.Encode())
+	s.add("index.html", forASecond, []byte(strings.NewReplacer("PROGRAM/", folder, "CLIENT", config.client(), "POLICY", policyOf(config)).Replace(index)))
+	if err := s.addManifest(config); err != nil {
+		return nil, err
+	}
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", s.serveFile)
@@ -123,9 +141,15 @@ func readProgram(config Config, client fs.FS) (map[string][]byte, error) {
 		return nil, err
 	}
 	texts.OfferWordings(languages, config.Manifest)
+	sizes := map[string]int{"whole.client": len(config.Manifest.Encode())}
+	for file, content := range files {
+		if name, compressed := strings.CutSuffix(file, ".br"); compressed {
+			sizes[name] += static.FromBrotli(nil, content).Size()
+		}
+	}
 	s, err := json.Marshal(settings{
 		Name: config.Manifest.Name, Vote: fmt.Sprintf("%x", config.Manifest.Hash), Bridge: config.Bridge,
-		Download: len(files["client.wasm.gz"]) + len(config.Manifest.Encode()), Texts: languages,
+		Client: config.client(), Folder: folderOf(config.Manifest), Sizes: sizes, Texts: languages,
 	})
 	files["settings.js"] = fmt.Appendf(nil, "export default %s;\n", s)
 	return files, err
@@ -146,8 +170,44 @@ const (
 	forASecond = "max-age=1"
 )
 
-func (s *Site) add(name, lifetime string, content []byte) {
-	s.files[name] = static.New(http.Header{"Content-Type": {contentTypes[path.Ext(name)]}, "Cache-Control": {lifetime}}, content)
+func headerOf(name, lifetime string) http.Header {
+	return http.Header{"Content-Type": {contentTypes[path.Ext(name)]}, "Cache-Control": {lifetime}}
+}
+
+func (s *Site) add(file, lifetime string, content []byte) {
+	if name, compressed := strings.CutSuffix(file, ".br"); compressed {
+		s.files[name] = static.FromBrotli(headerOf(name, lifetime), content)
+	} else {
+		s.files[name] = static.NewLasting(headerOf(name, lifetime), content)
+	}
+}
+
+func folderOf(m *federation.Manifest) string { return "vote/" + hex.EncodeToString(m.Hash[:8]) + "/" }
+
+// addManifest adds the whole, and a part under each id with which a code can start. They are mostly keys, so Brotli would gain little.
+func (s *Site) addManifest(config Config) error {
+	m := config.Manifest
+	whole := m.Encode()
+	s.files["manifest"] = static.New(headerOf("", forASecond), whole)
+	s.files[folderOf(m)+"manifest"] = static.New(headerOf("", forGood), whole)
+	if !config.inParts() {
+		return nil
+	}
+	parts, err := m.Parts()
+	if err != nil {
+		return err
+	}
+	for i, office := range m.Offices {
+		if !office.Municipal() {
+			continue
+		}
+		part := static.New(headerOf("", forGood), parts.Encode(i))
+		s.files[folderOf(m)+"parts/"+federation.FoldID(office.ID)] = part
+		for _, place := range office.Places {
+			s.files[folderOf(m)+"parts/"+federation.FoldID(place.ID)] = part
+		}
+	}
+	return nil
 }
 
 func (s *Site) serveFile(w http.ResponseWriter, r *http.Request) {

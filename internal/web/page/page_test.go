@@ -1,6 +1,7 @@
 package page
 
 import (
+	"crypto/rand"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -8,15 +9,17 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 )
 
 var manifest = federationtest.New(federationtest.Flat(1, 1)).Manifest
 
-func get(h http.Handler, path string) *httptest.ResponseRecorder {
-	response := httptest.NewRecorder()
-	h.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+func get(h http.Handler, path string, encodings ...string) *httptest.ResponseRecorder {
+	response, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil)
+	request.Header.Set("Accept-Encoding", strings.Join(encodings, ", "))
+	h.ServeHTTP(response, request)
 	return response
 }
 
@@ -38,10 +41,41 @@ func TestAnotherProgramHasOtherPaths(t *testing.T) {
 	}
 }
 
+// At 0.4 Mbit/s these bytes take 17.4 s, and the round trips take the rest of 20 s.
+func TestAllThatAVoterFetchesBeforeCastIsSmall(t *testing.T) {
+	t.Parallel()
+	const limit = 870_000
+	site, total := must.Get(New(Config{Manifest: federationtest.New(lanvale()).Manifest})), 0
+	for path := range site.files {
+		if path == "index.html" || strings.HasSuffix(path, "/parts/L3N0") || strings.HasPrefix(path, "program/") && !strings.HasSuffix(path, "whole.client") {
+			total += get(site, "/"+path, "br", "gzip").Body.Len()
+		}
+	}
+	if t.Log(total, "bytes"); total > limit || get(site, site.pathOf("casting.client")).Code != http.StatusOK {
+		t.Errorf("the page takes %d bytes, and the limit is %d with its client; is that generated?", total, limit)
+	}
+}
+
+func TestEveryCodeHasThePartOfItsOffice(t *testing.T) {
+	spec := federationtest.Flat(40, 40)
+	spec.Offices[1].Places = []federation.Place{{ID: "Is-le", Name: "The Isle", Voters: 10}}
+	m := federationtest.New(spec).Manifest
+	site, whole := must.Get(New(Config{Manifest: m})), must.Get(New(Config{Manifest: m, WholeManifest: true}))
+	for id, office := range map[string]int{"M0": 0, "M1": 1, "Is-le": 1} {
+		path := "/" + folderOf(m) + "parts/" + must.Get(federation.NewCredential(id, rand.Reader)).Issuer()
+		if part, err := federation.ParsePart(get(site, path).Body.Bytes(), m.Hash); err != nil || part.Office != office {
+			t.Errorf("%s: %+v, %v", id, part, err)
+		}
+		if get(whole, path).Code != http.StatusNotFound {
+			t.Errorf("a page with the whole manifest serves %s", path)
+		}
+	}
+}
+
 func TestFiles(t *testing.T) {
-	h := must.Get(New(Config{Manifest: manifest}))
-	for _, path := range []string{"/", h.pathOf("app.js"), h.pathOf("wasm_exec.js"), h.pathOf("client.wasm.gz"), "/manifest", h.pathOf("settings.js")} {
-		response := get(h, path)
+	h := must.Get(newSite(Config{Manifest: manifest}, buildClient(t)))
+	for _, path := range []string{"/", h.pathOf("app.js"), h.pathOf("wasm_exec.js"), h.pathOf("casting.client"), "/manifest", h.pathOf("settings.js")} {
+		response := get(h, path, "gzip")
 		header := response.Header()
 		if response.Code != http.StatusOK || response.Body.Len() == 0 || response.Body.Len() > 3_000_000 {
 			t.Errorf("%s: status %d, %d bytes", path, response.Code, response.Body.Len())

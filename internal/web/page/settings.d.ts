@@ -3,7 +3,9 @@ declare const settings: {
   name: string;
   vote: string;
   bridge: boolean;
-  download: number;
+  client: string;
+  folder: string;
+  sizes: Record<string, number>;
   /** By language, then by key. A language that only the questions have has no texts. */
   texts: Record<string, Record<string, string>>;
 };

@@ -3,8 +3,8 @@
 
 /** Every promise of the client is rejected with a Problem. */
 interface Client {
-  /** Returns the manifest's fingerprint. */
-  open(manifest: ArrayBuffer, prefix: string, shelf: Shelf, engine: Engine, scratch: () => Shelf): Promise<string>;
+  /** Returns the manifest's fingerprint. It downloads the part for an id, which is empty if there is none, or the whole for "". */
+  open(vote: string, download: (id: string) => Promise<ArrayBuffer>, prefix: string, shelf: Shelf, engine: Engine, scratch: () => Shelf): Promise<string>;
   /** Says where a code's vote stands, and gets ready for it until vote or leave is called. */
   signIn(code: string): Promise<Visit>;
   /** Says what is ticked so far, so that the ballots are ready by Cast. */
@@ -22,8 +22,11 @@ interface Client {
   collect(code: string, shelf: Shelf): Promise<void>;
   /** Puts the receipts of a Visit that is unkept into the wallet. */
   restore(code: string, shelf: Shelf, receipts: string): Promise<void>;
-  verify(receipts: string, code: string): Promise<Check[]>;
   wording(referendum: number, languages: string[]): Wording;
+}
+
+interface WholeClient extends Client {
+  verify(receipts: string, code: string): Promise<Check[]>;
 }
 
 /** Keeps bytes by name. Calls take effect in order, and a put is on the disk once its promise is fulfilled. */
@@ -112,5 +115,9 @@ declare class Go {
   run(instance: WebAssembly.Instance): Promise<void>;
 }
 
-/** Set by the client when it starts. */
+/** Set by a client when it starts. */
+declare var startedClient: Client;
+/** The one that casts, once it is open. */
 declare var referendumClient: Client;
+/** The one that was loaded beside it to check a count, which knows every question. */
+declare var checkingClient: WholeClient | undefined;

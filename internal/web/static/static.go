@@ -9,12 +9,15 @@ import (
 	"encoding/hex"
 	"io"
 	"maps"
+	"math/bits"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/andybalholm/brotli"
 
 	"referendum/internal/base/must"
 )
@@ -36,12 +39,42 @@ type form struct {
 
 // New returns a file that is served with a header. Neither may change afterwards.
 func New(header http.Header, content []byte) *File {
-	hash := sha256.Sum256(content)
+	return newFile(header, content, func() []byte { return content })
+}
+
+// NewLasting is New for a file that is served so often that Brotli repays its time.
+func NewLasting(header http.Header, content []byte) *File {
+	return New(header, content).withBrotli(sync.OnceValue(func() []byte { return Brotli(content, brotli.BestCompression) }))
+}
+
+// FromBrotli is NewLasting for content that [Brotli] has compressed already.
+func FromBrotli(header http.Header, compressed []byte) *File {
+	content := sync.OnceValue(func() []byte { return must.Get(io.ReadAll(brotli.NewReader(bytes.NewReader(compressed)))) })
+	return newFile(header, compressed, content).withBrotli(func() []byte { return compressed })
+}
+
+func newFile(header http.Header, source []byte, content func() []byte) *File {
+	hash := sha256.Sum256(source)
 	gzipped := sync.OnceValue(func() []byte {
-		return compress(content, func(to io.Writer) io.WriteCloser { return gzip.NewWriter(to) })
+		return compress(content(), func(to io.Writer) io.WriteCloser { return gzip.NewWriter(to) })
 	})
-	forms := []form{{"gzip", ".gz", gzipped}, {content: func() []byte { return content }}}
-	return &File{Hash: hex.EncodeToString(hash[:16]), header: header, forms: forms}
+	return &File{Hash: hex.EncodeToString(hash[:16]), header: header, forms: []form{{"gzip", ".gz", gzipped}, {content: content}}}
+}
+
+func (f *File) withBrotli(content func() []byte) *File {
+	f.forms = append([]form{{"br", ".br", content}}, f.forms...)
+	return f
+}
+
+// Size returns that of the content, uncompressed.
+func (f *File) Size() int { return len(f.forms[len(f.forms)-1].content()) }
+
+// Brotli compresses some content, at one of package brotli's qualities.
+func Brotli(content []byte, quality int) []byte {
+	window := min(max(bits.Len(uint(len(content))), 10), 24)
+	return compress(content, func(to io.Writer) io.WriteCloser {
+		return brotli.NewWriterOptions(to, brotli.WriterOptions{Quality: quality, LGWin: window})
+	})
 }
 
 func compress(content []byte, compressor func(io.Writer) io.WriteCloser) []byte {

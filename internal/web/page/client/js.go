@@ -4,9 +4,10 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"syscall/js"
+
+	"referendum/internal/base/plainjson"
 )
 
 // promised makes a JavaScript function that runs work on a goroutine, where it
@@ -75,13 +76,7 @@ func await(promise js.Value) (value js.Value, err error) {
 }
 
 // plain copies one of the types of views.go into JavaScript.
-func plain(v any) js.Value {
-	text, err := json.Marshal(v)
-	if err != nil {
-		panic(err) // those types hold only strings, numbers and lists
-	}
-	return js.Global().Get("JSON").Call("parse", string(text))
-}
+func plain(v any) js.Value { return plainjson.Value(v) }
 
 // bytesFrom copies an ArrayBuffer or a Uint8Array.
 func bytesFrom(value js.Value) []byte {

@@ -17,12 +17,12 @@ import (
 // cannot pin a key, so it trusts certificate authorities for the connection;
 // what the client acts on is still checked against the manifest.
 type network struct {
-	manifest *federation.Manifest
-	prefix   string // of a replica's address, to make its URL
+	manifests map[int]*federation.Manifest // by the office whose voters can use it
+	prefix    string                       // of a replica's address, to make its URL
 }
 
 func (n network) url(id federation.ReplicaID, path string) string {
-	return n.prefix + n.manifest.Replica(id).Address + path
+	return n.prefix + n.manifests[id.Office].Replica(id).Address + path
 }
 
 // Dial opens a WebSocket, whose request carries the first frame.

@@ -10,7 +10,6 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/protocol"
-	"referendum/record"
 	"referendum/voter"
 )
 
@@ -70,20 +69,6 @@ type progressView struct {
 	LastCall int64  `json:"lastCall"` // the first of the chosen questions, without any extension
 }
 
-type checkView struct {
-	Referendum int        `json:"referendum"`
-	Choice     *int       `json:"choice,omitempty"`
-	Standing   string     `json:"standing"`
-	Office     string     `json:"office"`
-	Seals      []sealView `json:"seals"`
-}
-
-type sealView struct {
-	Office   string `json:"office"`
-	Ballots  uint64 `json:"ballots"`
-	NoAnswer uint64 `json:"noAnswer"`
-}
-
 type problem struct {
 	Key    string `json:"key"`
 	Detail string `json:"detail"`
@@ -114,7 +99,7 @@ var errorKeys = map[error]string{
 	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign", voter.ErrNoQuestion: "foreign",
 	voter.ErrNoReceipt: "noReceipt", voter.ErrNotRecast: "notRecast", voter.ErrOldVote: "oldVote",
 	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", voter.ErrLocked: "locked", voter.ErrOtherCode: "otherCode",
-	api.ErrOtherVote: "otherVote", errStorage: "storage", errOwnOffice: "ownOffice",
+	api.ErrOtherVote: "otherVote", errStorage: "storage", errOwnOffice: "ownOffice", errDownload: "download",
 }
 
 func problemOf(err error) *problem {
@@ -196,28 +181,6 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 			Referendum: i, Opens: milliseconds(opens), LastCall: milliseconds(closes.Add(-m.Mixing.LastCall)), Closes: milliseconds(closes),
 			Hours: hours(i), Used: slices.Contains(enquiry.Voted, i), Held: slices.Contains(enquiry.Held, i), Result: answers[i],
 		})
-	}
-	return view
-}
-
-var standingNames = [...]string{
-	voter.Pending: "pending", voter.Counted: "counted", voter.Uncounted: "uncounted", voter.Withdrawn: "withdrawn", voter.BelowFloor: "belowFloor",
-}
-
-func checkViewOf(m *federation.Manifest, receipt *record.Receipt, found voter.Verification, err error) checkView {
-	view := checkView{Referendum: receipt.Cast.Referendum, Standing: standingNames[found.Standing], Office: m.Offices[found.Office].FullName(), Seals: []sealView{}}
-	switch {
-	case errors.Is(err, voter.ErrBroken):
-		view.Standing = "broken"
-	case receipt.Held() && found.Standing == voter.Pending && len(found.Seals) == 0: // the other texts call the ballot saved
-		view.Standing = "held"
-	case errors.Is(err, api.ErrOtherVote):
-		view.Standing = "otherVote"
-	case err != nil:
-		view.Standing = "unreachable"
-	}
-	for _, seal := range found.Seals {
-		view.Seals = append(view.Seals, sealView{m.Offices[seal.Office].FullName(), seal.Ballots(), seal.NoAnswer})
 	}
 	return view
 }

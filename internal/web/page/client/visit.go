@@ -4,13 +4,13 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"syscall/js"
 
 	"referendum/federation"
+	"referendum/internal/base/plainjson"
 	"referendum/voter"
 )
 
@@ -61,7 +61,11 @@ func (c *client) visitOf(code string) (*visit, error) {
 	if err != nil {
 		return nil, err
 	}
-	config, err := voter.NewConfig(c.manifest, credential)
+	m, err := c.manifestFor(credential)
+	if err != nil {
+		return nil, err
+	}
+	config, err := voter.NewConfig(m, credential)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +97,7 @@ func (v *visit) recall() ([]voter.Result, error) {
 		return nil, err
 	}
 	if refusals, err := v.refused.Load(); err == nil {
-		_ = json.Unmarshal(refusals, &v.refusals) // they are only an explanation, and mostly there are none
+		_ = plainjson.Unmarshal(refusals, &v.refusals) // they are only an explanation, and mostly there are none
 	}
 	saved, err := v.wallet.Load()
 	if err != nil {
@@ -138,12 +142,14 @@ func (v *visit) describe(ctx context.Context, results []voter.Result) visitView 
 
 // signIn takes a code, and says where its vote stands.
 func (c *client) signIn(args []js.Value) (any, error) {
+	left := c.left
 	v, err := c.visitOf(args[0].String())
 	if err != nil {
 		return nil, err
 	}
-	c.leave(nil)
-	c.booth = v
+	if c.left == left { // or else its voter has gone during a download
+		c.seat(v)
+	}
 	results, err := v.recall()
 	if err != nil {
 		return nil, err
@@ -159,11 +165,17 @@ func (c *client) signIn(args []js.Value) (any, error) {
 
 // leave forgets the code that was last signed in, and hangs up on its office.
 func (c *client) leave([]js.Value) any {
+	c.left++
+	c.seat(nil)
+	return nil
+}
+
+// seat gives the booth to a visit, or to nobody.
+func (c *client) seat(v *visit) {
 	if c.booth != nil {
 		c.booth.foyer.Close()
-		c.booth = nil
 	}
-	return nil
+	c.booth = v
 }
 
 // enquire takes the code of the voter at the screen, and asks its office again.

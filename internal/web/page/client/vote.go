@@ -5,13 +5,12 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"syscall/js"
 	"time"
 
-	"referendum/internal/base/must"
+	"referendum/internal/base/plainjson"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -140,7 +139,7 @@ func (c *client) restore(args []js.Value) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipts, err := voter.OpenReceipts(c.manifest, file)
+	receipts, err := voter.OpenReceipts(v.config.Manifest, file)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +164,7 @@ func (v *visit) conclude(results []voter.Result) error {
 	if len(refusals)+len(v.refusals) == 0 {
 		return nil
 	}
-	return v.refused.Save(must.Get(json.Marshal(refusals)))
+	return v.refused.Save(plainjson.Marshal(refusals))
 }
 
 func choicesFrom(pairs js.Value) voter.Choices {

@@ -8,7 +8,6 @@ import (
 	"syscall/js"
 	"time"
 
-	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
 )
@@ -42,22 +41,17 @@ func yield() {
 }
 
 // warmUp runs the client's cryptography while the voter types, until the browser has
-// optimised it. It also makes the generators that every stake needs.
-func (c *client) warmUp() {
+// optimised it.
+func warmUp() {
 	const rounds = 24
-	if !c.manifest.TakesVoters() {
-		return
-	}
-	round, stake := 0, shuffle.NewStake(c.manifest, shuffle.Tag{1}, rand.Reader, nil)
+	round := 0
 	inSlices(func() bool {
-		if round++; round > rounds {
-			return stake.Step()
-		}
 		key := sig.NewKey(sig.Random(rand.Reader))
 		sealed := sig.NewSealer(rand.Reader, sig.NewExchange(key.Seed()).Public).Seal(sig.Digest{}, make([]byte, 4096))
 		digest := sig.Hash(sig.Digest{}, "warm-up", sealed)
 		key.Public().Verify(digest, key.Sign(digest))
-		return true
+		round++
+		return round < rounds
 	})
 }
 

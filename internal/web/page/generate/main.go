@@ -1,49 +1,68 @@
-// Command generate compiles the voting page's client into the directory that
+// Command generate compiles the voting page's clients into the directory that
 // it is given. The same source and Go release always give the same bytes, so
 // anyone can check the committed copy.
 package main
 
 import (
-	"bytes"
-	"compress/gzip"
+	"flag"
 	"fmt"
+	"go/version"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
+
+	"github.com/andybalholm/brotli"
+	"golang.org/x/sync/errgroup"
+
+	"referendum/internal/web/static"
 )
 
-// maxSize keeps the page usable over a poor mobile connection.
-const maxSize = 3_000_000
+// A client is one build of the page's client.
+type client struct{ name, tags string }
+
+// Every voter waits for the first. The second can also check a count.
+var clients = []client{{"casting", "casting"}, {"whole", ""}}
+
+var quick = flag.Bool("quick", false, "compress in a moment and not in half a minute, for tests")
 
 func main() {
 	log.SetFlags(0)
-	if len(os.Args) != 2 {
-		log.Fatal("usage: generate DIRECTORY")
+	if flag.Parse(); flag.NArg() != 1 {
+		log.Fatal("usage: generate [-quick] DIRECTORY")
 	}
-	if err := generate(os.Args[1]); err != nil {
+	var group errgroup.Group
+	for _, c := range clients {
+		group.Go(func() error { return writeClient(flag.Arg(0), c) })
+	}
+	group.Go(func() error { return writeLoader(flag.Arg(0)) })
+	if err := group.Wait(); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func generate(dir string) error {
-	client, err := compile()
+func writeClient(dir string, c client) error {
+	compiled, err := compile(c)
 	if err != nil {
 		return err
 	}
-	var packed bytes.Buffer
-	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestCompression) // the level is valid
-	_, _ = packer.Write(client)                                     // a buffer takes everything
-	if err := packer.Close(); err != nil {
-		return err
+	m := parseModule(compiled)
+	memory := m.memory()
+	if version.Lang(runtime.Version()) == knownLayout {
+		blankTraceTables(memory)
 	}
-	if packed.Len() > maxSize {
-		return fmt.Errorf("the client takes %d bytes compressed, and the limit is %d", packed.Len(), maxSize)
+	m.setMemory(memory)
+	quality := brotli.BestCompression
+	if *quick {
+		quality = brotli.BestSpeed
 	}
-	if err := os.WriteFile(filepath.Join(dir, "client.wasm.gz"), packed.Bytes(), 0o644); err != nil {
-		return err
-	}
+	return os.WriteFile(filepath.Join(dir, c.name+".client.br"), static.Brotli(pack(m), quality), 0o644)
+}
+
+// writeLoader names the Go release in the loader's first line, so that anyone can build the same bytes.
+func writeLoader(dir string) error {
 	// The loader must come from the release that compiled the client.
 	root, err := goCommand("env", "GOROOT").Output()
 	if err != nil {
@@ -53,17 +72,17 @@ func generate(dir string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, "wasm_exec.js"), loader, 0o644)
+	return os.WriteFile(filepath.Join(dir, "wasm_exec.js"), fmt.Appendf(nil, "// From %s.\n%s", runtime.Version(), loader), 0o644)
 }
 
-func compile() ([]byte, error) {
+func compile(c client) ([]byte, error) {
 	scratch, err := os.MkdirTemp("", "referendum-client")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(scratch)
 	file := filepath.Join(scratch, "client.wasm")
-	build := goCommand("build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", file, "referendum/internal/web/page/client")
+	build := goCommand("build", "-trimpath", "-buildvcs=false", "-tags="+c.tags, "-ldflags=-s -w -buildid=", "-o", file, "referendum/internal/web/page/client")
 	if err := build.Run(); err != nil {
 		return nil, err
 	}

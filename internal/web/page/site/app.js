@@ -1,6 +1,6 @@
 // Starts the page. Each module imports only those in the rows above its own:
 //
-//   dom, texts, shelf, engine, client   nodes, words, storage, cryptography, and the WebAssembly client
+//   dom, texts, shelf, engine, unpack, client   nodes, words, storage, cryptography, and the WebAssembly client
 //   pads, turns                 erasable secrets, and which tab may act
 //   ledger                      the list of votes that the tabs share
 //   casting                     votes that were cast, and go on whatever the screen shows

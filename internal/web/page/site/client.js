@@ -1,11 +1,12 @@
-// Loads the client and the manifest. Every visitor asks for the same files, so
-// whoever serves the page learns nothing of their office or their code.
+// Loads the client, which asks for the manifest or for an office's part of it. Most pages start with
+// a small client that can only cast, and load the whole one when a voter checks a count.
 
 import { element, part } from "./dom.js";
 import { engine } from "./engine.js";
 import settings from "./settings.js";
 import { scratchShelf, shelf } from "./shelf.js";
 import { text } from "./texts.js";
+import { unpack } from "./unpack.js";
 
 /** @type {Promise<void> | undefined} */
 let loading;
@@ -13,6 +14,10 @@ let loading;
 let onLoad;
 /** @type {Client | undefined} */
 let loaded;
+/** @type {Promise<WholeClient> | undefined} */
+let loadingWhole;
+
+const wholeName = "whole.client";
 
 /** @param {typeof onLoad} then is called once, even if only a later try succeeds */
 export async function loadClient(then) {
@@ -36,21 +41,42 @@ export async function client() {
 }
 
 async function load() {
-  const bar = element("progress", { id: "loaded", max: `${settings.download}`, value: "0" });
-  part("loading").replaceChildren(element("label", { for: "loaded", class: "quiet" }, text("loading")), bar);
+  const { started, fingerprint } = await start(settings.client);
+  globalThis.referendumClient = loaded = started;
+  onLoad(fingerprint);
+}
+
+/** Waits for a client that can check a count. */
+export async function wholeClient() {
+  if (settings.client === wholeName) return /** @type {WholeClient} */ (await client());
+  loadingWhole ??= start(wholeName).then(({ started }) => (globalThis.checkingClient = /** @type {WholeClient} */ (started)), (error) => {
+    loadingWhole = undefined;
+    throw error;
+  });
+  return await loadingWhole;
+}
+
+/** @param {string} name */
+async function start(name) {
+  const bar = element("progress", { id: "loaded", max: `${settings.sizes[name]}`, value: "0" });
+  const label = element("label", { for: "loaded", class: "quiet" }, text(name === settings.client ? "loading" : "loading.check"));
+  part("loading").replaceChildren(label, bar);
+  /** @param {string} id */
+  const manifest = (id) => download(settings.folder + (id ? `parts/${id}` : "manifest"), bar);
   const go = new Go();
   unchainTimers(go);
-  const [manifest, { instance }] = await Promise.all([
-    download("manifest", bar).then((body) => new Response(body).arrayBuffer()),
-    download(new URL("client.wasm.gz", import.meta.url).href, bar).then((body) => WebAssembly.instantiateStreaming(
-      new Response(body?.pipeThrough(new DecompressionStream("gzip")), { headers: { "Content-Type": "application/wasm" } }), go.importObject)),
-  ]).catch((error) => {
+  try {
+    const packed = await download(new URL(name, import.meta.url).href, bar);
+    const { instance } = await WebAssembly.instantiate(unpack(new Uint8Array(packed)), go.importObject);
+    void go.run(instance); // it sets startedClient before it first waits
+    const started = startedClient, prefix = settings.bridge ? new URL("bridge/", location.href).href : "https://";
+    return { started, fingerprint: await started.open(settings.vote, manifest, prefix, shelf, engine, scratchShelf) };
+  } catch (error) {
     throw { key: "download", detail: String(error) };
-  }).finally(() => part("loading").replaceChildren());
-  void go.run(instance); // it sets referendumClient before it first waits
-  const fingerprint = await referendumClient.open(manifest, settings.bridge ? new URL("bridge/", location.href).href : "https://", shelf, engine, scratchShelf);
-  loaded = referendumClient;
-  onLoad(fingerprint);
+  } finally {
+    label.remove();
+    bar.remove();
+  }
 }
 
 /**
@@ -79,16 +105,18 @@ function unchainTimers(go) {
 }
 
 /**
+ * Returns a file, which is empty if the server has none of that name.
  * @param {string} name
  * @param {HTMLProgressElement} bar
  */
 async function download(name, bar) {
   const response = await fetch(name);
+  if (response.status === 404) return new ArrayBuffer(0);
   if (!response.ok) throw new Error(`${name}: ${response.status}`);
-  return response.body?.pipeThrough(new TransformStream({
+  return await new Response(response.body?.pipeThrough(new TransformStream({
     transform(chunk, output) {
       bar.value += chunk.length;
       output.enqueue(chunk);
     },
-  }));
+  }))).arrayBuffer();
 }

@@ -2,7 +2,7 @@
 
 import { admit, booth, go, visitInBooth } from "./booth.js";
 import { carryOn, cast, collect, dismiss, restore, withdraw } from "./casting.js";
-import { client } from "./client.js";
+import { client, wholeClient } from "./client.js";
 import { redraw, shown } from "./dom.js";
 
 /** The problems after which another try can succeed. */
@@ -153,7 +153,7 @@ export async function watchHours() {
  */
 export async function check(receipts) {
   const voter = booth;
-  const checks = await (await client()).verify(receipts, voter.code);
+  const checks = await (await wholeClient()).verify(receipts, voter.code);
   if (voter !== booth) return;
   booth.checked = { receipts, checks };
   go("checked");

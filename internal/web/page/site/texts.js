@@ -56,10 +56,9 @@ function format(value) {
   return value.toLocaleString(locale, { dateStyle: "medium", timeStyle: value.getSeconds() ? "medium" : "short" });
 }
 
-/** Has the browser load what it needs for dates, numbers and languages, while nobody waits for that. */
+/** Has the browser load what it needs for dates and numbers, while nobody waits for that. */
 export function warmTexts() {
   [new Date(), 0].forEach(format);
-  wordingOf(0);
 }
 
 /** @param {unknown} error a Problem, or whatever the browser threw */
@@ -71,7 +70,7 @@ export function explain(error) {
 
 /** @param {number} referendum */
 export function wordingOf(referendum) {
-  return (wordings[`${language} ${referendum}`] ??= referendumClient.wording(referendum, [language, ...navigator.languages]));
+  return (wordings[`${language} ${referendum}`] ??= (globalThis.checkingClient ?? referendumClient).wording(referendum, [language, ...navigator.languages]));
 }
 
 /**
