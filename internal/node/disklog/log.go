@@ -19,11 +19,12 @@ import (
 // The kinds of record in the log file.
 const (
 	recordState   = 1
-	recordEntry   = 2
+	recordBare    = 2 // an entry without its link, as releases up to 0.8.0 wrote it
 	recordMark    = 3 // all before it had been synced when it was written
 	recordVouch   = 4 // releases up to 0.8.0 wrote it; it means nothing now
 	recordTenures = 5
 	recordRest    = 6 // the process was stopped in good order
+	recordEntry   = 7
 )
 
 var mark = Record{Head: []byte{recordMark}}
@@ -38,10 +39,15 @@ type State struct {
 	Whole      bool // false from a known loss of data until its repair
 }
 
+// A Link is a hash of an entry and all before it, which is costly to work out. It lies in the entry's own
+// record, behind the records of those others. So it cannot be stale, and a start need only check the checksum.
+type Link = [32]byte
+
 // An Observer keeps what the log's owner derives from its records.
 type Observer interface {
 	// NoteEntry is shown each entry that is loaded or put, which replaces those from its index on. It must not keep data.
-	NoteEntry(at Position, data []byte)
+	// It returns the entry's link, and is given that too, unless the file does not have it.
+	NoteEntry(at Position, data []byte, stored *Link) Link
 	// LoadTenures reads what was given to [Log.PutTenures], for each such record in turn.
 	LoadTenures(*wire.Reader)
 }
@@ -55,7 +61,7 @@ type Log struct {
 	state    State
 	rested   bool // when the file was opened, its last record said so
 	history  History
-	places   []Place // of the entry with index i, at i-1
+	places   []EntryPlace // of the entry with index i, at i-1
 
 	recent      []*pb.Entry // the last entries, at least all that are not synced
 	recentBytes int
@@ -101,8 +107,8 @@ func stateRecord(s State) Record {
 	return Record{Head: wire.AppendBool(wire.AppendU64(wire.AppendU64([]byte{recordState}, s.Term), s.Vote), s.Whole)}
 }
 
-func entryRecord(e *pb.Entry) Record {
-	return Record{Head: AppendPosition([]byte{recordEntry}, PositionOf(e)), Body: e.GetData()}
+func entryRecord(e *pb.Entry, link Link) Record {
+	return Record{Head: append(AppendPosition([]byte{recordEntry}, PositionOf(e)), link[:]...), Body: e.GetData()}
 }
 
 // PositionOf returns an entry's term and index.
@@ -157,9 +163,10 @@ func (l *Log) loadRecord(payload []byte, at Place) error {
 	case recordMark:
 		l.marked = at.Offset
 		return r.Done()
-	case recordEntry:
-		if p := ReadPosition(r); r.Err() == nil && l.history.admits(p) {
-			l.index(p, at, r.Rest())
+	case recordEntry, recordBare:
+		if p, link, data := readEntry(kind, r); r.Err() == nil && l.history.admits(p) {
+			l.observer.NoteEntry(p, data, link)
+			l.index(p, at, data)
 		} else {
 			r.Fail("an entry is out of order")
 		}
@@ -169,10 +176,18 @@ func (l *Log) loadRecord(payload []byte, at Place) error {
 	return r.Err()
 }
 
+// readEntry reads the rest of an entry's record of some kind.
+func readEntry(kind int, r *wire.Reader) (p Position, link *Link, data []byte) {
+	if p = ReadPosition(r); kind == recordEntry {
+		link = new(Link)
+		r.Fill(link[:])
+	}
+	return p, link, r.Rest()
+}
+
 func (l *Log) index(p Position, at Place, data []byte) {
-	l.observer.NoteEntry(p, data)
 	l.history = l.history.put(p)
-	l.places = append(l.places[:p.Index-1], at)
+	l.places = append(l.places[:p.Index-1], EntryPlace{at.Offset, int32(at.Size), int32(len(data))})
 }
 
 // queue adds a record to the next write. A write starts only after the one
@@ -203,7 +218,8 @@ func (l *Log) Put(entries ...*pb.Entry) {
 		}
 		l.recent = append(l.recent, e)
 		l.recentBytes += len(e.GetData())
-		l.index(PositionOf(e), l.queue(entryRecord(e)), e.GetData())
+		link := l.observer.NoteEntry(PositionOf(e), e.GetData(), nil)
+		l.index(PositionOf(e), l.queue(entryRecord(e, link)), e.GetData())
 	}
 }
 
@@ -261,7 +277,7 @@ func (l *Log) BeginWrite() (write func() error, finish func()) {
 func (l *Log) Release(applied uint64) {
 	for len(l.recent) > 0 {
 		e := l.recent[0]
-		if l.places[e.GetIndex()-1].Offset >= l.synced || e.GetIndex() > applied && l.recentBytes <= maxRecent {
+		if l.places[e.GetIndex()-1].offset >= l.synced || e.GetIndex() > applied && l.recentBytes <= maxRecent {
 			return
 		}
 		l.recentBytes -= len(e.GetData())
@@ -292,21 +308,34 @@ func (l *Log) Entry(index uint64) (*pb.Entry, error) {
 	if len(l.recent) > 0 && index >= l.recent[0].GetIndex() {
 		return l.recent[index-l.recent[0].GetIndex()], nil
 	}
-	return l.readAt(l.places[index-1])
+	return l.ReadAt(l.PlaceOf(index))
 }
 
-// EntryReader returns a function that reads a synced entry from the file. Any goroutine may call it, at any time.
-func (l *Log) EntryReader(index uint64) func() (*pb.Entry, error) {
-	at := l.places[index-1]
-	return func() (*pb.Entry, error) { return l.readAt(at) }
+// An EntryPlace is where an entry's record lies in the file. Its data come last.
+type EntryPlace struct {
+	offset         int64
+	size, dataSize int32
 }
 
-// readAt touches nothing but the file, so it is safe on any goroutine.
-func (l *Log) readAt(at Place) (*pb.Entry, error) {
-	payload, err := l.file.Read(at)
+// PlaceOf returns the place of one of the log's entries.
+func (l *Log) PlaceOf(index uint64) EntryPlace { return l.places[index-1] }
+
+// ReadAt reads a synced entry. It touches nothing but the file, so any goroutine may call it, at any time.
+func (l *Log) ReadAt(at EntryPlace) (*pb.Entry, error) {
+	payload, err := l.file.Read(Place{at.offset, int64(at.size)})
 	if err != nil {
 		return nil, err
 	}
-	r := wire.NewReader(payload[1:])
-	return NewEntry(ReadPosition(r), r.Rest()), nil
+	p, _, data := readEntry(int(payload[0]), wire.NewReader(payload[1:]))
+	return NewEntry(p, data), nil
+}
+
+// PeekAt is ReadAt for a part of the entry's data. It cannot tell whether that is damaged.
+func (l *Log) PeekAt(at EntryPlace, offset, size int) ([]byte, error) {
+	if offset+size > int(at.dataSize) {
+		return nil, l.file.Wrap(fmt.Errorf("the entry at byte %d has fewer than %d bytes", at.offset, offset+size))
+	}
+	part := make([]byte, size)
+	_, err := l.file.file.ReadAt(part, at.offset+int64(at.size-at.dataSize)+int64(offset))
+	return part, l.file.Wrap(err)
 }

@@ -1,6 +1,7 @@
 package disklog_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -20,8 +21,13 @@ var manifest = federationtest.New(federationtest.Flat(40)).Manifest
 // entries is an observer that keeps the data of the log's entries.
 type entries []string
 
-func (e *entries) NoteEntry(at disklog.Position, data []byte) {
+func (e *entries) NoteEntry(at disklog.Position, data []byte, stored *disklog.Link) disklog.Link {
 	*e = append((*e)[:at.Index-1], string(data))
+	link := sha256.Sum256(fmt.Appendf(nil, "%q", *e))
+	if stored != nil && *stored != link {
+		panic("the stored link is that of another log")
+	}
+	return link
 }
 func (e *entries) LoadTenures(in *wire.Reader) { in.Rest() }
 

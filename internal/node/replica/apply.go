@@ -3,7 +3,6 @@ package replica
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"referendum/internal/node/disklog"
 	"referendum/internal/node/witness"
 )
 
@@ -27,10 +26,10 @@ func (r *Replica) applyNext() (size int) {
 	examined := r.examinations.take()
 	e.Finding = examined.finding
 	effect := r.machine.Judge(e)
-	r.applied, r.appliedTerm, e.Finding = e.Index, e.Term, nil
+	r.applied, r.appliedTerm, e.Finding, e.Stored = e.Index, e.Term, nil, r.stored(e.Index)
 	r.machine.Apply(e, effect)
 	r.took(Commit, examined.began)
-	r.saveEffect(disklog.Position{Term: e.Term, Index: e.Index}, effect)
+	r.saveEffect(r.log.head(e.Index), effect)
 	r.announce()
 	if next+1 == uint64(len(entries)) {
 		r.toApply[0], r.toApply = nil, r.toApply[1:]

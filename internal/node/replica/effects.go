@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"referendum/internal/base/smallset"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -34,35 +36,55 @@ const (
 	replayed
 )
 
+// linkedEffect is the first byte of a record. Up to release 0.8.0 that was the term's, which is zero.
+const linkedEffect = 2
+
 // A savedEffect is the payload of one record.
 type savedEffect struct {
-	disklog.Position
-	effect []byte
+	chain.Head // of its entry. Releases up to 0.8.0 saved no hash
+	effect     []byte
 }
 
-// readEffects reads about limit bytes of effects, and reports whether more may
-// follow.
-func (f *effectFile) readEffects(s *disklog.Scanner, limit int64) (effects []savedEffect, more bool, err error) {
-	for end := s.Offset() + limit; s.Offset() < end; {
+func parseEffect(payload []byte) (saved savedEffect, _ error) {
+	r := wire.NewReader(payload)
+	if payload[0] == 0 {
+		saved.Position = disklog.ReadPosition(r)
+	} else {
+		r.Version(linkedEffect)
+		saved.Head = chain.ReadHead(r)
+	}
+	saved.effect = r.Rest()
+	return saved, r.Err()
+}
+
+// A helping is the effects that one turn replays.
+type helping struct {
+	effects []savedEffect
+	ends    []int64 // of their records
+	more    bool    // may follow
+}
+
+func (f *effectFile) readHelping(s *disklog.Scanner) (h helping, _ error) {
+	for end := s.Offset() + replayBytes; s.Offset() < end; {
 		payload, err := s.Next(nil)
 		if payload == nil {
-			return effects, false, f.file.Wrap(err)
+			return h, f.file.Wrap(err)
 		}
-		r := wire.NewReader(payload)
-		effects = append(effects, savedEffect{Position: disklog.ReadPosition(r), effect: r.Rest()})
-		if r.Err() != nil {
-			return nil, false, f.file.Wrap(r.Err())
+		saved, err := parseEffect(payload)
+		if err != nil {
+			return h, f.file.Wrap(err)
 		}
+		h.effects, h.ends = append(h.effects, saved), append(h.ends, s.Offset())
 	}
-	return effects, true, nil
+	h.more = true
+	return h, nil
 }
 
 // last returns the last entry that has a saved effect.
 func (f *effectFile) last() (last disklog.Position, err error) {
-	for s, more := f.file.Scan(), true; more; {
-		var effects []savedEffect
-		if effects, more, err = f.readEffects(s, replayBytes); len(effects) > 0 {
-			last = effects[len(effects)-1].Position
+	for s, h := f.file.Scan(), (helping{more: true}); h.more; {
+		if h, err = f.readHelping(s); len(h.effects) > 0 {
+			last = h.effects[len(h.effects)-1].Position
 		}
 	}
 	return last, err
@@ -95,7 +117,7 @@ func (r *Replica) mayHaveSignatures() bool {
 func (r *Replica) replayOnce() {
 	switch r.effects.replay {
 	case unread, unsound:
-		r.effects.replay = replaying
+		r.effects.replay, r.effects.end = replaying, r.effects.file.Start()
 		r.replay(r.effects.file.Scan())
 	case replaying:
 	case replayed:
@@ -105,34 +127,45 @@ func (r *Replica) replayOnce() {
 	}
 }
 
-// replay applies the saved effects, some in each turn.
+// replay applies the saved effects, some in each turn, while it reads the next.
 func (r *Replica) replay(s *disklog.Scanner) {
-	var effects []savedEffect
-	var more bool
+	var h helping
 	r.work(func() (err error) {
-		effects, more, err = r.effects.readEffects(s, replayBytes)
+		h, err = r.effects.readHelping(s)
 		return err
 	}, func() {
-		for _, saved := range effects {
-			if saved.Index != r.applied+1 || !r.log.History().Holds(saved.Position) {
-				r.fail(fmt.Errorf("entry %d was applied here and no replica has it now: "+
-					"a majority of the office's disks has lost data", saved.Index))
-				return
-			}
-			r.applied, r.appliedTerm = saved.Index, saved.Term
-			r.machine.Apply(Entry{Index: saved.Index, Term: saved.Term}, saved.effect)
-		}
-		if more {
-			r.replay(s)
+		if r.effects.replay != replaying {
 			return
 		}
-		r.effects.end, r.effects.replay = s.Offset(), replayed
-		r.replayOnce()
+		if h.more {
+			r.replay(s)
+		}
+		if all := r.applySaved(h); !all || !h.more {
+			r.effects.replay = replayed
+			r.replayOnce()
+		}
 	})
 }
 
-func (r *Replica) saveEffect(p disklog.Position, effect []byte) {
-	r.effects.queued = append(r.effects.queued, disklog.Record{Head: disklog.AppendPosition(nil, p), Body: effect})
+// applySaved reports false if it has come to an effect of another log. That entry and all later ones are then judged anew.
+func (r *Replica) applySaved(h helping) (all bool) {
+	for i, saved := range h.effects {
+		if saved.Index != r.applied+1 || !r.log.History().Holds(saved.Position) {
+			must(fmt.Errorf("entry %d was applied here and no replica has it now: "+
+				"a majority of the office's disks has lost data", saved.Index))
+		}
+		if saved.Hash != (sig.Digest{}) && !r.log.has(saved.Head) {
+			r.host.Log().Warn("the saved effects are those of another log, so the entries are checked again", "from_entry", saved.Index)
+			return false
+		}
+		r.applied, r.appliedTerm, r.effects.end = saved.Index, saved.Term, h.ends[i]
+		r.machine.Apply(Entry{Index: saved.Index, Term: saved.Term, Stored: r.stored(saved.Index)}, saved.effect)
+	}
+	return true
+}
+
+func (r *Replica) saveEffect(of chain.Head, effect []byte) {
+	r.effects.queued = append(r.effects.queued, disklog.Record{Head: of.Append([]byte{linkedEffect}), Body: effect})
 	r.writeEffectsSoon()
 }
 

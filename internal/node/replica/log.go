@@ -23,9 +23,13 @@ type diskLog struct {
 }
 
 // NoteEntry implements [disklog.Observer].
-func (l *diskLog) NoteEntry(at disklog.Position, data []byte) {
-	l.hashes = append(l.hashes[:at.Index-1], l.keys.Extend(l.head(at.Index-1), at.Term, data).Hash)
+func (l *diskLog) NoteEntry(at disklog.Position, data []byte, link *disklog.Link) disklog.Link {
+	if link == nil {
+		link = new(disklog.Link(l.keys.Extend(l.head(at.Index-1), at.Term, data).Hash))
+	}
+	l.hashes = append(l.hashes[:at.Index-1], *link)
 	l.lists, l.leaders = l.lists.Put(at.Index, data), l.leaders.Put(at, data)
+	return *link
 }
 
 // view returns the log as the rule sees it. It is good until the log changes.

@@ -199,6 +199,28 @@ func TestRewoundMajorityIsNoticedByEffects(t *testing.T) {
 	}
 }
 
+// Two trials under one manifest have other entries at the same positions, and their files are mixed up.
+func TestEffectsOfAnotherLogAreNotApplied(t *testing.T) {
+	var images [2]world.Image
+	var g *group
+	for trial, last := range []string{"b", "c"} {
+		g = newGroup(t, 1, 3)
+		g.commit("a", last)
+		g.Run(2 * time.Second)
+		images[trial] = g.machines[1].Disk.Image()
+	}
+	images[1][disklog.EffectsFile] = images[0][disklog.EffectsFile]
+	g.machines[1].Disk.Restore(images[1])
+	for _, want := range []int{1, 0} {
+		g.machines[1].Start()
+		g.settle()
+		if g.Run(2 * time.Second); g.node(1).judged != want {
+			t.Errorf("%d entries are judged, want %d", g.node(1).judged, want)
+		}
+		g.machines[1].Kill()
+	}
+}
+
 func TestRestartJudgesNothingAgain(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a", "b", "c")

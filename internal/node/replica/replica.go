@@ -50,6 +50,8 @@ type Entry struct {
 	Data []byte
 	// Finding is what the [Examiner] found, if anything. Only Judge gets it.
 	Finding any
+	// Stored reads the data again, so that a machine need not keep them. Only Apply gets it, in a replay too.
+	Stored Stored
 }
 
 // A Machine is the state that the log builds. It sees every entry once, in
@@ -302,23 +304,6 @@ func (r *Replica) machineStatus() Status {
 	s.Applied, s.AppliedTerm = r.applied, r.appliedTerm
 	s.Waiting, s.Alarm = r.withOtherReleases(r.waitsFor()), r.alarmText()
 	return s
-}
-
-// Entry returns a function that reads an applied entry's data from the disk.
-// The function may be called at any time, outside any turn. If it finds damage,
-// the replica stops at its next turn, and repairs itself when started again.
-func (r *Replica) Entry(index uint64) func() ([]byte, error) {
-	if index == 0 || index > r.applied {
-		return func() ([]byte, error) { return nil, fmt.Errorf("entry %d is not applied", index) }
-	}
-	read := r.log.EntryReader(index)
-	return func() ([]byte, error) {
-		e, err := read()
-		if err != nil {
-			r.readErr.Store(&err)
-		}
-		return e.GetData(), err
-	}
 }
 
 // Err returns the error that stopped the replica. A stopped replica sends,

@@ -19,6 +19,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/proc"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/keyring"
@@ -129,8 +130,12 @@ type scribe struct {
 	end     int64 // of the effects
 }
 
-func (*scribe) NoteEntry(disklog.Position, []byte) {}
-func (*scribe) LoadTenures(*wire.Reader)           {}
+// NoteEntry gives every entry the same link, since no keeper will see it.
+func (*scribe) NoteEntry(disklog.Position, []byte, *disklog.Link) disklog.Link {
+	return disklog.Link{1}
+}
+
+func (*scribe) LoadTenures(*wire.Reader) {}
 
 func openScribe(d *setup.Directory) *scribe {
 	s, disk := new(scribe), disklog.Dir(d.DataDir())
@@ -162,7 +167,7 @@ func (s *scribe) sync() {
 }
 
 func (s *scribe) saveEffect(effect []byte) {
-	record := disklog.Record{Head: disklog.AppendPosition(nil, s.log.History().Last()), Body: effect}
+	record := disklog.Record{Head: chain.Head{Position: s.log.History().Last(), Hash: disklog.Link{1}}.Append([]byte{2}), Body: effect}
 	must.Do(s.effects.Write(s.end, []disklog.Record{record}))
 	s.end += record.Size()
 }
