@@ -18,15 +18,22 @@ type Repeat struct {
 }
 
 // Opened is the envelopes that a lane's batches have opened, each with its batch's [Batch.First].
-// Offices and auditors both keep one, so both follow the same rule.
 type Opened map[Stub]int
 
 // Repeats returns the envelopes of a holder's mix that must stay shut. All earlier batches must have been added.
-func (o Opened) Repeats(deposits *Mix) (repeats []Repeat) {
-	for i, face := range deposits.Faces {
+func (o Opened) Repeats(deposits *Mix) []Repeat {
+	return deposits.Repeats(func(stub Stub) (first int, opened bool) {
+		first, opened = o[stub]
+		return first, opened
+	})
+}
+
+// Repeats is [Opened.Repeats] for whoever keeps the opened envelopes in another form.
+func (m *Mix) Repeats(openedBy func(Stub) (first int, opened bool)) (repeats []Repeat) {
+	for i, face := range m.Faces {
 		var stub Stub
 		copy(stub[:], face) // the mix may be unchecked
-		if first, opened := o[stub]; opened {
+		if first, opened := openedBy(stub); opened {
 			repeats = append(repeats, Repeat{i, first})
 		}
 	}
@@ -35,9 +42,17 @@ func (o Opened) Repeats(deposits *Mix) (repeats []Repeat) {
 
 // Add notes the envelopes that a checked transcript has opened.
 func (o Opened) Add(t *Transcript) {
-	for _, i := range t.fresh() {
-		o[Stub(t.Deposits.Faces[i])] = t.Batch.First
+	for _, stub := range t.Opens() {
+		o[stub] = t.Batch.First
 	}
+}
+
+// Opens returns the envelopes that a checked transcript has opened.
+func (t *Transcript) Opens() (stubs []Stub) {
+	for _, i := range t.fresh() {
+		stubs = append(stubs, Stub(t.Deposits.Faces[i]))
+	}
+	return stubs
 }
 
 // Earlier returns the first positions of the batches that the repeats name, in ascending order.

@@ -49,8 +49,8 @@ func (t *Transcript) fresh() (indexes []int) {
 }
 
 func (t *Transcript) inputs() (inputs []input) {
-	for _, i := range t.fresh() {
-		inputs = append(inputs, input{stub: Stub(t.Deposits.Faces[i])})
+	for _, stub := range t.Opens() {
+		inputs = append(inputs, input{stub: stub})
 	}
 	return inputs
 }

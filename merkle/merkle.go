@@ -23,15 +23,63 @@ func LeafHash(entry []byte) Hash { return tlog.RecordHash(entry) }
 
 // A Tree is immutable and safe for concurrent use.
 type Tree struct {
+	size   int
 	levels [][]Hash // levels[l][i] is the root of the i-th complete subtree of 2^l leaves
 	edges  []*Hash  // edges[l] is the root of the leaves right of those, or nil if there are none
 	root   Hash
+	leaves Leaves // only in a tree that lacks its lowest levels
 }
+
+// Leaves fills a slice with the hashes of the leaves from some index on. It is safe for concurrent use.
+type Leaves func(first int, into []Hash)
+
+// omittedLevels is how many levels [Over] does not keep.
+const omittedLevels = 4
 
 // New returns the tree with the given leaf hashes, and keeps the slice.
 func New(leaves []Hash) *Tree {
-	t := &Tree{levels: [][]Hash{leaves}, root: sha256.Sum256(nil)}
-	for below := leaves; len(below) > 1; {
+	t := &Tree{size: len(leaves), levels: [][]Hash{leaves}}
+	t.complete()
+	return t
+}
+
+// Over returns the tree of so many leaves, which the caller keeps. It takes 4 bytes
+// for each where New takes 64, and a leaf's proof costs it a dozen hashes.
+func Over(size int, leaves Leaves) *Tree {
+	t, lowest := &Tree{size: size, leaves: leaves}, make([]Hash, size>>omittedLevels)
+	Spread(size, func(from, to int) {
+		for i := from >> omittedLevels; i < to>>omittedLevels; i++ {
+			lowest[i] = t.rehash(omittedLevels, i)
+		}
+	})
+	t.levels = append(make([][]Hash, omittedLevels), lowest)
+	t.complete()
+	return t
+}
+
+// rehash works out the root of the i-th subtree of 2^l leaves, for a level up to the lowest that is kept.
+func (t *Tree) rehash(l, i int) Hash {
+	hashes := make([]Hash, 1<<l)
+	t.leaves(i<<l, hashes)
+	for n := len(hashes) / 2; n > 0; n /= 2 {
+		for j := range n {
+			hashes[j] = tlog.NodeHash(hashes[2*j], hashes[2*j+1])
+		}
+	}
+	return hashes[0]
+}
+
+// node returns the root of the i-th complete subtree of 2^l leaves.
+func (t *Tree) node(l, i int) *Hash {
+	if t.leaves != nil && l < omittedLevels {
+		return new(t.rehash(l, i))
+	}
+	return &t.levels[l][i]
+}
+
+// complete adds all that is above the levels so far.
+func (t *Tree) complete() {
+	for below := t.levels[len(t.levels)-1]; len(below) > 1; {
 		level := make([]Hash, len(below)/2)
 		Spread(len(level), func(from, to int) {
 			for i := from; i < to; i++ {
@@ -42,20 +90,19 @@ func New(leaves []Hash) *Tree {
 	}
 	// A level of odd length leaves its last subtree to the edge of the next.
 	var edge *Hash
-	for _, level := range t.levels {
+	for l := range t.levels {
 		t.edges = append(t.edges, edge)
-		switch last := len(level) - 1; {
-		case len(level)%2 == 0:
+		switch length := t.size >> l; {
+		case length%2 == 0:
 		case edge == nil:
-			edge = &level[last]
+			edge = t.node(l, length-1)
 		default:
-			edge = new(tlog.NodeHash(level[last], *edge))
+			edge = new(tlog.NodeHash(*t.node(l, length-1), *edge))
 		}
 	}
-	if edge != nil {
+	if t.root = sha256.Sum256(nil); edge != nil {
 		t.root = *edge
 	}
-	return t
 }
 
 // Spread calls work on ranges that together cover 0 to n, on all cores if n is
@@ -75,13 +122,13 @@ func Spread(n int, work func(from, to int)) {
 }
 
 // Len returns the number of leaves.
-func (t *Tree) Len() int { return len(t.levels[0]) }
+func (t *Tree) Len() int { return t.size }
 
 // Root returns the tree's hash.
 func (t *Tree) Root() Hash { return t.root }
 
 // Level returns the roots of the complete subtrees of 2^l leaves, left to
-// right. The caller must not change them.
+// right, if the tree keeps them. The caller must not change them.
 func (t *Tree) Level(l int) []Hash {
 	if l >= len(t.levels) {
 		return nil
@@ -109,10 +156,10 @@ func (t *Tree) Prove(index int) Proof {
 // sibling returns the hash beside a leaf's path at a level, or nil if the tree
 // ends before it.
 func (t *Tree) sibling(l, index int) *Hash {
-	switch level, i := t.levels[l], index>>l^1; {
-	case i < len(level):
-		return &level[i]
-	case i == len(level):
+	switch length, i := t.size>>l, index>>l^1; {
+	case i < length:
+		return t.node(l, i)
+	case i == length:
 		return t.edges[l]
 	}
 	return nil

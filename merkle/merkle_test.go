@@ -72,3 +72,20 @@ func TestMultiproofGivesTheRootOfAnyTree(t *testing.T) {
 		}
 	}
 }
+
+func TestATreeOverLeavesIsTheSameTree(t *testing.T) {
+	var leaves []Hash
+	for size := range 100 {
+		whole, lean := New(leaves), Over(size, func(first int, into []Hash) { copy(into, leaves[first:first+len(into)]) })
+		if lean.Root() != whole.Root() || lean.Len() != size {
+			t.Fatalf("%d leaves give another root", size)
+		}
+		for first := range size {
+			end := min(size, first+1+size%40)
+			if !slices.Equal(lean.Prove(first), whole.Prove(first)) || !slices.Equal(lean.AppendRangeProof(nil, first, end), whole.AppendRangeProof(nil, first, end)) {
+				t.Fatalf("among %d leaves, those from %d to %d have another proof", size, first, end)
+			}
+		}
+		leaves = append(leaves, LeafHash([]byte{byte(size)}))
+	}
+}

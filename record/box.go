@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"referendum/elgamal"
 	"referendum/federation"
-	"referendum/lodging"
 	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -15,7 +15,7 @@ import (
 
 // A Box gathers the batches and ballots of one referendum at one municipal
 // office. It sorts, hashes and adds them up as they come, so that sealing has little
-// left to do. A ballot takes about 75 bytes beside its own, with no pointer among them.
+// left to do. A ballot takes about 100 bytes, with no pointer among them, and may itself be stored elsewhere.
 type Box struct {
 	manifest *federation.Manifest
 	seal     Seal // but for the size and root, and the counts of encrypted ballots
@@ -23,16 +23,14 @@ type Box struct {
 	choices  int
 	saved    uint64
 	sum      elgamal.Sum // of the encrypted ballots
-	tokens   Tokens      // the same
-	saves    []*lane     // the batches of those tokens, by their numbers
-	opened   lodging.Opened
+	tokens   usedTokens  // the same
+	opened   openedEnvelopes
 
 	orders    [][]byte                 // entries, as they were carried out
 	notServed map[sig.PublicKey][]byte // entries, by credential
 
 	// Room for later lanes. Each collection of garbage visits every object, so a
 	// large box has few.
-	slips  []byte
 	leaves []merkle.Hash
 }
 
@@ -41,8 +39,12 @@ type lane struct {
 	Batch
 	leaf    merkle.Hash
 	choices int           // 0 if the ballots are plain
-	slips   []byte        // each ballot from its token on, in the order of the log
-	leaves  []merkle.Hash // of the ballots, until the sealed log takes them
+	leaves  []merkle.Hash // of the ballots, in the order of the log
+
+	// A slip is a ballot from its token on.
+	plain   []byte                 // the slips, if they are plain
+	fetch   Fetch                  // if they are not
+	fetched atomic.Pointer[[]byte] // the slips, if the sealed log has had room for them
 }
 
 func (l *lane) slipSize() int {
@@ -52,13 +54,7 @@ func (l *lane) slipSize() int {
 	return elgamal.BallotSize(l.choices)
 }
 
-func (l *lane) len() int { return len(l.slips) / l.slipSize() }
-
-func (l *lane) slip(at int) []byte { return l.slips[at*l.slipSize():][:l.slipSize()] }
-
-func (l *lane) appendBallot(to []byte, referendum, at int) []byte {
-	return append(appendBallotHead(to, l.Run, referendum, l.choices), l.slip(at)...)
-}
+func (l *lane) len() int { return len(l.leaves) }
 
 // NewBox returns an empty box for a referendum that the office holds.
 func NewBox(m *federation.Manifest, office, referendum int) *Box {
@@ -69,16 +65,16 @@ func NewBox(m *federation.Manifest, office, referendum int) *Box {
 			Tally: StartingTally(m, office, referendum),
 		},
 		runs: make(map[shuffle.RunID]*lane), choices: Choices(m, referendum),
-		sum: elgamal.EmptySum(Choices(m, referendum)), tokens: Tokens{}, opened: lodging.Opened{},
+		sum:       elgamal.EmptySum(Choices(m, referendum)),
 		notServed: make(map[sig.PublicKey][]byte),
 	}
 }
 
 // issue adds a new batch, with room for its ballots.
 func (b *Box) issue(batch Batch, choices int) *lane {
-	members, ahead := batch.Members(), min(len(b.runs)/8, maxLanesAhead)
+	members := batch.Members()
 	l := &lane{Batch: batch, leaf: merkle.LeafHash(batch.Append(nil)), choices: choices}
-	l.slips, l.leaves = carve(&b.slips, members*l.slipSize(), ahead), carve(&b.leaves, members, ahead)
+	l.leaves = carve(&b.leaves, members, len(b.runs))
 	b.runs[batch.Run] = l
 	b.seal.Tokens += uint64(members)
 	return l
@@ -88,10 +84,10 @@ func (b *Box) issue(batch Batch, choices int) *lane {
 const maxLanesAhead = 63
 
 // carve returns an empty slice that can hold n, taken from room. If that is too
-// small it makes a new one, for so many more such slices ahead.
-func carve[T any](room *[]T, n, ahead int) []T {
+// small it makes a new one, for some more such slices if many have been taken before.
+func carve[T any](room *[]T, n, taken int) []T {
 	if len(*room) < n {
-		*room = make([]T, n*(1+ahead))
+		*room = make([]T, n*(1+min(taken/8, maxLanesAhead)))
 	}
 	part := (*room)[:0:n]
 	*room = (*room)[n:]
@@ -100,6 +96,14 @@ func carve[T any](room *[]T, n, ahead int) []T {
 
 // Tokens returns the number of tokens issued.
 func (b *Box) Tokens() uint64 { return b.seal.Tokens }
+
+// Leaves returns those of a batch's ballots, which the caller must not change.
+func (b *Box) Leaves(run shuffle.RunID) []merkle.Hash {
+	if l := b.runs[run]; l != nil {
+		return l.leaves
+	}
+	return nil
+}
 
 // Order keeps an order that the office has carried out, if it concerns this
 // referendum. The sealed log has the orders in the sequence of these calls.
@@ -125,25 +129,23 @@ func (b *Box) NotServed(q federation.Request) {
 	}
 }
 
-// Seal returns the sealed log, which shares the box's ballots. It is called
-// once, after all else that changes the box. Tokens goes on working, even
+// Seal returns the sealed log, which shares the box's batches. It is called
+// once, after all else that changes the box. Tokens and Leaves go on working, even
 // while it runs on another goroutine.
 func (b *Box) Seal() *SealedLog {
 	log := &SealedLog{seal: b.seal, saved: b.saved, runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
 	log.tail = slices.Concat(b.orders, slices.SortedFunc(maps.Values(b.notServed), bytes.Compare))
-	leaves := make([]merkle.Hash, 0, uint64(len(log.runs)+len(log.tail))+b.saved)
 	for _, run := range log.runs {
 		l := b.runs[run]
-		log.lanes, log.starts = append(log.lanes, l), append(log.starts, len(leaves))
-		leaves, l.leaves = append(append(leaves, l.leaf), l.leaves...), nil
+		log.lanes, log.starts = append(log.lanes, l), append(log.starts, log.tailStart)
+		log.tailStart += 1 + l.len()
 	}
-	for _, entry := range log.tail {
-		leaves = append(leaves, merkle.LeafHash(entry))
-	}
-	if len(b.tokens) > 0 {
+	if b.tokens.marks.Len() > 0 {
 		log.sum = b.sum
 	}
-	log.tree, b.leaves, b.tokens = merkle.New(leaves), nil, nil
-	log.seal.Size, log.seal.Root = uint64(len(leaves)), log.tree.Root()
+	b.tokens, b.opened = usedTokens{}, openedEnvelopes{}
+	log.room.Store(fetchedBytes / int64(max(1, len(b.manifest.Offices[b.seal.Office].Referenda))))
+	log.tree = merkle.Over(log.tailStart+len(log.tail), log.leaves)
+	log.seal.Size, log.seal.Root = uint64(log.tree.Len()), log.tree.Root()
 	return log
 }

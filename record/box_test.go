@@ -1,6 +1,7 @@
 package record_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -33,8 +34,8 @@ func TestATokenCountsOnce(t *testing.T) {
 
 	second := append(trueBallots(2, 2), otherChoice, first[1], first[2])
 	batch, intake := recordtest.Batch(fed, town, shuffle.RunID{2}, second...), recordtest.Intake(key, box, second...)
-	if covered := append(box.Repeats(batch.Polynomial, &intake), intake.Ballots(batch.Run, 0)...); len(covered) != 5 || !slices.Contains(covered, first[0]) || !slices.Contains(covered, first[1]) {
-		t.Errorf("a second batch covers %d ballots, or not the two that the first has saved", len(covered))
+	if covered := box.Repeats(batch.Polynomial, &intake); len(covered) != 2 || intake.Len() != 3 || !slices.Contains(covered, first[0].Covered()) || !slices.Contains(covered, first[1].Covered()) {
+		t.Errorf("a second batch covers %d ballots, or not the two that the first has saved", len(covered)+intake.Len())
 	}
 	box.Save(batch, intake)
 	wantCounts(t, box, record.Tally{Tokens: 8, Counts: []uint64{2, 2, 1}})
@@ -106,7 +107,7 @@ func TestEntriesAreInCanonicalOrderAndProvable(t *testing.T) {
 		{H: 8, N: 2, W: 89}, {H: 8, N: 3, W: 1}, {H: 8, N: 1 << 56, W: 1}, {H: 8, N: -1, W: 1},
 		{H: 8, L: 1, W: 3}, {H: 8, L: 63, W: 1}, {H: 8, L: -2, W: 1}, {H: 4, W: 1}, {H: 8},
 	} {
-		if _, ok := log.Tile(tile); ok {
+		if _, err := log.Tile(tile); !errors.Is(err, record.ErrNoTile) {
 			t.Errorf("served %+v of a log of %d", tile, size)
 		}
 	}

@@ -54,8 +54,8 @@ func (s tiles) ReadEntryBundle(_ context.Context, n uint64, width uint8) ([]byte
 
 func (s tiles) read(level int, n uint64, width uint8) ([]byte, error) {
 	t := tlog.Tile{H: record.TileHeight, L: level, N: int64(n), W: cmp.Or(int(width), record.TileWidth)}
-	data, ok := s.log.Tile(t)
-	if !ok {
+	data, err := s.log.Tile(t)
+	if err != nil {
 		return nil, os.ErrNotExist
 	}
 	if s.damaged != nil && s.damaged(t) {

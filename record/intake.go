@@ -7,15 +7,14 @@ import (
 	"referendum/elgamal"
 	"referendum/internal/base/must"
 	"referendum/lodging"
-	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
 )
 
 // This file takes a run's ballots into a box in three steps. CheckBallots is costly
-// and needs no box, Admit is quick and changes nothing, and Save is all that a restart
-// repeats.
+// and needs no box, Admit is quick and changes nothing, and Save keeps the result.
+// An office saves only its inventory, and that is all that a restart repeats.
 
 // Checked is some ballots of one referendum whose proofs are true.
 type Checked struct {
@@ -110,20 +109,12 @@ func ReadIntake(r *wire.Reader) (in Intake) {
 }
 
 // Save issues a batch and keeps its ballots, unless the box has its run already.
-func (b *Box) Save(batch Batch, in Intake) {
-	if b.runs[batch.Run] != nil {
-		return
-	}
-	l := b.issue(batch, b.choices)
-	b.saves = append(b.saves, l)
-	l.slips, b.sum = append(l.slips, in.ballots...), slices.Clone(in.sum)
-	var entry []byte
-	for i := range l.len() {
-		entry = l.appendBallot(entry[:0], b.seal.Referendum, i)
-		l.leaves = append(l.leaves, merkle.LeafHash(entry))
-		b.tokens.Add(sig.PublicKey(l.slip(i)), len(b.saves)-1)
-	}
-	b.saved += uint64(l.len())
+func (b *Box) Save(batch Batch, in Intake) { b.SaveInventory(b.Inventory(batch, in), in.inMemory()) }
+
+// inMemory returns the Fetch of a copy of its ballots.
+func (in *Intake) inMemory() Fetch {
+	ballots, size := elgamal.Ballot(slices.Clone(in.ballots)), in.ballotSize()
+	return func() ([]elgamal.Ballot, error) { return slices.Collect(slices.Chunk(ballots, size)), nil }
 }
 
 // Tokens is a set of tokens, each with the number of its batch. It keeps the first half of

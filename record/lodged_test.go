@@ -135,7 +135,7 @@ func TestBothPathsAddUpToOneTotalAndShareTheirTokens(t *testing.T) {
 		t.Fatalf("the total is %+v", total.Tally)
 	}
 	mixed := record.PoolRun(0, 0)
-	batch, ballots, err := must.Get(record.OpenRange(seal.Seal, mixed, log.AppendRange(nil, mixed))).Batch()
+	batch, ballots, err := must.Get(record.OpenRange(seal.Seal, mixed, must.Get(log.AppendRange(nil, mixed)))).Batch()
 	if err != nil || len(ballots) != 29 || !slices.Equal(batch.Earlier, []shuffle.RunID{run}) {
 		t.Fatalf("the mixed batch is %+v, with %d ballots: %v", batch, len(ballots), err)
 	}
@@ -147,7 +147,7 @@ func TestTheLargestMixedBatchFitsEveryFormat(t *testing.T) {
 	intake := must.Get(box.AdmitMixed(transcript, must.Get(record.CheckMixed(pool.Lane, transcript))))
 	box.SaveMixed(transcript, record.ReadIntake(wire.NewReader(intake.Append(nil))))
 	log, run := box.Seal(), record.PoolRun(0, 0)
-	if _, ballots, err := must.Get(record.OpenRange(log.Seal(), run, log.AppendRange(nil, run))).Batch(); err != nil || len(ballots) != lodging.MaxBatch {
+	if _, ballots, err := must.Get(record.OpenRange(log.Seal(), run, must.Get(log.AppendRange(nil, run)))).Batch(); err != nil || len(ballots) != lodging.MaxBatch {
 		t.Fatalf("%d ballots: %v", len(ballots), err)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 // This file takes a mixed batch of lodgements into a box, in the three steps of a run's
 // ballots: CheckMixed is costly and needs no box, AdmitMixed is quick and changes nothing,
-// and SaveMixed is all that a restart repeats.
+// and SaveMixed keeps the result.
 
 // poolPrefix begins the id of a mixed batch. That of a run begins with its term, and no term gets this high.
 var poolPrefix = bytes.Repeat([]byte{0xff}, len(shuffle.RunID{})-8)
@@ -51,15 +51,20 @@ func (b *Box) Repeated(deposits *lodging.Mix) []lodging.Repeat { return b.opened
 // AdmitMixed returns what the box would save of the pool's next batch: each true ballot
 // whose token is new. The intake is good until the box saves another.
 func (b *Box) AdmitMixed(t *lodging.Transcript, ballots Checked) (Intake, error) {
-	if err := CheckNext(t, b.Mixed(), b.opened); err != nil {
+	if err := CheckNext(t, b.Mixed(), &b.opened); err != nil {
 		return Intake{}, err
 	}
 	return b.Admit(func(sig.PublicKey) bool { return true }, ballots), nil
 }
 
+// Opened knows the envelopes that a lane's batches have opened, as a [lodging.Opened] does.
+type Opened interface {
+	Repeats(deposits *lodging.Mix) []lodging.Repeat
+}
+
 // CheckNext verifies that a transcript follows those which have mixed so many lodgements,
 // and have opened those envelopes.
-func CheckNext(t *lodging.Transcript, mixed int, opened lodging.Opened) error {
+func CheckNext(t *lodging.Transcript, mixed int, opened Opened) error {
 	if t.Batch.First != mixed {
 		return inconsistent("the batch begins at position %d of the pool, where %d is the next", t.Batch.First, mixed)
 	}
@@ -71,23 +76,28 @@ func CheckNext(t *lodging.Transcript, mixed int, opened lodging.Opened) error {
 
 // SaveMixed keeps the pool's next batch with its intake. It ignores any other.
 func (b *Box) SaveMixed(t *lodging.Transcript, in Intake) {
-	if t.Batch.First != b.Mixed() {
-		return
+	if t.Batch.First == b.Mixed() {
+		b.SaveInventory(b.MixedInventory(t, in), in.inMemory())
 	}
-	members := len(t.Batch.Members)
-	b.Save(Batch{
+}
+
+// MixedInventory returns that of the pool's next batch. It is good until the box saves another.
+func (b *Box) MixedInventory(t *lodging.Transcript, in Intake) Inventory {
+	v := b.Inventory(Batch{
 		Run: PoolRun(b.seal.Referendum, t.Batch.First), Transcript: HashTranscript(t.Encode()),
-		Lodgements: members, Earlier: b.savedEarlier(t),
+		Lodgements: len(t.Batch.Members), Earlier: b.savedEarlier(t),
 	}, in)
-	b.opened.Add(t)
-	b.seal.Lodged += uint64(in.Len())
-	b.seal.Spoilt += uint64(members - in.Len())
+	for _, stub := range t.Opens() {
+		hash := hashEnvelope(stub)
+		v.envelopes = append(v.envelopes, hash[:]...)
+	}
+	return v
 }
 
 // savedEarlier returns the batches that have a token of the transcript already.
 func (b *Box) savedEarlier(t *lodging.Transcript) (runs []shuffle.RunID) {
 	for _, ballot := range t.Ballots() {
-		if saved, found := b.find(ballot.Token()); found {
+		if saved, _ := b.tokens.find(ballot.Token()); saved != nil {
 			runs = append(runs, saved.Run)
 		}
 	}

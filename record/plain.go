@@ -102,7 +102,7 @@ func (b *Box) CheckPlain(ballot *Ballot) bool {
 // signature, and that the token was issued.
 func (b *Box) AddPlain(ballot *Ballot) {
 	if l, at, fresh := b.placePlain(ballot); fresh {
-		l.slips = slices.Insert(l.slips, at*plainSize, ballot.appendPlain(make([]byte, 0, plainSize))...)
+		l.plain = slices.Insert(l.plain, at*plainSize, ballot.appendPlain(make([]byte, 0, plainSize))...)
 		l.leaves = slices.Insert(l.leaves, at, ballot.leaf())
 		b.seal.Count(ballot.Plain.Choice)
 		b.saved++
@@ -117,7 +117,7 @@ func (b *Box) placePlain(ballot *Ballot) (l *lane, at int, fresh bool) {
 	}
 	tag := ballot.plainTag()
 	at, found := sort.Find(l.len(), func(i int) int {
-		return compareTags(tag, shuffle.TagOf(l.Run, ballot.Referendum, sig.PublicKey(l.slip(i))))
+		return compareTags(tag, shuffle.TagOf(l.Run, ballot.Referendum, sig.PublicKey(l.plain[i*plainSize:])))
 	})
 	return l, at, !found
 }

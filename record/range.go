@@ -31,11 +31,11 @@ type Range struct {
 }
 
 // AppendRange appends the range of a run. If the log lacks the run, the range is
-// the two neighbours of the place where it would be.
-func (l *SealedLog) AppendRange(b []byte, run shuffle.RunID) []byte {
+// the two neighbours of the place where it would be. The error is that of a [Fetch].
+func (l *SealedLog) AppendRange(b []byte, run shuffle.RunID) ([]byte, error) {
 	start := func(lane int) int {
 		if lane == len(l.starts) {
-			return l.tree.Len() - len(l.tail)
+			return l.tailStart
 		}
 		return l.starts[lane]
 	}
@@ -45,8 +45,11 @@ func (l *SealedLog) AppendRange(b []byte, run shuffle.RunID) []byte {
 		next++
 	}
 	first, end := max(start(lane)-1, 0), min(start(next)+1, l.tree.Len())
-	b = wire.AppendU32(wire.AppendU32(b, first), end-first)
-	return l.tree.AppendRangeProof(append(b, l.entries(first, end-first)...), first, end)
+	b, err := l.appendEntries(wire.AppendU32(wire.AppendU32(b, first), end-first), first, end)
+	if err != nil {
+		return nil, err
+	}
+	return l.tree.AppendRangeProof(b, first, end), nil
 }
 
 // OpenRange checks what AppendRange wrote against a checked seal. The Range

@@ -33,12 +33,28 @@ type Bundle struct {
 
 // NewBundle returns the bundle of the given ballots, each as it stands in the log.
 func NewBundle(run shuffle.RunID, lanes federation.Lanes, members shuffle.Positions, ballots ...Ballot) Bundle {
+	covered := make([]Covered, len(ballots))
+	for i := range ballots {
+		covered[i] = ballots[i].Covered()
+	}
+	return BundleOf(run, lanes, members, covered)
+}
+
+// BundleOf is NewBundle for a caller who does not have the ballots themselves.
+func BundleOf(run shuffle.RunID, lanes federation.Lanes, members shuffle.Positions, ballots []Covered) Bundle {
 	leaves := make([]merkle.Hash, len(ballots))
 	for i := range ballots {
-		leaves[i] = ballots[i].leaf()
+		leaves[i] = ballots[i].Leaf
 	}
-	slices.SortFunc(leaves, compareHashes)
-	return Bundle{run, lanes, members, slices.Compact(leaves), earlierOf(run, ballots)}
+	b := Bundle{Run: run, Lanes: lanes, Members: members, Earlier: earlierOf(run, ballots)}
+	return b.With(leaves)
+}
+
+// With returns the bundle with more leaves, of ballots that stand under its own run or its earlier ones.
+func (b *Bundle) With(leaves ...[]merkle.Hash) Bundle {
+	all := slices.Concat(append(slices.Clip(leaves), b.Leaves)...)
+	slices.SortFunc(all, compareHashes)
+	return Bundle{b.Run, b.Lanes, b.Members, slices.Compact(all), b.Earlier}
 }
 
 func compareHashes(a, b merkle.Hash) int { return bytes.Compare(a[:], b[:]) }

@@ -3,11 +3,10 @@ package record
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
-	"sort"
 
 	"referendum/federation"
+	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
@@ -37,11 +36,20 @@ func readEarlier(r *wire.Reader) (e Earlier) {
 	return e
 }
 
+// A Covered is what a bundle has of one ballot: the batch that it stands under, and its leaf.
+type Covered struct {
+	Batch Earlier
+	Leaf  merkle.Hash
+}
+
+// Covered returns that of the ballot.
+func (b *Ballot) Covered() Covered { return Covered{Earlier{b.Referendum, b.Run}, b.leaf()} }
+
 // earlierOf returns the batches of those ballots that are not of a run, in ascending order.
-func earlierOf(run shuffle.RunID, ballots []Ballot) (earlier []Earlier) {
-	for i := range ballots {
-		if b := &ballots[i]; b.Run != run {
-			earlier = append(earlier, Earlier{b.Referendum, b.Run})
+func earlierOf(run shuffle.RunID, ballots []Covered) (earlier []Earlier) {
+	for _, b := range ballots {
+		if b.Batch.Run != run {
+			earlier = append(earlier, b.Batch)
 		}
 	}
 	slices.SortFunc(earlier, func(a, b Earlier) int {
@@ -75,7 +83,7 @@ func (r *Receipt) Runs() []shuffle.RunID {
 //
 // It goes by tags alone. A relay knows whose envelope is whose, and a transcript shows every tag. If it
 // took the envelope too, a colluder could try a tag with a voter's envelope, and see whether they match.
-func (b *Box) Repeats(batch shuffle.Polynomial, in *Intake) (saved []Ballot) {
+func (b *Box) Repeats(batch shuffle.Polynomial, in *Intake) (saved []Covered) {
 	if in.Len() == batch.Degree() {
 		return nil
 	}
@@ -84,48 +92,44 @@ func (b *Box) Repeats(batch shuffle.Polynomial, in *Intake) (saved []Ballot) {
 		own = append(own, b.tagOf(sig.PublicKey(ballot)))
 	}
 	// It searches every batch, which spares each ballot an index that only cheats would use.
-	rest, first := batch.Without(own), map[shuffle.Tag]Ballot{}
-	for run, l := range b.runs {
+	rest, lowest := batch.Without(own), map[shuffle.Tag]sig.PublicKey{}
+	for _, earlier := range b.tokens.batches {
 		// Only a token's own maker can use it on both paths, so no honest voter's is in a mixed batch.
-		if l.Mixed() || !l.Polynomial.Meets(rest) {
+		if earlier.Mixed() || !earlier.Polynomial.Meets(rest) {
 			continue
 		}
-		for at := range l.len() {
-			ballot := ballotOf(run, b.seal.Referendum, l.slip(at))
-			tag := b.tagOf(ballot.Token)
+		for at := range earlier.len() {
+			token := b.tokens.token(earlier, at)
+			tag := b.tagOf(token)
 			// A cheat may have two tokens with one tag, and all replicas must take the same.
-			if other, taken := first[tag]; rest.IsRoot(tag) && (!taken || ballot.Encrypted < other.Encrypted) {
-				first[tag] = ballot
+			if other, taken := lowest[tag]; rest.IsRoot(tag) && (!taken || bytes.Compare(token[:], other[:]) < 0) {
+				lowest[tag] = token
 			}
 		}
 	}
-	return slices.Collect(maps.Values(first))
+	for _, token := range lowest {
+		saved = append(saved, b.covered(b.tokens.find(token)))
+	}
+	return saved
 }
 
 // StoredRepeats is [Box.Repeats] for a run that release 0.7.0 issued, whose bundle is signed already.
 // That release went by the ballots in the envelopes, and took the first eight.
-func (b *Box) StoredRepeats(issued func(token sig.PublicKey) bool, cast Checked) (saved []Ballot) {
+func (b *Box) StoredRepeats(issued func(token sig.PublicKey) bool, cast Checked) (saved []Covered) {
 	const most = 8
 	for _, ballot := range firstOfEachToken(slices.Clone(cast.ballots)) {
 		if len(saved) == most || !issued(ballot.Token()) {
 			continue
 		}
-		if earlier, found := b.find(ballot.Token()); found {
-			saved = append(saved, earlier)
+		if l, at := b.tokens.find(ballot.Token()); l != nil {
+			saved = append(saved, b.covered(l, at))
 		}
 	}
 	return saved
 }
 
-// find returns the ballot that has used up a token.
-func (b *Box) find(token sig.PublicKey) (Ballot, bool) {
-	batch, used := b.tokens.Batch(token)
-	if !used {
-		return Ballot{}, false
-	}
-	l, sought := b.saves[batch], markOf(token)
-	at, _ := sort.Find(l.len(), func(i int) int { return bytes.Compare(sought[:], l.slip(i)[:len(sought)]) })
-	return ballotOf(l.Run, b.seal.Referendum, l.slip(at)), true
+func (b *Box) covered(l *lane, at int) Covered {
+	return Covered{Earlier{b.seal.Referendum, l.Run}, l.leaves[at]}
 }
 
 func (b *Box) tagOf(token sig.PublicKey) shuffle.Tag {

@@ -9,6 +9,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -70,7 +71,7 @@ func TestOnlySilenceEndsAFetch(t *testing.T) {
 					}
 					voter.Heard(ctx)
 				}
-				return 200, log.AppendRange(chain.Append(nil), receipt.Cast.Run), nil
+				return 200, must.Get(log.AppendRange(chain.Append(nil), receipt.Cast.Run)), nil
 			})
 			if found, err := voter.Verify(t.Context(), c.Manifest, receipt, web, nil); (found.Proof != nil) != proven {
 				t.Errorf("with a piece every %v: %+v, %v", gap, found, err)

@@ -212,7 +212,7 @@ func TestAnOfficeCannotHideTheTotalFromAVoterWhoWaits(t *testing.T) {
 	for i := range 3 {
 		n.Wrap(federation.ReplicaID{Office: c.town, Replica: i}, func(http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-				_, _ = w.Write(log.AppendRange(chain.Append(nil), receipt.Cast.Run))
+				_, _ = w.Write(must.Get(log.AppendRange(chain.Append(nil), receipt.Cast.Run)))
 			})
 		})
 	}
@@ -270,7 +270,7 @@ func (s *spy) Fetch(_ context.Context, _ federation.ReplicaID, path string) (int
 	}
 	for _, batch := range s.receipts {
 		if run := batch[1].Cast.Run; strings.Contains(path, run.String()) {
-			answer := s.log.AppendRange(chain.Append(nil), run)
+			answer := must.Get(s.log.AppendRange(chain.Append(nil), run))
 			if s.alter != nil {
 				answer, s.alter = s.alter(answer), nil
 			}

@@ -165,7 +165,7 @@ var plantedBugs = []struct {
 		"internal/node/holder/mix.go", "record.CheckCutRecords(lane, b, records, h.Memo); err != nil", "@ && !BUG",
 	}}},
 	{"an envelope that is opened in every batch", "TestACopiedEnvelopeIsOpenedOnce", lieWorks, []patch{{
-		"record/mixed.go", "b.opened.Add(t)", "if !BUG { @ }",
+		"record/inventory.go", "b.opened.add(b.Mixed(), v.envelopes)", "if !BUG { @ }",
 	}}},
 
 	{"a key without the holders' part", "TestALeaderThatRunsABatchAgain/the_relay_cut_off", lieWorks, []patch{{

@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"referendum/internal/node/disklog"
 	"referendum/internal/server/public"
 	"referendum/protocol"
 	"referendum/record"
@@ -56,7 +58,7 @@ func (s *Simulation) checkTally(at place, want record.Tally) {
 }
 
 func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.Result) {
-	log, entries, err := readLog(s.Running(at.office)[0], at.referendum)
+	log, entries, err := s.readLogs(at)
 	if err != nil {
 		s.violate(ErrWrongTotal, "%+v: %v", at, err)
 		return
@@ -111,6 +113,26 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 	}
 }
 
+// readLogs returns the sealed log of the first replica whose disk has no flipped bit in it. Each
+// reads its ballots from its own disk, and all that serve the log must give the same, whatever they have been through.
+func (s *Simulation) readLogs(at place) (log *record.SealedLog, entries []record.Entry, err error) {
+	for _, node := range s.Running(at.office) {
+		if log == nil {
+			if log, entries, err = readLog(node, at.referendum); err != nil && !errors.Is(err, disklog.ErrDamaged) {
+				break
+			}
+			continue
+		}
+		if _, unsealed := node.Log(at.referendum); unsealed != nil {
+			continue
+		}
+		if _, others, err := readLog(node, at.referendum); !errors.Is(err, disklog.ErrDamaged) && !reflect.DeepEqual(others, entries) {
+			return nil, nil, errors.Join(errors.New("two replicas serve different logs"), err)
+		}
+	}
+	return log, entries, err
+}
+
 func readLog(source public.Source, referendum int) (*record.SealedLog, []record.Entry, error) {
 	log, err := source.Log(referendum)
 	if err != nil {
@@ -119,7 +141,10 @@ func readLog(source public.Source, referendum int) (*record.SealedLog, []record.
 	var entries []record.Entry
 	for size := int(log.Seal().Size); len(entries) < size; {
 		width := min(record.TileWidth, size-len(entries))
-		tile, _ := log.Tile(tlog.Tile{H: record.TileHeight, L: record.EntryLevel, N: int64(len(entries) / record.TileWidth), W: width})
+		tile, err := log.Tile(tlog.Tile{H: record.TileHeight, L: record.EntryLevel, N: int64(len(entries) / record.TileWidth), W: width})
+		if err != nil {
+			return nil, nil, err
+		}
 		encoded, err := record.SplitEntries(tile, width)
 		if err != nil {
 			return nil, nil, err

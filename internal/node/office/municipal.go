@@ -97,7 +97,7 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 	if event.Lodged && m.leading != nil {
 		m.line.Lodged(event.Docket)
 	} else if event.Docket != nil && m.ready {
-		m.node.cosign.Offer(record.PurposeDocket, event.Docket.Body(), m.leader)
+		m.node.cosign.Offer(record.PurposeDocket, event.Docket.InMemory().Body(), m.leader)
 	}
 	if event.Order != nil && event.Order.Extend != nil {
 		m.node.extensions.Extended(record.Notice{Office: m.node.id.Office, Order: event.Order})

@@ -94,8 +94,8 @@ func (h *Handler) tile(q query) ([]byte, error) {
 		return nil, err
 	}
 	if t, ok := api.ParseTileName("tile/" + q.PathValue("tile")); ok {
-		if tile, found := log.Tile(t); found {
-			return tile, nil
+		if tile, err := log.Tile(t); !errors.Is(err, record.ErrNoTile) {
+			return tile, err
 		}
 	}
 	return nil, fmt.Errorf("%w: the log has no such tile", api.ErrNotFound)

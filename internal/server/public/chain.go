@@ -110,5 +110,5 @@ func (h *Handler) batch(q query) ([]byte, error) {
 	if q.chain.Seals[0] == nil { // it was signed while the request waited
 		return nil, api.ErrNotSealed
 	}
-	return log.AppendRange(q.chain.Append(nil), run), nil
+	return log.AppendRange(q.chain.Append(nil), run)
 }

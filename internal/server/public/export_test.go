@@ -11,7 +11,7 @@ import (
 func GetTiles(log *record.SealedLog) func(name string, limit int) ([]byte, error) {
 	return func(name string, _ int) ([]byte, error) {
 		t, _ := api.ParseTileName(strings.TrimPrefix(name, "referenda/federal/"))
-		if body, found := log.Tile(t); found {
+		if body, err := log.Tile(t); err == nil {
 			return body, nil
 		}
 		return nil, api.ErrNotFound

@@ -27,7 +27,7 @@ func (h *Handler) closedBatch(q query) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return log.AppendRange(wire.AppendBytes(nil, closing), run), nil
+	return log.AppendRange(wire.AppendBytes(nil, closing), run)
 }
 
 func (h *Handler) opening(q query) ([]byte, error) {

@@ -3,7 +3,8 @@
 //
 // It is a pure function of the office's log. Judge does an entry's
 // cryptography and Apply does its bookkeeping, so that a restart, which has
-// the effects on disk, repeats only the second.
+// the effects on disk, repeats only the second. There is no snapshot, so new state
+// needs nothing but its effect. That must be small: what is bulky stays in the entry; see stored.go.
 //
 // Invariants:
 //
@@ -47,11 +48,10 @@ type Box struct {
 	upgraded bool // a run has been issued since release 0.7.0
 	verdicts []record.Outcome
 
-	pools        []pool                   // one for each lane
-	held         map[int]federation.Lanes // by place on the roll
-	dockets      []*record.Docket         // in the order of the log
-	docketBodies map[string]bool
-	mixed        [federation.MaxLanes][]mixedBatch // in the order of the pool
+	pools   []pool                   // one for each lane
+	held    map[int]federation.Lanes // by place on the roll
+	dockets dockets
+	mixed   [federation.MaxLanes][]mixedBatch // in the order of the pool
 
 	clock      Clock
 	pulse      Pulse
@@ -76,10 +76,11 @@ const (
 
 // A Run is the latest word of the log on a run.
 type Run struct {
-	Stage  Stage
-	Bundle record.Bundle // if it is issued
+	Stage Stage
 
-	index uint64 // of the entry with its transcript or evidence, if that is public
+	bundle  record.Bundle // if it is issued. The lanes have the rest of its leaves
+	receipt []byte        // the whole bundle's body, once that has been asked for
+	index   uint64        // of the entry with its transcript or evidence, if that is public
 }
 
 // New returns the state before the first entry. The secret is that of the office's gateway key.
@@ -88,11 +89,11 @@ func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]b
 		manifest: m, office: office, roll: roll, gateway: sig.NewExchange(secret),
 		spent: make([]federation.Lanes, roll.Len()), cheats: map[int]bool{}, listed: map[int]federation.Lanes{},
 		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{},
-		held: map[int]federation.Lanes{}, docketBodies: map[string]bool{}, waiters: waiters{byPlace: map[int][]Waiter{}},
+		held: map[int]federation.Lanes{}, waiters: waiters{byPlace: map[int][]Waiter{}},
 	}
 	for _, referendum := range b.own().Referenda {
 		b.lanes = append(b.lanes, record.NewBox(m, office, referendum))
-		b.pools = append(b.pools, pool{places: map[int]place{}})
+		b.pools = append(b.pools, pool{})
 	}
 	b.amendments = b.newAmendments()
 	return b
@@ -112,7 +113,7 @@ type Event struct {
 	Order    *record.Order   // has been carried out
 
 	Lodged bool             // the entry was one of lodgements
-	Docket *record.Docket   // says which of them stand, unless none does
+	Docket *Docket          // says which of them stand, unless none does. It is in memory, except in a replay
 	Cut    federation.Lanes // have new batches to mix
 	Mixed  federation.Lanes // has the ballots of its next batch
 }
@@ -169,17 +170,19 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 	kind, run, r := split(effect)
 	event := Event{Runs: []shuffle.RunID{run}}
 	switch kind {
+	case effectIssued:
+		b.applyIssued(e, r)
 	case kindIssue, kindIssueV3:
 		b.upgraded = kind == kindIssue
-		b.applyIssue(e.Index, r)
+		b.applyIssuedV4(e, r)
 	case kindVoid:
 		b.void(run)
 	case kindVerdict:
 		b.applyVerdict(e.Index, r)
 	case kindLodge:
-		event = b.applyLodged(r)
+		event = b.applyLodged(e, r)
 	case kindMixed:
-		event = b.applyMixed(e.Index, run, r)
+		event = b.applyMixed(e, run, r)
 	case kindHoldV2:
 		b.applyHoldV2(e.Index, r)
 	case kindIssueV2:

@@ -82,16 +82,50 @@ func newLogOf(t *testing.T, newBox func() *Box) *log {
 			if ahead.Apply(e, effect); !bytes.Equal(effect, l.effects[i]) {
 				t.Fatalf("entry %d has another effect when examined ahead", e.Index)
 			}
-			restarted.Apply(replica.Entry{Index: e.Index, Term: e.Term}, effect)
+			restarted.Apply(replica.Entry{Index: e.Index, Term: e.Term, Stored: inMemory(e.Data)}, effect)
 		}
-		if !slices.Equal(restarted.spent, l.spent) || !reflect.DeepEqual(restarted.runs, l.runs) || !reflect.DeepEqual(restarted.spentIn, l.spentIn) {
-			t.Fatal("a restart gives another state")
-		}
-		if !reflect.DeepEqual(restarted.pools, l.pools) || !maps.Equal(restarted.held, l.held) || !maps.Equal(restarted.docketBodies, l.docketBodies) {
-			t.Fatal("a restart gives other pools")
-		}
+		expectSameState(t, restarted, l.Box)
 	})
 	return l
+}
+
+// expectSameState compares a box that has replayed its effects with the one that has made them.
+func expectSameState(t *testing.T, restarted, live *Box) {
+	t.Helper()
+	for id := range live.runs {
+		if !bytes.Equal(restarted.Receipt(id), live.Receipt(id)) {
+			t.Fatal("a restart gives another receipt")
+		}
+	}
+	if !slices.Equal(restarted.spent, live.spent) || !reflect.DeepEqual(restarted.runs, live.runs) || !reflect.DeepEqual(restarted.spentIn, live.spentIn) {
+		t.Fatal("a restart gives another state")
+	}
+	sameLodger := func(g, h lodger) bool { return g.member(live.roll) == h.member(live.roll) }
+	sameCut := func(c, d *Cut) bool {
+		return c.Batch().Equal(d.Batch()) && reflect.DeepEqual(must.Get(c.Deposits()), must.Get(d.Deposits()))
+	}
+	samePool := func(p, q pool) bool {
+		return p.saved == q.saved && p.mixed == q.mixed && slices.Equal(p.standings, q.standings) &&
+			slices.EqualFunc(p.uncut, q.uncut, sameLodger) && slices.EqualFunc(p.cuts, q.cuts, sameCut)
+	}
+	sameDocket := func(d, e *Docket) bool {
+		body := wholeOf(d).Body()
+		return d.first == e.first && bytes.Equal(body, wholeOf(e).Body()) && restarted.Says(record.PurposeDocket, body)
+	}
+	if !slices.EqualFunc(restarted.pools, live.pools, samePool) || !maps.Equal(restarted.held, live.held) || !slices.EqualFunc(restarted.dockets.all, live.dockets.all, sameDocket) {
+		t.Fatal("a restart gives other pools")
+	}
+}
+
+// wholeOf takes nil for nil.
+func wholeOf(d *Docket) *record.Docket {
+	switch {
+	case d == nil:
+		return nil
+	case d.InMemory() != nil:
+		return d.InMemory()
+	}
+	return must.Get(d.Read())
 }
 
 func (l *log) add(data []byte) Event {
@@ -146,7 +180,7 @@ func (l *log) expectSaved(r *run, lanes federation.Lanes, except ...int) {
 			want := lanes.Has(cast.Referendum) && !slices.Contains(except, place)
 			own := shuffle.NewPolynomial([]shuffle.Tag{cast.Tag(town().Manifest, 0)})
 			again := recordtest.Intake(keys().Key(cast.Referendum), l.lanes[cast.Referendum], cast)
-			if saved := slices.Contains(l.lanes[cast.Referendum].Repeats(own, &again), cast); saved != want {
+			if saved := slices.Contains(l.lanes[cast.Referendum].Repeats(own, &again), cast.Covered()); saved != want {
 				l.t.Fatalf("the ballot of place %d in referendum %d is saved: %v", place, cast.Referendum, saved)
 			}
 			if want {
@@ -154,7 +188,7 @@ func (l *log) expectSaved(r *run, lanes federation.Lanes, except ...int) {
 			}
 		}
 	}
-	if got, want := l.Run(r.id).Bundle, record.NewBundle(r.id, lanes, r.Members, casts...); !bytes.Equal(got.Body(), want.Body()) {
+	if got, want := l.Bundle(r.id), record.NewBundle(r.id, lanes, r.Members, casts...); !bytes.Equal(got.Body(), want.Body()) {
 		l.t.Fatalf("the bundle has %d leaves in lanes %b, want %d in %b", len(got.Leaves), got.Lanes, len(want.Leaves), lanes)
 	}
 }
@@ -348,7 +382,7 @@ func TestOneTokenInTwoBatchesIsSavedOnce(t *testing.T) {
 		for _, r := range append(before, second) {
 			l.add(r.issue())
 		}
-		bundle := l.Run(second.id).Bundle
+		bundle := l.Bundle(second.id)
 		if len(bundle.Leaves) != 40 || len(bundle.Earlier) != repeats || repeats > 0 && bundle.Earlier[0].Run != first.id {
 			t.Errorf("after %d runs, the copier's covers %d ballots, with some under %v", len(before), len(bundle.Leaves), bundle.Earlier)
 		}
@@ -365,8 +399,8 @@ func TestABundleCoversEveryRepeat(t *testing.T) {
 	}
 	l, second := newLog(t), mixed(b)
 	l.add(first.issue())
-	if l.add(second.issue()); len(l.Run(second.id).Bundle.Leaves) != 40 {
-		t.Errorf("it covers %d ballots, want all 20 in each lane", len(l.Run(second.id).Bundle.Leaves))
+	if l.add(second.issue()); len(l.Bundle(second.id).Leaves) != 40 {
+		t.Errorf("it covers %d ballots, want all 20 in each lane", len(l.Bundle(second.id).Leaves))
 	}
 }
 
@@ -388,7 +422,7 @@ func TestReceiptsDoNotShowWhetherATagFitsAnEnvelope(t *testing.T) {
 			covered = append(covered, s.Ballots...)
 		}
 		want := record.NewBundle(second.id, both, second.Members, covered...)
-		if got := l.Run(second.id).Bundle; !bytes.Equal(got.Append(nil), want.Append(nil)) {
+		if got := l.Bundle(second.id); !bytes.Equal(got.Append(nil), want.Append(nil)) {
 			t.Errorf("with the envelope of voter %d, the bundle has %d leaves and %d earlier runs", owner, len(got.Leaves), len(got.Earlier))
 		}
 	}
@@ -407,15 +441,15 @@ func TestEvidenceKeepsNoBallotOut(t *testing.T) {
 	restake(town().Manifest, b.Seats[0], copying(town().Manifest, dead.Seats[0]))
 	r := mixed(b)
 	l.add(VerdictEntry(dead.id, dead.Evidence))
-	if l.add(r.issue()); len(l.Run(r.id).Bundle.Leaves) != 40 {
-		t.Errorf("%d ballots are saved, want 40", len(l.Run(r.id).Bundle.Leaves))
+	if l.add(r.issue()); len(l.Bundle(r.id).Leaves) != 40 {
+		t.Errorf("%d ballots are saved, want 40", len(l.Bundle(r.id).Leaves))
 	}
 }
 
 func TestAReplicaSignsOnlyTheReceiptsThatItsLogHasProved(t *testing.T) {
 	l, other, r := newLog(t), newLog(t), newRun(0, 20)
 	other.add(r.issue())
-	body, bundle := other.Receipt(r.id), other.Run(r.id).Bundle
+	body, bundle := other.Receipt(r.id), other.Bundle(r.id)
 	if l.Says(record.PurposeReceipt, body) {
 		t.Fatal("it signs before the entry")
 	}
@@ -519,7 +553,7 @@ func (l *log) expectAccounts(runs []*run) {
 	l.t.Helper()
 	spent, tokens := make([]federation.Lanes, len(l.spent)), [2]uint64{}
 	for _, r := range runs {
-		lanes := l.Run(r.id).Bundle.Lanes
+		lanes := l.Bundle(r.id).Lanes
 		for lane := range lanes.All() {
 			tokens[lane] += uint64(len(r.Seats))
 		}
@@ -552,8 +586,8 @@ func FuzzEntries(f *testing.F) {
 		b.Apply(e, b.Judge(e))
 		_, _ = Proof(data)
 		for _, run := range b.issues {
-			if len(run.Bundle.Leaves) != 20 || b.Run(r.id).Stage != Issued {
-				t.Fatalf("a run has %d ballots, or the first is lost", len(run.Bundle.Leaves))
+			if leaves := len(b.Bundle(run.bundle.Run).Leaves); leaves != 20 || b.Run(r.id).Stage != Issued {
+				t.Fatalf("a run has %d ballots, or the first is lost", leaves)
 			}
 		}
 	})

@@ -90,7 +90,7 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	b.amendments.lanes[lane].Close()
 	requests = append(requests, b.closeV2(lane)...)
 	for _, g := range b.pools[lane].held() {
-		b.list(g.voter, lane, b.lodgingLane(lane).Request(g.Member()))
+		b.list(g.voter, lane, b.lodgingLane(lane).Request(g.member(b.roll)))
 	}
 	for _, q := range requests {
 		if voter := b.voterOf(&q); q.Lanes.Has(lane) && b.EntitledIn(voter).Has(lane) && !b.spent[voter].Has(lane) {

@@ -32,6 +32,11 @@ const (
 	kindWaiters = 22
 )
 
+// effectIssued is the kind of an issued run's effect. Up to release 0.8.0 that had its entry's kind.
+const effectIssued = 37
+
+const headSize = 2 + len(shuffle.RunID{})
+
 // maxField bounds any part of an entry or effect.
 const maxField = replica.MaxEntry
 

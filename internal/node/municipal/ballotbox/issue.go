@@ -6,6 +6,7 @@ import (
 
 	"referendum/elgamal"
 	"referendum/federation"
+	"referendum/internal/node/replica"
 	"referendum/merkle"
 	"referendum/record"
 	"referendum/shuffle"
@@ -52,37 +53,26 @@ type issue struct {
 	referenda  []int
 	envelopes  [][]shuffle.Envelope // for each of those
 	ciphers    [][]sig.Cipher
+	spans      []span // where those two lie in the entry
 
 	// Each of these is filled by a check of its own.
 	result  *shuffle.Result // nil unless the transcript is true, and the envelopes are its members'
 	hash    merkle.Hash     // of the transcript
 	ballots []record.Checked
 
-	// The check that ends last adds what spares the turn most of its work, as long as every ballot is saved.
+	// The check that ends last finds out whether every token's tag is a root, which spares the turn most of its work.
 	unchecked atomic.Int32
-	allIssued bool           // every token's tag is a root
-	bundle    *record.Bundle // of them all
+	allIssued bool
 }
 
 // questionIssue returns an issue and its checks, which may run side by side. The result
 // is nil, unless this replica has checked the transcript as leader.
 func (b *Box) questionIssue(r *wire.Reader, result *shuffle.Result) (*issue, []func()) {
-	x := &issue{transcript: r.Bytes(maxField), referenda: b.own().ReferendaOf(federation.Lanes(r.U32())), result: result}
-	for _, referendum := range x.referenda {
-		count := r.U16()
-		if count > federation.MaxBatch {
-			return nil, nil
-		}
-		envelopes, ciphers := make([]shuffle.Envelope, count), make([]sig.Cipher, count)
-		for i := range count {
-			envelopes[i], ciphers[i] = r.Take(shuffle.EnvelopeSize(b.manifest, referendum)), readCipher(r)
-		}
-		x.envelopes, x.ciphers = append(x.envelopes, envelopes), append(x.ciphers, ciphers)
-	}
+	x := b.readIssue(r)
 	if r.Done() != nil {
 		return nil, nil
 	}
-	x.ballots = make([]record.Checked, len(x.referenda))
+	x.result, x.ballots = result, make([]record.Checked, len(x.referenda))
 	checks := []func(){func() { b.checkTranscript(x) }}
 	for i, referendum := range x.referenda {
 		key := b.keys.Key(referendum)
@@ -99,29 +89,49 @@ func (b *Box) questionIssue(r *wire.Reader, result *shuffle.Result) (*issue, []f
 	return x, checks
 }
 
+// readIssue reads what follows an entry's head.
+func (b *Box) readIssue(r *wire.Reader) *issue {
+	entrySize := headSize + r.Len()
+	x := &issue{transcript: r.Bytes(maxField), referenda: b.own().ReferendaOf(federation.Lanes(r.U32()))}
+	for _, referendum := range x.referenda {
+		left := r.Len()
+		envelopes, ciphers := b.readEnvelopes(r, referendum)
+		x.envelopes, x.ciphers = append(x.envelopes, envelopes), append(x.ciphers, ciphers)
+		x.spans = append(x.spans, span{entrySize - left, left - r.Len()})
+	}
+	return x
+}
+
+func (b *Box) readEnvelopes(r *wire.Reader, referendum int) ([]shuffle.Envelope, []sig.Cipher) {
+	count := r.U16()
+	if count > federation.MaxBatch {
+		r.Fail("%d envelopes in one lane", count)
+		return nil, nil
+	}
+	envelopes, ciphers := make([]shuffle.Envelope, count), make([]sig.Cipher, count)
+	for i := range count {
+		envelopes[i], ciphers[i] = r.Take(shuffle.EnvelopeSize(b.manifest, referendum)), readCipher(r)
+	}
+	return envelopes, ciphers
+}
+
 func (b *Box) foresee(x *issue) {
 	if x.result == nil {
 		return
 	}
-	var all []record.Ballot
 	for i, referendum := range x.referenda {
 		ballots := x.ballots[i].Ballots(x.result.Run, referendum)
 		if slices.ContainsFunc(ballots, func(ballot record.Ballot) bool { return !b.issuedIn(x, i, ballot.Token) }) {
 			return
 		}
-		all = append(all, ballots...)
 	}
-	x.allIssued, x.bundle = true, new(b.bundleOf(x, all))
+	x.allIssued = true
 }
 
 // issuedIn reports whether a token is one of those in the i-th referendum of an issue.
 func (b *Box) issuedIn(x *issue, i int, token sig.PublicKey) bool {
 	referendum := x.referenda[i]
 	return x.allIssued || x.result.Polynomials[i].IsRoot(shuffle.TagIn(b.manifest, b.office, referendum, token))
-}
-
-func (b *Box) bundleOf(x *issue, ballots []record.Ballot) record.Bundle {
-	return record.NewBundle(x.result.Run, b.own().LanesOf(x.referenda...), x.result.Members, ballots...)
 }
 
 func (b *Box) checkTranscript(x *issue) {
@@ -169,49 +179,67 @@ func (b *Box) judgeIssue(kind int, term uint64, run shuffle.RunID, x *issue) []b
 	if x == nil || x.result == nil || x.result.Run != run || x.result.KeySet != b.keys.Hash() || !b.maySpend(x.result) {
 		return head(kindVoid, run, 0)
 	}
-	intakes, saved, size := make([]record.Intake, len(x.referenda)), 0, 0
-	var ballots []record.Ballot // at first only those that earlier runs have saved
+	intakes, size := make([]record.Intake, len(x.referenda)), 0
+	var repeats []record.Covered
 	for i, referendum := range x.referenda {
 		lane, _ := b.lane(referendum)
 		issued := func(token sig.PublicKey) bool { return b.issuedIn(x, i, token) }
 		intakes[i] = b.lanes[lane].Admit(issued, x.ballots[i])
 		if kind == kindIssueV3 {
-			ballots = append(ballots, b.lanes[lane].StoredRepeats(issued, x.ballots[i])...)
+			repeats = append(repeats, b.lanes[lane].StoredRepeats(issued, x.ballots[i])...)
 		} else {
-			ballots = append(ballots, b.lanes[lane].Repeats(x.result.Polynomials[i], &intakes[i])...)
+			repeats = append(repeats, b.lanes[lane].Repeats(x.result.Polynomials[i], &intakes[i])...)
 		}
-		saved, size = saved+intakes[i].Len(), size+1024+len(x.envelopes[i])*(len(x.envelopes[i][0])+8)
+		const bytesPerLane, bytesPerVoter = 512, 84
+		size += bytesPerLane + len(x.result.Voters[i])*bytesPerVoter
 	}
-	bundle := x.bundle
-	if bundle == nil || len(bundle.Leaves) != saved || ballots != nil {
-		for i, referendum := range x.referenda {
-			ballots = append(ballots, intakes[i].Ballots(run, referendum)...)
-		}
-		bundle = new(b.bundleOf(x, ballots))
-	}
-	effect := append(bundle.Append(head(kind, run, size)), x.hash[:]...)
-	for i := range intakes {
-		effect = intakes[i].Append(wire.AppendList(x.result.Polynomials[i].Append(effect), x.result.Voters[i], wire.AppendU32))
+	bundle := record.BundleOf(run, b.own().LanesOf(x.referenda...), x.result.Members, repeats)
+	effect := bundle.Append(wire.AppendBool(head(effectIssued, run, size), kind == kindIssue))
+	for i, referendum := range x.referenda {
+		lane, _ := b.lane(referendum)
+		inventory := b.lanes[lane].Inventory(record.Batch{Run: run, Transcript: x.hash, Polynomial: x.result.Polynomials[i]}, intakes[i])
+		effect = x.spans[i].append(inventory.Append(wire.AppendList(effect, x.result.Voters[i], wire.AppendU32)))
 	}
 	return effect
 }
 
-func (b *Box) applyIssue(index uint64, r *wire.Reader) {
-	run := &Run{Stage: Issued, Bundle: record.ReadBundle(r), index: index}
-	batch := record.Batch{Run: run.Bundle.Run}
+func (b *Box) applyIssued(e replica.Entry, r *wire.Reader) {
+	b.upgraded = r.Bool()
+	for lane := range b.beginIssue(e.Index, r).Lanes.All() {
+		b.spend(lane, r)
+		inventory := record.ReadInventory(r)
+		b.lanes[lane].SaveInventory(inventory, b.fetchIssued(storedOf(e), lane, readSpan(r)))
+	}
+}
+
+// applyIssuedV4 reads the effect that releases 0.7.0 and 0.8.0 saved, which has the ballots themselves.
+func (b *Box) applyIssuedV4(e replica.Entry, r *wire.Reader) {
+	bundle := b.beginIssue(e.Index, r)
+	batch := record.Batch{Run: bundle.Run}
 	r.Fill(batch.Transcript[:])
-	b.runs[batch.Run], b.issues, b.issued = run, append(b.issues, run), b.issued+1
-	for lane := range run.Bundle.Lanes.All() {
-		if b.spentIn[lane] == nil {
-			b.spentIn[lane] = make([]uint32, len(b.spent))
-		}
+	for lane := range bundle.Lanes.All() {
 		batch.Polynomial = shuffle.ReadPolynomial(r)
-		for range r.Count(federation.MaxBatch) {
-			voter := r.U32()
-			b.spent[voter] |= federation.Lane(lane)
-			b.spentIn[lane][voter] = uint32(len(b.issues))
-		}
-		b.lanes[lane].Save(batch, record.ReadIntake(r))
+		b.spend(lane, r)
+		b.lanes[lane].SaveInventory(b.lanes[lane].Inventory(batch, record.ReadIntake(r)), b.fetchIssued(storedOf(e), lane, span{}))
+	}
+}
+
+// beginIssue reads a run's bundle, which may lack the leaves of its own batches, and notes the run as issued.
+func (b *Box) beginIssue(index uint64, r *wire.Reader) *record.Bundle {
+	run := &Run{Stage: Issued, bundle: record.ReadBundle(r), index: index}
+	b.runs[run.bundle.Run], b.issues, b.issued = run, append(b.issues, run), b.issued+1
+	return &run.bundle
+}
+
+// spend reads the voters to whom the last run has given a token in a lane.
+func (b *Box) spend(lane int, r *wire.Reader) {
+	if b.spentIn[lane] == nil {
+		b.spentIn[lane] = make([]uint32, len(b.spent))
+	}
+	for range r.Count(federation.MaxBatch) {
+		voter := r.U32()
+		b.spent[voter] |= federation.Lane(lane)
+		b.spentIn[lane][voter] = uint32(len(b.issues))
 	}
 }
 
@@ -220,7 +248,7 @@ func (b *Box) SpentIn(voter, lane int) (shuffle.RunID, bool) {
 	if b.spentIn[lane] == nil || b.spentIn[lane][voter] == 0 {
 		return shuffle.RunID{}, false
 	}
-	return b.issues[b.spentIn[lane][voter]-1].Bundle.Run, true
+	return b.issues[b.spentIn[lane][voter]-1].bundle.Run, true
 }
 
 // Replacements returns what a relay must be shown for those of some credentials that are of the reserve.

@@ -2,12 +2,17 @@ package ballotbox
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"iter"
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/node/replica"
 	"referendum/lodging"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -60,8 +65,11 @@ func (b *Box) CheckLodgements(lodgements []Lodgement) []bool {
 // TrustLodgements spares the leader from checking again an entry whose lodgements it has just found true.
 func (b *Box) TrustLodgements(entry []byte) { b.trustedLodgements = entry }
 
-// A lodged is an entry of LodgeEntry, less its false lodgements.
-type lodged struct{ lodgements []Lodgement }
+// A lodged is an entry of LodgeEntry, taken apart.
+type lodged struct {
+	lodgements []Lodgement
+	isTrue     []bool // of each
+}
 
 // questionLodged returns nil for an entry that does not parse.
 func (b *Box) questionLodged(entry []byte, r *wire.Reader) (*lodged, []func()) {
@@ -70,16 +78,10 @@ func (b *Box) questionLodged(entry []byte, r *wire.Reader) (*lodged, []func()) {
 		return nil, nil
 	}
 	if bytes.Equal(entry, b.trustedLodgements) {
-		return &lodged{all}, nil
+		return &lodged{all, slices.Repeat([]bool{true}, len(all))}, nil
 	}
-	x := new(lodged)
-	return x, []func(){func() {
-		for i, isTrue := range b.CheckLodgements(all) {
-			if isTrue {
-				x.lodgements = append(x.lodgements, all[i])
-			}
-		}
-	}}
+	x := &lodged{lodgements: all}
+	return x, []func(){func() { x.isTrue = b.CheckLodgements(all) }}
 }
 
 // judgeLodged takes the first lodgement of each entitled voter in each open lane. The effect is
@@ -88,72 +90,117 @@ func (b *Box) judgeLodged(x *lodged) []byte {
 	if x == nil {
 		return nil
 	}
-	var taken []Lodgement
+	var taken []lodger
 	inEntry := map[int]federation.Lanes{}
-	for _, g := range x.lodgements {
+	for nth, g := range x.lodgements {
 		voter, onRoll := b.roll.Index(g.Credential)
-		if onRoll && b.EntitledIn(voter).Has(g.Lane) && !(b.Settled(voter) | inEntry[voter]).Has(g.Lane) {
+		if x.isTrue[nth] && onRoll && b.EntitledIn(voter).Has(g.Lane) && !(b.Settled(voter) | inEntry[voter]).Has(g.Lane) {
 			inEntry[voter] |= federation.Lane(g.Lane)
-			taken = append(taken, g)
+			stub := g.Deposit.Stub()
+			taken = append(taken, lodger{voter: voter, lane: uint8(g.Lane), nth: uint16(nth), signed: (*signed)(slices.Concat(stub[:], g.Signature[:]))})
 		}
 	}
-	return LodgeEntry(taken)
+	effect := head(kindLodge, shuffle.RunID{}, len(taken)*(8+len(signed{})))
+	if len(taken) == 0 {
+		return effect
+	}
+	slices.SortStableFunc(taken, func(g, h lodger) int { return cmp.Compare(g.lane, h.lane) })
+	// The effect has the docket's hash, so that a restart need not work out the docket.
+	hash := sha256.Sum256(record.NewDocket(b.standingsAfter(taken)).Body())
+	return append(wire.AppendList(effect, taken, appendLodger), hash[:]...)
 }
 
-func (b *Box) applyLodged(r *wire.Reader) Event {
-	b.trustedLodgements = nil
-	var added [federation.MaxLanes]int
-	for _, g := range b.readLodgements(r) {
-		voter, _ := b.roll.Index(g.Credential)
-		g.Deposit = slices.Clone(g.Deposit) // or it keeps its whole effect
-		b.pools[g.Lane].uncut = append(b.pools[g.Lane].uncut, lodger{voter, g.Lodgement})
-		b.held[voter] |= federation.Lane(g.Lane)
-		added[g.Lane]++
-	}
-	event := Event{Lodged: true}
-	var standings []record.Standing
-	for lane := range b.pools {
-		standings = b.appendStandings(standings, lane, added[lane])
-		event.Cut |= b.cut(lane)
-	}
-	if len(standings) > 0 {
-		event.Docket = record.NewDocket(standings)
-		b.dockets, b.docketBodies[string(event.Docket.Body())] = append(b.dockets, event.Docket), true
-	}
-	return event
+func appendLodger(b []byte, g lodger) []byte {
+	return append(wire.AppendU16(append(wire.AppendU32(b, g.voter), g.lane), int(g.nth)), g.signed[:]...)
 }
 
-// appendStandings adds to the next docket the last few lodgements of a pool, and saves them if it has its
-// floor. Those that bring it to the floor save all that were held, so that docket has these too.
-func (b *Box) appendStandings(standings []record.Standing, lane, added int) []record.Standing {
-	p := &b.pools[lane]
-	hasFloor := len(p.uncut) >= b.manifest.Mixing.Floor
-	if hasFloor && p.saved == 0 {
-		added = len(p.uncut)
+func readLodger(r *wire.Reader) lodger {
+	g := lodger{voter: r.U32(), lane: uint8(r.U8()), nth: uint16(r.U16())}
+	if rest := r.Take(len(signed{})); r.Err() == nil {
+		g.signed = (*signed)(rest)
 	}
-	for _, g := range p.uncut[len(p.uncut)-added:] {
-		position := record.Held
-		if hasFloor {
-			position = p.saved
-			p.saved++
-			b.spent[g.voter] |= federation.Lane(lane)
-			b.release(g.voter, lane)
+	return g
+}
+
+// byLane yields each lane's part of some lodgers that are in the order of their lanes.
+func byLane(lodgers []lodger) iter.Seq2[int, []lodger] {
+	return func(yield func(int, []lodger) bool) {
+		for first, end := 0, 0; first < len(lodgers); first = end {
+			for end < len(lodgers) && lodgers[end].lane == lodgers[first].lane {
+				end++
+			}
+			if !yield(int(lodgers[first].lane), lodgers[first:end]) {
+				return
+			}
 		}
-		p.places[g.voter] = place{docket: len(b.dockets), index: len(standings)}
-		standings = append(standings, record.NewStanding(b.lodgingLane(lane), g.Member(), position))
+	}
+}
+
+// told returns the lodgers of whom a docket tells as it adds some to a pool, and the first one's position,
+// which is record.Held below the floor. Those who bring the pool to its floor save all who were held.
+func (b *Box) told(lane int, added []lodger) (_ []lodger, first int) {
+	switch p := &b.pools[lane]; {
+	case len(p.uncut)+len(added) < b.manifest.Mixing.Floor:
+		return added, record.Held
+	case p.saved == 0:
+		return slices.Concat(p.uncut, added), 0
+	default:
+		return added, p.saved
+	}
+}
+
+// standingsAfter returns what the docket of the next entry says, if that takes some lodgers.
+func (b *Box) standingsAfter(taken []lodger) (standings []record.Standing) {
+	for lane, added := range byLane(taken) {
+		told, position := b.told(lane, added)
+		for _, g := range told {
+			standings = append(standings, record.NewStanding(b.lodgingLane(lane), g.member(b.roll), position))
+			if position != record.Held {
+				position++
+			}
+		}
 	}
 	return standings
 }
 
-// A place says where the log's latest word on a lodgement is.
-type place struct{ docket, index int }
-
-// Docket returns the docket with the log's latest word on a voter's lodgement in a lane, and
-// its index there. The docket is nil unless such a lodgement is held or saved.
-func (b *Box) Docket(voter, lane int) (docket *record.Docket, index int) {
-	at, stands := b.pools[lane].places[voter]
-	if !stands {
-		return nil, 0
+func (b *Box) applyLodged(e replica.Entry, r *wire.Reader) Event {
+	b.trustedLodgements = nil
+	if r.Len() == 0 {
+		return Event{Lodged: true}
 	}
-	return b.dockets[at.docket], at.index
+	var hash sig.Digest
+	taken := wire.ReadList(r, MaxLodgements, readLodger)
+	r.Fill(hash[:])
+	event := Event{Lodged: true, Docket: b.addDocket(e, hash, taken)}
+	for lane, added := range byLane(taken) {
+		for i := range added {
+			added[i].lodgedBy = event.Docket
+		}
+		b.addToPool(lane, added)
+		event.Cut |= b.cut(lane)
+	}
+	return event
+}
+
+// addToPool holds some lodgers of the last docket, or saves them if the pool has its floor with them.
+func (b *Box) addToPool(lane int, added []lodger) {
+	p := &b.pools[lane]
+	if p.standings == nil {
+		p.standings = make([]uint32, len(b.spent))
+	}
+	told, first := b.told(lane, added)
+	for _, g := range told {
+		b.dockets.standings++
+		p.standings[g.voter] = uint32(b.dockets.standings)
+		if first == record.Held {
+			b.held[g.voter] |= federation.Lane(lane)
+			continue
+		}
+		p.saved++
+		b.spent[g.voter] |= federation.Lane(lane)
+		if first == 0 {
+			b.release(g.voter, lane)
+		}
+	}
+	p.uncut = append(p.uncut, added...)
 }

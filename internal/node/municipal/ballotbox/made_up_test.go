@@ -67,7 +67,10 @@ func (f *Faker) Shuffle(voters []int) {
 		x.ballots = append(x.ballots, record.AlreadyChecked(ballots, elgamal.EmptySum(f.choices(lane))))
 		x.result.Polynomials, x.result.Voters = append(x.result.Polynomials, shuffle.NewPolynomial(tags)), append(x.result.Voters, voters)
 	}
-	f.add(x.entry(run, f.own().Lanes()), &finding{issue: x})
+	entry := x.entry(run, f.own().Lanes())
+	_, _, rest := split(entry)
+	x.spans = f.readIssue(rest).spans
+	f.add(entry, &finding{issue: x})
 }
 
 // Lodge has some voters lodge in all lanes, in one entry, and mixes what that cuts.

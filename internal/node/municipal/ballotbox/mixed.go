@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/node/replica"
 	"referendum/lodging"
 	"referendum/record"
 	"referendum/shuffle"
@@ -66,23 +67,19 @@ func (b *Box) judgeMixed(run shuffle.RunID, x *mix) []byte {
 	if err != nil {
 		return nil
 	}
-	return intake.Append(x.transcript.Append(head(kindMixed, run, 0)))
+	id, inventory := b.lodgingLane(x.lane).BatchID(x.transcript.Batch), b.lanes[x.lane].MixedInventory(x.transcript, intake)
+	return inventory.Append(append(head(kindMixed, run, 0), id[:]...))
 }
 
-func (b *Box) applyMixed(index uint64, run shuffle.RunID, r *wire.Reader) Event {
+func (b *Box) applyMixed(e replica.Entry, run shuffle.RunID, r *wire.Reader) Event {
 	lane, first, _ := b.laneOfPool(run)
-	t := lodging.ReadTranscript(r)
-	b.lanes[lane].SaveMixed(t, record.ReadIntake(r))
-	b.mixed[lane] = append(b.mixed[lane], mixedBatch{first, b.lodgingLane(lane).BatchID(t.Batch), index})
+	batch := mixedBatch{first: first, index: e.Index}
+	r.Fill(batch.id[:])
+	b.mixed[lane] = append(b.mixed[lane], batch)
+	b.lanes[lane].SaveInventory(record.ReadInventory(r), fetchMixed(storedOf(e)))
 	event := b.markMixed(lane)
 	event.Mixed = federation.Lane(lane)
 	return event
-}
-
-// Batch returns the cut's members.
-func (c *Cut) Batch() lodging.Batch {
-	batch, _ := lodging.NewBatch(c.First, c.Lodgements)
-	return batch
 }
 
 // saysCut reports whether a body is the [record.CutBody] of a batch that is still to be mixed.

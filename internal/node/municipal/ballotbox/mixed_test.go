@@ -12,7 +12,7 @@ import (
 func transcriptOf(c Cut) *lodging.Transcript {
 	f, keys := poolTown(), poolKeys()
 	lane, holders := keys.Lane(c.Lane), must.Get(keys.HoldersLodgingSecret(keys.Dealer(), f.Secrets[keys.Dealer()][0]))
-	batch, deposits := lodging.NewBatch(c.First, c.Lodgements)
+	batch, deposits := c.Batch(), must.Get(c.Deposits())
 	return must.Get(lane.MixEnvelopes(keys.OfficeLodgingSecret(f.Secrets[0][0]), batch, must.Get(lane.MixDeposits(holders, batch, deposits)), nil))
 }
 
@@ -24,7 +24,7 @@ func TestOnlyATrueTranscriptOfTheNextCutIsSaved(t *testing.T) {
 	first, last := transcriptOf(*cuts[0]), transcriptOf(*cuts[1])
 	swapped := transcriptOf(*cuts[0])
 	swapped.Envelopes.Faces[0] = swapped.Envelopes.Faces[1]
-	otherMembers := transcriptOf(Cut{Lodgements: slices.Concat(cuts[0].Lodgements[1:], cuts[1].Lodgements[:1])})
+	otherMembers := transcriptOf(Cut{box: l.Box, lodgers: slices.Concat(cuts[0].lodgers[1:], cuts[1].lodgers[:1])})
 	for name, entry := range map[string][]byte{
 		"out of turn":           MixedEntry(0, last),
 		"with a ballot swapped": MixedEntry(0, swapped),

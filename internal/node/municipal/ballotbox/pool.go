@@ -6,6 +6,7 @@ import (
 	"referendum/federation"
 	"referendum/lodging"
 	"referendum/record"
+	"referendum/sig"
 )
 
 // A pool has the lodgements of one lane, from their entry until their batch is mixed.
@@ -14,24 +15,28 @@ import (
 // withdrawn. From then on each is saved as it comes, and has a position for good. The pool keeps
 // a floor back until the close, so every saved lodgement ends in a batch of at least that many.
 type pool struct {
-	uncut  []lodger // in the order of their arrival
-	cuts   []*Cut   // that are not mixed yet, the oldest first
-	saved  int
-	mixed  int
-	places map[int]place // by place on the roll
+	uncut []lodger // in the order of their arrival
+	cuts  []*Cut   // that are not mixed yet, the oldest first
+	saved int
+	mixed int
+	// standings has, by place on the roll, the number of the log's latest word on a lodgement, from 1.
+	standings []uint32
 }
 
-// A lodger is a lodgement with its voter's place on the roll.
+// A lodger is what the box has in memory of a lodgement that is not mixed yet.
 type lodger struct {
-	voter int
-	lodging.Lodgement
+	voter    int // the place on the roll
+	lane     uint8
+	nth      uint16  // among the lodgements of its entry
+	signed   *signed // in the entry's effect
+	lodgedBy *Docket // that entry's
 }
 
-// A Cut is a batch of the pool, at the positions from First on. The log alone decides the cuts,
-// so every leader asks the holders for the same ones. Nobody may change it.
-type Cut struct {
-	Lane, First int
-	Lodgements  []lodging.Lodgement
+// signed is the stub of a deposit, and then its voter's signature.
+type signed [len(lodging.Stub{}) + len(sig.Signature{})]byte
+
+func (g lodger) member(roll *federation.Roll) lodging.Member {
+	return lodging.Member{Credential: roll.Key(g.voter), Stub: lodging.Stub(g.signed[:]), Signature: sig.Signature(g.signed[len(lodging.Stub{}):])}
 }
 
 // A Pool counts the lodgements of a lane. Those that are mixed are among the saved.
@@ -73,10 +78,7 @@ func (b *Box) cut(lane int) (lanes federation.Lanes) {
 		if size == 0 {
 			return lanes
 		}
-		c := &Cut{Lane: lane, First: p.saved - len(p.uncut)}
-		for _, g := range p.uncut[:size] {
-			c.Lodgements = append(c.Lodgements, g.Lodgement)
-		}
+		c := &Cut{Lane: lane, First: p.saved - len(p.uncut), box: b, lodgers: slices.Clone(p.uncut[:size])}
 		p.cuts, p.uncut, lanes = append(p.cuts, c), slices.Delete(p.uncut, 0, size), federation.Lane(lane)
 	}
 }
@@ -90,8 +92,8 @@ func (b *Box) Cuts(lane, most int) []*Cut {
 // markMixed lets go of a lane's first cut, once its ballots are in the lane's box.
 func (b *Box) markMixed(lane int) Event {
 	p := &b.pools[lane]
-	p.mixed += len(p.cuts[0].Lodgements)
-	p.cuts = slices.Delete(p.cuts, 0, 1)
+	p.mixed += len(p.cuts[0].lodgers)
+	p.cuts[0], p.cuts = nil, p.cuts[1:]
 	return Event{Complete: b.complete(lane)}
 }
 
@@ -114,7 +116,7 @@ func (b *Box) withdraw(voter, lane int) {
 	}
 	p := &b.pools[lane]
 	p.uncut = slices.DeleteFunc(p.uncut, func(g lodger) bool { return g.voter == voter })
-	delete(p.places, voter)
+	p.standings[voter] = 0
 	b.release(voter, lane)
 }
 

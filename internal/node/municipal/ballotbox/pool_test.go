@@ -1,7 +1,6 @@
 package ballotbox
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -61,7 +60,7 @@ func (l *log) standing(voter, lane int) (record.Standing, bool) {
 	if docket == nil {
 		return record.Standing{}, false
 	}
-	return docket.Receipt(index, 0, nil).Standing, true
+	return wholeOf(docket).Receipt(index, 0, nil).Standing, true
 }
 
 // paper reports whether the log cancels a credential, for paper ballots in some lanes or in all.
@@ -111,7 +110,7 @@ func TestLodgementsAreHeldUntilAFloorStandTogether(t *testing.T) {
 	if _, stands := l.standing(0, 0); stands || l.Barred(0) != both || l.paper(1, 0) {
 		t.Error("the withdrawn lodgement stands, or a saved one does not bar paper")
 	}
-	if !l.Says(record.PurposeDocket, held.Body()) || !l.Says(record.PurposeDocket, saved.Body()) || newPoolBox().Says(record.PurposeDocket, saved.Body()) {
+	if !l.Says(record.PurposeDocket, wholeOf(held).Body()) || !l.Says(record.PurposeDocket, wholeOf(saved).Body()) || newPoolBox().Says(record.PurposeDocket, wholeOf(saved).Body()) {
 		t.Error("a replica should sign just the dockets of its own log")
 	}
 }
@@ -173,8 +172,8 @@ func TestCutsKeepAFloorBackAndTheSealWaitsForTheLast(t *testing.T) {
 	}
 	event := l.closeLane(0)
 	for i, size := range []int{poolBatch, poolBatch, poolBatch + poolFloor - 1} {
-		if cut := l.Cuts(0, 1)[0]; event.Complete != nil || cut.First != i*poolBatch || len(cut.Lodgements) != size {
-			t.Fatalf("cut %d has %d from position %d on, or the box is complete without it", i, len(cut.Lodgements), cut.First)
+		if cut := l.Cuts(0, 1)[0]; event.Complete != nil || cut.First != i*poolBatch || len(cut.lodgers) != size {
+			t.Fatalf("cut %d has %d from position %d on, or the box is complete without it", i, len(cut.lodgers), cut.First)
 		}
 		event = l.markMixed(0)
 	}
@@ -266,8 +265,8 @@ func (l *log) expectSoundPool(said map[int]record.Standing) {
 	l.expectPool(0, counted)
 	uncut := counted.Saved
 	for _, cut := range l.Cuts(0, poolRoll) {
-		if uncut -= len(cut.Lodgements); len(cut.Lodgements) < poolFloor {
-			l.t.Fatalf("a cut has %d", len(cut.Lodgements))
+		if uncut -= len(cut.lodgers); len(cut.lodgers) < poolFloor {
+			l.t.Fatalf("a cut has %d", len(cut.lodgers))
 		}
 	}
 	if counted.Held >= poolFloor || counted.Saved > 0 && (counted.Held > 0 || uncut < poolFloor != (l.Closed() != 0)) {
@@ -283,7 +282,7 @@ func FuzzLodgeEntries(f *testing.F) {
 		b, e := newPoolBox(), replica.Entry{Index: 1, Term: 1, Data: data}
 		b.Apply(e, b.Judge(e))
 		for lane, p := range b.pools {
-			if len(p.uncut) > 1 || len(p.uncut) == 1 && !bytes.Equal(p.uncut[0].Deposit, made[lane].Deposit) {
+			if len(p.uncut) > 1 || len(p.uncut) == 1 && p.uncut[0].member(b.roll) != made[lane].Member() {
 				t.Fatalf("lane %d has taken %+v", lane, p.uncut)
 			}
 		}

@@ -59,7 +59,7 @@ func TestAStoredRunKeepsItsBundle(t *testing.T) {
 	for _, s := range second.Seats[11:] {
 		covered = append(covered, s.Ballots...)
 	}
-	got, signed := l.Run(second.id).Bundle, record.NewBundle(second.id, both, second.Members, covered...)
+	got, signed := l.Bundle(second.id), record.NewBundle(second.id, both, second.Members, covered...)
 	if !bytes.Equal(got.Body(), signed.Body()) {
 		t.Errorf("the bundle has %d leaves, and is not the signed one of %d", len(got.Leaves), len(signed.Leaves))
 	}
@@ -70,7 +70,7 @@ func TestALeaderCannotGoBackToTheStoredRule(t *testing.T) {
 	first, second := repeating(storedTown())
 	l.add(l.IssueEntry(&first.Issue))
 	l.addV3(second)
-	if leaves := len(l.Run(second.id).Bundle.Leaves); leaves != 40 {
+	if leaves := len(l.Bundle(second.id).Leaves); leaves != 40 {
 		t.Errorf("the bundle covers %d ballots, want 40", leaves)
 	}
 }

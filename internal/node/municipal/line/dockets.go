@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
 	"referendum/protocol"
@@ -15,8 +16,8 @@ import (
 
 // dockets are the voters who wait for a majority's word on their lodgements.
 type dockets struct {
-	signing map[*record.Docket][]*voter // those whose signatures are being gathered
-	held    []*voter                    // have had that word, and stay for the floor. Some may be gone
+	signing map[*ballotbox.Docket][]*voter // those whose signatures are being gathered
+	held    []*voter                       // have had that word, and stay for the floor. Some may be gone
 }
 
 // untold returns the lanes of a voter's lodgements of which it has yet to hear. One who is sure
@@ -67,7 +68,7 @@ func (l *Line) seeOut(v *voter) {
 }
 
 // signDocket has a majority sign a docket, and then tells some voters, with any who wait for it already.
-func (l *Line) signDocket(docket *record.Docket, fresh bool, voters ...*voter) {
+func (l *Line) signDocket(docket *ballotbox.Docket, fresh bool, voters ...*voter) {
 	waiting, asking := l.dockets.signing[docket]
 	if l.dockets.signing[docket] = append(waiting, voters...); asking {
 		return
@@ -82,22 +83,41 @@ func (l *Line) signDocket(docket *record.Docket, fresh bool, voters ...*voter) {
 			l.signDocket(docket, false, voters...)
 		}
 	})
-	l.Cosign.Cosign(record.PurposeDocket, docket.Body(), fresh, func(signatures []federation.ReplicaSignature) {
-		stop()
-		voters := take()
-		for _, v := range voters {
-			l.tellStandings(v, docket, signatures)
+	l.withWhole(docket, func(whole *record.Docket) {
+		l.Cosign.Cosign(record.PurposeDocket, whole.Body(), fresh, func(signatures []federation.ReplicaSignature) {
+			stop()
+			voters := take()
+			for _, v := range voters {
+				l.tellStandings(v, docket, whole, signatures)
+			}
+			l.readmit(voters)
+		})
+	})
+}
+
+// withWhole calls done with all of a docket: at once, or when it has been read from the disk. It does not if that fails.
+func (l *Line) withWhole(docket *ballotbox.Docket, done func(*record.Docket)) {
+	whole := docket.InMemory()
+	if whole != nil {
+		done(whole)
+		return
+	}
+	var err error
+	l.Host.Work(func() { whole, err = docket.Read() }, func() {
+		if err != nil {
+			l.Host.Log().Error("cannot read a docket", "error", err)
+			return
 		}
-		l.readmit(voters)
+		done(whole)
 	})
 }
 
 // tellStandings sends a voter those of a signed docket's standings that are its own, and still the log's last word.
-func (l *Line) tellStandings(v *voter, signed *record.Docket, signatures []federation.ReplicaSignature) {
+func (l *Line) tellStandings(v *voter, signed *ballotbox.Docket, whole *record.Docket, signatures []federation.ReplicaSignature) {
 	var frames [][]byte
 	for lane := range l.untold(v).All() {
 		if docket, index := l.Box.Docket(v.index, lane); docket == signed {
-			frames = append(frames, protocol.LodgedFrame(docket.Receipt(index, l.Signer.ID().Office, signatures)))
+			frames = append(frames, protocol.LodgedFrame(whole.Receipt(index, l.Signer.ID().Office, signatures)))
 			v.lanes &^= federation.Lane(lane)
 			v.heldIn |= l.Box.Held(v.index) & federation.Lane(lane)
 		}

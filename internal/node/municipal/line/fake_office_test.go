@@ -279,7 +279,7 @@ func (o *office) applied(id shuffle.RunID, void bool) {
 	r := o.runs[id]
 	switch logged := o.box.Run(id); {
 	case logged.Stage == ballotbox.Issued:
-		o.story.tell("%s is issued with %d members", r.name, logged.Bundle.Members.Len())
+		o.story.tell("%s is issued with %d members", r.name, o.box.Bundle(id).Members.Len())
 	case void:
 		o.story.tell("%s is void", r.name)
 	case logged.Stage == ballotbox.Void:

@@ -224,7 +224,7 @@ func (l *Line) proposeLodgements(isTrue []bool) {
 
 // Lodged says that the log has the entry of lodgements that was on its way, with this docket or none.
 // Its voters are admitted anew, and so hear what the log says of them.
-func (l *Line) Lodged(docket *record.Docket) {
+func (l *Line) Lodged(docket *ballotbox.Docket) {
 	g := &l.lodgers
 	voters := slices.Concat(g.entering, g.behind)
 	for _, v := range g.entering {

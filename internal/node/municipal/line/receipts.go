@@ -70,7 +70,7 @@ func (l *Line) tell(id shuffle.RunID, fresh bool) {
 		l.Cosign.Cosign(record.PurposeReceipt, body, fresh, func(signatures []federation.ReplicaSignature) {
 			if stop(); l.audiences[id] == a {
 				delete(l.audiences, id)
-				l.serve(&record.Receipts{Bundle: l.Box.Run(id).Bundle, Signatures: signatures}, a.voters)
+				l.serve(&record.Receipts{Bundle: l.Box.Bundle(id), Signatures: signatures}, a.voters)
 			}
 		})
 	}

@@ -86,7 +86,9 @@ type job struct {
 	queue    *queue
 	lane     *lodging.Lane
 	batch    lodging.Batch
-	deposits []lodging.Parcel
+	cut      *ballotbox.Cut
+	deposits []lodging.Parcel // nil until they are read, which is before the batch is shown
+	reading  bool
 	id       sig.Digest
 
 	rounds  int           // of asking, since the last step forward
@@ -157,7 +159,7 @@ func (x *Mixer) followBox(q *queue) {
 	q.jobs = slices.DeleteFunc(q.jobs, func(j *job) bool { return j.batch.First < mixed })
 	for _, cut := range x.Box.Cuts(q.lane, holder.Window)[len(q.jobs):] {
 		j := &job{queue: q, lane: x.Box.Keys().Lane(q.referendum), recording: x.newRecording(), mixing: newMixing()}
-		j.batch, j.deposits = lodging.NewBatch(cut.First, cut.Lodgements)
+		j.cut, j.batch = cut, cut.Batch()
 		j.id = j.lane.BatchID(j.batch)
 		q.jobs = append(q.jobs, j)
 	}

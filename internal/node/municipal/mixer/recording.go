@@ -7,6 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/holder"
+	"referendum/lodging"
 	"referendum/record"
 )
 
@@ -37,9 +38,28 @@ func (x *Mixer) sign(j *job) {
 		if j.shown != nil {
 			return
 		}
-		j.shown = record.ShowCut(keys, record.NewCut(j.lane, j.batch, x.Roll, x.Box.Replacements(j.batch.Credentials()), s.Signatures))
-		x.stepForward(j)
-		x.poll(j)
+		x.readDeposits(j, func() {
+			j.shown = record.ShowCut(keys, record.NewCut(j.lane, j.batch, x.Roll, x.Box.Replacements(j.batch.Credentials()), s.Signatures))
+			x.stepForward(j)
+			x.poll(j)
+		})
+	})
+}
+
+// readDeposits calls done once the job has its deposits from the disk, unless another call is under way or the read fails.
+func (x *Mixer) readDeposits(j *job, done func()) {
+	if j.reading {
+		return
+	}
+	j.reading = true
+	var deposits []lodging.Parcel
+	var err error
+	x.Host.Work(func() { deposits, err = j.cut.Deposits() }, func() {
+		if j.reading, j.deposits = false, deposits; err != nil {
+			x.Host.Log().Error("cannot read the deposits of a batch", "error", err)
+			return
+		}
+		done()
 	})
 }
 

@@ -36,8 +36,7 @@ func (x *Mixer) makeList(q *queue) {
 	list := &record.BatchList{Office: x.self.Office, Referendum: q.referendum, Keys: keys.Hash(), IDs: x.Box.MixedBatches(q.lane)}
 	x.Host.Work(func() {
 		for _, cut := range cuts {
-			batch, _ := lodging.NewBatch(cut.First, cut.Lodgements)
-			list.IDs = append(list.IDs, keys.Lane(q.referendum).BatchID(batch))
+			list.IDs = append(list.IDs, keys.Lane(q.referendum).BatchID(cut.Batch()))
 		}
 	}, func() { q.list = list })
 }
