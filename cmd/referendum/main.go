@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"referendum/internal/base/self"
 )
 
 // commands lists every command, in the order of the help text. The groups are
@@ -150,8 +152,7 @@ func exitCode(err error) int {
 	return exitFailure
 }
 
-// release is the newest heading of CHANGELOG.md.
-const release = "0.9.0"
+const release = self.Release
 
 // version adds the commit, if the Go toolchain stamped one into the binary.
 func version() string {

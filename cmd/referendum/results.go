@@ -14,6 +14,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/officials/setup"
 	"referendum/internal/web"
+	"referendum/internal/web/ech"
 	"referendum/internal/web/results"
 	"referendum/internal/web/texts"
 )
@@ -24,7 +25,8 @@ type resultsCmd struct {
 	Archive    string   `type:"existingdir" placeholder:"DIR" help:"Read this archive, offline, and not the offices."`
 	Office     string   `placeholder:"ID" xor:"office" help:"Print this office's figures (default: each referendum's district)."`
 	All        bool     `xor:"all" help:"List every office beneath, and not only the children."`
-	Format     string   `enum:"text,json,csv,excel,nist,record" default:"text" help:"One of text, json, csv, excel (CSV marked so that Excel reads its accents), nist (NIST SP 1500-100) and record (HTML to print and sign)."`
+	Format     string   `enum:"text,json,csv,excel,nist,ech-0252,ech-0252-v1,record" default:"text" help:"One of text, json, csv, excel (CSV marked so that Excel reads its accents), nist (NIST SP 1500-100), ech-0252 (a Swiss canton's delivery, in version 2.0), ech-0252-v1 and record (HTML to print and sign)."`
+	Sender     string   `placeholder:"ID" help:"The sender of an eCH-0252 delivery, such as its sedex id."`
 	Language   string   `default:"en" placeholder:"TAG" help:"The language of a record (default: ${default})."`
 	Texts      string   `type:"existingdir" placeholder:"DIR" help:"Translations of the pages and records, named like de.json."`
 	English    bool     `help:"Print the English texts, to start a translation from, and exit."`
@@ -76,6 +78,9 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 	}
 	if c.Static != "" {
 		return c.writeFolder(ctx, web.NewFolder(c.Static, source, languages))
+	}
+	if version, isDelivery := ech.Versions[c.Format]; isDelivery {
+		return c.deliver(ctx, source, version)
 	}
 	all, err := c.read(ctx, source.Manifest(), results.NewReader(source).Patient())
 	if err != nil {
@@ -140,7 +145,7 @@ func (c *resultsCmd) printRecords(m *federation.Manifest, languages map[string]t
 }
 
 func (c *resultsCmd) read(ctx context.Context, m *federation.Manifest, reader *results.Reader) ([]*results.Result, error) {
-	referenda, err := readEach(c.Referendum, func(id string) (int, error) { return findReferendum(m, id) })
+	referenda, err := c.referenda(m)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +162,10 @@ func (c *resultsCmd) read(ctx context.Context, m *federation.Manifest, reader *r
 		depth = results.Full
 	}
 	return reader.ReadEach(ctx, referenda, office, depth)
+}
+
+func (c *resultsCmd) referenda(m *federation.Manifest) ([]int, error) {
+	return readEach(c.Referendum, func(id string) (int, error) { return findReferendum(m, id) })
 }
 
 func findReferendum(m *federation.Manifest, id string) (int, error) {

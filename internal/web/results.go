@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"referendum/federation"
+	"referendum/internal/web/ech"
 	"referendum/internal/web/results"
 	"referendum/internal/web/texts"
 )
@@ -21,9 +22,10 @@ const (
 
 type resultsSite struct {
 	site
-	reader *results.Reader
-	places results.Gazetteer
-	whole  *wholeFiles
+	reader  *results.Reader
+	places  results.Gazetteer
+	whole   *wholeFiles
+	cantons []*federation.Office // those that have a delivery
 }
 
 // Results returns the results pages of the source's federation, in the languages
@@ -33,7 +35,8 @@ func Results(source results.Source, languages map[string]texts.Texts) http.Handl
 }
 
 func newResultsSite(source results.Source, languages map[string]texts.Texts) resultsSite {
-	return resultsSite{newSite(source.Manifest(), true, languages), results.NewReader(source), results.NewGazetteer(source.Manifest()), &wholeFiles{made: map[string]wholeFile{}}}
+	m := source.Manifest()
+	return resultsSite{newSite(m, true, languages), results.NewReader(source), results.NewGazetteer(m), &wholeFiles{made: map[string]wholeFile{}}, ech.Cantons(m)}
 }
 
 func (s resultsSite) pages() http.Handler {
@@ -45,7 +48,7 @@ func (s resultsSite) index(a reply) {
 	if err != nil {
 		return // the reader has gone
 	}
-	a.render("index.html", page{Title: a.edition.Say("index.title"), Refresh: refreshFor(all...), Data: a.edition.translate(all...)})
+	a.render("index.html", page{Title: a.edition.Say("index.title"), Refresh: refreshFor(all...), Data: a.edition.translate(all...), Cantons: s.cantons})
 }
 
 func refreshFor(shown ...*results.Result) int {
@@ -115,29 +118,34 @@ func (s resultsSite) everything(a reply) {
 	format, isAll := strings.CutPrefix(a.r.PathValue("file"), "all.")
 	file, isFile := downloads[format]
 	if !isAll || format != "json" && !isFile {
-		a.notFound()
+		s.delivery(a)
 		return
 	}
 	if !isFile {
 		file = download{"application/json", func(body io.Writer, all ...*results.Result) error { return json.NewEncoder(body).Encode(all) }}
 	}
-	body, err := s.whole.get(format, func(body io.Writer) error {
+	s.sendWhole(a, "results."+format, file.contentType, func(body io.Writer) error {
 		all, err := s.reader.ReadEach(context.WithoutCancel(a.r.Context()), nil, results.District, results.Descendants)
 		if err != nil {
 			return err
 		}
 		return file.write(body, all...)
 	})
+}
+
+// sendWhole serves a file that takes long to make, and that readers therefore share.
+func (s resultsSite) sendWhole(a reply, name, contentType string, write func(io.Writer) error) {
+	body, err := s.whole.get(name, write)
 	if err != nil {
 		http.Error(a.w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	if isFile {
-		a.attach("results." + format)
-	} else {
+	if name == "results.json" {
 		a.allowPrograms()
+	} else {
+		a.attach(name)
 	}
-	a.sendBytes(http.StatusOK, file.contentType, body)
+	a.sendBytes(http.StatusOK, contentType, body)
 }
 
 func (s resultsSite) result(a reply) {
@@ -158,7 +166,7 @@ func (s resultsSite) result(a reply) {
 	}
 	district := s.m.Referenda[referendum].District
 	if !s.m.Offices[office].Holds(referendum) {
-		a.refuse(http.StatusNotFound, "error.outside", "name", s.m.Offices[district].FullName())
+		a.refuse(http.StatusNotFound, "error.outside", "name", s.m.NameIn(district, referendum))
 		return
 	}
 	result, err := s.reader.Read(a.r.Context(), referendum, office, depth)

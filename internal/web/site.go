@@ -105,6 +105,7 @@ type page struct {
 	Trail   []*federation.Office // the offices above this page's, from the top
 	Refresh int                  // seconds; zero for a page that will not change
 	Query   string               // in the search field
+	Cantons []*federation.Office // whose deliveries it offers
 	Data    any
 
 	// These are the site's.

@@ -171,16 +171,22 @@ func (r *Reader) ReadEach(ctx context.Context, referenda []int, office int, dept
 			}
 		}
 	}
+	return r.ReadAt(ctx, referenda, func(referendum int) int {
+		if office == District {
+			return r.m.Referenda[referendum].District
+		}
+		return office
+	}, depth)
+}
+
+// ReadAt returns some referenda, each at an office of its own.
+func (r *Reader) ReadAt(ctx context.Context, referenda []int, officeOf func(referendum int) int, depth Depth) ([]*Result, error) {
 	all := make([]*Result, len(referenda))
 	var group errgroup.Group
 	group.SetLimit(readAtOnce)
 	for i, referendum := range referenda {
 		group.Go(func() (err error) {
-			at := office
-			if at == District {
-				at = r.m.Referenda[referendum].District
-			}
-			all[i], err = r.Read(ctx, referendum, at, depth)
+			all[i], err = r.Read(ctx, referendum, officeOf(referendum), depth)
 			return err
 		})
 	}

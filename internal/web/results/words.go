@@ -79,6 +79,13 @@ func (r *Result) rule() string {
 			sentences = append(sentences, r.l.Say("rule.against", "option", name))
 		}
 	}
+	var classes []string
+	for _, class := range r.Referendum.Classes {
+		classes = append(classes, class.Name)
+	}
+	if classes != nil {
+		sentences = append(sentences, r.l.Say("rule.classes", "names", strings.Join(classes, "; ")))
+	}
 	return strings.Join(sentences, " ")
 }
 

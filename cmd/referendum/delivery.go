@@ -1,0 +1,65 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/officials/setup"
+	"referendum/internal/web/ech"
+	"referendum/internal/web/results"
+)
+
+// deliver prints a canton's results in a version of eCH-0252.
+func (c *resultsCmd) deliver(ctx context.Context, source results.Source, version int) error {
+	d, err := c.delivery(source.Manifest())
+	if err != nil {
+		return err
+	}
+	all, err := d.Read(ctx, results.NewReader(source).Patient())
+	if err != nil {
+		return err
+	}
+	if err := d.Write(os.Stdout, version, all); err != nil {
+		return err
+	}
+	// The format cannot tell a town that has not counted from one that could not be asked.
+	for _, r := range all {
+		for _, a := range slices.Concat([]results.Area{r.Office}, r.Beneath) {
+			if a.State == results.Unknown {
+				return exitError{fmt.Sprintf("the delivery may lack figures of %s. %s: %s", r.Referendum.ID, a.ID, r.Note(a)), exitNotKnown}
+			}
+		}
+		if r.Returns != nil && r.Returns.Unread {
+			return exitError{fmt.Sprintf("the delivery may lack returns of %s, since %s could not be read", r.Referendum.ID, r.Referendum.District), exitNotKnown}
+		}
+	}
+	return nil
+}
+
+func (c *resultsCmd) delivery(m *federation.Manifest) (*ech.Delivery, error) {
+	if _, err := url.Parse(c.Sender); err != nil {
+		return nil, fmt.Errorf("--sender: %w", err)
+	}
+	referenda, err := c.referenda(m)
+	if err != nil {
+		return nil, err
+	}
+	canton, err := setup.FindOffice(m, cmp.Or(c.Office, m.Offices[m.Top].ID))
+	if err != nil {
+		return nil, err
+	}
+	d, err := ech.New(m, canton, referenda)
+	if errors.Is(err, ech.ErrNoCanton) {
+		return nil, fmt.Errorf("%w. Name one with --office", err)
+	} else if err != nil {
+		return nil, err
+	}
+	d.Sender = cmp.Or(c.Sender, d.Sender)
+	return d, nil
+}

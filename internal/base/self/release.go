@@ -1,0 +1,4 @@
+package self
+
+// Release is the newest heading of CHANGELOG.md.
+const Release = "0.9.0"

@@ -1,0 +1,152 @@
+package ech
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"referendum/federation"
+	"referendum/internal/web/results"
+	"referendum/record"
+)
+
+// A circle is the smallest part of a canton whose ballots are counted apart from all others. That is a
+// ballot box with all its places, and with any neighbours' boxes whose paper ballots were mixed with its own.
+type circle struct {
+	m          *federation.Manifest
+	referendum int
+	certified  bool
+	boxes      []box // the one whose town counted the paper comes first
+}
+
+type box struct {
+	office int
+	results.Area
+}
+
+func circlesOf(m *federation.Manifest, referendum int, r *results.Result) (circles []*circle) {
+	certified, byOffice := r.Returns != nil && r.Returns.Certificate != nil, map[int]*circle{}
+	for _, a := range slices.Concat([]results.Area{r.Office}, r.Beneath) {
+		// A box without an electorate has no ballots either, unless newcomers were admitted.
+		if office, _ := m.OfficeIndex(a.ID); m.Offices[office].Municipal() && (a.Electorate > 0 || a.Count != nil && a.Count.Ballots > 0) {
+			byOffice[office] = &circle{m, referendum, certified, []box{{office, a}}}
+			circles = append(circles, byOffice[office])
+		}
+	}
+	circleOf := func(t results.Town) *circle {
+		town, _ := record.FindTown(m, t.ID)
+		return byOffice[town.Office]
+	}
+	for _, made := range cmp.Or(r.Returns, &results.Returns{}).List {
+		if !made.Counts || made.CountedWith == nil {
+			continue
+		}
+		// A host in another canton has no circle here.
+		if guest, host := circleOf(made.Town), circleOf(*made.CountedWith); host != nil && host != guest {
+			for _, b := range guest.boxes {
+				byOffice[b.office] = host
+			}
+			host.boxes, guest.boxes = append(host.boxes, guest.boxes...), nil
+		}
+	}
+	return slices.DeleteFunc(circles, func(c *circle) bool { return c.boxes == nil })
+}
+
+func (c *circle) info(version int) circleInfo {
+	var names []string
+	for _, b := range c.boxes {
+		names = append(names, b.Name)
+	}
+	first := 0
+	if places := c.m.Referenda[c.referendum].Places; len(places) > 0 {
+		first = places[0]
+	}
+	info := circleInfo{ID: idOf(c.m.Offices[c.boxes[0].office].Sharers()[first]), Name: shorten(strings.Join(names, " + "), maxName), Type: domainTypes["municipal"]}
+	if slices.ContainsFunc(c.boxes, func(b box) bool { return b.State == results.Sealed || b.Paper != nil }) {
+		info.Result = c.result(version)
+	}
+	return info
+}
+
+func (c *circle) result(version int) *resultData {
+	ref := &c.m.Referenda[c.referendum]
+	count, complete := record.PaperCount{Options: make([]uint64, len(ref.Options))}, true
+	var online, unopened uint64
+	for _, b := range c.boxes {
+		if b.State == results.Sealed { // and not left out by a failure
+			count, online = count.Plus(record.PaperCount{Options: b.Count.Options}), online+b.Count.Tokens
+		}
+		if b.Paper != nil {
+			count, unopened = count.Plus(record.PaperCount(b.Paper.PaperCount)), unopened+b.Paper.Unopened
+		}
+		complete = complete && c.isComplete(b)
+	}
+	r := sortBallots(ref, count, unopened)
+	if r.Voters = c.voters(); r.Received <= r.Voters.Total && r.Voters.Total > 0 {
+		hundredths := (10_000*r.Received + r.Voters.Total/2) / r.Voters.Total
+		r.Turnout = fmt.Sprintf("%d.%02d", hundredths/100, hundredths%100)
+	}
+	if version == 1 {
+		r.CardsV1, r.CompleteV1 = &cards{online}, &complete
+	} else {
+		r.Cards, r.Complete = &cards{online}, &complete
+	}
+	return r
+}
+
+// isComplete reports whether no more ballots are to come from a box.
+func (c *circle) isComplete(b box) bool {
+	switch paper := cmp.Or(b.Paper, &results.Paper{}); {
+	case c.certified:
+		return true
+	case b.State != results.Sealed:
+		return false
+	case b.Paper != nil && paper.Returned == paper.Towns:
+		return true
+	default:
+		return !record.HasPaperPolls(c.m, c.referendum) && *b.Count.Paper <= paper.Registered
+	}
+}
+
+// sortBallots counts the contested and unopened ballots as invalid, since readers expect the three kinds to add up.
+func sortBallots(ref *federation.Referendum, count record.PaperCount, unopened uint64) *resultData {
+	r := &resultData{Received: count.Ballots() + unopened, Invalid: count.Invalid + count.Contested + unopened, Blank: count.Blank}
+	for option, n := range count.Options {
+		switch {
+		case option == ref.Rule.Proposal:
+			r.Yes += n
+		case !ref.Rule.IsBlank(option):
+			r.No += n
+		case strings.EqualFold(ref.Options[option], "invalid"):
+			r.Invalid += n
+		default:
+			r.Blank += n
+		}
+	}
+	r.Valid = r.Yes + r.No
+	r.Named = slices.DeleteFunc([]namedCount{{"contested", count.Contested}, {"unopened", unopened}}, func(n namedCount) bool { return n.Count == 0 })
+	return r
+}
+
+// voterTypes are the standard's numbers for Swiss at home, Swiss abroad and foreigners.
+var voterTypes = []string{"1", "2", "3"}
+
+// voters has subtotals only if they can add up, which takes a type for each of the question's classes.
+func (c *circle) voters() (v voters) {
+	ref, byType := &c.m.Referenda[c.referendum], map[string]uint64{}
+	typed := len(ref.Classes) > 0 && !slices.ContainsFunc(ref.Classes, func(class int) bool { return !slices.Contains(voterTypes, c.m.Classes[class].Number) })
+	for _, b := range c.boxes {
+		v.Total += b.Electorate
+		for _, cohort := range c.m.Offices[b.office].Cohorts {
+			if typed && ref.Admits(cohort) {
+				byType[c.m.Classes[cohort.Class].Number] += uint64(cohort.Voters)
+			}
+		}
+	}
+	for _, voterType := range slices.Sorted(maps.Keys(byType)) {
+		v.Subtotals = append(v.Subtotals, subtotal{byType[voterType], voterType})
+	}
+	return v
+}
