@@ -1,62 +1,61 @@
 package main
 
 import (
-	"fmt"
+	"encoding/base64"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"referendum/internal/lab/cores"
-	"referendum/sig"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/livetest"
 )
 
 // TestPaper follows docs/paper.md on real processes. ISLE is lost for good, and other replicas are killed on the way.
 func TestPaper(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for a referendum to close")
-	}
 	t.Parallel()
-	t.Cleanup(cores.Take())
 	const keys = " --key chair.key --key clerk.key"
-	v, paper := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}, readGuide(t, "paper.md")
-	v.prepare(untilLastCall + lastCall)
-	v.open()
-	v.registerForPaper("NORTH", "north", 0, 40)
-	v.registerForPaper("SOUTH", "hamlet", 1, 4)
-	v.registerForPaper("SOUTH", "south", 1+inHamlet*len(towns), 26)
+	v, paper := &vote{shell: newShell(t)}, readGuide(t, "paper.md")
+	f := livetest.StartAmong(t, federationtest.Spec{Offices: []federationtest.Office{
+		{ID: "SOUTH", Parent: "LV", Voters: 60, Paper: 30, Places: []federation.Place{{ID: "HAMLET", Name: "Hamlet", Voters: 10}}},
+		{ID: "NORTH", Parent: "LV", Voters: 60, Paper: 40}, {ID: "ISLE", Parent: "LV", Voters: 60}, {ID: "LV"},
+	}}, federation.DraftReferendum{ID: "rail"})
+	v.manifest = f.Manifest
+	v.write("manifest", string(f.Frozen))
+	for i, name := range []string{"chair.key", "clerk.key"} {
+		seed := f.Officials[f.Manifest.Top][i].Seed()
+		v.write(name, "referendum secret key v1 "+base64.StdEncoding.EncodeToString(seed[:]))
+	}
 	var online errgroup.Group
-	memo, south := sig.NewMemo(1<<16), v.codes("south")
-	for _, code := range append(south[4:inHamlet], south[inHamlet+26:]...) {
-		online.Go(func() error { return v.neighbour(code, "yes", memo) })
+	for place, credential := range f.Credentials[livetest.Home] {
+		if !f.Rolls[livetest.Home].OnPaper(place) {
+			online.Go(func() error { return v.neighbour(credential.String(), "yes", nil) })
+		}
 	}
 	if err := online.Wait(); err != nil {
 		t.Fatal(err)
 	}
+	kill := func(office string, replica int) {
+		f.Kill(federation.ReplicaID{Office: f.Office(office), Replica: replica})
+	}
 	first, certify := paper.take(t, "sh", "Make a return"), "referendum certify rail --count yes=43 --count no=24 --count blank=1"+keys
 	v.expectFailure(first, "NORTH takes no return yet")
 	for i := range 3 {
-		v.stop(fmt.Sprint("isle/replica-", i), syscall.SIGKILL)
+		kill("ISLE", i)
 	}
-	time.Sleep(time.Until(v.manifest.Referenda[0].Closes))
+	f.CloseVote()
 	v.await("the failure", func() bool {
 		return v.succeeds("referendum declare-failed ISLE --referendum rail --reason Flooded" + keys)
 	})
 	v.await("the total", func() bool { return v.succeeds("referendum audit --patience 0s") })
 	v.expect(v.run("referendum results"), "No outcome until the paper ballots are counted")
-	v.expect(v.run("referendum monitor"), "yet to run “referendum return”: NORTH, SOUTH")
+	v.expect(v.run("referendum monitor"), "yet to run “referendum return”: SOUTH, NORTH")
 
-	v.stop("north/replica-0", syscall.SIGKILL)
+	kill("NORTH", 0)
 	v.expectFailure(strings.NewReplacer("40", "41", "=12", "=13").Replace(first), "40 residents are registered for paper")
 	v.expect(v.run(first), "return number 1 is filed, with 40 ballots from 40 registered")
-	for i := range 3 {
-		v.stop(fmt.Sprint("lv/replica-", i), syscall.SIGKILL)
-	}
-	for i := range 3 {
-		v.start(fmt.Sprint("referendum serve lv/replica-", i, "\n"))
-	}
+	kill("LV", 0)
 	v.expect(v.run(first), "return number 1 was filed before", "The district has 1 return")
 	v.expectFailure(certify, "paper ballots have yet to be returned")
 	v.expect(v.follow(paper, "A town with few ballots"), "once the return of SOUTH has them")
@@ -71,17 +70,7 @@ func TestPaper(t *testing.T) {
 
 	v.expect(v.run("referendum archive archive\nreferendum audit archive"), `30 +yes`, `65 +yes`, "for: 95 of 147", "have certified exactly these", "PASSED")
 	for _, from := range []string{"", " --archive archive"} {
-		v.expect(v.run("referendum results"+from), `Passed\. 95`, "have certified", `Hamlet .*Counted with South Town`, `ISLE .* 35 +15 +0 +Recorded as failed`)
+		v.expect(v.run("referendum results"+from), `Passed\. 95`, "have certified", `Hamlet .*Counted with Office SOUTH`, `ISLE .* 35 +15 +0 +Recorded as failed`)
 	}
 	paper.checkAllRan(t)
-}
-
-// registerForPaper takes so many residents of a town, from the one with an id on.
-func (v *vote) registerForPaper(office, town string, first, residents int) {
-	list := "id\n"
-	for i := range residents {
-		list += fmt.Sprintf("%07d\n", first+i*len(towns))
-	}
-	v.write("paper.csv", list)
-	v.run(fmt.Sprintf("referendum cancel --list paper.csv --office %s --poll-book %s/voters/pollbook.csv --cause paper --key chair.key --key clerk.key", office, town))
 }

@@ -10,7 +10,7 @@ import (
 
 func TestAPlanGroupsThreeQuestions(t *testing.T) {
 	t.Parallel()
-	c, plan := newCeremony(t), sharingPlan
+	c, plan := newCeremony(t), samplePlan
 	for i, options := range []string{`["yes", "no"]`, `["yes", "no"]`, "[\"B\", \"A\"]\nproposal = \"A\""} {
 		plan += fmt.Sprintf(`
 [[referendum]]
@@ -33,7 +33,7 @@ closes = "2031-03-02T19:00:00Z"
 		"name the one that must win": {`proposal = "A"`, ""},
 		"can have no quorum":         {`proposal = "A"`, "proposal = \"A\"\nquorum = \"at least 40%\""},
 		"open and close together":    {`proposal = "A"`, "proposal = \"A\"\npaper_closes = 2031-03-03T12:00:00+01:00"},
-		"with the same areas":        {`proposal = "A"`, "proposal = \"A\"\nrule = \"double-majority\"\nareas = { M1 = 1 }"},
+		"with the same areas":        {`proposal = "A"`, "proposal = \"A\"\nrule = \"double-majority\""},
 		"one option for each text":   {`["B", "A"]`, "[\"B\", \"A\", \"C\"]\nblank = []"},
 		"to the same voters":         {"Text 2?\"\ndistrict = \"TOP\"", "Text 2?\"\ndistrict = \"M1\""},
 	} {
