@@ -30,7 +30,7 @@ func TestPaper(t *testing.T) {
 	var online errgroup.Group
 	for place, credential := range f.Credentials[livetest.Home] {
 		if !f.Rolls[livetest.Home].OnPaper(place) {
-			online.Go(func() error { return v.neighbour(credential.String(), "yes", nil) })
+			online.Go(func() error { return v.neighbour(credential.Code(), "yes", nil) })
 		}
 	}
 	if err := online.Wait(); err != nil {

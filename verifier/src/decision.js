@@ -24,13 +24,21 @@ function needs({ n, d, exceed }, whole) {
  * @param {Book} book
  * @param {boolean} ended Whether no return is awaited from a failed office.
  */
-export function decide(rule, seal, book, ended) {
+export function standingOf(rule, seal, book, ended) {
   const counted = [seal.office, ...rule.areas.map(({ office }) => office)].map((office) => leftOut(seal, office, book, ended));
   const decision = apply(rule, seal, counted);
-  const side = decision.carried ? "against" : "pro";
-  const [byAll, byPaper] = [false, true].map((onlyPaper) => apply(rule, seal, counted, { side, onlyPaper }).carried !== decision.carried);
+  const [byAll, byPaper] = [false, true].map((onlyPaper) => {
+    const [allFor, allAgainst] = [apply(rule, seal, counted, { side: "pro", onlyPaper }), apply(rule, seal, counted, { side: "against", onlyPaper })];
+    if (rule.tieBreak) return allFor.ground !== allAgainst.ground;
+    return decision.carried ? !allAgainst.carried : allFor.carried;
+  });
   const everywhere = seal.withdrawn + sum(seal.gaps.map(seal.electorate)) === seal.electorate(seal.office);
-  const withdrawn = seal.withdrawn > 0 && (byAll || everywhere);
+  return { ...decision, byAll, byPaper, withdrawn: seal.withdrawn > 0 && (byAll || everywhere) };
+}
+
+/** @param {Parameters<typeof standingOf>} vote It gives what may be published. */
+export function decide(...vote) {
+  const { byAll, byPaper, withdrawn, ...decision } = standingOf(...vote);
   const stated = withdrawn || byPaper ? { ...decision, carried: null, ground: withdrawn ? "withdrawn" : "awaits_paper" } : decision;
   return { ...stated, could_change: byAll };
 }
@@ -46,14 +54,20 @@ function apply(rule, seal, counted, supposed) {
   const won = rule.areas.filter((_, i) => inAreas[i].pro > inAreas[i].against);
   const [areas, areasWon] = [rule.areas, won].map((list) => sum(list.map(({ weight }) => weight)));
   const [forNeeded, quorum, areasNeeded] = [needs(rule.majority, pro + against), needs(rule.quorum, seal.electorate(seal.office)), needs(rule.areaMajority, areas)];
-  const grounds = {
-    no_ballots: pro + against + blanks === 0,
-    quorum_missed: pro + against + blanks < quorum,
-    only_blanks: pro + against === 0,
+  // A tie-break goes by the difference between the two texts' sums of shares, over their common denominator.
+  const areasLost = sum(rule.areas.map(({ weight }, i) => (inAreas[i].pro < inAreas[i].against ? weight : 0)));
+  const lead = BigInt(pro - against) * BigInt(areas || 1) + BigInt(areasWon - areasLost) * BigInt(pro + against);
+  const shortfalls = {
     tie: pro < forNeeded && pro === against,
     outvoted: pro < forNeeded && pro < against,
     share_missed: pro < forNeeded,
     areas_missed: areasWon < areasNeeded,
+  };
+  const grounds = {
+    no_ballots: pro + against + blanks === 0,
+    quorum_missed: pro + against + blanks < quorum,
+    only_blanks: pro + against === 0,
+    ...(rule.tieBreak ? { tie: lead === 0n, outvoted: lead < 0n } : shortfalls),
   };
   const ground = Object.entries(grounds).find(([, fits]) => fits)?.[0] ?? "carried";
   const needed = { for_needed: forNeeded, quorum_ballots: quorum, areas_needed: areasNeeded };

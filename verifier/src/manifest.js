@@ -2,6 +2,7 @@
 import { checkFranchise, sectionsOf } from "./classes.js";
 import { digest, sha256, signed } from "./crypto.js";
 import { about, must } from "./fault.js";
+import { linkGroups } from "./groups.js";
 import { between, distinct, sum, times } from "./lists.js";
 import { rootOf } from "./merkle.js";
 import { readRule } from "./rule.js";
@@ -36,13 +37,14 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {string} question
  * @property {Office} district
  * @property {string[]} options
+ * @property {number} opens
  * @property {number} closes
  * @property {number} paperCloses Zero if the manifest does not say.
  * @property {import("./rule.js").Rule} rule
  * @property {number[]} classes
  * @property {number[]} places
  */
-/** @typedef {{version: number, hash: Buffer, replaces?: Buffer, paperFloor: number, batch: number, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
+/** @typedef {{version: number, hash: Buffer, replaces?: Buffer, paperFloor: number, groups: import("./groups.js").Group[], batch: number, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 
 const largestBatch = 200;
 const noParent = 0xffff;
@@ -87,12 +89,13 @@ export function parseManifest(file) {
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
     const mixing = readMixing(r, version);
-    const { replaces, paperFloor, classes } = version >= 5 ? readRestOfHead(r) : { replaces: undefined, paperFloor: mixing.floor, classes: 0 };
+    const { replaces, paperFloor, classes, groups } = version >= 5 ? readRestOfHead(r) : { replaces: undefined, paperFloor: mixing.floor, classes: 0, groups: [] };
     const records = [r.since(0)];
     const offices = readRecords(r, records, () => readOffice(r, version));
     const top = linkTree(offices);
     const referenda = readRecords(r, records, () => readReferendum(r, offices, version)).map((referendum, index) => ({ ...referendum, index }));
     checkReferenda(referenda, offices);
+    linkGroups(groups, referenda);
     for (const office of offices) office.sections = about(`office ${office.id}`, () => sectionsOf(office, lanesOf({ referenda }, office), classes));
     for (const referendum of referenda) about(`referendum ${referendum.id}`, () => checkFranchise(referendum, classes));
     if (version >= 5) {
@@ -101,7 +104,7 @@ export function parseManifest(file) {
     }
     const message = digest(sha256(r.since(0)), "manifest");
     must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
-    return { version, hash: sha256(file), replaces, paperFloor, ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
+    return { version, hash: sha256(file), replaces, paperFloor, groups, ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
   });
 }
 
@@ -168,8 +171,9 @@ function readRestOfHead(r) {
   must(between(paperFloor, 1, 1000), "the floor for paper is out of range");
   const classes = r.list(() => ({ id: readId(r), name: plainText(r.bytes(), 200), number: readNumber(r) }));
   must(classes.length <= 16 && distinct(classes.map(folded)), "the classes are too many, or two fold alike");
-  readReserved(r, "groups of questions");
-  return { replaces: replaces.some((byte) => byte !== 0) ? replaces : undefined, paperFloor, classes: classes.length };
+  const groups = r.list(() => ({ id: readId(r), first: r.u16() }));
+  must(distinct(groups.map(folded)), "two groups fold alike");
+  return { replaces: replaces.some((byte) => byte !== 0) ? replaces : undefined, paperFloor, classes: classes.length, groups };
 }
 
 /**
@@ -333,7 +337,7 @@ function readReferendum(r, offices, version) {
     const rule = readRule(r, version, offices, district, options.length);
     const terms = version >= 5 ? readTerms(r, Number(closes)) : { paperCloses: 0, classes: [], places: [] };
     if (version >= 3) checkTranslations(r, version, options.length);
-    return { id, question, district, options, closes: Number(closes), rule, ...terms };
+    return { id, question, district, options, opens, closes: Number(closes), rule, ...terms };
   });
 }
 

@@ -1,10 +1,11 @@
 // Walks the tree of offices: "What is checked" in docs/auditors.md.
 import { Book } from "./book.js";
 import { strayCut } from "./cuts.js";
-import { decide } from "./decision.js";
+import { decide, standingOf } from "./decision.js";
 import { about, Fault, holds, Missing, must } from "./fault.js";
 import { addLateOrders, falseDepartures } from "./late.js";
 import { Filings } from "./filing.js";
+import { decideGroup } from "./groups.js";
 import { distinct, sum } from "./lists.js";
 import { countLog } from "./log.js";
 import { holdersOf } from "./manifest.js";
@@ -59,7 +60,12 @@ export function recount({ m, offices }) {
     const [inForce, certified] = [book.certified?.book ?? book, book.certified !== undefined];
     return [{ ...total, book: inForce, decision: { ...decide(total.referendum.rule, total.seal, inForce, certified), certified } }];
   });
-  return { m, totals, results, findings: walk.findings, changes: walk.changes, blames: walk.blames };
+  const groups = m.groups.flatMap(({ id, first }) => {
+    const three = results.filter(({ referendum }) => referendum.index >= first && referendum.index < first + 3);
+    const standings = three.map(({ referendum, seal, book, decision }) => standingOf(referendum.rule, seal, book, decision.certified));
+    return three.length === 3 ? [{ id, ...decideGroup(standings), certified: three.every(({ decision }) => decision.certified) }] : [];
+  });
+  return { m, totals, results, groups, findings: walk.findings, changes: walk.changes, blames: walk.blames };
 }
 
 /**

@@ -20,7 +20,7 @@ const lastLines = {
 };
 
 /** @param {Report} report */
-export function asJson({ m, totals, results, findings, changes, blames }) {
+export function asJson({ m, totals, results, groups, findings, changes, blames }) {
   const rows = totals.map(({ referendum, seal, keptOut }) => ({
     referendum: referendum.id,
     office: seal.office.id,
@@ -36,8 +36,9 @@ export function asJson({ m, totals, results, findings, changes, blames }) {
     electorate: seal.electorate(seal.office),
     gaps: seal.gaps.map((gap) => gap.id),
   }));
+  const outcomes = Object.fromEntries(groups.map(({ id, ...outcome }) => [id, outcome]));
   const decisions = Object.fromEntries(results.map(({ referendum, decision }) => [referendum.id, decision]));
-  return { version: 1, manifest: hex(m.hash), totals: rows, decisions, findings, changes, blames };
+  return { version: 1, manifest: hex(m.hash), totals: rows, decisions, groups: outcomes, findings, changes, blames };
 }
 
 /** @param {Report} report */
@@ -46,6 +47,7 @@ export function asText(report) {
   return [
     `Manifest ${fingerprint}\n`,
     ...report.results.map((result) => resultText(report.m, result)),
+    ...report.groups.map(({ id, adopted }) => `The outcome of the group ${id}: ${adopted}.\n`),
     ...report.changes.flatMap(changeLines),
     ...report.findings.map(findingText),
     `Recounted ${report.totals.length} seals and judged ${report.blames} blames.`,

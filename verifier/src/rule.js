@@ -6,7 +6,7 @@ import { ascending, between } from "./lists.js";
 /** @typedef {import("./wire.js").Reader} Reader */
 /** @typedef {{n: number, d: number, exceed: boolean}} Share */
 /** @typedef {{majority: Share, quorum: Share, areaMajority: Share, areas: {office: Office, weight: number}[]}} Thresholds */
-/** @typedef {Thresholds & {proposal: number, blanks: number[]}} Rule */
+/** @typedef {Thresholds & {proposal: number, blanks: number[], tieBreak?: boolean}} Rule */
 
 const none = { n: 0, d: 0, exceed: false };
 const moreThanHalf = { n: 1, d: 2, exceed: true };

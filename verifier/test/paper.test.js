@@ -17,6 +17,7 @@ for (const name of readdirSync(papers)) {
     const [report, audit] = [recount(openArchive(join(papers, name))), referendum("audit", join(papers, name), "--json")];
     const status = name.startsWith("forged") ? 2 : 0;
     assert.deepEqual([statusOf(report), audit.status], [status, status], asText(report));
-    assert.deepEqual(asJson(report).decisions, JSON.parse(audit.stdout).decisions);
+    const [ours, theirs] = [asJson(report), JSON.parse(audit.stdout)];
+    assert.deepEqual([ours.decisions, ours.groups], [theirs.decisions, theirs.groups]);
   });
 }
