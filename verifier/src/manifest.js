@@ -337,7 +337,7 @@ function readReferendum(r, offices, version) {
     const rule = readRule(r, version, offices, district, options.length);
     const terms = version >= 5 ? readTerms(r, Number(closes)) : { paperCloses: 0, classes: [], places: [] };
     if (version >= 3) checkTranslations(r, version, options.length);
-    return { id, question, district, options, opens, closes: Number(closes), rule, ...terms };
+    return { id, question, district, options, opens: Number(opens), closes: Number(closes), rule, ...terms };
   });
 }
 
