@@ -92,6 +92,7 @@ func TestADesksOrdersAreAudited(t *testing.T) {
 		"cannot be undone":             {sealed: [2]orders{{a.Replacement(0, firstSpare), a.Reinstatement(0, 0)}}},
 		"signed for another time":      {sealed: [2]orders{{a.Cancellation(34, died), a.Reinstatement(34, 0), a.Cancellation(34, died)}}},
 		"admitted already":             {sealed: [2]orders{{a.Admission(firstSpare, departure(1, 38)), a.Admission(firstSpare+1, departure(1, 38))}, {moved}}},
+		"own roll":                     {sealed: [2]orders{{a.Admission(firstSpare, &record.Departure{From: 1, Credential: deskFederation().Rolls[0].Key(0)})}}},
 		"brings no vote":               {sealed: [2]orders{{a.Admission(firstSpare, departure(1, 38, 0))}, {moved}}},
 		"has no such cancellation":     {sealed: [2]orders{{a.Admission(firstSpare, departure(1, 0))}}},
 		"is not of the roll's reserve": {sealed: [2]orders{{a.Admission(34, nil)}}},

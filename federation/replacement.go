@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"crypto/sha256"
 	"fmt"
 
 	"referendum/sig"
@@ -46,13 +47,19 @@ func (m *Manifest) CancellationText(office int, credential sig.PublicKey, cause 
 }
 
 // AdmissionText returns what officials sign to issue a credential of the reserve to one who is not on the roll.
-// The former credential is that of the office which the resident has left. A newcomer's is the new one.
+// The former credential is that of the office which the resident has left. A newcomer has [NoFormer].
 func (m *Manifest) AdmissionText(office int, credential, formerly sig.PublicKey) []byte {
 	text := fmt.Appendf(nil, "%s\nmanifest %x\noffice %s\ncredential %x\n", AdmissionLabel, m.Hash[:], m.Offices[office].ID, credential[:])
-	if formerly != credential {
+	if formerly != NoFormer(credential) {
 		text = fmt.Appendf(text, "formerly %x\n", formerly[:])
 	}
 	return text
+}
+
+// NoFormer stands for the former credential of a newcomer. Relays and holders take each
+// former credential as spent beside the new one, so it must differ from all others.
+func NoFormer(credential sig.PublicKey) sig.PublicKey {
+	return sha256.Sum256(append([]byte("referendum newcomer\n"), credential[:]...))
 }
 
 // A Replacement proves that officials have issued a credential of the reserve. It is their

@@ -56,10 +56,10 @@ type Admission struct {
 	Departure  *Departure // from the office at which the resident had a letter; nil for a newcomer
 }
 
-// formerly returns the credential whose place the admitted one takes. A newcomer's takes its own.
-func (a *Admission) formerly() sig.PublicKey {
+// Formerly returns the credential whose place the admitted one takes.
+func (a *Admission) Formerly() sig.PublicKey {
 	if a.Departure == nil {
-		return a.Credential
+		return federation.NoFormer(a.Credential)
 	}
 	return a.Departure.Credential
 }
@@ -71,10 +71,10 @@ func NewAdmission(m *federation.Manifest, office int, a Admission) (*Order, erro
 	}
 	if d := a.Departure; d != nil && d.To != office {
 		return nil, malformed("%s has cancelled the letter for a move to %s, and not to %s", m.Offices[d.From].ID, m.Offices[d.To].ID, m.Offices[office].ID)
-	} else if d != nil && d.Credential == a.Credential {
-		return nil, malformed("a credential cannot move")
+	} else if d != nil && d.Credential == federation.NoFormer(a.Credential) {
+		return nil, malformed("the departure names no credential")
 	}
-	return newOrder(m, &Order{Office: office, Admit: &a}, m.AdmissionText(office, a.Credential, a.formerly()))
+	return newOrder(m, &Order{Office: office, Admit: &a}, m.AdmissionText(office, a.Credential, a.Formerly()))
 }
 
 // appendDeparture adds the line that follows an admission's signatures. Officials sign only the

@@ -34,7 +34,7 @@ type Amendments struct {
 
 	rights     rights
 	reinstated map[int]int            // how often, by place
-	arrived    map[sig.PublicKey]bool // the former credentials of those who have moved in
+	arrived    map[sig.PublicKey]bool // the former credentials of those who were admitted
 	desks      map[sig.PublicKey]bool // false once revoked
 	extensions []*Extension           // in the order of their times
 	withdrawn  bool
@@ -237,8 +237,11 @@ func (a *Amendments) checkReinstatement(r *Reinstatement) error {
 }
 
 func (a *Amendments) checkAdmission(admission *Admission) error {
+	_, fromHere := a.roll.Index(admission.Formerly())
 	switch d := admission.Departure; {
-	case d != nil && a.arrived[d.Credential]:
+	case fromHere: // only a lying office signs that, and no holder would record both of these voters
+		return cannotAmend("the departure is of a credential on this office's own roll")
+	case a.arrived[admission.Formerly()]:
 		return cannotAmend("the resident has been admitted already")
 	case d != nil && slices.Contains(d.Used, a.referendum):
 		return cannotAmend("the resident brings no vote on %s along", a.manifest.Referenda[a.referendum].ID)
@@ -286,7 +289,7 @@ func (a *Amendments) Apply(o *Order) (ended []int) {
 		a.reinstated[a.grant(o.Reinstate.Credential)]++
 	case o.Admit != nil:
 		a.grant(o.Admit.Credential)
-		a.arrived[o.Admit.formerly()] = true
+		a.arrived[o.Admit.Formerly()] = true
 	case o.Register != nil:
 		ended = a.register(o.Register.Cards)
 		done.Paper = uint64(len(ended))

@@ -256,7 +256,7 @@ func (o *Order) Issues() (_ sig.PublicKey, issues bool) {
 func (o *Order) Replacement() federation.Replacement {
 	r := federation.Replacement{Signatures: [federation.OfficialsQuorum]OfficialSignature(o.Signatures)}
 	if o.Admit != nil {
-		r.Lost = o.Admit.formerly()
+		r.Lost = o.Admit.Formerly()
 	} else {
 		r.Lost = o.Cancel.Credential
 	}

@@ -1,5 +1,6 @@
 // What officials change during a vote: "Orders" in docs/formats.md.
 import { mayVote, sectionAt } from "./classes.js";
+import { sha256 } from "./crypto.js";
 import { must } from "./fault.js";
 import { between } from "./lists.js";
 import { lanesOf } from "./manifest.js";
@@ -43,6 +44,8 @@ export class Orders {
   reinstated = new Map();
   /** @type {Map<string, boolean>} By key, whether a desk is still delegated. */
   desks = new Map();
+  /** @type {Set<string>} The former credentials of those who were admitted. */
+  formers = new Set();
   /** @type {Changes} */
   changes = { cancelled: {}, extensions: [] };
   /** @type {Moves} */
@@ -173,11 +176,14 @@ export class Orders {
   /** @param {Document} order */
   admit(order) {
     const credential = this.takeSubject(order, "admission", "credential");
-    const formerly = order.peek().startsWith("formerly ") && order.take(`formerly (?!${credential})(${hash})`, "a credential")[1];
+    const none = hex(sha256(Buffer.concat([Buffer.from("referendum newcomer\n"), Buffer.from(credential, "hex")])));
+    const formerly = order.peek().startsWith("formerly ") && order.take(`formerly (?!${none})(${hash})`, "a credential")[1];
     const from = formerly && this.checkDeparture(order.lines.pop() ?? "", formerly);
     order.takeSignatures(this.m, "order", signersOf(this.office));
     const index = this.spare(this.roll.get(credential), "letter");
     must(mayVote(this.referendum, this.office, index), "the letter is not for this referendum");
+    must(!this.formers.has(formerly || none) && this.roll.get(formerly || none) === undefined, "the resident was admitted before, or is on this roll");
+    this.formers.add(formerly || none);
     this.amended.set(index, "good");
     if (formerly && from) this.moves.arrived.push({ from, credential: formerly, late: this.closed });
     this.count(from ? "moved_in" : "newcomers");
@@ -199,7 +205,6 @@ export class Orders {
       must(r.u32() === this.office.index && hex(r.take(32)) === formerly, "the departure is another's, or is to another office");
       must(!r.list(() => r.u32()).includes(this.referendum.index), "the resident brings no vote along");
     });
-    must(!this.moves.arrived.some(({ credential }) => credential === formerly), "the resident was admitted before");
     return from;
   }
 

@@ -27,13 +27,13 @@ type amendments struct {
 
 	cancelled  map[int]*record.Order    // by place on the roll, until it is undone
 	issued     map[int]*record.Order    // by place in the reserve
-	arrived    map[sig.PublicKey]bool   // the former credentials of those who have moved in
+	arrived    map[sig.PublicKey]bool   // the former credentials of those who were admitted
 	desks      map[sig.PublicKey]string // their names
 	final      []*record.Order          // those that changed a right to vote, and last any withdrawal
 	withdrawal *record.Order
 
 	lapsed  time.Time       // the last closing time that the log knows to have come
-	leftOut []*record.Order // orders for paper that left out a lane in its overtime
+	leftOut []*record.Order // orders for paper that left out a lane, as one in its overtime
 }
 
 type laneOrders struct {
@@ -107,7 +107,7 @@ func (b *Box) lanesFor(order *record.Order) (federation.Lanes, error) {
 		return b.allowing(order, b.own().LanesOf(order.Extend.Referendum))
 	case b.issuesAgain(order):
 		return 0, refuse("that letter of the reserve has been issued already")
-	case order.Admit != nil && order.Admit.Departure != nil && b.amendments.arrived[order.Admit.Departure.Credential]:
+	case order.Admit != nil && b.amendments.arrived[order.Admit.Formerly()]:
 		return 0, refuse("the resident has been admitted already")
 	case order.Cancel != nil:
 		return b.lanesToCancel(order)
@@ -156,12 +156,21 @@ func (b *Box) lanesToCancel(order *record.Order) (federation.Lanes, error) {
 	switch meant, open := order.Dispatch.Open, lanes&b.PaperOpen(); {
 	case b.amendments.cancelled[voter] != nil:
 		return 0, refuse("the credential is cancelled already")
-	case lanes == 0 || b.Spent(voter)&^b.closed != 0:
+	case lanes == 0 || b.Spent(voter)&^b.closed&reach(order) != 0:
 		return 0, refuse("the credential has voted")
 	case meant&^open != 0:
 		return 0, b.otherLanes(meant, open)
 	}
 	return lanes, nil
+}
+
+// reach returns the lanes that a cancellation is for. Only paper can leave one out: a lost letter whose
+// lodgement stood could share a batch with its replacement, which no holder would record.
+func reach(order *record.Order) federation.Lanes {
+	if order.Cancel != nil && order.Cancel.Cause == record.Paper && order.Dispatch.Open != 0 {
+		return order.Dispatch.Open
+	}
+	return ^federation.Lanes(0)
 }
 
 func refuse(why string) error { return fmt.Errorf("%w: %s", record.ErrCannotAmend, why) }
@@ -193,12 +202,10 @@ func (b *Box) applyOrder(r *wire.Reader) Event {
 		return Event{}
 	}
 	b.amendments.done[sentHash(order)] = order
-	meant := order.Dispatch.Open
+	meant := reach(order)
 	order.Dispatch.Open = 0 // Judge has dealt with it, by the rules of the release that ran then
 	lanes, _ := b.lanesFor(order)
-	// Only paper can leave a lane out: a lost letter whose lodgement stood could share a batch
-	// with its replacement, which no holder would record.
-	if order.Cancel != nil && order.Cancel.Cause == record.Paper && meant != 0 && meant != lanes {
+	if lanes&^meant != 0 {
 		lanes, b.amendments.leftOut = lanes&meant, append(b.amendments.leftOut, order)
 	}
 	order.Dispatch.Open = lanes // from here on, those in which it stands
@@ -227,8 +234,8 @@ func (b *Box) remember(order *record.Order) {
 		order.Took = make([]federation.Lanes, len(order.Register.Cards))
 	case order.Cancel != nil:
 		o.cancelled[b.placeOf(order.Cancel.Credential)] = order
-	case order.Admit != nil && order.Admit.Departure != nil:
-		o.arrived[order.Admit.Departure.Credential] = true
+	case order.Admit != nil:
+		o.arrived[order.Admit.Formerly()] = true
 	case order.Reinstate != nil:
 		delete(o.cancelled, b.placeOf(order.Reinstate.Credential))
 	}
