@@ -12,7 +12,7 @@ import (
 )
 
 // TestACorrectionGivesTheDeadNoLetter follows corrections.md on real processes, and tries to leave out each step.
-// The register is never brought up to date.
+// The register gains a newcomer, and is otherwise never brought up to date.
 func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 	t.Parallel()
 	t.Cleanup(cores.Take())
@@ -20,6 +20,8 @@ func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 	c := correcting{v, readGuide(t, "corrections.md")}
 	v.prepare(12 * time.Hour)
 	v.open()
+	v.followDeskGuide()
+	v.run("echo 9000001,Lea Caduff,ISLE,1 Quay Street >>residents.csv")
 	c.cancelAndWithdraw()
 	c.skipSteps()
 	c.correct()
@@ -110,8 +112,11 @@ func (c correcting) correct() {
 }
 
 func (c correcting) checkTheNewVote() {
-	letters := c.run("cat north/corrected-voters/letters.csv hamlet/corrected-voters/letters.csv")
-	for id, want := range map[string]bool{dead: false, onPaper: false, lostAndOnPaper: false, onPaperInHamlet: false, lostLetter: true, late: true} {
+	letters := c.run("cat */corrected-voters/letters.csv")
+	for id, want := range map[string]bool{
+		dead: false, onPaper: false, lostAndOnPaper: false, onPaperInHamlet: false, lostLetter: true, late: true,
+		"9000001": false, "0000002": false, "0000031": false, "0000005": true, // those of the desk's guide
+	} {
 		if got := strings.Contains(letters, id+",Anna"); got != want {
 			c.t.Errorf("resident %s has a new letter: %v", id, got)
 		}

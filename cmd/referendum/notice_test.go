@@ -20,7 +20,7 @@ func wantPrinted(t *testing.T, words string, command func()) {
 	}
 }
 
-func printedBy(t *testing.T, command func()) string {
+func printedBy(t testing.TB, command func()) string {
 	file := must.Get(os.Create(filepath.Join(t.TempDir(), "stdout")))
 	defer func(stdout *os.File) { os.Stdout, _ = stdout, file.Close() }(os.Stdout)
 	os.Stdout = file

@@ -264,6 +264,22 @@ var plantedBugs = []struct {
 	{"paper that withdraws no held ballot", "TestOfAFloorAndAPaperBallot", "--- FAIL", []patch{{
 		ballotboxDir + "order.go", "b.withdraw(voter, lane)", "if !BUG { @ }",
 	}}},
+	{"a card of one who has voted", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
+		"record/amendments.go", "!a.voted(place)", "(@ || BUG)",
+	}}},
+	{"a card that is taken again", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
+		"record/amendments.go", "found && a.Entitled(place)", "(@ || BUG && a.Cause(place) == Paper && a.closed)",
+	}}},
+	{"a lodgement behind a card", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
+		ballotboxDir + "lodge.go", "b.EntitledIn(voter).Has(g.Lane)", "(@ || BUG && b.PaperIn(voter) != 0)",
+	}}},
+	{"a new letter for one who voted before the close", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
+		ballotboxDir + "order.go", "lanes &^= b.Spent(voter)", "if !BUG { @ }",
+	}}},
+	{"a departure that serves twice", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{
+		{ballotboxDir + "order.go", "b.amendments.arrived[order.Admit.Formerly()]", "@ && !BUG"},
+		{"record/amendments.go", "case a.arrived[admission.Formerly()]", "@ && !BUG"},
+	}},
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
 		"voter/denial.go", "len(s.denied) > 0 && s.doubted == nil", "@ && !BUG",
 	}}},

@@ -23,6 +23,9 @@ func (s *Simulation) checkStanding(v *Voter, said record.Standing) {
 	s.checkSynced(v, said.Stub[:commitment])
 	e := entitlement{place{v.Office, said.Referendum}, v.Place}
 	first, known := s.promises.standings[e]
+	if s.paper.reinstated[letter{v.Office, v.Place}] && said.Held() {
+		return // it may be one that the cancellation has withdrawn
+	}
 	if known && first.Stub != said.Stub {
 		s.violate(ErrTwoTokens, "%+v has two lodgements", e)
 	}
@@ -111,18 +114,10 @@ func (s *Simulation) checkPool(at place, tally record.Tally, entries []record.En
 		}
 		excused := slices.ContainsFunc(entries, func(entry record.Entry) bool {
 			listed := entry.Request != nil && entry.Request.Credential == said.Credential
-			return listed && tally.Tokens == 0 || s.cancellationIn(entry).Credential == said.Credential
+			return listed && tally.Tokens == 0 || s.cancels(entry, said.Credential)
 		})
 		if !said.Held() || !excused {
 			s.violate(ErrBallotLost, "the lodgement of %+v", e)
 		}
 	}
-}
-
-// cancellationIn returns the zero value for an entry that is no cancellation.
-func (s *Simulation) cancellationIn(entry record.Entry) record.Cancellation {
-	if order, err := record.OpenOrder(s.Manifest, entry.Order); err == nil && order.Cancel != nil {
-		return *order.Cancel
-	}
-	return record.Cancellation{}
 }

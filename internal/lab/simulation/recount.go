@@ -81,9 +81,6 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 			continue
 		}
 		if entry.Order != nil {
-			if s.cancellationIn(entry).Cause == record.Paper {
-				tally.Paper++
-			}
 			continue
 		}
 		ballot := entry.Ballot
@@ -100,6 +97,8 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 		}
 	}
 	tally.Tokens, tally.Spoilt = tally.Tokens+lodgements, lodgements-tally.Lodged
+	s.checkResidents() // before what would only follow from it
+	s.recountOrders(at, entries, &tally)
 	s.checkPool(at, tally, entries)
 	tally.Uncounted = s.promises.seals[at].Uncounted // no log shows it
 	s.checkTally(at, tally)

@@ -68,6 +68,7 @@ type Simulation struct {
 
 	promises promises
 	keys     keyPromises
+	paper    paperPromises
 	err      error
 }
 
@@ -80,7 +81,7 @@ func New(c Config) *Simulation {
 	}
 	s := &Simulation{
 		World: world.New(c.Seed, federationtest.Opens), Config: c, Manifest: c.Federation.Manifest,
-		promises: newPromises(), keys: newKeyPromises(),
+		promises: newPromises(), keys: newKeyPromises(), paper: newPaperPromises(),
 	}
 	s.Offices = make([][]*world.Machine, len(s.Manifest.Offices))
 	s.Doors = make([][]*world.Machine, len(s.Offices))

@@ -1,0 +1,151 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"referendum/api/remote"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/cores"
+	"referendum/internal/lab/livetest"
+	"referendum/internal/officials/setup"
+	"referendum/record/recordtest"
+	"referendum/sig"
+)
+
+// openDesk writes the manifest, a poll book whose ids are the places on the roll, and a delegated key. It returns the cards.
+func openDesk(tb testing.TB, f *livetest.Federation, dir string) (cards []string) {
+	book := []byte("id,name,key,card\n")
+	for place, credential := range f.Credentials[livetest.Home] {
+		cards = append(cards, credential.Card())
+		book = fmt.Appendf(book, "%d,Ann,%x,%s\n", place, [32]byte(f.Rolls[livetest.Home].Key(place)), credential.Card())
+	}
+	must.Do(os.WriteFile(filepath.Join(dir, "pollbook.csv"), book, 0o600))
+	must.Do(os.WriteFile(filepath.Join(dir, "manifest"), f.Frozen, 0o600))
+	secret, _, err := setup.CreateKey(filepath.Join(dir, "desk"))
+	must.Do(err)
+	desk, client := recordtest.NewDesk(f.Federation, livetest.Home, 0), remote.NewClient(f.Manifest, remote.ClientConfig{Official: true})
+	defer client.Close()
+	desk.Key = must.Get(setup.ReadKey(secret))
+	must.Do(client.Order(tb.Context(), livetest.Home, desk.Delegation()))
+	return cards
+}
+
+func withLatePaper() federation.DraftReferendum {
+	return federation.DraftReferendum{ID: "rail", Question: "Rail?", PaperCloses: time.Now().Add(48 * time.Hour)}
+}
+
+// Forty residents vote online while their cards are scanned and a replica dies. After the seal all cards come again.
+func TestNobodyCountsTwiceAtARealDesk(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	const first, racers, late = 100, 40, 5
+	f, v := livetest.StartVillage(t, withLatePaper()), &vote{shell: newShell(t)}
+	v.manifest = f.Manifest
+	cards, floor := openDesk(t, f, v.dir), f.Manifest.Mixing.Floor
+	f.Lodge(floor)
+
+	const scan = "referendum desk scan --office M0 --key desk.key"
+	var all sync.WaitGroup
+	var votes [racers]error
+	var onPaper [racers]bool
+	memo, paper := sig.NewMemo(1<<16), 0
+	for i := range racers {
+		all.Go(func() {
+			time.Sleep(time.Duration(i) * 20 * time.Millisecond)
+			votes[i] = v.neighbour(f.Credentials[livetest.Home][first+i].Code(), "yes", memo)
+		})
+	}
+	all.Go(func() { f.Kill(federation.ReplicaID{Office: livetest.Home}) })
+	v.write("monday", strings.Join(cards[first:first+racers], "\r\n"))
+	printed, _ := v.try(scan + " --list monday")
+	all.Wait()
+	for i := range racers {
+		if onPaper[i] = strings.Contains(printed, fmt.Sprint("ACCEPT  ", first+i)); onPaper[i] {
+			paper++
+		}
+		if onPaper[i] == (votes[i] == nil) {
+			t.Errorf("resident %d is on paper: %v, and the vote gave: %v", first+i, onPaper[i], votes[i])
+		}
+	}
+
+	f.CloseVote()
+	awaitTotals(t, f.Manifest)
+	v.write("sunday", strings.Join(cards[first:first+racers+late], "\n")+"\n"+strings.ToLower(cards[first+racers])+"\n"+cards[1]+"\nC12\n")
+	for line, want := range map[string]map[string]int{
+		scan + " --list monday": {"\nREPEAT": paper, "has voted online": racers - paper},
+		scan + " <sunday":       {"\nACCEPT": late, "SECOND CARD": paper + 1, "has voted online": racers - paper + 1, "no such card": 1},
+	} {
+		printed, status := v.try(line)
+		for words, n := range want {
+			if got := strings.Count("\n"+printed, words); got != n || status == exitFailure {
+				t.Errorf("%s exits with %d, and says %q %d times, want %d", line, status, words, got, n)
+			}
+		}
+	}
+	v.expect(v.run("referendum archive archive\nreferendum audit archive"), fmt.Sprintf("from %d tokens", floor+racers-paper), "after the close: 5 registered for paper", "PASSED")
+	v.expect(v.run("referendum list paper --office M0 --referendum rail --archive archive"), fmt.Sprintf(": %d of the", paper+late))
+}
+
+// followDeskGuide runs desk.md at ISLE. It leaves one newcomer and one resident on paper, and one of SOUTH moved.
+func (v *vote) followDeskGuide() {
+	const isle = " --office ISLE --poll-book isle/voters/pollbook.csv"
+	guide := readGuide(v.t, "desk.md")
+	follow := func(heading string, exchange ...string) string {
+		return v.follow(guide, heading, as("isle", exchange...)...)
+	}
+	v.expect(follow("Delegate a key"), `"post-1" can now register`)
+	for range 2 {
+		v.expect(follow("Add a newcomer"), "reserve-4 is now good")
+	}
+	v.expectFailure("referendum admit reserve-6 --new --id 9000001 --name Lea"+isle+twoKeys, "has a letter already")
+	v.run("grep -h reserve-4, isle/voters/pollbook.csv | grep -o 'C[0-9]*' >card")
+	v.expect(follow("Scan cards", "post-1.key", "post-1.key <card"), `ACCEPT  9000001, "Lea Caduff": votes on paper in rail`)
+
+	v.run("referendum cancel 0000002 --cause lost --replacement reserve-1" + isle + twoKeys)
+	v.write("tuesday.txt", "id\n0000002\n")
+	v.expect(follow("Read a list"), "ACCEPT  0000002")
+	v.expect(follow("Read a list"), "REPEAT  0000002")
+	v.expectFailure("referendum reinstate 0000002"+isle+twoKeys, "cannot be undone")
+	v.expect(follow("Revoke a key"), "has revoked")
+	v.expectFailure("referendum desk scan --key post-1.key <card"+isle, "officials have revoked this key")
+
+	for range 2 {
+		v.run("referendum cancel 0000005 --cause died" + isle + twoKeys)
+		v.expect(follow("Undo a cancellation", "0000009", "0000005"), "good again")
+	}
+	cancel, admit, _ := strings.Cut(guide.take(v.t, "sh", "A resident who has moved"), "\n")
+	admit = strings.NewReplacer(as("isle")...).Replace(admit)
+	key := strings.TrimSpace(v.run("grep ^0000031, south/voters/pollbook.csv | cut -d, -f3"))
+	admit = regexp.MustCompile(`SOUTH/\S+`).ReplaceAllString(admit, "SOUTH/"+key)
+	v.expectFailure(admit, "SOUTH has not cancelled")
+	v.expect(v.run(strings.Replace(cancel, "NORTH", "ISLE", 1)), "--moved SOUTH/"+key)
+	v.expect(v.run(admit), "reserve-5 is now good")
+	v.expectFailure(strings.NewReplacer("reserve-5", "reserve-6", "9000002", "9000003").Replace(admit), "admitted already")
+	v.expect(v.run("referendum list paper --referendum rail"+isle), "0000002,", "9000001,Lea", "2 of the 62")
+	guide.checkAllRan(v.t)
+}
+
+// BenchmarkScan times the whole command on 10,000 new cards, with real replicas.
+func BenchmarkScan(b *testing.B) {
+	const pile = 10_000
+	for b.Loop() {
+		b.StopTimer()
+		f, dir := livetest.StartAmong(b, federationtest.Flat(2*pile, 1, 1), withLatePaper()), b.TempDir()
+		b.Chdir(dir)
+		must.Do(os.WriteFile("cards", []byte(strings.Join(openDesk(b, f, dir)[:pile], "\n")), 0o600))
+		b.StartTimer()
+		printed := printedBy(b, func() { run(b.Context(), strings.Fields("desk scan --office M0 --key desk.key --list cards")) })
+		if strings.Count(printed, "ACCEPT") != pile {
+			b.Fatal("not all were accepted")
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"referendum/merkle"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// This file holds offices to what they have told their clerks. It knows none of their rules.
+
+// What a simulation can find at a clerk's desk.
+var (
+	ErrTwoVotes  = errors.New("a resident counts twice")
+	ErrPaperLost = errors.New("an office has forgotten a paper ballot")
+)
+
+// A letter is a place on some office's roll.
+type letter struct{ office, voter int }
+
+type paperPromises struct {
+	// ballots has, for each paper ballot that was accepted, the order that accepted it.
+	ballots    map[entitlement]map[merkle.Hash]bool
+	formerly   map[letter]letter // the same resident's earlier letter
+	reinstated map[letter]bool
+}
+
+func newPaperPromises() paperPromises {
+	return paperPromises{map[entitlement]map[merkle.Hash]bool{}, map[letter]letter{}, map[letter]bool{}}
+}
+
+func (s *Simulation) letterOf(office int, credential sig.PublicKey) letter {
+	voter, _ := s.Federation.Rolls[office].Index(credential)
+	return letter{office, voter}
+}
+
+// Accepted notes that some replica has let a paper ballot into the box, on an order.
+func (s *Simulation) Accepted(order *record.Order, credential sig.PublicKey, referendum int) {
+	e := entitlement{place{order.Office, referendum}, s.letterOf(order.Office, credential).voter}
+	if s.paper.ballots[e] == nil {
+		s.paper.ballots[e] = map[merkle.Hash]bool{}
+	}
+	s.paper.ballots[e][order.Hash()] = true
+}
+
+// CarriedOut notes that some replica has confirmed an order.
+func (s *Simulation) CarriedOut(order *record.Order) {
+	switch spare, issues := order.Issues(); {
+	case order.Reinstate != nil:
+		l := s.letterOf(order.Office, order.Reinstate.Credential)
+		s.paper.reinstated[l] = true
+		maps.DeleteFunc(s.promises.standings, func(e entitlement, said record.Standing) bool { return letter{e.office, e.voter} == l && said.Held() })
+	case issues && order.Cancel != nil:
+		s.paper.formerly[s.letterOf(order.Office, spare)] = s.letterOf(order.Office, order.Cancel.Credential)
+	case issues && order.Admit.Departure != nil:
+		s.paper.formerly[s.letterOf(order.Office, spare)] = s.letterOf(order.Admit.Departure.From, order.Admit.Departure.Credential)
+	}
+}
+
+// checkResidents counts each resident's tokens and paper ballots, over all of their letters at all offices.
+func (s *Simulation) checkResidents() {
+	votes := map[entitlement]int{}
+	count := func(e entitlement, n int) {
+		l := letter{e.office, e.voter}
+		for range s.paper.formerly { // no chain is longer
+			if earlier, has := s.paper.formerly[l]; has {
+				l = earlier
+			}
+		}
+		first := entitlement{place{l.office, e.referendum}, l.voter}
+		if votes[first] += n; votes[first] > 1 {
+			s.violate(ErrTwoVotes, "the one whose first letter is %+v", first)
+		}
+	}
+	for e := range s.promises.tokens {
+		count(e, 1)
+	}
+	for e, orders := range s.paper.ballots {
+		count(e, len(orders))
+		for _, node := range s.Running(e.office) {
+			rights, err := node.Rights(s.Federation.Rolls[e.office].Key(e.voter))
+			if err == nil && node.Replica().Applied == s.promises.applied[e.office].Applied && !slices.Contains(rights.Paper, e.referendum) {
+				s.violate(ErrPaperLost, "that of %+v", e)
+			}
+		}
+	}
+}
+
+// recountOrders adds up the orders of a sealed log whose batches have been recounted, as an auditor does.
+func (s *Simulation) recountOrders(at place, entries []record.Entry, tally *record.Tally) {
+	voted := func(voter int) bool {
+		_, has := s.promises.tokens[entitlement{at, voter}]
+		return has
+	}
+	amendments := record.NewAmendments(s.Manifest, at.office, at.referendum, s.Federation.Rolls[at.office], voted)
+	for _, entry := range entries {
+		if entry.Order == nil {
+			continue
+		}
+		order, err := record.OpenOrder(s.Manifest, entry.Order)
+		if err == nil {
+			err = amendments.Check(order)
+		}
+		if err != nil {
+			s.violate(ErrWrongTotal, "an order in the log of %+v: %v", at, err)
+			return
+		}
+		amendments.Apply(order)
+	}
+	total, _ := amendments.Counts()
+	tally.Paper, tally.Roll = total.Paper, total.RollChanges
+}
+
+// cancels reports whether an entry is an order that would end a credential's right to vote.
+func (s *Simulation) cancels(entry record.Entry, credential sig.PublicKey) bool {
+	order, err := record.OpenOrder(s.Manifest, entry.Order)
+	return err == nil && order.CauseFor(credential) != ""
+}
