@@ -88,7 +88,7 @@ func TestWhatIsNotSealedHasNoCountInAnyFormat(t *testing.T) {
 	if err := json.Unmarshal(asJSON.Bytes(), &back); err != nil || back.Office.Count != nil || back.Outcome != nil {
 		t.Errorf("as JSON: %v\n%s", err, &asJSON)
 	}
-	if !strings.Contains(asCSV.String(), "\nrail,TOP,Office TOP,,not_sealed,400,,,,,,,,,,,,,,\r\n") {
+	if !strings.Contains(asCSV.String(), "\nrail,TOP,Office TOP,,not_sealed,400,,,,,,,,,,,,,,,,,,,,,,,,,\r\n") {
 		t.Errorf("as CSV:\n%s", &asCSV)
 	}
 }
@@ -134,11 +134,15 @@ func TestCSVHasNoFormulaAndAddsUp(t *testing.T) {
 
 func TestManyReadersCostAReplicaOneRequest(t *testing.T) {
 	n := start(t, "", "")
-	var requests atomic.Int32
+	var requests, forPaper atomic.Int32
 	for i := range 3 {
 		n.Wrap(federation.ReplicaID{Office: n.Office("TOP"), Replica: i}, func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				requests.Add(1)
+				if strings.HasSuffix(r.URL.Path, "/paper") {
+					forPaper.Add(1)
+				} else {
+					requests.Add(1)
+				}
 				next.ServeHTTP(w, r)
 			})
 		})
@@ -152,8 +156,8 @@ func TestManyReadersCostAReplicaOneRequest(t *testing.T) {
 			}
 		})
 	}
-	if readers.Wait(); requests.Load() > 3 {
-		t.Errorf("%d requests", requests.Load())
+	if readers.Wait(); requests.Load() > 3 || forPaper.Load() > 3 {
+		t.Errorf("%d requests, and %d for the paper total", requests.Load(), forPaper.Load())
 	}
 	if _, err := reader.Read(t.Context(), 1, n.Office("O-0"), results.Alone); !errors.Is(err, results.ErrNoPart) {
 		t.Errorf("outside the district: %v", err)
