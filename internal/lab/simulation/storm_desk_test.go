@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
@@ -49,7 +50,11 @@ func (c clerks) insist(order *record.Order, done func(simulation.Node)) {
 }
 
 func (c clerks) note(node simulation.Node, order *record.Order) {
-	if c.CarriedOut(order); order.Register == nil {
+	c.CarriedOut(order)
+	for _, referendum := range c.Manifest.Offices[order.Office].ReferendaOf(order.Dispatch.Open) {
+		c.Accepted(order, order.Cancel.Credential, referendum)
+	}
+	if order.Register == nil {
 		return
 	}
 	cards, _ := node.Cards(order) // the replica has just been ready
@@ -89,7 +94,7 @@ func (c clerks) spare(office int) int {
 // serve gives one order about a letter.
 func (c clerks) serve(office, place int) {
 	desk, spare, again := c.desks[office], c.spare(office), c.tryEverything(office, place)
-	switch c.Rand.IntN(7) {
+	switch c.Rand.IntN(9) {
 	case 0:
 		c.insist(desk.Replacement(place, spare), c.tryEverything(office, spare))
 	case 1:
@@ -102,6 +107,10 @@ func (c clerks) serve(office, place int) {
 		c.move(office, place)
 	case 4:
 		c.insist(desk.RegistrationFor([]int{world.Pick(c.World, c.Manifest.Offices[office].Referenda)}, place), again)
+	case 5, 6:
+		order := desk.Cancellation(place, record.Cancellation{Cause: record.Paper})
+		order.Dispatch.Open = federation.Lanes(1 + c.Rand.IntN(int(c.Manifest.Offices[office].Lanes())))
+		c.insist(order, again)
 	default:
 		c.insist(desk.Registration(place, spare), again)
 	}
@@ -133,6 +142,9 @@ func deskStorm(t *testing.T, seed uint64, seen *deskMixture) {
 	for _, town := range c.towns {
 		for place := range s.Federation.Rolls[town].Electorate() {
 			plan := honest(s, town, place, closes-lastCall)
+			if s.Chance(0.2) {
+				delete(plan.Choices, 1)
+			}
 			if plan.LeavesHeld = s.Chance(0.5); s.Chance(0.85) {
 				s.AddVoter(plan)
 			}

@@ -196,16 +196,17 @@ func (b *Box) judgeOrder(f *finding) []byte {
 }
 
 func (b *Box) applyOrder(r *wire.Reader) Event {
+	var lanes federation.Lanes
 	order, err := record.OpenDispatched(b.manifest, r.Rest())
+	if err == nil {
+		lanes, err = b.lanesFor(order)
+	}
 	if err != nil {
 		r.Fail("%v", err)
 		return Event{}
 	}
 	b.amendments.done[sentHash(order)] = order
-	meant := reach(order)
-	order.Dispatch.Open = 0 // Judge has dealt with it, by the rules of the release that ran then
-	lanes, _ := b.lanesFor(order)
-	if lanes&^meant != 0 {
+	if meant := reach(order); lanes&^meant != 0 {
 		lanes, b.amendments.leftOut = lanes&meant, append(b.amendments.leftOut, order)
 	}
 	order.Dispatch.Open = lanes // from here on, those in which it stands
