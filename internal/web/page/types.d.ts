@@ -80,7 +80,7 @@ interface Question {
 /** The choice is an option's index, or -1 for no answer. */
 type Choice = [referendum: number, choice: number];
 
-interface Wording { language: string; paragraphs: string[]; options: string[] }
+interface Wording { language: string; paragraphs: string[]; options: string[]; role: "" | "initiative" | "counter_proposal" | "tie_break" }
 interface Progress {
   stage: string;
   count: number;

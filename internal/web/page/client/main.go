@@ -94,7 +94,11 @@ func (c *client) wording(args []js.Value) any {
 	for _, m := range c.manifests {
 		if r := &m.Referenda[args[0].Int()]; r.ID != "" {
 			w := r.Wording(strings.Split(args[1].Call("join").String(), ",")...)
-			return wordingView{w.Language, w.Paragraphs(), w.Options}
+			view := wordingView{Language: w.Language, Paragraphs: w.Paragraphs(), Options: w.Options}
+			if _, role, grouped := m.GroupOf(args[0].Int()); grouped {
+				view.Role = role.String()
+			}
+			return view
 		}
 	}
 	return nil

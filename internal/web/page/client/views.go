@@ -24,6 +24,7 @@ type wordingView struct {
 	Language   string   `json:"language"`
 	Paragraphs []string `json:"paragraphs"`
 	Options    []string `json:"options"`
+	Role       string   `json:"role"` // in a group, or empty
 }
 
 type visitView struct {

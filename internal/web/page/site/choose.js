@@ -3,7 +3,7 @@
 import { booth, go, leaveButton, visitInBooth } from "./booth.js";
 import { actions, button, element, form, paragraph } from "./dom.js";
 import { answerable, castAndWait } from "./flow.js";
-import { clockWarning, hoursOf, inLanguage, questionCard, text, wordingOf } from "./texts.js";
+import { clockWarning, hoursOf, inLanguage, questionCard, roleOf, text, wordingOf } from "./texts.js";
 
 const noAnswer = -1;
 
@@ -21,7 +21,7 @@ export function drawChoose() {
     visit.unheard && paragraph(text("choose.unheard"), "card notice"),
     clockWarning(visit.skew),
     form(next,
-      ...questions.map(fieldsetOf),
+      ...questions.flatMap((question) => [introductionOf(question), fieldsetOf(question)]),
       ...visit.questions.filter(({ hours }) => hours !== "open" && hours !== "unknown").map((question) =>
         questionCard(question.referendum, undefined, paragraph(hoursOf(question), "quiet"))),
       paragraph(text("choose.skipHelp"), "quiet"),
@@ -45,6 +45,14 @@ export function detourFromReview() {
   return nothingChosen() ? ["choose", "problem.nothingChosen"] : undefined;
 }
 
+/**
+ * The three questions of a group follow each other, and the initiative is the first.
+ * @param {Question} question
+ */
+function introductionOf({ referendum }) {
+  return wordingOf(referendum).role === "initiative" && paragraph(text("choose.group"), "card notice");
+}
+
 /** @param {Question} question */
 function fieldsetOf(question) {
   const { referendum } = question;
@@ -59,6 +67,7 @@ function fieldsetOf(question) {
   };
   return element("fieldset", { class: "card" },
     element("legend", inLanguage(wording), heading),
+    roleOf(wording),
     ...paragraphs.map((words) => element("p", inLanguage(wording), words)),
     paragraph(hoursOf(question), "quiet"),
     ...wording.options.map((option, choice) => radio(choice, element("span", inLanguage(wording), option))),

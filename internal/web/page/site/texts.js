@@ -73,6 +73,11 @@ export function wordingOf(referendum) {
   return (wordings[`${language} ${referendum}`] ??= (globalThis.checkingClient ?? referendumClient).wording(referendum, [language, ...navigator.languages]));
 }
 
+/** @param {Wording} wording It says what part a question has in its group, if it is in one. */
+export function roleOf({ role }) {
+  return role !== "" && paragraph(text(`role.${role}`), "quiet");
+}
+
 /**
  * The attributes of an element that holds words of the manifest.
  * @param {Wording} wording
@@ -93,6 +98,7 @@ export function questionCard(referendum, choice, ...children) {
   const option = choice === undefined ? undefined : wording.options[choice];
   return element("section", { class: "card" },
     element("h2", inLanguage(wording), wording.paragraphs[0]),
+    roleOf(wording),
     ...wording.paragraphs.slice(1).map((words) => element("p", { ...inLanguage(wording), class: "quiet" }, words)),
     choice !== undefined && element("p", {}, option ? text("review.choice", { option }) : text("review.skipped")),
     ...children);

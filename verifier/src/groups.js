@@ -1,0 +1,45 @@
+// An initiative, its counter-proposal and the tie-break: "Groups" in docs/manifest.md and docs/formats.md.
+import { must } from "./fault.js";
+
+/** @typedef {import("./manifest.js").Referendum} Referendum */
+/** @typedef {{id: string, first: number}} Group */
+/** @typedef {{ground: string, byAll: boolean, byPaper: boolean, withdrawn: boolean}} Standing How the ballots so far decide, and who could change that. */
+
+/**
+ * Checks the groups, and marks the rule of each tie-break.
+ * @param {Group[]} groups
+ * @param {Referendum[]} referenda
+ */
+export function linkGroups(groups, referenda) {
+  groups.forEach(({ first }, i) => {
+    must(first + 3 <= referenda.length && (i === 0 || first >= groups[i - 1].first + 3), "the groups are out of order, or lack a referendum");
+    const shared = referenda.slice(first, first + 3).map(({ district, classes, places, opens, closes, paperCloses, rule }) =>
+      JSON.stringify([district.id, classes, places, opens, closes, paperCloses, rule.areas.map(({ office, weight }) => [office.id, weight])]));
+    must(new Set(shared).size === 1, "the questions of a group differ in their voters, times or areas");
+    const { rule, options } = referenda[first + 2];
+    const simple = [rule.majority, ...(rule.areas.length > 0 ? [rule.areaMajority] : [])].every(({ n, d, exceed }) => n === 1 && d === 2 && exceed);
+    must(simple && rule.quorum.d === 0 && options.length - rule.blanks.length === 2, "a tie-break is not a plain choice between two");
+    rule.tieBreak = true;
+  });
+}
+
+/** @type {(initiative: boolean, counter: boolean, tieBreak: string) => string} */
+function adopt(initiative, counter, tieBreak) {
+  if (initiative && counter) return { carried: "initiative", outvoted: "counter_proposal" }[tieBreak] ?? "tie";
+  if (initiative) return "initiative";
+  return counter ? "counter_proposal" : "neither";
+}
+
+/** @param {Standing[]} three */
+export function decideGroup(three) {
+  const [initiative, counter] = three.map(({ ground }) => ground === "carried");
+  const stands = adopt(initiative, counter, three[2].ground);
+  /** @param {"byAll" | "byPaper"} by */
+  const turns = (by) => {
+    const [first, second] = [initiative, counter].map((passed, i) => (three[i][by] ? [true, false] : [passed]));
+    const grounds = three[2][by] ? ["carried", "outvoted"] : [three[2].ground];
+    return first.some((a) => second.some((b) => grounds.some((ground) => adopt(a, b, ground) !== stands)));
+  };
+  const unstated = three.some(({ withdrawn }) => withdrawn) ? "withdrawn" : turns("byPaper") && "awaits_paper";
+  return { adopted: unstated || stands, by_tie_break: !unstated && initiative && counter, could_change: turns("byAll") };
+}
