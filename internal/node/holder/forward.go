@@ -14,8 +14,9 @@ import (
 // were then lost, officials who stand in for them would find no record to compare with. So holders
 // pass their records on to each other. They try once, and no mix waits for that.
 
-// mentionAfter is the time that the office has to show a batch to the other holders itself.
-const mentionAfter = time.Second
+// mentionAfter is the time that the office has to show a batch to the other holders itself. The
+// first mention dials new links, so it also lets the totals come first after a close.
+const mentionAfter = 3 * time.Second
 
 // mentionLater tells the replica of the same number in each other holder that a batch is recorded.
 func (h *Holder) mentionLater(s subject, id sig.Digest) {

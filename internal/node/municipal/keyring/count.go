@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"referendum/api"
 	"referendum/elgamal"
@@ -72,7 +73,8 @@ func (k *Keyring) advanceCount(c *count) {
 			return
 		}
 		c.closing.Signatures = s.Signatures
-		c.errand = k.begin(func() bool { return !c.counted }, func() { k.askToCount(c) })
+		age := max(k.Host.Wall().Sub(c.seal.Closed)-time.Second, 0) // a seal has only whole seconds
+		c.errand = k.begin(min(age, time.Hour), func() bool { return !c.counted }, func() { k.askToCount(c) })
 	})
 }
 

@@ -3,29 +3,31 @@ package keyring
 import "time"
 
 const (
-	// askEvery is how long a question goes without an answer before it is put again.
-	askEvery = 250 * time.Millisecond
+	// These bound how long a question goes without an answer before it is put again.
+	askEvery, askAtLeastEvery = 250 * time.Millisecond, 2 * time.Second
 	// On a slow line it may be this long, since to ask elsewhere would only add to the load.
 	// A holder that pretends to be slow gains no more than that.
 	askSlowlyEvery = 4 * time.Second
-	// followersWait is how long the followers leave an errand to the leader.
-	followersWait = time.Second
+	// These bound how long the followers leave an errand to the leader.
+	followersWait, longestFollowersWait = time.Second, 10 * time.Second
 )
 
-// An errand asks the holders until it has what it wants. Each question has the whole of
-// askEvery, since one that is repeated early makes work just when every office has most.
+// An errand asks the holders until it has what it wants. A question that is repeated early makes work just
+// when every office has most, so its waits grow with how long the whole matter has taken so far.
 type errand struct {
 	k      *Keyring
 	wanted func() bool
 	ask    func()
-	asked  int // times, since the last step forward
+	asked  int           // times, since the last step forward
+	since  time.Duration // when the matter began
 	last   time.Duration
 	stop   func()
 }
 
-func (k *Keyring) begin(wanted func() bool, ask func()) *errand {
-	e := &errand{k: k, wanted: wanted, ask: ask}
-	wait := followersWait
+// begin starts an errand in a matter of some age.
+func (k *Keyring) begin(age time.Duration, wanted func() bool, ask func()) *errand {
+	e := &errand{k: k, wanted: wanted, ask: ask, since: k.Host.Now() - age}
+	wait := min(max(age, followersWait), longestFollowersWait)
 	if k.status.Leading {
 		wait = 0
 	}
@@ -42,7 +44,7 @@ func (e *errand) hurry() {
 	e.k.backlog.Resend()
 	e.ask()
 	e.asked, e.last = e.asked+1, e.k.Host.Now()
-	e.stop = e.k.Host.After(askEvery, e.repeat)
+	e.stop = e.k.Host.After(min(max((e.last-e.since)/4, askEvery), askAtLeastEvery), e.repeat)
 }
 
 func (e *errand) repeat() {

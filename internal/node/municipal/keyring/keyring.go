@@ -164,7 +164,7 @@ func (k *Keyring) advance() {
 		return
 	}
 	if k.wantsKeys() && k.dealing.errand == nil {
-		k.dealing.errand = k.begin(k.wantsKeys, k.askForDeals)
+		k.dealing.errand = k.begin(0, k.wantsKeys, k.askForDeals)
 	}
 	k.signKeys()
 	for _, c := range k.counts {

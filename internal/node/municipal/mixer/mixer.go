@@ -39,6 +39,8 @@ const (
 	slowPause = 10 * time.Second
 	// followersWait is how long a lane must have stood still before the followers take part.
 	followersWait = 2 * time.Second
+	// recordsPerMix is how many times as long as its records a batch's two mixes may take.
+	recordsPerMix = 3
 	// lookEvery is how often those times are checked while there is a batch to mix.
 	lookEvery = 250 * time.Millisecond
 )
@@ -173,6 +175,7 @@ func (x *Mixer) isDue(j *job) bool {
 	for round := 1; round < j.rounds && pause < longestPause; round++ {
 		pause *= 2
 	}
+	pause = max(pause, j.mixTime)
 	if x.Host.Now() < x.slowUntil {
 		pause = slowPause
 	}

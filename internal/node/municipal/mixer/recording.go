@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/holder"
@@ -16,6 +17,11 @@ type recording struct {
 	shown   []byte // the batch as holders are shown it, once the office's majority has signed it
 	answers *holder.Answers
 	records []federation.Statement // once they are those of most holders
+
+	polledAt time.Duration // when the holders were first asked
+	// mixTime is the least that a mix is given. Holders who were slow to record are likely to be
+	// overloaded, and to have a second one mix would only add to that.
+	mixTime time.Duration
 
 	heard    map[federation.ReplicaID]bool // have answered since the last poll
 	shownTo  map[int]bool                  // holders
@@ -40,6 +46,7 @@ func (x *Mixer) sign(j *job) {
 		}
 		x.readDeposits(j, func() {
 			j.shown = record.ShowCut(keys, record.NewCut(j.lane, j.batch, x.Roll, x.Box.Replacements(j.batch.Credentials()), s.Signatures))
+			j.polledAt = x.Host.Now()
 			x.stepForward(j)
 			x.poll(j)
 		})
@@ -100,6 +107,9 @@ func (x *Mixer) addRecord(j *job, from federation.ReplicaID, signed []byte) {
 	}
 	if holders, records := j.answers.Saying(j.id[:]); x.m.MostHolders(x.self.Office, holders) {
 		j.records = records
+		j.mixTime = min(recordsPerMix*(x.Host.Now()-j.polledAt), slowPause)
+		// A leader that was waiting for the same records has only just asked for its mix.
+		j.hasMixer = !x.status.Leading && j.mixTime > firstPause
 		x.stepForward(j)
 	}
 	before := j.conflict
