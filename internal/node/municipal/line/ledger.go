@@ -93,7 +93,7 @@ func (g *ledger) atFaultUntil() time.Duration {
 	if !known {
 		return never
 	}
-	return max(g.backFrom(atDoors, 0), g.backFrom(g.fault, 0), g.atFaultBefore)
+	return max(g.backFrom(g.fault, 0), g.backFrom(atDoors, 0), g.atFaultBefore)
 }
 
 // servingSince returns when the last of that trouble ended.
