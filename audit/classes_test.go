@@ -49,8 +49,7 @@ func firstWith(lanes federation.Lanes) int {
 func (l *classedLog) replace(lanes federation.Lanes) {
 	f := classedFederation()
 	l.last = slices.Max(f.WithLanes(0, lanes))
-	c := record.Cancellation{Credential: f.Rolls[0].Key(firstWith(onlyFederal)), Cause: record.Lost, Replacement: f.Rolls[0].Key(l.last)}
-	l.box.Order(recordtest.Signed(f, must.Get(record.NewCancellation(f.Manifest, 0, c))))
+	l.box.Order(recordtest.NewDesk(f, 0, 0).Replacement(firstWith(onlyFederal), l.last))
 }
 
 func classedVote(t *testing.T, forge func(*classedLog)) *publictest.Network {

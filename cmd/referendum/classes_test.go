@@ -99,10 +99,14 @@ func (v classedVote) hold() {
 	v.expect(v.run(`referendum vote school=no --code "$(grep reserve-foreign-1, arosa/voters/reserve.csv | cut -d, -f3)"`), "school=no: saved")
 	v.expect(v.run("referendum vote federal=no --code "+v.codes("arosa")[livesAbroad]), "federal=no: saved")
 	v.expect(v.run("referendum monitor || true"), `federal .* 14.3%`, `school .* 14.3%`, `well .* 14.3%`)
+	v.run("referendum admit reserve-foreign-1 --new --id 9 --name 'Eva Frei' --office AROSA --poll-book praden/voters/pollbook.csv" + twoKeys)
+	const newcomer = ` --code "$(grep reserve-foreign-1, praden/voters/reserve.csv | cut -d, -f3)"`
+	v.expectFailure("referendum vote federal=no"+newcomer, "which are well\n")
+	v.expect(v.run("referendum vote well=no"+newcomer), "well=no: saved")
 
 	time.Sleep(time.Until(v.manifest.Referenda[0].Closes))
 	v.await("the totals", func() bool { return v.succeeds("referendum audit --patience 0s") })
-	totals := []string{`418 +yes\s+1 +no[^=]*?electorate of 2926\n`, `312 +yes\s+1 +no[^=]*?electorate of 2182\n`, `35 +yes[^=]*?electorate of 245\n`}
+	totals := []string{`418 +yes\s+1 +no[^=]*?electorate of 2926\n`, `312 +yes\s+1 +no[^=]*?electorate of 2182\n`, `35 +yes\s+1 +no[^=]*?electorate of 245\n`}
 	v.expect(v.run("referendum archive archive\nreferendum audit archive"), append(totals, "turnout: 313 of 2182, with 219 needed", "well, at Praden", "PASSED")...)
 	v.expect(v.run("node "+must.Get(filepath.Abs("../../verifier/recount.js"))+" archive"), totals...)
 	v.expect(v.run("referendum results --format json --office AROSA federal | tr -d ' \n'"), `"electorate":245}\],"parent":"GR","electorate":2366`)

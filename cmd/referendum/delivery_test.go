@@ -204,13 +204,15 @@ func (c canton) compare(from string) {
 	}
 }
 
-// circleLines leaves out a subtotal that is the whole total, as the canton does for its local questions.
+// circleLines leaves out a subtotal of nobody or of everybody, which the canton gives only in some questions.
 func circleLines(votes []echtest.Vote) (lines []string) {
 	for _, v := range votes {
 		for _, circle := range v.Circles {
 			line := fmt.Sprintln(v.ID, v.Register, v.Number, v.Level, v.District, v.Majority, v.SubType, v.Titles[0], circle.ID, circle.Name, circle.Figures)
-			if len(circle.Figures.Types) > 1 {
-				line += fmt.Sprint(circle.Figures.Types, circle.Figures.Subtotals)
+			for i, voters := range circle.Figures.Subtotals {
+				if voters > 0 && voters < circle.Figures.Voters {
+					line += fmt.Sprintln(voters, "of type", circle.Figures.Types[i])
+				}
 			}
 			lines = append(lines, line)
 		}

@@ -280,6 +280,9 @@ var plantedBugs = []struct {
 		{ballotboxDir + "order.go", "b.amendments.arrived[order.Admit.Formerly()]", "@ && !BUG"},
 		{"record/amendments.go", "case a.arrived[admission.Formerly()]", "@ && !BUG"},
 	}},
+	{"a ballot of a class that has no vote", "TestStormWithClasses", lieWorks, []patch{{
+		"record/amendments.go", "a.lanesAt(place)&a.lane != 0", "@ || BUG",
+	}}},
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
 		"voter/denial.go", "len(s.denied) > 0 && s.doubted == nil", "@ && !BUG",
 	}}},

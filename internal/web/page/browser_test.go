@@ -136,6 +136,7 @@ func TestBrowser(t *testing.T) {
 	if *long {
 		shards = append(shards,
 			shard{"tabs", town, (*polling).useTabs},
+			shard{"a foreign resident", classedVillage, (*polling).voteAsAForeignResident},
 			shard{"a village reaches its floor", village, (*polling).reachFloor},
 			shard{"a village misses its floor", village, (*polling).missFloor})
 	}

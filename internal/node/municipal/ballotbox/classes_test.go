@@ -7,8 +7,6 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/base/must"
-	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/shuffle/shuffletest"
 )
@@ -60,8 +58,7 @@ func TestNoReplicaTakesALodgementOutsideItsVotersLanes(t *testing.T) {
 		return l.Held(voter)
 	}
 	replace := func(lost, spare int) bool {
-		c := record.Cancellation{Credential: f.Rolls[0].Key(lost), Cause: record.Lost, Replacement: f.Rolls[0].Key(spare)}
-		l.add(OrderEntry(recordtest.Signed(f, must.Get(record.NewCancellation(f.Manifest, 0, c)))))
+		l.add(OrderEntry(recordtest.NewDesk(f, 0, 0).Replacement(lost, spare)))
 		return l.Cancellation(lost) != nil
 	}
 	all := []federation.Lanes{onlyFederal, onlyLocal, both}
@@ -76,5 +73,25 @@ func TestNoReplicaTakesALodgementOutsideItsVotersLanes(t *testing.T) {
 		if spare := own[len(own)-1]; !replace(own[1], spare) || lodge(spare) != lanes || lodge(own[1]) != 0 {
 			t.Errorf("a replacement has not taken over just the lanes %b", lanes)
 		}
+	}
+}
+
+// A village's own question may never reach the floor that its voters' federal ballots have passed.
+func TestABallotThatIsHeldYieldsToPaperBesideOneThatIsSaved(t *testing.T) {
+	t.Parallel()
+	f, l := classedTown(), newLogOf(t, newClassedBox)
+	voter := f.WithLanes(0, both)[0]
+	for lane, voters := range []int{federation.MinFloor, 1} {
+		for _, g := range recordtest.NewPool(f, 0, lane).Lodgements(voter, voters) {
+			l.add(LodgeEntry([]Lodgement{{lane, g}}))
+		}
+	}
+	desk := recordtest.NewDesk(f, 0, 0)
+	l.add(OrderEntry(desk.Delegation()))
+	l.add(OrderEntry(desk.Registration(voter)))
+	federal, _ := l.RegisteredForPaper(0)
+	local, _ := l.RegisteredForPaper(1)
+	if l.Spent(voter) != onlyFederal || l.Held(voter) != 0 || federal != 0 || local != 1 {
+		t.Errorf("the voter has spent %b and holds %b, and the lanes have %d and %d on paper", l.Spent(voter), l.Held(voter), federal, local)
 	}
 }
