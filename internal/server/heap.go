@@ -19,6 +19,9 @@ const (
 	calmRoom    = 24 << 20
 	// usualPercent is Go's own setting.
 	usualPercent = 100
+	// Garbage takes a heap no further than fullHeap, unless that leaves less than leastRoom. What a city keeps
+	// of its ballots has few pointers, so a collection costs it little. See journal/ten-million.md.
+	fullHeap, leastRoom = 1536 << 20, 256 << 20
 )
 
 // heapRoom suits the collector to the load. A handshake leaves some 50 KB of garbage and
@@ -55,7 +58,9 @@ func (h *heapRoom) fit(now time.Duration) {
 
 // percentFor returns the setting that leaves some room above the live heap. Go counts a small heap as 4 MB.
 func percentFor(room float64, live uint64) int {
-	return max(usualPercent, int(100*room/float64(max(live, 4<<20))))
+	heap := float64(max(live, 4<<20))
+	most := max(fullHeap-heap, leastRoom)
+	return max(1, int(100*min(max(room, heap), most)/heap))
 }
 
 // set ignores small changes, since each stops the world.

@@ -1,6 +1,6 @@
 // Package disklog keeps a replica's files of checksummed records, and in one of them its Raft log.
 //
-// It knows nothing of peers, witnesses or what an entry means, and has no goroutine or clock. Its caller decides
+// It knows nothing of peers, witnesses or what an entry means, and has no clock. Its caller decides
 // when a write begins, and where it runs. The README of package replica gives the formats.
 package disklog
 
@@ -133,12 +133,11 @@ func (l *Log) IsDamaged() bool {
 // Load reads the file up to its first unsound record.
 func (l *Log) Load() error { return l.file.Wrap(l.scan()) }
 
-func (l *Log) scan() (err error) {
-	s := l.file.Scan()
-	var payload []byte
-	for {
+func (l *Log) scan() error {
+	for s := l.file.Skim(); ; {
 		l.end, l.synced = s.offset, s.offset
-		if payload, err = s.Next(payload); payload == nil {
+		payload, err := s.Next()
+		if payload == nil {
 			return err
 		}
 		if err := l.loadRecord(payload, Place{Offset: l.end, Size: s.offset - l.end}); err != nil {

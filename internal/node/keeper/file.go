@@ -93,10 +93,10 @@ func loadFile(records *disklog.RecordFile, quota int64, plot *plot, first witnes
 
 // scan returns where the sound records end.
 func (f *file) scan() (sound int64, err error) {
-	s := f.records.Scan()
-	for payload := []byte(nil); ; {
+	for s := f.records.Skim(); ; {
 		sound = s.Offset()
-		if payload, err = s.Next(payload); payload == nil {
+		payload, err := s.Next()
+		if payload == nil {
 			return sound, err
 		}
 		f.tail = s.Offset()
