@@ -21,6 +21,19 @@ func TestASetIsAMapToTheOrderOfItsKeys(t *testing.T) {
 	}
 }
 
+func TestKeysThatCameInBulkAreFound(t *testing.T) {
+	const keys = 2*mostWaiting + 100
+	var set Set[int]
+	for key := range keys {
+		set.Add(3 * key)
+	}
+	for key := range 3 * keys {
+		if number, found := set.Find(key); found != (key%3 == 0) || found && number != key/3 {
+			t.Fatalf("%d has the number %d, %v", key, number, found)
+		}
+	}
+}
+
 func BenchmarkAMillionKeys(b *testing.B) {
 	b.Run("set", func(b *testing.B) {
 		for b.Loop() {
