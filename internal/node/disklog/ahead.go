@@ -1,6 +1,7 @@
 package disklog
 
 import (
+	"fmt"
 	"io"
 	"slices"
 )
@@ -13,78 +14,124 @@ const (
 	blocksAhead = 8
 )
 
-// Skim is Scan for a caller that keeps no payload: each is good only until the next.
+// Skim shows each record that followed the label when the file was opened, up to the first that is not
+// sound, and returns where that begins. Each payload is good only until see returns. An error of see ends it.
 //
-// It reads a large file several blocks at a time. That keeps a disk's queue full, and
-// lets other processors copy from the kernel, which takes longer than the checksums.
-func (f *RecordFile) Skim() *Scanner {
-	s := f.Scan()
-	if _, isReal := f.file.(*osFile); isReal && f.labelled && f.size >= LargeFile {
-		s.take = newReadAhead(f.file, s.offset, s.end, blockSize).take
-		return s
-	}
-	var reused []byte
-	s.take = func(n int) ([]byte, error) {
-		reused = slices.Grow(reused[:0], n)[:n]
-		_, err := io.ReadFull(s.in, reused)
+// It reads and checks a large file several blocks at a time, which keeps the disk's queue full and uses more processors.
+func (f *RecordFile) Skim(see func(payload []byte, at Place) error) (end int64, _ error) {
+	s, reused := f.Scan(), []byte(nil)
+	next := func() (_ []byte, err error) {
+		reused, err = s.Next(reused)
 		return reused, err
 	}
-	return s
+	if _, isReal := f.file.(*osFile); isReal && f.labelled && f.size >= LargeFile {
+		next = newReadAhead(f.file, f.Start(), f.size, blockSize).next
+	}
+	for end = f.Start(); ; {
+		payload, err := next()
+		if payload == nil {
+			return end, f.Wrap(err)
+		}
+		at := Place{end, Record{Body: payload}.Size()}
+		if err := see(payload, at); err != nil {
+			return end, f.Wrap(fmt.Errorf("the record at byte %d: %w", end, err))
+		}
+		end += at.Size
+	}
 }
 
-// A readAhead gives a file's bytes in order. It needs no closing, since each goroutine reads one block and ends.
+// A readAhead does what a [Scanner] does. It needs no closing, since each goroutine reads one block and ends.
 type readAhead struct {
-	file       io.ReaderAt
-	asked, end int64        // how far reads have begun, and are to go
-	coming     []chan block // in order
-	current    []byte       // the block that is being taken
-	taken      int          // of that
-	joined     []byte       // for what lies in two blocks or more
+	file           io.ReaderAt
+	end, blockSize int64
+
+	asked   int64        // where the next block begins
+	first   chan int64   // gives the offset of the first record from there on
+	coming  []chan block // in order
+	current block
 }
 
+// A block is the records that begin in one stretch of the file.
 type block struct {
-	bytes []byte
-	err   error
+	room     []byte   // the file's bytes from that stretch's start
+	payloads [][]byte // in the room, up to the first unsound record
+	isLast   bool     // there is one, or an error
+	err      error
 }
 
-func newReadAhead(file io.ReaderAt, from, end int64, blockSize int) *readAhead {
-	r := &readAhead{file: file, asked: from, end: end}
+func newReadAhead(file io.ReaderAt, from, end, blockSize int64) *readAhead {
+	r := &readAhead{file: file, end: end, blockSize: blockSize, asked: from, first: make(chan int64, 1)}
+	r.first <- from
 	for range blocksAhead {
-		r.ask(make([]byte, blockSize))
+		r.ask(nil)
 	}
 	return r
 }
 
-// ask begins to read the next block into some room.
+// next is [Scanner.Next], whose payload is good until it is called again.
+func (r *readAhead) next() (payload []byte, _ error) {
+	for len(r.current.payloads) == 0 {
+		if r.current.isLast || len(r.coming) == 0 {
+			return nil, r.current.err
+		}
+		r.ask(r.current.room)
+		r.current, r.coming = <-r.coming[0], r.coming[1:]
+	}
+	payload, r.current.payloads = r.current.payloads[0], r.current.payloads[1:]
+	return payload, nil
+}
+
+// ask begins on the next block, in some room that is no longer needed.
+//
+// Only the block before can say where its first record begins. That waits for nothing but the lengths, so all blocks are read and checked at once.
 func (r *readAhead) ask(room []byte) {
-	room = room[:min(int64(len(room)), r.end-r.asked)]
-	if len(room) == 0 {
+	if r.asked >= r.end {
 		return
 	}
-	offset, done := r.asked, make(chan block, 1)
-	r.asked, r.coming = r.asked+int64(len(room)), append(r.coming, done)
+	start, first, following, done := r.asked, r.first, make(chan int64, 1), make(chan block, 1)
+	r.asked, r.first, r.coming = start+r.blockSize, following, append(r.coming, done)
 	go func() {
-		_, err := r.file.ReadAt(room, offset)
-		done <- block{room, err}
+		b := block{room: room[:0]}
+		b.fill(r.file, start, min(start+r.blockSize+frameSize, r.end))
+		at := <-first
+		var places []Place
+		for !b.isLast && at < start+r.blockSize && at < r.end {
+			size := recordSize(b.room[at-start:], r.end-at)
+			if b.isLast = size == 0; !b.isLast {
+				places, at = append(places, Place{at, size}), at+size
+			}
+		}
+		if b.isLast {
+			following <- r.end
+		} else {
+			following <- at
+		}
+		if places != nil {
+			b.fill(r.file, start, at)
+		}
+		b.check(start, places)
+		done <- b
 	}()
 }
 
-// take returns the next n bytes, which are good until it is called again.
-func (r *readAhead) take(n int) ([]byte, error) {
-	if n <= len(r.current)-r.taken {
-		r.taken += n
-		return r.current[r.taken-n : r.taken], nil
+// fill reads what the room lacks of the file between two offsets.
+func (b *block) fill(file io.ReaderAt, start, end int64) {
+	had := len(b.room)
+	if lacking := int(end-start) - had; lacking > 0 {
+		b.room = slices.Grow(b.room, lacking)[:had+lacking]
+		_, b.err = file.ReadAt(b.room[had:], start+int64(had))
+		b.isLast = b.isLast || b.err != nil
 	}
-	for r.joined = append(r.joined[:0], r.current[r.taken:]...); len(r.joined) < n; {
-		if r.ask(r.current); len(r.coming) == 0 {
-			return nil, io.ErrUnexpectedEOF
+}
+
+// check takes the payloads at some places, for as long as they are sound.
+func (b *block) check(start int64, places []Place) {
+	for _, at := range places {
+		record := b.room[at.Offset-start:][:at.Size]
+		if b.err != nil || !isSound(record[:frameSize], record[frameSize:], at.Offset) {
+			b.isLast = true
+			return
 		}
-		next := <-r.coming[0]
-		if next.err != nil {
-			return nil, next.err
-		}
-		r.coming, r.current, r.taken = r.coming[1:], next.bytes, min(len(next.bytes), n-len(r.joined))
-		r.joined = append(r.joined, r.current[:r.taken]...)
+		b.payloads = append(b.payloads, record[frameSize:])
 	}
-	return r.joined, nil
 }

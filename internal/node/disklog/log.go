@@ -131,19 +131,10 @@ func (l *Log) IsDamaged() bool {
 }
 
 // Load reads the file up to its first unsound record.
-func (l *Log) Load() error { return l.file.Wrap(l.scan()) }
-
-func (l *Log) scan() error {
-	for s := l.file.Skim(); ; {
-		l.end, l.synced = s.offset, s.offset
-		payload, err := s.Next()
-		if payload == nil {
-			return err
-		}
-		if err := l.loadRecord(payload, Place{Offset: l.end, Size: s.offset - l.end}); err != nil {
-			return fmt.Errorf("the record at byte %d: %w", l.end, err)
-		}
-	}
+func (l *Log) Load() (err error) {
+	l.end, err = l.file.Skim(l.loadRecord)
+	l.synced = l.end
+	return err
 }
 
 func (l *Log) loadRecord(payload []byte, at Place) error {

@@ -88,7 +88,7 @@ func (f *RecordFile) checkLabel() (err error) {
 	if f.size, err = f.file.Size(); err != nil {
 		return err
 	}
-	label, err := f.scanFrom(0).Next()
+	label, err := f.scanFrom(0).Next(nil)
 	if err != nil || label == nil {
 		return err
 	}
@@ -220,7 +220,7 @@ type Place struct{ Offset, Size int64 }
 // Read returns the payload of a record that is known to have been written.
 func (f *RecordFile) Read(at Place) ([]byte, error) {
 	s := Scanner{in: io.NewSectionReader(f.file, at.Offset, at.Size), offset: at.Offset, end: at.Offset + at.Size}
-	payload, err := s.Next()
+	payload, err := s.Next(nil)
 	if err == nil && payload == nil {
 		err = fmt.Errorf("%w at byte %d; start the replica again to repair it", ErrDamaged, at.Offset)
 	}
@@ -231,16 +231,6 @@ func (f *RecordFile) Read(at Place) ([]byte, error) {
 type Scanner struct {
 	in          io.Reader
 	offset, end int64
-	take        func(n int) ([]byte, error) // if set, it stands for reading n bytes into a new slice
-}
-
-func (s *Scanner) read(n int) ([]byte, error) {
-	if s.take != nil {
-		return s.take(n)
-	}
-	b := make([]byte, n)
-	_, err := io.ReadFull(s.in, b)
-	return b, err
 }
 
 // Offset returns where the next record begins.
@@ -266,27 +256,43 @@ func (f *RecordFile) scanFrom(offset int64) *Scanner {
 	return &Scanner{in: io.NewSectionReader(f.file, offset, f.size-offset), offset: offset, end: f.size}
 }
 
-// Next returns the next payload, or nil at the end of the
+// Next returns the next payload, in buf if it fits, or nil at the end of the
 // sound records. Then Offset gives that end, and Next must not be called again.
-func (s *Scanner) Next() ([]byte, error) {
+func (s *Scanner) Next(buf []byte) ([]byte, error) {
+	var frame [frameSize]byte
 	if s.end-s.offset < frameSize {
 		return nil, nil
 	}
-	frame, err := s.read(frameSize)
-	if err != nil {
+	if _, err := io.ReadFull(s.in, frame[:]); err != nil {
 		return nil, err
 	}
-	length, checksum := int64(binary.BigEndian.Uint32(frame)), binary.BigEndian.Uint32(frame[4:])
-	if length == 0 || length > min(maxRecord, s.end-s.offset-frameSize) {
+	size := recordSize(frame[:], s.end-s.offset)
+	if size == 0 {
 		return nil, nil
 	}
-	var rec Record
-	if rec.Body, err = s.read(int(length)); err != nil {
+	payload := slices.Grow(buf[:0], int(size-frameSize))[:size-frameSize]
+	if _, err := io.ReadFull(s.in, payload); err != nil {
 		return nil, err
 	}
-	if rec.checksum(s.offset) != checksum {
+	if !isSound(frame[:], payload, s.offset) {
 		return nil, nil
 	}
-	s.offset += rec.Size()
-	return rec.Body, nil
+	s.offset += size
+	return payload, nil
+}
+
+// recordSize returns the size that a frame gives its record, or 0 if no record has that with so many bytes left.
+func recordSize(frame []byte, left int64) int64 {
+	if left < frameSize {
+		return 0
+	}
+	length := int64(binary.BigEndian.Uint32(frame))
+	if length == 0 || length > min(maxRecord, left-frameSize) {
+		return 0
+	}
+	return frameSize + length
+}
+
+func isSound(frame, payload []byte, offset int64) bool {
+	return Record{Body: payload}.checksum(offset) == binary.BigEndian.Uint32(frame[4:])
 }

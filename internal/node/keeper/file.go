@@ -68,9 +68,9 @@ type file struct {
 // loadFile reads a copy up to its first unsound record. One that has no memory yet starts with the given one.
 func loadFile(records *disklog.RecordFile, quota int64, plot *plot, first witness.Memory) (*file, error) {
 	f := &file{records: records, quota: quota, plot: plot, contents: contents{end: records.Start()}, doubtful: records.OpeningSize() > 0}
-	sound, err := f.scan()
+	sound, err := records.Skim(f.loadRecord)
 	if err != nil {
-		return nil, records.Wrap(err)
+		return nil, err
 	}
 	// A power cut tears only the last write, and nobody was answered from that. So a mark beyond it shows damage.
 	laterMark, err := records.Find(mark, sound)
@@ -91,22 +91,9 @@ func loadFile(records *disklog.RecordFile, quota int64, plot *plot, first witnes
 	return f, err
 }
 
-// scan returns where the sound records end.
-func (f *file) scan() (sound int64, err error) {
-	for s := f.records.Skim(); ; {
-		sound = s.Offset()
-		payload, err := s.Next()
-		if payload == nil {
-			return sound, err
-		}
-		f.tail = s.Offset()
-		if err := f.loadRecord(wire.NewReader(payload), disklog.Place{Offset: sound, Size: f.tail - sound}); err != nil {
-			return sound, fmt.Errorf("the record at byte %d: %w", sound, err)
-		}
-	}
-}
-
-func (f *file) loadRecord(in *wire.Reader, at disklog.Place) error {
+func (f *file) loadRecord(payload []byte, at disklog.Place) error {
+	f.tail = at.Offset + at.Size
+	in := wire.NewReader(payload)
 	switch kind := in.U8(); kind {
 	case recordEntry:
 		head, _ := chain.ReadHead(in), in.Rest()

@@ -34,7 +34,7 @@ func readNotes(notes *disklog.RecordFile, offices []int, whole bool) ([]witness.
 	memories := slices.Repeat([]witness.Memory{{Known: whole}}, len(offices))
 	for s := notes.Scan(); ; {
 		at := s.Offset()
-		payload, err := s.Next()
+		payload, err := s.Next(nil)
 		if payload == nil {
 			// A power cut tore only the last write, which had at most one record for each office.
 			const longestRecord = 526

@@ -66,7 +66,7 @@ type helping struct {
 
 func (f *effectFile) readHelping(s *disklog.Scanner) (h helping, _ error) {
 	for end := s.Offset() + replayBytes; s.Offset() < end; {
-		payload, err := s.Next()
+		payload, err := s.Next(nil)
 		if payload == nil {
 			return h, f.file.Wrap(err)
 		}
@@ -81,18 +81,13 @@ func (f *effectFile) readHelping(s *disklog.Scanner) (h helping, _ error) {
 }
 
 // last returns the last entry that has a saved effect.
-func (f *effectFile) last() (last disklog.Position, _ error) {
-	for s := f.file.Skim(); ; {
-		payload, err := s.Next()
-		if payload == nil {
-			return last, f.file.Wrap(err)
-		}
+func (f *effectFile) last() (last disklog.Position, err error) {
+	_, err = f.file.Skim(func(payload []byte, _ disklog.Place) error {
 		saved, err := parseEffect(payload)
-		if err != nil {
-			return last, f.file.Wrap(err)
-		}
 		last = saved.Position
-	}
+		return err
+	})
+	return last, err
 }
 
 // replayIfSound has a replica that cannot recover apply its saved effects, to see whether its office has finished.

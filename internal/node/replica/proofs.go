@@ -26,7 +26,7 @@ var proofMark = disklog.Record{Head: []byte{0}}
 func (f *proofFile) load() error {
 	for s := f.file.ScanAt(f.file.Start()); ; {
 		f.end = s.Offset()
-		payload, err := s.Next()
+		payload, err := s.Next(nil)
 		switch {
 		case err != nil:
 			return f.file.Wrap(err)
