@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/internal/base/figure"
+	"referendum/record"
 )
 
 // jsonVersion is the version of the JSON form of a View; see docs/results.md.
@@ -31,18 +32,19 @@ type stepJSON struct {
 }
 
 type progressJSON struct {
-	ID         string       `json:"id"`
-	Office     string       `json:"office"`
-	Phase      string       `json:"phase"`
-	Tokens     uint64       `json:"tokens"`
-	Electorate uint64       `json:"electorate"`
-	Municipal  uint64       `json:"municipal"`
-	Sealed     uint64       `json:"sealed"`
-	Unheard    uint64       `json:"unheard"`
-	WaitsFor   []holdupJSON `json:"waits_for"`
-	Pools      Pools        `json:"pools"`
-	KeptOut    uint64       `json:"kept_out"`
-	Returns    *Returns     `json:"returns,omitempty"`
+	ID         string         `json:"id"`
+	Office     string         `json:"office"`
+	Phase      string         `json:"phase"`
+	Tokens     uint64         `json:"tokens"`
+	Electorate uint64         `json:"electorate"`
+	Municipal  uint64         `json:"municipal"`
+	Sealed     uint64         `json:"sealed"`
+	Unheard    uint64         `json:"unheard"`
+	WaitsFor   []holdupJSON   `json:"waits_for"`
+	Pools      Pools          `json:"pools"`
+	KeptOut    uint64         `json:"kept_out"`
+	Desks      record.Amended `json:"desks"`
+	Returns    *Returns       `json:"returns,omitempty"`
 }
 
 type holdupJSON struct {
@@ -69,7 +71,7 @@ func (v *View) WriteJSON(w io.Writer) error {
 		}),
 		Referenda: each(v.Referenda, func(p Progress) progressJSON {
 			waits := each(p.Waits.Whole, func(h Holdup) holdupJSON { return holdupJSON{h.ID, h.Why} })
-			return progressJSON{p.ID, p.Office.ID, p.Phase, p.Tokens, p.Electorate, p.Municipal, p.Sealed, p.Unheard, waits, p.Pools, p.KeptOut, p.Returns}
+			return progressJSON{p.ID, p.Office.ID, p.Phase, p.Tokens, p.Electorate, p.Municipal, p.Sealed, p.Unheard, waits, p.Pools, p.KeptOut, p.Desks, p.Returns}
 		}),
 		Failures: append([]Failure{}, v.Failures.Whole...),
 		Offices: each(v.all, func(o *Office) officeJSON {

@@ -9,6 +9,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/figure"
+	"referendum/record"
 )
 
 // A View is a snapshot from one office downward.
@@ -54,6 +55,7 @@ type Progress struct {
 	Unheard            uint64 // municipal offices that the figures lack
 	Pools              Pools
 	KeptOut            uint64              // voters who have left a notice
+	Desks              record.Amended      // what orders have done, before and after the close
 	Returns            *Returns            // may be nil
 	Waits              figure.List[Holdup] // after the close
 
@@ -157,6 +159,9 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 		p.Pools.add(o.Says(q.ID))
 		if said := o.Says(q.ID); said != nil && said.KeptOut != nil {
 			p.KeptOut += uint64(max(said.KeptOut.Notices, 0))
+		}
+		if said := o.Says(q.ID); said != nil && said.Desk != nil {
+			p.Desks = p.Desks.Plus(said.Desk.Amended)
 		}
 		town, most := part{referendum, o.Index}, m.Electorate(o.Index, referendum)
 		e, ended := s.ends[town]

@@ -26,7 +26,7 @@ var columns = []string{
 	"option", "count", "ballots", "tokens", "missing", "seal",
 	"no_answer", "not_served", "outcome", "could_change", "uncounted", "paper", "kept_out",
 	"paper_count", "total_count", "total_ballots", "paper_received", "paper_blank", "paper_invalid", "paper_contested", "paper_unopened", "certified",
-	"group", "adopted",
+	"group", "adopted", "newcomers", "moved_in", "moved_out", "reinstated",
 }
 
 // WriteCSV writes a row for each option at each office, so that referenda with
@@ -99,6 +99,9 @@ func (a Area) numbers(option int) map[string]*uint64 {
 			"count": &c.Options[option], "ballots": &c.Ballots, "tokens": &c.Tokens, "missing": &c.Missing,
 			"no_answer": c.NoAnswer, "not_served": c.NotServed, "uncounted": c.Uncounted, "paper": c.Paper,
 		})
+	}
+	if c := a.Roll; c != nil {
+		maps.Copy(all, map[string]*uint64{"newcomers": &c.Newcomers, "moved_in": &c.MovedIn, "moved_out": &c.MovedOut, "reinstated": &c.Reinstated})
 	}
 	if p := a.Paper; p != nil {
 		maps.Copy(all, map[string]*uint64{

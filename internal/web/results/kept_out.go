@@ -23,6 +23,7 @@ func (r *Reader) findKeptOut(ctx context.Context, result *Result) {
 	towns := result.Seal.Towns(r.m)
 	counts, final, asking := r.notices.of(ctx, result.referendum, towns)
 	result.KeptOut = &KeptOut{KeptOutSum: result.canvass.SumKeptOut(r.m, result.Seal.Seal, counts), Final: final, Asking: asking}
+	r.findRoll(result, towns)
 	sums, unasked := map[string]uint64{}, map[string]bool{}
 	for _, town := range towns {
 		n, known := counts[town]

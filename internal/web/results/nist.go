@@ -157,7 +157,7 @@ func (r *Result) nistNote() string {
 	}
 	note := strings.TrimSpace(head + r.Outcome.Headline + ". " + r.Outcome.Detail + " " + r.Outcome.Caveat)
 	if r.KeptOut != nil {
-		note += " " + r.KeptOut.Words
+		note = strings.TrimSpace(note + " " + r.KeptOut.Words + " " + r.Roll.Words)
 	}
 	if r.Group != nil {
 		note += " " + r.Group.Headline + ". " + r.GroupWords()

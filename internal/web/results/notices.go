@@ -20,7 +20,8 @@ const (
 // Notices is how many voters say that they were kept out of one referendum at one municipal office.
 type Notices struct {
 	Count uint64
-	Final bool
+	Late  Late // its orders since the close, which come with the same answer
+	Final bool // neither can change
 }
 
 // noticeBoard remembers the notices of the municipal offices. No seal carries them upward, so each office is asked, but only

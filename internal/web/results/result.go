@@ -47,6 +47,8 @@ type Result struct {
 	Returns *Returns `json:"returns,omitempty"`
 	// KeptOut is nil without a count, and in a vote that takes no notices.
 	KeptOut *KeptOut `json:"kept_out,omitempty"`
+	// Roll is nil where KeptOut is.
+	Roll *Roll `json:"roll_changes,omitempty"`
 	// Failure is the office, this one or one above, whose recorded failure keeps
 	// this office out of the totals from there on.
 	Failure *Area `json:"failure,omitempty"`
@@ -127,6 +129,8 @@ type Area struct {
 	Total *Total `json:"total,omitempty"`
 	// KeptOut counts the notices at or beneath it. It is nil unless all of those offices have been asked.
 	KeptOut *uint64 `json:"kept_out,omitempty"`
+	// Roll counts the changes of the rolls at or beneath it. It is nil unless all of them are known.
+	Roll *record.RollChanges `json:"roll_changes,omitempty"`
 	// Reason is the officials' for the failure behind Failed or Excluded, or the error behind Unknown.
 	Reason string `json:"reason,omitempty"`
 	Cause  Cause  `json:"cause,omitempty"` // of Unknown
@@ -183,6 +187,8 @@ type Count struct {
 	Spoilt *uint64 `json:"spoilt"`           // lodgements that held no valid ballot
 
 	Seal string `json:"seal"` // the seal's hash, in hex
+
+	roll record.RollChanges
 }
 
 // Turnout returns the ballots that are shown of an area as a share of its whole electorate.
@@ -231,7 +237,7 @@ const tallyVersion = 3
 const closeVersion = 4
 
 func newCount(m *federation.Manifest, t record.Tally, missing uint64, seal [32]byte) *Count {
-	c := &Count{Options: t.Counts, Ballots: t.Ballots(), Tokens: t.Tokens, Missing: missing, Seal: hex.EncodeToString(seal[:])}
+	c := &Count{Options: t.Counts, Ballots: t.Ballots(), Tokens: t.Tokens, Missing: missing, Seal: hex.EncodeToString(seal[:]), roll: t.Roll}
 	if m.Version >= tallyVersion {
 		c.NoAnswer, c.NotServed = &t.NoAnswer, &t.NotServed
 	}

@@ -35,7 +35,10 @@ type live struct{ remote.AtOnce }
 // Notices goes by the replicas' statuses, since one of those covers all of an office's
 // referenda. It takes a count only from a majority, so that no replica can make one up.
 func (l live) Notices(ctx context.Context, office int) map[int]Notices {
-	type word struct{ referendum, count int }
+	type word struct {
+		referendum, count int
+		late              record.Amended
+	}
 	m := l.Manifest()
 	o, agreed := &m.Offices[office], map[int]Notices{}
 	said, saidLast := map[word]int{}, map[word]int{}
@@ -47,13 +50,17 @@ func (l live) Notices(ctx context.Context, office int) map[int]Notices {
 			if r == nil || r.KeptOut == nil || r.KeptOut.Notices < 0 {
 				continue
 			}
-			w := word{referendum, r.KeptOut.Notices}
+			w := word{referendum: referendum, count: r.KeptOut.Notices}
+			if r.Desk != nil {
+				w.late = r.Desk.Late
+			}
 			said[w]++
-			if a.Value.Clock.After(r.KeptOut.Until.Add(timing.NoticePatience)) {
+			if settled := a.Value.Clock.Add(-timing.NoticePatience); settled.After(r.KeptOut.Until) && settled.After(m.Referenda[referendum].PaperCloses) {
 				saidLast[w]++
 			}
 			if said[w] >= o.Majority() {
-				agreed[referendum] = Notices{Count: min(uint64(w.count), m.Electorate(office, referendum)), Final: saidLast[w] >= o.Majority()}
+				late := Late{Amended: w.late, Known: true, PaperKnown: true}
+				agreed[referendum] = Notices{Count: min(uint64(w.count), m.Electorate(office, referendum)), Late: late, Final: saidLast[w] >= o.Majority()}
 			}
 		}
 		if len(agreed) == len(o.Referenda) {
@@ -112,7 +119,7 @@ func (a archived) Notices(ctx context.Context, office int) map[int]Notices {
 				roll, err = r.Roll()
 			}
 			if err == nil {
-				found[referendum] = Notices{Count: uint64(len(record.ValidKeptOut(m, office, referendum, notices, onRoll)))}
+				found[referendum] = Notices{Count: uint64(len(record.ValidKeptOut(m, office, referendum, notices, onRoll))), Late: archivedLate(r, referendum)}
 			}
 			return err
 		})

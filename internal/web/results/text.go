@@ -68,6 +68,9 @@ func (r *Result) writeOwn(w io.Writer) {
 	if r.KeptOut != nil {
 		fmt.Fprintln(w, r.KeptOut.Words)
 	}
+	if r.Roll != nil && r.Roll.Words != "" {
+		fmt.Fprintln(w, r.Roll.Words)
+	}
 	if mixing := r.Mixing(); mixing != "" {
 		fmt.Fprintln(w, mixing)
 	}

@@ -55,6 +55,10 @@ func (r *Result) word(l *texts.Language, wording federation.Wording) {
 		r.KeptOut = new(*r.KeptOut) // the original may be in another language
 		r.KeptOut.Words = r.keptOutWords()
 	}
+	if r.Roll != nil {
+		r.Roll = new(*r.Roll)
+		r.Roll.Words = r.rollWords()
+	}
 }
 
 // rule is what [federation.Rule.String] says, in the reader's language and with the options' names.

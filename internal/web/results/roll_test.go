@@ -1,0 +1,46 @@
+package results_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
+	"referendum/internal/web/results"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+func TestChangesOfTheRollsAreAddedUpFromBeforeAndAfterTheSeal(t *testing.T) {
+	spec := federationtest.Flat(30, 30)
+	spec.Offices[0].Reserve, spec.Offices[1].Reserve = 1, 1
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", PaperCloses: federationtest.Closes.Add(time.Hour)}}
+	f := federationtest.New(spec)
+	n := publictest.Start(t, f)
+	for office := range 2 {
+		box := record.NewBox(f.Manifest, office, 0)
+		box.Order(recordtest.NewDesk(f, office, 0).Admission(30, nil))
+		n.SealLog(box.Seal())
+	}
+	n.SealParent(2, 0)
+	late := &api.DeskStatus{Late: record.Amended{Paper: 7, RollChanges: record.RollChanges{Newcomers: 1, Reinstated: 4}}}
+	n.Offices[0].Change(func() {
+		n.Offices[0].Standing = []api.ReferendumStatus{{ID: "rail", KeptOut: &api.KeptOutStatus{}, Desk: late}}
+	})
+
+	r := read(t, n, "TOP", results.Children)
+	for _, words := range []string{"newcomers: 3", "undone: 4", "after the online close: 7", "could not be asked for later changes: 1"} {
+		if !strings.Contains(r.Roll.Words, words) {
+			t.Errorf("%q is not in %q", words, r.Roll.Words)
+		}
+	}
+	var sheet strings.Builder
+	must.Do(results.WriteCSV(&sheet, r))
+	if *r.Beneath[0].Roll != (record.RollChanges{Newcomers: 2, Reinstated: 4}) || r.Beneath[1].Roll != nil || r.Office.Roll != nil || !strings.Contains(sheet.String(), ",2,0,0,4") {
+		t.Errorf("the areas have %v and %v:\n%s", r.Beneath[0].Roll, r.Beneath[1].Roll, &sheet)
+	}
+}
