@@ -159,7 +159,7 @@ var plantedBugs = []struct {
 		"record/confirmation.go", "2*len(knowing) <= len(m.Holders(k.Office()))", "@ && !BUG",
 	}}},
 	{"a holder that records overlapping batches", "TestHoldersMixNoTwoBatches", lieWorks, []patch{{
-		"internal/node/holder/batches.go", "y.spent[credential]; spent", "@ && (!BUG || y.has(b.id))",
+		"internal/node/holder/batches.go", "y.placeOf(credential); spent", "@ && (!BUG || y.has(b.id))",
 	}}},
 	{"a holder that mixes without records", "TestHoldersMixNoBatchThatIsSmall", lieWorks, []patch{{
 		"internal/node/holder/mix.go", "record.CheckCutRecords(lane, b, records, h.Memo); err != nil", "@ && !BUG",

@@ -56,8 +56,9 @@ type Collector struct {
 
 	insisted []*paper
 	demands  [federation.MaxReplicas][]demand // by peer
-	proofs   []Proof
-	filed    map[sig.Digest]bool // the proofs, and whether each is on disk
+	proofs   []Proof                          // but for dockets
+	furthest [federation.MaxLanes]*Proof      // the docket that promises each lane the most
+	filed    map[sig.Digest]bool              // the proofs, and whether each is on disk
 }
 
 // A paper holds the signatures of one body.

@@ -74,7 +74,8 @@ func (c *Collector) file(p *paper) {
 		return
 	}
 	s := federation.Statement{Office: c.self.Office, Body: p.body, Signatures: signatures}
-	c.proofs, c.filed[p.digest] = append(c.proofs, Proof{p.purpose, s, c.Host.Now()}), c.Keep == nil
+	c.remember(Proof{p.purpose, s, c.Host.Now()})
+	c.filed[p.digest] = c.Keep == nil
 	if c.Keep != nil {
 		c.Keep(s.Append(wire.AppendBytes(nil, []byte(p.purpose))), func() {
 			c.filed[p.digest] = true
@@ -83,12 +84,34 @@ func (c *Collector) file(p *paper) {
 	}
 }
 
+// remember keeps a proof in memory. A quiet city has a docket for each voter, and only those that promise the most are ever shown.
+func (c *Collector) remember(p Proof) {
+	if p.Purpose != record.PurposeDocket {
+		c.proofs = append(c.proofs, p)
+		return
+	}
+	for lane, referendum := range c.office.Referenda {
+		if best := c.furthest[lane]; best == nil || record.PromisedBy(p.Statement.Body, referendum) > record.PromisedBy(best.Statement.Body, referendum) {
+			c.furthest[lane] = &p
+		}
+	}
+}
+
+// FurthestDocket returns the first docket that promises a referendum's pool the most lodgements, if any promises one.
+func (c *Collector) FurthestDocket(referendum int) []federation.Statement {
+	lane := slices.Index(c.office.Referenda, referendum)
+	if lane < 0 || c.furthest[lane] == nil || record.PromisedBy(c.furthest[lane].Statement.Body, referendum) == 0 {
+		return nil
+	}
+	return []federation.Statement{c.furthest[lane].Statement}
+}
+
 // Recall takes what earlier processes gave to [Config.Keep].
 func (c *Collector) Recall(proofs [][]byte) {
 	for _, proof := range proofs {
 		r := wire.NewReader(proof)
 		if purpose, s := sig.Purpose(r.Bytes(maxPurposeBytes)), federation.ReadStatement(r); r.Done() == nil {
-			c.proofs = append(c.proofs, Proof{purpose, s, c.Host.Now()})
+			c.remember(Proof{purpose, s, c.Host.Now()})
 			c.filed[c.Signer.Manifest().StatementDigest(purpose, s.Office, s.Body)] = true
 		}
 	}
@@ -107,7 +130,7 @@ func (c *Collector) recallSignatures(p *paper) {
 	}
 }
 
-// Proofs returns them in the order in which they came, which must not be published. Nobody may change them.
+// Proofs returns all but the dockets, in the order in which they came, which must not be published. Nobody may change them.
 func (c *Collector) Proofs() []Proof { return slices.Clip(c.proofs) }
 
 // A demand is a body that a peer asked for, and that this replica had not signed.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/base/dense"
 	"referendum/internal/node/replica"
 	"referendum/record"
 	"referendum/sig"
@@ -37,9 +38,11 @@ type batch struct {
 // A history is the batches of one office in one referendum, under whatever key set.
 type history struct {
 	// The applied state.
-	ids     []sig.Digest            // in the order of the log
-	indexes map[sig.Digest]uint64   // of their entries
-	spent   map[sig.PublicKey]int32 // each credential's place in ids
+	ids     []sig.Digest          // in the order of the log
+	indexes map[sig.Digest]uint64 // of their entries
+	// lodgers numbers the credentials that have lodged at the office. All its histories share that, since most voters answer all questions.
+	lodgers *dense.Set[sig.PublicKey]
+	places  []int32 // by such a number: the place in ids of its batch, from 1
 
 	pending []*batch // on their way into the log
 	awaited map[federation.ReplicaID][]sig.Digest
@@ -47,8 +50,11 @@ type history struct {
 
 func (h *Holder) history(s subject) *history {
 	if h.histories[s] == nil {
+		if h.lodgers[s.office] == nil {
+			h.lodgers[s.office] = new(dense.Set[sig.PublicKey])
+		}
 		h.histories[s] = &history{
-			indexes: map[sig.Digest]uint64{}, spent: map[sig.PublicKey]int32{}, awaited: map[federation.ReplicaID][]sig.Digest{},
+			indexes: map[sig.Digest]uint64{}, lodgers: h.lodgers[s.office], awaited: map[federation.ReplicaID][]sig.Digest{},
 		}
 	}
 	return h.histories[s]
@@ -60,10 +66,32 @@ func (y *history) isPending(id sig.Digest) bool {
 	return slices.ContainsFunc(y.pending, func(b *batch) bool { return b.id == id })
 }
 
+// placeOf returns the place in ids of the batch that has a credential, if one does.
+func (y *history) placeOf(credential sig.PublicKey) (place int, spent bool) {
+	number, known := y.lodgers.Find(credential)
+	if !known || number >= len(y.places) {
+		return 0, false
+	}
+	return int(y.places[number]) - 1, y.places[number] > 0
+}
+
+// spend notes that the next batch has a credential.
+func (y *history) spend(credential sig.PublicKey) {
+	number, known := y.lodgers.Find(credential)
+	if !known {
+		number = y.lodgers.Len()
+		y.lodgers.Add(credential)
+	}
+	if lacking := number + 1 - len(y.places); lacking > 0 {
+		y.places = append(y.places, make([]int32, lacking)...)
+	}
+	y.places[number] = int32(len(y.ids) + 1)
+}
+
 // overlap returns a recorded batch that shares a credential with b. If b is recorded, that is b itself.
 func (y *history) overlap(b *batch) (id sig.Digest, found bool) {
 	for _, credential := range b.spends {
-		if place, spent := y.spent[credential]; spent {
+		if place, spent := y.placeOf(credential); spent {
 			return y.ids[place], true
 		}
 	}
@@ -185,7 +213,7 @@ func (h *Holder) applyBatch(index uint64, effect []byte) {
 	s := subject{r.U32(), r.U32()}
 	id, y := sig.Digest(r.Take(len(sig.Digest{}))), h.history(s)
 	for credential := range slices.Chunk(r.Rest(), len(sig.PublicKey{})) {
-		y.spent[sig.PublicKey(credential)] = int32(len(y.ids))
+		y.spend(sig.PublicKey(credential))
 	}
 	y.ids, y.indexes[id] = append(y.ids, id), index
 

@@ -14,6 +14,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/base/dense"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/record"
@@ -53,6 +54,7 @@ type Holder struct {
 	warrants map[federation.ReplicaID]*record.Warrant // the last of each asker, for its key set
 
 	histories    map[subject]*history
+	lodgers      map[int]*dense.Set[sig.PublicKey] // by office
 	batchBacklog Backlog[sig.Digest]
 	tasks        tasks
 }
@@ -68,6 +70,7 @@ func New(c Config) *Holder {
 		backlog:  Backlog[subject]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
 
 		histories:    map[subject]*history{},
+		lodgers:      map[int]*dense.Set[sig.PublicKey]{},
 		batchBacklog: Backlog[sig.Digest]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
 		tasks:        tasks{c.Host, map[source][]*task{}},
 	}

@@ -18,13 +18,11 @@ const runsOver = 10 * time.Second
 
 // Signed implements public.Source.
 func (n *Node) Signed(referendum int) (signed []federation.Statement) {
-	var receipts, dockets []cosign.Proof
+	var receipts []cosign.Proof
 	for _, p := range n.cosign.Proofs() {
 		switch {
 		case p.Purpose == record.PurposeReceipt:
 			receipts = append(receipts, p)
-		case p.Purpose == record.PurposeDocket:
-			dockets = append(dockets, p)
 		case record.Ends(n.manifest, p.Purpose, p.Statement.Body, referendum):
 			signed = append(signed, p.Statement)
 		}
@@ -32,22 +30,16 @@ func (n *Node) Signed(referendum int) (signed []federation.Statement) {
 	if n.municipal == nil || !n.office().Holds(referendum) {
 		return signed
 	}
-	return slices.Concat(signed, n.furthestDocket(dockets, referendum), n.shown(receipts, referendum, signed != nil))
+	return slices.Concat(signed, n.furthestDocket(referendum), n.shown(receipts, referendum, signed != nil))
 }
 
 // furthestDocket returns the docket that promises a pool the most lodgements, if any does and
 // voting is over. A seal that counts fewer is of a log that has lost some.
-func (n *Node) furthestDocket(dockets []cosign.Proof, referendum int) (furthest []federation.Statement) {
+func (n *Node) furthestDocket(referendum int) []federation.Statement {
 	if n.host.Wall().Before(n.closes(referendum)) {
 		return nil
 	}
-	most := 0
-	for _, p := range dockets {
-		if promised := record.PromisedBy(p.Statement.Body, referendum); promised > most {
-			most, furthest = promised, append(furthest[:0], p.Statement)
-		}
-	}
-	return furthest
+	return n.cosign.FurthestDocket(referendum)
 }
 
 // shown returns the receipts that an auditor may need, and none while batches come. They are
