@@ -20,9 +20,14 @@ type Paper struct {
 	Certificate *record.Certificate // nil while the result is provisional
 }
 
-// Book returns an office's book, which is empty if the archive has none.
-func (a *Archive) Book(ctx context.Context, office, referendum int, _ *record.Book) (*record.Book, error) {
-	return (&walker{source: a, manifest: a.manifest}).readBook(ctx, place{office, referendum})
+// Book returns an office's book, which is empty if the archive has none. That is the earlier copy if nothing is new.
+func (a *Archive) Book(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error) {
+	w := &walker{source: a, manifest: a.manifest}
+	total, err := read(ctx, w, office, func(r api.Reader) (*record.PaperTotal, error) { return r.PaperTotal(referendum) })
+	if err == nil && earlier != nil && earlier.CheckTotal(total) == nil {
+		return earlier, nil
+	}
+	return w.readBook(ctx, place{office, referendum})
 }
 
 // readBook takes the fullest copy.

@@ -122,6 +122,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | Entry | Subject | Status |
 | --- | --- | --- |
 | [paper-returns](paper-returns.md) | How counts of paper roll up, their floor, and the certificate | Current |
+| [counter-proposal](counter-proposal.md) | Three questions with one outcome | Current |
 | [only-what-is-known](only-what-is-known.md) | Outcomes before paper, and closing times above a town | Current |
 | [fewer-guesses](fewer-guesses.md) | Names, titles, footers and addresses | Current |
 | [ci](ci.md) | Steps side by side, and every failure in one run | Current |

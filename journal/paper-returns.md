@@ -37,6 +37,13 @@ A question of one town, with three paper ballots, has no neighbour. A flag to pu
 
 At first a later recount made the result provisional again. Then any two officials of one village could take the status from a national result. A certificate now names a prefix of the district's book, and stands until the next.
 
+## What was tried
+
+600 storms of the simulator, half of them with twins and a restored or wiped office, handed recounts to towns and to offices above them. Each ended with the right sum, and no total of one size ever changed.
+Of 61 ways of saving a sheet, 46 gave the same rows and 15 were refused with their cause. None was misread. Only `7E+00` had the right content, and it stays refused, since a spreadsheet rounds such figures.
+
+What remains: officials who pass by a dead office number their return from what the district has. If that office held two later ones that it never passed on, and comes back, the last of those stands. All are listed, and another recount mends it.
+
 ## What the real data showed
 
 All 7,895 Italian towns are entered from one sheet in `canvass.TestItalysTownsGiveTheMinistrysProvinces`, with books in memory. As published, the sheet is refused for exactly 16 rows: the 13 small towns, Sassari, whose counts add up to 57,523 of 0 ballots, and two towns with more ballots than electors.

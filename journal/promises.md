@@ -462,7 +462,9 @@ Only their author has checked these.
 | Test | Change |
 | --- | --- |
 | `results.TestAnOutcomeIsToldAsItIs`, "too little paper to matter" | The outcome is now provisional and not binding, until it is certified |
-| `web.TestARecordHasAllThatIsToBeCertified` | It expects the new columns at the end of a row |
+| The rows of CSV in that test, in `results.TestWhatIsNotSealedHasNoCountInAnyFormat` and in `web.TestARecordHasAllThatIsToBeCertified` | They have the new columns at their end |
+| `results.TestManyReadersCostAReplicaOneRequest` | Each replica may also be asked once for its paper total |
+| `federation.TestAManifestThatUsesAReservedListIsRefused` | The list of groups is no longer reserved |
 | `audit.TestDownloadResumesAfterACutAtAnyPoint` | `paper` may be fetched again, like the other lists that grow |
 | The archive in memory of the audit's tests | A missing file is "not found" and no longer "unreachable". The audit reports both alike |
 

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -31,9 +30,11 @@ func (c *Client) Book(ctx context.Context, office, referendum int, earlier *reco
 	switch {
 	case err != nil:
 		return nil, err
+	case total == nil && earlier != nil && earlier.Len() == 0:
+		return earlier, nil
 	case total == nil:
 		return record.NewBook(c.manifest, office, referendum), nil
-	case earlier != nil && earlier.Len() == total.Size && bytes.Equal(earlier.TotalText(), total.Statement.Body):
+	case earlier != nil && earlier.Len() == total.Size && earlier.CheckTotal(total) == nil:
 		return earlier, nil
 	}
 	read := func(r api.Reader) (err error) {

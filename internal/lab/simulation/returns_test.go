@@ -242,6 +242,41 @@ func TestAnOfficeChecksAReturnAgainstItsLog(t *testing.T) {
 	c.expect("P2", 1, 30)
 }
 
+func TestABookOfSeveralDeliveriesArrivesWhole(t *testing.T) {
+	t.Parallel()
+	c := newCanvass(t, 1)
+	finishVote(t, c.Simulation)
+	const revisions = 70
+	for revision := range revisions {
+		c.offer(recordtest.Returned(c.Federation, c.counted("M", revision+1, uint64(revision%40))))
+	}
+	c.expect("P2", revisions, 29)
+	c.expectQuiet()
+}
+
+func TestTheDistrictTakesOnlyWhatItsSealBearsOut(t *testing.T) {
+	t.Parallel()
+	c := newCanvass(t, 1)
+	finishVote(t, c.Simulation)
+	f, top := c.Federation, c.Manifest.Top
+	unopened := func(town string) record.Figures {
+		figures := recordtest.Uncounted(f, town, 3, "")
+		figures.Registered = 0
+		return figures
+	}
+	opened := func(town string) record.Figures {
+		return recordtest.Via(recordtest.Revised(recordtest.PaperCount(f, town, 2, 1, 0), 2), top)
+	}
+	c.file(unopened("M"), opened("M"), c.counted("N1", 1, 35), unopened("N2"))
+	book, otherSeal := c.expect("P2", 4, 37), *c.Seal(top, 0)
+	otherSeal.Hash[0]++
+	for _, filing := range []record.Filing{recordtest.Returned(f, opened("N2")), recordtest.Certified(f, must.Get(book.Certify(&otherSeal, "")))} {
+		if _, refused := c.offer(filing); refused != 3 {
+			t.Errorf("%d replicas refuse\n%s", refused, filing.Text)
+		}
+	}
+}
+
 // A hushed replica hears nothing of returns from other offices, and says that all of them have arrived.
 type hushed struct {
 	simulation.Node

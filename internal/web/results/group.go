@@ -44,7 +44,7 @@ func (r *Reader) findGroup(ctx context.Context, result *Result) {
 		g.GroupDecision = record.DecideGroup(decisions)
 	}
 	g.Binding = g.Binding && g.stated()
-	result.Group = g
+	result.Group, result.Awaited = g, !g.Binding && g.Adopted != record.WasWithdrawn
 }
 
 // readTotal returns a result with no more than its decision needs.

@@ -107,7 +107,11 @@ func (r *Reader) fetchLedger(ctx context.Context, source Source, k key, last *le
 // findPaper adds the paper ballots to a result whose office has sealed or failed. They come from the
 // district's book, so that all pages agree, and only if that cannot be had from the office's own.
 func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
+	ctx, cancel := context.WithTimeout(ctx, r.ledgerWait)
+	defer cancel()
 	l, err := r.ledgers.get(ctx, key{here.referendum, result.question().District})
+	// No seal knows of a failed office's paper.
+	expected := result.Seal != nil && (result.Seal.ExpectsPaper(r.m) || l == nil && len(result.Seal.Gaps) > 0)
 	if l == nil && result.Seal != nil {
 		l, _ = r.ledgers.get(ctx, here) // the result says that it is unread either way
 	}
@@ -116,11 +120,7 @@ func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
 		l = &ledger{empty, empty, empty.Canvass()}
 	}
 	result.canvass = l.Canvass
-	expected := result.Seal != nil && result.Seal.ExpectsPaper(r.m)
-	if !record.TakesReturns(r.m) {
-		return
-	}
-	if !expected && l.whole.Len() == 0 && (err == nil || here.office != result.question().District) {
+	if !record.TakesReturns(r.m) || !expected && l.whole.Len() == 0 {
 		return
 	}
 	result.Returns = l.returns(r.m, here.office)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
@@ -55,4 +56,17 @@ func TestPaperStandsBesideTheSealsInEveryForm(t *testing.T) {
 
 	n.StopOffice(0)
 	wantWritten(t, results.WriteText, read(t, n, "O-1-0", results.Alone), "(provisional). 60 for", "cannot be read just now")
+}
+
+func TestAVoteWithoutPaperStaysFinalOnceItsServersAreGone(t *testing.T) {
+	t.Parallel()
+	n := start(t, "", "")
+	reader := results.NewReader(results.Live(n.Client()))
+	for range 2 {
+		if r := must.Get(reader.Read(t.Context(), 0, 0, results.Alone)); !r.Outcome.Binding || r.Returns != nil {
+			t.Errorf("the outcome is %+v", r.Outcome)
+		}
+		n.StopOffice(0)
+		time.Sleep(1100 * time.Millisecond) // after which the book is asked for again
+	}
 }

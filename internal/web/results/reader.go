@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,6 +45,7 @@ type Reader struct {
 	glances    cache[*monitor.Office] // the key has no referendum
 	extensions cache[[]record.Extension]
 	ledgers    cache[*ledger]
+	ledgerWait time.Duration // of one reader. A large book goes on being fetched after it
 	notices    noticeBoard
 	// sealsOfLogs has, by key, the *record.Seal against which the extensions are checked.
 	sealsOfLogs sync.Map
@@ -63,6 +65,7 @@ func NewReader(source Source) *Reader {
 	r.glances.fetch = func(ctx context.Context, k key, last *monitor.Office) (*monitor.Office, bool, error) {
 		return monitor.Glance(ctx, source, k.office, last), false, nil
 	}
+	r.ledgers.limit, r.ledgerWait = logTimeout, fetchTimeout
 	r.ledgers.fetch = func(ctx context.Context, k key, last *ledger) (*ledger, bool, error) {
 		l, err := r.fetchLedger(ctx, source, k, last)
 		return l, false, err
@@ -79,7 +82,7 @@ func NewReader(source Source) *Reader {
 // Patient makes a new Reader wait as long as its source does. A page cannot, but a command on a slow line must.
 func (r *Reader) Patient() *Reader {
 	r.seals.limit, r.fillings.limit, r.glances.limit = logTimeout, logTimeout, logTimeout
-	r.notices.wait, r.ledgers.limit = logTimeout, logTimeout
+	r.notices.wait, r.ledgerWait = logTimeout, logTimeout
 	return r
 }
 

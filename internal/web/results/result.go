@@ -67,6 +67,7 @@ type Result struct {
 	News *News `json:"-"`
 
 	// Awaited says that an office above has yet to take this one into its total, or to record a failure that leaves it out.
+	// At the district it says that the outcome of the Group is not final.
 	Awaited bool `json:"-"`
 
 	m          *federation.Manifest
