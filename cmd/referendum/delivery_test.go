@@ -67,7 +67,9 @@ func onlineVoters(town echtest.Circle) int {
 	return 0
 }
 
-func onlineYes(town echtest.Circle, r echtest.Result) int { return onlineVoters(town) * r.Yes / r.Valid }
+func onlineYes(town echtest.Circle, r echtest.Result) int {
+	return onlineVoters(town) * r.Yes / r.Valid
+}
 
 func (c canton) handIn() {
 	tree := "id,parent,name,official_number\nGR,,Kanton Graubünden,18\n"

@@ -14,6 +14,7 @@ import (
 )
 
 // Every fourth voter has a client that asks for all of the office's questions. The local one may miss its floor.
+// The last one always does, and has no voter in the other towns.
 func TestStormWithClasses(t *testing.T) {
 	t.Parallel()
 	const closes, oneIn = 20 * time.Second, 10
@@ -21,6 +22,7 @@ func TestStormWithClasses(t *testing.T) {
 	some.Each(t, func(t *testing.T, seed uint64) {
 		spec := federationtest.WithClasses(5+int(seed%3)*20, 30, 8, 1, 1)
 		spec.Seed, spec.Mixing = seed, newSpec(seed, 3, 0, nil, 1).Mixing
+		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{ID: "council", Franchise: federation.Franchise{Classes: []int{federationtest.Foreign}}})
 		for i := range spec.Referenda {
 			spec.Referenda[i].Closes = federationtest.Opens.Add(closes)
 		}

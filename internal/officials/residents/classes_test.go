@@ -74,7 +74,9 @@ func TestTheFingerprintCoversClassesOnlyIfTheyAreAskedFor(t *testing.T) {
 	if register(withClasses(classedList, nil)) == register(withClasses(swapped, nil)) {
 		t.Error("two residents have swapped classes unnoticed")
 	}
-	plain := func(text string) List { return List{Reader: strings.NewReader(strings.Replace(text, "Status", "class", 1))} }
+	plain := func(text string) List {
+		return List{Reader: strings.NewReader(strings.Replace(text, "Status", "class", 1))}
+	}
 	if register(plain(classedList)) != register(plain(swapped)) {
 		t.Error("a column that happens to be called class has changed a fingerprint")
 	}
