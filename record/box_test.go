@@ -131,7 +131,7 @@ func BenchmarkSealTwoMillion(b *testing.B) {
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "MB-live")
 }
 
-// BenchmarkSave is all that a restart does for a ballot.
+// BenchmarkSave is what a turn does for a ballot that it has admitted.
 func BenchmarkSave(b *testing.B) {
 	box, ballots := record.NewBox(manifest, town, 0), trueBallots(1, 100)
 	batch, intake := recordtest.Batch(fed, town, ballots[0].Run, ballots...), recordtest.Intake(recordtest.Key(fed, town, 0), box, ballots...)

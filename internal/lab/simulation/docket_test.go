@@ -8,6 +8,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/protocol"
 	"referendum/record"
 )
 
@@ -32,4 +33,20 @@ func TestAFollowerKeepsTheDocketThatItHelpedToMake(t *testing.T) {
 	if !slices.ContainsFunc(followers, proves) {
 		t.Error("no follower shows the last docket")
 	}
+}
+
+// After a restart her docket is in no replica's memory, and neither are the deposits that the close mixes.
+func TestALodgerWhoReturnsAfterARestartGetsHerReceiptFromTheDisk(t *testing.T) {
+	t.Parallel()
+	s := newVillage(t)
+	addFirstLodgers(s, villageFloor)
+	v := arriving(s, townLastCall-10*sec, 20*time.Millisecond)
+	s.Pass(v.Arrives)
+	awaitEvent(t, s, framed(world.FrameIn, protocol.KindLodgements))
+	v.Returns = 8 * sec
+	v.Vanish()
+	s.Pass(3 * sec) // in which the effects are written
+	each(s.Offices[leaf], (*world.Machine).Kill)
+	each(s.Offices[leaf], (*world.Machine).Start)
+	expectSaved(t, s, s.Voters)
 }

@@ -116,3 +116,34 @@ func TestEffectsHoldNoBallotsAndOnlyRecentDocketsStayInMemory(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkServeBatch is what a replica does for a voter's check, besides TLS and reading the disk.
+func BenchmarkServeBatch(b *testing.B) {
+	const voters = 2000
+	city := federationtest.New(federationtest.Flat(voters, 40))
+	keys, vote := recordtest.KeySet(city, 0), tape{}
+	f := vote.faker(boxOf(city, keys))
+	f.Lodge(shuffletest.First(100))
+	for batch := range slices.Chunk(shuffletest.First(voters)[100:], 100) {
+		f.Shuffle(batch)
+	}
+	run := f.issues[len(f.issues)/2].bundle.Run
+	b.Run("fetched", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			restarted := boxOf(city, keys)
+			for i, data := range vote.entries {
+				restarted.Apply(replica.Entry{Index: uint64(i + 1), Term: 1, Stored: inMemory(data)}, vote.effects[i])
+			}
+			log := restarted.lanes[0].Seal()
+			b.StartTimer()
+			must.Get(log.AppendRange(nil, run))
+		}
+	})
+	b.Run("in-memory", func(b *testing.B) {
+		log := f.lanes[0].Seal()
+		for b.Loop() {
+			must.Get(log.AppendRange(nil, run))
+		}
+	})
+}
