@@ -75,7 +75,9 @@ type Config struct {
 	// it pools their secrets. Set it only for simulated ones. See journal/measurement.md.
 	Memo *sig.Memo
 
-	open *openConn // set by a Foyer
+	// A Foyer sets these from its enquiry.
+	open, lost *openConn     // its connection, if that still works; and if not
+	droppedAgo time.Duration // how long ago it began, if the office has dropped its dials
 }
 
 var (

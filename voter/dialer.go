@@ -41,6 +41,9 @@ type dialer struct {
 	silent    uint32        // a bit for each door at which a dial of it has run out
 	round     round
 
+	slackEnds time.Duration // see thrift.go
+	shutOut   bool          // the office has shown in this search that it is overloaded, or down
+
 	quickest  time.Duration // of the visit's dials that succeeded, or 0
 	longAt    time.Duration // when a dial last had the longest time
 	longTried uint32        // a bit for each door that has had such a dial, until all have
@@ -48,14 +51,15 @@ type dialer struct {
 
 // A round is one try at each replica.
 type round struct {
-	began  time.Duration
-	search time.Duration // how long the search had lasted then
-	tried  int
-	passed []int         // the replicas that were still being dialled when their turn came
-	ranOut int           // dials on which nothing came
-	plain  int           // failures that show no sign of overload
-	least  time.Duration // of the pause after it, as the office has asked
-	luck   uint64        // shortens that pause, so that those who failed together return apart
+	began   time.Duration
+	search  time.Duration // how long the search had lasted then
+	tried   int
+	passed  []int         // the replicas that were still being dialled when their turn came
+	ranOut  int           // dials on which nothing came
+	plain   int           // failures that show no sign of overload
+	least   time.Duration // of the pause after it, as the office has asked
+	thrifty bool          // it has only one dial
+	luck    uint64        // shortens that pause, so that those who failed together return apart
 }
 
 // A call is one connection, from its dial on.
@@ -115,7 +119,9 @@ func (d *dialer) send(frame []byte) {
 func (d *dialer) after(replica int) int { return (replica + 1) % len(d.replicas) }
 
 // found ends the search.
-func (d *dialer) found() { d.searching, d.silent, d.longTried, d.round = false, 0, 0, round{} }
+func (d *dialer) found() {
+	d.searching, d.shutOut, d.silent, d.longTried, d.round = false, false, 0, 0, round{}
+}
 
 // searched returns how long the search has lasted.
 func (d *dialer) searched(now time.Duration) time.Duration {
@@ -153,6 +159,9 @@ func (d *dialer) exhausted() bool { return d.roundIsOver() && len(d.calls) == 0 
 // an overloaded office a packet each second, and of more doors than can be dead one would have
 // answered. Only an ordinary office's first round tries them all regardless.
 func (d *dialer) roundIsOver() bool {
+	if d.round.thrifty && d.round.ranOut+len(d.calls) > 0 {
+		return true
+	}
 	return d.round.tried >= len(d.replicas) || d.sparing() && d.round.ranOut+len(d.calls) > d.office.MayBeDead()
 }
 
@@ -164,7 +173,7 @@ func (d *dialer) due() time.Duration {
 	switch {
 	case !d.roundIsOver():
 		return d.dialAt
-	case d.sparing() && len(d.calls) > d.office.MayBeDead():
+	case d.sparing() && len(d.calls) > d.office.MayBeDead(), r.thrifty && len(d.calls) > 0:
 		return never
 	}
 	pause := d.office.Pause(r.search)
@@ -174,11 +183,16 @@ func (d *dialer) due() time.Duration {
 	if d.joined {
 		pause = min(pause, timing.NearPause)
 	}
-	if d.office.Large && r.plain == 0 && d.silent != 0 && d.unanswered() > d.office.MayBeDead() {
+	if d.isDropped() || r.thrifty && r.ranOut > 0 {
 		pause = max(pause, timing.Quiet)
 	}
 	pause = max(pause, r.least*3/2)
 	return max(d.dialAt, r.began+pause-time.Duration(r.luck%uint64(pause/3+1)))
+}
+
+// isDropped reports whether a large office has left more dials unanswered than dead doors would explain.
+func (d *dialer) isDropped() bool {
+	return d.office.Large && d.round.plain == 0 && d.silent != 0 && d.unanswered() > d.office.MayBeDead()
 }
 
 // unanswered counts the doors that have let a dial run out, or have one open.
@@ -214,7 +228,8 @@ func (d *dialer) beginRound(now time.Duration) {
 	} else if len(d.calls) == 0 && d.round.plain == 0 && d.round.tried >= len(d.replicas) {
 		d.next = d.after(d.next) // so that each in turn gets the long dial; after a short round this one has yet to be tried
 	}
-	d.round = round{began: now, search: now - d.since, luck: d.random()}
+	d.shutOut = d.shutOut || d.isDropped()
+	d.round = round{began: now, search: now - d.since, luck: d.random(), thrifty: d.shutOut && len(d.calls) == 0 && d.hasSlack(now)}
 }
 
 // patience returns how long a new dial may take. Each has time for a slow line, and some for one that
@@ -229,6 +244,8 @@ func (d *dialer) patience(now time.Duration, replica int) time.Duration {
 	case len(d.calls) == 0 && !d.sparing(), due && d.longTried&(1<<replica) == 0:
 		d.longAt, d.longTried = now, d.longTried|1<<replica
 		return timing.DialLimit
+	case d.round.thrifty:
+		return max(timing.DialWait, min(2*d.quickest, d.leastDial()))
 	case d.round.search > 0 && d.round.search < timing.DialLimit && d.round.tried == 1:
 		return max(timing.Slowest, d.leastDial())
 	}
@@ -242,6 +259,9 @@ func (d *dialer) leastDial() time.Duration {
 
 // longDialIsDue spaces the long dials, since each sends an overloaded office three times the packets.
 func (d *dialer) longDialIsDue(now time.Duration) bool {
+	if d.round.thrifty && d.round.search < timing.LongWait {
+		return false
+	}
 	return d.round.search >= timing.DialLimit && (d.longTried == 0 || now-d.longAt >= pausesPerLongDial*d.office.Pause(d.round.search))
 }
 

@@ -67,6 +67,7 @@ type account struct {
 	err    error
 
 	secondHand bool // from an added door, which only passes on a replica's word
+	dropped    bool // more of a large office's doors have left their dials unanswered than can be dead
 }
 
 type enquirer struct {
@@ -81,7 +82,7 @@ func (q enquirer) askOffice(ctx context.Context) account {
 	defer cancel()
 	a := q.askReplicas(ctx)
 	if a.err != nil {
-		return account{Enquiry: q.Timetable(time.Now()), err: a.err}
+		return account{Enquiry: q.Timetable(time.Now()), err: a.err, dropped: a.dropped}
 	}
 	leader := federation.ReplicaID{Office: q.Office, Replica: a.leader}
 	switch {
@@ -142,7 +143,7 @@ func (q enquirer) askReplicas(ctx context.Context) account {
 			}
 			var answered bool
 			if a, answered = awaitAny(accounts, order.office.MayBeDead(), func() { askNext(1) }); !answered {
-				return account{err: fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)}
+				return account{err: fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent), dropped: true}
 			}
 		}
 		if a.err != nil {
@@ -156,12 +157,12 @@ func (q enquirer) askReplicas(ctx context.Context) account {
 	return failure
 }
 
-// awaitAny asks so many more doors one by one, and gives the last the time that a dial has.
+// awaitAny asks so many more doors one by one, until the first has had the time that a dial has.
 func awaitAny(accounts <-chan account, more int, askNext func()) (account, bool) {
 	for ; more > 0; more-- {
 		wait := timing.Stagger
 		if askNext(); more == 1 {
-			wait = timing.LeastDial - early
+			wait = timing.LeastDial - enquiryAlone - early
 		}
 		select {
 		case a := <-accounts:

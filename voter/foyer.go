@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/record"
 )
@@ -29,6 +30,7 @@ type Foyer struct {
 	mu      sync.Mutex
 	account account // the last that was heard
 	heard   time.Time
+	dropped time.Time          // when the last enquiry began, if the office seems to have dropped its dials
 	keys    *record.KeySet     // verified
 	leave   context.CancelFunc // ends the enquiries
 
@@ -96,6 +98,7 @@ func (f *Foyer) call(ctx context.Context) account {
 	f.mu.Lock()
 	q, keys := f.enquirer, f.keys
 	f.mu.Unlock()
+	began := time.Now()
 	q.wantsKeys = keys == nil
 	a := q.askOffice(ctx)
 	if keys == nil && a.line != nil {
@@ -112,7 +115,9 @@ func (f *Foyer) call(ctx context.Context) account {
 	}
 	f.account.line.close()
 	if f.keys, f.account.line = keys, nil; a.err == nil {
-		f.account, f.heard = a, time.Now()
+		f.account, f.heard, f.dropped = a, time.Now(), time.Time{}
+	} else if a.dropped {
+		f.dropped = began
 	}
 	return a
 }
@@ -161,8 +166,12 @@ func (f *Foyer) Vote(ctx context.Context, config Config, store Store, report fun
 	line := f.take()
 	f.mu.Lock()
 	config.Keys, config.Preparation, f.preparation = cmp.Or(config.Keys, f.keys), f.preparation, nil
+	if ago := time.Since(f.dropped); ago < timing.Quiet {
+		config.droppedAgo = ago
+	}
 	f.mu.Unlock()
 	if line.ended() {
+		config.lost = line
 		line.close()
 	} else {
 		config.open = line

@@ -90,13 +90,22 @@ func (h *headStart) Dial(ctx context.Context, to federation.ReplicaID, first []b
 	return line, nil
 }
 
-// joinOnOpenLine makes the line of the enquiry, if there is one, the session's first. It may
+// followEnquiry begins the search with what an enquiry has shown, if there was one.
+func (s *Session) followEnquiry() {
+	switch c, d := &s.config, &s.dialer; {
+	case c.open != nil:
+		s.joinOnOpenLine()
+	case c.droppedAgo > 0 && d.hasSlack(s.now):
+		d.resume(s.now, c.droppedAgo, s.firstFrame)
+	case c.lost != nil && d.office.Large && d.replicas[d.next] == c.lost.to:
+		d.next = d.after(d.next) // that door is dead or full
+	}
+}
+
+// joinOnOpenLine makes the line of the enquiry the session's first. It may
 // have died unnoticed, so the next replica is dialled beside it as soon as its answer is late.
 func (s *Session) joinOnOpenLine() {
 	open, d := s.config.open, &s.dialer
-	if open == nil {
-		return
-	}
 	roundTrip := open.reach / 3
 	d.next = slices.Index(d.replicas, open.to)
 	d.dial(s.now, s.joinFrame)

@@ -19,6 +19,8 @@ func (s *Session) take(kind protocol.Kind, body []byte) error {
 	switch {
 	case kind == protocol.KindTicket:
 		return s.takeTicket(body)
+	case kind == protocol.KindWait:
+		return nil
 	case kind == protocol.KindQueued:
 		return s.queued(body)
 	case kind == protocol.KindConfirmation:

@@ -125,8 +125,8 @@ func (s *Session) Start(now time.Duration) []Effect {
 		s.deny(s.wanted(), ErrOldVote)
 		s.done = true
 	} else if s.done = s.wanted() == 0; !s.done {
-		s.dialer.dialAt = now
-		s.joinOnOpenLine()
+		s.dialer.dialAt, s.dialer.slackEnds = now, s.started+s.slack()
+		s.followEnquiry()
 	}
 	if run, unsettled := s.wallet.Unsettled(); unsettled && !s.done {
 		s.out.report(Progress{Stage: Resumed, Run: run})
@@ -164,7 +164,7 @@ func (s *Session) Frame(now time.Duration, link Link, frame []byte) []Effect {
 
 // fromLeader reports whether a kind of frame shows that the office's leader has the voter's join.
 func fromLeader(kind protocol.Kind) bool {
-	return kind != protocol.KindTicket && kind != protocol.KindAgain && kind != protocol.KindRefusal && kind != protocol.KindBriefing
+	return !slices.Contains([]protocol.Kind{protocol.KindTicket, protocol.KindAgain, protocol.KindRefusal, protocol.KindBriefing, protocol.KindWait}, kind)
 }
 
 // hear notes that a connection has spoken. A voter allows half a round trip more to
@@ -181,11 +181,15 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 		}
 	}
 	patience := timing.Silence(s.now-c.dialled)<<min(s.silences, 5) + timing.Allowance(s.reach)
+	if kind == protocol.KindWait {
+		patience = timing.MostSilence
+	}
 	c.excused = false
 	c.deadline = s.now + min(patience, max(timing.MostSilence, min(s.dialer.searched(s.now), timing.DialLimit)))
-	if kind == protocol.KindTicket {
+	if kind == protocol.KindTicket || kind == protocol.KindWait {
 		s.dialer.joined = true
-	} else if !s.isOnlyOfPool(kind) {
+	}
+	if kind != protocol.KindTicket && !s.isOnlyOfPool(kind) {
 		s.newsBy = s.now + timing.Forgotten + s.reach
 	}
 }
@@ -307,6 +311,7 @@ func (s *Session) fail(c *call, cause error) {
 		if !d.searching {
 			d.beginRound(s.now)
 		}
+		d.shutOut = true
 		d.round.tried, d.round.began, d.round.least = len(d.replicas), s.now, min(max(refusal.RetryAfter, timing.RetryAfter), timing.MostBackOff)
 	case refused:
 		wait := refusal.RetryAfter

@@ -16,6 +16,7 @@ type outage struct {
 	ends   time.Duration
 	silent bool // the doors drop dials, and do not refuse them
 	dead   []int
+	slack  time.Duration // of its voter
 }
 
 // search plays one voter who begins at time 0. It returns when a door has its join, and
@@ -23,7 +24,7 @@ type outage struct {
 func (o outage) search(office timing.Office, rng *rand.Rand) (joined time.Duration, packets int) {
 	const step, roundTrip = 10 * time.Millisecond, 200 * time.Millisecond
 	replicas := office.Replicas + office.Doors
-	d := dialer{office: office, out: new(outbox), random: rng.Uint64, replicas: make([]federation.ReplicaID, replicas), next: rng.IntN(replicas)}
+	d := dialer{office: office, out: new(outbox), random: rng.Uint64, replicas: make([]federation.ReplicaID, replicas), next: rng.IntN(replicas), slackEnds: o.slack}
 	for now := time.Duration(0); now < o.ends+time.Hour; now += step {
 		for c := d.overdue(now); c != nil; c = d.overdue(now) {
 			d.drop(c, now)
@@ -83,6 +84,33 @@ func TestAVoterWhomALargeOfficeDropsSoonFallsQuiet(t *testing.T) {
 	// The last is that of the dial which gets in.
 	if _, packets := (outage{ends: 12 * time.Second, silent: true}).search(timing.Office{Replicas: 3, Large: true}, rng); packets > 11+1 {
 		t.Errorf("%d packets in 12 s", packets)
+	}
+}
+
+const defaultLastCall = 10 * time.Minute
+
+func TestAThriftyVoterIsBackBeforeItsOfficeCanClose(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 300 {
+		office := timing.Office{Replicas: 3 + 2*rng.IntN(2), Doors: rng.IntN(timing.DoorsTried + 1), Large: true}
+		o := outage{ends: time.Duration(rng.Int64N(int64(defaultLastCall + time.Minute))), silent: true, slack: defaultLastCall - lastRounds}
+		o.dead = rng.Perm(office.Replicas + office.Doors)[:rng.IntN(office.Replicas/2+1)]
+		limit := o.ends + timing.WayBack(o.ends, office)
+		if len(o.dead) > 0 {
+			limit = max(limit, defaultLastCall)
+		}
+		if joined, _ := o.search(office, rng); joined > limit {
+			t.Fatalf("%+v, of %+v: joined after %v", o, office, joined)
+		}
+	}
+}
+
+func TestAThriftyVoterSendsUnderHalfOfThePackets(t *testing.T) {
+	rng, office := rand.New(rand.NewPCG(1, 1)), timing.Office{Replicas: 3, Large: true}
+	_, thorough := outage{ends: 5 * time.Minute, silent: true}.search(office, rng)
+	_, thrifty := outage{ends: 5 * time.Minute, silent: true, slack: defaultLastCall - lastRounds}.search(office, rng)
+	if t.Logf("%d packets, against %d", thrifty, thorough); 2*thrifty > thorough {
+		t.Fail()
 	}
 }
 

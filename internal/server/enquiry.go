@@ -53,6 +53,7 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 		if keyTrips > 0 {
 			_ = socket.Flush() // the HTTP answer goes ahead, so that the voter waits for the rest; the briefing meets the same error
 		}
+		s.noteCredential(c, enquiry.Credential)
 		if !s.brief(socket, enquiry) {
 			return nil, opening
 		}

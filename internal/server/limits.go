@@ -33,6 +33,7 @@ type limits struct {
 	enquirers               *quota       // idle, between an enquiry and the join
 	shaking                 atomic.Int64 // idle ones in their handshakes
 	evicted                 atomic.Int64
+	strangers               *strangers
 
 	mu   sync.Mutex
 	idle list.List // of *client, the longest idle first
@@ -41,8 +42,8 @@ type limits struct {
 
 // A quota counts the connections of one use.
 type quota struct {
-	limit         int64
-	open, refused atomic.Int64
+	limit                int64
+	open, refused, ended atomic.Int64
 }
 
 // linkFiles is the descriptors that an office's children may take: two links to each replica, which both ends may dial,
@@ -64,6 +65,7 @@ func newLimits(connections, cores, files int, municipal bool) (*limits, error) {
 	}
 	share := func(sixteenths int) *quota { return &quota{limit: int64(connections * sixteenths / 16)} }
 	l := &limits{total: connections, voters: share(11), requests: share(1), lobby: share(2), enquirers: share(12), links: quota{limit: math.MaxInt64}}
+	l.strangers = newStrangers()
 	if !municipal { // it has no voters of its own, and everybody asks it for totals
 		l.requests = share(12)
 		l.voters = l.requests
@@ -71,10 +73,12 @@ func newLimits(connections, cores, files int, municipal bool) (*limits, error) {
 	return l, nil
 }
 
+func (l *limits) takesVoters() bool { return l.voters != l.requests }
+
 // load is the voters in hand, and those who are about to be. A parent has none: its
 // requests mostly wait for a seal, and take nothing of the network meanwhile.
 func (l *limits) load() int {
-	if l.voters == l.requests {
+	if !l.takesVoters() {
 		return int(l.shaking.Load())
 	}
 	return int(l.voters.open.Load() + l.shaking.Load())
@@ -87,7 +91,10 @@ type client struct {
 	accepted time.Duration // or let out of the lobby
 	held     time.Duration // in the lobby
 	own      bool          // it says that it is a replica's or an official's
-	joinBy   atomic.Int64  // when its join is due, if it has been briefed and its voter has already chosen
+	source   source
+	passed   atomic.Bool  // it has left the lobby for its handshakes
+	judged   atomic.Bool  // it has been counted for or against its source
+	joinBy   atomic.Int64 // when its join is due, if it has been briefed and its voter has already chosen
 
 	// Under the limits' lock. One of the first two is set until it is closed.
 	idle   *list.Element
@@ -100,7 +107,7 @@ func (*client) RemoteAddr() net.Addr { return &net.TCPAddr{} }
 
 // admit counts a new connection as idle, and makes room for it.
 func (l *limits) admit(conn net.Conn, now time.Duration) *client {
-	c := &client{Wire: transport.NewWire(conn), limits: l, accepted: now}
+	c := &client{Wire: transport.NewWire(conn), limits: l, accepted: now, source: l.strangers.sourceOf(conn)}
 	var oldest *client
 	l.mu.Lock()
 	if l.held+l.idle.Len() >= l.total {
@@ -148,6 +155,7 @@ func (c *client) Close() error {
 	c.limits.mu.Lock()
 	c.vacate()
 	c.limits.mu.Unlock()
+	c.judge()
 	return c.Conn.Close()
 }
 
@@ -156,6 +164,7 @@ func (c *client) vacate() {
 		c.limits.idle.Remove(c.idle)
 	} else if c.quota != nil {
 		c.count(-1)
+		c.quota.ended.Add(1)
 	}
 	c.idle, c.quota = nil, nil
 }

@@ -36,7 +36,7 @@ func (s *server) listen(ctx context.Context, own string, options Options) (liste
 	}
 	if t := s.turns; sockets != nil {
 		s.gate = gate.New(sockets, gate.Config{
-			State: s.lobby.state, Links: func() []net.Conn { return t.peers.Inside() },
+			State: s.gateState, Links: func() []net.Conn { return t.peers.Inside() },
 			Dropping: func() { t.trouble.note(t.Now()) }, Log: t.log, Grows: s.moves != nil,
 		})
 		listener = s.gate
@@ -106,6 +106,12 @@ func openSockets(ctx context.Context, addresses []string, log *slog.Logger) (soc
 		log.Warn("this machine lacks some of its name's addresses", "cause", lacking)
 	}
 	return sockets, nil
+}
+
+func (s *server) gateState() gate.State {
+	state := s.lobby.state()
+	state.Leads, state.Done = s.leadsLargeOffice(), s.limits.voters.ended.Load()
+	return state
 }
 
 // gateWindow is what the network carries, and no more than this server's part of the leader's

@@ -11,8 +11,10 @@ import (
 const (
 	// firstBeat is how soon a join that is held back gets a beat. Its voter would soon dial another door.
 	firstBeat = 100 * time.Millisecond
-	// longestHold ends that wait before the voter would, who hears nothing of the leader.
-	longestHold = timing.Forgotten - 2*timing.MostBeat
+	// longestHold ends that wait before the voter would, who gets no confirmation meanwhile.
+	longestHold = timing.Unconfirmed - timing.ConfirmEvery - waitBeat
+	// waitBeat is the time between the later beats. At the usual pace, those of a crowd would fill the link that it waits for.
+	waitBeat = timing.MostSilence - timing.LeastBeat
 )
 
 // awaitSeat counts a voter who joins as in hand, once the gate's window has room. Joins wait
@@ -21,18 +23,19 @@ func (s *server) awaitSeat(socket *transport.WebSocket, c *client, frame []byte)
 	if s.gate != nil {
 		s.gate.Stir()
 	}
+	_, body := protocol.Split(frame)
+	join, _ := protocol.ParseJoin(body) // the door refuses one that is not sound
+	s.noteCredential(c, join.Credential)
 	t, voters := s.turns, s.limits.voters
 	full := func() bool { return voters.open.Load() >= int64(s.window()) }
 	if len(s.firstForSeat) == 0 && !full() {
 		return 0, c.hold(voters)
 	}
 	c.touch()
-	_, body := protocol.Split(frame)
-	join, _ := protocol.ParseJoin(body) // the door refuses one that is not sound
 	came, failed, done := t.Now(), make(chan struct{}), make(chan struct{})
 	defer close(done)
 	go func() {
-		if !s.keepWaiting(socket, join.Ticket.Frame(), came, done) {
+		if !s.keepWaiting(socket, came, done) {
 			close(failed)
 		}
 	}()
@@ -43,6 +46,9 @@ func (s *server) awaitSeat(socket *transport.WebSocket, c *client, frame []byte)
 		return 0, false
 	}
 	for full() {
+		if t.Now()-came > heldUp {
+			t.trouble.note(t.Now())
+		}
 		select {
 		case <-time.After(usherPause):
 		case <-failed:
@@ -52,20 +58,17 @@ func (s *server) awaitSeat(socket *transport.WebSocket, c *client, frame []byte)
 	return t.Now() - came, c.hold(voters)
 }
 
-// keepWaiting sends beats, each the ticket that the voter has already, until a wait is done.
+// keepWaiting sends beats until a wait is done.
 // It reports false if the voter has gone, or waited too long.
-func (s *server) keepWaiting(socket *transport.WebSocket, beat []byte, came time.Duration, done <-chan struct{}) bool {
+func (s *server) keepWaiting(socket *transport.WebSocket, came time.Duration, done <-chan struct{}) bool {
 	t := s.turns
-	for pause := firstBeat; ; pause = timing.Beat(t.Now() - came) {
+	for pause := firstBeat; ; pause = waitBeat {
 		select {
 		case <-done:
 			return true
 		case <-time.After(pause):
 		}
-		if t.Now()-came > heldUp {
-			t.trouble.note(t.Now())
-		}
-		if t.Now()-came > longestHold || socket.Send(beat) != nil {
+		if t.Now()-came > longestHold || socket.Send(protocol.Frame(protocol.KindWait, nil)) != nil {
 			return false
 		}
 	}

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAJoinWaitsForTheWindowWithBeatsAndAheadOfTheLobby(t *testing.T) {
+	t.Parallel()
 	var window atomic.Int64
 	window.Store(10)
 	r := newCluster(t).start(0, 0, func(o *Options) { o.window = func() int { return int(window.Load()) } })
@@ -25,7 +26,7 @@ func TestAJoinWaitsForTheWindowWithBeatsAndAheadOfTheLobby(t *testing.T) {
 	join := protocol.Join{Offer: shuffle.Offer{Pad: sig.NewExchange([32]byte{1: 1}).Public}, Lanes: 1, Ticket: protocol.Ticket{Lanes: 1, Asked: 77}}
 	must.Do(joiner.Send(join.Append([]byte{byte(protocol.KindJoin)})))
 	for range 2 {
-		if beat := must.Get(joiner.Receive()); string(beat) != string(join.Ticket.Frame()) {
+		if beat := must.Get(joiner.Receive()); string(beat) != string(protocol.Frame(protocol.KindWait, nil)) {
 			t.Fatalf("a join that waits got %q", beat)
 		}
 	}

@@ -59,6 +59,7 @@ type Options struct {
 type server struct {
 	identity     *transport.Identity
 	certificate  *certificate.Files // for browsers, or nil
+	roll         *federation.Roll   // nil at a parent
 	turns        *turns
 	limits       *limits
 	gate         *gate.Gate                     // nil if the port is not the kernel's own
@@ -134,7 +135,7 @@ func unlessHung(ctx context.Context, serve func() error) error {
 
 func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err error) {
 	office := &dir.Manifest.Offices[dir.ID.Office]
-	s := &server{firstForSeat: make(chan struct{}, 1), window: options.window}
+	s := &server{roll: dir.Roll, firstForSeat: make(chan struct{}, 1), window: options.window}
 	if s.window == nil {
 		s.window = s.gateWindow
 	}
@@ -165,7 +166,7 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{}, slowdown: slowdown{read: ownAccounts},
 	}
-	s.lobby = &lobby{limits: s.limits, crowded: s.crowded, now: s.turns.Now, trouble: &s.turns.trouble}
+	s.lobby = &lobby{limits: s.limits, crowded: s.crowded, spare: s.hasRoomToSpare, shares: s.sharesLoad, now: s.turns.Now, trouble: &s.turns.trouble}
 	return s, nil
 }
 

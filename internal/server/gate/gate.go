@@ -29,10 +29,13 @@ const (
 
 // A State is how things stand behind the gate.
 type State struct {
-	Load   int           // voters in hand, with those in their handshakes
-	Passed int64         // connections that have left the lobby for their handshakes
-	Wait   time.Duration // of the first who is still in it
-	Full   bool          // the lobby is, or nearly
+	Load    int           // voters in hand, with those in their handshakes
+	Passed  int64         // connections that have left the lobby for their handshakes
+	Wait    time.Duration // of the first who is still in it
+	Done    int64         // voters who have been in hand, and are no longer
+	Waiting int           // how many are
+	Full    bool          // the lobby is, or nearly
+	Leads   bool          // the server leads an office whose voters spread over its doors
 }
 
 // Config ties a Gate to its server. The functions are called on any goroutine.

@@ -46,6 +46,7 @@ func (o *office) run(offered float64, span time.Duration) (served, dropped float
 		seen.packets.add(count{200, int(200 * loss)})
 		done := min(o.load, network) * (1 - loss) * (1 - loss) * tick.Seconds()
 		o.load, served, dropped = o.load-done, served+done, dropped+came*(1-o.share)
+		seen.Done, seen.Waiting = int64(done), int(o.lobby)
 		o.window.take(seen)
 		o.share = o.pace.next(seen)
 	}
@@ -85,6 +86,22 @@ func TestAFloodOfDialsLeavesTheNetworkToThoseWhoAreServed(t *testing.T) {
 	o.run(200, 30*time.Second)
 	if served, _ := o.run(3*o.network, 30*time.Second); served < 0.8*o.network {
 		t.Errorf("%.0f a second were served in the flood, of %.0f", served, o.network)
+	}
+}
+
+// stayAt has a window that is full, and shows no symptom, serve some voters a second for a minute.
+func stayAt(rate float64, leads bool) (stay time.Duration) {
+	w := window{size: rate}
+	for range time.Minute / tick {
+		w.take(observation{span: tick, State: State{Load: int(w.size), Done: int64(rate * tick.Seconds()), Leads: leads}})
+	}
+	return time.Duration(w.size / rate * float64(time.Second))
+}
+
+func TestAWindowStopsGrowingWhenMoreVotersWouldOnlyWait(t *testing.T) {
+	follower, leader := stayAt(200, false), stayAt(200, true)
+	if follower < longestStay*9/10 || follower > longestStay*11/10 || leader > follower*2/3 {
+		t.Errorf("a voter stays for %v at a follower, and for %v at the leader", follower, leader)
 	}
 }
 

@@ -12,8 +12,9 @@ const (
 	// near fullWait, at which the server is never idle and no voter dials twice.
 	longWait = 600 * time.Millisecond
 	fullWait = 250 * time.Millisecond
+	mendIn   = 500 * time.Millisecond
 	// How far back the two rates look. Voters leave in batches, and so pass the lobby in bursts.
-	offeredMemory, passedMemory = 200 * time.Millisecond, time.Second
+	offeredMemory, passedMemory = 200 * time.Millisecond, 2 * time.Second
 )
 
 // A pace works out what share of the dials may pass: as many as leave the lobby,
@@ -37,7 +38,9 @@ func (p *pace) next(seen observation) (share float64) {
 	if p.limiting = seen.Wait >= longWait || seen.Full || p.limiting; !p.limiting {
 		return 1
 	}
-	rate := max(p.passed*(1+(fullWait-seen.Wait+p.empty).Seconds()), leastRate)
+	// The lobby is mended by its length. The wait of its first shows a change only seconds later, and so overshoots.
+	lacking := p.passed*(fullWait+p.empty).Seconds() - float64(seen.Waiting)
+	rate := max(p.passed+lacking/mendIn.Seconds(), leastRate)
 	p.limiting = rate < p.offered || p.empty < time.Second
 	return min(1, rate/p.offered)
 }

@@ -9,11 +9,11 @@ const (
 	// verdictEvery is the time over which the network is judged. A run's burst of packets is shorter.
 	verdictEvery = 400 * time.Millisecond
 
-	// The network is full when a symptom is this much worse than usual. Once there is a window
-	// the queue is kept shorter still, since a run leaves out whoever is 0.1 s late.
-	alarmingQueue, tolerableQueue = 50 * time.Millisecond, 15 * time.Millisecond
-	alarmingLoss                  = 0.02
-	alarmingSuffering             = 0.2
+	// The network is full when a symptom is this much worse than usual. A run's messages
+	// are bursts, so a small link seems to have a shorter queue even while a third of it is idle.
+	alarmingQueue     = 50 * time.Millisecond
+	alarmingLoss      = 0.02
+	alarmingSuffering = 0.2
 	// A share counts only once there are leastBad such cases.
 	leastBad = 4
 
@@ -22,10 +22,16 @@ const (
 	// A cut leaves this much of the window, and has cutTakes to show its effect.
 	cutTo    = 0.8
 	cutTakes = 800 * time.Millisecond
+	// Every voter's answer and ballots cross the leader's link, so that fills first. Its own voters
+	// add as much again, and so it gives way to its followers: it cuts deeper, and keeps to a part of longestStay.
+	leaderCutTo, leaderStay, leaderWindow = 0.5, 0.6, 8
 	// After futileCuts in a row the symptoms have another cause, and are taken for usual.
 	futileCuts = 6
 	// A window that holds someone back grows by firstGrowth a second, and that doubles with each two calm ones.
 	firstGrowth, mostGrowth = 0.03, 0.2
+	// It stops at those who are served in longestStay. More would only wait, and a link that is
+	// full need not show that as a queue, since TCP may keep the backlog at the sender.
+	longestStay = 2 * time.Second
 	// One that has held nobody back for so long is forgotten.
 	forgetAfter = 10 * time.Second
 )
@@ -75,8 +81,8 @@ func (u *usual) learn(s symptoms, better, worse float64) {
 	move(&u.suffering, s.dials.share())
 }
 
-func (u *usual) alarming(s symptoms, queue time.Duration) bool {
-	return (s.queue-queue).Seconds() > u.queue ||
+func (u *usual) alarming(s symptoms) bool {
+	return (s.queue-alarmingQueue).Seconds() > u.queue ||
 		s.packets.above(u.loss, alarmingLoss) || s.dials.above(u.suffering, alarmingSuffering)
 }
 
@@ -89,6 +95,7 @@ type window struct {
 
 	calmLoad     float64 // the mean of the last seconds without alarm
 	calmVerdicts int
+	done         float64       // the voters who have left in about the last longestStay
 	calm         time.Duration // since the last alarm
 	sinceCut     time.Duration
 	unused       time.Duration // since it last held someone back
@@ -105,6 +112,7 @@ func (w *window) take(seen observation) {
 	if w.span == 0 || seen.queue < w.symptoms.queue { // only a queue that never empties counts
 		w.symptoms.queue = seen.queue
 	}
+	w.done = w.done*max(1-float64(seen.span)/float64(longestStay), 0) + float64(seen.Done)
 	w.symptoms.packets.add(seen.packets)
 	w.symptoms.dials.add(seen.dials)
 	w.span, w.sinceCut, w.load = w.span+seen.span, w.sinceCut+seen.span, max(w.load, seen.Load)
@@ -114,34 +122,36 @@ func (w *window) take(seen observation) {
 	if w.span < verdictEvery {
 		return
 	}
-	queue := tolerableQueue
-	if w.size == unlimited {
-		queue = alarmingQueue
-	}
-	if w.usual.alarming(w.symptoms, queue) {
-		w.cut()
+	if w.usual.alarming(w.symptoms) {
+		w.cut(seen.Leads)
 	} else {
 		w.relax()
+	}
+	if seen.Leads && w.size != unlimited && w.unused == 0 {
+		w.size = max(min(w.size, leaderStay*w.done), cutTo*w.size, leaderWindow)
 	}
 	w.span, w.load, w.symptoms = 0, 0, symptoms{}
 }
 
-func (w *window) cut() {
-	load := float64(w.load)
+func (w *window) cut(leads bool) {
+	load, left, least := float64(w.load), cutTo, float64(leastWindow)
+	if leads {
+		left, least = leaderCutTo, leaderWindow
+	}
 	switch w.calm = 0; {
 	case w.size == unlimited: // by now the load is far above what the network carries
-		w.size = min(max(1.5*w.calmLoad, load/4), cutTo*load)
-	case w.sinceCut < cutTakes, cutTo*load > w.size: // the last cut has yet to work
+		w.size = min(max(1.5*w.calmLoad, left*load/2), left*load)
+	case w.sinceCut < cutTakes, left*load > w.size: // the last cut has yet to work
 		return
 	default:
-		w.size = cutTo * min(w.size, load)
+		w.size = left * min(w.size, load)
 	}
-	w.size, w.sinceCut, w.unused = max(w.size, leastWindow), 0, 0
+	w.size, w.sinceCut, w.unused = max(w.size, least), 0, 0
 	if w.cuts++; w.cuts == 1 {
 		w.firstCut = w.size
 	} else if w.cuts == futileCuts {
 		w.usual.learn(w.symptoms, 1, 1)
-		w.size, w.cuts = w.firstCut/cutTo, 0
+		w.size, w.cuts = w.firstCut/left, 0
 	}
 }
 
@@ -155,7 +165,7 @@ func (w *window) relax() {
 		return
 	case w.unused >= forgetAfter:
 		w.size = unlimited
-	case w.unused < time.Second:
+	case w.unused < time.Second && w.size < w.done:
 		w.size *= 1 + min(firstGrowth*math.Exp2(w.calm.Seconds()/2), mostGrowth)*verdictEvery.Seconds()
 	}
 	w.usual.learn(w.symptoms, 0.1, 0) // or a queue that grows slowly would come to pass for the usual

@@ -42,6 +42,8 @@ type WebSocket struct {
 	side ws.State
 
 	maxFrame atomic.Int64
+	opened   time.Time
+	heard    atomic.Int64 // when the last frame came, as a time.Duration since then
 
 	// For the reader only.
 	ending host.Ending // as the other end's goodbye showed it, if there was one
@@ -73,7 +75,7 @@ func newWebSocket(conn *tls.Conn, wire *Wire, side ws.State, maxFrame int) *WebS
 	} else {
 		wire.neverWait(maxVoterBacklog)
 	}
-	w := &WebSocket{tls: conn, wire: wire, side: side, source: conn, checked: time.Now()}
+	w := &WebSocket{tls: conn, wire: wire, side: side, source: conn, opened: time.Now()}
 	w.Allow(maxFrame)
 	w.queued = w.room[:0]
 	return w
@@ -106,6 +108,7 @@ func (w *WebSocket) Receive() (frame []byte, err error) {
 			err = fmt.Errorf("%w: it is in more than %d pieces", ErrFrame, maxFragments)
 		default:
 			if frame, err = w.appendBody(frame, header); err == nil && header.Fin {
+				w.heard.Store(int64(time.Since(w.opened)))
 				return frame, nil
 			}
 			state, fragments = state.Set(ws.StateFragmented), fragments+1
@@ -228,6 +231,9 @@ func (w *WebSocket) isOverdue() bool {
 func (w *WebSocket) checkReach() {
 	if w.side.ClientSide() || w.wire == nil || time.Since(w.checked) < timing.LeastBeat {
 		return
+	}
+	if time.Since(w.opened)-time.Duration(w.heard.Load()) < timing.Unacked {
+		return // the kernel would say the same, so a voter who is served at once costs no such call
 	}
 	if w.checked = time.Now(); unreachable(w.wire, timing.Unacked) {
 		w.cutOff = true
