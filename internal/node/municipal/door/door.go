@@ -85,10 +85,11 @@ func (g *guest) beatDue() time.Duration { return g.spoke + timing.Beat(g.spoke-g
 // New returns a door that knows no leader yet.
 func New(config Config) *Door {
 	random := sig.Random(config.Host.Rand())
+	office := &config.Signer.Manifest().Offices[config.Signer.ID().Office]
 	return &Door{
 		Config: config, leader: replica.NoLeader, byConn: map[host.Conn]*guest{}, byStay: map[Stay]*guest{},
 		lastStay: Stay(binary.BigEndian.Uint64(random[:]) >> 1), // unlike those of the replica's earlier processes
-		post:     newPost(), watch: newWatch(config.Host, config.Signer.Manifest().IsDoor(config.Signer.ID())), leaderless: config.Host.Now(),
+		post:     newPost(protocol.Breadth(office)), watch: newWatch(config.Host, config.Signer.Manifest().IsDoor(config.Signer.ID())), leaderless: config.Host.Now(),
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	// burst is how many notes a quiet door takes before it counts as busy. All of a
 	// small office's run fits in it.
 	burst = 400
+	// A large office's door has only a part of its voters, and so is busy at a lower rate of its own.
+	soonerBusy = 4
 	// maxHeld is the most notes that wait.
 	maxHeld = 256
 	// fewJoins are checked in the turn itself, in about the time that handing them over would take.
@@ -25,13 +27,20 @@ const (
 // Its joins are then checked in one batch, and many notes share a message, a
 // system call and a turn of the leader.
 type post struct {
+	gap       time.Duration // between two notes, below which the door is busy
 	held      []letter
 	busyUntil time.Duration // lies in the past by what is left of a burst
 	stop      func()
 	checking  bool // earlier notes wait for their signatures, so these do too
 }
 
-func newPost() post { return post{busyUntil: -burst * timing.BusyGap, stop: func() {}} }
+func newPost(office timing.Office) post {
+	gap := timing.BusyGap
+	if office.Large {
+		gap *= soonerBusy
+	}
+	return post{gap: gap, busyUntil: -burst * gap, stop: func() {}}
+}
 
 // A letter is a note that waits to be posted.
 type letter struct {
@@ -43,7 +52,7 @@ type letter struct {
 func (d *Door) tell(l letter) {
 	d.held = append(d.held, l)
 	now := d.Host.Now()
-	d.busyUntil = min(max(d.busyUntil, now-burst*timing.BusyGap)+timing.BusyGap, now+timing.Linger)
+	d.busyUntil = min(max(d.busyUntil, now-burst*d.gap)+d.gap, now+timing.Linger)
 	if d.busyUntil <= now || len(d.held) >= maxHeld {
 		d.flush()
 	} else if len(d.held) == 1 {
