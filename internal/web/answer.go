@@ -2,6 +2,8 @@ package web
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"net/http"
 )
 
@@ -21,3 +23,9 @@ func answerOf(handler http.Handler, r *http.Request) *answer {
 func (a *answer) Header() http.Header         { return a.header }
 func (a *answer) WriteHeader(status int)      { a.status = status }
 func (a *answer) Write(b []byte) (int, error) { return a.body.Write(b) }
+
+func (a *answer) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	maps.Copy(w.Header(), a.header)
+	w.WriteHeader(cmp.Or(a.status, http.StatusServiceUnavailable))
+	_, _ = w.Write(a.body.Bytes()) // the reader has gone
+}

@@ -1,8 +1,8 @@
 package web
 
 import (
-	"context"
 	"io"
+	"net/http"
 	"strings"
 
 	"referendum/internal/web/ech"
@@ -18,8 +18,9 @@ func (s resultsSite) delivery(a reply) {
 		a.notFound()
 		return
 	}
-	s.sendWhole(a, name, "application/xml", func(body io.Writer) error {
-		all, err := d.Read(context.WithoutCancel(a.r.Context()), s.reader)
+	a.attach(name)
+	a.send(http.StatusOK, "application/xml", func(body io.Writer) error {
+		all, err := d.Read(a.r.Context(), s.reader)
 		if err != nil {
 			return err
 		}

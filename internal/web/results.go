@@ -1,7 +1,6 @@
 package web
 
 import (
-	"context"
 	"encoding/json"
 	"io"
 	"mime"
@@ -24,19 +23,22 @@ type resultsSite struct {
 	site
 	reader  *results.Reader
 	places  results.Gazetteer
-	whole   *wholeFiles
 	cantons []*federation.Office // those that have a delivery
 }
 
 // Results returns the results pages of the source's federation, in the languages
 // that results.ReadTexts has found. docs/results.md lists their paths.
 func Results(source results.Source, languages map[string]texts.Texts) http.Handler {
-	return newResultsSite(source, languages).pages()
+	s := newResultsSite(source, languages)
+	pages, mux := s.pages(), http.NewServeMux()
+	mux.Handle("GET /", s.share(pages))
+	mux.Handle("GET /search", pages)
+	return mux
 }
 
 func newResultsSite(source results.Source, languages map[string]texts.Texts) resultsSite {
 	m := source.Manifest()
-	return resultsSite{newSite(m, true, languages), results.NewReader(source), results.NewGazetteer(m), &wholeFiles{made: map[string]wholeFile{}}, ech.Cantons(m)}
+	return resultsSite{newSite(m, true, languages), results.NewReader(source), results.NewGazetteer(m), ech.Cantons(m)}
 }
 
 func (s resultsSite) pages() http.Handler {
@@ -121,31 +123,14 @@ func (s resultsSite) everything(a reply) {
 		s.delivery(a)
 		return
 	}
-	if !isFile {
-		file = download{"application/json", func(body io.Writer, all ...*results.Result) error { return json.NewEncoder(body).Encode(all) }}
+	all, err := s.reader.ReadEach(a.r.Context(), nil, results.District, results.Descendants)
+	switch {
+	case err != nil: // the reader has gone
+	case isFile:
+		file.send(a, "results."+format, all...)
+	default:
+		a.sendJSON(func(body io.Writer) error { return json.NewEncoder(body).Encode(all) })
 	}
-	s.sendWhole(a, "results."+format, file.contentType, func(body io.Writer) error {
-		all, err := s.reader.ReadEach(context.WithoutCancel(a.r.Context()), nil, results.District, results.Descendants)
-		if err != nil {
-			return err
-		}
-		return file.write(body, all...)
-	})
-}
-
-// sendWhole serves a file that takes long to make, and that readers therefore share.
-func (s resultsSite) sendWhole(a reply, name, contentType string, write func(io.Writer) error) {
-	body, err := s.whole.get(name, write)
-	if err != nil {
-		http.Error(a.w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	if name == "results.json" {
-		a.allowPrograms()
-	} else {
-		a.attach(name)
-	}
-	a.sendBytes(http.StatusOK, contentType, body)
 }
 
 func (s resultsSite) result(a reply) {
