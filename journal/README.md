@@ -89,6 +89,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [credentials](credentials.md) | What a code is | Current |
 | [manifest](manifest.md) | A binary manifest, small rolls and relays | Current |
 | [classes](classes.md) | A question's own electorate, the sections of a roll, and what a class could give away | Current |
+| [ech-0252](ech-0252.md) | The Swiss export, its counting circles, and a real canton's vote held again | Current |
 | [manifest-5](manifest-5.md) | An office's part, the time zone, and rolls judged by their online share | Current |
 | [corrections](corrections.md) | A correction keeps the cancellations of the vote that it replaces | Current |
 | [choosing-keepers](choosing-keepers.md) | Keepers by size and host, and the quota and room of their copies | Current |

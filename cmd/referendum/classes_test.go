@@ -109,7 +109,7 @@ func (v classedVote) hold() {
 	totals := []string{`418 +yes\s+1 +no[^=]*?electorate of 2926\n`, `312 +yes\s+1 +no[^=]*?electorate of 2182\n`, `35 +yes\s+1 +no[^=]*?electorate of 245\n`}
 	v.expect(v.run("referendum archive archive\nreferendum audit archive"), append(totals, "turnout: 313 of 2182, with 219 needed", "well, at Praden", "PASSED")...)
 	v.expect(v.run("node "+must.Get(filepath.Abs("../../verifier/recount.js"))+" archive"), totals...)
-	v.expect(v.run("referendum results --format json --office AROSA federal | tr -d ' \n'"), `"electorate":245}\],"parent":"GR","electorate":2366`)
+	v.expect(v.run("referendum results --format json --office AROSA federal | tr -d '[:space:]'"), `"electorate":245}\],"parent":"GR","electorate":2366`)
 	const list = "referendum list not-voted --office AROSA --poll-book arosa/voters/pollbook.csv --poll-book praden/voters/pollbook.csv --out list.csv --referendum "
 	v.expect(v.run(list+"school"), "1,?869 of the 2,?182")
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // TestACantonsRealDelivery holds the vote of Graubünden's delivery of 9 February 2025 again, on 303 processes. Some
-// ballots are cast online, and the rest are entered as returns. It takes about three minutes.
+// ballots are cast online, and the rest are entered as returns. It takes about four minutes.
 func TestACantonsRealDelivery(t *testing.T) {
 	if *echtest.Folder == "" {
 		t.Skip("needs -swiss")
