@@ -283,6 +283,18 @@ var plantedBugs = []struct {
 	{"a ballot of a class that has no vote", "TestStormWithClasses", lieWorks, []patch{{
 		"record/amendments.go", "a.lanesAt(place)&a.lane != 0", "@ || BUG",
 	}}},
+	{"a return that has only reached the parent", "TestReturnsPassBy", "for the returns at P2", []patch{{
+		"internal/node/returns/courier.go", "position >= delivered", "@ && !BUG",
+	}}},
+	{"one replica's word that a return has arrived", "TestOneReplicaCannotEndADelivery", "for the returns at P2", []patch{{
+		"internal/node/returns/courier.go", "return slices.Sorted(", "if BUG { return slices.Max(to.reached) }; @",
+	}}},
+	{"a return that the log does not judge", "TestAnOfficeChecksAReturn", "for the returns at P2", []patch{{
+		"internal/node/returns/registry.go", "r.checkLogged(f) == nil", "(BUG || @)",
+	}}},
+	{"the last return to come stands", "TestReturnsInAStorm", "the paper total of P2 is wrong", []patch{{
+		"record/book.go", "return x.Revision - y.Revision", "if BUG { return 0 }; @",
+	}}},
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
 		"voter/denial.go", "len(s.denied) > 0 && s.doubted == nil", "@ && !BUG",
 	}}},
