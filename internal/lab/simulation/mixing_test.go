@@ -84,6 +84,28 @@ func TestAPoolIsMixedDuringTheVoteAndPublishedAfterIt(t *testing.T) {
 	}
 }
 
+// A crowdedHost takes seconds over each piece of cryptography.
+type crowdedHost struct{ host.Host }
+
+func (h crowdedHost) Compute(work, done func()) {
+	h.After(2*time.Second, func() { h.Host.Compute(work, done) })
+}
+
+func TestAnOfficeAddsLittleToTheLoadOfSlowHolders(t *testing.T) {
+	t.Parallel()
+	s, sent := newSimulation(t, simulation.Config{Seed: 1, Federation: poolFederation, Memo: poolMemo}), map[holding.Topic]int{}
+	s.WrapHost = func(_ federation.ReplicaID, h host.Host) host.Host { return crowdedHost{h} }
+	s.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Message == host.KindToHolder {
+			sent[topicOf(e).Topic]++
+		}
+	})
+	addPoolVoters(s, poolBatch)
+	if expectSaved(t, s, s.Voters); sent[holding.Mix] != 1 || sent[holding.Batch] > 5*len(heldHolders) {
+		t.Errorf("one batch was shown %d times, and its deposits sent %d times", sent[holding.Batch], sent[holding.Mix])
+	}
+}
+
 func TestAHolderDeadForGoodDelaysNoMix(t *testing.T) {
 	t.Parallel()
 	for _, dead := range heldHolders {
