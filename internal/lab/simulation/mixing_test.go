@@ -101,7 +101,7 @@ func TestAnOfficeAddsLittleToTheLoadOfSlowHolders(t *testing.T) {
 		}
 	})
 	addPoolVoters(s, poolBatch)
-	if expectSaved(t, s, s.Voters); sent[holding.Mix] != 1 || sent[holding.Batch] > 5*len(heldHolders) {
+	if expectSaved(t, s, s.Voters); sent[holding.Mix] > len(s.Offices[leaf]) || sent[holding.Batch] > 5*len(heldHolders) {
 		t.Errorf("one batch was shown %d times, and its deposits sent %d times", sent[holding.Batch], sent[holding.Mix])
 	}
 }

@@ -7,30 +7,43 @@ import (
 
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/protocol"
 	"referendum/voter"
 )
 
 // BenchmarkSilence reports, in virtual time, how long the voters take who are at an office of
-// 100 voters a second while one of its machines falls silent for 8 s.
+// 100 voters a second while one of its machines falls silent in a run. It also times those who run twice, from their first invitation.
 func BenchmarkSilence(b *testing.B) {
-	const from, length = 7 * time.Second, 8 * time.Second
+	const from, length = 5 * time.Second, 3 * time.Second
 	for name, victim := range map[string]func(*simulation.Simulation) *world.Machine{
 		"leader": func(s *simulation.Simulation) *world.Machine { return s.Leader(leaf) },
 		"relay":  func(s *simulation.Simulation) *world.Machine { return relaysOf(s)[1] },
 	} {
 		b.Run(name, func(b *testing.B) {
-			var waits []time.Duration
+			var waits, reruns []time.Duration
 			for seed := range uint64(b.N) {
 				s := newTown(b, seed, 4000, time.Minute)
-				for _, v := range addHonest(s, 1400, 3*time.Second, 17*time.Second) {
+				for _, v := range addHonest(s, 600, 3*time.Second, 9*time.Second) {
+					var invited []time.Duration
 					v.Watch = func(v *simulation.Voter, p voter.Progress) {
+						if p.Stage == voter.Invited {
+							invited = append(invited, s.Now())
+						}
+						if p.Stage == voter.Receipted && len(invited) > 1 {
+							reruns = append(reruns, s.Now()-invited[0])
+						}
 						if p.Stage == voter.Receipted && s.Now() > from && v.Arrives < from+length {
 							waits = append(waits, s.Now()-v.Arrives)
 						}
 					}
 				}
-				s.After(from+s.Between(0, time.Second), func() { s.After(length, victim(s).Pause()) })
-				s.Run(25 * time.Second)
+				s.Pass(from)
+				awaitEvent(b, s, framed(world.FrameOut, protocol.KindInvitation))
+				s.After(s.Between(0, 300*time.Millisecond), func() { s.After(length, victim(s).Pause()) })
+				s.Pass(2 * length)
+			}
+			if slices.Sort(reruns); len(reruns) > 0 {
+				b.ReportMetric(reruns[len(reruns)/2].Seconds(), "rerun-p50-s")
 			}
 			slices.Sort(waits)
 			b.ReportMetric(waits[len(waits)/2].Seconds(), "wait-p50-s")

@@ -156,7 +156,7 @@ func dispatchIn(kind host.Kind, body []byte) (d protocol.Dispatch) {
 }
 
 // awaitEvent runs until the end of the step in which some event happens.
-func awaitEvent(t *testing.T, s *simulation.Simulation, is func(world.Event) bool) {
+func awaitEvent(t testing.TB, s *simulation.Simulation, is func(world.Event) bool) {
 	t.Helper()
 	seen := false
 	s.Tap(func(e world.Event) { seen = seen || is(e) })

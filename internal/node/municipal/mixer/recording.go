@@ -94,11 +94,10 @@ func (x *Mixer) takeRecord(j *job, from federation.ReplicaID, signed []byte) {
 	x.askToMix(j)
 }
 
-// show sends the batch to a replica that lacks it. One of each holder is enough for a round, since it tells its
-// leader. A follower first waits a round, in which the batch that its own leader has shown may be recorded.
+// show sends the batch to a replica that lacks it. One of each holder is enough for a round, since it tells its leader.
 func (x *Mixer) show(j *job, to federation.ReplicaID) {
 	now := x.Host.Now()
-	if j.shownTo[to.Office] || now < j.showAgainAt[to] || j.rounds == 1 && !x.status.Leading {
+	if j.shownTo[to.Office] || now < j.showAgainAt[to] {
 		return
 	}
 	j.shownTo[to.Office], j.showAgainAt[to] = true, now+2*longestPause // so a replica that lies does not get every turn
@@ -112,14 +111,22 @@ func (x *Mixer) addRecord(j *job, from federation.ReplicaID, signed []byte) {
 	}
 	if holders, records := j.answers.Saying(j.id[:]); x.m.MostHolders(x.self.Office, holders) {
 		j.records = records
-		j.mixTime = min(recordsPerMix*(x.Host.Now()-j.polledAt), slowPause)
-		// A leader that was waiting for the same records has only just asked for its mix.
-		j.hasMixer = !x.status.Leading && j.mixTime > firstPause
+		x.timeMix(j)
 		x.stepForward(j)
 	}
 	before := j.conflict
 	if j.conflict = x.describeConflict(j); before == "" && j.conflict != "" {
 		x.Host.Log().Error(j.conflict)
+	}
+}
+
+// timeMix decides how long a mix is given, once its records have come.
+func (x *Mixer) timeMix(j *job) {
+	j.mixTime = min(recordsPerMix*(x.Host.Now()-j.polledAt), slowPause)
+	if !x.status.Leading {
+		// If the records were slow, the leader has only just asked for its mix, and that stands for this round's.
+		// In any case the lane has stood still, which a follower's own questions do not show.
+		j.hasMixer, j.mixTime = j.mixTime > firstPause, max(j.mixTime, 2*followersWait)
 	}
 }
 
