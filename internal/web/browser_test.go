@@ -109,7 +109,7 @@ func valley(t *testing.T, closes time.Time, late string) *publictest.Network {
 	spec.Offices[2].Places = []federation.Place{{ID: "ISLE", Name: "Île Verte", Voters: 28}}
 	spec.Referenda = []federation.DraftReferendum{{
 		ID: "rail", Question: "Shall the valley railway be reopened?\n\nThe line would run hourly, and be paid for over twenty years.", Language: "en",
-		Translations: []federation.Wording{{Language: "fr", Question: "Faut-il rouvrir le chemin de fer ?", Options: []string{"oui", "non", "blanc"}}},
+		Translations: []federation.Wording{{Language: "es", Question: "¿Debe reabrirse el ferrocarril?", Options: []string{"sí", "no", "en blanco"}}},
 	}, {
 		ID: "park", Question: "Shall the old quarry become a park?", Rule: federation.Rule{Quorum: federation.AtLeastPercent(50), Blank: []int{2}},
 	}}
@@ -179,8 +179,8 @@ func TestTheResultsInABrowser(t *testing.T) {
 	p.shows("italian-index", "Non approvato")
 	p.do(chromedp.Click(chromedp.CSS(`.card a`))) // which names no language
 	p.shows("italian", "Approvato", "Aventi diritto", "3.200")
-	p.do(chromedp.Click(chromedp.CSS(`a[lang=fr]`)))
-	p.shows("french", "français", "Faut-il rouvrir", "for “oui”")
+	p.do(chromedp.Click(chromedp.CSS(`a[lang=es]`)))
+	p.shows("spanish", "español", "Debe reabrirse", "for “sí”")
 }
 
 func TestTheMonitorInABrowser(t *testing.T) {

@@ -50,7 +50,7 @@ func TestTheResultsBehindNginx(t *testing.T) {
 		p.until(`document.body.innerText.includes("Passed") && !document.querySelector("a[lang=it]").click()`)
 		p.until(`document.body.innerText.includes("Aventi diritto") && !document.querySelector("a.home").click()`)
 		p.until(`document.body.innerText.includes("Non approvato") && !document.querySelector(".languages a[lang=en]").click()`)
-		p.until(`document.body.innerText.includes("Not passed") && document.body.innerText.includes("français")`) // which the script has named
+		p.until(`document.body.innerText.includes("Not passed") && document.body.innerText.includes("español")`) // which the script has named
 	}
 }
 

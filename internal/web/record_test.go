@@ -88,7 +88,7 @@ func TestEveryPageIsTranslated(t *testing.T) {
 	for _, n := range []*publictest.Network{eventful(t), valley(t, time.Now().Add(time.Hour), ""), valley(t, time.Now().Add(-time.Minute), "O-3")} {
 		site := resultsOf(n)
 		italian := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			r.Header.Set("Accept-Language", "de, it-CH;q=0.9, en;q=0.8")
+			r.Header.Set("Accept-Language", "nl, it-CH;q=0.9, en;q=0.8")
 			site.ServeHTTP(w, r)
 		})
 		for path, body := range crawl(t, italian) {

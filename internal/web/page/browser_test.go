@@ -86,6 +86,7 @@ func startPolling(t *testing.T, start place) *polling {
 			Translations: []federation.Wording{
 				{Language: "it", Question: "La federazione deve costruire la ferrovia costiera?", Options: []string{"sì", "no", "scheda bianca"}},
 				{Language: "de", Question: "Soll der Bund die Küstenbahn bauen?", Options: []string{"ja", "nein", "leer"}},
+				{Language: "nl", Question: "Moet de federatie de kustspoorlijn aanleggen?", Options: []string{"ja", "nee", "blanco"}},
 			},
 		},
 		federation.DraftReferendum{ID: "park", Question: "Shall the old quarry become a park?"},

@@ -124,7 +124,9 @@ func (s *polling) fumble(t *testing.T) {
 	p.click("#language-de")
 	p.says("Küstenbahn")
 	p.click("#review")
-	p.says("Your choice: nein")
+	p.says("Ihre Auswahl: nein")
+	p.click("#language-nl") // in which only the question is translated
+	p.says("Your choice: nee")
 	p.click("#language-en")
 	p.says("Your choice: no")
 	p.run("history.back()")

@@ -79,8 +79,13 @@ func (l *Language) Decimals(english string) string {
 
 // Moment spells a time. The names of days and months are known only in English.
 func (l *Language) Moment(t time.Time) string {
-	if l.Speaks == Original {
+	switch swiss := l.Speaks == "de" || l.Speaks == "fr"; {
+	case l.Speaks == Original:
 		return figure.Moment(t)
+	case swiss && t.Second() == 0:
+		return t.Format("02.01.2006, 15:04 MST")
+	case swiss:
+		return t.Format("02.01.2006, 15:04:05 MST")
 	}
 	return t.Format(time.DateTime + " MST")
 }

@@ -13,15 +13,16 @@ import (
 	"referendum/internal/web/texts"
 )
 
+// Read refuses a text that is empty, or has other placeholders than the English one.
 func TestBuiltInTranslationsAreWhole(t *testing.T) {
 	keys := func(file []byte) []string {
 		var all texts.Texts
 		must.Do(json.Unmarshal(file, &all))
 		return slices.Sorted(maps.Keys(all))
 	}
-	for _, site := range []string{"../page", "../results"} {
-		if len(must.Get(texts.Read(os.DirFS(site), nil))) < 2 {
-			t.Errorf("%s has no translation", site)
+	for _, site := range []string{"../page", "../results", "../../officials/letters"} {
+		if got := slices.Sorted(maps.Keys(must.Get(texts.Read(os.DirFS(site), nil)))); !slices.Equal(got, []string{"de", "en", "fr", "it"}) {
+			t.Errorf("%s has the languages %v", site, got)
 		}
 		for _, name := range must.Get(filepath.Glob(site + "/texts/*")) {
 			if !slices.Equal(keys(must.Get(os.ReadFile(name))), keys(texts.English(os.DirFS(site)))) {
