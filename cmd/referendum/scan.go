@@ -50,25 +50,10 @@ func (c *deskScanCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer r.Client.Close()
-	cards := clerk.Cards{}
-	books, err := readEach(c.PollBook, func(path string) (*clerk.PollBook, error) {
-		book, err := clerk.ReadPollBook(path)
-		if err != nil {
-			return nil, err
-		}
-		return book, cards.Add(book)
-	})
-	switch {
-	case err != nil:
-		return err
-	case c.List != "":
-		err = r.readList(ctx, c.List, cards, books)
-	case len(cards) == 0:
-		return errors.New("the poll book has no column card, so give a --list with a column id")
-	default:
-		err = r.readScanner(ctx, cards)
+	if c.List != "" {
+		return r.finish(r.readList(ctx, c.List, c.PollBook))
 	}
-	return r.finish(err)
+	return r.finish(r.readScanner(ctx, c.PollBook))
 }
 
 func (c *deskScanCmd) begin() (*reading, error) {
@@ -87,16 +72,16 @@ func (c *deskScanCmd) begin() (*reading, error) {
 	return r, nil
 }
 
-func (r *reading) readList(ctx context.Context, path string, cards clerk.Cards, books []*clerk.PollBook) error {
-	scans, tray, notes, err := clerk.ReadScans(path, cards, books)
+func (r *reading) readList(ctx context.Context, path string, books []string) error {
+	pile, err := clerk.ReadPile(path, books)
 	if err != nil {
 		return err
 	}
-	for _, note := range notes {
+	for _, note := range pile.Notes {
 		fmt.Fprintln(os.Stderr, note)
 	}
-	r.Name = cmp.Or(r.Name, tray)
-	for some := range slices.Chunk(scans, scansAtOnce) {
+	r.Name = cmp.Or(r.Name, pile.Name)
+	for some := range slices.Chunk(pile.Scans, scansAtOnce) {
 		if err := r.register(ctx, some); err != nil {
 			return fmt.Errorf("the list is not done, and is safe to read again: %w", err)
 		}
@@ -105,7 +90,14 @@ func (r *reading) readList(ctx context.Context, path string, cards clerk.Cards, 
 }
 
 // readScanner answers each card at once. Those that are read meanwhile go together.
-func (r *reading) readScanner(ctx context.Context, cards clerk.Cards) error {
+func (r *reading) readScanner(ctx context.Context, books []string) error {
+	cards, err := clerk.ReadCards(books)
+	if err != nil {
+		return err
+	}
+	if len(cards) == 0 {
+		return errors.New("the poll book has no column card, so give a --list with a column id")
+	}
 	if r.Name == "" {
 		r.Name = "tray-" + rand.Text()[:10]
 	}

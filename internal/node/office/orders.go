@@ -1,6 +1,7 @@
 package office
 
 import (
+	"crypto/sha256"
 	"fmt"
 
 	"referendum/api"
@@ -38,6 +39,9 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if entry == nil || n.municipal.leading == nil || n.municipal.awaitsExtension(order) {
 		return false, nil
 	}
+	if order.Register != nil {
+		return false, n.proposeOnce(entry)
+	}
 	if clearance != nil {
 		entry = clearance.Attach(entry)
 	}
@@ -48,6 +52,19 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 		n.municipal.extending[order.Hash()] = order
 	}
 	return false, nil
+}
+
+// proposeOnce keeps an office that commits slowly from filling its log, since a desk asks five times a second with up to 18 kB.
+func (n *Node) proposeOnce(entry []byte) error {
+	term, hash := n.municipal.leading, sha256.Sum256(entry)
+	if term.registrations[hash] {
+		return nil
+	}
+	if n.replica.Propose(entry) != nil {
+		return api.ErrNotReady
+	}
+	term.noteRegistration(hash)
+	return nil
 }
 
 // leaveOut is for an office of any level, also while it waits to start.

@@ -1,10 +1,12 @@
 package clerk
 
 import (
-	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"regexp"
+	"slices"
 	"strings"
 
 	"referendum/internal/officials/residents"
@@ -22,74 +24,125 @@ func plainCard(text string) string {
 }
 
 // Cards says whose each card is.
-type Cards map[string]Row
+type Cards map[string]*Row
 
-// Add takes the cards of a poll book.
-func (c Cards) Add(book *PollBook) error {
-	for _, row := range book.Rows {
-		if other, taken := c[row.Card]; taken && other.Key != row.Key {
-			return fmt.Errorf("%v and %v have the same card: give the poll book as `roll import` wrote it", other, row)
+// ReadCards reads those of some poll books and their supplements. If cards are given, it keeps only those.
+func ReadCards(books []string, only ...string) (Cards, error) {
+	cards, wanted := Cards{}, map[string]bool{}
+	for _, text := range only {
+		wanted[plainCard(text)] = true
+	}
+	keep := func(line residents.Line) bool {
+		card, _ := line.Under(residents.CardColumn)
+		return card != "" && (only == nil || wanted[card])
+	}
+	for _, path := range books {
+		if err := cards.add(path, keep); err != nil {
+			return nil, err
 		}
-		if row.Card != "" {
-			c[row.Card] = row // a newcomer's row follows that of her spare letter, and has her name
+		if err := cards.add(path+AddedSuffix, keep); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
+	}
+	return cards, nil
+}
+
+func (c Cards) add(path string, keep func(residents.Line) bool) error {
+	for row, err := range rowsOf(path, keep) {
+		if err != nil {
+			return err
+		}
+		if other := c[row.Card]; other != nil && other.Key != row.Key {
+			return fmt.Errorf("%v and %v have the same card: %w", other, row, errChangedBook)
+		}
+		c[row.Card] = &row // a newcomer's row takes the place of that of her spare letter
 	}
 	return nil
 }
 
 // Scan finds the resident of what a scanner has read.
 func (c Cards) Scan(text string) Scan {
-	return Scan{Text: strings.TrimSpace(text), Row: c[plainCard(text)]}
+	scan := Scan{Text: strings.TrimSpace(text)}
+	if row := c[plainCard(text)]; row != nil {
+		scan.Row = *row
+	}
+	return scan
 }
 
-// ReadScans reads a list of cards, or of the ids of the residents who have sent them. It is a number on each line, or a table with
-// a column card or id. The tray's name stands for the file's content. The notes are for the clerk to read.
-func ReadScans(path string, cards Cards, books []*PollBook) (scans []Scan, tray string, notes []string, _ error) {
+// A Pile is the cards that a list names.
+type Pile struct {
+	Scans []Scan
+	Name  string   // stands for the list's content
+	Notes []string // for the clerk to read
+}
+
+// ReadPile reads a list of cards, or of the ids of the residents who have sent them. It is a
+// number on each line, or a table with a column card or id.
+func ReadPile(path string, books []string) (*Pile, error) {
 	content, err := setup.ParseFile(path, maxListBytes, func(data []byte) ([]byte, error) { return data, nil })
 	if err != nil {
-		return nil, "", nil, err
+		return nil, err
 	}
-	tray = fmt.Sprintf("list-%.8x", sha256.Sum256(content))
-	if first, _, _ := bytes.Cut(bytes.TrimSpace(content), []byte("\n")); cardNumber.MatchString(plainCard(string(first))) {
-		for line := range strings.Lines(string(content)) {
-			if plainCard(line) != "" {
-				scans = append(scans, cards.Scan(line))
-			}
+	pile := &Pile{Name: fmt.Sprintf("list-%.8x", sha256.Sum256(content))}
+	texts, err := cardsIn(path, string(content))
+	switch {
+	case texts == nil && err == nil:
+		return nil, fmt.Errorf("%s lists no card", path)
+	case texts == nil:
+		list, noIDs := ReadList(path)
+		if noIDs != nil {
+			return nil, errors.Join(err, noIDs)
 		}
-		return scans, tray, nil, nil
+		return pile, pile.addIDs(list, books)
+	case err != nil:
+		return nil, err
 	}
-	cardsErr := residents.VisitFile(path, "", []string{residents.CardColumn}, func(line residents.Line) {
-		for _, text := range append(line.Cells, line.Inner...) {
+	cards, err := ReadCards(books, texts...)
+	for _, text := range texts {
+		pile.Scans = append(pile.Scans, cards.Scan(text))
+	}
+	return pile, err
+}
+
+// cardsIn returns all that a list gives as cards, up to any fault.
+func cardsIn(path, content string) (texts []string, _ error) {
+	for line := range strings.FieldsFuncSeq(content, func(r rune) bool { return r == '\r' || r == '\n' }) {
+		if plainCard(line) != "" {
+			texts = append(texts, line)
+		}
+	}
+	if texts == nil || cardNumber.MatchString(plainCard(texts[0])) {
+		return texts, nil
+	}
+	texts = nil
+	err := residents.VisitFile(path, "", []string{residents.CardColumn}, func(line residents.Line) {
+		for _, text := range slices.Concat(line.Cells, line.Inner) {
 			if !line.Title || cardNumber.MatchString(plainCard(text)) {
-				scans = append(scans, cards.Scan(text))
+				texts = append(texts, text)
 			}
 		}
 	})
-	if cardsErr == nil || scans != nil {
-		return scans, tray, nil, cardsErr
-	}
-	list, err := ReadList(path)
-	if err != nil {
-		return nil, "", nil, fmt.Errorf("%w\n%w", cardsErr, err)
-	}
-	scans, notes, err = list.scans(books)
-	return scans, tray, notes, err
+	return texts, err
 }
 
-func (l *List) scans(books []*PollBook) (scans []Scan, notes []string, _ error) {
+func (p *Pile) addIDs(list *List, books []string) error {
 	if len(books) != 1 {
-		return nil, nil, fmt.Errorf("%s has ids, and each place may number its own residents: give one poll book at a time", l.path)
+		return fmt.Errorf("%s has ids, and each place may number its own residents: give one poll book at a time", list.path)
 	}
-	others, err := l.KeepBook(books[0].path)
+	others, err := list.KeepBook(books[0])
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	rows, notes, err := l.Rows(books[0])
-	if others > 0 {
-		notes = append(notes, fmt.Sprintf("Passed over: %d of the residents in %s, who are in other poll books.", others, l.path))
+	book, err := ReadPollBook(books[0], list.IDs()...)
+	if err != nil {
+		return err
+	}
+	rows, notes, err := list.Rows(book)
+	if p.Notes = notes; others > 0 {
+		p.Notes = append(p.Notes, fmt.Sprintf("Passed over: %d of the residents in %s, who are in other poll books.", others, list.path))
 	}
 	for _, row := range rows {
-		scans = append(scans, Scan{Text: row.ID, Row: row, ByID: true})
+		p.Scans = append(p.Scans, Scan{Text: row.ID, Row: row, ByID: true})
 	}
-	return scans, notes, err
+	return err
 }

@@ -62,7 +62,8 @@ func ReadPollBook(path string, ids ...string) (*PollBook, error) {
 }
 
 func (b *PollBook) read(path string, wanted map[string]bool) error {
-	for row, err := range rowsOf(path, wanted) {
+	keep := func(line residents.Line) bool { return len(wanted) == 0 || wanted[asNumber(line.Cells[0])] }
+	for row, err := range rowsOf(path, keep) {
 		if err != nil {
 			return err
 		}
@@ -75,16 +76,18 @@ func (b *PollBook) read(path string, wanted map[string]bool) error {
 }
 
 // PollBookRows yields each row of a poll book that is too long to keep.
-func PollBookRows(path string) iter.Seq2[Row, error] { return rowsOf(path, nil) }
+func PollBookRows(path string) iter.Seq2[Row, error] {
+	return rowsOf(path, func(residents.Line) bool { return true })
+}
 
-func rowsOf(path string, wanted map[string]bool) iter.Seq2[Row, error] {
+func rowsOf(path string, keep func(residents.Line) bool) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		for line, err := range residents.Lines(path, "id", "name", "key") {
 			if err != nil {
 				yield(Row{}, err)
 				return
 			}
-			if len(wanted) > 0 && !wanted[asNumber(line.Cells[0])] {
+			if !keep(line) {
 				continue
 			}
 			row, err := parseRow(line)

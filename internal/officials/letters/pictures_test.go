@@ -41,8 +41,8 @@ func TestEachBarcodeLeadsToItsResidentHoweverTheCodesAreSorted(t *testing.T) {
 	mailing, out := must.Get(NewMailing(federationtest.New(federationtest.Flat(2)).Manifest, 0, "M0", "https://vote.example.org/", "", time.Time.UTC)), dir+".out"
 	must.Get(mailing.Print(t.Context(), Template, Codes{dir, roll, address}, out))
 
-	cards, text := clerk.Cards{}, string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html"))))
-	must.Do(cards.Add(must.Get(clerk.ReadPollBook(filepath.Join(dir, residents.PollbookName)))))
+	text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html"))))
+	cards := must.Get(clerk.ReadCards([]string{filepath.Join(dir, residents.PollbookName)}))
 	var ids []string
 	for _, match := range regexp.MustCompile(`stroke-dasharray="([^"]+)"`).FindAllStringSubmatch(text, -1) {
 		card := decode(match[1])
