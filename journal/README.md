@@ -97,6 +97,8 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [set-up](set-up.md) | One tree, and rolls that serve one vote | Current, but its lasting keys are superseded by [vote-secrets](vote-secrets.md) |
 | [residents](residents.md) | Reading 22 million rows | Current |
 | [orders](orders.md) | Cancellations and extensions | Current |
+| [desk](desk.md) | Cards, paper after the close, reinstatements, newcomers and moves; and [an order that reached closed questions](bugs/order-reached-closed-questions.md) | Current |
+| [letters](letters.md) | Printing a million letters, with a barcode | Current |
 | [results](results.md) | Results and the monitor | Current |
 | [proofs](proofs.md) | Checking a ballot by its batch | Current |
 | [audit](audit.md) | The audit and the archive | Current, but its figures are of plain ballots |
