@@ -10,7 +10,7 @@ const (
 	// LargeFile is the size from which several processors read a file sooner than one.
 	LargeFile = 64 << 20
 
-	blockSize   = 2 << 20
+	blockSize   = 1 << 20
 	blocksAhead = 8
 )
 
