@@ -211,7 +211,7 @@ var plantedBugs = []struct {
 		"internal/node/municipal/door/second.go", "return d.bearsOut(g, r)", "@ || BUG",
 	}}},
 	{"a repeated tag voids its run", "TestAColludersSecondEnvelope", lieWorks, []patch{{
-		ballotboxDir + "issue.go", "	bundle := x.bundle", "if BUG && saved < x.result.Members.Len() { return head(kindVoid, run, 0) }; @",
+		ballotboxDir + "issue.go", "	bundle := record.BundleOf(", "if BUG && intakes[0].Len() < x.result.Members.Len() { return head(kindVoid, run, 0) }; @",
 	}}},
 	{"a lane below the floor is mixed", "TestALaneBelowTheFloor", lieWorks, []patch{{
 		"shuffle/table.go", "voters[lane] == t.manifest.Mixing.Floor", "@ || BUG",
@@ -256,7 +256,7 @@ var plantedBugs = []struct {
 		"voter/lodge.go", "if s.wallet.noteSent(g)", "@ && !BUG",
 	}}},
 	{"a receipt below the floor", "TestStorm$", simulation.ErrBallotLost.Error(), []patch{{
-		ballotboxDir + "lodge.go", "hasFloor := len(p.uncut) >= b.manifest.Mixing.Floor", "@ || BUG",
+		ballotboxDir + "lodge.go", "len(p.uncut)+len(added) < b.manifest.Mixing.Floor", "@ && !BUG",
 	}}},
 	{"a pool that keeps no floor back", "TestAPoolIsMixedDuring", "are mixed during the vote", []patch{{
 		ballotboxDir + "pool.go", "len(p.uncut), b.closed.Has(lane)", "@ || BUG",
