@@ -104,8 +104,12 @@ func (f *Folder) renewPage(ctx context.Context, page string) (changes bool, _ er
 			continue
 		}
 		download, err := f.fetch(ctx, link)
-		if err != nil {
-			return false, err
+		if ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+		if err != nil { // a server would refuse it too, and still serve all else
+			changes = true
+			continue
 		}
 		if err := f.write(link, static.New(nil, download)); err != nil {
 			return false, err

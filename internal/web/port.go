@@ -3,10 +3,12 @@ package web
 import (
 	"container/list"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"runtime"
 	"sync"
+	"syscall"
 
 	"referendum/internal/server/transport"
 )
@@ -29,8 +31,9 @@ type port struct {
 
 	mu     sync.Mutex
 	eased  sync.Cond                  // a request has ended, or the port is closed
-	open   map[net.Conn]*list.Element // its place in idle, or nil during a request
-	idle   list.List                  // of net.Conn, the longest idle first
+	open   map[net.Conn]*list.Element // its place in one of the lists, or nil during a request
+	served list.List                  // of net.Conn, the longest idle first
+	fresh  list.List                  // the same, of those that have yet to make a request
 	closed bool
 }
 
@@ -43,6 +46,9 @@ func newPort(listener net.Listener, limit int) *port {
 // Accept counts the next connection as idle, and makes room for it.
 func (p *port) Accept() (net.Conn, error) {
 	conn, err := p.Listener.Accept()
+	for errors.Is(err, syscall.EMFILE) && p.freeFiles() {
+		conn, err = p.Listener.Accept()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +56,35 @@ func (p *port) Accept() (net.Conn, error) {
 		_ = oldest.Close() // its goroutine gives up
 	}
 	return conn, nil
+}
+
+// freeFiles closes the older half of the idle connections, and reports whether there were any. The
+// process's calls to thousands of offices can take more files than were left for them.
+func (p *port) freeFiles() bool {
+	p.mu.Lock()
+	var old []net.Conn
+	for len(old) < p.idle() {
+		old = append(old, p.takeLongestIdle())
+	}
+	p.mu.Unlock()
+	for _, conn := range old {
+		_ = conn.Close() // its goroutine gives up
+	}
+	return len(old) > 0
+}
+
+func (p *port) idle() int { return p.served.Len() + p.fresh.Len() }
+
+// takeLongestIdle prefers a connection that has been served, since a browser replaces that unnoticed, and shows an error
+// for any other. Fresh ones go once they are most of the idle, so that silent connections cannot take all the places.
+func (p *port) takeLongestIdle() net.Conn {
+	from := &p.served
+	if p.fresh.Len() > 3*p.served.Len() {
+		from = &p.fresh
+	}
+	conn := from.Remove(from.Front()).(net.Conn)
+	delete(p.open, conn)
+	return conn
 }
 
 // admit waits until there can be room for a connection, and returns the one that must go for it, if any.
@@ -63,14 +98,13 @@ func (p *port) admit(conn net.Conn) (oldest net.Conn) {
 		p.eased.Wait()
 	}
 	if len(p.open) >= p.limit {
-		oldest = p.idle.Remove(p.idle.Front()).(net.Conn)
-		delete(p.open, oldest)
+		oldest = p.takeLongestIdle()
 	}
-	p.open[conn] = p.idle.PushBack(conn)
+	p.open[conn] = p.fresh.PushBack(conn)
 	return oldest
 }
 
-func (p *port) isBusy() bool { return len(p.open)-p.idle.Len() >= p.limit-p.limit/8 }
+func (p *port) isBusy() bool { return len(p.open)-p.idle() >= p.limit-p.limit/8 }
 
 // noteState is the server's ConnState.
 func (p *port) noteState(conn net.Conn, state http.ConnState) {
@@ -84,11 +118,14 @@ func (p *port) noteState(conn net.Conn, state http.ConnState) {
 		return
 	}
 	if place != nil {
-		p.idle.Remove(place)
+		p.served.Remove(place) // a list ignores an element of another
+		p.fresh.Remove(place)
 	}
 	switch state {
-	case http.StateNew, http.StateIdle:
-		p.open[conn] = p.idle.PushBack(conn)
+	case http.StateNew:
+		p.open[conn] = p.fresh.PushBack(conn)
+	case http.StateIdle:
+		p.open[conn] = p.served.PushBack(conn)
 	case http.StateActive:
 		p.open[conn] = nil
 	case http.StateClosed, http.StateHijacked:

@@ -2,10 +2,12 @@ package web
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -108,5 +110,47 @@ func TestNewcomerToABusyServerIsServedOnceRequestsEnd(t *testing.T) {
 		if err := <-ended; err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// A crampedListener is that of a process with files for only a few connections.
+type crampedListener struct{ *tally }
+
+func (l crampedListener) Accept() (net.Conn, error) {
+	if l.open.Load() >= fewConnections {
+		return nil, syscall.EMFILE
+	}
+	return l.tally.Accept()
+}
+
+func TestIdleConnectionsMakeRoomWhenTheFilesRunOut(t *testing.T) {
+	listener := crampedListener{&tally{Listener: must.Get(net.Listen("tcp", "127.0.0.1:0"))}}
+	go func() { must.Do(serve(t.Context(), listener, http.NotFoundHandler(), nil, 100*fewConnections)) }()
+	for i := range 3 * fewConnections {
+		browser := http.Client{Transport: new(http.Transport), Timeout: idleTimeout - time.Second}
+		response, err := browser.Get("http://" + listener.Addr().String())
+		if err != nil {
+			t.Fatalf("visit %d: %v", i, err)
+		}
+		must.Get(io.ReadAll(response.Body)) // so that the connection stays open
+		response.Body.Close()
+	}
+}
+
+func TestAConnectionThatHasYetToAskOutlastsThoseThatWereServed(t *testing.T) {
+	p, slow := newPort(nil, fewConnections), new(net.TCPConn)
+	p.admit(slow)
+	for range 5 * fewConnections {
+		quick := new(net.TCPConn)
+		if p.admit(quick) == slow {
+			t.Fatal("it was closed before its first request")
+		}
+		p.noteState(quick, http.StateIdle)
+	}
+	for range 5 * fewConnections {
+		p.admit(new(net.TCPConn))
+	}
+	if p.served.Len() == 0 || len(p.open) != fewConnections {
+		t.Errorf("silent connections have left %d served ones, of %d", p.served.Len(), len(p.open))
 	}
 }

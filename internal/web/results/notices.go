@@ -69,7 +69,8 @@ func (b *noticeBoard) renew(referendum int, towns []int) (awaited chan struct{})
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var due []int
-	round, fresh := make(chan struct{}), max(freshFor, time.Duration(len(towns))*noticesFreshPerTown)
+	// The offices of all pages count, or each town with a reader of its own would be asked every second.
+	round, fresh := make(chan struct{}), max(freshFor, time.Duration(len(b.towns))*noticesFreshPerTown)
 	for _, town := range towns {
 		p := b.towns[town]
 		if p == nil {

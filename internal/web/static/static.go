@@ -53,10 +53,15 @@ func FromBrotli(header http.Header, compressed []byte) *File {
 	return newFile(header, compressed, content).withBrotli(func() []byte { return compressed })
 }
 
+// gzipWriters are reused, since each takes a megabyte.
+var gzipWriters = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+
 func newFile(header http.Header, source []byte, content func() []byte) *File {
 	hash := sha256.Sum256(source)
 	gzipped := sync.OnceValue(func() []byte {
-		return compress(content(), func(to io.Writer) io.WriteCloser { return gzip.NewWriter(to) })
+		w := gzipWriters.Get().(*gzip.Writer)
+		defer gzipWriters.Put(w)
+		return compress(content(), w)
 	})
 	return &File{Hash: hex.EncodeToString(hash[:16]), header: header, forms: []form{{"gzip", ".gz", gzipped}, {content: content}}}
 }
@@ -72,14 +77,17 @@ func (f *File) Size() int { return len(f.forms[len(f.forms)-1].content()) }
 // Brotli compresses some content, at one of package brotli's qualities.
 func Brotli(content []byte, quality int) []byte {
 	window := min(max(bits.Len(uint(len(content))), 10), 24)
-	return compress(content, func(to io.Writer) io.WriteCloser {
-		return brotli.NewWriterOptions(to, brotli.WriterOptions{Quality: quality, LGWin: window})
-	})
+	return compress(content, brotli.NewWriterOptions(nil, brotli.WriterOptions{Quality: quality, LGWin: window}))
 }
 
-func compress(content []byte, compressor func(io.Writer) io.WriteCloser) []byte {
+type compressor interface {
+	io.WriteCloser
+	Reset(io.Writer)
+}
+
+func compress(content []byte, w compressor) []byte {
 	var compressed bytes.Buffer
-	w := compressor(&compressed)
+	w.Reset(&compressed)
 	must.Get(w.Write(content)) // a buffer takes everything
 	must.Do(w.Close())
 	return compressed.Bytes()

@@ -1,4 +1,4 @@
-//go:build unix
+//go:build linux
 
 package visitors
 
@@ -35,7 +35,9 @@ func Measure(b *testing.B, plan Plan) {
 	before := cpuTime()
 	for b.Loop() {
 		var playing sync.WaitGroup
-		for range processes {
+		for process := range byte(processes) {
+			plan := plan
+			plan.Network = 1 + process
 			playing.Go(func() {
 				report := playIn(program, plan)
 				mu.Lock()

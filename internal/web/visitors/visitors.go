@@ -3,10 +3,12 @@
 package visitors
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -26,6 +28,8 @@ type Plan struct {
 	Visitors int
 	Over     time.Duration // in which they come, evenly, and after which each fetches its page again
 	Rounds   int
+	// Network is the second byte of the visitors' addresses. Each has one of its own on loopback, since one address has too few ports.
+	Network byte
 }
 
 // A Report says how they fared.
@@ -50,10 +54,10 @@ func (p *Plan) Play() *Report {
 		due := began.Add(p.Over * time.Duration(i) / time.Duration(p.Visitors))
 		time.Sleep(time.Until(due))
 		visiting.Go(func() {
-			v := newVisitor(p.URL, p.Pages[i%len(p.Pages)], trusted)
+			v := newVisitor(p.URL, p.Pages[i%len(p.Pages)], net.IPv4(127, p.Network, byte(i>>8), byte(i)), trusted)
 			for range p.Rounds {
 				time.Sleep(time.Until(due))
-				size, err := v.fetchPage()
+				size, err := v.fetchPage(due.Add(patience))
 				mu.Lock()
 				report.Waits, report.Bytes = append(report.Waits, time.Since(due)), report.Bytes+size
 				if err != nil {
@@ -78,22 +82,25 @@ type file struct {
 	size     int64 // as last sent
 }
 
-func newVisitor(site string, paths []string, trusted *x509.CertPool) *visitor {
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: trusted}, ForceAttemptHTTP2: true}
-	v := &visitor{client: http.Client{Transport: transport, Timeout: patience}}
+func newVisitor(site string, paths []string, from net.IP, trusted *x509.CertPool) *visitor {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
+	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: &tls.Config{RootCAs: trusted}, ForceAttemptHTTP2: true}
+	v := &visitor{client: http.Client{Transport: transport}}
 	for _, path := range paths {
 		v.files = append(v.files, file{url: site + path})
 	}
 	return v
 }
 
-func (v *visitor) fetchPage() (size int64, _ error) {
-	if err := v.fetch(&v.files[0]); err != nil {
+func (v *visitor) fetchPage(until time.Time) (size int64, _ error) {
+	ctx, cancel := context.WithDeadline(context.Background(), until)
+	defer cancel()
+	if err := v.fetch(ctx, &v.files[0]); err != nil {
 		return 0, err
 	}
 	var rest errgroup.Group
 	for i := 1; i < len(v.files); i++ {
-		rest.Go(func() error { return v.fetch(&v.files[i]) })
+		rest.Go(func() error { return v.fetch(ctx, &v.files[i]) })
 	}
 	err := rest.Wait()
 	for _, f := range v.files {
@@ -102,8 +109,8 @@ func (v *visitor) fetchPage() (size int64, _ error) {
 	return size, err
 }
 
-func (v *visitor) fetch(f *file) error {
-	request, err := http.NewRequest(http.MethodGet, f.url, nil)
+func (v *visitor) fetch(ctx context.Context, f *file) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.url, nil)
 	if err != nil {
 		return err
 	}
