@@ -10,7 +10,6 @@ import (
 	"crypto/x509"
 	"flag"
 	"net"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,7 +22,7 @@ import (
 var arrivals = flag.Int("arrivals", 5000, "the new voters a second of BenchmarkArrivals")
 
 // BenchmarkArrivals has new voters come for 10 s. Each makes a connection with TLS and HTTP/2, fetches
-// every file that Chromium does up to the questions, and stays connected.
+// every file that a browser needs before Cast, and stays connected.
 func BenchmarkArrivals(b *testing.B) {
 	const seconds = 10
 	f, certificate := federationtest.New(lanvale()), ellipticCertificate()
@@ -31,17 +30,7 @@ func BenchmarkArrivals(b *testing.B) {
 	go func() {
 		must.Do(web.ServeTLS(b.Context(), listener, handler, func() *tls.Certificate { return &certificate }))
 	}()
-	url, browser := "https://"+listener.Addr().String(), startBrowser(b, certificate)
-	p := browser.open(b, url)
-	p.signIn(f.Credentials[0][0].Code())
-	p.at("choose")
-	browser.stop()
-	var paths []string
-	for _, request := range browser.requests {
-		if path, ofPage := strings.CutPrefix(request, url); ofPage {
-			paths = append(paths, path)
-		}
-	}
+	url, paths := "https://"+listener.Addr().String(), handler.beforeCast("L3N0")
 	visitors.Measure(b, visitors.Plan{
 		URL: url, Certificate: certificate.Certificate[0], Pages: [][]string{paths}, Visitors: seconds * *arrivals, Over: seconds * time.Second, Rounds: 1,
 	})

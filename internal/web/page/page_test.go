@@ -41,15 +41,24 @@ func TestAnotherProgramHasOtherPaths(t *testing.T) {
 	}
 }
 
+// beforeCast returns the paths that a voter of some office fetches, the page itself first.
+func (s *Site) beforeCast(office string) []string {
+	paths := []string{"/", s.pathOf("parts/" + office)}
+	for path := range s.files {
+		if strings.HasPrefix(path, "program/") && !strings.HasSuffix(path, "whole.client") {
+			paths = append(paths, "/"+path)
+		}
+	}
+	return paths
+}
+
 // At 0.4 Mbit/s these bytes take 17.4 s, and the round trips take the rest of 20 s.
 func TestAllThatAVoterFetchesBeforeCastIsSmall(t *testing.T) {
 	t.Parallel()
 	const limit = 870_000
 	site, total := must.Get(New(Config{Manifest: federationtest.New(lanvale()).Manifest})), 0
-	for path := range site.files {
-		if path == "index.html" || strings.HasSuffix(path, "/parts/L3N0") || strings.HasPrefix(path, "program/") && !strings.HasSuffix(path, "whole.client") {
-			total += get(site, "/"+path, "br", "gzip").Body.Len()
-		}
+	for _, path := range site.beforeCast("L3N0") {
+		total += get(site, path, "br", "gzip").Body.Len()
 	}
 	if t.Log(total, "bytes"); total > limit || get(site, site.pathOf("casting.client")).Code != http.StatusOK {
 		t.Errorf("the page takes %d bytes, and the limit is %d with its client; is that generated?", total, limit)
