@@ -16,7 +16,7 @@ const (
 
 	// For BriskFor after each entry, a leader also sends a sign of life every BriskBeat, which
 	// needs no answer. See [BriskSilence].
-	BriskBeat = 100 * time.Millisecond
+	BriskBeat = 125 * time.Millisecond
 	BriskFor  = 3 * time.Second
 	// LatenessHalves is how soon a follower forgets half of how late such a sign once came.
 	LatenessHalves = 15 * time.Second
@@ -33,7 +33,7 @@ const (
 // BriskSilence returns how long a follower waits for a brisk leader, whose signs of life have
 // lately come up to so late. A crowded machine or a poor link thus earns more time.
 func BriskSilence(lateness time.Duration) time.Duration {
-	return min(4*BriskBeat+2*lateness, LeaderSilence)
+	return min(400*time.Millisecond+2*lateness, LeaderSilence)
 }
 
 // An election.

@@ -26,6 +26,7 @@ type consent struct {
 	unsound        smallset.Set   // the replicas whose last checked acknowledgement was false
 	synced         []uint64       // by replica: the index that it has acknowledged
 	shown          []uint64       // by replica: the index that Raft has heard of
+	notified       []uint64       // by replica: the last commit that it was sent by itself
 	witnessedIndex uint64         // the index up to which entries count, and Raft may hear of them
 }
 
@@ -57,7 +58,8 @@ func (r *Replica) consentOf(term uint64) *consent {
 		// Raft commits no entry by its acknowledgements that is older than the term.
 		r.consent = consent{
 			term: term, witnessedIndex: r.log.History().Last().Index,
-			votes: make([]*pb.Message, n), acks: make([]heardAcks, n), synced: make([]uint64, n), shown: make([]uint64, n),
+			votes: make([]*pb.Message, n), acks: make([]heardAcks, n),
+			synced: make([]uint64, n), shown: make([]uint64, n), notified: make([]uint64, n),
 		}
 	}
 	return &r.consent

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/internal/node/chain"
@@ -19,6 +21,20 @@ func isFromLeader(m *pb.Message) bool {
 // follows returns the position of the entry that an append follows.
 func follows(m *pb.Message) disklog.Position {
 	return disklog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+}
+
+// bringsOnlyCommit reports whether an append has nothing for a follower but the news that more of its entries count.
+// Its answer would repeat the last one. So it is sent as a heartbeat that names an index, which gets none.
+func (r *Replica) bringsOnlyCommit(to int, m *pb.Message) bool {
+	isEmptyAppend := m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && m.GetTerm() == r.consent.term
+	return isEmptyAppend && m.GetIndex() == r.consent.synced[to] && m.GetCommit() > r.consent.notified[to]
+}
+
+// unwanted marks the answer to such a heartbeat. Raft copies the context into it.
+var unwanted = []byte("unwanted")
+
+func isUnwanted(m *pb.Message) bool {
+	return m.GetType() == pb.MsgHeartbeatResp && bytes.Equal(m.GetContext(), unwanted)
 }
 
 // attachProof completes a leader's message. It reports false for an append whose entries a successor has replaced meanwhile.
@@ -65,12 +81,19 @@ func (r *Replica) follow(from int, m *pb.Message) error {
 	if m.GetType() == pb.MsgApp {
 		r.takeAppend(from, prev, m)
 	} else {
-		must(r.node.Step(m))
+		r.takeHeartbeat(m)
 	}
 	if r.catchUpWithCertificate() {
 		r.stepHeartbeat(m, r.countedIndex())
 	}
 	return nil
+}
+
+func (r *Replica) takeHeartbeat(m *pb.Message) {
+	if m.GetIndex() > 0 {
+		m.Context = unwanted
+	}
+	must(r.node.Step(m))
 }
 
 // stepHeartbeat tells Raft that the sender of a message leads, and how far the log counts.

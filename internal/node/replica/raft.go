@@ -148,6 +148,12 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 			must(r.step(m))
 			continue
 		}
+		if r.bringsOnlyCommit(to, m) {
+			m.Type, r.consent.notified[to] = pb.MsgHeartbeat.Enum(), m.GetCommit()
+		}
+		if isUnwanted(m) {
+			continue
+		}
 		if isFromLeader(m) && !r.attachProof(to, m) {
 			continue
 		}

@@ -183,7 +183,10 @@ func TestTwinsMakeNoSecondMajority(t *testing.T) {
 			if !meetsLeader {
 				g.sever(follower, slices.Concat(leader, twin))
 			}
+			// The twin's start can bring an election, which replica 0 must win for what follows.
+			g.Drop = func(e world.Event) bool { return e.Machine == old[0].ID && raftMessage(e).GetType() == pb.MsgPreVote }
 			g.keepBusy(5 * time.Second)
+			g.Drop = nil
 			g.sever(twin, follower)
 			g.sever(old, leader)
 			follower[0].Kill()

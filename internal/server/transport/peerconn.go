@@ -51,7 +51,7 @@ func (l *link) newConn(conn *tls.Conn) *peerConn {
 	if l.peer.Office != l.peers.identity.self.Office {
 		// The kernel takes more only once a third of its buffer has left. A dead peer is found by its silence.
 		c.stall = timing.SlowMixLimit
-		c.long = &underWay{sign: c.sign, crowded: l.peers.noteSlow, opened: time.Now(), slow: func() {
+		c.long = &underWay{sign: c.sign, signLater: c.queueSign, crowded: l.peers.noteSlow, opened: time.Now(), slow: func() {
 			l.peers.noteSlow()
 			l.peers.receiver.Slow(l.peer)
 		}}
@@ -95,9 +95,13 @@ func (c *peerConn) pulse() {
 
 // sign sends a message of kind zero, which asks for no answer.
 func (c *peerConn) sign(body ...byte) {
+	c.queueSign(body...)
+	_ = c.Flush() // the reader reports a failure
+}
+
+func (c *peerConn) queueSign(body ...byte) {
 	head := messageHead(Message{Body: body})
 	c.queue(parcel{head: head[:], body: body, urgent: true})
-	_ = c.Flush() // the reader reports a failure
 }
 
 // Read takes any bytes as a sign of life, so that a long message on a slow line

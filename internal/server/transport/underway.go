@@ -25,9 +25,10 @@ const (
 
 // underWay follows the long messages of one connection, in both directions.
 type underWay struct {
-	sign    func(body ...byte) // sends one to the other end
-	crowded func()             // says that the line is slow, without showing that the other end is there
-	slow    func()             // tells this end's receiver
+	sign      func(body ...byte) // sends one to the other end
+	signLater func(body ...byte) // sends one along with the next message, or at the next pulse
+	crowded   func()             // says that the line is slow, without showing that the other end is there
+	slow      func()             // tells this end's receiver
 
 	mu   sync.Mutex
 	sent []Message // that have not arrived, the oldest first
@@ -82,7 +83,11 @@ func (u *underWay) arrive(kind host.Kind) (whole func()) {
 	return func() {
 		done.Store(true)
 		first.Stop()
-		u.sign(signArrived, byte(kind))
+		if kind == host.KindWitness { // a keeper is about to answer
+			u.signLater(signArrived, byte(kind))
+		} else {
+			u.sign(signArrived, byte(kind))
+		}
 	}
 }
 
