@@ -155,8 +155,11 @@ func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 	if o.lasts && !o.most((*neighbour).isSilent) {
 		o.judge(now - timing.Unheard)
 	}
+	if kind != host.KindPresence {
+		return
+	}
 	stamp, ran, ok := parsePong(body)
-	if !ok || kind != host.KindPresence {
+	if !ok {
 		return
 	}
 	o.unexcused = slices.DeleteFunc(o.unexcused, func(id federation.ReplicaID) bool { return id == from })

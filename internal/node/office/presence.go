@@ -105,8 +105,11 @@ func pingBody(stamp time.Duration) []byte { return wire.AppendU64([]byte{ping}, 
 
 func parsePong(body []byte) (stamp, running time.Duration, ok bool) {
 	r := wire.NewReader(body)
-	kind, stamp, running := r.U8(), time.Duration(r.U64()), r.Duration()
-	return stamp, running, kind == pong && r.Done() == nil
+	if r.U8() != pong {
+		return 0, 0, false
+	}
+	stamp, running = time.Duration(r.U64()), r.Duration()
+	return stamp, running, r.Done() == nil
 }
 
 // look notes a break in the process's turns, of which heartbeats make enough.

@@ -29,8 +29,8 @@ func (r *Replica) certify() {
 // lastWritten returns the last entry of this leader's term that is written, by what held says of each keeper.
 func (r *Replica) lastWritten(d witness.Depth, held func(*panelist) disklog.Position) uint64 {
 	holds := make([]disklog.Position, 0, smallset.Capacity)
-	for i := range r.panel.panelists {
-		holds = append(holds, held(&r.panel.panelists[i]))
+	for _, s := range r.panel.panelists {
+		holds = append(holds, held(s))
 	}
 	return r.rule().LastWritten(r.consent.term, holds, d)
 }
@@ -64,7 +64,7 @@ func (r *Replica) strictCertificate() (c witness.Certificate, ok bool) {
 	}
 	c.Head = r.log.head(index)
 	rule := r.rule()
-	holders := r.panel.those(func(s panelist) bool { return r.reported(&s).Compare(c.Head.Position) >= 0 })
+	holders := r.panel.those(func(s *panelist) bool { return r.reported(s).Compare(c.Head.Position) >= 0 })
 	needed, ok := r.fewestReports(holders, func(keepers smallset.Set) bool { return rule.IsWritten(keepers, witness.Deep) })
 	c.Reports = r.reportsOf(needed)
 	return c, ok

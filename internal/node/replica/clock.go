@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
@@ -79,7 +80,7 @@ func (c *reading) take(s stamps) {
 func (r *Replica) Clock() (time.Time, bool) {
 	now := r.steadyNow()
 	own := r.host.Wall().Round(0).Add(-now)
-	origins := []time.Time{own}
+	origins := append(make([]time.Time, 0, federation.MaxReplicas), own)
 	for c := range r.currentClocks {
 		origins = append(origins, c.origin)
 	}

@@ -129,7 +129,7 @@ func (r *Replica) settleVotes() {
 	}
 }
 
-func (r *Replica) holdsClaim(s panelist) bool { return s.holds.Term == r.consent.term }
+func (r *Replica) holdsClaim(s *panelist) bool { return s.holds.Term == r.consent.term }
 
 // tally returns what this replica knows of the election in which it stands.
 func (r *Replica) tally() witness.Election {

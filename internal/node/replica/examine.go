@@ -67,6 +67,7 @@ func (r *Replica) examineAhead(budget int) (size int) {
 		for _, check := range checks {
 			r.host.Check(check, func() {
 				if next.running--; next.running == 0 {
+					r.settled = false
 					r.took(Examination, next.began)
 				}
 			})

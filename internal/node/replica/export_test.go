@@ -5,3 +5,8 @@ func (r *Replica) SealedEntry(index uint64) ([]byte, error) {
 	e, err := sealedLog{r.log}.Sealed(index)
 	return e.Bytes, err
 }
+
+// OverlooksWork reports whether Raft has something to do, and no turn is going to see to it.
+func (r *Replica) OverlooksWork() bool {
+	return r.err == nil && !r.superseded && r.settled && r.node != nil && (r.node.HasReady() || r.hasToApply() || r.hasToExamine())
+}

@@ -130,6 +130,12 @@ func (n *notebook) Peer(from federation.ReplicaID, kind host.Kind, body []byte) 
 	}
 }
 
+func (n *notebook) Flush() {
+	if n.Replica.Flush(); n.OverlooksWork() {
+		n.group.t.Fatalf("replica %d ends a turn with work left over", n.id)
+	}
+}
+
 func (n *notebook) LinkDown(peer federation.ReplicaID) {
 	if n.WitnessDown(peer); peer.Office == n.group.office {
 		n.Replica.LinkDown(peer.Replica)

@@ -116,11 +116,11 @@ func (r *Replica) tryFor(lacks smallset.Set) {
 		return
 	}
 	h.triedAt = now
-	heard := func(s panelist) bool { return s.answered && now-s.heardAt < timing.WitnessSilence }
+	heard := func(s *panelist) bool { return s.answered && now-s.heardAt < timing.WitnessSilence }
 	h.reaches = smallset.Set(0).With(needWitnesses, r.written(heard, witness.Shallow)).With(needDepth, r.written(heard, witness.Deep)).
 		With(needRelays, lacks.Has(needRelays) && r.relays != nil && r.relays.Reached())
-	for i := range r.panel.panelists {
-		r.ask(&r.panel.panelists[i])
+	for _, s := range r.panel.panelists {
+		r.ask(s)
 	}
 }
 

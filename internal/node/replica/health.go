@@ -149,7 +149,7 @@ func (r *Replica) alarmText() string {
 	return r.keeper.Alarm()
 }
 
-func (r *Replica) inReach(s panelist) bool {
+func (r *Replica) inReach(s *panelist) bool {
 	if r.recovery != nil {
 		return s.remembers()
 	}
@@ -194,7 +194,7 @@ func (r *Replica) describeLoss(best disklog.Position) string {
 	}
 	text := fmt.Sprintf("fetching its log from its keepers: at entry %d of %d. These disks are old or empty, as after a restore",
 		best.Index, r.panel.horizon.Floor.Index)
-	if !slices.ContainsFunc(r.panel.panelists, func(s panelist) bool { return !s.broken && s.kept.Compare(best) > 0 }) {
+	if !slices.ContainsFunc(r.panel.panelists, func(s *panelist) bool { return !s.broken && s.kept.Compare(best) > 0 }) {
 		text += ". No keeper in reach has the rest. Have the other keepers started, or start a replica on the newest disk that is left"
 	}
 	return text

@@ -42,8 +42,8 @@ func (r *Replica) needsNoList() bool {
 	return punctual.Len() == len(r.panel.panelists)
 }
 
-func (r *Replica) isUpToDate(s panelist) bool { return !s.owes && r.holdsClaim(s) }
+func (r *Replica) isUpToDate(s *panelist) bool { return !s.owes && r.holdsClaim(s) }
 
-func (r *Replica) hasJustAnswered(s panelist) bool {
+func (r *Replica) hasJustAnswered(s *panelist) bool {
 	return s.answered && !s.broken && r.host.Now()-s.heardAt < timing.PeerDoubt
 }

@@ -32,7 +32,7 @@ func (r *Replica) takeVote(from int, m *pb.Message) bool {
 // makeMandate returns the first entry of this candidate's term, or nil while it cannot show its followers that it is elected.
 func (r *Replica) makeMandate() []byte {
 	t, log := &r.consent, r.log.view()
-	reporters := r.panel.those(func(s panelist) bool { return s.report.Term == t.term })
+	reporters := r.panel.those(func(s *panelist) bool { return s.report.Term == t.term })
 	mandateOf := func(keepers smallset.Set) witness.Mandate {
 		return witness.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Reports: r.reportsOf(keepers)}
 	}

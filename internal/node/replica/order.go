@@ -64,7 +64,7 @@ func (r *Replica) LeaveOut(keeper int, occasion uint64) (done bool, _ error) {
 	out := r.log.lists.UpTo(r.applied).LeftOut().InBoth.Offices
 	// A keeper is there if it has answered since the order last came.
 	isRepeated, lastCame := r.orders.inForce(r.host.Now()).Has(office), r.orders[office]-orderLasts
-	isThere := func(s panelist) bool { return isRepeated && s.remembers() && s.heardAt > lastCame && r.inReach(s) }
+	isThere := func(s *panelist) bool { return isRepeated && s.remembers() && s.heardAt > lastCame && r.inReach(s) }
 	switch {
 	case r.status.Leading && out.Has(office):
 		return true, nil

@@ -17,7 +17,7 @@ import (
 type panel struct {
 	offices   []int         // their indexes in the manifest
 	members   witness.Panel // of each of those offices
-	panelists []panelist
+	panelists []*panelist
 	told      witness.Note // the last that this process made
 	horizon   witness.Horizon
 
@@ -58,7 +58,7 @@ func newPanel(m *federation.Manifest, office int) panel {
 	}
 	p.members = make(witness.Panel, len(p.offices))
 	for place, id := range m.Witnesses(office) {
-		s := panelist{id: id, place: place, office: slices.Index(p.offices, id.Office)}
+		s := &panelist{id: id, place: place, office: slices.Index(p.offices, id.Office)}
 		p.panelists = append(p.panelists, s)
 		p.members[s.office] = p.members[s.office].With(place, true)
 	}
@@ -73,26 +73,26 @@ func (p *panel) hasMajorityIn(office int, keepers smallset.Set) bool {
 }
 
 // those returns the witnesses that pass a test.
-func (p *panel) those(test func(panelist) bool) (witnesses smallset.Set) {
-	for place := range p.panelists {
-		witnesses = witnesses.With(place, test(p.panelists[place]))
+func (p *panel) those(test func(*panelist) bool) (witnesses smallset.Set) {
+	for place, s := range p.panelists {
+		witnesses = witnesses.With(place, test(s))
 	}
 	return witnesses
 }
 
-func (s panelist) hasAnswered() bool { return s.answered }
-func (s panelist) remembers() bool   { return s.answered && s.known }
-func (s panelist) isBlank() bool     { return s.answered && !s.known }
+func (s *panelist) hasAnswered() bool { return s.answered }
+func (s *panelist) remembers() bool   { return s.answered && s.known }
+func (s *panelist) isBlank() bool     { return s.answered && !s.known }
 
 // answersWithin returns a test of whether a witness has kept this process waiting for less than a limit.
-func (r *Replica) answersWithin(limit time.Duration) func(panelist) bool {
+func (r *Replica) answersWithin(limit time.Duration) func(*panelist) bool {
 	now := r.host.Now()
-	return func(s panelist) bool { return !s.owes || now-s.since < limit }
+	return func(s *panelist) bool { return !s.owes || now-s.since < limit }
 }
 
 // expectAnswer notes that a keeper has been sent something.
 func (r *Replica) expectAnswer(place int) {
-	s := &r.panel.panelists[place]
+	s := r.panel.panelists[place]
 	if s.askedAt = r.host.Now(); !s.owes {
 		s.owes, s.since = true, s.askedAt
 	}
@@ -106,9 +106,9 @@ func (r *Replica) ask(s *panelist) {
 
 // askWitnesses asks those that owe an answer, or have never given this process one.
 func (r *Replica) askWitnesses() {
-	for i, s := range r.panel.panelists {
+	for _, s := range r.panel.panelists {
 		if (!s.answered || s.owes) && !r.isLeftBehind() {
-			r.ask(&r.panel.panelists[i])
+			r.ask(s)
 		}
 	}
 }
@@ -118,9 +118,9 @@ func (r *Replica) callWitnesses(after time.Duration) {
 	if r.isLeftBehind() {
 		return
 	}
-	for i, s := range r.panel.panelists {
+	for _, s := range r.panel.panelists {
 		if r.host.Now()-s.askedAt >= after {
-			r.ask(&r.panel.panelists[i])
+			r.ask(s)
 		}
 	}
 }
@@ -135,8 +135,8 @@ func (r *Replica) WitnessDown(id federation.ReplicaID) {
 }
 
 func (p *panel) panelist(id federation.ReplicaID) *panelist {
-	if i := slices.IndexFunc(p.panelists, func(s panelist) bool { return s.id == id }); i >= 0 {
-		return &p.panelists[i]
+	if i := slices.IndexFunc(p.panelists, func(s *panelist) bool { return s.id == id }); i >= 0 {
+		return p.panelists[i]
 	}
 	return nil
 }

@@ -57,7 +57,19 @@ func (r *Replica) Flush() {
 	if err := r.readErr.Load(); err != nil {
 		r.fail(*err)
 	}
-	r.guard(r.flush)
+	// Most turns are a voter's, or for a copy. What only the time makes due waits for the next heartbeat.
+	if r.settled && r.status.Ready && !r.status.Retired {
+		r.guard(r.flushFiles)
+	} else {
+		r.guard(r.flush)
+	}
+	r.settled = !r.turnAsked
+}
+
+// flushFiles starts the writes that have nothing to do with Raft.
+func (r *Replica) flushFiles() {
+	r.writeLastEffects()
+	r.keeper.Flush()
 }
 
 func (r *Replica) flush() {
@@ -83,10 +95,9 @@ func (r *Replica) flush() {
 		}
 	}
 	r.log.Release(r.applied)
-	r.writeLastEffects()
 	r.timeQuorum()
 	r.reopenIfBehind()
-	r.keeper.Flush()
+	r.flushFiles()
 }
 
 // handleReady passes on Raft's messages. With asynchronous storage, Raft holds

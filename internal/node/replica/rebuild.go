@@ -97,7 +97,7 @@ func (r *Replica) rebuildIfBehind(best disklog.Position) {
 // isLedElsewhere reports whether a missing peer seems to lead the office, with a twin of one that has answered.
 // Taking the office from those two would be safe, but would only stop a majority that is at work.
 func (r *Replica) isLedElsewhere() bool {
-	hearing := r.panel.those(func(s panelist) bool { return s.hearsLeader && r.hasAnsweredLately(s) })
+	hearing := r.panel.those(func(s *panelist) bool { return s.hearsLeader && r.hasAnsweredLately(s) })
 	for office := range r.panel.members {
 		if r.panel.hasMajorityIn(office, hearing) {
 			return len(r.unanswered()) > 0
@@ -224,7 +224,7 @@ func (r *Replica) openPiece(piece keeper.Piece) (entries []*pb.Entry, end chain.
 func (r *Replica) giveUpNotesBeyond(best disklog.Position) {
 	b, p := &r.rebuild, &r.panel
 	for i := range p.panelists {
-		if s := &p.panelists[i]; s.reached.Compare(best) > 0 {
+		if s := p.panelists[i]; s.reached.Compare(best) > 0 {
 			s.answered, s.known, s.reached = false, false, witness.Note{}
 			s.ignoredUntil = r.host.Now() + backOff(giveUpAfter, b.givenUp, 3)
 		}

@@ -280,11 +280,11 @@ func (r *Replica) hasLostMajority() bool {
 // One that was set up anew by init does not know that. But an office writes its first list only once each keeper office holds a
 // claim. So after a loss, and with a log that has a list, a keeper office in which nobody knows of any claim counts as blank too.
 func (r *Replica) blankKeepers() smallset.Set {
-	blank := r.panel.those(panelist.isBlank)
+	blank := r.panel.those((*panelist).isBlank)
 	if r.recovery == nil || !r.hasLostMajority() || !r.recovery.answers[r.best()].leftOut.HasList {
 		return blank
 	}
-	answered, claimed := r.panel.those(panelist.hasAnswered), r.panel.those(func(s panelist) bool { return s.knowsAClaim })
+	answered, claimed := r.panel.those((*panelist).hasAnswered), r.panel.those(func(s *panelist) bool { return s.knowsAClaim })
 	for _, office := range r.panel.members {
 		if office&claimed == 0 {
 			blank |= office & answered
@@ -322,7 +322,7 @@ func (r *Replica) needsWitnesses() bool {
 func (r *Replica) hasReadWitnesses() bool {
 	rule := r.rule()
 	rule.LeftOut = r.recovery.answers[r.best()].leftOut
-	answered, allReplicas := r.panel.those(panelist.hasAnswered), len(r.unanswered()) == 0
+	answered, allReplicas := r.panel.those((*panelist).hasAnswered), len(r.unanswered()) == 0
 	if r.hasLostMajority() {
 		// It is not enough that nobody knows more. A keeper that has lost its disks too may have been the only one to hold an entry.
 		rule.Blank = r.blankKeepers()

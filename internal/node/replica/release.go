@@ -35,7 +35,7 @@ func (r *Replica) withOtherReleases(trouble string) string {
 
 // orderAdvice ends a text about keepers that are in the way of a start. One that runs another release is not gone.
 func (r *Replica) orderAdvice() string {
-	runsOtherRelease := slices.ContainsFunc(r.panel.panelists, func(s panelist) bool { return r.otherRelease[s.id] })
+	runsOtherRelease := slices.ContainsFunc(r.panel.panelists, func(s *panelist) bool { return r.otherRelease[s.id] })
 	if runsOtherRelease || len(r.panel.offices) == 1 {
 		return ""
 	}

@@ -174,6 +174,7 @@ type Replica struct {
 
 	responses     []*pb.Message // to the write that has just ended
 	toApply       []*pb.Message // Raft's orders to apply entries
+	settled       bool          // nothing has happened since a turn left nothing to do
 	turnAsked     bool          // to go on with them
 	examinations  examinations
 	applied       uint64

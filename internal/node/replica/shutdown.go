@@ -28,7 +28,7 @@ func (r *Replica) writeCleanShutdown() error {
 
 // followsCleanShutdown reports whether all disks are of one clean shutdown, and the office has not gone on since.
 func (r *Replica) followsCleanShutdown() bool {
-	restart := witness.Restart{LogTerm: r.recovery.goal.Term, ClaimedTerm: r.panel.horizon.Term, Remembering: r.panel.those(panelist.remembers)}
+	restart := witness.Restart{LogTerm: r.recovery.goal.Term, ClaimedTerm: r.panel.horizon.Term, Remembering: r.panel.those((*panelist).remembers)}
 	for _, a := range r.recovery.answers {
 		if a == nil {
 			return false

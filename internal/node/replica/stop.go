@@ -18,11 +18,12 @@ func must(err error) {
 }
 
 // guard runs fn unless the replica has stopped, and stops it if Raft gives up.
-// Any other panic is a bug, and goes on.
+// Any other panic is a bug, and goes on. The next [Replica.Flush] looks at whatever fn has changed.
 func (r *Replica) guard(fn func()) {
 	if r.err != nil || r.superseded {
 		return
 	}
+	r.settled = false
 	defer func() {
 		switch p := recover().(type) {
 		case nil:

@@ -107,10 +107,10 @@ func (r *Replica) quickestQuorum(depth witness.Depth) (quorum smallset.Set) {
 
 // slowestOf returns how long the last of some keepers is likely to take over a note.
 func (r *Replica) slowestOf(keepers smallset.Set) (longest time.Duration) {
-	for i := range r.panel.panelists {
-		switch s := &r.panel.panelists[i]; {
+	for i, s := range r.panel.panelists {
+		switch {
 		case !keepers.Has(i):
-		case s.broken || !s.answered || !r.answersWithin(timing.WitnessSilence)(*s):
+		case s.broken || !s.answered || !r.answersWithin(timing.WitnessSilence)(s):
 			return math.MaxInt64
 		case s.holds.Compare(r.feeder.Goal(i).Note.Position) < 0:
 			longest = max(longest, s.took+r.feeder.Stalled(i))
@@ -162,7 +162,7 @@ func (r *Replica) tellAll() {
 func (r *Replica) remindWitnesses() {
 	p, now := &r.panel, r.host.Now()
 	isBehind := func(place int, goal keeper.Goal) bool {
-		s := &p.panelists[place]
+		s := p.panelists[place]
 		return s.holds.Compare(goal.Note.Position) < 0 || goal.WantsReport && !s.hasReported(goal.Note)
 	}
 	must(r.feeder.Poll(isBehind, now < r.handover.busyUntil))
@@ -173,9 +173,9 @@ func (r *Replica) remindWitnesses() {
 	if r.telling.batched > 0 && now-r.telling.batchedAt >= lag {
 		r.tellTheRest()
 	}
-	for i, s := range p.panelists {
+	for _, s := range p.panelists {
 		if (!s.answered || s.owes) && s.askedAt < now {
-			r.ask(&p.panelists[i])
+			r.ask(s)
 		}
 	}
 }
