@@ -16,11 +16,8 @@ const (
 	loadWindow = 250 * time.Millisecond
 	// headroom is how many processors a replica takes for each that it keeps busy.
 	headroom = 3
-	// After each ordinary system call, Go's monitor thread wakes every 20 µs for as long as anything runs.
-	// So a replica with one processor lets each sleep last up to calmSlack longer. With more it
-	// keeps the kernel's usualSlack, since they sleep for microseconds as they take work from each other.
-	calmSlack  = time.Millisecond
-	usualSlack = 50 * time.Microsecond
+	// A replica is calm while it would take fewer than leastBusy by that rule, and then makes do with one.
+	leastBusy = 3
 )
 
 // processors suits the Go scheduler to the load. Each processor more than a replica
@@ -29,8 +26,9 @@ const (
 type processors struct {
 	taken, most int
 	since, cpu  time.Duration // the window's start, and the CPU time used before it
-	spare       bool          // it has one more than it has taken
+	spare       bool          // it has a second, which takes no jobs
 	heap        *heapRoom
+	monitor     *monitor
 }
 
 // newProcessors leaves the scheduler alone if the operator has set GOMAXPROCS, which gives a
@@ -40,8 +38,7 @@ func newProcessors() processors {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return processors{heap: newHeapRoom()}
 	}
-	self.SetTimerSlack(calmSlack)
-	return processors{taken: 1, most: runtime.GOMAXPROCS(1), heap: newHeapRoom()}
+	return processors{taken: 1, most: runtime.GOMAXPROCS(1), heap: newHeapRoom(), monitor: new(monitor)}
 }
 
 // start opens a window, so that the work of starting up is not counted.
@@ -52,40 +49,42 @@ func (p *processors) fit(now time.Duration) {
 	if p.heap != nil {
 		p.heap.fit(now)
 	}
-	if p.taken == p.most || now-p.since < loadWindow {
-		return
+	if p.most > 0 && now-p.since >= loadWindow {
+		p.endWindow(now)
 	}
+	p.monitor.exemptThread()
+}
+
+func (p *processors) endWindow(now time.Duration) {
 	before := *p
 	p.start(now)
-	if needed := 1 + int(headroom*(p.cpu-before.cpu)/(now-before.since)); needed > p.taken {
-		if p.taken == 1 {
-			self.SetTimerSlack(usualSlack)
-		}
+	window := now - before.since
+	needed := 1 + int(headroom*(p.cpu-before.cpu)/window)
+	if needed >= leastBusy && min(needed, p.most) > p.taken {
 		p.taken, p.spare = min(needed, p.most), false
 		runtime.GOMAXPROCS(p.taken)
 	}
+	p.monitor.fit(needed < leastBusy, window)
 }
 
 // forJobs returns how many jobs may run at once.
 func (p *processors) forJobs() int {
 	if p.spare {
-		return p.taken
+		return 1
 	}
 	return runtime.GOMAXPROCS(0)
 }
 
-// keepSpare gives a small replica one more processor while long jobs have its own. Go would leave
-// each message unread for up to 10 ms behind them, and an entry waits for several in a row.
-// A larger replica has headroom, and each change would stop all that it runs.
+// keepSpare gives a replica a second processor while long jobs have its only one. Go would
+// leave each message unread for 10 ms or more behind them, and an entry waits for several in a row.
 func (p *processors) keepSpare(wanted bool) {
-	isSmall := p.taken < min(headroom, p.most)
-	if !isSmall || wanted == p.spare {
+	if p.taken != 1 || p.most == 1 || wanted == p.spare {
 		return
 	}
 	if p.spare = wanted; wanted {
-		runtime.GOMAXPROCS(p.taken + 1)
+		runtime.GOMAXPROCS(2)
 	} else {
-		runtime.GOMAXPROCS(p.taken)
+		runtime.GOMAXPROCS(1)
 	}
 }
 

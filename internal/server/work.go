@@ -6,6 +6,18 @@ import (
 )
 
 func (t *turns) Work(work, done func()) {
+	var took time.Duration
+	t.runAside(func() {
+		began := t.Now()
+		work()
+		took = t.Now() - began
+	}, func() {
+		t.processors.monitor.noteWork(took)
+		done()
+	})
+}
+
+func (t *turns) runAside(work, done func()) {
 	t.working.Add(1)
 	t.crew.Go(func() {
 		defer t.working.Done()
@@ -59,7 +71,7 @@ func (t *turns) startJobs() {
 		next := t.jobs.take()
 		t.computing++
 		t.jobWaits.observe(t.began - next.asked)
-		t.Work(func() {
+		t.runAside(func() {
 			// Go runs the newest goroutine first. The turn's writes to the disk and to peers
 			// must start before the job, or a replica with one processor does them after it.
 			runtime.Gosched()

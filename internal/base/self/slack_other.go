@@ -6,3 +6,6 @@ import "time"
 
 // SetTimerSlack does nothing, since only Linux has that setting.
 func SetTimerSlack(time.Duration) {}
+
+// SetOwnTimerSlack does nothing either.
+func SetOwnTimerSlack(time.Duration) {}
