@@ -35,6 +35,7 @@ type processors struct {
 // replica its cores from the start, or caps them. It is unset by default, since idle processors
 // cost CPU. Set it to cap a replica that shares its machine. See journal/transport.md.
 func newProcessors() processors {
+	go self.GatherProgram()
 	if os.Getenv("GOMAXPROCS") != "" {
 		return processors{heap: newHeapRoom()}
 	}

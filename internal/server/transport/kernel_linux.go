@@ -37,15 +37,19 @@ func unreachable(conn net.Conn, d time.Duration) (lost bool) {
 	return lost
 }
 
-// jammed reports whether the kernel has sent the same bytes to conn again and again, in packets that could be shorter.
-// It also returns the round trip.
-func jammed(conn net.Conn) (is bool, roundTrip time.Duration) {
+// pathOf asks the kernel how the packets of conn fare.
+func pathOf(conn net.Conn) (p pathState) {
+	p.inUse = true // unless it says otherwise
 	WithSocket(conn, func(fd int) {
 		if info, err := tcpInfo(fd); err == nil {
-			is, roundTrip = info.Retransmits >= jamTimeouts && info.Snd_mss > narrowSegment, time.Duration(info.Rtt)*time.Microsecond
+			p = pathState{
+				inUse:     info.Unacked > 0 || info.Notsent_bytes > 0,
+				jammed:    info.Retransmits >= jamTimeouts && info.Snd_mss > narrowSegment,
+				roundTrip: time.Duration(info.Rtt) * time.Microsecond,
+			}
 		}
 	})
-	return is, roundTrip
+	return p
 }
 
 // overdue reports whether something that was sent to conn should have been acknowledged by now, given when its

@@ -20,7 +20,7 @@ func DelayAcks(*net.TCPListener) {}
 
 func unreachable(net.Conn, time.Duration) bool { return false }
 
-func jammed(net.Conn) (bool, time.Duration) { return false, 0 }
+func pathOf(net.Conn) pathState { return pathState{} }
 
 func overdue(net.Conn, [2]time.Time) bool { return false }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"time"
 
 	"referendum/internal/timing"
 )
@@ -24,21 +25,34 @@ type narrowly struct{}
 
 var errJammed = errors.New("the path seems to lose long packets, so this link now sends shorter ones")
 
+// A pathState is what the kernel knows of a connection's way out.
+type pathState struct {
+	inUse     bool // some bytes have not been acknowledged
+	jammed    bool // it has sent them again and again, in packets that could be shorter
+	roundTrip time.Duration
+}
+
 // checkPath tries a narrow connection in place of a jammed one. It does so only once, and briefly,
 // or the end of every outage would pass for such a path.
 func (l *link) checkPath(c *peerConn) {
 	if c.long == nil { // within an office a jam breaks the link, and a leader with such a path is better replaced
 		return
 	}
-	is, roundTrip := jammed(c.tls.NetConn())
+	if !c.used.Swap(false) { // most links are idle, and cannot be jammed
+		return
+	}
+	path := pathOf(c.tls.NetConn())
+	if path.inUse {
+		c.used.Store(true)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c.doubted = c.doubted && is; !is || c.doubted || l.dialling {
+	if c.doubted = c.doubted && path.jammed; !path.jammed || c.doubted || l.dialling {
 		return
 	}
 	c.doubted, l.dialling = true, true
 	l.peers.spawn(func() {
-		conn, err := l.open(context.WithValue(l.peers.ctx, narrowly{}, true), timing.NarrowDialLimit+3*roundTrip)
+		conn, err := l.open(context.WithValue(l.peers.ctx, narrowly{}, true), timing.NarrowDialLimit+3*path.roundTrip)
 		if err == nil {
 			c.fail(errJammed)
 			<-c.ended

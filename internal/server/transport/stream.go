@@ -41,6 +41,7 @@ type stream struct {
 	limit int                   // of the bytes that wait
 	stall time.Duration         // the time in which it must take a record
 	cause atomic.Pointer[error] // of the first failure
+	used  atomic.Bool           // it is set before and after each write, for whoever watches the path
 
 	mu             sync.Mutex
 	queued         []parcel // since the last Flush
@@ -144,7 +145,9 @@ func (r records) Write(p []byte) (sent int, err error) {
 	for sent < len(p) && err == nil {
 		_ = r.tls.SetWriteDeadline(time.Now().Add(r.stall)) // the write meets the same error
 		var n int
+		r.used.Store(true)
 		n, err = r.tls.Write(p[sent:min(len(p), sent+recordSize)])
+		r.used.Store(true)
 		sent += n
 	}
 	return sent, err

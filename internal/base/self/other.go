@@ -9,3 +9,6 @@ func SetTimerSlack(time.Duration) {}
 
 // SetOwnTimerSlack does nothing either.
 func SetOwnTimerSlack(time.Duration) {}
+
+// GatherProgram does nothing either.
+func GatherProgram() {}
