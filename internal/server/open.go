@@ -1,9 +1,6 @@
 package server
 
 import (
-	"os"
-	"runtime"
-	"slices"
 	"time"
 
 	"referendum/internal/node/annex"
@@ -25,22 +22,8 @@ func openOffice(h host.Host, dir *setup.Directory) (node, error) {
 	if t, ok := h.(*turns); ok {
 		config.Timed = func(step replica.Step, d time.Duration) { t.entrySteps[step].observe(d) }
 	}
-	if hasLargeFile(dir.DataDir()) { // no turn fits the processors to the load until it has been read
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(allProcessors))
-	}
 	n, err := office.Open(config)
 	return replicaNode{n}, err
-}
-
-// allProcessors is how many the process was given.
-var allProcessors = runtime.GOMAXPROCS(0)
-
-func hasLargeFile(dir string) bool {
-	files, _ := os.ReadDir(dir) // opening the replica reports any failure
-	return slices.ContainsFunc(files, func(file os.DirEntry) bool {
-		info, err := file.Info()
-		return err == nil && info.Size() >= disklog.LargeFile
-	})
 }
 
 // A replicaNode has the state from which to answer an enquiry at once.

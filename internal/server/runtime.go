@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"referendum/internal/base/self"
+	"referendum/internal/officials/setup"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	headroom = 3
 	// A replica is calm while it would take fewer than leastBusy by that rule, and then makes do with one.
 	leastBusy = 3
+	// largeData is the size of the files that take one processor about half a second at a start.
+	largeData = 1 << 30
 )
 
 // processors suits the Go scheduler to the load. Each processor more than a replica
@@ -34,12 +37,25 @@ type processors struct {
 // newProcessors leaves the scheduler alone if the operator has set GOMAXPROCS, which gives a
 // replica its cores from the start, or caps them. It is unset by default, since idle processors
 // cost CPU. Set it to cap a replica that shares its machine. See journal/transport.md.
-func newProcessors() processors {
+//
+// A replica with large files has its cores from the start too, since no turn comes until it has read them.
+func newProcessors(dir string) processors {
 	go self.GatherProgram()
-	if os.Getenv("GOMAXPROCS") != "" {
+	if os.Getenv("GOMAXPROCS") != "" || dataSize(dir) >= largeData {
 		return processors{heap: newHeapRoom()}
 	}
 	return processors{taken: 1, most: runtime.GOMAXPROCS(1), heap: newHeapRoom(), monitor: new(monitor)}
+}
+
+// dataSize returns how many bytes the files of the replica in a directory have.
+func dataSize(dir string) (size int64) {
+	files, _ := os.ReadDir((&setup.Directory{Path: dir}).DataDir()) // opening the replica reports any failure
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
 }
 
 // start opens a window, so that the work of starting up is not counted.

@@ -87,7 +87,7 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 	cores := runtime.GOMAXPROCS(0)
 	var processors processors
 	if !options.SharedProcess {
-		processors = newProcessors() // before the first collection starts a worker for every core
+		processors = newProcessors(options.Dir) // before the first collection starts a worker for every core
 	}
 	dir, err := setup.Open(options.Dir)
 	if err != nil {

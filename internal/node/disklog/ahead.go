@@ -3,12 +3,13 @@ package disklog
 import (
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 )
 
 const (
-	// LargeFile is the size from which several processors read a file sooner than one.
-	LargeFile = 64 << 20
+	// Reading ahead takes twice the CPU, since its blocks overflow the caches. So it needs a large file and enough processors.
+	largeFile, enoughProcessors = 64 << 20, 3
 
 	blockSize   = 1 << 20
 	blocksAhead = 8
@@ -24,7 +25,7 @@ func (f *RecordFile) Skim(see func(payload []byte, at Place) error) (end int64, 
 		reused, err = s.Next(reused)
 		return reused, err
 	}
-	if _, isReal := f.file.(*osFile); isReal && f.labelled && f.size >= LargeFile {
+	if _, isReal := f.file.(*osFile); isReal && f.labelled && f.size >= largeFile && runtime.GOMAXPROCS(0) >= enoughProcessors {
 		next = newReadAhead(f.file, f.Start(), f.size, blockSize).next
 	}
 	for end = f.Start(); ; {
