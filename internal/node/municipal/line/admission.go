@@ -30,8 +30,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
 	}
 	slow := l.prospects.holdsUp(v)
-	overloaded := l.ledger.breadth.Large && !l.calm() // its doors are turning voters away, or were just now
-	v.lodges = a.Lodges || slow || overloaded
+	v.lodges = a.Lodges || slow
 	l.remember(v)
 	l.stays[at], l.stale = v, true
 	l.giveUpEarlier(v)
