@@ -21,7 +21,7 @@ const (
 	usualPercent = 100
 	// Garbage takes a heap no further than fullHeap, unless that leaves less than leastRoom. What a city keeps
 	// of its ballots has few pointers, so a collection costs it little. See journal/ten-million.md.
-	fullHeap, leastRoom = 1536 << 20, 256 << 20
+	fullHeap, leastRoom = 1280 << 20, 256 << 20
 )
 
 // heapRoom suits the collector to the load. A handshake leaves some 50 KB of garbage and

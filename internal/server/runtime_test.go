@@ -21,7 +21,7 @@ func TestABusyReplicaTakesMoreProcessorsAndKeepsThem(t *testing.T) {
 }
 
 func TestOnlyABusyServerLetsGarbagePileUp(t *testing.T) {
-	for _, c := range []struct{ room, live, want int }{{1 << 20, 0, 100}, {1 << 20, 8 << 20, 100}, {400 << 20, 50 << 20, 800}, {400 << 20, 512 << 20, 100}, {400 << 20, 1 << 30, 50}, {400 << 20, 2 << 30, 12}} {
+	for _, c := range []struct{ room, live, want int }{{1 << 20, 0, 100}, {1 << 20, 8 << 20, 100}, {400 << 20, 50 << 20, 800}, {400 << 20, 512 << 20, 100}, {400 << 20, 1 << 30, 25}, {400 << 20, 2 << 30, 12}} {
 		if got := percentFor(float64(c.room), uint64(c.live)); got != c.want {
 			t.Errorf("%+v gave %d", c, got)
 		}
