@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"referendum/api"
@@ -69,7 +70,8 @@ func (c *listCmd) Run(ctx context.Context) error {
 		err = durable.Create(c.Out, durable.Secret, func(w io.Writer) error { return write(spreadsheet.NewMarkedWriter(w)) })
 	}
 	if err == nil {
-		fmt.Fprintf(os.Stderr, "%s in %s: %d of the %d residents of %s.\n", c.Who, c.Referendum, len(listed), len(residents), c.Office)
+		asked := slices.DeleteFunc(parts, func(part clerk.Part) bool { return part == clerk.NoVote })
+		fmt.Fprintf(os.Stderr, "%s in %s: %d of the %d residents of %s.\n", c.Who, c.Referendum, len(listed), len(asked), c.Office)
 	}
 	return err
 }
