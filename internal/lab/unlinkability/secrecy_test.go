@@ -13,6 +13,8 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/disklog"
 	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
 	"referendum/voter"
 )
 
@@ -66,11 +68,22 @@ func (v *village) expectHidden(t *testing.T, what string, ballots []record.Ballo
 	}
 }
 
+// withEnvelopesOpened returns a log, followed by the ballot of each envelope that has its cipher behind it there.
+func (v *village) withEnvelopesOpened(log []byte) []byte {
+	all, size := slices.Clone(log), shuffle.EnvelopeSize(v.Manifest, 0)
+	for rest := log; len(rest) >= size+len(sig.Cipher{}); rest = rest[1:] {
+		if ballot, opens := record.OpenEnvelope(v.Manifest, office, 0, rest[:size], sig.Cipher(rest[size:])); opens {
+			all = append(all, ballot...)
+		}
+	}
+	return all
+}
+
 // The office's disks have every ballot, and so has the public record after the close.
 func TestAUnanimousBatchAndTheRunningCountStayHidden(t *testing.T) {
 	v := newVillage(yes, setting{})
 	v.Run(5 * time.Minute)
-	ballots, disk := v.saved(), v.Offices[office][2].Disk.Bytes(disklog.EffectsFile)
+	ballots, disk := v.saved(), v.withEnvelopesOpened(v.Offices[office][2].Disk.Bytes(disklog.LogFile))
 	if slices.ContainsFunc(ballots, func(b record.Ballot) bool { return !bytes.Contains(disk, []byte(b.Encrypted)) }) {
 		t.Fatal("a follower lacks a ballot")
 	}
