@@ -2,6 +2,7 @@ package canvass_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/csv"
 	"fmt"
 	"os"
@@ -166,29 +167,35 @@ func readItaly(name string) (rows []map[string]string) {
 
 func number(text string) uint64 { return must.Get(strconv.ParseUint(text, 10, 64)) }
 
-// italy has the towns' true electorates, and no keys behind them.
-func italy(provinces, towns []map[string]string) *federationtest.Federation {
-	spec := federationtest.Spec{Offices: []federationtest.Office{{ID: "IT"}}, Referenda: []federation.DraftReferendum{{ID: "justice", Options: []string{"yes", "no"}}}}
-	for _, p := range provinces {
-		if region := "R" + p["region_id"]; !slices.ContainsFunc(spec.Offices, func(o federationtest.Office) bool { return o.ID == region }) {
-			spec.Offices = append(spec.Offices, federationtest.Office{ID: region, Parent: "IT"})
+// italy has the towns first, with their true electorates. No secret stands behind its keys, and it is never frozen.
+func italy(provinces, towns []map[string]string) *federation.Draft {
+	spec := federationtest.Flat(1)
+	spec.Referenda = []federation.DraftReferendum{{ID: "justice", Options: []string{"yes", "no"}}}
+	draft := federationtest.New(spec).Draft
+	municipal, top := draft.Offices[0], draft.Offices[1]
+	draft.Offices = nil
+	add := func(o federation.DraftOffice, id, parent string) {
+		o.ID, o.Parent, o.Replicas = id, parent, nil
+		for replica := range 3 {
+			address := fmt.Sprintf("replica%d.%s.invalid:7100", replica, id)
+			o.Replicas = append(o.Replicas, federation.Replica{Address: address, Key: sha256.Sum256([]byte(address))})
 		}
-		spec.Offices = append(spec.Offices, federationtest.Office{ID: "P" + p["province_id"], Parent: "R" + p["region_id"]})
+		draft.Offices = append(draft.Offices, o)
 	}
-	above := len(spec.Offices)
 	for _, town := range towns {
-		spec.Offices = append(spec.Offices, federationtest.Office{ID: town["id"], Parent: "P" + town["province_id"], Voters: 1})
+		municipal.Name, municipal.RollSize = town["name"], int(number(town["electorate"]))
+		add(municipal, town["id"], "P"+town["province_id"])
 	}
-	f := federationtest.New(spec)
-	for i, town := range towns {
-		f.Draft.Offices[above+i].Name, f.Draft.Offices[above+i].RollSize = town["name"], int(number(town["electorate"]))
+	regions := map[string]bool{}
+	for _, p := range provinces {
+		region := "R" + p["region_id"]
+		if add(top, "P"+p["province_id"], region); !regions[region] {
+			regions[region] = true
+			add(top, region, top.ID)
+		}
 	}
-	refreeze(f)
-	return f
-}
-
-func refreeze(f *federationtest.Federation) {
-	f.Manifest = must.Get(federation.ParseManifest(must.Get(f.Draft.Freeze(f.Organiser))))
+	add(top, top.ID, "")
+	return &draft
 }
 
 func italianSheet(towns []map[string]string) string {
@@ -203,13 +210,14 @@ func italianSheet(towns []map[string]string) string {
 func TestItalysTownsGiveTheMinistrysProvinces(t *testing.T) {
 	t.Parallel()
 	provinces, towns := readItaly("provinces"), readItaly("municipalities")
-	f, registered := italy(provinces, towns), map[string]uint64{}
+	draft, registered := italy(provinces, towns), map[string]uint64{}
+	m := must.Get(draft.Outline())
 	for _, town := range towns {
 		for _, column := range []string{"yes", "no", "blank", "invalid", "contested"} {
 			registered[town["id"]] += number(town[column])
 		}
 	}
-	refusal := fmt.Sprint(newOffices(f.Manifest, registered).enter(t, italianSheet(towns), false))
+	refusal := fmt.Sprint(newOffices(m, registered).enter(t, italianSheet(towns), false))
 	for pattern, want := range map[string]int{
 		`SASSARI.* 0 ballots were received, but .* add up to 57523`:            1,
 		`GIANO VETUSTO.* 259 ballots were received, but the electorate is 255`: 1,
@@ -222,32 +230,32 @@ func TestItalysTownsGiveTheMinistrysProvinces(t *testing.T) {
 		}
 	}
 
-	for _, town := range towns {
+	for i, town := range towns {
 		ballots := registered[town["id"]]
 		town["ballots"] = fmt.Sprint(ballots)
-		f.Draft.Offices[f.Office(town["id"])].Reserve = max(int(ballots)-int(number(town["electorate"])), 0)
-		if ballots < uint64(f.Manifest.PaperFloor) {
+		draft.Offices[i].Reserve = max(int(ballots)-int(number(town["electorate"])), 0)
+		if ballots < uint64(m.PaperFloor) {
 			town["host"] = towns[slices.IndexFunc(towns, func(other map[string]string) bool { return other["province_id"] == town["province_id"] })]["id"]
 		}
 	}
-	refreeze(f)
-	o := newOffices(f.Manifest, registered)
+	m = must.Get(draft.Outline())
+	o := newOffices(m, registered)
 	if err := o.enter(t, italianSheet(towns), false); err != nil {
 		t.Fatal(err)
 	}
-	sums := o.books[f.Manifest.Top].Canvass().Sums
+	sums := o.books[m.Top].Canvass().Sums
 	for _, p := range provinces {
-		office := f.Office("P" + p["province_id"])
+		office, _ := m.OfficeIndex("P" + p["province_id"])
 		for _, s := range []record.PaperSum{sums[office], o.books[office].Canvass().Sums[office]} {
-			got := fmt.Sprint(f.Manifest.Electorate(office, 0), s.Turnout(), s.Options[0], s.Options[1], s.Blank, s.Invalid, s.Contested)
+			got := fmt.Sprint(m.Electorate(office, 0), s.Turnout(), s.Options[0], s.Options[1], s.Blank, s.Invalid, s.Contested)
 			want := strings.Join([]string{p["electorate"], p["ballots"], p["yes"], p["no"], p["blank"], p["invalid"], p["contested"]}, " ")
 			if stale := p["name"] == "PISA" || p["name"] == "SASSARI"; (got != want) != stale {
 				t.Errorf("%s has %s, and the ministry %s", p["name"], got, want)
 			}
 		}
 	}
-	nobodyOnline := &record.Seal{Office: f.Manifest.Top, Electorate: 45_944_473, Tally: record.NewTally(f.Manifest, 0)}
-	c, err := o.books[f.Manifest.Top].Certify(&record.SignedSeal{Seal: nobodyOnline}, "")
+	nobodyOnline := &record.Seal{Office: m.Top, Electorate: 45_944_473, Tally: record.NewTally(m, 0)}
+	c, err := o.books[m.Top].Certify(&record.SignedSeal{Seal: nobodyOnline}, "")
 	if err != nil || c.Size != 7895 || c.Outcome != "outvoted" || !slices.Equal(c.Count.Options, []uint64{12_448_216, 14_461_375}) {
 		t.Errorf("the certificate is %+v: %v", c, err)
 	}
