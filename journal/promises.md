@@ -463,6 +463,7 @@ Only their author has checked these.
 | --- | --- |
 | `results.TestAnOutcomeIsToldAsItIs`, "too little paper to matter" | The outcome is now provisional and not binding, until it is certified |
 | The rows of CSV in that test, in `results.TestWhatIsNotSealedHasNoCountInAnyFormat` and in `web.TestARecordHasAllThatIsToBeCertified` | They have the new columns at their end |
+| `TestElectionDay` | Its NIST report is partial, since its paper ballots are not returned |
 | `results.TestManyReadersCostAReplicaOneRequest` | Each replica may also be asked once for its paper total |
 | `federation.TestAManifestThatUsesAReservedListIsRefused` | The list of groups is no longer reserved |
 | `audit.TestDownloadResumesAfterACutAtAnyPoint` | `paper` may be fetched again, like the other lists that grow |

@@ -61,7 +61,7 @@ func TestElectionDay(t *testing.T) {
 		`SOUTH: voting was extended until .*District Court`, "PASSED")
 	v.expect(v.run("referendum results rail --office SOUTH"), `Voting was extended here until .*District Court`)
 	v.expect(v.run("referendum results --archive archive --format record --language it"), `(?s)Proroghe.*\(SOUTH\).*District Court.*Certifichiamo`)
-	v.expect(v.run("referendum results --all --format nist"), `"Status":"unofficial-complete"`)
+	v.expect(v.run("referendum results --all --format nist"), `"Status":"unofficial-partial"`) // the paper is not returned yet
 	v.expect(v.run("referendum monitor --format json"), `"headline":"Voting has closed, and every total is out"`)
 	v.expect(v.follow(day, "List residents by name"), fmt.Sprintf("%d of the 60 residents", saved))
 	v.expect(v.run("cat voted.csv"), "0000003,Anna Rossi") // who voted with a letter of the reserve
