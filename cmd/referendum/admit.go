@@ -24,15 +24,10 @@ type reinstateCmd struct {
 }
 
 func (c *reinstateCmd) Run(ctx context.Context) error {
-	d, err := c.open(c.Resident)
-	if err != nil {
-		return err
-	}
-	defer d.client.Close()
-	row, standing, err := d.find(ctx, c.Resident)
-	if err != nil {
-		return err
-	}
+	return c.withResident(ctx, c.Resident, func(d *desk, row clerk.Row, standing clerk.Standing) error { return c.undo(ctx, d, row, standing) })
+}
+
+func (c *reinstateCmd) undo(ctx context.Context, d *desk, row clerk.Row, standing clerk.Standing) error {
 	order, err := standing.Reinstatement(d.client.Manifest(), d.office)
 	if err != nil {
 		return fmt.Errorf("resident %v: %w", row, err)

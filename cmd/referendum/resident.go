@@ -52,14 +52,22 @@ func (d *desk) look(ctx context.Context, row clerk.Row) (clerk.Standing, error) 
 	return clerk.Look(ctx, d.client, d.office, row.Key)
 }
 
-// find looks up a resident by id.
-func (d *desk) find(ctx context.Context, id string) (clerk.Row, clerk.Standing, error) {
+// withResident opens the desk for one resident, who is given by id.
+func (f *deskFlags) withResident(ctx context.Context, id string, use func(*desk, clerk.Row, clerk.Standing) error) error {
+	d, err := f.open(id)
+	if err != nil {
+		return err
+	}
+	defer d.client.Close()
 	row, err := d.book.Find(id)
 	if err != nil {
-		return row, clerk.Standing{}, err
+		return err
 	}
 	standing, err := d.look(ctx, row)
-	return row, standing, err
+	if err != nil {
+		return err
+	}
+	return use(d, row, standing)
 }
 
 // closed returns the office's referenda whose closing times, online and on paper, have come.
@@ -79,15 +87,10 @@ type votedCmd struct {
 }
 
 func (c *votedCmd) Run(ctx context.Context) error {
-	d, err := c.open(c.Resident)
-	if err != nil {
-		return err
-	}
-	defer d.client.Close()
-	row, standing, err := d.find(ctx, c.Resident)
-	if err != nil {
-		return err
-	}
+	return c.withResident(ctx, c.Resident, c.print)
+}
+
+func (c *votedCmd) print(d *desk, row clerk.Row, standing clerk.Standing) error {
 	fmt.Fprintf(stdout, "Resident %v, of %s\n", row, c.Office)
 	m := d.client.Manifest()
 	for _, referendum := range m.Offices[d.office].Referenda {

@@ -17,6 +17,7 @@ import (
 	"referendum/internal/lab/cores"
 	"referendum/internal/lab/livetest"
 	"referendum/internal/officials/setup"
+	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/sig"
 )
@@ -93,6 +94,25 @@ func TestNobodyCountsTwiceAtARealDesk(t *testing.T) {
 	}
 	v.expect(v.run("referendum archive archive\nreferendum audit archive"), fmt.Sprintf("from %d tokens", floor+racers-paper), "after the close: 5 registered for paper", "PASSED")
 	v.expect(v.run("referendum list paper --office M0 --referendum rail --archive archive"), fmt.Sprintf(": %d of the", paper+late))
+}
+
+func TestAVoterWhoseHeldBallotWasWithdrawnByMistakeVotesAgain(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	f, dir := livetest.StartVillage(t, withLatePaper()), t.TempDir()
+	exits, vote := commandsOf(t, f, dir)
+	const place = 100
+	ann, desk := f.Credentials[livetest.Home][place], recordtest.NewDesk(f.Federation, livetest.Home, 0)
+	client := remote.NewClient(f.Manifest, remote.ClientConfig{Official: true})
+	defer client.Close()
+	vote(exitHeld, ann, "ann", "rail=yes")
+	must.Do(client.Order(t.Context(), livetest.Home, desk.Cancellation(place, record.Cancellation{Cause: record.Died})))
+	must.Do(client.Order(t.Context(), livetest.Home, desk.Reinstatement(place, 0)))
+	vote(exitHeld, ann, "ann", "rail=yes")
+	f.Lodge(f.Manifest.Mixing.Floor)
+	f.CloseVote()
+	awaitTotals(t, f.Manifest)
+	exits(0, "verify", filepath.Join(dir, "ann.receipts"))
 }
 
 // followDeskGuide runs desk.md at ISLE. It leaves one newcomer and one resident on paper, and one of SOUTH moved.

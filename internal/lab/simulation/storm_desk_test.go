@@ -80,6 +80,9 @@ func (c clerks) tryEverything(office, place int) func(simulation.Node) {
 		if c.Chance(0.5) && c.Wall().Before(c.Manifest.Referenda[0].Closes) {
 			c.AddVoter(honest(c.Simulation, office, place, time.Second))
 		}
+		if c.Chance(0.3) {
+			c.insist(c.desks[office].Registration(place), func(simulation.Node) {})
+		}
 		if c.Chance(0.8) {
 			c.After(c.Between(0, 3*time.Second), func() { c.serve(office, place) })
 		}
@@ -133,7 +136,7 @@ func (c clerks) move(office, place int) {
 func deskStorm(t *testing.T, seed uint64, seen *deskMixture) {
 	const closes, paperCloses = 16 * time.Second, 30 * time.Second
 	spec := newSpec(seed, 3, 30, []int{6, 3}, 1, hours{0, closes}, hours{0, closes + time.Duration(int(seed/3%3)-1)*4*time.Second})
-	spec.Offices[leaf].Reserve, spec.Offices[2].Reserve = 12, 12
+	spec.Offices[leaf].Reserve, spec.Offices[2].Reserve = 40, 40
 	for i := range spec.Referenda {
 		spec.Referenda[i].PaperCloses = federationtest.Opens.Add(paperCloses)
 	}
