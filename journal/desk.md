@@ -41,3 +41,4 @@ A resident could vote on a province's question on paper, move out of the provinc
 - Two officials can admit a mover as a newcomer. Only the count shows it.
 - Who is listed as not served and then votes on paper is in both numbers, so "could have changed the outcome" errs toward yes.
 - While its desks are busy, no majority may show the same late record, and an audit then takes the longest.
+- `verify` calls a held ballot withdrawn if the log has any cancellation of its credential. A lying majority could so drop one that was lodged again after a reinstatement.

@@ -79,7 +79,7 @@ var noticeWords = map[voter.Notice]string{
 func printHeld(m *federation.Manifest) {
 	fmt.Fprintf(stdout, "Held means that your office has signed for your ballot, and that fewer than %[1]d have voted on that question there so far.\n"+
 		"It is saved as soon as %[1]d have, and you need not come back. If they never do, it is not counted, since it could not be kept secret.\n"+
-		"Until then your office can withdraw it and let you vote on paper, unless you have a saved ballot on another open question.\n"+
+		"Until then your office can withdraw it and let you vote on paper.\n"+
 		"To see where it stands, run this command again.\n", m.Mixing.Floor)
 }
 

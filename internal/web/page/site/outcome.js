@@ -58,11 +58,9 @@ function isHeld(state) {
  * @param {Visit} visit
  * @param {Question[]} held
  */
-function heldHelp({ questions, office, floor }, held) {
+function heldHelp({ office, floor }, held) {
   const open = held.some(({ hours, closes }) => hours === "unknown" ? Date.now() < closes : hours !== "closed");
-  const keys = open ? ["done.heldLeave", "done.heldHelp"] : ["done.heldHelp", "done.heldUnheard"];
-  const barsPaper = questions.some(({ used, result, hours }) => (used || result?.state === "saved") && hours !== "closed");
-  if (open && !barsPaper) keys.push("done.heldPaper");
+  const keys = open ? ["done.heldLeave", "done.heldHelp", "done.heldPaper"] : ["done.heldHelp", "done.heldUnheard"];
   return element("div", { class: "card notice" }, ...keys.map((key) => paragraph(text(key, { office, floor }))));
 }
 
