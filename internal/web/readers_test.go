@@ -20,11 +20,13 @@ var readers = flag.Int("readers", 50_000, "the open pages of BenchmarkOpenPages"
 func BenchmarkOpenPages(b *testing.B) {
 	n, listener := start(b, lanvale(), "M0900", "M1800"), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	site := resultsOf(n)
-	go func() { must.Do(web.Serve(b.Context(), listener, site)) }()
-	plan := visitors.Plan{URL: "http://" + listener.Addr().String(), Visitors: *readers, Over: 10 * time.Second, Rounds: 3}
+	plan := visitors.Plan{Visitors: *readers, Over: 10 * time.Second, Rounds: 3}
 	for _, office := range n.Manifest.Offices {
 		get(site, "/federal/"+office.ID) // it has had readers before the close, and so has its connections to the offices
 		plan.Pages = append(plan.Pages, []string{"/federal/LV"}, []string{"/"}, []string{"/federal/LV"}, []string{"/federal/" + office.ID})
 	}
-	visitors.Measure(b, plan)
+	visitors.Measure(b, plan, func() string {
+		go func() { must.Do(web.Serve(b.Context(), listener, site)) }()
+		return "http://" + listener.Addr().String()
+	})
 }

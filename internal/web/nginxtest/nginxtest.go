@@ -14,23 +14,30 @@ import (
 )
 
 const configuration = `daemon off; pid pid; error_log stderr;
-events {}
+worker_processes %d; worker_rlimit_nofile 4096;
+events { worker_connections 2048; }
 http {
 	types { text/html html; text/css css; text/javascript js; image/svg+xml svg; }
 	access_log off;
 	client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
 	proxy_cache_path cache keys_zone=referendum:1m;
-	server { listen %s; %s }
+	server { listen %s %s }
 }`
 
 // Files serves a folder with one of the files of deploy/nginx, and returns the URL.
 func Files(t testing.TB, folder, name string) string {
-	return start(t, fmt.Sprintf("root %q; include %q;", folder, deployed(name)))
+	return "http://" + start(t, 1, fmt.Sprintf("; root %q; include %q;", folder, deployed(name)))
+}
+
+// FilesWithTLS is Files with HTTP/2 and a worker for each core. One file has the certificate and its key.
+func FilesWithTLS(t testing.TB, folder, name, pem string) string {
+	const server = "ssl http2; ssl_protocols TLSv1.3; ssl_certificate %[1]q; ssl_certificate_key %[1]q; root %q; include %q;"
+	return "https://" + start(t, runtime.GOMAXPROCS(0), fmt.Sprintf(server, pem, folder, deployed(name)))
 }
 
 // Cache serves an origin's answers through a cache and under a prefix, and returns the URL.
 func Cache(t testing.TB, origin string) string {
-	return start(t, fmt.Sprintf("location /under/ { proxy_pass %s/; include %q; }", origin, deployed("cache.conf"))) + "/under"
+	return "http://" + start(t, 1, fmt.Sprintf("; location /under/ { proxy_pass %s/; include %q; }", origin, deployed("cache.conf"))) + "/under"
 }
 
 func deployed(name string) string {
@@ -38,14 +45,14 @@ func deployed(name string) string {
 	return filepath.Join(filepath.Dir(source), "..", "..", "..", "deploy", "nginx", name)
 }
 
-// start hands nginx a socket that is listening already, so no request comes too early and no port is guessed.
-func start(t testing.TB, directives string) string {
+// start hands nginx a socket that is listening already, so no request comes too early and no port is guessed. It returns the address.
+func start(t testing.TB, workers int, afterAddress string) string {
 	program, dir := find(t), t.TempDir()
 	listener := must.Get(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer listener.Close()
 	socket := must.Get(listener.File())
 	defer socket.Close()
-	must.Do(os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, configuration, listener.Addr(), directives), 0o600))
+	must.Do(os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, configuration, workers, listener.Addr(), afterAddress), 0o600))
 	nginx := exec.Command(program, "-p", dir, "-c", "nginx.conf", "-e", "stderr")
 	if os.Geteuid() == 0 {
 		nginx.Args = append(nginx.Args, "-g", "user root;") // or its worker could not read the test's folders
@@ -56,7 +63,7 @@ func start(t testing.TB, directives string) string {
 		_ = nginx.Process.Signal(os.Interrupt) // it may have refused its configuration, and has then said why
 		_ = nginx.Wait()
 	})
-	return "http://" + listener.Addr().String()
+	return listener.Addr().String()
 }
 
 func find(t testing.TB) string {

@@ -8,14 +8,19 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"flag"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/web"
+	"referendum/internal/web/nginxtest"
 	"referendum/internal/web/visitors"
 )
 
@@ -25,16 +30,29 @@ var arrivals = flag.Int("arrivals", 5000, "the new voters a second of BenchmarkA
 // every file that a browser needs before Cast, and stays connected.
 func BenchmarkArrivals(b *testing.B) {
 	const seconds = 10
-	f, certificate := federationtest.New(lanvale()), ellipticCertificate()
-	handler, listener := must.Get(New(Config{Manifest: f.Manifest})), must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	go func() {
-		must.Do(web.ServeTLS(b.Context(), listener, handler, func() *tls.Certificate { return &certificate }))
-	}()
-	url, paths := "https://"+listener.Addr().String(), handler.beforeCast("L3N0")
-	visitors.Measure(b, visitors.Plan{
-		URL: url, Certificate: certificate.Certificate[0], Pages: [][]string{paths}, Visitors: seconds * *arrivals, Over: seconds * time.Second, Rounds: 1,
+	site, certificate := must.Get(New(Config{Manifest: federationtest.New(lanvale()).Manifest})), ellipticCertificate()
+	paths := site.beforeCast("L3N0")
+	for _, path := range paths {
+		get(site, path, "br", "gzip") // its first visitor has a file compressed
+	}
+	plan := visitors.Plan{Certificate: certificate.Certificate[0], Pages: [][]string{paths}, Visitors: seconds * *arrivals, Over: seconds * time.Second, Rounds: 1}
+	b.Run("own", func(b *testing.B) {
+		visitors.Measure(b, plan, func() string {
+			listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+			go func() {
+				must.Do(web.ServeTLS(b.Context(), listener, site, func() *tls.Certificate { return &certificate }))
+			}()
+			return "https://" + listener.Addr().String()
+		})
 	})
-	b.ReportMetric(float64(len(paths)), "files")
+	b.Run("nginx", func(b *testing.B) {
+		dir, file := b.TempDir(), filepath.Join(b.TempDir(), "pem")
+		must.Do(site.Write(dir))
+		must.Do(os.WriteFile(file, slices.Concat(
+			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: plan.Certificate}),
+			pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))})), 0o600))
+		visitors.Measure(b, plan, func() string { return nginxtest.FilesWithTLS(b, dir, "page.conf", file) })
+	})
 }
 
 // ellipticCertificate returns one for 127.0.0.1, with the kind of key that ACME clients make by default.

@@ -52,10 +52,10 @@ func (s *Site) beforeCast(office string) []string {
 	return paths
 }
 
-// At 0.4 Mbit/s these bytes take 17.4 s, and the round trips take the rest of 20 s.
+// At 0.4 Mbit/s these bytes take 17 s, and the round trips take the rest of 20 s.
 func TestAllThatAVoterFetchesBeforeCastIsSmall(t *testing.T) {
 	t.Parallel()
-	const limit = 870_000
+	const limit = 850_000
 	site, total := must.Get(New(Config{Manifest: federationtest.New(lanvale()).Manifest})), 0
 	for _, path := range site.beforeCast("L3N0") {
 		total += get(site, path, "br", "gzip").Body.Len()
