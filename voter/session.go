@@ -54,6 +54,7 @@ type Session struct {
 	prepareAt    time.Duration // when the next step towards a rerun is due
 	opensAt      time.Duration // when a referendum that was refused as not open may be
 	noted        time.Duration // how far into the visit the wallet last noted that the voter was trying
+	inRunUntil   time.Duration // until then the chosen connection has quicker beats
 	silences     int           // connections given up as silent
 	disk         time.Duration // what an answer is allowed for saving the wallet
 
@@ -175,12 +176,19 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 	if s.dialer.chosen == nil {
 		s.dialer.choose(c)
 		s.reach, s.newsBy, s.join = s.now-c.dialled, s.now+timing.Forgotten, nil
-		s.trust.until = s.now + timing.Unconfirmed + s.reach
+		s.trust.until, s.inRunUntil = s.now+timing.Unconfirmed+s.reach, 0
 		if kind != protocol.KindRefusal { // a door that takes a join answers with a ticket
 			s.reportJoined()
 		}
 	}
-	patience := timing.Silence(s.now-c.dialled)<<min(s.silences, 5) + timing.Allowance(s.reach)
+	if kind == protocol.KindInvitation && !s.dialer.office.Large {
+		s.inRunUntil = s.now + timing.RunBeats/2
+	}
+	silence := timing.Silence(s.now - c.dialled)
+	if s.now < s.inRunUntil && s.silences == 0 {
+		silence = timing.RunSilence
+	}
+	patience := silence<<min(s.silences, 5) + timing.Allowance(s.reach)
 	if kind == protocol.KindWait {
 		patience = timing.MostSilence
 	}

@@ -16,6 +16,10 @@ const (
 	// LeastBeat and MostBeat are the bounds of [Beat].
 	LeastBeat = 500 * time.Millisecond
 	MostBeat  = 1500 * time.Millisecond
+	// RunBeat takes its place for RunBeats after an invitation, unless the office is large. A voter
+	// whose door falls silent in a run loses that run too, and so has the least time to spare.
+	RunBeat  = 250 * time.Millisecond
+	RunBeats = time.Second
 	// MostSilence is the longest that a voter stays at a silent door, however often it has
 	// been wrong to leave one.
 	MostSilence = 3 * time.Second
@@ -58,6 +62,9 @@ func Beat(age time.Duration) time.Duration { return min(max(age/4, LeastBeat), M
 
 // Silence returns how long a voter waits for a frame before it turns to another door.
 func Silence(age time.Duration) time.Duration { return Beat(age) + DoorLook + Tick }
+
+// RunSilence is the same for the first half of RunBeats.
+const RunSilence = RunBeat + DoorLook + Tick
 
 // Allowance returns how much longer it waits on a connection that took so long to open, up to MostSilence in all.
 func Allowance(opening time.Duration) time.Duration { return opening/6 + max(opening-Stagger, 0) }

@@ -73,6 +73,7 @@ type guest struct {
 
 	unanswered time.Duration // since when it has joined with no sign that the leader has it, or never
 	redatings  int           // how often it has had to join again to be dated
+	inRunUntil time.Duration // until then each frame is followed by a quicker beat
 	cutIn      uint64        // the last term in which a broken link made it join again
 
 	voter  int              // on the roll
@@ -80,7 +81,12 @@ type guest struct {
 	told   federation.Lanes // in which it has been passed the receipts of the run that spent it
 }
 
-func (g *guest) beatDue() time.Duration { return g.spoke + timing.Beat(g.spoke-g.accepted) }
+func (g *guest) beatDue() time.Duration {
+	if g.spoke < g.inRunUntil {
+		return g.spoke + timing.RunBeat
+	}
+	return g.spoke + timing.Beat(g.spoke-g.accepted)
+}
 
 // New returns a door that knows no leader yet.
 func New(config Config) *Door {
@@ -297,6 +303,9 @@ func (d *Door) reply(g *guest, frame []byte) {
 	switch kind, _ := protocol.Split(frame); kind {
 	case protocol.KindInvitation:
 		g.expect = protocol.KindAnswer
+		if !protocol.Breadth(d.office()).Large { // whose packets are what limits it
+			g.inRunUntil = d.Host.Now() + timing.RunBeats
+		}
 	case protocol.KindLodge:
 		g.expect = protocol.KindLodgements
 	}
