@@ -167,9 +167,12 @@ func (l *Line) excuse(v *voter, wait time.Duration) {
 // connection has died, it dials once it has missed a beat. That takes the longest only after earlier silences, and a visit that has just begun has had none.
 func (l *Line) excuseSilent(v *voter, wait time.Duration) {
 	back := v.spoke + timing.MostSilence
-	if l.cameBackLate(v) {
-		visit := v.waited + v.called - v.joined
-		back = min(back, v.called+timing.Silence(0)+visit+4*v.pace.RoundTrip+timing.Slack)
+	if visit := v.waited + v.called - v.joined; l.cameBackLate(v) {
+		patience := timing.Silence(visit)
+		if v.waited >= timing.Silence(0) {
+			patience += visit
+		}
+		back = min(back, v.called+patience+4*v.pace.RoundTrip+timing.Slack)
 	}
 	l.excuseUntil(v, wait, back)
 }

@@ -55,7 +55,9 @@ func (l *Line) timeAtClose(v *voter) time.Duration {
 		return never
 	}
 	closes := l.firstLastCall(v.askedFor).Add(l.manifest.Mixing.LastCall)
-	return max(v.usualLodging()+l.thinLodging(v), closes.Sub(l.now())-v.pace.Allowed()-timing.Resent)
+	// A thin line can use the time that is allowed for a lost packet, now and for the next join.
+	needed := v.usualLodging() + max(l.thinLodging(v)-2*timing.Resent, 0)
+	return max(needed, closes.Sub(l.now())-v.pace.Allowed()-timing.Resent)
 }
 
 // usualLodging returns how long a voter takes for its lodgements if at most a packet is lost.
