@@ -47,7 +47,11 @@ func (f *forecast) expect(now time.Time, span time.Duration, share float64) (lea
 	latest := forecast{f.times[len(f.times)-burst:]}
 	mean := max(f.rate(now), burstBelieved*latest.rate(now)) * span.Seconds() * share
 	deviation := f.deviation(mean)
-	return int(max(mean-deviation, 0)), int(mean + caution*deviation)
+	margin := deviation
+	if len(f.times) < remembered { // the day's first arrivals are usually followed by more
+		margin /= 2
+	}
+	return int(max(mean-margin, 0)), int(mean + caution*deviation)
 }
 
 // deviation returns that of a number of arrivals. The variance is Poisson's, plus that of a rate estimated from so few.
