@@ -18,6 +18,7 @@ func TestRelations(t *testing.T) {
 		{"a door sees an ordinary voter before it is asked who is still connecting", roundTrip * 3 / 2, DialTime},
 		{"and has that voter's join within the grace", DialTime + roundTrip + Linger, Grace},
 		{"a beat that just missed the door's look is no silence", Beat(0) + DoorLook, Silence(0)},
+		{"a door looks at a voter whom it has invited before the quicker beat is due", Tick, RunBeat},
 		{"a voter keeps its door though a confirmation is lost, and the next is behind a large invitation", ConfirmEvery + 2*QueuedEvery + Slowest, Unconfirmed},
 		{"a voter is not forgotten while it waits for a leader", LeaderWait + QueuedEvery, Forgotten},
 		{"a silence is noticed no later than the most patient voter would", Silence(time.Hour), MostSilence},

@@ -298,6 +298,36 @@ func TestAVoterWhoWasSilentInARunHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+func TestADropoutOfAnEarlierTermStartsNoShortBatch(t *testing.T) {
+	t.Parallel()
+	s := newVillage(t)
+	dropout := addOneBatch(s)[0]
+	dropout.Silent, dropout.Returns, dropout.Watch = false, 7*sec, func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Mixing && s.Now() < 6*sec {
+			v.Vanish()
+		}
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return edited{session, func(e *voter.Effect) {
+			if v == dropout && e.Action == voter.Send && s.Now() < 6*sec {
+				e.Action = 0
+			}
+		}}
+	}
+	s.After(6*sec, func() { s.Leader(leaf).Kill() })
+	members := 0
+	for _, v := range addHonest(s, 2*villageMixing.Batch, 11*sec, 15*sec) {
+		v.Watch = func(_ *simulation.Voter, p voter.Progress) {
+			if p.Stage == voter.Issued && members == 0 {
+				members = p.Count
+			}
+		}
+	}
+	if expectSaved(t, s, s.Voters); members != villageMixing.Batch {
+		t.Errorf("the new leader's first run had %d members", members)
+	}
+}
+
 // They come so fast that the last of them are waiting for a batch at the closing time.
 func TestWhoeverHasJoinedByTheClosingTimeCanLodge(t *testing.T) {
 	t.Parallel()

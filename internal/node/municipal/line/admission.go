@@ -34,8 +34,10 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	l.remember(v)
 	l.stays[at], l.stale = v, true
 	l.giveUpEarlier(v)
-	// Anyone can name an earlier term, so only a voter's first join of this one is owed a rerun for it.
-	v.rerun = v.rerun || a.Term > 0 && a.Term < l.Runs.Term && l.seen.Bit(v.index) == 0
+	// Anyone can name an earlier term, so only a voter's first join of this one is owed a rerun for it. A visit that
+	// began after the election is a dropout's, and each of those would start a batch as soon as the fewest were waiting.
+	lostRun := a.Term > 0 && a.Term < l.Runs.Term && v.joined-v.waited <= l.blackout.elected+timing.Regather
+	v.rerun = v.rerun || lostRun && l.seen.Bit(v.index) == 0
 	if !v.rerun {
 		v.tardy = l.outstayed()
 	}
