@@ -39,6 +39,9 @@ func (f *forecast) rate(now time.Time) (rate float64) {
 // chance, so only a part of their rate is believed. That still notices a crowd after a lull.
 const burst, burstBelieved = 8, 0.25
 
+// A wait of under shortWait costs little if it is in vain, so it may be less likely to end in a batch.
+const shortWait = 4 * time.Second
+
 // expect returns how many arrivals the coming span will likely bring at least, and may at most, if a share of them count.
 func (f *forecast) expect(now time.Time, span time.Duration, share float64) (least, most int) {
 	if len(f.times) < burst {
@@ -48,7 +51,7 @@ func (f *forecast) expect(now time.Time, span time.Duration, share float64) (lea
 	mean := max(f.rate(now), burstBelieved*latest.rate(now)) * span.Seconds() * share
 	deviation := f.deviation(mean)
 	margin := deviation
-	if len(f.times) < remembered { // the day's first arrivals are usually followed by more
+	if span < shortWait || len(f.times) < remembered { // the day's first arrivals are usually followed by more
 		margin /= 2
 	}
 	return int(max(mean-margin, 0)), int(mean + caution*deviation)
