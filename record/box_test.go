@@ -1,6 +1,7 @@
 package record_test
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"runtime"
@@ -111,6 +112,39 @@ func TestEntriesAreInCanonicalOrderAndProvable(t *testing.T) {
 			t.Errorf("served %+v of a log of %d", tile, size)
 		}
 	}
+}
+
+func TestASealedLogServesNoBallotThatItDidNotSeal(t *testing.T) {
+	box, ballots := record.NewBox(manifest, town, 0), trueBallots(1, 3)
+	intake, stored := recordtest.Intake(recordtest.Key(fed, town, 0), box, ballots[:2]...), ballots[1:]
+	box.SaveInventory(box.Inventory(recordtest.Batch(fed, town, ballots[0].Run, ballots[:2]...), intake), func() (found []elgamal.Ballot, _ error) {
+		for _, ballot := range stored {
+			found = append(found, elgamal.Ballot(ballot.Encrypted))
+		}
+		return found, nil
+	})
+	log, run := box.Seal(), ballots[0].Run
+	if _, err := log.AppendRange(nil, run); err == nil {
+		t.Error("it serves a batch with another ballot in place of one of its own")
+	}
+	stored = ballots
+	if _, served, err := must.Get(record.OpenRange(log.Seal(), run, must.Get(log.AppendRange(nil, run)))).Batch(); err != nil || len(served) != 2 {
+		t.Errorf("with a stray ballot beside its own it serves %d, with the error %v", len(served), err)
+	}
+}
+
+func FuzzInventory(f *testing.F) {
+	box, ballots := record.NewBox(manifest, town, 0), trueBallots(1, 3)
+	inventory := box.Inventory(recordtest.Batch(fed, town, ballots[0].Run, ballots...), recordtest.Intake(recordtest.Key(fed, town, 0), box, ballots...))
+	f.Add(inventory.Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := wire.NewReader(data)
+		if v := record.ReadInventory(r); r.Done() == nil {
+			if record.NewBox(manifest, town, 0).SaveInventory(v, nil); !bytes.Equal(v.Append(nil), data) {
+				t.Error("it is written otherwise than it was read")
+			}
+		}
+	})
 }
 
 const largeLog = 2_020_000 // two million ballots and their batches

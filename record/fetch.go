@@ -3,6 +3,7 @@ package record
 import (
 	"fmt"
 
+	"referendum/elgamal"
 	"referendum/merkle"
 )
 
@@ -32,20 +33,17 @@ func (l *lane) fetchSlips(referendum int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	missing := make(map[merkle.Hash]int, l.len())
-	for at, leaf := range l.leaves {
-		missing[leaf] = at
-	}
-	slips := make([]byte, l.len()*l.slipSize())
+	byLeaf := make(map[merkle.Hash]elgamal.Ballot, len(ballots))
 	for _, ballot := range ballots {
-		leaf := leafOf(l.Run, referendum, ballot)
-		if at, isMissing := missing[leaf]; isMissing {
-			copy(slips[at*l.slipSize():], ballot)
-			delete(missing, leaf)
-		}
+		byLeaf[leafOf(l.Run, referendum, ballot)] = ballot
 	}
-	if len(missing) > 0 {
-		return nil, fmt.Errorf("%d ballots of the batch %v are not where they were stored", len(missing), l.Run)
+	slips := make([]byte, 0, l.len()*l.slipSize())
+	for _, leaf := range l.leaves {
+		ballot, found := byLeaf[leaf]
+		if !found {
+			return nil, fmt.Errorf("a ballot of the batch %v is not where it was stored", l.Run)
+		}
+		slips = append(slips, ballot...)
 	}
 	return slips, nil
 }

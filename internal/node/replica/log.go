@@ -25,7 +25,7 @@ type diskLog struct {
 // NoteEntry implements [disklog.Observer].
 func (l *diskLog) NoteEntry(at disklog.Position, data []byte, link *disklog.Link) disklog.Link {
 	if link == nil {
-		link = new(disklog.Link(l.keys.Extend(l.head(at.Index-1), at.Term, data).Hash))
+		link = new(l.keys.Extend(l.head(at.Index-1), at.Term, data).Hash)
 	}
 	l.hashes = append(l.hashes[:at.Index-1], *link)
 	l.lists, l.leaders = l.lists.Put(at.Index, data), l.leaders.Put(at, data)
