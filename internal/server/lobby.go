@@ -12,7 +12,6 @@ import (
 	"referendum/internal/server/gate"
 	"referendum/internal/server/transport"
 	"referendum/internal/timing"
-	"referendum/protocol"
 )
 
 const (
@@ -23,8 +22,6 @@ const (
 	usherPause = time.Millisecond
 	// longestWait is how long a connection may stay in the lobby.
 	longestWait = 4 * time.Second
-	// shareAfter is the wait in a leader's lobby from which a follower would likely serve a voter sooner.
-	shareAfter = 50 * time.Millisecond
 	// acceptPause is the wait after a failed accept, which is mostly for want of files.
 	acceptPause = 50 * time.Millisecond
 )
@@ -51,21 +48,6 @@ func (s *server) crowded() bool {
 // hasRoomToSpare reports whether a stranger may come in. Handshakes that stall can thus take only half of the window.
 func (s *server) hasRoomToSpare() bool { return 2*s.limits.load() < s.window() && !s.crowded() }
 
-// sharesLoad reports whether this replica would have its followers take some of its newcomers. Voters do not know who
-// leads, and a leader has the most to do. If the network is full, a second dial would only add to that.
-func (s *server) sharesLoad() bool {
-	return s.leadsLargeOffice() && s.limits.load() < s.window() && len(s.firstForSeat) == 0
-}
-
-func (s *server) leadsLargeOffice() bool {
-	t := s.turns
-	if !protocol.Breadth(&t.manifest.Offices[t.self.Office]).Large || t.follows() {
-		return false
-	}
-	last := t.snapshot.last.Load()
-	return last != nil && last.status.Leader == t.self.Replica
-}
-
 // A lobby holds newcomers back while the server is crowded. There they are not ahead
 // of Raft or of the voters in a run. One costs a descriptor and no goroutine, and
 // turning it away costs no cryptography.
@@ -73,7 +55,6 @@ type lobby struct {
 	limits  *limits
 	crowded func() bool
 	spare   func() bool // see [server.hasRoomToSpare]
-	shares  func() bool // see [server.sharesLoad]
 	now     func() time.Duration
 	trouble *trouble
 	greet   func(*client) // it does not wait
@@ -81,13 +62,13 @@ type lobby struct {
 	line            chan *client
 	first           atomic.Int64 // when the one who has waited longest came, or zero
 	passed, refused atomic.Int64
-	spared          atomic.Int64 // strangers who were turned away, and voters who were sent on
+	strangers       atomic.Int64 // those of the refused that came from the source of a flood
 }
 
 // state is for the gate.
 func (l *lobby) state() gate.State {
 	seats := l.limits.lobby
-	state := gate.State{Load: l.limits.load(), Passed: l.passed.Load() + l.spared.Load(), Waiting: int(seats.open.Load()), Full: 4*seats.open.Load() > 3*seats.limit}
+	state := gate.State{Load: l.limits.load(), Passed: l.passed.Load() + l.strangers.Load(), Waiting: int(seats.open.Load()), Full: 4*seats.open.Load() > 3*seats.limit}
 	if first := time.Duration(l.first.Load()); first != 0 {
 		state.Wait = l.now() - first
 	}
@@ -131,7 +112,7 @@ func (l *lobby) enter(conn net.Conn) {
 	isStranger := !c.own && l.limits.takesVoters() && l.limits.strangers.has(c.source, c.accepted)
 	switch {
 	case isStranger && (!isEmpty || !l.spare()):
-		l.spared.Add(1) // so that the gate drops no voter's dial for its sake
+		l.strangers.Add(1) // so that the gate drops no voter's dial for its sake
 		l.turnAway(c)
 	case c.own, isEmpty && !l.crowded():
 		l.pass(c)
@@ -155,28 +136,6 @@ func (l *lobby) turnAway(c *client) {
 	_ = c.Close() // there is nobody left to tell
 }
 
-// sendOn hangs up without the alert, so that the voter dials the next replica at once.
-func (l *lobby) sendOn(c *client) {
-	l.spared.Add(1)
-	l.trouble.note(l.now())
-	_ = c.Close() // there is nobody left to tell
-}
-
-// release ends a wait in the line.
-func (l *lobby) release(c *client, inTime bool) {
-	switch {
-	case transport.HasLeft(c.Conn): // a voter who waits dials other replicas too, and keeps the quickest
-		_ = c.Close()
-	case !inTime:
-		l.turnAway(c)
-	default:
-		c.held = l.now() - c.accepted
-		c.accepted += c.held // the door takes the time from here for a round trip
-		c.release()
-		l.pass(c)
-	}
-}
-
 // usher lets those in the line pass, in order, as fast as work in progress allows.
 func (l *lobby) usher(closed <-chan struct{}) {
 	mayWait := func(c *client) bool {
@@ -191,17 +150,21 @@ func (l *lobby) usher(closed <-chan struct{}) {
 			return waited < longestWait
 		}
 	}
-	sentOn := false // the last one was
 	for c := range l.line {
 		l.first.Store(int64(max(c.accepted, 1)))
-		// Only every second is, since the followers may be no better off.
-		if sentOn = !sentOn && l.now()-c.accepted >= shareAfter && l.shares(); sentOn {
-			l.sendOn(c)
-		} else {
-			for l.crowded() && mayWait(c) {
-				time.Sleep(usherPause)
-			}
-			l.release(c, mayWait(c))
+		for l.crowded() && mayWait(c) {
+			time.Sleep(usherPause)
+		}
+		switch {
+		case transport.HasLeft(c.Conn): // a voter who waits dials other replicas too, and keeps the quickest
+			_ = c.Close()
+		case !mayWait(c):
+			l.turnAway(c)
+		default:
+			c.held = l.now() - c.accepted
+			c.accepted += c.held // the door takes the time from here for a round trip
+			c.release()
+			l.pass(c)
 		}
 		if len(l.line) == 0 {
 			l.first.Store(0)

@@ -35,7 +35,7 @@ func TestTheLobbyIsFairAndKeepsNobodyForEver(t *testing.T) {
 	}
 	greeted := make(chan *client, 4)
 	l := &lobby{
-		limits: limits, crowded: behind, shares: func() bool { return false }, now: func() time.Duration { return time.Duration(now.Load()) },
+		limits: limits, crowded: behind, now: func() time.Duration { return time.Duration(now.Load()) },
 		trouble: new(trouble), greet: func(c *client) { greeted <- c },
 	}
 	go l.run(port, slog.Default())

@@ -12,6 +12,7 @@ import (
 	"referendum/internal/node/municipal/line"
 	"referendum/internal/server/gate"
 	"referendum/internal/server/transport"
+	"referendum/protocol"
 )
 
 // listen opens the replica's port.
@@ -112,6 +113,15 @@ func (s *server) gateState() gate.State {
 	state := s.lobby.state()
 	state.Leads, state.Done = s.leadsLargeOffice(), s.limits.voters.ended.Load()
 	return state
+}
+
+func (s *server) leadsLargeOffice() bool {
+	t := s.turns
+	if !protocol.Breadth(&t.manifest.Offices[t.self.Office]).Large || t.follows() {
+		return false
+	}
+	last := t.snapshot.last.Load()
+	return last != nil && last.status.Leader == t.self.Replica
 }
 
 // gateWindow is what the network carries, and no more than this server's part of the leader's

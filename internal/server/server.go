@@ -166,7 +166,7 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{}, slowdown: slowdown{read: ownAccounts},
 	}
-	s.lobby = &lobby{limits: s.limits, crowded: s.crowded, spare: s.hasRoomToSpare, shares: s.sharesLoad, now: s.turns.Now, trouble: &s.turns.trouble}
+	s.lobby = &lobby{limits: s.limits, crowded: s.crowded, spare: s.hasRoomToSpare, now: s.turns.Now, trouble: &s.turns.trouble}
 	return s, nil
 }
 

@@ -17,11 +17,11 @@ import (
 // A hall is a lobby whose clock and crowd a test sets.
 type hall struct {
 	*lobby
-	t                  *testing.T
-	port               net.Listener
-	clock              atomic.Int64
-	isCrowded, sharing atomic.Bool
-	greeted            chan *client
+	t         *testing.T
+	port      net.Listener
+	clock     atomic.Int64
+	isCrowded atomic.Bool
+	greeted   chan *client
 }
 
 func newHall(t *testing.T) *hall {
@@ -29,7 +29,7 @@ func newHall(t *testing.T) *hall {
 	transport.AwaitHellos(h.port.(*net.TCPListener))
 	h.lobby = &lobby{
 		limits: must.Get(newLimits(someConnections, 1, 1024, true)), trouble: new(trouble), greet: func(c *client) { h.greeted <- c },
-		crowded: h.isCrowded.Load, spare: func() bool { return !h.isCrowded.Load() }, shares: h.sharing.Load,
+		crowded: h.isCrowded.Load, spare: func() bool { return !h.isCrowded.Load() },
 		now: func() time.Duration { return time.Duration(h.clock.Load()) },
 	}
 	go h.run(h.port, slog.Default())
@@ -106,30 +106,5 @@ func TestAnAddressThatVotersUseIsNoStranger(t *testing.T) {
 	}
 	if isStranger() {
 		t.Error("those on the roll count for nothing")
-	}
-}
-
-func TestABusyLeaderSendsEverySecondNewcomerOn(t *testing.T) {
-	t.Parallel()
-	h := newHall(t)
-	h.isCrowded.Store(true)
-	h.sharing.Store(true)
-	var waiting []net.Conn
-	for i := range int64(6) {
-		waiting = append(waiting, h.dialFrom(1))
-		h.expectWaiting(i + 1)
-	}
-	h.clock.Store(int64(shareAfter))
-	h.isCrowded.Store(false)
-	for range 3 {
-		_ = await(t, h.greeted).Close()
-	}
-	for _, conn := range waiting {
-		if answer, _ := io.ReadAll(conn); len(answer) > 0 {
-			t.Errorf("one was told %x, and so would pause", answer)
-		}
-	}
-	if h.passed.Load() != 3 {
-		t.Errorf("%d of 6 have passed", h.passed.Load())
 	}
 }
