@@ -1,6 +1,7 @@
 package server
 
 import (
+	"syscall"
 	"time"
 
 	"referendum/internal/base/self"
@@ -23,6 +24,12 @@ type monitor struct {
 	drowsy bool
 	held   time.Duration // the most that work can have held a processor in this window, had the monitor been drowsy
 }
+
+func (m *monitor) isDrowsy() bool { return m != nil && m.drowsy }
+
+// wakeMonitor comes before work that may be long. Only the monitor thread can interrupt that, and
+// it may be asleep until Go's next timer, since it knows nothing of a [bell]. Any ordinary system call wakes it.
+func wakeMonitor() { _ = syscall.Close(-1) }
 
 // noteWork takes the duration of work that may have waited for the disk.
 func (m *monitor) noteWork(took time.Duration) {
@@ -50,7 +57,7 @@ func (m *monitor) fit(isCalm bool, window time.Duration) {
 // exemptThread keeps the timers of the calling thread punctual. The slack can be set
 // only for all threads at once, and the monitor's is the one that never takes a turn.
 func (m *monitor) exemptThread() {
-	if m != nil && m.drowsy {
+	if m.isDrowsy() {
 		self.SetOwnTimerSlack(usualSlack)
 	}
 }

@@ -50,14 +50,25 @@ func (t *turns) After(d time.Duration, fn func()) (stop func()) {
 // longestTimer keeps a due time from overflowing.
 const longestTimer = 100 * 365 * 24 * time.Hour
 
-// setAlarm ends a turn. An alarm that is set too early is left, and rings for nothing.
+// setAlarm ends a turn. A calm replica uses its bell, and moves it with its timers, so that it never wakes for nothing.
+// A busy one uses Go's timer, which need not wait until the network is polled. If that is set too early, it is left.
 func (t *turns) setAlarm() {
 	if len(t.timers) == 0 || t.node == nil {
 		return
 	}
-	if due := t.timers[0].due; t.alarmAt == 0 || due < t.alarmAt {
+	isCalm := t.processors.monitor.isDrowsy()
+	if isCalm && t.bell == nil {
+		t.bell = newBell(t.ring)
+	}
+	switch due, now := t.timers[0].due, t.Now(); {
+	case due == t.alarmAt:
+	case due > now && isCalm && t.bell != nil:
+		t.noticeDelay() // before a late alarm is forgotten
 		t.alarmAt = due
-		t.alarm.Reset(due - t.Now())
+		t.bell.set(due - now)
+	case t.alarmAt == 0 || due < t.alarmAt:
+		t.alarmAt = due
+		t.alarm.Reset(due - now)
 	}
 }
 

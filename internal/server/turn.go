@@ -77,7 +77,8 @@ type turns struct {
 	down       map[federation.ReplicaID]bool // whose loss has been logged
 	timers     timers
 	alarm      *time.Timer   // calls ring
-	alarmAt    time.Duration // what the alarm is set for, if not zero
+	bell       *bell         // does so too, unless it is nil
+	alarmAt    time.Duration // what one of the two is set for, if not zero
 	processors processors
 	jobs       jobs // that wait for a processor
 	computing  int
@@ -165,6 +166,7 @@ func (t *turns) stop() (idle bool) {
 		t.Hangup(conn)
 	}
 	t.Unlock()
+	t.bell.close() // no turn makes one once the node has gone
 	close(t.stopped)
 	ended := make(chan struct{})
 	go func() {

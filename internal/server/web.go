@@ -73,6 +73,7 @@ func (s *server) limited(handler http.Handler) http.Handler {
 			return
 		}
 		defer c.release()
+		wakeMonitor()
 		handler.ServeHTTP(w, r)
 	})
 }

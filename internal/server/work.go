@@ -21,6 +21,7 @@ func (t *turns) runAside(work, done func()) {
 	t.working.Add(1)
 	t.crew.Go(func() {
 		defer t.working.Done()
+		wakeMonitor()
 		work()
 		t.take(func(node) { done() })
 	})
