@@ -123,7 +123,11 @@ func (s *stream) next() (p parcel, ok bool) {
 	defer s.mu.Unlock()
 	for _, queue := range []*[]parcel{&s.urgent, &s.others} {
 		if len(*queue) > 0 {
-			p, (*queue)[0], *queue = (*queue)[0], parcel{}, (*queue)[1:]
+			if p, (*queue)[0] = (*queue)[0], (parcel{}); len(*queue) == 1 {
+				*queue = (*queue)[:0] // so that the next message needs no new room
+			} else {
+				*queue = (*queue)[1:]
+			}
 			s.waiting -= p.size()
 			return p, true
 		}
