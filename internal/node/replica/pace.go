@@ -119,8 +119,8 @@ func (r *Replica) silence(leader int) time.Duration {
 func (r *Replica) hearLeader(leader int) {
 	e := &r.election
 	e.heardAt, e.excused = r.host.Now(), false
-	if e.role.leader == leader {
-		r.setAlarm(r.silence(leader), r.wake)
+	if silence := r.silence(leader); e.role.leader == leader && r.alarm.due > e.heardAt+silence {
+		r.setAlarm(silence, r.wake)
 	}
 }
 

@@ -27,9 +27,9 @@ const (
 // A watch finds out that the disk is slow or has stopped answering. Such a replica sends
 // heartbeats and takes work as ever, but applies late or never, so it must step aside.
 type watch struct {
-	stop          func() // of the timer that will look, or nil
-	looks, before int    // that the write under way has had, and the one before it
-	slow          int    // writes in a row before this one, in each of which others did better
+	set           bool // a timer will look
+	looks, before int  // that the write under way has had, and the one before it
+	slow          int  // writes in a row before this one, in each of which others did better
 	aside         bool
 }
 
@@ -40,14 +40,15 @@ func (r *Replica) aside() bool { return r.watch.aside }
 func (w *watch) lag() int { return max(w.looks, w.before) }
 
 func (r *Replica) watchWrite() {
-	if r.watch.stop == nil {
-		r.watch.stop = r.host.After(timing.DiskLook, func() { r.guard(r.look) })
+	if !r.watch.set {
+		r.watch.set = true
+		r.host.After(timing.DiskLook, func() { r.guard(r.look) })
 	}
 }
 
 func (r *Replica) look() {
 	w := &r.watch
-	if w.stop = nil; !r.log.Writing() {
+	if w.set = false; !r.log.Writing() {
 		return
 	}
 	r.watchWrite()
@@ -66,11 +67,6 @@ func (r *Replica) look() {
 // have nothing left to write, before its replica comes back.
 func (r *Replica) wrote() {
 	w := &r.watch
-	// In an election the looks go on, since two short writes in a row may add up to a long wait.
-	if w.stop != nil && !r.log.HasQueued() && r.status.Leader != NoLeader {
-		w.stop()
-		w.stop = nil
-	}
 	if w.slow++; w.looks < slowLooks || r.node == nil || !r.othersDoBetter() {
 		w.slow = 0
 	}
