@@ -21,7 +21,7 @@ Our first idea was to end with the bare root. But the last bytes of a manifest o
 | Version 5 | 817,083 | 8.3 to 9.3 ms |
 | One office's part | 6,565 | 0.3 to 0.5 ms |
 
-The page does not fetch parts yet, so until it does the new version costs it a tenth more manifest.
+[page-weight.md](page-weight.md) has how the page fetches parts.
 
 [Classes of voters](classes.md), groups of questions and root keys first had only places in the format, as lists that had to be empty. Fields without their features would have been code that nothing tests, and a reader that skipped them would count wrongly.
 

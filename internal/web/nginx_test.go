@@ -40,6 +40,9 @@ func TestTheResultsBehindNginx(t *testing.T) {
 	p, files := openTab(t), crawl(t, origin.Config.Handler)
 	for _, site := range sites {
 		for path, want := range files {
+			if site == sites[1] && strings.HasSuffix(path, ".nist.json") && path != "/all.nist.json" {
+				continue // static pages do not offer it
+			}
 			response, got := fetch(site+path, nil)
 			wantType := get(origin.Config.Handler, path).Header().Get("Content-Type")
 			if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != wantType || strings.HasSuffix(path, ".seal") && got != want {
