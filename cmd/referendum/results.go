@@ -31,7 +31,7 @@ type resultsCmd struct {
 	Texts      string   `type:"existingdir" placeholder:"DIR" help:"Translations of the pages and records, named like de.json."`
 	English    bool     `help:"Print the English texts, to start a translation from, and exit."`
 	Listen     string   `placeholder:"ADDR" xor:"office,all" help:"Serve the results pages at this address, such as localhost:8080, and print nothing."`
-	Static     string   `placeholder:"DIR" xor:"office,all" help:"Write the pages as files for any web server, and renew them until none can change. From an archive, write them once."`
+	Static     string   `placeholder:"DIR" xor:"office,all" help:"Write the pages as files for any web server, and keep renewing them. From an archive, write them once."`
 }
 
 func (*resultsCmd) Help() string {
@@ -113,8 +113,7 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 
 func (c *resultsCmd) writeFolder(ctx context.Context, folder *web.Folder) error {
 	if c.Archive != "" {
-		_, err := folder.Renew(ctx)
-		return err
+		return folder.Renew(ctx)
 	}
 	outliveTerminal()
 	fmt.Printf("Keeping the results in %s\n", c.Static)

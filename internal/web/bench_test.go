@@ -113,10 +113,10 @@ func BenchmarkMonitor(b *testing.B) {
 func BenchmarkFolder(b *testing.B) {
 	source, languages := results.Live(start(b, lanvale(), "M0900", "M1800").Client()), must.Get(results.ReadTexts(nil))
 	folder, began := web.NewFolder(b.TempDir(), source, languages), time.Now()
-	must.Get(folder.Renew(b.Context()))
+	must.Do(folder.Renew(b.Context()))
 	first := time.Since(began)
 	for b.Loop() {
-		must.Get(folder.Renew(b.Context()))
+		must.Do(folder.Renew(b.Context()))
 	}
 	b.ReportMetric(first.Seconds(), "first-s")
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ const (
 	pagesAtOnce = 32
 	// downloadsEvery is after how many passes the downloads of an unchanged page are renewed. They can list offices that it does not.
 	downloadsEvery = 6
+	// allEvery is after how many passes the pages that ask for no update are renewed too, since notices come for a day after the count.
+	allEvery = 30
 )
 
 // A Folder keeps the results as static files. It follows the pages' own links, so it has whatever they offer.
@@ -36,8 +39,9 @@ type Folder struct {
 	passes int
 
 	mu      sync.Mutex
-	due     []string          // the pages that are new or may still change, those nearest to the first page first
-	found   map[string]bool   // every page so far
+	pages   []string          // all so far, those nearest to the first page first
+	found   map[string]bool   // the same
+	due     []string          // those that are new, or ask to be updated
 	written map[string]string // the hash of each file
 }
 
@@ -45,13 +49,13 @@ type Folder struct {
 func NewFolder(dir string, source results.Source, languages map[string]texts.Texts) *Folder {
 	s := newResultsSite(source, languages)
 	s.inFolder = true
-	return &Folder{dir: dir, site: s.pages(), due: []string{"/"}, found: map[string]bool{"/": true}, written: map[string]string{}}
+	return &Folder{dir: dir, site: s.pages(), pages: []string{"/"}, found: map[string]bool{"/": true}, written: map[string]string{}}
 }
 
-// Follow renews the files until none can change any more.
+// Follow renews the files until ctx ends.
 func (f *Folder) Follow(ctx context.Context) error {
 	for {
-		if final, err := f.Renew(ctx); final || err != nil {
+		if err := f.Renew(ctx); err != nil {
 			return err
 		}
 		if err := pause.For(ctx, unsealedRefresh*time.Second); err != nil {
@@ -60,8 +64,11 @@ func (f *Folder) Follow(ctx context.Context) error {
 	}
 }
 
-// Renew writes the files that have changed, and reports whether all are final.
-func (f *Folder) Renew(ctx context.Context) (final bool, _ error) {
+// Renew writes the files that have changed.
+func (f *Folder) Renew(ctx context.Context) error {
+	if f.passes%allEvery == 0 {
+		f.due = slices.Clone(f.pages)
+	}
 	var changing []string
 	for len(f.due) > 0 {
 		pages, changes := f.due, make([]bool, len(f.due))
@@ -75,7 +82,7 @@ func (f *Folder) Renew(ctx context.Context) (final bool, _ error) {
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return false, err
+			return err
 		}
 		for i, page := range pages {
 			if changes[i] {
@@ -84,7 +91,7 @@ func (f *Folder) Renew(ctx context.Context) (final bool, _ error) {
 		}
 	}
 	f.due, f.passes = changing, f.passes+1
-	return len(changing) == 0, nil
+	return nil
 }
 
 // renewPage writes a page after its downloads, so that it never offers one that is not there.
@@ -95,7 +102,7 @@ func (f *Folder) renewPage(ctx context.Context, page string) (changes bool, _ er
 	}
 	file := static.New(nil, body)
 	links, changes := readPage(page, body)
-	if f.has(page, file) && f.passes%downloadsEvery != 0 {
+	if f.has(page, file) && (!changes || f.passes%downloadsEvery != 0) {
 		return changes, nil
 	}
 	for _, link := range links {
@@ -108,7 +115,6 @@ func (f *Folder) renewPage(ctx context.Context, page string) (changes bool, _ er
 			return false, ctx.Err()
 		}
 		if err != nil { // a server would refuse it too, and still serve all else
-			changes = true
 			continue
 		}
 		if err := f.write(link, static.New(nil, download)); err != nil {
@@ -156,7 +162,7 @@ func (f *Folder) find(page string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.found[page] {
-		f.found[page], f.due = true, append(f.due, page)
+		f.found[page], f.pages, f.due = true, append(f.pages, page), append(f.due, page)
 	}
 }
 

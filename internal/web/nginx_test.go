@@ -1,12 +1,14 @@
 package web_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,7 +38,7 @@ func TestTheResultsBehindNginx(t *testing.T) {
 	origin := httptest.NewServer(resultsOf(n))
 	defer origin.Close()
 	sites := []string{nginxtest.Cache(t, origin.URL), nginxtest.Files(t, dir, "results.conf")}
-	must.Get(web.NewFolder(dir, results.Live(n.Client()), must.Get(results.ReadTexts(nil))).Renew(t.Context()))
+	must.Do(web.NewFolder(dir, results.Live(n.Client()), must.Get(results.ReadTexts(nil))).Renew(t.Context()))
 	p, files := openTab(t), crawl(t, origin.Config.Handler)
 	for _, site := range sites {
 		for path, want := range files {
@@ -94,16 +96,41 @@ func TestAFolderFollowsTheCount(t *testing.T) {
 	read := func(name string) string {
 		return string(must.Get(os.ReadFile(filepath.Join(dir, "federal", name))))
 	}
-	if final := must.Get(folder.Renew(t.Context())); final || !strings.Contains(read("TOP"), "The total waits for") {
+	if must.Do(folder.Renew(t.Context())); !strings.Contains(read("TOP"), "The total waits for") {
 		t.Fatal("the folder does not wait for the late town")
 	}
 	sealAllBut("")
-	for began := time.Now(); !strings.Contains(read("O-1"), "O-1.seal"); must.Get(folder.Renew(t.Context())) {
+	for began := time.Now(); !strings.Contains(read("O-1"), "O-1.seal"); must.Do(folder.Renew(t.Context())) {
 		if time.Sleep(200 * time.Millisecond); time.Since(began) > time.Minute {
 			t.Fatalf("the page still says:\n%s", read("O-1"))
 		}
 	}
 	if got := read("O-1.seal"); got != string(n.Offices[n.Office("O-1")].Referenda[0].Seal.Statement.Append(nil)) {
 		t.Errorf("the page offers the seal %q", got)
+	}
+}
+
+// A lateNotices is a source whose towns each have so many notices.
+type lateNotices struct {
+	results.Source
+	count atomic.Uint64
+}
+
+func (s *lateNotices) Notices(context.Context, int) map[int]results.Notices {
+	return map[int]results.Notices{0: {Count: s.count.Load()}}
+}
+
+func TestAFolderShowsNoticesThatComeAfterTheTotal(t *testing.T) {
+	t.Parallel()
+	n, dir := start(t, federationtest.New(closingIn(-time.Minute, federationtest.Tree(100, 2))), "", ""), t.TempDir()
+	source := &lateNotices{Source: results.Live(n.Client())}
+	folder := web.NewFolder(dir, source, must.Get(results.ReadTexts(nil)))
+	must.Do(folder.Renew(t.Context()))
+	source.count.Store(7)
+	total := func() string { return string(must.Get(os.ReadFile(filepath.Join(dir, "federal", "TOP")))) }
+	for began := time.Now(); !strings.Contains(total(), "14 voters say"); must.Do(folder.Renew(t.Context())) {
+		if time.Sleep(10 * time.Millisecond); time.Since(began) > time.Minute {
+			t.Fatalf("the page still says:\n%s", total())
+		}
 	}
 }
