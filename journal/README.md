@@ -82,6 +82,8 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [page](page.md) | The voting page | Current, but its steps are superseded by [page-floor](page-floor.md), and its gatherings by [page-lodging](page-lodging.md) |
 | [page-floor](page-floor.md) | The page from Cast to "saved" | Current |
 | [one-booth](one-booth.md) | What one tab may show after another was used | Current |
+| [page-weight](page-weight.md) | What a voter downloads before Cast | Current |
+| [web-servers](web-servers.md) | Serving the page and the results to many | Current |
 | [page-lodging](page-lodging.md) | Lodging on the page, and its browser tests | Current |
 | [notices](notices.md) | The word of voters who were kept out, from the client to the results | Current |
 | [lodging-client](lodging-client.md) | Lodging in the client, and the simulator under it | Current |

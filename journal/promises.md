@@ -478,3 +478,14 @@ Only their author has checked these.
 | `setup.TestSharingABoxNeverChangesWhoDecides` | Two cases expected a local question in a shared box to be refused. `TestSharingABoxLetsNobodyVoteOnANeighboursQuestion` freezes the same two plans, and checks each resident's right |
 | `federation.TestAManifestThatUsesAReservedListIsRefused` | Classes are no longer among those lists |
 | `federation.TestManifestFormatIsStable` | It has the fingerprint of the new layout of version 5, which no release has written |
+
+### Tests changed for the lighter page
+
+Only their author has checked these.
+
+| Test | Change |
+| --- | --- |
+| `web.TestReadersOfAWholeFileShareOneCopy` | Its cache is gone. `TestReadersShareAnAnswerAndOnlyOneWaitsForTheNext` asks the same of the one that replaced it, which may serve an answer for 15 s while it is being renewed |
+| `page.TestFiles` | It has the new paths, and applies its limit of 3 MB to the gzipped client, as that file was before |
+| `page.TestBrowser` | The failed download, and the vote through the bridge, use the whole client and manifest. All other votes use a part |
+| `voter.TestAnOfficeTakesNoticesForADay`, `referendum.TestANoticeGoesFromTheVoterToThePublic` | They move the first of an attempt's times, which was its only one |

@@ -100,15 +100,16 @@ func (b *Browser) end(dial *browserDial, to federation.ReplicaID, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.dials = slices.DeleteFunc(b.dials, func(other *browserDial) bool { return other == dial })
-	if err == nil {
+	switch {
+	case err == nil:
 		b.opened = time.Now()
 		clear(b.failures) // those at other replicas may have been this line's own
-	} else if errors.Is(err, ErrNoReason) {
+	case errors.Is(err, ErrNoReason):
 		if b.failures == nil {
 			b.failures = map[federation.ReplicaID]int{}
 		}
 		b.failures[to]++
-	} else if b.failures[to] >= blindDials {
+	case b.failures[to] >= blindDials:
 		// The replica has answered, and that took so long that the dial ran out. The next gets all its time.
 		b.failures[to] = blindDials - 1
 	}

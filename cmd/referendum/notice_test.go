@@ -55,6 +55,10 @@ func TestANoticeGoesFromTheVoterToThePublic(t *testing.T) {
 	wantPrinted(t, "kept out of rail: 1", func() { run(t.Context(), []string{"monitor", "--manifest", f.ManifestFile}) })
 	exits(0, "archive", archive)
 	wantPrinted(t, words, func() { exits(0, "results", "--archive", archive, "--format", "record") })
+	exits(0, "results", "--archive", archive, "--static", filepath.Join(dir, "site"))
+	if page := must.Get(os.ReadFile(filepath.Join(dir, "site", "rail", "TOP"))); !strings.Contains(string(page), words) {
+		t.Errorf("the static page says:\n%s", page)
+	}
 	wantPrinted(t, "which nobody can check: 1.", func() { exits(0, "audit", archive) })
 
 	var residents []clerk.Row

@@ -24,12 +24,13 @@ import (
 	"referendum/record/recordtest"
 )
 
-func fetch(url string, header http.Header) (*http.Response, string) {
+func fetch(url string, header http.Header) (status int, _ http.Header, body string) {
 	request := must.Get(http.NewRequest(http.MethodGet, url, nil))
 	request.Header = header
-	response := must.Get(http.DefaultClient.Do(request))
+	response, err := http.DefaultClient.Do(request)
+	must.Do(err)
 	defer response.Body.Close()
-	return response, string(must.Get(io.ReadAll(response.Body)))
+	return response.StatusCode, response.Header, string(must.Get(io.ReadAll(response.Body)))
 }
 
 func TestTheResultsBehindNginx(t *testing.T) {
@@ -45,10 +46,10 @@ func TestTheResultsBehindNginx(t *testing.T) {
 			if site == sites[1] && strings.HasSuffix(path, ".nist.json") && path != "/all.nist.json" {
 				continue // static pages do not offer it
 			}
-			response, got := fetch(site+path, nil)
+			status, header, got := fetch(site+path, nil)
 			wantType := get(origin.Config.Handler, path).Header().Get("Content-Type")
-			if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != wantType || strings.HasSuffix(path, ".seal") && got != want {
-				t.Errorf("%s%s: %s, with %v", site, path, response.Status, response.Header)
+			if status != http.StatusOK || header.Get("Content-Type") != wantType || strings.HasSuffix(path, ".seal") && got != want {
+				t.Errorf("%s%s: %d, with %v", site, path, status, header)
 			}
 		}
 		p.do(chromedp.Navigate(site + "/rail/TOP"))
@@ -68,11 +69,11 @@ func TestACacheGivesEachReaderTheirLanguage(t *testing.T) {
 		for _, reader := range []struct{ query, accepted, cookie, want string }{
 			{"", "en", "", "en"}, {"", "it", "", "it"}, {"", "en", "lang=it", "it"}, {"?in=it", "en", "lang=en", "it"}, {"?in=en", "it", "", "en"},
 		} {
-			response, body := fetch(cache+"/"+reader.query, http.Header{"Accept-Language": {reader.accepted}, "Cookie": {reader.cookie}})
+			_, h, body := fetch(cache+"/"+reader.query, http.Header{"Accept-Language": {reader.accepted}, "Cookie": {reader.cookie}})
 			if !strings.Contains(body, `<html lang="`+reader.want) {
 				t.Errorf("%+v got %.60s", reader, body)
 			}
-			if h := response.Header; reader.query != "" && (strings.Contains(h.Get("Vary"), "Cookie") || h.Get("Set-Cookie") != "") {
+			if reader.query != "" && (strings.Contains(h.Get("Vary"), "Cookie") || h.Get("Set-Cookie") != "") {
 				t.Errorf("the updates of open pages cannot share a copy: %v", h)
 			}
 		}

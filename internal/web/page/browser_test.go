@@ -165,6 +165,7 @@ func (s *polling) followOneVoter(t *testing.T) {
 	s.step(t, "the profile after a vote", s.searchProfile)
 	s.step(t, "a closed database", s.closeDatabase)
 	s.step(t, "a failed download, then the bridge in Italian", s.voteThroughBridge)
+	s.step(t, "voters of two offices", s.serveTwoOffices)
 	s.step(t, "behind nginx", s.voteBehindNginx)
 	s.step(t, "unsaved ticks", s.loseTicks)
 	stopNeighbours()

@@ -19,7 +19,8 @@ func (s *polling) voteBehindNginx(t *testing.T) {
 		for _, encoding := range []string{"br", "gzip"} {
 			request := must.Get(http.NewRequest(http.MethodHead, url+site.pathOf("casting.client"), nil))
 			request.Header.Set("Accept-Encoding", "gzip, "+encoding)
-			response := must.Get(http.DefaultClient.Do(request))
+			response, err := http.DefaultClient.Do(request)
+			must.Do(err)
 			if response.Body.Close(); response.Header.Get("Content-Encoding") != encoding {
 				t.Errorf("a browser that takes %s gets %v", encoding, response.Header)
 			}

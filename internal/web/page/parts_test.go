@@ -42,3 +42,15 @@ func (s *polling) refuseWrongParts(t *testing.T) {
 	p.click("#sign-in")
 	p.says("coastal railway")
 }
+
+// serveTwoOffices has a page read one part after another. The first holds the second voter's office too, but not all that it trusts.
+func (s *polling) serveTwoOffices(t *testing.T) {
+	p := s.otherDevice(t)
+	p.signIn(s.Credentials[1][0].Code())
+	p.at("choose")
+	p.click("#leave")
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	s.saved(p, "Your vote is saved")
+	p.until(`performance.getEntriesByType("resource").filter(({name}) => name.includes("/parts/")).length == 2`)
+}

@@ -74,7 +74,7 @@ func (m *module) memory() (memory []byte) {
 func (m *module) setMemory(memory []byte) {
 	const segments, address = 1, 0
 	head := binary.AppendUvarint([]byte{segments, 0, opConst32, address, opEnd}, uint64(len(memory)))
-	m.section(dataSection).content = append(head, memory...)
+	m.section(dataSection).content = slices.Concat(head, memory)
 }
 
 // A reader is the bytes that are yet to be read.
