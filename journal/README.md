@@ -28,9 +28,10 @@ Each entry has one design decision: the problem, the options with their numbers,
 
 | Entry | Subject | Status |
 | --- | --- | --- |
-| [pool](pool.md) | Who lodges, and how the office takes it | Current |
+| [pool](pool.md) | Who lodges, and how the office takes it | Current, but its gap and margin are superseded by [tail](tail.md) |
 | [dispatch-lanes](dispatch-lanes.md) | Why a changed dispatch can neither stop a seal nor give two votes | Current |
 | [rush-with-lodging](rush-with-lodging.md) | The rush before and after lodging, with the runs that failed | Current |
+| [tail](tail.md) | Who waits longest in a rush, after a silence, and from the close to the total | Current |
 | [ten-minutes](ten-minutes.md) | The default time between last call and the close | Current |
 | [roll-call](roll-call.md) | Who is owed at the close | Superseded by [lost-time](lost-time.md) |
 | [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |

@@ -455,6 +455,8 @@ The leader now gets signed ones, and shows its followers five kinds of false cle
 | `TestThreeVotersCannotHaveARollCalledUncounted` | It is now `TestVotersCannotHaveARollCalledUncounted`, which passes. The marked test keeps the old case, and shows the delay |
 | The rehearsal's checker | At an office that ran out of time, fewer than a floor of punctual voters may have a published notice in place of a seal that could not count |
 
+Two scripts of the line follow the [shorter waits](tail.md). In `slow_voters` a second voter who loses a packet now lodges too, where the run had waited. In `close` a silent voter is told to join again before she leaves.
+
 ### Tests changed for paper returns
 
 Only their author has checked these.
