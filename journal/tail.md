@@ -115,10 +115,10 @@ An overloaded close also fed itself, since every wait for a holder was fixed. To
 | Needed | 48 | 144 | 432 | |
 | Fixed waits | 623 | 880 | 8,997 | 52 s |
 | Waits that grow with how long the earlier steps took | 71 | 984 | 463 | 21 s |
-| That, and one replica of each holder is shown a batch in a round | 146 | 744 | 1,698 | 44 s |
 
-Those are single runs of different commits beside other work, on a core that idle replicas half fill, so the totals say little. The last may be noise or a loss. In the simulator, with 2 s for each piece of cryptography, that change by itself took one batch from 27 showings to 9.
-Followers now also repeat a mix only after 4 s, and that test has at most one request from each replica, where it had nine in all.
+Those are single runs beside other work, on a core that idle replicas half fill, so the counts say more than the totals. Followers now also repeat a mix only after 4 s. With 2 s for each piece of cryptography, a simulated batch has at most one request from each replica, where it had nine in all.
+
+We also tried to show a batch to only one replica of each holder in a round (7b66878a). Side by side, that made 700 showings in place of 988, but 108 requests to mix in place of 67, and took 27 CPU-seconds against 24. An earlier run of it had taken 44. It is gone again.
 
 ## A silent machine
 

@@ -23,16 +23,15 @@ type recording struct {
 	// overloaded, and to have a second one mix would only add to that.
 	mixTime time.Duration
 
-	heard       map[federation.ReplicaID]bool // have answered since the last poll
-	shownTo     map[int]bool                  // holders, since the last poll
-	showAgainAt map[federation.ReplicaID]time.Duration
-	conflict    string // says so, if the batch can never get its records
+	heard    map[federation.ReplicaID]bool // have answered since the last poll
+	shownTo  map[int]bool                  // holders
+	conflict string                        // says so, if the batch can never get its records
 }
 
 func (x *Mixer) newRecording() recording {
 	return recording{
 		answers: holder.NewAnswers(x.m, x.self.Office, record.PurposeCutRecord, x.Memo),
-		heard:   map[federation.ReplicaID]bool{}, shownTo: map[int]bool{}, showAgainAt: map[federation.ReplicaID]time.Duration{},
+		heard:   map[federation.ReplicaID]bool{}, shownTo: map[int]bool{},
 	}
 }
 
@@ -75,7 +74,6 @@ func (x *Mixer) readDeposits(j *job, done func()) {
 // deposits go only to one that has just answered. So nothing long is sent to a holder that is away.
 func (x *Mixer) poll(j *job) {
 	clear(j.heard)
-	clear(j.shownTo)
 	for id := range holder.Replicas(x.m, x.self.Office) {
 		x.send(j, id, holder.BatchRecord, j.id[:])
 	}
@@ -94,14 +92,12 @@ func (x *Mixer) takeRecord(j *job, from federation.ReplicaID, signed []byte) {
 	x.askToMix(j)
 }
 
-// show sends the batch to a replica that lacks it. One of each holder is enough for a round, since it tells its leader.
+// show sends the batch to a replica that lacks it. At first one replica of each holder is enough, since it tells its leader.
 func (x *Mixer) show(j *job, to federation.ReplicaID) {
-	now := x.Host.Now()
-	if j.shownTo[to.Office] || now < j.showAgainAt[to] {
-		return
+	if j.rounds > 1 || !j.shownTo[to.Office] {
+		j.shownTo[to.Office] = true
+		x.send(j, to, holder.Batch, j.shown)
 	}
-	j.shownTo[to.Office], j.showAgainAt[to] = true, now+2*longestPause // so a replica that lies does not get every turn
-	x.send(j, to, holder.Batch, j.shown)
 }
 
 func (x *Mixer) addRecord(j *job, from federation.ReplicaID, signed []byte) {
