@@ -60,7 +60,8 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [brisk](brisk.md) | Replacing a silent leader | Current |
 | [failover](failover.md) | Heartbeats, idle cost and hung disks | Current, but a busy office's times are superseded by [brisk](brisk.md) |
 | [rollup](rollup.md) | How seals travel up | Current |
-| [sealed-log](sealed-log.md) | Holding and sealing millions of ballots | Current, but its figures are of plain ballots |
+| [sealed-log](sealed-log.md) | Holding and sealing millions of ballots | Its layout is superseded by [ten-million](ten-million.md), and its figures are of plain ballots |
+| [ten-million](ten-million.md) | Ballots stay in the log on the disk, and a start replays little | Current |
 
 ## Load
 
@@ -104,7 +105,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [letters](letters.md) | Printing a million letters, with a barcode | Current |
 | [results](results.md) | Results and the monitor | Current |
 | [proofs](proofs.md) | Checking a ballot by its batch | Current |
-| [audit](audit.md) | The audit and the archive | Current, but its figures are of plain ballots |
+| [audit](audit.md) | The audit and the archive | Current, but only its last figures are of encrypted ballots |
 | [second-verifier](second-verifier.md) | The recount in JavaScript | Current |
 
 ## Testing and measuring

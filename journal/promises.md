@@ -491,3 +491,15 @@ Only their author has checked these.
 | `page.TestFiles` | It has the new paths, and applies its limit of 3 MB to the gzipped client, as that file was before |
 | `page.TestBrowser` | The failed download, and the vote through the bridge, use the whole client and manifest. All other votes use a part |
 | `voter.TestAnOfficeTakesNoticesForADay`, `referendum.TestANoticeGoesFromTheVoterToThePublic` | They move the first of an attempt's times, which was its only one |
+
+### Tests changed as ballots moved to the disk, and for entries of version 3
+
+Only their author has checked these.
+
+| Test | Change |
+| --- | --- |
+| Every simulation's recount | It passes over a replica whose read finds a flipped bit, since ballots now come from the disk. It also demands the same log from all others that serve one |
+| `TestAUnanimousBatch…` | It finds a follower's ballots in its log, and not in its effects |
+| The ballot box's check of a restart | It compares members, deposits, dockets and receipts, in place of the structures that held them. `FuzzLodgeEntries` compares a deposit by its stub, and the tests of repeats a ballot by its leaf |
+| The planted *repeated tag*, *receipt below the floor*, *envelope that is opened in every batch* and *overlapping batches* | They follow the new text. The first counts the first lane's ballots, and not all |
+| `TestFaultyEntriesAreRefused`, and `compat`'s freeze | The unknown version is 4. Entries of 0.8.0 and earlier must be refused for their secrets, and are then given the new version |
