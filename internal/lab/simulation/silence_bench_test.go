@@ -24,18 +24,14 @@ func BenchmarkSilence(b *testing.B) {
 			for seed := range uint64(b.N) {
 				s := newTown(b, seed, 4000, time.Minute)
 				for _, v := range addHonest(s, 600, 3*time.Second, 9*time.Second) {
-					var invited []time.Duration
-					v.Watch = func(v *simulation.Voter, p voter.Progress) {
-						if p.Stage == voter.Invited {
-							invited = append(invited, s.Now())
-						}
-						if p.Stage == voter.Receipted && len(invited) > 1 {
+					v.Watch = onReceipt(s, func(invited []time.Duration) {
+						if len(invited) > 1 {
 							reruns = append(reruns, s.Now()-invited[0])
 						}
-						if p.Stage == voter.Receipted && s.Now() > from && v.Arrives < from+length {
+						if s.Now() > from && v.Arrives < from+length {
 							waits = append(waits, s.Now()-v.Arrives)
 						}
-					}
+					})
 				}
 				s.Pass(from)
 				awaitEvent(b, s, framed(world.FrameOut, protocol.KindInvitation))
@@ -49,5 +45,18 @@ func BenchmarkSilence(b *testing.B) {
 			b.ReportMetric(waits[len(waits)/2].Seconds(), "wait-p50-s")
 			b.ReportMetric(waits[len(waits)*99/100].Seconds(), "wait-p99-s")
 		})
+	}
+}
+
+// onReceipt returns a watch that calls done at the receipt of a run, with the times of its voter's invitations.
+func onReceipt(s *simulation.Simulation, done func(invited []time.Duration)) func(*simulation.Voter, voter.Progress) {
+	var invited []time.Duration
+	return func(_ *simulation.Voter, p voter.Progress) {
+		switch p.Stage {
+		case voter.Invited:
+			invited = append(invited, s.Now())
+		case voter.Receipted:
+			done(invited)
+		}
 	}
 }

@@ -34,6 +34,11 @@ type Claim struct {
 	CouldLodge bool
 }
 
+// isOwnedUp reports whether an office that was short of time shows that it may have kept the voter out.
+func (c Claim) isOwnedUp(total Total, short bool) bool {
+	return total.Uncounted > 0 && short || c.Noticed && c.OutOfTime
+}
+
 // settled returns when a voter began for the last time, or never if they left for good.
 func settled(v *history.Voter) float64 {
 	at := v.Began
@@ -113,13 +118,12 @@ func Claims(s *scenario.Scenario, claims []Claim, turnedAway []Place, totals map
 		if !c.Excused && (c.StrandedInCalm || c.SentAway && !c.OutOfTime) {
 			sentAway[c.Place]++
 		}
-		ownedUp := total.Uncounted > 0 && short[c.Place] || c.Noticed && c.OutOfTime
 		if c.Noticed && !c.Excused {
 			noticed[c.Place]++
 		}
 		switch {
 		case c.Excused || !audited: // an office that is neither audited nor recorded as failed is a problem of the whole run
-		case !listed && !ownedUp:
+		case !listed && !c.isOwnedUp(total, short[c.Place]):
 			f.add(punctual, c.Place, "voter %d began at %.3f s and stayed, and is in no count", c.Resident, c.Began)
 		case c.LeftBehind && c.SentAway:
 			f.add(punctual, c.Place, "voter %d stood in line from %.3f s, and the last run left them behind", c.Resident, c.Began)
