@@ -22,6 +22,8 @@ const (
 	usherPause = time.Millisecond
 	// longestWait is how long a connection may stay in the lobby.
 	longestWait = 4 * time.Second
+	// strangersWait is the wait from which it is kept for voters. At three times that the gate would drop dials.
+	strangersWait = 200 * time.Millisecond
 	// acceptPause is the wait after a failed accept, which is mostly for want of files.
 	acceptPause = 50 * time.Millisecond
 )
@@ -45,8 +47,8 @@ func (s *server) crowded() bool {
 	return s.limits.load() >= s.window() || len(s.firstForSeat) > 0 || s.turns.behind() && !s.trickles()
 }
 
-// hasRoomToSpare reports whether a stranger may come in. Handshakes that stall can thus take only half of the window.
-func (s *server) hasRoomToSpare() bool { return 2*s.limits.load() < s.window() && !s.crowded() }
+// hasRoomToSpare reports whether the window has room for a stranger. Handshakes that stall can thus take only half of it.
+func (s *server) hasRoomToSpare() bool { return 2*s.limits.load() < s.window() }
 
 // A lobby holds newcomers back while the server is crowded. There they are not ahead
 // of Raft or of the voters in a run. One costs a descriptor and no goroutine, and
@@ -108,19 +110,24 @@ func (l *lobby) run(port net.Listener, log *slog.Logger) {
 func (l *lobby) enter(conn net.Conn) {
 	c := l.limits.admit(conn, l.now())
 	c.own = transport.IsOwn(conn)
-	isEmpty := l.limits.lobby.open.Load() == 0
 	isStranger := !c.own && l.limits.takesVoters() && l.limits.strangers.has(c.source, c.accepted)
 	switch {
-	case isStranger && (!isEmpty || !l.spare()):
+	case isStranger && !l.takesStrangers():
 		l.strangers.Add(1) // so that the gate drops no voter's dial for its sake
 		l.turnAway(c)
-	case c.own, isEmpty && !l.crowded():
+	case c.own, l.limits.lobby.open.Load() == 0 && !l.crowded():
 		l.pass(c)
 	case c.hold(l.limits.lobby):
 		l.line <- c
 	default:
 		l.turnAway(c)
 	}
+}
+
+// takesStrangers reports whether one more would hardly hold up the voters. Auditors and other readers are strangers too.
+func (l *lobby) takesStrangers() bool {
+	now := l.state()
+	return now.Wait < strangersWait && 4*int64(now.Waiting) < l.limits.lobby.limit && l.spare()
 }
 
 func (l *lobby) pass(c *client) {

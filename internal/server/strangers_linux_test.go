@@ -29,7 +29,7 @@ func newHall(t *testing.T) *hall {
 	transport.AwaitHellos(h.port.(*net.TCPListener))
 	h.lobby = &lobby{
 		limits: must.Get(newLimits(someConnections, 1, 1024, true)), trouble: new(trouble), greet: func(c *client) { h.greeted <- c },
-		crowded: h.isCrowded.Load, spare: func() bool { return !h.isCrowded.Load() },
+		crowded: h.isCrowded.Load, spare: func() bool { return true },
 		now: func() time.Duration { return time.Duration(h.clock.Load()) },
 	}
 	go h.run(h.port, slog.Default())
@@ -41,13 +41,9 @@ func newHall(t *testing.T) *hall {
 func (h *hall) dialFrom(host byte) net.Conn {
 	conn := must.Get((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}).Dial("tcp", h.port.Addr().String()))
 	h.t.Cleanup(func() { _ = conn.Close() })
+	must.Do(conn.SetDeadline(time.Now().Add(time.Minute)))
 	must.Get(io.WriteString(conn, "pinned.invalid"))
 	return conn
-}
-
-func (h *hall) expectWaiting(n int64) {
-	h.t.Helper()
-	eventually(h.t, "they wait in the lobby", func() bool { return h.limits.lobby.open.Load() == n })
 }
 
 func TestAFloodWithoutCredentialsTakesNoPlaceFromVoters(t *testing.T) {
@@ -67,16 +63,20 @@ func TestAFloodWithoutCredentialsTakesNoPlaceFromVoters(t *testing.T) {
 	}
 
 	h.isCrowded.Store(true)
+	h.clock.Store(1)
+	h.dialFrom(flooder)
+	eventually(t, "a short lobby takes even the flood", func() bool { return h.first.Load() != 0 })
+	h.clock.Add(int64(strangersWait))
 	for range 2 * h.limits.lobby.limit {
 		if answer, _ := io.ReadAll(h.dialFrom(flooder)); len(answer) == 0 {
 			t.Fatal("the flood got no alert")
 		}
 	}
 	h.dialFrom(voter)
-	h.expectWaiting(1)
+	eventually(t, "the voter has a place", func() bool { return h.limits.lobby.open.Load() == 2 })
 	h.isCrowded.Store(false)
-	if await(t, h.greeted).source == flood {
-		t.Error("the flood passed ahead of the voter")
+	if first, second := await(t, h.greeted), await(t, h.greeted); first.source != flood || second.source == flood {
+		t.Error("the voter was not the second to pass")
 	}
 
 	h.dialFrom(flooder) // a voter who shares its address gets in whenever there is room
