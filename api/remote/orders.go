@@ -11,7 +11,6 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/fan"
-	"referendum/internal/base/pause"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -91,18 +90,16 @@ func (c *Client) post(ctx context.Context, id federation.ReplicaID, name string,
 	return answer, err
 }
 
-// Cancellation returns the order that cancelled a credential, or nil if a majority of the office's replicas
-// know of none. It asks until it has one of these answers.
+// Cancellation returns the order that cancelled a credential, or nil if there is none. It asks until a majority of
+// the office's replicas agree. The officials' signatures are not enough, since the office may have refused the order.
 func (c *Client) Cancellation(ctx context.Context, office int, credential sig.PublicKey) (*record.Order, error) {
-	for {
-		order, err := first(ctx, c, office, func(r api.Reader) (*record.Order, error) { return r.Cancellation(credential) })
-		if errors.Is(err, api.ErrNotFound) {
-			return nil, nil
-		}
-		if !api.Passing(err) || pause.For(ctx, retryPause) != nil {
-			return order, err
-		}
+	order, err := agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (*record.Order, error) {
+		return c.reader(ctx, id, 0).Cancellation(credential)
+	}, func(a, b *record.Order) bool { return a.Hash() == b.Hash() })
+	if errors.Is(err, api.ErrNotFound) {
+		return nil, nil
 	}
+	return order, err
 }
 
 // Voted returns the ids of the referenda in which a credential has its token, as
