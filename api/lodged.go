@@ -24,6 +24,9 @@ const (
 	NotServed
 	// Cancelled means that its credential was cancelled or registered for paper while it was held.
 	Cancelled
+	// Reinstated means that its credential's last cancellation was undone. That explains only a lodgement
+	// from before the cancellation, and neither the log nor the receipt shows when it was made.
+	Reinstated
 )
 
 // Lodged is all that it takes to follow a lodgement up to the total.
@@ -31,7 +34,7 @@ type Lodged struct {
 	Chain *Chain // its first seal is the office's; nil from [Reader.LodgedInTiles]
 	Fate  Fate
 	Fault error         // what is wrong, if the fate is Broken
-	Order *record.Order // the cancellation, if the fate is Cancelled
+	Order *record.Order // the cancellation, if the fate is Cancelled or Reinstated
 
 	ranges []*record.Range
 }
@@ -199,22 +202,28 @@ func (f *follower) fetch(run shuffle.RunID) (*record.Batch, error) {
 	return batch, nil
 }
 
-// searchTail finds why a held lodgement is in no batch.
+// searchTail finds why a held lodgement is in no batch. It reads the log backwards.
 func (f *follower) searchTail() error {
+	credential, fate := f.standing.Credential, Cancelled
+	fault := broken("its sealed log has no trace of the lodgement that it held")
 	for entry, err := range f.tail(f.seal, int(f.seal.Size)) {
-		switch {
+		switch order := entry.order; {
 		case err != nil:
 			return err
-		case entry.request != nil && entry.request.Credential == f.standing.Credential:
-			f.found.Fate = NotServed
-			if f.seal.Tokens > 0 {
-				return broken("its sealed log calls a held voter not served, although the pool reached its floor")
+		case entry.request != nil && entry.request.Credential == credential:
+			if f.seal.Tokens == 0 {
+				f.found.Fate = NotServed
+				return nil
 			}
-			return nil
-		case entry.order != nil && entry.order.CauseFor(f.standing.Credential) != "":
-			f.found.Fate, f.found.Order = Cancelled, entry.order
+			// A voter who was reinstated may truly have asked again in vain.
+			fault = broken("its sealed log calls a held voter not served, although the pool reached its floor")
+		case order == nil:
+		case order.Reinstate != nil && order.Reinstate.Credential == credential:
+			fate = Reinstated
+		case order.CauseFor(credential) != "":
+			f.found.Fate, f.found.Order = fate, order
 			return nil
 		}
 	}
-	return broken("its sealed log has no trace of the lodgement that it held")
+	return fault
 }

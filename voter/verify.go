@@ -43,6 +43,9 @@ const (
 	Withdrawn
 	// BelowFloor means that the ballot was held until the close, since too few others lodged to hide it among them.
 	BelowFloor
+	// Reinstated is Withdrawn where officials have since undone the cancellation. Nothing shows when a ballot was held,
+	// so only its voter knows whether that was before the cancellation. If it was after, the office has dropped it.
+	Reinstated
 )
 
 // A Verification is what [Verify] could prove.
@@ -167,6 +170,8 @@ func (c *count) judgeLodged(m *federation.Manifest, secret *record.LodgedSecret,
 		return Verification{Office: office}, fmt.Errorf("%w: %w", ErrBroken, c.lodged.Fault)
 	case api.Cancelled:
 		return Verification{Standing: Withdrawn, Office: office}, nil
+	case api.Reinstated:
+		return Verification{Standing: Reinstated, Office: office}, nil
 	case api.NotServed:
 		return Verification{Standing: BelowFloor, Office: office}, nil
 	}

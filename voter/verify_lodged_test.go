@@ -59,6 +59,12 @@ func (c pooledCount) handOutPaper(place int) {
 	c.box.Order(recordtest.Signed(c.count.Federation, must.Get(record.NewCancellation(c.pool.Manifest(), c.town, cancellation))))
 }
 
+func (c pooledCount) cancelByMistake(place int) {
+	desk := recordtest.NewDesk(c.count.Federation, c.town, 0)
+	c.box.Order(desk.Cancellation(place, record.Cancellation{Cause: record.Died}))
+	c.box.Order(desk.Reinstatement(place, 0))
+}
+
 func TestVerifyALodgement(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -75,6 +81,9 @@ func TestVerifyALodgement(t *testing.T) {
 		{"its office has failed", 0, pooledCount.sealAbove, voter.Uncounted, nil},
 		{"below the floor", record.Held, func(c pooledCount) { c.list(0); c.seal() }, voter.BelowFloor, nil},
 		{"withdrawn", record.Held, func(c pooledCount) { c.handOutPaper(0); c.mix(1); c.seal() }, voter.Withdrawn, nil},
+		{"reinstated", record.Held, func(c pooledCount) { c.cancelByMistake(0); c.mix(1); c.seal() }, voter.Reinstated, nil},
+		{"reinstated, and not served again", record.Held, func(c pooledCount) { c.cancelByMistake(0); c.mix(1); c.list(0); c.seal() }, voter.Reinstated, nil},
+		{"reinstated, and withdrawn", record.Held, func(c pooledCount) { c.cancelByMistake(0); c.handOutPaper(0); c.seal() }, voter.Withdrawn, nil},
 		{"saved, and dropped", 0, func(c pooledCount) { c.mix(1); c.seal() }, voter.Pending, voter.ErrBroken},
 		{"saved, and withdrawn", 0, func(c pooledCount) { c.handOutPaper(0); c.mix(1); c.seal() }, voter.Pending, voter.ErrBroken},
 		{"held, and dropped", record.Held, pooledCount.seal, voter.Pending, voter.ErrBroken},

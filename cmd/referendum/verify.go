@@ -173,6 +173,9 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, found vo
 	case found.Standing == voter.Withdrawn:
 		fmt.Fprintf(stdout, "  not counted: the sealed log of %s shows that officials cancelled this code, as they do for a paper ballot or a lost letter. If you did not ask for that, tell your office.\n", name(found.Office))
 		return errNotCounted
+	case found.Standing == voter.Reinstated:
+		fmt.Fprintf(stdout, "  not counted: the sealed log of %s shows that officials cancelled this code, and later undid that. If you cast this ballot after they undid it, it should have counted: keep the receipt, and tell the organiser.\n", name(found.Office))
+		return errNotCounted
 	case found.Standing == voter.BelowFloor:
 		fmt.Fprintf(stdout, "  not counted: fewer than %d voted on this question at %s, so no ballot there could be kept secret. Its sealed log lists you as not served.\n", m.Mixing.Floor, name(found.Office))
 		return errNotCounted

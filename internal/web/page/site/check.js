@@ -7,7 +7,7 @@ import { check } from "./flow.js";
 import { questionCard, text } from "./texts.js";
 
 const maxReceiptsSize = 16 << 20;
-const notCounted = ["uncounted", "withdrawn", "belowFloor", "broken"];
+const notCounted = ["uncounted", "withdrawn", "reinstated", "belowFloor", "broken"];
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawFile() {
