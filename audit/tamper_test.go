@@ -49,7 +49,7 @@ func (f files) Read(_ context.Context, office int, read func(api.Reader) error) 
 		if body, found := f[path.Join("offices", f.Manifest().Offices[office].ID, name)]; found {
 			return body, nil
 		}
-		return nil, api.ErrNotFound
+		return nil, audit.ErrNoFile
 	}})
 }
 

@@ -16,4 +16,4 @@ A device needs no check of its own. Its envelope is sealed to the relay, and a t
 
 **What remains** is in [limits.md](../limits.md): letters of real residents that an office holds, and orders that two of its officials sign in secret.
 
-**Tests.** `shuffle.TestAReserveThatNoOrderHasIssuedIsNoCompany` fails in all nine cases without the check. `TestAReplacedLetterIsCompany` has a batch of just the floor with three replaced letters.
+**Tests.** `shuffle.TestAReserveThatNoOrderHasIssuedIsNoCompany` fails in all nine cases without the check. `TestAReplacedLetterIsCompany` has a run that reaches the floor only with its replaced letters.

@@ -122,12 +122,12 @@ func (v *vote) checkOfficialsFiles() {
 // entriesForToday returns a directory of entries that can be frozen. Those from before 0.9.0 must be
 // refused, and here get the version of a new entry, and an exchange key if they have none.
 func (v *vote) entriesForToday(organiser sig.PrivateKey) string {
-	_, err := setup.Freeze(setup.Papers{Plan: v.path("plan.toml"), Entries: v.path("entries")}, organiser)
-	if v.m.Version < federation.LodgingVersion && !errors.Is(err, setup.ErrOldSecrets) {
-		v.t.Errorf("old entries gave %v", err)
-	}
-	if err == nil {
+	if v.m.Version >= federation.LodgingVersion {
 		return v.path("entries")
+	}
+	_, err := setup.Freeze(setup.Papers{Plan: v.path("plan.toml"), Entries: v.path("entries")}, organiser)
+	if !errors.Is(err, setup.ErrOldSecrets) {
+		v.t.Errorf("old entries gave %v", err)
 	}
 	must.Do(os.Mkdir(v.path("new entries"), 0o700))
 	for _, file := range must.Get(os.ReadDir(v.path("entries"))) {

@@ -173,18 +173,20 @@ func standBehindAFence(t *testing.T, g *group, near, far []*world.Machine) {
 
 // Replica 2's old process sleeps, and a twin takes its place. Replica 1 restarts, and meets only the old one.
 func TestTwinsMakeNoSecondMajority(t *testing.T) {
-	for _, meetsLeader := range []bool{true, false} {
+	for _, c := range []struct{ meetsLeader, twinStands bool }{{true, true}, {false, true}, {false, false}} {
 		eachHalf(t, func(t *testing.T, g *group, near, far []*world.Machine) {
 			g.commit("a")
 			g.settle()
 			leader, follower, old := g.machines[:1], g.machines[1:2], g.machines[2:]
 			back := old[0].Isolate()
 			twin := []*world.Machine{old[0].Twin(nil)}
-			if !meetsLeader {
+			if !c.meetsLeader {
 				g.sever(follower, slices.Concat(leader, twin))
 			}
-			// The twin's start can bring an election, which replica 0 must win for what follows.
-			g.Drop = func(e world.Event) bool { return e.Machine == old[0].ID && raftMessage(e).GetType() == pb.MsgPreVote }
+			// The twin's start can bring an election, which either of the two can win.
+			g.Drop = func(e world.Event) bool {
+				return !c.twinStands && e.Machine == old[0].ID && raftMessage(e).GetType() == pb.MsgPreVote
+			}
 			g.keepBusy(5 * time.Second)
 			g.Drop = nil
 			g.sever(twin, follower)
@@ -203,6 +205,10 @@ func TestTwinsMakeNoSecondMajority(t *testing.T) {
 				mend()
 				rejoin()
 				g.machines = slices.Concat(leader, follower, twin) // to which the leader may have handed over
+			}
+			if twin[0].Program().(*notebook).Status().Leading {
+				g.keepBusy(10 * time.Second) // the other two are offered entries first
+				g.machines = slices.Concat(leader, follower, twin)
 			}
 			before := len(g.committed)
 			if g.keepBusy(10 * time.Second); len(g.committed) < before+90 {

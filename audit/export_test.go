@@ -1,0 +1,4 @@
+package audit
+
+// ErrNoFile is what an archive gives for a missing file.
+var ErrNoFile = errNoFile
