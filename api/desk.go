@@ -32,13 +32,35 @@ func lateOrdersName(m *federation.Manifest, referendum, page int) string {
 	return ReferendumName(m, referendum, LateOrdersDir+strconv.Itoa(page))
 }
 
+// A LateOrder is an item of one replica's list of the orders after a close.
+type LateOrder struct {
+	Text []byte
+	// Cards is how many the order has taken in this referendum, if it is a registration. It takes an audit to check that.
+	Cards int
+}
+
+// Append appends the item.
+func (o LateOrder) Append(b []byte) []byte {
+	return wire.AppendU16(wire.AppendBytes(b, o.Text), o.Cards)
+}
+
+func cardsTaken(o *record.Order, lane federation.Lanes) (cards int) {
+	for _, lanes := range o.Took {
+		if lanes&lane != 0 {
+			cards++
+		}
+	}
+	return cards
+}
+
 // SignLateOrders encodes one page of what [Reader.LateOrders] reads, or returns ErrNotFound.
 func SignLateOrders(signer *federation.Signer, referendum, page int, all []*record.Order) ([]byte, error) {
 	if page < 0 || page > len(all)/OrdersPerPage {
 		return nil, ErrNotFound
 	}
+	lane := signer.Manifest().Offices[signer.ID().Office].LanesOf(referendum)
 	return signList(signer, lateOrdersName(signer.Manifest(), referendum, page), pageOf(all, page), func(b []byte, o *record.Order) []byte {
-		return wire.AppendBytes(b, o.Encode())
+		return LateOrder{o.Encode(), cardsTaken(o, lane)}.Append(b)
 	}), nil
 }
 
@@ -46,17 +68,17 @@ func pageOf(all []*record.Order, page int) []*record.Order {
 	return all[page*OrdersPerPage : min((page+1)*OrdersPerPage, len(all))]
 }
 
-// LateOrders returns the texts of the orders that one replica of a municipal office has carried out since a
+// LateOrders returns the orders that one replica of a municipal office has carried out since a
 // referendum closed, in the order of its log. It checks none of them. The list can grow until the paper polls close.
-func (r Reader) LateOrders(referendum int) (all [][]byte, _ error) {
+func (r Reader) LateOrders(referendum int) (all []LateOrder, _ error) {
 	size := 0
 	for page := 0; page < maxLatePages && size < maxLateBytes; page++ {
-		texts, err := readList(r, lateOrdersName(r.Manifest, referendum, page), func(r *wire.Reader) []byte {
+		orders, err := readList(r, lateOrdersName(r.Manifest, referendum, page), func(r *wire.Reader) LateOrder {
 			text := r.Bytes(record.MaxOrderSize)
 			size += len(text)
-			return text
+			return LateOrder{text, r.U16()}
 		})
-		if all = append(all, texts...); err != nil || len(texts) != OrdersPerPage {
+		if all = append(all, orders...); err != nil || len(orders) != OrdersPerPage {
 			return all, err
 		}
 	}

@@ -3,7 +3,6 @@ package audit_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -36,7 +35,7 @@ type deskDay struct {
 	cards        int // that the first town's seal counts
 }
 
-func (d deskDay) audit(t *testing.T, name string) *audit.Report {
+func (d deskDay) publish(t *testing.T) *publictest.Network {
 	f := deskFederation()
 	n := publictest.Start(t, f)
 	for office := range d.sealed {
@@ -51,7 +50,11 @@ func (d deskDay) audit(t *testing.T, name string) *audit.Report {
 		n.Offices[office].Change(func() { n.Offices[office].Referenda[0].LateOrders = d.late[office] })
 	}
 	n.SealParent(2, 0)
-	dir := archiveDir(t, "../desks/"+name)
+	return n
+}
+
+func (d deskDay) audit(t *testing.T, name string) *audit.Report {
+	n, dir := d.publish(t), archiveDir(t, "../desks/"+name)
 	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
 	return must.Get(audit.Run(t.Context(), must.Get(audit.OpenArchive(dir)), audit.Options{}))
 }
@@ -80,7 +83,7 @@ func TestADesksOrdersAreAudited(t *testing.T) {
 	if total := report.Proven()[2]; total.Paper != 2 || total.Roll != before || report.Late[0][0] != after {
 		t.Errorf("the total is %+v, and after the close came %+v", total.Tally, report.Late)
 	}
-	if !slices.ContainsFunc(report.Notes, func(note string) bool { return strings.Contains(note, "has 1 that are false") }) {
+	if !isNoted(report, "has 1 that are false") {
 		t.Errorf("a revoked desk's registration is not noted: %q", report.Notes)
 	}
 

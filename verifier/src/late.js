@@ -6,6 +6,13 @@ import { parseSignedList } from "./statement.js";
 
 const [ordersPerPage, mostPages] = [1024, 1024];
 
+/** @type {(r: import("./wire.js").Reader) => Buffer} It skips the replica's count of cards, which the recount works out. */
+const readOrder = (r) => {
+  const text = r.bytes();
+  r.u16();
+  return text;
+};
+
 /**
  * Carries a sealed log's orders on past the close. Gives how many of the late ones are false or do not fit,
  * or undefined if the office owes a record of them and the archive lacks it.
@@ -21,7 +28,7 @@ export function addLateOrders(orders, folder) {
   for (let page = 0; texts.length === page * ordersPerPage && page < mostPages; page++) {
     const name = `late-orders/${page}`;
     if (!folder.has(name)) return undefined;
-    texts.push(...folder.parse(name, (file) => parseSignedList(m, office, `referenda/${referendum.id}/${name}`, file, (r) => r.bytes())));
+    texts.push(...folder.parse(name, (file) => parseSignedList(m, office, `referenda/${referendum.id}/${name}`, file, readOrder)));
   }
   const fits = (/** @type {Buffer} */ text) => {
     orders.add(text);

@@ -11,34 +11,29 @@ import (
 // Roll is what orders have done to the frozen rolls beneath an office, before its seal and since.
 type Roll struct {
 	record.RollChanges
-	// LatePaper counts those who were registered for paper after the online close. It is nil
-	// for an archive, where only an audit can tell which cards were taken.
-	LatePaper *uint64 `json:"paper_after_close"`
-	Unasked   uint64  `json:"offices_not_asked"` // whose orders since their seal are not known
-	Words     string  `json:"words"`             // empty if there is nothing to say
+	LatePaper uint64 `json:"paper_after_close"` // registered after the online close
+	Unasked   uint64 `json:"offices_not_asked"` // whose orders since their seal are not known
+	Words     string `json:"words"`             // empty if there is nothing to say
 }
 
 // Late is what one municipal office's orders have done in a referendum since its close.
 type Late struct {
 	record.Amended
-	Known, PaperKnown bool
+	Known bool
 }
 
 func takesLateOrders(q *federation.Referendum) bool { return q.PaperCloses.After(q.Closes) }
 
 // findRoll adds the changes to a sealed result, and to each area that its seal counts.
 func (r *Reader) findRoll(result *Result, towns []int) {
-	paper := new(uint64)
-	roll, late, unasked := &Roll{LatePaper: paper}, map[string]record.RollChanges{}, map[string]bool{}
+	roll, late, unasked := &Roll{}, map[string]record.RollChanges{}, map[string]bool{}
 	if !takesLateOrders(result.question()) {
 		towns = nil
 	}
 	for i, said := range r.notices.late(result.referendum, towns) {
-		*paper += said.Paper
+		roll.LatePaper += said.Paper
 		if !said.Known {
 			roll.Unasked++
-		} else if !said.PaperKnown {
-			roll.LatePaper = nil
 		}
 		for office := towns[i]; office >= 0; office = r.m.Offices[office].Parent {
 			id := r.m.Offices[office].ID
@@ -66,14 +61,15 @@ func (b *noticeBoard) late(referendum int, towns []int) []Late {
 
 // archivedLate checks that officials have signed the late orders, and leaves the rest to an audit.
 func archivedLate(r api.Reader, referendum int) Late {
-	texts, err := r.LateOrders(referendum)
+	orders, err := r.LateOrders(referendum)
 	var tally record.Tally
-	for _, text := range texts {
-		if order, err := record.OpenOrder(r.Manifest, text); err == nil {
+	for _, late := range orders {
+		if order, err := record.OpenOrder(r.Manifest, late.Text); err == nil {
 			tally.CountOrder(order)
+			tally.Paper += uint64(late.Cards)
 		}
 	}
-	return Late{Amended: record.Amended{RollChanges: tally.Roll}, Known: err == nil}
+	return Late{Amended: record.Amended{Paper: tally.Paper, RollChanges: tally.Roll}, Known: err == nil}
 }
 
 func (r *Result) rollWords() string {
@@ -81,7 +77,7 @@ func (r *Result) rollWords() string {
 	if c := r.Roll.RollChanges; !c.IsZero() {
 		sentences = append(sentences, r.l.Say("roll.changes", "newcomers", c.Newcomers, "in", c.MovedIn, "out", c.MovedOut, "reinstated", c.Reinstated))
 	}
-	if positive(r.Roll.LatePaper) {
+	if r.Roll.LatePaper > 0 {
 		sentences = append(sentences, r.l.Say("roll.latePaper", "count", r.Roll.LatePaper))
 	}
 	if r.Roll.Unasked > 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -42,5 +43,24 @@ func TestChangesOfTheRollsAreAddedUpFromBeforeAndAfterTheSeal(t *testing.T) {
 	must.Do(results.WriteCSV(&sheet, r))
 	if *r.Beneath[0].Roll != (record.RollChanges{Newcomers: 2, Reinstated: 4}) || r.Beneath[1].Roll != nil || r.Office.Roll != nil || !strings.Contains(sheet.String(), ",2,0,0,4") {
 		t.Errorf("the areas have %v and %v:\n%s", r.Beneath[0].Roll, r.Beneath[1].Roll, &sheet)
+	}
+}
+
+func TestAnArchiveGivesTheCountOfLatePaper(t *testing.T) {
+	spec := federationtest.Flat(30)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", PaperCloses: federationtest.Closes.Add(time.Hour)}}
+	f := federationtest.New(spec)
+	n, desk, dir := publictest.Start(t, f), recordtest.NewDesk(f, 0, 0), t.TempDir()
+	n.SealLog(record.NewBox(f.Manifest, 0, 0).Seal())
+	n.SealParent(f.Manifest.Top, 0)
+	cards := desk.Registration(0, 1, 2)
+	cards.Took = []federation.Lanes{0, 1, 1}
+	n.Offices[0].Change(func() {
+		n.Offices[0].Referenda[0].LateOrders = []*record.Order{desk.Cancellation(0, record.Cancellation{Cause: record.Paper}), desk.Delegation(), cards}
+	})
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+
+	if late := results.Archived(must.Get(audit.OpenArchive(dir))).Notices(t.Context(), 0)[0].Late; !late.Known || late.Paper != 3 {
+		t.Errorf("got %+v, want one cancellation and two cards", late)
 	}
 }

@@ -59,7 +59,7 @@ func (l live) Notices(ctx context.Context, office int) map[int]Notices {
 				saidLast[w]++
 			}
 			if said[w] >= o.Majority() {
-				late := Late{Amended: w.late, Known: true, PaperKnown: true}
+				late := Late{Amended: w.late, Known: true}
 				agreed[referendum] = Notices{Count: min(uint64(w.count), m.Electorate(office, referendum)), Late: late, Final: saidLast[w] >= o.Majority()}
 			}
 		}

@@ -1,0 +1,79 @@
+package audit_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"referendum/api"
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// showLate has one replica of the first town sign a list of late orders of its own. With none it has no list.
+func showLate(n *publictest.Network, replica int, orders *[]*record.Order) {
+	n.Wrap(federation.ReplicaID{Replica: replica}, func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case !strings.Contains(r.URL.Path, api.LateOrdersDir):
+				next.ServeHTTP(w, r)
+			case orders == nil:
+				w.WriteHeader(http.StatusNotFound)
+			default:
+				must.Get(w.Write(must.Get(api.SignLateOrders(deskFederation().Signer(0, replica), 0, 0, *orders))))
+			}
+		})
+	})
+}
+
+func isNoted(report *audit.Report, words string) bool {
+	return slices.ContainsFunc(report.Notes, func(note string) bool { return strings.Contains(note, words) })
+}
+
+// The office refused the desk's second registration, which came after its revocation.
+func TestOneReplicaCannotChangeTheLateOrders(t *testing.T) {
+	t.Parallel()
+	a := recordtest.NewDesk(deskFederation(), 0, 0)
+	honest := []*record.Order{a.Delegation(), a.Registration(34), a.Revocation()}
+	for name, lie := range map[string][]*record.Order{
+		"it hides an order":       honest[:1],
+		"it adds a refused order": {honest[0], honest[1], a.Registration(35), honest[2]},
+		"it pads what it hides":   slices.Repeat(honest[:1], 9),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, dir := deskDay{late: [2][]*record.Order{honest}}.publish(t), t.TempDir()
+			showLate(n, 0, &lie)
+			showLate(n, 1, nil)
+			if report := must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{})); !isNoted(report, "no majority") {
+				t.Errorf("one replica's word passes without a note: %q", report.Notes)
+			}
+
+			showLate(n, 1, &honest)
+			must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+			for from, source := range map[string]audit.Source{"the office": n.Client(), "the renewed archive": must.Get(audit.OpenArchive(dir))} {
+				if late := must.Get(audit.Run(t.Context(), source, audit.Options{})).Late[0][0]; late.Paper != 1 {
+					t.Errorf("%s gives %d late cards, want 1", from, late.Paper)
+				}
+			}
+		})
+	}
+}
+
+func TestAFalseCountOfLateCardsIsNoted(t *testing.T) {
+	t.Parallel()
+	a := recordtest.NewDesk(deskFederation(), 0, 0)
+	for place, isFalse := range map[int]bool{1: true, 34: false} { // the first has voted online
+		registration := a.Registration(place)
+		registration.Took = []federation.Lanes{1}
+		n := deskDay{late: [2][]*record.Order{{a.Delegation(), registration}}}.publish(t)
+		if report := must.Get(audit.Run(t.Context(), n.Client(), audit.Options{})); isNoted(report, "cards were taken") != isFalse {
+			t.Errorf("card %d gives the notes %q", place, report.Notes)
+		}
+	}
+}
