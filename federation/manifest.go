@@ -150,6 +150,9 @@ type Mixing struct {
 	Largest int
 }
 
+// LastCallBefore returns the last call of a referendum that closes at some time.
+func (x Mixing) LastCallBefore(closes time.Time) time.Time { return closes.Add(-x.LastCall) }
+
 // leastLargest lets a line that is too long for one batch be split into two that
 // can each lose a fifth of their voters.
 func (x Mixing) leastLargest() int { return min(max(x.Batch, 2*x.Floor+x.Floor/2), MaxBatch) }

@@ -220,7 +220,7 @@ func (c *Config) enquiryOf(b *protocol.Briefing, now time.Time) Enquiry {
 		switch e.Closes[referendum] = closes; {
 		case b.Clock.Before(r.Opens):
 			e.Hours[referendum] = BeforeOpening
-		case b.Clock.Before(closes.Add(-c.Manifest.Mixing.LastCall)):
+		case b.Clock.Before(c.Manifest.Mixing.LastCallBefore(closes)):
 			e.Hours[referendum] = Open
 		case b.Clock.Before(closes) || b.Open.Has(lane): // an office serves its line after the closing time
 			e.Hours[referendum] = AfterLastCall

@@ -68,7 +68,7 @@ func (c *Config) askingSince(now time.Time) time.Time {
 	asking := now.Before(givenUp)
 	for referendum := range c.Choices {
 		closes, mixing := c.Manifest.Referenda[referendum].Closes, c.Manifest.Mixing
-		asking = asking || closes.Add(-mixing.LastCall).Before(givenUp) && now.Before(closes.Add(mixing.Overtime))
+		asking = asking || mixing.LastCallBefore(closes).Before(givenUp) && now.Before(closes.Add(mixing.Overtime))
 	}
 	if !asking || c.Cast.IsZero() || c.Cast.After(now) {
 		return now

@@ -180,7 +180,7 @@ func (s *Session) dateAttempts(noted *protocol.Noted) {
 	var inTime federation.Lanes
 	for lane := range e.undated.All() {
 		referendum := s.config.office().Referenda[lane]
-		opens, lastCall := s.config.Manifest.Referenda[referendum].Opens, noted.Closes[lane].Add(-s.config.Manifest.Mixing.LastCall)
+		opens, lastCall := s.config.Manifest.Referenda[referendum].Opens, s.config.Manifest.Mixing.LastCallBefore(noted.Closes[lane])
 		// A try before the opening was kept out of nothing. This visit has gone on until now.
 		a := s.wallet.attempt(referendum)
 		if a.triedBetween(opens.Add(deviceAhead), lastCall.Add(deviceAhead)) || !thisVisit.After(lastCall) {

@@ -59,7 +59,7 @@ func printDemo(d *demo.Demo, site, program string) {
 	m := d.Manifest
 	closes := m.Referenda[0].Closes.Local()
 	fmt.Printf("\nVoting is open until %s. Start by %s to be sure of a batch.\n\nEach of these codes votes once:\n",
-		closes.Format(time.TimeOnly), closes.Add(-m.Mixing.LastCall).Format(time.TimeOnly))
+		closes.Format(time.TimeOnly), m.Mixing.LastCallBefore(closes).Format(time.TimeOnly))
 	for _, credential := range d.Credentials {
 		fmt.Printf("  %s\n", credential.Code())
 	}

@@ -215,7 +215,7 @@ func printQuestion(m *federation.Manifest, referendum int) {
 	moment := func(t time.Time) string { return figure.Moment(setup.LocalTime(m, t)) }
 	fmt.Fprintf(stdout, "  open      from %s to %s\n", ref.Opens.Format(time.RFC3339), ref.Closes.Format(time.RFC3339))
 	fmt.Fprintf(stdout, "  that is   from %s to %s\n", moment(ref.Opens), moment(ref.Closes))
-	fmt.Fprintf(stdout, "  last call %s, which voters are told as their deadline\n", moment(ref.Closes.Add(-m.Mixing.LastCall)))
+	fmt.Fprintf(stdout, "  last call %s, which voters are told as their deadline\n", moment(m.Mixing.LastCallBefore(ref.Closes)))
 	if !ref.PaperCloses.IsZero() {
 		fmt.Fprintf(stdout, "  on paper  until %s\n", moment(ref.PaperCloses))
 	}

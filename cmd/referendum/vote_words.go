@@ -118,7 +118,7 @@ const heldElsewhere = "This code has cast a ballot with another wallet or in a b
 func localTime(t time.Time) string { return t.Local().Format(time.RFC1123) }
 
 func openingHours(m *federation.Manifest, opens, closes time.Time) string {
-	return "open from " + localTime(opens) + " to last call on " + localTime(closes.Add(-m.Mixing.LastCall))
+	return "open from " + localTime(opens) + " to last call on " + localTime(m.Mixing.LastCallBefore(closes))
 }
 
 func exampleChoice(config voter.Config) string {

@@ -96,7 +96,7 @@ func NewMailing(m *federation.Manifest, office int, id, page, language string, l
 		translated = translated || primary(wording.Language) == primary(language)
 		mailing.Referenda = append(mailing.Referenda, Question{
 			ref.ID, wording.Paragraphs(), wording.Options, Moment{local(ref.Opens)}, Moment{local(ref.Closes)},
-			Moment{local(ref.Closes.Add(-m.Mixing.LastCall))},
+			Moment{local(m.Mixing.LastCallBefore(ref.Closes))},
 		})
 	}
 	if !translated {

@@ -81,7 +81,7 @@ func (d *Door) opens(lane int) int64 {
 }
 
 func (d *Door) lastCall(lane int) int64 {
-	return d.Closes(lane).Add(-d.Signer.Manifest().Mixing.LastCall).UnixMilli()
+	return d.Signer.Manifest().Mixing.LastCallBefore(d.Closes(lane)).UnixMilli()
 }
 
 // A span is the times between which a visit began, in Unix milliseconds.

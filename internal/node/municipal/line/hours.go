@@ -49,7 +49,7 @@ func (l *Line) opens(lane int) time.Time {
 }
 
 func (l *Line) lastCall(lane int) time.Time {
-	return l.Box.Closes(lane).Add(-l.manifest.Mixing.LastCall)
+	return l.manifest.Mixing.LastCallBefore(l.Box.Closes(lane))
 }
 func (l *Line) hardStop(lane int) time.Time {
 	return l.Box.Closes(lane).Add(l.manifest.Mixing.Overtime)

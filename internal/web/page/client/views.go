@@ -179,7 +179,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 		}
 		opens, closes := m.Referenda[i].Opens, enquiry.Closes[i]
 		view.Questions = append(view.Questions, questionView{
-			Referendum: i, Opens: milliseconds(opens), LastCall: milliseconds(closes.Add(-m.Mixing.LastCall)), Closes: milliseconds(closes),
+			Referendum: i, Opens: milliseconds(opens), LastCall: milliseconds(m.Mixing.LastCallBefore(closes)), Closes: milliseconds(closes),
 			Hours: hours(i), Used: slices.Contains(enquiry.Voted, i), Held: slices.Contains(enquiry.Held, i), Result: answers[i],
 		})
 	}

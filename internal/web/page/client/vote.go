@@ -182,7 +182,7 @@ func choicesFrom(pairs js.Value) voter.Choices {
 func (v *visit) lastCall() (first int64) {
 	m := v.config.Manifest
 	for referendum := range v.config.Choices {
-		if at := milliseconds(m.Referenda[referendum].Closes.Add(-m.Mixing.LastCall)); first == 0 || at < first {
+		if at := milliseconds(m.Mixing.LastCallBefore(m.Referenda[referendum].Closes)); first == 0 || at < first {
 			first = at
 		}
 	}
