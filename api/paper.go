@@ -29,9 +29,12 @@ type ReturnsStatus struct {
 	Certified   bool `json:"certified"`
 }
 
-// PaperTotal returns the office's latest, or ErrNotFound if its book is empty.
+// PaperTotal returns the office's latest, or nil if its book is empty.
 func (r Reader) PaperTotal(referendum int) (*record.PaperTotal, error) {
 	return read(r, ReferendumName(r.Manifest, referendum, PaperName), 2*record.MaxDocumentSize, func(body []byte) (*record.PaperTotal, error) {
+		if bytes.Equal(body, record.NoPaperTotal(r.Manifest, r.Office, referendum)) {
+			return nil, nil
+		}
 		signed, err := parseStatement(body)
 		if err != nil {
 			return nil, err

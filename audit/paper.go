@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,11 +21,11 @@ type Paper struct {
 	Certificate *record.Certificate // nil while the result is provisional
 }
 
-// Book returns an office's book, which is empty if the archive has none. That is the earlier copy if nothing is new.
+// Book returns an office's book. That is the earlier copy if nothing is new.
 func (a *Archive) Book(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error) {
 	w := &walker{source: a, manifest: a.manifest}
 	total, err := read(ctx, w, office, func(r api.Reader) (*record.PaperTotal, error) { return r.PaperTotal(referendum) })
-	if err == nil && earlier != nil && earlier.CheckTotal(total) == nil {
+	if err == nil && total != nil && earlier != nil && earlier.CheckTotal(total) == nil {
 		return earlier, nil
 	}
 	return w.readBook(ctx, place{office, referendum})
@@ -36,19 +37,17 @@ func (w *walker) readBook(ctx context.Context, at place) (*record.Book, error) {
 		ctx = remote.WithoutPatience(ctx)
 	}
 	total := func(r api.Reader) (*record.PaperTotal, error) { return r.PaperTotal(at.referendum) }
-	most, shown := survey(ctx, w, at.office, total, func(t *record.PaperTotal) int { return t.Size }), false
-	book, err := readAtLeast(ctx, w, at.office, func(r api.Reader) (*record.Book, error) {
-		t, err := total(r)
-		if err != nil {
+	most := survey(ctx, w, at.office, total, func(t *record.PaperTotal) int { return cmp.Or(t, &record.PaperTotal{}).Size })
+	return readAtLeast(ctx, w, at.office, func(r api.Reader) (*record.Book, error) {
+		switch t, err := total(r); {
+		case err != nil:
 			return nil, err
+		case t == nil:
+			return record.NewBook(w.manifest, at.office, at.referendum), nil
+		default:
+			return r.Book(t, nil)
 		}
-		shown = true
-		return r.Book(t, nil)
 	}, (*record.Book).Len, most)
-	if most <= 0 && !shown && (errors.Is(err, api.ErrNotFound) || errors.Is(err, errNoFile)) {
-		return record.NewBook(w.manifest, at.office, at.referendum), nil
-	}
-	return book, err
 }
 
 // readBooks returns those that could be had. It goes down the tree, so that
@@ -87,13 +86,14 @@ func (w *walker) readBooks(ctx context.Context, offices []int) map[place]*record
 // bookOf returns nil for a book that is wrong, or cannot be had. Only the top's is owed, since that has all that counts.
 func (w *walker) bookOf(ctx context.Context, at place) *record.Book {
 	book, err := w.readBook(ctx, at)
+	_, copying := w.source.(*mirror)
 	switch seal := w.seals[at].seal; {
 	case err == nil:
 		return book
 	case !api.Absent(err):
 		w.fail(at, err)
 	case seal == nil || !w.isTop(at):
-	case seal.ExpectsPaper(w.manifest):
+	case copying, !errors.Is(err, api.ErrNotReady), seal.ExpectsPaper(w.manifest), len(seal.Gaps) > 0: // no seal knows of a failed office's paper
 		w.fail(at, err)
 	default:
 		w.note(at, "it could not be asked for returns, and its seal has nobody on paper")
@@ -138,7 +138,7 @@ func (a auditor) checkFilings(at place, book *record.Book, books map[place]*reco
 	}
 	for _, f := range book.Filings() {
 		origin, _ := f.Address()
-		// An archive has no book of an office that could not be reached, so an empty one shows nothing.
+		// Nobody signs that a book is empty, so that proves nothing against the office above.
 		if first := books[place{origin, at.referendum}]; lacks(first, f) && first.Len() > 0 {
 			return fmt.Errorf("it counts a return of %s which %s does not have", f.Return.Town.ID(m), m.Offices[origin].ID)
 		}
@@ -190,14 +190,30 @@ func (a auditor) canvass(at place, book *record.Book) {
 	if later := book.Len() - inForce.Len() - 1; later > 0 {
 		a.note(at, "%d returns came after the certificate, and are no part of the result", later)
 	}
+	if err := a.checkRegisters(at, inForce); err != nil {
+		a.fail(at, invalidError{err})
+		return
+	}
 	for office, sum := range canvass.Sums {
 		below := place{office, at.referendum}
 		a.report.papers[below] = Paper{canvass, book.LastCertificate()}
-		// No office has checked a return that passed it by, nor a shared box's corrections as a whole.
+		// Too few add no ballot, and a failed office's town may have gone on registering by hand.
 		if register, known := a.register(below); known && sum.Settled == sum.Towns && sum.Registered != register.Paper {
 			a.note(below, "its log has %d residents registered for paper, and its returns have %d", register.Paper, sum.Registered)
 		}
 	}
+}
+
+// checkRegisters holds the returns that a result rests on against the logs that it counts. No office has checked one that passed it by.
+func (a auditor) checkRegisters(at place, inForce *record.Book) error {
+	for _, r := range inForce.Unchecked(a.seals[at].seal.Seal) {
+		if register, known := a.register(place{r.Town.Office, at.referendum}); known {
+			if err := inForce.CheckWithinRegister(r, register); err != nil {
+				return fmt.Errorf("it counts a return although %w", err)
+			}
+		}
+	}
+	return nil
 }
 
 // register returns what a municipal office's log says, if that and its orders after the close have been recounted.
@@ -207,7 +223,7 @@ func (a auditor) register(at place) (record.Register, bool) {
 		return record.Register{}, false
 	}
 	seal := a.seals[at].seal
-	return record.Register{Paper: seal.Paper + late.Paper, Tokens: seal.Tokens}, true
+	return record.Register{Paper: seal.Paper + late.Paper, Tokens: seal.Tokens, Withdrawn: seal.Withdrawn > 0}, true
 }
 
 // Paper returns the paper ballots that go with a seal. It reports false if they could not be read, or are wrong.

@@ -112,6 +112,10 @@ func TestTheAuditOfPaperFindsEachForgery(t *testing.T) {
 			v.seal.Counts = []uint64{0, 9, 0}
 			v.File(v.certificate())
 		},
+		"it counts a return although": func(v paperVote) { v.file(rt.Via(rt.Uncounted(v.Federation, "B", 9, ""), top)) },
+		"its returns would have 62": func(v paperVote) {
+			v.file(rt.Via(rt.Uncounted(v.Federation, "H", 6, ""), province), rt.PaperCount(v.Federation, "A", 56, 0, 0))
+		},
 		"which B does not have": func(v paperVote) {
 			v.file(rt.Uncounted(v.Federation, "B", 6, "A"))
 			v.published(village).Book = nil
@@ -148,6 +152,23 @@ func TestTheAuditOfPaperChecksEachFile(t *testing.T) {
 		if report := recount(t, must.Get(audit.OpenArchive(dir))); !report.Wrong() {
 			t.Errorf("a change of %s gives %q", file, report.Findings)
 		}
+	}
+}
+
+func TestTheAuditOfPaperMissesALostFile(t *testing.T) {
+	t.Parallel()
+	v := newPaperVote(t, paperSpec())
+	_, report := v.audit(t, "incomplete")
+	wantFindings(t, report)
+	v.file(v.returns(40, 10)...)
+	dir, report := v.audit(t, "incomplete")
+	if paper, _ := report.Paper(v.seal.Seal); paper.Sums[top].Settled != 4 {
+		t.Errorf("the archive was not brought up to date: %+v", paper.Sums[top])
+	}
+	must.Do(os.Remove(filepath.Join(dir, "offices/TOP/referenda/federal/paper")))
+	report = recount(t, must.Get(audit.OpenArchive(dir)))
+	if _, known := report.Paper(v.seal.Seal); known || len(report.Findings) != 1 || report.Wrong() {
+		t.Errorf("the paper is known: %v, with the findings %q", known, report.Findings)
 	}
 }
 

@@ -42,9 +42,38 @@ At first a later recount made the result provisional again. Then any two officia
 600 storms of the simulator, half of them with twins and a restored or wiped office, handed recounts to towns and to offices above them. Each ended with the right sum, and no total of one size ever changed.
 Of 61 ways of saving a sheet, 46 gave the same rows and 15 were refused with their cause. None was misread. Only `7E+00` had the right content, and it stays refused, since a spreadsheet rounds such figures.
 
-What remains: officials who pass by a dead office number their return from what the district has. If that office held two later ones that it never passed on, and comes back, the last of those stands. All are listed, and another recount mends it.
-
 ## What the real data showed
 
-All 7,895 Italian towns are entered from one sheet in `canvass.TestItalysTownsGiveTheMinistrysProvinces`, with books in memory. As published, the sheet is refused for exactly 16 rows: the 13 small towns, Sassari, whose counts add up to 57,523 of 0 ballots, and two towns with more ballots than electors.
+All 7,895 Italian towns are entered from one sheet in `canvass.TestItalysTownsGiveTheMinistrysProvinces`, with officials' signatures, and with books in memory. As published, the sheet is refused for exactly 16 rows: the 13 small towns, Sassari, whose counts add up to 57,523 of 0 ballots, and two towns with more ballots than electors.
 Those two need no larger electorate, which would change a quorum. A reserve covers them. After that 108 provinces equal the ministry's in all seven figures, and the two whose file was stale differ.
+
+## What a second voting day found
+
+A canton of five towns, three classes and six questions was run from the manual on 21 processes, by somebody who had not read the code. Every figure matched a tally kept beside it. The clerks' mistakes and a reading of the code found these.
+
+**A return that passed by a running office.** With `--via`, a town of 205 voters, 40 of them on paper, returned 200 ballots beside 25 online. That was certified, and both recounts passed. Now `return` and `certify` ask the town's office, and both recounts fail such a result.
+They check only what the result rests on, so a recount mends it. They leave out a town that was recorded as failed, which may rightly have gone on by hand, and let those vote again whose online ballots are lost.
+
+**Returns that were stuck in a dead office.** Officials who pass it by number theirs from what the district has. Two stuck ones then outranked the later word.
+
+| Option | Against it |
+| --- | --- |
+| The return handed to the higher office wins | It picks the older one if the town is back while the district is down |
+| Each return names the hashes that it supersedes | A new format, for what a number can say |
+| **A return stands only if its number is above that of the town's other returns** | Numbers skip, and officials must say again which figures hold |
+
+Two rows of returns that start at the same number have more returns than the highest number among them. So none stands until one is made that knows of all.
+
+**A town that stated its whole box.** `list paper` printed only the sum of a shared box, and the manual sent clerks there for `--registered`. Without `paper_closes`, that sum made the count complete, and it could be certified without the hamlet's ballots. Until each town of a box has returned, only ballots now account for residents, and the list gives each poll book's number.
+The office still cannot check the split (*shared-box-checked-as-a-sum*). That would take each key's place on the published roll, which would show who of a hamlet has voted.
+
+**A late envelope.** Refusing every recount that differs by less than a floor would make a miscount of one ballot incorrigible, and most recounts are such. Only officials know whether a ballot has a name. So the command makes them say that it has none, and a late envelope goes among the contested ballots.
+If a board then admits it, two exact counts differ by its choice (*recount-shows-a-ballot*). Withdrawing the first would not help, since anybody may have read it.
+
+**An archive that had lost `paper`** passed as one without returns. An empty book now has a file too. Nobody signs it: that would cost every idle office a signature for each reader, and a forger could keep one from before the first return. An old copy of `paper` still passes, as the earlier result that it was.
+
+**A withdrawn vote took returns**, although its paper ballots stay good for the correction. A town now refuses them by its log. An office above hears of a withdrawal only through seals, so it takes no return before its own total.
+
+**A district that restarts alone** serves its seal and no returns (*lone-office-serves-no-returns*). Letting such replicas sign and serve what they have applied is one line. With it, a district that is restored from a backup serves a superseded return as the latest, and `TestARestoredDistrictServesNoSupersededReturn` fails. Only the keepers can tell the two cases apart.
+
+A vote with no paper at all stays `binding` without a certificate. That field is in released results, and its seal is the whole count. Only `certified` says that no town can change it any more.

@@ -15,13 +15,16 @@ const maxRivals = 2
 // ErrCannotFile means that a well-signed filing does not fit what its office knows.
 var ErrCannotFile = errors.New("it cannot be filed")
 
+// ErrWithdrawn is ErrCannotFile for a vote without a result. Its paper ballots stay good for a correction, so a count of them would come early.
+var ErrWithdrawn = cannotFile("the vote was withdrawn")
+
 func cannotFile(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrCannotFile, fmt.Sprintf(format, args...))
 }
 
 // A Book holds the filings of one referendum that have reached one office, in the order in which they came. It only grows.
 //
-// Every count is a function of the set of its returns: for each town the highest revision stands.
+// Every count is a function of the set of its returns: see [Book.Standing].
 // So a return that comes twice, late, out of order or by two ways is counted exactly once.
 type Book struct {
 	Office, Referendum int
@@ -55,13 +58,26 @@ func (b *Book) Revision(town Town) int {
 	return 0
 }
 
-// Standing returns a town's return of the highest revision. It is nil if there is none, or if
-// officials have handed two different ones to two offices. Their next revision settles that.
+// Standing returns the town's return that supersedes all its others, or nil.
+//
+// Officials who hand returns to two offices may not see those in one while they number the next for the other. The higher
+// number is then not always the later word. So none stands until they make one that takes all into account.
 func (b *Book) Standing(town Town) *Return {
-	if rivals := b.rivals(town, b.Revision(town)); len(rivals) == 1 {
-		return rivals[0]
+	all := b.returns[town]
+	if last := len(all) - 1; last >= 0 && all[last].Revision >= NextRevision(all[:last]) {
+		return all[last]
 	}
 	return nil
+}
+
+// NextRevision returns the lowest that supersedes some different returns of one town. It is above each
+// of theirs, and above their number. A return that was made without knowing of a rival is thus too low.
+func NextRevision(earlier []*Return) int {
+	last := len(earlier)
+	for _, r := range earlier {
+		last = max(last, r.Revision)
+	}
+	return last + 1
 }
 
 func (b *Book) rivals(town Town, revision int) []*Return {
@@ -129,8 +145,8 @@ func (b *Book) CheckNext(f Filing) error {
 // CheckRevision makes sure that a return supersedes the town's earlier ones, and that taking
 // one of them from it does not give the count of a neighbour with too few ballots.
 func (b *Book) CheckRevision(r *Return) error {
-	if last := b.Revision(r.Town); r.Revision <= last {
-		return cannotFile("%s has made its return number %d already", r.Town.ID(b.m), last)
+	if next := NextRevision(b.returns[r.Town]); r.Revision < next {
+		return cannotFile("%s has made its return number %d already", r.Town.ID(b.m), next-1)
 	}
 	for _, earlier := range b.returns[r.Town] {
 		// A count of the same number of ballots only corrects whose they were.
@@ -156,26 +172,54 @@ func onlyIn(guests, others []Guest) (ballots uint64) {
 }
 
 // A Register is what a municipal office's log says of one referendum, once nobody can be added.
-type Register struct{ Paper, Tokens uint64 }
+type Register struct {
+	Paper, Tokens uint64
+	Withdrawn     bool
+}
 
-// CheckRegister holds the next return of a municipal office's book against its log. The log does not
+// CheckRegister holds a town's next return against its office's log. The log does not
 // say in which town a resident lives, so the towns of a shared box are checked together.
 func (b *Book) CheckRegister(r *Return, log Register) error {
-	registered, received, roll := r.Registered, r.Received, b.m.Offices[b.Office].Reserve
-	towns, others := TownsUnder(b.m, b.Office, b.Referendum), 0
-	for _, town := range towns {
-		roll += town.Electorate(b.m, b.Referendum)
-		if other := b.Standing(town); other != nil && town != r.Town {
-			registered, received, others = registered+other.Registered, received+other.Received, others+1
-		}
-	}
+	sum := b.boxWith(r)
 	// Two towns can correct their parts only one after the other, so a later revision may fall short.
-	completes := others == len(towns)-1 && (others == 0 || b.Revision(r.Town) == 0)
-	switch id := b.m.Offices[b.Office].ID; {
-	case registered > log.Paper, registered < log.Paper && completes:
-		return cannotFile("%s has %d residents registered for paper, but with this one its returns would have %d", id, log.Paper, registered)
-	case received+log.Tokens > roll:
-		return cannotFile("%s would have %d ballots on paper and %d online, from a roll of %d", id, received, log.Tokens, roll)
+	completes := sum.Settled == sum.Towns && (sum.Towns == 1 || b.Revision(r.Town) == 0)
+	switch {
+	case log.Withdrawn:
+		return ErrWithdrawn
+	case completes && sum.Registered < log.Paper:
+		return b.otherRegistered(r, sum, log)
+	}
+	return b.CheckWithinRegister(r, log)
+}
+
+// CheckWithinRegister is the part of [Book.CheckRegister] that bounds the ballots. A result
+// must keep it even with returns that have passed the office by.
+func (b *Book) CheckWithinRegister(r *Return, log Register) error {
+	o := &b.m.Offices[r.Town.Office]
+	switch sum, roll := b.boxWith(r), b.m.Electorate(r.Town.Office, b.Referendum)+o.Reserve; {
+	case sum.Registered > log.Paper:
+		return b.otherRegistered(r, sum, log)
+	case sum.Received+log.Tokens > roll:
+		return cannotFile("%s would have %d ballots on paper and %d online, from a roll of %d", o.ID, sum.Received, log.Tokens, roll)
 	}
 	return nil
+}
+
+// boxWith adds up the residents and ballots of a return, and of those that stand for the other towns of its box.
+func (b *Book) boxWith(r *Return) (sum PaperSum) {
+	for _, town := range TownsUnder(b.m, r.Town.Office, b.Referendum) {
+		made := b.Standing(town)
+		if town == r.Town {
+			made = r
+		}
+		if sum.Towns++; made != nil {
+			sum.add(PaperSum{Settled: 1, Registered: made.Registered, Received: made.Received})
+		}
+	}
+	return sum
+}
+
+func (b *Book) otherRegistered(r *Return, sum PaperSum, log Register) error {
+	return cannotFile("%s has %d residents registered for paper, but with number %d of %s its returns would have %d",
+		b.m.Offices[r.Town.Office].ID, log.Paper, r.Revision, r.Town.ID(b.m), sum.Registered)
 }

@@ -39,7 +39,7 @@ func (b *Book) Certify(seal *SignedSeal, reason string) (*Certificate, error) {
 	d := canvass.Decide(m, seal.Seal)
 	switch {
 	case d.Withdrawn:
-		return nil, cannotFile("the vote was withdrawn")
+		return nil, ErrWithdrawn
 	case disputed >= 0:
 		return nil, cannotFile("the return of %s does not count, since it has a rival or does not agree with its neighbour's", unsettled[disputed].ID(m))
 	case !canvass.Complete(m, seal.Seal):

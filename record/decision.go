@@ -101,8 +101,13 @@ func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
 	d.GapsCouldChange = turns(supposition{gaps: true})
 	d.NotServedCouldChange = turns(supposition{notServed: true})
 	d.PaperCouldChange = turns(supposition{paper: true})
-	d.Withdrawn = s.Withdrawn > 0 && (d.CouldChange || s.Withdrawn+s.Missing() == s.Electorate)
+	d.Withdrawn = s.WithdrawnEverywhere() || s.Withdrawn > 0 && d.CouldChange
 	return d
+}
+
+// WithdrawnEverywhere reports whether the vote was withdrawn at every office that the seal counts.
+func (s *Seal) WithdrawnEverywhere() bool {
+	return s.Withdrawn > 0 && s.Withdrawn+s.Missing() == s.Electorate
 }
 
 // A supposition says which of the voters left out are taken to have voted, and how.

@@ -13,6 +13,9 @@ type PaperSum struct {
 	Unsettled      uint64 // the electorate of the other towns
 
 	Registered, Received, Unregistered, Unopened uint64
+	// Accounted is how many of the residents on paper no return is awaited for. Nobody has checked a town's Registered while another
+	// in its box has no return. Until then only those count whose ballots it has, so that it cannot hide the other town's.
+	Accounted uint64
 	// PaperCount has a guest's ballots where they were counted, and Received where they were cast.
 	PaperCount
 }
@@ -22,7 +25,7 @@ func (s PaperSum) Turnout() uint64 { return s.Ballots() + s.Unopened }
 
 func (s *PaperSum) add(t PaperSum) {
 	s.Towns, s.Settled, s.Unsettled = s.Towns+t.Towns, s.Settled+t.Settled, s.Unsettled+t.Unsettled
-	s.Registered, s.Received = s.Registered+t.Registered, s.Received+t.Received
+	s.Registered, s.Received, s.Accounted = s.Registered+t.Registered, s.Received+t.Received, s.Accounted+t.Accounted
 	s.Unregistered, s.Unopened = s.Unregistered+t.Unregistered, s.Unopened+t.Unopened
 	s.PaperCount.add(t.PaperCount)
 }
@@ -94,6 +97,9 @@ func (b *Book) sumUnder(office int, sums map[int]PaperSum) PaperSum {
 		for _, town := range TownsUnder(b.m, office, b.Referendum) {
 			sum.add(b.SumOf(town))
 		}
+		if sum.Accounted = sum.Registered; sum.Settled < sum.Towns {
+			sum.Accounted = sum.Received - sum.Unregistered
+		}
 	}
 	sums[office] = sum
 	return sum
@@ -132,7 +138,7 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 		t.Missing, failed = electorate, t.Paper
 	}
 	// These three are of the offices that sealed.
-	registered, unsettled := t.Paper.Registered-failed.Registered, t.Paper.Unsettled-failed.Unsettled
+	registered, unsettled := t.Paper.Accounted-failed.Accounted, t.Paper.Unsettled-failed.Unsettled
 	absent := less(electorate+t.Online.Roll.Added(), t.Missing+t.Online.Tokens+registered)
 
 	polls := HasPaperPolls(m, s.Referendum)
@@ -173,6 +179,16 @@ func (c Canvass) Complete(m *federation.Manifest, s *Seal) bool {
 // Unsettled returns the towns at or beneath an office that have no return which counts.
 func (b *Book) Unsettled(office int) []Town {
 	return slices.DeleteFunc(TownsUnder(b.m, office, b.Referendum), func(town Town) bool { return b.Settled(town) != nil })
+}
+
+// Unchecked lists the returns that count, and have passed by an office whose online ballots count too.
+func (b *Book) Unchecked(s *Seal) (passed []*Return) {
+	for _, town := range TownsUnder(b.m, b.Office, b.Referendum) {
+		if r := b.Settled(town); r != nil && r.HandedTo != town.Office && !s.lost(b.m, town.Office) {
+			passed = append(passed, r)
+		}
+	}
+	return passed
 }
 
 // CheckDecisive makes sure that the outcome depends on ballots which were left unopened for being too

@@ -13,6 +13,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/record"
 	rt "referendum/record/recordtest"
 )
@@ -344,4 +345,54 @@ func TestTheFloorYieldsOnlyToTheOutcome(t *testing.T) {
 	} {
 		expectRefusal(t, "opening", err, words)
 	}
+}
+
+// The town's office took some returns and died. Its officials then handed some to the district, and the office came back.
+func TestNoReturnSupersedesOneThatItsOfficialsDidNotKnow(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	f, town := c.Federation, rt.Town(c.Federation, "B")
+	for _, n := range []struct{ delivered, stuck, passedBy int }{{0, 1, 1}, {0, 2, 1}, {1, 2, 1}, {1, 1, 2}, {2, 5, 2}} {
+		var all []record.Figures
+		for i := range n.delivered + n.stuck {
+			all = append(all, rt.Revised(rt.PaperCount(f, "B", 30, 0), i+1))
+		}
+		for i := range n.passedBy {
+			all = append(all, rt.Via(rt.Revised(rt.PaperCount(f, "B", 0, 30), n.delivered+i+1), 0))
+		}
+		b := c.book(all...)
+		if r := b.Standing(town); r != nil {
+			t.Errorf("%+v: number %d stands", n, r.Revision)
+		}
+		settling := func(revision int) record.Filing {
+			return rt.Returned(f, rt.Via(rt.Revised(rt.PaperCount(f, "B", 1, 29), revision), 0))
+		}
+		next := record.NextRevision(b.Returns(town))
+		expectRefusal(t, "one that would not stand", b.CheckNext(settling(next-1)), "already")
+		must.Do(errors.Join(b.CheckNext(settling(next)), b.Add(settling(next))))
+		if r := b.Standing(town); r == nil || r.Revision != next {
+			t.Errorf("%+v: number %d does not settle it", n, next)
+		}
+	}
+}
+
+func TestATownThatStatesItsWholeBoxHidesNoReturn(t *testing.T) {
+	t.Parallel()
+	c := newCanton(false, nil)
+	seal, town := c.seal(online(20, 20, 75)), rt.PaperCount(c.Federation, "A", 25, 15)
+	town.Registered = 75
+	if _, ground := c.book(town).Canvass().Decide(c.Manifest, seal.Seal).Stated(); ground != record.AwaitsPaper {
+		t.Errorf("it is %s without the hamlet's 35 ballots", ground)
+	}
+	expectRefusal(t, "without the hamlet", second(c.book(town).Certify(seal, "")), "such as H")
+	expectRefusal(t, "with every ballot", second(c.book(rt.PaperCount(c.Federation, "A", 60, 15)).Certify(seal, "")), "")
+}
+
+// The box's log has 40 residents of A on paper and 35 of H, but knows only their sum.
+func TestEachTownOfABoxIsHeldToItsOwnRegistered(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "shared-box-checked-as-a-sum", "five more ballots")
+	c := newCanton(true, nil)
+	b, excess := c.book(rt.PaperCount(c.Federation, "H", 30, 0)), rt.Returned(c.Federation, rt.PaperCount(c.Federation, "A", 45, 0))
+	expectRefusal(t, "five more ballots than A has registered", b.CheckRegister(excess.Return, record.Register{Paper: 75}), "registered")
 }

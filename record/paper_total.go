@@ -34,6 +34,12 @@ func (b *Book) TotalText() []byte {
 	return s.appendText(fmt.Appendf(text, "towns %d of %d\nregistered %d\nreceived %d\nunopened %d\n", s.Settled, s.Towns, s.Registered, s.Received, s.Unopened))
 }
 
+// NoPaperTotal returns what stands, unsigned, for the total of an empty book. So an archive
+// that has lost that file differs from one of a vote without returns.
+func NoPaperTotal(m *federation.Manifest, office, referendum int) []byte {
+	return append(heading(m, paperTotalLabel, referendum, office), "filings 0\n"...)
+}
+
 func appendFilings(b []byte, size int, root merkle.Hash) []byte {
 	return fmt.Appendf(b, "filings %d\nroot %x\n", size, root[:])
 }

@@ -34,7 +34,7 @@ type Return struct {
 type Figures struct {
 	Referendum int
 	Town       Town
-	Revision   int // from 1 on. The highest stands
+	Revision   int // from 1 on; see [NextRevision]
 	// HandedTo is the office that takes the return: the town's own, which checks it
 	// against its log, or one above if that cannot.
 	HandedTo int

@@ -3,7 +3,6 @@ package remote
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"referendum/api"
@@ -56,13 +55,13 @@ func (c *Client) paperTotal(ctx context.Context, office, referendum int) (larges
 	o, answers := &c.manifest.Offices[office], 0
 	for a := range fan.Once(ctx, len(o.Replicas), ask.at(office)) {
 		id := federation.ReplicaID{Office: office, Replica: a.From}
-		if a.Err != nil && !errors.Is(a.Err, api.ErrNotFound) {
+		if a.Err != nil {
 			if worst == nil || gravity(a.Err) > gravity(worst) {
 				worst = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), a.Err)
 			}
 			continue
 		}
-		if a.Err == nil && (largest == nil || a.Value.Size > largest.Size) {
+		if a.Value != nil && (largest == nil || a.Value.Size > largest.Size) {
 			largest, holder = a.Value, id
 		}
 		if answers++; answers == o.Majority() {
@@ -72,20 +71,20 @@ func (c *Client) paperTotal(ctx context.Context, office, referendum int) (larges
 	return nil, holder, cmp.Or(worst, ctx.Err())
 }
 
-// Registered returns how many of a municipal office's residents are registered for paper, as a majority
-// of its replicas give it. It is api.ErrNotSealed until the office has closed.
-func (c *Client) Registered(ctx context.Context, office, referendum int) (uint64, error) {
-	return agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (uint64, error) {
+// Registered returns how many of a municipal office's residents are registered for paper, and how many have voted
+// online, as a majority of its replicas give it. It is api.ErrNotSealed until the office has closed.
+func (c *Client) Registered(ctx context.Context, office, referendum int) (record.Register, error) {
+	return agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (none record.Register, _ error) {
 		status, err := c.Status(ctx, id)
 		switch said := status.Referendum(c.manifest.Referenda[referendum].ID); {
 		case err != nil:
-			return 0, err
+			return none, err
 		case !status.Ready:
-			return 0, api.ErrNotReady
+			return none, api.ErrNotReady
 		case said == nil || said.OnPaper == nil:
-			return 0, fmt.Errorf("%w: online voting has not closed there", api.ErrNotSealed)
+			return none, fmt.Errorf("%w: online voting has not closed there", api.ErrNotSealed)
 		default:
-			return *said.OnPaper, nil
+			return record.Register{Paper: *said.OnPaper, Tokens: said.TokensIssued}, nil
 		}
-	}, func(a, b uint64) bool { return a == b })
+	}, func(a, b record.Register) bool { return a == b })
 }

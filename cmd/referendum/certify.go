@@ -79,7 +79,10 @@ func (c *certifyCmd) draft(ctx context.Context, client *remote.Client) (_ *recor
 		}
 	}
 	certificate, err := book.Certify(seal, c.Reason)
-	return certificate, false, err
+	if err != nil {
+		return nil, false, err
+	}
+	return certificate, false, canvass.Counter{Offices: client, Timeout: c.Timeout}.CheckPassedBy(ctx, book, seal.Seal)
 }
 
 func (c *certifyCmd) checkStated(m *federation.Manifest, certificate *record.Certificate) error {

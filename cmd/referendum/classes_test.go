@@ -111,7 +111,7 @@ func (v classedVote) hold() {
 	v.expect(v.run("node "+must.Get(filepath.Abs("../../verifier/recount.js"))+" archive"), totals...)
 	v.expect(v.run("referendum results --format json --office AROSA federal | tr -d '[:space:]'"), `"electorate":245}\],"parent":"GR","electorate":2366`)
 	const list = "referendum list not-voted --office AROSA --poll-book arosa/voters/pollbook.csv --poll-book praden/voters/pollbook.csv --out list.csv --referendum "
-	v.expect(v.run(list+"school"), "1,?869 of the 2,?182")
+	v.expect(v.run(list+"school"), "1,?869 of the 2,?182", `in arosa/\S+ 1869\.`, `in praden/\S+ 0\.`)
 }
 
 // crowd has every seventh resident of some places vote yes on all of their questions.

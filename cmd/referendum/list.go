@@ -72,8 +72,23 @@ func (c *listCmd) Run(ctx context.Context) error {
 	if err == nil {
 		asked := slices.DeleteFunc(parts, func(part clerk.Part) bool { return part == clerk.NoVote })
 		fmt.Fprintf(os.Stderr, "%s in %s: %d of the %d residents of %s.\n", c.Who, c.Referendum, len(listed), len(asked), c.Office)
+		c.countByBook(listed)
 	}
 	return err
+}
+
+// countByBook gives each place of a shared box its own number, which its return needs.
+func (c *listCmd) countByBook(listed [][]string) {
+	if len(c.PollBook) == 1 {
+		return
+	}
+	counts := map[string]int{}
+	for _, cells := range listed {
+		counts[cells[len(cells)-1]]++
+	}
+	for _, book := range c.PollBook {
+		fmt.Fprintf(os.Stderr, "Of those, in %s: %d.\n", book, counts[book])
+	}
 }
 
 func (c *listCmd) parts(ctx context.Context, residents []clerk.Row) ([]clerk.Part, error) {

@@ -52,6 +52,9 @@ func TestPaper(t *testing.T) {
 	v.expect(v.run("referendum results"), "No outcome until the paper ballots are counted")
 	v.expect(v.run("referendum monitor"), "yet to run “referendum return”: SOUTH, NORTH")
 
+	v.expectFailure(strings.Replace(first, "--blank 1", "--blank 5 --count blank=1", 1), "give only one")
+	v.expectFailure("referendum return SOUTH --referendum rail --via LV --reason Slow --registered 50 --received 50 --count yes=50 --count no=0 --blank 0"+keys,
+		"SOUTH has 30 residents registered for paper")
 	kill("NORTH", 0)
 	v.expectFailure(strings.NewReplacer("40", "41", "=12", "=13").Replace(first), "40 residents are registered for paper")
 	v.expect(v.run(first), "return number 1 is filed, with 40 ballots from 40 registered")

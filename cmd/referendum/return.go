@@ -33,9 +33,10 @@ type returnCmd struct {
 	CountedWith  string   `placeholder:"TOWN" help:"The neighbour that counts these ballots with its own, since they are fewer than the floor."`
 	Unopened     bool     `help:"The ballots are fewer than the floor, and no neighbour counts them."`
 
-	Via     string `placeholder:"OFFICE" help:"Hand the return to this office above, since the town's own has failed."`
-	Recount bool   `help:"Supersede the town's earlier return."`
-	Reason  string `placeholder:"TEXT" help:"Why, for --recount, --via and --unregistered. It is published."`
+	Via        string `placeholder:"OFFICE" help:"Hand the return to this office above, since the town's own has failed."`
+	Recount    bool   `help:"Supersede the town's earlier return."`
+	Miscounted string `placeholder:"N" help:"By how many ballots the earlier return was off, if all of them were mixed in the box."`
+	Reason     string `placeholder:"TEXT" help:"Why, for --recount, --via and --unregistered. It is published."`
 	signing
 	errand
 }
@@ -86,7 +87,7 @@ func (c *returnCmd) rows(m *federation.Manifest) ([]canvass.Row, error) {
 	own := map[string]string{
 		canvass.FieldTown: c.Town, canvass.FieldReceived: c.Received, canvass.FieldCountedWith: c.CountedWith,
 		canvass.FieldBlank: c.Blank, canvass.FieldInvalid: c.Invalid, canvass.FieldContested: c.Contested,
-		canvass.FieldRegistered: c.Registered, canvass.FieldUnregistered: c.Unregistered,
+		canvass.FieldRegistered: c.Registered, canvass.FieldUnregistered: c.Unregistered, canvass.FieldMiscounted: c.Miscounted,
 	}
 	stated := c.Unopened || c.Count != nil
 	for _, text := range own {
@@ -103,6 +104,11 @@ func (c *returnCmd) rows(m *federation.Manifest) ([]canvass.Row, error) {
 	counts, err := countsByOption(m, c.Referendum, c.Count)
 	if err != nil {
 		return nil, err
+	}
+	for option := range counts {
+		if flag := strings.ToLower(option); own[flag] != "" {
+			return nil, exitError{fmt.Sprintf("--%s and --count %s=N are the same figure, so give only one", flag, option), exitUsage}
+		}
 	}
 	row, err := canvass.ParseRow(m, func(field string) string {
 		return cmp.Or(counts[field], own[strings.ToLower(field)], common[field])
@@ -147,7 +153,7 @@ func fileReturns(ctx context.Context, counter canvass.Counter, drafts []canvass.
 	underWay := counter.Follow(ctx, filed)
 	switch {
 	case len(filed) < len(drafts):
-		return fmt.Errorf("%d of %s are filed, and it is safe to run this again", len(filed), figure.CountOf(uint64(len(drafts)), "return"))
+		return fmt.Errorf("filed: %d of %s. See to the lines with NOT; it is safe to run this again", len(filed), figure.CountOf(uint64(len(drafts)), "return"))
 	case len(underWay) > 0:
 		return exitError{fmt.Sprintf("all is filed, but the district is not known to have %s yet, such as that of %s. The offices go on sending; run this again to see",
 			figure.CountOf(uint64(len(underWay)), "return"), underWay[0].Town.ID(m)), exitNotKnown}

@@ -13,13 +13,16 @@ import { decode, hex } from "./wire.js";
 /** @typedef {import("./filing.js").Town} Town */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./seal.js").Seal} Seal */
-/** @typedef {{paper: number, tokens: number}} Register What a municipal office's log says. */
+/** @typedef {{paper: number, tokens: number, withdrawn: boolean}} Register What a municipal office's log says. */
 
 const page = 256;
 
 /** @param {import("./filing.js").Count & {unopened: number}} count */
 const countLines = ({ unopened, blank, invalid, contested, counts }) =>
   `unopened ${unopened}\nblank ${blank}\ninvalid ${invalid}\ncontested ${contested}\ncounts ${counts.join(" ")}\n`;
+
+/** @type {(made: Return, others: Return[]) => boolean} */
+const supersedes = (made, others) => made.revision > others.length && others.every(({ revision }) => revision < made.revision);
 
 export class Book {
   /** @type {Filing[]} */
@@ -45,6 +48,7 @@ export class Book {
    * @param {Register} [register]
    */
   read(folder, seal, register) {
+    if (folder.parse("paper", (file) => file.equals(Buffer.from(`${this.head("paper")}filings 0\n`)))) return this;
     const total = folder.parse("paper", (file) => signedBody(this.rules.m, this.office, "paper total", decode(file, readStatement)).toString("latin1"));
     const [size, seen] = [Number(/^filings (\d+)$/m.exec(total)?.[1]), new Set()];
     for (let first = 0; first < size; first += page) {
@@ -92,8 +96,8 @@ export class Book {
 
   /** @param {Town} town */
   standing(town) {
-    const [latest, next] = [this.of(town).at(0), this.of(town).at(1)];
-    return latest?.revision === next?.revision ? undefined : latest;
+    const latest = this.of(town).at(0);
+    return latest && supersedes(latest, this.of(town).slice(1)) ? latest : undefined;
   }
 
   /** @param {Town} town It gives the town's standing return, if that counts. */
@@ -124,6 +128,7 @@ export class Book {
       returned: settled.length,
       unsettled: sum(towns.map((town) => town.electorate)) - total((made) => made.town.electorate),
       registered: total((made) => made.registered),
+      accounted: total((made) => (this.townsOf(made.town.office).every((town) => this.settled(town)) ? made.registered : Math.min(made.registered, made.received))),
       received: total((made) => made.received),
       unopened: total((made) => (made.count || made.host ? 0 : made.received)),
       blank: total((made) => made.count?.blank),
@@ -143,7 +148,7 @@ export class Book {
     must(within(made.handedTo, this.office), "a return is from outside the office");
     must(earlier.filter(({ revision }) => revision === made.revision).length < 2, "a return has two rivals");
     if (made.handedTo !== this.office) return;
-    must(earlier.every(({ revision }) => revision < made.revision), "a return does not supersede the earlier ones");
+    must(supersedes(made, earlier), "a return does not supersede the earlier ones");
     must(!earlier.some((other) => this.showsNeighbour(made, other)), "a recount shows how a neighbour voted");
     if (seal && this.belowFloor(made)) this.checkDecisive(made, seal);
     if (register) this.checkRegister(made, register);
@@ -177,13 +182,27 @@ export class Book {
   /**
    * @param {Return} made
    * @param {Register} register
+   * @param {boolean} [passedBy] Only the bounds on its ballots then hold.
    */
-  checkRegister(made, { paper, tokens }) {
-    const towns = this.townsOf(this.office);
+  checkRegister(made, { paper, tokens, withdrawn }, passedBy = false) {
+    must(passedBy || !withdrawn, "it took a return although the vote was withdrawn");
+    const towns = this.townsOf(made.town.office);
     const all = towns.flatMap((town) => (town === made.town ? made : (this.standing(town) ?? [])));
-    const completes = all.length === towns.length && (towns.length === 1 || this.of(made.town).length === 0);
+    const completes = !passedBy && all.length === towns.length && (towns.length === 1 || this.of(made.town).length === 0);
     must(between(sum(all.map(({ registered }) => registered)), completes ? paper : 0, paper), "its returns have other residents registered for paper than its log");
-    must(sum(all.map(({ received }) => received)) + tokens <= sum(towns.map(({ electorate }) => electorate)) + this.office.reserve, "it has more ballots than its roll");
+    must(sum(all.map(({ received }) => received)) + tokens <= sum(towns.map(({ electorate }) => electorate)) + made.town.office.reserve, "it has more ballots than its roll");
+  }
+
+  /**
+   * Holds each return that counts, and has passed by an office that counts, against that office's log.
+   * @param {Seal} seal
+   * @param {Map<Office, Register | undefined>} registers
+   */
+  checkPassedBy(seal, registers) {
+    for (const town of this.townsOf(this.office)) {
+      const [made, register] = [this.settled(town), registers.get(town.office)];
+      if (made && register && made.handedTo !== town.office && !seal.gaps.some((gap) => within(town.office, gap))) this.checkRegister(made, register, true);
+    }
   }
 
   /** @param {Seal} seal Whether every town that it counts has made the return that it owes. */

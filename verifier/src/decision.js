@@ -85,7 +85,7 @@ export function leftOut(seal, office, book, ended) {
   const total = office === seal.office ? seal : seal.quoted.get(office)?.total;
   const gaps = total ? seal.gaps.filter((gap) => within(gap, office)) : [office];
   const [paper, failed, lost] = [book.sum(office), book.sum(...gaps), sum(gaps.map(seal.electorate))];
-  const [registered, unsettled, polls] = [paper.registered - failed.registered, paper.unsettled - failed.unsettled, book.rules.referendum.paperCloses];
+  const [registered, unsettled, polls] = [paper.accounted - failed.accounted, paper.unsettled - failed.unsettled, book.rules.referendum.paperCloses];
   const added = total ? addedOf(total) : 0;
   const absent = less(seal.electorate(office) + added, lost + (total?.tokens ?? 0) + registered);
   const due = polls ? Math.min(unsettled + added, absent) : less(total?.paper ?? 0, registered);

@@ -105,6 +105,9 @@ function checkOnlySeal(part, seal) {
 /** @type {(part: Part) => Book[]} */
 const booksBeneath = ({ children }) => children.flatMap((child) => [...(child.book ? [child.book] : []), ...booksBeneath(child)]);
 
+/** @param {Part} part */
+const registerOf = ({ seal, late }) => seal && late && { paper: seal.paper + late.paper, tokens: seal.tokens, withdrawn: seal.withdrawn > 0 };
+
 class Walk {
   /** @type {Finding[]} */
   findings = [];
@@ -185,17 +188,20 @@ class Walk {
     });
   }
 
-  /** @param {Part} part An office without a filing publishes no book. */
+  /** @param {Part} part */
   readBook(part) {
     const rules = this.filings.get(part.referendum) ?? new Filings(this.m, part.referendum);
     this.filings.set(part.referendum, rules);
     const [book, folder] = [new Book(rules, part.office), this.folderOf(part)];
-    const register = part.seal && part.late && { paper: part.seal.paper + part.late.paper, tokens: part.seal.tokens };
-    if (this.m.lodging && folder.has("paper")) book.read(folder, part.seal, register);
+    if (this.m.lodging && (part.seal || folder.has("paper"))) book.read(folder, part.seal, registerOf(part));
     const beneath = new Map(booksBeneath(part).map((other) => [other.office, new Set(other.filings.map(({ hash }) => hash))]));
     for (const { made, hash } of book.filings) {
       const first = made && beneath.get(made.handedTo);
       must(!first?.size || first.has(hash), "it counts a return which the office that it was handed to does not have");
+    }
+    if (part.seal && part.office === part.referendum.district) {
+      const parts = this.parts.filter(({ referendum }) => referendum === part.referendum);
+      (book.certified?.book ?? book).checkPassedBy(part.seal, new Map(parts.map((other) => [other.office, registerOf(other)])));
     }
     return book;
   }

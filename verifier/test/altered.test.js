@@ -20,7 +20,8 @@ for (const [path, content] of files) {
       assert.match(bothSay(written(t, new Map(files).set(path, altered)), 2), new RegExp(`wrong: office ${office}`));
     }
     const rest = new Map([...files].filter(([other]) => other !== path));
-    if (path.includes("/held/")) bothSay(written(t, rest), 0);
+    const bookBeneath = path.endsWith("/paper") && office !== "TOP"; // the district's has all that counts
+    if (path.includes("/held/") || bookBeneath) bothSay(written(t, rest), 0);
     else assert.match(bothSay(written(t, rest), 3), new RegExp(`missing: office ${office}`));
   });
 }

@@ -15,7 +15,7 @@ test("there are archives of each kind", () => assert.match(readdirSync(papers).j
 for (const name of readdirSync(papers)) {
   test(`both programs agree: ${name}`, () => {
     const [report, audit] = [recount(openArchive(join(papers, name))), referendum("audit", join(papers, name), "--json")];
-    const status = name.startsWith("forged") ? 2 : 0;
+    const status = { forged: 2, incomplete: 3 }[name.split(",")[0]] ?? 0;
     assert.deepEqual([statusOf(report), audit.status], [status, status], asText(report));
     const [ours, theirs] = [asJson(report), JSON.parse(audit.stdout)];
     assert.deepEqual([ours.decisions, ours.groups], [theirs.decisions, theirs.groups]);

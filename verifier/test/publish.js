@@ -143,6 +143,7 @@ class Publisher {
     const text = this.story.seal?.[id]?.(honest) ?? honest;
     const seal = statement(id, "seal", text, id === "TOWN" ? this.story.signers : undefined);
     this.put(id, "referenda/rail/seal", seal);
+    if (version >= 5) this.put(id, "referenda/rail/paper", Buffer.from(`referendum paper v1\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nfilings 0\n`));
     const total = [...text.matchAll(/^(?:tokens|counts|no-answer|not-served|paper|uncounted|lodged|spoilt) (.*)/gm)].map((match) => match[1]);
     return { line: `sealed ${id} ${hex(sha256(text))} ${total.join(" ")}\n`, filling: cat(u8(1), seal) };
   }

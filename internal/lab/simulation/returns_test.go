@@ -10,6 +10,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
@@ -274,6 +275,67 @@ func TestTheDistrictTakesOnlyWhatItsSealBearsOut(t *testing.T) {
 		if _, refused := c.offer(filing); refused != 3 {
 			t.Errorf("%d replicas refuse\n%s", refused, filing.Text)
 		}
+	}
+}
+
+func TestAWithdrawnVoteTakesNoReturn(t *testing.T) {
+	t.Parallel()
+	c := newCanvass(t, 1)
+	f := c.Federation
+	c.Pass(time.Second)
+	order := must.Get(record.NewWithdrawal(c.Manifest, c.Manifest.Top, record.Withdrawal{Reason: "A misprint"}))
+	recordtest.Signed(f, order)
+	for _, town := range []string{"M", "N1", "N2"} {
+		must.Do(insist(t, c.Simulation, f.Office(town), func(n simulation.Node) (bool, error) { return n.Order(order) }))
+	}
+	finishVote(t, c.Simulation)
+	for _, office := range []string{"M", "P1", "P2"} {
+		if _, refused := c.offer(recordtest.Returned(f, recordtest.Via(c.counted("M", 1, 30), f.Office(office)))); refused < 2 {
+			t.Errorf("%s does not refuse it", office)
+		}
+	}
+}
+
+// restartAlone has the district take a return and a recount, and start again while all other offices are off.
+// It returns how many filings each replica then serves, if it serves any.
+func restartAlone(t *testing.T, fromBackup bool) (served []int) {
+	c := newCanvass(t, 1)
+	finishVote(t, c.Simulation)
+	c.file(c.counted("M", 1, 30))
+	c.expect("P2", 1, 30)
+	c.Pass(10 * time.Second)
+	restart := backUpAndLose(c.Simulation, c.Manifest.Top, func(_ *simulation.Simulation, m *world.Machine, backup world.Image) {
+		if m.Kill(); fromBackup {
+			m.Disk.Restore(backup)
+		}
+	})
+	c.file(c.counted("M", 2, 10))
+	c.expect("P2", 2, 10)
+	for office := range c.Offices {
+		killOffice(c.Simulation, office)
+	}
+	restart()
+	c.Pass(10 * time.Second)
+	for _, node := range c.Running(c.Manifest.Top) {
+		if total, _, err := node.PaperTotal(0); err == nil {
+			served = append(served, total.Size)
+		}
+	}
+	return served
+}
+
+func TestADistrictThatRestartsAloneServesItsReturns(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "lone-office-serves-no-returns", `serve \[\]`)
+	if served := restartAlone(t, false); !slices.Equal(served, []int{2, 2, 2}) {
+		t.Errorf("its replicas serve %v", served)
+	}
+}
+
+func TestARestoredDistrictServesNoSupersededReturn(t *testing.T) {
+	t.Parallel()
+	if served := restartAlone(t, true); slices.Contains(served, 1) {
+		t.Errorf("its replicas serve %v", served)
 	}
 }
 

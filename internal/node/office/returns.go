@@ -32,7 +32,7 @@ func (n *Node) closesAt(office, referendum int) time.Time {
 func (n *Node) register(referendum int) (_ record.Register, final bool) {
 	box, lane := n.municipal.box, slices.Index(n.office().Referenda, referendum)
 	paper, final := box.RegisteredForPaper(lane)
-	return record.Register{Paper: paper, Tokens: box.Tokens(lane)}, final
+	return record.Register{Paper: paper, Tokens: box.Tokens(lane), Withdrawn: box.WithdrawnIn().Has(lane)}, final
 }
 
 func (n *Node) endRegister() {

@@ -79,20 +79,26 @@ func (r *Registry) checkTimely(f record.Filing) error {
 }
 
 // checkAgainstSeal is left to the replica that proposes, since a seal is signed outside the log. Every reader checks a certificate again.
+// An office above the towns learns only from their seals that the vote was withdrawn, so it takes no return before it has its own.
 func (r *Registry) checkAgainstSeal(s *shelf, f record.Filing) error {
-	if f.Return != nil && !f.Return.BelowFloor(r.m) {
+	if f.Return != nil && r.Register != nil && !f.Return.BelowFloor(r.m) {
 		return nil
 	}
 	signed, err := r.Seal(s.Referendum)
 	if err != nil {
-		return fmt.Errorf("%w: the online total is not out yet", api.ErrNotReady)
+		return fmt.Errorf("%w: the online total is not out yet. If it waits for an office that is lost, record that as failed", api.ErrNotReady)
 	}
 	seal, err := record.TrustSeal(r.m, signed)
 	if err != nil {
 		return err
 	}
-	if f.Return != nil {
+	switch {
+	case seal.WithdrawnEverywhere():
+		return record.ErrWithdrawn
+	case f.Return != nil && f.Return.BelowFloor(r.m):
 		return s.CheckDecisive(f.Return, seal.Seal)
+	case f.Return != nil:
+		return nil
 	}
 	due, err := s.Certify(seal, f.Certificate.Reason)
 	if err == nil && due.Hash() != f.Certificate.Hash() {

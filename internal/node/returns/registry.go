@@ -1,8 +1,8 @@
 // Package returns takes the towns' counts of paper ballots, and carries them up the tree of offices.
 //
 // Each office keeps a [record.Book] for each referendum in its log. A majority of its replicas sign the book's
-// total, and with that as their proof the returns go to the office above. A book counts each town's highest
-// revision, so whatever is sent again, after a failover, a restart or a rebuild, changes nothing.
+// total, and with that as their proof the returns go to the office above. A book counts one return of each
+// town, so whatever is sent again, after a failover, a restart or a rebuild, changes nothing.
 //
 // It runs in host turns. An office that has no return sets no timer, and signs and sends nothing.
 package returns

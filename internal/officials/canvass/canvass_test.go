@@ -15,23 +15,28 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/officials/canvass"
 	"referendum/record"
+	"referendum/sig"
 )
 
-// offices keep their books in memory, and a return is at the district at once.
+// offices keep their books in memory, and check a return as real ones do. It is then at the district at once, or never if that is down.
 type offices struct {
 	sync.Mutex
 	m          *federation.Manifest
+	officials  []sig.PrivateKey
+	down       map[int]bool
 	books      map[int]*record.Book
 	registered map[string]uint64
 }
 
-func newOffices(m *federation.Manifest, registered map[string]uint64) *offices {
-	o := &offices{m: m, books: map[int]*record.Book{}, registered: registered}
+func newOffices(m *federation.Manifest, officials []sig.PrivateKey, registered map[string]uint64) *offices {
+	o := &offices{m: m, officials: officials, down: map[int]bool{}, books: map[int]*record.Book{}, registered: registered}
 	for office := range m.Offices {
 		o.books[office] = record.NewBook(m, office, 0)
 	}
@@ -41,21 +46,29 @@ func newOffices(m *federation.Manifest, registered map[string]uint64) *offices {
 func (o *offices) Manifest() *federation.Manifest { return o.m }
 
 func (o *offices) Book(_ context.Context, office, _ int, _ *record.Book) (*record.Book, error) {
+	if o.down[office] {
+		return nil, api.ErrUnreachable
+	}
 	return o.books[office].Prefix(o.books[office].Len()), nil
 }
 
-func (o *offices) Registered(_ context.Context, office, _ int) (uint64, error) {
-	return o.registered[o.m.Offices[office].ID], nil
+func (o *offices) Registered(_ context.Context, office, _ int) (record.Register, error) {
+	return record.Register{Paper: o.registered[o.m.Offices[office].ID]}, nil
 }
 
-func (o *offices) File(_ context.Context, f record.Filing) error {
+func (o *offices) File(ctx context.Context, f record.Filing) error {
+	f = must.Get(record.OpenFiling(o.m, f.Text))
 	o.Lock()
 	defer o.Unlock()
-	f = must.Get(record.TrustFiling(o.m, f.Text))
-	if err := o.books[f.Return.HandedTo].CheckNext(f); err != nil {
+	book := o.books[f.Return.HandedTo]
+	err := book.CheckNext(f)
+	if err == nil && book.Office == f.Return.Town.Office {
+		err = book.CheckRegister(f.Return, must.Get(o.Registered(ctx, book.Office, 0)))
+	}
+	if err != nil {
 		return err
 	}
-	for office := f.Return.HandedTo; office >= 0; office = o.m.Offices[office].Parent {
+	for office := f.Return.HandedTo; office >= 0 && !o.down[office]; office = o.m.Offices[office].Parent {
 		must.Do(o.books[office].Add(f))
 	}
 	return nil
@@ -72,8 +85,16 @@ func (o *offices) enter(t *testing.T, sheet string, recount bool) error {
 	if err != nil {
 		return err
 	}
+	for _, d := range drafts {
+		for i := 0; !d.Complete(); i++ {
+			must.Do(d.Sign(o.m, &o.officials[i]))
+		}
+	}
 	for _, err := range counter.File(t.Context(), drafts) {
 		must.Do(err)
+	}
+	if o.down[o.m.Top] {
+		return nil
 	}
 	if underWay := counter.Follow(t.Context(), drafts); len(underWay) > 0 {
 		t.Fatalf("%d returns never arrived", len(underWay))
@@ -86,9 +107,12 @@ func (o *offices) total() string {
 	return fmt.Sprint(s.Received, s.PaperCount)
 }
 
-var villages = sync.OnceValue(func() *federation.Manifest { return federationtest.New(federationtest.Flat(1500, 100, 100)).Manifest })
+var villages = sync.OnceValue(func() *federationtest.Federation { return federationtest.New(federationtest.Flat(1500, 100, 100)) })
 
-func newVillages() *offices { return newOffices(villages(), map[string]uint64{"M0": 1200, "M1": 7}) }
+func newVillages() *offices {
+	f := villages()
+	return newOffices(f.Manifest, f.Officials[f.Manifest.Top], map[string]uint64{"M0": 1200, "M1": 7})
+}
 
 const header = "town,received,yes,no,blank,invalid,counted_with,unopened,unregistered,reason\n"
 
@@ -140,6 +164,89 @@ func TestOnlyARecountSupersedes(t *testing.T) {
 	}
 }
 
+func (o *offices) expectRefusal(t *testing.T, sheet string, recount bool, words string) {
+	t.Helper()
+	if err := o.enter(t, sheet, recount); err == nil || !strings.Contains(err.Error(), words) {
+		t.Errorf("%q gives %v, want %q", sheet, err, words)
+	}
+}
+
+const viaHeader = "town,registered,received,yes,no,blank,via,reason\n"
+
+func TestAReturnCannotPassByTheLogOfAnOfficeThatRuns(t *testing.T) {
+	t.Parallel()
+	const padded = viaHeader + "M0,1500,1500,1000,500,0,TOP,It seemed down\n"
+	o := newVillages()
+	o.expectRefusal(t, padded, false, "its office has 1200 residents registered")
+	o.down[0] = true
+	must.Do(o.enter(t, padded, false))
+	counter, seal := canvass.Counter{Offices: o, Timeout: time.Minute}, &record.Seal{Office: o.m.Top}
+	must.Do(counter.CheckPassedBy(t.Context(), o.books[o.m.Top], seal))
+	if clear(o.down); counter.CheckPassedBy(t.Context(), o.books[o.m.Top], seal) == nil {
+		t.Error("it can be certified although the office is back")
+	}
+}
+
+func TestReturnsThatWereStuckInAnOfficeOverturnNothing(t *testing.T) {
+	t.Parallel()
+	const last = viaHeader + "M0,1200,1200,500,700,0,TOP,Flooded\n"
+	for _, townAnswers := range []bool{true, false} {
+		o := newVillages()
+		o.down[o.m.Top] = true
+		must.Do(o.enter(t, viaHeader+"M0,,1200,700,500,0,,\n", false))
+		must.Do(o.enter(t, viaHeader+"M0,,1200,701,499,0,,Recount\n", true))
+		o.down = map[int]bool{0: !townAnswers}
+		must.Do(o.enter(t, last, true))
+		clear(o.down)
+		for _, stuck := range o.books[0].Filings() {
+			must.Do(o.books[o.m.Top].Add(stuck))
+		}
+		if !townAnswers {
+			o.expectRefusal(t, last, false, "none counts")
+			must.Do(o.enter(t, last, true))
+		}
+		if got := o.total(); got != "1200 {[500 700 0] 0 0 0}" {
+			t.Errorf("the town answers: %v, and the total is %s", townAnswers, got)
+		}
+	}
+}
+
+func TestAReturnThatIsStuckCanBeHandedToAnOfficeAbove(t *testing.T) {
+	t.Parallel()
+	o := newVillages()
+	o.down[o.m.Top] = true
+	must.Do(o.enter(t, viaHeader+"M0,,1200,700,500,0,,\n", false))
+	clear(o.down)
+	for range 2 {
+		must.Do(o.enter(t, viaHeader+"M0,,1200,700,500,0,TOP,The line is cut\n", false))
+	}
+	if o.total() != "1200 {[700 500 0] 0 0 0}" || o.books[o.m.Top].Len() != 1 {
+		t.Errorf("%d returns add up to %s", o.books[o.m.Top].Len(), o.total())
+	}
+}
+
+const recountHeader = "town,received,yes,no,blank,contested,miscounted,reason\n"
+
+func TestNoLateEnvelopeIsShownByMistake(t *testing.T) {
+	t.Parallel()
+	o := newVillages()
+	must.Do(o.enter(t, recountHeader+"M0,1100,600,500,0,,,\n", false))
+	for _, row := range []string{"M0,1101,601,500,0,,,Late", "M0,1099,600,499,0,,,Had died", "M0,1102,601,500,0,1,1,Both"} {
+		o.expectRefusal(t, recountHeader+row+"\n", true, "would show how those were cast")
+	}
+	for _, row := range []string{"M0,1101,600,500,0,1,,Late", "M0,1103,602,500,0,1,2,Stuck together", "M0,1133,632,500,0,1,,A whole sack"} {
+		must.Do(o.enter(t, recountHeader+row+"\n", true))
+	}
+}
+
+func TestNoRulingOnOneEnvelopeShowsItsChoice(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "recount-shows-a-ballot", "gives <nil>")
+	o := newVillages()
+	must.Do(o.enter(t, recountHeader+"M0,1101,600,500,0,1,,\n", false))
+	o.expectRefusal(t, recountHeader+"M0,1101,601,500,0,0,,The court admits the late envelope\n", true, "would show")
+}
+
 func FuzzASheet(f *testing.F) {
 	f.Add("M1,7,6,1,0,,M0,,,\nM0,1200,700,500,0,,,,,\n")
 	f.Add("M1,7,,,,,,7,,\nM2,40,40,0,0,,,,40,Why\n")
@@ -167,11 +274,12 @@ func readItaly(name string) (rows []map[string]string) {
 
 func number(text string) uint64 { return must.Get(strconv.ParseUint(text, 10, 64)) }
 
-// italy has the towns first, with their true electorates. No secret stands behind its keys, and it is never frozen.
-func italy(provinces, towns []map[string]string) *federation.Draft {
+// italy has the towns first, with their true electorates. Only its officials have secrets, and it is never frozen.
+func italy(provinces, towns []map[string]string) (_ *federation.Draft, officials []sig.PrivateKey) {
 	spec := federationtest.Flat(1)
 	spec.Referenda = []federation.DraftReferendum{{ID: "justice", Options: []string{"yes", "no"}}}
-	draft := federationtest.New(spec).Draft
+	model := federationtest.New(spec)
+	draft := model.Draft
 	municipal, top := draft.Offices[0], draft.Offices[1]
 	draft.Offices = nil
 	add := func(o federation.DraftOffice, id, parent string) {
@@ -195,7 +303,7 @@ func italy(provinces, towns []map[string]string) *federation.Draft {
 		}
 	}
 	add(top, top.ID, "")
-	return &draft
+	return &draft, model.Officials[model.Manifest.Top]
 }
 
 func italianSheet(towns []map[string]string) string {
@@ -210,14 +318,14 @@ func italianSheet(towns []map[string]string) string {
 func TestItalysTownsGiveTheMinistrysProvinces(t *testing.T) {
 	t.Parallel()
 	provinces, towns := readItaly("provinces"), readItaly("municipalities")
-	draft, registered := italy(provinces, towns), map[string]uint64{}
-	m := must.Get(draft.Outline())
+	draft, officials := italy(provinces, towns)
+	m, registered := must.Get(draft.Outline()), map[string]uint64{}
 	for _, town := range towns {
 		for _, column := range []string{"yes", "no", "blank", "invalid", "contested"} {
 			registered[town["id"]] += number(town[column])
 		}
 	}
-	refusal := fmt.Sprint(newOffices(m, registered).enter(t, italianSheet(towns), false))
+	refusal := fmt.Sprint(newOffices(m, officials, registered).enter(t, italianSheet(towns), false))
 	for pattern, want := range map[string]int{
 		`SASSARI.* 0 ballots were received, but .* add up to 57523`:            1,
 		`GIANO VETUSTO.* 259 ballots were received, but the electorate is 255`: 1,
@@ -239,7 +347,7 @@ func TestItalysTownsGiveTheMinistrysProvinces(t *testing.T) {
 		}
 	}
 	m = must.Get(draft.Outline())
-	o := newOffices(m, registered)
+	o := newOffices(m, officials, registered)
 	if err := o.enter(t, italianSheet(towns), false); err != nil {
 		t.Fatal(err)
 	}

@@ -1,12 +1,14 @@
 package canvass
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/base/figure"
 	"referendum/record"
 )
 
@@ -96,28 +98,29 @@ func (k *Knowledge) guests(rows []Row) map[subject][]record.Guest {
 }
 
 func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, error) {
-	m, last := k.m, k.latest(row.Referendum, row.Town)
+	m, earlier, last := k.m, k.returns(row.Referendum, row.Town), k.latest(row.Referendum, row.Town)
 	registered, err := k.registeredFor(row, last)
 	if err != nil {
 		return Draft{}, err
 	}
 	f := record.Figures{
-		Referendum: row.Referendum, Town: row.Town, Revision: 1, HandedTo: row.HandedTo, Reason: row.Reason,
+		Referendum: row.Referendum, Town: row.Town, Revision: record.NextRevision(earlier), HandedTo: row.HandedTo, Reason: row.Reason,
 		Registered: registered, Received: row.Received, Host: row.Host, Count: row.Count,
 	}
 	if f.Count != nil {
 		f.Guests = guests
 	}
-	switch {
-	case last == nil:
-	case !k.disputed(last) && sameBallots(f, last.Figures):
+	stands := last != nil && f.Revision == last.Revision+1 && !hasRival(earlier, last)
+	switch same := stands && sameBallots(f, last.Figures); {
+	case last == nil, same && k.stuckBeneath(f.HandedTo, last):
+	case same:
 		return Draft{last, true}, nil
+	case !recount && !stands:
+		return Draft{}, errors.New("two offices were handed different returns of it, so none counts. To say which figures hold, give --recount and a reason")
 	case !recount:
 		return Draft{}, fmt.Errorf("its return number %d says something else. To supersede that in public, give --recount and a reason", last.Revision)
-	default:
-		if f.Revision = last.Revision + 1; f.BelowFloor(m) && (last.Count == nil || last.BelowFloor(m)) {
-			f.HandedTo = m.Referenda[f.Referendum].District
-		}
+	case f.BelowFloor(m) && (last.Count == nil || last.BelowFloor(m)):
+		f.HandedTo = m.Referenda[f.Referendum].District
 	}
 	if f.Unregistered() != row.Unregistered && f.Received <= f.Town.Electorate(m, f.Referendum)+m.Offices[f.Town.Office].Reserve {
 		return Draft{}, fmt.Errorf("%d ballots were received, and %d residents are registered for paper. If both are right, give %d as unregistered, and a reason",
@@ -127,13 +130,47 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 	if err != nil {
 		return Draft{}, explain(m, f, err)
 	}
-	for _, book := range k.booksOver(f.Referendum, f.Town) {
-		if err := book.CheckRevision(r); err != nil {
-			return Draft{}, err
+	return Draft{Return: r}, cmp.Or(k.checkAgainstOffices(r), checkDifference(m, r, earlier, row.Miscounted))
+}
+
+func hasRival(all []*record.Return, r *record.Return) bool {
+	return slices.ContainsFunc(all, func(other *record.Return) bool { return other.Revision == r.Revision && other != r })
+}
+
+// checkAgainstOffices holds a return against every book that it will be in, and against the log of an office that it passes by.
+func (k *Knowledge) checkAgainstOffices(r *record.Return) error {
+	for _, book := range k.booksOver(r.Referendum, r.Town) {
+		err := book.CheckRevision(r)
+		if register, known := k.registers[shelf{r.Town.Office, r.Referendum}]; known && book.Office == r.HandedTo && r.HandedTo != r.Town.Office {
+			err = cmp.Or(err, book.CheckWithinRegister(r, register))
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return Draft{Return: r}, nil
+	return nil
 }
+
+// checkDifference keeps officials from showing a late envelope's choice by mistake. Only they can tell such an
+// envelope from a ballot that was in the box and was overlooked, whose voter nobody knows.
+func checkDifference(m *federation.Manifest, r *record.Return, earlier []*record.Return, miscounted uint64) error {
+	counts := slices.DeleteFunc(slices.Clone(earlier), func(e *record.Return) bool { return e.Count == nil || e.Count.Ballots() == 0 })
+	if r.Count == nil || len(counts) == 0 {
+		return nil
+	}
+	last := slices.MaxFunc(counts, byRevision)
+	before, now := *last.Count, *r.Count
+	difference := max(before.Ballots(), now.Ballots()) - min(before.Ballots(), now.Ballots())
+	now.Contested = before.Contested // which show no choice
+	if difference == 0 || difference >= uint64(m.PaperFloor) || difference == miscounted || reflect.DeepEqual(before, now) {
+		return nil
+	}
+	return fmt.Errorf("it differs from return number %d by %s, and the two together would show how those were cast. "+
+		"Leave an envelope that came late unopened, and add it to the contested ballots. If the box was only miscounted, give %d as miscounted",
+		last.Revision, figure.CountOf(difference, "ballot"), difference)
+}
+
+func byRevision(a, b *record.Return) int { return a.Revision - b.Revision }
 
 func explain(m *federation.Manifest, f record.Figures, err error) error {
 	if errors.Is(err, record.ErrBelowFloor) {
@@ -152,7 +189,8 @@ func sameBallots(f, g record.Figures) bool {
 }
 
 func (k *Knowledge) registeredFor(row Row, last *record.Return) (uint64, error) {
-	logged, known := k.registered[shelf{row.Town.Office, row.Referendum}]
+	register, answered := k.registers[shelf{row.Town.Office, row.Referendum}]
+	logged, known := register.Paper, answered && len(record.TownsUnder(k.m, row.Town.Office, row.Referendum)) == 1
 	switch {
 	case known && row.Registered != nil && *row.Registered != logged:
 		return 0, fmt.Errorf("its office has %d residents registered for paper, and not %d", logged, *row.Registered)

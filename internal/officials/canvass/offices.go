@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/base/pause"
 	"referendum/record"
@@ -21,13 +22,15 @@ const (
 	atOnce = 32
 	// lookEvery paces the questions to a district about what has arrived.
 	lookEvery = 200 * time.Millisecond
+	// passedByWait is how long an office has to answer, of which officials say that it has failed.
+	passedByWait = 5 * time.Second
 )
 
 // Offices are those of a running vote. A remote.Client is such.
 type Offices interface {
 	Manifest() *federation.Manifest
 	Book(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error)
-	Registered(ctx context.Context, office, referendum int) (uint64, error)
+	Registered(ctx context.Context, office, referendum int) (record.Register, error)
 	File(context.Context, record.Filing) error
 }
 
@@ -41,39 +44,47 @@ type shelf struct{ office, referendum int }
 
 // Knowledge is what offices have said that bears on some rows.
 type Knowledge struct {
-	m          *federation.Manifest
-	books      map[shelf]*record.Book
-	registered map[shelf]uint64 // at the offices that have one town
+	m         *federation.Manifest
+	books     map[shelf]*record.Book
+	registers map[shelf]record.Register
 }
 
-// Ask reads the books that the rows are for, and their districts'. A town can make its return while the district is down.
+// A role is what an office is to some rows. It has the highest that any row gives it.
+type role int
+
+const (
+	passedBy role = iota // a town's own, which may well run again
+	district             // a town can make its return while this is down
+	taker
+)
+
+// Ask reads the books and the logs that bear on the rows. Only the offices that are to take them must answer.
 func (c Counter) Ask(ctx context.Context, rows []Row) (*Knowledge, error) {
-	m, needed := c.Offices.Manifest(), map[shelf]bool{}
+	m, roles := c.Offices.Manifest(), map[shelf]role{}
 	for _, row := range rows {
-		needed[shelf{m.Referenda[row.Referendum].District, row.Referendum}] = false
-	}
-	for _, row := range rows {
-		if m.Offices[row.HandedTo].Holds(row.Referendum) { // or else the row is at fault
-			needed[shelf{row.HandedTo, row.Referendum}] = true
+		for as, office := range map[role]int{passedBy: row.Town.Office, district: m.Referenda[row.Referendum].District, taker: row.HandedTo} {
+			if s := (shelf{office, row.Referendum}); m.Offices[office].Holds(row.Referendum) { // or else the row is at fault
+				roles[s] = max(roles[s], as)
+			}
 		}
 	}
-	k := &Knowledge{m: m, books: map[shelf]*record.Book{}, registered: map[shelf]uint64{}}
+	k := &Knowledge{m: m, books: map[shelf]*record.Book{}, registers: map[shelf]record.Register{}}
 	var mu sync.Mutex
 	var faults []error
 	var asking errgroup.Group
 	asking.SetLimit(atOnce)
-	for s, must := range needed {
+	for s, as := range roles {
 		asking.Go(func() error {
-			book, registered, err := c.ask(ctx, s)
+			book, register, err := c.ask(ctx, s, as)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
 				k.books[s] = book
-			} else if must {
+			} else if as == taker {
 				faults = append(faults, cannotAsk(m.Offices[s.office].ID, err))
 			}
-			if registered != nil {
-				k.registered[s] = *registered
+			if register != nil {
+				k.registers[s] = *register
 			}
 			return nil
 		})
@@ -89,19 +100,41 @@ func cannotAsk(id string, err error) error {
 	return fmt.Errorf("%s cannot be asked. If it has failed, hand the return to an office above it with --via: %w", id, err)
 }
 
-func (c Counter) ask(ctx context.Context, s shelf) (_ *record.Book, registered *uint64, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+func (c Counter) ask(ctx context.Context, s shelf, as role) (*record.Book, *record.Register, error) {
+	wait := c.Timeout
+	if as == passedBy {
+		ctx, wait = remote.WithoutPatience(ctx), min(wait, passedByWait)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	m := c.Offices.Manifest()
 	book, err := c.Offices.Book(ctx, s.office, s.referendum, nil)
-	if err != nil || !m.Offices[s.office].Municipal() || len(record.TownsUnder(m, s.office, s.referendum)) != 1 {
+	if err != nil || !c.Offices.Manifest().Offices[s.office].Municipal() {
 		return book, nil, err
 	}
-	n, err := c.Offices.Registered(ctx, s.office, s.referendum)
+	register, err := c.Offices.Registered(ctx, s.office, s.referendum)
 	if err != nil {
 		return nil, nil, err
 	}
-	return book, &n, nil
+	return book, &register, nil
+}
+
+// CheckPassedBy holds each return that has passed by its town's office against that office's log, if it answers now.
+// The audit does the same, and would refuse the result.
+func (c Counter) CheckPassedBy(ctx context.Context, book *record.Book, seal *record.Seal) error {
+	unchecked := book.Unchecked(seal)
+	faults := make([]error, len(unchecked))
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	for i, r := range unchecked {
+		asking.Go(func() error {
+			if _, register, err := c.ask(ctx, shelf{r.Town.Office, r.Referendum}, passedBy); err == nil {
+				faults[i] = book.CheckWithinRegister(r, *register)
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // each error is in its place
+	return errors.Join(faults...)
 }
 
 // booksOver returns the known books that a town's returns can be in.
@@ -116,7 +149,11 @@ func (k *Knowledge) booksOver(referendum int, town record.Town) (books []*record
 
 func (k *Knowledge) returns(referendum int, town record.Town) (all []*record.Return) {
 	for _, book := range k.booksOver(referendum, town) {
-		all = append(all, book.Returns(town)...)
+		for _, r := range book.Returns(town) {
+			if !slices.ContainsFunc(all, func(other *record.Return) bool { return other.Hash() == r.Hash() }) {
+				all = append(all, r)
+			}
+		}
 	}
 	return all
 }
@@ -127,13 +164,17 @@ func (k *Knowledge) latest(referendum int, town record.Town) *record.Return {
 	if all == nil {
 		return nil
 	}
-	return slices.MaxFunc(all, func(a, b *record.Return) int { return a.Revision - b.Revision })
+	return slices.MaxFunc(all, byRevision)
 }
 
-func (k *Knowledge) disputed(r *record.Return) bool {
-	return slices.ContainsFunc(k.returns(r.Referendum, r.Town), func(other *record.Return) bool {
-		return other.Revision == r.Revision && other.Hash() != r.Hash()
-	})
+// stuckBeneath reports whether a return has yet to reach an office above the one that took it.
+func (k *Knowledge) stuckBeneath(office int, r *record.Return) bool {
+	book := k.books[shelf{office, r.Referendum}]
+	if book == nil || !k.m.Covers(office, r.HandedTo) {
+		return false
+	}
+	_, arrived := book.Find(record.Filing{Return: r})
+	return !arrived
 }
 
 // File hands the signed drafts to their offices, and returns the error of each. Those of one

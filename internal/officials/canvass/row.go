@@ -23,6 +23,7 @@ const (
 	FieldContested    = "contested"
 	FieldRegistered   = "registered"
 	FieldUnregistered = "unregistered"
+	FieldMiscounted   = "miscounted"
 	FieldCountedWith  = "counted_with"
 	FieldUnopened     = "unopened"
 	FieldVia          = "via"
@@ -38,6 +39,7 @@ type Row struct {
 
 	Registered             *uint64 // nil leaves it to the office to say
 	Received, Unregistered uint64
+	Miscounted             uint64 // by how many ballots the town's last count of the same box was off
 	Count                  *record.PaperCount
 	Host                   *record.Town
 	Reason                 string
@@ -54,7 +56,7 @@ type fields struct {
 // An option that is called "blank" or "invalid" takes that field.
 func ParseRow(m *federation.Manifest, text func(field string) string) (Row, error) {
 	f := &fields{m: m, text: text}
-	r := Row{Town: f.town(FieldTown), Reason: text(FieldReason)}
+	r := Row{Town: f.town(FieldTown), Reason: text(FieldReason), Miscounted: f.number(FieldMiscounted)}
 	r.Referendum, r.Received, r.Unregistered = f.referendum(), f.required(FieldReceived), f.number(FieldUnregistered)
 	if text(FieldRegistered) != "" {
 		r.Registered = new(f.number(FieldRegistered))

@@ -49,11 +49,18 @@ func TestOnlyACardThatIsNewInEveryQuestionIsSimplyAccepted(t *testing.T) {
 		"PARTLY  1: votes on paper in road; no ballot for rail: has voted online":       {"rail": {Outcome: api.VotedOnline}, "road": fresh},
 		"PARTLY  1: votes on paper in road; this tray was read before, and counts once": {"rail": earlier, "road": fresh},
 		`REFUSE  1: no ballot for rail: the letter is cancelled, with the cause "died"`: {"rail": {Outcome: api.WasCancelled, Cause: record.Died}},
+		"REFUSE  1: no ballot for rail: the poll book is another office's":              {"rail": {Outcome: api.NoVote}},
 		"REFUSE  1: the letter is for other questions":                                  {},
 	} {
 		if _, got := (&Scan{Row: Row{ID: "1"}, Card: card}).Verdict(); !strings.HasPrefix(got, want) {
 			t.Errorf("got %q, want %q", got, want)
 		}
+	}
+}
+
+func TestNoClerkIsToldToReadARefusedCardAgain(t *testing.T) {
+	if verdict, line := (&Scan{Row: Row{ID: "1"}, Err: api.ErrRefused}).Verdict(); verdict != Unknown || !strings.Contains(line, "tell the officials") {
+		t.Error(line)
 	}
 }
 

@@ -1,6 +1,7 @@
 package clerk
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,6 +40,8 @@ func (s *Scan) judge() (Verdict, string) {
 	switch {
 	case s.Row.ID == "":
 		return Refuse, "the poll book has no such card"
+	case errors.Is(s.Err, api.ErrRefused):
+		return Unknown, "set it aside, and tell the officials: the paper polls have closed, or this desk's key is not good"
 	case s.Err != nil:
 		return Unknown, "set it aside, and read it again with this tray"
 	case len(s.Card) == 0:
@@ -97,5 +100,5 @@ func reason(fate api.CardFate) string {
 	case fate.Cause != "":
 		return fmt.Sprintf("the letter is cancelled, with the cause %q", fate.Cause)
 	}
-	return "no order has issued this letter of the reserve for it"
+	return "the poll book is another office's, or no order has issued this letter of the reserve for it"
 }

@@ -55,6 +55,13 @@ func classedCeremony(t *testing.T) ceremony {
 	return c
 }
 
+func TestAnOfficialNumberIsSaidToNeedQuotationMarks(t *testing.T) {
+	_, err := classedCeremony(t).freeze(t, strings.Replace(classedPlan, `"6770"`, "6770", 1))
+	if err == nil || !strings.Contains(err.Error(), "official_number takes quotation marks") {
+		t.Error(err)
+	}
+}
+
 func TestAPlanGivesEachQuestionItsOwnElectorate(t *testing.T) {
 	c := classedCeremony(t)
 	m := must.Get(c.freeze(t, classedPlan))

@@ -77,6 +77,8 @@ func decodeTOML(file []byte, into any) error {
 	// The library names only the first byte of a character, as if that were one.
 	met, _ := utf8.DecodeRuneInString(line[min(max(column-1, 0), len(line)):])
 	switch {
+	case strings.Contains(err.Error(), "cannot decode") && strings.HasPrefix(strings.TrimSpace(line), "official_number"):
+		return fmt.Errorf("line %d: an official_number takes quotation marks, since it may begin with a zero", number)
 	case strings.Contains(err.Error(), "cannot decode"): // the rest names Go's types
 		return fmt.Errorf("line %d: the value is of the wrong kind. Texts and durations take quotation marks, "+
 			"numbers take none, and lists take brackets", number)

@@ -38,7 +38,10 @@ func (h *Handler) paper(referendum int) (*record.PaperTotal, []record.Filing, er
 
 func (h *Handler) paperTotal(q query) ([]byte, error) {
 	total, _, err := h.paper(q.referendum)
-	if err != nil {
+	switch {
+	case errors.Is(err, api.ErrNotFound):
+		return record.NoPaperTotal(h.manifest, h.config.Signer.ID().Office, q.referendum), nil
+	case err != nil:
 		return nil, err
 	}
 	return total.Statement.Append(nil), nil

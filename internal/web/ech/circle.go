@@ -106,7 +106,7 @@ func (c *circle) isComplete(b box) bool {
 	case b.Paper != nil && paper.Returned == paper.Towns:
 		return true
 	default:
-		return !record.HasPaperPolls(c.m, c.referendum) && *b.Count.Paper <= paper.Registered
+		return !record.HasPaperPolls(c.m, c.referendum) && *b.Count.Paper <= paper.Received-paper.Unregistered
 	}
 }
 

@@ -43,6 +43,9 @@ func TestPaperStandsBesideTheSealsInEveryForm(t *testing.T) {
 		t.Errorf("the outcome is %+v", o)
 	}
 	wantWritten(t, results.WriteText, r, "Rejected (provisional). 130 for “yes” and 155 against", "290 ballots from 400", "Counted with Office O-1-0", "Without a return that counts: Office O-0-1")
+	if text := wantWritten(t, results.WriteText, r).String(); strings.Contains(text, "On paper: 0.") {
+		t.Errorf("the seal's number contradicts the returns in\n%s", text)
+	}
 	wantWritten(t, results.WriteCSV, r, ",40,130,290,140,0,0,0,0,false,,,0,0,0,0\r\n", "failed,100,'=flooded,no,,,,,,,,,,,,,65,65,100,100,")
 	wantWritten(t, results.WriteText, read(t, n, "O-0-0", results.Alone), "Received: 100")
 

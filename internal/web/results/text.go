@@ -62,8 +62,11 @@ func (r *Result) writeOwn(w io.Writer) {
 	if c.NotServed != nil {
 		fmt.Fprintf(w, "Gave no answer: %s. Asked in time and not served: %s.\n", figure.Count(*c.NoAnswer), figure.Count(*c.NotServed))
 	}
-	if c.Paper != nil {
-		fmt.Fprintf(w, "On paper: %s. Non-voters in offices that could not count their line: %s.\n", figure.Count(*c.Paper), figure.Count(*c.Uncounted))
+	if c.Paper != nil && r.Office.Paper == nil { // the returns also have those who came after the seal
+		fmt.Fprintf(w, "On paper: %s. ", figure.Count(*c.Paper))
+	}
+	if c.Uncounted != nil {
+		fmt.Fprintf(w, "Non-voters in offices that could not count their line: %s.\n", figure.Count(*c.Uncounted))
 	}
 	if r.KeptOut != nil {
 		fmt.Fprintln(w, r.KeptOut.Words)

@@ -16,12 +16,12 @@ import (
 // EntitledIn returns the lanes in which a place on the roll has the right to vote online, used or not.
 // An order changes that only in the lanes whose sealed logs have it, so it agrees with an audit of each.
 func (b *Box) EntitledIn(voter int) federation.Lanes {
-	return b.lanesWhere(voter, (*record.Amendments).EntitledOnline) &^ b.withdrawnIn()
+	return b.lanesWhere(voter, (*record.Amendments).EntitledOnline) &^ b.WithdrawnIn()
 }
 
 // CancelledIn returns the lanes in which an order has taken a place's right to vote online.
 func (b *Box) CancelledIn(voter int) federation.Lanes {
-	return b.lanesWhere(voter, (*record.Amendments).CancelledOnline) | b.lanesWhere(voter, (*record.Amendments).EntitledOnline)&b.withdrawnIn()
+	return b.lanesWhere(voter, (*record.Amendments).CancelledOnline) | b.lanesWhere(voter, (*record.Amendments).EntitledOnline)&b.WithdrawnIn()
 }
 
 // cancelledForGood is CancelledIn without what officials can undo. A run or a lodgement that is
@@ -110,7 +110,8 @@ func (b *Box) FinalOrders() []*record.Order {
 
 func (b *Box) withdrawn() bool { return b.amendments.withdrawal != nil }
 
-func (b *Box) withdrawnIn() federation.Lanes {
+// WithdrawnIn returns the lanes that were open when the vote was withdrawn.
+func (b *Box) WithdrawnIn() federation.Lanes {
 	if !b.withdrawn() {
 		return 0
 	}
