@@ -55,6 +55,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a mandate goes by the list before alone", "../witness/mandate.go", "(leftOut.Last, mayHaveList", "(leftOut.Before, mayHaveList", "TestLyingLeaderForksNothing"},
 	{"effects of another log are applied", "effects.go", "!r.log.has(saved.Head)", "false", "TestEffectsOfAnotherLog"},
 	{"an examination ends unnoticed", "examine.go", "r.settled = false", "", "TestCutsAndKills"},
+	{"a read that hangs is not noticed", "raft.go", "r.watchReads()", "", "TestLeaderWhoseReadHangs"},
 	{"a twin does not give way", "tenure.go", "r.superseded = true", "", "TestTwinDoesNoHarm"},
 	{"a leader never hands over", "handover.go", "if successor == NoLeader {\n\t\treturn", "if successor < len(r.peers) {\n\t\treturn", "TestLeaderThatReachesNoWitness"},
 	{"a leader hands over to anyone", "handover.go", " || p.reaches&needs != needs", " || needs == 0", "TestOfficeThatIsCutOffWhole"},

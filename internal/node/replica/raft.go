@@ -57,6 +57,7 @@ func (r *Replica) Flush() {
 	if err := r.readErr.Load(); err != nil {
 		r.fail(*err)
 	}
+	r.watchReads()
 	// Most turns are a voter's, or for a copy. What only the time makes due waits for the next heartbeat.
 	if r.settled && r.status.Ready && !r.status.Retired {
 		r.guard(r.flushFiles)

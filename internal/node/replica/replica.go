@@ -157,6 +157,7 @@ type Replica struct {
 	lateness   lateness
 	alarm      alarm
 	watch      watch
+	reads      *reads
 	consent    consent
 	certified  certified
 	branch     branch // of the leader's log
@@ -220,7 +221,7 @@ func Open(c Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		recovery: &recovery{}, openedAt: c.Host.Now(),
+		recovery: &recovery{}, reads: newReads(), openedAt: c.Host.Now(),
 		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, relays: c.Relays, finished: c.Finished, timed: c.Timed,
 		due: c.Due, log: log, effects: effects, panel: newPanel(m, id.Office),
 		peers:  make([]peer, len(m.Offices[id.Office].Replicas)),

@@ -8,6 +8,7 @@ import (
 
 // Stored is an applied entry's data on the disk. It may be read at any time, outside any turn.
 // If a read fails or finds damage, the replica stops at its next turn, and repairs itself when started again.
+// If one hangs, the replica steps aside.
 type Stored interface {
 	// Read returns all the data, once it has checked their checksum.
 	Read() ([]byte, error)
@@ -23,11 +24,13 @@ type stored struct {
 func (r *Replica) stored(index uint64) Stored { return &stored{r, r.log.PlaceOf(index)} }
 
 func (s *stored) Read() ([]byte, error) {
+	defer s.replica.reads.begin()()
 	e, err := s.replica.log.ReadAt(s.at)
 	return e.GetData(), s.report(err)
 }
 
 func (s *stored) Peek(offset, size int) ([]byte, error) {
+	defer s.replica.reads.begin()()
 	part, err := s.replica.log.PeekAt(s.at, offset, size)
 	return part, s.report(err)
 }

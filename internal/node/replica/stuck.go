@@ -30,6 +30,7 @@ type watch struct {
 	set           bool // a timer will look
 	looks, before int  // that the write under way has had, and the one before it
 	slow          int  // writes in a row before this one, in each of which others did better
+	stuckRead     int  // the looks that a read has had, if it is stuck
 	aside         bool
 }
 
@@ -37,7 +38,7 @@ type watch struct {
 func (r *Replica) aside() bool { return r.watch.aside }
 
 // lag is how slow the disk is, in looks. It goes in every message to a peer.
-func (w *watch) lag() int { return max(w.looks, w.before) }
+func (w *watch) lag() int { return max(w.looks, w.before, w.stuckRead) }
 
 func (r *Replica) watchWrite() {
 	if !r.watch.set {
@@ -70,7 +71,7 @@ func (r *Replica) wrote() {
 	if w.slow++; w.looks < slowLooks || r.node == nil || !r.othersDoBetter() {
 		w.slow = 0
 	}
-	if w.before, w.looks = w.looks, 0; w.before < slowLooks || !r.log.HasQueued() {
+	if w.before, w.looks = w.looks, 0; w.stuckRead == 0 && (w.before < slowLooks || !r.log.HasQueued()) {
 		r.setAside(false)
 	}
 }
@@ -114,6 +115,9 @@ func (r *Replica) setAside(aside bool) {
 }
 
 func (r *Replica) stuckFor() string {
+	if r.watch.stuckRead > r.watch.looks {
+		return fmt.Sprintf("a read from its disk has taken %v", lagTime(r.watch.stuckRead))
+	}
 	return fmt.Sprintf("a write to its disk has taken %v", lagTime(r.watch.lag()))
 }
 

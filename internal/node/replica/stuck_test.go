@@ -3,6 +3,7 @@ package replica_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,6 +36,35 @@ func TestHungLeaderIsReplacedAndComesBack(t *testing.T) {
 		if s := g.node(0).Status(); s.Aside || len(g.leaders) != 2 || !g.isCommitted("in flight") {
 			t.Fatalf("it then says %+v, and the leaders by term were %v", s, g.leaders)
 		}
+	}
+}
+
+// The read holds up no turn, and writes go on.
+func TestLeaderWhoseReadHangsIsReplacedAndComesBack(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("before")
+	g.settle()
+	disk, read := g.machines[0].Disk, g.node(0).Entry(founding+1)
+	hangs, resume := make(chan struct{}), make(chan struct{})
+	disk.Mishap = func(string, world.Op) world.Mishap {
+		disk.Mishap = nil
+		close(hangs)
+		<-resume
+		return world.None
+	}
+	var reader sync.WaitGroup
+	reader.Go(func() { _, _ = read() })
+	<-hangs
+	g.await("a successor", 3*time.Second, func() bool { return g.leader() > 0 })
+	for range 20 {
+		if g.keepBusy(100 * time.Millisecond); !g.node(0).Status().Aside || !strings.Contains(g.node(0).Status().Waiting, "a read from its disk") {
+			t.Fatalf("the hung replica says %+v", g.node(0).Status())
+		}
+	}
+	close(resume)
+	reader.Wait()
+	if g.Run(time.Second); g.node(0).Status().Aside || len(g.leaders) != 2 {
+		t.Fatalf("it then says %+v, and the leaders by term were %v", g.node(0).Status(), g.leaders)
 	}
 }
 

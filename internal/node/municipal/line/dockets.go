@@ -17,6 +17,7 @@ import (
 // dockets are the voters who wait for a majority's word on their lodgements.
 type dockets struct {
 	signing map[*ballotbox.Docket][]*voter // those whose signatures are being gathered
+	reading map[*ballotbox.Docket]bool     // from the disk
 	held    []*voter                       // have had that word, and stay for the floor. Some may be gone
 }
 
@@ -95,16 +96,21 @@ func (l *Line) signDocket(docket *ballotbox.Docket, fresh bool, voters ...*voter
 	})
 }
 
-// withWhole calls done with all of a docket: at once, or when it has been read from the disk. It does not if that fails.
+// withWhole calls done with all of a docket: at once, or when it has been read from the disk. It does not if that fails,
+// or if an earlier call's read is under way, which will then serve the same voters.
 func (l *Line) withWhole(docket *ballotbox.Docket, done func(*record.Docket)) {
 	whole := docket.InMemory()
 	if whole != nil {
 		done(whole)
 		return
 	}
+	if l.dockets.reading[docket] {
+		return
+	}
+	l.dockets.reading[docket] = true
 	var err error
 	l.Host.Work(func() { whole, err = docket.Read() }, func() {
-		if err != nil {
+		if delete(l.dockets.reading, docket); err != nil {
 			l.Host.Log().Error("cannot read a docket", "error", err)
 			return
 		}

@@ -118,7 +118,7 @@ func New(config Config) *Line {
 		stays: map[stay]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{},
 		awaited: map[int]absence{}, confirming: map[string]confirmation{},
 		byID: map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
-		lodgers: lodgers{asks: map[int]int{}}, dockets: dockets{signing: map[*ballotbox.Docket][]*voter{}},
+		lodgers: lodgers{asks: map[int]int{}}, dockets: dockets{signing: map[*ballotbox.Docket][]*voter{}, reading: map[*ballotbox.Docket]bool{}},
 		policy: newPolicy(m.Mixing), queue: newQueue(), callers: map[int]*caller{},
 		offset: config.Host.Wall().Add(-config.Host.Now()), offsetAt: config.Host.Now() - time.Hour, stale: true,
 	}
