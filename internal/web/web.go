@@ -69,6 +69,10 @@ func serve(ctx context.Context, listener net.Listener, handler http.Handler, con
 	if socket, ok := listener.(*net.TCPListener); ok {
 		transport.LimitSegments(socket)
 	}
+	listener, err := pace(listener)
+	if err != nil {
+		return err
+	}
 	port := newPort(listener, connections)
 	server := newServer(handler, os.Stderr)
 	server.ConnState = port.noteState
