@@ -34,6 +34,7 @@ A resident could vote on a province's question on paper, move out of the provinc
 
 - A relay knows an issued letter by the credential that it replaces, and a newcomer first stood for herself. Holders take both as spent, so they refused her batch, and the town never sealed. `TestStormAtTheDesk` showed it in its first run.
 - An order was applied with its dispatch cleared, and so judged again by other rules. Paper for one question, for a resident who had voted in another, was confirmed and stood nowhere. A unit test found it. The storm had no such orders; with them it says that a resident counts twice.
+- A scan timed out during a fault, although its registration was logged, and the paper polls closed before the tray was read again. The office refused that reading, so the clerk could never learn which ballots belonged in the box. Four of six recorded votes under faults had such cards, up to 30. An office that has closed now answers from its log, without an entry. A revoked key and a withdrawn vote are still refused, and `voted` tells of those cards.
 
 ## What remains
 

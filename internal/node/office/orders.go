@@ -20,7 +20,7 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	if box.CarriedOut(order) {
+	if box.CarriedOut(order) || box.ComesTooLate(order) {
 		return true, nil
 	}
 	if err := box.CheckOrder(order); err != nil {

@@ -41,7 +41,7 @@ func (s *Scan) judge() (Verdict, string) {
 	case s.Row.ID == "":
 		return Refuse, "the poll book has no such card"
 	case errors.Is(s.Err, api.ErrRefused):
-		return Unknown, "set it aside, and tell the officials: the paper polls have closed, or this desk's key is not good"
+		return Unknown, "set it aside, and tell the officials: this desk's key is not good, or the polls are closing and it can be read once they have closed"
 	case s.Err != nil:
 		return Unknown, "set it aside, and read it again with this tray"
 	case len(s.Card) == 0:

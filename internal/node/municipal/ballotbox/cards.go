@@ -33,10 +33,24 @@ func (b *Box) RegisteredForPaper(lane int) (n uint64, final bool) {
 	return b.manifest.PaperAtStart(b.office, b.own().Referenda[lane]) + total.Paper, !b.takingOrders().Has(lane)
 }
 
-// Cards says what became of each card of a registration, or returns nil if that is not carried out.
+// ComesTooLate reports whether an order is a true desk's registration that can never take a card. It is answered without
+// an entry, since an earlier reading of its tray may have taken some, and the clerk may not have heard so.
+// A lane in overtime does not count as closed here, because an extension can open its paper polls again.
+func (b *Box) ComesTooLate(order *record.Order) bool {
+	if order.Register == nil || b.takingOrders()&order.Register.Lanes != 0 {
+		return false
+	}
+	_, delegated := b.amendments.desks[order.Register.Desk]
+	return delegated && !b.revoked(order.Register.Desk)
+}
+
+// Cards says what became of each card of a registration. It returns nil unless that is carried out or comes too late.
 // Only the one registration that took a card in a lane ever has it as registered there.
 func (b *Box) Cards(sent *record.Order) []api.Card {
 	order := b.amendments.done[sentHash(sent)]
+	if order == nil && b.ComesTooLate(sent) {
+		order = &record.Order{Register: sent.Register, Took: make([]federation.Lanes, len(sent.Register.Cards))}
+	}
 	if order == nil {
 		return nil
 	}

@@ -1,0 +1,30 @@
+package main
+
+import (
+	"testing"
+
+	"referendum/federation"
+	"referendum/internal/lab/cores"
+	"referendum/internal/lab/livetest"
+)
+
+// The answer to a first reading can be lost just before the polls close. Its cards are registered all the same.
+func TestATrayCanBeReadAgainAfterThePollsHaveClosed(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	f, v := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}), &vote{shell: newShell(t)}
+	cards := openDesk(t, f, v.dir)
+	const scan = "referendum desk scan --office M0 --key desk.key --list pile --tray "
+	v.write("pile", cards[1])
+	v.expect(v.run(scan+"last"), "ACCEPT  1")
+
+	f.CloseVote()
+	awaitTotals(t, f.Manifest)
+	v.expect(v.run(scan+"last"), "REPEAT  1")
+	v.write("pile", cards[1]+"\n"+cards[2])
+	printed, status := v.try(scan + "other")
+	v.expect(printed, "REFUSE  1.*SECOND CARD", "REFUSE  2.*the paper polls have closed")
+	if status != (cardsRefusedError{}).ExitCode() {
+		t.Errorf("a pile that came too late exits with %d", status)
+	}
+}
