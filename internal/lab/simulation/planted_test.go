@@ -295,6 +295,9 @@ var plantedBugs = []struct {
 	{"the last return to come stands", "TestReturnsInAStorm", "the paper total of P2 is wrong", []patch{{
 		"record/book.go", "return x.Revision - y.Revision", "if BUG { return 0 }; @",
 	}}},
+	{"a return in a withdrawn vote", "TestAWithdrawnVoteTakesNoReturn", "M does not refuse it", []patch{{
+		"internal/node/office/returns.go", "box.WithdrawnIn().Has(lane)", "@ && !BUG",
+	}}},
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
 		"voter/denial.go", "len(s.denied) > 0 && s.doubted == nil", "@ && !BUG",
 	}}},
