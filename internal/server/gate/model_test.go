@@ -89,10 +89,10 @@ func TestAFloodOfDialsLeavesTheNetworkToThoseWhoAreServed(t *testing.T) {
 	}
 }
 
-// stayAt has a window that is full, and shows no symptom, serve some voters a second for a minute.
+// stayAt has a window that is full, and shows no symptom, serve some voters a second for a while.
 func stayAt(rate float64, leads bool) (stay time.Duration) {
-	w := window{size: rate}
-	for range time.Minute / tick {
+	w := window{size: 1.5 * rate}
+	for range forgetAfter / tick {
 		w.take(observation{span: tick, State: State{Load: int(w.size), Done: int64(rate * tick.Seconds()), Leads: leads}})
 	}
 	return time.Duration(w.size / rate * float64(time.Second))
@@ -102,6 +102,18 @@ func TestAWindowStopsGrowingWhenMoreVotersWouldOnlyWait(t *testing.T) {
 	follower, leader := stayAt(200, false), stayAt(200, true)
 	if follower < longestStay*9/10 || follower > longestStay*11/10 || leader > follower*2/3 {
 		t.Errorf("a voter stays for %v at a follower, and for %v at the leader", follower, leader)
+	}
+}
+
+func TestNoWindowStaysSmallWhileTheNetworkHasRoom(t *testing.T) {
+	for _, leads := range []bool{false, true} {
+		w := window{size: leastWindow}
+		for range 2 * time.Minute / tick { // in which nobody is served, as if a batch would not fill
+			w.take(observation{span: tick, State: State{Load: int(w.size), Leads: leads}})
+		}
+		if w.size < 1000 {
+			t.Errorf("leading: %t; the window is %.0f", leads, w.size)
+		}
 	}
 }
 

@@ -25,13 +25,16 @@ const (
 	// Every voter's answer and ballots cross the leader's link, so that fills first. Its own voters
 	// add as much again, and so it gives way to its followers: it cuts deeper, and keeps to a part of longestStay.
 	leaderCutTo, leaderStay, leaderWindow = 0.5, 0.6, 8
+	leaderYields                          = 30 * time.Second // after the last alarm
 	// After futileCuts in a row the symptoms have another cause, and are taken for usual.
 	futileCuts = 6
 	// A window that holds someone back grows by firstGrowth a second, and that doubles with each two calm ones.
 	firstGrowth, mostGrowth = 0.03, 0.2
-	// It stops at those who are served in longestStay. More would only wait, and a link that is
+	// It slows down at those who are served in longestStay. More would only wait, and a link that is
 	// full need not show that as a queue, since TCP may keep the backlog at the sender.
 	longestStay = 2 * time.Second
+	// Below fillsBatch it never does, since a stay may then be long for want of company.
+	fillsBatch = 128
 	// One that has held nobody back for so long is forgotten.
 	forgetAfter = 10 * time.Second
 )
@@ -127,7 +130,7 @@ func (w *window) take(seen observation) {
 	} else {
 		w.relax()
 	}
-	if seen.Leads && w.size != unlimited && w.unused == 0 {
+	if seen.Leads && w.size != unlimited && w.unused == 0 && w.calm < leaderYields {
 		w.size = max(min(w.size, leaderStay*w.done), cutTo*w.size, leaderWindow)
 	}
 	w.span, w.load, w.symptoms = 0, 0, symptoms{}
@@ -165,8 +168,10 @@ func (w *window) relax() {
 		return
 	case w.unused >= forgetAfter:
 		w.size = unlimited
-	case w.unused < time.Second && w.size < w.done:
+	case w.unused < time.Second && w.size < max(w.done, fillsBatch):
 		w.size *= 1 + min(firstGrowth*math.Exp2(w.calm.Seconds()/2), mostGrowth)*verdictEvery.Seconds()
+	case w.unused < time.Second && w.calm >= forgetAfter: // the long stays may have another cause, such as far relays
+		w.size *= 1 + firstGrowth*verdictEvery.Seconds()
 	}
 	w.usual.learn(w.symptoms, 0.1, 0) // or a queue that grows slowly would come to pass for the usual
 }
