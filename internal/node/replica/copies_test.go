@@ -70,6 +70,23 @@ func TestBusyOfficeCostsItsKeepersLittleMoreThanOneOfficesSyncs(t *testing.T) {
 	}
 }
 
+// More copies would make no entry quicker here, and on a disk that all share they make each one slower.
+func TestOfficeAsksNoMoreKeepersWhenEveryDiskIsSlow(t *testing.T) {
+	g := newGroupIn(t, 1, fourWitnessOffices)
+	g.settle()
+	g.Weather.Work = world.Delay{Min: 800 * time.Millisecond, Max: 2500 * time.Millisecond}
+	counts := g.countCosts()
+	const entries = 40
+	for n := range entries {
+		g.propose(0, fmt.Sprint(n))
+		g.await("a commit", time.Minute, func() bool { return g.isCommitted(fmt.Sprint(n)) })
+	}
+	// Three replicas and three keepers sync each entry, and the other nine a batch of two or more.
+	if each := float64(counts["syncs"]) / entries; each > 3+3+9/2.0 || len(g.committed) > founding+entries {
+		t.Errorf("an entry took %.1f syncs, and the office wrote %d more by itself", each, len(g.committed)-founding-entries)
+	}
+}
+
 func TestLargeEntriesLeaveTheLeaderOnceForEachKeeperOffice(t *testing.T) {
 	const size, entries = 200 << 10, 60
 	g := newGroupIn(t, 1, fourWitnessOffices)

@@ -15,8 +15,8 @@ func (r *Replica) settleLists() {
 	next, step := r.panel.members.NextList(r.log.lists, witness.Attendance{
 		Answered:         r.panel.those(r.holdsClaim),
 		Current:          r.panel.those(r.isUpToDate),
-		Present:          r.panel.those(r.answersWithin(timing.LeaveOutWitness)),
-		PresentForOffice: r.panel.those(r.answersWithin(timing.LeaveOutOffice)),
+		Present:          r.panel.those(r.answersWithin(r.patience(timing.LeaveOutWitness))),
+		PresentForOffice: r.panel.those(r.answersWithin(r.patience(timing.LeaveOutOffice))),
 		Ordered:          r.orders.inForce(r.host.Now()),
 	})
 	if step == witness.KeepList {

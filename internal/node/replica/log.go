@@ -103,6 +103,7 @@ func (r *Replica) writeLog() {
 	r.watchWrite()
 	r.work(write, func() {
 		r.took(Sync, began)
+		r.telling.ownWrite = r.host.Now() - began
 		r.wrote()
 		finish()
 		r.respond()

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"referendum/federation"
 	"referendum/internal/base/smallset"
 	"referendum/internal/node/keeper"
 	"referendum/internal/node/witness"
@@ -28,6 +29,21 @@ type telling struct {
 	stopWait func()
 	// strictUntil says that a replica has lately been too slow to sign, so that notes go to a strict quorum from the start.
 	strictUntil time.Duration
+	ownWrite    time.Duration // how long this replica's last took
+}
+
+// patience stretches a limit while even the quickest keeper office, or this replica's own disk, takes over half as long.
+// Other keepers would then make an entry hardly quicker. And if the cause is a load that they share, asking them adds to it.
+func (r *Replica) patience(limit time.Duration) time.Duration {
+	var took [federation.MaxKeepers]time.Duration
+	for _, s := range r.panel.panelists {
+		took[s.office] = max(took[s.office], s.took)
+	}
+	pace := r.telling.ownWrite
+	if offices := len(r.panel.offices); offices > 0 {
+		pace = max(pace, slices.Min(took[:offices]))
+	}
+	return max(limit, min(2*pace, timing.KeeperLag))
 }
 
 // tellWitnesses sends a note that goes further than the last. All keepers hear at once of a new term or list.
@@ -90,7 +106,7 @@ func (r *Replica) quickestQuorum(depth witness.Depth) (quorum smallset.Set) {
 		return r.slowestOf(office)
 	}
 	slices.SortStableFunc(offices, func(a, b smallset.Set) int { return cmp.Compare(cost(a), cost(b)) })
-	tooSlow := timing.WitnessSilence
+	tooSlow := r.patience(timing.WitnessSilence)
 	if isThin, _ := r.feeder.ThinLine(); isThin { // then all are slow, and more copies would only be slower
 		tooSlow = math.MaxInt64
 	}
@@ -107,10 +123,11 @@ func (r *Replica) quickestQuorum(depth witness.Depth) (quorum smallset.Set) {
 
 // slowestOf returns how long the last of some keepers is likely to take over a note.
 func (r *Replica) slowestOf(keepers smallset.Set) (longest time.Duration) {
+	isPunctual := r.answersWithin(r.patience(timing.WitnessSilence))
 	for i, s := range r.panel.panelists {
 		switch {
 		case !keepers.Has(i):
-		case s.broken || !s.answered || !r.answersWithin(timing.WitnessSilence)(s):
+		case s.broken || !s.answered || !isPunctual(s):
 			return math.MaxInt64
 		case s.holds.Compare(r.feeder.Goal(i).Note.Position) < 0:
 			longest = max(longest, s.took+r.feeder.Stalled(i))
@@ -134,7 +151,7 @@ func (r *Replica) timeQuorum() {
 		if r.feeder.Aiming(*told) == r.panel.all() { // only a replica can then be made up for
 			usual = 0
 		}
-		t.awaited, t.stopWait = told.Index, r.host.After(timing.QuorumSlack+2*usual, func() { r.guard(r.tellAll) })
+		t.awaited, t.stopWait = told.Index, r.host.After(r.patience(timing.QuorumSlack+2*usual), func() { r.guard(r.tellAll) })
 	}
 }
 
