@@ -57,6 +57,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [liars](liars.md) | An unnoticed restore, and one lying replica | Current, but restores are superseded by [witness-rule](witness-rule.md) |
 | [entries](entries.md) | From a proposal to a majority's signature | Current |
 | [entry-cost](entry-cost.md) | Routine entries share a note, and turns and links do less | Current |
+| [wake-ups](wake-ups.md) | A calm replica wakes less, and a leader waits longer for keepers while all are slow | Current |
 | [brisk](brisk.md) | Replacing a silent leader | Current |
 | [failover](failover.md) | Heartbeats, idle cost and hung disks | Current, but a busy office's times are superseded by [brisk](brisk.md) |
 | [rollup](rollup.md) | How seals travel up | Current |

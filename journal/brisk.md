@@ -20,7 +20,7 @@ The first two run beside the next two, so an election under 0.8 s is hidden from
 
 ## What we built
 
-A leader that has proposed an entry in the last 3 s is *brisk*. It sends a sign of life every 100 ms, and says in each message that it will. Its followers then give it up after 0.4 s.
+A leader that has proposed an entry in the last 3 s is *brisk*. It sends a sign of life every 100 ms, and says in each message that it will. Its followers then give it up after 0.4 s. Since 0.9.0 it is [every 125 ms](wake-ups.md).
 An idle office is as before. The sign is not Raft's heartbeat: that needs an answer, and Raft counts its check of the quorum in heartbeats, so a leader would step down after 0.5 s.
 
 A fixed 0.4 s would unseat leaders on a crowded machine. So a follower adds twice the most that a sign has lately been late, and forgets half of that every 15 s. A leader that was

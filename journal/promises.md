@@ -503,3 +503,12 @@ Only their author has checked these.
 | The ballot box's check of a restart | It compares members, deposits, dockets and receipts, in place of the structures that held them. `FuzzLodgeEntries` compares a deposit by its stub, and the tests of repeats a ballot by its leaf |
 | The planted *repeated tag*, *receipt below the floor*, *envelope that is opened in every batch* and *overlapping batches* | They follow the new text. The first counts the first lane's ballots, and not all |
 | `TestFaultyEntriesAreRefused`, and `compat`'s freeze | The unknown version is 4. Entries of 0.8.0 and earlier must be refused for their secrets, and are then given the new version |
+
+### Tests changed for fewer wake-ups
+
+Only their author has checked these.
+
+| Test | Change |
+| --- | --- |
+| `replica.TestTwinsMakeNoSecondMajority` | Its set-up needs replica 0 to win an election against the twin, which it did by the luck of its seed. The twin's pre-votes are now dropped for those 5 s. Its checks are the same |
+| The tests of the order to leave out a keeper | Their orders name the occasion |
