@@ -43,10 +43,19 @@ func TestVoterCannotStartShortBatchesByNamingAnEarlierTerm(t *testing.T) {
 			s.Offices[leaf][0].Kill()
 			s.Offices[leaf][0].Start()
 		})
-		p := newPest(s, 0)
-		p.term = term
-		for at := 6 * time.Second; at < 12*time.Second; at += 100 * time.Millisecond {
-			s.After(at, func() { s.After(90*time.Millisecond, p.dial().Close) })
+		// Each is left out once it has spoilt a run. All but the first name the term only from their second join on.
+		for i := range 8 {
+			p := newPest(s, i)
+			p.waited = 12 * time.Second // so that its visit seems older than the election
+			if i == 0 {
+				p.term = term
+			}
+			for at := 6*time.Second + time.Duration(i)*600*time.Millisecond; at < 12*time.Second; at += 100 * time.Millisecond {
+				s.After(at, func() {
+					s.After(90*time.Millisecond, p.dial().Close)
+					p.term = term
+				})
+			}
 		}
 		s.Tap(func(e world.Event) {
 			if framed(world.FrameOut, protocol.KindReceipts)(e) {

@@ -66,6 +66,21 @@ func TestAnOfficeWhoseVotersAllLoseTheirConnectionsWaitsForTheirNetwork(t *testi
 	}
 }
 
+// No office can tell these five from as many who feign it, and so its seal says nothing of either.
+func TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", "5 are not served, and 0 uncounted")
+	t.Parallel()
+	const fails, hardStop = townLastCall - 4*time.Second, townCloses + 5*time.Second
+	s := newTown(t, 1, 200, townCloses)
+	addHonest(s, 5, fails-3*time.Second, fails-time.Second)
+	cutVoters(s, fails, hardStop+townMixing.Overtime)
+	s.Pass(hardStop + townMixing.Overtime)
+	finishVote(t, s)
+	if seal := s.Seal(leaf, 0); seal.NotServed != 5 || seal.Uncounted != 195 {
+		t.Errorf("%d are not served, and %d uncounted", seal.NotServed, seal.Uncounted)
+	}
+}
+
 // Five are connected when it fails, and five more begin while it is down.
 func TestAVotersNetworkThatStaysDownLeavesNobodyInNoCount(t *testing.T) {
 	t.Parallel()

@@ -189,7 +189,11 @@ func TestOneVoterCannotPassForACrowd(t *testing.T) {
 	for at := 14 * time.Second; at < 24*time.Second; at += 100 * time.Millisecond {
 		s.After(at, func() { s.After(50*time.Millisecond, p.dial().Close) })
 	}
+	times := timeStages(s, s.Voters...)
 	expectSaved(t, s, s.Voters)
+	for _, v := range s.Voters {
+		times.expectWithin(t, v, voter.Lodging, v.Arrives, 2*time.Second)
+	}
 }
 
 func TestJoinsDuringABlameDoNotPileUp(t *testing.T) {

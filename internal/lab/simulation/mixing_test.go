@@ -101,8 +101,8 @@ func TestAnOfficeAddsLittleToTheLoadOfSlowHolders(t *testing.T) {
 		}
 	})
 	addPoolVoters(s, poolBatch)
-	if expectSaved(t, s, s.Voters); sent[holding.Mix] > len(s.Offices[leaf]) {
-		t.Errorf("the deposits of one batch were sent %d times", sent[holding.Mix])
+	if expectSaved(t, s, s.Voters); sent[holding.Mix] > len(s.Offices[leaf]) || sent[holding.Batch] > 5*3*len(heldHolders) {
+		t.Errorf("one batch was shown %d times, and its deposits sent %d times", sent[holding.Batch], sent[holding.Mix])
 	}
 }
 
