@@ -111,6 +111,12 @@ var plantedBugs = []struct {
 	{"a blackout that shows in the seal", "TestVotersCannotHaveARollCalled", "are uncounted", []patch{{
 		lineDir + "blackout.go", "l.ledger.oweBlackout(m.fell, now)", "@; if BUG { l.ledger.owe(m.fell, now) }",
 	}}},
+	{"a crowd of one", "TestOneVoterCannotPassForACrowd", "want within", []patch{{
+		lineDir + "admission.go", "if l.seen.Bit(v.index) == 0", "@ || BUG",
+	}}},
+	{"a rerun for whoever names an earlier term", "TestVoterCannotStartShortBatchesByNaming", "where there are usually", []patch{{
+		lineDir + "admission.go", "lostRun && l.seen.Bit(v.index) == 0", "@ || lostRun && BUG",
+	}}},
 	{"one door's word is certain", "TestOneDoorCannotHaveARoll", lieWorks, []patch{{
 		lineDir + "missing.go", "m.certain = m.certain ||", "@ BUG ||",
 	}}},
