@@ -69,7 +69,8 @@ Each entry has one design decision: the problem, the options with their numbers,
 | Entry | Subject | Status |
 | --- | --- | --- |
 | [roofline](roofline.md) | How fast the job could be | Current |
-| [gate](gate.md) | Dropping dials under overload | Current |
+| [gate](gate.md) | Dropping dials under overload | Current, but for the window's tuning |
+| [full-links](full-links.md) | Thrifty dials, lodging under overload, and floods without credentials | Current |
 | [city](city.md) | How much one office carries | Current |
 | [doors](doors.md) | Doors as processes with no state | Current |
 | [voter-cost](voter-cost.md) | What a voter costs an office | Current |

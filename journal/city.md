@@ -88,3 +88,37 @@ The first change ended the voters' timeouts on silent doors, and by itself saved
 
 In 0.6.0 voters at first went through the replicas in one order. So all of a dead leader's share went to the same follower: 4,100 joins a second, where the others had 1,600.
 With an order for each voter (dfff94e), the four had 1,290 to 1,440.
+
+## Why one core does not carry twice as many
+
+For 0.9.0 we wanted twice the capacity of 0.8.0 with a core for each replica. **It has not risen.** `referendum rehearse scenarios/one-core.json --pin M0001=1` on 32 cores without IFMA served about 1,700 voters a second at 5b6a6fef.
+The office took 2,075 µs for a voter, against 2,016 in 0.8.0, in one run each.
+
+This profile is of three replicas on one core of a busy machine, at 400 voters a second and without IFMA. That inflates whatever a turn or a wake-up costs.
+
+| For a voter with two ballots | µs of 2,520 |
+| --- | --- |
+| The ballots' proofs, at each of three replicas | 573 |
+| The transcript at each follower; the leader's steps of the run | 130; 159 |
+| The TLS handshake, of which about 250 are its public keys | 467 |
+| Writing to the voter, reading, accepting and closing | About 400 |
+| All turns, at all three | 256 |
+| Links, disks, the collector and the scheduler | The rest |
+
+The curve and the handshake alone are over half, so no plumbing can halve the whole. With IFMA the first two rows come to about 270.
+
+| Option | Gain | Outcome |
+| --- | --- | --- |
+| No look at the kernel's state of a connection that has just spoken | 19 µs in a profile | Kept |
+| A large office's door batches joins from a quarter of the rate | Their checks fell from 55 to 35 or 45 µs, in profiles of different runs | Kept. The leader's own door had been too quiet to batch, and checked each join under the lock |
+| A leader that is behind hangs up on every second newcomer, who then dials a follower | None | Built in 173e7aa2, and removed in 4102b47b. See below |
+| The leader takes both followers' word for the proofs | 8% by the profile | Not built. It is a new rule of safety, and gains nothing just when a replica is dead |
+| No ML-KEM | 4% by the profile | Not built, for the reason in [voter-cost](voter-cost.md) |
+| The ticket waits for the invitation | One write, about 1% | Not built. A client prepares its rerun between the two |
+| The leader's spot checks outside its lock | 3 µs by our count | Not built |
+
+**Voters cannot know who leads,** so after a failover the new leader gets half of them, where 38% would be even. We expected it to gain by sending some on. But nine newcomers in ten are enquiries, whose wait in the lobby costs nothing,
+and they go to another door after a second anyway. With a third of a core for each survivor and 320 to 350 voters a second, the worst p99 of any 2 s after the kill was 1.6, 2.4 and 2.3 s with it, and 2.4, 1.8 and 1.8 s without.
+In a true overload, on two cores each, a build with it had a p99 of 10.4 s for those who met the kill, where 0.8.0 had 6.1 s.
+
+So a failover is quick if the two that are left can carry the load, and otherwise the gate makes some voters pause for 16 s. `city-failover.json` needs about 10 of their 16 cores by this profile, before their network.

@@ -512,3 +512,12 @@ Only their author has checked these.
 | --- | --- |
 | `replica.TestTwinsMakeNoSecondMajority` | Its set-up needs replica 0 to win an election against the twin, which it did by the luck of its seed. The twin's pre-votes are now dropped for those 5 s. Its checks are the same |
 | The tests of the order to leave out a keeper | Their orders name the occasion |
+
+### Tests changed for full links
+
+Only their author has checked these.
+
+| Test | Change |
+| --- | --- |
+| `server.TestAJoinWaitsForTheWindowWithBeatsAndAheadOfTheLobby` | Its two beats are the frame *wait*, where they were tickets |
+| The model of an office in the gate's tests | It also tells the gate how many wait and how many are done |
