@@ -403,8 +403,7 @@ A search of the tests' text gave 24 that speak of runs and did not demand one. S
 | `TestAnOutageThatLeavesHardlyATrace…` | It accepts notices. It was marked before, and other marked tests now expect service |
 | `TestRandomClose` | It counts as connected only those who still lack an answer a second later. A restart beside a dead replica gets three keeper offices, since with one it must wait |
 | The blackout tests with a small line | Their sign is held voters who stay connected. The page never does, and `vote` only with `--stay`. So real voters show an office fewer outages than these do |
-| `TestVoterCannotStartShortBatchesByNamingAnEarlierTerm` | It passes with its planted bug, which is gone. Probably that voter now lodges after one run, but this was not traced |
-| `TestNoRunEmptiesTheLine…`, `…StartsNoBareFloor…`, `TestOneVoterCannotPassForACrowd`, `TestOneVoterCannotDriveAFloorOutOfTheCount` | They have no run, since their voters now lodge. The same voters must be served or counted |
+| `TestNoRunEmptiesTheLine…`, `…StartsNoBareFloor…`, `TestOneVoterCannotDriveAFloorOutOfTheCount` | They have no run, since their voters now lodge. The same voters must be served or counted |
 | The tests that needed too few keepers, and those of `vouch` with their four planted bugs | An office waits where it served, since to go on could lose a ballot. `TestOnlyALaterTermWithoutTheEntryProvesARestore` went with the function that stopped a vouched office |
 | `replica.TestStorm` | It excuses a known stall by its cause, as it did at e81d3554 |
 | The line's scripts | `kept_out` lists 4 and 0 in place of 40 and 37, since the lane has closed when those liars come. `relays` waits 1 s and not 20, and a case of `reruns` has other times, since their voters would lodge |
@@ -447,7 +446,7 @@ The leader now gets signed ones, and shows its followers five kinds of false cle
 
 ### When a seal says that it could not count
 
-[The rule changed](lost-time.md#what-a-seal-may-say), and with it these tests. Only their author has checked them.
+[The rule changed](lost-time.md#what-a-seal-may-say), and with it these tests. A [second reader](#the-fourth-check-of-090) has checked them.
 
 | Test | Change |
 | --- | --- |
@@ -459,7 +458,7 @@ Two scripts of the line follow the [shorter waits](tail.md). In `slow_voters` a 
 
 ### Tests changed for paper returns
 
-Only their author has checked these.
+A [second reader](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
@@ -473,7 +472,7 @@ Only their author has checked these.
 
 ### Tests changed for classes of voters
 
-Only their author has checked these.
+A [second reader](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
@@ -483,7 +482,7 @@ Only their author has checked these.
 
 ### Tests changed for the lighter page
 
-Only their author has checked these.
+A [second reader](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
@@ -494,7 +493,7 @@ Only their author has checked these.
 
 ### Tests changed as ballots moved to the disk, and for entries of version 3
 
-Only their author has checked these.
+A [second reader](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
@@ -506,7 +505,7 @@ Only their author has checked these.
 
 ### Tests changed for fewer wake-ups
 
-Only their author has checked these.
+A [second reader](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
@@ -515,9 +514,65 @@ Only their author has checked these.
 
 ### Tests changed for full links
 
-Only their author has checked these.
+A [second reader](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
 | `server.TestAJoinWaitsForTheWindowWithBeatsAndAheadOfTheLobby` | Its two beats are the frame *wait*, where they were tickets |
 | The model of an office in the gate's tests | It also tells the gate how many wait and how many are done |
+
+## The fourth check of 0.9.0
+
+A model that wrote none of them read every change to an existing test, script, planted bug, the simulator, the rehearsal and CI from 69f23adb to fc26f569.
+It read few of the wholly new tests, and neither `lab/benchmark` nor the stored vote of 0.9.0, which was made anew.
+
+No scenario file and no stored vote of a release has changed. Nor have the definition of `service_s`, the rehearsal's crowd, or the oracle of the close. The crowd runs the real client, which has changed. CI has only gained checks.
+
+To find lost subjects, it counted the answers and lodgements in each simulated vote, at 69f23adb and after the shorter waits. No scripted case had lost half of its answers in between.
+The storms have fewer runs: 18 default seeds of `TestStorm` have one, where 24 had, and `TestRandomClose` has 50 repeated answers, where it had 121. The tests of other packages were not counted.
+
+### Strict again
+
+| Test | It had | It has |
+| --- | --- | --- |
+| `TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount` | Been replaced, since the seal no longer says so. That is a weaker promise | Its old form beside the new, marked *outage-without-a-trace* |
+| `replica.TestTwinsMakeNoSecondMajority` | Failed once the twin won an election, since nobody offered that one entries. The twin was then kept from standing | The old fault too. A twin that leads is offered entries, after the others have been |
+| `TestAReplacedLetterIsCompany` | No run | A run that reaches the floor only with replaced letters |
+| `TestVotersAreServedWhileADiskHangs` | No run in any of six seeds | Two more seeds, with runs |
+| `TestADoorCannotTakeVotersOutOfTheCount…` | Only held voters, who are listed whatever their joins | Also voters who are not held |
+| `TestOneVoterCannotPassForACrowd` | Passed with its bug | Nobody waits 2 s. The bug is planted |
+| `TestVoterCannotStartShortBatchesByNamingAnEarlierTerm` | Passed with its bug | Eight such voters, whose visits seem old. The bug is planted again, and gives 15 batches for 6 |
+| `TestAnOfficeAddsLittleToTheLoadOfSlowHolders` | Lost its limit on how often a batch is shown | That limit for each replica of a holder, since all are shown it again |
+| `compat`'s freeze | Taken any refusal of 0.9.0's entries, and rewritten them | They must freeze as they are |
+| The audit's archive in memory | Another error for a missing file than a real archive | The same |
+
+### Looser, and left so
+
+| Test | How, and why |
+| --- | --- |
+| The rehearsal's checker | Fewer than a floor may have only notices, at an office that ran out of time. It follows the seal's weaker promise |
+| `TestThreeVotersCannotHoldAnOffice…` | It is marked, and asks only for a close within two minutes |
+| `TestReadersShareAnAnswer…` | An old answer may be served while the next is made |
+| `TestManyReadersCostAReplicaOneRequest`, `TestDownloadResumes…` | The paper total is one more thing to ask for. The limits on all else are the same |
+| `page.TestFiles` | Its limit of size is for the casting client, and the whole one has none |
+| The second verifier's missing files | Returns beneath the district may be missing, since the district has all that count |
+
+### Judged as strict
+
+All other changes in the sections from [the clearance](#tests-replaced-with-the-clearance) on, and these, which this page lacked:
+
+- A join that waits gets a frame of its own, where `server.TestAJoinWaitsForTheWindow…` expected a ticket. `TestOnlyABusyServerLetsGarbagePileUp` expects less garbage in a large heap.
+- The tests of a language that is not built in use Dutch or Spanish.
+- The simulator lets a reinstated voter have a second held lodgement. Its saved ones are checked as before.
+- `livetest` starts only the offices within two steps of its town, by parents, relays and keepers. A rehearsal allows a large federation longer to start, before its clock does.
+- `BenchmarkSilence` has a shorter fault, which falls in a run, so its figures cannot be compared with earlier ones.
+
+### The new code
+
+It read the clearance, a leave-out order's occasion, the stored links and ballots, the desk's orders and the classes' lanes. It found no fault in the first three or the last, which is no proof.
+
+| Fault | Test, which failed before |
+| --- | --- |
+| A clerk believed one replica that showed a signed cancellation. With a replacement that the office had refused, a liar led the clerk to a neighbour's letter. Paper would then have cancelled that one, and left the resident her own. It now takes a majority | `clerk.TestOneReplicaCannotPassOffARefusedCancellation` |
+| A download counted its own earlier copy of the late orders as a replica. A liar's list that had once got in was then a majority with the liar, for good. Nor did it say when there was no majority | `audit.TestOneReplicaCannotChangeTheLateOrders` |
+| `verify` accused an honest office if a held voter was cancelled, reinstated, and then listed as not served. It also gave a cancellation as the reason without saying that it was undone | Two cases of `voter.TestVerifyALodgement` |
