@@ -119,3 +119,20 @@ do not compress.
 
 These are three runs each of the whole process `referendum audit archive`, on four cores of a busy AMD EPYC, with batches of 100 and one referendum.
 The archives are those that `go test ./audit -run none -bench LargeOffice -voters 200000` makes and recounts, and the same with 20,000.
+
+## A tenth of the federation, half of it lodged
+
+The aim was 30 million ballots in 15 minutes on eight cores, which is 240 µs of CPU for each. The prototype of lodging had taken 230 µs for a lodged one, so we expected to need work. None was needed, and the audit was not changed.
+
+`go test ./audit -run none -bench Federation -benchtime 1x -timeout 30m -ballots 3000000 -archive DIR` makes twenty towns with two questions, the largest of 417,000 voters. A second call audits that archive in a fresh process. These are single runs on three cores of a busy AMD EPYC VM.
+
+| 3,002,000 ballots, in 3.3 GB | time | CPU for a ballot | peak memory |
+| --- | --- | --- | --- |
+| The audit, twice | 35, 39 s | 35, 39 µs | 321 MB |
+| The same with `GODEBUG=cpu.avx512dq=off` | 149 s | 148 µs | 314 MB |
+| The download, with its servers in the same process | 15 s | 14 µs | not measured |
+
+At those rates the whole vote takes 2.4 minutes on eight cores, or 9.3 without IFMA. With 34,400 ballots the peak was 58 MB, so memory follows the largest offices, and the capital would take about 0.8 GB.
+The archive has no jammed runs, and only full batches. Nor has it 1,953 offices, which add some milliseconds each.
+
+Without IFMA, 38% of the small archive's profile is the square roots that decode points, and 37% the sums of their multiples. Only fewer points in the formats would cut those much.
