@@ -81,6 +81,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A leader without its uplink kept leading](leader-without-uplink.md)
 - [A leader whose time source leapt ahead closed its town's vote](leap-of-one-time-source.md)
 - [A leader whose clocks had just leapt said that voting had closed](leapt-leader-says-closed.md)
+- [Only a town could be ordered to leave out a keeper](leave-out-only-at-towns.md)
 - [A line that leaves during a restart passes for an outage](leavers-pass-for-an-outage.md)
 - [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
 - [Two limits before a join were not the documented ones](limits-before-the-join.md)

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/api/remote"
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/cores"
+	"referendum/internal/lab/livetest"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+func TestAnOfficeAboveTheTownsTakesAnOrderToLeaveOutAKeeper(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	f := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
+	top := f.Manifest.Offices[livetest.Home].Parent
+	gone := f.Manifest.Offices[top].Keepers[0]
+	client := remote.NewClient(f.Manifest, remote.ClientConfig{Official: true})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for replica := range f.Manifest.Offices[top].Replicas {
+		for ctx.Err() == nil {
+			if status, err := client.Status(ctx, federation.ReplicaID{Office: top, Replica: replica}); err == nil && status.Ready {
+				break
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	for replica := range f.Manifest.Offices[gone].Replicas {
+		f.Kill(federation.ReplicaID{Office: gone, Replica: replica})
+	}
+	for {
+		occasions := must.Get(client.Occasions(ctx, top))
+		order := record.LeaveOut{Keeper: gone, Until: time.Now().Add(24 * time.Hour).Truncate(time.Second), Occasions: occasions}
+		err := client.LeaveOut(ctx, recordtest.Signed(f.Federation, must.Get(record.NewLeaveOut(f.Manifest, top, order))))
+		if err == nil {
+			return
+		}
+		// A change of leader ends the occasion, and officials then sign anew.
+		if ctx.Err() != nil || slices.Equal(occasions, must.Get(client.Occasions(ctx, top))) {
+			t.Fatal(err)
+		}
+	}
+}
