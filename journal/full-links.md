@@ -18,7 +18,7 @@ Capacity is the rate at which the leader's link would be full, from steady runs 
 | The same, with last call 8 s before the close | 240 | 720 | | 54. **Missed** |
 | 0.3 of a core for all three replicas, for 27 s | About 160 | 400; 1,200 | | 169; 167 |
 
-Only the last figure of the first three rows is of the final window. We did not run ten times the packets, which the first dials alone would fill.
+The window has been refined since these runs, as told below. We did not run ten times the packets, which the first dials alone would fill.
 
 After 12 s at 600, the office with 40 Mbit/s had drained in about 40 s. In another run the machine's disk stalled for seconds, and it then took 20 s to get back to its rate.
 
@@ -43,7 +43,8 @@ They were measured in this order, each on top of the last, so some gains are not
 
 **The first step was a wrong guess.** The link was a third idle under a limit of 15 ms, since a run's messages are bursts. But with 50 ms the window grew to 870 with no sign of a queue. Runs were voided, and doors lost their leader's word.
 We think that the backlog was in the senders' sockets. Little's law needs no such sign: more voters in hand than are served in 2 s only wait.
-A hard limit of that kind would trap a small office, whose voters stay long because its window is too small for a batch. So it holds only above 128, and only slows the growth once the network has been calm for 10 s.
+A hard limit of that kind would trap a small office, whose voters stay long because its window is too small for a batch. So it holds only above 128, or 256 after 30 s of calm.
+Far relays make long stays too. Growing by 3% a second regardless gave stays of 9 s after a minute in the model. So a window tries a quarter more, and takes that back unless a tenth more are served.
 
 **Thrift.** The close promises that a voter is back within `WayBack`, on a slow line and past a dead door. That takes two dials of 5 s in each round. But no office closes until `last_call` after a punctual voter began, and a client can time that without a clock of the day.
 So until two minutes before then, a round is one dial of 3 s. In five minutes a voter sends 71 packets, where it sent 146. The price is that one who meets a dead door, or whose round trip is over 1 s, may need further rounds.

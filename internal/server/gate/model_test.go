@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/lab/known"
 )
 
@@ -89,10 +90,10 @@ func TestAFloodOfDialsLeavesTheNetworkToThoseWhoAreServed(t *testing.T) {
 	}
 }
 
-// stayAt has a window that is full, and shows no symptom, serve some voters a second for a while.
+// stayAt has a window that is full, and shows no symptom, serve some voters a second for a minute.
 func stayAt(rate float64, leads bool) (stay time.Duration) {
-	w := window{size: 1.5 * rate}
-	for range forgetAfter / tick {
+	w := window{size: rate}
+	for range time.Minute / tick {
 		w.take(observation{span: tick, State: State{Load: int(w.size), Done: int64(rate * tick.Seconds()), Leads: leads}})
 	}
 	return time.Duration(w.size / rate * float64(time.Second))
@@ -111,9 +112,21 @@ func TestNoWindowStaysSmallWhileTheNetworkHasRoom(t *testing.T) {
 		for range 2 * time.Minute / tick { // in which nobody is served, as if a batch would not fill
 			w.take(observation{span: tick, State: State{Load: int(w.size), Leads: leads}})
 		}
-		if w.size < 1000 {
+		if w.size <= federation.MaxBatch {
 			t.Errorf("leading: %t; the window is %.0f", leads, w.size)
 		}
+	}
+}
+
+func TestAWindowGrowsOnlyWhileThatServesMore(t *testing.T) {
+	const farRelay = 3 * time.Second // the stay of each voter, however many there are
+	full, far := window{size: 400}, window{size: 400}
+	for range 5 * time.Minute / tick {
+		full.take(observation{span: tick, State: State{Load: int(full.size), Done: 20}})
+		far.take(observation{span: tick, State: State{Load: int(far.size), Done: int64(far.size) / int64(farRelay/tick)}})
+	}
+	if full.size > 400*probeStep || far.size < 10_000 {
+		t.Errorf("the window is %.0f on a full link, and %.0f with far relays", full.size, far.size)
 	}
 }
 

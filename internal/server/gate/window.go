@@ -30,11 +30,14 @@ const (
 	futileCuts = 6
 	// A window that holds someone back grows by firstGrowth a second, and that doubles with each two calm ones.
 	firstGrowth, mostGrowth = 0.03, 0.2
-	// It slows down at those who are served in longestStay. More would only wait, and a link that is
+	// It stops at those who are served in longestStay. More would only wait, and a link that is
 	// full need not show that as a queue, since TCP may keep the backlog at the sender.
 	longestStay = 2 * time.Second
 	// Below fillsBatch it never does, since a stay may then be long for want of company.
 	fillsBatch = 128
+	// Beyond that it tries a step of probeStep, which it keeps only if probeGain times as many are then served.
+	probeStep, probeGain = 1.25, 1.1
+	probeAgain           = time.Minute // after a step that it has taken back
 	// One that has held nobody back for so long is forgotten.
 	forgetAfter = 10 * time.Second
 )
@@ -105,6 +108,9 @@ type window struct {
 	cuts         int           // since it was last calm
 	firstCut     float64       // the size after the first of them
 
+	probeAt time.Duration // how long it must have been calm for the next look at a probe
+	probed  float64       // done, before the step that is being tried; or zero
+
 	// Toward the next verdict.
 	span     time.Duration
 	load     int // the highest
@@ -130,8 +136,8 @@ func (w *window) take(seen observation) {
 	} else {
 		w.relax()
 	}
-	if seen.Leads && w.size != unlimited && w.unused == 0 && w.calm < leaderYields {
-		w.size = max(min(w.size, leaderStay*w.done), cutTo*w.size, leaderWindow)
+	if seen.Leads && w.size != unlimited && w.unused == 0 {
+		w.yield()
 	}
 	w.span, w.load, w.symptoms = 0, 0, symptoms{}
 }
@@ -141,7 +147,7 @@ func (w *window) cut(leads bool) {
 	if leads {
 		left, least = leaderCutTo, leaderWindow
 	}
-	switch w.calm = 0; {
+	switch w.calm, w.probeAt, w.probed = 0, 0, 0; {
 	case w.size == unlimited: // by now the load is far above what the network carries
 		w.size = min(max(1.5*w.calmLoad, left*load/2), left*load)
 	case w.sinceCut < cutTakes, left*load > w.size: // the last cut has yet to work
@@ -168,10 +174,38 @@ func (w *window) relax() {
 		return
 	case w.unused >= forgetAfter:
 		w.size = unlimited
-	case w.unused < time.Second && w.size < max(w.done, fillsBatch):
+	case w.unused < time.Second && w.size < max(w.done, w.company()):
 		w.size *= 1 + min(firstGrowth*math.Exp2(w.calm.Seconds()/2), mostGrowth)*verdictEvery.Seconds()
-	case w.unused < time.Second && w.calm >= forgetAfter: // the long stays may have another cause, such as far relays
-		w.size *= 1 + firstGrowth*verdictEvery.Seconds()
+	case w.unused < time.Second && w.calm >= forgetAfter:
+		w.probe()
 	}
 	w.usual.learn(w.symptoms, 0.1, 0) // or a queue that grows slowly would come to pass for the usual
+}
+
+// company returns the size that lets a batch fill: a usual one, and once the network has long been calm, the largest.
+func (w *window) company() float64 {
+	if w.calm >= leaderYields {
+		return 2 * fillsBatch
+	}
+	return fillsBatch
+}
+
+// probe finds out whether stays are long for another cause than a full link, such as far relays.
+func (w *window) probe() {
+	switch {
+	case w.calm < w.probeAt || w.done == 0:
+	case w.probed != 0 && w.done < probeGain*w.probed:
+		w.size, w.probed, w.probeAt = w.size/probeStep, 0, w.calm+probeAgain
+	default:
+		w.size, w.probed, w.probeAt = w.size*probeStep, w.done, w.calm+forgetAfter
+	}
+}
+
+// yield shrinks a leader's window toward its part.
+func (w *window) yield() {
+	part := leaderStay * w.done
+	if w.calm >= leaderYields {
+		part = max(part, w.company())
+	}
+	w.size = max(min(w.size, part), cutTo*w.size, leaderWindow)
 }
