@@ -18,7 +18,7 @@ Capacity is the rate at which the leader's link would be full, from steady runs 
 | The same, with last call 8 s before the close | 240 | 720 | | 54. **Missed** |
 | 0.3 of a core for all three replicas, for 27 s | About 160 | 400; 1,200 | | 169; 167 |
 
-The window has been refined since these runs, as told below. We did not run ten times the packets, which the first dials alone would fill.
+The window has been refined since these runs, as told below. The final one served 204 a second at 40 Mbit/s, through a surge of 70 s. We did not run ten times the packets, which the first dials alone would fill.
 
 After 12 s at 600, the office with 40 Mbit/s had drained in about 40 s. In another run the machine's disk stalled for seconds, and it then took 20 s to get back to its rate.
 
