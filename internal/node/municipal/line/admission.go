@@ -26,6 +26,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	l.hearVoter(v)
 	l.keepTime(l.now())
 	l.register(v)
+	v.unbidden = l.isUnbidden(v)
 	if l.calm() {
 		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
 	}

@@ -182,8 +182,18 @@ func (l *Line) cameBackLate(v *voter) bool {
 	return l.inTime(v) == v.lanes && l.calledBy(v.began.Add(-timing.Slow), v.lanes) == 0
 }
 
+// isUnbidden reports whether a new join is of a voter who has come back after the closing
+// time, and for whom nobody was waiting. It finds its lanes open only for the sake of others.
+func (l *Line) isUnbidden(v *voter) bool {
+	_, awaited := l.awaited[v.index]
+	return l.hours.overdue != 0 && v.lanes&^l.barred() == 0 && l.cameBackLate(v) && !awaited && l.present[v.index] == nil
+}
+
 // excuseUntil is excuse for a voter who is back by some time, if it has only lost its connection.
 func (l *Line) excuseUntil(v *voter, wait, back time.Duration) {
+	if v.unbidden { // or each dropout whom the wait for another has let in could begin the next wait
+		back = 0
+	}
 	if !l.hasStayed(v) {
 		wait = max(back-l.Host.Now(), v.pace.Allowed()+timing.Resent) + timing.Detour(v.pace.RoundTrip)
 	}

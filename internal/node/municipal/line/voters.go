@@ -58,6 +58,7 @@ type voter struct {
 	heldIn     federation.Lanes      // in which it has been told that it is held
 
 	member   shuffle.RunID    // the last run whose entry has it as a member
+	unbidden bool             // it came back when the office had stopped waiting for it
 	orphaned bool             // its door has failed
 	unsure   bool             // it may have answered a run before this stay
 	reopened federation.Lanes // extended after it may have been refused them
