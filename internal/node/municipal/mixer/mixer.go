@@ -113,6 +113,13 @@ func New(c Config) *Mixer {
 func (x *Mixer) Changed(status replica.Status) {
 	before := x.status
 	x.status = status
+	if status.Leading && !before.Leading {
+		for _, q := range x.queues {
+			for _, j := range q.jobs {
+				j.mixTime = 0 // it may have been leaving that mix to the old leader
+			}
+		}
+	}
 	if status.Ready != before.Ready || status.Leading != before.Leading {
 		x.PoolsChanged()
 	}
