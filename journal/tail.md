@@ -24,6 +24,8 @@ The report now divides the service time by **path**: one run, a rerun, lodged at
 | Held | 1.05, 2.58 s | 0.49, 2.39 s | 0.60, 2.02 s; 4,027 |
 | Lodged after waiting for a batch | 1.83, 6.13 s | 1.88, 6.15 s | 4.4, 10.5 s; 749 |
 
+At 8d9ea736, with the forecast below, the full size gave 0.53 and 0.99 s, and 440 waited in vain. Each of those is one run.
+
 We had overlooked the held. The first 30 of each town are 2% of all voters, so they alone can set the p99.
 
 ### Lodgers
@@ -62,7 +64,11 @@ Three rules dated from when a voter who missed a run had to wait for another. No
 | --- | --- |
 | A rerun waited for the joins of members who had made no offer | The rerun began 0.40 s after the first run, and now 0.34 s, with the next row |
 | A silent member had a quarter of its round trip *and* the slack. It now has the larger | At the 90th percentile a run waited 86 ms after its last answer, and now 34 to 50 ms. In `silence.json` 36 honest voters were cut, where it had been 11 |
-| One voter who was merely late made the next 2,000 seats wait out a lost packet | By arithmetic 0.3 s for 1% of a rush each time. We have not measured lossy lines since |
+| One voter who was merely late made the next 2,000 seats wait out a lost packet | By arithmetic 0.3 s for 1% of a rush each time |
+
+With `voters.late` at 0.01, the three took the slice from a median of 0.97 s and a p99 of 2.02 s to 0.58 and 1.59 s. Of 11,582 voters 197 were cut, where 14 had been, and 88% shuffled jointly, where 90% had.
+Thin lines pay more. With real packets at 64 kbit/s, 57 of 120 such voters lodged after a run, against 2 before, and had their receipts as soon.
+With 28% of their packets lost upstream, 2 of 240 were listed and not served, against none before. Their lodgements sat in TCP's back-off while the door's beats kept them on that connection. That is not mended.
 
 ### The floor of what is built
 
@@ -103,7 +109,9 @@ So a calm close takes half a second. Two things add to that, side by side.
 The lane now waits as long as this visit's client would take to dial again, which is 1 to 1.7 s. Her first request to lodge gets only the time that she should need, and if she is there she joins again and has the rest.
 The total at the full size fell to 2.4 s with a first form of that, which waited up to 0.6 s more. A dropout who returns just after the closing time finds fewer lanes open.
 
-Not to wait at all would cost the vote of one who has only changed networks. One who hangs up without a goodbye still gets 3 s, as `TestALaneDoesNotCloseOnAPunctualVoterWhoIsLodging` demands.
+It was 3.04 s in the next run. Six towns with six times the dropouts showed a way to that: each wait lets other dropouts in, and the connection of one of those breaks, which began a wait of 3 s. A voter who returns unawaited after the closing time now begins none. That is not measured at the full size.
+
+Not to wait at all would cost the vote of one who has only changed networks. One who is back before the closing time, and hangs up without a goodbye, still gets 3 s, as `TestALaneDoesNotCloseOnAPunctualVoterWhoIsLodging` demands.
 
 **The work.** A lane's close is ten entries in five offices, some 400 messages and two mixes. That took 0.2 to 0.36 CPU-seconds without IFMA, of which about 40% were cryptography and a sixth the handshakes of links that only large entries use.
 The rush has about 190 lanes, so on one machine of 32 cores that alone is over a second.
@@ -126,5 +134,7 @@ In `silence.json` the slowest are the members of a run whose leader falls silent
 By itself it took the median from the first invitation to the receipt from 1.40 to 1.26 s, in ten seeds of `BenchmarkSilence`.
 
 At a round trip of 200 ms the floor for such a voter is about 1.6 s: 0.1 to the invitation, 0.6 to notice, 0.5 to dial and 0.4 to run. Only a second open connection would lower it. The p99 is near the middle of that group, and so depends on how many of the faults meet a run.
+
+At the full size `service_faulted_s.p99` was 1.96 s at 69f23adb, 1.49 s at b572e809, and 1.44 s with the quicker beats. **The target of 1.3 s is missed.**
 
 The histories also showed batches of 35 to 37 for seconds after each failover. A dropout who came back named its run of the old term, and so was owed a rerun at once. Only a visit that began before the election is now.

@@ -185,7 +185,7 @@ func (l *Line) cameBackLate(v *voter) bool {
 // isUnbidden reports whether a new join is of a voter who has come back after the closing
 // time, and for whom nobody was waiting. It finds its lanes open only for the sake of others.
 func (l *Line) isUnbidden(v *voter) bool {
-	_, awaited := l.awaited[v.index]
+	awaited := l.Host.Now() < max(l.awaited[v.index].until, l.housemateBy)
 	return l.hours.overdue != 0 && v.lanes&^l.barred() == 0 && l.cameBackLate(v) && !awaited && l.present[v.index] == nil
 }
 
