@@ -49,7 +49,7 @@ Those two need no larger electorate, which would change a quorum. A reserve cove
 
 ## What a second voting day found
 
-A canton of five towns, three classes and six questions was run from the manual on 21 processes, by somebody who had not read the code. Every figure matched a tally kept beside it. The clerks' mistakes and a reading of the code found these.
+A canton of five towns, three classes and six questions was run from the manual on 21 processes, by somebody who had written none of the code. Every figure matched a tally kept beside it. The clerks' mistakes and a reading of the code found these.
 
 **A return that passed by a running office.** With `--via`, a town of 205 voters, 40 of them on paper, returned 200 ballots beside 25 online. That was certified, and both recounts passed. Now `return` and `certify` ask the town's office, and both recounts fail such a result.
 They check only what the result rests on, so a recount mends it. They leave out a town that was recorded as failed, which may rightly have gone on by hand, and let those vote again whose online ballots are lost.
