@@ -523,7 +523,7 @@ A [second reader](#the-fourth-check-of-090) has checked these.
 
 ## The fourth check of 0.9.0
 
-A model that wrote none of them read every change to an existing test, script, planted bug, the simulator, the rehearsal and CI from 69f23adb to fc26f569.
+A model that wrote none of them read every change to an existing test, script, planted bug, the simulator, the rehearsal and CI from 69f23adb to c3cdb258. Of the last commits it read only what replaced or removed lines.
 It read few of the wholly new tests, and neither `lab/benchmark` nor the stored vote of 0.9.0, which was made anew.
 
 No scenario file and no stored vote of a release has changed. Nor have the definition of `service_s`, the rehearsal's crowd, or the oracle of the close. The crowd runs the real client, which has changed. CI has only gained checks.
@@ -543,6 +543,7 @@ The storms have fewer runs: 18 default seeds of `TestStorm` have one, where 24 h
 | `TestOneVoterCannotPassForACrowd` | Passed with its bug | Nobody waits 2 s. The bug is planted |
 | `TestVoterCannotStartShortBatchesByNamingAnEarlierTerm` | Passed with its bug | Eight such voters, whose visits seem old. The bug is planted again, and gives 15 batches for 6 |
 | `TestAnOfficeAddsLittleToTheLoadOfSlowHolders` | Lost its limit on how often a batch is shown | That limit for each replica of a holder, since all are shown it again |
+| `gate.TestAWindowStopsGrowing…` | Been cut from a minute to 10 s, after which a window had come to grow again. The minute gave stays of 9 s | Its minute. The window was mended |
 | `compat`'s freeze | Taken any refusal of 0.9.0's entries, and rewritten them | They must freeze as they are |
 | The audit's archive in memory | Another error for a missing file than a real archive | The same |
 
@@ -554,6 +555,7 @@ The storms have fewer runs: 18 default seeds of `TestStorm` have one, where 24 h
 | `TestThreeVotersCannotHoldAnOffice…` | It is marked, and asks only for a close within two minutes |
 | `TestReadersShareAnAnswer…` | An old answer may be served while the next is made |
 | `TestManyReadersCostAReplicaOneRequest`, `TestDownloadResumes…` | The paper total is one more thing to ask for. The limits on all else are the same |
+| `gate.TestNoWindowStaysSmall…` | It is new, and asked for 1,000 places while nobody is served, which only that endless growth gave. It asks for more than the largest batch |
 | `page.TestFiles` | Its limit of size is for the casting client, and the whole one has none |
 | The second verifier's missing files | Returns beneath the district may be missing, since the district has all that count |
 
