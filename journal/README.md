@@ -72,6 +72,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [gate](gate.md) | Dropping dials under overload | Current, but for the window's tuning |
 | [full-links](full-links.md) | Thrifty dials, lodging under overload, and floods without credentials | Current |
 | [city](city.md) | How much one office carries | Current |
+| [full-size](full-size.md) | 2,004 replicas on one machine, and the whole federation on many | Current |
 | [doors](doors.md) | Doors as processes with no state | Current |
 | [voter-cost](voter-cost.md) | What a voter costs an office | Current |
 | [open-connection](open-connection.md) | A connection that is open before Cast | Current |
