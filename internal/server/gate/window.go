@@ -40,8 +40,6 @@ const (
 	probeAgain           = time.Minute // after a step that it has taken back
 	// One that has held nobody back for so long is forgotten.
 	forgetAfter = 10 * time.Second
-	// What a trial has shown holds until there has been no alarm for so long.
-	alarmMemory = time.Minute
 )
 
 var unlimited = math.Inf(1)
@@ -100,7 +98,6 @@ func (u *usual) alarming(s symptoms) bool {
 type window struct {
 	size  float64
 	usual usual
-	trial *trial // nil unless there has been an alarm within alarmMemory
 
 	calmLoad     float64 // the mean of the last seconds without alarm
 	calmVerdicts int
@@ -131,9 +128,6 @@ func (w *window) take(seen observation) {
 	if w.unused += seen.span; float64(seen.Load+1) >= w.size {
 		w.unused = 0
 	}
-	if w.trial != nil {
-		w.size = w.trial.next(seen, w.size, w.holds())
-	}
 	if w.span < verdictEvery {
 		return
 	}
@@ -145,27 +139,8 @@ func (w *window) take(seen observation) {
 	if seen.Leads && w.size != unlimited && w.unused == 0 {
 		w.yield()
 	}
-	w.heedTrial()
 	w.span, w.load, w.symptoms = 0, 0, symptoms{}
 }
-
-// heedTrial puts a window on trial from its first alarm, and takes back a cut below the trial's floor.
-func (w *window) heedTrial() {
-	switch {
-	case w.calm >= alarmMemory:
-		w.trial = nil
-	case w.calm == 0 && w.trial == nil:
-		w.trial = &trial{}
-	case w.trial != nil:
-		if w.size < w.trial.floor {
-			w.cuts = 0 // one that is taken back has not proved futile
-		}
-		w.size = w.trial.hear(w.calm == 0, w.span, w.size, w.holds())
-	}
-}
-
-// holds reports whether the window has just held someone back.
-func (w *window) holds() bool { return w.size != unlimited && w.unused < time.Second }
 
 func (w *window) cut(leads bool) {
 	load, left, least := float64(w.load), cutTo, float64(leastWindow)
@@ -199,9 +174,9 @@ func (w *window) relax() {
 		return
 	case w.unused >= forgetAfter:
 		w.size = unlimited
-	case w.holds() && w.size < max(w.done, w.company()):
+	case w.unused < time.Second && w.size < max(w.done, w.company()):
 		w.size *= 1 + min(firstGrowth*math.Exp2(w.calm.Seconds()/2), mostGrowth)*verdictEvery.Seconds()
-	case w.holds() && w.calm >= forgetAfter:
+	case w.unused < time.Second && w.calm >= forgetAfter:
 		w.probe()
 	}
 	w.usual.learn(w.symptoms, 0.1, 0) // or a queue that grows slowly would come to pass for the usual
