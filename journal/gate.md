@@ -73,3 +73,30 @@ With 800 refused a second, that is a third of what three such links carry.
 
 Clients that waited on `?wait=30` could take every connection for requests. The status, orders and health checks then got 503, which the monitor took for silence.
 Waiting clients, bulk requests and downloads now each have a share, and get 429 beyond it. The status is served from a snapshot, with no turn, and all downloads of a roll use one descriptor.
+
+## Noise that comes and goes shuts the gate
+
+This is open, as *noise-shuts-the-gate*. At full size, with 100 replicas on each machine behind a tunnel with bursts of queueing, about 16 healthy offices dropped nearly all dials for two minutes, and 29,000 voters went unserved. Dozens of replicas had windows of 48 to 170.
+
+The model shows how that can happen. One calm verdict resets the count of futile cuts, so only unbroken symptoms are ever taken for usual. Each alarm cuts a fifth and sets the growth back to 3% a second.
+With noise for one second in three, a door with no other limit serves 49 or 50 of 280 voters a second, and a large office's leader serves 8.
+
+In ac9714c4 a window had to prove that it helps. One that had held voters back for 10 s was tripled, by a tenth with each calm verdict. It was not cut unless stays grew by half, or an alarm lasted 3 s. We removed that again.
+The last five rows are of real replicas, and of one run each. In two of them a small office has 1,660 voters, of whom 900 are on lossy lines.
+
+| | As it is | With that trial | With no window |
+| --- | --- | --- | --- |
+| The model, 280 offered, noise for one second in three | 18% served | Over 95% | |
+| Random bursts of 1 s and pauses of 2 s on average, 30 seeds | 27% | 58% | |
+| The same with 3 s and 3 s | 58% | 60% | |
+| Lossy lines: served | 1,637 | 1,650 | 1,660 |
+| Lossy lines: the longest wait on a perfect line | 33 s | 11 s | 7 s |
+| A full link of 20 Mbit/s: served a second | 92 | 98 | |
+| A full link of 40 Mbit/s | 206 | 143 | |
+| A full link of 8,000 packets a second | 149 | 112 | |
+
+So it cured only regular noise, and cost up to 30% where a link really is full. A long burst looks like a full link, and ends the trial.
+Tripling at once and judging by stays alone served only 61 to 70% of capacity in the model's real surges.
+
+A narrower trial kept 97 a second at 20 Mbit/s and 142 at 8,000 packets, and cured the model's followers of regular noise. It went by stays alone, and only for a follower with under 96 in hand.
+That leaves out many of the windows that we saw, and we did not try it with random noise. It is the most promising start.
