@@ -125,6 +125,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [lodging-rehearsal](lodging-rehearsal.md) | Checking lodged ballots, and what the scenarios found | Current |
 | [measurement](measurement.md) | Measuring a vote | Current, with [honest-rehearsal](honest-rehearsal.md) |
 | [honest-rehearsal](honest-rehearsal.md) | A rehearsal that can fail | Current |
+| [earlier-figures](earlier-figures.md) | What the first version, 0.7.0 and an early 0.9.0 measured | Superseded by [performance.md](../docs/performance.md) |
 | [baseline](baseline.md) | The commits that releases are timed against | Current |
 
 ## Officials' answers, and CI

@@ -1,6 +1,6 @@
 # The rush, before and after lodging
 
-[performance.md](../docs/performance.md#the-rush-with-lodging) has the present figures of `rush.json`. These are of bac3e5e5, which had lodging under the old close and no keepers, on seeds 81310 to 81312.
+[performance.md](../docs/performance.md#the-closing-rush) has the present figures of `rush.json`. These are of bac3e5e5, which had lodging under the old close and no keepers, on seeds 81310 to 81312.
 
 | | 0.8.0 | bac3e5e5 | target |
 | --- | --- | --- | --- |

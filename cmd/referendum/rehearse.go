@@ -76,8 +76,11 @@ func (c *rehearseCmd) Run(ctx context.Context) (err error) {
 	}
 	options.Linger = c.Linger
 	return rehearsal.Run(ctx, options, func(p *report.Partial) error {
+		if err := writeTo(c.Report, p.Write); err != nil {
+			return err
+		}
 		fmt.Printf("Machine %d found %d violations and %d problems. rehearse-merge gives the report.\n", p.Machine, len(p.Violations), len(p.Problems))
-		return writeTo(c.Report, p.Write)
+		return nil
 	})
 }
 

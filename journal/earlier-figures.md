@@ -1,0 +1,125 @@
+# Earlier figures
+
+[performance.md](../docs/performance.md) has those of this release. The first table here is of an early 0.9.0, and all the others are of 0.7.0. `two-rounds` is 0.6.0 under the rehearsal of 0.7.0.
+
+| hardware | what |
+| --- | --- |
+| one machine | An AMD EPYC VM with 32 cores and no AVX-512 IFMA, shared by servers and voters. It ran nothing else, but its host did |
+| N machines | AMD EPYC VMs of 8 cores with IFMA, 2 ms or more apart. Their traffic passes through a tunnel, which takes about two cores of a busy one. Their speeds differ by up to a half |
+
+Simulated voters share identical checks, and make their ballots before the opening. The bytes that they send are a real client's.
+Simulated browsers take the [times measured in Chromium](../internal/lab/rehearsal/scenario/device.go), times their slowdown.
+
+## The rush with lodging
+
+On one machine, 0.8.0 and 15dbb322, before the work on speed, ran `referendum rehearse scenarios/rush.json --seed N` in turn, with seeds 81330 to 81332. No run broke a promise.
+
+| | 0.8.0 | 15dbb322 | target |
+| --- | --- | --- | --- |
+| **`service_s.p99`** | 4.47, 5.95, 4.65 s | **2.11, 1.45, 1.32 s** | 1.0 s, **missed** |
+| `service_s.p50` | 0.74, 0.90, 0.67 s | 0.66, 0.61, 0.55 s | 0.50 s, **missed** |
+| `wait_s.p99` | 22.6, 22.6, 22.2 s | 13.8, 13.8, 13.9 s | |
+| `leave_s.p99` | | 9.7, 9.6, 9.6 s | |
+| voted | 99.42, 99.39, 99.41% | 99.89, 99.89, 99.90% | |
+| stranded | 90, 61, 54 | 69, 48, 39 | |
+| shuffled jointly | all | 91.4, 91.2, 91.3% | 80%, met |
+| `total_s` | 1.6, 1.8, 1.7 s | **2.9, 3.8, 3.5 s** | 1.5 s, **missed** |
+| all servers' CPU for a voter | 7.4, 7.2, 7.4 ms | 6.5, 6.7, 6.3 ms | 0.6 of 0.8.0's, **missed** |
+| the same at the largest office | 3.9, 3.8, 3.9 ms | 4.1, 4.2, 4.2 ms | |
+| the machine's load at its peak | 87, 87, 88% | 84, 84, 80% | |
+| how long its cores waited for their host, in all | 38, 206, 45 s | 208, 122, 11 s | |
+
+The total comes later than in 0.8.0. The close waits for a punctual voter who has broken off, and the last mixes follow it.
+
+## The closing rush
+
+`referendum rehearse scenarios/rush.json --seed N` has 215,000 voters at 2,500 a second. Nine in ten are in a phone's browser, with real links, 2% dropout and one jammer in a thousand.
+
+The first two columns ran in turn, with seeds 9701 to 9703, the second at 1e59fed. The third has seeds 6101 to 6103, at 709882c. No run broke a promise.
+
+| | `two-rounds`, one machine | one machine | 16 machines | target |
+| --- | --- | --- | --- | --- |
+| **`service_s.p99`** | 2.58, 2.19, 2.30 s | **1.72, 1.54, 1.69 s** | 1.40, 1.50, 1.40 s | 1.1 s, **missed** |
+| `service_s.p50` | 1.20, 1.13, 1.11 s | 0.54, 0.54, 0.57 s | 0.53, 0.51, 0.51 s | 0.5 s, **missed** |
+| `wait_s.p99` | 20.6, 20.1, 20.1 s | 19.7, 19.5, 19.7 s | 19.6, 19.8, 19.4 s | |
+| voted | 99.44, 99.47, 99.43% | 99.40, 99.43, 99.42% | 99.41, 99.43, 99.43% | |
+| stranded | 48, 72, 31 | 79, 87, 48 | 72, 75, 83 | no more, **missed** |
+| `total_s` | 1.06, 1.79, 0.30 s | 1.38, 1.30, 1.17 s | 0.97, 2.25, 2.06 s | no worse, **missed** |
+| all servers' CPU for a voter | 5.7, 5.6, 5.4 ms | 5.1, 4.9, 5.1 ms | | no more, met |
+| bytes for each voter; the record | 27 KB; 900 MB | 22 KB; 370 MB | | |
+| the audit, ballots a CPU-second | 13,700 to 14,100 | 5,700 to 5,900 | | |
+
+The [model's floor](roofline.md) is a median of 0.44 s and a p99 of 1.01 s. The rest of the tail was that release's last batches, which waited out a lost packet.
+With `voters.late` at 0.01, on 14 to 16 machines, the p99 was 2.60 and 2.89 s, against a model of 1.60 s.
+
+## Faults
+
+| scenario | hardware | `service_faulted_s.p99` | the others' p99 | voted |
+| --- | --- | --- | --- | --- |
+| `silence.json` under `two-rounds` | one machine | 2.97, 3.40, 3.04 s | 1.31, 1.30, 1.34 s | 99.7% |
+| `silence.json` | one machine | **1.63, 1.39 s** | 0.96, 0.96 s | 99.7% |
+| `silence.json` | 6 machines | 1.97, 1.51, 1.67 s | 0.99, 0.84, 0.89 s | 99.7 to 99.8% |
+| `storm.json`, in which whole offices are down for seconds | 12 or 14 machines | 8.2, 8.0, 12.3, 10.3 s | 1.75, 1.93, 2.05, 1.80 s | 99.4% |
+
+No run broke a promise. `wait_s.p99` in `silence.json` is 11.4 to 11.8 s in all.
+
+`molise.json` replays 128,185 real voters. With six machines for servers, three runs gave exactly the published counts. With two, one run of three stranded 8. One machine held to 14 cores gave them exactly too.
+
+Power loss was run once, with 1,000 voters a second on the offices of `silence.json`. Two of the three servers lost power in turn, and then all three for 6 s.
+Of 63,466 voters 63,120 voted, and all but one of the rest were dropouts. Nothing was lost. The p99 was 15.3 s with the outages counted in, and the total came 21 s after the close.
+
+## The whole federation
+
+`scenarios/lanvale-rush.json`: 1,953 offices and 5,859 processes on 58 machines, and the voters on 72 more. The median machine was 59% busy at its peak. [rehearsal.md](../docs/rehearsal.md#on-several-machines) has the commands.
+
+| | target | measured | |
+| --- | --- | --- | --- |
+| ballots a second, for 120 s | 40,000 | 45,300 | met |
+| `service_s`, p50 and p99 | p99 1.3 s | 0.54 s, 1.58 s | **missed** |
+| `service_faulted_s.p99` | 3 s | 2.84 s | met |
+| the federal total, with leaders killed at the close | 3 s | 6.41 s | **missed** |
+| voted, of 4,010,600 | | 99.64%, with `wait_s.p99` at 19.7 s. 413 were stranded, and none lost or uncounted | |
+| proofs of ballots fetched and checked a second, on kept connections | 20,000 | 638,000 | met |
+| the audit, ballots a CPU-second | 20,000, on one machine | 17,200, shared among the machines and with fetching | not run so |
+
+## One large office
+
+These are ramps of `scenarios/city.json`, with two ballots a voter and a machine for each replica and [door](../docs/network.md#added-doors). [The journal](city.md) says what binds.
+
+| machines | voters a second | `service_s.p99` |
+| --- | --- | --- |
+| 3 replicas | **8,400**, against a target of 12,000 | 1.5 s |
+| and 2 doors | 9,700 | 1.4 s |
+| and 5 doors | 14,000 | 1.3 s |
+| and 8 doors | 23,000 | 1.2 to 1.8 s |
+
+| with the leader killed | voters a second | p99 of the others; of those who met the fault |
+| --- | --- | --- |
+| `surge.json`, no doors | 7,400 | 5.35 s; 22.2 s |
+| `surge.json`, 3 doors | 7,400 | 1.46 s; 5.36 s |
+| 5 doors | 12,400 | 1.11 s; 1.82 s |
+| `city.json`, 8 doors, not audited | 20,250 | 1.2 s before the kill; up to 30 s after it |
+
+A voter costs such an office 1,370 to 1,720 µs of CPU and 47 to 49 packets. Offered three times what its processors can serve, it served 78% of its capacity in the worst 2 s.
+Where its network fills first, it serves 53% at twice its capacity and 20 to 33% at three times, and then [drains its backlog](gate.md).
+
+## A whole day
+
+`go test ./internal/lab/simulation -run '^$' -bench Day -benchtime 1x -timeout 1h` simulates twelve hours at 150 offices. It was last run for 0.6.0, and [the journal](gatherings.md#a-whole-day) has its figures.
+
+## The parts
+
+These ran on a machine with IFMA, beside other work.
+
+| work | measured | command |
+| --- | --- | --- |
+| the page in Chromium: the join; the answer; the receipts | 3; 10; 9 ms, after 0.25 s before Cast | `go test ./internal/web/page -run none -bench Rush -benchtime 1x` |
+| from Cast to "saved", slowed sixfold | 0.62, 0.71, 0.56 s, where a simulated browser takes 0.64 s | the same |
+| checking a ballot, with IFMA; without | 16 to 20 µs; 87 to 120 µs | `go test ./elgamal -run none -bench .` |
+| the audit of 194,000 ballots, in ballots a CPU-second | 27,000 in 108 MB; about 6,500 without IFMA | `referendum audit ARCHIVE` |
+| the second verifier | 270 to 315 | [auditors.md](../docs/auditors.md) |
+
+## The first version
+
+3d8553b ran its own `region.json` once on one machine, whose cores waited 324 s for their host. That scenario has native clients and no distance between replicas, so it is easier than `rush.json`.
+`service_s` had a median of 1.77 s and a p99 of 5.09 s, and the whole wait a p99 of 19.8 s. 99.47% voted. The total came after 0.08 s, since nothing had to be mixed or decrypted after the close.
