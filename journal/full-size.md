@@ -10,3 +10,52 @@ So three questions need many machines. They were written down before any machine
 3. Does a city hold 6,000 voters a second on three replicas of eight cores through its leader's death? Those replicas alone take three quarters of one machine, and their voters take more.
 
 The smallest cluster that answers them has 40 machines of eight cores for servers, about 48 for four million voters, and three small ones to destroy.
+
+## One machine first
+
+`wide.json` has 668 offices, mostly villages, and 400 voters a second. Each row is one run on 32 cores.
+
+| Build | Result |
+| --- | --- |
+| 0.8.0 | It opened after 96 s, served 83.5%, and broke a promise. A voter cost 82 ms, and `monitor` took 3.0 to 3.8 s |
+| 0a61a42f | Replicas died, since the kernel's 32,768 threads were used up |
+| 378628f5 | It opened after 36 s and passed. A voter cost 67 ms, and the total took 23 s |
+| 8d9ea736 | It passed. A voter cost 52 ms, and the total took 20 s |
+
+A replica had 15 threads, though it cuts itself to one processor at its start. Packages allocate 4 MB as they initialise, so a collection starts threads for all cores before `main` runs.
+The order of initialisation cannot be steered reliably, so a crowded rehearsal now sets `GOMAXPROCS` for each replica. That leaves 11. The slow opening was the rehearsal starting over, since its guess of the time ignored the manifest's size.
+
+We took the slow close for the mixes' cryptography, which is a tenth of its profile. Up to 8,700 threads waited for the one disk, and keepers synced five times as long as the replicas themselves: when all disks are slow, each entry went to every keeper.
+Leaders now [wait longer](wake-ups.md) in that case. `wide.json` was not run again after that change.
+
+## The answers
+
+All runs were of f287149e, and [performance.md](../docs/performance.md#the-whole-federation) has their figures. They took 586 core-hours, of which about a fifth went on two starts whose opening time had passed.
+
+**1. No.** On 320 cores the servers were 70 to 80% busy at a fifth of the peak, since every village's first 30 voters lodge. They were saturated by 30 s. Writes then took over 1.5 s, so replicas stepped aside.
+It never recovered: one server had sent six million handshake packets again, and its tunnel was still full of them at 300 s. That run's disks need about nine operations for a sync, and those of the later runs about three.
+The tunnel takes a quarter of each machine, so 320 cores were 240 for the replicas.
+
+On 464 cores, as 0.7.0 had, the median machine was 70% busy and the median voter took 0.72 s. But 16 offices, some with sound leaders and runs going on, answered hardly any dial from about 60 s until the hard stop, and 30,000 voters went unserved.
+In the next run, the metrics of dozens of replicas showed windows of 48 to 170 voters and thousands of dropped dials. So [the gate](gate.md) takes other offices' traffic on a shared link for its own overload, and stays shut. We had expected CPU to bind first.
+`monitor` ran at 60 s, and a first status makes each replica dial about twenty others, so that may have set it off. We ran only this one seed, since the gate has to be mended first.
+
+The checker found two kinds of violation. Over 2,000 punctual voters of one such office were told *unheard*, with a seal that did not own up. And 43 jammers were told *blamed* without a verdict that the audit could read, which is not traced.
+No receipt was missing from the total.
+
+**2. At half the peak, yes. At the peak it is not shown.** There the gates shut at 149 offices. One office had two replicas on machines that were killed, changed its leader again and again, and sealed only at 331 s. That is not traced.
+The rehearsal's time ran out 13 s later, with hundreds of offices not audited. It counts their 550,000 voters as `lost`, and a separate audit did not end in the 85 s that we gave it. Its violations, as far as the report lists them, were all of service.
+Two of that run's six machines kept their unsynced writes.
+
+At half the rate, five of 51 machines lost power at about 50 s. Two towns and a province were destroyed, and each had its log back within 2 s of its start on a new machine. All 3,128,293 receipts were proven up to the totals.
+One office said that it could not count, and one jammer's verdict was missing, so the rehearsal still failed.
+
+**3. No.** The city served 2,300 voters a second, where it was offered 6,000. The median wait was 6 s even for voters who met no fault, and three of five enquiries failed, while its machines were at most 61 to 82% busy.
+0.7.0 carried 7,400 on such machines, so this may be a regression. We suspect the gate again, but did not read its metrics. The voters' twelve machines were too few for the redials, so the run is void as a measure of capacity.
+
+## What to do next
+
+1. Make the gate tell its own load from others' noise. Nothing else at this size can be judged before that.
+2. Run the city on 0.7.0, 0.8.0 and this release, on the same machines.
+3. Make a village's entries cheaper, and the close's fewer. A lodger in a village costs ten times what the mean voter of the rush does.
+4. Let `monitor` ask again only the replicas that have yet to try their relays. It now asks all twice, and spends 18 CPU-seconds itself.

@@ -96,7 +96,7 @@ processes' certificates needs no timing, and missed none of 60. In 6 of those bo
 Two older tests turned out to hold only for their seeds. Before this work, 4 failovers in 1,500 among five replicas split the vote and took 0.4 s, as many
 as now, and `TestCommonHangUnseatsNobody` failed for 12 seeds in 100, because it let one disk hang on for a second after the others.
 
-Power loss on separate machines was run once, and lost nothing ([performance.md](earlier-figures.md#faults)).
+Power loss on separate machines was run once, and lost nothing ([the figures](earlier-figures.md#faults)).
 
 ## 201,600 storms of release 0.7.0
 
