@@ -19,7 +19,7 @@ And no word holds past the closing time unless those who give it outnumber the l
 **The last joins before a failover** (*failover-forgets-last-joins*). A join that waits in line is now proposed for the log within 1.5 s. No wait can be short enough: a door has a join before the log can, and an office that dies just then is to that voter one that was down. If she never asks again, nothing is left to count her by.
 The leader could keep back its "waiting for other voters" until the log has her. She would be in no count all the same, and a slow log would make her take the join for lost and dial again. That was not built.
 
-**Three voters who stop their packets** (*three-voters-feign-a-blackout*) show a quiet office just what a network shows that stays down. [No seal shows that any more](lost-time.md#what-a-seal-may-say), but the office waits until its hard stop. To stop waiting would cost votes in a true outage, where waiting costs only time. A higher number would only take more accomplices, and miss more true outages.
+**Three voters who stop their packets** (*three-voters-feign-a-blackout*) show a quiet office just what a network shows that stays down. [A seal shows that only from five on](lost-time.md#a-grave-blackout), but the office waits until its hard stop for three. To stop waiting would cost votes in a true outage, where waiting costs only time. A higher number would only take more accomplices, and miss more true outages.
 
 **An entry that goes to a slow keeper** (*slow-keeper-delays-an-entry*). To ask every keeper at once takes nine messages and syncs for each entry, in place of three.
 

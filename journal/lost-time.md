@@ -179,10 +179,26 @@ Before notices, that word was all that stood for a voter who had been kept out. 
 | --- | --- |
 | Ask for a floor of missing voters, and not three | Not built. It only takes more accomplices |
 | Treat every blackout as a doubt, which ends after 100 s | Not built. It would delete the certain blackout, but close on a town whose network the office can see to be down |
-| **A blackout keeps the lane open, and never shows in the seal** | Built. Those whom it keeps out leave notices, which name them, where the seal had named everyone |
+| A blackout keeps the lane open, and never shows in the seal | Built (f3e9ffd8), and [replaced](#a-grave-blackout). A town whose network truly stayed down had only its notices |
 | Say *uncounted* only if the last trouble ended within 5 s of the hard stop | Not built. Of the six tests it mends two. It is also silent about a city whose crowd is still coming back 10 s after an overload |
 | **Say it unless the office has since served for 5 s without a punctual voter coming** | Built. A pulse carries that to the next leader, and a later punctual join takes it back. A calm office logs nothing more |
 
-A client's pause is at most 15 s at a small office. If K voters are still out, a spell of 5 s passes without one with a chance of about (2/3)^K, by arithmetic. So those who are left with only a notice are few, and the rehearsal's checker allows fewer than a floor.
+A client's pause is at most 15 s at a small office. If K voters are still out, a spell of 5 s passes without one with a chance of about (2/3)^K, by arithmetic. So those who are left with only a notice are few. The rehearsal's checker allows none, and so would report such a case.
 
 **Credentials that leave in turn** held an office for 347 s. We had seen no limit that would spare an honest long line. One on *when the join came* does: a line that is long keeps its connections, and an overload is owed time, from whose end the 100 s count. A voter who loses its connection after that is still served while the line keeps the lane open, and is otherwise listed.
+
+### A grave blackout
+
+To keep every blackout out of the seal took back a promise of 0.8.0. A notice needs its voter to get through within a day, and meanwhile the result says nothing of a town that was cut off. Two tests set the task. In one, five voters are truly cut off, and the seal must say so. In the other, three or eighteen feign it, and it must not.
+
+| Sign | What came of it |
+| --- | --- |
+| More are cut off than can collude: eight, or a floor | No number alone will do, since five lies between three and eighteen |
+| The missing come back after the hard stop, and say so | The seal is made by then, and liars can say the same |
+| Another office dials the voters' port | Not built. It would show the office's own uplink, as the silence of the other offices does already, and nothing of the voters' provider |
+| Nobody gets through once last call is 5 s past | It tells the tests apart, and colluders cannot keep others from coming. But at an idle office three would be enough again |
+| **Five are cut off and nobody gets through, or twenty are cut off** | Built, with no change to the pulse's format. Five is the most that the old test allows, and twenty is the smallest floor |
+
+Both limits are real. Five who feign at an office to which nobody else comes send it the same packets as five who are cut off: none. No rule can give those two different seals, and `TestFiveVotersCannotHaveTheRollOfAnIdleOfficeCalledUncounted` is marked for that. A true outage below the limits leaves only notices, where 0.8.0 said from three on that it could not count.
+
+A failover errs towards *uncounted*, unless a quiet spell is in the log. The next leader does not know who else got through, and takes all whom the pulse names as cut off, even those who hung up.

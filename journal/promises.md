@@ -450,9 +450,9 @@ The leader now gets signed ones, and shows its followers five kinds of false cle
 
 | Test | Change |
 | --- | --- |
-| `TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount`, and the same case in the script `close` | It wanted of five voters the seal that three must not be able to bring about. `TestAVotersNetworkThatStaysDownLeavesNobodyInNoCount` has the same five listed, the wait until the hard stop, and a notice from each of five more who are kept out |
+| `TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount`, and the same case in the script `close` | They were replaced, and are back as they were. Their replacement, `TestAVotersNetworkThatStaysDownLeavesNobodyInNoCount`, wanted the opposite seal of the same five voters. It now has four, and still wants a notice from each of five more who are kept out. Only its author has checked that |
 | `TestThreeVotersCannotHaveARollCalledUncounted` | It is now `TestVotersCannotHaveARollCalledUncounted`, which passes. The marked test keeps the old case, and shows the delay |
-| The rehearsal's checker | At an office that ran out of time, fewer than a floor of punctual voters may have a published notice in place of a seal that could not count |
+| The rehearsal's checker | For a while it let fewer than a floor have a notice in place of a seal that could not count. It is again that of 69f23adb, and the test of that excuse now wants a violation |
 
 Two scripts of the line follow the [shorter waits](tail.md). In `slow_voters` a second voter who loses a packet now lodges too, where the run had waited. In `close` a silent voter is told to join again before she leaves.
 
@@ -535,7 +535,8 @@ The storms have fewer runs: 18 default seeds of `TestStorm` have one, where 24 h
 
 | Test | It had | It has |
 | --- | --- | --- |
-| `TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount` | Been replaced, since the seal no longer says so. That is a weaker promise | Its old form beside the new, marked *outage-without-a-trace* |
+| `TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount` | Been replaced, since the seal no longer says so. That is a weaker promise | Its old form, which [passes again](lost-time.md#a-grave-blackout) |
+| The rehearsal's checker | Let fewer than a floor have only notices, at an office that ran out of time | Its old form |
 | `replica.TestTwinsMakeNoSecondMajority` | Failed once the twin won an election, since nobody offered that one entries. The twin was then kept from standing | The old fault too. A twin that leads is offered entries, after the others have been |
 | `TestAReplacedLetterIsCompany` | No run | A run that reaches the floor only with replaced letters |
 | `TestVotersAreServedWhileADiskHangs` | No run in any of six seeds | Two more seeds, with runs |
@@ -551,7 +552,6 @@ The storms have fewer runs: 18 default seeds of `TestStorm` have one, where 24 h
 
 | Test | How, and why |
 | --- | --- |
-| The rehearsal's checker | Fewer than a floor may have only notices, at an office that ran out of time. It follows the seal's weaker promise |
 | `TestThreeVotersCannotHoldAnOffice…` | It is marked, and asks only for a close within two minutes |
 | `TestReadersShareAnAnswer…` | An old answer may be served while the next is made |
 | `TestManyReadersCostAReplicaOneRequest`, `TestDownloadResumes…` | The paper total is one more thing to ask for. The limits on all else are the same |

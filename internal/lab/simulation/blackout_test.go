@@ -66,9 +66,7 @@ func TestAnOfficeWhoseVotersAllLoseTheirConnectionsWaitsForTheirNetwork(t *testi
 	}
 }
 
-// No office can tell these five from as many who feign it, and so its seal says nothing of either.
 func TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount(t *testing.T) {
-	known.Bug(t, "outage-without-a-trace", "5 are not served, and 0 uncounted")
 	t.Parallel()
 	const fails, hardStop = townLastCall - 4*time.Second, townCloses + 5*time.Second
 	s := newTown(t, 1, 200, townCloses)
@@ -77,21 +75,21 @@ func TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount(t *testing.T
 	s.Pass(hardStop + townMixing.Overtime)
 	finishVote(t, s)
 	if seal := s.Seal(leaf, 0); seal.NotServed != 5 || seal.Uncounted != 195 {
-		t.Errorf("%d are not served, and %d uncounted", seal.NotServed, seal.Uncounted)
+		t.Errorf("the seal is %+v", seal.Seal)
 	}
 }
 
-// Five are connected when it fails, and five more begin while it is down.
+// Four are connected when it fails, who are too few to show in the seal. Five more begin while it is down.
 func TestAVotersNetworkThatStaysDownLeavesNobodyInNoCount(t *testing.T) {
 	t.Parallel()
 	const fails, hardStop = townLastCall - 4*time.Second, townCloses + 10*time.Minute
 	s := newTown(t, 1, 200, townCloses)
-	addHonest(s, 5, fails-3*time.Second, fails-time.Second)
+	addHonest(s, 4, fails-3*time.Second, fails-time.Second)
 	addHonest(s, 5, fails, townLastCall)
 	cutVoters(s, fails, hardStop+5*time.Second)
 	s.Pass(hardStop + 5*time.Second)
 	expectAccountedFor(t, s, s.Voters)
-	if expectSeal(t, s, 0, 0, 5); closedAfter(s, hardStop) < 0 {
+	if expectSeal(t, s, 0, 0, 4); closedAfter(s, hardStop) < 0 {
 		t.Error("the office did not wait until its hard stop")
 	}
 }

@@ -108,8 +108,11 @@ var plantedBugs = []struct {
 	{"a quiet spell that no later voter ends", "TestAnOfficeWhoseVotersAreStillComingBack", "the seal does not say", []patch{{
 		lineDir + "hearing.go", "l.breakQuiet(owed)", "if !BUG { @ }",
 	}}},
-	{"a blackout that shows in the seal", "TestVotersCannotHaveARollCalled", "are uncounted", []patch{{
+	{"a seal that shows every blackout", "TestVotersCannotHaveARollCalled", "are uncounted", []patch{{
 		lineDir + "blackout.go", "l.ledger.oweBlackout(m.fell, now)", "@; if BUG { l.ledger.owe(m.fell, now) }",
+	}}},
+	{"a blackout that never shows in the seal", "TestAnOfficeWhoseVotersNetworkStaysDown", "the seal is", []patch{{
+		lineDir + "blackout.go", "if l.isDark()", "@ && !BUG",
 	}}},
 	{"a crowd of one", "TestOneVoterCannotPassForACrowd", "want within", []patch{{
 		lineDir + "admission.go", "if l.seen.Bit(v.index) == 0", "@ || BUG",

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 )
 
@@ -81,5 +82,83 @@ func TestVotersCannotHaveARollCalledUncounted(t *testing.T) {
 		s.Pass(shortHardStop)
 		finishVote(t, s)
 		expectSeal(t, s, 0, 0, n+1)
+	}
+}
+
+// expectNoMarkFromFeigning has some voters stop their packets and stay away. The network is well, and nobody else comes.
+func expectNoMarkFromFeigning(t *testing.T, n int) {
+	t.Helper()
+	const stop = townLastCall - 4*sec
+	s := townWithShortOvertime(t)
+	for _, v := range addHonest(s, n, stop-3*sec, stop-sec) {
+		s.After(townCloses, v.Quit)
+	}
+	cutVoters(s, stop, townCloses+sec)
+	s.Pass(shortHardStop)
+	finishVote(t, s)
+	expectSeal(t, s, 0, 0, n)
+}
+
+func TestFourVotersCannotHaveTheRollOfAnIdleOfficeCalledUncounted(t *testing.T) {
+	t.Parallel()
+	expectNoMarkFromFeigning(t, 3)
+	expectNoMarkFromFeigning(t, 4)
+}
+
+// The office gets just what it gets when the network of five voters stays down.
+func TestFiveVotersCannotHaveTheRollOfAnIdleOfficeCalledUncounted(t *testing.T) {
+	known.Bug(t, "three-voters-feign-a-blackout", "195 are uncounted")
+	t.Parallel()
+	expectNoMarkFromFeigning(t, 5)
+}
+
+// Some are connected when their network fails, and 40 more begin while it is down.
+func TestAGraveBlackoutShowsInTheSeal(t *testing.T) {
+	t.Parallel()
+	const fails, never = townLastCall - 4*sec, shortHardStop + 5*sec
+	for name, c := range map[string]struct {
+		cutOff                      int
+		mended, elsewhere, failover time.Duration
+	}{
+		"a failover":                           {5, never, 0, townCloses + 10*sec},
+		"a failover at the hard stop":          {5, never, 0, shortHardStop - sec},
+		"one gets through before last call":    {5, never, townLastCall - sec, 0},
+		"many, and one gets through later":     {villageFloor, never, townCloses, 0},
+		"the same under the next leader":       {villageFloor, never, townCloses + 15*sec, townCloses},
+		"it ends too late for all to get back": {10, shortHardStop - 3*sec, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mixing := townMixing
+			mixing.Overtime = shortOvertime
+			s := townMixedBy(t, 1, 200, mixing, hours{0, townCloses})
+			if c.elsewhere != 0 {
+				arriving(s, c.elsewhere, 20*time.Millisecond)
+			}
+			if cutVoters(s, fails, c.mended, s.Voters...); c.failover != 0 {
+				s.After(c.failover, func() { s.Leader(leaf).Kill() })
+			}
+			addHonest(s, c.cutOff, fails-3*sec, fails-sec)
+			addHonest(s, 40, fails, townLastCall)
+			s.Pass(never)
+			if finishVote(t, s); s.Seal(leaf, 0).Uncounted == 0 {
+				t.Error("the seal does not say that the office could not count")
+			}
+		})
+	}
+}
+
+// One voter on another network gets through between the last calls of two questions.
+func TestABlackoutShowsInTheSealOfALaterQuestion(t *testing.T) {
+	t.Parallel()
+	const fails, later = townLastCall - 4*sec, 15 * sec
+	mixing := villageMixing
+	mixing.Overtime = shortOvertime
+	s := townMixedBy(t, 1, 200, mixing, hours{0, townCloses}, hours{0, townCloses + later})
+	cutVoters(s, fails, shortHardStop+later+5*sec, arriving(s, townCloses, 20*time.Millisecond))
+	s.Voters[0].LeavesHeld = true
+	addHonest(s, 5, fails-3*sec, fails-sec)
+	s.Pass(shortHardStop + later)
+	if finishVote(t, s); s.Seal(leaf, 0).Uncounted != 0 || s.Seal(leaf, 1).Uncounted == 0 {
+		t.Errorf("the seals have %d and %d uncounted", s.Seal(leaf, 0).Uncounted, s.Seal(leaf, 1).Uncounted)
 	}
 }

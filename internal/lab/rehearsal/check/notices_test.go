@@ -32,15 +32,15 @@ func TestNoticesAreHeldAgainstWhatVotersWereTold(t *testing.T) {
 	})
 }
 
-func TestANoticeExcusesOnlyAnOfficeThatRanOutOfTime(t *testing.T) {
+func TestANoticeExcusesNotEvenAnOfficeThatRanOutOfTime(t *testing.T) {
 	down := []history.Fault{{Do: scenario.Kill, Office: village, Replicas: []int{0, 1, 2}, From: lastCall, To: hardStop - 10}}
 	for _, faults := range [][]history.Fault{nil, down} {
 		v := noticedVote()
 		last := v.voters[members]
 		last.Events = []history.Event{last.Events[0], refusedAt(village, members, protocol.Unheard, hardStop), last.Events[len(last.Events)-1]}
 		v.Faults = faults
-		if lines, _ := v.judge(t); (len(lines) == 0) != (faults != nil) {
-			t.Errorf("the faults %v gave %q", faults, lines)
+		if lines, _ := v.judge(t); len(lines) == 0 {
+			t.Errorf("the faults %v gave no violation", faults)
 		}
 	}
 }

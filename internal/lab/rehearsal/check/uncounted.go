@@ -22,8 +22,6 @@ type Claim struct {
 	Excused bool
 	// OutOfTime says that an outage came too near the hard stop, or that the voter was still being turned away then.
 	OutOfTime bool
-	// Noticed says that the office shows their notice.
-	Noticed bool
 	// SentAway says that they were told "stranded", "closed" or "unheard".
 	SentAway bool
 	// StrandedInCalm says that they were told "stranded" with no fault since last call, which nothing excuses.
@@ -32,11 +30,6 @@ type Claim struct {
 	LeftBehind bool
 	// CouldLodge says that the pool reached its floor, so that they needed no company.
 	CouldLodge bool
-}
-
-// isOwnedUp reports whether an office that was short of time shows that it may have kept the voter out.
-func (c Claim) isOwnedUp(total Total, short bool) bool {
-	return total.Uncounted > 0 && short || c.Noticed && c.OutOfTime
 }
 
 // settled returns when a voter began for the last time, or never if they left for good.
@@ -88,7 +81,7 @@ func (t *trial) claimsOf(w *Witness) (claims []Claim) {
 				return r.referendum == referendum && r.code == protocol.Stranded &&
 					!t.delayed(w.Office, lastCall, r.at) && !t.metRelay(w.Office, lastCall, r.at)
 			}),
-			CouldLodge: t.servesAll(at), Noticed: t.Logs.at(at).notices.from[w.credential],
+			CouldLodge: t.servesAll(at),
 			LeftBehind: w.setBack == 0 && w.joined > 0 && w.joined+passedOn < t.lastRuns[at] && !t.delayed(w.Office, w.began, t.lastRuns[at]),
 		})
 	}
@@ -102,7 +95,7 @@ func (l *Logs) NotServed(at Place) map[sig.PublicKey]bool { return l.at(at).notS
 // how many voters are in no seal's count, and the violations.
 func Claims(s *scenario.Scenario, claims []Claim, turnedAway []Place, totals map[Place]Total, faults []history.Fault) (uncounted int64, violations []string) {
 	f, voters := findings{scenario: s}, map[sig.PublicKey]bool{}
-	sentAway, noticed, short := map[Place]int{}, map[Place]int{}, map[Place]bool{}
+	sentAway, short := map[Place]int{}, map[Place]bool{}
 	for _, at := range turnedAway {
 		short[at] = true
 	}
@@ -118,12 +111,9 @@ func Claims(s *scenario.Scenario, claims []Claim, turnedAway []Place, totals map
 		if !c.Excused && (c.StrandedInCalm || c.SentAway && !c.OutOfTime) {
 			sentAway[c.Place]++
 		}
-		if c.Noticed && !c.Excused {
-			noticed[c.Place]++
-		}
 		switch {
 		case c.Excused || !audited: // an office that is neither audited nor recorded as failed is a problem of the whole run
-		case !listed && !c.isOwnedUp(total, short[c.Place]):
+		case !listed && (total.Uncounted == 0 || !short[c.Place]):
 			f.add(punctual, c.Place, "voter %d began at %.3f s and stayed, and is in no count", c.Resident, c.Began)
 		case c.LeftBehind && c.SentAway:
 			f.add(punctual, c.Place, "voter %d stood in line from %.3f s, and the last run left them behind", c.Resident, c.Began)
@@ -135,9 +125,6 @@ func Claims(s *scenario.Scenario, claims []Claim, turnedAway []Place, totals map
 	for at, total := range totals {
 		if n := sentAway[at]; n >= s.Mixing.Floor {
 			offices.add(punctual, at, "%d voters who stayed were stranded with time to spare, and %d make a batch", n, s.Mixing.Floor)
-		}
-		if n := noticed[at]; n >= s.Mixing.Floor {
-			offices.add(punctual, at, "%d voters who stayed have only notices, and the seal does not say that it could not count", n)
 		}
 		if total.Uncounted > 0 && s.Offices[at.Office].Municipal && !short[at] && !unbound[at.Office] &&
 			!outBefore(s, faults, at.Office, hardStopOf(s, at.Referendum)) {

@@ -18,7 +18,7 @@ type Pulse struct {
 	Silent time.Time
 	// Owed is when the time that is known to be lost has been made up, and Doubted when that which may be has.
 	Owed, Doubted time.Time
-	// AtFault is the same as Owed, for the office's own trouble alone.
+	// AtFault is the same as Owed, for the trouble that can show in a seal.
 	AtFault time.Time
 	// Missed are the places on the roll of some voters whose network is down.
 	Missed []int

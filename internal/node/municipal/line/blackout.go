@@ -123,6 +123,9 @@ func (l *Line) noteOutage() {
 	} else {
 		l.ledger.doubt(m.fell, now)
 	}
+	if l.isDark() {
+		l.ledger.darken(m.fell, now)
+	}
 }
 
 // mayShowOutage reports whether enough are missing who have yet to be judged.

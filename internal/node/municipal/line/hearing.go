@@ -119,7 +119,10 @@ func (l *Line) pulse() ballotbox.Pulse {
 	if g.fault.Began < g.fault.Ended {
 		p.AtFault = latest(p.AtFault, l.timeOf(g.backFrom(g.fault, 0)))
 	}
-	if m.certain && h.logged.Missed != nil {
+	if g.dark.Began < g.dark.Ended {
+		p.AtFault = latest(p.AtFault, l.timeOf(g.darkUntil()))
+	}
+	if m.certain && h.logged.Missed != nil && len(h.logged.Missed) >= min(m.cutOff, manyCutOff) {
 		p.Missed = h.logged.Missed
 	} else if m.certain {
 		p.Missed = sample(slices.Collect(maps.Keys(m.lost)))

@@ -16,11 +16,12 @@ const never = time.Duration(math.MaxInt64)
 // needs to come back. It has no clock, and all its times are on the host's.
 //
 // Time that the office knows it has lost is owed in full. Time for which it has only the word of voters or
-// of one door is in doubt. That is made up too, but for timing.Doubt at most. Only the office's own trouble can show in a seal.
+// of one door is in doubt. That is made up too, but for timing.Doubt at most. Not all that is owed can show in a seal.
 type ledger struct {
 	breadth  timing.Office
 	own      door.Trouble                         // what the leader knows of by itself
 	fault    door.Trouble                         // the same without blackouts, which voters can feign
+	dark     door.Trouble                         // those blackouts that can show in a seal all the same
 	doors    [federation.MaxServers]*door.Trouble // nil until it has reported in this term
 	doubtful door.Trouble
 	farthest time.Duration // the longest round trip of a join in this term
@@ -31,8 +32,8 @@ type ledger struct {
 
 // newLedger returns that of a leader who has just been elected, which no voter knows yet.
 func newLedger(breadth timing.Office, now time.Duration) ledger {
-	longAgo, election := now-time.Hour, door.Trouble{Began: now, Ended: now}
-	return ledger{breadth: breadth, own: election, fault: election, doubtful: door.Trouble{Began: longAgo, Ended: longAgo}}
+	longAgo, election := door.Trouble{Began: now - time.Hour, Ended: now - time.Hour}, door.Trouble{Began: now, Ended: now}
+	return ledger{breadth: breadth, own: election, fault: election, dark: longAgo, doubtful: longAgo}
 }
 
 func (g *ledger) owe(began, ended time.Duration) {
@@ -42,6 +43,10 @@ func (g *ledger) owe(began, ended time.Duration) {
 
 func (g *ledger) oweBlackout(began, ended time.Duration) {
 	g.own.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
+}
+
+func (g *ledger) darken(began, ended time.Duration) {
+	g.dark.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
 }
 
 func (g *ledger) doubt(began, ended time.Duration) {
@@ -96,13 +101,16 @@ func (g *ledger) atFaultUntil() time.Duration {
 	return max(g.backFrom(g.fault, 0), g.backFrom(atDoors, 0), g.atFaultBefore)
 }
 
-// servingSince returns when the last of that trouble ended.
+// darkUntil is the same for the blackouts that can show in a seal.
+func (g *ledger) darkUntil() time.Duration { return g.backFrom(g.dark, 0) }
+
+// servingSince returns when the last trouble of those two kinds ended.
 func (g *ledger) servingSince() time.Duration {
 	atDoors, known := g.atDoors()
 	if !known {
 		return never
 	}
-	return max(atDoors.Ended, g.fault.Ended)
+	return max(atDoors.Ended, g.fault.Ended, g.dark.Ended)
 }
 
 // doubtedUntil is owedUntil for the time in doubt.

@@ -47,6 +47,8 @@ type missing struct {
 	outUntil   time.Duration // until when they show an outage, or zero
 	certain    bool          // no one door can have made that up
 	mostSure   int           // the most who have been missing at once, of those on whom that rests
+	cutOff     int           // the same, without those for whom it has the word of one other door
+	anyBack    bool          // one of the missing has got through
 }
 
 func (m *missing) lose(index int, how loss, fell, now time.Duration) {
@@ -73,7 +75,7 @@ func (m *missing) hear(index int) {
 	case !m.heard[index]:
 		m.weight--
 	}
-	m.heard[index] = true
+	m.heard[index], m.anyBack = true, m.anyBack || lost
 	if m.weight <= 0 {
 		*m = missing{}
 	}
@@ -102,8 +104,8 @@ func (m *missing) judge(ownDoor int) {
 	m.mostSure = max(m.mostSure, sure)
 	switch {
 	case (cut >= fewestMissed || seen >= fewestStopped) && cutShare >= oneNetwork:
-		m.outUntil = never
-		m.certain = m.certain || sure-slices.Max(seenBy[:]) >= fewestMissed
+		m.outUntil, m.cutOff = never, max(m.cutOff, sure-slices.Max(seenBy[:]))
+		m.certain = m.certain || m.cutOff >= fewestMissed
 	case len(m.lost) >= max(fewestMissed, outweighs*len(m.heard)) && share >= nearlyHalf:
 		m.outUntil = max(m.outUntil, m.last+timing.DialLimit) // they may just be gone for good
 	}
