@@ -35,11 +35,8 @@ func (c *resultsCmd) deliver(ctx context.Context, source results.Source, version
 				return exitError{fmt.Sprintf("the delivery may lack figures of %s. %s: %s", r.Referendum.ID, a.ID, r.Note(a)), exitNotKnown}
 			}
 		}
-		if r.Returns != nil && r.Returns.Unread {
-			return exitError{fmt.Sprintf("the delivery may lack returns of %s, since %s could not be read", r.Referendum.ID, r.Referendum.District), exitNotKnown}
-		}
 	}
-	return nil
+	return unreadReturns("delivery", all)
 }
 
 func (c *resultsCmd) delivery(m *federation.Manifest) (*ech.Delivery, error) {

@@ -75,5 +75,8 @@ func TestPaper(t *testing.T) {
 	for _, from := range []string{"", " --archive archive"} {
 		v.expect(v.run("referendum results"+from), `Passed\. 95`, "have certified", `Hamlet .*Counted with Office SOUTH`, `ISLE .* 35 +15 +0 +Recorded as failed`)
 	}
+	kill("LV", 1)
+	kill("LV", 2)
+	v.expectFailure("referendum results --office NORTH", "may lack returns of rail")
 	paper.checkAllRan(t)
 }

@@ -39,7 +39,7 @@ func (*resultsCmd) Help() string {
 
 Once the servers have gone on to another vote, give the archive of this one.
 
-Exits with 0 once it has printed what is known, sealed or not, and with 3 if an office that it was asked about gave no valid answer, or a record cannot be signed yet.`
+Exits with 0 once it has printed what is known, sealed or not, and with 3 if an office that it was asked about gave no valid answer, the returns of paper ballots could not be read, or a record cannot be signed yet.`
 }
 
 func (c *resultsCmd) Run(ctx context.Context) error {
@@ -107,6 +107,16 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 			problem += ". Give the archive of this vote with --archive"
 		}
 		return exitError{problem, exitNotKnown}
+	}
+	return unreadReturns("result", all)
+}
+
+// unreadReturns returns an error if what has been printed may lack paper ballots.
+func unreadReturns(printed string, all []*results.Result) error {
+	for _, r := range all {
+		if r.Returns != nil && r.Returns.Unread {
+			return exitError{fmt.Sprintf("the %s may lack returns of %s, since %s could not be read", printed, r.Referendum.ID, r.Referendum.District), exitNotKnown}
+		}
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ type Returns struct {
 	Unread      bool         `json:"unread"`
 	Certificate *Certificate `json:"certificate"`
 	Later       int          `json:"after_certificate"` // returns in the whole district, which do not count
-	Unreturned  []Town       `json:"unreturned"`        // the towns without a return that counts
+	Unreturned  []Town       `json:"unreturned"`        // the towns without a return that counts, or nil if it is unread
 	// List has every return of a municipal office. Above that it has those of the towns
 	// that have given a reason, or whose ballots were too few to be counted alone.
 	List []Return `json:"list"`
@@ -124,7 +124,9 @@ func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
 		return
 	}
 	result.Returns = l.returns(r.m, here.office)
-	result.Returns.Unread = err != nil
+	if err != nil {
+		result.Returns.Unread, result.Returns.Unreturned = true, nil
+	}
 	for _, a := range append(pointers(result.Beneath), &result.Office) {
 		office, _ := r.m.OfficeIndex(a.ID)
 		if sum := l.Sums[office]; sum.Settled > 0 && (a.Count != nil || a.declared || a.lost || result.Failure != nil) {

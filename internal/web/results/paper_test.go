@@ -58,7 +58,12 @@ func TestPaperStandsBesideTheSealsInEveryForm(t *testing.T) {
 	must.Do(must.Get(jsonschema.NewCompiler().Compile("testdata/NIST_V2_election_results_reporting.json")).Validate(must.Get(jsonschema.UnmarshalJSON(report))))
 
 	n.StopOffice(0)
-	wantWritten(t, results.WriteText, read(t, n, "O-1-0", results.Alone), "(provisional). 60 for", "cannot be read just now")
+	r = read(t, n, "O-1-0", results.Alone)
+	wantWritten(t, results.WriteText, r, "(provisional). 60 for", "cannot be read just now")
+	wantWritten(t, results.WriteJSON, r, `"unread": true`, `"unreturned": null`)
+	if r.UnreadAbove = nil; r.Record().Unread == nil {
+		t.Error("a record can be signed without the returns")
+	}
 }
 
 func TestAVoteWithoutPaperStaysFinalOnceItsServersAreGone(t *testing.T) {

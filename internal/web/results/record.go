@@ -73,6 +73,10 @@ func (r *Result) Record() (lists Record) {
 			lists.Unserved = append(lists.Unserved, a)
 		}
 	}
+	isDistrict := func(a Area) bool { return a.ID == r.Referendum.District }
+	if r.Returns != nil && r.Returns.Unread && !slices.ContainsFunc(lists.Unread, isDistrict) {
+		lists.Unread = append(lists.Unread, newArea(r.m, r.referendum, r.question().District, Unknown))
+	}
 	return lists
 }
 
