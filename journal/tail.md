@@ -68,7 +68,23 @@ Three rules dated from when a voter who missed a run had to wait for another. No
 
 With `voters.late` at 0.01, the three took the slice from a median of 0.97 s and a p99 of 2.02 s to 0.58 and 1.59 s. Of 11,582 voters 197 were cut, where 14 had been, and 88% shuffled jointly, where 90% had.
 Thin lines pay more. With real packets at 64 kbit/s, 57 of 120 such voters lodged after a run, against 2 before, and had their receipts as soon.
-With 28% of their packets lost upstream, 2 of 240 were listed and not served, against none before. Their lodgements sat in TCP's back-off while the door's beats kept them on that connection. That is not mended.
+With 28% of their packets lost upstream, 5 of 320 were not served, against none before. The lodgements of three sat in TCP's back-off while the door's beats kept them on that connection.
+
+### Frames that are stuck
+
+Such a voter is told to join again, but that join is stuck behind the rest, and she left only after 10 s without word from the leader. A door now stops its beats once that join is overdue. The close gives her a way back even after everyone is heard.
+
+These are four votes each on real packets, side by side on a busy machine. Of the 320 who lose packets upstream, half have a round trip of 0.8 s, and the last two columns are theirs.
+
+| Design | Not served | Connections | Slowest served |
+| --- | --- | --- | --- |
+| Before | 1, in just that way | 211 | 38.7 s |
+| The client dials anew if it is told to join again after its lodgements. The servers are as before | 2 | 260 | 35.0 s |
+| **The door stops its beats, and the close waits** | 0 | 206 | 28.5 s |
+
+So few losses rank nothing, and the proof is in the simulator. The door's way covers an answer and a join too, leaves a voter who is only slow on her connection, and adds nothing to the page. The client's way was a trial of six lines, and was not committed.
+
+Two losses remain. A join that comes over 3 s late near last call is [asked for again](stalls.md), and the next can be stuck too, which cost one voter of that trial 8 s. And 4 of 480 voters with a round trip of 2.8 s, which is beyond the promise, never got a connection: three with the door's way, and one with the client's.
 
 ### The floor of what is built
 
