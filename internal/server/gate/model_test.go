@@ -16,6 +16,7 @@ type office struct {
 	deep                bool    // the network queues before it drops
 	refusal             float64 // what a dial that is dropped takes of the network, as a share of what a voter does
 	noise               symptoms
+	leads               bool
 
 	window      window
 	pace        pace
@@ -35,7 +36,7 @@ func (o *office) run(offered float64, span time.Duration) (served, dropped float
 			o.wait = min(o.wait, time.Duration(float64(tick)*o.lobby/max(passed, 1)))
 		}
 		seen.accepted, seen.dropped = int(came*o.share), int(came*(1-o.share))
-		seen.State = State{Load: int(math.Ceil(o.load)), Passed: int64(passed), Wait: o.wait}
+		seen.State = State{Load: int(math.Ceil(o.load)), Passed: int64(passed), Wait: o.wait, Leads: o.leads}
 
 		network := max(o.network-o.refusal*offered*(1-o.share), 1)
 		excess, room := max(o.load/network-1, 0), 0.0
@@ -156,5 +157,40 @@ func TestAShortStallDropsNobody(t *testing.T) {
 	o.processors = 3000
 	if _, after := o.run(1000, 5*time.Second); during+after > 0 {
 		t.Errorf("%.0f and %.0f dials a second were dropped", during, after)
+	}
+}
+
+// runInBursts is like run, while some noise comes for one second in every three.
+func (o *office) runInBursts(noise symptoms, offered float64, span time.Duration) (served float64) {
+	const burst, pause = time.Second, 2 * time.Second
+	rounds := span / (burst + pause)
+	for range rounds {
+		o.noise = noise
+		during, _ := o.run(offered, burst)
+		o.noise = symptoms{}
+		after, _ := o.run(offered, pause)
+		served += during*burst.Seconds() + after*pause.Seconds()
+	}
+	return served / span.Seconds()
+}
+
+// The noise is the same at any load, as when others share the link, so turning voters away gains nothing.
+func TestSymptomsThatComeAndGoWithAnotherCauseKeepNobodyOutForLong(t *testing.T) {
+	known.Bug(t, "noise-shuts-the-gate", "were served amid the noise")
+	const offered = 280
+	for name, noise := range map[string]symptoms{
+		"a shared link": {queue: 300 * time.Millisecond},
+		"a lossy link":  {packets: count{0, 20}},
+		"lossy clients": {dials: count{12, 7}},
+	} {
+		for _, leads := range []bool{false, true} {
+			o := open(office{network: 1e6, processors: 1e6, leads: leads})
+			o.run(offered, 30*time.Second)
+			o.runInBursts(noise, offered, time.Minute)
+			if served := o.runInBursts(noise, offered, time.Minute); served < 0.95*offered {
+				t.Errorf("%s, leading: %t: %.0f a second were served amid the noise, of %d, in a window of %.0f",
+					name, leads, served, offered, o.window.size)
+			}
+		}
 	}
 }
