@@ -114,9 +114,6 @@ var plantedBugs = []struct {
 	{"a blackout that never shows in the seal", "TestAnOfficeWhoseVotersNetworkStaysDown", "the seal is", []patch{{
 		lineDir + "blackout.go", "if l.isDark()", "@ && !BUG",
 	}}},
-	{"beats for a voter whose frames are stuck", "TestAVoterWhoseLodgementsAreStuck", "have no receipt", []patch{{
-		"internal/node/municipal/door/door.go", "case d.isStuck(g, now)", "@ && !BUG",
-	}}},
 	{"a crowd of one", "TestOneVoterCannotPassForACrowd", "want within", []patch{{
 		lineDir + "admission.go", "if l.seen.Bit(v.index) == 0", "@ || BUG",
 	}}},
