@@ -578,3 +578,8 @@ It read the clearance, a leave-out order's occasion, the stored links and ballot
 | A clerk believed one replica that showed a signed cancellation. With a replacement that the office had refused, a liar led the clerk to a neighbour's letter. Paper would then have cancelled that one, and left the resident her own. It now takes a majority | `clerk.TestOneReplicaCannotPassOffARefusedCancellation` |
 | A download counted its own earlier copy of the late orders as a replica. A liar's list that had once got in was then a majority with the liar, for good. Nor did it say when there was no majority | `audit.TestOneReplicaCannotChangeTheLateOrders` |
 | `verify` accused an honest office if a held voter was cancelled, reinstated, and then listed as not served. It also gave a cancellation as the reason without saying that it was undone | Two cases of `voter.TestVerifyALodgement` |
+
+## A reading after the fourth check
+
+Another model read the tests that the fourth check and the last fixes changed. The rehearsal's checker is again that of 69f23adb. Three tests are still looser.
+`TestTwinsMakeNoSecondMajority` gets 10 s more if the twin leads. `TestAReplacedLetterIsCompany` has a full batch and not just the floor, so it can miss one replacement. The test of slow holders allows 15 showings for each, and had 5.

@@ -50,6 +50,9 @@ With keepers and the new close, at 15dbb322, 85% shuffled jointly and no run bro
 
 The p99 is no lower than at the full rate, on a machine that is half idle, so CPU does not set it. Our guess is the gap of up to a second between entries of lodgements. That is unchecked.
 
+After [the work on the tail](tail.md), 8562f5a7 had a p99 of 1.24, 1.21 and 1.10 s on seeds 81381 to 81383, at a load of 38 to 42%. In turn with it, 0.8.0 had 6.50, 6.95 and 6.24 s at 60 to 68%.
+A voter cost the servers 6.0 to 6.3 ms against 10.5 to 11.2, and the total took 2.3 to 3.2 s against 1.5 to 2.5.
+
 ## What the fixes of 0.8.0 had cost
 
 On one machine, 0.7.0 and 0.8.0 ran in turn, three times each: `referendum rehearse scenarios/rush.json --seed 9701` at 2e249b6, and `scenarios/silence.json --seed 7101` at b4c5638. No run that ended broke a promise.

@@ -72,7 +72,8 @@ With 28% of their packets lost upstream, 5 of 320 were not served, against none 
 
 ### Frames that are stuck
 
-Such a voter is told to join again, but that join is stuck behind the rest, and she left only after 10 s without word from the leader. A door now stops its beats once that join is overdue. The close gives her a way back even after everyone is heard.
+Such a voter is told to join again, but that join is stuck behind the rest, and she left only after 10 s without word from the leader. In 532fba03 a door stopped its beats once that join was overdue, and the close gave her a way back even after everyone was heard.
+**That was taken back, so the loss stays.** With it `faults/overload-32` served 89% and took 63 s for its total. Without it one run served 98% and passed, as five earlier ones had. We guess that an overloaded door takes slow voters for stuck ones.
 
 These are four votes each on real packets, side by side on a busy machine. Of the 320 who lose packets upstream, half have a round trip of 0.8 s, and the last two columns are theirs.
 
@@ -80,7 +81,7 @@ These are four votes each on real packets, side by side on a busy machine. Of th
 | --- | --- | --- | --- |
 | Before | 1, in just that way | 211 | 38.7 s |
 | The client dials anew if it is told to join again after its lodgements. The servers are as before | 2 | 260 | 35.0 s |
-| **The door stops its beats, and the close waits** | 0 | 206 | 28.5 s |
+| The door stops its beats, and the close waits | 0 | 206 | 28.5 s |
 
 So few losses rank nothing, and the proof is in the simulator. The door's way covers an answer and a join too, leaves a voter who is only slow on her connection, and adds nothing to the page. The client's way was a trial of six lines, and was not committed.
 
