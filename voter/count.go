@@ -184,7 +184,7 @@ func (w onWeb) Manifest() *federation.Manifest { return w.manifest }
 // holds back the seals from above is not always the one to answer. One that has
 // no seal may only be behind the others, so it does not end the search.
 func (w onWeb) Read(ctx context.Context, office int, read func(api.Reader) error) error {
-	var failures []error
+	failures := api.NewFailures(w.manifest, office)
 	replicas := replicasOf(w.manifest, office)
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	for _, id := range replicas {
@@ -192,16 +192,17 @@ func (w onWeb) Read(ctx context.Context, office int, read func(api.Reader) error
 		if err == nil {
 			return nil
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", w.manifest.ReplicaName(id), err))
-	}
-	for _, telling := range []error{api.ErrNotSealed, api.ErrOtherVote} {
-		for _, err := range failures {
-			if errors.Is(err, telling) {
-				return err
-			}
+		if !api.Absent(err) {
+			// To a voter, an answer that fails its checks is no answer. So one liar cannot hide what the majority says.
+			err = fmt.Errorf("%w: %w", api.ErrUnreachable, err)
 		}
+		failures.Add(id.Replica, err)
 	}
-	return fmt.Errorf("%w from %d servers; the first was %w", ErrUnreachable, len(failures), failures[0])
+	err := failures.Err()
+	if errors.Is(err, api.ErrNotSealed) || errors.Is(err, api.ErrOtherVote) {
+		return err
+	}
+	return fmt.Errorf("%w from %d servers: %w", ErrUnreachable, len(replicas), err)
 }
 
 func (w onWeb) reader(ctx context.Context, id federation.ReplicaID) api.Reader {

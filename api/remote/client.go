@@ -5,7 +5,6 @@ package remote
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -141,8 +140,8 @@ func (c *Client) persist(ctx context.Context, round func() (again bool, _ error)
 
 // round asks each replica at most once. Another round is worth it only if fewer
 // than a majority gave a definite answer.
-func (c *Client) round(ctx context.Context, office int, attempt func(federation.ReplicaID) error) (again bool, worst error) {
-	definite := 0
+func (c *Client) round(ctx context.Context, office int, attempt func(federation.ReplicaID) error) (again bool, _ error) {
+	failures := api.NewFailures(c.manifest, office)
 	for _, id := range c.order(office) {
 		err := attempt(id)
 		if err == nil {
@@ -152,29 +151,9 @@ func (c *Client) round(ctx context.Context, office int, attempt func(federation.
 			return false, ctx.Err()
 		}
 		c.noteFailure(id, err)
-		if !api.Passing(err) {
-			definite++
-		}
-		if worst == nil || gravity(err) > gravity(worst) {
-			worst = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), err)
-		}
+		failures.Add(id.Replica, err)
 	}
-	if definite < c.manifest.Offices[office].Majority() {
-		return true, ofMinority(worst)
-	}
-	return false, worst
-}
-
-// gravity ranks errors: wrong data says more than a plain no, and a plain no
-// more than silence.
-func gravity(err error) int {
-	switch {
-	case api.Passing(err):
-		return 0
-	case api.Absent(err):
-		return 1
-	}
-	return 2
+	return !failures.Lasting(), failures.Err()
 }
 
 func (c *Client) noteFailure(id federation.ReplicaID, err error) {

@@ -57,7 +57,7 @@ func (c *Client) LeaveOut(ctx context.Context, order *record.Order) error {
 		switch {
 		case a.Err == nil:
 			return nil
-		case plainNo(a.Err):
+		case api.PlainNo(a.Err):
 			refusing[a.From], trouble = true, a.Err
 		case len(refusing) == 0 && ctx.Err() == nil:
 			trouble = a.Err
@@ -137,7 +137,7 @@ func agreed[T any](ctx context.Context, c *Client, office int, ask question[T], 
 	latest, trouble := map[int]fan.Answer[T]{}, errors.New("its replicas are silent, or do not agree")
 	for a := range fan.Again(ctx, len(o.Replicas), retryPause, ask.at(office)) {
 		latest[a.From] = a
-		if a.Err != nil && !plainNo(a.Err) {
+		if a.Err != nil && !api.PlainNo(a.Err) {
 			if ctx.Err() == nil {
 				trouble = a.Err
 			}

@@ -48,17 +48,16 @@ func (c *Client) Book(ctx context.Context, office, referendum int, earlier *reco
 }
 
 // paperTotal returns the largest that a majority of the replicas show, and who has it. It is nil if they have none.
-func (c *Client) paperTotal(ctx context.Context, office, referendum int) (largest *record.PaperTotal, holder federation.ReplicaID, worst error) {
+func (c *Client) paperTotal(ctx context.Context, office, referendum int) (largest *record.PaperTotal, holder federation.ReplicaID, _ error) {
 	ask := question[*record.PaperTotal](func(ctx context.Context, id federation.ReplicaID) (*record.PaperTotal, error) {
 		return c.reader(ctx, id, 0).PaperTotal(referendum)
 	})
 	o, answers := &c.manifest.Offices[office], 0
+	failures := api.NewFailures(c.manifest, office)
 	for a := range fan.Once(ctx, len(o.Replicas), ask.at(office)) {
 		id := federation.ReplicaID{Office: office, Replica: a.From}
 		if a.Err != nil {
-			if worst == nil || gravity(a.Err) > gravity(worst) {
-				worst = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), a.Err)
-			}
+			failures.Add(a.From, a.Err)
 			continue
 		}
 		if a.Value != nil && (largest == nil || a.Value.Size > largest.Size) {
@@ -68,7 +67,7 @@ func (c *Client) paperTotal(ctx context.Context, office, referendum int) (larges
 			return largest, holder, nil
 		}
 	}
-	return nil, holder, cmp.Or(worst, ctx.Err())
+	return nil, holder, cmp.Or(failures.Err(), ctx.Err())
 }
 
 // Registered returns how many of a municipal office's residents are registered for paper, and how many have voted

@@ -3,9 +3,9 @@ package remote
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/fan"
 	"referendum/merkle"
@@ -21,7 +21,7 @@ type shownSlots struct {
 	sealed   bool
 }
 
-func (c *Client) slots(ctx context.Context, office, referendum int) (_ []record.Filling, worst error) {
+func (c *Client) slots(ctx context.Context, office, referendum int) ([]record.Filling, error) {
 	ask := question[shownSlots](func(ctx context.Context, id federation.ReplicaID) (shownSlots, error) {
 		r := c.reader(ctx, id, 0)
 		fillings, err := r.Fillings(referendum)
@@ -32,13 +32,12 @@ func (c *Client) slots(ctx context.Context, office, referendum int) (_ []record.
 		return shownSlots{fillings, err == nil && slices.EqualFunc(fillings, seal.Slots, func(f record.Filling, s record.Slot) bool { return f.Hash() == s.Hash })}, nil
 	})
 	o := &c.manifest.Offices[office]
+	failures := api.NewFailures(c.manifest, office)
 	var all [][]record.Filling
 	for a := range fan.Once(ctx, len(o.Replicas), ask.at(office)) {
 		if a.Err != nil {
-			id := federation.ReplicaID{Office: office, Replica: a.From}
-			if c.noteFailure(id, a.Err); worst == nil || gravity(a.Err) > gravity(worst) {
-				worst = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), a.Err)
-			}
+			c.noteFailure(federation.ReplicaID{Office: office, Replica: a.From}, a.Err)
+			failures.Add(a.From, a.Err)
 			continue
 		}
 		if a.Value.sealed {
@@ -50,7 +49,7 @@ func (c *Client) slots(ctx context.Context, office, referendum int) (_ []record.
 		}
 	}
 	if len(all) < o.Majority() {
-		return nil, cmp.Or(worst, ctx.Err())
+		return nil, cmp.Or(failures.Err(), ctx.Err())
 	}
 	merged, _ := merge(all, o.Majority())
 	return merged, nil
