@@ -10,8 +10,10 @@ linters:
     - bidichk
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
+    - forbidigo
     - gocognit
     - gocritic
     - intrange
@@ -24,6 +26,27 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard:
+      rules:
+        curves: # Arithmetic on curves stays in the packages that a cryptographer would be asked to read.
+          files: ["$all", "!$test", "!**/sig/*", "!**/elgamal/*", "!**/shuffle/*", "!**/internal/base/bulk/**", "!**/internal/base/group/*",
+                  "!**/internal/officials/vault/*", "!**/internal/lab/**"]
+          deny:
+            - pkg: github.com/oasisprotocol/curve25519-voi/curve
+            - pkg: github.com/oasisprotocol/curve25519-voi/primitives/x25519
+            - pkg: filippo.io/edwards25519
+            - pkg: github.com/cloudflare/circl
+            - pkg: referendum/internal/base/bulk/ifma
+            - pkg: referendum/internal/base/bulk/lookup
+        files:
+          files: ["$all", "!**/internal/base/durable/*"]
+          deny:
+            - pkg: github.com/google/renameio
+              desc: use durable.Replace, which also syncs the directory
+    forbidigo:
+      forbid:
+        - pattern: ^bulk\.ExposeSecrets$
+          msg: it ends constant-time arithmetic for the whole process, so only simulated voters may call it
     gocognit:
       min-complexity: 30
     nolintlint:
@@ -48,6 +71,9 @@ linters:
   exclusions:
     presets:
       - std-error-handling # Close and Print; code that writes a file checks Sync
+    rules:
+      - path: ^internal/lab/|_test\.go$
+        linters: [forbidigo]
 
 formatters:
   enable:

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/base/spreadsheet"
@@ -60,5 +58,5 @@ func (b *PollBook) Add(newcomer Row) error {
 	if err := out.Flush(); err != nil {
 		return err
 	}
-	return renameio.WriteFile(b.path+AddedSuffix, text.Bytes(), durable.Secret)
+	return durable.Replace(b.path+AddedSuffix, durable.Secret, text.Bytes())
 }
