@@ -33,10 +33,10 @@ func (m *Manifest) check() error {
 			return fmt.Errorf("office %s: %w", m.Offices[i].ID, ErrNoExchange)
 		}
 		if m.Version >= LodgingVersion && !m.Offices[i].listsJoinedRoots() {
-			return fmt.Errorf("office %s: a box that is shared or has classes must list the root of each roll in it, and no other any", m.Offices[i].ID)
+			return fmt.Errorf("office %s: a box that is shared, or has classes or test codes, must list the root of each roll in it, and no other any", m.Offices[i].ID)
 		}
 	}
-	for i := range m.Referenda {
+	for i := range m.Questions() {
 		ref := &m.Referenda[i]
 		if err := cmp.Or(ref.check(m.Version), m.checkAreas(ref.Rule, ref.District)); err != nil {
 			return fmt.Errorf("referendum %s: %w", ref.ID, err)
@@ -45,7 +45,7 @@ func (m *Manifest) check() error {
 			return fmt.Errorf("referendum %s: %w", ref.ID, err)
 		}
 	}
-	return cmp.Or(m.checkGroups(), m.checkReplicaKeys())
+	return cmp.Or(m.checkGroups(), m.checkTest(), m.checkReplicaKeys())
 }
 
 func (o *Office) check(municipal bool) error {
@@ -69,7 +69,7 @@ func (o *Office) check(municipal bool) error {
 		return fmt.Errorf("it needs at least %d officials, or it could never record an office under it as failed", OfficialsQuorum)
 	case municipal && o.Gateway == [32]byte{}:
 		return errors.New("no office is under it, so it takes votes, but it has no gateway key")
-	case municipal && (o.Electorate > MaxRoll || o.Reserve > MaxRoll-o.Electorate):
+	case municipal && max(o.Electorate, o.Reserve, o.TestCodes, o.RollSize()) > MaxRoll:
 		return fmt.Errorf("its roll is over the limit of %d voters", MaxRoll)
 	case o.Paper > o.Electorate:
 		return errors.New("more of its voters are on paper than its roll has")
@@ -94,17 +94,29 @@ func (o *Office) checkPlaces(municipal bool) error {
 	return nil
 }
 
+// JoinsRolls reports whether the office's replicas hold another roll than the one that it handed in; see [Manifest.JoinRolls].
+func (o *Office) JoinsRolls() bool {
+	return len(o.Places) > 0 || len(o.Cohorts) > 0 || o.Municipal() && o.TestCodes > 0
+}
+
 func (o *Office) listsJoinedRoots() bool {
-	if len(o.Places) == 0 && len(o.Cohorts) == 0 {
+	if !o.JoinsRolls() {
 		return len(o.JoinedRoots) == 0
 	}
 	return len(o.JoinedRoots) == 1+len(o.Places)
 }
 
 func (ref *Referendum) check(version int) error {
-	if err := cmp.Or(ref.checkWordings(version), CheckNumber(ref.Number)); err != nil {
+	if err := cmp.Or(ref.checkWordings(version), CheckNumber(ref.Number), ref.checkTimes()); err != nil {
 		return err
 	}
+	if ref.Level != "" && !slices.Contains(Levels, ref.Level) {
+		return fmt.Errorf("its level %.40q is not one of %q", ref.Level, Levels)
+	}
+	return ref.Rule.check(len(ref.Options))
+}
+
+func (ref *Referendum) checkTimes() error {
 	switch {
 	case !inRange(ref.Opens) || !inRange(ref.Closes):
 		return errors.New("its times must lie in the years 1970 to 2199")
@@ -112,10 +124,8 @@ func (ref *Referendum) check(version int) error {
 		return errors.New("it must open before it closes")
 	case !ref.PaperCloses.IsZero() && (!inRange(ref.PaperCloses) || ref.PaperCloses.UnixMilli() < ref.Closes.UnixMilli()):
 		return errors.New("its paper polls must not close before it closes online, nor after the year 2199")
-	case ref.Level != "" && !slices.Contains(Levels, ref.Level):
-		return fmt.Errorf("its level %.40q is not one of %q", ref.Level, Levels)
 	}
-	return ref.Rule.check(len(ref.Options))
+	return nil
 }
 
 // inRange keeps times to those whose nanoseconds fit in 64 bits.

@@ -58,6 +58,8 @@ func (f Franchise) Admits(c Cohort) bool {
 func (m *Manifest) Electorate(office, referendum int) (voters uint64) {
 	o, ref := &m.Offices[office], &m.Referenda[referendum]
 	switch {
+	case ref.IsTest():
+		return o.TestCodes
 	case len(o.Cohorts) > 0:
 		return uint64(ref.admitted(o.Cohorts).Voters)
 	case len(o.byClass) == 0:
@@ -72,7 +74,10 @@ func (m *Manifest) Electorate(office, referendum int) (voters uint64) {
 // PlaceElectorate is the part of a municipal office's [Manifest.Electorate] that lives in one place, numbered as in a [Cohort].
 func (m *Manifest) PlaceElectorate(office, place, referendum int) uint64 {
 	o := &m.Offices[office]
-	if len(o.Cohorts) == 0 {
+	switch {
+	case m.Referenda[referendum].IsTest(): // a test code is no resident's
+		return 0
+	case len(o.Cohorts) == 0:
 		return uint64(o.Sharers()[place].Voters)
 	}
 	return uint64(m.Referenda[referendum].admitted(o.CohortsOf(place)).Voters)
@@ -81,7 +86,10 @@ func (m *Manifest) PlaceElectorate(office, place, referendum int) uint64 {
 // PaperAtStart is the part of a municipal office's [Manifest.Electorate] that has paper keys.
 func (m *Manifest) PaperAtStart(office, referendum int) uint64 {
 	o := &m.Offices[office]
-	if len(o.Cohorts) == 0 {
+	switch {
+	case m.Referenda[referendum].IsTest():
+		return 0
+	case len(o.Cohorts) == 0:
 		return o.Paper
 	}
 	return uint64(m.Referenda[referendum].admitted(o.Cohorts).Paper)
@@ -117,8 +125,11 @@ func (o *Office) CohortsOf(place int) []Cohort {
 // LanesAt returns the lanes to which the key at an index of the office's roll has a right. A relay or a
 // holder, which has no roll, can thus tell them from a proof that a key is on it.
 func (o *Office) LanesAt(index int) Lanes {
-	if len(o.sections) == 0 {
-		return o.Lanes()
+	switch {
+	case o.IsTestCode(index):
+		return o.testLane
+	case len(o.sections) == 0:
+		return o.QuestionLanes()
 	}
 	for _, s := range o.sections {
 		if index < s.Voters {
@@ -141,8 +152,11 @@ func (o *Office) Sections() []Section { return o.sections }
 // LanesOf returns the lanes to which a credential has a right, at the office that [Manifest.OfficeOf] gave for it.
 func (m *Manifest) LanesOf(office int, c Credential) Lanes {
 	o := &m.Offices[office]
-	if len(o.Cohorts) == 0 {
-		return o.Lanes()
+	switch {
+	case c.IsTest():
+		return o.testLane
+	case len(o.Cohorts) == 0:
+		return o.QuestionLanes()
 	}
 	cohort, found := o.cohortOf(c)
 	if !found {
@@ -164,7 +178,7 @@ func (o *Office) cohortOf(c Credential) (Cohort, bool) {
 
 // CohortLanes returns the lanes to which one of an office's cohorts has a right.
 func (m *Manifest) CohortLanes(office int, c Cohort) (lanes Lanes) {
-	for lane, referendum := range m.Offices[office].Referenda {
+	for lane, referendum := range m.Offices[office].Questions() {
 		if m.Referenda[referendum].Admits(c) {
 			lanes |= Lane(lane)
 		}
@@ -175,6 +189,9 @@ func (m *Manifest) CohortLanes(office int, c Cohort) (lanes Lanes) {
 // linkSections comes once an office's referenda are known.
 func (m *Manifest) linkSections(office int) {
 	o := &m.Offices[office]
+	if test, found := m.Test(); found {
+		o.testLane = o.LanesOf(test)
+	}
 	for _, c := range o.Cohorts {
 		lanes := m.CohortLanes(office, c)
 		at, found := slices.BinarySearchFunc(o.sections, lanes, func(s Section, lanes Lanes) int { return cmp.Compare(s.Lanes, lanes) })

@@ -21,7 +21,9 @@ const (
 	checksumSymbols = 4   // one typing error in a million passes
 	maxReadings     = 256 // of an office's id; enough for its last six doubtful characters
 	maxTypedBytes   = 400
-	classMark       = "X" // and one symbol follow the id, for any class but the roll's first
+	classMark       = "X"    // and one symbol follow the id, for any class but the roll's first
+	testMark        = "TEST" // follows the id in a test code
+	testClass       = MaxClasses
 )
 
 var (
@@ -29,6 +31,8 @@ var (
 	ErrMistyped = errors.New("the code is mistyped")
 	// ErrForeignCredential means that a code's office is not in the manifest.
 	ErrForeignCredential = errors.New("the code is from an office that takes no part in this vote")
+	// ErrNoTest means that a code is a test code, and the manifest has none for its office.
+	ErrNoTest = errors.New("this is a test code, and this vote has no test at its office")
 
 	errNoChecksum = fmt.Errorf("%w: compare each character with your letter", ErrMistyped)
 )
@@ -56,8 +60,23 @@ func NewCredential(officeID string, random io.Reader) (Credential, error) {
 
 // NewClassCredential is [NewCredential] for a voter whose class has a position in [Label].Classes.
 func NewClassCredential(officeID string, class int, random io.Reader) (Credential, error) {
-	if CheckID(officeID) != nil || class < 0 || class >= MaxClasses {
+	if class < 0 || class >= MaxClasses {
 		return Credential{}, fmt.Errorf("drawing a credential: %q can have no class number %d", officeID, class)
+	}
+	return drawMarked(officeID, class, random)
+}
+
+// NewTestCredential is [NewCredential] for a test code, as in M0001-TEST-7Q2M-X0AD-93KE-WZ4T-B8HC-5RNF.
+func NewTestCredential(officeID string, random io.Reader) (Credential, error) {
+	return drawMarked(officeID, testClass, random)
+}
+
+// IsTest reports whether the code says that it is a test code. It is the key's place on the roll that gives it its rights.
+func (c Credential) IsTest() bool { return c.class == testClass }
+
+func drawMarked(officeID string, class int, random io.Reader) (Credential, error) {
+	if err := CheckID(officeID); err != nil {
+		return Credential{}, fmt.Errorf("drawing a credential: %w", err)
 	}
 	for {
 		c, err := NewCredential(officeID, random)
@@ -100,6 +119,9 @@ func ParseCredential(code string) (Credential, error) {
 // cutClass reads what stands before a code's secret as an id and a class. An id may
 // itself end like a class, so only the checksum tells which was meant.
 func cutClass(start string) (office string, class int) {
+	if office, marked := strings.CutSuffix(start, testMark); marked {
+		return office, testClass
+	}
 	office, marked := strings.CutSuffix(start[:len(start)-1], classMark)
 	if !marked {
 		return start, 0
@@ -141,7 +163,9 @@ func readings(typed string) []string {
 func (c Credential) Code() string {
 	checksum := c.checksum()
 	start := c.office
-	if c.class > 0 {
+	if c.IsTest() {
+		start += "-" + testMark
+	} else if c.class > 0 {
 		start += "-" + classMark + codeAlphabet[c.class:][:1]
 	}
 	return start + "-" + strings.Join(groupsOfFour(string(c.secret[:])+string(checksum[:])), "-")
@@ -175,7 +199,10 @@ func (m *Manifest) OfficeOf(c Credential) (int, error) {
 	if !found || !m.Offices[office].Municipal() {
 		return 0, fmt.Errorf("%w (%s)", ErrForeignCredential, c.office)
 	}
-	if _, found := m.Offices[office].cohortOf(c); !found {
+	if c.IsTest() && m.Offices[office].TestCodes == 0 {
+		return 0, ErrNoTest
+	}
+	if _, found := m.Offices[office].cohortOf(c); !found && !c.IsTest() {
 		return 0, fmt.Errorf("%w (%s has no such class)", ErrForeignCredential, c.office)
 	}
 	return office, nil

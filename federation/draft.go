@@ -38,6 +38,7 @@ type DraftOffice struct {
 	RollSize    int // without the reserve
 	Reserve     int
 	Paper       int
+	TestCodes   int
 	RollRoot    merkle.Hash
 	Register    uint64
 	Gateway     [32]byte
@@ -64,7 +65,7 @@ func (o DraftOffice) under(parent int) Office {
 	return Office{
 		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Doors: o.Doors, Officials: o.Officials, Exchange: o.Exchange,
 		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway,
-		Paper: uint64(o.Paper), Places: o.Places, Cohorts: o.Cohorts, JoinedRoots: o.JoinedRoots, Number: o.Number,
+		Paper: uint64(o.Paper), TestCodes: uint64(o.TestCodes), Places: o.Places, Cohorts: o.Cohorts, JoinedRoots: o.JoinedRoots, Number: o.Number,
 	}
 }
 
@@ -141,12 +142,16 @@ func (d *Draft) resolve() (*Manifest, error) {
 		if !found {
 			return nil, fmt.Errorf("referendum %s: its district %q is not among the offices", ref.ID, ref.District)
 		}
-		ref.Rule.Majority = cmp.Or(ref.Rule.Majority, MoreThanHalf)
-		m.Referenda = append(m.Referenda, Referendum{
-			ID: ref.ID, Question: ref.Question, District: district, Options: ref.Options,
-			Opens: ref.Opens, Closes: ref.Closes, Rule: ref.Rule, Language: ref.Language, Translations: ref.Translations,
-			PaperCloses: ref.PaperCloses, Franchise: ref.Franchise, Number: ref.Number, Level: ref.Level,
-		})
+		m.Referenda = append(m.Referenda, ref.in(district))
 	}
 	return m, nil
+}
+
+func (ref DraftReferendum) in(district int) Referendum {
+	ref.Rule.Majority = cmp.Or(ref.Rule.Majority, MoreThanHalf)
+	return Referendum{
+		ID: ref.ID, Question: ref.Question, District: district, Options: ref.Options,
+		Opens: ref.Opens, Closes: ref.Closes, Rule: ref.Rule, Language: ref.Language, Translations: ref.Translations,
+		PaperCloses: ref.PaperCloses, Franchise: ref.Franchise, Number: ref.Number, Level: ref.Level,
+	}
 }

@@ -211,7 +211,7 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 		return b
 	}
 	b = wire.AppendU32(appendRoots(b, o.JoinedRoots), int(o.Paper))
-	return wire.AppendList(wire.AppendList(b, o.Holders, wire.AppendU16), o.Cohorts, appendCohort)
+	return wire.AppendList(wire.AppendList(b, o.Holders, wire.AppendU16), o.listedCohorts(), appendCohort)
 }
 
 func (m *Manifest) readOffice(r *wire.Reader) Office {
@@ -255,7 +255,8 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 		return o
 	}
 	o.JoinedRoots, o.Paper = readRoots(r, 1+MaxPlaces), uint64(r.U32())
-	o.Holders, o.Cohorts = readIndexes(r, MaxHolders), wire.ReadList(r, MaxCohorts, readCohort)
+	o.Holders = readIndexes(r, MaxHolders)
+	o.takeCohorts(wire.ReadList(r, MaxCohorts+1, readCohort))
 	return o
 }
 

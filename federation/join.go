@@ -3,11 +3,25 @@ package federation
 import (
 	"fmt"
 	"slices"
+
+	"referendum/sig"
 )
 
 // JoinRolls returns the roll that an office's replicas hold, from those that were handed in for its box.
 // A roll without a label is taken to be that roll already. The caller checks the result with [Manifest.CheckRoll].
 func (m *Manifest) JoinRolls(office int, rolls ...*Roll) (*Roll, error) {
+	var testCodes []sig.PublicKey
+	for _, roll := range rolls {
+		testCodes = append(testCodes, roll.label.TestCodes...)
+	}
+	joined, err := m.joinResidents(office, rolls)
+	if err != nil || m.Offices[office].TestCodes == 0 || len(testCodes) == 0 {
+		return joined, err
+	}
+	return joined.WithTestCodes(testCodes)
+}
+
+func (m *Manifest) joinResidents(office int, rolls []*Roll) (*Roll, error) {
 	o := &m.Offices[office]
 	if len(rolls) == 1 && (rolls[0].label.Office == "" || len(o.Cohorts) == 0 && len(rolls[0].label.Classes) == 0) {
 		return rolls[0], nil

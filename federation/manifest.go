@@ -37,6 +37,7 @@ type Office struct {
 	Exchange   sig.ExchangeKey // a dealer seals to it what the office is to know as a holder
 	Keepers    []int           // the other offices that remember its log; see [Manifest.WitnessOffices]
 	Electorate uint64          // the residents on its roll, or the sum beneath; a question has its own [Manifest.Electorate]
+	TestCodes  uint64          // the same of the keys that can vote only in the manifest's test
 	Referenda  []int           // those it holds a log or slots for, ascending
 
 	// Only a municipal office has these.
@@ -51,11 +52,12 @@ type Office struct {
 	Places   []Place   // the others that share its ballot box
 	Cohorts  []Cohort
 	// JoinedRoots are those of the rolls that were joined into its own: first the one that it handed in,
-	// and then each place's. There are none without places or cohorts, or in manifests of versions 1 to 4.
+	// and then each place's. There are none without places, cohorts or test codes, or in manifests of versions 1 to 4.
 	JoinedRoots []merkle.Hash
 
 	byClass  []uint64 // the parts of Electorate
 	sections []Section
+	testLane Lanes
 }
 
 // A Place is a municipality that is counted with a neighbour. Its voters are on
@@ -98,8 +100,8 @@ func (o *Office) FullName() string {
 func (o *Office) Municipal() bool { return len(o.Children) == 0 }
 
 // RollSize is the number of keys on a municipal office's roll: those of the
-// electorate, followed by those of the reserve.
-func (o *Office) RollSize() uint64 { return o.Electorate + o.Reserve }
+// electorate, of the reserve, and of the test codes, in that order.
+func (o *Office) RollSize() uint64 { return o.Electorate + o.Reserve + o.TestCodes }
 
 // Majority is the number of replicas that speak for the office.
 func (o *Office) Majority() int { return len(o.Replicas)/2 + 1 }
@@ -125,7 +127,7 @@ type Referendum struct {
 	Franchise
 
 	Number string // the official one, for exports; may be empty
-	Level  string // one of [Levels], for exports; may be empty
+	Level  string // one of [Levels], for exports; may be empty. A test has [TestID]
 
 	Language     string // of Question and Options; may be empty if there is no translation
 	Translations []Wording

@@ -59,7 +59,7 @@ func (m *Manifest) mostPerVoter(o *Office) int64 {
 	const slipBytesPerSeat = 64 // a slip has 17 bytes for each seat and for 28 more
 	lanes, seats := int64(len(o.Referenda)), int64(m.Mixing.Largest)
 	verdict := entryBytes + seats*(seatBytes+lanes*slipBytesPerSeat)
-	lodgements := 2*lanes*entryBytes + 6*m.ballotBytes(o)
+	lodgements := 2*lanes*entryBytes + 6*m.ballotBytes(o.Referenda)
 	orderAndNotices := (1 + lanes) * entryBytes
 	return verdict + lodgements + orderAndNotices
 }
@@ -67,13 +67,13 @@ func (m *Manifest) mostPerVoter(o *Office) int64 {
 // mostForHolding is for an office whose voters all lodge, in batches of the floor. Each batch repeats the key set.
 func (m *Manifest) mostForHolding(o *Office) int64 {
 	voters := int64(o.RollSize())
-	batches, keySet := voters/int64(m.Mixing.Floor)+1, entryBytes+2*m.ballotBytes(o)
+	batches, keySet := voters/int64(m.Mixing.Floor)+1, entryBytes+2*m.ballotBytes(o.Referenda)
 	return int64(len(o.Referenda)) * (reportBytes + voters*recordBytes + batches*(entryBytes+keySet))
 }
 
-// ballotBytes is the size of one voter's encrypted ballots in all of an office's lanes.
-func (m *Manifest) ballotBytes(o *Office) (size int64) {
-	for _, referendum := range o.Referenda {
+// ballotBytes is the size of one voter's encrypted ballots in some referenda.
+func (m *Manifest) ballotBytes(referenda []int) (size int64) {
+	for _, referendum := range referenda {
 		choices := len(m.Referenda[referendum].Options) + 1 // and "no answer"
 		size += 32 * int64(2*choices+5)
 	}
@@ -86,11 +86,11 @@ func (m *Manifest) LogSize(office int) int64 {
 	const routine, perLodgement, perRecord = 1 << 20, 1536, 768
 	size := int64(routine)
 	if o := &m.Offices[office]; o.Municipal() {
-		size += int64(o.Electorate) * (int64(len(o.Referenda))*perLodgement + 3*m.ballotBytes(o))
+		size += int64(o.Electorate) * (int64(len(o.Questions()))*perLodgement + 3*m.ballotBytes(o.Questions()))
 	}
 	for _, other := range m.kept[office] {
 		if o := &m.Offices[other]; m.HoldsFor(office, other) {
-			size += int64(o.Electorate) * int64(len(o.Referenda)) * perRecord
+			size += int64(o.Electorate) * int64(len(o.Questions())) * perRecord
 		}
 	}
 	return size

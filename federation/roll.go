@@ -11,14 +11,15 @@ import (
 	"referendum/sig"
 )
 
-// A Roll is the public keys of one office's credentials: first the electorate's, then the reserve's.
-// Both are divided alike, by class in a roll that is handed in, and by [Section] in one that is published.
+// A Roll is the public keys of one office's credentials: first the electorate's, then the reserve's, and
+// last any test codes'. The first two are divided alike, by class in a roll that is handed in, and by [Section] in one that is published.
 // Each division is sorted, so a key's place says nothing else about whose it is. A Roll is immutable.
 type Roll struct {
 	label     Label
 	keys      []sig.PublicKey
 	size      Headcount
 	divisions []Headcount // at least one
+	testCodes int
 	tree      *merkle.Tree
 	// starts[b] is the rank of the first key in bucket b or later. A search of a
 	// whole large roll would miss the processor's cache at most of its steps.
@@ -72,6 +73,16 @@ func NewDividedRoll(label Label, divisions ...Division) (*Roll, error) {
 	return r.finish()
 }
 
+// WithTestCodes returns the roll that replicas hold in a vote with a test: this one, without its label, and then some more keys.
+func (r *Roll) WithTestCodes(keys []sig.PublicKey) (*Roll, error) {
+	with := &Roll{size: Headcount{Voters: r.size.Voters, Reserve: r.size.Reserve}, divisions: slices.Clone(r.divisions), testCodes: len(keys)}
+	with.keys = slices.Concat(r.keys[:r.firstTestCode()], keys)
+	slices.SortFunc(with.keys[with.firstTestCode():], compareKeys)
+	return with.finish()
+}
+
+func (r *Roll) firstTestCode() int { return r.size.Voters + r.size.Reserve }
+
 func (r *Roll) addDivision(voters, reserve int) {
 	count := Headcount{Voters: voters, Reserve: reserve}
 	r.divisions, r.size = append(r.divisions, count), r.size.plus(count)
@@ -100,9 +111,12 @@ func (r *Roll) finish() (*Roll, error) {
 		r.divisions[i].Paper = countPaper(d.Electorate)
 		r.size.Paper += r.divisions[i].Paper
 	}
+	if !rise(r.keys[r.firstTestCode():]) {
+		return nil, errors.New("a test code of the roll is repeated or out of order")
+	}
 	// A key that stood twice would be owed two tokens.
 	if !r.indexDistinct() {
-		return nil, errors.New("a key of the roll is repeated in its reserve, or in another class")
+		return nil, errors.New("a key of the roll is repeated in its reserve, in another class, or as a test code")
 	}
 	leaves := make([]merkle.Hash, len(r.keys))
 	merkle.Spread(len(leaves), func(from, to int) {
@@ -118,10 +132,12 @@ func (r *Roll) finish() (*Roll, error) {
 func (r *Roll) indexDistinct() bool {
 	if len(r.divisions) == 1 {
 		r.starts = bucketStarts(r.keys[:r.size.Voters])
-		return !slices.ContainsFunc(r.keys[r.size.Voters:], func(key sig.PublicKey) bool {
-			place, _ := r.Index(key)
-			return place < r.size.Voters
-		})
+		for place := r.size.Voters; place < len(r.keys); place++ {
+			if first, _ := r.Index(r.keys[place]); first != place {
+				return false
+			}
+		}
+		return true
 	}
 	r.starts, r.ranked = bucketStarts(r.keys), make([]uint32, len(r.keys))
 	next := slices.Clone(r.starts)
@@ -159,13 +175,16 @@ func (r *Roll) Label() Label { return r.label }
 // Divisions returns the size of each class or section, or else that of the whole roll.
 func (r *Roll) Divisions() []Headcount { return r.divisions }
 
-// Electorate returns the number of residents. The places from there on are the reserve's.
+// Electorate returns the number of residents, who have the first places.
 func (r *Roll) Electorate() int { return r.size.Voters }
 
 // Reserve returns the number of credentials that can replace cancelled ones.
 func (r *Roll) Reserve() int { return r.size.Reserve }
 
-// Len returns the number of keys, the reserve's included.
+// TestCodes returns the number of keys, at the last places, that can vote only in the test.
+func (r *Roll) TestCodes() int { return r.testCodes }
+
+// Len returns the number of keys, the reserve's and the test codes' included.
 func (r *Roll) Len() int { return len(r.keys) }
 
 // Root returns the hash that the manifest holds.
@@ -184,8 +203,11 @@ func (r *Roll) Index(key sig.PublicKey) (int, bool) {
 	if place, found := slices.BinarySearchFunc(r.keys[from:to], key, compareKeys); found {
 		return int(from) + place, true
 	}
-	place, found := slices.BinarySearchFunc(r.keys[r.size.Voters:], key, compareKeys)
-	return r.size.Voters + place, found
+	if place, found := slices.BinarySearchFunc(r.keys[r.size.Voters:r.firstTestCode()], key, compareKeys); found {
+		return r.size.Voters + place, true
+	}
+	place, found := slices.BinarySearchFunc(r.keys[r.firstTestCode():], key, compareKeys)
+	return r.firstTestCode() + place, found
 }
 
 func (r *Roll) indexAmong(places []uint32, key sig.PublicKey) (int, bool) {
@@ -207,7 +229,8 @@ func (m *Manifest) CheckRoll(office int, roll *Roll) error {
 		sections = []Section{{Headcount: o.headcount()}}
 	}
 	sameSize := func(s Section, division Headcount) bool { return s.Headcount == division }
-	if !o.Municipal() || !slices.EqualFunc(sections, roll.divisions, sameSize) || roll.Root() != o.RollRoot {
+	sameSizes := slices.EqualFunc(sections, roll.divisions, sameSize) && uint64(roll.testCodes) == o.TestCodes
+	if !o.Municipal() || !sameSizes || roll.Root() != o.RollRoot {
 		return fmt.Errorf("this is not the roll that the manifest holds for %s", o.ID)
 	}
 	return nil

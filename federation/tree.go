@@ -117,6 +117,7 @@ func (m *Manifest) descend(index int, inherited []int, depth int) (reached int, 
 		}
 		reached += beneath
 		office.Electorate += m.Offices[child].Electorate
+		office.TestCodes += m.Offices[child].TestCodes
 	}
 	m.sumClasses(office)
 	m.linkSections(index)

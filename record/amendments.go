@@ -97,8 +97,10 @@ func (a *Amendments) entitledBy(r rights, place int) bool {
 	if r.of(place) != asFrozen {
 		return r.of(place) == granted
 	}
-	return place < a.roll.Electorate() && a.asks(place) && !a.roll.OnPaper(place)
+	return !a.isSpare(place) && a.asks(place) && !a.roll.OnPaper(place)
 }
+
+func (a *Amendments) isSpare(place int) bool { return a.manifest.Offices[a.office].IsSpare(place) }
 
 // asks reports whether the referendum is put to the class and town that a place on the roll belongs to.
 func (a *Amendments) asks(place int) bool { return a.lanesAt(place)&a.lane != 0 }
@@ -152,6 +154,8 @@ func (a *Amendments) Check(o *Order) error {
 		return cannotAmend("it is addressed to %s", a.manifest.Offices[o.Office].ID)
 	case !o.Concerns(a.manifest, a.referendum):
 		return cannotAmend("it is of another referendum")
+	case a.manifest.IsTest(a.referendum) && o.Withdraw == nil:
+		return ErrNotAsked
 	case a.withdrawn:
 		return cannotAmend("the vote is withdrawn")
 	case a.closed && (o.Extend != nil || o.Withdraw != nil || !a.TakesLateOrders()):
@@ -216,7 +220,7 @@ func (a *Amendments) checkReplacement(lost int, replacement sig.PublicKey) error
 
 func (a *Amendments) checkSpare(what string, credential sig.PublicKey) error {
 	switch place, found := a.roll.Index(credential); {
-	case !found || place < a.roll.Electorate():
+	case !found || !a.isSpare(place):
 		return cannotAmend("the %s is not of the roll's reserve", what)
 	case a.rights.of(place) != asFrozen:
 		return cannotAmend("the %s has been issued already", what)

@@ -60,6 +60,9 @@ func newCertificate(m *federation.Manifest, c Certificate) (*Certificate, error)
 	if !TakesReturns(m) || c.Office != m.Referenda[c.Referendum].District {
 		return nil, malformed("only the district certifies a result, and only under a manifest of version %d or later", federation.LodgingVersion)
 	}
+	if m.IsTest(c.Referendum) {
+		return nil, malformed("the test has no result to certify")
+	}
 	body := appendFilings(fmt.Appendf(heading(m, certificateLabel, c.Referendum, c.Office), "seal %x\n", c.Seal[:]), c.Size, c.Root)
 	body = c.Count.appendText(fmt.Appendf(body, "unopened %d\n", c.Unopened))
 	body, err := appendAnyReason(fmt.Appendf(body, "outcome %s\n", c.Outcome), c.Reason)

@@ -46,7 +46,7 @@ func NewCut(
 	for _, member := range batch.Members {
 		place, _ := roll.Index(member.Credential)
 		c.places = append(c.places, place)
-		if place >= roll.Electorate() {
+		if lane.Manifest().Offices[c.Office].IsSpare(place) {
 			c.replacements = append(c.replacements, replacements[member.Credential])
 		}
 	}
@@ -83,7 +83,7 @@ func (c *Cut) checkRoll(m *federation.Manifest) error {
 		if office.LanesAt(c.places[i])&office.LanesOf(c.Referendum) == 0 {
 			return inconsistent("member %d has no vote in this referendum", i)
 		}
-		if uint64(c.places[i]) < office.Electorate {
+		if !office.IsSpare(c.places[i]) {
 			continue
 		}
 		if len(replacements) == 0 || !replacements[0].Issues(m, c.Office, credential) {

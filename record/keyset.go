@@ -8,6 +8,7 @@ import (
 
 	"referendum/elgamal"
 	"referendum/federation"
+	"referendum/internal/base/must"
 	"referendum/lodging"
 	"referendum/merkle"
 	"referendum/sig"
@@ -31,6 +32,7 @@ type KeySet struct {
 	deal     *deal
 	keys     []*elgamal.Key  // by lane
 	lanes    []*lodging.Lane // none under a manifest without lodging
+	testLane func() (*lodging.Lane, error)
 }
 
 // KeySetBody returns the body of the key set that adds an office's own parts to a deal.
@@ -71,7 +73,7 @@ func parseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo
 		return nil, err
 	}
 	k := &KeySet{manifest: m, signed: federation.Statement{Office: office, Body: body}, hash: sha256.Sum256(body), dealt: dealt, deal: d}
-	for lane, referendum := range m.Offices[office].Referenda {
+	for lane, referendum := range m.Offices[office].Questions() {
 		key, err := elgamal.NewKey(elgamal.Scope(m.Hash, office, referendum), Choices(m, referendum), own.parts[lane], d.parts[lane])
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", m.Referenda[referendum].ID, err)
@@ -83,11 +85,16 @@ func parseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo
 			return nil, err
 		}
 	}
+	if _, found := m.Test(); found {
+		if err := k.prepareTestLane(own.lodgingKey); err != nil {
+			return nil, err
+		}
+	}
 	return k, nil
 }
 
 func (k *KeySet) newLanes(own lodging.Key) (lanes []*lodging.Lane, _ error) {
-	for _, referendum := range k.manifest.Offices[k.Office()].Referenda {
+	for _, referendum := range k.manifest.Offices[k.Office()].Questions() {
 		keys := lodging.Keys{Set: k.hash, Ballots: k.Key(referendum), Office: own, Holders: k.deal.lodgingKey}
 		lane, err := lodging.NewLane(k.manifest, k.Office(), referendum, keys)
 		if err != nil {
@@ -148,7 +155,12 @@ func (k *KeySet) Deal() federation.Statement { return k.dealt }
 func (k *KeySet) Dealer() int { return k.deal.dealer }
 
 // Key returns the key for one of the office's referenda.
-func (k *KeySet) Key(referendum int) *elgamal.Key { return k.keys[k.lane(referendum)] }
+func (k *KeySet) Key(referendum int) *elgamal.Key {
+	if k.manifest.IsTest(referendum) {
+		return k.Lane(referendum).Keys().Ballots
+	}
+	return k.keys[k.lane(referendum)]
+}
 
 func (k *KeySet) lane(referendum int) int {
 	return slices.Index(k.manifest.Offices[k.Office()].Referenda, referendum)
@@ -163,6 +175,9 @@ func (k *KeySet) IsOwn(office federation.Secrets) bool {
 // Lane returns what lodging in a referendum needs. It is nil if the office does not
 // hold that referendum, and under a manifest without lodging.
 func (k *KeySet) Lane(referendum int) *lodging.Lane {
+	if k.manifest.IsTest(referendum) {
+		return must.Get(k.testLane())
+	}
 	if lane := k.lane(referendum); lane >= 0 && k.lanes != nil {
 		return k.lanes[lane]
 	}

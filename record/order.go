@@ -119,6 +119,9 @@ func NewExtension(m *federation.Manifest, office int, e Extension) (*Order, erro
 		return nil, err
 	}
 	referendum := &m.Referenda[e.Referendum]
+	if referendum.IsTest() {
+		return nil, malformed("the test cannot be extended, since it must be over before the vote opens")
+	}
 	e.Closes = e.Closes.UTC().Truncate(time.Second)
 	if by := e.Closes.Sub(referendum.Closes); by <= 0 || by > MaxExtension {
 		return nil, malformed("%s closes at %s by the manifest, and the new time must be later, by at most %d days",

@@ -50,7 +50,7 @@ func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 		r.Fill(p.vectorHash[:])
 		r.Fill(p.contents[:])
 		index := r.U32()
-		if voters = append(voters, merkle.Leaf{Index: index, Hash: merkle.LeafHash(p.credential[:])}); uint64(index) >= o.Electorate {
+		if voters = append(voters, merkle.Leaf{Index: index, Hash: merkle.LeafHash(p.credential[:])}); o.IsSpare(index) {
 			reserve[p.credential] = federation.ReadReplacement(r)
 		}
 		usurped |= p.lanes &^ o.LanesAt(index)

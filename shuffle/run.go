@@ -115,7 +115,7 @@ func (r *Run) mixRequest() []byte {
 	b = r.appendParts(wire.AppendBytes(b, r.roster.Encode()), func(b []byte, p *part) []byte {
 		index, _ := r.roll.Index(p.credential)
 		indexes = append(indexes, index)
-		if b = wire.AppendU32(appendBlocks(b, []sig.Digest{p.vectorHash, p.contents}), index); index >= r.roll.Electorate() {
+		if b = wire.AppendU32(appendBlocks(b, []sig.Digest{p.vectorHash, p.contents}), index); r.manifest.Offices[r.office].IsSpare(index) {
 			b = new(r.replacements[p.credential]).Append(b)
 		}
 		return append(b, p.deposit...)

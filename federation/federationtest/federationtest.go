@@ -36,6 +36,7 @@ type Spec struct {
 	// Rule mean Opens, Closes and federation.DefaultRule.
 	Referenda  []federation.DraftReferendum
 	Groups     []federation.Group
+	Test       Test
 	Replicas   int                               // of each office; default 3
 	Mixing     federation.Mixing                 // default federation.DefaultMixing
 	Zone       *time.Location                    // default none
@@ -134,6 +135,7 @@ func New(spec Spec) *Federation {
 		f.Draft.Referenda = append(f.Draft.Referenda, withDefaults(ref, spec.Offices[top].ID))
 	}
 	f.enrolCohorts(random)
+	f.addTest(spec.Test, spec.Offices[top].ID, random)
 	f.Frozen = must.Get(f.Draft.Freeze(f.Organiser))
 	f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
 	if spec.Version != 0 {

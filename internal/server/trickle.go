@@ -22,7 +22,7 @@ const (
 // would shrink, and then the leader would idle. Only followers do this, since the leader has the most work.
 func (s *server) trickles() bool {
 	t := s.turns
-	if len(t.manifest.Offices[t.self.Office].Referenda) < trickleLanes {
+	if len(t.manifest.Offices[t.self.Office].Questions()) < trickleLanes {
 		return false
 	}
 	return s.limits.load() < trickleLoad && !t.behindWith(0) && t.follows() && s.trickle.take(t.Now())

@@ -146,7 +146,7 @@ func (b *Batch) Join() *shuffle.Draft {
 func (b *Batch) replacements() map[sig.PublicKey]federation.Replacement {
 	f, proofs := b.Federation, map[sig.PublicKey]federation.Replacement{}
 	for _, voter := range b.Voters {
-		if roll := f.Rolls[b.Office]; voter >= roll.Electorate() {
+		if roll := f.Rolls[b.Office]; f.Manifest.Offices[b.Office].IsSpare(voter) {
 			c := record.Cancellation{Credential: sig.Random(b.rand), Cause: record.Lost, Replacement: roll.Key(voter)}
 			proofs[c.Replacement] = recordtest.Signed(f, must.Get(record.NewCancellation(f.Manifest, b.Office, c))).Replacement()
 		}

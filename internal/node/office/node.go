@@ -130,13 +130,13 @@ func (n *Node) office() *federation.Office { return &n.manifest.Offices[n.id.Off
 
 // finished reports whether the log so far gives the seals of all the office's referenda.
 func (n *Node) finished() bool {
-	if len(n.office().Referenda) == 0 { // it runs only for the sake of others
+	if len(n.office().Questions()) == 0 { // it runs only for the sake of others
 		return false
 	}
 	if n.parent == nil {
 		return n.keyring.Finished()
 	}
-	return !slices.ContainsFunc(n.office().Referenda, func(referendum int) bool { return len(n.parent.WaitsFor(referendum)) > 0 })
+	return !slices.ContainsFunc(n.office().Questions(), func(referendum int) bool { return len(n.parent.WaitsFor(referendum)) > 0 })
 }
 
 // clock returns the majority's time, or goes on from that as it was last known.

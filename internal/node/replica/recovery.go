@@ -339,7 +339,7 @@ func (r *Replica) isEarly() bool {
 }
 
 func (r *Replica) hasOpened(now time.Time) bool {
-	return slices.ContainsFunc(r.signer.Manifest().Referenda, func(referendum federation.Referendum) bool { return !now.Before(referendum.Opens) })
+	return slices.ContainsFunc(r.signer.Manifest().Questions(), func(referendum federation.Referendum) bool { return !now.Before(referendum.Opens) })
 }
 
 // adopt takes the highest term and starts to copy the most advanced log.

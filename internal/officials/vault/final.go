@@ -55,7 +55,7 @@ func CheckFinal(ctx context.Context, archive audit.Source, office int, abandoned
 // concerning returns the referenda of an office, and of those whose keeper it is.
 func concerning(m *federation.Manifest, office int) (referenda []int) {
 	for _, other := range append(m.Witnessed(federation.ReplicaID{Office: office}), office) {
-		referenda = append(referenda, m.Offices[other].Referenda...)
+		referenda = append(referenda, m.Offices[other].Questions()...)
 	}
 	slices.Sort(referenda)
 	return slices.Compact(referenda)

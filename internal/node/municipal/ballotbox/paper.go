@@ -80,12 +80,12 @@ func (b *Box) paperOpenAt(now time.Time) (open federation.Lanes) {
 			open |= federation.Lane(lane)
 		}
 	}
-	return open
+	return open & b.own().QuestionLanes()
 }
 
 // lastClosingBy keeps the time at which a resident came out of the log.
 func (b *Box) lastClosingBy(now time.Time) (last time.Time) {
-	for lane := range b.own().Lanes().All() {
+	for lane := range b.own().QuestionLanes().All() {
 		if closes := b.PaperCloses(lane); !closes.After(now) && closes.After(last) {
 			last = closes
 		}

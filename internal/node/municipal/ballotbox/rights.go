@@ -43,9 +43,9 @@ func (b *Box) lanesWhere(voter int, holds func(*record.Amendments, int) bool) (l
 	return lanes
 }
 
-// HandedOut reports whether a place is some resident's: it is of the electorate, or an order has issued it.
+// HandedOut reports whether a place is somebody's: it is not of the reserve, or an order has issued it.
 func (b *Box) HandedOut(voter int) bool {
-	return voter < b.roll.Electorate() || b.amendments.issued[voter] != nil
+	return !b.own().IsSpare(voter) || b.amendments.issued[voter] != nil
 }
 
 // Electorate returns the number of places that are entitled in a lane.
@@ -82,7 +82,7 @@ func (b *Box) Departure(voter int) *record.Departure {
 	if order == nil || order.Cancel.Cause != record.Moved {
 		return nil
 	}
-	used := slices.Concat(b.own().ReferendaOf(b.own().Lanes()&^order.Dispatch.Open), b.usedElsewhere(voter))
+	used := slices.Concat(b.own().ReferendaOf(b.own().QuestionLanes()&^order.Dispatch.Open), b.usedElsewhere(voter))
 	slices.Sort(used)
 	return &record.Departure{From: b.office, To: order.Cancel.To, Credential: order.Cancel.Credential, Used: slices.Compact(used)}
 }
