@@ -30,6 +30,7 @@ type DraftOffice struct {
 	ID, Name  string
 	Number    string
 	Parent    string // an id; empty at the top
+	Operator  string // decides its roles, as [Operators] says, and is no part of the manifest
 	Replicas  []Replica
 	Officials []sig.PublicKey // an office with children needs OfficialsQuorum
 	Exchange  sig.ExchangeKey // that of [Secrets.Exchange]
@@ -93,8 +94,9 @@ func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
 		return nil, err
 	}
 	m.Zone = zoneAround(d.Zone, m.Referenda) // whose times are now known to be in range
-	m.chooseKeepers()
-	assignRelays(m.Offices)
+	if err := m.chooseRoles(operatorsOf(d.Offices)); err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(m.Zone.check(), m.checkRelays()); err != nil {
 		return nil, err
 	}

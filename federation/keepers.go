@@ -63,16 +63,20 @@ func (m *Manifest) implyKeepers() {
 
 // A placement is a choice of keepers in the making.
 type placement struct {
-	offices []Office
-	hosts   [][]int  // of each office's replicas, by number
-	carried []uint64 // the voters that each office has been chosen for
-	chosen  []int    // how often each has been
+	offices   []Office
+	operators Operators
+	hosts     [][]int  // of each office's replicas, by number
+	carried   []uint64 // the voters that each office has been chosen for
+	chosen    []int    // how often each has been
 }
 
-// chooseKeepers departs from the evenly spaced offices where one of them shares a host or is too small.
+// chooseKeepers departs from the evenly spaced offices where one of them shares an operator or a host, or is too small.
 // The result depends on the offices alone, so the same draft always freezes to the same manifest.
-func (m *Manifest) chooseKeepers() {
-	p := placement{offices: m.Offices, hosts: numberHosts(m.Offices), carried: make([]uint64, len(m.Offices)), chosen: make([]int, len(m.Offices))}
+func (m *Manifest) chooseKeepers(operators Operators) {
+	p := placement{
+		offices: m.Offices, operators: operators, hosts: numberHosts(m.Offices),
+		carried: make([]uint64, len(m.Offices)), chosen: make([]int, len(m.Offices)),
+	}
 	// Small offices go by spacing alone, so their load is known beforehand. Few can carry the largest, so those come next.
 	var small []int
 	for office := range m.Offices {
@@ -95,14 +99,26 @@ func (m *Manifest) chooseKeepers() {
 
 // A drawback is what speaks against a keeper, with the gravest first. The zero value is nothing.
 type drawback struct {
-	hosts  int     // 2 if it shares a host with the office, or else 1 if with another of its keepers
-	strain float64 // how far it would be past what it carries easily
-	near   int     // 1 if it has the parent of the office or of another keeper
-	keeps  int     // the offices that its failure would strike already
+	operator overlap
+	hosts    int     // 2 if it shares a host with the office, or else 1 if with another of its keepers
+	strain   float64 // how far it would be past what it carries easily
+	near     int     // 1 if it has the parent of the office or of another keeper
+	keeps    int     // the offices that its failure would strike already
 }
 
+// An overlap is what else a keeper's operator runs. A higher one is worse, and [Manifest.CheckOperators] refuses the last two.
+type overlap int
+
+const (
+	runsNothingElse overlap = iota
+	runsAnotherKeeper
+	runsTheOfficeKept
+	runsAllKeepers
+	runsTheTownHeld
+)
+
 func (d drawback) less(other drawback) bool {
-	return cmp.Or(d.hosts-other.hosts, cmp.Compare(d.strain, other.strain), d.near-other.near, d.keeps-other.keeps) < 0
+	return cmp.Or(int(d.operator-other.operator), d.hosts-other.hosts, cmp.Compare(d.strain, other.strain), d.near-other.near, d.keeps-other.keeps) < 0
 }
 
 // best returns the office's next keeper: of those with the least drawback, the first from the spaced one on.
@@ -113,7 +129,7 @@ func (p *placement) best(office int, chosen []int, spaced int) int {
 		if other == office || slices.Contains(chosen, other) {
 			continue
 		}
-		d := drawback{hosts: p.sharedHosts(office, chosen, other), strain: p.strain(office, other)}
+		d := drawback{operator: p.overlap(office, chosen, other), hosts: p.sharedHosts(office, chosen, other), strain: p.strain(office, other)}
 		if other != spaced { // the spaced ones lie far apart, and are spread evenly
 			isSibling := func(i int) bool { return p.offices[i].Parent == p.offices[other].Parent }
 			d.near = oneIf(isSibling(office) || slices.ContainsFunc(chosen, isSibling))
@@ -127,6 +143,28 @@ func (p *placement) best(office int, chosen []int, spaced int) int {
 		}
 	}
 	return best
+}
+
+func (p *placement) overlap(office int, chosen []int, keeper int) overlap {
+	if p.operators[keeper] == "" {
+		return runsNothingElse
+	}
+	o := &p.offices[office]
+	keepers := append([]int{keeper}, chosen...)
+	if o.Parent >= 0 && !slices.Contains(keepers, o.Parent) {
+		keepers = append(keepers, o.Parent)
+	}
+	switch own, isLast := p.operators.same(office, keeper), len(chosen) == MaxHolders-1; {
+	case own && o.Municipal():
+		return runsTheTownHeld
+	case isLast && p.operators.allSame(keepers):
+		return runsAllKeepers
+	case own:
+		return runsTheOfficeKept
+	case slices.ContainsFunc(keepers[1:], func(other int) bool { return p.operators.same(other, keeper) }):
+		return runsAnotherKeeper
+	}
+	return runsNothingElse
 }
 
 func (p *placement) sharedHosts(office int, chosen []int, keeper int) int {

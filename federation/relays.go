@@ -19,7 +19,7 @@ type candidate struct {
 
 // assignRelays gives every municipal office its relays. The result depends on
 // the offices alone, so the same draft always freezes to the same manifest.
-func assignRelays(offices []Office) {
+func assignRelays(offices []Office, operators Operators) {
 	municipal := largestFirst(offices)
 	var candidates []candidate
 	hosts := numberHosts(offices)
@@ -36,13 +36,13 @@ func assignRelays(offices []Office) {
 	fromOffice := make([]int, len(offices))
 	for _, i := range municipal {
 		clear(fromOffice)
-		chooseRelays(&offices[i], i, candidates, fromOffice)
+		chooseRelays(&offices[i], i, candidates, fromOffice, operators)
 	}
 }
 
 // chooseRelays picks one office's relays, counting in fromOffice how many come
-// from each other office.
-func chooseRelays(office *Office, self int, candidates []candidate, fromOffice []int) {
+// from each other office. It takes none that the office's own operator runs.
+func chooseRelays(office *Office, self int, candidates []candidate, fromOffice []int, operators Operators) {
 	var withNumber [MaxReplicas]int
 	var own []int
 	for _, c := range candidates {
@@ -78,7 +78,7 @@ func chooseRelays(office *Office, self int, candidates []candidate, fromOffice [
 		}
 	}
 	for range min(max((office.Electorate+votersPerRelay-1)/votersPerRelay, MinRelays), MaxRelays-1) {
-		takeBest(func(host int) bool { return host != self })
+		takeBest(func(host int) bool { return !operators.same(host, self) })
 	}
 	// Every office can lose a replica and go on. Only with two relays in one office
 	// is one of them sure to be left when that happens everywhere at once.

@@ -32,6 +32,7 @@ type entry struct {
 	ID        string          `json:"id"`
 	Name      string          `json:"name"`
 	Parent    string          `json:"parent,omitempty"`
+	Operator  string          `json:"operator,omitempty"`
 	Replicas  []entryReplica  `json:"replicas,omitempty"`
 	Doors     []entryReplica  `json:"doors,omitempty"`
 	Officials []sig.PublicKey `json:"officials,omitempty"`
@@ -51,7 +52,7 @@ type entryReplica struct {
 func encodeEntry(o federation.DraftOffice) ([]byte, error) {
 	e := entry{
 		Version: entryVersion, ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials, Exchange: o.Exchange,
-		Voters: o.RollSize, Reserve: o.Reserve, RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway,
+		Voters: o.RollSize, Reserve: o.Reserve, RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway, Operator: o.Operator,
 	}
 	for _, replica := range o.Replicas {
 		e.Replicas = append(e.Replicas, entryReplica(replica))
@@ -88,7 +89,7 @@ func parseEntry(file []byte) (federation.DraftOffice, error) {
 	}
 	o := federation.DraftOffice{
 		ID: e.ID, Name: e.Name, Parent: e.Parent, Officials: e.Officials, Exchange: e.Exchange,
-		RollSize: e.Voters, Reserve: e.Reserve, RollRoot: e.RollRoot, Register: e.Register, Gateway: e.Gateway,
+		RollSize: e.Voters, Reserve: e.Reserve, RollRoot: e.RollRoot, Register: e.Register, Gateway: e.Gateway, Operator: e.Operator,
 	}
 	for _, replica := range e.Replicas {
 		o.Replicas = append(o.Replicas, federation.Replica(replica))
@@ -174,6 +175,7 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 		frozen.Name, frozen.RollSize, frozen.Reserve, frozen.RollRoot = own.Name, own.Voters, sent.Reserve, sent.RollRoot
 		frozen.Paper, frozen.Register = sent.Paper, sent.Register
 	}
+	frozen.Operator = sent.Operator // which no manifest holds
 	if frozen.Parent = ""; o.Parent >= 0 {
 		frozen.Parent = m.Offices[o.Parent].ID
 	}

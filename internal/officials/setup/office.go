@@ -18,6 +18,7 @@ type Office struct {
 	ID, Name  string
 	Parent    string   // empty at the top
 	Addresses []string // one for each replica; none for a place that a neighbour is to count
+	Operator  string   // who runs its machines, if not the office itself
 
 	TakesVotes bool
 	Roll       *federation.Roll // for its first vote, unless it hands that in by itself; implies TakesVotes
@@ -127,7 +128,7 @@ func ReadOffice(dir string) (sent federation.DraftOffice, secrets []federation.S
 }
 
 func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
-	draft := federation.DraftOffice{ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials}
+	draft := federation.DraftOffice{ID: o.ID, Name: o.Name, Parent: o.Parent, Operator: o.Operator, Officials: o.Officials}
 	if o.Roll != nil {
 		setRoll(&draft, o.Roll)
 	}

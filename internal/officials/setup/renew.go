@@ -24,7 +24,7 @@ func Renew(oldDir, dir string) (OfficeFiles, error) {
 	if err != nil {
 		return OfficeFiles{}, err
 	}
-	draft := federation.DraftOffice{ID: old.ID, Name: old.Name, Parent: old.Parent, Replicas: old.Replicas, Doors: old.Doors, Officials: old.Officials}
+	draft := federation.DraftOffice{ID: old.ID, Name: old.Name, Parent: old.Parent, Operator: old.Operator, Replicas: old.Replicas, Doors: old.Doors, Officials: old.Officials}
 	drawVoteSecrets(&draft, takesVotes(old), secrets[:len(old.Replicas)])
 	return writeOffice(dir, draft, secrets, served)
 }

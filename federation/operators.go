@@ -1,0 +1,84 @@
+package federation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// mostFaults is how many faults of a layout an error names.
+const mostFaults = 20
+
+// Operators says who runs the machines of each office, by its index. An operator can read every secret on its
+// machines, and can lose them all at once. An office with an empty name runs its own.
+type Operators []string
+
+func operatorsOf(offices []DraftOffice) Operators {
+	operators := make(Operators, len(offices))
+	for i := range offices {
+		operators[i] = offices[i].Operator
+	}
+	return operators
+}
+
+// same reports whether two offices are in the same hands.
+func (o Operators) same(a, b int) bool { return a == b || o[a] != "" && o[a] == o[b] }
+
+// allSame reports whether there are several offices, and all in the same hands.
+func (o Operators) allSame(offices []int) bool {
+	return len(offices) > 1 && !slices.ContainsFunc(offices, func(other int) bool { return !o.same(offices[0], other) })
+}
+
+// chooseRoles gives each office its keepers, holders and relays.
+func (m *Manifest) chooseRoles(operators Operators) error {
+	m.chooseKeepers(operators)
+	assignRelays(m.Offices, operators)
+	return m.CheckOperators(operators)
+}
+
+// CheckLayout returns an error if no manifest could be frozen for offices with these ids, parents and operators.
+func CheckLayout(offices []DraftOffice) error {
+	m, err := (&Draft{Offices: offices}).resolve()
+	if err != nil {
+		return err
+	}
+	if err := m.linkChildren(); err != nil {
+		return err
+	}
+	for i := range m.Offices {
+		m.Offices[i].Replicas = make([]Replica, MinRelays) // whose number and addresses have no bearing on it
+	}
+	return m.chooseRoles(operatorsOf(offices))
+}
+
+// CheckOperators returns an error if one operator has an office together with a relay or a holder
+// of it, and so both sides of a secret, or has all the keepers of an office.
+func (m *Manifest) CheckOperators(operators Operators) error {
+	var faults []error
+	for office := range m.Offices {
+		faults = append(faults, m.operatorFaults(office, operators)...)
+	}
+	if more := len(faults) - mostFaults; more > 0 {
+		faults = append(faults[:mostFaults], fmt.Errorf("and %d more", more))
+	}
+	return errors.Join(faults...)
+}
+
+func (m *Manifest) operatorFaults(office int, operators Operators) (faults []error) {
+	o, operator := &m.Offices[office], operators[office]
+	if i := slices.IndexFunc(o.Relays, func(relay ReplicaID) bool { return operators.same(office, relay.Office) }); i >= 0 {
+		faults = append(faults, fmt.Errorf("%q would run both %s and its relay %s, and could tell whose each ballot is", operator, o.ID, m.ReplicaName(o.Relays[i])))
+	}
+	if o.Municipal() && operator != "" && len(o.Relays) < MinRelays {
+		faults = append(faults, fmt.Errorf("%q would run both %s and its relays, since no other operator runs a town", operator, o.ID))
+	}
+	if i := slices.IndexFunc(o.Holders, func(holder int) bool { return operators.same(office, holder) }); i >= 0 {
+		faults = append(faults, fmt.Errorf("%q would run both %s and its holder %s, and could decrypt its ballots: it needs %d holders with other operators",
+			operator, o.ID, m.Offices[o.Holders[i]].ID, len(o.Holders)))
+	}
+	if operators.allSame(o.Keepers) {
+		faults = append(faults, fmt.Errorf("%q would run all the keepers of %s, and could stop it: add an operator, or give the office and its parent the same one",
+			operators[o.Keepers[0]], o.ID))
+	}
+	return faults
+}

@@ -1,0 +1,68 @@
+package federation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// layout reads offices written as "id parent operator", with a dash for none.
+func layout(offices ...string) (drafts []DraftOffice) {
+	for _, office := range offices {
+		f := strings.Split(strings.ReplaceAll(office, "-", ""), " ")
+		drafts = append(drafts, DraftOffice{ID: f[0], Parent: f[1], Operator: f[2]})
+	}
+	return drafts
+}
+
+func TestALayoutInTooFewHandsIsRefused(t *testing.T) {
+	for want, offices := range map[string][]DraftOffice{
+		`"a" would run both N and its relays`: layout("LV - b", "N LV a", "S LV a", "E LV a", "W LV a"),
+		`"a" would run both N and its holder`: layout("LV - b", "N LV a", "S LV a", "E LV a", "W LV c"),
+		`"b" would run all the keepers of N`:  layout("LV - b", "N LV a", "S LV b", "E LV b", "W LV b"),
+	} {
+		if err := CheckLayout(offices); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %s, got %v", want, err)
+		}
+	}
+	if err := CheckLayout(layout("LV - -", "N LV -", "S LV -")); err != nil {
+		t.Errorf("offices that run their own machines: %v", err)
+	}
+}
+
+// The choice is greedy, so it is held against what would be possible at all.
+func TestALayoutIsRefusedOnlyIfNoChoiceOfRolesWouldDo(t *testing.T) {
+	t.Parallel()
+	random, verdicts := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
+	for range 500 {
+		names := []string{"a", "b", "c", "d"}[:2+random.IntN(3)]
+		operator := func() string { return names[random.IntN(len(names))] }
+		offices := layout("LV - "+operator(), "P0 LV "+operator(), "P1 LV "+operator())
+		for town := range 4 + random.IntN(12) {
+			offices = append(offices, DraftOffice{ID: fmt.Sprint("M", town), Parent: fmt.Sprint("P", town%2), Operator: operator(), RollSize: 1 << random.IntN(21)})
+		}
+		err, possible := CheckLayout(offices), !slices.ContainsFunc(offices, func(o DraftOffice) bool { return !canHaveRoles(offices, o) })
+		if verdicts[possible]++; (err == nil) != possible {
+			t.Fatalf("possible: %v, but got %v for %+v", possible, err, offices)
+		}
+	}
+	if verdicts[true] < 50 || verdicts[false] < 50 {
+		t.Errorf("the layouts are too alike: %v", verdicts)
+	}
+}
+
+func canHaveRoles(offices []DraftOffice, o DraftOffice) bool {
+	isTown := func(o DraftOffice) bool { return o.ID[0] == 'M' }
+	strangers, towns, keepers := 0, 0, map[string]bool{}
+	for _, other := range offices {
+		if other.Operator != o.Operator {
+			strangers, towns = strangers+1, towns+oneIf(isTown(other))
+		}
+		if other.Operator != o.Operator || other.ID == o.Parent || !isTown(o) && other.ID != o.ID {
+			keepers[other.Operator] = true
+		}
+	}
+	return len(keepers) > 1 && (!isTown(o) || strangers >= MaxHolders && towns > 0)
+}
