@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"referendum/api"
@@ -55,9 +56,15 @@ func (r *run) readVerdicts(ctx context.Context, offices []int, logs *check.Logs)
 		if !r.Manifest.Offices[office].Municipal() {
 			continue
 		}
-		_ = r.client.Read(ctx, office, func(replica api.Reader) error {
+		// A replica that lags has only the first of them, so the longest list counts.
+		var mu sync.Mutex
+		longest := -1
+		r.client.ReadEach(ctx, office, func(replica api.Reader) error {
 			verdicts, err := replica.Verdicts()
-			if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && len(verdicts) > longest {
+				longest = len(verdicts)
 				logs.AddVerdicts(office, verdicts)
 			}
 			return err

@@ -22,6 +22,7 @@ type batch struct {
 	voters    []*voter // by position, with those who have left it
 	seated    int      // how many have not
 	collected bool     // the run needs nothing more from them
+	accused   []int    // the positions that its verdict names, if that gets into the log
 	began     time.Duration
 	abandoned bool // it is to end void
 	ended     bool // its entry is on its way to the log
@@ -121,9 +122,7 @@ func (l *Line) end(b *batch, e run.Ended) {
 		v.offer, v.rerun = e.Next[v.position], e.Void
 		l.noteEnd(v, e)
 	}
-	for _, v := range b.at(e.Blamed) {
-		l.dismiss(v, protocol.Refusal{Code: protocol.Blamed})
-	}
+	b.accused = e.Blamed
 	for _, v := range b.at(e.Restarted) {
 		l.noteEnd(v, e)
 	}
@@ -178,6 +177,7 @@ func (l *Line) Applied(id shuffle.RunID) {
 	if b == nil || !b.ended {
 		return
 	}
+	l.dismissCheats(b)
 	for _, v := range b.voters {
 		switch {
 		case v.batch != b:
@@ -190,4 +190,18 @@ func (l *Line) Applied(id shuffle.RunID) {
 	delete(l.byID, id)
 	l.batches = slices.DeleteFunc(l.batches, func(other *batch) bool { return other == b })
 	l.tell(id, true)
+}
+
+// dismissCheats refuses those whom the log has blamed for a run. That word is final, so it must not come sooner:
+// a failover can lose the verdict, and the hard stop can put a plain void in its place.
+func (l *Line) dismissCheats(b *batch) {
+	var unproven []*voter
+	for _, v := range b.at(b.accused) {
+		if l.Box.Cheated(v.index) {
+			l.dismiss(v, protocol.Refusal{Code: protocol.Blamed})
+		} else {
+			unproven = append(unproven, v)
+		}
+	}
+	l.restart(unproven)
 }
