@@ -104,6 +104,8 @@ type ReferendumStatus struct {
 	Closes time.Time `json:"closes,omitzero"`
 	// Extended has, by the id of a child, the latest closing time at or beneath it, if that is an extension.
 	Extended map[string]time.Time `json:"extended,omitempty"`
+	// Test says that this is the test before the vote, and none of its questions.
+	Test bool `json:"test,omitempty"`
 	// Withdrawn says that a municipal office takes no more ballots, since officials have withdrawn the vote.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// Pool is set at a municipal office of a vote with lodging.

@@ -19,7 +19,8 @@ type Source = api.Source
 
 // Options narrow an audit, and watch it. The zero value audits everything.
 type Options struct {
-	// Referenda lists those to audit. Nil means all.
+	// Referenda lists those to audit. Nil means all. A test adds only findings and notes to
+	// the report, and none of the functions below is called for it; see [RunTest].
 	Referenda []int
 	// Offices selects those to audit. Nil means all. Each office is checked
 	// against its own data and its parent's seal, so audits of shares that
@@ -65,5 +66,9 @@ type auditor struct{ *walker }
 // that of ctx.
 func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 	w := &walker{source: source, manifest: source.Manifest(), options: options}
-	return w.run(ctx, auditor{w})
+	report, err := w.run(ctx, auditor{w})
+	if err != nil {
+		return nil, err
+	}
+	return report, w.addTest(ctx, w.recountTest)
 }

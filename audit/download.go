@@ -33,7 +33,14 @@ func Download(ctx context.Context, from Source, dir string, options Options) (*R
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	w := &walker{source: &mirror{Archive: archive, from: from, abort: abort}, manifest: archive.manifest, options: options}
-	return w.run(ctx, copier{w})
+	report, err := w.run(ctx, copier{w})
+	if err != nil {
+		return nil, err
+	}
+	return report, w.addTest(ctx, func(ctx context.Context) (*Report, error) {
+		ofTest := testWalker(w.source, options)
+		return ofTest.run(ctx, copier{ofTest})
+	})
 }
 
 // prepare opens or creates the archive of a source's vote.

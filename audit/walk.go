@@ -28,6 +28,7 @@ type walker struct {
 	source   Source
 	manifest *federation.Manifest
 	options  Options
+	ofTest   bool // it goes through the test, and otherwise through the questions
 
 	seals map[place]fetchedSeal // does not change after fetchSeals
 	bytes atomic.Int64
@@ -84,10 +85,7 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 	slices.SortFunc(r.Seals, func(x, y *record.SignedSeal) int {
 		return cmp.Or(x.Referendum-y.Referendum, x.Office-y.Office)
 	})
-	slices.SortFunc(r.Findings, func(x, y Finding) int {
-		return cmp.Or(cmp.Compare(x.Kind, y.Kind), cmp.Compare(x.String(), y.String()))
-	})
-	r.Findings = slices.CompactFunc(r.Findings, func(x, y Finding) bool { return x.String() == y.String() })
+	r.sortFindings()
 	r.Notes = slices.Compact(slices.Sorted(slices.Values(r.Notes)))
 	slices.SortFunc(r.Changes, func(x, y Changes) int {
 		return cmp.Or(cmp.Compare(x.Referendum, y.Referendum), cmp.Compare(x.Office, y.Office))
@@ -96,13 +94,21 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 	return r, nil
 }
 
+func (r *Report) sortFindings() {
+	slices.SortFunc(r.Findings, func(x, y Finding) int {
+		return cmp.Or(cmp.Compare(x.Kind, y.Kind), cmp.Compare(x.String(), y.String()))
+	})
+	r.Findings = slices.CompactFunc(r.Findings, func(x, y Finding) bool { return x.String() == y.String() })
+}
+
 func (w *walker) selected(office int) bool {
 	return w.options.Offices == nil || w.options.Offices(office)
 }
 
 func (w *walker) referendaOf(office int) []int {
 	return slices.DeleteFunc(slices.Clone(w.manifest.Offices[office].Referenda), func(referendum int) bool {
-		return w.options.Referenda != nil && !slices.Contains(w.options.Referenda, referendum)
+		unwanted := w.options.Referenda != nil && !slices.Contains(w.options.Referenda, referendum)
+		return unwanted || w.manifest.IsTest(referendum) != w.ofTest
 	})
 }
 

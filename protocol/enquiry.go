@@ -62,7 +62,7 @@ func (b *Briefing) Frame() []byte {
 func KeyTrips(m *federation.Manifest, office int) (trips int) {
 	const packet, besideParts = 1208, 2000 // the latter is for signatures, the rest of the frame and the HTTP answer
 	left := besideParts
-	for _, referendum := range m.Offices[office].Referenda {
+	for _, referendum := range m.Offices[office].Questions() {
 		left += 2 * elgamal.PartSize(record.Choices(m, referendum)) // the office's and the holders'
 	}
 	for window := 10 * packet; left > window; window *= 2 {

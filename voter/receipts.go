@@ -59,6 +59,9 @@ func EncodeEvidence(m *federation.Manifest, receipts []*record.Receipt) (file []
 
 func appendReceipt(file []byte, m *federation.Manifest, receipt *record.Receipt) []byte {
 	block := pem.Block{Type: receiptBlock, Headers: map[string]string{manifestHeader: m.Fingerprint()}, Bytes: receipt.Encode()}
+	if m.IsTest(receipt.Cast.Referendum) {
+		block.Headers["Note"] = m.Referenda[receipt.Cast.Referendum].Question
+	}
 	return append(file, pem.EncodeToMemory(&block)...)
 }
 

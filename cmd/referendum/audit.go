@@ -121,7 +121,7 @@ func (s *auditScope) options(m *federation.Manifest, stage string, bar *progress
 		options.Insist = func(office int) bool { return office == top }
 	}
 	for _, id := range s.Referendum {
-		referendum, err := findReferendum(m, id)
+		referendum, err := findReferendumOrTest(m, id)
 		if err != nil {
 			return options, err
 		}

@@ -189,7 +189,7 @@ func (c *cancelCmd) ground(d *desk) (g clerk.Ground, err error) {
 func findLanes(m *federation.Manifest, index int, ids []string) (federation.Lanes, error) {
 	office := &m.Offices[index]
 	if ids == nil {
-		return office.Lanes(), nil
+		return office.QuestionLanes(), nil
 	}
 	referenda, err := readEach(ids, func(id string) (int, error) {
 		referendum, err := findReferendum(m, id)

@@ -70,7 +70,8 @@ func (c *lettersPrintCmd) Run(ctx context.Context) error {
 	}
 	// Nearly all that stays in memory is the roll, which has no pointers. So collecting often costs little.
 	defer debug.SetGCPercent(debug.SetGCPercent(30))
-	printed, err := mailing.Print(ctx, template, letters.Codes{Dir: c.Voters, Roll: own, Address: c.Address}, c.Out)
+	codes := letters.Codes{Dir: c.Voters, Roll: own, Address: c.Address}
+	printed, err := mailing.Print(ctx, template, codes, c.Out)
 	if err != nil {
 		return err
 	}
@@ -78,6 +79,12 @@ func (c *lettersPrintCmd) Run(ctx context.Context) error {
 		"Print its files from a browser, and then delete it, %s and %s.\n", c.Out, printed.Voters, printed.Spares, residents.LettersName, residents.ReserveName)
 	if printed.LeftOut > 0 {
 		fmt.Fprintf(stdout, "Codes that get no letter, since no question is put to their class: %d.\n", printed.LeftOut)
+	}
+	switch count, err := mailing.PrintTest(codes, c.Out); {
+	case err != nil: // which must not keep the residents' letters back
+		warn([]string{"no test letters were written: " + err.Error()})
+	case count > 0:
+		fmt.Fprintf(stdout, "%s has %d test letters. They are for your own testers, so do not post them.\n", filepath.Join(c.Out, letters.TestFile), count)
 	}
 	return nil
 }

@@ -48,6 +48,7 @@ type commands struct {
 	Secrets       secretsCmd       `cmd:"" group:"officials" help:"Back up, renew or destroy an office's secrets for one vote."`
 	Serve         serveCmd         `cmd:"" group:"officials" help:"Run one replica."`
 	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
+	Test          testCmd          `cmd:"" group:"officials" help:"Try the vote before it opens, with ballots that count nowhere."`
 	Monitor       monitorCmd       `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`
 	Rebuild       rebuildCmd       `cmd:"" group:"officials" help:"Make a lost office's replicas anew, from its locked backup."`
 	LeaveOut      leaveOutCmd      `cmd:"" group:"officials" help:"Let an office go on without a keeper that is gone for good."`

@@ -187,6 +187,7 @@ func printManifest(m *federation.Manifest) {
 	if m.Version >= federation.LodgingVersion {
 		fmt.Fprintf(stdout, "Paper:       no count of fewer than %d ballots is published\n", m.PaperFloor)
 	}
+	printTest(m)
 	for _, office := range m.Offices {
 		if !office.Municipal() {
 			fmt.Fprintf(stdout, "Under %s: %s\n", office.ID, strings.Join(idsOf(m, office.Children), ", "))
@@ -197,7 +198,7 @@ func printManifest(m *federation.Manifest) {
 			fmt.Fprintf(stdout, "Shared box:  %s (%s), %d voters, is counted with %s (%s)\n", place.Name, place.ID, place.Voters, office.Name, office.ID)
 		}
 	}
-	for referendum := range m.Referenda {
+	for referendum := range m.Questions() {
 		printQuestion(m, referendum)
 	}
 }

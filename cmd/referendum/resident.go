@@ -93,7 +93,7 @@ func (c *votedCmd) Run(ctx context.Context) error {
 func (c *votedCmd) print(d *desk, row clerk.Row, standing clerk.Standing) error {
 	fmt.Fprintf(stdout, "Resident %v, of %s\n", row, c.Office)
 	m := d.client.Manifest()
-	for _, referendum := range m.Offices[d.office].Referenda {
+	for _, referendum := range m.Offices[d.office].Questions() {
 		switch id := m.Referenda[referendum].ID; {
 		case slices.Contains(standing.Voted, id):
 			fmt.Fprintf(stdout, "  %s: has voted\n", id)

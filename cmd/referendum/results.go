@@ -177,7 +177,16 @@ func (c *resultsCmd) referenda(m *federation.Manifest) ([]int, error) {
 	return readEach(c.Referendum, func(id string) (int, error) { return findReferendum(m, id) })
 }
 
+// findReferendum refuses the test, which has no result and takes no order.
 func findReferendum(m *federation.Manifest, id string) (int, error) {
+	referendum, err := findReferendumOrTest(m, id)
+	if err == nil && m.IsTest(referendum) {
+		return 0, fmt.Errorf("%q is no question of the vote: `referendum test report` shows how it went", id)
+	}
+	return referendum, err
+}
+
+func findReferendumOrTest(m *federation.Manifest, id string) (int, error) {
 	referendum, found := m.ReferendumIndex(id)
 	if !found {
 		return 0, fmt.Errorf("the manifest has no referendum %q", id)

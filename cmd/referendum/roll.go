@@ -212,6 +212,8 @@ type rollImportCmd struct {
 	Reserve *uint32 `placeholder:"N" help:"How many spare credentials to draw, to replace lost letters (default: one for every 100 voters, and at least 5)."`
 	Out     string  `required:"" placeholder:"DIR" help:"A new directory for the roll and the letters."`
 
+	TestCodes *uint32 `placeholder:"N" help:"How many codes to draw for a test before the vote (default: 100). They are used only if the plan has a test."`
+
 	Corrects string        `and:"correction" placeholder:"FILE" help:"For a correction: the manifest of the withdrawn vote, whose office is asked for its cancellations."`
 	Earlier  []string      `and:"correction" placeholder:"DIR" sep:"none" help:"The directory that roll import made for that vote. Repeat it if places have merged."`
 	Timeout  time.Duration `default:"2m" help:"How long to wait for those cancellations."`
@@ -242,7 +244,10 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 		return err
 	}
 	summary, err := c.read(c.Office, func(list residents.List) (*residents.Summary, error) {
-		list.Earlier = earlier
+		list.Earlier, list.TestCodes = earlier, residents.UsualTestCodes
+		if c.TestCodes != nil {
+			list.TestCodes = int(*c.TestCodes)
+		}
 		return residents.Import(ctx, list, reserve, c.Out)
 	})
 	if err != nil {
@@ -270,6 +275,9 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	fmt.Fprintf(stdout, "%s is confidential: whose each key is, for the clerks.\n", filepath.Join(c.Out, residents.PollbookName))
 	if summary.Reserve > 0 {
 		fmt.Fprintf(stdout, "%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), summary.Reserve)
+	}
+	if c.TestCodes == nil || *c.TestCodes > 0 {
+		fmt.Fprintf(stdout, "%s is secret: codes that can vote only in a test before the vote, if the plan has one.\n", filepath.Join(c.Out, residents.TestName))
 	}
 	if risk := setup.NewOutlook(federation.DefaultMixing().Floor, setup.UsualOnlinePercent).Risk(c.Office, voters); risk != "" {
 		warn([]string{risk + ". Ask the organiser to count it with a neighbour; these letters stay good"})

@@ -159,6 +159,9 @@ func receiptWords(receipt *record.Receipt) string {
 // printVerification returns nil if the ballot is counted.
 func printVerification(m *federation.Manifest, receipt *record.Receipt, found voter.Verification, err error) error {
 	name := func(office int) string { return m.Offices[office].FullName() + " (" + m.Offices[office].ID + ")" }
+	if m.IsTest(receipt.Cast.Referendum) {
+		fmt.Fprintln(stdout, testWords)
+	}
 	fmt.Fprintf(stdout, "%s\n  %s by %s\n", ballotWords(m, receipt), receiptWords(receipt), name(receipt.Statement.Office))
 	for _, seal := range found.Seals {
 		fmt.Fprintf(stdout, "  among the %d ballots of %s, seal %x\n", seal.Saved(), name(seal.Office), seal.Hash[:8])

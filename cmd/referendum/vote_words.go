@@ -42,6 +42,9 @@ func noteLeftOut(w io.Writer, config voter.Config, wallet *voter.Wallet) {
 
 func printResult(config voter.Config, result voter.Result) {
 	referendum := &config.Manifest.Referenda[result.Referendum]
+	if referendum.IsTest() {
+		fmt.Fprintln(stdout, testWords, "This code's answer is", exampleChoice(config)+".")
+	}
 	fmt.Fprintf(stdout, "%s: %s", choiceWords(referendum, result.Choice), result.State)
 	if result.State == voter.Saved && result.Receipt.Lodged != nil {
 		fmt.Fprint(stdout, " (lodged)")
@@ -122,6 +125,9 @@ func openingHours(m *federation.Manifest, opens, closes time.Time) string {
 }
 
 func exampleChoice(config voter.Config) string {
+	if answer := config.TestAnswer(); answer != "" {
+		return federation.TestID + "=" + answer
+	}
 	if referenda := config.Referenda(); len(referenda) > 0 {
 		return config.Manifest.Referenda[referenda[0]].ID + "=OPTION"
 	}

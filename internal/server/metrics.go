@@ -93,6 +93,9 @@ func (s sink) status(st api.Status, self int) {
 		s.put(counter, "runs_total", "Runs by outcome.", float64(runs), prometheus.Labels{"outcome": outcome})
 	}
 	for _, r := range st.Referenda {
+		if r.Test { // an unfinished one would raise alerts throughout the vote
+			continue
+		}
 		labels := prometheus.Labels{"referendum": r.ID}
 		s.put(counter, "tokens_issued_total", "Tokens issued.", float64(r.TokensIssued), labels)
 		s.put(gauge, "sealed", "Whether the office has sealed.", oneIf(r.Phase == api.Sealed), labels)

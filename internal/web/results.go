@@ -84,7 +84,7 @@ func (s resultsSite) search(a reply) {
 	}
 	for _, entry := range found[:min(len(found), maxFound)] {
 		m := match{Name: entry.Name, Office: &s.m.Offices[entry.Office], Trail: s.trail(s.m.Top, entry.Office)}
-		for _, referendum := range m.Office.Referenda {
+		for _, referendum := range m.Office.Questions() {
 			m.Referenda = append(m.Referenda, &s.m.Referenda[referendum])
 		}
 		data.Matches = append(data.Matches, m)
@@ -145,7 +145,7 @@ func (s resultsSite) result(a reply) {
 	}
 	referendum, isReferendum := s.m.ReferendumIndex(a.r.PathValue("referendum"))
 	office, isOffice := s.m.OfficeIndex(id)
-	if !isReferendum || !isOffice {
+	if !isReferendum || !isOffice || s.m.IsTest(referendum) {
 		a.notFound()
 		return
 	}

@@ -47,7 +47,7 @@ func (n *Node) QuietStatus() api.Status {
 
 func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 	r, now := &n.manifest.Referenda[referendum], n.timeOrOwn()
-	status, closed := api.ReferendumStatus{ID: r.ID}, !now.Before(n.closes(referendum))
+	status, closed := api.ReferendumStatus{ID: r.ID, Test: r.IsTest()}, !now.Before(n.closes(referendum))
 	if n.municipal != nil {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
 		status.Closes, status.Withdrawn = n.municipal.box.Closes(lane), !closed && n.municipal.box.FinalOrders() != nil

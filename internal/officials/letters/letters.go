@@ -26,6 +26,8 @@ type Letter struct {
 	Card     string // the number of its barcode
 	Spare    bool   // it is of the reserve, and has no name or address
 
+	TestAnswer string // the option that a test letter is to choose
+
 	row        residents.Line
 	credential federation.Credential
 	qr         template.URL

@@ -65,7 +65,7 @@ func steps(troubled []*Office) (all []Step) {
 func (s *Snapshot) adviseAfterClose(o *Office) {
 	listed := &s.Manifest.Offices[o.Index]
 	inAll := func(is func(part) bool) bool {
-		return len(listed.Referenda) > 0 && !slices.ContainsFunc(listed.Referenda, func(referendum int) bool { return !is(part{referendum, o.Index}) })
+		return len(listed.Questions()) > 0 && !slices.ContainsFunc(listed.Questions(), func(referendum int) bool { return !is(part{referendum, o.Index}) })
 	}
 	awaited := func(referendum int) bool {
 		q := &s.Manifest.Referenda[referendum]
@@ -75,7 +75,7 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 	switch {
 	case o.awaitedHolders() != nil:
 		o.advice = []string{awaitHolders}
-	case o.Health != Down && slices.ContainsFunc(listed.Referenda, func(referendum int) bool { return s.undelivered(part{referendum, o.Index}) }):
+	case o.Health != Down && slices.ContainsFunc(listed.Questions(), func(referendum int) bool { return s.undelivered(part{referendum, o.Index}) }):
 		o.advise(reachParent)
 		if o.Health == Well {
 			o.Health, o.Warnings, o.Problem = Warning, 1, "its seal has not reached its parent"
@@ -89,7 +89,7 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 		o.advice = []string{keepForChecks}
 	case inAll(s.settled):
 		o.advise(deliverSeal)
-	case slices.ContainsFunc(listed.Referenda, awaited):
+	case slices.ContainsFunc(listed.Questions(), awaited):
 		o.advise(waitOrFail)
 	}
 }
@@ -97,7 +97,9 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 func (o *Office) awaitedHolders() (ids []string) {
 	if o.status != nil {
 		for _, r := range o.status.Referenda {
-			ids = append(ids, r.Holders...)
+			if !r.Test {
+				ids = append(ids, r.Holders...)
+			}
 		}
 	}
 	return ids

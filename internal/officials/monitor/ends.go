@@ -43,7 +43,7 @@ func (s *Snapshot) askParents(ctx context.Context, group *errgroup.Group, source
 		if !m.Covers(s.Root, parent) && !m.Covers(parent, s.Root) {
 			continue
 		}
-		for _, referendum := range o.Referenda {
+		for _, referendum := range o.Questions() {
 			if here := (part{referendum, parent}); o.Municipal() && m.Referenda[referendum].District == parent && !known[here].recorded && s.At.After(m.Referenda[referendum].Closes) {
 				group.Go(func() error { // no parent has a town's own total
 					ctx, cancel := context.WithTimeout(ctx, askTimeout)
@@ -91,7 +91,7 @@ func (s *Snapshot) record(p part, f record.Filling) {
 // hearSeals notes the seals that an office's replicas say they have. One of
 // them is enough, since they learn of the seal one after another.
 func (s *Snapshot) hearSeals(o *Office) {
-	for _, referendum := range s.Manifest.Offices[o.Index].Referenda {
+	for _, referendum := range s.Manifest.Offices[o.Index].Questions() {
 		p, id := part{referendum, o.Index}, s.Manifest.Referenda[referendum].ID
 		if e := s.ends[p]; e.recorded || e.failed || o.status == nil {
 			continue
@@ -165,7 +165,7 @@ type Failure struct {
 func (s *Snapshot) failuresAround(office int) (failures []Failure) {
 	m := s.Manifest
 	for i, o := range m.Offices {
-		for _, referendum := range o.Referenda {
+		for _, referendum := range o.Questions() {
 			if e := s.ends[part{referendum, i}]; e.failed && (m.Covers(office, i) || m.Covers(i, office)) {
 				failures = append(failures, Failure{o.ID, o.FullName(), m.Referenda[referendum].ID, e.reason})
 			}

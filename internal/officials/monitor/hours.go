@@ -19,7 +19,7 @@ type Hours struct {
 // say to what was known, since one that is catching up may lack an extension.
 func (o *Office) hearHours(m *federation.Manifest, before *Office) {
 	o.Hours = make(map[int]Hours)
-	for _, referendum := range m.Offices[o.Index].Referenda {
+	for _, referendum := range m.Offices[o.Index].Questions() {
 		q := &m.Referenda[referendum]
 		h := Hours{Closes: q.Closes, Heard: o.status != nil}
 		if before != nil && !h.Heard {

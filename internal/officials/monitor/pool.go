@@ -39,7 +39,7 @@ func (p Pools) String() string {
 // judgePools names each pool that will miss its floor if voters go on coming as they have.
 // It waits until half of the time has passed, since many come late.
 func (o *Office) judgePools(m *federation.Manifest, now time.Time) (problems []string) {
-	for _, referendum := range m.Offices[o.Index].Referenda {
+	for _, referendum := range m.Offices[o.Index].Questions() {
 		q, h := &m.Referenda[referendum], o.Hours[referendum]
 		var pool Pools
 		pool.add(o.Says(q.ID))

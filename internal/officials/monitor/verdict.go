@@ -101,6 +101,7 @@ func (s *Snapshot) verdict(v *View) Verdict {
 			{Words: "It opens on", At: c.pending.next},
 			figure.Say("Municipal offices that are ready for it: %s of %s", figure.Count(c.pending.offices-c.pending.down), figure.Count(c.pending.offices)),
 		}}
+		verdict.Lines = append(verdict.Lines, s.testLines(v.all)...)
 	case c.unsure > 0:
 		verdict = Verdict{Headline: "It is not known whether voting has closed", Lines: s.afterClose(v).Lines}
 	default:

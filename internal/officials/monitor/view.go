@@ -138,7 +138,7 @@ func (s *Snapshot) under(office int) []*Office {
 // referendaAround lists those held at or beneath an office, the widest first.
 func (s *Snapshot) referendaAround(office int) (referenda []int) {
 	m := s.Manifest
-	for i := range m.Referenda {
+	for i := range m.Questions() {
 		if m.Offices[office].Holds(i) || m.Covers(office, m.Referenda[i].District) {
 			referenda = append(referenda, i)
 		}

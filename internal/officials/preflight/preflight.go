@@ -257,6 +257,7 @@ func keysProblem(keys *api.KeyStatus) string {
 func (c *check) box(id federation.ReplicaID, s api.Status) {
 	for _, ref := range s.Referenda {
 		switch {
+		case ref.Test:
 		case ref.TokensIssued > 0:
 			c.report(Box, id, "has issued %d tokens in %q", ref.TokensIssued, ref.ID)
 		case ref.Phase == api.Closed || ref.Phase == api.Sealed:

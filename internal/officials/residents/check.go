@@ -33,6 +33,8 @@ type List struct {
 	Office   string  // everybody's office, if the list has no such column
 	Classes  Classes // with any, each resident has one; a single class needs no column
 	Earlier  Earlier // for a correction; the list is read as if it lacked those who are left out
+	// TestCodes is how many [Import] draws for a test before the vote.
+	TestCodes int
 
 	// Fault, if set, is told of every fault, in the order of the lines.
 	Fault func(Fault)

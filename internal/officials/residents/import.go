@@ -57,6 +57,9 @@ func Import(ctx context.Context, list List, reserve int, dir string) (*Summary, 
 	if reserve < UsualReserve || reserve > maxReserve {
 		return nil, fmt.Errorf("the reserve must be from 0 to %d", maxReserve)
 	}
+	if list.TestCodes < 0 || list.TestCodes > federation.MaxTestCodes {
+		return nil, fmt.Errorf("the test codes must be from 0 to %d", federation.MaxTestCodes)
+	}
 	s, err := newScan(list)
 	if err != nil {
 		return nil, err
@@ -94,6 +97,7 @@ type importer struct {
 	voters, spares int
 	divisions      []federation.Headcount
 	reserveKeys    []sig.PublicKey // in the order of the roll
+	testKeys       []sig.PublicKey
 }
 
 func (im *importer) write(ctx context.Context, dir string) error {
@@ -117,6 +121,11 @@ func (im *importer) write(ctx context.Context, dir string) error {
 	}
 	if err := im.scan.carrier.writeLeftOut(dir); err != nil {
 		return err
+	}
+	if im.scan.list.TestCodes > 0 {
+		if err := writeTable(filepath.Join(dir, TestName), []string{"id", CredentialColumn}, im.drawTestCodes); err != nil {
+			return err
+		}
 	}
 	return durable.Create(filepath.Join(dir, RollName), durable.Public, func(w io.Writer) error { return im.writeRoll(ctx, w) })
 }
@@ -260,6 +269,7 @@ func (im *importer) drawReserve(letters *spreadsheet.Writer) error {
 func (im *importer) writeRoll(ctx context.Context, w io.Writer) error {
 	s := im.scan
 	label := federation.Label{Office: im.office, Register: s.summary.Offices[im.office].Register(), Follows: s.carrier.Rolls, Classes: s.list.Classes.folded()}
+	label.TestCodes = im.testKeys
 	if _, err := w.Write(federation.RollStart(label, im.divisions...)); err != nil {
 		return err
 	}

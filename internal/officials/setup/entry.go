@@ -163,7 +163,7 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 		frozen.RollSize, frozen.Reserve, frozen.RollRoot, frozen.Gateway = int(o.Electorate), int(o.Reserve), o.RollRoot, o.Gateway
 		frozen.Paper, frozen.Register, frozen.Doors = int(o.Paper), o.Register, append(frozen.Doors, o.Doors...)
 	}
-	if len(o.Places) > 0 || len(o.Cohorts) > 0 {
+	if o.JoinsRolls() {
 		if err := checkSharedRoll(m, index, sent, rolls); err != nil {
 			return 0, err
 		}

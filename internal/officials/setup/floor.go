@@ -66,7 +66,7 @@ func (o Outlook) risks(m *federation.Manifest, office, least int) (risks []strin
 		risks = append(risks, o.Risk(box.ID, int(box.Electorate)))
 	}
 	// Each question needs a floor of its own. Where it has no voter, it loses nothing.
-	for _, referendum := range box.Referenda {
+	for _, referendum := range box.Questions() {
 		if voters := m.Electorate(office, referendum); 0 < voters && voters < box.Electorate && int(voters) < least {
 			risks = append(risks, o.Risk(fmt.Sprintf("the question %s at %s", m.Referenda[referendum].ID, box.ID), int(voters)))
 		}
@@ -101,7 +101,7 @@ func (s smallRolls) check(m *federation.Manifest) error {
 	}
 	var faults, small []string
 	for i := range m.Offices {
-		if o := &m.Offices[i]; !o.Municipal() || len(o.Referenda) == 0 || accepted[i] {
+		if o := &m.Offices[i]; !o.Municipal() || len(o.Questions()) == 0 || accepted[i] {
 			continue
 		}
 		if risks := outlook.risks(m, i, least); len(risks) > 0 {
@@ -129,7 +129,7 @@ func boxOf(m *federation.Manifest, office, least int) (own box, mayShare bool) {
 	for _, place := range o.Sharers() {
 		own.ids = append(own.ids, place.ID)
 	}
-	for _, referendum := range o.Referenda {
+	for _, referendum := range o.Questions() {
 		switch voters := int(m.Electorate(office, referendum)); {
 		case m.Referenda[referendum].District == office:
 			own.smallLocal = own.smallLocal || voters < least
@@ -138,7 +138,7 @@ func boxOf(m *federation.Manifest, office, least int) (own box, mayShare bool) {
 		}
 	}
 	isArea := func(referendum int) bool { return m.Referenda[referendum].Rule.IsArea(office) }
-	return own, mayShare && !slices.ContainsFunc(o.Referenda, isArea)
+	return own, mayShare && !slices.ContainsFunc(o.Questions(), isArea)
 }
 
 // proposeBoxes has every box of the manifest, with those of fewer than least voters joined to others where they can be.
@@ -146,7 +146,7 @@ func proposeBoxes(m *federation.Manifest, accepted map[int]bool, least int) (box
 	byParent := map[int][]box{}
 	for i := range m.Offices {
 		o := &m.Offices[i]
-		if !o.Municipal() || len(o.Referenda) == 0 || accepted[i] {
+		if !o.Municipal() || len(o.Questions()) == 0 || accepted[i] {
 			continue
 		}
 		if own, mayShare := boxOf(m, i, least); !mayShare {

@@ -82,6 +82,9 @@ func (p *plan) freeze(offices []federation.DraftOffice, rolls handedRolls, organ
 	if err := countCohorts(draft, rolls); err != nil {
 		return nil, err
 	}
+	if err := p.Test.addTo(draft, rolls); err != nil {
+		return nil, err
+	}
 	if err := joinRolls(draft, rolls); err != nil {
 		return nil, err
 	}
@@ -134,7 +137,7 @@ func Warnings(m *federation.Manifest, now time.Time, onlinePercent float64) []st
 		warnings = append(warnings, preflight.UnfitKeepers(m, []int{i})...)
 		switch {
 		case !office.Municipal():
-		case len(office.Referenda) == 0:
+		case len(office.Questions()) == 0:
 			warnings = append(warnings, fmt.Sprintf("%s lies in no referendum's district, so its voters have nothing to vote on", office.ID))
 		default:
 			warnings = append(warnings, slices.Concat(outlook.risks(m, i, outlook.safeRoll), smallSections(m, i), preflight.SharedHosts(m, []int{i}))...)
@@ -145,5 +148,5 @@ func Warnings(m *federation.Manifest, now time.Time, onlinePercent float64) []st
 			warnings = append(warnings, fmt.Sprintf("the referendum %s has closed already", ref.ID))
 		}
 	}
-	return warnings
+	return append(warnings, testWarnings(m)...)
 }

@@ -100,7 +100,7 @@ func (l *ledger) mayCorrect(m *federation.Manifest, earlier string) bool {
 // serveRolls adds the rolls that are new, and refuses those of another manifest.
 func (l *ledger) serveRolls(m *federation.Manifest, rolls namedRolls) error {
 	this := service{manifest: fmt.Sprintf("%x", m.Hash), opens: m.Referenda[0].Opens.Unix()}
-	for _, ref := range m.Referenda {
+	for _, ref := range m.Questions() {
 		this.opens, this.closes = min(this.opens, ref.Opens.Unix()), max(this.closes, ref.Closes.Unix())
 	}
 	var faults []string
@@ -148,7 +148,7 @@ func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
 }
 
 func questionsOf(m *federation.Manifest) (questions []question) {
-	for _, ref := range m.Referenda {
+	for _, ref := range m.Questions() {
 		wording := sha256.Sum256([]byte(m.Offices[ref.District].ID + " " + ref.Question))
 		questions = append(questions, question{fmt.Sprintf("%x", m.Hash), federation.FoldID(ref.ID), fmt.Sprintf("%x", wording), ref.Closes.Unix()})
 	}

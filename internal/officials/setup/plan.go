@@ -31,6 +31,7 @@ type plan struct {
 	SmallRolls smallRolls          `toml:"small_rolls"`
 	Referenda  []plannedReferendum `toml:"referendum"`
 	Groups     []plannedGroup      `toml:"group"`
+	Test       *plannedTest        `toml:"test"`
 
 	replaces [32]byte // the hash of the manifest that it corrects
 }

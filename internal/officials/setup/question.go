@@ -49,6 +49,12 @@ func (p plannedReferendum) draft(draft *federation.Draft) (ref federation.DraftR
 	if err := p.setTimes(&ref, draft.Mixing.LastCall, draft.Zone); err != nil {
 		return ref, err
 	}
+	if err := p.checkLength(ref.Closes.Sub(ref.Opens)); err != nil {
+		return ref, err
+	}
+	if p.Level == federation.TestID {
+		return ref, fmt.Errorf("its level %q is not one of %q; a test has the table [test]", p.Level, federation.Levels)
+	}
 	if err := p.admit(&ref, draft); err != nil {
 		return ref, err
 	}
@@ -88,7 +94,7 @@ func (p plannedReferendum) setTimes(ref *federation.DraftReferendum, lastCall ti
 	if !ref.Opens.Before(ref.Closes.Add(-lastCall)) {
 		return fmt.Errorf("it leaves no time to vote: it must open before last call, which is %v before it closes", lastCall)
 	}
-	return p.checkLength(ref.Closes.Sub(ref.Opens))
+	return nil
 }
 
 // usualDays is the longest that voting lasts unless the plan says so twice. No order can close it early.

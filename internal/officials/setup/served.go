@@ -91,7 +91,7 @@ func handedIn(m *federation.Manifest) map[merkle.Hash]string {
 	rolls := namedRolls{}
 	for i := range m.Offices {
 		o := &m.Offices[i]
-		if o.Municipal() && len(o.Places) == 0 && len(o.Cohorts) == 0 {
+		if o.Municipal() && !o.JoinsRolls() {
 			rolls[o.RollRoot] = o.ID
 		}
 		for position, root := range o.JoinedRoots {

@@ -68,7 +68,7 @@ func New(m *federation.Manifest, canton int, referenda []int) (*Delivery, error)
 		return nil, ErrNoCanton
 	}
 	d := &Delivery{Sender: "urn:referendum:" + o.ID, m: m, canton: canton}
-	for referendum := range m.Referenda {
+	for referendum := range m.Questions() {
 		ref, named := &m.Referenda[referendum], slices.Contains(referenda, referendum)
 		switch inside := o.Holds(referendum) || m.Covers(canton, ref.District); {
 		case named && !inside:
@@ -89,7 +89,7 @@ func New(m *federation.Manifest, canton int, referenda []int) (*Delivery, error)
 func keysUnder(m *federation.Manifest, office int) (keys uint64) {
 	o := &m.Offices[office]
 	if o.Municipal() {
-		return o.RollSize()
+		return o.Electorate + o.Reserve
 	}
 	for _, child := range o.Children {
 		keys += keysUnder(m, child)

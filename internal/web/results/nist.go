@@ -62,7 +62,7 @@ func units(m *federation.Manifest) (all []object) {
 			"@id": unitID(o.ID), "Name": untranslated(o.FullName()), "Type": "municipality", "ExternalIdentifier": identifier("office", o.ID),
 		})
 		// The format has one number for all of a unit's contests, and a reader would divide each one's ballots by it.
-		if !slices.ContainsFunc(o.Referenda, func(referendum int) bool { return m.Electorate(office, referendum) != o.Electorate }) {
+		if !slices.ContainsFunc(o.Questions(), func(referendum int) bool { return m.Electorate(office, referendum) != o.Electorate }) {
 			unit["VotersRegistered"] = o.Electorate
 		}
 		if !o.Municipal() {

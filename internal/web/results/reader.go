@@ -89,7 +89,7 @@ func (r *Reader) Patient() *Reader {
 // Read returns a referendum at an office. An office that does not answer is no
 // error: the result says so.
 func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) (*Result, error) {
-	if !r.m.Offices[office].Holds(referendum) {
+	if !slices.Contains(r.m.Offices[office].Questions(), referendum) {
 		return nil, fmt.Errorf("%s %w %s", r.m.Offices[office].ID, ErrNoPart, r.m.Referenda[referendum].ID)
 	}
 	result, here := newResult(r.m, referendum), key{referendum, office}
@@ -168,7 +168,7 @@ const District = -1
 // returns all that the office takes part in.
 func (r *Reader) ReadEach(ctx context.Context, referenda []int, office int, depth Depth) ([]*Result, error) {
 	if len(referenda) == 0 {
-		for i := range r.m.Referenda {
+		for i := range r.m.Questions() {
 			if office == District || r.m.Offices[office].Holds(i) {
 				referenda = append(referenda, i)
 			}

@@ -45,7 +45,7 @@ func (l live) Notices(ctx context.Context, office int) map[int]Notices {
 	for a := range fan.Once(ctx, len(o.Replicas), func(ctx context.Context, replica int) (api.Status, error) {
 		return l.Status(ctx, federation.ReplicaID{Office: office, Replica: replica})
 	}) {
-		for _, referendum := range o.Referenda {
+		for _, referendum := range o.Questions() {
 			r := a.Value.Referendum(m.Referenda[referendum].ID)
 			if r == nil || r.KeptOut == nil || r.KeptOut.Notices < 0 {
 				continue
@@ -63,7 +63,7 @@ func (l live) Notices(ctx context.Context, office int) map[int]Notices {
 				agreed[referendum] = Notices{Count: min(uint64(w.count), m.Electorate(office, referendum)), Late: late, Final: saidLast[w] >= o.Majority()}
 			}
 		}
-		if len(agreed) == len(o.Referenda) {
+		if len(agreed) == len(o.Questions()) {
 			break
 		}
 	}
@@ -112,7 +112,7 @@ func (a archived) Notices(ctx context.Context, office int) map[int]Notices {
 		_, found := roll.Index(credential)
 		return found
 	}
-	for _, referendum := range m.Offices[office].Referenda {
+	for _, referendum := range m.Offices[office].Questions() {
 		_ = a.Read(ctx, office, func(r api.Reader) error { // the result says that the office could not be asked
 			notices, err := r.KeptOut(referendum)
 			if err == nil && len(notices) > 0 && roll == nil {
