@@ -1,6 +1,6 @@
 // Package bulk does the work on Curve25519 that comes many points at a time. Each
 // function has a plain form on the library, and a tuned one for processors with AVX-512
-// IFMA. Both give the same results, so replicas on different processors agree. A third
+// IFMA or AVX2. Both give the same results, so replicas on different processors agree. A third
 // form, on large tables, serves scalars that need no hiding.
 package bulk
 
@@ -15,13 +15,19 @@ import (
 	"referendum/internal/base/must"
 )
 
-// tuned chooses the form. GODEBUG=cpu.avx512dq=off gives the plain one on any
-// processor. journal/encryption.md says what the tuned one gains.
+// tuned chooses the form. GODEBUG=cpu.avx512dq=off has the tuned one run on AVX2, and cpu.fma=off
+// as well gives the plain one. journal/encryption.md and journal/avx2.md say what each gains.
 // It is a constant where no processor has that form, and the linker then leaves the form out.
-func tuned() bool { return ifma.Supported && !untuned }
+func tuned() bool { return (ifma.Supported || ifma.Emulated) && !untuned }
 
-// untuned is set only by tests.
-var untuned bool
+// tunedFor is tuned for n items. With AVX2, lanes that stay empty cost so much that it takes some fewest to gain.
+func tunedFor(n, fewest int) bool { return tuned() && (n >= fewest || !ifma.Emulated || tunedForFew) }
+
+// worthAList is the fewest points for that. All lanes double as often for one point as for many.
+const worthAList = 20
+
+// These are set only by tests.
+var untuned, tunedForFew bool
 
 // Encoded is a point's one encoding.
 type Encoded = [32]byte
@@ -39,10 +45,12 @@ type List struct {
 	lookup   func() lookup.Basis             // only in a Basis
 }
 
+func (l List) isTuned() bool { return tuned() && l.tuned != nil }
+
 // Decode also returns the positions of the encodings that are no point, in ascending
 // order. The list has the identity there.
 func Decode(encoded []Encoded) (l List, bad []int) {
-	if tuned() {
+	if tunedFor(len(encoded), worthAList) {
 		l.tuned, bad = ifma.DecodeRistretto(encoded)
 		return l, bad
 	}
@@ -59,7 +67,7 @@ func Decode(encoded []Encoded) (l List, bad []int) {
 
 // ListOf returns the list of some points, which the caller must not change.
 func ListOf(points ...*curve.RistrettoPoint) List {
-	if !tuned() {
+	if !tunedFor(len(points), worthAList) {
 		return List{plain: points}
 	}
 	encoded := make([]Encoded, len(points))
@@ -92,7 +100,7 @@ func encode(p *curve.RistrettoPoint) Encoded {
 
 // Sums adds up the points at each of several sets of positions.
 func (l List) Sums(sets ...[]int) (sums []Encoded) {
-	if tuned() {
+	if l.isTuned() {
 		var totals []ifma.Point
 		for _, set := range sets {
 			totals = append(totals, ifma.Sum(len(set), func(i int) *ifma.Point { return &l.tuned[set[i]] }))
@@ -122,7 +130,7 @@ func (l List) Combine(terms []Term) Encoded {
 			return total
 		}
 	}
-	if tuned() {
+	if l.isTuned() {
 		total := ifma.Combine(len(terms),
 			func(i int) *ifma.Point { return &l.tuned[terms[i].At] },
 			func(i int) *Scalar { return &terms[i].Scalar })

@@ -10,7 +10,6 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
-	"referendum/internal/base/bulk/ifma"
 	"referendum/internal/base/must"
 )
 
@@ -19,6 +18,11 @@ func same[T any](t testing.TB, what string, compute func() T) T {
 	t.Helper()
 	defer func() { untuned = false }()
 	got := compute()
+	emulating(func() {
+		if emulated := compute(); !reflect.DeepEqual(got, emulated) {
+			t.Fatalf("%s: AVX2 gives %x, and not %x", what, any(emulated), any(got))
+		}
+	})
 	untuned = true
 	exposed.Store(true)
 	third := compute()
@@ -211,7 +215,8 @@ func TestPointsCancelUpToSmallOrder(t *testing.T) {
 
 // Each figure is for one point. A product of eight lanes takes 25 cycles of a Zen 5's two
 // multipliers, and a square 15. So at 4 GHz the limits are 0.14 µs to decode, 0.45 to
-// combine, 0.5 for a multiple of the base, and 1.7 for X25519.
+// combine, 0.5 for a multiple of the base, and 1.7 for X25519. With AVX2 they take 90 and 65 cycles
+// of four pipes, carries included, which makes 0.59 µs to decode and 1.2 to combine.
 func BenchmarkEachPoint(b *testing.B) {
 	const n = 800
 	var scalars []Scalar
@@ -221,10 +226,9 @@ func BenchmarkEachPoint(b *testing.B) {
 		terms[i].Scalar[31] &= 15
 		scalars = append(scalars, terms[i].Scalar)
 	}
-	defer func() { untuned = false }()
-	for _, untuned = range slices.Compact([]bool{true, !ifma.Supported}) {
+	measureAll := func(form string) {
 		measure := func(name string, work func()) {
-			b.Run(fmt.Sprint(name, "/tuned=", tuned()), func(b *testing.B) {
+			b.Run(name+"/"+form, func(b *testing.B) {
 				for b.Loop() {
 					work()
 				}
@@ -237,4 +241,9 @@ func BenchmarkEachPoint(b *testing.B) {
 		measure("base", func() { BaseMultiples(scalars) })
 		measure("x25519", func() { X25519(encoded[0], encoded) })
 	}
+	measureAll("best")
+	emulating(func() { measureAll("avx2") })
+	untuned = true
+	defer func() { untuned = false }()
+	measureAll("plain")
 }

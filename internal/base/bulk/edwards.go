@@ -10,7 +10,7 @@ import (
 // Cancel reports whether points of Ed25519, all in their canonical encodings and each
 // times a public scalar, add up to a point of small order.
 func Cancel(encoded []Encoded, scalars []Scalar) bool {
-	if tuned() {
+	if tunedFor(len(encoded), worthAList) {
 		points, ok := ifma.DecodeEdwards(encoded)
 		return ok && new(ifma.Combine(len(points),
 			func(i int) *ifma.Point { return &points[i] },

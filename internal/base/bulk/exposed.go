@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"referendum/internal/base/bulk/ifma"
 	"referendum/internal/base/bulk/lookup"
 )
 
@@ -55,7 +56,7 @@ func X25519Exposed(secret [32]byte, peers ...Encoded) []Encoded {
 
 // PublicBaseMultiples is BaseMultiples for scalars that need no hiding.
 func PublicBaseMultiples(scalars []Scalar) []Encoded {
-	if tuned() || !lookup.Supported {
+	if tuned() && !ifma.Emulated || !lookup.Supported {
 		return BaseMultiples(scalars)
 	}
 	points, table := make([]lookup.Point, len(scalars)), *peerTable(BasePoint)

@@ -20,8 +20,11 @@ type Fixed struct {
 // NewFixed takes a point, which the caller must not change. Its tables wait until they are needed.
 func NewFixed(p *curve.RistrettoPoint) *Fixed {
 	f := &Fixed{Point: p, lookup: sync.OnceValue(func() lookup.Fixed { return lookup.NewFixed(lookup.FromRistretto(encode(p))) })}
-	if ifma.Supported {
-		f.table = sync.OnceValue(func() *ifma.Fixed { return ifma.NewFixed(&ListOf(p).tuned[0]) })
+	if ifma.Supported || ifma.Emulated {
+		f.table = sync.OnceValue(func() *ifma.Fixed {
+			decoded, _ := ifma.DecodeRistretto([]Encoded{encode(p)})
+			return ifma.NewFixed(&decoded[0])
+		})
 	}
 	return f
 }

@@ -11,7 +11,9 @@ import (
 
 // worthLanes is the number of agreements that repay eight lanes, and worthATable that of
 // agreements with one peer that repay its table.
-const worthLanes, worthATable = 2, 4
+const worthLanes, worthEmulatedLanes, worthATable = 2, 4, 4
+
+func inLanes(n int) bool { return n >= worthLanes && tunedFor(n, worthEmulatedLanes) }
 
 // X25519 returns what one secret agrees on with each of many peers.
 func X25519(secret [32]byte, peers []Encoded) []Encoded {
@@ -19,7 +21,7 @@ func X25519(secret [32]byte, peers []Encoded) []Encoded {
 }
 
 func ladders(n int, pair func(int) (secret, peer *Encoded)) []Encoded {
-	if tuned() && n >= worthLanes {
+	if inLanes(n) {
 		return ifma.X25519(n, pair)
 	}
 	shared := make([]Encoded, n)
@@ -46,7 +48,7 @@ func X25519With(secrets [][32]byte, peer Encoded) []Encoded {
 
 // BaseMultiples returns the base point times each scalar, as X25519 encodes it.
 func BaseMultiples(scalars []Scalar) []Encoded {
-	if tuned() && len(scalars) >= worthLanes {
+	if inLanes(len(scalars)) {
 		return ifma.BaseMultiples(scalars)
 	}
 	return multiples(curve.ED25519_BASEPOINT_TABLE, scalars)

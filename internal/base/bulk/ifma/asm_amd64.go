@@ -2,8 +2,11 @@ package ifma
 
 import "golang.org/x/sys/cpu"
 
-// Supported reports whether this processor can run the package.
+// Supported reports whether this processor has AVX-512 IFMA.
 var Supported = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ
+
+// Emulated reports whether the package runs on AVX2 instead. Only tests change it.
+var Emulated = !Supported && cpu.X86.HasAVX2 && cpu.X86.HasFMA
 
 //go:noescape
 func mulEach(out, a, b *element, count int)

@@ -2,8 +2,8 @@
 
 package ifma
 
-// Supported reports whether this processor can run the package.
-const Supported = false
+// Supported and Emulated report whether this processor can run the package, with AVX-512 IFMA or with AVX2.
+const Supported, Emulated = false, false
 
 const unsupported = "ifma: not on this processor"
 

@@ -8,8 +8,8 @@ import (
 
 // BenchmarkMethods shows where worthBuckets lies. Three scalars in eight are short, as a ballot's are.
 func BenchmarkMethods(b *testing.B) {
-	if !Supported {
-		b.Skip("this processor has no AVX-512 IFMA")
+	if !Supported && !Emulated {
+		b.Skip("this processor has neither AVX-512 IFMA nor AVX2")
 	}
 	for _, n := range []int{200, 300, 400, 800, 4096} {
 		random, scalars := rand.NewChaCha8([32]byte{}), make([]Scalar, n)

@@ -10,7 +10,7 @@ const lanes = 8
 
 const low51 = 1<<51 - 1
 
-// Limbs are one number modulo p = 2²⁵⁵ − 19, in radix 2⁵¹. Each is below 2⁵².
+// Limbs are one number modulo p = 2²⁵⁵ − 19, in radix 2⁵¹. Each is below 2⁵¹ + 2¹⁷.
 type limbs [5]uint64
 
 // An element is one number in each lane.

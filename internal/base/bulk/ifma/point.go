@@ -51,7 +51,7 @@ func recodeAll(count int, scalar func(lane int) *Scalar) (byWindow [windows]digi
 
 var (
 	identities = points{y: spread(one), z: spread(one)}
-	twoDs      = spread(limbs{2 * curveD[0], 2 * curveD[1], 2 * curveD[2], 2 * curveD[3], 2 * curveD[4]})
+	twoDs      = spread(limbs{1859910466990425, 932731440258426, 1072319116312658, 1815898335770999, 633789495995903})
 )
 
 func (p *points) at(lane int) Point {
