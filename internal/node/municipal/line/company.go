@@ -32,8 +32,8 @@ func (l *Line) serveLine(now time.Time) {
 		l.ask(v, open)
 	}
 	l.fillPools(open)
-	shuffling := l.shuffling(open&^l.Box.BelowFloor(), now)
-	l.askFirst(open&^(shuffling|l.Box.BelowFloor()), MaxWaiting, open)
+	shuffling := open &^ l.Box.BelowFloor()
+	l.askBeforeHardStop(shuffling, open, now)
 	if !l.relayAnswers() {
 		l.askFirst(shuffling, l.roomToLodge(), open)
 	}
@@ -44,7 +44,7 @@ func (l *Line) serveLine(now time.Time) {
 		}
 		l.start(voters, lanes, now)
 	}
-	l.askLonely(shuffling|open&l.Box.BelowFloor(), open, now)
+	l.askLonely(open, now)
 }
 
 func (l *Line) hasRoom() bool {
@@ -78,29 +78,13 @@ const lodgingBatches = 4
 
 // roomToLodge returns how many more may. Relays that are only overloaded look like dead ones. So a long
 // line lodges no faster than the office takes it, and the rest shuffle once a relay is back.
-func (l *Line) roomToLodge() int {
-	lodging := len(l.present) - l.queue.len()
-	for _, b := range l.batches {
-		lodging -= b.seated
-	}
-	return lodgingBatches*l.manifest.Mixing.Batch - lodging
-}
+func (l *Line) roomToLodge() int { return lodgingBatches*l.manifest.Mixing.Batch - l.lodging() }
 
 // fillPools asks just as many as each pool lacks of its floor. The rest of a crowd can then shuffle.
 func (l *Line) fillPools(open federation.Lanes) {
 	for lane := range l.queue.wanting.atLeast(1, open&l.Box.BelowFloor()).All() {
 		l.askFirst(federation.Lane(lane), l.manifest.Mixing.Floor-l.Box.Pool(lane).Held-l.coming(lane), open)
 	}
-}
-
-// shuffling returns those of some lanes in which a run would end before the hard stop.
-func (l *Line) shuffling(lanes federation.Lanes, now time.Time) federation.Lanes {
-	for lane := range lanes.All() {
-		if l.reached(l.hardStop(lane).Add(-l.runTime()), now) {
-			lanes &^= federation.Lane(lane)
-		}
-	}
-	return lanes
 }
 
 // relayAnswers asks the relays for keys once a batch may need one. It reports false if none has come for long.
@@ -182,13 +166,13 @@ func (l *Line) steadyTime() time.Time { return time.Time{}.Add(l.Host.Now()) }
 
 // askLonely has voters lodge from the front of the queue, until it comes to one whose batch is
 // likely. Those behind that one have more time.
-func (l *Line) askLonely(lanes, open federation.Lanes, now time.Time) {
+func (l *Line) askLonely(open federation.Lanes, now time.Time) {
 	if !l.hasRegathered() {
 		return
 	}
-	for l.queue.wanting.atLeast(1, lanes) != 0 {
-		v := l.queue.first(lanes, 1)[0]
-		if v.hopeful = l.hasCompany(v, v.lanes&lanes, now); v.hopeful {
+	for l.queue.wanting.atLeast(1, open) != 0 {
+		v := l.queue.first(open, 1)[0]
+		if v.hopeful = l.hasCompany(v, v.lanes&open, now); v.hopeful {
 			l.wakeIn(timing.Tick) // the forecast falls while nobody comes
 			return
 		}
@@ -217,19 +201,6 @@ func (l *Line) hasCompany(v *voter, lanes federation.Lanes, now time.Time) bool 
 // absent returns about how many on the roll have neither a token in a lane nor a join. It is never too many.
 func (l *Line) absent(lane int) int {
 	return max(l.Box.Electorate(lane)-int(l.Box.Tokens(lane))-len(l.present), 0)
-}
-
-// askLatecomers has those lodge who joined after last call, and are still waiting as the closing time of some lanes
-// comes. A leader that notices this late asks nobody, since other offices' counts may be out by then.
-func (l *Line) askLatecomers(lanes federation.Lanes, now time.Time) {
-	if l.Box.Keys() == nil || now.Sub(l.firstLastCall(lanes)) > l.manifest.Mixing.LastCall+timing.Tick {
-		return
-	}
-	for _, v := range l.queue.all() {
-		if v.lanes&lanes&^l.inTime(v) != 0 {
-			l.ask(v, l.taking())
-		}
-	}
 }
 
 // slowShare is the share of slow voters from which they are each other's company, or the fault is the office's.

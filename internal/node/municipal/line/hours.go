@@ -190,7 +190,7 @@ func (l *Line) narrow(v *voter, now time.Time) bool {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.Closed})
 	}
 	refuse(closed&l.Box.Held(v.index), protocol.Refusal{Code: protocol.Stranded})
-	refuse((closed|l.hours.overdue)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})
+	refuse((closed|l.hours.overdue&^v.kept)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})
 	refuse(l.barred()&^l.met(v), protocol.Refusal{Code: protocol.Unheard})
 	refuse(l.cutShort(v), protocol.Refusal{Code: protocol.HardStop})
 	refuse(l.Box.Listed(v.index)&l.Box.BelowFloor(), protocol.Refusal{Code: protocol.Stranded})

@@ -64,6 +64,7 @@ type voter struct {
 	reopened federation.Lanes // extended after it may have been refused them
 	unopened federation.Lanes // at the time on its ticket
 	tardy    federation.Lanes // had been held open too long when it joined
+	kept     federation.Lanes // found it in line at their closing time, with no room to lodge
 	told     federation.Lanes // those whose receipts it has been sent
 
 	page   bool // it carries on by itself after a reload
