@@ -2,7 +2,6 @@ package api
 
 import (
 	"encoding/hex"
-	"errors"
 	"strconv"
 
 	"referendum/federation"
@@ -66,23 +65,6 @@ func SignLateOrders(signer *federation.Signer, referendum, page int, all []*reco
 
 func pageOf(all []*record.Order, page int) []*record.Order {
 	return all[page*OrdersPerPage : min((page+1)*OrdersPerPage, len(all))]
-}
-
-// LateOrders returns the orders that one replica of a municipal office has carried out since a
-// referendum closed, in the order of its log. It checks none of them. The list can grow until the paper polls close.
-func (r Reader) LateOrders(referendum int) (all []LateOrder, _ error) {
-	size := 0
-	for page := 0; page < maxLatePages && size < maxLateBytes; page++ {
-		orders, err := readList(r, lateOrdersName(r.Manifest, referendum, page), func(r *wire.Reader) LateOrder {
-			text := r.Bytes(record.MaxOrderSize)
-			size += len(text)
-			return LateOrder{text, r.U16()}
-		})
-		if all = append(all, orders...); err != nil || len(orders) != OrdersPerPage {
-			return all, err
-		}
-	}
-	return nil, errors.New("the list of late orders is over its limit")
 }
 
 // DeskStatus counts what orders have done in one referendum at one municipal office.

@@ -35,9 +35,14 @@ func signList[T any](signer *federation.Signer, name string, items []T, each fun
 
 // readList reads what signList wrote.
 func readList[T any](r Reader, name string, each func(*wire.Reader) T) ([]T, error) {
-	return read(r, name, federation.MaxStatementBytes, func(body []byte) ([]T, error) {
-		signed, err := parseStatement(body)
-		if err != nil {
+	items, _, err := readSignedList(r, name, each)
+	return items, err
+}
+
+// readSignedList also returns the list as it was signed.
+func readSignedList[T any](r Reader, name string, each func(*wire.Reader) T) (items []T, signed federation.Statement, err error) {
+	items, err = read(r, name, federation.MaxStatementBytes, func(body []byte) (_ []T, err error) {
+		if signed, err = parseStatement(body); err != nil {
 			return nil, err
 		}
 		if err := r.Manifest.CheckSigned(purposeList, signed, r.Memo); err != nil {
@@ -49,6 +54,7 @@ func readList[T any](r Reader, name string, each func(*wire.Reader) T) ([]T, err
 		}
 		return parseList(list.Rest(), maxListItems, each)
 	})
+	return items, signed, err
 }
 
 func parseStatement(body []byte) (federation.Statement, error) {

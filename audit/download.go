@@ -111,6 +111,11 @@ func (m *mirror) Read(ctx context.Context, office int, read func(api.Reader) err
 		}
 		return err
 	}
+	return m.keep(office, files...)
+}
+
+// keep writes some of an office's files, or ends the download.
+func (m *mirror) keep(office int, files ...file) error {
 	m.writing.Lock()
 	defer m.writing.Unlock()
 	for _, f := range files {

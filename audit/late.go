@@ -2,80 +2,86 @@ package audit
 
 import (
 	"context"
-	"crypto/sha256"
 	"sync"
 
 	"referendum/api"
 	"referendum/merkle"
 	"referendum/record"
-	"referendum/wire"
 )
 
-// This file reads the record of the orders that came after a close. Each order in it is signed by two
-// officials or by their desk, and the list by one replica. No total of online ballots rests on it.
+// This file reads the record of the orders that came after a close. Each order in it is signed by two officials or by
+// their desk. The record counts only with the signatures of a majority of the office's replicas, so that one
+// liar can neither hide an order nor add one that was refused. No total of online ballots rests on it.
 
-// lateOrders is one replica's list.
-type lateOrders struct {
-	orders []api.LateOrder
-	hash   merkle.Hash
-}
-
-// askForLateOrders returns how many of an office's replicas show each list, or nil if the source is an archive.
-// The copy that an earlier download has left is no replica. It may be a liar's, whose list would then count twice.
-func (w *walker) askForLateOrders(ctx context.Context, office int, get func(api.Reader) (lateOrders, error)) map[merkle.Hash]int {
-	source := w.source
-	if m, copying := source.(*mirror); copying {
-		source = m.from
-	}
-	replicas, has := source.(replicated)
-	if !has {
-		return nil
-	}
+// gatherLateRecords returns the different records that the source has, each with the signatures of all who show it.
+// If there is none, it says why.
+func (w *walker) gatherLateRecords(ctx context.Context, at place) (map[merkle.Hash]*api.LateRecord, error) {
 	var mu sync.Mutex
-	shown := map[merkle.Hash]int{}
-	replicas.ReadEach(ctx, office, func(r api.Reader) error {
-		l, err := get(r)
-		if err == nil {
-			mu.Lock()
-			defer mu.Unlock()
-			shown[l.hash]++
+	shown := map[merkle.Hash]*api.LateRecord{}
+	get := func(r api.Reader) (*api.LateRecord, error) { return r.LateOrders(at.referendum) }
+	gather := func(l *api.LateRecord) (size int) {
+		mu.Lock()
+		defer mu.Unlock()
+		if same := shown[l.Hash]; same != nil {
+			same.TakeSignatures(l)
+		} else {
+			shown[l.Hash] = l
 		}
-		return err
-	})
-	return shown
+		return 0
+	}
+	if survey(ctx, w, at.office, get, gather); len(shown) > 0 {
+		return shown, nil
+	}
+	_, err := readIfAny(ctx, w, at.office, get, gather)
+	return shown, err
 }
 
-// readLateOrders takes the list that a majority of an office's replicas show, so that one liar can neither hide an
-// order nor add one that was refused. If there is none, as while the list grows, it takes the longest and says so.
+// readLateOrders takes the longest record that a majority have signed, and has a download keep their signatures.
 func (w *walker) readLateOrders(ctx context.Context, at place) (_ []api.LateOrder, known bool) {
 	if ref := &w.manifest.Referenda[at.referendum]; !ref.PaperCloses.After(ref.Closes) {
 		return nil, true
 	}
-	get := func(r api.Reader) (lateOrders, error) {
-		orders, err := r.LateOrders(at.referendum)
-		encoded := wire.AppendList(nil, orders, func(b []byte, o api.LateOrder) []byte { return o.Append(b) })
-		return lateOrders{orders, sha256.Sum256(encoded)}, err
+	shown, err := w.gatherLateRecords(ctx, at)
+	// While desks are busy, an order can come between the answers of two replicas.
+	const furtherTries = 4
+	for try := 0; try < furtherTries && len(shown) > 1 && longestOfAMajority(shown) == nil; try++ {
+		shown, err = w.gatherLateRecords(ctx, at)
 	}
-	shown := w.askForLateOrders(ctx, at.office, get)
-	hasMajority := func(l lateOrders) bool { return shown[l.hash] >= w.manifest.Offices[at.office].Majority() }
-	const beyondAnyLength = 1 << 30
-	best, err := readIfAny(ctx, w, at.office, get, func(l lateOrders) int {
-		if hasMajority(l) {
-			return beyondAnyLength
-		}
-		return len(l.orders)
-	})
+	agreed := longestOfAMajority(shown)
 	switch {
 	case api.Absent(err):
 		w.note(at, "it shows no record of its orders after the close, so it is not known who was registered for paper since")
 	case err != nil:
 		w.fail(at, err)
-	case shown != nil && !hasMajority(best):
-		w.note(at, "no majority of its replicas show the same orders after the close, so those are one replica's word; read them again later")
-	case len(shown) > 1:
+	case agreed == nil:
+		w.note(at, "no majority of its replicas have signed the same orders after the close, so it is not known who was registered for paper since")
+	case len(shown) > 1 && !w.isDownload():
 		w.note(at, "a replica shows other orders after the close than the majority, whose list is taken")
 	}
-	return best.orders, err == nil
+	if agreed == nil {
+		return nil, false
+	}
+	if m, copying := w.source.(*mirror); copying {
+		for name, body := range agreed.Pages() {
+			_ = m.keep(at.office, file{name, body}) // a failed write ends the download
+		}
+	}
+	return agreed.Orders, true
+}
+
+func longestOfAMajority(shown map[merkle.Hash]*api.LateRecord) (longest *api.LateRecord) {
+	for _, l := range shown {
+		if l.HasMajority() && (longest == nil || len(l.Orders) > len(longest.Orders)) {
+			longest = l
+		}
+	}
+	return longest
+}
+
+// isDownload reports whether one of the source's copies is that of an earlier download, which may well be older.
+func (w *walker) isDownload() bool {
+	_, copying := w.source.(*mirror)
+	return copying
 }
 
 // checkLateOrders carries a finished recount on past the close.

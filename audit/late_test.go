@@ -2,6 +2,8 @@ package audit_test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -75,5 +77,32 @@ func TestAFalseCountOfLateCardsIsNoted(t *testing.T) {
 		if report := must.Get(audit.Run(t.Context(), n.Client(), audit.Options{})); isNoted(report, "cards were taken") != isFalse {
 			t.Errorf("card %d gives the notes %q", place, report.Notes)
 		}
+	}
+}
+
+// Whoever makes the archive puts one lying replica's list in it, which hides a card.
+func TestAnArchiveCountsOnlyTheLateOrdersOfAMajority(t *testing.T) {
+	t.Parallel()
+	f := deskFederation()
+	a := recordtest.NewDesk(f, 0, 0)
+	honest := []*record.Order{a.Delegation(), a.Registration(34)}
+	n, dir := deskDay{late: [2][]*record.Order{honest}}.publish(t), t.TempDir()
+	lateCards := func() (cards uint64, known bool) {
+		late, known := must.Get(audit.Run(t.Context(), must.Get(audit.OpenArchive(dir)), audit.Options{})).Late[0][0]
+		return late.Paper, known
+	}
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+	showLate(n, 0, new(honest[:1]))
+	showLate(n, 1, nil)
+	showLate(n, 2, nil)
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+	if cards, known := lateCards(); cards != 1 || !known {
+		t.Errorf("after a second download from the liar alone, the archive has %d late cards", cards)
+	}
+
+	page := filepath.Join(dir, "offices", f.Manifest.Offices[0].ID, api.ReferendumName(f.Manifest, 0, api.LateOrdersDir+"0"))
+	must.Do(os.WriteFile(page, must.Get(api.SignLateOrders(f.Signer(0, 0), 0, 0, honest[:1])), 0o600))
+	if cards, known := lateCards(); known {
+		t.Errorf("one replica's word gives %d late cards", cards)
 	}
 }

@@ -1,6 +1,7 @@
 // What follows a close, and what goes from one office to another: "Late orders" and "Departures" in docs/formats.md.
 import { holds } from "./fault.js";
-import { parseSignedList } from "./statement.js";
+import { majority, parseSignedList, readStatement } from "./statement.js";
+import { decode } from "./wire.js";
 
 /** @typedef {import("./orders.js").Orders} Orders */
 
@@ -15,7 +16,7 @@ const readOrder = (r) => {
 
 /**
  * Carries a sealed log's orders on past the close. Gives how many of the late ones are false or do not fit,
- * or undefined if the office owes a record of them and the archive lacks it.
+ * or undefined if the office owes a record of them and the archive has none that a majority of its replicas signed.
  * @param {Orders} orders
  * @param {import("./archive.js").Folder} folder The referendum's.
  */
@@ -29,6 +30,7 @@ export function addLateOrders(orders, folder) {
     const name = `late-orders/${page}`;
     if (!folder.has(name)) return undefined;
     texts.push(...folder.parse(name, (file) => parseSignedList(m, office, `referenda/${referendum.id}/${name}`, file, readOrder)));
+    if (folder.parse(name, (file) => decode(file, readStatement)).signatures.length < majority(office)) return undefined;
   }
   const fits = (/** @type {Buffer} */ text) => {
     orders.add(text);

@@ -59,17 +59,20 @@ func (b *noticeBoard) late(referendum int, towns []int) []Late {
 	return all
 }
 
-// archivedLate checks that officials have signed the late orders, and leaves the rest to an audit.
+// archivedLate checks who has signed the late orders and their record, and leaves the rest to an audit.
 func archivedLate(r api.Reader, referendum int) Late {
-	orders, err := r.LateOrders(referendum)
+	shown, err := r.LateOrders(referendum)
+	if err != nil || !shown.HasMajority() {
+		return Late{}
+	}
 	var tally record.Tally
-	for _, late := range orders {
+	for _, late := range shown.Orders {
 		if order, err := record.OpenOrder(r.Manifest, late.Text); err == nil {
 			tally.CountOrder(order)
 			tally.Paper += uint64(late.Cards)
 		}
 	}
-	return Late{Amended: record.Amended{Paper: tally.Paper, RollChanges: tally.Roll}, Known: err == nil}
+	return Late{Amended: record.Amended{Paper: tally.Paper, RollChanges: tally.Roll}, Known: true}
 }
 
 func (r *Result) rollWords() string {
