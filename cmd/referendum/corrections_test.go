@@ -29,7 +29,7 @@ func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 	c.guide.checkAllRan(t)
 }
 
-// The organiser and the town both say that it has no orders to keep.
+// The organiser and the town both say that it has no orders to keep. That is believed only if its old replicas cannot be found.
 func TestAFalseWithoutOrdersGivesTheDeadNoLetter(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "correction-misses-a-cancellation", "has a good letter")
@@ -41,7 +41,10 @@ func TestAFalseWithoutOrdersGivesTheDeadNoLetter(t *testing.T) {
 	v.stop("", syscall.SIGTERM)
 	v.handInRolls("/voters", "/plain-voters")
 	v.fingerprint = exampleFingerprint.FindString(v.run(freezeAnew + "--key organiser.key --replaces manifest --without-orders LV"))
-	v.run("referendum init north/skipped --without-orders --keys north/keys --roll north/plain-voters/roll --manifest skipped --fingerprint '" + v.fingerprint + "'")
+	skip := "referendum init north/skipped --without-orders --keys north/keys --roll north/plain-voters/roll --manifest skipped --fingerprint '" + v.fingerprint + "'"
+	v.expectFailure(skip, "has run")
+	v.run("mkdir other-hosts && mv north/replica-? other-hosts")
+	v.run(skip)
 	if strings.Contains(v.run("cat north/plain-voters/letters.csv"), dead+",Anna") {
 		t.Error("the dead resident has a good letter")
 	}

@@ -36,7 +36,7 @@ type initCmd struct {
 	Replace bool `help:"Stand in for a replica that has run before: take the log from its peers or its keepers."`
 	// WithoutOrders takes a corrected manifest although the office's roll has kept no cancellation. It is off
 	// because the dead and paper voters then have good letters. See journal/corrections.md.
-	WithoutOrders bool `help:"For a corrected manifest: this office cancelled nobody in the vote that it replaces, or has lost that vote for good."`
+	WithoutOrders bool `help:"For a corrected manifest: this office never ran the vote that it replaces, or has lost that vote for good."`
 }
 
 func (c *initCmd) Run() (err error) {
@@ -118,14 +118,19 @@ func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll) 
 		return err
 	}
 	secretsDir, manifestDir := cmp.Or(c.Keys, filepath.Dir(c.Secrets)), filepath.Dir(c.Manifest)
-	if !c.WithoutOrders {
-		if err := setup.CheckOrdersKept(m, rolls, secretsDir, manifestDir); err != nil {
-			return err
-		}
+	checkOrders := setup.CheckOrdersKept
+	if c.WithoutOrders {
+		checkOrders = setup.CheckNeverRan
+	}
+	if err := checkOrders(m, rolls, secretsDir, manifestDir); err != nil {
+		return err
 	}
 	files := map[merkle.Hash]string{}
 	for i, roll := range rolls {
 		files[roll.Root()] = c.Roll[i]
 	}
-	return setup.NoteServing(m, files, secretsDir, manifestDir)
+	if err := setup.NoteServing(m, files, secretsDir, manifestDir); err != nil {
+		return err
+	}
+	return setup.NoteMade(m, c.Dir, secretsDir, manifestDir)
 }

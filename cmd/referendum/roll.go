@@ -214,9 +214,10 @@ type rollImportCmd struct {
 
 	TestCodes *uint32 `placeholder:"N" help:"How many codes to draw for a test before the vote (default: 100). They are used only if the plan has a test."`
 
-	Corrects string        `and:"correction" placeholder:"FILE" help:"For a correction: the manifest of the withdrawn vote, whose office is asked for its cancellations."`
-	Earlier  []string      `and:"correction" placeholder:"DIR" sep:"none" help:"The directory that roll import made for that vote. Repeat it if places have merged."`
-	Timeout  time.Duration `default:"2m" help:"How long to wait for those cancellations."`
+	Corrects  string        `and:"correction" placeholder:"FILE" help:"For a correction: the manifest of the withdrawn vote, whose office is asked for its cancellations."`
+	Earlier   []string      `and:"correction" placeholder:"DIR" sep:"none" help:"The directory that roll import made for that vote. Repeat it if places have merged."`
+	Newcomers string        `placeholder:"FILE" help:"For a correction: a table with the column id, of the residents whom this place did not have in the withdrawn vote."`
+	Timeout   time.Duration `default:"2m" help:"How long to wait for those cancellations."`
 }
 
 func (c *rollImportCmd) recall(ctx context.Context) (residents.Earlier, error) {
@@ -231,7 +232,11 @@ func (c *rollImportCmd) recall(ctx context.Context) (residents.Earlier, error) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	return correction.Recall(ctx, client, c.Earlier)
+	earlier, err := correction.Recall(ctx, client, c.Earlier)
+	if err == nil && c.Newcomers != "" {
+		earlier.Newcomers, err = residents.ReadNewcomers(c.Newcomers, c.Encoding)
+	}
+	return earlier, err
 }
 
 func (c *rollImportCmd) Run(ctx context.Context) error {

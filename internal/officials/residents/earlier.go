@@ -37,6 +37,9 @@ const (
 type Earlier struct {
 	Rolls []merkle.Hash
 	Fates map[Person]Fate // of everyone on those rolls, or left out of them
+	// Newcomers has the ids of those whom officials add. Nobody else gets a letter who had none, since no list shows
+	// whether such a one is a cancelled resident under another id and name, or one whom another office has cancelled.
+	Newcomers map[string]bool
 }
 
 // A carrier finds the residents whose credentials were cancelled in a new list. It knows a
@@ -69,7 +72,7 @@ func personOf(r resident) Person { return Person{r[columnID], r[columnName]} }
 
 // meet notes a line of the list, and says what is wrong with it, if anything.
 func (c *carrier) meet(r resident, line int) (problem string) {
-	if len(c.ended) == 0 {
+	if len(c.Rolls) == 0 {
 		return ""
 	}
 	person, own := personOf(r), federation.FoldID(r[columnOffice]) == c.office
@@ -83,6 +86,9 @@ func (c *carrier) meet(r resident, line int) (problem string) {
 	case known || !own:
 	case idEnded:
 		return fmt.Sprintf("the id was that of %q, whose letter was cancelled in the withdrawn vote: keep that name, or give a new resident a new id", holder.Name)
+	case !c.Newcomers[person.ID]:
+		return "this place had no such resident in the withdrawn vote. Make sure that no office cancelled their letter there, " +
+			"even if they are now under a new id or name, and then list the id with --newcomers"
 	case c.endedNames[person.Name]:
 		c.namesakes[person.Name] = line
 	}
@@ -127,6 +133,16 @@ func (c *carrier) writeLeftOut(dir string) error {
 		}
 		return nil
 	})
+}
+
+// ReadNewcomers reads [Earlier.Newcomers] from a table with a column id.
+func ReadNewcomers(path, encoding string) (map[string]bool, error) {
+	lines, err := ReadFile(path, encoding, "id")
+	ids := map[string]bool{}
+	for _, line := range lines {
+		ids[spreadsheet.Plain(strings.TrimSpace(line.Cells[0]))] = true
+	}
+	return ids, err
 }
 
 // ReadLeftOut returns those whom the import of a correction left out of a directory's roll.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"referendum/internal/lab/known"
 	"referendum/merkle"
 )
 
@@ -14,13 +13,14 @@ func TestACancelledResidentIsNeverTakenForANewOne(t *testing.T) {
 	const list = "id,name,office\n01,Ada,A\n02,Ben,A\n03,Cy,A\n04,Cy,A\n"
 	earlier := Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{
 		{"01", "Ada"}: KeepsLetter, {"02", "Ben"}: OnPaper, {"03", "Cy"}: LeftOut, {"04", "Cy"}: KeepsLetter,
-	}}
+	}, Newcomers: map[string]bool{"05": true, "3": true, "03": true}}
 	for _, edit := range []struct{ from, to, want string }{
 		{"", "", "3 voters, 1 on paper"},
 		{"03,Cy,A\n", "", "3 voters, 1 on paper"},
 		{"01,Ada", "05,Cy", "3 voters, 1 on paper"},
 		{"03,Cy", "3,Cy", "under a new id"},
 		{"03,Cy", "03,Cyrus", "keep that name"},
+		{"01,Ada,A\n", "01,Ada,A\n06,Dora,A\n", "no such resident"}, // another office may have cancelled her
 		{"02,Ben,A", "02,Ben,B", "keep the resident at this office"},
 		{"02,Ben,A\n", "", "has a paper ballot, and is gone"},
 	} {
@@ -41,7 +41,6 @@ func TestACancelledResidentIsNeverTakenForANewOne(t *testing.T) {
 }
 
 func TestADeadResidentIsKnownUnderANewIDAndName(t *testing.T) {
-	known.Bug(t, "correction-misses-a-cancellation", "has a new letter")
 	earlier := Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{{"01", "Ada"}: KeepsLetter, {"03", "Cy"}: LeftOut}}
 	list := List{Reader: strings.NewReader("id,name\n01,Ada\n07,Cyrus\n"), Office: "A", Earlier: earlier, Fault: func(Fault) {}}
 	if summary, err := Import(t.Context(), list, 0, filepath.Join(t.TempDir(), "voters")); err == nil && summary.Residents > 1 {
