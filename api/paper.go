@@ -14,6 +14,8 @@ const (
 	FilingsName = "filings"
 	// PaperName lies in a referendum's directory, and is the office's latest paper total.
 	PaperName = "paper"
+	// PaperSoFarName lies beside it. It is the latest total that a replica has, even if it cannot tell whether its office has a later one.
+	PaperSoFarName = "paper-so-far"
 	// BookDir lies beside it. A name in it is FIRST-END, and has those filings of the office's book.
 	BookDir = "book/"
 
@@ -31,7 +33,16 @@ type ReturnsStatus struct {
 
 // PaperTotal returns the office's latest, or nil if its book is empty.
 func (r Reader) PaperTotal(referendum int) (*record.PaperTotal, error) {
-	return read(r, ReferendumName(r.Manifest, referendum, PaperName), 2*record.MaxDocumentSize, func(body []byte) (*record.PaperTotal, error) {
+	return r.paperTotal(referendum, PaperName)
+}
+
+// PaperSoFar returns a total that the office has had at some time, or nil. A later one may have superseded it.
+func (r Reader) PaperSoFar(referendum int) (*record.PaperTotal, error) {
+	return r.paperTotal(referendum, PaperSoFarName)
+}
+
+func (r Reader) paperTotal(referendum int, name string) (*record.PaperTotal, error) {
+	return read(r, ReferendumName(r.Manifest, referendum, name), 2*record.MaxDocumentSize, func(body []byte) (*record.PaperTotal, error) {
 		if bytes.Equal(body, record.NoPaperTotal(r.Manifest, r.Office, referendum)) {
 			return nil, nil
 		}

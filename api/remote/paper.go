@@ -3,6 +3,7 @@ package remote
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"referendum/api"
@@ -19,11 +20,23 @@ func (c *Client) File(ctx context.Context, f record.Filing) error {
 
 // Book returns an office's book, with all that it had said to be filed before the call. It
 // fetches only what an earlier copy lacks, which may be nil, and returns that very copy if nothing is new.
-func (c *Client) Book(ctx context.Context, office, referendum int, earlier *record.Book) (book *record.Book, err error) {
+func (c *Client) Book(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error) {
+	return c.book(ctx, office, referendum, earlier, api.Reader.PaperTotal)
+}
+
+// BookSoFar is [Client.Book] for an office that has restarted without its keepers. All in it was filed, but it may lack later filings.
+func (c *Client) BookSoFar(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error) {
+	return c.book(ctx, office, referendum, earlier, api.Reader.PaperSoFar)
+}
+
+// A totalReader reads one of a replica's paper totals.
+type totalReader func(_ api.Reader, referendum int) (*record.PaperTotal, error)
+
+func (c *Client) book(ctx context.Context, office, referendum int, earlier *record.Book, totalOf totalReader) (book *record.Book, err error) {
 	var total *record.PaperTotal
 	var holder federation.ReplicaID
 	err = c.persist(ctx, func() (again bool, err error) {
-		total, holder, err = c.paperTotal(ctx, office, referendum)
+		total, holder, err = c.paperTotal(ctx, office, referendum, totalOf)
 		return api.Passing(err), err
 	})
 	switch {
@@ -48,16 +61,20 @@ func (c *Client) Book(ctx context.Context, office, referendum int, earlier *reco
 }
 
 // paperTotal returns the largest that a majority of the replicas show, and who has it. It is nil if they have none.
-func (c *Client) paperTotal(ctx context.Context, office, referendum int) (largest *record.PaperTotal, holder federation.ReplicaID, _ error) {
+func (c *Client) paperTotal(ctx context.Context, office, referendum int, totalOf totalReader) (largest *record.PaperTotal, holder federation.ReplicaID, _ error) {
 	ask := question[*record.PaperTotal](func(ctx context.Context, id federation.ReplicaID) (*record.PaperTotal, error) {
-		return c.reader(ctx, id, 0).PaperTotal(referendum)
+		return totalOf(c.reader(ctx, id, 0), referendum)
 	})
 	o, answers := &c.manifest.Offices[office], 0
 	failures := api.NewFailures(c.manifest, office)
+	var notReady error // which says more than another replica's silence
 	for a := range fan.Once(ctx, len(o.Replicas), ask.at(office)) {
 		id := federation.ReplicaID{Office: office, Replica: a.From}
 		if a.Err != nil {
 			failures.Add(a.From, a.Err)
+			if errors.Is(a.Err, api.ErrNotReady) {
+				notReady = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), a.Err)
+			}
 			continue
 		}
 		if a.Value != nil && (largest == nil || a.Value.Size > largest.Size) {
@@ -66,6 +83,9 @@ func (c *Client) paperTotal(ctx context.Context, office, referendum int) (larges
 		if answers++; answers == o.Majority() {
 			return largest, holder, nil
 		}
+	}
+	if notReady != nil && api.Passing(failures.Err()) {
+		return nil, holder, notReady
 	}
 	return nil, holder, cmp.Or(failures.Err(), ctx.Err())
 }

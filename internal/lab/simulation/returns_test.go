@@ -297,8 +297,8 @@ func TestAWithdrawnVoteTakesNoReturn(t *testing.T) {
 }
 
 // restartAlone has the district take a return and a recount, and start again while all other offices are off.
-// It returns how many filings each replica then serves, if it serves any.
-func restartAlone(t *testing.T, fromBackup bool) (served []int) {
+// It returns how many filings each replica then serves as its latest, and how many as those that it has so far.
+func restartAlone(t *testing.T, fromBackup bool) (served, soFar []int) {
 	c := newCanvass(t, 1)
 	finishVote(t, c.Simulation)
 	c.file(c.counted("M", 1, 30))
@@ -320,21 +320,31 @@ func restartAlone(t *testing.T, fromBackup bool) (served []int) {
 		if total, _, err := node.PaperTotal(0); err == nil {
 			served = append(served, total.Size)
 		}
+		if total, _, err := node.PaperSoFar(0); err == nil {
+			soFar = append(soFar, must.Get(record.OpenPaperTotal(c.Manifest, total.Statement, nil)).Size)
+		}
 	}
-	return served
+	return served, soFar
 }
 
 func TestADistrictThatRestartsAloneServesItsReturns(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "lone-office-serves-no-returns", `serve \[\]`)
-	if served := restartAlone(t, false); !slices.Equal(served, []int{2, 2, 2}) {
+	if served, _ := restartAlone(t, false); !slices.Equal(served, []int{2, 2, 2}) {
 		t.Errorf("its replicas serve %v", served)
+	}
+}
+
+func TestADistrictThatRestartsAloneShowsTheReturnsThatItHas(t *testing.T) {
+	t.Parallel()
+	if _, soFar := restartAlone(t, false); !slices.Equal(soFar, []int{2, 2, 2}) {
+		t.Errorf("its replicas show %v", soFar)
 	}
 }
 
 func TestARestoredDistrictServesNoSupersededReturn(t *testing.T) {
 	t.Parallel()
-	if served := restartAlone(t, true); slices.Contains(served, 1) {
+	if served, _ := restartAlone(t, true); slices.Contains(served, 1) {
 		t.Errorf("its replicas serve %v", served)
 	}
 }

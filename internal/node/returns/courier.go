@@ -105,10 +105,10 @@ func (r *Registry) deliver(s *shelf, to *recipient, first int) {
 // Peer takes a message of host.KindReturns.
 func (r *Registry) Peer(from federation.ReplicaID, message []byte) {
 	switch kind, body := split(message); {
-	case !r.ready():
+	case !r.status.Ready:
 	case kind == kindAck:
 		r.takeAck(from, body)
-	case kind == kindDelivery && r.m.Covers(r.self.Office, from.Office):
+	case kind == kindDelivery && r.ready() && r.m.Covers(r.self.Office, from.Office):
 		d, err := r.openDelivery(body)
 		if err != nil || d.total.Office != from.Office {
 			r.Host.Log().Warn("refused a delivery of returns", "from", r.m.ReplicaName(from), "error", err)

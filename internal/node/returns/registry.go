@@ -133,10 +133,10 @@ func (r *Registry) Changed(status replica.Status) {
 // ready reports whether the replica has caught up. A retired one has its seals, but may lack what came after them.
 func (r *Registry) ready() bool { return r.status.Ready && !r.status.Retired }
 
-// Total returns the latest signed total, and the filings that it covers.
+// Total returns the largest signed total, and the filings that it covers. A retired replica's need not be its office's latest.
 func (r *Registry) Total(referendum int) (*record.PaperTotal, []record.Filing, error) {
 	switch s := r.shelves[referendum]; {
-	case !r.ready():
+	case !r.status.Ready:
 		return nil, nil, api.ErrNotReady
 	case s == nil || s.Len() == 0:
 		return nil, nil, api.ErrNotFound

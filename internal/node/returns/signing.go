@@ -14,8 +14,9 @@ const (
 	signAgain = 5 * time.Second
 )
 
+// signSoon is also for a retired replica. All that it has applied has counted, so the book did have that total.
 func (r *Registry) signSoon(s *shelf) {
-	if s.signing || !r.ready() || s.signed() == s.Len() {
+	if s.signing || !r.status.Ready || s.signed() == s.Len() {
 		return
 	}
 	s.signing = true
@@ -47,7 +48,7 @@ func (r *Registry) sign(s *shelf) {
 // replicas need not stop at the same entry to agree on a total.
 func (r *Registry) Says(text []byte) bool {
 	total, err := record.TrustPaperTotal(r.m, federation.Statement{Office: r.self.Office, Body: text})
-	if err != nil || !r.ready() {
+	if err != nil || !r.status.Ready {
 		return false
 	}
 	s := r.shelves[total.Referendum]

@@ -174,6 +174,7 @@ func (h *Handler) route() {
 	post(api.OrdersName, resource{contentType: jsonText, maxRequest: record.MaxOrderSize, answer: h.order})
 	post(api.FilingsName, resource{contentType: jsonText, maxRequest: record.MaxFilingSize, answer: h.file})
 	get(referendum+api.PaperName, resource{answer: h.paperTotal})
+	get(referendum+api.PaperSoFarName, resource{answer: h.paperSoFar})
 	get(referendum+api.BookDir+"{range}", resource{bulk: true, answer: h.bookPage})
 	if !h.office.Municipal() {
 		get(referendum+api.SlotsName, resource{bulk: true, answer: h.slots})

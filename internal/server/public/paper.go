@@ -15,6 +15,9 @@ type PaperSource interface {
 
 	// PaperTotal returns the office's latest and the filings that it covers, or ErrNotFound or ErrNotReady.
 	PaperTotal(referendum int) (*record.PaperTotal, []record.Filing, error)
+
+	// PaperSoFar is PaperTotal, but also answers if the replica cannot tell whether its office has a later total.
+	PaperSoFar(referendum int) (*record.PaperTotal, []record.Filing, error)
 }
 
 // file checks the officials' signatures before it takes the lock.
@@ -30,14 +33,15 @@ func (h *Handler) file(q query) ([]byte, error) {
 	return orderAnswer(done, err)
 }
 
-func (h *Handler) paper(referendum int) (*record.PaperTotal, []record.Filing, error) {
-	h.config.Lock.Lock()
-	defer h.config.Lock.Unlock()
-	return h.config.Source.PaperTotal(referendum)
-}
+func (h *Handler) paperTotal(q query) ([]byte, error) { return h.encodeTotal(q, Source.PaperTotal) }
 
-func (h *Handler) paperTotal(q query) ([]byte, error) {
-	total, _, err := h.paper(q.referendum)
+func (h *Handler) paperSoFar(q query) ([]byte, error) { return h.encodeTotal(q, Source.PaperSoFar) }
+
+func (h *Handler) encodeTotal(q query, get func(Source, int) (*record.PaperTotal, []record.Filing, error)) ([]byte, error) {
+	total, err := locked(h, func(s Source) (*record.PaperTotal, error) {
+		total, _, err := get(s, q.referendum)
+		return total, err
+	})
 	switch {
 	case errors.Is(err, api.ErrNotFound):
 		return record.NoPaperTotal(h.manifest, h.config.Signer.ID().Office, q.referendum), nil
@@ -52,7 +56,10 @@ func (h *Handler) bookPage(q query) ([]byte, error) {
 	if _, err := fmt.Sscanf(q.PathValue("range"), "%d-%d", &first, &end); err != nil || first < 0 || end <= first || end-first > api.BookPage {
 		return nil, refused("want FIRST-END, for 1 to %d filings", api.BookPage)
 	}
-	_, filings, err := h.paper(q.referendum)
+	filings, err := locked(h, func(s Source) ([]record.Filing, error) {
+		_, filings, err := s.PaperSoFar(q.referendum) // a book only grows, so no page is ever out of date
+		return filings, err
+	})
 	switch {
 	case err != nil:
 		return nil, err

@@ -3,8 +3,11 @@ package results
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"slices"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/record"
 )
@@ -78,7 +81,7 @@ type ledger struct {
 	record.Canvass
 }
 
-// fetchLedger keeps the last one if the office does not answer.
+// fetchLedger returns, along with an error, the fullest that is known: the last one, or that of an office which has restarted without its keepers.
 func (r *Reader) fetchLedger(ctx context.Context, source Source, k key, last *ledger) (*ledger, error) {
 	var earlier *record.Book
 	if last != nil {
@@ -87,11 +90,15 @@ func (r *Reader) fetchLedger(ctx context.Context, source Source, k key, last *le
 	if !record.TakesReturns(r.m) {
 		return nil, nil
 	}
-	book, err := source.Book(ctx, k.office, k.referendum, earlier)
-	if err != nil || book == earlier {
-		return last, err
+	book, unread := source.Book(ctx, k.office, k.referendum, earlier)
+	if errors.Is(unread, api.ErrNotReady) {
+		book = fullerSoFar(ctx, source, k, earlier)
+	}
+	if book == nil || book == earlier {
+		return last, unread
 	}
 	var seal *record.SignedSeal
+	var err error
 	if book.LastCertificate() != nil {
 		if seal, err = r.seals.get(ctx, k); err != nil {
 			return last, err
@@ -101,7 +108,25 @@ func (r *Reader) fetchLedger(ctx context.Context, source Source, k key, last *le
 	if err != nil { // a false certificate certifies nothing, and the audit names it
 		inForce, canvass = book, book.Canvass()
 	}
-	return &ledger{book, inForce, canvass}, nil
+	return &ledger{book, inForce, canvass}, unread
+}
+
+// runningOffices are a [Source] that is no archive.
+type runningOffices interface {
+	BookSoFar(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error)
+}
+
+// fullerSoFar returns nil unless the office shows more than is known. It may have been restored from an old backup.
+func fullerSoFar(ctx context.Context, source Source, k key, known *record.Book) *record.Book {
+	offices, running := source.(runningOffices)
+	if !running {
+		return nil
+	}
+	book, err := offices.BookSoFar(remote.WithoutPatience(ctx), k.office, k.referendum, known)
+	if err != nil || book.Len() == 0 || known != nil && book.Len() <= known.Len() {
+		return nil
+	}
+	return book
 }
 
 // findPaper adds the paper ballots to a result whose office has sealed or failed. They come from the

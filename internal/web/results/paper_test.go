@@ -2,6 +2,7 @@ package results_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/internal/base/must"
 	"referendum/internal/web/results"
 	"referendum/record"
@@ -77,4 +80,26 @@ func TestAVoteWithoutPaperStaysFinalOnceItsServersAreGone(t *testing.T) {
 		n.StopOffice(0)
 		time.Sleep(1100 * time.Millisecond) // after which the book is asked for again
 	}
+}
+
+// withoutKeepers is a source whose offices cannot say which of their returns are the latest.
+type withoutKeepers struct {
+	results.Source
+	client *remote.Client
+}
+
+func (w withoutKeepers) BookSoFar(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error) {
+	return w.client.BookSoFar(ctx, office, referendum, earlier)
+}
+
+func (withoutKeepers) Book(context.Context, int, int, *record.Book) (*record.Book, error) {
+	return nil, api.ErrNotReady
+}
+
+func TestADistrictWithoutKeepersShowsItsPaperAsPerhapsOld(t *testing.T) {
+	t.Parallel()
+	n := start(t, "O-0-0", "")
+	n.File(rt.Returned(n.Federation, rt.PaperCount(n.Federation, "O-1-0", 10, 30, 0)))
+	r := must.Get(results.NewReader(withoutKeepers{results.Live(n.Client()), n.Client()}).Patient().Read(t.Context(), 0, n.Office("TOP"), results.Alone))
+	wantWritten(t, results.WriteText, r, "Received: 40", "There may be more of them")
 }

@@ -17,6 +17,11 @@ func (o *Office) PaperTotal(referendum int) (*record.PaperTotal, []record.Filing
 	return p.PaperTotal, p.Book.Filings(), nil
 }
 
+// PaperSoFar implements public.Source.
+func (o *Office) PaperSoFar(referendum int) (*record.PaperTotal, []record.Filing, error) {
+	return o.PaperTotal(referendum)
+}
+
 // File puts a filing, unchecked, in the book of the office that it is handed to, and of each above that.
 func (n *Network) File(f record.Filing) {
 	m := n.Manifest
