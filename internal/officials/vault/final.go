@@ -15,6 +15,7 @@ import (
 // CheckFinal returns an error while an office's secrets could still be needed. The archive must have
 // the total of every question in which the office, or one whose keeper it is, takes part. A total never
 // changes, so no key can add to it. The office's own log is recounted too, since it will serve that no more.
+// An office without secrets takes no return either, so a count with paper ballots must be certified.
 // The abandoned referenda are those that officials know will never have a total.
 func CheckFinal(ctx context.Context, archive audit.Source, office int, abandoned []int, now time.Time) error {
 	m := archive.Manifest()
@@ -47,6 +48,13 @@ func CheckFinal(ctx context.Context, archive audit.Source, office int, abandoned
 		}
 		if report.Seals[at].Withdrawn > 0 {
 			return fmt.Errorf("%s was withdrawn, and a correction has the same secrets: give the archive of the correction", ref.ID)
+		}
+		seal := report.Seals[at].Seal
+		paper, _ := report.Paper(seal)
+		hasPaper := seal.ExpectsPaper(m) || paper.Sums[ref.District].Received > 0
+		if hasPaper && paper.Certificate == nil {
+			return fmt.Errorf("the count of the paper ballots of %s is not final: once the officials of %s have run `referendum certify`, get the archive again",
+				ref.ID, m.Offices[ref.District].ID)
 		}
 	}
 	return nil

@@ -45,3 +45,31 @@ func TestSecretsStayWhileAnyCountCouldNeedThem(t *testing.T) {
 	seal(1, local, must.Get(record.NewWithdrawal(f.Manifest, top, record.Withdrawal{Reason: "A misprint"})))
 	expect("local was withdrawn", 0)
 }
+
+// An office without secrets never starts again, so it could take no return and no certificate.
+func TestSecretsStayUntilThePaperBallotsAreCertified(t *testing.T) {
+	t.Parallel()
+	const top = 1
+	spec := federationtest.Flat(40)
+	spec.Referenda = []federation.DraftReferendum{{ID: "federal", PaperCloses: federationtest.Closes}}
+	f := federationtest.New(spec)
+	n := publictest.Start(t, f)
+	box := record.NewBox(f.Manifest, 0, 0)
+	box.Close(federationtest.Closes, true)
+	n.SealLog(box.Seal())
+	n.SealParent(top, 0)
+	check := func() error { return CheckFinal(t.Context(), n.Client(), top, nil, federationtest.Closes) }
+
+	if err := check(); err == nil || !strings.Contains(err.Error(), "paper ballots of federal") {
+		t.Errorf("before any return: %v", err)
+	}
+	n.File(recordtest.Returned(f, recordtest.PaperCount(f, "M0", 20, 15, 0)))
+	if err := check(); err == nil || !strings.Contains(err.Error(), "paper ballots of federal") {
+		t.Errorf("before the certificate: %v", err)
+	}
+	district := n.Offices[top].Referenda[0]
+	n.File(recordtest.Certified(f, must.Get(district.Book.Certify(district.Seal, ""))))
+	if err := check(); err != nil {
+		t.Errorf("after the certificate: %v", err)
+	}
+}
