@@ -159,8 +159,9 @@ func (c Checker) CheckNote(n Note) error {
 }
 
 // CheckRemembered checks a note out of a witness's file. A majority has signed it, unless it is of release 0.6.0.
+// Any replica can sign in that release's form, so it counts only under a manifest which that release could run.
 func (c Checker) CheckRemembered(n Note) error {
-	if n.Signers == 1 {
+	if n.Signers == 1 && c.Manifest.Version <= federation.MixVersion {
 		return c.checkReplica(purposeLoneNote, n.Acks[0].Replica, ackBody(n.Head, n.Incarnation), n.Acks[0].Signature)
 	}
 	return c.CheckNote(n)

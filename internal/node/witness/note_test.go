@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
@@ -104,11 +105,19 @@ func TestNoteNeedsAMajoritysSignatures(t *testing.T) {
 	}
 }
 
-func TestMemoryOfVersion1IsBelievedButNotTaken(t *testing.T) {
+// loneMemory returns a memory as release 0.6.0 stored it, whose notes one replica has signed.
+func loneMemory(f *federationtest.Federation) Memory {
 	body := ackBody(chain.Head{Position: at(2, 7)}, 5)
-	signature := town.Signer(0, 1).Sign("witness note", body)
+	signature := f.Signer(0, 1).Sign("witness note", body)
 	stored := slices.Concat(body, []byte{1}, signature[:])
-	old := ReadMemory(wire.NewReader(slices.Concat([]byte{1}, stored, stored)))
+	return ReadMemory(wire.NewReader(slices.Concat([]byte{1}, stored, stored)))
+}
+
+func TestMemoryOfVersion1IsBelievedButNotTaken(t *testing.T) {
+	spec := federationtest.Flat(40)
+	spec.Version = federation.MixVersion
+	earlier := federationtest.New(spec)
+	checker, old := Checker{Manifest: earlier.Manifest}, loneMemory(earlier)
 	in := wire.NewReader(old.Append(nil))
 	m := ReadMemory(in)
 	if in.Done() != nil || m != old || !m.Known || m.Reached.Position != at(2, 7) || checker.CheckRemembered(m.Reached) != nil {
@@ -116,6 +125,13 @@ func TestMemoryOfVersion1IsBelievedButNotTaken(t *testing.T) {
 	}
 	if _, err := (Memory{}).Accept(checker, m.Reached, false); err == nil {
 		t.Error("a witness takes one replica's note")
+	}
+}
+
+// Otherwise one replica and one keeper could give that keeper's honest peers a note of any term.
+func TestOneReplicasNoteCountsInNoVoteOfALaterRelease(t *testing.T) {
+	if merged, err := (Memory{}).Merge(checker, loneMemory(town)); err == nil || merged != (Memory{}) {
+		t.Errorf("a keeper has copied %+v from its peer: %v", merged, err)
 	}
 }
 
