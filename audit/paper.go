@@ -31,13 +31,13 @@ func (a *Archive) Book(ctx context.Context, office, referendum int, earlier *rec
 	return w.readBook(ctx, place{office, referendum})
 }
 
-// readBook takes the fullest copy.
+// readBook takes the fullest copy, and no other, since a majority has signed for it.
 func (w *walker) readBook(ctx context.Context, at place) (*record.Book, error) {
 	if w.seals[at].seal == nil { // it has been waited for once
 		ctx = remote.WithoutPatience(ctx)
 	}
 	total := func(r api.Reader) (*record.PaperTotal, error) { return r.PaperTotal(at.referendum) }
-	most := survey(ctx, w, at.office, total, func(t *record.PaperTotal) int { return cmp.Or(t, &record.PaperTotal{}).Size })
+	sizes := survey(ctx, w, at.office, total, func(t *record.PaperTotal) int { return cmp.Or(t, &record.PaperTotal{}).Size })
 	return readAtLeast(ctx, w, at.office, func(r api.Reader) (*record.Book, error) {
 		switch t, err := total(r); {
 		case err != nil:
@@ -47,7 +47,7 @@ func (w *walker) readBook(ctx context.Context, at place) (*record.Book, error) {
 		default:
 			return r.Book(t, nil)
 		}
-	}, (*record.Book).Len, most)
+	}, (*record.Book).Len, slices.Max(append(sizes, 0)))
 }
 
 // readBooks returns those that could be had. It goes down the tree, so that

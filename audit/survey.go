@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"referendum/api"
@@ -16,21 +17,20 @@ type replicated interface {
 	ReadEach(ctx context.Context, office int, read func(api.Reader) error) []error
 }
 
-// survey asks every copy, and returns the largest size of what get has checked, or -1 if no copy passed.
+// survey asks every copy, and returns the different sizes of what get has checked, the largest first.
 // A source with one copy is not asked, and gives 0.
-func survey[T any](ctx context.Context, w *walker, office int, get func(api.Reader) (T, error), size func(T) int) int {
+func survey[T any](ctx context.Context, w *walker, office int, get func(api.Reader) (T, error), size func(T) int) (sizes []int) {
 	source, has := w.source.(replicated)
 	if !has {
-		return 0
+		return []int{0}
 	}
 	var mu sync.Mutex
-	most := -1
 	errs := source.ReadEach(ctx, office, func(r api.Reader) error {
 		value, err := get(r)
 		if err == nil {
 			mu.Lock()
 			defer mu.Unlock()
-			most = max(most, size(value))
+			sizes = append(sizes, size(value))
 		}
 		return err
 	})
@@ -40,19 +40,24 @@ func survey[T any](ctx context.Context, w *walker, office int, get func(api.Read
 			w.update(func(r *Report) { r.Notes = append(r.Notes, note) })
 		}
 	}
-	return most
+	slices.Sort(sizes)
+	slices.Reverse(sizes)
+	return slices.Compact(sizes)
 }
 
 // readFullest returns the copy that has the most in it.
 func readFullest[T any](ctx context.Context, w *walker, office int, get func(api.Reader) (T, error), size func(T) int) (T, error) {
-	return readAtLeast(ctx, w, office, get, size, survey(ctx, w, office, get, size))
+	if sizes := survey(ctx, w, office, get, size); len(sizes) > 0 {
+		return readSurveyed(ctx, w, office, get, size, sizes)
+	}
+	return read(ctx, w, office, get)
 }
 
 // readIfAny is readFullest for what an office need not have, or show. Its error is ErrNotFound unless a copy passes,
 // or the archive's own is damaged.
 func readIfAny[T any](ctx context.Context, w *walker, office int, get func(api.Reader) (T, error), size func(T) int) (none T, _ error) {
-	if most := survey(ctx, w, office, get, size); most >= 0 {
-		return readAtLeast(ctx, w, office, get, size, most)
+	if sizes := survey(ctx, w, office, get, size); len(sizes) > 0 {
+		return readSurveyed(ctx, w, office, get, size, sizes)
 	}
 	if m, copying := w.source.(*mirror); copying {
 		return none, m.Archive.Read(ctx, office, func(r api.Reader) (err error) {
@@ -61,6 +66,21 @@ func readIfAny[T any](ctx context.Context, w *walker, office int, get func(api.R
 		})
 	}
 	return none, api.ErrNotFound
+}
+
+// readSurveyed reads the largest of a survey's lists that can still be had. A list is one replica's word,
+// so to insist on the largest would let a liar fail the audit, or hide its peers' lists, by showing one just once.
+func readSurveyed[T any](ctx context.Context, w *walker, office int, get func(api.Reader) (T, error), size func(T) int, sizes []int) (value T, err error) {
+	for _, least := range sizes {
+		if value, err = readAtLeast(ctx, w, office, get, size, least); err == nil {
+			break
+		}
+	}
+	if err == nil && size(value) < sizes[0] {
+		note := fmt.Sprintf("a replica of %s showed a longer list and did not give it again, so a proof that it alone may hold was not seen", w.manifest.Offices[office].ID)
+		w.update(func(r *Report) { r.Notes = append(r.Notes, note) })
+	}
+	return value, err
 }
 
 func readAtLeast[T any](ctx context.Context, w *walker, office int, get func(api.Reader) (T, error), size func(T) int, least int) (T, error) {
