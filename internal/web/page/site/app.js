@@ -1,7 +1,9 @@
 // Starts the page. Each module imports only those in the rows above its own:
 //
-//   dom, texts, shelf, engine, unpack, client   nodes, words, storage, cryptography, and the WebAssembly client
-//   pads, turns                 erasable secrets, and which tab may act
+//   language, storage, engine, unpack   words, the disk, cryptography, and decompression
+//   dom                         nodes
+//   texts, client               questions in words, and the WebAssembly client
+//   pads, tab-lock              erasable secrets, and which tab may act
 //   ledger                      the list of votes that the tabs share
 //   casting                     votes that were cast, and go on whatever the screen shows
 //   booth                       the voter at the screen, and when they are forgotten
@@ -20,7 +22,8 @@ import { watchHeld, watchHours } from "./flow.js";
 import { openLedger } from "./ledger.js";
 import { drawDone } from "./outcome.js";
 import settings from "./settings.js";
-import { offerLanguages, text, warmTexts } from "./texts.js";
+import { text, warmTexts } from "./language.js";
+import { offerLanguages } from "./texts.js";
 import { drawWait, updateWait } from "./wait.js";
 
 /**

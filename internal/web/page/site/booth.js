@@ -8,9 +8,9 @@
 
 import { loadedClient } from "./client.js";
 import { button, element, part, show, shown } from "./dom.js";
+import { text } from "./language.js";
 import { waiting } from "./ledger.js";
-import { recall, remember } from "./shelf.js";
-import { text } from "./texts.js";
+import { recall, remember } from "./storage.js";
 
 /** @typedef {"code" | "choose" | "review" | "wait" | "done" | "file" | "checked"} State */
 /** @typedef {Record<State, Screen>} Screens */

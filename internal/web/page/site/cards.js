@@ -3,8 +3,9 @@
 import { booth } from "./booth.js";
 import { castings, removeNotice, run, underWay } from "./casting.js";
 import { button, element, paragraph, part } from "./dom.js";
+import { text } from "./language.js";
 import { coded, entries } from "./ledger.js";
-import { progressOf, text } from "./texts.js";
+import { progressOf } from "./texts.js";
 
 export function drawCards() {
   const all = entries();

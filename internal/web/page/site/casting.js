@@ -7,7 +7,7 @@
 import { client, loadedClient } from "./client.js";
 import { coded, codeOf, end, enter, strike, tidy, waiting } from "./ledger.js";
 import { erase } from "./pads.js";
-import { busy, inTurn, neglected, overtaken, turns } from "./turns.js";
+import { busy, inTurn, neglected, overtaken, turns } from "./tab-lock.js";
 
 /**
  * @typedef {object} Casting

@@ -4,7 +4,8 @@ import { booth, leaveButton } from "./booth.js";
 import { codeField } from "./code.js";
 import { actions, button, element, form, paragraph } from "./dom.js";
 import { check } from "./flow.js";
-import { questionCard, text } from "./texts.js";
+import { text } from "./language.js";
+import { questionCard } from "./texts.js";
 
 const maxReceiptsSize = 16 << 20;
 const notCounted = ["uncounted", "withdrawn", "reinstated", "belowFloor", "broken"];

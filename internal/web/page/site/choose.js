@@ -3,7 +3,8 @@
 import { booth, go, leaveButton, visitInBooth } from "./booth.js";
 import { actions, button, element, form, paragraph } from "./dom.js";
 import { answerable, castAndWait } from "./flow.js";
-import { clockWarning, hoursOf, inLanguage, questionCard, roleOf, text, wordingOf } from "./texts.js";
+import { text } from "./language.js";
+import { clockWarning, hoursOf, inLanguage, questionCard, roleOf, wordingOf } from "./texts.js";
 
 const noAnswer = -1;
 

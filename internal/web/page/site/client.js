@@ -3,9 +3,9 @@
 
 import { element, part } from "./dom.js";
 import { engine } from "./engine.js";
+import { text } from "./language.js";
 import settings from "./settings.js";
-import { scratchShelf, shelf } from "./shelf.js";
-import { text } from "./texts.js";
+import { scratchShelf, shelf } from "./storage.js";
 import { unpack } from "./unpack.js";
 
 /** @type {Promise<void> | undefined} */

@@ -3,7 +3,7 @@
 import { booth, go } from "./booth.js";
 import { actions, button, element, form, paragraph } from "./dom.js";
 import { signIn } from "./flow.js";
-import { text } from "./texts.js";
+import { text } from "./language.js";
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawCode() {

@@ -1,7 +1,7 @@
 // The only place where nodes are made. Strings always become text nodes, so
 // nothing from a manifest or a translation can be taken for markup.
 
-import { explain } from "./texts.js";
+import { explain } from "./language.js";
 
 /** @typedef {Node | string | false | undefined} Child */
 /** @typedef {[title: string, ...children: Child[]]} Drawing */

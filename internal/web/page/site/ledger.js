@@ -4,8 +4,8 @@
 
 import { copies, cover, erase, keepCopy, sweep, uncover } from "./pads.js";
 import settings from "./settings.js";
-import { recall, remember, remembered } from "./shelf.js";
-import { busy } from "./turns.js";
+import { recall, remember, remembered } from "./storage.js";
+import { busy } from "./tab-lock.js";
 
 /** @typedef {"saved" | "held" | "notSaved" | "notKnown" | "stopped"} Outcome */
 

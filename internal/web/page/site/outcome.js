@@ -3,8 +3,9 @@
 import { leaveButton, visitInBooth } from "./booth.js";
 import { actions, button, element, paragraph, saveFile } from "./dom.js";
 import { answerable, check, signIn } from "./flow.js";
+import { explain, text } from "./language.js";
 import settings from "./settings.js";
-import { explain, hoursOf, questionCard, text } from "./texts.js";
+import { hoursOf, questionCard } from "./texts.js";
 
 /** @param {Question} question */
 function stateOf({ result, used, held, hours }) {

@@ -1,10 +1,10 @@
-// The page's words, and the questions', in the reader's language.
+// The menu of languages, and how questions and progress are put in the reader's.
 
 import { button, element, paragraph, part } from "./dom.js";
+import { explain, language, setLanguage, text } from "./language.js";
 import settings from "./settings.js";
-import { recall, remember } from "./shelf.js";
+import { recall, remember } from "./storage.js";
 
-let language = "en";
 /** @type {Record<string, Wording>} by language and referendum */
 const wordings = {};
 
@@ -16,7 +16,7 @@ const wordings = {};
 export function offerLanguages(onChange) {
   /** @param {string} wanted */
   const speak = (wanted) => {
-    language = wanted;
+    setLanguage(wanted);
     document.documentElement.lang = settings.texts[language]["language.name"] ? language : "en";
     document.documentElement.dir = text("language.direction");
     document.title = text("code.title"); // the browser's history shows it, so it never says how far a voter got
@@ -39,33 +39,6 @@ export function offerLanguages(onChange) {
 /** @param {string} tag */
 function nameOf(tag) {
   return settings.texts[tag]["language.name"] ?? new Intl.DisplayNames([tag], { type: "language" }).of(tag) ?? tag;
-}
-
-/**
- * @param {string} key
- * @param {Record<string, string | number | Date>} values for the {names} in the text
- */
-export function text(key, values = {}) {
-  return (settings.texts[language][key] ?? settings.texts.en[key] ?? key).replace(/\{(\w+)\}/g, (_, name) => format(values[name] ?? ""));
-}
-
-/** @param {string | number | Date} value */
-function format(value) {
-  const locale = navigator.languages.find((tag) => tag.startsWith(`${language}-`)) ?? language;
-  if (!(value instanceof Date)) return typeof value === "number" ? value.toLocaleString(locale) : value;
-  return value.toLocaleString(locale, { dateStyle: "medium", timeStyle: value.getSeconds() ? "medium" : "short" });
-}
-
-/** Has the browser load what it needs for dates and numbers, while nobody waits for that. */
-export function warmTexts() {
-  [new Date(), 0].forEach(format);
-}
-
-/** @param {unknown} error a Problem, or whatever the browser threw */
-export function explain(error) {
-  if (error instanceof DOMException && error.name === "SecurityError") return text("problem.storage");
-  const { key = "other", detail = String(error) } = /** @type {Partial<Problem>} */ (error ?? {});
-  return text(`problem.${key}`, { detail });
 }
 
 /** @param {number} referendum */

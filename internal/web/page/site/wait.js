@@ -4,7 +4,8 @@ import { booth, leaveButton, visitInBooth } from "./booth.js";
 import { castings, run } from "./casting.js";
 import { button, element, paragraph, redraw, shown } from "./dom.js";
 import { stop } from "./flow.js";
-import { progressOf, text } from "./texts.js";
+import { text } from "./language.js";
+import { progressOf } from "./texts.js";
 
 /** The stages in which a voter may be waiting for a batch. One who was cut off from a run is told no more than "joined". */
 const inLine = ["joined", "queued", "again"];

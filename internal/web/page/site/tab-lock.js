@@ -1,7 +1,7 @@
 // Tabs take turns at a wallet. A turn is a lock, which makes the other tabs wait, and a hold on
 // the shelf, which keeps a tab that has lost its turn and not heard of that from writing.
 
-import { hold } from "./shelf.js";
+import { hold } from "./storage.js";
 
 /** Means that another turn has begun. */
 export const overtaken = Symbol("overtaken");
