@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"unicode"
 )
 
 // mostFaults is how many faults of a layout an error names.
@@ -12,6 +14,16 @@ const mostFaults = 20
 // Operators says who runs the machines of each office, by its index. An operator can read every secret on its
 // machines, and can lose them all at once. An office with an empty name runs its own.
 type Operators []string
+
+// FoldOperator keeps only a name's letters and digits, in lower case, or "Alp IT" and "alp-it" would pass for two independent operators.
+func FoldOperator(name string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, name)
+}
 
 func operatorsOf(offices []DraftOffice) Operators {
 	operators := make(Operators, len(offices))

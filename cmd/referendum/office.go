@@ -15,13 +15,14 @@ type officeCmd struct {
 	Name     string   `xor:"name" help:"Without a tree: its name, as voters will see it."`
 	Parent   string   `xor:"parent" placeholder:"ID" help:"Without a tree: the office above it. Only the top office has none."`
 	Address  []string `placeholder:"HOST:PORT" help:"Where each of its three or five replicas can be reached. A village that is to be counted with a neighbour needs none."`
+	Operator string   `placeholder:"NAME" help:"Who runs its machines, if they run other offices too. Its relays and holders will be with others."`
 	Roll     string   `placeholder:"FILE" help:"Without a tree: its roll for the first vote, if it takes votes."`
 	Official []string `placeholder:"FILE" sep:"none" help:"An official's .pub file. An office with others under it needs two or more; one that takes votes may have its own."`
 	Out      string   `required:"" placeholder:"DIR" help:"A new directory for its entry and its replicas' secrets."`
 }
 
 func (c *officeCmd) Run() (err error) {
-	office := setup.Office{ID: c.ID, Name: c.Name, Parent: c.Parent, Addresses: c.Address}
+	office := setup.Office{ID: c.ID, Name: c.Name, Parent: c.Parent, Addresses: c.Address, Operator: c.Operator}
 	if c.Tree != "" {
 		if err := c.findInTree(&office); err != nil {
 			return err

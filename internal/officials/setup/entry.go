@@ -210,7 +210,7 @@ func checkSharedRoll(m *federation.Manifest, office int, sent federation.DraftOf
 // OfficeOfRoll returns the office whose box a labelled roll votes in, if the manifest holds
 // that roll. For a shared box it needs the other rolls in it, among which this one may be.
 func OfficeOfRoll(m *federation.Manifest, own *federation.Roll, shared []*federation.Roll) (int, error) {
-	office, err := boxOfLabel(m, own.Label())
+	office, err := BoxOfLabel(m, own.Label())
 	if err != nil {
 		return 0, err
 	}
@@ -222,7 +222,8 @@ func OfficeOfRoll(m *federation.Manifest, own *federation.Roll, shared []*federa
 	return office, checkRoll(m, office, joined)
 }
 
-func boxOfLabel(m *federation.Manifest, label federation.Label) (int, error) {
+// BoxOfLabel returns the office in whose box a roll with that label votes.
+func BoxOfLabel(m *federation.Manifest, label federation.Label) (int, error) {
 	office := slices.IndexFunc(m.Offices, func(o federation.Office) bool { return o.PlaceIndex(label.Office) >= 0 })
 	if office < 0 {
 		return 0, fmt.Errorf("the roll is that of %s, which takes no votes in this manifest", label.Office)
@@ -234,7 +235,7 @@ func boxOfLabel(m *federation.Manifest, label federation.Label) (int, error) {
 func JoinBox(m *federation.Manifest, rolls []*federation.Roll) (_ *federation.Roll, err error) {
 	office := m.Top // which has no cohorts, like the boxes of the releases whose rolls had no labels
 	if label := rolls[0].Label(); label.Office != "" {
-		if office, err = boxOfLabel(m, label); err != nil {
+		if office, err = BoxOfLabel(m, label); err != nil {
 			return nil, err
 		}
 	}

@@ -128,7 +128,7 @@ func ReadOffice(dir string) (sent federation.DraftOffice, secrets []federation.S
 }
 
 func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
-	draft := federation.DraftOffice{ID: o.ID, Name: o.Name, Parent: o.Parent, Operator: o.Operator, Officials: o.Officials}
+	draft := federation.DraftOffice{ID: o.ID, Name: o.Name, Parent: o.Parent, Operator: federation.FoldOperator(o.Operator), Officials: o.Officials}
 	if o.Roll != nil {
 		setRoll(&draft, o.Roll)
 	}
