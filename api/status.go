@@ -24,6 +24,8 @@ type Status struct {
 	Office   string `json:"office"`
 	Replica  int    `json:"replica"`
 
+	Release string `json:"release,omitempty"` // of its program, from 0.9.0 on
+
 	Ready   bool      `json:"ready"`
 	Waiting string    `json:"waiting,omitempty"` // what a replica that is not ready waits for
 	Alarm   string    `json:"alarm,omitempty"`   // a danger and what to do about it, even if it is ready
@@ -39,6 +41,9 @@ type Status struct {
 	Holders Reach `json:"holders,omitzero"` // the replicas of a municipal office's holders
 	Parent  Reach `json:"parent,omitzero"`  // those of the office above
 	Keepers Reach `json:"keepers,omitzero"` // those of its keepers that are neither
+
+	// LeftOut names the keepers that the office does without for now: offices by their ids, and replicas as in "NORTH/0".
+	LeftOut []string `json:"left_out,omitempty"`
 
 	FreeBytes *int64 `json:"free_bytes,omitempty"` // the room left on its disk; a door has none
 

@@ -45,11 +45,13 @@ type commands struct {
 	Manifest      manifestCmd      `cmd:"" group:"officials" help:"Freeze the manifest, or read one."`
 	Letters       lettersCmd       `cmd:"" group:"officials" help:"Write an office's letters, ready to print."`
 	Init          initCmd          `cmd:"" group:"officials" help:"Make the directories of an office's replicas."`
+	Deploy        deployCmd        `cmd:"" group:"officials" help:"Set up all the offices that one operator runs, from a table of hosts."`
 	Secrets       secretsCmd       `cmd:"" group:"officials" help:"Back up, renew or destroy an office's secrets for one vote."`
 	Serve         serveCmd         `cmd:"" group:"officials" help:"Run one replica."`
 	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
 	Test          testCmd          `cmd:"" group:"officials" help:"Try the vote before it opens, with ballots that count nowhere."`
 	Monitor       monitorCmd       `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`
+	MayStop       mayStopCmd       `cmd:"" group:"officials" help:"See whether a replica or a host can be stopped now, as for an upgrade."`
 	Rebuild       rebuildCmd       `cmd:"" group:"officials" help:"Make a lost office's replicas anew, from its locked backup."`
 	LeaveOut      leaveOutCmd      `cmd:"" group:"officials" help:"Let an office go on without a keeper that is gone for good."`
 	Recover       recoverCmd       `cmd:"" group:"officials" help:"Decrypt an office's sum from a backup, when its holders are gone for good."`
@@ -153,7 +155,7 @@ func exitCode(err error) int {
 	return exitFailure
 }
 
-const release = self.Release
+var release = self.Release
 
 // version adds the commit, if the Go toolchain stamped one into the binary.
 func version() string {

@@ -31,6 +31,8 @@ type rehearseCmd struct {
 	// journal/measurement.md.
 	Watch bool `help:"Question every replica throughout the vote. At the end, start all again from their disks and audit once more. This adds to the replicas' load."`
 
+	UpgradeTo string `type:"existingfile" placeholder:"BINARY" help:"The release for the scenario's upgrades (default: this one again)."`
+
 	Hosts  string        `group:"On several machines:" and:"cluster" type:"existingfile" placeholder:"FILE" help:"A line \"NAME[:PORT] CORES [servers|voters|only=OFFICE]\" for each machine."`
 	Index  *int          `group:"On several machines:" and:"cluster" placeholder:"N" help:"This machine's place in the host list, from 0."`
 	Start  time.Time     `group:"On several machines:" and:"cluster" placeholder:"TIME" help:"When voting opens, as in 2030-05-01T12:00:00Z."`
@@ -45,7 +47,7 @@ Exits with 0 only if the run ended and no promise was broken.`
 }
 
 func (c *rehearseCmd) Run(ctx context.Context) (err error) {
-	options := rehearsal.Options{Archive: c.Archive, Pins: c.Pin, Profiled: c.Profile, Watch: c.Watch, Progress: os.Stderr}
+	options := rehearsal.Options{Archive: c.Archive, Pins: c.Pin, Profiled: c.Profile, Watch: c.Watch, UpgradeTo: c.UpgradeTo, Progress: os.Stderr}
 	if options.Scenario, err = scenario.Read(c.Scenario); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"referendum/api"
+	"referendum/internal/base/self"
 	"referendum/internal/node/replica"
 )
 
@@ -52,6 +53,7 @@ func (*metrics) Describe(chan<- *prometheus.Desc) {}
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	sink(out).status(m.server.turns.status(0), m.server.turns.self.Replica)
 	sink(out).put(gauge, "batch_floor", "The fewest voters in a batch.", float64(m.server.turns.manifest.Mixing.Floor), nil)
+	sink(out).put(gauge, "build_info", "Always 1. Its label is the program's release.", 1, prometheus.Labels{"release": self.Release})
 	sink(out).edge(m.server)
 	t := m.server.turns
 	out <- t.turnWaits.metric("turn_wait_seconds", "The wait for a turn of the replica's logic.")
@@ -77,10 +79,10 @@ func oneIf(b bool) float64 {
 	return 0
 }
 
-func (s sink) status(st api.Status, self int) {
+func (s sink) status(st api.Status, own int) {
 	s.put(gauge, "ready", "Whether the replica has caught up with its peers.", oneIf(st.Ready), nil)
 	s.put(gauge, "has_leader", "Whether the replica knows its office's leader.", oneIf(st.Ready && st.Leader >= 0), nil)
-	s.put(gauge, "leading", "Whether the replica is the leader.", oneIf(st.Ready && st.Leader == self), nil)
+	s.put(gauge, "leading", "Whether the replica is the leader.", oneIf(st.Ready && st.Leader == own), nil)
 	s.put(gauge, "alarm", "Whether the replica raises an alarm.", oneIf(st.Alarm != ""), nil)
 	s.put(gauge, "term", "The Raft term.", float64(st.Term), nil)
 	s.put(gauge, "applied_index", "The last log entry applied.", float64(st.Applied), nil)

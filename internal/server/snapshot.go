@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/internal/base/self"
 )
 
 const (
@@ -52,11 +53,11 @@ func (t *turns) status(age time.Duration) api.Status {
 		case <-time.After(statusWait):
 		}
 		if r = t.snapshot.last.Load(); r == nil || asked-ordered > statusStuck {
-			return api.Status{Leader: -1, Waiting: "the replica is stuck, or stopping", Clock: t.Wall()}
+			return api.Status{Leader: -1, Waiting: "the replica is stuck, or stopping", Clock: t.Wall(), Release: self.Release}
 		}
 	}
 	status := r.status
-	status.Clock = t.Wall()
+	status.Clock, status.Release = t.Wall(), self.Release
 	return status
 }
 

@@ -43,6 +43,8 @@ type Options struct {
 	Archive string
 	// Program runs [Child], given a role as one more argument.
 	Program []string
+	// UpgradeTo is the binary for the scenario's upgrades, if not the Program's.
+	UpgradeTo string
 	// Cluster is nil for a rehearsal on this machine alone.
 	Cluster *stage.Cluster
 	// Linger is how long the replicas stay up after this machine has finished,
@@ -85,7 +87,7 @@ func Run(ctx context.Context, o Options, deliver func(*report.Partial) error) er
 	r.say("Making rolls and starting replicas for %d offices.", len(s.Offices))
 	r.Stage, err = stage.Set(ctx, stage.Config{
 		Scenario: s, Dir: stage.Dir(o.Dir), Cluster: o.Cluster, Pins: o.Pins,
-		Options: fleet.Options{Program: o.Program, Profiled: o.Profiled, Problem: r.problem},
+		Options: fleet.Options{Program: o.Program, UpgradeTo: o.UpgradeTo, Profiled: o.Profiled, Problem: r.problem},
 	})
 	if err != nil {
 		return err

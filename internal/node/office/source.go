@@ -28,6 +28,7 @@ func (n *Node) QuietStatus() api.Status {
 	r := n.replica.Status()
 	status := api.Status{Ready: r.Ready && r.Waiting == "", Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
 	status.Alarm, status.Occasion = cmp.Or(n.cosign.Alarm(), r.Alarm), n.replica.Occasion()
+	status.LeftOut = n.replica.LeftOut()
 	n.presence.report(&status)
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()

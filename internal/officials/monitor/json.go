@@ -23,6 +23,7 @@ type viewJSON struct {
 	Steps     []stepJSON     `json:"steps"`
 	Referenda []progressJSON `json:"referenda"`
 	Failures  []Failure      `json:"failures"`
+	Releases  []Release      `json:"releases"`
 	Offices   []officeJSON   `json:"offices"`
 }
 
@@ -73,7 +74,7 @@ func (v *View) WriteJSON(w io.Writer) error {
 			waits := each(p.Waits.Whole, func(h Holdup) holdupJSON { return holdupJSON{h.ID, h.Why} })
 			return progressJSON{p.ID, p.Office.ID, p.Phase, p.Tokens, p.Electorate, p.Municipal, p.Sealed, p.Unheard, waits, p.Pools, p.KeptOut, p.Desks, p.Returns}
 		}),
-		Failures: append([]Failure{}, v.Failures.Whole...),
+		Failures: append([]Failure{}, v.Failures.Whole...), Releases: v.Releases,
 		Offices: each(v.all, func(o *Office) officeJSON {
 			return officeJSON{o.ID, o.Name, o.Health.String(), o.Problem, o.Sums, o.OldestWait.Milliseconds()}
 		}),

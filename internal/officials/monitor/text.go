@@ -22,6 +22,9 @@ func (v *View) WriteText(out io.Writer) error {
 		n(v.Offices), n(v.Warnings), n(v.Down), n(v.Ready), n(v.Replicas))
 	fmt.Fprintf(w, "Voters waiting %s, the longest for %v. Runs in flight %s, issued %s, void %s.\n",
 		n(v.Queue), v.OldestWait, n(v.InFlight), n(v.Issued), n(v.Void))
+	for _, release := range v.Releases {
+		fmt.Fprintf(w, "Release %v.\n", release)
+	}
 	v.writeTrouble(w)
 	if len(v.Children) > 0 {
 		of := ""

@@ -24,6 +24,7 @@ type View struct {
 	Children  []Child
 	Attention figure.List[*Office] // at any depth, the worst first
 	Referenda []Progress
+	Releases  []Release // at any depth
 
 	manifest [32]byte
 	all      []*Office // this office and its descendants
@@ -32,6 +33,7 @@ type View struct {
 // A Replica is one process.
 type Replica struct {
 	Name, Address string
+	Release       string // empty if it did not answer
 	Problem       string
 	Fault         string      // the error, if no status came
 	Status        *api.Status // nil if it did not answer
@@ -110,7 +112,7 @@ func (s *Snapshot) View(office int) *View {
 		return cmp.Or(cmp.Compare(b.Health, a.Health), cmp.Compare(m.Offices[b.Index].Electorate, m.Offices[a.Index].Electorate))
 	})
 	v.Attention, v.Steps, v.Failures = figure.FirstOf(troubled), figure.FirstOf(steps(troubled)), figure.FirstOf(s.failuresAround(office))
-	v.Verdict = s.verdict(v)
+	v.Verdict, v.Releases = s.verdict(v), releasesOf(v.all)
 	return v
 }
 
@@ -121,7 +123,7 @@ func (s *Snapshot) replica(id federation.ReplicaID) Replica {
 	if a.Err != nil {
 		r.Fault = a.Err.Error()
 	} else {
-		r.Status, r.Leads = &a.Status, a.Ready && a.Leader == id.Replica
+		r.Status, r.Release, r.Leads = &a.Status, a.release(), a.Ready && a.Leader == id.Replica
 	}
 	return r
 }

@@ -34,9 +34,10 @@ func (f *Fleet) exposedOffices() map[int]bool {
 func (f *Fleet) Play(ctx context.Context, begun func(history.Fault)) {
 	concerned := f.concernedOffices()
 	var playing sync.WaitGroup
+	playing.Go(func() { f.maintain(ctx, begun) })
 	for number, fault := range f.Plan.Scenario.Faults {
 		for _, office := range f.Plan.Scenario.Targets(number) {
-			if concerned[office] && fault.At >= f.startedAt {
+			if concerned[office] && fault.At >= f.startedAt && !fault.Do.IsMaintenance() {
 				playing.Go(func() { f.play(ctx, number, office, begun) })
 			}
 		}

@@ -45,6 +45,8 @@ type Config struct {
 type Options struct {
 	// Program starts a child, given its role as one more argument.
 	Program []string
+	// UpgradeTo is the binary that an upgrade puts in place of the Program's. It may be empty.
+	UpgradeTo string
 	// Profiled names the replicas that write a CPU profile, as in "M0001/0".
 	Profiled []string
 	// Problem is told of anything that goes wrong unplanned. Calls overlap.

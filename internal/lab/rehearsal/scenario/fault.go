@@ -25,9 +25,17 @@ const (
 	Skew          Action = "skew"
 	DeclareFailed Action = "declare_failed"
 	Recover       Action = "recover"
+
+	Upgrade   Action = "upgrade"
+	Downgrade Action = "downgrade"
 )
 
 var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, CutVoters, Slow, Skew, DeclareFailed, Recover}
+
+var maintenance = []Action{Upgrade, Downgrade}
+
+// IsMaintenance reports whether an action is planned work, which is no fault.
+func (a Action) IsMaintenance() bool { return slices.Contains(maintenance, a) }
 
 // Victims says which of an office's replicas a fault hits.
 type Victims string
@@ -86,8 +94,12 @@ func (s *Scenario) checkFault(f *Fault) error {
 		f.Replicas = All
 	}
 	switch {
-	case !slices.Contains(actions, f.Do):
-		return fmt.Errorf("do must be one of %q", actions)
+	case !slices.Contains(actions, f.Do) && !f.Do.IsMaintenance():
+		return fmt.Errorf("do must be one of %q", slices.Concat(actions, maintenance))
+	case f.Do.IsMaintenance() && f.For != nil:
+		return fmt.Errorf("%s takes as long as it needs, and no for_s", f.Do)
+	case (f.Do == Upgrade || f.Do == Downgrade) && f.Replicas != All:
+		return fmt.Errorf("%s goes through all replicas", f.Do)
 	case !slices.Contains([]Victims{Leader, Follower, Majority, All, Door, Doors}, f.Replicas):
 		return errors.New("replicas must be leader, follower, majority, all, door or doors")
 	case (f.Replicas == Door || f.Replicas == Doors) && !slices.Contains([]Action{Kill, Pause, Isolate, Slow}, f.Do):

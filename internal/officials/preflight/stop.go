@@ -1,0 +1,121 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/base/pause"
+)
+
+// stopPause lies between two rounds of questions of AwaitStop.
+const stopPause = 250 * time.Millisecond
+
+// A stop is some servers that an operator wants to stop together, and how all are that it would touch.
+type stop struct {
+	m       *federation.Manifest
+	leaving map[federation.ReplicaID]bool
+	answers map[federation.ReplicaID]api.Reading
+}
+
+// Stop returns what speaks against stopping some servers at the same time. If that is nothing,
+// every office can go on without them, and they can catch up from their peers when they are back.
+func Stop(ctx context.Context, m *federation.Manifest, leaving []federation.ReplicaID, ask api.Ask) (objections []string) {
+	s := &stop{m: m, leaving: map[federation.ReplicaID]bool{}}
+	for _, id := range leaving {
+		s.leaving[id] = true
+	}
+	var touched []int
+	for office := range m.Offices {
+		if s.anyLeaves(servers(m, office)) || slices.ContainsFunc(needs(m, office), func(n need) bool { return s.leaving[n.id] }) {
+			touched = append(touched, office)
+		}
+	}
+	s.answers = askAll(ctx, involved(m, touched), ask)
+	for _, office := range touched {
+		objections = slices.Concat(objections, s.forPeers(office), s.forKeepers(office), s.forRelays(office))
+	}
+	return objections
+}
+
+// AwaitStop repeats [Stop] until nothing speaks against it, or the patience has run out.
+func AwaitStop(ctx context.Context, m *federation.Manifest, leaving []federation.ReplicaID, ask api.Ask, patience time.Duration) ([]string, error) {
+	for deadline := time.Now().Add(patience); ; {
+		objections := Stop(ctx, m, leaving, ask)
+		if len(objections) == 0 || time.Now().After(deadline) || pause.For(ctx, stopPause) != nil {
+			return objections, ctx.Err()
+		}
+	}
+}
+
+func (s *stop) anyLeaves(ids []federation.ReplicaID) bool {
+	return slices.ContainsFunc(ids, func(id federation.ReplicaID) bool { return s.leaving[id] })
+}
+
+func (s *stop) remains(id federation.ReplicaID) bool {
+	return !s.leaving[id] && s.answers[id].Err == nil
+}
+
+// forPeers asks for all other replicas, and not only for a majority. One that starts
+// while a peer is missing deposes the leader, and has to read the keepers.
+func (s *stop) forPeers(office int) (objections []string) {
+	o, all := &s.m.Offices[office], replicas(s.m, office)
+	if !s.anyLeaves(all) {
+		return nil
+	}
+	staying := slices.DeleteFunc(all, func(id federation.ReplicaID) bool { return s.leaving[id] })
+	if len(staying) < o.Majority() {
+		return []string{fmt.Sprintf("%s would be left with %d of its %d replicas", o.ID, len(staying), len(o.Replicas))}
+	}
+	for _, id := range staying {
+		switch a, name := s.answers[id], s.m.ReplicaName(id); {
+		case a.Err != nil:
+			objections = append(objections, fmt.Sprintf("%s does not answer: %v", name, a.Err))
+		case !a.Ready:
+			objections = append(objections, name+" "+trouble(a.Status))
+		case a.Leader < 0:
+			objections = append(objections, name+" knows of no leader")
+		}
+	}
+	return objections
+}
+
+// forKeepers asks for a majority of each keeper office that is not left out. That lets an entry count
+// whether or not the office lacks a replica. A keeper that has come back helps only once it has been taken back.
+func (s *stop) forKeepers(office int) (objections []string) {
+	if !s.anyLeaves(replicas(s.m, office)) && !s.anyLeaves(s.m.Witnesses(office)) {
+		return nil
+	}
+	leftOut := s.furthest(office).LeftOut
+	for _, k := range s.m.Offices[office].Keepers {
+		keeper := &s.m.Offices[k]
+		counted := slices.DeleteFunc(replicas(s.m, k), func(id federation.ReplicaID) bool {
+			return !s.remains(id) || slices.Contains(leftOut, s.m.ReplicaName(id))
+		})
+		if len(counted) < keeper.Majority() && !slices.Contains(leftOut, keeper.ID) {
+			objections = append(objections, fmt.Sprintf("%s could count on only %d of the %d replicas of its keeper %s",
+				s.m.Offices[office].ID, len(counted), len(keeper.Replicas), keeper.ID))
+		}
+	}
+	return objections
+}
+
+// furthest returns the status of the office's replica that has applied the most.
+func (s *stop) furthest(office int) (status api.Status) {
+	for _, id := range replicas(s.m, office) {
+		if a := s.answers[id]; a.Err == nil && a.Applied > status.Applied {
+			status = a.Status
+		}
+	}
+	return status
+}
+
+func (s *stop) forRelays(office int) []string {
+	if o := &s.m.Offices[office]; s.anyLeaves(o.Relays) && !slices.ContainsFunc(o.Relays, s.remains) {
+		return []string{o.ID + " would be left without a relay"}
+	}
+	return nil
+}
