@@ -12,7 +12,7 @@ import (
 // to the leader. A door has no log, no vote and none of the office's secrets. Its
 // [ReplicaID] follows those of the replicas, and no signature of it counts as a replica's.
 
-// Servers returns the office's replicas, and then its added doors.
+// Servers returns the office's replicas, and then its added doors, as they were frozen.
 func (o *Office) Servers() []Replica { return slices.Concat(o.Replicas, o.Doors) }
 
 // IsDoor reports whether an id from outside names an added door.
@@ -30,7 +30,7 @@ func (m *Manifest) SignedByDoor(purpose sig.Purpose, s Statement, memo *sig.Memo
 		return false
 	}
 	id := ReplicaID{s.Office, s.Signatures[0].Replica}
-	return m.IsDoor(id) && memo.Verify(m.Replica(id).Key, m.StatementDigest(purpose, s.Office, s.Body), s.Signatures[0].Signature)
+	return m.IsDoor(id) && m.SignedBy(id, m.StatementDigest(purpose, s.Office, s.Body), s.Signatures[0].Signature, memo)
 }
 
 func (o *Office) checkDoors(municipal bool) error {

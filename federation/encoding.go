@@ -149,6 +149,7 @@ func (m *Manifest) encodeHead() []byte {
 
 func readHead(r *wire.Reader, version int) *Manifest {
 	m := &Manifest{
+		amended:   newAmended(),
 		Version:   version,
 		Name:      readText(r),
 		Organiser: readKey(r),

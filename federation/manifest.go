@@ -173,7 +173,7 @@ func DefaultMixing() Mixing {
 }
 
 // A Manifest is all that the offices of a federation share. It comes from
-// [ParseManifest], is checked, and must not be changed.
+// [ParseManifest], is checked, and must not be changed. It does learn amendments; see [Manifest.Amend].
 type Manifest struct {
 	Hash      [32]byte // SHA-256 of the whole file; every signature covers it
 	Version   int
@@ -190,10 +190,12 @@ type Manifest struct {
 	Groups     []Group
 	PaperFloor int // no count of fewer paper ballots is published
 
-	signature sig.Signature
-	kept      [][]int        // for each office, those whose keeper it is
-	offices   map[string]int // by folded id, its own or that of a place which it counts
-	referenda map[string]int // by folded id
+	amended     *amended
+	onlyInForce bool // see [Manifest.InForce]
+	signature   sig.Signature
+	kept        [][]int        // for each office, those whose keeper it is
+	offices     map[string]int // by folded id, its own or that of a place which it counts
+	referenda   map[string]int // by folded id
 }
 
 // TakesVoters reports whether this release takes new voters under the manifest.
@@ -224,8 +226,8 @@ func (m *Manifest) HasReplica(id ReplicaID) bool {
 	return m.HasOffice(id.Office) && id.Replica >= 0 && id.Replica < len(m.Offices[id.Office].Replicas)
 }
 
-// Replica returns the replica, or the added door, with an id that is known to exist.
-func (m *Manifest) Replica(id ReplicaID) Replica {
+// frozenServer is [Manifest.Replica] before any amendment.
+func (m *Manifest) frozenServer(id ReplicaID) Replica {
 	office := &m.Offices[id.Office]
 	if id.Replica >= len(office.Replicas) {
 		return office.Doors[id.Replica-len(office.Replicas)]
@@ -238,7 +240,7 @@ func (m *Manifest) ReplicaName(id ReplicaID) string {
 	return m.Offices[id.Office].ID + "/" + strconv.Itoa(id.Replica)
 }
 
-// FindReplica finds the replica, or the added door, that owns a key, by a scan of all of them.
+// FindReplica finds the replica, or the added door, that had a key when the manifest was frozen, by a scan of all of them.
 func (m *Manifest) FindReplica(key sig.PublicKey) (ReplicaID, bool) {
 	for office := range m.Offices {
 		for i := range len(m.Offices[office].Replicas) + len(m.Offices[office].Doors) {

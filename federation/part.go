@@ -43,7 +43,7 @@ func trailer(root merkle.Hash) []byte { return append(root[:], trailerMark) }
 type Part struct {
 	Office int
 	// Manifest has the hash and the indexes of the whole. It holds the office, its referenda, and the offices
-	// that it must trust: those above it, its holders and those of its relays. All others are zero, so no
+	// that it must trust: those above it, its holders, those of its relays, and their parents. All others are zero, so no
 	// signature of theirs counts. It cannot be encoded, and knows nobody's keepers but by their indexes.
 	Manifest *Manifest
 }
@@ -69,7 +69,7 @@ func (m *Manifest) Parts() (*Parts, error) {
 func (p *Parts) Encode(office int) []byte {
 	m := p.manifest
 	b, leaves := wire.AppendU16(m.headRecord(), office), []int{0}
-	b = wire.AppendList(b, m.trustedBy(office), func(b []byte, i int) []byte {
+	b = wire.AppendList(b, m.officesInPart(office), func(b []byte, i int) []byte {
 		leaves = append(leaves, officeLeaf(i))
 		return m.appendOfficeRecord(wire.AppendU16(b, i), i)
 	})
@@ -79,7 +79,19 @@ func (p *Parts) Encode(office int) []byte {
 	return slices.Concat(p.tree.AppendMultiproof(b, leaves), p.state, m.signature[:])
 }
 
-// trustedBy lists the offices in a part, in ascending order.
+// officesInPart adds the parent of each trusted office, whose officials may sign its amendments.
+func (m *Manifest) officesInPart(office int) []int {
+	offices := m.trustedBy(office)
+	for _, trusted := range offices {
+		if m.HasOffice(trusted) && m.Offices[trusted].Parent >= 0 {
+			offices = append(offices, m.Offices[trusted].Parent)
+		}
+	}
+	slices.Sort(offices)
+	return slices.Compact(offices)
+}
+
+// trustedBy lists the offices whose replicas' signatures an office's voters meet, in ascending order.
 func (m *Manifest) trustedBy(office int) []int {
 	trusted := slices.Concat([]int{office}, m.Offices[office].Holders)
 	for _, relay := range m.Offices[office].Relays {
@@ -116,11 +128,11 @@ func parsePart(data []byte) (*Part, error) {
 	m.Offices, m.Referenda = make([]Office, r.Count(MaxOffices)), make([]Referendum, r.Count(MaxReferenda))
 	m.offices, m.referenda = map[string]int{}, map[string]int{}
 	in := partReader{r: r, m: m, leaves: []merkle.Leaf{{Index: 0, Hash: merkle.LeafHash(m.headRecord())}}}
-	office, listed := r.U16(), wire.ReadList(r, MaxDepth+MaxHolders+MaxRelays, in.office)
+	office, listed := r.U16(), wire.ReadList(r, MaxDepth+2*(MaxHolders+MaxRelays), in.office)
 	if err := r.Err(); err != nil {
 		return nil, err
 	}
-	if !m.HasOffice(office) || !slices.Equal(listed, m.trustedBy(office)) {
+	if !m.HasOffice(office) || !slices.Equal(listed, m.officesInPart(office)) {
 		return nil, errors.New("it must hold just the offices that its own must trust")
 	}
 	for _, referendum := range m.Offices[office].Referenda {

@@ -43,6 +43,9 @@ func checkOfficesOfPart(t *testing.T, whole *federation.Manifest, part *federati
 	for _, relay := range office.Relays {
 		trusted = append(trusted, relay.Office)
 	}
+	for _, other := range trusted {
+		trusted = append(trusted, whole.Offices[other].Parent) // whose officials may amend it
+	}
 	for other := range whole.Offices {
 		var want federation.Office
 		if slices.Contains(trusted, other) {

@@ -93,7 +93,7 @@ func (m *Manifest) CheckSigned(purpose sig.Purpose, s Statement, memo *sig.Memo)
 			return fmt.Errorf("%s %w: %s is unknown or named twice", purpose, ErrNotSigned, m.ReplicaName(id))
 		}
 		seen[id.Replica] = true
-		if !memo.Verify(m.Replica(id).Key, digest, signed.Signature) {
+		if !m.SignedBy(id, digest, signed.Signature, memo) {
 			return fmt.Errorf("%s %w: the signature of %s is false", purpose, ErrNotSigned, m.ReplicaName(id))
 		}
 	}

@@ -36,6 +36,8 @@ const (
 	KindConfirmation Kind = 25 // a signed Confirmation
 	KindLodge        Kind = 26 // Lodge
 	KindLodged       Kind = 27 // see LodgedFrame
+	// KindAmendments may come before any other frame, and answers none.
+	KindAmendments Kind = 32 // see federation.Manifest.Amend
 	// KindWait is empty. A full door sends it seldom, in place of beats, while it holds a join back.
 	KindWait Kind = 29
 	// KindNoted answers KindNotice.

@@ -17,7 +17,7 @@ import (
 // The page's client for casting is built without this file. It reads no checkpoint, and
 // merely importing package note would give it a second Ed25519.
 
-// VerifierKey returns a replica's key as other C2SP programs take it.
+// VerifierKey returns a replica's key in force as other C2SP programs take it.
 func VerifierKey(m *federation.Manifest, id federation.ReplicaID, referendum int) (string, error) {
 	key := m.Replica(id).Key
 	return note.NewEd25519VerifierKey(Origin(m, id.Office, referendum), key[:])
@@ -34,32 +34,41 @@ func (v verifier) Verify(text, signature []byte) bool {
 	return len(signature) == len(sig.Signature{}) && VerifyCheckpoint(v.key, text, sig.Signature(signature))
 }
 
-func (s *Seal) verifiers(m *federation.Manifest) ([]note.Verifier, error) {
-	verifiers := make([]note.Verifier, len(m.Offices[s.Office].Replicas))
-	for i := range verifiers {
-		key, err := VerifierKey(m, federation.ReplicaID{Office: s.Office, Replica: i}, s.Referendum)
+// verifiers returns one for each key that a replica has had.
+func (s *Seal) verifiers(m *federation.Manifest, replica int) (verifiers []note.Verifier, _ error) {
+	for _, key := range m.Keys(federation.ReplicaID{Office: s.Office, Replica: replica}) {
+		encoded, err := note.NewEd25519VerifierKey(Origin(m, s.Office, s.Referendum), key[:])
 		if err != nil {
 			return nil, err
 		}
-		named, err := note.NewVerifier(key)
+		named, err := note.NewVerifier(encoded)
 		if err != nil {
 			return nil, err
 		}
-		verifiers[i] = verifier{named, m.Offices[s.Office].Replicas[i].Key}
+		verifiers = append(verifiers, verifier{named, key})
 	}
 	return verifiers, nil
+}
+
+// signerAmong returns the verifier that goes with a signature which one of them is known to accept.
+func signerAmong(verifiers []note.Verifier, text []byte, signature sig.Signature) note.Verifier {
+	for len(verifiers) > 1 && !verifiers[0].Verify(text, signature[:]) {
+		verifiers = verifiers[1:]
+	}
+	return verifiers[0]
 }
 
 // Checkpoint returns the checkpoint as a C2SP signed note, given the replicas'
 // signatures on its text.
 func (s *Seal) Checkpoint(m *federation.Manifest, signatures []federation.ReplicaSignature) ([]byte, error) {
-	verifiers, err := s.verifiers(m)
-	if err != nil {
-		return nil, err
-	}
-	n := &note.Note{Text: string(s.CheckpointText(m))}
+	text := s.CheckpointText(m)
+	n := &note.Note{Text: string(text)}
 	for _, signature := range signatures {
-		v := verifiers[signature.Replica]
+		verifiers, err := s.verifiers(m, signature.Replica)
+		if err != nil {
+			return nil, err
+		}
+		v := signerAmong(verifiers, text, signature.Signature)
 		raw := append(binary.BigEndian.AppendUint32(nil, v.KeyHash()), signature.Signature[:]...)
 		n.Sigs = append(n.Sigs, note.Signature{Name: v.Name(), Hash: v.KeyHash(), Base64: base64.StdEncoding.EncodeToString(raw)})
 	}
@@ -69,9 +78,13 @@ func (s *Seal) Checkpoint(m *federation.Manifest, signatures []federation.Replic
 // CheckCheckpoint verifies that a signed note is what Checkpoint makes of this
 // seal and the signatures of a majority.
 func (s *Seal) CheckCheckpoint(m *federation.Manifest, checkpoint []byte) error {
-	verifiers, err := s.verifiers(m)
-	if err != nil {
-		return err
+	var verifiers []note.Verifier
+	for replica := range m.Offices[s.Office].Replicas {
+		own, err := s.verifiers(m, replica)
+		if err != nil {
+			return err
+		}
+		verifiers = append(verifiers, own...)
 	}
 	n, err := note.Open(checkpoint, note.VerifierList(verifiers...))
 	if err != nil {

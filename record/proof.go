@@ -42,18 +42,31 @@ type Proof struct {
 	// Seals starts with that of the ballot's office, and goes on with its
 	// ancestors'. It may skip only to a seal that has a gap over the office.
 	Seals []federation.Statement
+	// Amendments are those that the seals' signatures may need, as [federation.Manifest.Amend] takes them, or nil.
+	Amendments []byte
 }
 
 // Encode encodes the proof.
 func (p *Proof) Encode() []byte {
-	return wire.AppendList(p.Append([]byte{version}), p.Seals, func(b []byte, s federation.Statement) []byte { return s.Append(b) })
+	b := wire.AppendList(p.Append([]byte{version}), p.Seals, func(b []byte, s federation.Statement) []byte { return s.Append(b) })
+	if len(p.Amendments) == 0 {
+		return b
+	}
+	return wire.AppendBytes(b, p.Amendments)
 }
 
 // ParseProof decodes what Encode made. It checks nothing but the form.
 func ParseProof(b []byte) (*Proof, error) {
 	return parse("proof", b, func(r *wire.Reader) *Proof {
 		r.Version(version)
-		return &Proof{ReadInclusion(r), wire.ReadList(r, federation.MaxDepth, federation.ReadStatement)}
+		p := &Proof{Inclusion: ReadInclusion(r), Seals: wire.ReadList(r, federation.MaxDepth, federation.ReadStatement)}
+		if r.Len() == 0 {
+			return p
+		}
+		if p.Amendments = r.Bytes(federation.MaxAmendmentsBytes); len(p.Amendments) == 0 {
+			r.Fail("its amendments are empty")
+		}
+		return p
 	})
 }
 
@@ -69,8 +82,13 @@ type Chain struct {
 	Gap *Gap
 }
 
-// Check verifies the whole proof. The memo may be nil.
+// Check verifies the whole proof, and has the manifest learn its amendments. The memo may be nil.
 func (p *Proof) Check(m *federation.Manifest, memo *sig.Memo) (Chain, error) {
+	if len(p.Amendments) > 0 {
+		if err := m.Amend(p.Amendments); err != nil {
+			return Chain{}, malformed("%v", err)
+		}
+	}
 	seals := make([]*SignedSeal, len(p.Seals))
 	for i, statement := range p.Seals {
 		// The signatures cover the manifest's hash, so they would only seem false.

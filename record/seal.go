@@ -111,7 +111,7 @@ func OpenSeal(m *federation.Manifest, s federation.Statement, memo *sig.Memo) (*
 		seal *SignedSeal
 		err  error
 	}
-	result := sig.Remember(memo, sig.Hash(m.Hash, "memo seal", s.Append(nil)), func() opened {
+	result := sig.Remember(memo, sig.Hash(m.MemoScope(), "memo seal", s.Append(nil)), func() opened {
 		seal, err := openSeal(m, s)
 		return opened{seal, err}
 	})

@@ -26,7 +26,7 @@ func SignAsRelay(signer *federation.Signer, office int, purpose sig.Purpose, bod
 func (s RelaySignature) Check(m *federation.Manifest, office int, purpose sig.Purpose, body []byte, memo *sig.Memo) error {
 	relays := m.Offices[office].Relays
 	if s.Relay < 0 || s.Relay >= len(relays) ||
-		!memo.Verify(m.Replica(relays[s.Relay]).Key, m.StatementDigest(purpose, office, body), s.Signature) {
+		!m.SignedBy(relays[s.Relay], m.StatementDigest(purpose, office, body), s.Signature, memo) {
 		return invalid("no relay of the office signed the %s", purpose)
 	}
 	return nil

@@ -129,7 +129,7 @@ func (c *Config) Choose(referendumID, option string) error {
 func (c *Config) office() *federation.Office { return &c.Manifest.Offices[c.Office] }
 
 func (c *Config) member() shuffle.MemberConfig {
-	return shuffle.MemberConfig{Manifest: c.Manifest, Office: c.Office, Credential: c.Key, KeySet: c.Keys.Hash(), Rand: c.Rand, Memo: c.Memo, Engine: c.Engine}
+	return shuffle.MemberConfig{Manifest: c.Manifest.InForce(), Office: c.Office, Credential: c.Key, KeySet: c.Keys.Hash(), Rand: c.Rand, Memo: c.Memo, Engine: c.Engine}
 }
 
 func (c *Config) referendumIDs() string {

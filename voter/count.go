@@ -188,7 +188,7 @@ func (w onWeb) Read(ctx context.Context, office int, read func(api.Reader) error
 	replicas := replicasOf(w.manifest, office)
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	for _, id := range replicas {
-		err := read(w.reader(ctx, id))
+		err := readAmended(w.reader(ctx, id), read)
 		if err == nil {
 			return nil
 		}

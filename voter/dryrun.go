@@ -32,7 +32,7 @@ func DryRun(config Config, rest func() bool, vote func(context.Context, Config, 
 	referendum := config.office().Referenda[0]
 	config.Rand, config.Key, config.Barred, config.Choices = rand.Reader, o.key, 0, Choices{referendum: NoAnswer}
 	foyer, p := NewFoyer(config, o), NewPreparation(config, referendum)
-	foyer.account, foyer.heard = account{Enquiry: config.Timetable(time.Now()), line: keepOpen(o, federation.ReplicaID{Office: config.Office}, time.Minute)}, time.Now()
+	foyer.account, foyer.heard = account{Enquiry: config.Timetable(time.Now()), line: keepOpen(config.Manifest, o, federation.ReplicaID{Office: config.Office}, time.Minute)}, time.Now()
 	defer foyer.Close()
 	for p.Choose(config.Choices); !p.ready(federation.Lane(0)); p.Step() {
 		if o.rest(); ctx.Err() != nil {
@@ -66,12 +66,12 @@ const playedBatch = 25
 
 func newPlayedOffice(config *Config, rest func()) *playedOffice {
 	o := &playedOffice{config: config, key: sig.NewKey(sig.Random(rand.Reader)), rest: rest, sent: make(chan []byte, 2), closed: make(chan struct{})}
-	m := *config.Manifest
+	m := config.Manifest.Unamended()
 	m.Hash, m.Offices, m.Mixing.Floor, m.Mixing.Largest = sig.Random(rand.Reader), slices.Clone(m.Offices), playedBatch, playedBatch
 	for _, office := range []int{config.Office, config.office().Relays[0].Office} {
 		m.Offices[office].Replicas = slices.Repeat([]federation.Replica{{Key: o.key.Public()}}, len(m.Offices[office].Replicas))
 	}
-	config.Manifest = &m
+	config.Manifest = m
 	return o
 }
 

@@ -255,13 +255,13 @@ func (q enquirer) ask(ctx context.Context, replica federation.ReplicaID) account
 	}
 	return account{
 		Enquiry: q.enquiryOf(&b, time.Now()), leader: b.Leader, keys: b.Keys,
-		line: keepOpen(conn, replica, time.Since(dialled)), secondHand: q.Manifest.IsDoor(replica),
+		line: keepOpen(q.Manifest, conn, replica, time.Since(dialled)), secondHand: q.Manifest.IsDoor(replica),
 	}
 }
 
 func (q enquirer) awaitBriefing(ctx context.Context, conn Conn) (protocol.Briefing, error) {
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	frame, err := conn.Receive()
+	frame, err := receive(q.Manifest, conn)
 	if !stop() {
 		err = ctx.Err()
 	}

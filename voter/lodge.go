@@ -137,7 +137,7 @@ func (s *Session) takeLodged(body []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := receipt.Check(c.Manifest, c.Memo); err != nil {
+	if err := receipt.Check(c.Manifest.InForce(), c.Memo); err != nil {
 		return err
 	}
 	if receipt.Statement.Office != c.Office || receipt.Credential != c.Key.Public() || receipt.Lane != c.Keys.Lane(receipt.Referendum).ID() {

@@ -165,7 +165,7 @@ func (s *Session) endErrandCall(c *call) {
 func (s *Session) takeOnErrand(c *call, frame []byte) {
 	s.endErrandCall(c)
 	kind, body := protocol.Split(frame)
-	noted, signer, err := protocol.CheckNoted(s.config.Manifest, s.config.Office, body, s.config.Memo)
+	noted, signer, err := protocol.CheckNoted(s.config.Manifest.InForce(), s.config.Office, body, s.config.Memo)
 	if kind == protocol.KindNoted && err == nil && noted.Credential == s.config.Key.Public() && len(noted.Closes) == len(s.config.office().Referenda) {
 		s.takeNoted(&noted, signer, c.notice)
 		s.dateAttempts(&noted)

@@ -24,12 +24,12 @@ type openConn struct {
 }
 
 // keepOpen reads from conn, so that its end is known before a join is trusted to it.
-func keepOpen(conn Conn, to federation.ReplicaID, reach time.Duration) *openConn {
+func keepOpen(m *federation.Manifest, conn Conn, to federation.ReplicaID, reach time.Duration) *openConn {
 	l := &openConn{Conn: conn, to: to, reach: reach, spoken: make(chan struct{})}
 	go func() {
 		defer close(l.spoken)
 		for {
-			l.next.frame, l.next.err = conn.Receive()
+			l.next.frame, l.next.err = receive(m, conn)
 			if kind, _ := protocol.Split(l.next.frame); kind != protocol.KindBriefing {
 				return
 			}

@@ -43,7 +43,7 @@ func (s *Session) takeReceipts(body []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := receipts.Check(c.Manifest, c.Office, c.Memo); err != nil {
+	if err := receipts.Check(c.Manifest.InForce(), c.Office, c.Memo); err != nil {
 		return err
 	}
 	s.told = true

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/pem"
@@ -15,9 +16,10 @@ import (
 )
 
 const (
-	receiptBlock   = "REFERENDUM RECEIPT"
-	lockedBlock    = "REFERENDUM LOCKED RECEIPTS"
-	manifestHeader = "Manifest"
+	receiptBlock    = "REFERENDUM RECEIPT"
+	amendmentsBlock = "REFERENDUM AMENDMENTS"
+	lockedBlock     = "REFERENDUM LOCKED RECEIPTS"
+	manifestHeader  = "Manifest"
 
 	purposeReceiptsKey sig.Purpose = "receipts key"
 
@@ -39,34 +41,53 @@ var (
 // EncodeReceipts returns a file with the receipts among results, or nothing if
 // there are none. It is PEM text, so that it survives being mailed or printed. It shows
 // the choices, so that another device can check them.
-func EncodeReceipts(m *federation.Manifest, results []Result) (file []byte) {
+func EncodeReceipts(m *federation.Manifest, results []Result) []byte {
+	var receipts []*record.Receipt
 	for _, result := range results {
 		if result.Receipt != nil {
-			file = appendReceipt(file, m, result.Receipt)
+			receipts = append(receipts, result.Receipt)
 		}
 	}
-	return file
+	return encodeReceipts(m, receipts)
 }
 
 // EncodeEvidence returns a file of receipts for others to see. It proves as much against
 // the office, and shows no choice unless the vote's ballots are in plain text.
-func EncodeEvidence(m *federation.Manifest, receipts []*record.Receipt) (file []byte) {
+func EncodeEvidence(m *federation.Manifest, receipts []*record.Receipt) []byte {
+	var evidence []*record.Receipt
 	for _, receipt := range receipts {
-		file = appendReceipt(file, m, receipt.Evidence())
+		evidence = append(evidence, receipt.Evidence())
+	}
+	return encodeReceipts(m, evidence)
+}
+
+// encodeReceipts puts the amendments that an office's receipts may need before the first of them.
+func encodeReceipts(m *federation.Manifest, receipts []*record.Receipt) (file []byte) {
+	lastOffice := -1
+	for _, receipt := range receipts {
+		office := receipt.Statement.Office
+		if amendments := amendmentsFor(m, office); amendments != nil && office != lastOffice {
+			file = append(file, pem.EncodeToMemory(newBlock(m, amendmentsBlock, amendments))...)
+		}
+		file, lastOffice = appendReceipt(file, m, receipt), office
 	}
 	return file
 }
 
+func newBlock(m *federation.Manifest, kind string, content []byte) *pem.Block {
+	return &pem.Block{Type: kind, Headers: map[string]string{manifestHeader: m.Fingerprint()}, Bytes: content}
+}
+
 func appendReceipt(file []byte, m *federation.Manifest, receipt *record.Receipt) []byte {
-	block := pem.Block{Type: receiptBlock, Headers: map[string]string{manifestHeader: m.Fingerprint()}, Bytes: receipt.Encode()}
+	block := newBlock(m, receiptBlock, receipt.Encode())
 	if m.IsTest(receipt.Cast.Referendum) {
 		block.Headers["Note"] = m.Referenda[receipt.Cast.Referendum].Question
 	}
-	return append(file, pem.EncodeToMemory(&block)...)
+	return append(file, pem.EncodeToMemory(block)...)
 }
 
 // OpenReceipts decodes what EncodeReceipts made, and checks each receipt and its
-// secret. A locked file of this vote gives [ErrLocked].
+// secret. The manifest learns the file's amendments. A locked file of this vote gives [ErrLocked].
 func OpenReceipts(m *federation.Manifest, file []byte) ([]*record.Receipt, error) {
 	if len(file) > MaxReceiptsSize {
 		return nil, fmt.Errorf("%w: the file is too large", ErrReceipt)
@@ -84,6 +105,13 @@ func OpenReceipts(m *federation.Manifest, file []byte) ([]*record.Receipt, error
 	}
 	var receipts []*record.Receipt
 	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == amendmentsBlock {
+			if err := cmp.Or(checkBlock(m, block, amendmentsBlock), m.Amend(block.Bytes)); err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrReceipt, err)
+			}
+			blocks--
+			continue
+		}
 		receipt, err := openReceipt(m, block)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrReceipt, err)

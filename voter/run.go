@@ -211,7 +211,7 @@ func (s *Session) answer(invitation []byte) error {
 // refused returns the refusal if it is a reason to try again.
 func (s *Session) refused(body []byte) error {
 	c := &s.config
-	refusal, err := protocol.CheckRefusal(c.Manifest, c.Office, body, c.Memo)
+	refusal, err := protocol.CheckRefusal(c.Manifest.InForce(), c.Office, body, c.Memo)
 	if err != nil {
 		return err
 	}

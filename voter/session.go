@@ -150,6 +150,9 @@ func (s *Session) Connected(now time.Duration, link Link) []Effect {
 // Frame delivers a frame, which the Session may keep.
 func (s *Session) Frame(now time.Duration, link Link, frame []byte) []Effect {
 	s.now = now
+	if takeAmendments(s.config.Manifest, frame) {
+		return s.flush()
+	}
 	if c := s.dialer.find(link); c != nil {
 		kind, body := protocol.Split(frame)
 		if err := s.deliver(c, kind, body); err != nil {
@@ -292,7 +295,7 @@ func (s *Session) redial() {
 }
 
 func (s *Session) save() {
-	s.changed = false
+	s.changed, s.wallet.Amendments = false, amendmentsFor(s.config.Manifest, s.config.Office)
 	s.out.add(Effect{Action: Save, Data: s.wallet.Encode()})
 }
 

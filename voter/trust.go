@@ -27,7 +27,7 @@ type trust struct {
 
 func (s *Session) takeConfirmation(body []byte) error {
 	c, t := &s.config, &s.trust
-	confirmation, err := protocol.CheckConfirmation(c.Manifest, c.Office, body, c.Memo)
+	confirmation, err := protocol.CheckConfirmation(c.Manifest.InForce(), c.Office, body, c.Memo)
 	i := slices.IndexFunc(confirmation.Places, func(p protocol.Place) bool { return p.Mark == t.mark })
 	if i < 0 {
 		return err

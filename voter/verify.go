@@ -202,7 +202,7 @@ func (c *count) seals(m *federation.Manifest) []*record.SignedSeal {
 }
 
 func (c *count) proof(m *federation.Manifest, inclusion record.Inclusion) *record.Proof {
-	proof := &record.Proof{Inclusion: inclusion}
+	proof := &record.Proof{Inclusion: inclusion, Amendments: amendmentsFor(m, c.Chain.Offices[0])}
 	for _, seal := range c.seals(m) {
 		proof.Seals = append(proof.Seals, seal.Statement)
 	}

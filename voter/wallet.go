@@ -50,6 +50,8 @@ type Wallet struct {
 	Lodgements []Lodgement
 	// Attempts has at most one for each referendum.
 	Attempts []Attempt
+	// Amendments are those that its receipts may need, as [federation.Manifest.Amend] takes them, or nil.
+	Amendments []byte
 }
 
 // A Token is the voter's own copy of a ballot. One from a wallet of version 5 or
@@ -70,6 +72,7 @@ func (w *Wallet) Encode() []byte {
 	b := append(wire.AppendU8(nil, walletVersion), w.Owner[:]...)
 	b = wire.AppendList(wire.AppendList(w.Ticket.Append(b), w.Tokens, appendToken), w.Others, appendToken)
 	b = wire.AppendList(wire.AppendList(b, w.Lodgements, appendLodgement), w.Attempts, appendAttempt)
+	b = append(b, w.Amendments...)
 	checksum := sig.Hash([32]byte{}, purposeChecksum, b)
 	return append(b, checksum[:]...)
 }
@@ -109,6 +112,9 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	if version == walletVersion {
 		w.Lodgements = wire.ReadList(r, maxLodgements, readLodgement)
 		w.Attempts = wire.ReadList(r, federation.MaxLanes, readAttempt)
+		if size := r.Len() - len(sig.Digest{}); size > 0 {
+			w.Amendments = r.Take(size)
+		}
 	}
 	body := b[:len(b)-r.Len()]
 	var checksum sig.Digest
@@ -175,7 +181,7 @@ func (c *Config) WalletID() sig.Digest {
 	return sig.Hash(c.Manifest.Hash, purposeOwner, credential[:])
 }
 
-// OpenWallet decodes this voter's wallet, or starts one if saved is empty.
+// OpenWallet decodes this voter's wallet, or starts one if saved is empty. The manifest learns its amendments.
 func (c *Config) OpenWallet(saved []byte) (*Wallet, error) {
 	if len(saved) == 0 {
 		return &Wallet{Owner: c.WalletID()}, nil
@@ -186,6 +192,11 @@ func (c *Config) OpenWallet(saved []byte) (*Wallet, error) {
 	}
 	if w.Owner != c.WalletID() {
 		return nil, fmt.Errorf("%w: it belongs to another credential or another vote", ErrWallet)
+	}
+	if w.Amendments != nil {
+		if err := c.Manifest.Amend(w.Amendments); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrWallet, err)
+		}
 	}
 	for i, t := range slices.Concat(w.Tokens, w.Others) {
 		if !c.office().Holds(t.Referendum) || t.Choice >= len(c.Manifest.Referenda[t.Referendum].Options) ||
@@ -224,6 +235,7 @@ func (c *Config) KeepReceipts(store Store, receipts []*record.Receipt) error {
 		choice := choiceOf(c.Manifest, receipt.Cast.Referendum, number)
 		w.settle(Token{Ballot: receipt.Cast.Ballot, Secret: receipt.Secret, Choice: choice, Issued: true, Receipt: receipt})
 	}
+	w.Amendments = amendmentsFor(c.Manifest, c.Office)
 	if err := store.Save(w.Encode()); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotKept, err)
 	}

@@ -47,7 +47,8 @@ type ClientConfig struct {
 
 // A Client reads what the offices of a federation publish. It talks only to
 // holders of the manifest's keys, checks all that it returns, and moves on to
-// an office's next replica when one fails. It is safe for concurrent use.
+// an office's next replica when one fails. Its manifest learns the amendments
+// of each replica that answers. It is safe for concurrent use.
 type Client struct {
 	manifest *federation.Manifest
 	config   ClientConfig
@@ -55,6 +56,7 @@ type Client struct {
 
 	turn    atomic.Uint32                          // spreads requests over an office's replicas
 	shunned [][federation.MaxReplicas]atomic.Int64 // by office and replica: until when, in Unix nanoseconds
+	learned sync.Map                               // by server: the last api.AmendmentsHeader on which its amendments were fetched
 }
 
 // NewClient returns a Client of the manifest's offices.

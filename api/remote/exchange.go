@@ -11,6 +11,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/server/transport"
 )
 
 // The client's limits.
@@ -35,16 +36,35 @@ type request struct {
 
 // exchange returns the body of a successful answer.
 func (c *Client) exchange(ctx context.Context, q request) ([]byte, error) {
+	server := c.manifest.Replica(q.to)
+	body, err := c.exchangeWith(ctx, server, q)
+	if errors.Is(err, transport.ErrWrongKey) {
+		c.learnNewKey(ctx, q.to)
+	}
+	if amended := c.manifest.Replica(q.to); errors.Is(err, api.ErrUnreachable) && amended != server {
+		return c.exchangeWith(ctx, amended, q)
+	}
+	return body, err
+}
+
+func (c *Client) exchangeWith(ctx context.Context, server federation.Replica, q request) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(silence+q.wait, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
-	response, err := c.send(ctx, q)
+	response, err := c.send(ctx, server, q)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
 	}
 	defer func() { _ = response.Body.Close() }()
+	if !transport.Shows(response.TLS, server.Key) { // the connection is older than an amendment
+		defer c.http.CloseIdleConnections()
+		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, transport.ErrWrongKey)
+	}
+	if err := c.keepUp(ctx, q, response.Header); err != nil {
+		return nil, err
+	}
 	if response.StatusCode/100 != 2 {
 		words, _ := io.ReadAll(io.LimitReader(response.Body, api.MaxErrorText)) // the status is enough
 		return nil, api.ErrorOf(response.StatusCode, string(words))
@@ -60,8 +80,8 @@ func (c *Client) exchange(ctx context.Context, q request) ([]byte, error) {
 	return body.Bytes(), nil
 }
 
-func (c *Client) send(ctx context.Context, q request) (*http.Response, error) {
-	method, url := http.MethodGet, "https://"+c.manifest.Replica(q.to).Address+api.Path(c.manifest, q.name)
+func (c *Client) send(ctx context.Context, server federation.Replica, q request) (*http.Response, error) {
+	method, url := http.MethodGet, "https://"+server.Address+api.Path(c.manifest, q.name)
 	if q.body != nil {
 		method = http.MethodPost
 	}

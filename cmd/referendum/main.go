@@ -53,6 +53,7 @@ type commands struct {
 	Monitor       monitorCmd       `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`
 	MayStop       mayStopCmd       `cmd:"" group:"officials" help:"See whether a replica or a host can be stopped now, as for an upgrade."`
 	Rebuild       rebuildCmd       `cmd:"" group:"officials" help:"Make a lost office's replicas anew, from its locked backup."`
+	Amend         amendCmd         `cmd:"" group:"officials" help:"Replace a replica's leaked key, or move it to another address, in mid-vote."`
 	LeaveOut      leaveOutCmd      `cmd:"" group:"officials" help:"Let an office go on without a keeper that is gone for good."`
 	Recover       recoverCmd       `cmd:"" group:"officials" help:"Decrypt an office's sum from a backup, when its holders are gone for good."`
 	Voted         votedCmd         `cmd:"" group:"officials" help:"See whether a resident has voted."`

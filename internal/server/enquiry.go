@@ -26,6 +26,7 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 	opening := host.Opening{Accepted: c.accepted, Held: c.held}
 	roundTrip := t.Now() - c.accepted                                   // from the ClientHello to the request
 	_ = c.SetReadDeadline(time.Now().Add(timing.DialLimit - roundTrip)) // the read meets the same error
+	t.tellAmendments(socket)
 	for enquiries := 0; ; enquiries++ {
 		frame, err := socket.Receive()
 		kind, body := protocol.Split(frame)
@@ -113,6 +114,7 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 			b.Open |= office.LanesOf(office.Referenda[lane])
 		}
 	}
+	t.tellAmendments(socket)
 	return socket.Send(b.Frame()) == nil
 }
 

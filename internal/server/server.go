@@ -60,6 +60,7 @@ type server struct {
 	identity     *transport.Identity
 	certificate  *certificate.Files // for browsers, or nil
 	roll         *federation.Roll   // nil at a parent
+	amendments   *amendmentsFile
 	turns        *turns
 	limits       *limits
 	gate         *gate.Gate                     // nil if the port is not the kernel's own
@@ -89,7 +90,7 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 	if !options.SharedProcess {
 		processors = newProcessors(options.Dir) // before the first collection starts a worker for every core
 	}
-	dir, err := setup.Open(options.Dir)
+	frozen, err := setup.Open(options.Dir)
 	if err != nil {
 		return err
 	}
@@ -100,13 +101,20 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 	defer func() { err = errors.Join(err, stopProfile()) }()
 
 	return unlessHung(ctx, func() error {
+		amendments := newAmendmentsFile(frozen)
+		learnOwnAmendment(ctx, frozen, options.Dial)
 		for {
+			dir, err := frozen.InForce()
+			if err != nil {
+				return err
+			}
 			s, err := newServer(dir, options, cores)
 			if err != nil {
 				return err
 			}
+			s.amendments = amendments
 			err = s.run(ctx, dir, options, open, processors)
-			reopens := errors.Is(err, replica.ErrOutdated) || errors.Is(err, replica.ErrBehind)
+			reopens := errors.Is(err, replica.ErrOutdated) || errors.Is(err, replica.ErrBehind) || errors.Is(err, errAmended)
 			if !reopens || errors.Is(err, errWorkHangs) || options.Listener != nil {
 				return err
 			}
@@ -214,7 +222,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	}
 	handler := public.NewHandler(public.Config{
 		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: source, Lock: t, Dial: options.Dial,
-		Status: status, Room: int(s.limits.requests.limit),
+		Status: status, Room: int(s.limits.requests.limit), KeepAmendments: s.amendments.keep,
 	})
 	greeters := newGreeters(s, listener)
 	s.lobby.greet = greeters.take
@@ -225,6 +233,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 		close(greeters.closed)
 	})
 	loops.Go(func() { fail(web.Serve(greeters)) })
+	loops.Go(func() { s.followAmendments(failed, dir) })
 	if s.certificate != nil {
 		loops.Go(func() { s.certificate.Follow(failed, options.Reload, t.log) })
 	}

@@ -64,8 +64,9 @@ type turns struct {
 	entrySteps                     [replica.Steps]histogram
 	snapshot                       snapshot
 	voterInbox                     voterInbox
-	queued                         atomic.Int32 // jobs.len(), for the lobby
-	waiting                        atomic.Int32 // goroutines and voters' events, for a turn
+	voterAmendments                atomic.Pointer[[]*federation.Amendment] // nil while there are none
+	queued                         atomic.Int32                            // jobs.len(), for the lobby
+	waiting                        atomic.Int32                            // goroutines and voters' events, for a turn
 
 	mu         sync.Mutex
 	node       node // nil before the start and after the stop
@@ -217,6 +218,7 @@ func (t *turns) Reply(conn host.Conn, frame []byte) {
 		if kind, _ := protocol.Split(frame); kind != protocol.KindRefusal {
 			socket.Allow(t.maxFrame)
 		}
+		t.tellAmendments(socket)
 		socket.Queue(frame)
 		t.replyLater(socket)
 	}

@@ -4,6 +4,7 @@ package native
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -24,16 +25,37 @@ type Transport struct {
 
 // Dial implements [voter.Transport].
 func (t Transport) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (voter.Conn, error) {
-	conn, err := transport.Dial(ctx, t.DialTCP, t.Manifest.Replica(to), first)
+	replica := t.Manifest.Replica(to)
+	conn, err := transport.Dial(ctx, t.DialTCP, replica, first)
+	if t.learnsNewKey(ctx, to, replica, err) {
+		conn, err = transport.Dial(ctx, t.DialTCP, t.Manifest.Replica(to), first)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return conn, nil
 }
 
+// learnsNewKey asks a server that has shown another key than was tried for its amendments, and reports whether they explain that.
+func (t Transport) learnsNewKey(ctx context.Context, id federation.ReplicaID, tried federation.Replica, failure error) bool {
+	if !errors.Is(failure, transport.ErrWrongKey) {
+		return false
+	}
+	_ = transport.DialFunc(t.DialTCP).LearnAmendments(ctx, t.Manifest, id) // the wrong key says more
+	return t.Manifest.Replica(id) != tried
+}
+
 // Fetch implements [voter.Web].
 func (t Transport) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
 	replica := t.Manifest.Replica(from)
+	status, body, err := t.fetch(ctx, replica, path)
+	if t.learnsNewKey(ctx, from, replica, err) {
+		return t.fetch(ctx, t.Manifest.Replica(from), path)
+	}
+	return status, body, err
+}
+
+func (t Transport) fetch(ctx context.Context, replica federation.Replica, path string) (int, []byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+replica.Address+path, nil)
 	if err != nil {
 		return 0, nil, err

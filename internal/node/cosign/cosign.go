@@ -71,6 +71,7 @@ type paper struct {
 	verified   replicaSet
 	wanted     replicaSet // are owed this replica's signature
 	kept       bool
+	insisters  []func(federation.Statement)
 	collection *collection
 }
 
@@ -124,12 +125,14 @@ func (c *Collector) Ask(purpose sig.Purpose, body []byte, done func(federation.S
 
 // Insist is Ask that never gives up, and that remembers this replica's
 // signature for good. It is for the few bodies that end a referendum.
+// It calls done again after [Collector.KeyReplaced].
 func (c *Collector) Insist(purpose sig.Purpose, body []byte, done func(federation.Statement)) {
 	p := c.sign(purpose, body)
 	if !p.kept {
 		p.kept, c.insisted = true, append(c.insisted, p)
 		c.recallSignatures(p)
 	}
+	p.insisters = append(p.insisters, done)
 	c.collect(p, done)
 	c.ask(p) // even with a majority, so that a peer which signs something else finds out
 }
@@ -187,7 +190,7 @@ func (c *Collector) believes(p *paper, peer int) bool {
 }
 
 func (c *Collector) verify(p *paper, replica int) bool {
-	key := c.office.Replicas[replica].Key
+	key := c.Signer.Manifest().Replica(federation.ReplicaID{Office: c.self.Office, Replica: replica}).Key
 	if p.purpose == record.PurposeCheckpoint {
 		return record.VerifyCheckpoint(key, p.body, p.signatures[replica])
 	}

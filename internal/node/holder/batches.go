@@ -33,6 +33,7 @@ type batch struct {
 	subject
 	id     sig.Digest
 	spends []sig.PublicKey
+	signed federation.Statement
 }
 
 // A history is the batches of one office in one referendum, under whatever key set.
@@ -140,12 +141,13 @@ func (h *Holder) checkBatch(shown []byte) (*batch, error) {
 		batch *batch
 		err   error
 	}
-	checked := sig.Remember(h.Memo, sig.Hash(h.m.Hash, "memo shown cut", shown), func() outcome {
+	checked := sig.Remember(h.Memo, sig.Hash(h.m.MemoScope(), "memo shown cut", shown), func() outcome {
 		lane, cut, err := record.OpenShownCut(h.m, shown, h.Memo)
 		if err != nil {
 			return outcome{err: err}
 		}
-		return outcome{batch: &batch{subject{lane.Office(), lane.Referendum()}, lane.BatchID(cut.Batch), cut.Spends()}}
+		signed := federation.Statement{Office: cut.Office, Body: record.CutBody(lane, cut.Batch), Signatures: cut.Signatures}
+		return outcome{batch: &batch{subject{lane.Office(), lane.Referendum()}, lane.BatchID(cut.Batch), cut.Spends(), signed}}
 	})
 	if checked.err == nil && !h.m.HoldsFor(h.self, checked.batch.office) {
 		return nil, errors.New("the batch is of an office whose keys this one does not hold")
@@ -172,6 +174,7 @@ func (h *Holder) admit(from federation.ReplicaID, b *batch, shown []byte) {
 	switch recorded, overlaps := y.overlap(b); {
 	case overlaps && from.Office == b.office:
 		h.tellRecord(from, b.referendum, b.id, recorded)
+	case from.Office == b.office && h.m.CheckFresh(record.PurposeCut, b.signed, h.Memo) != nil: // the office signs it anew
 	case !overlaps && !y.isPending(b.id) && len(y.pending) < maxWaiting:
 		y.pending = append(y.pending, b)
 		h.batchBacklog.Offer(b.id, append([]byte{BatchMark}, shown...))

@@ -134,6 +134,10 @@ func (h *Holder) record(from federation.ReplicaID, q Message) error {
 	if err != nil || closing.Office != from.Office {
 		return err
 	}
+	signed := federation.Statement{Office: closing.Office, Body: closing.Body(), Signatures: closing.Signatures}
+	if err := h.m.CheckFresh(record.PurposeClosing, signed, h.Memo); err != nil {
+		return err
+	}
 	s := subject{closing.Office, closing.Referendum}
 	again := slices.Contains(h.askers[s], from)
 	if !again {

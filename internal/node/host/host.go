@@ -108,6 +108,9 @@ const (
 	KindReturns      Kind = 26 // from an office to those above it, and back: counts of paper ballots
 	KindAmongHolders Kind = 30 // between two holders of one office: the batches that they have recorded
 
+	// KindAmendments passes between the two ends of a link, and reaches no node.
+	KindAmendments Kind = 45
+
 	// KindSlow has no body, and comes from the link itself: a long message to or from that
 	// replica is still on its way. Nobody need repeat a question, or give up on its answer.
 	KindSlow Kind = 255

@@ -21,6 +21,7 @@ type guest interface {
 type machine struct {
 	main       replica.Machine
 	examine    replica.Examiner // of the main machine's entries; it may be nil
+	amendments *amendmentLog
 	holder     *holder.Holder
 	extensions *extension.Ledger
 	returns    *returns.Registry
@@ -34,6 +35,8 @@ type machine struct {
 func (m *machine) guestOf(data []byte) guest {
 	switch {
 	case len(data) == 0:
+	case data[0] == amendmentsMark:
+		return m.amendments
 	case data[0] == holder.EntryMark || data[0] == holder.BatchMark:
 		return m.holder
 	case data[0] == extension.EntryMark || data[0] == extension.EndMark:
@@ -57,6 +60,7 @@ func (m *machine) ownerOf(data []byte) replica.Machine {
 
 // Examine implements replica.Examiner.
 func (m *machine) Examine(e replica.Entry) (finding any, checks []func()) {
+	m.amendments.examined = max(m.amendments.examined, e.Index)
 	switch {
 	case len(e.Data) > 0 && e.Data[0] == holder.BatchMark:
 		return m.holder.Examine(e)
@@ -68,6 +72,9 @@ func (m *machine) Examine(e replica.Entry) (finding any, checks []func()) {
 
 // Judge implements replica.Machine.
 func (m *machine) Judge(e replica.Entry) []byte {
+	if e.Index <= m.amendments.staleUntil {
+		e.Finding = nil // its machine then makes the checks again
+	}
 	if g := m.guestOf(e.Data); g != nil {
 		return g.Judge(e)
 	}
@@ -83,6 +90,7 @@ func (m *machine) Apply(e replica.Entry, effect []byte) { m.ownerOf(effect).Appl
 
 // Changed implements replica.Machine.
 func (m *machine) Changed(status replica.Status) {
+	m.amendments.Changed(status)
 	m.main.Changed(status)
 	m.returns.Changed(status)
 	if !status.Retired { // what it knows of other offices may be out of date

@@ -64,6 +64,8 @@ type Node struct {
 // Open reads the replica's disk and starts it. It counts as a turn.
 func Open(c Config) (*Node, error) {
 	var n *Node
+	heard := c.Manifest
+	c.Manifest = heard.Unamended() // see [amendmentLog]
 	c.Host = replica.Silenced(c.Host, func(kind host.Kind) bool { return n.replica == nil || n.replica.MaySend(kind) })
 	n = &Node{
 		host: c.Host, manifest: c.Manifest, id: c.ID,
@@ -77,6 +79,7 @@ func Open(c Config) (*Node, error) {
 	n.Publisher = rollup.NewPublisher(n.cosign)
 
 	propose := func(entry []byte) error { return n.replica.Propose(entry) }
+	n.amendments = &amendmentLog{host: c.Host, heard: heard, logged: c.Manifest, propose: propose, applied: n.amendmentApplied}
 	if c.Memo == nil {
 		const remembered = 512
 		c.Memo = sig.NewMemo(remembered)
@@ -92,8 +95,9 @@ func Open(c Config) (*Node, error) {
 	})
 	n.returns = n.newRegistry(c.Memo, propose)
 
+	// Votes and acknowledgements cannot wait for an entry, so the log itself goes by what the process has heard.
 	config := replica.Config{
-		Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Disk: c.Disk,
+		Host: c.Host, Signer: federation.NewSigner(heard, c.ID, c.Secrets.Key), Secrets: c.Secrets, Disk: c.Disk,
 		Machine: &n.machine, Examine: n.Examine, Relays: &n.presence, Finished: n.finished, Timed: c.Timed,
 	}
 	if n.office().Municipal() {

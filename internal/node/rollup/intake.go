@@ -57,6 +57,10 @@ func (p *Parent) Peer(from federation.ReplicaID, body []byte) {
 		}
 		return
 	}
+	if !passedOn && p.m.CheckFresh(record.PurposeSeal, f.Seal.Statement, p.memo) != nil { // the child signs it anew
+		p.host.Log().Warn("refused a seal that a replaced key has signed", "from", p.m.ReplicaName(from))
+		return
+	}
 	if held := p.hold(s, f); held != nil && !passedOn && !slices.Contains(held.pushers, from) {
 		held.pushers = append(held.pushers, from)
 	}

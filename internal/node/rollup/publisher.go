@@ -127,7 +127,11 @@ func (p *Publisher) office() *federation.Office { return &p.m.Offices[p.self.Off
 
 func (p *Publisher) sign(pub *publication) {
 	p.cosign.Insist(record.PurposeSeal, pub.seal.Text(p.m), func(s federation.Statement) {
+		again := pub.signed != nil // after a key was replaced
 		pub.signed = &record.SignedSeal{Seal: pub.seal, Hash: sha256.Sum256(s.Body), Statement: s}
+		if again {
+			return
+		}
 		p.host.Log().Info("sealed", "referendum", p.m.Referenda[pub.seal.Referendum].ID)
 		if p.goesUp(pub.seal.Referendum) {
 			p.unacked = append(p.unacked, pub)

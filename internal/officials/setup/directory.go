@@ -137,6 +137,9 @@ func (d *Directory) read() (err error) {
 	if d.Manifest, err = ParseFile(d.ManifestFile(), federation.MaxManifestBytes, federation.ParseManifest); err != nil {
 		return err
 	}
+	if err := ReadAmendments(d.Manifest, d.ManifestFile()); err != nil {
+		return err
+	}
 	if d.Secrets, err = ReadSecrets(filepath.Join(d.Path, secretsName)); err != nil {
 		return err
 	}

@@ -13,13 +13,16 @@ import (
 // maxSmallFile bounds every file that holds keys or describes one office.
 const maxSmallFile = 64 << 10
 
-// ReadManifest reads and checks a frozen manifest.
+// ReadManifest reads and checks a frozen manifest, with any amendments that lie beside it.
 func ReadManifest(path string) (*federation.Manifest, error) {
 	m, err := ParseFile(path, federation.MaxManifestBytes, federation.ParseManifest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("the manifest, which the vote's organiser publishes, is needed: %w", err)
 	}
-	return m, err
+	if err != nil {
+		return nil, err
+	}
+	return m, ReadAmendments(m, path)
 }
 
 // ReadRoll reads a roll.

@@ -34,6 +34,8 @@ type Config struct {
 	// Room is the most requests that the server lets the handler have in hand. Those
 	// that may take long get only shares of it. Zero stands for usualRoom.
 	Room int
+	// KeepAmendments returns once all that the manifest has learned is on the disk. It may be nil.
+	KeepAmendments func() error
 	// Dial makes TCP connections to the offices above. It may be nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -118,6 +120,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(w, fmt.Errorf("%w: its manifest has the fingerprint %s", api.ErrOtherVote, h.manifest.Fingerprint()))
 		return
 	}
+	h.announceAmendments(header)
 	h.mux.ServeHTTP(w, r)
 }
 
@@ -159,6 +162,8 @@ func (h *Handler) route() {
 	post := func(name string, r resource) { h.handle("POST "+api.Prefix+name, r) }
 
 	get(api.StatusName, resource{contentType: jsonText, answer: h.status})
+	get(api.AmendmentsName, resource{answer: h.amendments})
+	post(api.AmendmentsName, resource{maxRequest: federation.MaxAmendmentBytes, answer: h.amend})
 	if h.config.Source == nil {
 		return
 	}

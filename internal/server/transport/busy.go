@@ -74,8 +74,14 @@ func TurnAway(conn net.Conn) {
 // Nobody has signed it, so it must only ever make a client wait: whoever can
 // forge it could as well hold the connection up.
 func explain(err error) error {
-	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "remote error" && failure.Err.Error() == tls.AlertError(busyAlert).Error() {
+	if isAlert(err, busyAlert) {
 		return protocol.Refusal{Code: protocol.Overloaded, RetryAfter: RetryAfter}
 	}
 	return err
+}
+
+// isAlert reports whether err stands for a certain alert from the other end.
+func isAlert(err error, alert tls.AlertError) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "remote error" && failure.Err.Error() == alert.Error()
 }

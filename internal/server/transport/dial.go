@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/sig"
 )
 
 // Both ends of a connection go by these.
@@ -55,11 +56,11 @@ func (dial DialFunc) open(ctx context.Context, address string, config *tls.Confi
 func HTTP(m *federation.Manifest, dial DialFunc) *http.Transport { return newHTTP(m, dial, nil) }
 
 func newHTTP(m *federation.Manifest, dial DialFunc, protocols []string) *http.Transport {
-	replicas := sync.OnceValue(func() map[string]federation.Replica {
-		byAddress := map[string]federation.Replica{}
+	frozen := sync.OnceValue(func() map[string]federation.ReplicaID {
+		byAddress := map[string]federation.ReplicaID{}
 		for i := range m.Offices {
-			for _, replica := range m.Offices[i].Servers() {
-				byAddress[replica.Address] = replica
+			for j, replica := range m.Offices[i].Servers() {
+				byAddress[replica.Address] = federation.ReplicaID{Office: i, Replica: j}
 			}
 		}
 		return byAddress
@@ -69,8 +70,8 @@ func newHTTP(m *federation.Manifest, dial DialFunc, protocols []string) *http.Tr
 			return nil, fmt.Errorf("refusing to reach %s without TLS", address)
 		},
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			replica, ok := replicas()[address]
-			if !ok {
+			keys := keysAt(m, frozen(), address)
+			if len(keys) == 0 {
 				return nil, fmt.Errorf("the manifest has no replica at %s", address)
 			}
 			conn, err := dial.DialContext(ctx, "tcp", address)
@@ -78,7 +79,7 @@ func newHTTP(m *federation.Manifest, dial DialFunc, protocols []string) *http.Tr
 				return nil, err
 			}
 			// The transport does the handshake, within TLSHandshakeTimeout.
-			config := ClientTLS(replica.Key)
+			config := clientTLS(keys...)
 			config.NextProtos = protocols
 			return tls.Client(conn, config), nil
 		},
@@ -87,4 +88,18 @@ func newHTTP(m *federation.Manifest, dial DialFunc, protocols []string) *http.Tr
 		IdleConnTimeout:     HTTPIdleTimeout - 5*time.Second, // so that the server never closes first
 		DisableCompression:  true,
 	}
+}
+
+// keysAt returns the keys in force at an address. There may be several, or else
+// an office could shut another's server out by moving one of its own to that address.
+func keysAt(m *federation.Manifest, frozen map[string]federation.ReplicaID, address string) (keys []sig.PublicKey) {
+	if id, found := frozen[address]; found && m.Replica(id).Address == address {
+		keys = append(keys, m.Replica(id).Key)
+	}
+	for _, a := range m.Amendments() {
+		if a.Address == address && m.Replica(a.Server) == a.Replica {
+			keys = append(keys, a.Key)
+		}
+	}
+	return keys
 }

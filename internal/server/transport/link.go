@@ -59,6 +59,7 @@ type link struct {
 	limits linkLimits
 
 	accepted, dialled atomic.Pointer[peerConn] // changed under mu
+	trading           atomic.Bool              // see [link.tradeIfKeysDiffer]
 
 	mu       sync.Mutex
 	current  *peerConn
@@ -141,6 +142,7 @@ func (l *link) serve(c *peerConn, slot *atomic.Pointer[peerConn]) {
 	defer close(c.ended)
 	defer context.AfterFunc(l.peers.ctx, c.abort)()
 	replaced, overflow := l.adopt(c, slot)
+	c.endIfReplaced() // an amendment may have come since the handshake
 	l.endSibling(c)
 	for _, old := range replaced {
 		// The receiver hears of the loss before anything that the new connection brings.
@@ -162,6 +164,7 @@ func (l *link) serve(c *peerConn, slot *atomic.Pointer[peerConn]) {
 func (l *link) adopt(c *peerConn, slot *atomic.Pointer[peerConn]) (replaced []*peerConn, overflow bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	c.tellAmendments()
 	for _, m := range l.waiting {
 		c.send(m)
 	}
@@ -213,6 +216,7 @@ func (l *link) forget(c *peerConn, slot *atomic.Pointer[peerConn]) {
 
 func (l *link) down(cause error) {
 	if l.peers.ctx.Err() == nil {
+		l.tradeIfKeysDiffer(cause)
 		l.peers.receiver.LinkDown(l.peer, cause)
 	}
 }

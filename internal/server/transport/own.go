@@ -84,10 +84,15 @@ var officialProtocols = []string{"http/1.1", officialProtocol}
 
 // OfficialHTTP is [HTTP] for orders, checks and monitoring. Its connections pass a busy replica's gate and lobby.
 func OfficialHTTP(m *federation.Manifest, dial DialFunc) *http.Transport {
+	return newHTTP(m, dial.orOwn(), officialProtocols)
+}
+
+// orOwn returns dial, or [OwnDialer] in place of nil.
+func (dial DialFunc) orOwn() DialFunc {
 	if dial == nil {
-		dial = ByName(OwnDialer().DialContext)
+		return ByName(OwnDialer().DialContext)
 	}
-	return newHTTP(m, dial, officialProtocols)
+	return dial
 }
 
 // DialAsOfficial opens one connection of the kind that [OfficialHTTP] does.

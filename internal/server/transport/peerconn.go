@@ -13,6 +13,7 @@ import (
 
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
+	"referendum/sig"
 )
 
 const (
@@ -30,6 +31,8 @@ type peerConn struct {
 	*stream
 	link    *link
 	process *x509.Certificate // at the other end; each process makes its own
+	key     sig.PublicKey     // that it has proved
+	told    int               // how many of the manifest's amendments it has been sent; under the link's mu
 	ended   chan struct{}
 	long    *underWay // nil within an office
 	timed   bool      // the peer's gate goes by its round trip
@@ -47,6 +50,7 @@ func (l *link) newConn(conn *tls.Conn) *peerConn {
 		link: l, stream: newStream(conn, l.limits.backlog), process: conn.ConnectionState().PeerCertificates[0], ended: make(chan struct{}),
 		timed: !l.bulk && l.peer.Office == l.peers.identity.self.Office,
 	}
+	c.key, _ = keyOf(conn.ConnectionState()) // the handshake has checked it
 	c.start = l.peers.writers.Go
 	if l.peer.Office != l.peers.identity.self.Office {
 		// The kernel takes more only once a third of its buffer has left. A dead peer is found by its silence.
@@ -67,6 +71,7 @@ func messageHead(m Message) (head [headSize]byte) {
 
 // send queues a message. No rush of voters' frames is to unseat a leader, or to hold up a commit or a receipt.
 func (c *peerConn) send(m Message) {
+	c.tellAmendments()
 	if c.long != nil && !c.long.depart(m) {
 		c.expected.CompareAndSwap(0, 1) // or a peer that died over the last copy would never be found out
 		return
@@ -133,10 +138,13 @@ func (c *peerConn) read(limit int, receive func([]Message)) error {
 			c.fail(err)
 			return *c.cause.Load()
 		}
-		if m.Kind != 0 {
+		switch {
+		case m.Kind == host.KindAmendments:
+			_ = c.link.peers.identity.manifest.Amend(m.Body) // a false one changes nothing
+		case m.Kind != 0:
 			c.owes.Store(true)
 			messages = append(messages, m)
-		} else if c.long != nil {
+		case c.long != nil:
 			c.long.takeSign(m.Body)
 		}
 		if len(messages) == maxTogether || len(messages) > 0 && !holdsMessage(source) {
@@ -149,7 +157,7 @@ func (c *peerConn) read(limit int, receive func([]Message)) error {
 
 // beginBody is called between a message's head and its body, and end, unless nil, after the body.
 func (c *peerConn) beginBody(m Message) (end func()) {
-	if c.inBody = true; c.long == nil || len(m.Body) < longMessage {
+	if c.inBody = true; c.long == nil || len(m.Body) < longMessage || m.Kind == host.KindAmendments {
 		return nil
 	}
 	return c.long.arrive(m.Kind)

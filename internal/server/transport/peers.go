@@ -63,16 +63,14 @@ type Peers struct {
 
 // NewPeers returns the links of a replica, none of them connected yet.
 func NewPeers(identity *Identity, dial DialFunc, receiver Receiver) *Peers {
-	if dial == nil {
-		dial = ByName(OwnDialer().DialContext)
-	}
-	return newPeers(identity, dial, receiver, timing.LinkPulse)
+	return newPeers(identity, dial.orOwn(), receiver, timing.LinkPulse)
 }
 
 func newPeers(identity *Identity, dial DialFunc, receiver Receiver, pulse time.Duration) *Peers {
 	p := &Peers{identity: identity, dial: dial, receiver: receiver, links: map[route]*link{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.running.Go(func() { p.watch(pulse) })
+	amended := identity.manifest.NextAmendment()
+	p.running.Go(func() { p.watch(pulse, amended) })
 	return p
 }
 
@@ -143,13 +141,16 @@ func (p *Peers) noteSlow() { p.slowFor.Store(timing.LinkPatience) }
 
 // watch counts pulses and not time, so that a process which was itself paused
 // does not wake to find all its peers overdue.
-func (p *Peers) watch(pulse time.Duration) {
+func (p *Peers) watch(pulse time.Duration, amended <-chan struct{}) {
 	ticker := time.NewTicker(pulse)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-p.ctx.Done():
 			return
+		case <-amended:
+			amended = p.identity.manifest.NextAmendment()
+			p.spreadAmendments()
 		case <-ticker.C:
 			if p.slowFor.Load() > 0 {
 				p.slowFor.Add(-1)

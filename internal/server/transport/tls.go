@@ -33,7 +33,10 @@ var ErrWrongKey = errors.New("the other end does not hold the key in the manifes
 // ClientTLS returns a configuration that accepts only the holder of key. It
 // keeps no sessions and shows no certificate, so nothing in one handshake
 // points to another.
-func ClientTLS(key sig.PublicKey) *tls.Config {
+func ClientTLS(key sig.PublicKey) *tls.Config { return clientTLS(key) }
+
+// clientTLS accepts the holder of any of some keys.
+func clientTLS(keys ...sig.PublicKey) *tls.Config {
 	config := baseTLS()
 	config.ServerName = pinnedName
 	// The default adds ML-KEM, at a quarter more for a connection. It would keep
@@ -44,7 +47,7 @@ func ClientTLS(key sig.PublicKey) *tls.Config {
 	// still proves that the server holds the key which is compared below.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if shown, ok := keyOf(state); !ok || shown != key {
+		if shown, ok := keyOf(state); !ok || !slices.Contains(keys, shown) {
 			return ErrWrongKey
 		}
 		return nil
@@ -60,6 +63,12 @@ func baseTLS() *tls.Config {
 		// Messages are useless until whole, so small first records gain nothing.
 		DynamicRecordSizingDisabled: true,
 	}
+}
+
+// Shows reports whether the other end of a connection has proved that it holds a key.
+func Shows(state *tls.ConnectionState, key sig.PublicKey) bool {
+	shown, ok := keyOf(*state)
+	return ok && shown == key
 }
 
 func keyOf(state tls.ConnectionState) (sig.PublicKey, bool) {
@@ -166,7 +175,7 @@ func (id *Identity) peerOf(state tls.ConnectionState) (federation.ReplicaID, boo
 	if !ok {
 		return federation.ReplicaID{}, false
 	}
-	peer, ok := id.manifest.FindReplica(key)
+	peer, ok := id.manifest.ServerWithKey(key)
 	return peer, ok && id.related(peer)
 }
 

@@ -37,6 +37,8 @@ var ErrFrame = errors.New("unacceptable WebSocket message")
 // goroutine calls Receive. The other methods are for any goroutine, and only
 // Close waits. While it is idle it holds no buffer but those of TLS.
 type WebSocket struct {
+	told int // how many amendments it has been sent; for one caller at a time
+
 	tls  *tls.Conn
 	wire *Wire
 	side ws.State

@@ -72,7 +72,11 @@ func (k *Keyring) advanceCount(c *count) {
 		if c.counted {
 			return
 		}
-		c.closing.Signatures = s.Signatures
+		signed := *c.closing // others may be reading the last, if a key has been replaced since
+		signed.Signatures = s.Signatures
+		if c.closing = &signed; c.errand != nil {
+			return
+		}
 		age := max(k.Host.Wall().Sub(c.seal.Closed)-time.Second, 0) // a seal has only whole seconds
 		c.errand = k.begin(min(age, time.Hour), func() bool { return !c.counted }, func() { k.askToCount(c) })
 	})

@@ -108,7 +108,7 @@ func (k *Keyring) open(effect []byte) (*record.KeySet, *record.Opening) {
 
 // rememberOpening is for this replica alone, which does not check an opening that it has made.
 func (k *Keyring) rememberOpening(entry []byte, open func() *record.Opening) *record.Opening {
-	return sig.Remember(k.Memo, sig.Hash(k.m.Hash, "memo opening", []byte{byte(k.self.Replica)}, entry), open)
+	return sig.Remember(k.Memo, sig.Hash(k.m.MemoScope(), "memo opening", []byte{byte(k.self.Replica)}, entry), open)
 }
 
 // Offer takes an entry that begins with one of the marks, and tries to get it into the log.

@@ -1,0 +1,211 @@
+package federation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// A manifest learns amendments in place, so that all who share it go by them at once. It only ever
+// learns more. Each server then has one key and address in force, and one voice however many keys it has had.
+//
+// A link or a dial goes by the key in force. A signature may have been stored, so it counts if any of the
+// server's keys made it, and no amendment makes a receipt or a seal false. Whoever expects a signature to be
+// fresh checks it against [Manifest.InForce].
+
+// amended is the one part of a manifest that changes. Readers take no lock.
+type amended struct {
+	learning sync.Mutex
+	now      atomic.Pointer[amendmentSet]
+}
+
+// An amendmentSet never changes.
+type amendmentSet struct {
+	learned  []*Amendment               // in the order in which they came
+	byServer map[ReplicaID][]*Amendment // the latest first
+	digest   sig.Digest                 // which does not depend on that order; zero if there are none
+	outdated chan struct{}              // closed once there is a larger set
+}
+
+func newAmended() *amended {
+	a := new(amended)
+	a.now.Store(&amendmentSet{outdated: make(chan struct{})})
+	return a
+}
+
+// noAmendments are those of a manifest that was not parsed.
+var noAmendments amendmentSet
+
+func (a *amended) load() *amendmentSet {
+	if a == nil {
+		return &noAmendments
+	}
+	return a.now.Load()
+}
+
+// Amend learns the amendments in what [Manifest.EncodeAmendments] wrote, which may come from anyone. It stops
+// at one that is false or incomplete. A [Part] passes over those of the offices that it lacks.
+func (m *Manifest) Amend(data []byte) error {
+	amendments, err := m.ParseAmendments(data)
+	if err != nil {
+		return err
+	}
+	m.amended.learning.Lock()
+	defer m.amended.learning.Unlock()
+	old := m.amended.load()
+	learned, err := m.extend(old.learned, amendments)
+	if len(learned) > len(old.learned) {
+		m.amended.now.Store(m.newAmendmentSet(learned))
+		close(old.outdated)
+	}
+	return err
+}
+
+// extend returns the known amendments, followed by those of some others that are new and sound.
+func (m *Manifest) extend(known, others []*Amendment) (_ []*Amendment, conflict error) {
+	known, counts, byKey := slices.Clip(known), map[ReplicaID]int{}, map[sig.PublicKey]*Amendment{}
+	for _, a := range known {
+		counts[a.Server]++
+		byKey[a.Key] = a
+	}
+	for _, a := range others {
+		same := byKey[a.Key]
+		if m.lacksSignersOf(a.Server.Office) || same != nil && same.Hash(m) == a.Hash(m) {
+			continue
+		}
+		// An office can sign amendments that conflict. That must not keep out those of others, which follow in the list.
+		switch err := a.Check(m); {
+		case err != nil:
+			return known, err
+		case !a.Complete():
+			return known, fmt.Errorf("the amendment of %s is %w: it takes %d officials", m.ReplicaName(a.Server), ErrNotSigned, OfficialsQuorum)
+		case same != nil: // or one signature would count for two servers, or a replaced key would come back
+			conflict = errors.New("two amendments name the same key")
+		case counts[a.Server] >= MaxServerAmendments:
+			conflict = m.errTooOften(a.Server)
+		default:
+			counts[a.Server]++
+			known, byKey[a.Key] = append(known, a), a
+		}
+	}
+	return known, conflict
+}
+
+// lacksSignersOf reports whether this is a part of a manifest, without an office or without its parent.
+func (m *Manifest) lacksSignersOf(office int) bool {
+	if !m.HasOffice(office) {
+		return false
+	}
+	o := &m.Offices[office]
+	return o.ID == "" || o.Parent >= 0 && m.Offices[o.Parent].ID == ""
+}
+
+func (m *Manifest) newAmendmentSet(learned []*Amendment) *amendmentSet {
+	set := &amendmentSet{learned: learned, byServer: map[ReplicaID][]*Amendment{}, outdated: make(chan struct{})}
+	latestFirst := slices.Clone(learned)
+	slices.SortFunc(latestFirst, func(a, b *Amendment) int { return CompareAmendments(b, a) })
+	var bodies []byte
+	for _, a := range latestFirst {
+		set.byServer[a.Server], bodies = append(set.byServer[a.Server], a), a.appendBody(bodies)
+	}
+	set.digest = sig.Hash(m.Hash, "amendments", bodies)
+	return set
+}
+
+// Amendments returns all that the manifest has learned, in that order, so each result begins with the last. Nobody may change them.
+func (m *Manifest) Amendments() []*Amendment { return m.amended.load().learned }
+
+// AmendmentsFor returns the amendments that the voters of an office need.
+func (m *Manifest) AmendmentsFor(office int) []*Amendment {
+	all := m.Amendments()
+	if len(all) == 0 {
+		return nil
+	}
+	trusted := m.trustedBy(office)
+	return slices.DeleteFunc(slices.Clone(all), func(a *Amendment) bool { return !slices.Contains(trusted, a.Server.Office) })
+}
+
+// AmendmentsDigest is the same for all who know the same amendments, and zero if there are none.
+func (m *Manifest) AmendmentsDigest() sig.Digest { return m.amended.load().digest }
+
+// NextAmendment returns a channel that is closed once the manifest has learned another amendment.
+func (m *Manifest) NextAmendment() <-chan struct{} { return m.amended.load().outdated }
+
+// Unamended returns a copy that knows no amendments, and learns its own.
+func (m *Manifest) Unamended() *Manifest {
+	frozen := *m
+	frozen.amended, frozen.onlyInForce = newAmended(), false
+	return &frozen
+}
+
+// InForce returns the manifest for checking a signature that was just made. No key that has been replaced counts there.
+func (m *Manifest) InForce() *Manifest {
+	if len(m.Amendments()) == 0 {
+		return m
+	}
+	view := *m
+	view.onlyInForce = true
+	return &view
+}
+
+// CheckFresh refuses a statement that has passed [Manifest.CheckSigned], if a key that has been replaced signed it.
+func (m *Manifest) CheckFresh(purpose sig.Purpose, s Statement, memo *sig.Memo) error {
+	if len(m.Amendments()) > 0 && m.InForce().CheckSigned(purpose, s, memo) != nil {
+		return fmt.Errorf("%s %w: a key that signed it has been replaced", purpose, ErrNotSigned)
+	}
+	return nil
+}
+
+// MemoScope stands for all that a check of signatures depends on. An outcome that is remembered under it
+// is not taken for that of another manifest, or of the same one after an amendment.
+func (m *Manifest) MemoScope() sig.Digest {
+	set := m.amended.load()
+	if len(set.learned) == 0 {
+		return m.Hash
+	}
+	return sig.Hash(set.digest, "memo scope", wire.AppendBool(nil, m.onlyInForce))
+}
+
+// Replica returns the key and the address in force of a replica, or an added door, that is known to exist.
+func (m *Manifest) Replica(id ReplicaID) Replica {
+	if amendments := m.amended.load().byServer[id]; len(amendments) > 0 {
+		return amendments[0].Replica
+	}
+	return m.frozenServer(id)
+}
+
+// Keys returns the keys whose signatures count for a server that is known to exist, from the one in force back.
+func (m *Manifest) Keys(id ReplicaID) []sig.PublicKey {
+	if m.onlyInForce {
+		return []sig.PublicKey{m.Replica(id).Key}
+	}
+	var keys []sig.PublicKey
+	for _, a := range m.amended.load().byServer[id] {
+		keys = append(keys, a.Key)
+	}
+	return append(keys, m.frozenServer(id).Key)
+}
+
+// SignedBy reports whether one of [Manifest.Keys] made a signature. The memo may be nil.
+func (m *Manifest) SignedBy(id ReplicaID, digest sig.Digest, s sig.Signature, memo *sig.Memo) bool {
+	if len(m.Amendments()) == 0 {
+		return memo.Verify(m.frozenServer(id).Key, digest, s)
+	}
+	return slices.ContainsFunc(m.Keys(id), func(key sig.PublicKey) bool { return memo.Verify(key, digest, s) })
+}
+
+// ServerWithKey finds the server whose key in force this is.
+func (m *Manifest) ServerWithKey(key sig.PublicKey) (ReplicaID, bool) {
+	id, found := m.FindReplica(key)
+	for _, a := range m.Amendments() {
+		if a.Key == key {
+			id, found = a.Server, true
+		}
+	}
+	return id, found && m.Replica(id).Key == key
+}

@@ -1,0 +1,92 @@
+package office
+
+import (
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+	"referendum/internal/timing"
+	"referendum/sig"
+)
+
+// amendmentsMark is the first byte of an entry with a list of amendments. The entry is its own effect.
+const amendmentsMark = 45
+
+// An amendmentLog puts the amendments that a process has heard of into its office's log.
+//
+// Replicas hear of an amendment at different times, and a liar could keep it from one. If each judged entries by what it
+// had heard, one would find a signature true and another false, and their states would part. So the state machines have
+// a manifest of their own, which learns only from the log. A new key counts at an office from that entry on.
+type amendmentLog struct {
+	host    host.Host
+	heard   *federation.Manifest
+	logged  *federation.Manifest
+	propose func(entry []byte) error
+	applied func(*federation.Amendment)
+
+	leading, retrying bool
+	examined          uint64 // the highest index of an entry whose checks have begun
+	staleUntil        uint64 // the entries up to here may have been checked before the last amendment
+}
+
+// Judge implements replica.Machine.
+func (l *amendmentLog) Judge(e replica.Entry) []byte { return e.Data }
+
+// Apply implements replica.Machine.
+func (l *amendmentLog) Apply(_ replica.Entry, effect []byte) {
+	before := len(l.logged.Amendments())
+	// What is false in the list changes nothing, at every replica alike.
+	_, _ = l.heard.Amend(effect[1:]), l.logged.Amend(effect[1:])
+	for _, a := range l.logged.Amendments()[before:] {
+		l.staleUntil = l.examined
+		l.applied(a)
+	}
+}
+
+// Changed implements replica.Machine. It comes before that of any other machine, so that a leader's
+// own new key is in the log before anything that it has signed.
+func (l *amendmentLog) Changed(status replica.Status) {
+	l.leading = status.Leading
+	l.catchUp()
+}
+
+// Offer implements guest. Nothing is ever offered, since the links carry amendments to the leader.
+func (*amendmentLog) Offer([]byte) {}
+
+// catchUp has a leader propose the amendments that the log lacks.
+func (l *amendmentLog) catchUp() {
+	if !l.leading || l.heard.AmendmentsDigest() == l.logged.AmendmentsDigest() {
+		return
+	}
+	logged := map[sig.PublicKey]bool{}
+	for _, a := range l.logged.Amendments() {
+		logged[a.Key] = true
+	}
+	lacking := slices.DeleteFunc(slices.Clone(l.heard.Amendments()), func(a *federation.Amendment) bool { return logged[a.Key] })
+	if len(lacking) == 0 {
+		return
+	}
+	err := l.propose(append([]byte{amendmentsMark}, l.heard.EncodeAmendments(lacking...)...))
+	if err != nil && !l.retrying {
+		l.retrying = true
+		l.host.After(timing.Tick, func() {
+			l.retrying = false
+			l.catchUp()
+		})
+	}
+}
+
+// Amended says that the manifest with which the node was opened has learned an amendment.
+func (n *Node) Amended() { n.amendments.catchUp() }
+
+// amendmentApplied has the office sign anew what it still has to deliver, since others refuse that under a replaced key.
+func (n *Node) amendmentApplied(a *federation.Amendment) {
+	if a.Server.Office != n.id.Office || n.manifest.IsDoor(a.Server) {
+		return
+	}
+	n.cosign.KeyReplaced(a.Server.Replica)
+	if n.municipal != nil {
+		n.municipal.mixer.SignAnew()
+	}
+}

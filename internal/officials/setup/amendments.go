@@ -1,0 +1,112 @@
+package setup
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/base/durable"
+	"referendum/sig"
+)
+
+// A manifest's amendments lie beside it. A server's directory also has a file for each key that an amendment was to
+// give it. Its secrets stay as they were made, so they still say which server it is, and no backup is ever out of date.
+const (
+	amendmentsSuffix = ".amendments"
+	amendedKeyPrefix = "amended-"
+)
+
+// ErrKeyReplaced means that a directory lacks the key that an amendment has given its server.
+var ErrKeyReplaced = errors.New("an amendment has replaced this server's key")
+
+// AmendmentsFile returns the path of the amendments that go with a manifest's file.
+func AmendmentsFile(manifestFile string) string { return manifestFile + amendmentsSuffix }
+
+// ReadAmendments has a manifest learn those that lie beside its file, if any do. Those of an earlier vote are passed over.
+func ReadAmendments(m *federation.Manifest, manifestFile string) error {
+	_, err := ParseFile(AmendmentsFile(manifestFile), federation.MaxAmendmentsBytes, func(list []byte) (struct{}, error) {
+		return struct{}{}, m.Amend(list)
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, federation.ErrOtherAmendments) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("%w (the offices have them too, so a damaged file may be deleted)", err)
+	}
+	return nil
+}
+
+// WriteAmendments puts all that a manifest has learned beside its file.
+func WriteAmendments(m *federation.Manifest, manifestFile string) error {
+	return durable.Replace(AmendmentsFile(manifestFile), durable.Public, m.EncodeAmendments(m.Amendments()...))
+}
+
+// RequestAmendment draws a new key into the directory, and returns the amendment for officials to sign.
+// Without an address the server stays where it is.
+func (d *Directory) RequestAmendment(address string, now time.Time) (*federation.Amendment, error) {
+	if address == "" {
+		address = d.Manifest.Replica(d.ID).Address
+	}
+	key := sig.NewKey(sig.Random(rand.Reader))
+	a, err := federation.NewAmendment(d.Manifest, &d.Secrets.Key, &key, address, now)
+	if err != nil {
+		return nil, err
+	}
+	return a, durable.WriteFile(filepath.Join(d.Path, amendedKeyName(a.Key)), durable.Secret, keyLine(secretKeyLabel, key.Seed()))
+}
+
+// SignAmendment adds officials' signatures to the request in a file, if that has the fingerprint which they were told.
+func SignAmendment(m *federation.Manifest, file, fingerprint string, keys []sig.PrivateKey) (*federation.Amendment, error) {
+	requests, err := ParseFile(file, federation.MaxAmendmentBytes, m.ParseAmendments)
+	if err != nil {
+		return nil, err
+	}
+	if len(requests) != 1 || !SameFingerprint(fingerprint, federation.Fingerprint(requests[0].Hash(m))) {
+		return nil, fmt.Errorf("%s is not the request with that fingerprint: ask the server's operator for both again", file)
+	}
+	a := requests[0]
+	if err := a.Check(m); err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	for i := range keys {
+		if err := a.Sign(m, &keys[i]); err != nil {
+			return nil, fmt.Errorf("key %d of %d: %w", i+1, len(keys), err)
+		}
+	}
+	return a, durable.Replace(file, durable.Public, m.EncodeAmendments(a))
+}
+
+func amendedKeyName(key sig.PublicKey) string {
+	return fmt.Sprintf("%s%x.key", amendedKeyPrefix, key[:8])
+}
+
+// AwaitsAmendment reports whether the directory has a key that none of its manifest's amendments names.
+func (d *Directory) AwaitsAmendment() bool {
+	files, _ := os.ReadDir(d.Path) // one that cannot be listed starts with the key that is known to be in force
+	return slices.ContainsFunc(files, func(file fs.DirEntry) bool {
+		names := func(a *federation.Amendment) bool { return amendedKeyName(a.Key) == file.Name() }
+		return strings.HasPrefix(file.Name(), amendedKeyPrefix) && !slices.ContainsFunc(d.Manifest.Amendments(), names)
+	})
+}
+
+// InForce returns a copy of the directory whose secrets have the server's key in force.
+func (d *Directory) InForce() (*Directory, error) {
+	amended, key := *d, d.Manifest.Replica(d.ID).Key
+	if key == d.Secrets.Key.Public() {
+		return &amended, nil
+	}
+	var err error
+	amended.Secrets.Key, err = ReadKey(filepath.Join(d.Path, amendedKeyName(key)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w, and %s lacks the new one. If %s is to run here, make another amendment with `referendum amend request`",
+			ErrKeyReplaced, d.Path, d.Manifest.ReplicaName(d.ID))
+	}
+	return &amended, err
+}
