@@ -28,6 +28,7 @@ const sectionsIn = (referendum, office) => office.sections.filter((section) => s
  * @returns {number}
  */
 export function electorateOf(referendum, office) {
+  if (referendum.isTest) return office.testCodes;
   if (referendum.classes.length + referendum.places.length === 0) return office.electorate;
   return sum(sectionsIn(referendum, office).map(({ voters }) => voters)) + sum(office.children.map((child) => electorateOf(referendum, child)));
 }
@@ -39,6 +40,7 @@ export function electorateOf(referendum, office) {
  * @param {number} place
  */
 export function townElectorateOf(referendum, { cohorts, places, electorate }, place) {
+  if (referendum.isTest) return 0;
   if (cohorts.length > 0) return headcountOf(cohorts.filter((cohort) => cohort.place === place && admits(referendum, cohort))).voters;
   return place > 0 ? places[place - 1].voters : electorate - sum(places.map(({ voters }) => voters));
 }

@@ -6,6 +6,7 @@ import { linkGroups } from "./groups.js";
 import { between, distinct, sum, times } from "./lists.js";
 import { rootOf } from "./merkle.js";
 import { readRule } from "./rule.js";
+import { checkTest, takeTestCodes, testId } from "./testvote.js";
 import { decode, plainText, u16, u32 } from "./wire.js";
 
 /** @typedef {import("./wire.js").Reader} Reader */
@@ -22,6 +23,7 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {{office: number, replica: number}[]} relays
  * @property {{size: number, root: Buffer}} [roll]
  * @property {number} reserve The keys on its roll after those of the electorate.
+ * @property {number} testCodes The keys at the end of its roll, or of those beneath it, that can vote only in the test.
  * @property {{id: string, name: string, voters: number}[]} places The others that it counts.
  * @property {number} electorate A referendum has its own: see electorateOf.
  * @property {import("./classes.js").Cohort[]} cohorts
@@ -43,6 +45,7 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {import("./rule.js").Rule} rule
  * @property {number[]} classes
  * @property {number[]} places
+ * @property {boolean} isTest
  */
 /** @typedef {{version: number, hash: Buffer, replaces?: Buffer, paperFloor: number, groups: import("./groups.js").Group[], batch: number, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 
@@ -64,6 +67,9 @@ export const within = (office, other) => office.path.includes(other);
  * @param {Office} office
  */
 export const lanesOf = (m, office) => m.referenda.filter(({ district }) => within(office, district));
+
+/** @type {typeof lanesOf} The same without any test, which has the last lane. */
+export const questionsOf = (m, office) => lanesOf(m, office).filter(({ isTest }) => !isTest);
 
 /**
  * @param {Manifest} m
@@ -88,7 +94,7 @@ export function parseManifest(file) {
     const version = r.version("referendum manifest\n", 5);
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
-    const mixing = readMixing(r, version);
+    const { overtime, ...mixing } = readMixing(r, version);
     const { replaces, paperFloor, classes, groups } = version >= 5 ? readRestOfHead(r) : { replaces: undefined, paperFloor: mixing.floor, classes: 0, groups: [] };
     const records = [r.since(0)];
     const offices = readRecords(r, records, () => readOffice(r, version));
@@ -96,8 +102,9 @@ export function parseManifest(file) {
     const referenda = readRecords(r, records, () => readReferendum(r, offices, version)).map((referendum, index) => ({ ...referendum, index }));
     checkReferenda(referenda, offices);
     linkGroups(groups, referenda);
-    for (const office of offices) office.sections = about(`office ${office.id}`, () => sectionsOf(office, lanesOf({ referenda }, office), classes));
-    for (const referendum of referenda) about(`referendum ${referendum.id}`, () => checkFranchise(referendum, classes));
+    checkTest(referenda, top, groups, overtime, records[records.length - 1]);
+    for (const office of offices) office.sections = about(`office ${office.id}`, () => sectionsOf(office, questionsOf({ referenda }, office), classes));
+    for (const referendum of referenda.filter(({ isTest }) => !isTest)) about(`referendum ${referendum.id}`, () => checkFranchise(referendum, classes));
     if (version >= 5) {
       for (const office of offices) about(`office ${office.id}`, () => checkKeepers(office, offices));
       must(r.take(32).equals(rootOfRecords(records, offices, referenda, classes)) && r.u8() === 0xff, "its root is not that of its records");
@@ -199,11 +206,12 @@ function readMixing(r, version) {
   const [batch, floor, patience, lastCall] = [r.u16(), r.u16(), r.u32(), r.u32()];
   must(between(floor, 20, batch) && batch <= largestBatch, "the floor or the batch is out of range");
   must(between(patience, 1, day) && between(lastCall, 1, day), "the patience or the last call is out of range");
-  must(version < 3 || between(r.u32(), 1, day), "the overtime is out of range");
+  const overtime = version < 3 ? 0 : r.u32();
+  must(version < 3 || between(overtime, 1, day), "the overtime is out of range");
   const least = Math.min(Math.max(batch, Math.floor(2.5 * floor)), largestBatch);
   const largest = version < 4 ? largestBatch : r.u16();
   must(between(largest, least, largestBatch), "the largest batch is out of range");
-  return { batch, floor, largest, lodging: version >= 5 };
+  return { batch, floor, largest, overtime, lodging: version >= 5 };
 }
 
 /**
@@ -261,9 +269,10 @@ function readOffice(r, version) {
   must(paper <= (roll?.size ?? 0), "more voters are on paper than a roll has");
   const holders = roll && version >= 5 ? r.list(() => r.u16()) : [];
   const cohorts = roll && version >= 5 ? r.list(() => ({ place: r.u8(), class: r.u8(), voters: r.u32(), reserve: r.u32(), paper: r.u32() })) : [];
+  const testCodes = takeTestCodes(cohorts);
   // Only officials have the rolls from before they were joined, so only the number of their roots can be checked.
-  must(version < 5 || joinedRoots.length === (places.length + cohorts.length > 0 ? 1 + places.length : 0), "the roots of a box do not fit its places");
-  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, places, electorate: 0, keepers, holders, paper, cohorts, sections: [] };
+  must(version < 5 || joinedRoots.length === (places.length + cohorts.length + testCodes > 0 ? 1 + places.length : 0), "the roots of a box do not fit its places");
+  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, testCodes, places, electorate: 0, keepers, holders, paper, cohorts, sections: [] };
 }
 
 /**
@@ -294,6 +303,7 @@ function linkTree(offices) {
       must(offices[at] && office.path.length < 32, `office ${office.id} is not within 32 levels of the top`);
       office.path.push(offices[at]);
       offices[at].electorate += office.roll?.size ?? 0;
+      if (office.roll && at !== index) offices[at].testCodes += office.testCodes;
     }
     office.path[1]?.children.push(office);
   }
@@ -305,7 +315,7 @@ function linkTree(offices) {
  * @param {Office} office
  * @param {Office[]} offices
  */
-function checkOffice({ index, replicas, officials, children, relays, electorate, reserve }, offices) {
+function checkOffice({ index, replicas, officials, children, relays, electorate, reserve, testCodes }, offices) {
   must([3, 5].includes(replicas.length), "it has neither 3 nor 5 replicas");
   must(officials.length <= 16 && distinct(officials), "its officials are too many, or one stands twice");
   if (children.length > 0) {
@@ -317,7 +327,7 @@ function checkOffice({ index, replicas, officials, children, relays, electorate,
   for (const { office, replica } of relays) {
     must(office !== index && offices[office]?.replicas[replica], "a relay is not a replica of another office");
   }
-  must(electorate + reserve <= 2 ** 25, "its roll is too large");
+  must(electorate + reserve + testCodes <= 2 ** 25, "its roll is too large");
 }
 
 /**
@@ -335,7 +345,7 @@ function readReferendum(r, offices, version) {
     const [opens, closes] = [r.u64(), r.u64()];
     must(opens < closes && closes < Date.UTC(2200, 0), "its times are out of order or range");
     const rule = readRule(r, version, offices, district, options.length);
-    const terms = version >= 5 ? readTerms(r, Number(closes)) : { paperCloses: 0, classes: [], places: [] };
+    const terms = version >= 5 ? readTerms(r, Number(closes)) : { paperCloses: 0, classes: [], places: [], isTest: false };
     if (version >= 3) checkTranslations(r, version, options.length);
     return { id, question, district, options, opens: Number(opens), closes: Number(closes), rule, ...terms };
   });
@@ -351,8 +361,9 @@ function readTerms(r, closes) {
   must(paperCloses === 0 || between(paperCloses, closes, Date.UTC(2200, 0) - 1), "its paper polls close too early or too late");
   const [classes, places] = [r.list(() => r.u16()), r.list(() => r.u16())];
   readNumber(r);
-  must(["", "federal", "regional", "provincial", "municipal"].includes(r.bytes().toString("latin1")), "its level is unknown");
-  return { paperCloses, classes, places };
+  const level = r.bytes().toString("latin1");
+  must(["", "federal", "regional", "provincial", "municipal", testId].includes(level), "its level is unknown");
+  return { paperCloses, classes, places, isTest: level === testId };
 }
 
 /**

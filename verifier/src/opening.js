@@ -5,8 +5,9 @@ import { about, must } from "./fault.js";
 import { readPoint } from "./group.js";
 import { decrypts, keyOf, readPart, readShare, scopeOf } from "./key.js";
 import { distinct, sum, times } from "./lists.js";
-import { holdersOf, lanesOf } from "./manifest.js";
+import { holdersOf, questionsOf } from "./manifest.js";
 import { messageOf, readStatement, signedBody } from "./statement.js";
+import { testParts } from "./testvote.js";
 import { decode, hex } from "./wire.js";
 
 /** @typedef {import("./manifest.js").Manifest} Manifest */
@@ -54,7 +55,7 @@ export function parseOpening(m, referendum, seal, file) {
 export function parseKeySet(m, office, statement) {
   const body = signedBody(m, office, "key set", statement);
   /** @type {(r: Reader, side: number) => import("./key.js").Part[]} */
-  const readParts = (r, side) => lanesOf(m, office).map((lane) => readPart(r, scopeOf(m, office, lane), side, choicesOf(m, lane.options.length)));
+  const readParts = (r, side) => questionsOf(m, office).map((lane) => readPart(r, scopeOf(m, office, lane), side, choicesOf(m, lane.options.length)));
   /** @param {Reader} r It reads nothing in a vote without lodging. */
   const readLodgingKey = (r) => times(m.lodging ? 1 : 0, () => readPoint(r));
   return decode(body, (r) => {
@@ -69,7 +70,8 @@ export function parseKeySet(m, office, statement) {
     const parts = readParts(r, 0).map((own, lane) => [own, held.parts[lane]]);
     const lodgingKeys = [...readLodgingKey(r), ...held.lodgingKey];
     must(!lodgingKeys.some((key) => key.is0()), "a lodging key is the neutral point");
-    const partsIn = (/** @type {Referendum} */ referendum) => parts[lanesOf(m, office).indexOf(referendum)];
+    const partsIn = (/** @type {Referendum} */ referendum) =>
+      referendum.isTest ? testParts(m, scopeOf(m, office, referendum), choicesOf(m, referendum.options.length)) : parts[questionsOf(m, office).indexOf(referendum)];
     const keyIn = (/** @type {Referendum} */ referendum) => keyOf(scopeOf(m, office, referendum), partsIn(referendum));
     return { hash: sha256(body), partsIn, keyIn, lodgingKeys };
   });

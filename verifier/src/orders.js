@@ -72,7 +72,13 @@ export class Orders {
   entitled(index) {
     if (index === undefined) return false;
     if (this.amended.has(index)) return this.amended.get(index) === "good";
+    if (this.isTestCode(index)) return this.referendum.isTest;
     return index < this.office.electorate && mayVote(this.referendum, this.office, index) && !this.roll.onPaper(index);
+  }
+
+  /** @param {number} index on the roll */
+  isTestCode(index) {
+    return index >= this.office.electorate + this.office.reserve;
   }
 
   close() {
@@ -85,6 +91,7 @@ export class Orders {
     const order = new Document(text, kind === "registration" ? 20 << 10 : undefined);
     must(this.changes.withdrawn === undefined, "an order follows the withdrawal");
     must(!this.closed || (this.referendum.paperCloses > this.closes && kind !== "extension" && kind !== "withdrawal"), "the order comes too late");
+    must(!this.referendum.isTest || kind === "withdrawal", "the test takes no order but a withdrawal");
     if (kind === "extension") this.extend(order);
     else if (kind === "withdrawal") this.withdraw(order);
     else if (this.m.version < 5) this.cancel(order);
@@ -156,7 +163,7 @@ export class Orders {
    * @param {string} what
    */
   spare(index, what) {
-    must(index !== undefined && index >= this.office.electorate, `the ${what} is not of the reserve`);
+    must(index !== undefined && index >= this.office.electorate && !this.isTestCode(index), `the ${what} is not of the reserve`);
     must(!this.amended.has(index), `the ${what} was issued before`);
     return index;
   }

@@ -16,6 +16,7 @@ import { addedOf, checkHolds, parseDeclaration, parseSeal, sameTotal } from "./s
 import { parseRoll } from "./roll.js";
 import { checkSigned } from "./signed.js";
 import { parseSignedList, readStatement } from "./statement.js";
+import { expectedCounts } from "./testvote.js";
 import { checkCheckpoint, readEntries } from "./tiles.js";
 import { checkTranscript } from "./transcript.js";
 import { checkBlame, readVerdict } from "./verdict.js";
@@ -32,7 +33,7 @@ import { decode, hex } from "./wire.js";
  * @typedef {object} Part
  * @property {Office} office
  * @property {Referendum} referendum
- * @property {boolean} owed False at and beneath an office that is recorded as failed.
+ * @property {boolean} owed False in the test, and at and beneath an office that is recorded as failed.
  * @property {string} [known] The hash of a seal of this office that its parent has.
  * @property {Seal} [seal]
  * @property {number} [notices] At a municipal office whose list of them is in the archive.
@@ -53,7 +54,8 @@ export function recount({ m, offices }) {
   const walk = new Walk(m, offices);
   walk.visit(m.top, []);
   walk.checkMoves();
-  const totals = walk.parts.flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal, keptOut: keptOut(part), book: part.falseReturns ? undefined : part.book }] : []));
+  walk.noteTest();
+  const totals = walk.parts.filter(({ referendum }) => !referendum.isTest).flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal, keptOut: keptOut(part), book: part.falseReturns ? undefined : part.book }] : []));
   const districts = totals.filter(({ referendum, seal }) => seal.office === referendum.district);
   const results = districts.flatMap(({ book, ...total }) => {
     if (!book) return [];
@@ -166,7 +168,7 @@ class Walk {
    */
   visit(office, inherited) {
     const own = this.m.referenda.filter((referendum) => referendum.district === office);
-    const parts = [...inherited, ...own.map((referendum) => newPart(office, referendum, true))];
+    const parts = [...inherited, ...own.map((referendum) => newPart(office, referendum, !referendum.isTest))];
     this.parts.push(...parts);
     for (const part of parts) part.seal = this.attempt(part, () => this.readSeal(part));
     if (office.children.length > 0) parts.forEach((part) => this.checkParent(part));
@@ -174,7 +176,7 @@ class Walk {
     office.children.forEach((child, slot) => this.visit(child, parts.map((part) => part.children[slot])));
     for (const part of parts) {
       const before = this.findings.length;
-      part.book = this.attempt({ ...part, owed: office === part.referendum.district }, () => this.readBook(part));
+      part.book = this.attempt({ ...part, owed: part.owed && office === part.referendum.district }, () => this.readBook(part));
       part.falseReturns = this.findings[before]?.kind === "wrong" || part.children.some((child) => child.falseReturns);
     }
   }
@@ -317,7 +319,7 @@ class Walk {
     const opening = seal.closing ? log.parse("opening", (file) => parseOpening(this.m, referendum, seal, file)) : undefined;
     if (opening) this.checkHolders(part, opening);
     const pool = new Pool(this.m, referendum, seal, this.offices.folder(part.office.id), opening);
-    const { total, orders, runs, absent } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
+    const { total, orders, runs, absent, voters } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
     const { changes } = orders;
     // No entry shows who was uncounted. That number's arithmetic was checked with the seal.
     must(sameTotal({ ...total, uncounted: seal.uncounted }, seal), "the seal's total is not that of the entries");
@@ -327,6 +329,7 @@ class Walk {
     must(!changes.withdrawn || accounted === seal.electorate(part.office) + addedOf(seal), "the vote was withdrawn, but not all who have not voted are uncounted");
     must(seal.withdrawn === (changes.withdrawn ? seal.electorate(part.office) : 0), "the seal and the log differ on whether the vote was withdrawn");
     part.sound = true;
+    if (referendum.isTest) this.compareAnswers(part, seal, [...voters].map(roll.at));
     this.attempt(part, () => this.checkNotices(part, (credential) => seal.uncounted === 0 && absent(credential)));
     this.attempt(part, () => this.checkLateOrders(part, orders));
     if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn || changes.cards || changes.roll || changes.late) {
@@ -348,6 +351,24 @@ class Walk {
     if (unfit > 0) this.note(part, `its record of orders after the close has ${unfit} that are false or do not fit, which are not counted`);
     part.late = orders.changes.late ?? { paper: 0 };
     part.moves = orders.moves;
+  }
+
+  /**
+   * A tester may have chosen another answer, so a difference proves nothing against the office.
+   * @param {Part} part
+   * @param {Seal} seal
+   * @param {Buffer[]} keys Those of the test codes that voted.
+   */
+  compareAnswers(part, { counts }, keys) {
+    const [got, expected] = [counts.join(" "), expectedCounts(keys).join(" ")];
+    if (got !== expected) this.note(part, `the test counted [${got}], but the codes that voted were to choose [${expected}]`);
+  }
+
+  noteTest() {
+    const parts = this.parts.filter(({ referendum }) => referendum.isTest);
+    const seals = parts.flatMap(({ sound, seal }) => (sound && seal ? [seal] : []));
+    const ballots = sum(seals.filter(({ office }) => office.roll).map(({ counts, noAnswer }) => sum(counts) + noAnswer));
+    if (parts.length > 0) this.note(parts[0], `the test counts in no total; ${seals.length} seals of it were read, with ${ballots} ballots`);
   }
 
   /** A move after the close may have come between the copies of the two offices' records. */

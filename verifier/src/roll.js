@@ -4,7 +4,7 @@ import { times } from "./lists.js";
 import { rootOf, rootOfHashes } from "./merkle.js";
 import { decode } from "./wire.js";
 
-/** @typedef {{ get(key: string): number | undefined, onPaper(index: number): boolean }} Roll It gives the roll index of each key, by its hex. */
+/** @typedef {{ get(key: string): number | undefined, onPaper(index: number): boolean, at(index: number): Buffer }} Roll It gives the roll index of each key, by its hex. */
 
 const keyBytes = 32;
 const paperMark = Buffer.from("votes on paper: ");
@@ -12,7 +12,8 @@ const paperMark = Buffer.from("votes on paper: ");
 const keysAtOnce = 2 ** 12;
 
 /** @param {import("./manifest.js").Office} office */
-function versionOf({ sections, reserve }) {
+function versionOf({ sections, reserve, testCodes }) {
+  if (testCodes > 0) return 8;
   if (sections.length > 1) return 5;
   return reserve > 0 ? 2 : 1;
 }
@@ -24,10 +25,11 @@ function versionOf({ sections, reserve }) {
  */
 export function parseRoll(office, file) {
   const { sections } = office;
-  const size = office.electorate + office.reserve;
+  const size = office.electorate + office.reserve + office.testCodes;
   const keys = decode(file, (r) => {
-    const version = r.version("referendum roll\n", 5);
+    const version = r.version("referendum roll\n", 8);
     must(version === versionOf(office), "its version does not fit the office's reserve and sections");
+    must(version < 8 || r.u32() === office.testCodes, "it is not the manifest's roll");
     must(version < 5 || r.u32() === sections.length, "it is not the manifest's roll");
     for (const { voters, reserve } of sections) must(r.u32() === voters && (version > 1 ? r.u32() : 0) === reserve, "it is not the manifest's roll");
     return r.take(size * keyBytes);
@@ -48,7 +50,7 @@ export function parseRoll(office, file) {
   /** @type {[number, number][]} The sorted stretches that have been checked. */
   const stretches = [];
   const find = (/** @type {Buffer} */ key) => stretches.map(([low, high]) => search(key, low, high)).find((index) => index !== undefined);
-  for (const length of [...sections.map(({ voters }) => voters), ...sections.map(({ reserve }) => reserve)]) {
+  for (const length of [...sections.map(({ voters }) => voters), ...sections.map(({ reserve }) => reserve), office.testCodes]) {
     const start = stretches.at(-1)?.[1] ?? 0;
     for (let i = start; i < start + length; i++) {
       must(i === start || at(i - 1).compare(at(i)) < 0, "its keys do not rise strictly");
@@ -61,5 +63,5 @@ export function parseRoll(office, file) {
     for (let i = stretches[n][0]; i < stretches[n][1]; i++) paper += Number(onPaper(i));
     must(paper === section.paper, "it has not as many paper keys as the manifest says");
   }
-  return { onPaper, get: (hex) => find(Buffer.from(hex, "hex")) };
+  return { at, onPaper, get: (hex) => find(Buffer.from(hex, "hex")) };
 }

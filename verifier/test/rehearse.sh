@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the program, holds a vote with jammers and a failed office, and forges votes with lodging and with classes.
+# Builds the program, holds a vote with jammers and a failed office, and forges votes with lodging, with classes and with a test.
 # The tests need all three.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -10,3 +10,4 @@ go build -o "$out/referendum" ./cmd/referendum
 "$out/referendum" rehearse scenarios/gauntlet.json --archive "$out/archive" --report "$out/report.json"
 go test ./audit -count 1 -run 'TestAuditorsAndMembersJudgeEachPool|TestWhatAnOfficeSignedBesideItsPool|TestADesksOrders|TestNoListOfLateOrders|TestTheAuditOfPaper' -archives "$PWD/$out/pools"
 go test ./audit -count 1 -run TestAuditorsHoldEachQuestionToItsElectorate -archives "$PWD/$out/classes"
+go test ./audit -count 1 -run TestAuditorsKeepATestApartFromItsVote -archives "$PWD/$out/tested"

@@ -11,6 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/figure"
+	"referendum/internal/base/pause"
 	"referendum/protocol"
 	"referendum/sig"
 	"referendum/voter"
@@ -46,8 +47,7 @@ func Cast(ctx context.Context, m *federation.Manifest, codes []federation.Creden
 }
 
 func votersOf(m *federation.Manifest, codes []federation.Credential) (voters []voter.Config, _ error) {
-	test, found := m.Test()
-	switch {
+	switch _, found := m.Test(); {
 	case !found:
 		return nil, ErrNone
 	case len(codes) == 0:
@@ -59,7 +59,10 @@ func votersOf(m *federation.Manifest, codes []federation.Credential) (voters []v
 		if err != nil {
 			return nil, err
 		}
-		config.Choices[test], config.Memo, config.Work = federation.TestAnswer(config.Key.Public()), memo, crowdWork
+		if err := config.Choose(federation.TestID, config.TestAnswer()); err != nil {
+			return nil, err
+		}
+		config.Memo, config.Work = memo, crowdWork
 		voters = append(voters, config)
 	}
 	return voters, nil
@@ -69,7 +72,7 @@ func votersOf(m *federation.Manifest, codes []federation.Credential) (voters []v
 func checkOpen(ctx context.Context, config voter.Config, transport voter.Transport) error {
 	m := config.Manifest
 	test, _ := m.Test()
-	switch enquiry, err := voter.Enquire(ctx, config, transport); {
+	switch enquiry, err := enquire(ctx, config, transport); {
 	case err != nil:
 		return fmt.Errorf("%s does not answer: %w", m.Offices[config.Office].ID, err)
 	case enquiry.NotOnRoll:
@@ -80,6 +83,20 @@ func checkOpen(ctx context.Context, config voter.Config, transport voter.Transpo
 		return fmt.Errorf("the test's last call was on %s", figure.Moment(m.Local(m.Mixing.LastCallBefore(m.Referenda[test].Closes))))
 	}
 	return nil
+}
+
+// enquire waits for an office that has only just been started. Its error is the first, which no timeout has caused.
+func enquire(ctx context.Context, config voter.Config, transport voter.Transport) (_ voter.Enquiry, first error) {
+	for {
+		enquiry, err := voter.Enquire(ctx, config, transport)
+		if err == nil {
+			return enquiry, nil
+		}
+		first = cmp.Or(first, err)
+		if pause.For(ctx, askEvery) != nil {
+			return enquiry, first
+		}
+	}
 }
 
 func (t *Turnout) castTogether(ctx context.Context, voters []voter.Config, transport voter.Transport) {

@@ -13,6 +13,7 @@ import (
 	"referendum/api"
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/base/pause"
 	"referendum/internal/officials/monitor"
 	"referendum/record"
 )
@@ -23,7 +24,7 @@ var ErrNone = errors.New("this vote has no test: its plan had no [test]")
 // glancesAtOnce is how many offices are asked at once why they have not sealed.
 const glancesAtOnce = 64
 
-// askEvery is the pause between two reports while an office is pending.
+// askEvery is the pause before an office is asked again.
 const askEvery = time.Second
 
 // A Source is the running offices, as a *remote.Client reads them.
@@ -90,10 +91,8 @@ func Await(ctx context.Context, source Source, top int, wait time.Duration) ([]V
 		if err != nil || !slices.ContainsFunc(verdicts, pending) || !time.Now().Before(until) {
 			return verdicts, err
 		}
-		select {
-		case <-time.After(askEvery):
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if err := pause.For(ctx, askEvery); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -1,0 +1,70 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/voter"
+)
+
+// Faults run through the test and into the vote. In every third the other town and the parent, which hold the keys, are down for all of the
+// test. Every fourth code of either kind also tries the other kind's lane while that is open.
+func TestStormWithATest(t *testing.T) {
+	t.Parallel()
+	const (
+		question, test, residents, oneIn = 0, 1, 50, 10
+		lasts                            = 20 * time.Second
+		opens                            = lasts + overtime
+	)
+	some := world.Seeds{From: seeds.From, To: seeds.From + 2 + (seeds.To-seeds.From)/oneIn}
+	some.Each(t, func(t *testing.T, seed uint64) {
+		spec := newSpec(seed, 3, residents, []int{1}, 1)
+		spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: federationtest.Opens.Add(opens), Closes: federationtest.Opens.Add(opens + 2*lasts)}}
+		spec.Test = federationtest.Test{Codes: 50, Opens: federationtest.Opens, Closes: federationtest.Opens.Add(lasts)}
+		s := newSimulation(t, simulation.Config{Seed: seed, Federation: federationtest.New(spec)})
+		office, spoilt := &s.Manifest.Offices[leaf], seed%3 == 0
+		invite := func(lane int) {
+			for place := range int(office.RollSize()) {
+				if office.LanesAt(place).Has(lane) || place%4 == 0 {
+					plan := honest(s, leaf, place, lasts/4)
+					plan.Choices, plan.Arrives = voter.Choices{lane: place % 2}, plan.Arrives+time.Duration(1-lane)*lasts/4
+					s.AddVoter(plan)
+				}
+			}
+		}
+		blow := func(d time.Duration) {
+			storm := s.StartStorm(time.Second)
+			s.Pass(d)
+			storm.End()
+		}
+		invite(test)
+		if spoilt {
+			s.Pass(lasts / 8)
+			for _, others := range s.Offices[1:] {
+				for _, m := range others {
+					m.Kill()
+					s.After(opens-s.Now(), m.Start)
+				}
+			}
+		} else {
+			blow(lasts / 3)
+		}
+		s.Pass(opens - s.Now())
+		invite(question)
+		blow(lasts / 2)
+		finishVote(t, s)
+		for _, v := range s.Voters {
+			if usurped := savedLanes(v) &^ office.LanesAt(v.Place); usurped != 0 {
+				t.Fatal("voter", v.Number, "has receipts in the lanes", usurped)
+			}
+		}
+		expectSeal(t, s, question, residents, 0)
+		if !spoilt {
+			expectSeal(t, s, test, spec.Test.Codes, 0)
+		}
+	})
+}
