@@ -33,6 +33,11 @@ type Amendment struct {
 	Address string        `json:"address"`
 }
 
+// ShowAmendment returns an amendment as reports show it.
+func ShowAmendment(m *federation.Manifest, a *federation.Amendment) Amendment {
+	return Amendment{m.ReplicaName(a.Server), a.Dated, a.Key, a.Address}
+}
+
 func (a Amendment) String() string {
 	return fmt.Sprintf("%s got a new key, at %s, by an amendment of %s", a.Server, a.Address, a.Dated.Format(time.RFC3339))
 }
@@ -41,7 +46,7 @@ func (a Amendment) String() string {
 func AmendmentsUnder(m *federation.Manifest, office int) (shown []Amendment) {
 	for _, a := range slices.SortedFunc(slices.Values(m.Amendments()), federation.CompareAmendments) {
 		if m.Covers(office, a.Server.Office) {
-			shown = append(shown, Amendment{m.ReplicaName(a.Server), a.Dated, a.Key, a.Address})
+			shown = append(shown, ShowAmendment(m, a))
 		}
 	}
 	return shown

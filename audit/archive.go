@@ -28,6 +28,7 @@ var errNoFile = fmt.Errorf("%w: there is no file", api.ErrUnreachable)
 type Archive struct {
 	dir      string
 	manifest *federation.Manifest
+	flaw     error // in its amendments, for an audit to report and a download to mend
 }
 
 // OpenArchive opens an archive. It brings its own manifest, so whoever relies
@@ -50,7 +51,9 @@ func OpenArchive(dir string) (*Archive, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the archive's manifest: %w", err)
 	}
-	return &Archive{dir, m}, nil
+	archive := &Archive{dir: dir, manifest: m}
+	archive.flaw = archive.readAmendments()
+	return archive, nil
 }
 
 // Manifest implements Source.

@@ -32,7 +32,7 @@ func Download(ctx context.Context, from Source, dir string, options Options) (*R
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	w := &walker{source: &mirror{Archive: archive, from: from, abort: abort}, manifest: archive.manifest, options: options}
+	w := &walker{source: newMirror(archive, from, abort), manifest: from.Manifest(), options: options}
 	report, err := w.run(ctx, copier{w})
 	if err != nil {
 		return nil, err
@@ -87,7 +87,18 @@ type mirror struct {
 	from  Source
 	abort context.CancelCauseFunc // a failed write is no office's fault, and ends the download
 
-	writing sync.Mutex // two reads may bring the same file
+	writing    sync.Mutex // two reads may bring the same file
+	amendments int        // how many the archive has, or -1 if its file is damaged
+}
+
+// newMirror gives the archive the source's manifest, which from then on has the amendments of both.
+func newMirror(archive *Archive, from Source, abort context.CancelCauseFunc) *mirror {
+	m, kept := from.Manifest(), archive.manifest.Amendments()
+	mirror := &mirror{Archive: &Archive{dir: archive.dir, manifest: m}, from: from, abort: abort, amendments: len(kept)}
+	if m.Amend(m.EncodeAmendments(kept...)) != nil || archive.flaw != nil {
+		mirror.amendments = -1
+	}
+	return mirror
 }
 
 // Read implements Source.
@@ -116,11 +127,21 @@ func (m *mirror) Read(ctx context.Context, office int, read func(api.Reader) err
 
 // keep writes some of an office's files, or ends the download.
 func (m *mirror) keep(office int, files ...file) error {
+	err := m.write(office, files)
+	if err != nil {
+		m.abort(fmt.Errorf("writing the archive: %w", err))
+	}
+	return err
+}
+
+func (m *mirror) write(office int, files []file) error {
 	m.writing.Lock()
 	defer m.writing.Unlock()
+	if err := m.keepAmendments(); err != nil {
+		return err
+	}
 	for _, f := range files {
 		if err := replaceFile(m.path(office, f.name), f.body); err != nil {
-			m.abort(fmt.Errorf("writing the archive: %w", err))
 			return err
 		}
 	}

@@ -81,6 +81,7 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 	}
 
 	w.checkMoves()
+	w.checkAmendments()
 	r := &w.report
 	slices.SortFunc(r.Seals, func(x, y *record.SignedSeal) int {
 		return cmp.Or(x.Referendum-y.Referendum, x.Office-y.Office)

@@ -1,8 +1,8 @@
 package federation
 
 import (
-	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,52 +48,55 @@ func (a *amended) load() *amendmentSet {
 	return a.now.Load()
 }
 
-// Amend learns the amendments in what [Manifest.EncodeAmendments] wrote, which may come from anyone. It stops
-// at one that is false or incomplete. A [Part] passes over those of the offices that it lacks.
-func (m *Manifest) Amend(data []byte) error {
+// Amend learns the amendments in what [Manifest.EncodeAmendments] wrote, which may come from anyone. It stops at one
+// that is false or incomplete. A [Part] passes over those of the offices that it lacks. No amendment conflicts with
+// another, so all who have had the same ones agree, in whatever order they came.
+func (m *Manifest) Amend(data []byte) error { return m.amend(data, math.MaxInt) }
+
+// AmendWithinLimit is [Manifest.Amend] for what comes unasked. It passes over a server's amendments
+// beyond [MaxServerAmendments], so that no office can flood the others with its own.
+func (m *Manifest) AmendWithinLimit(data []byte) error { return m.amend(data, MaxServerAmendments) }
+
+func (m *Manifest) amend(data []byte, perServer int) error {
 	amendments, err := m.ParseAmendments(data)
 	if err != nil {
 		return err
 	}
 	m.amended.learning.Lock()
 	defer m.amended.learning.Unlock()
-	old := m.amended.load()
-	learned, err := m.extend(old.learned, amendments)
-	if len(learned) > len(old.learned) {
-		m.amended.now.Store(m.newAmendmentSet(learned))
+	news, err := m.newsAmong(amendments, perServer)
+	if old := m.amended.load(); len(news) > 0 {
+		m.amended.now.Store(m.newAmendmentSet(slices.Concat(old.learned, news)))
 		close(old.outdated)
 	}
 	return err
 }
 
-// extend returns the known amendments, followed by those of some others that are new and sound.
-func (m *Manifest) extend(known, others []*Amendment) (_ []*Amendment, conflict error) {
-	known, counts, byKey := slices.Clip(known), map[ReplicaID]int{}, map[sig.PublicKey]*Amendment{}
-	for _, a := range known {
-		counts[a.Server]++
-		byKey[a.Key] = a
-	}
-	for _, a := range others {
-		same := byKey[a.Key]
-		if m.lacksSignersOf(a.Server.Office) || same != nil && same.Hash(m) == a.Hash(m) {
+// newsAmong returns those of some amendments that are new and sound, even with an error.
+func (m *Manifest) newsAmong(amendments []*Amendment, perServer int) (news []*Amendment, overLimit error) {
+	known, added := m.amended.load().byServer, map[ReplicaID][]*Amendment{}
+	for _, a := range amendments {
+		if m.lacksSignersOf(a.Server.Office) || m.Knows(a) || slices.ContainsFunc(added[a.Server], a.saysTheSame) {
 			continue
 		}
-		// An office can sign amendments that conflict. That must not keep out those of others, which follow in the list.
-		switch err := a.Check(m); {
-		case err != nil:
-			return known, err
-		case !a.Complete():
-			return known, fmt.Errorf("the amendment of %s is %w: it takes %d officials", m.ReplicaName(a.Server), ErrNotSigned, OfficialsQuorum)
-		case same != nil: // or one signature would count for two servers, or a replaced key would come back
-			conflict = errors.New("two amendments name the same key")
-		case counts[a.Server] >= MaxServerAmendments:
-			conflict = m.errTooOften(a.Server)
-		default:
-			counts[a.Server]++
-			known, byKey[a.Key] = append(known, a), a
+		if len(known[a.Server])+len(added[a.Server]) >= perServer {
+			overLimit = m.errTooOften(a.Server)
+			continue
 		}
+		if err := a.Check(m); err != nil {
+			return news, err
+		}
+		if !a.Complete() {
+			return news, fmt.Errorf("the amendment of %s is %w: it takes %d officials", m.ReplicaName(a.Server), ErrNotSigned, OfficialsQuorum)
+		}
+		news, added[a.Server] = append(news, a), append(added[a.Server], a)
 	}
-	return known, conflict
+	return news, overLimit
+}
+
+// Knows reports whether the manifest has learned an amendment, whichever officials signed it.
+func (m *Manifest) Knows(a *Amendment) bool {
+	return slices.ContainsFunc(m.amended.load().byServer[a.Server], a.saysTheSame)
 }
 
 // lacksSignersOf reports whether this is a part of a manifest, without an office or without its parent.
@@ -127,7 +130,9 @@ func (m *Manifest) AmendmentsFor(office int) []*Amendment {
 		return nil
 	}
 	trusted := m.trustedBy(office)
-	return slices.DeleteFunc(slices.Clone(all), func(a *Amendment) bool { return !slices.Contains(trusted, a.Server.Office) })
+	return slices.DeleteFunc(slices.Clone(all), func(a *Amendment) bool {
+		return !slices.Contains(trusted, a.Server.Office) || m.IsDoor(a.Server) && a.Server.Office != office
+	})
 }
 
 // AmendmentsDigest is the same for all who know the same amendments, and zero if there are none.

@@ -133,9 +133,13 @@ func (m *Manifest) errTooOften(id ReplicaID) error {
 	return fmt.Errorf("%s has been amended %d times, which is the limit", m.ReplicaName(id), MaxServerAmendments)
 }
 
-// CompareAmendments orders amendments from the earliest. No two have one key, so all who know two agree which is later.
+// CompareAmendments orders amendments from the earliest. All who know two agree which is later.
 func CompareAmendments(a, b *Amendment) int {
-	return cmp.Or(a.Dated.Compare(b.Dated), bytes.Compare(a.Key[:], b.Key[:]))
+	return cmp.Or(a.Dated.Compare(b.Dated), bytes.Compare(a.appendBody(nil), b.appendBody(nil)))
+}
+
+func (a *Amendment) saysTheSame(b *Amendment) bool {
+	return a.Server == b.Server && a.Dated.Equal(b.Dated) && a.Replica == b.Replica
 }
 
 func (a *Amendment) appendBody(b []byte) []byte {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"referendum/api"
 	"referendum/api/remote"
 	"referendum/internal/officials/preflight"
 	"referendum/internal/officials/setup"
@@ -46,6 +47,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 		return ctx.Err()
 	}
 	fmt.Fprintf(stdout, "%s, manifest %s\n", m.Name, m.Fingerprint())
+	printLines(stdout, "amended: ", api.AmendmentsUnder(m, m.Top))
 	printProblems(problems, forBrowsers)
 	warn(unchecked)
 	warn(preflight.SharedHosts(m, offices))

@@ -6,7 +6,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"time"
 
+	"referendum/federation"
+	"referendum/internal/base/pause"
 	"referendum/internal/officials/setup"
 	"referendum/internal/server/certificate"
 	"referendum/internal/web"
@@ -50,6 +53,7 @@ func (c *pageCmd) Run(ctx context.Context) error {
 	if c.Static != "" {
 		return site.Write(c.Static)
 	}
+	go followAmendments(ctx, m, c.Manifest)
 	if c.Cert == "" {
 		return servePages(ctx, c.Listen, site)
 	}
@@ -64,4 +68,16 @@ func (c *pageCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Serving at https://%s/\n", listener.Addr())
 	return web.ServeTLS(ctx, listener, site, renewable.Current)
+}
+
+// followAmendments has the manifest learn those that come to lie beside it, until ctx ends.
+func followAmendments(ctx context.Context, m *federation.Manifest, manifestFile string) {
+	var last error
+	for pause.For(ctx, time.Second) == nil {
+		err := setup.ReadAmendments(m, manifestFile)
+		if err != nil && last == nil {
+			slog.Warn("cannot read the amendments", "error", err)
+		}
+		last = err
+	}
 }

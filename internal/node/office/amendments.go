@@ -7,7 +7,6 @@ import (
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
-	"referendum/sig"
 )
 
 // amendmentsMark is the first byte of an entry with a list of amendments. The entry is its own effect.
@@ -59,11 +58,7 @@ func (l *amendmentLog) catchUp() {
 	if !l.leading || l.heard.AmendmentsDigest() == l.logged.AmendmentsDigest() {
 		return
 	}
-	logged := map[sig.PublicKey]bool{}
-	for _, a := range l.logged.Amendments() {
-		logged[a.Key] = true
-	}
-	lacking := slices.DeleteFunc(slices.Clone(l.heard.Amendments()), func(a *federation.Amendment) bool { return logged[a.Key] })
+	lacking := slices.DeleteFunc(slices.Clone(l.heard.Amendments()), l.logged.Knows)
 	if len(lacking) == 0 {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"referendum/api"
 	"referendum/internal/base/figure"
 	"referendum/record"
 )
@@ -14,17 +15,18 @@ import (
 const jsonVersion = 1
 
 type viewJSON struct {
-	Version   int            `json:"version"`
-	Manifest  string         `json:"manifest"`
-	At        time.Time      `json:"at"`
-	Alarm     bool           `json:"alarm"`
-	Headline  string         `json:"headline"`
-	Lines     []string       `json:"lines"`
-	Steps     []stepJSON     `json:"steps"`
-	Referenda []progressJSON `json:"referenda"`
-	Failures  []Failure      `json:"failures"`
-	Releases  []Release      `json:"releases"`
-	Offices   []officeJSON   `json:"offices"`
+	Version   int             `json:"version"`
+	Manifest  string          `json:"manifest"`
+	At        time.Time       `json:"at"`
+	Alarm     bool            `json:"alarm"`
+	Headline  string          `json:"headline"`
+	Lines     []string        `json:"lines"`
+	Steps     []stepJSON      `json:"steps"`
+	Referenda []progressJSON  `json:"referenda"`
+	Failures  []Failure       `json:"failures"`
+	Amended   []api.Amendment `json:"amendments,omitempty"`
+	Releases  []Release       `json:"releases"`
+	Offices   []officeJSON    `json:"offices"`
 }
 
 type stepJSON struct {
@@ -74,6 +76,7 @@ func (v *View) WriteJSON(w io.Writer) error {
 			waits := each(p.Waits.Whole, func(h Holdup) holdupJSON { return holdupJSON{h.ID, h.Why} })
 			return progressJSON{p.ID, p.Office.ID, p.Phase, p.Tokens, p.Electorate, p.Municipal, p.Sealed, p.Unheard, waits, p.Pools, p.KeptOut, p.Desks, p.Returns}
 		}),
+		Amended:  v.Amended.Whole,
 		Failures: append([]Failure{}, v.Failures.Whole...), Releases: v.Releases,
 		Offices: each(v.all, func(o *Office) officeJSON {
 			return officeJSON{o.ID, o.Name, o.Health.String(), o.Problem, o.Sums, o.OldestWait.Milliseconds()}

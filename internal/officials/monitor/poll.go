@@ -136,7 +136,11 @@ func glance(ctx context.Context, source Source, m *federation.Manifest, office i
 // Once is Poll for whoever looks only once. If a replica says that it reaches no
 // relay, which it also says until it has tried them, it polls a second time.
 func Once(ctx context.Context, source Source, root int) (*Snapshot, error) {
+	known := source.Manifest().AmendmentsDigest()
 	s, err := Poll(ctx, source, root, nil)
+	if err == nil && source.Manifest().AmendmentsDigest() != known { // a server that has moved was called at its old address
+		s, err = Poll(ctx, source, root, nil)
+	}
 	if err != nil || !slices.ContainsFunc(s.offices, func(o Office) bool {
 		return slices.ContainsFunc(o.answers, func(a answer) bool { return a.noRelay() })
 	}) {

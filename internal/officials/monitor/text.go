@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"referendum/api"
 	"referendum/internal/base/figure"
 )
 
@@ -56,6 +57,10 @@ func (v *View) writeTrouble(w io.Writer) {
 	if len(v.Failures.Items) > 0 {
 		fmt.Fprintln(w, "\nRecorded as failed:")
 		v.Failures.Print(w, func(f Failure) string { return fmt.Sprintf("%s\t%s\tin %s\t%s", f.ID, f.Name, f.Referendum, f.Reason) })
+	}
+	if len(v.Amended.Items) > 0 {
+		fmt.Fprintln(w, "\nAmended:")
+		v.Amended.Print(w, api.Amendment.String)
 	}
 	for _, p := range v.Referenda {
 		if len(p.Waits.Items) > 0 {

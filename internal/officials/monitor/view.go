@@ -24,6 +24,7 @@ type View struct {
 	Children  []Child
 	Attention figure.List[*Office] // at any depth, the worst first
 	Referenda []Progress
+	Amended   figure.List[api.Amendment]
 	Releases  []Release // at any depth
 
 	manifest [32]byte
@@ -107,6 +108,7 @@ func (s *Snapshot) View(office int) *View {
 		}
 		v.Children = append(v.Children, c)
 	}
+	v.Amended = figure.FirstOf(api.AmendmentsUnder(m, office))
 	troubled := slices.DeleteFunc(s.under(office), func(o *Office) bool { return o.Health == Well })
 	slices.SortStableFunc(troubled, func(a, b *Office) int {
 		return cmp.Or(cmp.Compare(b.Health, a.Health), cmp.Compare(m.Offices[b.Index].Electorate, m.Offices[a.Index].Electorate))

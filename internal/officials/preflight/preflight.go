@@ -57,7 +57,11 @@ type check struct {
 
 // Run checks some offices, with the relays, holders and parents that they depend on.
 func Run(ctx context.Context, m *federation.Manifest, offices []int, ask api.Ask) ([]Problem, error) {
+	known := m.AmendmentsDigest()
 	c := &check{m: m, answers: askAll(ctx, involved(m, offices), ask)}
+	if m.AmendmentsDigest() != known { // a server that has moved was called at its old address
+		c.answers = askAll(ctx, involved(m, offices), ask)
+	}
 	// A status tells of pings that were sent before it, however long ago, and sends new ones. So the first counts for nothing.
 	c.askAgain(ctx, ask, func(a api.Reading) bool { return a.Err == nil })
 	c.askAgain(ctx, ask, unsure)

@@ -21,7 +21,7 @@ func (h *Handler) amendments(query) ([]byte, error) {
 
 // amend takes an amendment in any state, since the server may be waiting for the very peer that it names.
 func (h *Handler) amend(q query) ([]byte, error) {
-	if err := h.manifest.Amend(q.body); err != nil {
+	if err := h.manifest.AmendWithinLimit(q.body); err != nil {
 		return nil, refused("%v", err)
 	}
 	if keep := h.config.KeepAmendments; keep != nil {

@@ -162,8 +162,8 @@ func (h *Handler) route() {
 	post := func(name string, r resource) { h.handle("POST "+api.Prefix+name, r) }
 
 	get(api.StatusName, resource{contentType: jsonText, answer: h.status})
-	get(api.AmendmentsName, resource{answer: h.amendments})
-	post(api.AmendmentsName, resource{maxRequest: federation.MaxAmendmentBytes, answer: h.amend})
+	get(api.AmendmentsName, resource{bulk: true, answer: h.amendments})
+	post(api.AmendmentsName, resource{bulk: true, maxRequest: federation.MaxAmendmentBytes, answer: h.amend})
 	if h.config.Source == nil {
 		return
 	}

@@ -61,6 +61,17 @@ func (w *WebSocket) TellAmendments(m *federation.Manifest, all []*federation.Ame
 	w.told = len(all)
 }
 
+// takeAmendments sets no limit within an office. Another office could otherwise fill it differently
+// at each replica, which would then disagree about that office's reports as a keeper.
+func (c *peerConn) takeAmendments(list []byte) {
+	id := c.link.peers.identity
+	amend := id.manifest.AmendWithinLimit
+	if c.link.peer.Office == id.self.Office {
+		amend = id.manifest.Amend
+	}
+	_ = amend(list) // a false one changes nothing
+}
+
 // endIfReplaced ends a connection to a key that is no longer in force, and reports whether it did.
 func (c *peerConn) endIfReplaced() bool {
 	replaced := c.key != c.link.peers.identity.manifest.Replica(c.link.peer).Key

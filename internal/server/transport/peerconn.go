@@ -140,7 +140,7 @@ func (c *peerConn) read(limit int, receive func([]Message)) error {
 		}
 		switch {
 		case m.Kind == host.KindAmendments:
-			_ = c.link.peers.identity.manifest.Amend(m.Body) // a false one changes nothing
+			c.takeAmendments(m.Body)
 		case m.Kind != 0:
 			c.owes.Store(true)
 			messages = append(messages, m)

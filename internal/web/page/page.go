@@ -20,6 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"referendum/federation"
 	"referendum/internal/web/static"
@@ -90,7 +91,10 @@ func English() []byte { return texts.English(embedded) }
 // A Site is the page's files, and their handler. Its links are all relative.
 type Site struct {
 	http.Handler
-	files map[string]*static.File // by path
+	manifest *federation.Manifest
+	files    map[string]*static.File // by path, but for the front
+	index    string                  // without its count of amendments
+	front    atomic.Pointer[front]
 }
 
 // New returns the page.
@@ -107,13 +111,13 @@ func newSite(config Config, client fs.FS) (*Site, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Site{files: map[string]*static.File{}}
+	s := &Site{manifest: config.Manifest, files: map[string]*static.File{}}
 	index, folder := string(program["index.html"]), "program/"+versionOf(program)+"/"
 	delete(program, "index.html")
 	for name, content := range program {
 		s.add(folder+name, forGood, content)
 	}
-	s.add("index.html", forASecond, []byte(strings.NewReplacer("PROGRAM/", folder, "CLIENT", config.client(), "POLICY", policyOf(config)).Replace(index)))
+	s.index = strings.NewReplacer("PROGRAM/", folder, "CLIENT", config.client(), "POLICY", policyOf(config)).Replace(index)
 	if err := s.addManifest(config); err != nil {
 		return nil, err
 	}
@@ -211,8 +215,8 @@ func (s *Site) addManifest(config Config) error {
 }
 
 func (s *Site) serveFile(w http.ResponseWriter, r *http.Request) {
-	file, found := s.files[cmp.Or(strings.TrimPrefix(r.URL.Path, "/"), "index.html")]
-	if !found || r.Method != http.MethodGet && r.Method != http.MethodHead {
+	file := s.file(cmp.Or(strings.TrimPrefix(r.URL.Path, "/"), indexName))
+	if file == nil || r.Method != http.MethodGet && r.Method != http.MethodHead {
 		http.NotFound(w, r)
 		return
 	}
@@ -221,9 +225,8 @@ func (s *Site) serveFile(w http.ResponseWriter, r *http.Request) {
 
 // Write writes the page into a folder, for any web server. The files of an earlier page stay, since it may still be open somewhere.
 func (s *Site) Write(dir string) error {
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(s.files)), func(name string) bool { return name == "index.html" })
-	for _, name := range append(names, "index.html") { // it comes last, so that all that it names is there
-		if err := s.files[name].Write(filepath.Join(dir, filepath.FromSlash(name))); err != nil {
+	for _, name := range append(slices.Collect(maps.Keys(s.files)), amendmentsName, indexName) { // the index comes last, so that all that it names is there
+		if err := s.file(name).Write(filepath.Join(dir, filepath.FromSlash(name))); err != nil {
 			return err
 		}
 	}

@@ -3,8 +3,11 @@
 
 /** Every promise of the client is rejected with a Problem. */
 interface Client {
-  /** Returns the manifest's fingerprint. It downloads the part for an id, which is empty if there is none, or the whole for "". */
-  open(vote: string, download: (id: string) => Promise<ArrayBuffer>, prefix: string, shelf: Shelf, engine: Engine, scratch: () => Shelf): Promise<string>;
+  /**
+   * Returns the manifest's fingerprint. It downloads the part for an id, which is empty if there is none, or the whole for "".
+   * The amendments are empty if the page came without any, unless they are fetched anew.
+   */
+  open(vote: string, download: (id: string) => Promise<ArrayBuffer>, prefix: string, shelf: Shelf, engine: Engine, scratch: () => Shelf, amendments: (anew: boolean) => Promise<ArrayBuffer>): Promise<string>;
   /** Says where a code's vote stands, and gets ready for it until vote or leave is called. */
   signIn(code: string): Promise<Visit>;
   /** Says what is ticked so far, so that the ballots are ready by Cast. */

@@ -59,12 +59,14 @@ func main() {
 }
 
 // open takes the manifest's hash, a function that downloads it or a part, the prefix of the replicas' URLs, the
-// Shelf, the Engine and a function that returns a Shelf in memory. It returns the fingerprint to which it will hold every part.
+// Shelf, the Engine, a function that returns a Shelf in memory, and one that downloads the amendments.
+// It returns the fingerprint to which it will hold every part.
 func (c *client) open(args []js.Value) (any, error) {
 	if _, err := hex.Decode(c.voteHash[:], []byte(args[0].String())); err != nil {
 		return nil, err
 	}
-	c.files, c.network = args[1], network{map[int]*federation.Manifest{}, args[2].String()}
+	c.files = args[1]
+	c.network = network{map[int]*federation.Manifest{}, args[2].String(), &amendments{download: args[6], failed: map[federation.ReplicaID]bool{}}}
 	c.shelf, c.engine, c.scratch = args[3], engine{args[4]}, args[5]
 	firefox := strings.Contains(js.Global().Get("navigator").Get("userAgent").String(), "Gecko/")
 	c.transport = &voter.Browser{Sockets: c.network, Web: c.network, Queues: firefox}
@@ -111,5 +113,11 @@ func (c *client) servedBy(office int) bool {
 	if host == "127.0.0.1" || host == "localhost" || host == "::1" {
 		return false
 	}
-	return slices.ContainsFunc(c.manifests[office].Offices[office].Servers(), func(r federation.Replica) bool { return r.Host() == host })
+	servers := c.manifests[office].Offices[office].Servers()
+	for _, a := range c.manifests[office].Amendments() {
+		if a.Server.Office == office {
+			servers = append(servers, a.Replica)
+		}
+	}
+	return slices.ContainsFunc(servers, func(r federation.Replica) bool { return r.Host() == host })
 }

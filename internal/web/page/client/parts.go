@@ -36,6 +36,9 @@ func (c *client) manifestFor(credential federation.Credential) (*federation.Mani
 	if office, err := part.Manifest.OfficeOf(credential); err == nil && office != part.Office {
 		return nil, fmt.Errorf("%w: it is the part of another office", errDownload) // which would lack this one's questions
 	}
+	if err := c.amendments.teach(part.Manifest, false); err != nil {
+		return nil, err
+	}
 	c.use(part.Manifest, part.Office)
 	return part.Manifest, nil
 }

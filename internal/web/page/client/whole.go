@@ -33,7 +33,7 @@ func (c *client) readManifest() error {
 	for office := range m.Offices {
 		c.use(m, office)
 	}
-	return nil
+	return c.amendments.teach(m, false)
 }
 
 func (c *client) manifest() *federation.Manifest { return c.manifests[0] }

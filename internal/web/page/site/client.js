@@ -63,6 +63,9 @@ async function start(name) {
   part("loading").replaceChildren(label, bar);
   /** @param {string} id */
   const manifest = (id) => download(settings.folder + (id ? `parts/${id}` : "manifest"), bar);
+  const amended = document.querySelector("meta[name=amendments]")?.getAttribute("content") !== "0";
+  /** @param {boolean} anew */
+  const amendments = async (anew) => (amended || anew ? await download("amendments", bar) : new ArrayBuffer(0));
   const go = new Go();
   unchainTimers(go);
   try {
@@ -70,7 +73,7 @@ async function start(name) {
     const { instance } = await WebAssembly.instantiate(unpack(new Uint8Array(packed)), go.importObject);
     void go.run(instance); // it sets startedClient before it first waits
     const started = startedClient, prefix = settings.bridge ? new URL("bridge/", location.href).href : "https://";
-    return { started, fingerprint: await started.open(settings.vote, manifest, prefix, shelf, engine, scratchShelf) };
+    return { started, fingerprint: await started.open(settings.vote, manifest, prefix, shelf, engine, scratchShelf, amendments) };
   } catch (error) {
     throw { key: "download", detail: String(error) };
   } finally {
