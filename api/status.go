@@ -119,6 +119,8 @@ type ReferendumStatus struct {
 	KeptOut *KeptOutStatus `json:"kept_out,omitempty"`
 	// OnPaper counts the residents who are registered for paper, once a municipal office has closed.
 	OnPaper *uint64 `json:"on_paper,omitempty"`
+	// OnPaperByTown divides OnPaper among the towns of a shared box, once the paper polls have closed too.
+	OnPaperByTown []uint64 `json:"on_paper_by_town,omitempty"`
 	// Returns is set once the office's book has a filing.
 	Returns *ReturnsStatus `json:"returns,omitempty"`
 	// Desk is set at a municipal office once it has registered a resident for paper, or changed its roll.

@@ -15,10 +15,13 @@ func (m *Manifest) JoinRolls(office int, rolls ...*Roll) (*Roll, error) {
 		testCodes = append(testCodes, roll.label.TestCodes...)
 	}
 	joined, err := m.joinResidents(office, rolls)
-	if err != nil || m.Offices[office].TestCodes == 0 || len(testCodes) == 0 {
-		return joined, err
+	if err == nil && m.Offices[office].TestCodes > 0 && len(testCodes) > 0 {
+		joined, err = joined.WithTestCodes(testCodes)
 	}
-	return joined.WithTestCodes(testCodes)
+	if err != nil {
+		return nil, err
+	}
+	return joined.withTownsOf(&m.Offices[office], rolls), nil
 }
 
 func (m *Manifest) joinResidents(office int, rolls []*Roll) (*Roll, error) {

@@ -21,6 +21,7 @@ type Roll struct {
 	divisions []Headcount // at least one
 	testCodes int
 	tree      *merkle.Tree
+	towns     []uint8 // by key, or nil; see [Roll.WithTowns]
 	// starts[b] is the rank of the first key in bucket b or later. A search of a
 	// whole large roll would miss the processor's cache at most of its steps.
 	starts []uint32
@@ -78,6 +79,9 @@ func (r *Roll) WithTestCodes(keys []sig.PublicKey) (*Roll, error) {
 	with := &Roll{size: Headcount{Voters: r.size.Voters, Reserve: r.size.Reserve}, divisions: slices.Clone(r.divisions), testCodes: len(keys)}
 	with.keys = slices.Concat(r.keys[:r.firstTestCode()], keys)
 	slices.SortFunc(with.keys[with.firstTestCode():], compareKeys)
+	if r.KnowsTowns() {
+		with.towns = slices.Concat(r.towns[:r.firstTestCode()], make([]uint8, len(keys)))
+	}
 	return with.finish()
 }
 

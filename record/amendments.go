@@ -39,6 +39,7 @@ type Amendments struct {
 	extensions []*Extension           // in the order of their times
 	withdrawn  bool
 	entitled   int
+	paper      []uint64 // by town, if the roll knows them
 
 	closed      bool
 	atClose     rights
@@ -69,6 +70,7 @@ func (r rights) of(place int) right {
 // the whole log. Registrations take the same cards for both, since whoever they take can never vote afterwards.
 func NewAmendments(m *federation.Manifest, office, referendum int, roll *federation.Roll, voted func(place int) bool) *Amendments {
 	return &Amendments{
+		paper:    paperAtStartByTown(m, office, referendum, roll),
 		manifest: m, office: office, referendum: referendum, roll: roll, voted: voted,
 		entitled: int(m.Electorate(office, referendum) - m.PaperAtStart(office, referendum)), lane: m.Offices[office].LanesOf(referendum),
 		reinstated: map[int]int{}, arrived: map[sig.PublicKey]bool{}, desks: map[sig.PublicKey]bool{},
@@ -129,6 +131,9 @@ func (a *Amendments) Electorate() int { return a.entitled }
 
 // Counts returns what all orders have done, and what those after the close have.
 func (a *Amendments) Counts() (total, late Amended) { return a.total, a.late }
+
+// PaperByTown returns how many residents of each town in a shared box are registered for paper. It is nil unless the roll knows its towns.
+func (a *Amendments) PaperByTown() []uint64 { return slices.Clone(a.paper) }
 
 // Closes returns the referendum's closing time at this office.
 func (a *Amendments) Closes() time.Time {
@@ -335,6 +340,9 @@ func (a *Amendments) grant(credential sig.PublicKey) (place int) {
 func (a *Amendments) cancel(place int, cause Cause) {
 	a.set(place, cancelled+right(slices.Index(Causes, cause)))
 	a.entitled--
+	if cause == Paper && a.paper != nil {
+		a.paper[a.roll.Town(place)]++
+	}
 }
 
 func (a *Amendments) set(place int, r right) {

@@ -175,10 +175,12 @@ func onlyIn(guests, others []Guest) (ballots uint64) {
 type Register struct {
 	Paper, Tokens uint64
 	Withdrawn     bool
+	// ByTown divides Paper among the towns of a shared box. Only the office can tell, so an auditor's is nil.
+	ByTown []uint64
 }
 
-// CheckRegister holds a town's next return against its office's log. The log does not
-// say in which town a resident lives, so the towns of a shared box are checked together.
+// CheckRegister holds a town's next return against its office's log. Without
+// Register.ByTown, the towns of a shared box are checked together.
 func (b *Book) CheckRegister(r *Return, log Register) error {
 	sum := b.boxWith(r)
 	// Two towns can correct their parts only one after the other, so a later revision may fall short.
@@ -186,6 +188,8 @@ func (b *Book) CheckRegister(r *Return, log Register) error {
 	switch {
 	case log.Withdrawn:
 		return ErrWithdrawn
+	case log.ByTown != nil && r.Registered != log.ByTown[r.Town.Place]:
+		return b.otherInTown(r, log)
 	case completes && sum.Registered < log.Paper:
 		return b.otherRegistered(r, sum, log)
 	}
@@ -199,6 +203,8 @@ func (b *Book) CheckWithinRegister(r *Return, log Register) error {
 	switch sum, roll := b.boxWith(r), b.m.Electorate(r.Town.Office, b.Referendum)+o.Reserve; {
 	case sum.Registered > log.Paper:
 		return b.otherRegistered(r, sum, log)
+	case log.ByTown != nil && r.Registered > log.ByTown[r.Town.Place]:
+		return b.otherInTown(r, log)
 	case sum.Received+log.Tokens > roll:
 		return cannotFile("%s would have %d ballots on paper and %d online, from a roll of %d", o.ID, sum.Received, log.Tokens, roll)
 	}
@@ -217,6 +223,10 @@ func (b *Book) boxWith(r *Return) (sum PaperSum) {
 		}
 	}
 	return sum
+}
+
+func (b *Book) otherInTown(r *Return, log Register) error {
+	return cannotFile("%s itself has %d residents registered for paper, and not %d", r.Town.ID(b.m), log.ByTown[r.Town.Place], r.Registered)
 }
 
 func (b *Book) otherRegistered(r *Return, sum PaperSum, log Register) error {

@@ -13,7 +13,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/record"
 	rt "referendum/record/recordtest"
 )
@@ -388,11 +387,13 @@ func TestATownThatStatesItsWholeBoxHidesNoReturn(t *testing.T) {
 	expectRefusal(t, "with every ballot", second(c.book(rt.PaperCount(c.Federation, "A", 60, 15)).Certify(seal, "")), "")
 }
 
-// The box's log has 40 residents of A on paper and 35 of H, but knows only their sum.
+// The box's log has 40 residents of A on paper and 35 of H.
 func TestEachTownOfABoxIsHeldToItsOwnRegistered(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "shared-box-checked-as-a-sum", "five more ballots")
 	c := newCanton(true, nil)
+	log := record.Register{Paper: 75, ByTown: []uint64{40, 35}}
 	b, excess := c.book(rt.PaperCount(c.Federation, "H", 30, 0)), rt.Returned(c.Federation, rt.PaperCount(c.Federation, "A", 45, 0))
-	expectRefusal(t, "five more ballots than A has registered", b.CheckRegister(excess.Return, record.Register{Paper: 75}), "registered")
+	expectRefusal(t, "five more ballots than A has registered", b.CheckRegister(excess.Return, log), "A itself has 40")
+	expectRefusal(t, "the same, past the office", b.CheckWithinRegister(excess.Return, log), "A itself has 40")
+	expectRefusal(t, "five fewer than H has", c.book().CheckRegister(b.Filings()[0].Return, log), "H itself has 35")
 }

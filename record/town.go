@@ -77,6 +77,21 @@ func (t Town) Area(m *federation.Manifest, referendum int) int {
 	return office
 }
 
+// paperAtStartByTown divides [federation.Manifest.PaperAtStart] among the towns of a shared box. It is nil unless the roll knows them.
+func paperAtStartByTown(m *federation.Manifest, office, referendum int, roll *federation.Roll) []uint64 {
+	if !roll.KnowsTowns() {
+		return nil
+	}
+	o := &m.Offices[office]
+	paper := make([]uint64, 1+len(o.Places))
+	for place := range roll.Electorate() {
+		if roll.OnPaper(place) && o.LanesAt(place)&o.LanesOf(referendum) != 0 {
+			paper[roll.Town(place)]++
+		}
+	}
+	return paper
+}
+
 func (t Town) checkVotes(m *federation.Manifest, referendum int) error {
 	if err := checkHolds(m, t.Office, referendum); err != nil {
 		return err

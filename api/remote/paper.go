@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"referendum/api"
 	"referendum/federation"
@@ -102,8 +103,12 @@ func (c *Client) Registered(ctx context.Context, office, referendum int) (record
 			return none, api.ErrNotReady
 		case said == nil || said.OnPaper == nil:
 			return none, fmt.Errorf("%w: online voting has not closed there", api.ErrNotSealed)
+		case said.OnPaperByTown != nil && len(said.OnPaperByTown) != 1+len(c.manifest.Offices[office].Places):
+			return none, errors.New("the status is about other towns")
 		default:
-			return record.Register{Paper: *said.OnPaper, Tokens: said.TokensIssued}, nil
+			return record.Register{Paper: *said.OnPaper, ByTown: said.OnPaperByTown, Tokens: said.TokensIssued}, nil
 		}
-	}, func(a, b record.Register) bool { return a == b })
+	}, func(a, b record.Register) bool {
+		return a.Paper == b.Paper && a.Tokens == b.Tokens && slices.Equal(a.ByTown, b.ByTown)
+	})
 }

@@ -18,7 +18,7 @@ func TestPaper(t *testing.T) {
 	const keys = " --key chair.key --key clerk.key"
 	v, paper := &vote{shell: newShell(t)}, readGuide(t, "paper.md")
 	f := livetest.StartAmong(t, federationtest.Spec{Offices: []federationtest.Office{
-		{ID: "SOUTH", Parent: "LV", Voters: 60, Paper: 30, Places: []federation.Place{{ID: "HAMLET", Name: "Hamlet", Voters: 10}}},
+		{ID: "SOUTH", Parent: "LV", Voters: 60, Paper: 30, PaperOfPlace: 4, Places: []federation.Place{{ID: "HAMLET", Name: "Hamlet", Voters: 10}}},
 		{ID: "NORTH", Parent: "LV", Voters: 60, Paper: 40}, {ID: "ISLE", Parent: "LV", Voters: 60}, {ID: "LV"},
 	}}, federation.DraftReferendum{ID: "rail"})
 	v.manifest = f.Manifest
@@ -54,13 +54,14 @@ func TestPaper(t *testing.T) {
 
 	v.expectFailure(strings.Replace(first, "--blank 1", "--blank 5 --count blank=1", 1), "give only one")
 	v.expectFailure("referendum return SOUTH --referendum rail --via LV --reason Slow --registered 50 --received 50 --count yes=50 --count no=0 --blank 0"+keys,
-		"SOUTH has 30 residents registered for paper")
+		"has 26 residents registered for paper")
 	kill("NORTH", 0)
 	v.expectFailure(strings.NewReplacer("40", "41", "=12", "=13").Replace(first), "40 residents are registered for paper")
 	v.expect(v.run(first), "return number 1 is filed, with 40 ballots from 40 registered")
 	kill("LV", 0)
 	v.expect(v.run(first), "return number 1 was filed before", "The district has 1 return")
 	v.expectFailure(certify, "paper ballots have yet to be returned")
+	v.expectFailure("referendum return HAMLET --referendum rail --registered 6 --received 6 --counted-with SOUTH"+keys, "4 residents registered for paper, and not 6")
 	v.expect(v.follow(paper, "A town with few ballots"), "once the return of SOUTH has them")
 	v.write("returns.csv", paper.take(t, "csv", "Many towns at once"))
 	v.expect(v.follow(paper, "Many towns at once"), "and 4 of HAMLET")

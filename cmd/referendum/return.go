@@ -28,7 +28,7 @@ type returnCmd struct {
 	Blank        string   `placeholder:"N" help:"The blank ballots."`
 	Invalid      string   `placeholder:"N" help:"The invalid ballots."`
 	Contested    string   `placeholder:"N" help:"The ballots that are contested, and given to no option."`
-	Registered   string   `placeholder:"N" help:"The town's residents who are registered for paper. Needed in a shared box, and with --via."`
+	Registered   string   `placeholder:"N" help:"The town's residents who are registered for paper. Needed if its own office cannot be asked."`
 	Unregistered string   `placeholder:"N" help:"By how many the ballots exceed those residents."`
 	CountedWith  string   `placeholder:"TOWN" help:"The neighbour that counts these ballots with its own, since they are fewer than the floor."`
 	Unopened     bool     `help:"The ballots are fewer than the floor, and no neighbour counts them."`

@@ -14,7 +14,6 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
-	"referendum/merkle"
 	"referendum/sig"
 )
 
@@ -56,6 +55,8 @@ type Office struct {
 	Doors      int                // their secrets follow those of the replicas
 	Officials  int                // at a municipal office; a parent always has three
 	Places     []federation.Place // their voters are among Voters, with codes of the office itself
+	// PaperOfPlace is how many of the paper keys belong to each of Places. The office itself has the others.
+	PaperOfPlace int
 	// Cohorts, if any, give Voters, Reserve, Paper and the voters of each place, who then have that place's codes.
 	Cohorts []federation.Cohort
 	Number  string
@@ -190,7 +191,13 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 	} else if !parent {
 		roll, credentials = newRoll(office, random)
 		draft.RollSize, draft.Reserve, draft.RollRoot, draft.Gateway = roll.Electorate(), roll.Reserve(), roll.Root(), gateway.Public
-		draft.JoinedRoots, draft.Paper = joinedRoots(roll, office.Places), roll.Paper()
+		draft.Paper = roll.Paper()
+		if handedIn := splitRoll(roll, office); handedIn != nil {
+			roll = roll.WithTowns(handedIn)
+			for _, part := range handedIn {
+				draft.JoinedRoots = append(draft.JoinedRoots, part.Root())
+			}
+		}
 	}
 	f.Draft.Offices = append(f.Draft.Offices, draft)
 	f.Secrets, f.Officials = append(f.Secrets, secrets), append(f.Officials, officials)
@@ -215,22 +222,28 @@ func newRoll(office Office, random *rand.ChaCha8) (*federation.Roll, []federatio
 	return roll, ordered
 }
 
-// joinedRoots splits a shared box's roll into the rolls that could have been handed in. The office's own has the reserve.
-func joinedRoots(roll *federation.Roll, places []federation.Place) []merkle.Hash {
-	if len(places) == 0 {
+// splitRoll returns the rolls that could have been handed in for a shared box. The office's own has the reserve.
+func splitRoll(roll *federation.Roll, office Office) (handedIn []*federation.Roll) {
+	if len(office.Places) == 0 {
 		return nil
 	}
-	keys := make([]sig.PublicKey, roll.Len())
-	for i := range keys {
-		keys[i] = roll.Key(i)
+	var online, paper, reserve []sig.PublicKey
+	for i := range roll.Electorate() + roll.Reserve() {
+		switch {
+		case i >= roll.Electorate():
+			reserve = append(reserve, roll.Key(i))
+		case roll.OnPaper(i):
+			paper = append(paper, roll.Key(i))
+		default:
+			online = append(online, roll.Key(i))
+		}
 	}
-	voters, reserve := keys[:roll.Electorate()], keys[roll.Electorate():]
-	var roots []merkle.Hash
-	for _, place := range places {
-		roots = append(roots, must.Get(federation.NewRoll(voters[:place.Voters])).Root())
-		voters = voters[place.Voters:]
+	for _, place := range office.Places {
+		others := place.Voters - office.PaperOfPlace
+		handedIn = append(handedIn, must.Get(federation.NewRoll(slices.Concat(online[:others], paper[:office.PaperOfPlace]))))
+		online, paper = online[others:], paper[office.PaperOfPlace:]
 	}
-	return slices.Insert(roots, 0, must.Get(federation.NewRoll(voters, reserve...)).Root())
+	return slices.Insert(handedIn, 0, must.Get(federation.NewRoll(slices.Concat(online, paper), reserve...)))
 }
 
 func withDefaults(ref federation.DraftReferendum, top string) federation.DraftReferendum {

@@ -380,3 +380,28 @@ func TestOneReplicaCannotEndADelivery(t *testing.T) {
 	c.file(c.counted("M", 1, 30))
 	c.expect("P2", 1, 30)
 }
+
+// The hamlet has four residents on paper from the start, and a desk registers three more and two of the town.
+func TestAnOfficeKnowsEachTownsRegistered(t *testing.T) {
+	t.Parallel()
+	spec := newSpec(1, 3, 60, []int{60, 60}, 2, hours{0, paperCloses})
+	spec.Offices[0].Paper, spec.Offices[0].PaperOfPlace, spec.Offices[0].Places = 34, 4, []federation.Place{{ID: "H", Name: "Hamlet", Voters: 10}}
+	f := federationtest.New(spec)
+	c := &canvass{newSimulation(t, simulation.Config{Seed: 1, Federation: f}), t, map[[2]int]string{}}
+	var cards []int
+	for place, wanted := 0, []int{2, 3}; place < 60; place++ {
+		if town := f.Rolls[0].Town(place); !f.Rolls[0].OnPaper(place) && wanted[town] > 0 {
+			cards, wanted[town] = append(cards, place), wanted[town]-1
+		}
+	}
+	desk := recordtest.NewDesk(f, 0, 0)
+	for _, order := range []*record.Order{desk.Delegation(), desk.Registration(cards...)} {
+		must.Do(insist(t, c.Simulation, 0, func(n simulation.Node) (bool, error) { return n.Order(order) }))
+	}
+	c.Pass(time.Minute)
+	if _, refused := c.offer(recordtest.Returned(f, recordtest.PaperCount(f, "M", 33, 0, 0))); refused != 3 {
+		t.Errorf("%d replicas refuse a return with one of the hamlet's residents", refused)
+	}
+	c.file(recordtest.PaperCount(f, "M", 32, 0, 0), recordtest.Uncounted(f, "H", 7, ""))
+	c.expect("P2", 2, 32)
+}

@@ -32,7 +32,7 @@ func (n *Node) closesAt(office, referendum int) time.Time {
 func (n *Node) register(referendum int) (_ record.Register, final bool) {
 	box, lane := n.municipal.box, slices.Index(n.office().Referenda, referendum)
 	paper, final := box.RegisteredForPaper(lane)
-	return record.Register{Paper: paper, Tokens: box.Tokens(lane), Withdrawn: box.WithdrawnIn().Has(lane)}, final
+	return record.Register{Paper: paper, ByTown: box.PaperByTown(lane), Tokens: box.Tokens(lane), Withdrawn: box.WithdrawnIn().Has(lane)}, final
 }
 
 func (n *Node) endRegister() {
@@ -64,5 +64,9 @@ func (n *Node) reportPaper(status *api.ReferendumStatus, referendum int) {
 	if status.Returns = n.returns.Status(referendum); n.hasClosed(referendum) && record.TakesReturns(n.manifest) {
 		register, _ := n.register(referendum)
 		status.OnPaper = &register.Paper
+		// While cards are being scanned, each change of these would show the town of a credential.
+		if !n.timeOrOwn().Before(n.manifest.Referenda[referendum].PaperCloses) {
+			status.OnPaperByTown = register.ByTown
+		}
 	}
 }

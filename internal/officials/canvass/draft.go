@@ -191,6 +191,9 @@ func sameBallots(f, g record.Figures) bool {
 func (k *Knowledge) registeredFor(row Row, last *record.Return) (uint64, error) {
 	register, answered := k.registers[shelf{row.Town.Office, row.Referendum}]
 	logged, known := register.Paper, answered && len(record.TownsUnder(k.m, row.Town.Office, row.Referendum)) == 1
+	if register.ByTown != nil {
+		logged, known = register.ByTown[row.Town.Place], true
+	}
 	switch {
 	case known && row.Registered != nil && *row.Registered != logged:
 		return 0, fmt.Errorf("its office has %d residents registered for paper, and not %d", logged, *row.Registered)
@@ -201,5 +204,5 @@ func (k *Knowledge) registeredFor(row Row, last *record.Return) (uint64, error) 
 	case last != nil:
 		return last.Registered, nil
 	}
-	return 0, errors.New("say how many of its residents are registered for paper, since it shares a box or passes by its office")
+	return 0, errors.New("say how many of its residents are registered for paper, since its office does not say")
 }

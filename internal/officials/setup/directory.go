@@ -20,6 +20,7 @@ const (
 	manifestName = "manifest"
 	secretsName  = "secrets"
 	rollName     = "roll"
+	townsName    = "towns"
 	dataName     = "data"
 )
 
@@ -49,7 +50,7 @@ type Contents struct {
 
 	// ManifestFile and RollFile name files that already hold the manifest and
 	// the roll. They are hard-linked, which lets thousands of replicas on one
-	// machine share a copy. With RollFile, Roll may be nil.
+	// machine share a copy. With RollFile, Roll may be nil unless the box is shared.
 	ManifestFile, RollFile string
 
 	// Replacement leaves the data empty, so that the replica takes its log
@@ -64,7 +65,7 @@ func (c Contents) Check() (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{Manifest: c.Manifest, ID: id, Secrets: c.Secrets, Roll: c.Roll}
-	if c.Roll != nil || c.RollFile == "" {
+	if c.Roll != nil || c.RollFile == "" || d.needsTowns() {
 		err = d.checkRoll()
 	}
 	return d, err
@@ -95,6 +96,11 @@ func (d *Directory) fill(c Contents) error {
 			return err
 		}
 	}
+	if d.needsTowns() {
+		if err := durable.WriteFile(d.townsFile(), durable.Secret, c.Roll.EncodeTowns()); err != nil {
+			return err
+		}
+	}
 	if err := d.makeData(c.Replacement); err != nil {
 		return err
 	}
@@ -104,7 +110,7 @@ func (d *Directory) fill(c Contents) error {
 
 // Unmake takes back what Write has just put into an empty directory, so that it can be tried again.
 func (d *Directory) Unmake() (err error) {
-	for _, path := range []string{filepath.Join(d.Path, secretsName), d.DataDir(), d.RollFile(), d.ManifestFile()} {
+	for _, path := range []string{filepath.Join(d.Path, secretsName), d.DataDir(), d.townsFile(), d.RollFile(), d.ManifestFile()} {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err
@@ -151,15 +157,33 @@ func (d *Directory) read() (err error) {
 			return err
 		}
 	}
+	if d.needsTowns() {
+		parse := func(file []byte) (*federation.Roll, error) {
+			return d.Roll.ParseTowns(&d.Manifest.Offices[d.ID.Office], file)
+		}
+		if d.Roll, err = ParseFile(d.townsFile(), federation.MaxRollBytes, parse); err != nil {
+			return err
+		}
+	}
 	return d.checkRoll()
 }
+
+func (d *Directory) needsTowns() bool {
+	return d.Manifest.Offices[d.ID.Office].NeedsTowns() && !d.Manifest.IsDoor(d.ID)
+}
+
+func (d *Directory) townsFile() string { return filepath.Join(d.Path, townsName) }
 
 func (d *Directory) municipal() bool { return d.Manifest.Offices[d.ID.Office].Municipal() }
 
 func (d *Directory) checkRoll() error {
 	switch {
 	case d.Roll != nil:
-		return checkRoll(d.Manifest, d.ID.Office, d.Roll)
+		err := checkRoll(d.Manifest, d.ID.Office, d.Roll)
+		if err == nil && d.needsTowns() && !d.Roll.KnowsTowns() {
+			return errors.New("a shared box needs the roll of each of its towns as that was handed in, to check their returns")
+		}
+		return err
 	case d.municipal():
 		return fmt.Errorf("%s takes votes, so its replicas need its roll", d.Manifest.Offices[d.ID.Office].ID)
 	}

@@ -19,7 +19,7 @@ import (
 const (
 	backupHeader   = "referendum backup\n"
 	backupVersion  = 1
-	maxBackupBytes = federation.MaxManifestBytes + federation.MaxRollBytes + 1<<20
+	maxBackupBytes = federation.MaxManifestBytes + federation.MaxRollBytes + federation.MaxRoll + 1<<20
 	maxSecretsSize = 1 << 10
 
 	// LeastOfficials lets a backup outlast the loss of one key.
@@ -79,12 +79,16 @@ func (b *Backup) Lock(officials []sig.PublicKey) ([]byte, error) {
 }
 
 func (b *Backup) encode() []byte {
-	var roll []byte
+	var roll, towns []byte
 	if b.Roll != nil {
 		roll = b.Roll.Encode()
 	}
+	if b.Roll != nil && b.Roll.KnowsTowns() {
+		towns = b.Roll.EncodeTowns()
+	}
 	plain := wire.AppendBytes(wire.AppendBytes(nil, b.Manifest.Encode()), roll)
-	return wire.AppendList(plain, b.Secrets, func(to []byte, s federation.Secrets) []byte { return wire.AppendBytes(to, s.Encode()) })
+	plain = wire.AppendList(plain, b.Secrets, func(to []byte, s federation.Secrets) []byte { return wire.AppendBytes(to, s.Encode()) })
+	return append(plain, towns...)
 }
 
 // A Locked backup shows only whose it is, and who can open it.
@@ -163,11 +167,15 @@ func parseBackup(plain []byte, office int) (_ *Backup, err error) {
 		}
 		return s
 	})
+	towns := r.Rest()
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("reading a backup: %w", err)
 	}
 	if b.Manifest, err = federation.ParseManifest(manifest); err == nil && len(roll) > 0 {
 		b.Roll, err = federation.ParseRoll(roll)
+	}
+	if err == nil && b.Roll != nil && b.Manifest.HasOffice(office) && len(towns) > 0 {
+		b.Roll, err = b.Roll.ParseTowns(&b.Manifest.Offices[office], towns)
 	}
 	return b, err
 }
