@@ -34,8 +34,12 @@ We planned no way past a silent office. But the commonest correction comes befor
 
 Matching by id alone fails when a spreadsheet drops leading zeros: the dead resident is then a new one. The import matches id and name, and refuses a list in which either has moved.
 
+A cancelled resident whose id and name had both changed was taken for a new one, and so was one who had turned up in another office's list. We called that impossible to mend, since such a list has the bytes of one with a death and a newcomer. But the import need not guess: a correction is about a frozen electorate, so it now refuses anybody whom the earlier poll book lacks, unless officials list that id. One rule covers both cases. Refusing a list only if a cancelled resident is gone from it would have missed the second.
+
+`--without-orders` was believed although the old replica's log lay in the next directory. `init` now records where it makes replicas, and looks there. We thought of demanding the unused directories as proof, but an office that copies them to its hosts always has unused ones.
+
 ## What is left
 
-- A cancelled resident whose id and name have both changed is taken for a new one. So is one who is moved to another office, if no single list has both offices.
+- A false `--without-orders` passes if the old replicas ran elsewhere than where `init` made them.
 - A question whose id and text have both changed, or that is open only by an extension, is not recognised, so nothing insists on `--replaces`.
 - The results and the monitor do not name a withdrawal.

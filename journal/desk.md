@@ -41,5 +41,5 @@ A resident could vote on a province's question on paper, move out of the provinc
 - A stolen desk key can register a whole roll within minutes, and that cannot be undone. An undo would let a ballot in the box count beside an online one. The remedy would be to put a hash of each card on the roll, so that the office can ask for the card itself.
 - Two officials can admit a mover as a newcomer. Only the count shows it.
 - Who is listed as not served and then votes on paper is in both numbers, so "could have changed the outcome" errs toward yes.
-- While its desks are busy, no majority may show the same late record, and an audit then takes the longest, with a note. An archive has one replica's signature of it, so whoever makes the archive could swap in a liar's list. The audit notes it if that differs from the returns.
+- While its desks are busy, no majority may show the same late record. An audit asks five times, and then says that it is not known. [An archive keeps a majority's signatures](paper-returns.md#four-of-those-again).
 - A lying majority can drop a ballot that is held after a reinstatement. `verify` tells the voter of both orders, but only she knows that hers came later. A count of reinstatements in the receipt would not help, since the liars sign it and her device does not know it.

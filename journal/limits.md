@@ -69,7 +69,9 @@ The same holds for a majority of disks that are destroyed. If that is the top of
 **Every record of a roll is lost.** [Any one of them](bugs/corrections-past-the-record.md) refuses a second manifest. Without them all, the offices have the very bytes of a federation that never froze the first.
 
 **An office that cannot answer for a correction** (*correction-misses-a-cancellation*). Only its log has its cancellations, so a [correction](corrections.md) goes ahead without them on the word of both the organiser and the office.
-And a list in which a dead resident has a new id and a new name has the very bytes of one in which somebody has died and another has moved in.
+`init` looks at the old replicas before it believes that. If they ran on other machines and are off, it sees just what it sees of replicas that never ran. To take no such word at all would leave no way to correct a manifest under which no office can start, as with a wrong address.
+
+**A sealed office that restarts alone** (*lone-office-serves-no-returns*). Its disks after one return have the very bytes of a backup that was restored after a second. `TestADistrictThatRestartsAloneServesItsReturns` wants the first served as the latest, and `TestARestoredDistrictServesNoSupersededReturn` wants the second not to be, so no program passes both. It [shows what it has](paper-returns.md#four-of-those-again), and says that there may be more.
 
 **A false `vouch`** (*false-vouch*), **or a new start after a loss.** With its witnesses gone, a restored office and one that only lost power have the same bytes. `vouch` is the official's word on which it is, and without it the second would stall for good.
 A holder that is vouched for on old disks has forgotten its closings in the same way. An office that is set up anew cannot know who had voted.

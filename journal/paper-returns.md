@@ -77,3 +77,22 @@ If a board then admits it, two exact counts differ by its choice (*recount-shows
 **A district that restarts alone** serves its seal and no returns (*lone-office-serves-no-returns*). Letting such replicas sign and serve what they have applied is one line. With it, a district that is restored from a backup serves a superseded return as the latest, and `TestARestoredDistrictServesNoSupersededReturn` fails. Only the keepers can tell the two cases apart.
 
 A vote with no paper at all stays `binding` without a certificate. That field is in released results, and its seal is the whole count. Only `certified` says that no town can change it any more.
+
+## Four of those again
+
+The reasons given above for leaving two of these open were partly wrong.
+
+**The split of a shared box** need not be published to be checked. `init` is given each town's roll, and threw that knowledge away as it joined them. Replicas now keep a byte for each key in a file that they never serve, and count registrations by town. The status gives those counts only once the paper polls have closed, since each step of one would show a credential's town.
+
+| Option | Against it |
+| --- | --- |
+| Each registration names its town | Only the desk's word, and a new format for three orders and for paper keys |
+| `return` counts from the poll books | The office would still take a false split from any other program |
+| A Merkle proof into the town's own roll | Its siblings name other keys of the hamlet |
+| **The office knows each key's town** | An auditor still sees only the sum |
+
+**The lone district** cannot know that its book is the latest, but all in it has counted. So it signs and serves it under another name, `paper-so-far`. The results take that only if it is longer than what they have, and mark it as they mark a district that has fallen silent. Certificates, returns and audits never use it.
+
+**The late orders in an archive** had one replica's signature. A round of signatures at the office had been ruled out for its cost. None is needed: equal lists give equal bodies, so the reader puts the replicas' signatures into one statement. A list without a majority is now unknown, where it was counted with a note. A forger can still put in an older list of a majority, and the audit then fails if the town has made its return.
+
+The fourth was [a correction's missed cancellations](corrections.md#what-we-first-got-wrong).

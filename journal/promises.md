@@ -583,3 +583,12 @@ It read the clearance, a leave-out order's occasion, the stored links and ballot
 
 Another model read the tests that the fourth check and the last fixes changed. The rehearsal's checker is again that of 69f23adb. Three tests are still looser.
 `TestTwinsMakeNoSecondMajority` gets 10 s more if the twin leads. `TestAReplacedLetterIsCompany` has a full batch and not just the floor, so it can miss one replacement. The test of slow holders allows 15 showings for each, and had 5.
+
+## Tests changed with the returns of shared boxes, and with corrections
+
+| Test | Change |
+| --- | --- |
+| `TestEachTownOfABoxIsHeldToItsOwnRegistered` | No longer marked. Its register has each town's number, as an office's now has. `TestAnOfficeKnowsEachTownsRegistered` shows that on replicas |
+| `TestPaper` | A town that overstates is refused with its own 26 registered, and not with the box's 30 |
+| `TestACancelledResidentIsNeverTakenForANewOne` | Its newcomers are listed as such. One that is not listed is refused |
+| `TestAFalseWithoutOrdersGivesTheDeadNoLetter` | Its old case must now be refused. It stays marked for replicas that have been moved away |
