@@ -206,7 +206,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	if err == nil {
 		t.node, t.processors = logic, processors
 		t.processors.start(t.Now())
-		t.trouble.note(t.Now())
+		t.trouble.noteStandstill(t.Now())
 	}
 	t.Unlock()
 	if err != nil {

@@ -40,6 +40,8 @@ type Host interface {
 	// dialled it: it was starting, paused or held up, dropped dials or turned them away,
 	// kept one waiting, or had no descriptors. While that lasts, the time is about now.
 	Troubled() time.Duration
+	// TurnedAway is the same, but only for what it did for want of room. It is zero if it never has.
+	TurnedAway() time.Duration
 
 	// Work runs work outside any turn, and then gives done a turn. Until then
 	// nothing else may touch what work touches.

@@ -86,6 +86,16 @@ func (l *Link) accept() {
 		l.closeClient(ErrRefused)
 		return
 	}
+	if l.isDropped() {
+		l.dead, p.turnedAway = true, p.Now()
+		return
+	}
+	if overload := l.machine.Overload; overload.Holds > 0 {
+		l.process, l.serverClosed = p, true
+		l.toClient(l.client.Connected)
+		l.hold(overload.Holds, overload.Beat)
+		return
+	}
 	p.links = append(p.links, l)
 	l.process, l.conn = p, host.Conn(len(p.links))
 	l.accepted, l.arriving = p.Now(), true

@@ -33,6 +33,8 @@ type Machine struct {
 	Skew time.Duration
 	// Lag is added to the time that its messages take, in and out.
 	Lag time.Duration
+	// Overload is zero while it has room for all voters.
+	Overload Overload
 	// Stopped, if set, is told whenever a process ends: with the program's
 	// error, or with nil if it was killed.
 	Stopped func(error)
@@ -146,8 +148,9 @@ type process struct {
 	log     *slog.Logger
 	born    time.Duration
 
-	pause    stall
-	troubled time.Duration // when it started, or last resumed
+	pause      stall
+	troubled   time.Duration // when it started, or last resumed
+	turnedAway time.Duration // when its overload last cost a voter a dial
 
 	linked  []*process                        // those it has exchanged messages with
 	callers map[federation.ReplicaID]*process // the last to send it a message, for each replica
@@ -156,7 +159,8 @@ type process struct {
 
 func (p *process) alive() bool { return p.machine.process == p }
 
-func (p *process) Troubled() time.Duration { return p.troubled }
+func (p *process) Troubled() time.Duration   { return max(p.troubled, p.turnedAway) }
+func (p *process) TurnedAway() time.Duration { return p.turnedAway }
 
 func (p *process) whenAwake(fn func()) {
 	p.pause.do(func() {

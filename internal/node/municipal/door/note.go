@@ -18,16 +18,17 @@ type Kind uint8
 // The kinds of note.
 const (
 	// To the leader, each of one stay.
-	Joined    Kind = 1  // an encoded Arrival
-	Answered  Kind = 2  // the voter's answer or lodgements
-	Left      Kind = 3  // the voter's connection closed; nothing, Goodbye or Stopped
-	Drained   Kind = 4  // all who had connected before a Drain have joined or gone; its body, and no stay
-	Troubled  Kind = 5  // the door's last Trouble; no stay
-	Lost      Kind = 6  // a voter has gone between two stays, without a goodbye; its place on the roll, and whether its packets stopped
-	Confirmed Kind = 7  // the body of a Confirm, as this replica's statement; no stay
-	Probe     Kind = 8  // comes behind some joins, to learn that they have arrived; no stay
-	Dialling  Kind = 9  // a voter who had connected before a Drain is still on its way; its body, and no stay
-	Expected  Kind = 12 // the body of an earlier leader's last Expect; no stay
+	Joined     Kind = 1  // an encoded Arrival
+	Answered   Kind = 2  // the voter's answer or lodgements
+	Left       Kind = 3  // the voter's connection closed; nothing, Goodbye or Stopped
+	Drained    Kind = 4  // all who had connected before a Drain have joined or gone; its body, and no stay
+	Troubled   Kind = 5  // the door's last Trouble; no stay
+	Lost       Kind = 6  // a voter has gone between two stays, without a goodbye; its place on the roll, and whether its packets stopped
+	Confirmed  Kind = 7  // the body of a Confirm, as this replica's statement; no stay
+	Probe      Kind = 8  // comes behind some joins, to learn that they have arrived; no stay
+	Dialling   Kind = 9  // a voter who had connected before a Drain is still on its way; its body, and no stay
+	Overloaded Kind = 10 // the last Trouble in which the door turned voters away; no stay
+	Expected   Kind = 12 // the body of an earlier leader's last Expect; no stay
 
 	// To a door.
 	Tell    Kind = 16 // a frame for each of the voters

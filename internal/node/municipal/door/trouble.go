@@ -46,6 +46,7 @@ type watch struct {
 	// its voters away at once, and costs them no more than any way back allows for.
 	added    bool
 	trouble  Trouble
+	overload Trouble // the last in which it turned voters away, or kept them waiting
 	looked   time.Duration
 	seen     time.Duration // what the host then said of itself
 	reported time.Duration
@@ -57,8 +58,9 @@ type watch struct {
 func newWatch(h host.Host, added bool) watch {
 	now := h.Now()
 	w := watch{added: added, led: added, trouble: Trouble{now, now}, looked: now, lost: now, seen: h.Troubled(), hungUp: now - time.Hour}
+	w.overload = Trouble{now - time.Hour, now - time.Hour}
 	if added {
-		w.trouble = Trouble{now - time.Hour, now - time.Hour}
+		w.trouble = w.overload
 	}
 	return w
 }
@@ -105,7 +107,7 @@ func (d *Door) lastServed() time.Time {
 
 // keepDiary notes that the door is serving, while a restart could put off a close.
 func (d *Door) keepDiary() {
-	if d.Diary == nil || !d.led || d.leader == replica.NoLeader || d.Host.Now() < d.trouble.Over(protocol.Breadth(d.office())) {
+	if d.Diary == nil || !d.led || d.leader == replica.NoLeader || d.matters(d.trouble) {
 		return
 	}
 	now, mixing := d.Clock(), d.Signer.Manifest().Mixing
@@ -145,20 +147,30 @@ func (d *Door) Look() {
 		d.seen = last
 		d.troubled(min(d.looked, last), last)
 	}
+	if last := d.Host.TurnedAway(); last > max(d.overload.Ended, 0) {
+		d.overload.Add(Trouble{min(d.looked, last), last}, protocol.Breadth(d.office()))
+	}
 	d.looked = now
 	d.noteStart()
 	d.keepDiary()
 	// A note may be lost, so it is repeated for as long as it matters.
-	if now-d.reported >= timing.Tick && now < d.trouble.Over(protocol.Breadth(d.office())) {
+	if now-d.reported >= timing.Tick && (d.matters(d.trouble) || d.matters(d.overload)) {
 		d.report()
 	}
 }
 
+// matters reports whether voters may still be on their way back from some trouble.
+func (d *Door) matters(t Trouble) bool { return d.Host.Now() < t.Over(protocol.Breadth(d.office())) }
+
 func (d *Door) report() {
-	if d.leader != replica.NoLeader && d.led {
-		d.reported = d.Host.Now()
-		d.Outbox.Add(d.leader, Note{Kind: Troubled, Body: d.trouble.Encode(d.reported)})
+	if d.leader == replica.NoLeader || !d.led {
+		return
 	}
+	d.reported = d.Host.Now()
+	if d.matters(d.overload) {
+		d.Outbox.Add(d.leader, Note{Kind: Overloaded, Body: d.overload.Encode(d.reported)})
+	}
+	d.Outbox.Add(d.leader, Note{Kind: Troubled, Body: d.trouble.Encode(d.reported)})
 }
 
 // LinkDown says that the link to another replica of the office has broken. It is called

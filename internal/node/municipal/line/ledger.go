@@ -18,13 +18,14 @@ const never = time.Duration(math.MaxInt64)
 // Time that the office knows it has lost is owed in full. Time for which it has only the word of voters or
 // of one door is in doubt. That is made up too, but for timing.Doubt at most. Not all that is owed can show in a seal.
 type ledger struct {
-	breadth  timing.Office
-	own      door.Trouble                         // what the leader knows of by itself
-	fault    door.Trouble                         // the same without blackouts, which voters can feign
-	dark     door.Trouble                         // those blackouts that can show in a seal all the same
-	doors    [federation.MaxServers]*door.Trouble // nil until it has reported in this term
-	doubtful door.Trouble
-	farthest time.Duration // the longest round trip of a join in this term
+	breadth      timing.Office
+	own          door.Trouble                         // what the leader knows of by itself
+	fault        door.Trouble                         // the same without blackouts, which voters can feign
+	dark         door.Trouble                         // those blackouts that can show in a seal all the same
+	doors        [federation.MaxServers]*door.Trouble // nil until it has reported in this term
+	doubtful     door.Trouble
+	overloadOver [federation.MaxServers]time.Duration // when those whom each door has turned away are back, or zero
+	farthest     time.Duration                        // the longest round trip of a join in this term
 
 	// These are when what earlier leaders owed and doubted has been made up.
 	owedBefore, atFaultBefore, doubtedBefore time.Duration
@@ -51,6 +52,17 @@ func (g *ledger) darken(began, ended time.Duration) {
 
 func (g *ledger) doubt(began, ended time.Duration) {
 	g.doubtful.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
+}
+
+// overload enters a span in which a door has turned voters away. One door may lie, and any voter gets past one,
+// so the time is in doubt. It is known to be lost if the door is the leader's own, or another has said the like.
+func (g *ledger) overload(at int, span door.Trouble, isOwn bool) {
+	g.doubt(span.Began, span.Ended)
+	g.overloadOver[at] = 0
+	if isOwn || span.Ended < slices.Max(g.overloadOver[:]) {
+		g.fault.Add(span, g.breadth)
+	}
+	g.overloadOver[at] = span.Over(g.breadth)
 }
 
 // atDoors returns the last trouble of the replicas' doors, once a majority has reported. It ended when a

@@ -61,6 +61,17 @@ func (l *Line) hearTrouble(from int, body []byte) {
 	}
 }
 
+// hearOverload takes a door's word that it has turned voters away. Unlike a door that is down, one that is full
+// keeps its voters for many seconds and then has them pause. So it costs time even while a majority serves.
+func (l *Line) hearOverload(from int, body []byte) {
+	overload, err := door.ParseTrouble(body, l.Host.Now())
+	if err != nil {
+		return
+	}
+	l.ledger.overload(from, overload, from == l.Signer.ID().Replica)
+	l.stale = true
+}
+
 // watch brings the ledger up to date at the end of a turn, and asks for reports that are missing.
 func (l *Line) watch() {
 	t, now := &l.troubles, l.Host.Now()

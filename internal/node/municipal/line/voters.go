@@ -84,6 +84,8 @@ func (l *Line) Note(from int, note door.Note) {
 		l.hearExpected(from, note.Body)
 	case door.Troubled:
 		l.hearTrouble(from, note.Body)
+	case door.Overloaded:
+		l.hearOverload(from, note.Body)
 	case door.Probe:
 		l.Outbox.Add(from, door.Note{Kind: door.Echo, Body: note.Body})
 	case door.Confirmed:
