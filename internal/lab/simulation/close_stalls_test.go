@@ -59,8 +59,7 @@ func stallingClose(t *testing.T, seed uint64) {
 	breaches := e.play()
 	breaches = slices.DeleteFunc(breaches, func(breach string) bool {
 		// Those who are unserved for that reason must still be listed, or leave notices.
-		return strings.HasPrefix(breach, "q0:unserved=") && wereAwayAtTheClose(e, away) ||
-			strings.HasPrefix(breach, "q0:falsely-listed=") && listsOnlyWhoMayHaveBeenPunctual(e)
+		return strings.HasPrefix(breach, "q0:unserved=") && wereAwayAtTheClose(e, away)
 	})
 	if len(breaches) > 0 {
 		t.Errorf("CLOSE seed=%d breaches=%v %s for up to %v", seed, breaches, who, longest)
@@ -76,15 +75,6 @@ func wereAwayAtTheClose(e *evening, away []outage) bool {
 		still += max(min(o.to, closed)-max(o.from, closed-last), 0)
 	}
 	return still > last*3/4
-}
-
-// listsOnlyWhoMayHaveBeenPunctual allows for the stalls that look like a slow line, whose voter gets the benefit of the doubt.
-func listsOnlyWhoMayHaveBeenPunctual(e *evening) bool {
-	const benefit = 3600 * time.Millisecond
-	listed := must.Get(e.NotServed(leaf, 0))
-	return !slices.ContainsFunc(e.people, func(p *resident) bool {
-		return listed[p.Credential.Public()] && (hasVoted(p.Voter) || p.Arrives > e.lastCall(0)+benefit)
-	})
 }
 
 // putOn gives all voters one device. A voter who comes while that stands still begins only when it runs.
@@ -132,6 +122,34 @@ func TestNoStallMakesALatecomerPunctual(t *testing.T) {
 					}
 				})
 				expectLatecomer(t, s, late)
+			})
+		}
+	}
+}
+
+// She begins soon after last call, and her stall is no longer than the round trip of a slow line. She leaves with her
+// ticket, and is back after the closing time, while the office waits for another voter.
+func TestAShortStallGivesALatecomerNoPunctualTicket(t *testing.T) {
+	t.Parallel()
+	const roundTrip = sec / 10
+	for _, lasts := range []time.Duration{1600 * time.Millisecond, 2800 * time.Millisecond} {
+		for step := 1; step <= 2; step++ { // before each of its two joins
+			t.Run(fmt.Sprint(lasts, " at step ", step), func(t *testing.T) {
+				s := townMixedBy(t, 1, 200, villageMixing, hours{0, townCloses})
+				s.FillPool(leaf, 0, sec)
+				other := arriving(s, townLastCall-sec, roundTrip)
+				late := arriving(s, townLastCall+lasts*3/2/time.Duration(step)-roundTrip, roundTrip)
+				late.Device, late.Silent = new(world.Device), false
+				leaveWithTicket(s, late, townCloses+2*sec)
+				s.After(late.Arrives+roundTrip*time.Duration(step)+roundTrip*3/4, func() { s.After(lasts, late.Device.Pause()) })
+				s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+					if v == other {
+						return withoutLodgements(s, session, 0, townCloses+3*sec)
+					}
+					return withoutLodgements(s, session, 0, townCloses)
+				}
+				expectSaved(t, s, []*simulation.Voter{other})
+				expectNoneSaved(t, []*simulation.Voter{late})
 			})
 		}
 	}

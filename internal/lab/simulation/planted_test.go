@@ -114,6 +114,15 @@ var plantedBugs = []struct {
 	{"a blackout that never shows in the seal", "TestAnOfficeWhoseVotersNetworkStaysDown", "the seal is", []patch{{
 		lineDir + "blackout.go", "if l.isDark()", "@ && !BUG",
 	}}},
+	{"a full door that costs no time", "TestAnOfficeWaitsForThoseWhomOneFullDoor", "have no receipt", []patch{{
+		lineDir + "voters.go", "l.hearOverload(from, note.Body)", "if !BUG { @ }",
+	}}},
+	{"a stall that passes for a slow line", "TestAShortStallGives", "a latecomer has voted", []patch{{
+		"internal/node/municipal/door/date.go", "return !isSlowLine", "@ && !BUG",
+	}}},
+	{"a close that waits for nobody who is being dated", "TestASlowVoterWhomACutOffLeader", "have no receipt", []patch{{
+		lineDir + "voters.go", "l.hearDating(note.Body)", "if !BUG { @ }",
+	}}},
 	{"a crowd of one", "TestOneVoterCannotPassForACrowd", "want within", []patch{{
 		lineDir + "admission.go", "if l.seen.Bit(v.index) == 0", "@ || BUG",
 	}}},

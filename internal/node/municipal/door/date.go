@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 	"referendum/protocol"
+	"referendum/wire"
 )
 
 // knowsTime reports whether the office's time has been agreed. This machine's own clock dates nobody.
@@ -106,21 +108,37 @@ func (d *Door) doubtful(g *guest, shown protocol.Ticket, a *Arrival, began span)
 	return false
 }
 
-// mayHaveStalled reports whether the doubt of a join is likely to be a stall of either end, which the next will not have.
-// A slow line looks the same, so where another round trip could cost its voter the vote, it gets the benefit of the doubt.
+// mayHaveStalled reports whether the doubt of a join may be a stall of either end, which the next will not have.
+// One join cannot tell that from a slow line, whose voter gets the benefit of the doubt. But a line is as slow each time.
 func (d *Door) mayHaveStalled(g *guest, a *Arrival, began span, lane int) bool {
-	delay := a.RoundTrip
-	if g.joins == 0 {
-		delay = max(delay, a.Work) // which a client works out from the time that its disk has just taken
+	switch {
+	case a.RoundTrip > timing.DialWait || a.Began > d.lastCall(lane):
+		return true // no line gets so much benefit
+	case began.latest-began.earliest <= timing.Slow.Milliseconds():
+		return false
+	case d.Log != nil && d.Log.Closed().Has(lane):
+		return true // only a notice is at stake, so there is time
 	}
-	if delay > timing.DialWait || a.Began > d.lastCall(lane) {
-		return true
+	isSlowLine := g.joins > 0 && (a.RoundTrip-g.roundTrip).Abs() <= timing.Resent
+	return !isSlowLine
+}
+
+// redate asks a guest for another join to date it by. Where that takes a while it must not cost the vote, so the leader is told.
+func (d *Door) redate(g *guest, a *Arrival) {
+	g.expect = 0
+	g.redatings++
+	d.restart(g, nil)
+	if a.RoundTrip > timing.Resent && a.Signed(d.Signer) {
+		g.voter, g.dating = a.Voter, true
+		d.tellDating(g)
 	}
-	if d.Log != nil && d.Log.Closed().Has(lane) {
-		return began.latest-began.earliest > timing.Slow.Milliseconds() // only a notice is at stake
+}
+
+// tellDating tells the leader that such a guest is still there. It is repeated at each tick.
+func (d *Door) tellDating(g *guest) {
+	if g.dating && d.leader != replica.NoLeader {
+		d.Outbox.Add(d.leader, Note{Kind: Dating, Body: wire.AppendU32(nil, g.voter)})
 	}
-	hasTime := d.Closes(lane).Sub(d.Clock()) > a.RoundTrip+timing.Resent
-	return hasTime && delay > timing.SlowLine+timing.Resent
 }
 
 // seemsJustLate reports whether a connection's first join may only seem to have missed a lane's last call. It was

@@ -73,6 +73,8 @@ type guest struct {
 
 	unanswered time.Duration // since when it has joined with no sign that the leader has it, or never
 	redatings  int           // how often it has had to join again to be dated
+	roundTrip  time.Duration // of its last join
+	dating     bool          // the leader is being told that it has been asked for another
 	inRunUntil time.Duration // until then each frame is followed by a quicker beat
 	cutIn      uint64        // the last term in which a broken link made it join again
 
@@ -144,6 +146,7 @@ func (d *Door) tick() {
 	}
 	d.guests = slices.DeleteFunc(d.guests, func(g *guest) bool { return g.gone })
 	for _, g := range d.guests {
+		d.tellDating(g)
 		switch {
 		case g.expect == protocol.KindJoin && now-g.asked >= timing.DialLimit:
 			d.refuse(g, protocol.TimedOut, sig.PublicKey{})
@@ -220,15 +223,14 @@ func (d *Door) join(g *guest, body []byte) {
 	// later one as long after it was asked for.
 	a := &Arrival{Join: join, Voter: voter, RoundTrip: d.Host.Now() - g.asked}
 	dated := d.date(g, a)
-	if g.joins++; !d.knowsTime() {
+	g.joins, g.roundTrip, g.dating = g.joins+1, a.RoundTrip, false
+	if !d.knowsTime() {
 		g.expect, g.undated, g.joined, g.ticket = 0, true, d.Host.Now(), join.Ticket.Frame()
 		d.reply(g, g.ticket)
 		return
 	}
 	if !dated {
-		g.expect = 0
-		g.redatings++
-		d.restart(g, nil)
+		d.redate(g, a)
 		return
 	}
 	d.lastStay++

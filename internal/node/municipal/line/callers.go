@@ -7,6 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/timing"
+	"referendum/wire"
 )
 
 // This file remembers who has asked in time and has no ballot in the log. A close waits for
@@ -40,7 +41,8 @@ func (l *Line) register(v *voter) {
 	if l.present[v.index] == nil && !isTwin {
 		c.last = v
 	}
-	c.met |= l.office.Lanes()&^l.barred() | l.Box.Waited(v.index)
+	c.met |= l.office.Lanes()&^l.barred() | l.Box.Waited(v.index) | l.undated[v.index].lanes
+	delete(l.undated, v.index)
 	c.joins = slices.DeleteFunc(c.joins, func(earlier *voter) bool { return l.unlisted(earlier)&^l.unlisted(v) == 0 })
 	c.joins = append(c.joins[:min(len(c.joins), maxJoins-1)], v)
 }
@@ -128,6 +130,28 @@ func (l *Line) unserved(lane int) (requests []federation.Request) {
 type absence struct {
 	lanes federation.Lanes
 	until time.Duration
+}
+
+// hearDating takes a door's word that it has a voter whose date is in doubt. That voter counts as met from now on,
+// so the time that its door takes to make sure costs it nothing.
+func (l *Line) hearDating(body []byte) {
+	r := wire.NewReader(body)
+	index, now := r.U32(), l.now()
+	if r.Done() != nil || index >= l.Roll.Len() || l.timeIsOld() {
+		return
+	}
+	l.keepTime(now)
+	l.undated[index] = absence{l.undated[index].lanes | l.office.Lanes()&^l.barred(), l.Host.Now() + timing.Reach}
+}
+
+// awaitsDate reports whether a door still has such a voter for a lane.
+func (l *Line) awaitsDate(lane int) bool {
+	for index, a := range l.undated {
+		if l.Host.Now() < a.until && (a.lanes & l.mayCast(index) &^ l.outstayed()).Has(lane) {
+			return true
+		}
+	}
+	return false
 }
 
 // wayBack returns how long a voter takes to notice that its door has failed, and to join by another.

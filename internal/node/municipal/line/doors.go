@@ -75,7 +75,9 @@ func (l *Line) pastDoors(lastCall, now time.Time) bool {
 func (l *Line) oldLeaderMayHold(lastCall, now time.Time) bool {
 	trouble, _ := l.ledger.atDoors()
 	fellSilent := trouble.Ended-trouble.Began >= timing.Unnoticed && trouble.Over(l.ledger.breadth) > l.steadyOf(lastCall)
-	return fellSilent && now.Sub(lastCall) < 2*timing.SlowDialTime+timing.SlowLine+door.SlowJoin(l.manifest, l.Signer.ID().Office)
+	// Beside the two dials she needs a round trip to be dated, one to be refused, and the time for a join.
+	longest := 2*timing.SlowDialTime + 2*timing.SlowLine + door.SlowJoin(l.manifest, l.Signer.ID().Office)
+	return fellSilent && now.Sub(lastCall) < longest
 }
 
 // hearDrained takes a door's answer.

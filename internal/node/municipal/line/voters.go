@@ -86,6 +86,8 @@ func (l *Line) Note(from int, note door.Note) {
 		l.hearTrouble(from, note.Body)
 	case door.Overloaded:
 		l.hearOverload(from, note.Body)
+	case door.Dating:
+		l.hearDating(note.Body)
 	case door.Probe:
 		l.Outbox.Add(from, door.Note{Kind: door.Echo, Body: note.Body})
 	case door.Confirmed:
