@@ -100,7 +100,7 @@ var plantedBugs = []struct {
 		lineDir + "hearing.go", "return l.hours.overdue & l.heard()", "if BUG { return 0 }; @",
 	}}},
 	{"lost time that is made up for everybody", "TestLostTimeIsMadeUpForNoLatecomer", "a latecomer has voted", []patch{{
-		lineDir + "hours.go", "refuse((closed|l.hours.overdue)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})", "if !BUG { @ }",
+		lineDir + "hours.go", "refuse((closed|l.hours.overdue&^v.kept)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})", "if !BUG { @ }",
 	}}},
 	{"a seal that never says that it could not count", "TestNothingIsLodgedAfterTheHardStop", "the seal does not say", []patch{{
 		lineDir + "closing.go", "!l.counted(lane)", "@ && !BUG",
