@@ -172,7 +172,11 @@ func (j *judge) judgeUnsealed(ctx context.Context, office int) (Outcome, string)
 	switch said := o.Test(); {
 	case o.Health == monitor.Down || said == nil:
 		return Failed, "it has not sealed: " + o.Problem
-	case said.Phase == api.Pending || said.Phase == api.Open:
+	case said.Phase == api.Pending:
+		return Pending, "the test has not opened"
+	case said.Phase == api.Open && !j.m.Offices[office].Municipal():
+		return Pending, "the test has not closed"
+	case said.Phase == api.Open:
 		return Pending, fmt.Sprintf("the test has not closed; %d ballots are saved here", said.TokensIssued)
 	case said.WaitsFor != nil:
 		return Pending, fmt.Sprintf("it waits for %q", said.WaitsFor)

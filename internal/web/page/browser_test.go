@@ -133,6 +133,7 @@ func TestBrowser(t *testing.T) {
 		{"waiting", town, (*polling).wait},
 		{"interruptions and obstacles", town, (*polling).hinder},
 		{"alone in a village", village, (*polling).voteAlone},
+		{"a test letter", livetest.StartTest, (*polling).tryATestLetter},
 	}
 	if *long {
 		shards = append(shards,

@@ -62,6 +62,8 @@ interface Visit {
   skew: number;
   /** How many voters a question needs at the office for any of their ballots to be saved. */
   floor: number;
+  /** The option that a test code is to choose, or "" for a resident's code. */
+  testAnswer: string;
   notOnRoll: boolean;
   /** Why the office could not be asked. The hours are then unknown. */
   unheard?: Problem;
@@ -83,7 +85,7 @@ interface Question {
 /** The choice is an option's index, or -1 for no answer. */
 type Choice = [referendum: number, choice: number];
 
-interface Wording { language: string; paragraphs: string[]; options: string[]; role: "" | "initiative" | "counter_proposal" | "tie_break" }
+interface Wording { language: string; paragraphs: string[]; options: string[]; role: "" | "initiative" | "counter_proposal" | "tie_break" | "test" }
 interface Progress {
   stage: string;
   count: number;

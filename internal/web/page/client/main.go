@@ -99,6 +99,8 @@ func (c *client) wording(args []js.Value) any {
 			view := wordingView{Language: w.Language, Paragraphs: w.Paragraphs(), Options: w.Options}
 			if _, role, grouped := m.GroupOf(args[0].Int()); grouped {
 				view.Role = role.String()
+			} else if r.IsTest() {
+				view.Role = federation.TestID
 			}
 			return view
 		}

@@ -24,7 +24,7 @@ type wordingView struct {
 	Language   string   `json:"language"`
 	Paragraphs []string `json:"paragraphs"`
 	Options    []string `json:"options"`
-	Role       string   `json:"role"` // in a group, or empty
+	Role       string   `json:"role"` // in a group, or "test", or empty
 }
 
 type visitView struct {
@@ -36,6 +36,7 @@ type visitView struct {
 	Binding    bool           `json:"binding"`
 	Unkept     bool           `json:"unkept"`
 	Receipts   string         `json:"receipts"`
+	TestAnswer string         `json:"testAnswer"`
 	Floor      int            `json:"floor"`
 	Skew       int64          `json:"skew"`
 	NotOnRoll  bool           `json:"notOnRoll"`
@@ -97,7 +98,7 @@ var refusalKeys = map[protocol.Code]string{
 }
 
 var errorKeys = map[error]string{
-	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign", voter.ErrNoQuestion: "foreign",
+	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign", voter.ErrNoQuestion: "foreign", federation.ErrNoTest: "foreign",
 	voter.ErrNoReceipt: "noReceipt", voter.ErrNotRecast: "notRecast", voter.ErrOldVote: "oldVote",
 	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", voter.ErrLocked: "locked", voter.ErrOtherCode: "otherCode",
 	api.ErrOtherVote: "otherVote", errStorage: "storage", errOwnOffice: "ownOffice", errDownload: "download",
@@ -144,6 +145,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 	view := visitView{
 		Wallet: v.wallet.name, Office: office.FullName(), Questions: []questionView{}, Chosen: len(v.config.Choices) > 0, Binding: v.sent.binding(),
 		Floor: m.Mixing.Floor, Skew: enquiry.Skew.Milliseconds(), NotOnRoll: enquiry.NotOnRoll, Unheard: problemOf(unheard),
+		TestAnswer: v.config.TestAnswer(),
 	}
 	if receipts := voter.EncodeReceipts(m, results); receipts != nil {
 		view.Receipts = string(v.config.LockReceipts(receipts))

@@ -156,7 +156,9 @@ export function go(state, notice = "") {
 function draw(state, notice = "") {
   show(state, () => {
     const [title, ...children] = screens[state].draw();
-    return [title, notice !== "" && element("p", { class: "card notice", role: "status" }, text(notice)), ...children];
+    const option = booth.visit?.testAnswer ?? "";
+    const ofTest = option !== "" && element("p", { class: "card notice bad" }, text("test.notice", { option }));
+    return [title, ofTest, notice !== "" && element("p", { class: "card notice", role: "status" }, text(notice)), ...children];
   });
 }
 

@@ -86,9 +86,10 @@ function cardOf(question, state) {
  * The file's name tells the voters of one household apart, and its first lines say what it is.
  * @param {Visit} visit
  */
-function download({ receipts, wallet, office }) {
+function download({ receipts, wallet, office, testAnswer }) {
   const address = location.origin + location.pathname;
   const about = text("receipts.about", { vote: settings.name, office, address }).replaceAll("-----", "–"); // dashes would begin a PEM block
   const name = `${text("receipts.name")} ${settings.name.slice(0, 40)} ${wallet.slice(0, 6)}`.replace(/[^\p{L}\p{N}]+/gu, "-");
-  saveFile(`${name}.txt`, "text/plain;charset=utf-8", `${about}\n\n${receipts}`);
+  const ofTest = testAnswer && `${text("test.notice", { option: testAnswer })}\n`;
+  saveFile(`${name}.txt`, "text/plain;charset=utf-8", `${ofTest}${about}\n\n${receipts}`);
 }

@@ -43,7 +43,8 @@ function nameOf(tag) {
 
 /** @param {number} referendum */
 export function wordingOf(referendum) {
-  return (wordings[`${language} ${referendum}`] ??= (globalThis.checkingClient ?? referendumClient).wording(referendum, [language, ...navigator.languages]));
+  const wording = (wordings[`${language} ${referendum}`] ??= (globalThis.checkingClient ?? referendumClient).wording(referendum, [language, ...navigator.languages]));
+  return wording.role === "test" ? { ...wording, language, paragraphs: [text("test.question")] } : wording;
 }
 
 /** @param {Wording} wording It says what part a question has in its group, if it is in one. */
