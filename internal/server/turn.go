@@ -158,9 +158,10 @@ func (t *turns) abandon(cause error) {
 	t.fail(cause)
 }
 
-// stop takes the node out of service and closes every voter's connection. It reports whether
+// stop takes the node out of service and closes its connections. It reports whether
 // the work in hand has ended. A write to a disk that hangs never does.
 func (t *turns) stop() (idle bool) {
+	t.leave()
 	t.Lock()
 	t.node = nil
 	for conn := range t.voters {
@@ -169,6 +170,7 @@ func (t *turns) stop() (idle bool) {
 	t.Unlock()
 	t.bell.close() // no turn makes one once the node has gone
 	close(t.stopped)
+	t.peers.Close() // so that they elect another leader now, however long the work takes
 	ended := make(chan struct{})
 	go func() {
 		t.working.Wait()

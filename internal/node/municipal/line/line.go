@@ -105,6 +105,7 @@ type Line struct {
 	offsetAt time.Duration // when that was last agreed
 	queuedAt time.Duration // when the voters were last told that they still wait
 
+	leaving  bool // see [Line.Leave]
 	stale    bool // something has changed since the last Flush
 	wakeAt   time.Duration
 	stopWake func()
@@ -173,7 +174,9 @@ func (l *Line) Flush() {
 		l.keepTime(now)
 		l.logClock()
 		l.amend(now)
-		l.serveLine(now)
+		if !l.leaving {
+			l.serveLine(now)
+		}
 		l.endRuns()
 		l.obeyRuns()
 		l.enterLodgements()
