@@ -24,7 +24,8 @@ type Status struct {
 	Office   string `json:"office"`
 	Replica  int    `json:"replica"`
 
-	Release string `json:"release,omitempty"` // of its program, from 0.9.0 on
+	Release string `json:"release,omitempty"`  // of its program, from 0.9.0 on
+	UptimeS int64  `json:"uptime_s,omitempty"` // how long it has run
 
 	Ready   bool      `json:"ready"`
 	Waiting string    `json:"waiting,omitempty"` // what a replica that is not ready waits for

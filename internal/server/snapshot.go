@@ -57,7 +57,7 @@ func (t *turns) status(age time.Duration) api.Status {
 		}
 	}
 	status := r.status
-	status.Clock, status.Release = t.Wall(), self.Release
+	status.Clock, status.Release, status.UptimeS = t.Wall(), self.Release, int64(t.Now().Seconds())
 	return status
 }
 

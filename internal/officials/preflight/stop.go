@@ -11,8 +11,12 @@ import (
 	"referendum/internal/base/pause"
 )
 
-// stopPause lies between two rounds of questions of AwaitStop.
-const stopPause = 250 * time.Millisecond
+const (
+	// stopPause lies between two rounds of questions of AwaitStop.
+	stopPause = 250 * time.Millisecond
+	// settleSeconds is how long the last replica must have been back. By then the voters whom it sent on have been served.
+	settleSeconds = 5
+)
 
 // A stop is some servers that an operator wants to stop together, and how all are that it would touch.
 type stop struct {
@@ -78,6 +82,8 @@ func (s *stop) forPeers(office int) (objections []string) {
 			objections = append(objections, name+" "+trouble(a.Status))
 		case a.Leader < 0:
 			objections = append(objections, name+" knows of no leader")
+		case a.UptimeS < settleSeconds:
+			objections = append(objections, name+" has only just started")
 		}
 	}
 	return objections

@@ -21,15 +21,16 @@ func TestWhatSpeaksAgainstAStop(t *testing.T) {
 	own, keeper := replicas(m, 0), replicas(m, town.Keepers[0])
 	lacksKeeper := town.ID + " could count on only"
 	for name, c := range map[string]struct {
-		leaving, dead, starting ids
-		leftOut                 []string
-		want                    string // of the town
+		leaving, dead, starting, fresh ids
+		leftOut                        []string
+		want                           string // of the town
 	}{
 		"all is well":                    {leaving: ids{own[0], keeper[1]}},
 		"it is dead already":             {leaving: own[:1], dead: own[:1]},
 		"a majority at once":             {leaving: own[:2], want: "left with 1 of its 3"},
 		"a peer is dead":                 {leaving: own[:1], dead: own[2:], want: "/2 does not answer"},
 		"the last one has not caught up": {leaving: own[1:2], starting: own[:1], want: "/0 is not ready"},
+		"it is only just back":           {leaving: own[1:2], fresh: own[:1], want: "/0 has only just started"},
 		"a keeper lacks a replica":       {leaving: own[:1], dead: keeper[:1]},
 		"a keeper is down":               {leaving: own[:1], dead: keeper, want: lacksKeeper},
 		"and has been left out":          {leaving: own[:1], dead: keeper, leftOut: []string{m.Offices[town.Keepers[0]].ID}},
@@ -40,7 +41,10 @@ func TestWhatSpeaksAgainstAStop(t *testing.T) {
 			if slices.Contains(c.dead, id) {
 				return api.Status{}, api.ErrUnreachable
 			}
-			return api.Status{Ready: !slices.Contains(c.starting, id), Applied: 1, LeftOut: c.leftOut}, nil
+			if slices.Contains(c.fresh, id) {
+				return api.Status{Ready: true, UptimeS: 1}, nil
+			}
+			return api.Status{UptimeS: 60, Ready: !slices.Contains(c.starting, id), Applied: 1, LeftOut: c.leftOut}, nil
 		})
 		got := strings.Join(slices.DeleteFunc(objections, func(line string) bool { return !strings.HasPrefix(line, town.ID) }), "\n")
 		if !strings.Contains(got, c.want) || c.want == "" && got != "" {
@@ -54,7 +58,7 @@ func TestAStopWaitsForTheReplicaBefore(t *testing.T) {
 	m := federationtest.New(federationtest.Flat(1, 1)).Manifest
 	var asked atomic.Int32
 	objections, err := AwaitStop(t.Context(), m, replicas(m, 0)[1:2], func(_ context.Context, id federation.ReplicaID) (api.Status, error) {
-		return api.Status{Ready: id != federation.ReplicaID{} || asked.Add(1) > 2}, nil
+		return api.Status{UptimeS: 60, Ready: id != federation.ReplicaID{} || asked.Add(1) > 2}, nil
 	}, time.Hour)
 	if len(objections) > 0 || err != nil || asked.Load() != 3 {
 		t.Errorf("after %d rounds: %q, %v", asked.Load(), objections, err)

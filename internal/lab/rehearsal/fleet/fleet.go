@@ -140,6 +140,10 @@ func (f *Fleet) layOut(r *replica) error {
 	if _, err := os.Stat(r.orders.Dir); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
+	return f.writeDir(r, f.startedAt > 0) // after the opening, a replica without a disk may have had one before
+}
+
+func (f *Fleet) writeDir(r *replica, replacement bool) error {
 	office := &f.Manifest.Offices[r.id.Office]
 	contents := setup.Contents{Manifest: f.Manifest, ManifestFile: f.ManifestFile, Secrets: plan.Secrets(office.ID, r.id.Replica)}
 	if f.Manifest.IsDoor(r.id) {
@@ -148,8 +152,7 @@ func (f *Fleet) layOut(r *replica) error {
 	if office.Municipal() {
 		contents.RollFile = f.RollFile(r.id.Office)
 	}
-	// After the opening, a replica without a disk may have had one before.
-	contents.Replacement = f.startedAt > 0
+	contents.Replacement = replacement
 	_, err := setup.Write(r.orders.Dir, contents)
 	return err
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,11 +47,16 @@ func (f *Fleet) carryOut(ctx context.Context, number int) error {
 	if ctx.Err() != nil {
 		return errors.New("the rehearsal ended first")
 	}
-	offices := f.Plan.Scenario.Targets(number)
-	if f.Plan.Scenario.Faults[number].Do == scenario.Upgrade && f.UpgradeTo != "" {
-		return f.restartInTurn(ctx, offices, f.UpgradeTo)
+	switch offices := f.Plan.Scenario.Targets(number); f.Plan.Scenario.Faults[number].Do {
+	case scenario.Upgrade:
+		return f.restartInTurn(ctx, offices, cmp.Or(f.UpgradeTo, f.Program[0]))
+	case scenario.Downgrade:
+		return f.restartInTurn(ctx, offices, f.Program[0])
+	case scenario.ReplaceKey:
+		return f.amendInTurn(ctx, number, f.replaceKey)
+	default:
+		return f.amendInTurn(ctx, number, f.move)
 	}
-	return f.restartInTurn(ctx, offices, f.Program[0])
 }
 
 // restartInTurn puts some offices on a binary. The replicas of one number go together, as those of one host would.

@@ -26,13 +26,15 @@ const (
 	DeclareFailed Action = "declare_failed"
 	Recover       Action = "recover"
 
-	Upgrade   Action = "upgrade"
-	Downgrade Action = "downgrade"
+	Upgrade    Action = "upgrade"
+	Downgrade  Action = "downgrade"
+	ReplaceKey Action = "replace_key"
+	Move       Action = "move"
 )
 
 var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, CutVoters, Slow, Skew, DeclareFailed, Recover}
 
-var maintenance = []Action{Upgrade, Downgrade}
+var maintenance = []Action{Upgrade, Downgrade, ReplaceKey, Move}
 
 // IsMaintenance reports whether an action is planned work, which is no fault.
 func (a Action) IsMaintenance() bool { return slices.Contains(maintenance, a) }
