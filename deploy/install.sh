@@ -21,7 +21,7 @@ for replica in var/lib/*/*; do
 	fi
 	mkdir -p "$(dirname "$target")"
 	rm -rf "$target.unfinished"
-	cp -R "$replica" "$target.unfinished"
+	(umask 077 && cp -R "$replica" "$target.unfinished")
 	sync -f "$target.unfinished"
 	mv "$target.unfinished" "$target"
 	echo "made $target"

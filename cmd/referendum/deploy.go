@@ -63,7 +63,7 @@ type deployHostsCmd struct {
 	Out   string `required:"" placeholder:"DIR" help:"The directory for your hosts' folders."`
 	// Replace and WithoutOrders are off for the reasons that initCmd gives.
 	Replace       string   `placeholder:"HOST" help:"Make only a folder for a machine that stands in for this lost one."`
-	WithoutOrders []string `placeholder:"ID" help:"For a corrected manifest: an office that cancelled nobody in the vote that it replaces, or has lost that vote for good."`
+	WithoutOrders []string `placeholder:"ID" help:"For a corrected manifest: an office that never ran the vote that it replaces, or has lost that vote for good."`
 }
 
 func (c *deployHostsCmd) Run() error {

@@ -8,7 +8,6 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/officials/setup"
-	"referendum/merkle"
 )
 
 // announced holds the flags of a command that must not act on a false manifest.
@@ -45,7 +44,7 @@ func (c *initCmd) Run() (err error) {
 		return err
 	}
 	var rolls []*federation.Roll
-	if rolls, contents.Roll, err = readBox(contents.Manifest, c.Roll); err != nil {
+	if rolls, contents.Roll, err = setup.ReadBox(contents.Manifest, c.Roll); err != nil {
 		return err
 	}
 	secrets, err := c.secrets(contents.Manifest, rolls)
@@ -61,14 +60,6 @@ func (c *initCmd) Run() (err error) {
 		return err
 	}
 	return writeServers(c.Dir, contents, secrets)
-}
-
-// readBox returns the rolls of all who share a ballot box, and the one that they make together. Without files there is none.
-func readBox(m *federation.Manifest, files []string) (rolls []*federation.Roll, joined *federation.Roll, err error) {
-	if rolls, err = readEach(files, setup.ReadRoll); err == nil && len(rolls) > 0 {
-		joined, err = setup.JoinBox(m, rolls)
-	}
-	return rolls, joined, err
 }
 
 // writeServers makes the directory of one server at a path, or those of several beneath it: all, or none.
@@ -114,23 +105,12 @@ func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll) 
 	if c.Replace {
 		return nil
 	}
-	if err := setup.CheckListed(m, rolls); err != nil {
+	service := setup.Service{
+		Manifest: m, Rolls: rolls, RollFiles: c.Roll, WithoutOrders: c.WithoutOrders,
+		SecretsDir: cmp.Or(c.Keys, filepath.Dir(c.Secrets)), ManifestDir: filepath.Dir(c.Manifest),
+	}
+	if err := service.Begin(); err != nil {
 		return err
 	}
-	secretsDir, manifestDir := cmp.Or(c.Keys, filepath.Dir(c.Secrets)), filepath.Dir(c.Manifest)
-	checkOrders := setup.CheckOrdersKept
-	if c.WithoutOrders {
-		checkOrders = setup.CheckNeverRan
-	}
-	if err := checkOrders(m, rolls, secretsDir, manifestDir); err != nil {
-		return err
-	}
-	files := map[merkle.Hash]string{}
-	for i, roll := range rolls {
-		files[roll.Root()] = c.Roll[i]
-	}
-	if err := setup.NoteServing(m, files, secretsDir, manifestDir); err != nil {
-		return err
-	}
-	return setup.NoteMade(m, c.Dir, secretsDir, manifestDir)
+	return setup.NoteMade(m, c.Dir, service.SecretsDir, service.ManifestDir)
 }

@@ -51,7 +51,7 @@ func (c *secretsBackupCmd) Run() (err error) {
 	if b.Office, err = setup.FindOffice(b.Manifest, sent.ID); err != nil {
 		return err
 	}
-	if _, b.Roll, err = readBox(b.Manifest, c.Roll); err != nil {
+	if _, b.Roll, err = setup.ReadBox(b.Manifest, c.Roll); err != nil {
 		return err
 	}
 	officials, err := readEach(c.Official, setup.ReadPublicKey)

@@ -91,15 +91,14 @@ var (
 func parseHost(line residents.Line) (*Host, error) {
 	h := &Host{Name: foldHost(line.Cells[0]), Operator: federation.FoldOperator(line.Cells[1]), line: line.Number}
 	h.offices = strings.FieldsFunc(line.Cells[2], func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' })
-	h.Certificate, _ = line.Under("certificate")
-	h.Key, _ = line.Under("key")
+	h.Certificate, h.Key = optional(line, "certificate"), optional(line, "key")
 	if ip, err := netip.ParseAddr(h.Name); !hostName.MatchString(h.Name) && (err != nil || ip.Zone() != "") {
 		return nil, fmt.Errorf("%q is no host name or IP address: leave out any port, and anything before the name", line.Cells[0])
 	}
 	if err := federation.CheckText("operator", h.Operator, federation.MaxNameBytes); err != nil {
 		return nil, err
 	}
-	cell, _ := line.Under("first_port")
+	cell := optional(line, "first_port", "first port", "first-port", "firstport")
 	port, err := strconv.ParseUint(cmp.Or(cell, usualFirstPort), 10, 16)
 	if err != nil || port < lowestPort {
 		return nil, fmt.Errorf("the first_port %q must be from %d to 65535, in digits alone", cell, lowestPort)
@@ -109,6 +108,16 @@ func parseHost(line residents.Line) (*Host, error) {
 		return nil, fmt.Errorf("the certificate %q and the key %q must both be empty, or both be whole paths of letters, digits and / . _ + @ -", h.Certificate, h.Key)
 	}
 	return h, nil
+}
+
+// optional returns the cell under whichever spelling of a heading the table has, if any.
+func optional(line residents.Line, spellings ...string) string {
+	for _, heading := range spellings {
+		if cell, found := line.Under(heading); found {
+			return cell
+		}
+	}
+	return ""
 }
 
 func foldHost(name string) string { return federation.Replica{Address: name + ":"}.Host() }

@@ -37,10 +37,12 @@ func (s Service) Begin() error {
 	if err := CheckListed(s.Manifest, s.Rolls); err != nil {
 		return err
 	}
-	if !s.WithoutOrders {
-		if err := CheckOrdersKept(s.Manifest, s.Rolls, s.SecretsDir, s.ManifestDir); err != nil {
-			return err
-		}
+	checkOrders := CheckOrdersKept
+	if s.WithoutOrders {
+		checkOrders = CheckNeverRan
+	}
+	if err := checkOrders(s.Manifest, s.Rolls, s.SecretsDir, s.ManifestDir); err != nil {
+		return err
 	}
 	files := map[merkle.Hash]string{}
 	for i, roll := range s.Rolls {
