@@ -95,6 +95,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [client](client.md) | One client, as a state machine | Current, but what it saves and prepares is superseded by [one-round](one-round.md) |
 | [credentials](credentials.md) | What a code is | Current |
 | [manifest](manifest.md) | A binary manifest, small rolls and relays | Current |
+| [test-vote](test-vote.md) | A test under the real manifest and the real floor, with a public key and fixed answers | Current |
 | [classes](classes.md) | A question's own electorate, the sections of a roll, and what a class could give away | Current |
 | [ech-0252](ech-0252.md) | The Swiss export, its counting circles, and a real canton's vote held again | Current |
 | [manifest-5](manifest-5.md) | An office's part, the time zone, and rolls judged by their online share | Current |

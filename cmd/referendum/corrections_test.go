@@ -18,6 +18,7 @@ func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 	t.Cleanup(cores.Take())
 	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
 	c := correcting{v, readGuide(t, "corrections.md")}
+	v.morePlan = "[test]\nopens = 2020-01-01T08:00:00\ncloses = 2020-01-01T16:00:00\n" // which both votes have skipped
 	v.prepare(12 * time.Hour)
 	v.open()
 	v.followDeskGuide()

@@ -45,6 +45,7 @@ type vote struct {
 	*shell
 	officials, voters, auditors, results *guide
 	manifest                             *federation.Manifest
+	morePlan                             string // follows the guide's plan
 
 	mu       sync.Mutex
 	receipts []*record.Receipt // of the neighbours
@@ -125,7 +126,7 @@ func (v *vote) prepare(open time.Duration) {
 		`last_call = "10m"`, fmt.Sprintf("last_call = %q", lastCall),
 		"batch = 100", fmt.Sprint("batch = ", votersPerTown),
 		`accept = ["ISLE"]`, v.officials.take(v.t, "toml", "Count a village with a neighbour")+`accept = ["NORTH", "SOUTH", "ISLE"]`,
-	).Replace(v.officials.take(v.t, "toml", "Freeze the manifest")))
+	).Replace(v.officials.take(v.t, "toml", "Freeze the manifest"))+v.morePlan)
 	v.fingerprint = exampleFingerprint.FindString(v.follow(v.officials, "Freeze the manifest"))
 	for office, rolls := range map[string]string{"north": ownRoll, "south": sharedRolls, "isle": "--roll isle/voters/roll", "lv": ""} {
 		printed := v.follow(v.officials, "Get the replicas ready", as(office, "keys NORTH", "keys NORTH", ownRoll, rolls)...)

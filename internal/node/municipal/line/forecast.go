@@ -16,7 +16,15 @@ const remembered = 64
 
 // A forecast estimates arrivals from the latest few.
 type forecast struct {
-	times []time.Time // ascending
+	times  []time.Time // ascending
+	ofTest bool        // they were those of test codes
+}
+
+// turnTo forgets the test's arrivals at the first resident's, who would otherwise seem to come after a lull.
+func (f *forecast) turnTo(test bool) {
+	if f.ofTest != test {
+		*f = forecast{ofTest: test}
+	}
 }
 
 func (f *forecast) observe(at time.Time) {
@@ -47,7 +55,7 @@ func (f *forecast) expect(now time.Time, span time.Duration, share float64) (lea
 	if len(f.times) < burst {
 		return 0, 0
 	}
-	latest := forecast{f.times[len(f.times)-burst:]}
+	latest := forecast{times: f.times[len(f.times)-burst:]}
 	mean := max(f.rate(now), burstBelieved*latest.rate(now)) * span.Seconds() * share
 	deviation := f.deviation(mean)
 	margin := deviation
