@@ -55,7 +55,7 @@ const (
 // Grows reports whether a name is that of a list which can get longer even after
 // the seal.
 func Grows(name string) bool {
-	return slices.Contains([]string{VerdictsName, ConflictsName, SignedName, KeptOutName, PaperName}, path.Base(name)) ||
+	return slices.Contains([]string{VerdictsName, ConflictsName, SignedName, KeptOutName, BoardsName, PaperName}, path.Base(name)) ||
 		path.Base(path.Dir(name))+"/" == LateOrdersDir
 }
 

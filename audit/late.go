@@ -97,6 +97,7 @@ func (o *municipal) checkLateOrders(ctx context.Context, c *recount) {
 			unfit++
 			continue
 		}
+		o.checkSigners(at, &order.Document)
 		if ended := c.amendments.Apply(order); order.Register != nil {
 			taken += len(ended)
 		}

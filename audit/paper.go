@@ -138,6 +138,7 @@ func (a auditor) checkFilings(at place, book *record.Book, books map[place]*reco
 	}
 	for _, f := range book.Filings() {
 		origin, _ := f.Address()
+		a.checkSigners(place{origin, at.referendum}, f.Document())
 		// Nobody signs that a book is empty, so that proves nothing against the office above.
 		if first := books[place{origin, at.referendum}]; lacks(first, f) && first.Len() > 0 {
 			return fmt.Errorf("it counts a return of %s which %s does not have", f.Return.Town.ID(m), m.Offices[origin].ID)

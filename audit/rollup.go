@@ -120,6 +120,7 @@ func (a auditor) checkSlots(ctx context.Context, seal *record.SignedSeal) error 
 	}
 	for _, f := range fillings {
 		if d := f.Declaration; d != nil {
+			a.checkSigners(place{d.Signers, d.Referendum}, &d.Document)
 			a.note(place{d.Office, d.Referendum}, "recorded as failed, with an electorate of %d: %q",
 				a.manifest.Electorate(d.Office, d.Referendum), d.Reason)
 		}

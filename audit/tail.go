@@ -30,6 +30,7 @@ func (o *municipal) checkTail(t *tail) (orders []*record.Order, _ error) {
 		if err != nil {
 			return nil, t.at(i, err)
 		}
+		o.checkSigners(place{o.office, noReferendum}, &order.Document)
 		orders = append(orders, order)
 	}
 	if bad := signatures.Verify(); bad != nil {

@@ -24,7 +24,8 @@ import (
 // A walker goes through the offices of one audit or download. It reads what they signed,
 // and leaves it to a visitor to judge or keep that.
 type walker struct {
-	moves    map[place]moves // changed only within update
+	moves map[place]moves // changed only within update
+	successions
 	source   Source
 	manifest *federation.Manifest
 	options  Options
@@ -74,6 +75,7 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 	}
 	// A return comes after the last registration for paper, so the logs that are read after it have them all.
 	books := w.readBooks(ctx, offices)
+	w.readBoards(ctx, offices)
 	w.visitOffices(ctx, offices, v)
 	v.visitBooks(books)
 	if ctx.Err() != nil {
@@ -81,6 +83,7 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 	}
 
 	w.checkMoves()
+	w.reportSuccessions()
 	w.checkAmendments()
 	r := &w.report
 	slices.SortFunc(r.Seals, func(x, y *record.SignedSeal) int {

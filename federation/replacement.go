@@ -23,7 +23,7 @@ const (
 
 // An OfficialSignature is one official's signature of a document.
 type OfficialSignature struct {
-	Official  int // position in the manifest's list
+	Official  int // the seat: a position in the manifest's list
 	Signature sig.Signature
 }
 
@@ -67,41 +67,54 @@ func NoFormer(credential sig.PublicKey) sig.PublicKey {
 type Replacement struct {
 	Lost       sig.PublicKey                      // or the former credential of an admission
 	Signatures [OfficialsQuorum]OfficialSignature // by ascending official
+	Board      []byte                             // that of the signers, unless it is the manifest's
 }
+
+// hasBoard is added to the first seat of a replacement that ends with a board.
+const hasBoard = 0x80
 
 // Append appends the replacement.
 func (r *Replacement) Append(b []byte) []byte {
 	b = appendKey(b, r.Lost)
+	firstSeat := len(b)
 	for _, s := range r.Signatures {
-		b = append(wire.AppendU8(b, s.Official), s.Signature[:]...)
+		b = appendOfficialSignature(b, s)
 	}
-	return b
+	if len(r.Board) == 0 {
+		return b
+	}
+	b[firstSeat] |= hasBoard
+	return wire.AppendBytes(b, r.Board)
 }
 
 // ReadReplacement reads what Append wrote.
 func ReadReplacement(in *wire.Reader) Replacement {
 	r := Replacement{Lost: readKey(in)}
 	for i := range r.Signatures {
-		r.Signatures[i].Official = in.U8()
-		in.Fill(r.Signatures[i].Signature[:])
+		r.Signatures[i] = readOfficialSignature(in)
+	}
+	if r.Signatures[0].Official&hasBoard == 0 {
+		return r
+	}
+	r.Signatures[0].Official &^= hasBoard
+	r.Board = in.Bytes(MaxBoardBytes)
+	if len(r.Board) == 0 {
+		in.Fail("a replacement lacks its board")
 	}
 	return r
 }
 
 // Issues reports whether the replacement issues a credential at an office.
 func (r *Replacement) Issues(m *Manifest, office int, credential sig.PublicKey) bool {
-	return r.signs(m, office, m.CancellationText(office, r.Lost, CauseLost, credential)) ||
-		r.signs(m, office, m.AdmissionText(office, credential, r.Lost))
-}
-
-func (r *Replacement) signs(m *Manifest, office int, text []byte) bool {
-	officials, next := m.Offices[m.OrderSigners(office)].Officials, 0
-	digest := sig.Hash(m.Hash, PurposeOrder, text)
-	for _, s := range r.Signatures {
-		if s.Official < next || s.Official >= len(officials) || !officials[s.Official].Verify(digest, s.Signature) {
+	board := m.FirstBoard(m.OrderSigners(office))
+	if len(r.Board) > 0 {
+		var err error
+		if board, err = m.OpenBoardOf(board.Office, r.Board); err != nil {
 			return false
 		}
-		next = s.Official + 1
 	}
-	return true
+	signs := func(text []byte) bool {
+		return signedBySeats(board.Keys, sig.Hash(m.Hash, PurposeOrder, text), r.Signatures[:])
+	}
+	return signs(m.CancellationText(office, r.Lost, CauseLost, credential)) || signs(m.AdmissionText(office, credential, r.Lost))
 }

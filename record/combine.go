@@ -51,6 +51,9 @@ func (f Filling) Append(b []byte) []byte {
 	return append(b, slotEmpty)
 }
 
+// FillsWithFailure reports, without any check, whether an encoded filling is a declaration.
+func FillsWithFailure(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == slotFailed }
+
 // OpenFilling reads what Append wrote, and checks it as OpenSeal or
 // OpenDeclaration does. The memo may be nil.
 func OpenFilling(m *federation.Manifest, r *wire.Reader, memo *sig.Memo) (f Filling, err error) {

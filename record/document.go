@@ -16,8 +16,11 @@ import (
 const (
 	// MaxReasonBytes bounds the reason that a document gives.
 	MaxReasonBytes = 1000
-	// MaxDocumentSize bounds a document with all its signatures.
-	MaxDocumentSize = 4096
+	// MaxDocumentSize bounds a document with all its signatures and their board.
+	MaxDocumentSize = 4096 + maxBoardLine
+
+	boardKey     = "board "
+	maxBoardLine = 8192 // room for federation.MaxBoardBytes in base64
 )
 
 // ErrNotOfficial means that a key is not one of those that may sign a document.
@@ -29,7 +32,8 @@ type Document struct {
 	Signers    int                 // the office whose officials sign
 	Signatures []OfficialSignature // by ascending official
 
-	desk    *sig.PublicKey // if set, it signs alone, in place of the officials
+	board   *federation.Board // that of the signers, unless it is the manifest's
+	desk    *sig.PublicKey    // if set, it signs alone, in place of the officials
 	purpose sig.Purpose
 	body    []byte
 }
@@ -46,11 +50,37 @@ func (d *Document) Sign(m *federation.Manifest, key *sig.PrivateKey) error {
 	if official < 0 {
 		return fmt.Errorf("%w of %s", ErrNotOfficial, m.Offices[d.Signers].ID)
 	}
-	at, signed := slices.BinarySearchFunc(d.Signatures, official, func(s OfficialSignature, i int) int { return s.Official - i })
-	if !signed {
-		d.Signatures = slices.Insert(d.Signatures, at, OfficialSignature{Official: official, Signature: key.Sign(d.digest(m))})
-	}
+	d.Signatures = federation.AddSignature(d.Signatures, OfficialSignature{Official: official, Signature: key.Sign(d.digest(m))})
 	return nil
+}
+
+// Board returns the officials by whose keys the document is signed.
+func (d *Document) Board(m *federation.Manifest) *federation.Board {
+	if d.board != nil {
+		return d.board
+	}
+	return m.FirstBoard(d.Signers)
+}
+
+// UseBoard lets the officials of the latest of some boards sign. It passes over those of other offices.
+func (d *Document) UseBoard(m *federation.Manifest, boards ...*federation.Board) error {
+	if d.desk != nil {
+		return nil
+	}
+	latest, err := d.Board(m).Latest(d.Signatures, boards...)
+	if err == nil && len(latest.Successions) > 0 {
+		d.board = latest
+	}
+	return err
+}
+
+// CheckSeated makes sure that all who signed hold their seats in a board of the signers' office. To open
+// a document shows only that they once did. A desk holds no seat, and its key is good until it is revoked.
+func (d *Document) CheckSeated(m *federation.Manifest, present *federation.Board) error {
+	if d.desk != nil {
+		return nil
+	}
+	return present.CheckSeated(d.Board(m), d.Signatures)
 }
 
 // Complete reports whether enough officials have signed.
@@ -60,7 +90,7 @@ func (d *Document) keys(m *federation.Manifest) []sig.PublicKey {
 	if d.desk != nil {
 		return []sig.PublicKey{*d.desk}
 	}
-	return m.Offices[d.Signers].Officials
+	return d.Board(m).Keys
 }
 
 func (d *Document) quorum() int {
@@ -70,11 +100,14 @@ func (d *Document) quorum() int {
 	return federation.OfficialsQuorum
 }
 
-// Encode returns the document's text, with a line for each signature.
+// Encode returns the document's text, with a line for each signature, and one for any board.
 func (d *Document) Encode() []byte {
 	text := slices.Clone(d.body)
 	for _, s := range d.Signatures {
 		text = fmt.Appendf(text, "signature %d %s\n", s.Official, base64.StdEncoding.EncodeToString(s.Signature[:]))
+	}
+	if d.board != nil {
+		text = fmt.Appendf(text, "%s%s\n", boardKey, base64.StdEncoding.EncodeToString(d.board.Encode()))
 	}
 	return text
 }
@@ -88,6 +121,10 @@ func (d *Document) TakeSignatures(m *federation.Manifest, text []byte) error {
 	rest, same := bytes.CutPrefix(text, d.body)
 	if !same {
 		return fmt.Errorf("%w: %w", ErrMalformed, ErrOtherDocument)
+	}
+	rest, err := d.takeBoard(m, rest)
+	if err != nil {
+		return err
 	}
 	p := &textParser{m: m, what: string(d.purpose), rest: string(rest)}
 	officials, digest := d.keys(m), d.digest(m)
@@ -111,6 +148,23 @@ func (d *Document) TakeSignatures(m *federation.Manifest, text []byte) error {
 		p.fail("its signatures are not in canonical form")
 	}
 	return p.err
+}
+
+// takeBoard reads any board at the end of a document's signatures, and returns those.
+func (d *Document) takeBoard(m *federation.Manifest, text []byte) (signatures []byte, err error) {
+	d.board = nil
+	signatures, line, found := bytes.Cut(text, []byte(boardKey))
+	if !found || d.desk != nil {
+		return text, nil
+	}
+	encoded, err := base64.StdEncoding.AppendDecode(nil, line)
+	if err == nil {
+		d.board, err = m.OpenBoardOf(d.Signers, encoded)
+	}
+	if err != nil {
+		return nil, malformed("%s: %v", d.purpose, err)
+	}
+	return signatures, nil
 }
 
 // open is TakeSignatures for a document that must be complete.

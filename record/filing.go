@@ -10,7 +10,7 @@ import (
 )
 
 // MaxFilingSize bounds a return or a certificate with all its signatures.
-const MaxFilingSize = 8192
+const MaxFilingSize = 8192 + maxBoardLine
 
 // A Filing is a return or a certificate, as officials handed it to an office.
 type Filing struct {
@@ -47,7 +47,7 @@ func OpenFiling(m *federation.Manifest, text []byte) (Filing, error) {
 	if err != nil {
 		return Filing{}, err
 	}
-	return f, f.CheckSigned(m)
+	return f, f.Document().openFiled(m, f.Text)
 }
 
 // TrustFiling is OpenFiling without a look at the signatures. The result has its own copy of the text.
@@ -75,7 +75,11 @@ func TrustFiling(m *federation.Manifest, text []byte) (f Filing, err error) {
 // CheckSigned does what [TrustFiling] leaves out.
 func (f Filing) CheckSigned(m *federation.Manifest) error {
 	d := *f.Document()
-	if err := d.open(m, f.Text); err != nil {
+	return d.openFiled(m, f.Text)
+}
+
+func (d *Document) openFiled(m *federation.Manifest, text []byte) error {
+	if err := d.open(m, text); err != nil {
 		return fmt.Errorf("%s: %w", d.purpose, err)
 	}
 	return nil

@@ -258,6 +258,9 @@ func (o *Order) Issues() (_ sig.PublicKey, issues bool) {
 // Replacement returns what shows a relay that a complete order has issued a credential.
 func (o *Order) Replacement() federation.Replacement {
 	r := federation.Replacement{Signatures: [federation.OfficialsQuorum]OfficialSignature(o.Signatures)}
+	if o.board != nil {
+		r.Board = o.board.Encode()
+	}
 	if o.Admit != nil {
 		r.Lost = o.Admit.Formerly()
 	} else {

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"strings"
 	"time"
 
-	"referendum/federation"
+	"referendum/audit"
 	"referendum/internal/base/durable"
 	"referendum/internal/officials/setup"
 	"referendum/internal/officials/vault"
@@ -31,12 +30,13 @@ func (*secretsDestroyCmd) Help() string {
 }
 
 func (c *secretsDestroyCmd) Run(ctx context.Context) error {
-	m, office, copies, err := c.find(ctx)
+	archive, office, copies, err := c.find(ctx)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was destroyed", err)
 	}
+	m := archive.Manifest()
 	// The record is signed first, so that a wrong key stops the command, and written last, so that it is true.
-	signed, err := c.sign(m, office)
+	signed, err := c.sign(ctx, archive, office)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was destroyed", err)
 	}
@@ -61,12 +61,12 @@ func (c *secretsDestroyCmd) Run(ctx context.Context) error {
 }
 
 // find returns the copies, if they can go without the loss of a count.
-func (c *secretsDestroyCmd) find(ctx context.Context) (m *federation.Manifest, office int, copies []vault.Copy, _ error) {
+func (c *secretsDestroyCmd) find(ctx context.Context) (_ *audit.Archive, office int, copies []vault.Copy, _ error) {
 	archive, err := openArchive(c.Archive, c.Manifest)
 	if err != nil {
 		return nil, 0, nil, err
 	}
-	m = archive.Manifest()
+	m := archive.Manifest()
 	abandoned, err := readEach(c.Abandon, func(id string) (int, error) { return findReferendum(m, id) })
 	if err != nil {
 		return nil, 0, nil, err
@@ -74,16 +74,17 @@ func (c *secretsDestroyCmd) find(ctx context.Context) (m *federation.Manifest, o
 	if office, copies, err = vault.FindCopies(m, c.Paths); err != nil {
 		return nil, 0, nil, err
 	}
-	return m, office, copies, vault.CheckFinal(ctx, archive, office, abandoned, time.Now())
+	return archive, office, copies, vault.CheckFinal(ctx, archive, office, abandoned, time.Now())
 }
 
 // sign returns the record with these officials' signatures added, or nil if none is wanted.
-func (c *secretsDestroyCmd) sign(m *federation.Manifest, office int) (d *record.Destruction, _ error) {
-	keys, err := readEach(c.Key, setup.ReadKey)
+func (c *secretsDestroyCmd) sign(ctx context.Context, archive *audit.Archive, office int) (d *record.Destruction, _ error) {
+	m := archive.Manifest()
+	signers, err := setup.ReadSigners(m, c.Key)
 	if err != nil || c.Record == "" {
 		return nil, err
 	}
-	switch d, err = readDestruction(m, c.Record); {
+	switch d, err = vault.ReadDestruction(m, c.Record); {
 	case errors.Is(err, fs.ErrNotExist):
 		d = record.NewDestruction(m, office, time.Now())
 	case err != nil:
@@ -91,46 +92,28 @@ func (c *secretsDestroyCmd) sign(m *federation.Manifest, office int) (d *record.
 	case d.Office != office:
 		return nil, fmt.Errorf("%s is the record of %s", c.Record, m.Offices[d.Office].ID)
 	}
-	return d, setup.SignDocuments(m, keys, "", &d.Document)
-}
-
-// readDestruction takes a record as mail or an editor may have left it.
-func readDestruction(m *federation.Manifest, path string) (*record.Destruction, error) {
-	text, err := setup.ReadText(path)
-	if err != nil {
+	if err := setup.SignDocuments(m, signers, "", &d.Document); err != nil {
 		return nil, err
 	}
-	var tidy []byte
-	for line := range strings.Lines(text) {
-		if line = strings.TrimSpace(line); line != "" {
-			tidy = fmt.Appendln(tidy, line)
-		}
-	}
-	d, err := record.ParseDestruction(m, tidy)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return d, nil
+	return d, vault.CheckSigners(ctx, archive, d)
 }
 
 type secretsRecordsCmd struct {
 	Files    []string `arg:"" name:"file" help:"The records that offices have published."`
+	Archive  string   `required:"" type:"existingdir" placeholder:"DIR" help:"The archive of the vote, which says who its last officials were."`
 	Manifest string   `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
 }
 
-func (c *secretsRecordsCmd) Run() error {
-	m, err := setup.ReadManifest(c.Manifest)
+func (c *secretsRecordsCmd) Run(ctx context.Context) error {
+	archive, err := openArchive(c.Archive, c.Manifest)
 	if err != nil {
 		return err
 	}
-	recorded := map[int]bool{}
+	m, recorded := archive.Manifest(), map[int]bool{}
 	for _, file := range c.Files {
-		d, err := readDestruction(m, file)
+		d, err := vault.OpenDestruction(ctx, archive, file)
 		if err != nil {
 			return err
-		}
-		if !d.Complete() {
-			return fmt.Errorf("%s: it takes %d officials, and %d signed", file, federation.OfficialsQuorum, len(d.Signatures))
 		}
 		recorded[d.Office] = true
 		fmt.Fprintf(stdout, "%s destroyed its secrets at %s, say %d officials of %s.\n",

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"referendum/internal/officials/setup"
@@ -18,8 +19,8 @@ func (*rebuildCmd) Help() string {
 	return "Once started, the replicas fetch the office's log from their peers or from its keepers, with every ballot that was saved."
 }
 
-func (c *rebuildCmd) Run() error {
-	b, err := openBackup(c.Backup, c.Key)
+func (c *rebuildCmd) Run(ctx context.Context) error {
+	b, err := openBackup(ctx, c.Backup, c.Key)
 	if err != nil {
 		return err
 	}

@@ -58,11 +58,11 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 }
 
 // secrets returns those of one replica of a holder.
-func (c *recoverCmd) secrets() (federation.Secrets, error) {
+func (c *recoverCmd) secrets(ctx context.Context) (federation.Secrets, error) {
 	if c.Backup == "" {
 		return setup.ReadSecrets(c.Secrets)
 	}
-	b, err := openBackup(c.Backup, c.Key)
+	b, err := openBackup(ctx, c.Backup, c.Key)
 	if err != nil {
 		return federation.Secrets{}, err
 	}
@@ -84,7 +84,7 @@ func (c *recoverCmd) mix(ctx context.Context, client *remote.Client, found *reco
 	case !setup.SameFingerprint(c.Batches, fingerprint):
 		return errors.New("this is not the list that you gave: if you typed it right, the office has signed two, and nothing was mixed")
 	}
-	backup, err := c.secrets()
+	backup, err := c.secrets(ctx)
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (c *recoverCmd) decrypt(ctx context.Context, client *remote.Client, found *
 	case !setup.SameFingerprint(c.Closing, federation.Fingerprint(found.Closing.Hash(m))):
 		return errors.New("this is not the closing that you gave: if you typed it right, the office has signed two, and nothing was decrypted")
 	}
-	backup, err := c.secrets()
+	backup, err := c.secrets(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,16 +1,21 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/officials/setup"
+	"referendum/internal/officials/succession"
 	"referendum/internal/officials/vault"
 )
 
 type secretsCmd struct {
 	Backup  secretsBackupCmd  `cmd:"" help:"Lock all that a rebuild needs in one file, which any two of three or more officials can open."`
+	Relock  secretsRelockCmd  `cmd:"" help:"Lock a backup anew, for the successor of an official who has been replaced."`
 	Renew   secretsRenewCmd   `cmd:"" help:"Make an office's secrets and entry for its next vote."`
 	Destroy secretsDestroyCmd `cmd:"" help:"Destroy a vote's secrets after the appeals, and sign a record of that."`
 	Records secretsRecordsCmd `cmd:"" help:"Check records of destruction, and name the offices that have given none."`
@@ -39,7 +44,7 @@ type secretsBackupCmd struct {
 	Out      string   `required:"" placeholder:"FILE" help:"A new file for the backup."`
 }
 
-func (c *secretsBackupCmd) Run() (err error) {
+func (c *secretsBackupCmd) Run(ctx context.Context) (err error) {
 	var b vault.Backup
 	if b.Manifest, err = c.read(); err != nil {
 		return err
@@ -62,6 +67,7 @@ func (c *secretsBackupCmd) Run() (err error) {
 	if len(officials) == 0 {
 		officials = b.Manifest.Offices[b.Office].Officials
 	}
+	officials = vault.Successors(officials, lastBoard(ctx, &b))
 	file, err := b.Lock(officials)
 	if err != nil {
 		return err
@@ -75,7 +81,7 @@ func (c *secretsBackupCmd) Run() (err error) {
 }
 
 // openBackup unlocks a backup with the keys in some files.
-func openBackup(path string, keyFiles []string) (*vault.Backup, error) {
+func openBackup(ctx context.Context, path string, keyFiles []string) (*vault.Backup, error) {
 	locked, err := vault.ReadLocked(path)
 	if err != nil {
 		return nil, err
@@ -84,5 +90,50 @@ func openBackup(path string, keyFiles []string) (*vault.Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	return locked.Open(keys)
+	b, err := locked.Open(keys)
+	if err != nil {
+		return nil, err
+	}
+	return b, vault.CheckOpeners(keys, lastBoard(ctx, b))
+}
+
+// lastBoard returns the officials who sign for a backup's office, as far as running offices say.
+func lastBoard(ctx context.Context, b *vault.Backup) *federation.Board {
+	return succession.LastKnown(ctx, b.Manifest, b.Manifest.OrderSigners(b.Office))
+}
+
+type secretsRelockCmd struct {
+	Backup      string   `arg:"" type:"existingfile" help:"The backup, which is overwritten."`
+	Appointment string   `required:"" placeholder:"FILE" help:"The successor's .appointment file."`
+	Key         []string `required:"" placeholder:"FILE" sep:"none" help:"The .key file of an official who can open the backup. It takes two."`
+	Official    []string `placeholder:"FILE" sep:"none" help:"The .pub file of one more person who is to open it, if the successor already could."`
+}
+
+func (c *secretsRelockCmd) Run() error {
+	locked, err := vault.ReadLocked(c.Backup)
+	if err != nil {
+		return err
+	}
+	keys, keysErr := readEach(c.Key, setup.ReadKey)
+	added, addedErr := readEach(c.Official, setup.ReadPublicKey)
+	if err := errors.Join(keysErr, addedErr); err != nil {
+		return err
+	}
+	b, err := locked.Open(keys)
+	if err != nil {
+		return err
+	}
+	boards, err := setup.ReadAppointment(b.Manifest, c.Appointment)
+	if err != nil {
+		return err
+	}
+	officials := vault.Successors(slices.Concat(locked.Officials, added), boards...)
+	if slices.Equal(officials, locked.Officials) {
+		return fmt.Errorf("%s is locked for no key that this appointment replaces, so nothing was changed", c.Backup)
+	}
+	if err := b.Relock(c.Backup, officials); err != nil {
+		return err
+	}
+	fmt.Fprintf(stdout, "%s is locked anew, for %d officials. Put it in the place of every other copy, since the old key still helps to open those.\n", c.Backup, len(officials))
+	return nil
 }

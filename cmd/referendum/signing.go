@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
@@ -33,6 +34,18 @@ func (e *errand) find(officeID, referendumID string) (m *federation.Manifest, of
 	return m, office, referendum, err
 }
 
+// printUnconfirmed says why each office has not confirmed an errand, and returns how many have.
+func printUnconfirmed(m *federation.Manifest, deliveries []clerk.Delivery) (confirmed int) {
+	for _, d := range deliveries {
+		if d.Err != nil {
+			fmt.Fprintf(stdout, "%s: %v\n", m.Offices[d.Office].ID, d.Err)
+		} else {
+			confirmed++
+		}
+	}
+	return confirmed
+}
+
 // signing holds the flags of a command that two officials must sign.
 type signing struct {
 	Key  []string `required:"" placeholder:"FILE" sep:"none" help:"An official's .key file. It takes two."`
@@ -42,11 +55,11 @@ type signing struct {
 // sign reports whether the documents are now ready to be sent. If they must go to a
 // second official first, it says so.
 func (s *signing) sign(m *federation.Manifest, documents ...*record.Document) (complete bool, _ error) {
-	keys, err := readEach(s.Key, setup.ReadKey)
+	signers, err := setup.ReadSigners(m, s.Key)
 	if err != nil {
 		return false, err
 	}
-	switch err := setup.SignDocuments(m, keys, s.File, documents...); {
+	switch err := setup.SignDocuments(m, signers, s.File, documents...); {
 	case err != nil || !slices.ContainsFunc(documents, func(d *record.Document) bool { return !d.Complete() }):
 		return err == nil, err
 	case s.File == "":

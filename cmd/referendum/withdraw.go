@@ -31,14 +31,8 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 	}
 	client := remote.NewClient(m, remote.ClientConfig{Official: true})
 	defer client.Close()
-	deliveries, confirmed := correction.Withdraw(ctx, client, order, c.Timeout), 0
-	for _, d := range deliveries {
-		if d.Err != nil {
-			fmt.Fprintf(stdout, "%s: %v\n", m.Offices[d.Office].ID, d.Err)
-		} else {
-			confirmed++
-		}
-	}
+	deliveries := correction.Withdraw(ctx, client, order, c.Timeout)
+	confirmed := printUnconfirmed(m, deliveries)
 	fmt.Fprintf(stdout, "The vote is withdrawn at %d of %d offices.\n", confirmed, len(deliveries))
 	if confirmed < len(deliveries) {
 		return errors.New("the offices named above have not confirmed the withdrawal; it is safe to run this again")

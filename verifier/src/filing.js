@@ -62,7 +62,7 @@ export class Filings {
    */
   parse(text) {
     const { m, referendum } = this;
-    const lines = new Document(text, 8192);
+    const lines = new Document(text, 16 << 10);
     const made = lines.peek() === "referendum certificate v1" ? undefined : this.takeReturn(lines);
     const certifies = made ? undefined : `${lines.lines.slice(0, (lines.next = 13)).join("\n")}\n`;
     const reason = lines.peek().startsWith("reason ") ? lines.takeReason() : "";

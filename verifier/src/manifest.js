@@ -47,7 +47,7 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {number[]} places
  * @property {boolean} isTest
  */
-/** @typedef {{version: number, hash: Buffer, replaces?: Buffer, paperFloor: number, groups: import("./groups.js").Group[], batch: number, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
+/** @typedef {{version: number, hash: Buffer, organiser: Buffer, boards: Map<Office, import("./board.js").Board>, replaces?: Buffer, paperFloor: number, groups: import("./groups.js").Group[], batch: number, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 
 const largestBatch = 200;
 const noParent = 0xffff;
@@ -111,7 +111,7 @@ export function parseManifest(file) {
     }
     const message = digest(sha256(r.since(0)), "manifest");
     must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
-    return { version, hash: sha256(file), replaces, paperFloor, groups, ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
+    return { version, hash: sha256(file), organiser, boards: new Map(), replaces, paperFloor, groups, ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
   });
 }
 

@@ -1,4 +1,5 @@
 // Walks the tree of offices: "What is checked" in docs/auditors.md.
+import { learnBoards } from "./board.js";
 import { Book } from "./book.js";
 import { strayCut } from "./cuts.js";
 import { decide, standingOf } from "./decision.js";
@@ -52,6 +53,7 @@ import { decode, hex } from "./wire.js";
  */
 export function recount({ m, offices }) {
   const walk = new Walk(m, offices);
+  walk.readBoards();
   walk.visit(m.top, []);
   walk.checkMoves();
   walk.noteTest();
@@ -155,6 +157,19 @@ class Walk {
    */
   note({ office, referendum }, text) {
     this.findings.push({ kind: "note", office: office.id, referendum: referendum.id, text });
+  }
+
+  /** Comes before any document is read. An office that goes by no replaced official has no such file. */
+  readBoards() {
+    for (const office of this.m.offices) {
+      const folder = this.offices.folder(office.id);
+      if (folder.has("officials")) this.attempt({ office, owed: true }, () => folder.parse("officials", (file) => learnBoards(this.m, file)));
+    }
+    for (const { office, successions } of this.m.boards.values()) {
+      successions.forEach(({ seat, key }, i) => {
+        this.findings.push({ kind: "note", office: office.id, text: `replacement ${i + 1} gave the seat of official ${seat} to the key ${key}` });
+      });
+    }
   }
 
   /** @param {Part} part */

@@ -1,4 +1,5 @@
 // The texts that replicas and officials sign: docs/formats.md.
+import { seatedKeys } from "./board.js";
 import { digest, signed } from "./crypto.js";
 import { must } from "./fault.js";
 import { ascending } from "./lists.js";
@@ -60,7 +61,7 @@ export class Lines {
 /** A declaration or an order: a body, and then the signatures of two or more officials. */
 export class Document extends Lines {
   /** @param {Buffer} text */
-  constructor(text, largest = 4096) {
+  constructor(text, largest = 12 << 10) {
     must(text.length <= largest, "the text is too large");
     super(text);
   }
@@ -73,15 +74,17 @@ export class Document extends Lines {
    * Checks the remaining lines, and gives the body.
    * @param {Manifest} m
    * @param {string} purpose
-   * @param {Pick<Office, "officials">} signers
+   * @param {Office | Pick<Office, "officials">} signers The second is a desk.
    */
   takeSignatures(m, purpose, signers, enough = 2) {
     const body = Buffer.from(`${this.lines.slice(0, this.next).join("\n")}\n`, "latin1");
     const message = digest(m.hash, purpose, body);
+    const hasBoard = "index" in signers && this.more() && this.lines.at(-1)?.startsWith("board ");
+    const keys = hasBoard ? seatedKeys(m, signers, String(this.lines.pop()).slice("board ".length)) : signers.officials;
     const officials = [];
     while (this.more()) {
       const [, official, signature] = this.take(`signature (${number}) (.+)`, "a signature");
-      const key = signers.officials[Number(official)];
+      const key = keys[Number(official)];
       must(key && signed(key, message, fromBase64(signature, 64)), `the signature of official ${official} is false`);
       officials.push(Number(official));
     }

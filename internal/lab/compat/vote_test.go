@@ -154,7 +154,7 @@ func (v *vote) signIsleFailed(referendum int, file string, officials ...string) 
 		keys = append(keys, must.Get(setup.ReadKey(v.path(name+".key"))))
 	}
 	d := must.Get(record.NewDeclaration(v.m, referendum, v.office("ISLE"), "Flooded"))
-	must.Do(setup.SignDocuments(v.m, keys, file, &d.Document))
+	must.Do(setup.SignDocuments(v.m, setup.Signers{Keys: keys}, file, &d.Document))
 	return d
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/node/boards"
 	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
@@ -38,6 +39,8 @@ type Config struct {
 	Clock func() time.Time
 	// Closed reports whether this office is a town whose log has closed a referendum.
 	Closed func(referendum int) bool
+	// CheckSeated says whether those who signed an order hold their seats in the applied log.
+	CheckSeated func(*record.Document) error
 	// Cleared is called whenever [Ledger.MayBeOpen] has one town less.
 	Cleared func()
 }
@@ -134,12 +137,15 @@ func (l *Ledger) news(n record.Notice) []subject {
 // Notify reports whether the log has a notice's time or a later one, and otherwise tries to get it there.
 // It is record.ErrCannotAmend if the notice came too late, or is no business of this office.
 func (l *Ledger) Notify(n record.Notice) (done bool, _ error) {
-	subjects := l.subjects(n)
+	subjects, unseated := l.subjects(n), l.CheckSeated(&n.Order.Document)
 	switch {
 	case subjects == nil:
 		return false, fmt.Errorf("%w: this office is neither a holder of %s nor above it", record.ErrCannotAmend, l.Manifest.Offices[n.Office].ID)
 	case !l.ready:
 		return false, api.ErrNotReady
+	case unseated != nil && len(l.news(n)) > 0:
+		// If a town carried the order out before its signer was replaced, that town passes it on.
+		return false, boards.Refusal(unseated, record.ErrCannotAmend)
 	case l.offer(n):
 		return false, nil
 	}

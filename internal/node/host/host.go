@@ -108,6 +108,7 @@ const (
 
 	KindCopy         Kind = 25 // what KindWitness would carry, if it holds many entries. It shares no connection with urgent messages
 	KindReturns      Kind = 26 // from an office to those above it, and back: counts of paper ballots
+	KindBoards       Kind = 27 // between neighbouring offices: an official has been replaced
 	KindAmongHolders Kind = 30 // between two holders of one office: the batches that they have recorded
 
 	// KindAmendments passes between the two ends of a link, and reaches no node.

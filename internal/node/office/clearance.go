@@ -7,6 +7,20 @@ import (
 	"referendum/internal/node/replica"
 )
 
+// admitted is [Node.cleared], but lets nothing take effect that a replaced official has signed.
+func (n *Node) admitted(e replica.Entry) (_ replica.Entry, allowed bool) {
+	e, allowed = n.cleared(e)
+	if !allowed {
+		return e, false
+	}
+	if n.parent != nil {
+		d := n.parent.DeclarationIn(e.Data)
+		return e, d == nil || n.checkSeated(&d.Document) == nil
+	}
+	order := n.municipal.box.OrderIn(e)
+	return e, order == nil || n.checkSeated(&order.Document) == nil
+}
+
 // cleared returns an entry of the main machine without its clearance, and reports whether it may take effect.
 // A clearance goes only with an extension or a failure, since it would hide any other entry from the check of its time.
 func (n *Node) cleared(e replica.Entry) (_ replica.Entry, allowed bool) {

@@ -1,6 +1,7 @@
 package office
 
 import (
+	"referendum/internal/node/boards"
 	"referendum/internal/node/extension"
 	"referendum/internal/node/holder"
 	"referendum/internal/node/municipal/keyring"
@@ -24,11 +25,12 @@ type machine struct {
 	amendments *amendmentLog
 	holder     *holder.Holder
 	extensions *extension.Ledger
+	boards     *boards.Ledger
 	returns    *returns.Registry
 	keyring    *keyring.Keyring // nil above the municipal level
 	notices    *notices.Desk    // the same
 
-	admit func(replica.Entry) (_ replica.Entry, allowed bool) // see [Node.cleared]
+	admit func(replica.Entry) (_ replica.Entry, allowed bool) // see [Node.admitted]
 }
 
 // guestOf returns nil for an entry or effect of the main machine.
@@ -41,6 +43,8 @@ func (m *machine) guestOf(data []byte) guest {
 		return m.holder
 	case data[0] == extension.EntryMark || data[0] == extension.EndMark:
 		return m.extensions
+	case data[0] == boards.EntryMark:
+		return m.boards
 	case data[0] == returns.EntryMark:
 		return m.returns
 	case m.keyring != nil && (data[0] == keyring.KeysMark || data[0] == keyring.AdoptionMark || data[0] == keyring.OpeningMark):
@@ -93,6 +97,7 @@ func (m *machine) Changed(status replica.Status) {
 	m.amendments.Changed(status)
 	m.main.Changed(status)
 	m.returns.Changed(status)
+	m.boards.Changed(status)
 	if !status.Retired { // what it knows of other offices may be out of date
 		m.holder.Changed(status)
 		m.extensions.Changed(status)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/boards"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/extension"
@@ -86,13 +87,15 @@ func Open(c Config) (*Node, error) {
 	}
 	n.extensions = extension.New(extension.Config{
 		Host: c.Host, Manifest: c.Manifest, Self: c.ID, Signer: n.signer, Propose: propose, Ended: n.ended, Clock: n.clock, Closed: n.hasClosed,
-		Cleared: func() { n.parent.Resend() },
-		Moved:   func(office, referendum int) { n.holder.Withdraw(office, referendum) },
+		CheckSeated: n.checkSeated,
+		Cleared:     func() { n.parent.Resend() },
+		Moved:       func(office, referendum int) { n.holder.Withdraw(office, referendum) },
 	})
 	n.holder = holder.New(holder.Config{
 		Memo: c.Memo, Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose, Clock: n.clock, Closes: n.extensions.Closes,
 		Entry: func(index uint64) func() ([]byte, error) { return n.replica.Entry(index) },
 	})
+	n.boards = boards.New(boards.Config{Host: c.Host, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Replaced: n.officialReplaced})
 	n.returns = n.newRegistry(c.Memo, propose)
 
 	// Votes and acknowledgements cannot wait for an entry, so the log itself goes by what the process has heard.
@@ -113,9 +116,10 @@ func Open(c Config) (*Node, error) {
 	} else {
 		n.parent = rollup.NewParent(n.Publisher)
 		n.main, n.parent.Closes, n.parent.MayBeOpen = n.parent, n.extensions.OpenUntil, n.extensions.MayBeOpen
+		n.parent.CheckSeated = n.checkSeated
 		n.parent.WithClearance, config.Due = n.extensions.WithClearance, n.failureDue
 	}
-	n.admit = n.cleared
+	n.admit = n.admitted
 	var err error
 	n.replica, err = replica.Open(config)
 	if err != nil {
@@ -163,6 +167,9 @@ func (n *Node) timeOrOwn() time.Time {
 func (n *Node) Time() time.Time { return n.replica.LastAgreed() }
 
 func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
+	if purpose == federation.PurposeBoard {
+		return n.boards.Says(body)
+	}
 	if purpose == record.PurposePaper {
 		return n.returns.Says(body)
 	}
@@ -215,6 +222,8 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 		}
 	case kind == host.KindExtension:
 		n.extensions.Peer(from, body)
+	case kind == host.KindBoards:
+		n.boards.Peer(from, body)
 	case kind == host.KindReturns:
 		n.returns.Peer(from, body)
 	case kind == host.KindPresence:

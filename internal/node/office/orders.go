@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/node/boards"
 	"referendum/internal/node/extension"
 	"referendum/record"
 	"referendum/sig"
@@ -22,6 +24,9 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	}
 	if box.CarriedOut(order) || box.ComesTooLate(order) {
 		return true, nil
+	}
+	if err := n.checkSeated(&order.Document); err != nil {
+		return false, boards.Refusal(err, record.ErrCannotAmend)
 	}
 	if err := box.CheckOrder(order); err != nil {
 		return false, err
@@ -75,7 +80,16 @@ func (n *Node) leaveOut(order *record.Order) (done bool, _ error) {
 	case !order.LeaveOut.HoldsAt(n.timeOrOwn()):
 		return false, fmt.Errorf("%w: the order has expired, or this replica's clock is wrong", api.ErrRefused)
 	}
-	done, err := n.replica.LeaveOut(order.LeaveOut.Keeper, order.LeaveOut.Occasions[n.id.Replica])
+	occasion := order.LeaveOut.Occasions[n.id.Replica]
+	if occasion == n.replica.Occasion() && n.manifest.Version >= federation.LodgingVersion { // on any other occasion it changes nothing
+		if !n.boards.AskKeepers(func() { _, _ = n.leaveOut(order) }) { // the officials learn how it went when they ask again
+			return false, nil
+		}
+		if err := n.boards.CheckByKeepers(&order.Document); err != nil {
+			return false, boards.Refusal(err, api.ErrRefused)
+		}
+	}
+	done, err := n.replica.LeaveOut(order.LeaveOut.Keeper, occasion)
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", api.ErrRefused, err)
 	}
@@ -89,7 +103,8 @@ func (m *municipal) awaitsExtension(order *record.Order) bool {
 		return false
 	}
 	for _, e := range m.extending {
-		if m.node.office().LanesOf(e.Extend.Referendum)&^order.Dispatch.Open != 0 && m.box.CheckOrder(e) == nil {
+		leftOut := m.node.office().LanesOf(e.Extend.Referendum)&^order.Dispatch.Open != 0
+		if leftOut && m.box.CheckOrder(e) == nil && m.node.checkSeated(&e.Document) == nil {
 			return true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/internal/node/boards"
 	"referendum/record"
 )
 
@@ -48,6 +49,9 @@ func (r *Registry) checkLogged(f record.Filing) error {
 	office, referendum := f.Address()
 	if office != r.self.Office {
 		return fmt.Errorf("%w: it is addressed to %s", record.ErrCannotFile, r.m.Offices[office].ID)
+	}
+	if err := r.CheckSeated(f.Document()); err != nil {
+		return boards.Refusal(err, record.ErrCannotFile)
 	}
 	s := r.shelf(referendum)
 	if err := s.CheckNext(f); err != nil || f.Return == nil || r.Register == nil {
@@ -133,6 +137,7 @@ func (s *shelf) lacks(filings []record.Filing) []record.Filing {
 }
 
 // signedOf drops the filings that their officials have not signed. So no office can make up a count.
+// A signer may have been replaced since, and the office that took the filing has judged that.
 func (r *Registry) signedOf(filings []record.Filing) []record.Filing {
 	return slices.DeleteFunc(filings, func(f record.Filing) bool { return f.CheckSigned(r.m) != nil })
 }

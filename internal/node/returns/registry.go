@@ -34,6 +34,8 @@ type Config struct {
 	Seal func(referendum int) (federation.Statement, error)
 	// Register returns what a municipal office's applied log says, and whether that is final. It is nil above that level.
 	Register func(referendum int) (_ record.Register, final bool)
+	// CheckSeated says whether those who signed a filing hold their seats in the applied log.
+	CheckSeated func(*record.Document) error
 	// EndRegister has a municipal leader log that the paper polls have closed.
 	EndRegister func()
 }

@@ -9,6 +9,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/node/boards"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/record"
@@ -74,6 +75,7 @@ func (p *Parent) Declare(text []byte) error {
 	}
 	f := record.Filling{Declaration: d}
 	s, err := p.slot(f)
+	unseated := p.CheckSeated(&d.Document)
 	switch closes := p.Closes(d.Office, d.Referendum); {
 	case err != nil:
 		return err
@@ -83,6 +85,8 @@ func (p *Parent) Declare(text []byte) error {
 		return fmt.Errorf("%s: %w", p.m.Offices[d.Office].ID, errAlreadySealed)
 	case s.filling.Declaration != nil:
 		return nil
+	case unseated != nil:
+		return boards.Refusal(unseated, api.ErrRefused)
 	case p.early(f) && p.host.Wall().Before(closes):
 		return d.TooEarly(p.m, closes)
 	case p.early(f): // this replica's clock is fast, or it has not heard the others'
@@ -109,6 +113,17 @@ func (p *Parent) errMayBeOpen(d *record.Declaration, towns []int) error {
 		api.ErrNotReady, town, strings.Join(holders, ", "), p.m.Referenda[d.Referendum].Closes.Add(record.MaxExtension).Format(time.RFC3339))
 }
 
+func (p *Parent) isUnseated(f record.Filling) bool {
+	return f.Declaration != nil && p.CheckSeated(&f.Declaration.Document) != nil
+}
+
+// DropUnseated forgets the declarations on their way into the log that a replaced key has signed.
+func (p *Parent) DropUnseated() {
+	for _, s := range p.busy {
+		s.proposals = slices.DeleteFunc(s.proposals, func(held *proposal) bool { return p.isUnseated(held.filling) })
+	}
+}
+
 func (p *Parent) hasLapsed(held *proposal) bool {
 	d := held.filling.Declaration
 	return d != nil && p.host.Now() >= held.since+holdersWait && p.MayBeOpen(d) != nil
@@ -117,6 +132,9 @@ func (p *Parent) hasLapsed(held *proposal) bool {
 // hold returns the slot's proposal of f, and sends it off if it is new. It
 // returns nil if there is no room.
 func (p *Parent) hold(s *slot, f record.Filling) *proposal {
+	if p.isUnseated(f) { // or it would stand in the way of the same declaration with good signatures
+		return nil
+	}
 	alike := 0
 	for _, held := range s.proposals {
 		if held.filling.Hash() == f.Hash() {

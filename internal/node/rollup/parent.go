@@ -29,6 +29,8 @@ type Parent struct {
 	MayBeOpen func(*record.Declaration) []int
 	// WithClearance returns what to propose for the entry of a declaration. At first that is the entry itself.
 	WithClearance func(_ *record.Declaration, entry []byte) []byte
+	// CheckSeated says whether those who signed a declaration still hold their seats. At first all do.
+	CheckSeated func(*record.Document) error
 
 	publisher *Publisher
 	host      host.Host
@@ -55,6 +57,7 @@ func NewParent(publisher *Publisher) *Parent {
 		Closes:        func(_, referendum int) time.Time { return publisher.m.Referenda[referendum].Closes },
 		MayBeOpen:     func(*record.Declaration) []int { return nil },
 		WithClearance: func(_ *record.Declaration, entry []byte) []byte { return entry },
+		CheckSeated:   func(*record.Document) error { return nil },
 		sheets:        newSheets(publisher.office()),
 	}
 }
@@ -76,6 +79,9 @@ func (p *Parent) open(encoded []byte) (record.Filling, *slot, error) {
 
 // DeclarationIn returns the failure that an entry records, or nil.
 func (p *Parent) DeclarationIn(entry []byte) *record.Declaration {
+	if len(entry) == 0 || !record.FillsWithFailure(entry[1:]) { // so that no seal is opened for this
+		return nil
+	}
 	f, _ := openFilling(p.m, entry, p.memo) // an entry that does not open records nothing
 	return f.Declaration
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/internal/base/fan"
@@ -21,12 +23,29 @@ const (
 	glance = time.Second
 )
 
-// A Delivery is what became of an extension at one municipal office.
+// A Delivery is what became of an errand at one office.
 type Delivery struct {
 	Office int
 	Err    error // as from [remote.Client.Order]
 	// Untold says who may still take the office for closed at the old time, although it has the order.
 	Untold error
+}
+
+// ToEach runs an errand at some offices side by side, and gives each so long.
+func ToEach(ctx context.Context, offices []int, timeout time.Duration, errand func(ctx context.Context, office int) error) []Delivery {
+	deliveries := make([]Delivery, len(offices))
+	var senders errgroup.Group
+	senders.SetLimit(officesAtOnce)
+	for i, office := range offices {
+		senders.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			deliveries[i] = Delivery{Office: office, Err: errand(ctx, office)}
+			return nil
+		})
+	}
+	_ = senders.Wait() // each error is kept with its office
+	return deliveries
 }
 
 // A courier takes one extension round.

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/federation"
@@ -22,29 +20,16 @@ import (
 	"referendum/sig"
 )
 
-// officesAtOnce bounds the connections that Withdraw keeps open.
-const officesAtOnce = 256
-
 // Withdraw hands a withdrawal to every municipal office that it binds, and gives each so long to confirm it.
-func Withdraw(ctx context.Context, client *remote.Client, order *record.Order, timeout time.Duration) (deliveries []clerk.Delivery) {
+func Withdraw(ctx context.Context, client *remote.Client, order *record.Order, timeout time.Duration) []clerk.Delivery {
 	m := client.Manifest()
+	var towns []int
 	for office := range m.Offices {
 		if m.Offices[office].Municipal() && m.Covers(order.Office, office) {
-			deliveries = append(deliveries, clerk.Delivery{Office: office})
+			towns = append(towns, office)
 		}
 	}
-	var senders errgroup.Group
-	senders.SetLimit(officesAtOnce)
-	for i := range deliveries {
-		senders.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			deliveries[i].Err = client.Order(ctx, deliveries[i].Office, order)
-			return nil
-		})
-	}
-	_ = senders.Wait() // each error is kept with its office
-	return deliveries
+	return clerk.ToEach(ctx, towns, timeout, func(ctx context.Context, office int) error { return client.Order(ctx, office, order) })
 }
 
 // Offices are those of a withdrawn vote. A remote.Client is one.

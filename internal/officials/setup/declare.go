@@ -16,7 +16,6 @@ import (
 	"referendum/internal/base/pause"
 	"referendum/merkle"
 	"referendum/record"
-	"referendum/sig"
 )
 
 // resubmitEvery is how long a declaration gets to reach its slot before it is
@@ -31,7 +30,7 @@ const maxSignedFile = 64 << 20
 // over, and all are written back, with an empty line between two documents.
 //
 // Each official states the documents anew, so nobody signs one unread.
-func SignDocuments(m *federation.Manifest, keys []sig.PrivateKey, file string, documents ...*record.Document) error {
+func SignDocuments(m *federation.Manifest, signers Signers, file string, documents ...*record.Document) error {
 	if file != "" {
 		if err := takeSignatures(m, documents, file); err != nil {
 			return err
@@ -39,9 +38,12 @@ func SignDocuments(m *federation.Manifest, keys []sig.PrivateKey, file string, d
 	}
 	var texts [][]byte
 	for _, d := range documents {
-		for i := range keys {
-			if err := d.Sign(m, &keys[i]); err != nil {
-				return fmt.Errorf("key %d of %d: %w", i+1, len(keys), err)
+		if err := d.UseBoard(m, signers.Boards...); err != nil {
+			return err
+		}
+		for i := range signers.Keys {
+			if err := d.Sign(m, &signers.Keys[i]); err != nil {
+				return fmt.Errorf("key %d of %d: %w. A successor's key needs its %s file beside it", i+1, len(signers.Keys), err, appointmentSuffix)
 			}
 		}
 		texts = append(texts, d.Encode())

@@ -19,7 +19,7 @@ func TestTwoOfficialsSignAtDifferentMachines(t *testing.T) {
 	m, officials, file := f.Manifest, f.Officials[2], filepath.Join(t.TempDir(), "declaration")
 	sign := func(reason string, key sig.PrivateKey) (complete bool, err error) {
 		d := must.Get(record.NewDeclaration(m, 0, 1, reason))
-		err = SignDocuments(m, []sig.PrivateKey{key}, file, &d.Document)
+		err = SignDocuments(m, Signers{Keys: []sig.PrivateKey{key}}, file, &d.Document)
 		return d.Complete(), err
 	}
 	for times := 1; times <= 2; times++ {

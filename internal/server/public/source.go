@@ -16,6 +16,7 @@ type Source interface {
 	PoolSource
 	PaperSource
 	DeskSource
+	BoardSource
 
 	// OnSeal is called once, before any other method. From then on the replica
 	// calls notify, which does not block, whenever Seal may have a new answer:

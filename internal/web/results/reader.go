@@ -45,7 +45,8 @@ type Reader struct {
 	glances    cache[*monitor.Office] // the key has no referendum
 	extensions cache[[]record.Extension]
 	ledgers    cache[*ledger]
-	ledgerWait time.Duration // of one reader. A large book goes on being fetched after it
+	boards     cache[map[int]federation.LoggedBoard] // the key has no referendum
+	ledgerWait time.Duration                         // of one reader. A large book goes on being fetched after it
 	notices    noticeBoard
 	// sealsOfLogs has, by key, the *record.Seal against which the extensions are checked.
 	sealsOfLogs sync.Map
@@ -70,6 +71,7 @@ func NewReader(source Source) *Reader {
 		l, err := r.fetchLedger(ctx, source, k, last)
 		return l, false, err
 	}
+	r.boards.fetch = fetchBoards(source)
 	r.extensions.limit = logTimeout
 	r.extensions.fetch = func(ctx context.Context, k key, _ []record.Extension) ([]record.Extension, bool, error) {
 		seal, _ := r.sealsOfLogs.Load(k)
@@ -98,6 +100,7 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	}
 	if q := result.question(); record.TakesReturns(r.m) && result.at.After(q.Closes) {
 		r.ledgers.start(key{referendum, q.District}) // so that a silent district costs one wait
+		r.boards.start(key{office: q.District})
 	}
 	own, nearest := r.above(ctx, here, result)
 	seal, err := own.Seal, error(nil)
@@ -131,7 +134,9 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		result.Office.hoursKnown = true // even if it is silent, since all beneath it have ended
 	}
 	if seal != nil || result.Failure != nil {
+		r.boards.start(key{office: result.question().District})
 		r.findPaper(ctx, here, result)
+		r.findOfficials(ctx, here, result)
 	}
 	if seal != nil && r.m.TakesVoters() {
 		r.findKeptOut(ctx, result)

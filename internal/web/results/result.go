@@ -47,6 +47,8 @@ type Result struct {
 	Returns *Returns `json:"returns,omitempty"`
 	// KeptOut is nil without a count, and in a vote that takes no notices.
 	KeptOut *KeptOut `json:"kept_out,omitempty"`
+	// Officials is nil unless one is known to have been replaced.
+	Officials *Officials `json:"officials_replaced,omitempty"`
 	// Roll is nil where KeptOut is.
 	Roll *Roll `json:"roll_changes,omitempty"`
 	// Failure is the office, this one or one above, whose recorded failure keeps

@@ -134,13 +134,16 @@ func TestCSVHasNoFormulaAndAddsUp(t *testing.T) {
 
 func TestManyReadersCostAReplicaOneRequest(t *testing.T) {
 	n := start(t, "", "")
-	var requests, forPaper atomic.Int32
+	var requests, forPaper, forOfficials atomic.Int32
 	for i := range 3 {
 		n.Wrap(federation.ReplicaID{Office: n.Office("TOP"), Replica: i}, func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if strings.HasSuffix(r.URL.Path, "/paper") {
+				switch {
+				case strings.HasSuffix(r.URL.Path, "/paper"):
 					forPaper.Add(1)
-				} else {
+				case strings.HasSuffix(r.URL.Path, "/officials"):
+					forOfficials.Add(1)
+				default:
 					requests.Add(1)
 				}
 				next.ServeHTTP(w, r)
@@ -156,8 +159,8 @@ func TestManyReadersCostAReplicaOneRequest(t *testing.T) {
 			}
 		})
 	}
-	if readers.Wait(); requests.Load() > 3 || forPaper.Load() > 3 {
-		t.Errorf("%d requests, and %d for the paper total", requests.Load(), forPaper.Load())
+	if readers.Wait(); requests.Load() > 3 || forPaper.Load() > 3 || forOfficials.Load() > 3 {
+		t.Errorf("%d requests, %d for the paper total, and %d for the officials", requests.Load(), forPaper.Load(), forOfficials.Load())
 	}
 	if _, err := reader.Read(t.Context(), 1, n.Office("O-0"), results.Alone); !errors.Is(err, results.ErrNoPart) {
 		t.Errorf("outside the district: %v", err)

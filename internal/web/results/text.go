@@ -71,6 +71,9 @@ func (r *Result) writeOwn(w io.Writer) {
 	if r.KeptOut != nil {
 		fmt.Fprintln(w, r.KeptOut.Words)
 	}
+	if r.Officials != nil {
+		fmt.Fprintln(w, r.Officials.Words)
+	}
 	if r.Roll != nil && r.Roll.Words != "" {
 		fmt.Fprintln(w, r.Roll.Words)
 	}

@@ -55,6 +55,9 @@ func (r *Result) word(l *texts.Language, wording federation.Wording) {
 		r.KeptOut = new(*r.KeptOut) // the original may be in another language
 		r.KeptOut.Words = r.keptOutWords()
 	}
+	if r.Officials != nil {
+		r.Officials = &Officials{r.Officials.Offices, r.officialsWords()}
+	}
 	if r.Roll != nil {
 		r.Roll = new(*r.Roll)
 		r.Roll.Words = r.rollWords()

@@ -22,6 +22,7 @@ type Office struct {
 	Tokens      map[sig.PublicKey][]int // the referenda, by credential
 	KeySet      *record.KeySet
 	Records     []*record.Closing // of the offices whose keys it holds
+	Replaced    []federation.LoggedBoard
 	Extended    *record.Order
 	Pool        Pool
 	Judged      []record.Outcome

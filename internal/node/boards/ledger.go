@@ -1,0 +1,228 @@
+// Package boards keeps in an office's log which officials have been replaced, at that office and at
+// each other whose officials' signatures it goes by.
+//
+// An office logs the successions of its own board one after another, so that two rivals cannot both hold. A majority
+// of its replicas then sign the board, and with that proof it goes from neighbour to neighbour. At each office
+// the old key counts up to that entry and never behind it. Keepers store the entry, so no restore undoes it.
+//
+// It runs in host turns. Until an official is replaced it sets no timer, and signs and logs nothing.
+package boards
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/node/cosign"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+	"referendum/sig"
+)
+
+// EntryMark is the first byte of this package's entries and messages. One of the kinds follows.
+const EntryMark = 48
+
+const (
+	kindOwn = 1 + iota
+	kindLogged
+	kindAck
+	kindEnquiry
+	kindReply
+)
+
+// proposeAgain is how long a leader waits for its entry before it makes another of the same board.
+const proposeAgain = 2 * time.Second
+
+// Config ties a Ledger to its replica.
+type Config struct {
+	Host    host.Host
+	Cosign  *cosign.Collector
+	Memo    *sig.Memo
+	Propose func(entry []byte) error
+	// Replaced is called whenever [Ledger.Of] has a new answer.
+	Replaced func()
+}
+
+// A Ledger is what one replica knows of replaced officials.
+type Ledger struct {
+	Config
+	m      *federation.Manifest
+	self   federation.ReplicaID
+	status replica.Status
+
+	boards   map[int]*known        // by office
+	proposed map[int]time.Duration // by office: until when this leader waits for its entry
+	stop     func()                // of the timer of the next round of telling, or nil
+	enquiry  enquiry
+}
+
+// known is a board of the applied log, and what this process has done with it.
+type known struct {
+	federation.LoggedBoard // the office's own has no statement until a majority has signed it
+	neighbours             []int
+	told                   map[federation.ReplicaID]bool
+}
+
+func (k *known) isSigned() bool { return k.Statement.Signatures != nil }
+
+// New returns the state before the first entry.
+func New(c Config) *Ledger {
+	signer := c.Cosign.Signer
+	return &Ledger{Config: c, m: signer.Manifest(), self: signer.ID(), boards: map[int]*known{}, proposed: map[int]time.Duration{}}
+}
+
+// Of returns an office's board, as far as the applied log has it.
+func (l *Ledger) Of(office int) *federation.Board {
+	if k := l.boards[office]; k != nil {
+		return k.Board
+	}
+	return l.m.FirstBoard(office)
+}
+
+// All returns the boards with a replaced official, by ascending office.
+func (l *Ledger) All() (all []federation.LoggedBoard, _ error) {
+	if own := l.boards[l.self.Office]; !l.status.Ready || own != nil && !own.isSigned() {
+		return nil, api.ErrNotReady
+	}
+	for _, office := range l.offices() {
+		all = append(all, l.boards[office].LoggedBoard)
+	}
+	return all, nil
+}
+
+func (l *Ledger) offices() []int { return slices.Sorted(maps.Keys(l.boards)) }
+
+// Succeed reports whether the office has logged and signed a board of its own, and otherwise tries to get it into the log.
+// Its sender asks every replica until a majority say so. Hence a follower has nothing to do, and a lost proposal is made again.
+func (l *Ledger) Succeed(next *federation.Board) (done bool, _ error) {
+	switch own := l.boards[l.self.Office]; {
+	case !l.status.Ready:
+		return false, api.ErrNotReady
+	case own != nil && own.Follows(next):
+		return own.isSigned(), nil
+	}
+	if err := l.checkOwn(next); err != nil {
+		return false, Refusal(err, api.ErrRefused)
+	}
+	l.propose(next.Office, append(head(kindOwn), next.Encode()...))
+	return false, nil
+}
+
+// Refusal wraps an error of [federation.Board.CheckSeated] in a refusal, unless the office may only be behind.
+func Refusal(err, refusal error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, federation.ErrUnheardOf):
+		refusal = api.ErrNotReady
+	}
+	return fmt.Errorf("%w: %w", refusal, err)
+}
+
+var errRival = errors.New("another replacement has been logged in its place")
+
+// checkOwn takes one succession at a time, so that all who signed it hold their seats at this entry.
+func (l *Ledger) checkOwn(next *federation.Board) error {
+	own, parent := l.Of(l.self.Office), l.m.Offices[l.self.Office].Parent
+	switch {
+	case next.Office != own.Office:
+		return errors.New("the officials are those of another office")
+	case !next.Supersedes(own):
+		return errRival
+	case len(next.Successions) > len(own.Successions)+1:
+		return federation.ErrUnheardOf
+	case parent < 0:
+		return nil
+	}
+	return next.CheckBackers(l.Of(parent))
+}
+
+// Learn is like [Ledger.Succeed], for a board that its office has logged.
+func (l *Ledger) Learn(board federation.LoggedBoard) (done bool, _ error) {
+	switch had := l.Of(board.Office); {
+	case !l.status.Ready:
+		return false, api.ErrNotReady
+	case had.Follows(board.Board):
+		return true, nil
+	case !board.Supersedes(had):
+		return false, fmt.Errorf("%w: %w", api.ErrRefused, errRival)
+	case !slices.Contains(board.Audience(), l.self.Office):
+		return false, fmt.Errorf("%w: those officials sign nothing for this office", api.ErrRefused)
+	}
+	l.propose(board.Office, board.Statement.Append(head(kindLogged)))
+	return false, nil
+}
+
+func (l *Ledger) propose(office int, entry []byte) {
+	if !l.status.Leading || l.Host.Now() < l.proposed[office] {
+		return
+	}
+	if l.Propose(entry) == nil { // otherwise the sender asks again
+		l.proposed[office] = l.Host.Now() + proposeAgain
+	}
+}
+
+func head(kind byte) []byte { return []byte{EntryMark, kind} }
+
+// split returns kind 0 for what is not of this package.
+func split(data []byte) (kind byte, body []byte) {
+	if len(data) < 2 || data[0] != EntryMark {
+		return 0, nil
+	}
+	return data[1], data[2:]
+}
+
+// news returns the board of an entry, if that is the next one of its office.
+func (l *Ledger) news(entry []byte) (_ federation.LoggedBoard, isNews bool) {
+	switch kind, body := split(entry); kind {
+	case kindOwn:
+		next, err := l.m.OpenBoard(body)
+		return federation.LoggedBoard{Board: next}, err == nil && l.checkOwn(next) == nil
+	case kindLogged:
+		board, err := l.m.ParseLoggedBoard(body, l.Memo)
+		return board, err == nil && board.Supersedes(l.Of(board.Office))
+	}
+	return federation.LoggedBoard{}, false
+}
+
+// Offer does nothing. No replica passes on an entry of this package, since its sender reaches the leader too.
+func (*Ledger) Offer([]byte) {}
+
+// Judge implements replica.Machine.
+func (l *Ledger) Judge(e replica.Entry) []byte {
+	if _, isNews := l.news(e.Data); !isNews {
+		return nil
+	}
+	return e.Data
+}
+
+// Apply implements replica.Machine.
+func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
+	board, isNews := l.news(effect)
+	if !isNews {
+		l.Host.Log().Error("cannot read the replacement of an official in the log")
+		return
+	}
+	l.boards[board.Office] = &known{board, l.neighboursIn(board.Audience()), map[federation.ReplicaID]bool{}}
+	delete(l.proposed, board.Office)
+	l.Replaced()
+	l.tell(firstPause)
+}
+
+// Changed implements replica.Machine.
+func (l *Ledger) Changed(status replica.Status) {
+	l.status = status
+	clear(l.proposed)
+	l.tell(firstPause)
+}
+
+// Says reports whether a body is the office's own board.
+func (l *Ledger) Says(body []byte) bool {
+	own := l.boards[l.self.Office]
+	return l.status.Ready && own != nil && bytes.Equal(own.Encode(), body)
+}

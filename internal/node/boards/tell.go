@@ -1,0 +1,120 @@
+package boards
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/wire"
+)
+
+// The officials tell every office of a board's audience themselves. Offices also tell their neighbours,
+// so that one which was down or cut off hears of it without anybody's help.
+
+// The pause between two rounds doubles while a neighbour has not acknowledged.
+const firstPause, longestPause = 250 * time.Millisecond, 8 * time.Second
+
+// neighboursIn returns those of the office's parent, children and keepers that are in an audience. By them all of it is reached.
+func (l *Ledger) neighboursIn(audience []int) []int {
+	own := &l.m.Offices[l.self.Office]
+	return slices.DeleteFunc(audience, func(office int) bool {
+		return office != own.Parent && l.m.Offices[office].Parent != l.self.Office && !slices.Contains(own.Keepers, office)
+	})
+}
+
+// tell makes one round, and another after a pause unless nothing is left to do.
+func (l *Ledger) tell(pause time.Duration) {
+	if l.stop != nil {
+		l.stop()
+		l.stop = nil
+	}
+	if !l.status.Ready {
+		return
+	}
+	unfinished := false
+	for _, office := range l.offices() {
+		if k := l.boards[office]; !k.isSigned() {
+			l.sign(k)
+			unfinished = true
+		} else if sent := l.send(k); sent {
+			unfinished = true
+		}
+	}
+	if unfinished {
+		l.stop = l.Host.After(pause, func() {
+			l.stop = nil
+			l.tell(min(2*pause, longestPause))
+		})
+	}
+}
+
+func (l *Ledger) sign(own *known) {
+	l.Cosign.Ask(federation.PurposeBoard, own.Encode(), func(signed federation.Statement) {
+		if !own.isSigned() {
+			own.Statement = signed
+			l.send(own)
+		}
+	})
+}
+
+// send goes by a majority of each neighbour, since one replica might lie.
+func (l *Ledger) send(k *known) (sent bool) {
+	for _, office := range k.neighbours {
+		o := &l.m.Offices[office]
+		var untold []federation.ReplicaID
+		for replica := range o.Replicas {
+			if id := (federation.ReplicaID{Office: office, Replica: replica}); !k.told[id] {
+				untold = append(untold, id)
+			}
+		}
+		if len(o.Replicas)-len(untold) >= o.Majority() {
+			continue
+		}
+		for _, id := range untold {
+			l.Host.Send(id, host.KindBoards, k.message())
+		}
+		sent = true
+	}
+	return sent
+}
+
+func (k *known) message() []byte { return k.Statement.Append(head(kindLogged)) }
+
+// Peer takes a message of host.KindBoards.
+func (l *Ledger) Peer(from federation.ReplicaID, message []byte) {
+	switch kind, body := split(message); kind {
+	case kindLogged:
+		l.takeBoard(from, body)
+	case kindAck:
+		l.takeAck(from, wire.NewReader(body))
+	case kindEnquiry:
+		l.takeEnquiry(from, wire.NewReader(body))
+	case kindReply:
+		l.takeReply(from, wire.NewReader(body))
+	}
+}
+
+func (l *Ledger) takeBoard(from federation.ReplicaID, body []byte) {
+	// Many neighbours send the same board, and one that the log has needs no check.
+	s := federation.ReadStatement(wire.NewReader(body))
+	if k := l.boards[s.Office]; k == nil || !bytes.Equal(k.Statement.Body, s.Body) {
+		board, err := l.m.ParseLoggedBoard(body, l.Memo)
+		if err != nil {
+			l.Host.Log().Warn("refused the replacement of an official", "from", l.m.ReplicaName(from), "error", err)
+			return
+		}
+		if logged, _ := l.Learn(board); !logged { // the sender asks again
+			return
+		}
+	}
+	l.Host.Send(from, host.KindBoards, wire.AppendU8(wire.AppendU32(head(kindAck), s.Office), len(l.Of(s.Office).Successions)))
+}
+
+func (l *Ledger) takeAck(from federation.ReplicaID, r *wire.Reader) {
+	k, successions := l.boards[r.U32()], r.U8()
+	if r.Done() == nil && k != nil && successions >= len(k.Successions) {
+		k.told[from] = true
+	}
+}

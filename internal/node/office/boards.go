@@ -1,0 +1,29 @@
+package office
+
+import (
+	"referendum/federation"
+	"referendum/record"
+)
+
+// checkSeated makes sure that those who signed a document hold their seats at this place in the log.
+func (n *Node) checkSeated(d *record.Document) error {
+	return d.CheckSeated(n.manifest, n.boards.Of(d.Signers))
+}
+
+// officialReplaced drops a declaration that is on its way into the log, if the old key signed it.
+func (n *Node) officialReplaced() {
+	if n.parent != nil {
+		n.parent.DropUnseated()
+	}
+}
+
+// Boards implements public.Source.
+func (n *Node) Boards() ([]federation.LoggedBoard, error) { return n.boards.All() }
+
+// Succeed implements public.Source.
+func (n *Node) Succeed(next *federation.Board) (done bool, _ error) { return n.boards.Succeed(next) }
+
+// LearnBoard implements public.Source.
+func (n *Node) LearnBoard(board federation.LoggedBoard) (done bool, _ error) {
+	return n.boards.Learn(board)
+}
