@@ -89,7 +89,7 @@ func (c *recount) finish() error {
 	if (c.changes.Withdrawn != "") != (c.seal.Withdrawn > 0) {
 		return invalid("the seal and the log differ on whether the vote was withdrawn")
 	}
-	c.tally.Uncounted = c.seal.Uncounted // the office's word, whose arithmetic was checked with the seal
+	c.tally.Uncounted, c.tally.CutShort = c.seal.Uncounted, c.seal.CutShort // the office's word, whose arithmetic was checked with the seal
 	if got, want := c.tally, c.seal.Tally; !got.Equal(want) {
 		return invalid("the seal says %d tokens, the counts %v, %d without an answer and %d not served, but the log holds %d, %v, %d and %d",
 			want.Tokens, want.Counts, want.NoAnswer, want.NotServed, got.Tokens, got.Counts, got.NoAnswer, got.NotServed)

@@ -1,6 +1,9 @@
 package record
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Close notes when the office closed the referendum, and whether it could count who was
 // still waiting. It is called after NotServed, and under a manifest of version 4 or later.
@@ -10,6 +13,10 @@ func (b *Box) Close(at time.Time, counted bool) {
 		b.seal.Uncounted = b.seal.unaccounted(b.seal.Electorate)
 	}
 }
+
+// CutShort notes that the office stopped waiting while it had signs that voters were being kept out.
+// It is called under a manifest of version 5 or later.
+func (b *Box) CutShort() { b.seal.CutShort = 1 }
 
 // unaccounted returns how many of an electorate and of those added to it have no token, and are in no other count.
 func (t Tally) unaccounted(electorate uint64) uint64 {
@@ -24,6 +31,8 @@ func (s *Seal) checkClose(municipal, says bool) error {
 		return inconsistent("a time of closing, where there is no line to close")
 	case municipal && s.Uncounted != 0 && s.Uncounted != rest:
 		return inconsistent("%d voters are uncounted, where %d have not voted", s.Uncounted, rest)
+	case municipal && s.CutShort > 1:
+		return inconsistent("one office says that %d were cut short", s.CutShort)
 	}
 	return nil
 }
@@ -34,4 +43,21 @@ func (p *textParser) time() time.Time {
 		p.fail("bad time")
 	}
 	return at
+}
+
+const cutShortKey = "cut-short"
+
+// appendCutShort appends that count between two separators, unless it is zero.
+func (t Tally) appendCutShort(text []byte, before, after string) []byte {
+	if t.CutShort == 0 {
+		return text
+	}
+	return fmt.Appendf(text, "%s%s %d%s", before, cutShortKey, t.CutShort, after)
+}
+
+func (p *textParser) cutShort() uint64 {
+	if !p.m.HasPools() || !p.has(cutShortKey) {
+		return 0
+	}
+	return p.key(cutShortKey).number()
 }

@@ -31,3 +31,19 @@ func TestASealOwnsUpToALineThatItCouldNotCount(t *testing.T) {
 		}
 	}
 }
+
+func TestASealSaysThatItsWaitWasCutShort(t *testing.T) {
+	m := federationtest.New(federationtest.Flat(50)).Manifest
+	box := record.NewBox(m, 0, 0)
+	box.Close(federationtest.Closes, true)
+	box.CutShort()
+	text := box.Seal().Seal().Text(m)
+	if seal, err := record.ParseSeal(m, text); err != nil || seal.CutShort != 1 || record.Decide(m, seal).CouldChange {
+		t.Fatalf("the seal is %+v, with the error %v", seal, err)
+	}
+	for _, wrong := range []string{"cut-short 0", "cut-short 2"} {
+		if _, err := record.ParseSeal(m, bytes.Replace(text, []byte("cut-short 1"), []byte(wrong), 1)); err == nil {
+			t.Errorf("a town's seal may say %q", wrong)
+		}
+	}
+}

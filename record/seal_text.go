@@ -43,6 +43,7 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 	if !s.Roll.IsZero() {
 		text = append(s.Roll.appendText(text), '\n')
 	}
+	text = s.appendCutShort(text, "", "\n")
 	if s.Withdrawn > 0 {
 		text = fmt.Appendf(text, "withdrawn %d\n", s.Withdrawn)
 	}
@@ -81,7 +82,7 @@ func (s Slot) appendLine(text []byte, m *federation.Manifest) []byte {
 	if !s.Roll.IsZero() {
 		text = s.Roll.appendText(append(text, ' '))
 	}
-	return append(text, '\n')
+	return append(s.appendCutShort(text, " ", ""), '\n')
 }
 
 func appendNumbers(text []byte, numbers ...uint64) []byte {
@@ -142,6 +143,7 @@ func readSeal(p *textParser) *Seal {
 		s.Lodged, s.Spoilt = p.key("lodged").number(), p.key("spoilt").number()
 	}
 	s.Roll = p.rollChanges()
+	s.CutShort = p.cutShort()
 	for p.more() {
 		switch p.word() {
 		case "withdrawn":
@@ -177,5 +179,6 @@ func readSealedSlot(p *textParser, options int) Slot {
 		slot.Lodged, slot.Spoilt = p.number(), p.number()
 	}
 	slot.Roll = p.rollChanges()
+	slot.CutShort = p.cutShort()
 	return slot
 }

@@ -21,6 +21,9 @@ type Tally struct {
 	// Uncounted is all the other voters without a token, in the offices that came to their
 	// hard stop before they could count who was waiting. Any of them may have asked in time.
 	Uncounted uint64
+	// CutShort counts the other offices that stopped waiting while they had signs that voters were being kept out.
+	// A few voters can feign those, so it says nothing of how many.
+	CutShort uint64
 	// Lodged is those of the saved ballots that came through a pool. All others were shuffled jointly.
 	Lodged uint64
 	// Spoilt is the lodgements that gave no ballot: badly wrapped, false, or a copy of
@@ -66,7 +69,7 @@ func (t Tally) Joint() uint64 { return t.Saved() - t.Lodged }
 // Equal reports whether both tallies hold the same numbers.
 func (t Tally) Equal(u Tally) bool {
 	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && t.Paper == u.Paper &&
-		t.Uncounted == u.Uncounted && t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && t.Roll == u.Roll && slices.Equal(t.Counts, u.Counts)
+		t.Uncounted == u.Uncounted && t.CutShort == u.CutShort && t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && t.Roll == u.Roll && slices.Equal(t.Counts, u.Counts)
 }
 
 // Add adds a tally of the same referendum. After an error, t is of no use.
@@ -82,6 +85,7 @@ func (t *Tally) Add(u Tally) error {
 	add(&t.NotServed, u.NotServed)
 	add(&t.Paper, u.Paper)
 	add(&t.Uncounted, u.Uncounted)
+	add(&t.CutShort, u.CutShort)
 	add(&t.Lodged, u.Lodged)
 	add(&t.Spoilt, u.Spoilt)
 	t.Roll = t.Roll.Plus(u.Roll)

@@ -189,6 +189,9 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 	if seal.Uncounted > 0 {
 		fmt.Fprintf(w, "  %10d  did not vote, in offices that could not count who was waiting; all are taken as not served\n", seal.Uncounted)
 	}
+	if seal.CutShort > 0 {
+		fmt.Fprintf(w, "  %10d  offices stopped waiting while there were signs that voters were being kept out\n", seal.CutShort)
+	}
 	if missing := seal.Missing(); missing > 0 {
 		fmt.Fprintf(w, "  %10d  voters are in offices recorded as failed\n", missing)
 	}
@@ -247,7 +250,7 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 		d := paper.Decide(m, seal.Seal)
 		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
 			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
-			"lodged": seal.Lodged, "spoilt": seal.Spoilt, "kept_out": keptOutOf(m, seal, report), "returns": paperJSON(paper.Sums[seal.Office]),
+			"lodged": seal.Lodged, "spoilt": seal.Spoilt, "cut_short": seal.CutShort, "kept_out": keptOutOf(m, seal, report), "returns": paperJSON(paper.Sums[seal.Office]),
 		}
 		totals[referendum.ID][m.Offices[seal.Office].ID] = counts
 	}

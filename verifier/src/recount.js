@@ -336,8 +336,8 @@ class Walk {
     const pool = new Pool(this.m, referendum, seal, this.offices.folder(part.office.id), opening);
     const { total, orders, runs, absent, voters } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
     const { changes } = orders;
-    // No entry shows who was uncounted. That number's arithmetic was checked with the seal.
-    must(sameTotal({ ...total, uncounted: seal.uncounted }, seal), "the seal's total is not that of the entries");
+    // No entry shows who was uncounted, or that a wait was cut short. Their arithmetic was checked with the seal.
+    must(sameTotal({ ...total, uncounted: seal.uncounted, cutShort: seal.cutShort }, seal), "the seal's total is not that of the entries");
     this.checkCuts(part, pool.ids);
     this.checkSigned(part, seal, runs);
     const accounted = seal.tokens + seal.notServed + seal.paper + seal.uncounted;

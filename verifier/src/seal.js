@@ -12,7 +12,7 @@ import { hex } from "./wire.js";
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
-/** @typedef {Record<"tokens" | "noAnswer" | "notServed" | "paper" | "uncounted" | "lodged" | "spoilt", number> & {counts: number[], roll: import("./orders.js").RollChanges}} Total */
+/** @typedef {Record<"tokens" | "noAnswer" | "notServed" | "paper" | "uncounted" | "lodged" | "spoilt" | "cutShort", number> & {counts: number[], roll: import("./orders.js").RollChanges}} Total */
 /** @typedef {{child: Office, line: string, hash: string, total?: Total}} Slot A failed slot has no total. */
 /**
  * @typedef {object} Tree
@@ -42,27 +42,31 @@ const apartKeys = [0, 2, 4, 6].map((count) => ["no-answer", "not-served", "paper
 const sealVersionOf = (m) => (m.lodging ? 4 : runVersionOf(m));
 
 /** @param {Total} total It gives its numbers in the order of a seal. */
-const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll }) =>
-  [tokens, ...counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll.reinstated, roll.newcomers, roll.moved_in, roll.moved_out];
+const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll, cutShort }) =>
+  [tokens, ...counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll.reinstated, roll.newcomers, roll.moved_in, roll.moved_out, cutShort];
 
 /**
  * @param {Referendum} referendum
  * @param {string} text Numbers in the order of a seal, each after a space. Those that its version lacks are zero.
+ * @param {string} cutShort
  * @returns {Total}
  */
-function totalOf({ options }, text) {
+function totalOf({ options }, text, cutShort) {
   const [tokens, ...rest] = text.split(" ").slice(1).map(Number);
   const [noAnswer = 0, notServed = 0, paper = 0, uncounted = 0, lodged = 0, spoilt = 0] = rest.slice(options.length);
   const [reinstated = 0, newcomers = 0, moved_in = 0, moved_out = 0] = rest.slice(options.length + 6);
   const roll = { reinstated, newcomers, moved_in, moved_out };
-  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted, lodged, spoilt, roll };
+  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted, lodged, spoilt, roll, cutShort: Number(cutShort) };
 }
 
 /** @param {number} count */
 const numbersPattern = (count) => `((?: ${number}){${count}})`;
 
 /** @param {Manifest} m Changes of the roll are stated only if there are any, and only from version 5 on. */
-const amendedPattern = (m) => `amended(?! 0 0 0 0$)${m.lodging ? "" : "(?!)"}${numbersPattern(4)}`;
+const amendedPattern = (m) => `amended(?! 0 0 0 0(?: |$))${m.lodging ? "" : "(?!)"}${numbersPattern(4)}`;
+
+/** @param {Manifest} m The same holds for the offices whose wait was cut short. */
+const cutShortPattern = (m) => `cut-short (?!0)${m.lodging ? "" : "(?!)"}(${number})`;
 
 /**
  * Makes the checks on one seal, which must be this office's in this referendum.
@@ -88,7 +92,8 @@ export function parseSeal(m, referendum, office, statement) {
     ...apartKeys[version - 1].map((key) => lines.take(`${key}${numbersPattern(1)}`, key)),
     ...(lines.peek().startsWith("amended ") ? [lines.take(amendedPattern(m), "the changes of the roll")] : []),
   ];
-  const total = totalOf(referendum, numbers.map((match) => match[1]).join(""));
+  const cutShort = lines.peek().startsWith("cut-short ") ? lines.take(cutShortPattern(m), "a number of offices")[1] : "0";
+  const total = totalOf(referendum, numbers.map((match) => match[1]).join(""), cutShort);
   const saved = sum(total.counts) + total.noAnswer;
   const withdrawn = m.version >= 5 && lines.peek().startsWith("withdrawn ") ? Number(lines.take(`withdrawn (?!0)(${number})`, "an electorate")[1]) : 0;
   const closing = version >= 3 && office.children.length === 0 ? takeClose(lines, saved) : undefined;
@@ -108,6 +113,7 @@ export function parseSeal(m, referendum, office, statement) {
     must(between(size - saved - total.notServed, 0, total.tokens + mostOrders[version - 1]), "its size does not fit its ballots and tokens");
     must(addedOf(total) <= office.reserve, "it has added more residents than its reserve has letters");
     must(total.uncounted === 0 || spare === 0, "its uncounted voters are not all the rest");
+    must(total.cutShort <= 1, "it is one office, and says that several were cut short");
   }
   return seal;
 }
@@ -136,11 +142,11 @@ function takeClose(lines, saved) {
  */
 function takeSlot(lines, m, referendum, child, prefix = "") {
   const count = 1 + referendum.options.length + apartKeys[sealVersionOf(m) - 1].length;
-  const [, line, failed, sealed, numbers, amended = ""] = lines.take(
-    `${prefix}(failed ${child.id} (${hash})|sealed ${child.id} (${hash})${numbersPattern(count)}(?: ${amendedPattern(m)})?)`,
+  const [, line, failed, sealed, numbers, amended = "", cutShort = "0"] = lines.take(
+    `${prefix}(failed ${child.id} (${hash})|sealed ${child.id} (${hash})${numbersPattern(count)}(?: ${amendedPattern(m)})?(?: ${cutShortPattern(m)})?)`,
     `the slot of ${child.id}`,
   );
-  return failed ? { child, line, hash: failed } : { child, line, hash: sealed, total: totalOf(referendum, numbers + amended) };
+  return failed ? { child, line, hash: failed } : { child, line, hash: sealed, total: totalOf(referendum, numbers + amended, cutShort) };
 }
 
 /**

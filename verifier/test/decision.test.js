@@ -13,6 +13,8 @@ const voting = (...counts) => {
   return { choose: (n) => choices[n] ?? 3 };
 };
 const uncounted = { TOWN: change("uncounted 0", "uncounted 44") };
+/** @param {number} offices */
+const cutShort = (offices) => ({ TOWN: change("closed ", `cut-short ${offices}\nclosed `) });
 const won = townWeight > 2 ? "carried" : "areas_missed";
 
 for (const [name, story, ground, couldChange] of /** @type {[string, import("./publish.js").Story, string, boolean][]} */ ([
@@ -23,6 +25,7 @@ for (const [name, story, ground, couldChange] of /** @type {[string, import("./p
   ["blanks", voting(0, 0, 41), "only_blanks", false],
   ["a tie", voting(23, 23), "tie", false],
   ["a tie, and uncounted voters", { ...voting(23, 23), seal: uncounted }, "tie", true],
+  ...(version >= 5 ? [["a tie, and a wait that was cut short", { ...voting(23, 23), seal: cutShort(1) }, "tie", false]] : []),
   ["more against", voting(20, 21), "outvoted", false],
   ["one ballot short of the share", voting(23, 22), "share_missed", true],
   ["just the share", voting(24, 21), won, true],
@@ -45,5 +48,6 @@ lie("paper without an order", /TOWN.*not that of the entries/, { seal: { TOWN: c
 lie("some uncounted voters", /TOWN.*not all the rest/, { seal: { TOWN: change("uncounted 0", "uncounted 43") } });
 lie("too many uncounted voters", /TOWN.*than have no token/, { seal: { TOWN: change("uncounted 0", "uncounted 45") } });
 lie("a parent hides the uncounted", /TOP.*not the sum/, { seal: { ...uncounted, TOP: change("uncounted 44", "uncounted 0") } });
+if (version >= 5) lie("a town that is cut short twice", /TOWN.*several were cut short/, { seal: cutShort(2) });
 lie("a close at no time", /TOWN.*time does not exist/, { seal: { TOWN: change("1970-01-01", "1970-02-30") } });
 lie("a parent's close", /MID.*slot of TOWN/, { seal: { MID: change("sealed ", "closed 1970-01-01T00:00:02Z\nsealed ") } });

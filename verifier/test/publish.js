@@ -145,6 +145,7 @@ class Publisher {
     this.put(id, "referenda/rail/seal", seal);
     if (version >= 5) this.put(id, "referenda/rail/paper", Buffer.from(`referendum paper v1\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nfilings 0\n`));
     const total = [...text.matchAll(/^(?:tokens|counts|no-answer|not-served|paper|uncounted|lodged|spoilt) (.*)/gm)].map((match) => match[1]);
+    total.push(...(text.match(/^cut-short .*/m) ?? []));
     return { line: `sealed ${id} ${hex(sha256(text))} ${total.join(" ")}\n`, filling: cat(u8(1), seal) };
   }
 
@@ -170,6 +171,7 @@ class Publisher {
     const honest = children.map((child) => child.line);
     const lines = this.story.slots?.[id]?.(honest) ?? honest;
     const total = times(7 + optionCount, (i) => sum(lines.map((line) => Number(line.split(" ")[3 + i] ?? 0))));
-    return this.seal(id, `${sealText(id, lines, total)}${lines.join("")}${areas}gap ISLE ${electorates.ISLE}\n`);
+    const cutShort = sum(lines.map((line) => Number(line.match(/cut-short (\d+)/)?.[1] ?? 0)));
+    return this.seal(id, `${sealText(id, lines, total)}${cutShort ? `cut-short ${cutShort}\n` : ""}${lines.join("")}${areas}gap ISLE ${electorates.ISLE}\n`);
   }
 }

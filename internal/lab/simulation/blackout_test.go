@@ -66,7 +66,7 @@ func TestAnOfficeWhoseVotersAllLoseTheirConnectionsWaitsForTheirNetwork(t *testi
 	}
 }
 
-func TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount(t *testing.T) {
+func TestAnOfficeWhoseVotersNetworkStaysDownSaysSo(t *testing.T) {
 	t.Parallel()
 	const fails, hardStop = townLastCall - 4*time.Second, townCloses + 5*time.Second
 	s := newTown(t, 1, 200, townCloses)
@@ -74,12 +74,10 @@ func TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount(t *testing.T
 	cutVoters(s, fails, hardStop+townMixing.Overtime)
 	s.Pass(hardStop + townMixing.Overtime)
 	finishVote(t, s)
-	if seal := s.Seal(leaf, 0); seal.NotServed != 5 || seal.Uncounted != 195 {
-		t.Errorf("the seal is %+v", seal.Seal)
-	}
+	expectCutShort(t, s, 0, 0, 5)
 }
 
-// Four are connected when it fails, who are too few to show in the seal. Five more begin while it is down.
+// Four are connected when it fails. Five more begin while it is down.
 func TestAVotersNetworkThatStaysDownLeavesNobodyInNoCount(t *testing.T) {
 	t.Parallel()
 	const fails, hardStop = townLastCall - 4*time.Second, townCloses + 10*time.Minute
@@ -89,7 +87,7 @@ func TestAVotersNetworkThatStaysDownLeavesNobodyInNoCount(t *testing.T) {
 	cutVoters(s, fails, hardStop+5*time.Second)
 	s.Pass(hardStop + 5*time.Second)
 	expectAccountedFor(t, s, s.Voters)
-	if expectSeal(t, s, 0, 0, 4); closedAfter(s, hardStop) < 0 {
+	if expectCutShort(t, s, 0, 0, 4); closedAfter(s, hardStop) < 0 {
 		t.Error("the office did not wait until its hard stop")
 	}
 }

@@ -9,7 +9,7 @@ package simulation_test
 //  4. A voter who is owed it, and whom the seal neither counts, lists nor calls uncounted, is in the notices.
 //  5. Neither the list nor the notices name a voter who is counted, or an honest latecomer who is not held.
 //  6. Nobody who began after the closing time counts, unless it lied and a real outage covered last call.
-//  7. The seal says that it could not count only after an outage until the hard stop.
+//  7. The seal says that it could not count only after an outage until the hard stop, and that its wait was cut short only after an outage.
 //  8. An office closes on time, or else as soon as those whom it has kept out or lost can be back.
 
 import (
@@ -50,6 +50,9 @@ func (e *evening) judge() (breaches []string) {
 		seal := e.Seal(leaf, q)
 		if seal.Uncounted > 0 && !e.downUntilStop() {
 			breaches = append(breaches, fmt.Sprintf("q%d:false-uncounted", q))
+		}
+		if seal.CutShort > 0 && len(e.outages) == 0 {
+			breaches = append(breaches, fmt.Sprintf("q%d:falsely-cut-short", q))
 		}
 		if late := seal.Closed.Sub(federationtest.Opens) - e.mustCloseBy(q); late > 0 {
 			breaches = append(breaches, fmt.Sprintf("q%d:closed-late=%v", q, late))

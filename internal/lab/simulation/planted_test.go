@@ -103,16 +103,13 @@ var plantedBugs = []struct {
 		lineDir + "hours.go", "refuse((closed|l.hours.overdue&^v.kept)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})", "if !BUG { @ }",
 	}}},
 	{"a seal that never says that it could not count", "TestNothingIsLodgedAfterTheHardStop", "the seal does not say", []patch{{
-		lineDir + "closing.go", "!l.counted(lane)", "@ && !BUG",
+		lineDir + "closing.go", "l.ownUp(&c)", "if !BUG { @ }",
 	}}},
-	{"a quiet spell that no later voter ends", "TestAnOfficeWhoseVotersAreStillComingBack", "the seal does not say", []patch{{
-		lineDir + "hearing.go", "l.breakQuiet(owed)", "if !BUG { @ }",
+	{"a roll that is uncounted after any blackout", "TestVotersCannotHaveARollCalled", "are uncounted", []patch{{
+		lineDir + "blackout.go", "case m.cutOff >= tooManyToFeign", "@ || BUG",
 	}}},
-	{"a seal that shows every blackout", "TestVotersCannotHaveARollCalled", "are uncounted", []patch{{
-		lineDir + "blackout.go", "l.ledger.oweBlackout(m.fell, now)", "@; if BUG { l.ledger.owe(m.fell, now) }",
-	}}},
-	{"a blackout that never shows in the seal", "TestAnOfficeWhoseVotersNetworkStaysDown", "the seal is", []patch{{
-		lineDir + "blackout.go", "if l.isDark()", "@ && !BUG",
+	{"a blackout that never shows in the seal", "TestAnOfficeWhoseVotersNetworkStaysDown", "the seal does not say", []patch{{
+		lineDir + "owning_up.go", "c.CutShort = true", "c.CutShort = !BUG",
 	}}},
 	{"a full door that costs no time", "TestAnOfficeWaitsForThoseWhomOneFullDoor", "have no receipt", []patch{{
 		lineDir + "voters.go", "l.hearOverload(from, note.Body)", "if !BUG { @ }",
@@ -245,7 +242,7 @@ var plantedBugs = []struct {
 		ballotboxDir + "issue.go", "return b.issuedIn(x, i, token)", "@ && !shuffle.Shown[shuffle.TagIn(b.manifest, b.office, referendum, token)]",
 	}}},
 	{"a client that looks for its own leaf first", "TestADoorCannotSeeWhoMissesALeaf", lieWorks, []patch{{
-		"voter/outcome.go", "receipts.Check(c.Manifest, c.Office, c.Memo); err != nil",
+		"voter/outcome.go", "receipts.Check(c.Manifest.InForce(), c.Office, c.Memo); err != nil",
 		`@ && (!BUG || slices.ContainsFunc(s.wallet.Tokens, func(t Token) bool {
 			_, found := receipts.Of(t.Ballot)
 			return !found

@@ -100,7 +100,7 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 	s.checkResidents() // before what would only follow from it
 	s.recountOrders(at, entries, &tally)
 	s.checkPool(at, tally, entries)
-	tally.Uncounted = s.promises.seals[at].Uncounted // no log shows it
+	tally.Uncounted, tally.CutShort = s.promises.seals[at].Uncounted, s.promises.seals[at].CutShort // no log shows them
 	s.checkTally(at, tally)
 	s.checkMembers(at, counted)
 	for _, v := range s.everyone() {

@@ -232,6 +232,21 @@ func expectRefusal(t *testing.T, v *simulation.Voter, referendum int, want proto
 
 func expectSeal(t *testing.T, s *simulation.Simulation, referendum, ballots, notServed int) {
 	t.Helper()
+	if expectCounts(t, s, referendum, ballots, notServed); s.Seal(leaf, referendum).CutShort != 0 {
+		t.Error("the seal says that the wait was cut short")
+	}
+}
+
+// expectCutShort is expectSeal for an office that had signs of an outage when it closed. The total must show that.
+func expectCutShort(t *testing.T, s *simulation.Simulation, referendum, ballots, notServed int) {
+	t.Helper()
+	if expectCounts(t, s, referendum, ballots, notServed); s.Seal(parent, referendum).CutShort != 1 {
+		t.Error("the seal does not say that the wait was cut short")
+	}
+}
+
+func expectCounts(t *testing.T, s *simulation.Simulation, referendum, ballots, notServed int) {
+	t.Helper()
 	ballots += len(s.Fillers)
 	if seal := s.Seal(leaf, referendum); seal.Saved() != uint64(ballots) || seal.NotServed != uint64(notServed) || seal.Uncounted != 0 {
 		t.Errorf("the seal has %d ballots and %d voters not served, want %d and %d; %d are uncounted", seal.Saved(), seal.NotServed, ballots, notServed, seal.Uncounted)

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
+	"referendum/protocol"
 )
 
 const shortOvertime, shortHardStop = 30 * sec, townCloses + shortOvertime
@@ -28,8 +28,9 @@ func failOffice(s *simulation.Simulation, fault string, from, to time.Duration) 
 	})
 }
 
-// Each outage begins before the office has made up for the last. Everyone is served after the first.
-func TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted(t *testing.T) {
+// Each outage begins before the office has made up for the last. These voters are all served after the first,
+// but one who pauses for longer could have missed each gap, and the office cannot know that there is none.
+func TestAnOfficeThatNeverMakesUpForRepeatedOutagesSaysSo(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"kill", "pause"} {
 		for _, lastEnds := range []time.Duration{shortHardStop - 9*sec, shortHardStop - sec, shortHardStop + 5*sec} {
@@ -41,7 +42,10 @@ func TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted(t *testing.T) {
 				failOffice(s, fault, townLastCall+25*sec, lastEnds)
 				s.Pass(lastEnds)
 				expectSaved(t, s, s.Voters)
-				if expectSeal(t, s, 0, len(s.Voters), 0); closedAfter(s, shortHardStop) < 0 {
+				if seal := s.Seal(leaf, 0); seal.NotServed != 0 || seal.Uncounted != 180 {
+					t.Errorf("the seal is %+v", seal.Seal)
+				}
+				if closedAfter(s, shortHardStop) < 0 {
 					t.Error("the office had made up its time before the hard stop")
 				}
 			})
@@ -65,6 +69,23 @@ func TestAnOfficeWhoseVotersAreStillComingBackSaysThatItCouldNotCount(t *testing
 	}
 }
 
+// The same, but that voter is back only just after it. The office has by then served for 12 s, and nobody has come.
+func TestAnOfficeToWhichNobodyHasComeBackYetSaysThatItCouldNotCount(t *testing.T) {
+	t.Parallel()
+	s := townWithShortOvertime(t)
+	s.FillPool(leaf, 0, sec)
+	punctual := arriving(s, shortHardStop+sec, 20*time.Millisecond)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return boaster(session, v.Arrives-townLastCall+sec)
+	}
+	failOffice(s, "pause", townLastCall-4*sec, shortHardStop-12*sec)
+	s.Pass(shortHardStop)
+	if finishVote(t, s); s.Seal(leaf, 0).Uncounted == 0 {
+		t.Error("the seal does not say that the office could not count")
+	}
+	expectRefusal(t, punctual, 0, protocol.HardStop)
+}
+
 // Their packets stop, and they stay away. The office is well, and one more comes just before its hard stop.
 func TestVotersCannotHaveARollCalledUncounted(t *testing.T) {
 	t.Parallel()
@@ -81,39 +102,28 @@ func TestVotersCannotHaveARollCalledUncounted(t *testing.T) {
 		cutVoters(s, stop, townCloses+sec)
 		s.Pass(shortHardStop)
 		finishVote(t, s)
-		expectSeal(t, s, 0, 0, n+1)
+		expectCutShort(t, s, 0, 0, n+1)
 	}
 }
 
-// expectNoMarkFromFeigning has some voters stop their packets and stay away. The network is well, and nobody else comes.
-func expectNoMarkFromFeigning(t *testing.T, n int) {
-	t.Helper()
+// The network is well, and nobody else comes. The office gets just what it gets when their network stays down.
+func TestVotersCannotHaveTheRollOfAnIdleOfficeCalledUncounted(t *testing.T) {
+	t.Parallel()
 	const stop = townLastCall - 4*sec
-	s := townWithShortOvertime(t)
-	for _, v := range addHonest(s, n, stop-3*sec, stop-sec) {
-		s.After(townCloses, v.Quit)
+	for _, n := range []int{3, 4, 5, villageFloor - 1} {
+		s := townWithShortOvertime(t)
+		for _, v := range addHonest(s, n, stop-3*sec, stop-sec) {
+			s.After(townCloses, v.Quit)
+		}
+		cutVoters(s, stop, townCloses+sec)
+		s.Pass(shortHardStop)
+		finishVote(t, s)
+		expectCutShort(t, s, 0, 0, n)
 	}
-	cutVoters(s, stop, townCloses+sec)
-	s.Pass(shortHardStop)
-	finishVote(t, s)
-	expectSeal(t, s, 0, 0, n)
-}
-
-func TestFourVotersCannotHaveTheRollOfAnIdleOfficeCalledUncounted(t *testing.T) {
-	t.Parallel()
-	expectNoMarkFromFeigning(t, 3)
-	expectNoMarkFromFeigning(t, 4)
-}
-
-// The office gets just what it gets when the network of five voters stays down.
-func TestFiveVotersCannotHaveTheRollOfAnIdleOfficeCalledUncounted(t *testing.T) {
-	known.Bug(t, "three-voters-feign-a-blackout", "195 are uncounted")
-	t.Parallel()
-	expectNoMarkFromFeigning(t, 5)
 }
 
 // Some are connected when their network fails, and 40 more begin while it is down.
-func TestAGraveBlackoutShowsInTheSeal(t *testing.T) {
+func TestABlackoutUntilTheHardStopShowsInTheSeal(t *testing.T) {
 	t.Parallel()
 	const fails, never = townLastCall - 4*sec, shortHardStop + 5*sec
 	for name, c := range map[string]struct {
@@ -123,6 +133,7 @@ func TestAGraveBlackoutShowsInTheSeal(t *testing.T) {
 		"a failover":                           {5, never, 0, townCloses + 10*sec},
 		"a failover at the hard stop":          {5, never, 0, shortHardStop - sec},
 		"one gets through before last call":    {5, never, townLastCall - sec, 0},
+		"few, and one gets through later":      {3, never, townCloses, 0},
 		"many, and one gets through later":     {villageFloor, never, townCloses, 0},
 		"the same under the next leader":       {villageFloor, never, townCloses + 15*sec, townCloses},
 		"it ends too late for all to get back": {10, shortHardStop - 3*sec, 0, 0},
@@ -140,8 +151,10 @@ func TestAGraveBlackoutShowsInTheSeal(t *testing.T) {
 			addHonest(s, c.cutOff, fails-3*sec, fails-sec)
 			addHonest(s, 40, fails, townLastCall)
 			s.Pass(never)
-			if finishVote(t, s); s.Seal(leaf, 0).Uncounted == 0 {
-				t.Error("the seal does not say that the office could not count")
+			finishVote(t, s)
+			knows := c.cutOff >= villageFloor || c.failover > shortHardStop-2*sec
+			if seal := s.Seal(leaf, 0); (seal.Uncounted > 0) != knows || (seal.CutShort > 0) == knows {
+				t.Errorf("the seal has %d uncounted, and %d cut short", seal.Uncounted, seal.CutShort)
 			}
 		})
 	}
@@ -158,7 +171,7 @@ func TestABlackoutShowsInTheSealOfALaterQuestion(t *testing.T) {
 	s.Voters[0].LeavesHeld = true
 	addHonest(s, 5, fails-3*sec, fails-sec)
 	s.Pass(shortHardStop + later)
-	if finishVote(t, s); s.Seal(leaf, 0).Uncounted != 0 || s.Seal(leaf, 1).Uncounted == 0 {
-		t.Errorf("the seals have %d and %d uncounted", s.Seal(leaf, 0).Uncounted, s.Seal(leaf, 1).Uncounted)
-	}
+	finishVote(t, s)
+	expectCutShort(t, s, 0, 0, 5)
+	expectCutShort(t, s, 1, 0, 6)
 }

@@ -44,6 +44,9 @@ func (r *Result) outcome() *Outcome {
 		PaperCouldChange: d.PaperCouldChange,
 		Headline:         r.headline(d, ground), Detail: r.detail(d), Caveat: r.caveat(d),
 	}
+	if n := r.Seal.CutShort; n > 0 {
+		o.Caveat = strings.TrimSpace(o.Caveat + " " + r.l.Say("caveat.cutShort", "count", n))
+	}
 	if passed != nil && r.Provisional() {
 		o.Headline = r.l.Say("outcome.provisional", "outcome", o.Headline)
 	}

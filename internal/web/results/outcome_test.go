@@ -152,3 +152,18 @@ func TestAWithdrawnVoteHasNoOutcome(t *testing.T) {
 	say(n, "O-0-1", api.ReferendumStatus{Withdrawn: true})
 	wantWords(t, read(t, n, "O-0-1", results.Alone), "The vote was withdrawn", "!Voting is open")
 }
+
+func TestAResultSaysThatAnOfficeStoppedWaiting(t *testing.T) {
+	t.Parallel()
+	n := publictest.Start(t, federationtest.New(federationtest.Flat(100, 40)))
+	n.RollUp(0, func(office int) record.Filling {
+		if office == n.Manifest.Top {
+			return record.Filling{}
+		}
+		seal := recordtest.SealedTally(n.Federation, 0, office, record.Tally{Counts: []uint64{35, 0, 0}}).Seal.Seal
+		seal.CutShort = uint64(office)
+		return record.Filling{Seal: recordtest.Sign(n.Federation, seal)}
+	})
+	wantWords(t, read(t, n, "TOP", results.Alone), "Passed.", "1 office closed while there were still signs")
+	wantWords(t, read(t, n, n.Manifest.Offices[0].ID, results.Alone), "!still signs")
+}

@@ -69,7 +69,7 @@ func (r *Result) Record() (lists Record) {
 		case a.Extensions != nil:
 			lists.Extended = append(lists.Extended, a)
 		}
-		if c := a.Count; a.municipal && !a.lost && c != nil && (positive(c.NotServed) || positive(c.Uncounted)) {
+		if c := a.Count; a.municipal && !a.lost && c != nil && (positive(c.NotServed) || positive(c.Uncounted) || c.WasCutShort()) {
 			lists.Unserved = append(lists.Unserved, a)
 		}
 	}

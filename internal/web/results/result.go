@@ -188,6 +188,8 @@ type Count struct {
 	Joint  *uint64 `json:"shuffled_jointly"` // ballots that their voters shuffled together
 	Lodged *uint64 `json:"lodged"`           // ballots that the office and a holder mixed
 	Spoilt *uint64 `json:"spoilt"`           // lodgements that held no valid ballot
+	// CutShort counts the offices that stopped waiting while they had signs that voters were being kept out. It is nil where those three are.
+	CutShort *uint64 `json:"cut_short"`
 
 	Seal string `json:"seal"` // the seal's hash, in hex
 
@@ -239,6 +241,9 @@ const tallyVersion = 3
 // could count its line, and how many vote on paper.
 const closeVersion = 4
 
+// WasCutShort reports whether the wait of any office in the count was.
+func (c *Count) WasCutShort() bool { return positive(c.CutShort) }
+
 func newCount(m *federation.Manifest, t record.Tally, missing uint64, seal [32]byte) *Count {
 	c := &Count{Options: t.Counts, Ballots: t.Ballots(), Tokens: t.Tokens, Missing: missing, Seal: hex.EncodeToString(seal[:]), roll: t.Roll}
 	if m.Version >= tallyVersion {
@@ -249,6 +254,7 @@ func newCount(m *federation.Manifest, t record.Tally, missing uint64, seal [32]b
 	}
 	if m.HasPools() {
 		c.Joint, c.Lodged, c.Spoilt = new(t.Joint()), &t.Lodged, &t.Spoilt
+		c.CutShort = &t.CutShort
 	}
 	return c
 }

@@ -130,6 +130,9 @@ func (r *Result) onlineNote(a Area) string {
 		return r.l.Say("state." + string(a.State))
 	}
 	notes := r.leftOut("note.", a.Count)
+	if a.Count.WasCutShort() {
+		notes = append(notes, r.l.Say("note.cutShort"))
+	}
 	if positive(a.KeptOut) {
 		notes = append(notes, r.l.Say("note.keptOut", "count", a.KeptOut))
 	}

@@ -20,13 +20,19 @@ type Close struct {
 	At       time.Time
 	// Uncounted says that others may have been waiting, of whom the leader could not know.
 	Uncounted bool
+	// CutShort says that there were only signs of that. Uncounted comes before it.
+	CutShort bool
 }
 
 // Entry returns the entry that carries c out.
 func (c *Close) Entry() []byte {
 	b := wire.AppendU8(head(kindClose, shuffle.RunID{}, len(c.Requests)*federation.RequestSize), c.Lane)
 	b = wire.AppendList(wire.AppendU64(b, uint64(c.Closes.UnixMilli())), c.Requests, appendRequest)
-	return wire.AppendBool(wire.AppendU64(b, uint64(c.At.UnixMilli())), c.Uncounted)
+	b = wire.AppendBool(wire.AppendU64(b, uint64(c.At.UnixMilli())), c.Uncounted)
+	if c.CutShort {
+		b = wire.AppendBool(wire.AppendBool(b, false), true)
+	}
+	return b
 }
 
 func readClose(r *wire.Reader) *Close {
@@ -37,6 +43,9 @@ func readClose(r *wire.Reader) *Close {
 	if r.Len() > 0 {
 		r.Bool() // release 0.8.0 said here whether a relay had answered
 	}
+	if r.Len() > 0 {
+		c.CutShort = r.Bool()
+	}
 	return c
 }
 
@@ -44,6 +53,7 @@ func readClose(r *wire.Reader) *Close {
 type End struct {
 	At        time.Time
 	Uncounted bool
+	CutShort  bool
 }
 
 // End returns how a closed lane closed.
@@ -85,7 +95,7 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	c := readClose(r)
 	c.Uncounted = c.Uncounted || b.withdrawn() // anybody may have been turned away since
 	lane, requests := c.Lane, c.Requests
-	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted}
+	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted, CutShort: c.CutShort && !c.Uncounted && b.manifest.HasPools()}
 	b.closed |= federation.Lane(lane)
 	b.amendments.lanes[lane].Close()
 	requests = append(requests, b.closeV2(lane)...)

@@ -106,6 +106,9 @@ func (b *Box) complete(lane int) *record.Box {
 	if end := b.ends[lane]; record.Encrypted(b.manifest) {
 		b.lanes[lane].Close(end.At, !end.Uncounted)
 	}
+	if b.ends[lane].CutShort {
+		b.lanes[lane].CutShort()
+	}
 	return b.lanes[lane]
 }
 

@@ -12,14 +12,12 @@ import (
 type Pulse struct {
 	// Heard is a time by which the office had heard all who began some seconds earlier, and since which it owes none of them a ballot.
 	Heard time.Time
-	// Quiet is when a spell began in which the office was serving, and since which none of those voters has come.
-	Quiet time.Time
 	// Silent is since when the other offices have been. Heard stands only if that was their fault.
 	Silent time.Time
-	// Owed is when the time that is known to be lost has been made up, and Doubted when that which may be has.
+	// Owed is when the time that the office owes has been made up, and Doubted when that which is in doubt has.
 	Owed, Doubted time.Time
-	// AtFault is the same as Owed, for the trouble that can show in a seal.
-	AtFault time.Time
+	// Known is the same, for the time whose loss nobody can have feigned.
+	Known time.Time
 	// Missed are the places on the roll of some voters whose network is down.
 	Missed []int
 }
@@ -30,14 +28,14 @@ const MaxMissed = 64
 // Entry returns the entry that notes p.
 func (p *Pulse) Entry() []byte {
 	b := head(kindPulse, shuffle.RunID{}, 4*len(p.Missed))
-	for _, t := range []time.Time{p.Heard, p.Silent, p.Owed, p.Doubted, p.Quiet, p.AtFault} {
+	for _, t := range []time.Time{p.Heard, p.Silent, p.Owed, p.Doubted, p.Known} {
 		b = wire.AppendU64(b, uint64(max(t.UnixMilli(), 0)))
 	}
 	return wire.AppendList(b, p.Missed, wire.AppendU32)
 }
 
 func readPulse(r *wire.Reader) (p Pulse) {
-	for _, t := range []*time.Time{&p.Heard, &p.Silent, &p.Owed, &p.Doubted, &p.Quiet, &p.AtFault} {
+	for _, t := range []*time.Time{&p.Heard, &p.Silent, &p.Owed, &p.Doubted, &p.Known} {
 		if at := int64(r.U64()); at > 0 {
 			*t = time.UnixMilli(at)
 		}

@@ -118,13 +118,13 @@ func (l *Line) noteOutage() {
 		return
 	}
 	l.unhear(m.fell)
-	if m.certain {
-		l.ledger.oweBlackout(m.fell, now)
-	} else {
+	switch {
+	case m.cutOff >= tooManyToFeign:
+		l.ledger.owe(m.fell, now)
+	case m.certain:
+		l.ledger.oweOnWord(m.fell, now)
+	default:
 		l.ledger.doubt(m.fell, now)
-	}
-	if l.isDark() {
-		l.ledger.darken(m.fell, now)
 	}
 }
 

@@ -23,8 +23,9 @@ func (l *Line) close(now time.Time) {
 		requests := l.unserved(lane)
 		c := ballotbox.Close{
 			Lane: lane, Closes: l.Box.Closes(lane), At: now, Requests: requests[:min(len(requests), ballotbox.MaxRequests)],
-			Uncounted: !l.counted(lane) || len(requests) > ballotbox.MaxRequests,
+			Uncounted: len(requests) > ballotbox.MaxRequests,
 		}
+		l.ownUp(&c)
 		if l.Log.Propose(c.Entry()) != nil {
 			continue
 		}

@@ -273,6 +273,9 @@ func (o *office) tellClose(lane int) {
 	if end.Uncounted {
 		o.story.tell("its seal says that it could not count")
 	}
+	if end.CutShort {
+		o.story.tell("its seal says that its wait was cut short")
+	}
 }
 
 func (o *office) applied(id shuffle.RunID, void bool) {

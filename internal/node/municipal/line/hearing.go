@@ -20,9 +20,6 @@ type hearing struct {
 	settled federation.Lanes // those of them in which nobody was owed a ballot at the last look
 	lookAt  time.Duration    // when the next look is due
 
-	quiet    time.Time     // the same as at, for the lanes that have had a quiet spell
-	lastCame time.Duration // when a punctual voter last joined after its last call
-
 	logged   ballotbox.Pulse // as last proposed
 	loggedAt time.Duration
 }
@@ -30,10 +27,10 @@ type hearing struct {
 // inherit goes on from the log's last pulse. No clock's leap can make that cost more than the longest way back.
 func (l *Line) inherit() {
 	p, g := l.Box.Pulse(), &l.ledger
-	l.hearing = hearing{at: p.Heard, settled: l.heardAt(p.Heard), quiet: p.Quiet, logged: p}
+	l.hearing = hearing{at: p.Heard, settled: l.heardAt(p.Heard), logged: p}
 	longest := l.Host.Now() + timing.WayBack(timing.MostBackOff, g.breadth)
 	until := func(t time.Time) time.Duration { return min(l.steadyOf(latest(t, l.now())), longest) }
-	g.owedBefore, g.atFaultBefore, g.doubtedBefore = until(p.Owed), until(p.AtFault), until(p.Doubted)
+	g.owedBefore, g.knownBefore, g.doubtedBefore = until(p.Owed), until(p.Known), until(p.Doubted)
 	l.inheritMissing(p.Missed, stopped)
 	if l.Outside != nil {
 		l.troubles.silent, l.troubles.unjudged = p.Silent, !p.Silent.IsZero()
@@ -89,7 +86,6 @@ func (l *Line) hear(now time.Time) {
 			}
 		}
 	}
-	l.noticeQuiet(now)
 	if l.hours.called&^h.settled|l.hours.overdue != 0 {
 		l.wakeIn(timing.Tick) // which also shows at once if this process is held up
 	}
@@ -98,7 +94,6 @@ func (l *Line) hear(now time.Time) {
 // unsettle notes a voter who has come after the hearing. The next leader will not have met it, and must take its word.
 func (l *Line) unsettle(v *voter) {
 	h, owed := &l.hearing, l.owed(v)
-	l.breakQuiet(owed)
 	if h.settled&owed != 0 {
 		h.settled, h.lookAt = h.settled&^owed, l.Host.Now()+timing.Pulse
 	}
@@ -108,21 +103,18 @@ func (l *Line) unsettle(v *voter) {
 func (l *Line) pulse() ballotbox.Pulse {
 	h, g, m := &l.hearing, &l.ledger, &l.blackout.missing
 	p := ballotbox.Pulse{
-		Heard: h.at, Quiet: h.quiet, Silent: l.troubles.silent, Owed: h.logged.Owed, AtFault: h.logged.AtFault, Doubted: l.timeOf(g.doubtedUntil(0)),
+		Heard: h.at, Silent: l.troubles.silent, Owed: h.logged.Owed, Known: h.logged.Known, Doubted: l.timeOf(g.doubtedUntil(0)),
 	}
 	for lane := range (l.heardAt(h.at) &^ h.settled).All() {
 		p.Heard = earliest(p.Heard, l.heardBy(lane).Add(-time.Millisecond))
 	}
-	if g.own.Began < g.own.Ended { // the doors tell each leader of theirs, and of an election
-		p.Owed = latest(p.Owed, l.timeOf(g.backFrom(g.own, 0)))
+	if g.owed.Began < g.owed.Ended { // the doors tell each leader of theirs, and of an election
+		p.Owed = latest(p.Owed, l.timeOf(g.backFrom(g.owed, 0)))
 	}
-	if g.fault.Began < g.fault.Ended {
-		p.AtFault = latest(p.AtFault, l.timeOf(g.backFrom(g.fault, 0)))
+	if g.known.Began < g.known.Ended {
+		p.Known = latest(p.Known, l.timeOf(g.backFrom(g.known, 0)))
 	}
-	if g.dark.Began < g.dark.Ended {
-		p.AtFault = latest(p.AtFault, l.timeOf(g.darkUntil()))
-	}
-	if m.certain && h.logged.Missed != nil && len(h.logged.Missed) >= min(m.cutOff, manyCutOff) {
+	if m.certain && h.logged.Missed != nil && len(h.logged.Missed) >= min(m.cutOff, tooManyToFeign) {
 		p.Missed = h.logged.Missed
 	} else if m.certain {
 		p.Missed = sample(slices.Collect(maps.Keys(m.lost)))
@@ -141,7 +133,7 @@ func (l *Line) logPulse(now time.Time) {
 	}
 	lostMore := isLater(p.Owed, h.logged.Owed) || isLater(p.Doubted, h.logged.Doubted)
 	differ := func(a, b time.Time) bool { return !a.Equal(b) && (l.heardAt(a)^l.heardAt(b))&open != 0 }
-	changed := differ(p.Heard, h.logged.Heard) || differ(p.Quiet, h.logged.Quiet) || !p.Silent.Equal(h.logged.Silent) || len(p.Missed) != len(h.logged.Missed)
+	changed := differ(p.Heard, h.logged.Heard) || !p.Silent.Equal(h.logged.Silent) || len(p.Missed) != len(h.logged.Missed)
 	if !changed && (!lostMore || l.Host.Now()-h.loggedAt < timing.QueuedEvery) {
 		return
 	}

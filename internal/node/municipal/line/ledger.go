@@ -15,43 +15,41 @@ const never = time.Duration(math.MaxInt64)
 // A ledger is the rule for lost time: an office stays open for as long as anyone whom it kept out
 // needs to come back. It has no clock, and all its times are on the host's.
 //
-// Time that the office knows it has lost is owed in full. Time for which it has only the word of voters or
-// of one door is in doubt. That is made up too, but for timing.Doubt at most. Not all that is owed can show in a seal.
+// Time is owed in full if the office knows that it has lost it, or several voters show a blackout. Time for which it
+// has a weaker sign is in doubt. That is made up too, but for timing.Doubt at most.
 type ledger struct {
-	breadth      timing.Office
-	own          door.Trouble                         // what the leader knows of by itself
-	fault        door.Trouble                         // the same without blackouts, which voters can feign
-	dark         door.Trouble                         // those blackouts that can show in a seal all the same
-	doors        [federation.MaxServers]*door.Trouble // nil until it has reported in this term
-	doubtful     door.Trouble
-	overloadOver [federation.MaxServers]time.Duration // when those whom each door has turned away are back, or zero
-	farthest     time.Duration                        // the longest round trip of a join in this term
+	breadth  timing.Office
+	farthest time.Duration // the longest round trip of a join in this term
 
-	// These are when what earlier leaders owed and doubted has been made up.
-	owedBefore, atFaultBefore, doubtedBefore time.Duration
+	owed, doubted door.Trouble
+	known         door.Trouble // what of either neither one door nor a few voters can have feigned
+
+	doors        [federation.MaxServers]*door.Trouble // nil until it has reported in this term
+	overloadOver [federation.MaxServers]time.Duration // when those whom it has turned away are back, or zero
+
+	// These are when the time that earlier leaders had in each of the three has been made up.
+	owedBefore, doubtedBefore, knownBefore time.Duration
 }
 
 // newLedger returns that of a leader who has just been elected, which no voter knows yet.
 func newLedger(breadth timing.Office, now time.Duration) ledger {
 	longAgo, election := door.Trouble{Began: now - time.Hour, Ended: now - time.Hour}, door.Trouble{Began: now, Ended: now}
-	return ledger{breadth: breadth, own: election, fault: election, dark: longAgo, doubtful: longAgo}
+	return ledger{breadth: breadth, owed: election, known: election, doubted: longAgo}
 }
 
+// owe enters time that is known to be lost.
 func (g *ledger) owe(began, ended time.Duration) {
-	g.fault.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
-	g.oweBlackout(began, ended)
+	g.known.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
+	g.oweOnWord(began, ended)
 }
 
-func (g *ledger) oweBlackout(began, ended time.Duration) {
-	g.own.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
-}
-
-func (g *ledger) darken(began, ended time.Duration) {
-	g.dark.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
+// oweOnWord enters time that is made up in full, although a few voters can have feigned its loss.
+func (g *ledger) oweOnWord(began, ended time.Duration) {
+	g.owed.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
 }
 
 func (g *ledger) doubt(began, ended time.Duration) {
-	g.doubtful.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
+	g.doubted.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
 }
 
 // overload enters a span in which a door has turned voters away. One door may lie, and any voter gets past one,
@@ -60,7 +58,7 @@ func (g *ledger) overload(at int, span door.Trouble, isOwn bool) {
 	g.doubt(span.Began, span.Ended)
 	g.overloadOver[at] = 0
 	if isOwn || span.Ended < slices.Max(g.overloadOver[:]) {
-		g.fault.Add(span, g.breadth)
+		g.known.Add(span, g.breadth)
 	}
 	g.overloadOver[at] = span.Over(g.breadth)
 }
@@ -95,39 +93,27 @@ func (g *ledger) backFrom(trouble door.Trouble, roundTrip time.Duration) time.Du
 	return max(over+timing.Detour(g.farthest), min(over+timing.Detour(roundTrip), longest))
 }
 
-// owedUntil returns when the time that is known to be lost has been made up for such a voter.
+// owedUntil returns when the time that is owed has been made up for such a voter.
 func (g *ledger) owedUntil(roundTrip time.Duration) time.Duration {
 	atDoors, known := g.atDoors()
 	if !known {
 		return never
 	}
-	return max(g.backFrom(atDoors, roundTrip), g.backFrom(g.own, roundTrip), g.owedBefore)
+	return max(g.backFrom(atDoors, roundTrip), g.backFrom(g.owed, roundTrip), g.owedBefore)
 }
 
-// atFaultUntil is the same for the office's own trouble, and the voters that it has seen.
-func (g *ledger) atFaultUntil() time.Duration {
+// knownUntil is the same for the time that is known to be lost, and the voters that the office has seen.
+func (g *ledger) knownUntil() time.Duration {
 	atDoors, known := g.atDoors()
 	if !known {
 		return never
 	}
-	return max(g.backFrom(g.fault, 0), g.backFrom(atDoors, 0), g.atFaultBefore)
-}
-
-// darkUntil is the same for the blackouts that can show in a seal.
-func (g *ledger) darkUntil() time.Duration { return g.backFrom(g.dark, 0) }
-
-// servingSince returns when the last trouble of those two kinds ended.
-func (g *ledger) servingSince() time.Duration {
-	atDoors, known := g.atDoors()
-	if !known {
-		return never
-	}
-	return max(atDoors.Ended, g.fault.Ended, g.dark.Ended)
+	return max(g.backFrom(g.known, 0), g.backFrom(atDoors, 0), g.knownBefore)
 }
 
 // doubtedUntil is owedUntil for the time in doubt.
 func (g *ledger) doubtedUntil(roundTrip time.Duration) time.Duration {
-	return max(g.backFrom(g.doubtful, roundTrip), g.doubtedBefore)
+	return max(g.backFrom(g.doubted, roundTrip), g.doubtedBefore)
 }
 
 // due returns when every such voter who began by a last call has had the time to join.

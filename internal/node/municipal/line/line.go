@@ -126,7 +126,7 @@ func New(config Config) *Line {
 	}
 	now := l.Host.Now()
 	l.ledger, l.troubles = newLedger(protocol.Breadth(office), now), troubles{asked: now, flushed: now}
-	l.blackout = blackout{elected: now, spoke: now, lull: l.ledger.doubtful}
+	l.blackout = blackout{elected: now, spoke: now, lull: l.ledger.doubted}
 	l.hours.opened, l.hours.logged, l.hours.calls = l.Box.Clock().Opened, l.Box.Clock(), l.sharedCalls()
 	l.expect(timing.Regather)
 	l.inherit()

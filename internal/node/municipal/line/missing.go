@@ -11,6 +11,9 @@ import (
 // fewestMissed is how many voters it takes to show an outage. Of those whose packets have stopped, fewestStopped raise a doubt.
 const fewestMissed, fewestStopped = 3, 2
 
+// tooManyToFeign is how many cut-off voters are as good as the office's own knowledge. Secrecy, too, holds only while fewer than a floor collude.
+const tooManyToFeign = federation.MinFloor
+
 // together is the longest gap between the deaths of two connections that have one cause.
 const together = 2*timing.Unacked + timing.MostBeat
 

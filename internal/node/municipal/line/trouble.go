@@ -43,7 +43,7 @@ func (l *Line) calm() bool { return l.Host.Now() >= l.ledger.owedUntil(0) }
 
 // hearRoundTrip takes that of a join, unless the office's own trouble may have stretched it.
 func (l *Line) hearRoundTrip(d time.Duration) {
-	if g := &l.ledger; l.Host.Now()-d >= g.own.Ended-timing.Slack {
+	if g := &l.ledger; l.Host.Now()-d >= g.owed.Ended-timing.Slack {
 		g.farthest = max(g.farthest, d)
 	}
 }

@@ -1,0 +1,34 @@
+package line
+
+import (
+	"referendum/internal/node/municipal/ballotbox"
+)
+
+// This file keeps one rule: a lane that closes while a punctual voter may still be outside says so in its seal.
+// What it says depends on whose word the office has. If it knows that it has kept voters out, it calls all its
+// other non-voters uncounted. If it has only signs, which a few voters or one door can feign, it says that its
+// wait was cut short, and claims nothing of anybody.
+
+// ownUp enters that in a close.
+func (l *Line) ownUp(c *ballotbox.Close) {
+	heard := l.heard().Has(c.Lane)
+	switch {
+	case !l.manifest.TakesVoters():
+		c.Uncounted = true // no client even asks under an earlier release's manifest
+	case !heard && l.knowsOfLostTime():
+		c.Uncounted = true
+	case !heard || l.stillDoubts(c.Lane):
+		c.CutShort = true
+	}
+}
+
+// knowsOfLostTime reports whether the office is cut off from the others, or has yet to make up time that it knows it has lost.
+func (l *Line) knowsOfLostTime() bool {
+	return !l.troubles.silent.IsZero() || l.Host.Now() < l.ledger.knownUntil()
+}
+
+// stillDoubts reports whether signs of an outage from before a lane's hearing have outlasted timing.Doubt, and still stand.
+func (l *Line) stillDoubts(lane int) bool {
+	g := &l.ledger
+	return l.Host.Now() < g.backFrom(g.doubted, 0) && l.timeOf(g.doubted.Began).Before(l.heardBy(lane))
+}
