@@ -244,7 +244,7 @@ func (m *Manifest) ReplicaName(id ReplicaID) string {
 func (m *Manifest) FindReplica(key sig.PublicKey) (ReplicaID, bool) {
 	for office := range m.Offices {
 		for i := range len(m.Offices[office].Replicas) + len(m.Offices[office].Doors) {
-			if id := (ReplicaID{office, i}); m.Replica(id).Key == key {
+			if id := (ReplicaID{office, i}); m.frozenServer(id).Key == key {
 				return id, true
 			}
 		}
