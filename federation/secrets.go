@@ -16,7 +16,7 @@ const (
 // ErrDestroyed means that only a replica's signing key is left of its secrets.
 var ErrDestroyed = errors.New("the secrets of this vote have been destroyed, so only its archive can be served")
 
-// Secrets are all that one replica must keep to itself. The key only signs, and may serve many votes.
+// Secrets are all that one replica must keep to itself. The key only signs.
 // The others open ballots and the keepers' copies, so they serve one vote and are destroyed after it.
 type Secrets struct {
 	Key     sig.PrivateKey

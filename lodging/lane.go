@@ -46,6 +46,16 @@ func NewLane(m *federation.Manifest, office, referendum int, keys Keys) (*Lane, 
 	return l, nil
 }
 
+// Under returns the lane for another copy of its manifest, which may know other amendments.
+func (l *Lane) Under(m *federation.Manifest) *Lane {
+	if l.manifest == m {
+		return l
+	}
+	own := *l
+	own.manifest = m
+	return &own
+}
+
 // Manifest returns the vote's manifest.
 func (l *Lane) Manifest() *federation.Manifest { return l.manifest }
 

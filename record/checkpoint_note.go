@@ -23,6 +23,18 @@ func VerifierKey(m *federation.Manifest, id federation.ReplicaID, referendum int
 	return note.NewEd25519VerifierKey(Origin(m, id.Office, referendum), key[:])
 }
 
+// VerifierKeys is [VerifierKey] for each key that a replica has had.
+func VerifierKeys(m *federation.Manifest, id federation.ReplicaID, referendum int) (keys []string, _ error) {
+	for _, key := range m.Keys(id) {
+		encoded, err := note.NewEd25519VerifierKey(Origin(m, id.Office, referendum), key[:])
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, encoded)
+	}
+	return keys, nil
+}
+
 // A verifier judges a note's signature by the rule of every other signature. The note
 // package's own would refuse some that a replica's peers have taken.
 type verifier struct {

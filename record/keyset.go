@@ -48,14 +48,27 @@ func ParseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo
 		set *KeySet
 		err error
 	}
-	result := sig.Remember(memo, m.StatementDigest("memo key set", office, body), func() parsed {
+	result := sig.Remember(memo, sig.Hash(m.MemoScope(), "memo key set", wire.AppendU32(nil, office), body), func() parsed {
 		set, err := parseKeySet(m, office, bytes.Clone(body), memo)
 		if err != nil {
 			err = fmt.Errorf("key set: %w", err)
 		}
 		return parsed{set, err}
 	})
-	return result.set, result.err
+	if result.err != nil {
+		return nil, result.err
+	}
+	return result.set.under(m), nil
+}
+
+// under returns the set for another copy of its manifest. Those who share a memo may each learn amendments by themselves.
+func (k *KeySet) under(m *federation.Manifest) *KeySet {
+	if k.manifest == m {
+		return k
+	}
+	own := *k
+	own.manifest = m
+	return &own
 }
 
 func parseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo) (*KeySet, error) {
@@ -176,10 +189,10 @@ func (k *KeySet) IsOwn(office federation.Secrets) bool {
 // hold that referendum, and under a manifest without lodging.
 func (k *KeySet) Lane(referendum int) *lodging.Lane {
 	if k.manifest.IsTest(referendum) {
-		return must.Get(k.testLane())
+		return must.Get(k.testLane()).Under(k.manifest)
 	}
 	if lane := k.lane(referendum); lane >= 0 && k.lanes != nil {
-		return k.lanes[lane]
+		return k.lanes[lane].Under(k.manifest)
 	}
 	return nil
 }

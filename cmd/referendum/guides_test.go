@@ -278,7 +278,7 @@ func (v *vote) recount() {
 }
 
 // holdTheNextVote starts one replica of NORTH under a new manifest, at the same
-// address and with the same key but a new roll, and then checks a receipt of the vote before.
+// address but with a new key and a new roll, and then checks a receipt of the vote before.
 func (v *vote) holdTheNextVote() {
 	before := v.fingerprint
 	v.run(`sed 's/"rail"/"park"/' plan.toml > next.toml`)

@@ -164,11 +164,11 @@ func (c *manifestKeysCmd) Run() error {
 	}
 	for _, referendum := range referenda {
 		for replica := range o.Replicas {
-			key, err := record.VerifierKey(m, federation.ReplicaID{Office: office, Replica: replica}, referendum)
+			keys, err := record.VerifierKeys(m, federation.ReplicaID{Office: office, Replica: replica}, referendum)
 			if err != nil {
 				return err
 			}
-			fmt.Fprintln(stdout, key)
+			fmt.Fprintln(stdout, strings.Join(keys, "\n"))
 		}
 	}
 	return nil

@@ -63,5 +63,5 @@ export function openArchive(dir, trusted) {
   root.parse("format", (file) => must(file.toString() === "referendum archive 1\n", "it is unknown"));
   const m = root.parse("manifest", parseManifest);
   if (trusted && !parseManifest(trusted).hash.equals(m.hash)) throw new OtherVote("the archive's manifest is not the one that you trust");
-  return { m, offices: root.folder("offices") };
+  return { m, root, offices: root.folder("offices") };
 }

@@ -3,7 +3,7 @@ import { digest, signed, soundExchangeKey } from "./crypto.js";
 import { about, must } from "./fault.js";
 import { times } from "./lists.js";
 import { lanesOf } from "./manifest.js";
-import { messageOf, readStatement, signedBody } from "./statement.js";
+import { keysOf, messageOf, readStatement, signedBody } from "./statement.js";
 import { decode } from "./wire.js";
 
 /** @typedef {import("./manifest.js").Manifest} Manifest */
@@ -42,7 +42,7 @@ export const readRelayed = (r) => ({ relay: r.u8(), signature: r.take(64) });
  */
 export function signedByRelay(m, office, { purpose, body, relay, signature }) {
   const at = office.relays[relay];
-  return at && signed(m.offices[at.office].replicas[at.replica], messageOf(m, office, purpose, body), signature);
+  return at && keysOf(m.offices[at.office], at.replica).some((key) => signed(key, messageOf(m, office, purpose, body), signature));
 }
 
 /**

@@ -12,6 +12,16 @@ import { decode, u32 } from "./wire.js";
 /** @param {Office} office */
 export const majority = (office) => (office.replicas.length + 1) / 2;
 
+/**
+ * Gives all keys that a replica has had. Any of them speaks for it.
+ * @param {Office} office
+ * @param {number} replica
+ */
+export function keysOf(office, replica) {
+  const later = (office.amendments ?? []).filter(({ server }) => server === replica);
+  return office.replicas[replica] ? [office.replicas[replica], ...later.map(({ key }) => key)] : [];
+}
+
 /** @param {Reader} r */
 export const readSignatures = (r) => times(r.u8(), () => ({ replica: r.u8(), signature: r.take(64) }));
 
@@ -40,8 +50,7 @@ export function signedBody(m, office, purpose, statement, enough = majority(offi
   must(signatures.length >= enough, "too few replicas signed it");
   const message = messageOf(m, office, purpose, body);
   for (const { replica, signature } of signatures) {
-    const key = office.replicas[replica];
-    must(key && signed(key, message, signature), `the signature of replica ${replica} is false`);
+    must(keysOf(office, replica).some((key) => signed(key, message, signature)), `the signature of replica ${replica} is false`);
   }
   return body;
 }

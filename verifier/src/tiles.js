@@ -3,7 +3,7 @@ import { sha256, signed } from "./crypto.js";
 import { atEntry, must } from "./fault.js";
 import { distinct, times } from "./lists.js";
 import { leafHash, rootOfHashes } from "./merkle.js";
-import { majority } from "./statement.js";
+import { keysOf, majority } from "./statement.js";
 import { decode, fromBase64, hex, linesOf } from "./wire.js";
 
 /** @typedef {import("./archive.js").Folder} Folder */
@@ -99,9 +99,10 @@ export function checkCheckpoint(m, referendum, { office, size, root }, file) {
   const signers = lines.map((line) => {
     must(line.startsWith(prefix), "a signature line is malformed");
     const note = fromBase64(line.slice(prefix.length), 68);
-    const key = office.replicas.find((k) => keyId(origin, k).equals(note.subarray(0, 4)) && signed(k, text, note.subarray(4)));
-    must(key, "a signature is false");
-    return key;
+    const made = (/** @type {Buffer} */ key) => keyId(origin, key).equals(note.subarray(0, 4)) && signed(key, text, note.subarray(4));
+    const replica = office.replicas.findIndex((_, i) => keysOf(office, i).some(made));
+    must(replica >= 0, "a signature is false");
+    return replica;
   });
   must(distinct(signers) && signers.length >= majority(office), "no majority signed it");
 }

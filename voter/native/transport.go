@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/server/transport"
 	"referendum/voter"
@@ -27,7 +28,10 @@ type Transport struct {
 func (t Transport) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (voter.Conn, error) {
 	replica := t.Manifest.Replica(to)
 	conn, err := transport.Dial(ctx, t.DialTCP, replica, first)
-	if t.learnsNewKey(ctx, to, replica, err) {
+	if errors.Is(err, transport.ErrWrongKey) {
+		if err := t.explainKey(ctx, to, replica, err); err != nil {
+			return nil, err
+		}
 		conn, err = transport.Dial(ctx, t.DialTCP, t.Manifest.Replica(to), first)
 	}
 	if err != nil {
@@ -36,20 +40,26 @@ func (t Transport) Dial(ctx context.Context, to federation.ReplicaID, first []by
 	return conn, nil
 }
 
-// learnsNewKey asks a server that has shown another key than was tried for its amendments, and reports whether they explain that.
-func (t Transport) learnsNewKey(ctx context.Context, id federation.ReplicaID, tried federation.Replica, failure error) bool {
-	if !errors.Is(failure, transport.ErrWrongKey) {
-		return false
+// explainKey asks a server that has shown another key than was tried for its amendments. It returns nil if they give it a new one.
+func (t Transport) explainKey(ctx context.Context, id federation.ReplicaID, tried federation.Replica, wrongKey error) error {
+	err := transport.DialFunc(t.DialTCP).LearnAmendments(ctx, t.Manifest, id)
+	switch {
+	case t.Manifest.Replica(id) != tried:
+		return nil
+	case errors.Is(err, api.ErrOtherVote): // whose servers have keys of their own
+		return err
 	}
-	_ = transport.DialFunc(t.DialTCP).LearnAmendments(ctx, t.Manifest, id) // the wrong key says more
-	return t.Manifest.Replica(id) != tried
+	return wrongKey
 }
 
 // Fetch implements [voter.Web].
 func (t Transport) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
 	replica := t.Manifest.Replica(from)
 	status, body, err := t.fetch(ctx, replica, path)
-	if t.learnsNewKey(ctx, from, replica, err) {
+	if errors.Is(err, transport.ErrWrongKey) {
+		if err := t.explainKey(ctx, from, replica, err); err != nil {
+			return 0, nil, err
+		}
 		return t.fetch(ctx, t.Manifest.Replica(from), path)
 	}
 	return status, body, err

@@ -110,3 +110,27 @@ func (d *Directory) InForce() (*Directory, error) {
 	}
 	return &amended, err
 }
+
+// checkKeys keeps a key that an amendment has replaced out of the manifest that corrects its vote.
+func (c Correction) checkKeys(offices []federation.DraftOffice) error {
+	if c.Replaces == "" {
+		return nil
+	}
+	old, err := ReadReplaced(c.Replaces)
+	if err != nil {
+		return err
+	}
+	replaced := map[sig.PublicKey]bool{}
+	for _, a := range old.Amendments() {
+		for _, key := range old.Keys(a.Server)[1:] {
+			replaced[key] = true
+		}
+	}
+	var faults []string
+	for _, o := range offices {
+		if slices.ContainsFunc(slices.Concat(o.Replicas, o.Doors), func(r federation.Replica) bool { return replaced[r.Key] }) {
+			faults = append(faults, fmt.Sprintf("the entry of %s has a key that an amendment has replaced: it must make a new one with `referendum office`", o.ID))
+		}
+	}
+	return listFaults(faults)
+}

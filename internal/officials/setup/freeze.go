@@ -58,6 +58,9 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 	if p.replaces, err = papers.Correction.check(rolls.follows()); err != nil {
 		return nil, err
 	}
+	if err := papers.Correction.checkKeys(offices); err != nil {
+		return nil, err
+	}
 	a := &Assembly{rolls: map[merkle.Hash]string{}, OnlinePercent: *p.SmallRolls.OnlinePercent}
 	for _, o := range offices {
 		if hasRoll(o) {

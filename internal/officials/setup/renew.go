@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,10 +11,11 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/disklog"
+	"referendum/sig"
 )
 
-// Renew makes an office's secrets for its next vote in a new directory. The rest of its entry and its
-// servers' signing keys stay, so it works whether or not the old secrets are destroyed.
+// Renew makes an office's secrets for its next vote in a new directory. The rest of its entry stays. Its servers
+// get new signing keys too, since an amendment that has replaced a leaked one holds for only one vote.
 func Renew(oldDir, dir string) (OfficeFiles, error) {
 	old, secrets, err := ReadOffice(oldDir)
 	if err != nil {
@@ -25,6 +27,14 @@ func Renew(oldDir, dir string) (OfficeFiles, error) {
 		return OfficeFiles{}, err
 	}
 	draft := federation.DraftOffice{ID: old.ID, Name: old.Name, Parent: old.Parent, Operator: old.Operator, Replicas: old.Replicas, Doors: old.Doors, Officials: old.Officials}
+	for i := range secrets {
+		secrets[i].Key = sig.NewKey(sig.Random(rand.Reader))
+		if door := i - len(draft.Replicas); door >= 0 {
+			draft.Doors[door].Key = secrets[i].Key.Public()
+		} else {
+			draft.Replicas[i].Key = secrets[i].Key.Public()
+		}
+	}
 	drawVoteSecrets(&draft, takesVotes(old), secrets[:len(old.Replicas)])
 	return writeOffice(dir, draft, secrets, served)
 }

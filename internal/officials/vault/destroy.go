@@ -17,8 +17,8 @@ import (
 type Copy struct {
 	Path   string
 	office int
-	// remains is what the file keeps: a replica's signing key, which opens nothing and serves
-	// the next vote. Of a backup nothing remains.
+	// remains is what the file keeps: a replica's signing key, which opens nothing.
+	// Of a backup nothing remains.
 	remains []byte
 }
 
