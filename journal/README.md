@@ -35,7 +35,8 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [ten-minutes](ten-minutes.md) | The default time between last call and the close | Current |
 | [roll-call](roll-call.md) | Who is owed at the close | Superseded by [lost-time](lost-time.md) |
 | [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |
-| [lost-time](lost-time.md) | The close makes up lost time | Current |
+| [lost-time](lost-time.md) | The close makes up lost time | Current, but for what a seal may say |
+| [owning-up](owning-up.md) | What a seal says of those who may have been kept out, and what one full door costs | Current |
 | [second-chance](second-chance.md) | The final batch may run again | Superseded by [pool](pool.md) |
 | [gatherings](gatherings.md) | Named times at quiet offices | Superseded by [pool](pool.md) |
 | [queue](queue.md) | How many voters are held back | Superseded by [pool](pool.md) |

@@ -40,7 +40,7 @@ On 464 cores, as 0.7.0 had, the median machine was 70% busy and the median voter
 In the next run, the metrics of dozens of replicas showed windows of 48 to 170 voters and thousands of dropped dials. So [the gate](gate.md) takes other offices' traffic on a shared link for its own overload, and stays shut. We had expected CPU to bind first.
 `monitor` ran at 60 s, and a first status makes each replica dial about twenty others, so that may have set it off. We ran only this one seed, since the gate has to be mended first.
 
-The checker found two kinds of violation. Over 2,000 punctual voters of one such office were told *unheard*, with a seal that did not own up. And 43 jammers were told *blamed* without a verdict that the audit could read, since, by our reading, a leader signs that refusal before it proposes the verdict. That is not mended.
+The checker found two kinds of violation. Over 2,000 punctual voters of one such office were told *unheard*, with a seal that did not own up. And 43 jammers were told *blamed* without a verdict that the audit could read, since, by our reading, a leader signs that refusal before it proposes the verdict. Both have since been [addressed](owning-up.md).
 No receipt was missing from the total.
 
 **2. At half the peak, yes. At the peak it is not shown.** There the gates shut at 149 offices. One office had two replicas on machines that were killed, changed its leader again and again, and sealed only at 331 s. That is not traced.

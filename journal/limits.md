@@ -19,7 +19,7 @@ And no word holds past the closing time unless those who give it outnumber the l
 **The last joins before a failover** (*failover-forgets-last-joins*). A join that waits in line is now proposed for the log within 1.5 s. No wait can be short enough: a door has a join before the log can, and an office that dies just then is to that voter one that was down. If she never asks again, nothing is left to count her by.
 The leader could keep back its "waiting for other voters" until the log has her. She would be in no count all the same, and a slow log would make her take the join for lost and dial again. That was not built.
 
-**Three voters who stop their packets** (*three-voters-feign-a-blackout*) show a quiet office just what a network shows that stays down. [A seal shows that only from five on](lost-time.md#a-grave-blackout), but the office waits until its hard stop for three. To stop waiting would cost votes in a true outage, where waiting costs only time. A higher number would only take more accomplices, and miss more true outages.
+**Three voters who stop their packets** (*three-voters-feign-a-blackout*) show a quiet office just what a network shows that stays down. The office waits until its hard stop, and its seal [says that its wait was cut short](owning-up.md). To stop waiting would cost votes in a true outage, where waiting costs only time. A higher number would only take more accomplices, and miss more true outages.
 
 **An entry that goes to a slow keeper** (*slow-keeper-delays-an-entry*). To ask every keeper at once takes nine messages and syncs for each entry, in place of three.
 
@@ -94,6 +94,7 @@ The office holds a [reserve](reserve.md) back for them, but it cannot know who w
 **Voters whom the office never hears** (*outage-without-a-trace*). If their network fails while nobody on it is connected, the office gets the very input of an empty town. With one or two, or a small share of a long line, it gets that of phones which lose their signal.
 Connections that a proxy closes look like programs that were ended. To wait in these cases is to wait until the hard stop after ordinary dropouts, and then to say falsely that voters could not be counted; one voter could bring that about. Three voters and a fifth are a choice between the two errors.
 If the overtime is shorter than the way back, the office closes before it can know, and says so.
+In the random close of seed 309, the only sign is the word of voters who come after one question has closed, and 3 s before another does. Liars who have seen the first count can send the same bytes, so that word is not taken, and those voters leave notices.
 
 **Lying latecomers after an outage** (*liars-after-outage-over-last-call*). While the office is away, nobody can date a voter. One who began in time and one who says so then send the same bytes, and we serve both rather than neither.
 A time signed by another office [does not help](roll-call.md#why-a-time-signed-by-another-office-does-not-help): honest voters whose network failed lack it too, and a liar who plans ahead has it.

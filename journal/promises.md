@@ -592,3 +592,16 @@ Another model read the tests that the fourth check and the last fixes changed. T
 | `TestPaper` | A town that overstates is refused with its own 26 registered, and not with the box's 30 |
 | `TestACancelledResidentIsNeverTakenForANewOne` | Its newcomers are listed as such. One that is not listed is refused |
 | `TestAFalseWithoutOrdersGivesTheDeadNoLetter` | Its old case must now be refused. It stays marked for replicas that have been moved away |
+
+## Tests changed with the line `cut-short`
+
+[owning-up.md](owning-up.md) has the reasons.
+
+| Test | Change |
+| --- | --- |
+| `TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount`, and its twin in the line's `close` script | Now `…SaysSo`. It expects `cut-short`, where it expected 195 uncounted. The office's input is that of the test in the next row, which demanded the opposite |
+| `TestFourVoters…` and `TestFiveVotersCannotHaveTheRollOfAnIdleOfficeCalledUncounted` | One test, no longer marked, for 3, 4, 5 and 19 voters. It also demands `cut-short` |
+| `TestAGraveBlackoutShowsInTheSeal`, `TestABlackoutShowsInTheSealOfALaterQuestion` | The first is now `TestABlackoutUntilTheHardStopShowsInTheSeal`. Cases with fewer than twenty expect `cut-short` in place of uncounted |
+| `TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted` | Reversed, as `TestAnOfficeThatNeverMakesUpForRepeatedOutagesSaysSo`. It demanded a claim that the office cannot know to be true |
+| `TestRandomStallsAtAClose` | Stricter. It no longer excuses a latecomer of up to 3.6 s who is listed |
+| `expectSeal`, and the close's oracle | Stricter. The first allows no `cut-short`, and the second none without an outage |

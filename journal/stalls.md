@@ -38,7 +38,22 @@ A door now works out both ends of the time in which a visit began. If a last cal
 | Only if the answer can come before the closing time | One still did, whom a cut-off leader had held first |
 | **Only once the lane has closed. Before that, at a round trip of 1.8 s if there is time, and else of 3 s** | Kept |
 
+## A short stall
+
+That fix left a stall of under 3 s looking like a slow line, since the extra round trip could cost a truly slow voter the vote. Its voter was dated up to 4.5 s early. She could then be listed as not served, or keep her ticket and vote in overtime.
+
+The price of asking again came from the leader, who did not know of a voter until she was dated. A door now tells it at each tick while it is asking. The leader counts her as met from the first such note, and keeps the lane open for her.
+So the door can always ask, and does whenever more than a second of doubt decides. It takes the delay for the line's only once two round trips in a row agree within 0.3 s.
+
+| Option | What came of it |
+| --- | --- |
+| The kernel's least round trip, in place of the door's | Not built. A proxy hides it, and the simulator could not test it |
+| Pass the first join on, and take its date back later | Not built. The voter would have the early ticket by then |
+| Ask again, and tell the leader | Built. By itself it still lost the voter whom a cut-off leader holds, since that door can tell nobody. The wait after a leader has fallen silent near last call is therefore 1.5 s longer |
+
+A voter on a slow line who begins within about 2 s of last call now pays one more round trip. A voter with a round trip under 0.3 s costs no note.
+
 ## What stays
 
-- **A short stall looks like a slow line.** Its voter can be dated up to 3.6 s early with a `last_call` of 8 s, and 4.5 s with a longer one. One who began that soon after last call, and then got no ballot, may be listed as not served, or leave a notice.
+- **Two stalls of the same length in a row** still look like a slow line, and date their voter early by one of them. So does a fifth stall, after four requests.
 - **Voters who stand still while their office runs** look like voters who have left, or never came. The office closes, and they are listed or leave notices. That is *outage-without-a-trace*, with the outage in the device. It gave unserved voters in 5 of the 200 closes, and in the recorded vote in which only the voters stalled. Stalls that the servers shared gave none before the hard stop.
