@@ -24,8 +24,10 @@ type Status struct {
 	Office   string `json:"office"`
 	Replica  int    `json:"replica"`
 
-	Release string `json:"release,omitempty"`  // of its program, from 0.9.0 on
-	UptimeS int64  `json:"uptime_s,omitempty"` // how long it has run
+	Release string `json:"release,omitempty"` // of its program, from 0.9.0 on
+	// OfficialsReplaced counts the replacements that its log has, by the id of the officials' office.
+	OfficialsReplaced map[string]int `json:"officials_replaced,omitempty"`
+	UptimeS           int64          `json:"uptime_s,omitempty"` // how long it has run
 
 	Ready   bool      `json:"ready"`
 	Waiting string    `json:"waiting,omitempty"` // what a replica that is not ready waits for

@@ -95,6 +95,18 @@ func (l *Ledger) All() (all []federation.LoggedBoard, _ error) {
 	return all, nil
 }
 
+// Counts returns [api.Status.OfficialsReplaced].
+func (l *Ledger) Counts() map[string]int {
+	if len(l.boards) == 0 {
+		return nil
+	}
+	counts := map[string]int{}
+	for office, k := range l.boards {
+		counts[l.m.Offices[office].ID] = len(k.Successions)
+	}
+	return counts
+}
+
 func (l *Ledger) offices() []int { return slices.Sorted(maps.Keys(l.boards)) }
 
 // Succeed reports whether the office has logged and signed a board of its own, and otherwise tries to get it into the log.

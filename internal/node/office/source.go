@@ -30,6 +30,7 @@ func (n *Node) QuietStatus() api.Status {
 	status.Alarm, status.Occasion = cmp.Or(n.cosign.Alarm(), r.Alarm), n.replica.Occasion()
 	status.LeftOut = n.replica.LeftOut()
 	n.presence.report(&status)
+	status.OfficialsReplaced = n.boards.Counts()
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()
 		status.Keys = n.keyring.Status()

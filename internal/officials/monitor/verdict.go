@@ -122,6 +122,7 @@ func (s *Snapshot) verdict(v *View) Verdict {
 			verdict.Lines = append(verdict.Lines, figure.Say("Voters who say that they were kept out of %s: %s. “referendum list kept-out” names them", p.ID, figure.Count(p.KeptOut)))
 		}
 	}
+	verdict.Lines = append(verdict.Lines, s.replacedOfficials(v.Index)...)
 	if c.unsure > 0 {
 		verdict.warn("%s cannot say whether voting was extended there", figure.CountOf(c.unsure, "municipal office"))
 	}

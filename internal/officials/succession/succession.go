@@ -25,7 +25,7 @@ import (
 const (
 	draftLabel = "referendum succession v1"
 	// lookWait is how long offices have to say whether an official has been replaced. They may well be off.
-	lookWait = 3 * time.Second
+	lookWait = 10 * time.Second
 )
 
 // A Change is the replacement of one key by another.
@@ -101,7 +101,7 @@ func Announce(ctx context.Context, client *remote.Client, board federation.Logge
 	return clerk.ToEach(ctx, board.Audience(), timeout, func(ctx context.Context, office int) error { return client.TellBoard(ctx, office, board) })
 }
 
-// LastKnown returns the latest board of an office that it or one of its keepers shows soon. If all are off, that is the manifest's.
+// LastKnown returns an office's board as the first to answer has it, of that office and its keepers. If all are off, that is the manifest's.
 func LastKnown(ctx context.Context, m *federation.Manifest, office int) *federation.Board {
 	latest := m.FirstBoard(office)
 	if m.Version < federation.LodgingVersion {
@@ -117,6 +117,9 @@ func LastKnown(ctx context.Context, m *federation.Manifest, office int) *federat
 	}) {
 		if shown, found := a.Value[office]; found && shown.Supersedes(latest) {
 			latest = shown.Board
+		}
+		if a.Err == nil {
+			break
 		}
 	}
 	return latest
