@@ -107,6 +107,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [residents](residents.md) | Reading 22 million rows | Current |
 | [orders](orders.md) | Cancellations and extensions | Current |
 | [desk](desk.md) | Cards, paper after the close, reinstatements, newcomers and moves; and [an order that reached closed questions](bugs/order-reached-closed-questions.md) | Current |
+| [officials](officials.md) | Replacing an official in mid-vote | Current |
 | [letters](letters.md) | Printing a million letters, with a barcode | Current |
 | [results](results.md) | Results and the monitor | Current |
 | [proofs](proofs.md) | Checking a ballot by its batch | Current |

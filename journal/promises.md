@@ -592,6 +592,7 @@ Another model read the tests that the fourth check and the last fixes changed. T
 | `TestPaper` | A town that overstates is refused with its own 26 registered, and not with the box's 30 |
 | `TestACancelledResidentIsNeverTakenForANewOne` | Its newcomers are listed as such. One that is not listed is refused |
 | `TestAFalseWithoutOrdersGivesTheDeadNoLetter` | Its old case must now be refused. It stays marked for replicas that have been moved away |
+| `TestManyReadersCostAReplicaOneRequest` | Fifty readers may also cost each replica one request for its replaced officials |
 
 ## Tests changed with the line `cut-short`
 
