@@ -26,7 +26,7 @@ type secretsDestroyCmd struct {
 }
 
 func (*secretsDestroyCmd) Help() string {
-	return "This is final: the office can never serve this vote again, and its ballots can never be opened. Its signing keys stay, for the next vote."
+	return "This is final: the office can never serve this vote again, and its ballots can never be opened. Only its signing keys stay, which open nothing."
 }
 
 func (c *secretsDestroyCmd) Run(ctx context.Context) error {

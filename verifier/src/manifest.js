@@ -19,6 +19,7 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {Office[]} path The office and its ancestors.
  * @property {Buffer[]} replicas
  * @property {Buffer[]} doors No signature of one counts.
+ * @property {{server: number, key: Buffer}[]} [amendments] The keys that its servers got later.
  * @property {Buffer[]} officials
  * @property {{office: number, replica: number}[]} relays
  * @property {{size: number, root: Buffer}} [roll]
@@ -235,7 +236,7 @@ function readNumber(r) {
 const folded = ({ id }) => id.toUpperCase().replace(/[-_]/g, "");
 
 /** @param {Reader} r */
-function readReplica(r) {
+export function readReplica(r) {
   const [, port] = /^(?:[A-Za-z0-9.-]{1,253}|\[[0-9A-Fa-f:.]{1,45}\]):([1-9]\d*)$/.exec(r.bytes().toString("latin1")) ?? [];
   must(Number(port) <= 65535, "an address is malformed");
   return r.take(32);

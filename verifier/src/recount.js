@@ -1,5 +1,6 @@
 // Walks the tree of offices: "What is checked" in docs/auditors.md.
 import { learnBoards } from "./board.js";
+import { amend } from "./amendments.js";
 import { Book } from "./book.js";
 import { strayCut } from "./cuts.js";
 import { decide, standingOf } from "./decision.js";
@@ -51,9 +52,10 @@ import { decode, hex } from "./wire.js";
  * Recounts every referendum. It gives a seal as a total only if all that it counts was recounted.
  * @param {ReturnType<typeof import("./archive.js").openArchive>} archive
  */
-export function recount({ m, offices }) {
+export function recount({ m, root, offices }) {
   const walk = new Walk(m, offices);
   walk.readBoards();
+  if (root.has("amendments")) walk.takeAmendments(root);
   walk.visit(m.top, []);
   walk.checkMoves();
   walk.noteTest();
@@ -170,6 +172,12 @@ class Walk {
         this.findings.push({ kind: "note", office: office.id, text: `replacement ${i + 1} gave the seat of official ${seat} to the key ${key}` });
       });
     }
+  }
+
+  /** @param {Folder} root */
+  takeAmendments(root) {
+    const amendments = this.attempt({ office: this.m.top, owed: true }, () => root.parse("amendments", (file) => amend(this.m, file)));
+    for (const { office, server } of amendments ?? []) this.findings.push({ kind: "note", office: office.id, text: `its server ${server} got a new key by an amendment` });
   }
 
   /** @param {Part} part */

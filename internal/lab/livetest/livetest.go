@@ -52,7 +52,8 @@ type Federation struct {
 // A child is a replica's process, and the pipe by which its clock is moved.
 type child struct {
 	*exec.Cmd
-	clock io.Writer
+	clock   io.Writer
+	options options
 }
 
 // Start starts a federation whose referenda are open, and stops it after the test. Nobody can lodge in it.
@@ -129,7 +130,7 @@ func (f *Federation) start(id federation.ReplicaID, o options, listener *net.TCP
 	if err := process.Start(); err != nil {
 		f.t.Fatal(err)
 	}
-	f.running[id] = child{process, stdin}
+	f.running[id] = child{process, stdin, o}
 	f.t.Cleanup(func() {
 		stdin.Close()
 		_, spared := f.running[id]

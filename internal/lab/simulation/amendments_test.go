@@ -157,7 +157,7 @@ func TestTwoKeysThatLeakInTurnAreNoMajority(t *testing.T) {
 }
 
 // A replica that catches up checks entries ahead of those that it has applied, and so before their amendments.
-func TestAWipedReplicaCountsTheRunsThatNewKeysHaveSigned(t *testing.T) {
+func TestAReplicaThatCatchesUpCountsTheRunsOfNewKeys(t *testing.T) {
 	t.Parallel()
 	v := newAmendedVote(t, 1, federationtest.New(newSpec(1, 3, 80, []int{3}, 1, hours{0, time.Minute})))
 	v.FillPool(leaf, 0, time.Second)

@@ -142,6 +142,7 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		r.findKeptOut(ctx, result)
 	}
 	r.findGroup(ctx, result)
+	result.Amendments = api.AmendmentsUnder(r.m, office)
 	result.word(english(), result.question().Wording())
 	return result, ctx.Err()
 }

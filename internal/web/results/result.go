@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/figure"
 	"referendum/internal/web/texts"
@@ -51,6 +52,8 @@ type Result struct {
 	Officials *Officials `json:"officials_replaced,omitempty"`
 	// Roll is nil where KeptOut is.
 	Roll *Roll `json:"roll_changes,omitempty"`
+	// Amendments are those of the servers at and beneath the office.
+	Amendments []api.Amendment `json:"amendments,omitempty"`
 	// Failure is the office, this one or one above, whose recorded failure keeps
 	// this office out of the totals from there on.
 	Failure *Area `json:"failure,omitempty"`

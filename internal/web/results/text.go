@@ -77,6 +77,9 @@ func (r *Result) writeOwn(w io.Writer) {
 	if r.Roll != nil && r.Roll.Words != "" {
 		fmt.Fprintln(w, r.Roll.Words)
 	}
+	if amended := r.AmendedWords(); amended != "" {
+		fmt.Fprintln(w, amended)
+	}
 	if mixing := r.Mixing(); mixing != "" {
 		fmt.Fprintln(w, mixing)
 	}
