@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/gofrs/flock"
-
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/officials/clerk"
@@ -51,9 +49,8 @@ type admitCmd struct {
 }
 
 func (c *admitCmd) Run(ctx context.Context) error {
-	// Two commands that shared a supplement could give one resident two letters.
-	lock := flock.New(c.PollBook + clerk.AddedSuffix + ".lock")
-	if err := lock.Lock(); err != nil {
+	lock, err := clerk.LockSupplement(c.PollBook)
+	if err != nil {
 		return err
 	}
 	defer lock.Close()

@@ -258,7 +258,7 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(map[string]any{
 		"version": 1, "manifest": fmt.Sprintf("%x", m.Hash), "passed": len(report.Findings) == 0,
-		"decisions": decisionsJSON(m, report), "groups": groupOutcomes(m, report), "totals": totals, "apart": apart, "changes": append([]audit.Changes{}, report.Changes...),
+		"decisions": decisionsJSON(m, report), "groups": report.Groups(m), "totals": totals, "apart": apart, "changes": append([]audit.Changes{}, report.Changes...),
 		"findings": append([]audit.Finding{}, report.Findings...), "notes": append([]string{}, report.Notes...),
 		"ballots": report.Ballots, "batches": report.Batches, "blames": report.Blames, "bytes": report.Bytes,
 		"seconds": report.Elapsed.Seconds(), "cpu_seconds": report.CPU.Seconds(),

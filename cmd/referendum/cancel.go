@@ -12,13 +12,10 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"referendum/federation"
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/setup"
 	"referendum/record"
-	"referendum/sig"
 )
 
 type cancelCmd struct {
@@ -31,15 +28,6 @@ type cancelCmd struct {
 	Referendum  []string     `placeholder:"ID" help:"For paper, once a referendum has closed: each that is still open (default: all of the resident's)."`
 	Sent        string       `placeholder:"FILE" help:"This desk's record of what it has sent (default: the poll book's name with .sent)."`
 	signing
-}
-
-// A cancellation is one resident's, or the reason why there is none.
-type cancellation struct {
-	clerk.Row
-	clerk.Standing
-	order   *record.Order
-	err     error
-	earlier bool // an earlier run's copy of the order took effect
 }
 
 func (c *cancelCmd) Run(ctx context.Context) error {
@@ -67,14 +55,19 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("the desk's record, whose place --sent can name: %w", err)
 	}
 	defer sent.Close()
-	all, err := c.prepare(ctx, d, rows, sent)
+	ground, err := c.ground(d)
+	if err != nil {
+		return err
+	}
+	canceller := clerk.Canceller{Client: d.client, Office: d.office, Sent: sent, Timeout: c.Timeout}
+	all, err := canceller.Prepare(ctx, rows, ground, c.Referendum == nil)
 	if err != nil {
 		return err
 	}
 	var documents []*record.Document
 	for _, one := range all {
-		if one.err == nil && !one.order.Complete() {
-			documents = append(documents, &one.order.Document)
+		if one.Err == nil && !one.Order.Complete() {
+			documents = append(documents, &one.Order.Document)
 		}
 	}
 	if len(documents) > 0 {
@@ -84,12 +77,12 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.send(ctx, d, all, sent); err != nil {
+	if err := canceller.Send(ctx, all); err != nil {
 		return err
 	}
 	var closed []int
-	if c.Cause == record.Paper && slices.ContainsFunc(all, func(one cancellation) bool { return one.earlier }) {
-		closed = d.closed(context.WithoutCancel(ctx))
+	if c.Cause == record.Paper && slices.ContainsFunc(all, func(one clerk.Cancellation) bool { return one.Earlier }) {
+		closed = canceller.Closed(context.WithoutCancel(ctx))
 	}
 	return c.report(d, all, sent, closed)
 }
@@ -126,52 +119,6 @@ func (c *cancelCmd) openRows() (*desk, []clerk.Row, error) {
 	return d, rows, err
 }
 
-// prepare makes every order.
-func (c *cancelCmd) prepare(ctx context.Context, d *desk, rows []clerk.Row, sent *clerk.Sent) (_ []cancellation, err error) {
-	m := d.client.Manifest()
-	ground, err := c.ground(d)
-	if err != nil {
-		return nil, err
-	}
-	all := make([]cancellation, len(rows))
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(clerk.ResidentsAtOnce)
-	for i, row := range rows {
-		lookups.Go(func() error {
-			standing, err := d.look(ctx, row)
-			if err != nil {
-				return fmt.Errorf("resident %v: %w", row, err)
-			}
-			own := ground
-			for i := 0; c.Referendum == nil && i < len(standing.NotAsked); i++ {
-				referendum, _ := m.ReferendumIndex(standing.NotAsked[i])
-				own.Paper &^= m.Offices[d.office].LanesOf(referendum)
-			}
-			order, refusal := standing.Cancellation(m, d.office, own, sent)
-			all[i] = cancellation{Row: row, Standing: standing, order: order, err: refusal}
-			return nil
-		})
-	}
-	if err := lookups.Wait(); err != nil {
-		return nil, err
-	}
-	refuseRepeats(all)
-	return all, nil
-}
-
-// refuseRepeats leaves one order for each credential. A resident's id and that of her replacement
-// lead to the same, and the office would confirm the one order to both.
-func refuseRepeats(all []cancellation) {
-	first := map[sig.PublicKey]clerk.Row{}
-	for i, one := range all {
-		if row, repeated := first[one.Credential]; repeated {
-			all[i].err = fmt.Errorf("the credential is that of resident %v, who is on the list too", row)
-		} else {
-			first[one.Credential] = one.Row
-		}
-	}
-}
-
 func (c *cancelCmd) ground(d *desk) (g clerk.Ground, err error) {
 	g.Cause = c.Cause
 	switch m := d.client.Manifest(); c.Cause {
@@ -201,49 +148,19 @@ func findLanes(m *federation.Manifest, index int, ids []string) (federation.Lane
 	return office.LanesOf(referenda...), err
 }
 
-// send starts no order after an interrupt, and waits for those that are on their way.
-func (c *cancelCmd) send(ctx context.Context, d *desk, all []cancellation, sent *clerk.Sent) error {
-	var orders []*record.Order
-	for _, one := range all {
-		if one.err == nil {
-			orders = append(orders, one.order)
-		}
-	}
-	if err := sent.Note(clerk.Sending, orders...); err != nil {
-		return fmt.Errorf("nothing was sent: %w", err)
-	}
-	var senders errgroup.Group
-	senders.SetLimit(clerk.ResidentsAtOnce)
-	for i := range all {
-		if one := &all[i]; one.err == nil {
-			senders.Go(func() error {
-				if ctx.Err() != nil {
-					one.err = errors.New("it was not sent, since the command was interrupted")
-					return nil
-				}
-				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Timeout)
-				defer cancel()
-				one.earlier, one.err = clerk.Cancel(ctx, d.client, one.order, sent)
-				return nil
-			})
-		}
-	}
-	return senders.Wait() // each error is kept with its resident
-}
-
-func (c *cancelCmd) report(d *desk, all []cancellation, sent *clerk.Sent, closed []int) error {
+func (c *cancelCmd) report(d *desk, all []clerk.Cancellation, sent *clerk.Sent, closed []int) error {
 	signal.Ignore(syscall.SIGPIPE) // a closed pipe is an error of the write, after which the record can be put right
 	failed := 0
 	for _, one := range all {
 		var err error
 		switch {
-		case one.err == nil:
-			err = sent.Tell(one.order, os.Stdout, c.done(d, one, closed))
+		case one.Err == nil:
+			err = sent.Tell(one.Order, os.Stdout, c.done(d, one, closed))
 		case c.List == "":
-			return fmt.Errorf("resident %v: %w", one.Row, one.err)
+			return fmt.Errorf("resident %v: %w", one.Row, one.Err)
 		default:
 			failed++
-			_, err = fmt.Printf("NOT DONE for resident %v: %v\n", one.Row, one.err)
+			_, err = fmt.Printf("NOT DONE for resident %v: %v\n", one.Row, one.Err)
 		}
 		if err != nil {
 			return fmt.Errorf("nothing could be said of resident %v and those who follow; run this again at this desk: %w", one.Row, err)
@@ -256,15 +173,15 @@ func (c *cancelCmd) report(d *desk, all []cancellation, sent *clerk.Sent, closed
 }
 
 // done returns what the clerk is told of an order that took effect.
-func (c *cancelCmd) done(d *desk, one cancellation, closed []int) []byte {
+func (c *cancelCmd) done(d *desk, one clerk.Cancellation, closed []int) []byte {
 	text := fmt.Appendf(nil, "%s has cancelled the credential of resident %v, with the cause %q.\n", c.Office, one.Row, c.Cause)
 	if len(one.Voted) > 0 {
 		text = fmt.Appendf(text, "  The resident's vote in %s stands.\n", strings.Join(one.Voted, ", "))
 	}
 	m := d.client.Manifest()
-	for _, referendum := range m.Offices[d.office].ReferendaOf(one.order.Dispatch.Open) {
+	for _, referendum := range m.Offices[d.office].ReferendaOf(one.Order.Dispatch.Open) {
 		switch r := &m.Referenda[referendum]; {
-		case one.earlier && slices.Contains(closed, referendum):
+		case one.Earlier && slices.Contains(closed, referendum):
 			text = fmt.Appendf(text, "  Voting on %s has closed since, so there is no paper ballot for it.\n", r.ID)
 		case time.Now().Before(r.Opens):
 			text = fmt.Appendf(text, "  The paper ballot for %s is due when it opens, at %s, and not before.\n", r.ID, r.Opens.Local().Format(time.RFC3339))
@@ -273,7 +190,7 @@ func (c *cancelCmd) done(d *desk, one cancellation, closed []int) []byte {
 		}
 	}
 	if c.Cause == record.Moved {
-		text = fmt.Appendf(text, "  %s\n", departureOf(m, one.order))
+		text = fmt.Appendf(text, "  %s\n", departureOf(m, one.Order))
 	}
 	if c.Cause == record.Lost {
 		text = fmt.Appendf(text, "  The letter %s is now good. Hand it to the resident unopened.\n", c.Replacement)

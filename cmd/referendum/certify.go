@@ -32,9 +32,13 @@ func (c *certifyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	referendum, err := findReferendum(m, c.Referendum)
+	if err != nil {
+		return err
+	}
 	client := remote.NewClient(m, remote.ClientConfig{Official: true, Patience: c.Timeout / 2})
 	defer client.Close()
-	certificate, filed, err := c.draft(ctx, client)
+	certificate, filed, err := canvass.DraftCertificate(ctx, client, referendum, c.Reason, c.Timeout)
 	if err == nil {
 		err = c.checkStated(m, certificate)
 	}
@@ -56,33 +60,6 @@ func (c *certifyCmd) Run(ctx context.Context) error {
 	hash := certificate.Hash()
 	fmt.Fprintf(stdout, "The result of %s is certified: %s.\nCertificate %x\n", c.Referendum, certificate.Outcome, hash[:])
 	return nil
-}
-
-// draft returns the certificate of the figures as they stand, and whether the district has it already.
-func (c *certifyCmd) draft(ctx context.Context, client *remote.Client) (_ *record.Certificate, filed bool, _ error) {
-	m := client.Manifest()
-	referendum, err := findReferendum(m, c.Referendum)
-	if err != nil {
-		return nil, false, err
-	}
-	seal, err := client.Seal(ctx, m.Referenda[referendum].District, referendum)
-	if err != nil {
-		return nil, false, fmt.Errorf("the online total: %w", err)
-	}
-	book, err := client.Book(ctx, seal.Office, referendum, nil)
-	if err != nil {
-		return nil, false, err
-	}
-	if last := book.LastCertificate(); last != nil && last.Size == book.Len()-1 {
-		if _, err := book.Certified(last, seal); err == nil {
-			return last, true, nil
-		}
-	}
-	certificate, err := book.Certify(seal, c.Reason)
-	if err != nil {
-		return nil, false, err
-	}
-	return certificate, false, canvass.Counter{Offices: client, Timeout: c.Timeout}.CheckPassedBy(ctx, book, seal.Seal)
 }
 
 func (c *certifyCmd) checkStated(m *federation.Manifest, certificate *record.Certificate) error {

@@ -136,37 +136,8 @@ func decisionsJSON(m *federation.Manifest, report *audit.Report) map[string]any 
 	return decisions
 }
 
-// A groupOutcome is that of a group whose three totals were all recounted.
-type groupOutcome struct {
-	record.GroupDecision
-	Certified bool `json:"certified"`
-}
-
-// groupOutcomes returns them by id.
-func groupOutcomes(m *federation.Manifest, report *audit.Report) map[string]groupOutcome {
-	decisions, certified := map[int]record.Decision{}, map[int]bool{}
-	for _, seal := range report.Proven() {
-		if paper, known := report.Paper(seal.Seal); known && seal.Office == m.Referenda[seal.Referendum].District {
-			decisions[seal.Referendum], certified[seal.Referendum] = paper.Decide(m, seal.Seal), paper.Certified
-		}
-	}
-	outcomes := map[string]groupOutcome{}
-	for _, group := range m.Groups {
-		var three [federation.Roles]record.Decision
-		whole, final := true, true
-		for role, referendum := range group.Referenda() {
-			three[role] = decisions[referendum]
-			whole, final = whole && three[role].Binding, final && certified[referendum]
-		}
-		if whole {
-			outcomes[group.ID] = groupOutcome{record.DecideGroup(three), final}
-		}
-	}
-	return outcomes
-}
-
 func printGroups(w io.Writer, m *federation.Manifest, report *audit.Report) {
-	outcomes := groupOutcomes(m, report)
+	outcomes := report.Groups(m)
 	for _, group := range m.Groups {
 		if outcome, found := outcomes[group.ID]; found {
 			fmt.Fprintf(w, "\nThe outcome of the group %s: %s.\n", group.ID, strings.ToUpper(strings.ReplaceAll(string(outcome.Adopted), "_", " ")))

@@ -4,21 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"referendum/api"
 	"referendum/api/remote"
-	"referendum/federation"
+	"referendum/internal/officials/failure"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
-
-// leastLook outlasts the client's wait for a silent replica, so the look for an extension hears all that can be reached.
-const leastLook = 10 * time.Second
 
 type declareFailedCmd struct {
 	Office     string `arg:"" help:"The office that failed."`
@@ -50,10 +42,7 @@ func (c *declareFailedCmd) Run(ctx context.Context) error {
 }
 
 func (c *declareFailedCmd) submit(ctx context.Context, client *remote.Client, d *record.Declaration) error {
-	if err := checkNotExtended(ctx, client, d, max(c.Timeout, leastLook)); err != nil {
-		return err
-	}
-	if err := checkNotInOvertime(ctx, client, d); err != nil {
+	if err := failure.CheckDue(ctx, client, d, c.Timeout); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
@@ -73,57 +62,4 @@ func (c *declareFailedCmd) submit(ctx context.Context, client *remote.Client, d 
 	fmt.Fprintf(stdout, "%s has recorded %s as failed in %s: %s\nIts %d voters show as missing in every total above it.\n",
 		parent, office.ID, c.Referendum, filling.Declaration.Reason, m.Electorate(d.Office, d.Referendum))
 	return nil
-}
-
-// checkNotExtended asks the office, its holders and those beneath it, in case its parent has not heard of an extension.
-// Most likely the office does not answer. Only an order with its signatures is believed.
-func checkNotExtended(ctx context.Context, client *remote.Client, d *record.Declaration, wait time.Duration) error {
-	asking, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	order := client.Extension(asking, d.Office, d.Referendum)
-	if order == nil || !time.Now().Before(order.Extend.Closes) {
-		return nil
-	}
-	m := client.Manifest()
-	parent := m.Offices[d.Office].Parent
-	slot, _ := m.Offices[parent].Slot(d.Office)
-	if fillings, err := client.Fillings(ctx, parent, d.Referendum); err == nil && !fillings[slot].Empty() {
-		return nil // it is too late to object, and the official must learn what is on record
-	}
-	return d.TooEarly(m, order.Extend.Closes)
-}
-
-// checkNotInOvertime refuses an office that only looks failed because its seal is late: until the hard stop, one of which a
-// majority says that it is still serving voters, or waiting for an office beneath it.
-func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.Declaration) error {
-	ctx, cancel := context.WithTimeout(ctx, leastLook)
-	defer cancel()
-	m := client.Manifest()
-	office, referendum := &m.Offices[d.Office], &m.Referenda[d.Referendum]
-	var asking sync.WaitGroup
-	var atWork atomic.Int32
-	for replica := range office.Replicas {
-		asking.Go(func() {
-			status, err := client.Status(ctx, federation.ReplicaID{Office: d.Office, Replica: replica})
-			if err == nil && status.Ready && inOvertime(status.Referendum(referendum.ID), referendum.Closes, m.Mixing.Overtime) {
-				atWork.Add(1)
-			}
-		})
-	}
-	asking.Wait()
-	if int(atWork.Load()) < office.Majority() {
-		return nil
-	}
-	return fmt.Errorf("%s has not failed: it is running, and voters who began in time may be served there or beneath it "+
-		"for %v after the closing time. Nothing was recorded; wait for its seal", office.ID, m.Mixing.Overtime)
-}
-
-// inOvertime reports whether a referendum is unfinished at an office, between its closing time there and the hard stop.
-func inOvertime(r *api.ReferendumStatus, closes time.Time, overtime time.Duration) bool {
-	if r == nil || r.Phase != api.Open && len(r.WaitsFor) == 0 {
-		return false
-	}
-	closes = slices.MaxFunc(slices.AppendSeq([]time.Time{closes, r.Closes}, maps.Values(r.Extended)), time.Time.Compare)
-	late := time.Since(closes)
-	return late >= 0 && late < overtime
 }

@@ -116,11 +116,7 @@ func (c *listCmd) parts(ctx context.Context, residents []clerk.Row) ([]clerk.Par
 		return nil, err
 	}
 	parts, err := c.ask(ctx, source, office, referendum, residents)
-	for i := range parts {
-		if place, _ := roll.Index(residents[i].Key); m.Offices[office].LanesAt(place)&m.Offices[office].LanesOf(referendum) == 0 {
-			parts[i] = clerk.NoVote
-		}
-	}
+	clerk.MarkUnasked(parts, residents, roll, &m.Offices[office], referendum)
 	return parts, err
 }
 

@@ -9,7 +9,6 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/officials/clerk"
-	"referendum/internal/officials/monitor"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
@@ -68,17 +67,6 @@ func (f *deskFlags) withResident(ctx context.Context, id string, use func(*desk,
 		return err
 	}
 	return use(d, row, standing)
-}
-
-// closed returns the office's referenda whose closing times, online and on paper, have come.
-func (d *desk) closed(ctx context.Context) (referenda []int) {
-	for referendum, hours := range monitor.Glance(ctx, remote.AtOnce{Client: d.client}, d.office, nil).Hours {
-		online := !hours.Closed && time.Now().Before(hours.Closes)
-		if !online && !time.Now().Before(d.client.Manifest().Referenda[referendum].PaperCloses) {
-			referenda = append(referenda, referendum)
-		}
-	}
-	return referenda
 }
 
 type votedCmd struct {

@@ -62,7 +62,7 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	if c.Evidence != "" {
-		if err := writeReceipts(m, c.Evidence, voter.EncodeEvidence(m, receipts)); err != nil {
+		if err := native.WriteReceipts(m, c.Evidence, voter.EncodeEvidence(m, receipts)); err != nil {
 			return err
 		}
 	}
@@ -124,7 +124,7 @@ func (c *verifyCmd) keep(m *federation.Manifest, found voter.Verification) error
 		return err
 	}
 	path := filepath.Join(c.Proofs, m.Referenda[found.Proof.Ballot.Referendum].ID+".proof")
-	left, err := writeProof(m, path, found)
+	left, err := native.WriteProof(m, path, found)
 	if left {
 		fmt.Fprintf(stdout, "  %s shows more than this, and is left as it is\n", path)
 	}

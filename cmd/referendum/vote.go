@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,17 +67,17 @@ func (c *voteCmd) Run(ctx context.Context) error {
 	defer store.Close()
 	c.Wallet = store.Path()
 	c.Receipts = cmp.Or(c.Receipts, c.Wallet+".receipts")
-	if err := c.checkOwnFile(); err != nil {
+	if err := native.CheckOwnFile(c.Wallet, c.Receipts); err != nil {
 		return err
 	}
 	wallet, err := openWallet(config, store)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Wallet, err)
 	}
-	if err := checkReceiptsFile(m, c.Receipts, wallet); err != nil {
+	if err := native.CheckReceiptsFile(m, c.Receipts, wallet); err != nil {
 		return err
 	}
-	if err := c.keepChoices(&config); err != nil {
+	if err := native.KeepChoices(c.Wallet, &config); err != nil {
 		return err
 	}
 	if c.Timeout > 0 {
@@ -170,15 +169,6 @@ func openWallet(config voter.Config, store voter.Store) (*voter.Wallet, error) {
 	return config.OpenWallet(saved)
 }
 
-// checkOwnFile keeps the receipts from replacing the wallet, or a file that goes with it.
-func (c *voteCmd) checkOwnFile() error {
-	resolved, err := native.Resolve(c.Receipts)
-	if err == nil && slices.Contains([]string{c.Wallet, c.choicesFile(), c.Wallet + ".lock"}, resolved) {
-		return errors.New("the wallet and the receipts need a file each")
-	}
-	return err
-}
-
 // input is standard input, which has the code and then the choices, unless they are arguments.
 var input = bufio.NewScanner(os.Stdin)
 
@@ -226,38 +216,10 @@ func (c *voteCmd) readChoices(ctx context.Context) error {
 	}
 }
 
-func (c *voteCmd) choicesFile() string { return c.Wallet + ".choices" }
-
-// keepChoices stores the choices until they have their answers. If none are
-// given, it takes those of an earlier visit that was still waiting.
-func (c *voteCmd) keepChoices(config *voter.Config) error {
-	saved, err := native.ReadRegular(c.choicesFile(), voter.MaxWalletSize)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	earlier := *config
-	earlier.Choices = nil
-	if err := earlier.RecallChoices(saved); err != nil {
-		return fmt.Errorf("%s: %w", c.choicesFile(), err)
-	}
-	config.Keep = func(choices []byte) error { return native.ReplaceFile(c.choicesFile(), choices) }
-	if len(config.Choices) == 0 {
-		config.Choices, config.Cast, config.Tried = earlier.Choices, earlier.Cast, earlier.Tried
-		return nil
-	}
-	config.CastOver(&earlier, time.Now())
-	return config.Keep(config.EncodeChoices())
-}
-
 // conclude tells the voter the results, which the wallet may not have kept, and writes the receipts.
 func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept bool) error {
+	native.DropChoices(c.Wallet, results)
 	var verdict error
-	unfinished := func(r voter.Result) bool {
-		return r.Receipt == nil && r.Err == nil || r.Notice == voter.NoticeUnconfirmed
-	}
-	if !slices.ContainsFunc(results, unfinished) {
-		_ = os.Remove(c.choicesFile()) // choices that are left over only lead to the same answers
-	}
 	for _, result := range results {
 		printResult(config, result)
 		switch {
@@ -278,7 +240,7 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 	if receipts == nil {
 		return verdict
 	}
-	switch err := writeReceipts(config.Manifest, c.Receipts, receipts); {
+	switch err := native.WriteReceipts(config.Manifest, c.Receipts, receipts); {
 	case err != nil && kept:
 		return fmt.Errorf("the receipts are in the wallet, but could not be copied: %w", err)
 	case err != nil:

@@ -156,7 +156,7 @@ func TestVoteAndVerify(t *testing.T) {
 	exits(exitFailure, "verify", "--wait", "2m", "--proofs", in("proofs"), in("ann.receipts"))
 	part := must.Get(record.ParseProof(whole))
 	part.Seals = part.Seals[:1]
-	left := must.Get(writeProof(f.Manifest, in("proofs/rail.proof"), must.Get(voter.CheckProof(f.Manifest, part, nil))))
+	left := must.Get(native.WriteProof(f.Manifest, in("proofs/rail.proof"), must.Get(voter.CheckProof(f.Manifest, part, nil))))
 	if !left || !bytes.Equal(must.Get(os.ReadFile(in("proofs/rail.proof"))), whole) {
 		t.Error("his whole proof was replaced")
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gofrs/flock"
+
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/base/spreadsheet"
@@ -59,4 +61,10 @@ func (b *PollBook) Add(newcomer Row) error {
 		return err
 	}
 	return durable.Replace(b.path+AddedSuffix, durable.Secret, text.Bytes())
+}
+
+// LockSupplement waits until nobody else is adding to a poll book. Two who did so at once could give one resident two letters.
+func LockSupplement(pollBook string) (*flock.Flock, error) {
+	lock := flock.New(pollBook + AddedSuffix + ".lock")
+	return lock, lock.Lock()
 }

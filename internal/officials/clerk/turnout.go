@@ -137,6 +137,15 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 	return parts, report, nil
 }
 
+// MarkUnasked gives the part NoVote to each resident to whom a referendum is not put.
+func MarkUnasked(parts []Part, residents []Row, roll *federation.Roll, office *federation.Office, referendum int) {
+	for i := range parts {
+		if place, _ := roll.Index(residents[i].Key); office.LanesAt(place)&office.LanesOf(referendum) == 0 {
+			parts[i] = NoVote
+		}
+	}
+}
+
 // PresentParts asks an office that has not sealed for each resident's part so far.
 func PresentParts(ctx context.Context, client *remote.Client, office, referendum int, residents []Row, timeout time.Duration) ([]Part, error) {
 	parts := make([]Part, len(residents))

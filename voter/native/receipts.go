@@ -1,4 +1,4 @@
-package main
+package native
 
 import (
 	"errors"
@@ -9,7 +9,6 @@ import (
 	"referendum/federation"
 	"referendum/record"
 	"referendum/voter"
-	"referendum/voter/native"
 )
 
 // This file writes receipts and proofs. None replaces a file that holds something which it lacks.
@@ -29,9 +28,9 @@ func checkReceipts(m *federation.Manifest, path string, file []byte, kept func(*
 	return nil
 }
 
-// checkReceiptsFile finds out before a vote whether its receipts could be written.
-func checkReceiptsFile(m *federation.Manifest, path string, wallet *voter.Wallet) error {
-	file, err := native.ReadRegular(path, voter.MaxReceiptsSize)
+// CheckReceiptsFile finds out before a vote whether its receipts could be written.
+func CheckReceiptsFile(m *federation.Manifest, path string, wallet *voter.Wallet) error {
+	file, err := ReadRegular(path, voter.MaxReceiptsSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -43,12 +42,13 @@ func checkReceiptsFile(m *federation.Manifest, path string, wallet *voter.Wallet
 	})
 }
 
-func writeReceipts(m *federation.Manifest, path string, file []byte) error {
+// WriteReceipts writes a file of receipts, unless that would lose any that it has.
+func WriteReceipts(m *federation.Manifest, path string, file []byte) error {
 	receipts, err := voter.OpenReceipts(m, file)
 	if err != nil {
 		return err
 	}
-	return native.UpdateFile(path, voter.MaxReceiptsSize, func(old []byte) ([]byte, error) {
+	return UpdateFile(path, voter.MaxReceiptsSize, func(old []byte) ([]byte, error) {
 		return file, checkReceipts(m, path, old, func(old *record.Receipt) bool {
 			return slices.ContainsFunc(receipts, func(r *record.Receipt) bool { return replaces(r, old) })
 		})
@@ -63,9 +63,9 @@ func replaces(r, old *record.Receipt) bool {
 	return r.Lodged.Stub == old.Lodged.Stub && (r.Lodged.Secret != nil || old.Lodged.Secret == nil) && (!r.Held() || old.Held())
 }
 
-// writeProof leaves a proof of the same ballot in place if that shows more, and then reports true.
-func writeProof(m *federation.Manifest, path string, found voter.Verification) (left bool, err error) {
-	err = native.UpdateFile(path, voter.MaxReceiptsSize, func(file []byte) ([]byte, error) {
+// WriteProof leaves a proof of the same ballot in place if that shows more, and then reports true.
+func WriteProof(m *federation.Manifest, path string, found voter.Verification) (left bool, err error) {
+	err = UpdateFile(path, voter.MaxReceiptsSize, func(file []byte) ([]byte, error) {
 		if len(file) == 0 {
 			return found.Proof.Encode(), nil
 		}

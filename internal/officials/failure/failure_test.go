@@ -1,4 +1,4 @@
-package main
+package failure
 
 import (
 	"context"
@@ -67,15 +67,12 @@ func TestAnExtensionIsHeardOnASlowLineWhateverTheTimeout(t *testing.T) {
 	n := publictest.Start(t, f)
 	order := must.Get(record.NewExtension(f.Manifest, 0, record.Extension{Closes: time.Now().Add(time.Hour), Reason: "Snow"}))
 	n.Offices[0].Change(func() { n.Offices[0].Extended = recordtest.Signed(f, order) })
-	top := n.Offices[f.Manifest.Top]
-	top.Change(func() { top.OnDeclare = func([]byte) error { return api.ErrRefused } })
 	client := remote.NewClient(f.Manifest, remote.ClientConfig{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		time.Sleep(500 * time.Millisecond)
 		return n.Dial(ctx, network, address)
 	}})
 	defer client.Close()
-	c := declareFailedCmd{errand: errand{Timeout: 400 * time.Millisecond}}
-	if err := c.submit(t.Context(), client, recordtest.Failed(f, 0, 0, "No word").Declaration); !strings.Contains(fmt.Sprint(err), "is open until") {
+	if err := CheckDue(t.Context(), client, recordtest.Failed(f, 0, 0, "No word").Declaration, 400*time.Millisecond); !strings.Contains(fmt.Sprint(err), "is open until") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -90,11 +87,9 @@ func TestATownInOvertimeIsNotDeclaredFailed(t *testing.T) {
 		spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-2 * time.Hour), Closes: time.Now().Add(-c.late)}}
 		f := federationtest.New(spec)
 		n := publictest.Start(t, f)
-		town, top := n.Offices[0], n.Offices[f.Manifest.Top]
+		town := n.Offices[0]
 		town.Change(func() { town.Standing = []api.ReferendumStatus{{ID: "rail", Phase: c.phase}} })
-		top.Change(func() { top.OnDeclare = func([]byte) error { return api.ErrRefused } })
-		command := declareFailedCmd{errand: errand{Timeout: time.Minute}}
-		err := command.submit(t.Context(), n.Client(), recordtest.Failed(f, 0, 0, "No word").Declaration)
+		err := CheckDue(t.Context(), n.Client(), recordtest.Failed(f, 0, 0, "No word").Declaration, time.Minute)
 		if strings.Contains(fmt.Sprint(err), "has not failed") != c.refused {
 			t.Errorf("%s: %v", name, err)
 		}

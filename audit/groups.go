@@ -1,0 +1,35 @@
+package audit
+
+import (
+	"referendum/federation"
+	"referendum/record"
+)
+
+// A GroupOutcome is that of a group whose three totals were all recounted.
+type GroupOutcome struct {
+	record.GroupDecision
+	Certified bool `json:"certified"`
+}
+
+// Groups returns the outcome of each such group, by id.
+func (r *Report) Groups(m *federation.Manifest) map[string]GroupOutcome {
+	decisions, certified := map[int]record.Decision{}, map[int]bool{}
+	for _, seal := range r.Proven() {
+		if paper, known := r.Paper(seal.Seal); known && seal.Office == m.Referenda[seal.Referendum].District {
+			decisions[seal.Referendum], certified[seal.Referendum] = paper.Decide(m, seal.Seal), paper.Certified
+		}
+	}
+	outcomes := map[string]GroupOutcome{}
+	for _, group := range m.Groups {
+		var three [federation.Roles]record.Decision
+		whole, final := true, true
+		for role, referendum := range group.Referenda() {
+			three[role] = decisions[referendum]
+			whole, final = whole && three[role].Binding, final && certified[referendum]
+		}
+		if whole {
+			outcomes[group.ID] = GroupOutcome{record.DecideGroup(three), final}
+		}
+	}
+	return outcomes
+}

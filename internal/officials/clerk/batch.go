@@ -1,0 +1,126 @@
+package clerk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/api/remote"
+	"referendum/internal/officials/monitor"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// A Canceller cancels the credentials of some residents from one desk, so that none of them gets two paper ballots.
+type Canceller struct {
+	Client  *remote.Client
+	Office  int
+	Sent    *Sent
+	Timeout time.Duration // for each question to the office
+}
+
+// A Cancellation is one resident's order, or the reason why there is none.
+type Cancellation struct {
+	Row
+	Standing
+	Order   *record.Order
+	Err     error
+	Earlier bool // an earlier run's copy of the order took effect
+}
+
+// Prepare makes the order of each resident. With ownQuestions, an order for paper leaves out those that are not put to its resident.
+func (c Canceller) Prepare(ctx context.Context, rows []Row, ground Ground, ownQuestions bool) ([]Cancellation, error) {
+	all := make([]Cancellation, len(rows))
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(ResidentsAtOnce)
+	for i, row := range rows {
+		lookups.Go(func() (err error) {
+			all[i], err = c.prepare(ctx, row, ground, ownQuestions)
+			return err
+		})
+	}
+	if err := lookups.Wait(); err != nil {
+		return nil, err
+	}
+	refuseRepeats(all)
+	return all, nil
+}
+
+func (c Canceller) prepare(ctx context.Context, row Row, ground Ground, ownQuestions bool) (Cancellation, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	standing, err := Look(ctx, c.Client, c.Office, row.Key)
+	if err != nil {
+		return Cancellation{}, fmt.Errorf("resident %v: %w", row, err)
+	}
+	m := c.Client.Manifest()
+	if ownQuestions {
+		for _, id := range standing.NotAsked {
+			referendum, _ := m.ReferendumIndex(id)
+			ground.Paper &^= m.Offices[c.Office].LanesOf(referendum)
+		}
+	}
+	order, refusal := standing.Cancellation(m, c.Office, ground, c.Sent)
+	return Cancellation{Row: row, Standing: standing, Order: order, Err: refusal}, nil
+}
+
+// refuseRepeats leaves one order for each credential. A resident's id and that of her replacement
+// lead to the same, and the office would confirm the one order to both.
+func refuseRepeats(all []Cancellation) {
+	first := map[sig.PublicKey]Row{}
+	for i, one := range all {
+		if row, repeated := first[one.Credential]; repeated {
+			all[i].Err = fmt.Errorf("the credential is that of resident %v, who is on the list too", row)
+		} else {
+			first[one.Credential] = one.Row
+		}
+	}
+}
+
+// Send records the signed orders before any leaves, so that a later run can ask what became of each.
+// It starts no order after an interrupt, and waits for those that are on their way.
+func (c Canceller) Send(ctx context.Context, all []Cancellation) error {
+	var orders []*record.Order
+	for _, one := range all {
+		if one.Err == nil {
+			orders = append(orders, one.Order)
+		}
+	}
+	if err := c.Sent.Note(Sending, orders...); err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	var senders errgroup.Group
+	senders.SetLimit(ResidentsAtOnce)
+	for i := range all {
+		if one := &all[i]; one.Err == nil {
+			senders.Go(func() error {
+				one.Earlier, one.Err = c.send(ctx, one.Order)
+				return nil
+			})
+		}
+	}
+	return senders.Wait() // each error is kept with its resident
+}
+
+func (c Canceller) send(ctx context.Context, order *record.Order) (earlier bool, _ error) {
+	if ctx.Err() != nil {
+		return false, errors.New("it was not sent, since the command was interrupted")
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Timeout)
+	defer cancel()
+	return Cancel(ctx, c.Client, order, c.Sent)
+}
+
+// Closed returns the office's referenda whose closing times, online and on paper, have come.
+func (c Canceller) Closed(ctx context.Context) (referenda []int) {
+	for referendum, hours := range monitor.Glance(ctx, remote.AtOnce{Client: c.Client}, c.Office, nil).Hours {
+		online := !hours.Closed && time.Now().Before(hours.Closes)
+		if !online && !time.Now().Before(c.Client.Manifest().Referenda[referendum].PaperCloses) {
+			referenda = append(referenda, referendum)
+		}
+	}
+	return referenda
+}
