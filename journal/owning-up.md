@@ -44,7 +44,7 @@ The column of 0.8.0 is from reading its code.
 
 ## One full door
 
-At [full size](full-size.md), 1,326 voters were told *unheard*, in two questions each at the office that the report names, under a seal that did not own up. It had dropped dials itself.
+At [full size](full-size.md), one office told punctual voters *unheard* over 2,000 times, under a seal that did not own up.
 The report shows the refusals begin at 177 s, at up to 200 a second, and die away over ten seconds. So the office had declared everyone heard while a crowd was still coming back. Its doors' reports were not kept, so we do not know which of two causes struck.
 
 We had guessed that the gate did not report its drops. It does. But an overload went through the rule for doors that are down, and that rule is wrong for it twice:
@@ -62,5 +62,5 @@ The simulator had no overload at all, which is why the oracle never found this. 
 ## A verdict that was lost
 
 In the same run 43 jammers were told *blamed*, and the audit found no verdict. The leader signed that refusal as it proposed the verdict. A cheat now stays seated until the run's entry is applied, and is refused only if the log then names it.
-That also covers the hard stop, which can put a plain void in the verdict's place. We read the other final refusals: each follows from the applied log, from the time, or from the voter's own frame.
+That also covers the hard stop, which can put a plain void in the verdict's place. We read the other final refusals: none speaks of an entry that has yet to count. *Unheard* rests on the leader's own hearing, so a new leader might still have served that voter, who leaves a notice.
 The rehearsal also read the verdicts of one replica, which may lag, and now takes the longest list of all.

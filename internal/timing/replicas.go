@@ -18,6 +18,8 @@ const (
 	// needs no answer. See [BriskSilence].
 	BriskBeat = 125 * time.Millisecond
 	BriskFor  = 3 * time.Second
+	// LeastBriskSilence lets two such signs in a row be lost, and the third come a little late.
+	LeastBriskSilence = 3*BriskBeat + BriskBeat/5
 	// LatenessHalves is how soon a follower forgets half of how late such a sign once came.
 	LatenessHalves = 15 * time.Second
 
@@ -33,7 +35,7 @@ const (
 // BriskSilence returns how long a follower waits for a brisk leader, whose signs of life have
 // lately come up to so late. A crowded machine or a poor link thus earns more time.
 func BriskSilence(lateness time.Duration) time.Duration {
-	return min(400*time.Millisecond+2*lateness, LeaderSilence)
+	return min(LeastBriskSilence+2*lateness, LeaderSilence)
 }
 
 // An election.

@@ -82,10 +82,10 @@ var plantedBugs = []struct {
 	}},
 
 	{"a leader that owes no lost time", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
-		lineDir + "ledger.go", "return max(g.backFrom(atDoors", "if BUG { return 0 }; @",
+		lineDir + "lost_time.go", "return max(g.backFrom(atDoors", "if BUG { return 0 }; @",
 	}}},
 	{"a way back that does not grow with the outage", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
-		lineDir + "ledger.go", "over, longest := ", "if BUG { trouble.Began = trouble.Ended }; @",
+		lineDir + "lost_time.go", "over, longest := ", "if BUG { trouble.Began = trouble.Ended }; @",
 	}}},
 	{"a new leader that misses nobody", "TestVotersOnAnotherNetworkEndNoBlackout", "have no receipt", []patch{{
 		lineDir + "blackout.go", "fell := l.Host.Now() - timing.MostBackOff", "if BUG { return }; @",
@@ -94,13 +94,13 @@ var plantedBugs = []struct {
 		lineDir + "trouble.go", "if cut != t.cut", "@ && !BUG",
 	}}},
 	{"a close that waits for nobody who is lodging", "TestALaneDoesNotCloseOnAPunctualVoter", "have no receipt", []patch{{
-		lineDir + "callers.go", "func (l *Line) busy(lane int) bool {", "@ if BUG { return false }",
+		lineDir + "absences.go", "func (l *Line) hasPunctual(lane int) bool {", "@ if BUG { return false }",
 	}}},
 	{"a voter's word that is taken after everyone has been heard", "TestOutageLetsNoLatecomerIn", "was told of referendum 0: saved", []patch{{
 		lineDir + "hearing.go", "return l.hours.overdue & l.heard()", "if BUG { return 0 }; @",
 	}}},
 	{"lost time that is made up for everybody", "TestLostTimeIsMadeUpForNoLatecomer", "a latecomer has voted", []patch{{
-		lineDir + "hours.go", "refuse((closed|l.hours.overdue&^v.kept)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})", "if !BUG { @ }",
+		lineDir + "refusals.go", "refuse((closed|l.hours.overdue&^v.kept)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})", "if !BUG { @ }",
 	}}},
 	{"a seal that never says that it could not count", "TestNothingIsLodgedAfterTheHardStop", "the seal does not say", []patch{{
 		lineDir + "closing.go", "l.ownUp(&c)", "if !BUG { @ }",
@@ -112,13 +112,13 @@ var plantedBugs = []struct {
 		lineDir + "owning_up.go", "c.CutShort = true", "c.CutShort = !BUG",
 	}}},
 	{"a full door that costs no time", "TestAnOfficeWaitsForThoseWhomOneFullDoor", "have no receipt", []patch{{
-		lineDir + "voters.go", "l.hearOverload(from, note.Body)", "if !BUG { @ }",
+		lineDir + "voters.go", "l.takeOverload(from, note.Body)", "if !BUG { @ }",
 	}}},
 	{"a stall that passes for a slow line", "TestAShortStallGives", "a latecomer has voted", []patch{{
 		"internal/node/municipal/door/date.go", "return !isSlowLine", "@ && !BUG",
 	}}},
 	{"a close that waits for nobody who is being dated", "TestASlowVoterWhomACutOffLeader", "have no receipt", []patch{{
-		lineDir + "voters.go", "l.hearDating(note.Body)", "if !BUG { @ }",
+		lineDir + "voters.go", "l.takeDating(note.Body)", "if !BUG { @ }",
 	}}},
 	{"a crowd of one", "TestOneVoterCannotPassForACrowd", "want within", []patch{{
 		lineDir + "admission.go", "if l.seen.Bit(v.index) == 0", "@ || BUG",

@@ -90,14 +90,8 @@ func (a answers) haveMostHolders(town int, body []byte) bool {
 // statements returns what the majorities of some offices have signed. It leaves out an office without one.
 func (v voices) statements(m *federation.Manifest, offices []int, body []byte) (c Clearance) {
 	for _, office := range offices {
-		s, majority := federation.Statement{Office: office, Body: body}, m.Offices[office].Majority()
-		for i := range m.Offices[office].Replicas {
-			if signature, said := v[federation.ReplicaID{Office: office, Replica: i}]; said && len(s.Signatures) < majority {
-				s.Signatures = append(s.Signatures, federation.ReplicaSignature{Replica: i, Signature: signature})
-			}
-		}
-		if len(s.Signatures) == majority {
-			c = append(c, s)
+		if signatures := v.majority(m, office); signatures != nil {
+			c = append(c, federation.Statement{Office: office, Body: body, Signatures: signatures})
 		}
 	}
 	return c

@@ -92,7 +92,7 @@ type enquiry struct {
 // MayBeOpen returns the towns, at or beneath a declaration's office, that may be serving an extension for all
 // that this replica knows. It asks them and their holders, and Config.Cleared says when there is news.
 func (l *Ledger) MayBeOpen(d *record.Declaration) (towns []int) {
-	if !l.needsClearance(d) {
+	if !l.Clock().Before(NeedsClearanceUntil(l.Manifest, d)) {
 		return nil
 	}
 	for _, town := range townsOf(l.Manifest, d) {
@@ -116,10 +116,6 @@ func (l *Ledger) WithClearance(d *record.Declaration, entry []byte) []byte {
 		c = append(c, l.enquiries[s].ended.statements(m, askedAbout(m, town), endedAnswer(s))...)
 	}
 	return c.Attach(entry)
-}
-
-func (l *Ledger) needsClearance(d *record.Declaration) bool {
-	return l.Clock().Before(NeedsClearanceUntil(l.Manifest, d))
 }
 
 // townsOf returns the towns with voters at or beneath a declaration's office.
@@ -155,7 +151,7 @@ func (l *Ledger) hasEnded(s subject) bool {
 		return false
 	}
 	holders, _ := q.ended.split(l.Manifest, s.office)
-	return l.Manifest.MostHolders(s.office, holders) || q.ended.missing(l.Manifest, s.office) == nil
+	return l.Manifest.MostHolders(s.office, holders) || q.ended.majority(l.Manifest, s.office) != nil
 }
 
 func (l *Ledger) takeEnded(from federation.ReplicaID, signature sig.Signature, s subject) {

@@ -97,25 +97,24 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 // voices are the replicas that have said one thing, with their signatures of it.
 type voices map[federation.ReplicaID]sig.Signature
 
-// missing returns the replicas of an office that have not said it, unless a majority has.
-func (v voices) missing(m *federation.Manifest, office int) (replicas []federation.ReplicaID) {
+// majority returns the signatures of just a majority of an office's replicas, or nil if fewer have said it.
+func (v voices) majority(m *federation.Manifest, office int) (signatures []federation.ReplicaSignature) {
 	o := &m.Offices[office]
 	for i := range o.Replicas {
-		id := federation.ReplicaID{Office: office, Replica: i}
-		if _, said := v[id]; !said {
-			replicas = append(replicas, id)
+		if signature, said := v[federation.ReplicaID{Office: office, Replica: i}]; said {
+			signatures = append(signatures, federation.ReplicaSignature{Replica: i, Signature: signature})
+		}
+		if len(signatures) == o.Majority() {
+			return signatures
 		}
 	}
-	if len(o.Replicas)-len(replicas) >= o.Majority() {
-		return nil
-	}
-	return replicas
+	return nil
 }
 
 // split returns those of a town's holders whose majority has said it, and the others.
 func (v voices) split(m *federation.Manifest, town int) (saying, others []int) {
 	for _, holder := range m.Holders(town) {
-		if v.missing(m, holder) == nil {
+		if v.majority(m, holder) != nil {
 			saying = append(saying, holder)
 		} else {
 			others = append(others, holder)
@@ -124,12 +123,18 @@ func (v voices) split(m *federation.Manifest, town int) (saying, others []int) {
 	return saying, others
 }
 
-// ask sends a message to whoever is missing in some offices, and reports whether anybody is.
+// ask sends a message to whoever is missing in those of some offices that lack a majority, and reports whether anybody is.
 func (l *Ledger) ask(offices []int, heard voices, message []byte) (sent bool) {
 	for _, office := range offices {
-		for _, id := range heard.missing(l.Manifest, office) {
-			l.send(id, message)
-			sent = true
+		if heard.majority(l.Manifest, office) != nil {
+			continue
+		}
+		for i := range l.Manifest.Offices[office].Replicas {
+			id := federation.ReplicaID{Office: office, Replica: i}
+			if _, said := heard[id]; !said {
+				l.send(id, message)
+				sent = true
+			}
 		}
 	}
 	return sent

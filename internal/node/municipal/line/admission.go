@@ -13,7 +13,7 @@ import (
 func (l *Line) arrive(at stay, a *door.Arrival) {
 	v := &voter{
 		stay: at, index: a.Voter, request: a.Request(l.manifest), lanes: a.Lanes & l.office.Lanes(), offer: &a.Offer, unsure: a.Unsure, wary: a.Wary,
-		asked: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), waited: a.Waited, joined: l.Host.Now(), since: l.now().Add(-a.Waited),
+		ticketed: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), waited: a.Waited, joined: l.Host.Now(), since: l.now().Add(-a.Waited),
 		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)}, page: a.Page, shared: a.Shared,
 	}
 	if !l.timed || l.pastLastCall() && l.timeIsOld() { // its own clock must neither open a lane nor let a latecomer in
@@ -21,9 +21,9 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 		l.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter})
 		return
 	}
-	v.claims, v.unopened = v.lanes, l.unopenedAt(v.asked)
-	l.hearRoundTrip(a.RoundTrip)
-	l.hearVoter(v)
+	v.claims, v.unopened = v.lanes, l.unopenedAt(v.ticketed)
+	l.noteRoundTrip(a.RoundTrip)
+	l.noteVoter(v)
 	l.keepTime(l.now())
 	l.register(v)
 	v.unbidden = l.isUnbidden(v)
@@ -95,7 +95,7 @@ func (l *Line) admit(v *voter) {
 		l.seen.SetBit(&l.seen, v.index, 1)
 		l.prospects.arrivals.turnTo(l.office.IsTestCode(v.index))
 		l.prospects.arrivals.observe(l.steadyTime())
-		l.hearNewcomer(v)
+		l.noteNewcomer(v)
 	}
 	v.queued, v.hopeful = l.Host.Now(), false
 	l.become(v, waiting)
@@ -134,5 +134,5 @@ func (l *Line) screen(v, earlier *voter) protocol.Refusal {
 // all that the other does, and more whose last call is near. Earlier the newer wins, since this one may be dead.
 func (l *Line) outranks(earlier, v *voter) bool {
 	more := l.inTime(earlier) &^ v.lanes
-	return more != 0 && v.lanes&^earlier.lanes == 0 && !v.asked.Equal(earlier.asked) && l.firstLastCall(more).Sub(l.now()) < timing.Forgotten
+	return more != 0 && v.lanes&^earlier.lanes == 0 && !v.ticketed.Equal(earlier.ticketed) && l.firstLastCall(more).Sub(l.now()) < timing.Forgotten
 }

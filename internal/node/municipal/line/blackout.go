@@ -12,7 +12,7 @@ import (
 )
 
 // This file finds the outages that no replica suffers: those of the way from the voters to the office.
-// Either voters go missing together, or those who get through after a lull say that they were kept out.
+// Their sign is that voters go missing together. lull.go has the other sign.
 
 // A blackout is what a leader knows of that way. All times are on the host's clock.
 type blackout struct {
@@ -27,11 +27,11 @@ type blackout struct {
 	keptOut int           // how many newcomers say that they could make none in it
 }
 
-// hearVoter notes a frame from a voter.
-func (l *Line) hearVoter(v *voter) {
+// noteVoter notes a frame from a voter.
+func (l *Line) noteVoter(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
 	l.noteOutage()
-	b.missing.hear(v.index)
+	b.missing.noteThrough(v.index)
 	if b.missing.certain && b.missing.judgeAt == 0 {
 		b.missing.judgeAt = now + timing.Tick
 	}
@@ -63,12 +63,15 @@ func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
 	}
 	took, m := l.Host.Now()-v.answeredAt, &l.blackout.missing
 	// One who seems to have gone before the answer could arrive counts only beside another, since whose loss nobody has spoken.
-	tooSoon := took < v.pace.RoundTrip*3/4 && len(m.lost) > 0 && len(m.heard) == 0
+	tooSoon := took < v.pace.RoundTrip*3/4 && len(m.lost) > 0 && len(m.through) == 0
 	prompt := !tooSoon && took < v.pace.Allowed()+timing.Leeway
-	if v.heldIn == 0 {
-		return how == stopped || how == hungUp && !prompt && l.calm()
+	switch {
+	case v.heldIn != 0:
+		return !prompt
+	case how == hungUp:
+		return !prompt && l.calm()
 	}
-	return !prompt
+	return how == stopped
 }
 
 // miss has a loss judged soon. Those who are unseen first get the time to come back by another door.
@@ -79,19 +82,23 @@ func (l *Line) miss(index int, how loss, fell time.Duration) {
 	}
 	m.lose(index, how, fell, now)
 	if how.ending == unseen && m.judgeAt <= now+timing.Tick {
-		m.judgeAt = now + timing.WayBack(timing.Unnoticed, l.ledger.breadth)
+		m.judgeAt = now + timing.WayBack(timing.Unnoticed, l.lost.breadth)
 	} else if m.judgeAt == 0 && len(m.lost) >= fewestStopped {
 		m.judgeAt = now + timing.Tick // in an overload thousands go, and they are not counted anew for each
 	}
 }
 
-// hearLost takes a door's word that a voter has gone whom it had told to join again. If that
+// takeLost takes a door's word that a voter has gone whom it had told to join again. If that
 // was for being too slow, only packets that stop say more than the leader knows.
-func (l *Line) hearLost(from int, body []byte) {
+func (l *Line) takeLost(from int, body []byte) {
 	r := wire.NewReader(body)
 	index, hasStopped := r.U32(), r.Bool()
-	switch c, p := l.callers[index], l.pasts[index]; {
-	case r.Done() != nil || c == nil || c.last.door != from || l.connected(c.last):
+	c := l.callers[index]
+	if r.Done() != nil || c == nil {
+		return
+	}
+	switch p := l.pasts[index]; {
+	case c.last.door != from || l.connected(c.last): // it has joined again since
 	case hasStopped:
 		l.lose(c.last, stopped)
 	case p != nil && p.rerun:
@@ -111,7 +118,7 @@ func (l *Line) watchTheWay() {
 	l.noteOutage()
 }
 
-// noteOutage enters in the ledger an outage that the missing still show.
+// noteOutage counts as lost time an outage that the missing still show.
 func (l *Line) noteOutage() {
 	m, now := &l.blackout.missing, l.Host.Now()
 	if now >= m.outUntil {
@@ -120,11 +127,11 @@ func (l *Line) noteOutage() {
 	l.unhear(m.fell)
 	switch {
 	case m.cutOff >= tooManyToFeign:
-		l.ledger.owe(m.fell, now)
+		l.lost.owe(m.fell, now)
 	case m.certain:
-		l.ledger.oweOnWord(m.fell, now)
+		l.lost.oweOnWord(m.fell, now)
 	default:
-		l.ledger.doubt(m.fell, now)
+		l.lost.doubt(m.fell, now)
 	}
 }
 
@@ -172,8 +179,8 @@ func (l *Line) nameLine() {
 	}
 }
 
-// hearExpected takes from a door what the last leader told it.
-func (l *Line) hearExpected(from int, body []byte) {
+// takeExpected takes from a door what the last leader told it.
+func (l *Line) takeExpected(from int, body []byte) {
 	if from < len(l.office.Replicas) && l.Host.Now()-l.blackout.elected < timing.Unheard {
 		l.inheritMissing(wire.ReadList(wire.NewReader(body), ballotbox.MaxMissed, (*wire.Reader).U32), unseen)
 	}
@@ -194,60 +201,4 @@ func (l *Line) inheritMissing(places []int, how ending) {
 			l.miss(index, loss{ending: how, door: l.Signer.ID().Replica, company: len(places)}, fell)
 		}
 	}
-}
-
-// shutOut is the least that a voter has waited whose first two dials went unanswered.
-const shutOut = 2*timing.Stagger - timing.Slack
-
-// lullIsRecent reports whether the first whom it kept out may still be joining. Later, liars could point at any quiet moment.
-func (l *Line) lullIsRecent() bool {
-	return l.Host.Now() < l.blackout.lull.Ended+timing.DialWait+timing.Reach
-}
-
-// noteLull takes one that has just ended. A gap between latecomers must not hide the one that kept punctual voters out.
-func (l *Line) noteLull(lull door.Trouble) {
-	b, open := &l.blackout, l.office.Lanes()&^l.Box.Closed()
-	if len(l.stays) > 0 {
-		lull.Began = max(lull.Began, lull.Ended-timing.Unacked-timing.MostBeat) // a longer outage would have cost them their connections
-	}
-	if !l.lullIsRecent() || l.calledBy(l.timeOf(lull.Began), open) == l.calledBy(l.timeOf(b.lull.Began), open) {
-		b.lull, b.against, b.keptOut = lull, len(l.stays), 0
-	}
-}
-
-// hearNewcomer takes a voter's word for how long it has tried to get in. The first after an outage have not waited long,
-// since they are those who still had a door to try. Whoever began earlier may have only dead dials left, and needs the whole way back.
-func (l *Line) hearNewcomer(v *voter) {
-	b, now := &l.blackout, l.Host.Now()
-	waited := v.waited - v.pace.RoundTrip*5/2
-	if l.inTime(v) != v.lanes {
-		waited -= v.pace.RoundTrip * 3 / 2 // its door has had it join a second time
-	}
-	// One who began while others still got through has had trouble of its own.
-	beganInLull := now-waited >= b.lull.Began-shutOut && now-waited <= b.lull.Ended-timing.Stagger
-	if waited < shutOut || !beganInLull || !l.lullIsRecent() || !l.calm() || !l.lullMayBeOutage(v) {
-		return
-	}
-	b.keptOut++
-	// After a last call there is no time to wait for more of them.
-	if b.keptOut > b.against && (b.keptOut >= fewestMissed || l.hours.called != 0) {
-		l.ledger.doubt(b.lull.Began-timing.Stagger, now) // dials that were made just before it have died in it
-		l.unhear(b.lull.Began)
-	}
-}
-
-// lullMayBeOutage reports whether a newcomer's word about it can count. The lull must have begun before the last call
-// of each lane that was open then, and no such lane's closing time may have come, since counts can be out from then on.
-func (l *Line) lullMayBeOutage(v *voter) bool {
-	began, now := l.timeOf(l.blackout.lull.Began), l.now()
-	for lane := range l.office.Lanes().All() {
-		closes := l.Box.Closes(lane)
-		if began.Before(closes) && (began.After(l.lastCall(lane)) || !now.Before(closes)) {
-			return false
-		}
-		if v.lanes.Has(lane) && v.began.Before(l.opens(lane)) {
-			return false // it has waited for the opening
-		}
-	}
-	return true
 }

@@ -44,7 +44,10 @@ func (l *Line) isCasting(lane int) bool {
 
 // awaitsVoters reports whether somebody who began by a lane's last call may yet be served.
 func (l *Line) awaitsVoters(lane int) bool {
-	if !l.heard().Has(lane) || l.busy(lane) || l.awaitsDate(lane) || l.keepsLatecomers(lane) {
+	if !l.heard().Has(lane) {
+		return true
+	}
+	if l.hasPunctual(lane) || l.awaitsDate(lane) || l.keepsLatecomers(lane) {
 		return true
 	}
 	// These two may yet take the hearing back.

@@ -172,7 +172,8 @@ func (l *Line) askLonely(open federation.Lanes, now time.Time) {
 	}
 	for l.queue.wanting.atLeast(1, open) != 0 {
 		v := l.queue.first(open, 1)[0]
-		if v.hopeful = l.hasCompany(v, v.lanes&open, now); v.hopeful {
+		v.hopeful = l.hasCompany(v, v.lanes&open, now)
+		if v.hopeful {
 			l.wakeIn(timing.Tick) // the forecast falls while nobody comes
 			return
 		}

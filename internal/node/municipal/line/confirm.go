@@ -48,11 +48,12 @@ func (l *Line) confirm(voters []*voter) {
 	}
 }
 
-// hearConfirmed takes a follower's signature. The first that is true will do.
-func (l *Line) hearConfirmed(from int, note []byte) {
+// takeConfirmed takes a follower's signature. The first that is true will do.
+func (l *Line) takeConfirmed(from int, note []byte) {
 	s := federation.ReadStatement(wire.NewReader(note))
-	if _, wanted := l.confirming[string(s.Body)]; wanted && s.Office == l.Signer.ID().Office && len(s.Signatures) == 1 &&
-		s.Signatures[0].Replica == from && l.manifest.CheckSigned(protocol.PurposeConfirmation, s, nil) == nil {
+	_, wanted := l.confirming[string(s.Body)]
+	isSenders := s.Office == l.Signer.ID().Office && len(s.Signatures) == 1 && s.Signatures[0].Replica == from
+	if wanted && isSenders && l.manifest.CheckSigned(protocol.PurposeConfirmation, s, nil) == nil {
 		l.sendConfirmation(s.Body, s.Signatures...)
 	}
 }

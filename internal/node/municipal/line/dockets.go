@@ -71,7 +71,8 @@ func (l *Line) seeOut(v *voter) {
 // signDocket has a majority sign a docket, and then tells some voters, with any who wait for it already.
 func (l *Line) signDocket(docket *ballotbox.Docket, fresh bool, voters ...*voter) {
 	waiting, asking := l.dockets.signing[docket]
-	if l.dockets.signing[docket] = append(waiting, voters...); asking {
+	l.dockets.signing[docket] = append(waiting, voters...)
+	if asking {
 		return
 	}
 	take := func() []*voter {
@@ -110,7 +111,8 @@ func (l *Line) withWhole(docket *ballotbox.Docket, done func(*record.Docket)) {
 	l.dockets.reading[docket] = true
 	var err error
 	l.Host.Work(func() { whole, err = docket.Read() }, func() {
-		if delete(l.dockets.reading, docket); err != nil {
+		delete(l.dockets.reading, docket)
+		if err != nil {
 			l.Host.Log().Error("cannot read a docket", "error", err)
 			return
 		}

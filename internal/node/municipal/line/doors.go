@@ -58,7 +58,7 @@ func (l *Line) pastDoors(lastCall, now time.Time) bool {
 	if d.unheard != 0 && l.oldLeaderMayHold(lastCall, now) {
 		return false
 	}
-	pastTheDead := d.failed == 0 || now.Sub(d.called) >= timing.WayBack(0, l.ledger.breadth)
+	pastTheDead := d.failed == 0 || now.Sub(d.called) >= timing.WayBack(0, l.lost.breadth)
 	if d.unheard&^d.failed == 0 && pastTheDead && l.Host.Now() >= d.detoured {
 		d.drained = d.called // a door that fails later has none of those voters
 	}
@@ -73,15 +73,15 @@ func (l *Line) pastDoors(lastCall, now time.Time) bool {
 // oldLeaderMayHold reports whether a voter on the slowest line may be on her way from a leader that fell silent near
 // a last call. If that is only cut off, it has taken her join and then refused it, so she has had to dial twice.
 func (l *Line) oldLeaderMayHold(lastCall, now time.Time) bool {
-	trouble, _ := l.ledger.atDoors()
-	fellSilent := trouble.Ended-trouble.Began >= timing.Unnoticed && trouble.Over(l.ledger.breadth) > l.steadyOf(lastCall)
+	trouble, _ := l.lost.atDoors()
+	fellSilent := trouble.Ended-trouble.Began >= timing.Unnoticed && trouble.Over(l.lost.breadth) > l.steadyOf(lastCall)
 	// Beside the two dials she needs a round trip to be dated, one to be refused, and the time for a join.
 	longest := 2*timing.SlowDialTime + 2*timing.SlowLine + door.SlowJoin(l.manifest, l.Signer.ID().Office)
 	return fellSilent && now.Sub(lastCall) < longest
 }
 
-// hearDrained takes a door's answer.
-func (l *Line) hearDrained(from int, note door.Note) {
+// takeDrained takes a door's answer.
+func (l *Line) takeDrained(from int, note door.Note) {
 	switch d := &l.doors; {
 	case !bytes.Equal(note.Body, d.call()):
 	case note.Kind == door.Dialling:
@@ -95,7 +95,7 @@ func (l *Line) hearDrained(from int, note door.Note) {
 func (l *Line) loseDoor(peer federation.ReplicaID) {
 	d, detour := &l.doors, timing.Unheard+timing.Reach // a replica that is only cut off may be holding joins
 	if l.manifest.IsDoor(peer) {
-		detour = timing.WayBack(0, l.ledger.breadth) // those who are dialling it have further to go
+		detour = timing.WayBack(0, l.lost.breadth) // those who are dialling it have further to go
 	}
 	if d.down&(1<<peer.Replica) == 0 {
 		d.down, d.detoured, l.stale = d.down|1<<peer.Replica, max(d.detoured, l.Host.Now()+detour), true

@@ -93,7 +93,7 @@ type Line struct {
 	waiters    waiters
 	hours      hours
 
-	ledger      ledger
+	lost        lostTime
 	hearing     hearing
 	doors       doors
 	troubles    troubles
@@ -125,8 +125,8 @@ func New(config Config) *Line {
 		offset: config.Host.Wall().Add(-config.Host.Now()), offsetAt: config.Host.Now() - time.Hour, stale: true,
 	}
 	now := l.Host.Now()
-	l.ledger, l.troubles = newLedger(protocol.Breadth(office), now), troubles{asked: now, flushed: now}
-	l.blackout = blackout{elected: now, spoke: now, lull: l.ledger.doubted}
+	l.lost, l.troubles = newLostTime(protocol.Breadth(office), now), troubles{asked: now, flushed: now}
+	l.blackout = blackout{elected: now, spoke: now, lull: l.lost.doubted}
 	l.hours.opened, l.hours.logged, l.hours.calls = l.Box.Clock().Opened, l.Box.Clock(), l.sharedCalls()
 	l.expect(timing.Regather)
 	l.inherit()
@@ -167,7 +167,7 @@ func (l *Line) Flush() {
 		l.stale = false
 		now, agreed := l.clock()
 		if !agreed {
-			l.cutOff(l.Host.Now() - timing.Unnoticed)
+			l.loseMajority(l.Host.Now() - timing.Unnoticed)
 			l.wakeIn(timing.Soon)
 			return
 		}

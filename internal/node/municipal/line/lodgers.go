@@ -37,7 +37,7 @@ func (l *Line) ask(v *voter, open federation.Lanes) {
 		return
 	}
 	l.become(v, asked)
-	v.lodges, v.askedFor, v.called, v.company = true, v.lanes&open, l.Host.Now(), len(l.stays)
+	v.lodges, v.askedFor, v.summoned, v.company = true, v.lanes&open, l.Host.Now(), len(l.stays)
 	l.note(door.Tell, protocol.Lodge{Lanes: v.askedFor}.Frame(), v)
 	wait := l.lodgingTime(v)
 	if short := l.timeAtClose(v); short < wait {
@@ -105,7 +105,7 @@ func (l *Line) giveUpAsking(v *voter) {
 // coming counts the lodgements that a lane's pool can expect. One who has failed before, or is late, is not relied on.
 func (l *Line) coming(lane int) (lodgements int) {
 	for _, v := range l.present {
-		expected := v.state == asked && l.lodgers.asks[v.index] == 1 && l.Host.Now() < v.called+v.usualLodging()
+		expected := v.state == asked && l.lodgers.asks[v.index] == 1 && l.Host.Now() < v.summoned+v.usualLodging()
 		if v.askedFor.Has(lane) && (v.state == handedIn || expected) {
 			lodgements++
 		}
@@ -125,7 +125,7 @@ func (l *Line) handIn(v *voter, frame []byte) {
 		l.dismiss(v, protocol.Refusal{Code: protocol.Malformed})
 		return
 	}
-	l.hearVoter(v)
+	l.noteVoter(v)
 	l.keepTime(l.now())
 	v.lanes &^= v.askedFor &^ sent.Lanes
 	v.unsure, v.lodgements, l.stale = true, nil, true
@@ -134,7 +134,8 @@ func (l *Line) handIn(v *voter, frame []byte) {
 			v.lodgements = append(v.lodgements, ballotbox.Lodgement{Lane: lane, Lodgement: sent.Each[i]})
 		}
 	}
-	if v.askedFor = sent.Lanes & l.taking(); v.askedFor == 0 {
+	v.askedFor = sent.Lanes & l.taking()
+	if v.askedFor == 0 {
 		l.readmit([]*voter{v})
 		return
 	}
@@ -215,7 +216,8 @@ func (l *Line) proposeLodgements(isTrue []bool) {
 		}
 		v.lodgements = nil
 	}
-	if l.lodgers.entering = honest; len(honest) == 0 {
+	l.lodgers.entering = honest
+	if len(honest) == 0 {
 		l.Lodged(nil)
 		return
 	}

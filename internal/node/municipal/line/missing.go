@@ -41,9 +41,9 @@ type loss struct {
 // missing weighs some voters who went unbidden, each soon after the last, against those who have got
 // through since. It is forgotten once half of them are back, or enough others have come. It has no clock.
 type missing struct {
-	lost   map[int]loss // by place on the roll
-	heard  map[int]bool // the same, since the first was lost
-	weight int          // how many other voters it would take to make up for them
+	lost    map[int]loss // by place on the roll
+	through map[int]bool // the same, since the first was lost
+	weight  int          // how many other voters it would take to make up for them
 
 	fell, last time.Duration // when the way may have failed, and when the last was lost
 	judgeAt    time.Duration // when they are next to be judged, or zero
@@ -55,30 +55,31 @@ type missing struct {
 }
 
 func (m *missing) lose(index int, how loss, fell, now time.Duration) {
-	if m.weight == 0 || now >= m.outUntil && m.judgeAt == 0 && now-m.last > together {
-		*m = missing{lost: map[int]loss{}, heard: map[int]bool{}, fell: fell}
+	showNothing := now >= m.outUntil && m.judgeAt == 0
+	if m.weight == 0 || showNothing && now-m.last > together { // the earlier losses have nothing to do with this one
+		*m = missing{lost: map[int]loss{}, through: map[int]bool{}, fell: fell}
 	}
 	if _, known := m.lost[index]; !known {
 		m.lost[index], m.weight, m.last = how, m.weight+outweighs, now
 	}
 }
 
-// hear notes a voter who has got through. However often one voter comes and goes, it counts once.
-func (m *missing) hear(index int) {
+// noteThrough notes a voter who has got through. However often one voter comes and goes, it counts once.
+func (m *missing) noteThrough(index int) {
 	if m.weight == 0 {
 		return
 	}
 	_, lost := m.lost[index]
 	delete(m.lost, index)
 	switch {
-	case lost && !m.heard[index]:
+	case lost && !m.through[index]:
 		m.weight -= 2 * outweighs
 	case lost:
 		m.weight -= outweighs
-	case !m.heard[index]:
+	case !m.through[index]:
 		m.weight--
 	}
-	m.heard[index], m.anyBack = true, m.anyBack || lost
+	m.through[index], m.anyBack = true, m.anyBack || lost
 	if m.weight <= 0 {
 		*m = missing{}
 	}
@@ -109,7 +110,7 @@ func (m *missing) judge(ownDoor int) {
 	case (cut >= fewestMissed || seen >= fewestStopped) && cutShare >= oneNetwork:
 		m.outUntil, m.cutOff = never, max(m.cutOff, sure-slices.Max(seenBy[:]))
 		m.certain = m.certain || m.cutOff >= fewestMissed
-	case len(m.lost) >= max(fewestMissed, outweighs*len(m.heard)) && share >= nearlyHalf:
+	case len(m.lost) >= max(fewestMissed, outweighs*len(m.through)) && share >= nearlyHalf:
 		m.outUntil = max(m.outUntil, m.last+timing.DialLimit) // they may just be gone for good
 	}
 	if m.certain && 2*sure <= m.mostSure {

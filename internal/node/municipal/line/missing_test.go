@@ -37,8 +37,8 @@ func TestWhatTheMissingShow(t *testing.T) {
 			m.lose(index, lost, now, now)
 		}
 		for other := range c.heard {
-			m.hear(len(c.lost) + other)
-			m.hear(len(c.lost) + other)
+			m.noteThrough(len(c.lost) + other)
+			m.noteThrough(len(c.lost) + other)
 		}
 		if m.judge(ownDoor); m.outUntil != c.until || m.certain != c.certain {
 			t.Errorf("%s: an outage until %v, certain: %v", name, m.outUntil, m.certain)
@@ -55,6 +55,6 @@ func TestAnOutageLastsOnlyUntilThoseWhoLackAnswersAreBack(t *testing.T) {
 		if m.judge(0); m.certain != (index < 2) || m.certain != (m.outUntil == never) {
 			t.Errorf("with %d back the outage is certain: %v", index, m.certain)
 		}
-		m.hear(index)
+		m.noteThrough(index)
 	}
 }

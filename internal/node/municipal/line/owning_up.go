@@ -24,11 +24,11 @@ func (l *Line) ownUp(c *ballotbox.Close) {
 
 // knowsOfLostTime reports whether the office is cut off from the others, or has yet to make up time that it knows it has lost.
 func (l *Line) knowsOfLostTime() bool {
-	return !l.troubles.silent.IsZero() || l.Host.Now() < l.ledger.knownUntil()
+	return !l.troubles.silent.IsZero() || l.Host.Now() < l.lost.knownUntil()
 }
 
 // stillDoubts reports whether signs of an outage from before a lane's hearing have outlasted timing.Doubt, and still stand.
 func (l *Line) stillDoubts(lane int) bool {
-	g := &l.ledger
+	g := &l.lost
 	return l.Host.Now() < g.backFrom(g.doubted, 0) && l.timeOf(g.doubted.Began).Before(l.heardBy(lane))
 }

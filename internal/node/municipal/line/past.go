@@ -57,11 +57,14 @@ func (l *Line) remember(v *voter) {
 // they nor the rest of their batch wait for the step to run out.
 func (l *Line) giveUpEarlier(v *voter) {
 	earlier := l.present[v.index]
-	if earlier == nil || earlier.state != seated || earlier.request == v.request || v.asked.After(earlier.asked) {
+	if earlier == nil || earlier.state != seated {
+		return
+	}
+	if earlier.request == v.request || v.ticketed.After(earlier.ticketed) {
 		return // it is the same join by another door, or a device that came later
 	}
 	answering := !earlier.bound && l.connected(earlier) && l.Host.Now() < earlier.batch.began+earlier.pace.Allowed()+timing.Resent
-	if answering && !v.asked.Equal(earlier.asked) {
+	if answering && !v.ticketed.Equal(earlier.ticketed) {
 		return // it is another device, since it has another ticket
 	}
 	l.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})

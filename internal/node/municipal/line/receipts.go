@@ -99,7 +99,8 @@ func (l *Line) serve(receipts *record.Receipts, voters []*voter) {
 				lanes |= federation.Lane(lane)
 			}
 		}
-		if v.told |= lanes; v.member == receipts.Run {
+		v.told |= lanes
+		if v.member == receipts.Run {
 			v.lanes &^= lanes
 		}
 		if v.lanes|v.heldIn == 0 {

@@ -46,7 +46,7 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	b, seats := &batch{began: l.Host.Now(), lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
 	for position, v := range voters {
 		l.become(v, seated)
-		v.batch, v.position, v.rerun, v.called, v.company = b, position, false, b.began, len(l.stays)
+		v.batch, v.position, v.rerun, v.summoned, v.company = b, position, false, b.began, len(l.stays)
 		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: v.pace}
 	}
 	left := l.firstLastCall(lanes).Sub(now) + l.manifest.Mixing.LastCall + l.manifest.Mixing.Overtime

@@ -10,7 +10,7 @@ import (
 	"referendum/protocol"
 )
 
-// This file enters the office's own trouble in the ledger.
+// This file counts the office's own trouble as lost time.
 
 // Outside is the rest of the federation.
 type Outside interface {
@@ -33,46 +33,46 @@ type troubles struct {
 	caughtUp time.Duration                        // when it has, after a standstill
 	broken   [federation.MaxServers]time.Duration // until when each link counts as just broken
 
-	cut      door.Trouble // the last span without the outside that the ledger has
+	cut      door.Trouble // the last span without the outside that has been counted as lost
 	silent   time.Time    // since when the outside has been, while it is not known whose fault that is; or zero
 	unjudged bool         // that is from an earlier leader, and nobody has been asked yet
 }
 
 // calm reports whether the office has made up all the time that it is known to have lost.
-func (l *Line) calm() bool { return l.Host.Now() >= l.ledger.owedUntil(0) }
+func (l *Line) calm() bool { return l.Host.Now() >= l.lost.owedUntil(0) }
 
-// hearRoundTrip takes that of a join, unless the office's own trouble may have stretched it.
-func (l *Line) hearRoundTrip(d time.Duration) {
-	if g := &l.ledger; l.Host.Now()-d >= g.owed.Ended-timing.Slack {
+// noteRoundTrip takes that of a join, unless the office's own trouble may have stretched it.
+func (l *Line) noteRoundTrip(d time.Duration) {
+	if g := &l.lost; l.Host.Now()-d >= g.owed.Ended-timing.Slack {
 		g.farthest = max(g.farthest, d)
 	}
 }
 
 // disturb notes that since some time voters may have been unable to join, by this leader's fault.
 func (l *Line) disturb(since time.Duration) {
-	l.ledger.owe(since, l.Host.Now())
+	l.lost.owe(since, l.Host.Now())
 	l.expect(timing.Regather)
 }
 
-// hearTrouble takes a door's report.
-func (l *Line) hearTrouble(from int, body []byte) {
+// takeTrouble takes a door's report.
+func (l *Line) takeTrouble(from int, body []byte) {
 	if trouble, err := door.ParseTrouble(body, l.Host.Now()); err == nil {
-		l.ledger.doors[from], l.stale = &trouble, true
+		l.lost.doors[from], l.stale = &trouble, true
 	}
 }
 
-// hearOverload takes a door's word that it has turned voters away. Unlike a door that is down, one that is full
+// takeOverload takes a door's word that it has turned voters away. Unlike a door that is down, one that is full
 // keeps its voters for many seconds and then has them pause. So it costs time even while a majority serves.
-func (l *Line) hearOverload(from int, body []byte) {
+func (l *Line) takeOverload(from int, body []byte) {
 	overload, err := door.ParseTrouble(body, l.Host.Now())
 	if err != nil {
 		return
 	}
-	l.ledger.overload(from, overload, from == l.Signer.ID().Replica)
+	l.lost.overload(from, overload, from == l.Signer.ID().Replica)
 	l.stale = true
 }
 
-// watch brings the ledger up to date at the end of a turn, and asks for reports that are missing.
+// watch brings the lost time up to date at the end of a turn, and asks for reports that are missing.
 func (l *Line) watch() {
 	t, now := &l.troubles, l.Host.Now()
 	l.noticeStall()
@@ -83,7 +83,7 @@ func (l *Line) watch() {
 	l.orphanSilent()
 	l.watchTheWay()
 	l.watchOutside()
-	if _, known := l.ledger.atDoors(); known {
+	if _, known := l.lost.atDoors(); known {
 		return
 	}
 	l.wakeIn(timing.Tick)
@@ -131,9 +131,9 @@ func (l *Line) watchOutside() {
 	} else if t.silent.IsZero() {
 		t.silent = l.timeOf(since)
 	}
-	if cut != t.cut && l.Host.Now() < cut.Over(l.ledger.breadth) {
+	if cut != t.cut && l.Host.Now() < cut.Over(l.lost.breadth) {
 		t.cut = cut
-		l.ledger.owe(cut.Began, l.Host.Now())
+		l.lost.owe(cut.Began, l.Host.Now())
 		l.unhear(cut.Began)
 	}
 }
@@ -158,13 +158,13 @@ func (l *Line) LinkDown(peer federation.ReplicaID) {
 		}
 	}
 	if linked <= len(l.office.Replicas)/2 {
-		l.cutOff(now)
+		l.loseMajority(now)
 	}
 }
 
-// cutOff deals with a leader that has not heard a majority since some time. Once last call
+// loseMajority deals with a leader that has not heard a majority since some time. Once last call
 // has passed it sends its voters away, since the others may have a new leader who will close.
-func (l *Line) cutOff(since time.Duration) {
+func (l *Line) loseMajority(since time.Duration) {
 	l.disturb(since)
 	if !l.pastLastCall() {
 		return

@@ -24,25 +24,25 @@ type stay struct {
 // A voter is one join, from its arrival until it is served or has to join again.
 type voter struct {
 	stay
-	state   state
-	index   int // on the roll
-	request federation.Request
-	lanes   federation.Lanes // those that it still wants
-	claims  federation.Lanes // those in which a close lists it, if it was in time and has no ballot
-	logged  federation.Lanes // those for which its request has been proposed as a waiter's
-	checked bool             // it is known to be genuine, as each join is of a credential that is a caller already
-	offer   *shuffle.Offer   // for its next run, if it has made one
-	pace    run.Pace
-	asked   time.Time     // by its ticket
-	began   time.Time     // this visit
-	waited  time.Duration // by its word, before the join
-	joined  time.Duration // when the leader got the join
-	since   time.Time     // from when it counts as waiting
-	turn    uint64        // orders those in the queue who have waited equally long
-	rerun   bool          // its last run came to nothing through no fault of its own
-	spoke   time.Duration // when it last sent a frame
-	called  time.Duration // when it was last seated or asked to lodge
-	company int           // how many were connected then
+	state    state
+	index    int // on the roll
+	request  federation.Request
+	lanes    federation.Lanes // those that it still wants
+	claims   federation.Lanes // those in which a close lists it, if it was in time and has no ballot
+	logged   federation.Lanes // those for which its request has been proposed as a waiter's
+	checked  bool             // it is known to be genuine, as each join is of a credential that is a caller already
+	offer    *shuffle.Offer   // for its next run, if it has made one
+	pace     run.Pace
+	ticketed time.Time     // when it first asked, by its ticket
+	began    time.Time     // this visit
+	waited   time.Duration // by its word, before the join
+	joined   time.Duration // when the leader got the join
+	since    time.Time     // from when it counts as waiting
+	turn     uint64        // orders those in the queue who have waited equally long
+	rerun    bool          // its last run came to nothing through no fault of its own
+	spoke    time.Duration // when it last sent a frame
+	summoned time.Duration // when it was last seated or asked to lodge
+	company  int           // how many were connected then
 
 	batch    *batch // while it is seated
 	position int    // in that batch
@@ -79,21 +79,21 @@ func (l *Line) Note(from int, note door.Note) {
 	l.doors.down, l.doors.silent[from] = l.doors.down&^(1<<from), 0
 	switch note.Kind {
 	case door.Drained, door.Dialling:
-		l.hearDrained(from, note)
+		l.takeDrained(from, note)
 	case door.Expected:
-		l.hearExpected(from, note.Body)
+		l.takeExpected(from, note.Body)
 	case door.Troubled:
-		l.hearTrouble(from, note.Body)
+		l.takeTrouble(from, note.Body)
 	case door.Overloaded:
-		l.hearOverload(from, note.Body)
+		l.takeOverload(from, note.Body)
 	case door.Dating:
-		l.hearDating(note.Body)
+		l.takeDating(note.Body)
 	case door.Probe:
 		l.Outbox.Add(from, door.Note{Kind: door.Echo, Body: note.Body})
 	case door.Confirmed:
-		l.hearConfirmed(from, note.Body)
+		l.takeConfirmed(from, note.Body)
 	case door.Lost:
-		l.hearLost(from, note.Body)
+		l.takeLost(from, note.Body)
 	}
 	for _, id := range note.Stays {
 		at := stay{from, id}
@@ -104,10 +104,10 @@ func (l *Line) Note(from int, note door.Note) {
 			}
 		case v == nil:
 		case note.Kind == door.Left:
-			l.hearLeft(v, string(note.Body))
+			l.takeLeft(v, string(note.Body))
 		case note.Kind == door.Answered && v.state == seated:
 			v.bound = true
-			l.hearVoter(v)
+			l.noteVoter(v)
 			l.Runs.Answer(v.batch.id, v.position, note.Body)
 		case note.Kind == door.Answered && v.state == asked:
 			l.handIn(v, note.Body)
@@ -127,7 +127,8 @@ func (l *Line) genuine(from int, a *door.Arrival) bool {
 	d := &l.doors
 	d.joins++
 	drawn := (d.joins+l.Host.Now().Microseconds())%spotCheck == 0 // no door knows this clock so well
-	if from == l.Signer.ID().Replica || l.callers[a.Voter] == nil && !drawn && d.forgers&(1<<from) == 0 {
+	needsCheck := l.callers[a.Voter] != nil || drawn || d.forgers&(1<<from) != 0
+	if from == l.Signer.ID().Replica || !needsCheck {
 		return true
 	}
 	signed := a.Signed(l.Signer)
@@ -137,8 +138,8 @@ func (l *Line) genuine(from int, a *door.Arrival) bool {
 	return signed
 }
 
-// hearLeft takes a door's word on how a voter's connection has ended.
-func (l *Line) hearLeft(v *voter, how string) {
+// takeLeft takes a door's word on how a voter's connection has ended.
+func (l *Line) takeLeft(v *voter, how string) {
 	switch how {
 	case door.Goodbye:
 		if v.page {

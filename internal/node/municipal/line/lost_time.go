@@ -12,12 +12,12 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
-// A ledger is the rule for lost time: an office stays open for as long as anyone whom it kept out
+// lostTime keeps one rule: an office stays open for as long as anyone whom it kept out
 // needs to come back. It has no clock, and all its times are on the host's.
 //
 // Time is owed in full if the office knows that it has lost it, or several voters show a blackout. Time for which it
 // has a weaker sign is in doubt. That is made up too, but for timing.Doubt at most.
-type ledger struct {
+type lostTime struct {
 	breadth  timing.Office
 	farthest time.Duration // the longest round trip of a join in this term
 
@@ -31,30 +31,30 @@ type ledger struct {
 	owedBefore, doubtedBefore, knownBefore time.Duration
 }
 
-// newLedger returns that of a leader who has just been elected, which no voter knows yet.
-func newLedger(breadth timing.Office, now time.Duration) ledger {
+// newLostTime returns that of a leader who has just been elected, which no voter knows yet.
+func newLostTime(breadth timing.Office, now time.Duration) lostTime {
 	longAgo, election := door.Trouble{Began: now - time.Hour, Ended: now - time.Hour}, door.Trouble{Began: now, Ended: now}
-	return ledger{breadth: breadth, owed: election, known: election, doubted: longAgo}
+	return lostTime{breadth: breadth, owed: election, known: election, doubted: longAgo}
 }
 
 // owe enters time that is known to be lost.
-func (g *ledger) owe(began, ended time.Duration) {
+func (g *lostTime) owe(began, ended time.Duration) {
 	g.known.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
 	g.oweOnWord(began, ended)
 }
 
 // oweOnWord enters time that is made up in full, although a few voters can have feigned its loss.
-func (g *ledger) oweOnWord(began, ended time.Duration) {
+func (g *lostTime) oweOnWord(began, ended time.Duration) {
 	g.owed.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
 }
 
-func (g *ledger) doubt(began, ended time.Duration) {
+func (g *lostTime) doubt(began, ended time.Duration) {
 	g.doubted.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
 }
 
 // overload enters a span in which a door has turned voters away. One door may lie, and any voter gets past one,
 // so the time is in doubt. It is known to be lost if the door is the leader's own, or another has said the like.
-func (g *ledger) overload(at int, span door.Trouble, isOwn bool) {
+func (g *lostTime) overload(at int, span door.Trouble, isOwn bool) {
 	g.doubt(span.Began, span.Ended)
 	g.overloadOver[at] = 0
 	if isOwn || span.Ended < slices.Max(g.overloadOver[:]) {
@@ -65,7 +65,7 @@ func (g *ledger) overload(at int, span door.Trouble, isOwn bool) {
 
 // atDoors returns the last trouble of the replicas' doors, once a majority has reported. It ended when a
 // majority was serving again. It began when the last of them failed, since one door is enough to end a search.
-func (g *ledger) atDoors() (trouble door.Trouble, known bool) {
+func (g *lostTime) atDoors() (trouble door.Trouble, known bool) {
 	replicas := g.doors[:g.breadth.Replicas]
 	ends := make([]time.Duration, 0, federation.MaxReplicas)
 	for _, d := range replicas {
@@ -88,13 +88,13 @@ func (g *ledger) atDoors() (trouble door.Trouble, known bool) {
 
 // backFrom returns when a voter with some round trip, or the farthest seen, is back from some trouble. For a line that
 // has not been seen the longest way back is not made longer: it has most of that time to spare, unless doors are dead as well.
-func (g *ledger) backFrom(trouble door.Trouble, roundTrip time.Duration) time.Duration {
+func (g *lostTime) backFrom(trouble door.Trouble, roundTrip time.Duration) time.Duration {
 	over, longest := trouble.Over(g.breadth), trouble.Ended+timing.WayBack(timing.MostBackOff, g.breadth)
 	return max(over+timing.Detour(g.farthest), min(over+timing.Detour(roundTrip), longest))
 }
 
 // owedUntil returns when the time that is owed has been made up for such a voter.
-func (g *ledger) owedUntil(roundTrip time.Duration) time.Duration {
+func (g *lostTime) owedUntil(roundTrip time.Duration) time.Duration {
 	atDoors, known := g.atDoors()
 	if !known {
 		return never
@@ -103,7 +103,7 @@ func (g *ledger) owedUntil(roundTrip time.Duration) time.Duration {
 }
 
 // knownUntil is the same for the time that is known to be lost, and the voters that the office has seen.
-func (g *ledger) knownUntil() time.Duration {
+func (g *lostTime) knownUntil() time.Duration {
 	atDoors, known := g.atDoors()
 	if !known {
 		return never
@@ -112,12 +112,12 @@ func (g *ledger) knownUntil() time.Duration {
 }
 
 // doubtedUntil is owedUntil for the time in doubt.
-func (g *ledger) doubtedUntil(roundTrip time.Duration) time.Duration {
+func (g *lostTime) doubtedUntil(roundTrip time.Duration) time.Duration {
 	return max(g.backFrom(g.doubted, roundTrip), g.doubtedBefore)
 }
 
 // due returns when every such voter who began by a last call has had the time to join.
-func (g *ledger) due(lastCall, roundTrip time.Duration) time.Duration {
+func (g *lostTime) due(lastCall, roundTrip time.Duration) time.Duration {
 	owed := g.owedUntil(roundTrip)
 	if owed == never {
 		return never
@@ -127,7 +127,7 @@ func (g *ledger) due(lastCall, roundTrip time.Duration) time.Duration {
 
 // pastAddedDoors returns when no overloaded added door can be keeping one out. Each search
 // comes to the replicas, so whatever such a door says, that is within the longest way back.
-func (g *ledger) pastAddedDoors(lastCall time.Duration) (past time.Duration) {
+func (g *lostTime) pastAddedDoors(lastCall time.Duration) (past time.Duration) {
 	for _, d := range g.doors[g.breadth.Replicas:] {
 		if d != nil {
 			past = max(past, g.backFrom(door.Trouble{Began: max(d.Began, d.Ended-timing.Unnoticed), Ended: d.Ended}, 0))

@@ -25,7 +25,7 @@ func TestAnOfficeIsCalmAWayBackAfterAMajorityOfItsDoors(t *testing.T) {
 		"all were down":                    {[]*door.Trouble{span(10, 20), span(10, 21), span(10, 50)}, after(21, 11)},
 		"two restarted, and one knows why": {[]*door.Trouble{span(0, 30), span(0, 30), span(29, 30)}, after(30, 1)},
 	} {
-		g := newLedger(timing.Office{Replicas: 3}, 0)
+		g := newLostTime(timing.Office{Replicas: 3}, 0)
 		copy(g.doors[:], c.doors)
 		if got := g.owedUntil(0); got != c.want {
 			t.Errorf("%s: calm at %v, want %v", name, got, c.want)
@@ -40,7 +40,7 @@ func TestLostTimeIsMadeUpAndDoubtIsBounded(t *testing.T) {
 	upTo := func(d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d))) }
 	for range 10_000 {
 		breadth := timing.Office{Replicas: 3, Large: rng.IntN(2) == 0}
-		g := newLedger(breadth, 0)
+		g := newLostTime(breadth, 0)
 		g.doors[0], g.doors[1] = new(door.Trouble), new(door.Trouble)
 		now, back := lastCall-time.Minute, time.Duration(0)
 		for range rng.IntN(8) {

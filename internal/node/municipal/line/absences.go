@@ -1,0 +1,145 @@
+package line
+
+import (
+	"maps"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/timing"
+	"referendum/wire"
+)
+
+// This file decides for how long a close waits for a punctual voter who is not connected.
+
+// An absence is a voter who may be on the way back for some lanes, until some time.
+type absence struct {
+	lanes federation.Lanes
+	until time.Duration
+}
+
+// takeDating takes a door's word that it has a voter whose date is in doubt. That voter counts as met from now on,
+// so the time that its door takes to make sure costs it nothing.
+func (l *Line) takeDating(body []byte) {
+	r := wire.NewReader(body)
+	index, now := r.U32(), l.now()
+	if r.Done() != nil || index >= l.Roll.Len() || l.timeIsOld() {
+		return
+	}
+	l.keepTime(now)
+	l.undated[index] = absence{l.undated[index].lanes | l.office.Lanes()&^l.barred(), l.Host.Now() + timing.Reach}
+}
+
+// awaitsDate reports whether a door still has such a voter for a lane.
+func (l *Line) awaitsDate(lane int) bool {
+	for index, a := range l.undated {
+		if l.Host.Now() < a.until && (a.lanes & l.mayCast(index) &^ l.outstayed()).Has(lane) {
+			return true
+		}
+	}
+	return false
+}
+
+// wayBack returns how long a voter takes to notice that its door has failed, and to join by another.
+func (l *Line) wayBack(v *voter) time.Duration {
+	return timing.WayBack(timing.Unnoticed, l.lost.breadth) + timing.Detour(v.pace.RoundTrip)
+}
+
+// await keeps a close waiting for a voter whose stay has ended, for so long.
+func (l *Line) await(v *voter, wait time.Duration) {
+	owed := l.owed(v)
+	if !l.nearsLastCall(owed) || l.callers[v.index].excuses == maxExcuses {
+		return
+	}
+	if owed&l.hours.called != 0 {
+		l.callers[v.index].excuses++
+	}
+	a := l.awaited[v.index]
+	l.awaited[v.index] = absence{a.lanes | owed, max(a.until, l.Host.Now()+wait)}
+}
+
+// hasStayed reports whether a voter has been here since last call, as a page is through a reload, and not everyone is heard yet.
+func (l *Line) hasStayed(v *voter) bool {
+	stayed := l.calledBy(v.began.Add(-timing.Slow), v.lanes)
+	if v.page {
+		stayed = l.inTime(v)
+	}
+	return stayed&^l.heard() != 0
+}
+
+// excuse is await where the fault may be the voter's. The whole wait is only for one who has
+// stayed. Otherwise every busy office would close late for a last dropout.
+func (l *Line) excuse(v *voter, wait time.Duration) {
+	l.excuseUntil(v, wait, v.spoke+timing.MostSilence)
+}
+
+// excuseSilent is the same for a voter who has left a call unanswered. If it is there, it joins again as it is told to. If its
+// connection has died, it dials once it has missed a beat. That takes the longest only after earlier silences, and a visit that has just begun has had none.
+func (l *Line) excuseSilent(v *voter, wait time.Duration) {
+	back := v.spoke + timing.MostSilence
+	if visit := v.waited + v.summoned - v.joined; l.cameBackLate(v) {
+		patience := timing.Silence(visit)
+		if v.waited >= timing.Silence(0) {
+			patience += visit
+		}
+		back = min(back, v.summoned+patience+4*v.pace.RoundTrip+timing.Slack)
+	}
+	l.excuseUntil(v, wait, back)
+}
+
+// cameBackLate reports whether a voter is in time only by the ticket of an earlier visit.
+func (l *Line) cameBackLate(v *voter) bool {
+	return l.inTime(v) == v.lanes && l.calledBy(v.began.Add(-timing.Slow), v.lanes) == 0
+}
+
+// isUnbidden reports whether a new join is of a voter who has come back after the closing
+// time, and for whom nobody was waiting. It finds its lanes open only for the sake of others.
+func (l *Line) isUnbidden(v *voter) bool {
+	allBarred := l.hours.overdue != 0 && v.lanes&^l.barred() == 0
+	awaited := l.Host.Now() < max(l.awaited[v.index].until, l.housemateBy) || l.present[v.index] != nil
+	return allBarred && !awaited && l.cameBackLate(v)
+}
+
+// excuseUntil is excuse for a voter who is back by some time, if it has only lost its connection.
+func (l *Line) excuseUntil(v *voter, wait, back time.Duration) {
+	if v.unbidden { // or each dropout whom the wait for another has let in could begin the next wait
+		back = 0
+	}
+	if !l.hasStayed(v) {
+		wait = max(back-l.Host.Now(), v.pace.Allowed()+timing.Resent) + timing.Detour(v.pace.RoundTrip)
+	}
+	l.await(v, wait)
+}
+
+// hasPunctual reports whether a voter who is owed a lane is connected or awaited.
+func (l *Line) hasPunctual(lane int) bool {
+	for _, v := range l.stays {
+		if l.inTime(v).Has(lane) && l.owed(v).Has(lane) {
+			return true
+		}
+	}
+	// Nobody's time runs out while the office may be keeping it out, or another vote of its page may be ahead of it.
+	now := l.Host.Now()
+	if now >= max(l.lost.due(l.steadyOf(l.lastCall(lane)), 0), l.housemateBy) {
+		maps.DeleteFunc(l.awaited, func(_ int, a absence) bool { return now >= a.until })
+	}
+	for index, a := range l.awaited {
+		if (a.lanes & l.mayCast(index)).Has(lane) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitHousemate notes that another vote of a page may be behind one that has been admitted, since a browser
+// connects them one after another. Only if the office has kept that page out is the word of one that it has not met still taken.
+func (l *Line) awaitHousemate(v *voter) {
+	owed := l.owed(v)
+	if !v.shared || !l.nearsLastCall(owed) {
+		return
+	}
+	g := &l.lost
+	l.housemateBy = max(l.housemateBy, l.Host.Now()+timing.Housemate(v.pace.RoundTrip, g.breadth))
+	if owed&^l.heard() != 0 && g.owedUntil(timing.SlowLine) > l.steadyOf(l.firstLastCall(owed)) {
+		g.doubtedBefore = max(g.doubtedBefore, l.housemateBy)
+	}
+}
