@@ -36,8 +36,8 @@ var classedFederation = sync.OnceValue(func() *federationtest.Federation {
 // A classedLog is the federal log of M0, in which 20 citizens and one more have lodged.
 type classedLog struct {
 	*recordtest.Pool
-	box  *record.Box
-	last int // the place of that one
+	box, localBox *record.Box
+	last          int // the place of that one
 }
 
 func firstWith(lanes federation.Lanes) int {
@@ -52,9 +52,22 @@ func (l *classedLog) replace(lanes federation.Lanes) {
 	l.box.Order(recordtest.NewDesk(f, 0, 0).Replacement(firstWith(onlyFederal), l.last))
 }
 
+// move gives a citizen without the local question a spare letter of the town, which has it too.
+func (l *classedLog) move(cancelled bool) {
+	f, former := classedFederation(), firstWith(onlyFederal)
+	desk := recordtest.NewDesk(f, 0, 0)
+	if cancelled {
+		l.box.Order(desk.Cancellation(former, record.Cancellation{Cause: record.Moved}))
+	}
+	l.last = slices.Max(f.WithLanes(0, bothLanes))
+	admission := desk.Admission(l.last, &record.Departure{Credential: f.Rolls[0].Key(former)})
+	l.box.Order(admission)
+	l.localBox.Order(admission)
+}
+
 func classedVote(t *testing.T, forge func(*classedLog)) *publictest.Network {
 	f := classedFederation()
-	l := &classedLog{recordtest.NewPool(f, 0, federal), record.NewBox(f.Manifest, 0, federal), firstWith(onlyFederal)}
+	l := &classedLog{recordtest.NewPool(f, 0, federal), record.NewBox(f.Manifest, 0, federal), record.NewBox(f.Manifest, 0, local), firstWith(onlyFederal)}
 	forge(l)
 	var lodgements []lodging.Lodgement
 	for _, place := range append(f.WithLanes(0, bothLanes)[:20], l.last) {
@@ -63,7 +76,7 @@ func classedVote(t *testing.T, forge func(*classedLog)) *publictest.Network {
 	n, transcript := publictest.Start(t, f), l.Save(l.box, lodgements)
 	n.Offices[0].Change(func() { n.Offices[0].Transcripts[record.PoolRun(federal, 0)] = transcript.Encode() })
 	n.SealLog(l.box.Seal())
-	n.SealLog(record.NewBox(f.Manifest, 0, local).Seal())
+	n.SealLog(l.localBox.Seal())
 	n.SealParent(f.Manifest.Top, federal)
 	return n
 }
@@ -79,6 +92,8 @@ func TestAuditorsHoldEachQuestionToItsElectorate(t *testing.T) {
 		{"honest", func(*classedLog) {}, nil},
 		{"a replacement", func(l *classedLog) { l.replace(onlyFederal) }, nil},
 		{"a replacement with more questions", func(l *classedLog) { l.replace(bothLanes) }, []string{"*the replacement"}},
+		{"a move within the box", func(l *classedLog) { l.move(true) }, nil},
+		{"a move that keeps both letters", func(l *classedLog) { l.move(false) }, []string{"*former letter"}},
 		{"a ballot of another class", func(l *classedLog) { l.last = firstWith(onlyLocal) }, []string{"*has a token"}},
 		{"a request of another class", func(l *classedLog) {
 			l.box.NotServed(l.Request(l.Lodgements(firstWith(onlyLocal), 1)[0].Member()))

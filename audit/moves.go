@@ -18,7 +18,7 @@ type arrival struct {
 
 func (c *recount) noteMove(order *record.Order, late bool) {
 	switch {
-	case order.Admit != nil && order.Admit.Departure != nil:
+	case order.Admit != nil && order.Admit.Departure != nil && !c.gainsQuestion(order.Admit.Departure):
 		c.moves.arrived = append(c.moves.arrived, arrival{order.Admit.Departure, late})
 	case order.Cancel != nil && order.Cancel.Cause == record.Moved:
 		if c.moves.left == nil {
@@ -26,6 +26,14 @@ func (c *recount) noteMove(order *record.Order, late bool) {
 		}
 		c.moves.left[order.Cancel.Credential] = order.Cancel.To
 	}
+}
+
+// gainsQuestion reports whether a resident has moved within the box from a place that is not
+// asked this question. Its record then has no cancellation of the former letter.
+func (c *recount) gainsQuestion(d *record.Departure) bool {
+	o := &c.manifest.Offices[c.seal.Office]
+	former, onRoll := c.roll.Index(d.Credential)
+	return onRoll && o.LanesAt(former)&o.LanesOf(c.seal.Referendum) == 0
 }
 
 // checkMoves holds each departure that an office has signed against that office's own record, where the audit has read both.

@@ -42,6 +42,7 @@ We had expected nothing. In the simulator, 400 residents came at 20 a second, fi
 | --- | --- | --- | --- |
 | No test | 7,370 | 27.1 | 40 |
 | A test | 7,641 | 28.3 | 64 |
+| A test, whose arrivals the forecast forgets | 7,429 | 27.1 | 40 |
 
 The forecast still had the test's arrivals, and took the first crowd for one after a lull. An idle minute was the same with and without a test (2,974 and 2,986 events, ten seeds).
 What remains is 8 bytes in each briefing, 259 in the part of a manifest of three offices, and a roll of 100 more keys. A whole audit reads each roll a second time, since the test has a walk of its own.

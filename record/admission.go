@@ -121,7 +121,7 @@ func openAdmission(m *federation.Manifest, text []byte) (*Order, error) {
 // not prove that, since they can sign one for a resident who has voted. Nothing undoes such a cancellation,
 // only the office that it names takes it, and that office takes it once.
 type Departure struct {
-	From, To   int // offices
+	From, To   int // offices, which are the same for a move between two places of a shared box
 	Credential sig.PublicKey
 	// Used are the referenda, in ascending order, in which the resident takes no vote along: those of this
 	// office that the cancellation did not reach, and those of any departure by which the resident came here.
@@ -162,11 +162,11 @@ func OpenDeparture(m *federation.Manifest, encoded []byte) (*Departure, error) {
 }
 
 func checkMove(m *federation.Manifest, from, to int) error {
-	if from == to {
-		return malformed("a resident who moves within one office keeps the letter")
-	}
 	if err := checkDesk(m, from); err != nil {
 		return err
+	}
+	if from == to && len(m.Offices[from].Places) == 0 {
+		return malformed("a resident who moves within one town keeps the letter")
 	}
 	return checkDesk(m, to)
 }

@@ -246,9 +246,12 @@ func (a *Amendments) checkReinstatement(r *Reinstatement) error {
 }
 
 func (a *Amendments) checkAdmission(admission *Admission) error {
-	_, fromHere := a.roll.Index(admission.Formerly())
-	switch d := admission.Departure; {
-	case fromHere: // only a lying office signs that, and no holder would record both of these voters
+	former, fromHere := a.roll.Index(admission.Formerly())
+	d := admission.Departure
+	switch withinBox := d != nil && d.From == a.office; {
+	case withinBox && (!fromHere || !a.hasLeft(former)):
+		return cannotAmend("the resident's former letter has not been cancelled here for a move")
+	case fromHere && !withinBox: // only a lying office signs that, and no holder would record both of these voters
 		return cannotAmend("the departure is of a credential on this office's own roll")
 	case a.arrived[admission.Formerly()]:
 		return cannotAmend("the resident has been admitted already")
@@ -260,6 +263,9 @@ func (a *Amendments) checkAdmission(admission *Admission) error {
 	}
 	return a.checkSpare("letter", admission.Credential)
 }
+
+// hasLeft reports whether a place that is said to have moved within its box has no vote in the referendum, and never will.
+func (a *Amendments) hasLeft(place int) bool { return a.Cause(place) == Moved || !a.asks(place) }
 
 // checkDelegation refuses a key that has been revoked, or anybody could send its delegation again.
 func (a *Amendments) checkDelegation(d *Delegation) error {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -103,15 +104,25 @@ func (v classedVote) hold() {
 	const newcomer = ` --code "$(grep reserve-foreign-1, praden/voters/reserve.csv | cut -d, -f3)"`
 	v.expectFailure("referendum vote federal=no"+newcomer, "which are well\n")
 	v.expect(v.run("referendum vote well=no"+newcomer), "well=no: saved")
+	v.moveToPraden()
 
 	time.Sleep(time.Until(v.manifest.Referenda[0].Closes))
 	v.await("the totals", func() bool { return v.succeeds("referendum audit --patience 0s") })
-	totals := []string{`418 +yes\s+1 +no[^=]*?electorate of 2926\n`, `312 +yes\s+1 +no[^=]*?electorate of 2182\n`, `35 +yes\s+1 +no[^=]*?electorate of 245\n`}
+	totals := []string{`418 +yes\s+1 +no[^=]*?electorate of 2926\n`, `312 +yes\s+1 +no[^=]*?electorate of 2182\n`, `35 +yes\s+2 +no[^=]*?electorate of 245\n`}
 	v.expect(v.run("referendum archive archive\nreferendum audit archive"), append(totals, "turnout: 313 of 2182, with 219 needed", "well, at Praden", "PASSED")...)
 	v.expect(v.run("node "+must.Get(filepath.Abs("../../verifier/recount.js"))+" archive"), totals...)
 	v.expect(v.run("referendum results --format json --office AROSA federal | tr -d '[:space:]'"), `"electorate":245}\],"parent":"GR","electorate":2366`)
 	const list = "referendum list not-voted --office AROSA --poll-book arosa/voters/pollbook.csv --poll-book praden/voters/pollbook.csv --out list.csv --referendum "
 	v.expect(v.run(list+"school"), "1,?869 of the 2,?182", `in arosa/\S+ 1869\.`, `in praden/\S+ 0\.`)
+}
+
+// moveToPraden has a citizen abroad settle in the village that shares Arosa's box.
+func (v classedVote) moveToPraden() {
+	left := v.run("referendum cancel 0002021 --cause moved --to AROSA --office AROSA --poll-book arosa/voters/pollbook.csv" + twoKeys)
+	departure := regexp.MustCompile(`--moved \S+`).FindString(left)
+	v.run("referendum admit reserve-citizen-1 " + departure + " --id 0002021 --name 'Anna Rossi' --office AROSA --poll-book praden/voters/pollbook.csv" + twoKeys)
+	v.expect(v.run(`referendum vote well=no --code "$(grep reserve-citizen-1, praden/voters/reserve.csv | cut -d, -f3)"`), "well=no: saved")
+	v.expectFailure("referendum vote federal=no --code "+v.codes("arosa")[2021], "cancelled")
 }
 
 // crowd has every seventh resident of some places vote yes on all of their questions.

@@ -81,6 +81,11 @@ export class Orders {
     return index >= this.office.electorate + this.office.reserve;
   }
 
+  /** @param {Office | undefined} office It has another town if it is another that takes votes, or if this box is shared. */
+  isOtherTown(office) {
+    return office?.roll !== undefined && (office !== this.office || office.places.length > 0);
+  }
+
   close() {
     this.closed = true;
   }
@@ -142,7 +147,7 @@ export class Orders {
     order.takeSignatures(this.m, "order", signersOf(this.office));
     must(index !== undefined && this.entitled(index), "the cancelled credential is not an eligible voter's");
     must(!canBeUndone(cause) || reinstated === (this.reinstated.get(index) ?? 0), "the cancellation is from another time");
-    must(to === false || (to?.roll && to !== this.office), "the move is not to another office that takes votes");
+    must(to === false || this.isOtherTown(to), "the move is not to another town");
     if (replacement !== false) {
       const spare = this.spare(replacement, "replacement");
       must(sectionAt(this.office, spare) === sectionAt(this.office, index), "the replacement is for other questions");
@@ -189,10 +194,14 @@ export class Orders {
     order.takeSignatures(this.m, "order", signersOf(this.office));
     const index = this.spare(this.roll.get(credential), "letter");
     must(mayVote(this.referendum, this.office, index), "the letter is not for this referendum");
-    must(!this.formers.has(formerly || none) && this.roll.get(formerly || none) === undefined, "the resident was admitted before, or is on this roll");
+    const former = this.roll.get(formerly || none);
+    must(!this.formers.has(formerly || none) && (former !== undefined) === (from === this.office), "the resident was admitted before, or is on this roll");
+    // Within a shared box, the former letter has no cancellation in a question that was not put to it.
+    const gains = former !== undefined && !mayVote(this.referendum, this.office, former);
+    must(former === undefined || gains || this.amended.get(former) === "moved", "the former letter was not cancelled for a move");
     this.formers.add(formerly || none);
     this.amended.set(index, "good");
-    if (formerly && from) this.moves.arrived.push({ from, credential: formerly, late: this.closed });
+    if (formerly && from && !gains) this.moves.arrived.push({ from, credential: formerly, late: this.closed });
     this.count(from ? "moved_in" : "newcomers");
   }
 
@@ -206,7 +215,7 @@ export class Orders {
     must(line === `departure ${encoded.toString("base64")}`, "the last line is not a departure");
     const statement = decode(encoded, readStatement);
     const from = this.m.offices[statement.office];
-    must(from?.roll && from !== this.office, "the departure is not from another office that takes votes");
+    must(this.isOtherTown(from), "the departure is not from another town");
     decode(signedBody(this.m, from, "departure", statement), (r) => {
       r.version();
       must(r.u32() === this.office.index && hex(r.take(32)) === formerly, "the departure is another's, or is to another office");

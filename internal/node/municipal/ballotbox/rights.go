@@ -82,9 +82,23 @@ func (b *Box) Departure(voter int) *record.Departure {
 	if order == nil || order.Cancel.Cause != record.Moved {
 		return nil
 	}
-	used := slices.Concat(b.own().ReferendaOf(b.own().QuestionLanes()&^order.Dispatch.Open), b.usedElsewhere(voter))
+	unreached := b.own().QuestionLanes() &^ order.Dispatch.Open
+	if order.Cancel.To == b.office {
+		unreached &^= b.localLanes() &^ b.own().LanesAt(voter) // the resident gains the new place's own questions
+	}
+	used := slices.Concat(b.own().ReferendaOf(unreached), b.usedElsewhere(voter))
 	slices.Sort(used)
 	return &record.Departure{From: b.office, To: order.Cancel.To, Credential: order.Cancel.Credential, Used: slices.Compact(used)}
+}
+
+// localLanes returns those whose questions are put to only some of the places that share the box.
+func (b *Box) localLanes() (lanes federation.Lanes) {
+	for lane, referendum := range b.own().Referenda {
+		if len(b.manifest.Referenda[referendum].Places) > 0 {
+			lanes |= federation.Lane(lane)
+		}
+	}
+	return lanes
 }
 
 // usedElsewhere follows lost letters back to the departure by which a resident came, if any. Without it one could
