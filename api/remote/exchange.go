@@ -19,11 +19,14 @@ const (
 	// silence is how long a replica may send nothing. It is longer than a busy
 	// replica keeps a request waiting.
 	silence = 5 * time.Second
+	// An answer may take answerTime, and timePerMiB for what it has brought. That is more than a replica
+	// gives its client, and an answer that never ends cannot hold a reader for good.
+	answerTime, timePerMiB = time.Minute, 10 * time.Second
 	// readStep is the most that is allocated on a server's word alone.
 	readStep = 1 << 20
 )
 
-var errSilent = errors.New("the replica fell silent")
+var errSilent = errors.New("the replica fell silent, or sends too slowly")
 
 // A request is one HTTP request to one replica.
 type request struct {
@@ -70,7 +73,7 @@ func (c *Client) exchangeWith(ctx context.Context, server federation.Replica, q 
 		return nil, api.ErrorOf(response.StatusCode, string(words))
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), readStep)+bytes.MinRead))
-	_, err = body.ReadFrom(watched{io.LimitReader(response.Body, int64(q.limit)+1), watchdog})
+	_, err = body.ReadFrom(&watched{io.LimitReader(response.Body, int64(q.limit)+1), watchdog, time.Now().Add(answerTime)})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
@@ -95,13 +98,16 @@ func (c *Client) send(ctx context.Context, server federation.Replica, q request)
 	return c.http.RoundTrip(request) // which, unlike an http.Client, follows no redirect
 }
 
-// watched puts off a watchdog for as long as bytes keep coming.
+// watched puts off a watchdog for as long as bytes keep coming fast enough.
 type watched struct {
 	from     io.Reader
 	watchdog *time.Timer
+	until    time.Time
 }
 
-func (w watched) Read(p []byte) (int, error) {
-	w.watchdog.Reset(silence)
-	return w.from.Read(p)
+func (w *watched) Read(p []byte) (int, error) {
+	w.watchdog.Reset(min(silence, time.Until(w.until)))
+	n, err := w.from.Read(p)
+	w.until = w.until.Add(time.Duration(n) * (timePerMiB >> 20))
+	return n, err
 }
