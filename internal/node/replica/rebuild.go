@@ -89,7 +89,7 @@ func (r *Replica) rebuildIfBehind(best disklog.Position) {
 	case now < r.handover.busyUntil: // a piece is slowly getting through
 	case now-b.movedAt >= backOff(giveUpAfter, b.givenUp, 3):
 		r.giveUpNotesBeyond(best)
-	case now-b.askedAt >= backOff(fetchPatience, b.tries-1, 2):
+	case now-b.askedAt >= backOff(fetchPatience, max(b.tries-1, 0), 2): // nothing was asked after a piece that seemed the last
 		r.fetchFromKeeper(b.source + 1)
 	}
 }
