@@ -130,6 +130,7 @@ func Warnings(m *federation.Manifest, now time.Time, onlinePercent float64) []st
 	if !m.TakesVoters() {
 		warnings = append(warnings, "this manifest is of an earlier release, and nobody can vote under it with this one")
 	}
+	var all []int
 	for i := range m.Offices {
 		office := &m.Offices[i]
 		for _, replica := range office.Servers() {
@@ -137,7 +138,7 @@ func Warnings(m *federation.Manifest, now time.Time, onlinePercent float64) []st
 				warnings = append(warnings, fmt.Sprintf("%s has a replica at %s, but %v", office.ID, replica.Address, err))
 			}
 		}
-		warnings = append(warnings, preflight.UnfitKeepers(m, []int{i})...)
+		all = append(all, i)
 		switch {
 		case !office.Municipal():
 		case len(office.Questions()) == 0:
@@ -146,6 +147,7 @@ func Warnings(m *federation.Manifest, now time.Time, onlinePercent float64) []st
 			warnings = append(warnings, slices.Concat(outlook.risks(m, i, outlook.safeRoll), smallSections(m, i), preflight.SharedHosts(m, []int{i}))...)
 		}
 	}
+	warnings = append(warnings, preflight.UnfitKeepers(m, all)...)
 	for _, ref := range m.Referenda {
 		if ref.Closes.Before(now) {
 			warnings = append(warnings, fmt.Sprintf("the referendum %s has closed already", ref.ID))
