@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/officials/setup"
+	"referendum/internal/officials/succession"
+	"referendum/sig"
 )
 
 // amendInTurn amends each replica that an event names, and waits until it is back at work under its new key.
@@ -79,4 +82,26 @@ func (f *Fleet) amend(ctx context.Context, r *replica, address string) error {
 	}
 	_, err = f.client.Publish(ctx, amendment)
 	return err
+}
+
+// replaceOfficials gives the first official of each office a successor, and waits until all who go by them have logged that.
+func (f *Fleet) replaceOfficials(ctx context.Context, offices []int) error {
+	for _, office := range offices {
+		sitting, successor := plan.Officials(f.Manifest.Offices[office].ID), sig.NewKey(sig.Random(rand.Reader))
+		change := succession.Change{Old: sitting[0].Public(), New: successor.Public()}
+		next, err := change.Sign(f.Manifest.FirstBoard(office), setup.Signers{Keys: sitting}, "")
+		if err != nil {
+			return err
+		}
+		logged, err := succession.Submit(ctx, f.client, next, operatorsPatience)
+		if err != nil {
+			return err
+		}
+		for _, delivery := range succession.Announce(ctx, f.client, logged, operatorsPatience) {
+			if delivery.Err != nil {
+				return fmt.Errorf("telling %s: %w", f.Manifest.Offices[delivery.Office].ID, delivery.Err)
+			}
+		}
+	}
+	return nil
 }

@@ -54,8 +54,10 @@ func (f *Fleet) carryOut(ctx context.Context, number int) error {
 		return f.restartInTurn(ctx, offices, f.Program[0])
 	case scenario.ReplaceKey:
 		return f.amendInTurn(ctx, number, f.replaceKey)
-	default:
+	case scenario.Move:
 		return f.amendInTurn(ctx, number, f.move)
+	default:
+		return f.replaceOfficials(ctx, offices)
 	}
 }
 

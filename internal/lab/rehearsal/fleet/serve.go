@@ -16,7 +16,7 @@ import (
 const Role = "replica"
 
 // orders are the first thing that a replica's process is told. All that
-// follows are new conditions.
+// follows are new conditions. Other releases start this one so, to rehearse an upgrade, and no field may change its name or meaning.
 type orders struct {
 	Dir, Listen string
 	CPUProfile  string

@@ -26,15 +26,16 @@ const (
 	DeclareFailed Action = "declare_failed"
 	Recover       Action = "recover"
 
-	Upgrade    Action = "upgrade"
-	Downgrade  Action = "downgrade"
-	ReplaceKey Action = "replace_key"
-	Move       Action = "move"
+	Upgrade         Action = "upgrade"
+	Downgrade       Action = "downgrade"
+	ReplaceKey      Action = "replace_key"
+	Move            Action = "move"
+	ReplaceOfficial Action = "replace_official"
 )
 
 var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, CutVoters, Slow, Skew, DeclareFailed, Recover}
 
-var maintenance = []Action{Upgrade, Downgrade, ReplaceKey, Move}
+var maintenance = []Action{Upgrade, Downgrade, ReplaceKey, Move, ReplaceOfficial}
 
 // IsMaintenance reports whether an action is planned work, which is no fault.
 func (a Action) IsMaintenance() bool { return slices.Contains(maintenance, a) }
