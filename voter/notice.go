@@ -21,6 +21,7 @@ type errand struct {
 	undated federation.Lanes // in which an earlier visit began, which may have been in time
 
 	answers  map[answer]uint32 // a bit for each replica that has given it
+	datings  map[dating]uint32 // likewise
 	replicas int
 	calls    []*call
 	next     int // the replica to dial
@@ -33,6 +34,12 @@ type errand struct {
 type answer struct {
 	lane   int
 	notice Notice
+}
+
+// A dating is what one replica's clock and hours say of the voter's earlier visits.
+type dating struct {
+	lane   int
+	inTime bool
 }
 
 func (e *errand) isOver() bool { return e.lanes|e.undated == 0 }
@@ -59,7 +66,7 @@ func (s *Session) beginErrand() {
 	if s.errand = e; e.isOver() {
 		return
 	}
-	e.replicas, e.answers = len(office.Replicas), map[answer]uint32{}
+	e.replicas, e.answers, e.datings = len(office.Replicas), map[answer]uint32{}, map[dating]uint32{}
 	e.next, e.left = int(s.random()%uint64(e.replicas)), e.replicas
 	e.dialAt, e.pause, e.until = s.now, time.Second, s.now+timing.NoticePatience
 	e.latest = e.until + s.config.Manifest.Mixing.Overtime
@@ -168,13 +175,14 @@ func (s *Session) takeOnErrand(c *call, frame []byte) {
 	noted, signer, err := protocol.CheckNoted(s.config.Manifest.InForce(), s.config.Office, body, s.config.Memo)
 	if kind == protocol.KindNoted && err == nil && noted.Credential == s.config.Key.Public() && len(noted.Closes) == len(s.config.office().Referenda) {
 		s.takeNoted(&noted, signer, c.notice)
-		s.dateAttempts(&noted)
+		s.dateAttempts(&noted, signer)
 	}
 }
 
 // dateAttempts decides whether earlier visits began by last call. It counts back from the office's clock, and
 // goes by the office's hours, since the device's clock may be wrong and voting may have been extended.
-func (s *Session) dateAttempts(noted *protocol.Noted) {
+// It takes a majority, or one replica could keep punctual voters from leaving notices, and have latecomers leave them.
+func (s *Session) dateAttempts(noted *protocol.Noted, signer int) {
 	e, thisVisit := s.errand, noted.Clock.Add(s.started-s.now)
 	deviceAhead := s.config.Began.Sub(thisVisit)
 	var inTime federation.Lanes
@@ -183,11 +191,17 @@ func (s *Session) dateAttempts(noted *protocol.Noted) {
 		opens, lastCall := s.config.Manifest.Referenda[referendum].Opens, s.config.Manifest.Mixing.LastCallBefore(noted.Closes[lane])
 		// A try before the opening was kept out of nothing. This visit has gone on until now.
 		a := s.wallet.attempt(referendum)
-		if a.triedBetween(opens.Add(deviceAhead), lastCall.Add(deviceAhead)) || !thisVisit.After(lastCall) {
+		said := dating{lane, a.triedBetween(opens.Add(deviceAhead), lastCall.Add(deviceAhead)) || !thisVisit.After(lastCall)}
+		e.datings[said] |= 1 << signer
+		if bits.OnesCount32(e.datings[said]) < s.config.office().Majority() {
+			continue
+		}
+		e.undated &^= federation.Lane(lane)
+		if said.inTime {
 			inTime |= federation.Lane(lane)
 		}
 	}
-	e.lanes, e.undated = e.lanes|inTime, 0
+	e.lanes |= inTime
 	s.noteNotice(inTime, NoticeUnconfirmed)
 }
 

@@ -195,3 +195,43 @@ func TestAVisitThatGoesOnPastTheOpeningLeavesANotice(t *testing.T) {
 		t.Errorf("the voter has %+v", got)
 	}
 }
+
+func TestOneReplicasClockDecidesNoNotice(t *testing.T) {
+	m := lanvale.Manifest
+	closing := m.Referenda[rail].Closes
+	lastCall, back := m.Mixing.LastCallBefore(closing), closing.Add(time.Minute)
+	for name, c := range map[string]struct {
+		tried time.Time
+		lie   time.Duration // of the replica that is asked first
+		want  voter.Notice
+	}{
+		"a punctual voter": {lastCall.Add(-10 * time.Second), time.Minute, voter.NoticeRecorded},
+		"a latecomer":      {lastCall.Add(10 * time.Second), -time.Minute, voter.NoNotice},
+	} {
+		d := newDesk()
+		for _, d.config.Began = range []time.Time{c.tried, back} {
+			d.visit()
+		}
+		d.refuse(protocol.Closed)
+		d.refuse(protocol.Closed)
+		for seen, liar := 0, -1; !d.Done() && d.now < 2*timing.NoticePatience; d.now += time.Second {
+			for d.note(d.Timer(d.now)); seen < len(d.effects); seen++ {
+				e := d.effects[seen]
+				if e.Action != voter.Dial || e.Data[0] != byte(protocol.KindNotice) {
+					continue
+				}
+				noted := protocol.Noted{
+					Credential: d.config.Key.Public(), Recorded: must.Get(protocol.ParseNotice(e.Data[1:])).Lanes,
+					Clock: back.Add(d.now), Closes: slices.Repeat([]time.Time{closing}, 3),
+				}
+				if liar < 0 || liar == e.To.Replica {
+					liar, noted.Clock = e.To.Replica, noted.Clock.Add(c.lie)
+				}
+				d.note(d.Frame(d.now, e.Link, noted.Frame(lanvale.Signer(home, e.To.Replica))))
+			}
+		}
+		if got := d.Results()[rail]; !d.Done() || got.Notice != c.want {
+			t.Errorf("%s has the notice %d, want %d", name, got.Notice, c.want)
+		}
+	}
+}
