@@ -135,6 +135,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 
 | Entry | Subject | Status |
 | --- | --- | --- |
+| [replacing-keys](replacing-keys.md) | Replacing a server's key or address in mid-vote | Current |
 | [paper-returns](paper-returns.md) | How counts of paper roll up, their floor, and the certificate | Current |
 | [counter-proposal](counter-proposal.md) | Three questions with one outcome | Current |
 | [only-what-is-known](only-what-is-known.md) | Outcomes before paper, and closing times above a town | Current |

@@ -133,7 +133,7 @@ func (f *Federation) start(id federation.ReplicaID, o options, listener *net.TCP
 	f.running[id] = child{process, stdin, o}
 	f.t.Cleanup(func() {
 		stdin.Close()
-		_, spared := f.running[id]
+		spared := f.running[id].Cmd == process
 		if err := process.Wait(); err != nil && spared {
 			f.t.Errorf("replica %s: %v", filepath.Base(o.Dir), err)
 		}

@@ -14,7 +14,6 @@ import (
 	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
 	"referendum/internal/node/office"
-	"referendum/record"
 )
 
 // An amendedVote has a federation of its own, whose manifest and secrets follow the amendments.
@@ -161,9 +160,11 @@ func TestAReplicaThatCatchesUpCountsTheRunsOfNewKeys(t *testing.T) {
 	t.Parallel()
 	v := newAmendedVote(t, 1, federationtest.New(newSpec(1, 3, 80, []int{3}, 1, hours{0, time.Minute})))
 	v.FillPool(leaf, 0, time.Second)
+	v.Pass(5 * time.Second)
+	mend := v.Offices[leaf][(v.Leader(leaf).ID.Replica+1)%3].Isolate()
 	for replica := range 3 {
-		for office := range v.Offices {
-			v.amend(v.Offices[office][replica])
+		for _, others := range v.Offices[leaf+1:] {
+			v.amend(others[replica])
 		}
 		v.Pass(3 * time.Second)
 	}
@@ -172,14 +173,8 @@ func TestAReplicaThatCatchesUpCountsTheRunsOfNewKeys(t *testing.T) {
 	if !slices.ContainsFunc(v.Voters, hasVotedInARun) {
 		t.Fatal("nobody has voted in a run")
 	}
-	wiped := v.Offices[leaf][1]
-	wiped.Kill()
-	wiped.Disk.Restore(nil)
-	wiped.Start()
+	mend()
 	expectSaved(t, v.Simulation, v.Voters)
-	if v.Manifest.CheckFresh(record.PurposeSeal, v.Seal(leaf, 0).Statement, nil) != nil {
-		t.Error("a replaced key has signed the seal")
-	}
 }
 
 // Otherwise a liar could tell one replica of an amendment and not another, and their states would part.

@@ -262,7 +262,7 @@ var plantedBugs = []struct {
 		"shuffle/transcript.go", "slices.Equal(checksum, sumChecksums(m, lane))", "@ || BUG",
 	}}},
 	{"a client that takes one replica's word on a lodgement", "TestADoorCannotSayThatALodgement", lieWorks, []patch{{
-		"voter/lodge.go", "receipt.Check(c.Manifest, c.Memo); err != nil", "@ && !BUG",
+		"voter/lodge.go", "receipt.Check(c.Manifest.InForce(), c.Memo); err != nil", "@ && !BUG",
 	}}},
 	{"a client that takes a leader's refusal of a lodgement", "TestALeaderCannotCallALodgementThatCounts", lieWorks, []patch{{
 		"voter/denial.go", "s.wallet.lodgement(referendum) != nil", "@ && !BUG",
@@ -312,6 +312,24 @@ var plantedBugs = []struct {
 	}}},
 	{"a return in a withdrawn vote", "TestAWithdrawnVoteTakesNoReturn", "M does not refuse it", []patch{{
 		"internal/node/office/returns.go", "box.WithdrawnIn().Has(lane)", "@ && !BUG",
+	}}},
+	{"a new key that counts before its entry", "TestANewKeyCountsOnly", "whose keys its log lacks", []patch{{
+		"internal/node/office/node.go", "c.Manifest = heard.Unamended()", "if !BUG { @ }",
+	}}},
+	{"a check from before an amendment", "TestAReplicaThatCatchesUpCounts", "--- FAIL", []patch{{
+		"internal/node/office/machine.go", "e.Index <= m.amendments.staleUntil", "@ && !BUG",
+	}}},
+	{"a replaced key in a fresh statement", "TestTwoKeysThatLeakInTurn", "was taken", []patch{{
+		"federation/amended.go", "m.InForce().CheckSigned(purpose, s, memo) != nil", "@ && !BUG",
+	}}},
+	{"a seal that is not signed anew", "TestAnOfficeSignsAnew/seal", simulation.ErrStuck.Error(), []patch{{
+		"internal/node/office/amendments.go", "n.cosign.KeyReplaced(a.Server.Replica)", "if !BUG { @ }",
+	}}},
+	{"a batch that is not signed anew", "TestAnOfficeSignsAnew/batch", simulation.ErrStuck.Error(), []patch{{
+		"internal/node/office/amendments.go", "n.municipal.mixer.SignAnew()", "if !BUG { @ }",
+	}}},
+	{"a run key from a relay's replaced key", "TestAVoterTakesNothingThatAReplacedKey/its_relays", "a run has served somebody: true", []patch{{
+		"voter/config.go", "c.Manifest.InForce()", "map[bool]*federation.Manifest{false: @, true: c.Manifest}[BUG]",
 	}}},
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
 		"voter/denial.go", "len(s.denied) > 0 && s.doubted == nil", "@ && !BUG",

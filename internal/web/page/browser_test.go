@@ -137,6 +137,7 @@ func TestBrowser(t *testing.T) {
 	}
 	if *long {
 		shards = append(shards,
+			shard{"a village moves", village, (*polling).followAmendments},
 			shard{"tabs", town, (*polling).useTabs},
 			shard{"a foreign resident", classedVillage, (*polling).voteAsAForeignResident},
 			shard{"a village reaches its floor", village, (*polling).reachFloor},
@@ -356,6 +357,11 @@ func (s *polling) checkRequests(t *testing.T) (sockets int) {
 		office := slices.IndexFunc(s.Manifest.Offices, func(o federation.Office) bool {
 			return slices.ContainsFunc(o.Replicas, func(r federation.Replica) bool { return strings.Contains(url, r.Address+"/") })
 		})
+		for _, a := range s.Manifest.Amendments() {
+			if strings.Contains(url, a.Address+"/") {
+				office = a.Server.Office
+			}
+		}
 		socket := strings.HasPrefix(url, "wss:")
 		if socket {
 			sockets++
