@@ -18,6 +18,7 @@ type panel struct {
 	offices   []int         // their indexes in the manifest
 	members   witness.Panel // of each of those offices
 	panelists []*panelist
+	beside    smallset.Set // those on a host of the office itself
 	told      witness.Note // the last that this process made
 	horizon   witness.Horizon
 
@@ -61,6 +62,7 @@ func newPanel(m *federation.Manifest, office int) panel {
 		s := &panelist{id: id, place: place, office: slices.Index(p.offices, id.Office)}
 		p.panelists = append(p.panelists, s)
 		p.members[s.office] = p.members[s.office].With(place, true)
+		p.beside = p.beside.With(place, m.Offices[office].RunsOn(m.Replica(id).Host()))
 	}
 	return p
 }

@@ -105,7 +105,10 @@ func (r *Replica) quickestQuorum(depth witness.Depth) (quorum smallset.Set) {
 		}
 		return r.slowestOf(office)
 	}
-	slices.SortStableFunc(offices, func(a, b smallset.Set) int { return cmp.Compare(cost(a), cost(b)) })
+	slices.SortStableFunc(offices, func(a, b smallset.Set) int {
+		// A keeper on the office's own hosts is the quickest, but one fault would take its copy along with the log.
+		return cmp.Or((a&r.panel.beside).Len()-(b&r.panel.beside).Len(), cmp.Compare(cost(a), cost(b)))
+	})
 	tooSlow := r.patience(timing.WitnessSilence)
 	if isThin, _ := r.feeder.ThinLine(); isThin { // then all are slow, and more copies would only be slower
 		tooSlow = math.MaxInt64
