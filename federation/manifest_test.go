@@ -293,6 +293,7 @@ func freeze(t testing.TB, f *federationtest.Federation) *federation.Manifest {
 func FuzzParseManifest(f *testing.F) {
 	seed := uneven()
 	f.Add(seed.Frozen)
+	f.Add(must.Get(tested(federationtest.Flat(2)).Draft.Freeze(seed.Organiser)))
 	f.Add([]byte("referendum manifest\n\x02"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = federationtest.SignAnew(seed.Organiser, data)

@@ -47,6 +47,10 @@ We had expected nothing. In the simulator, 400 residents came at 20 a second, fi
 The forecast still had the test's arrivals, and took the first crowd for one after a lull. An idle minute was the same with and without a test (2,974 and 2,986 events, ten seeds).
 What remains is 8 bytes in each briefing, 259 in the part of a manifest of three offices, and a roll of 100 more keys. A whole audit reads each roll a second time, since the test has a walk of its own.
 
+## A test that stopped the vote
+
+An office stops taking votes once its holders have recorded a batch that its log lacks. A second reader saw that this rule looked at the test's lane too. In the simulator the real total then had none of its 30 ballots. The rule now passes over the test.
+
 ## No test by default
 
 A default would have to guess a day on which all replicas run, and a wrong guess would report every office as untested. So the plan must give the times. `freeze` says when it has none, and rolls always have the codes, so the organiser can decide alone.

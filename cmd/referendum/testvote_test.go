@@ -58,7 +58,7 @@ func (v testedVote) setUp() {
 	v.follow(v.officials, "Make the keys of an office above")
 	v.handInRolls()
 	now := time.Now().In(must.Get(time.LoadLocation("Europe/Zurich")))
-	in := func(seconds time.Duration) string { return now.Add(seconds * time.Second).Format(time.RFC3339) }
+	in := func(seconds int) string { return now.Add(time.Duration(seconds) * time.Second).Format(time.RFC3339) }
 	plan := strings.NewReplacer(
 		"2031-02-24T08:00:00", in(0), "2031-02-24T16:00:00", in(60), "2031-03-02T08:00:00", in(80), "2031-03-02T20:00:00", in(115),
 		`last_call = "10m"`, fmt.Sprintf("last_call = %q", lastCall), `overtime = "10m"`, `overtime = "20s"`, `patience = "10s"`, `patience = "2s"`,

@@ -7,10 +7,13 @@ import (
 	"referendum/record"
 )
 
-// Cut has the voters at some places of the roll lodge in the first referendum, and a majority
-// of the keys' office sign that batch. It also returns their deposits.
+// Cut has the voters at some places of the roll lodge in the first referendum, or test codes in the test, and a
+// majority of the keys' office sign that batch. It also returns their deposits.
 func Cut(f *federationtest.Federation, keys *record.KeySet, first int, places []int) (*record.Cut, []lodging.Parcel) {
 	office, lane := keys.Office(), keys.Lane(0)
+	if test, _ := f.Manifest.Test(); len(places) > 0 && f.Manifest.Offices[office].IsTestCode(places[0]) {
+		lane = keys.Lane(test)
+	}
 	var lodgements []lodging.Lodgement
 	for _, place := range places {
 		credential := f.Credentials[office][place].Key()

@@ -22,6 +22,8 @@ import (
 // A forger has all of M's secrets, and so signs any closing as its majority. That covers
 // a lying leader with a follower that has lost its disk, and signs a second time.
 type forger struct {
+	referendum int // of the batches that it shows
+
 	s     *simulation.Simulation
 	hosts map[federation.ReplicaID]host.Host
 	// muted keeps M's own code from asking for a record.

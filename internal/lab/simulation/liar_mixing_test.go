@@ -101,7 +101,7 @@ func (f *forger) askHolders(topic holding.Topic, body []byte, holders []int) {
 	from.Turn(func() {
 		for to := range holding.Replicas(f.s.Manifest, leaf) {
 			if slices.Contains(holders, to.Office) {
-				f.hosts[from.ID].Send(to, host.KindToHolder, holding.Message{Topic: topic, Body: body}.Encode())
+				f.hosts[from.ID].Send(to, host.KindToHolder, holding.Message{Topic: topic, Referendum: f.referendum, Body: body}.Encode())
 			}
 		}
 	})
@@ -110,8 +110,8 @@ func (f *forger) askHolders(topic holding.Topic, body []byte, holders []int) {
 
 // getsMixed shows a batch to some holders, and reports whether any holder mixes it on the records that come of that.
 func (f *forger) getsMixed(keys *record.KeySet, places []int, holders ...int) (mixed bool) {
-	cut, deposits := recordtest.Cut(f.s.Federation, keys, 0, places)
-	id, answers := keys.Lane(0).BatchID(cut.Batch), holding.NewAnswers(f.s.Manifest, leaf, record.PurposeCutRecord, nil)
+	cut, deposits := recordtest.Cut(f.s.Federation, keys, f.referendum, places)
+	id, answers := keys.Lane(f.referendum).BatchID(cut.Batch), holding.NewAnswers(f.s.Manifest, leaf, record.PurposeCutRecord, nil)
 	f.s.Tap(func(e world.Event) {
 		m := topicOf(e)
 		switch answer, found := bytes.CutPrefix(m.Body, id[:]); {

@@ -68,3 +68,32 @@ func TestStormWithATest(t *testing.T) {
 		}
 	})
 }
+
+// The holders have recorded a batch of the test that M's log lacks, so the test can never be sealed.
+func TestATestThatCannotBeCountedStopsNoVote(t *testing.T) {
+	t.Parallel()
+	const residents, codes, lasts = 30, 50, 20 * time.Second
+	spec := newSpec(1, 3, residents, []int{1, 1}, 1, hours{lasts + overtime, 2*lasts + overtime})
+	spec.Test = federationtest.Test{Codes: codes, Opens: federationtest.Opens, Closes: federationtest.Opens.Add(lasts)}
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+	f := newForger(s)
+	f.referendum, _ = s.Manifest.Test()
+	s.Pass(time.Second)
+	if !f.getsMixed(s.Keys(leaf), placesFrom(residents+1, poolBatch), heldHolders...) {
+		t.Fatal("the other batch was not recorded")
+	}
+	lodge := func(referendum int, places []int) {
+		for i, place := range places {
+			s.AddVoter(simulation.Plan{Place: place, Choices: voter.Choices{referendum: 0}, Lodge: true, Arrives: time.Duration(i+10) * 100 * time.Millisecond})
+		}
+	}
+	lodge(f.referendum, placesFrom(residents, codes))
+	passUntil(s, lasts+overtime)
+	lodge(0, placesFrom(0, residents))
+	if err := s.Await("the total", lasts+patience, func() bool { return s.Seal(s.Manifest.Top, 0) != nil }); err != nil {
+		t.Fatal(err)
+	}
+	if total := s.Seal(s.Manifest.Top, 0); total.Saved() != residents || s.Seal(leaf, f.referendum) != nil {
+		t.Errorf("the total has %d ballots, or the test was sealed", total.Saved())
+	}
+}

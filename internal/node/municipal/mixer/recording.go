@@ -146,10 +146,11 @@ func (x *Mixer) describeConflict(j *job) string {
 }
 
 // Stopped says why the office must give no more receipts, and is empty if it may.
+// A test that cannot be counted is no reason, since holders keep the batches of each referendum apart.
 func (x *Mixer) Stopped() string {
 	for _, q := range x.queues {
 		for _, j := range q.jobs {
-			if j.conflict != "" {
+			if j.conflict != "" && !x.m.IsTest(q.referendum) {
 				return j.conflict
 			}
 		}
