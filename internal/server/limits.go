@@ -42,8 +42,8 @@ type limits struct {
 
 // A quota counts the connections of one use.
 type quota struct {
-	limit                int64
-	open, refused, ended atomic.Int64
+	limit         int64
+	open, refused atomic.Int64
 }
 
 // linkFiles is the descriptors that an office's children may take: two links to each replica, which both ends may dial,
@@ -164,7 +164,6 @@ func (c *client) vacate() {
 		c.limits.idle.Remove(c.idle)
 	} else if c.quota != nil {
 		c.count(-1)
-		c.quota.ended.Add(1)
 	}
 	c.idle, c.quota = nil, nil
 }

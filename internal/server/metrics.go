@@ -13,6 +13,7 @@ import (
 	"referendum/api"
 	"referendum/internal/base/self"
 	"referendum/internal/node/replica"
+	"referendum/internal/server/gate"
 )
 
 // metricsAge is how long one reading is served. Anyone may ask, and nobody is to
@@ -109,6 +110,19 @@ func (s sink) status(st api.Status, own int) {
 	}
 }
 
+func (s sink) gate(r gate.Report) {
+	d := r.Dropped
+	s.put(gauge, "dials_dropping_ratio", "The share of dials that the gate drops now.", r.Dropping, nil)
+	s.put(counter, "dials_dropped_total", "Dials dropped at the gate.", float64(d.Network+d.Line+d.Processors), nil)
+	for cause, dials := range map[string]int64{"network": d.Network, "line": d.Line, "processors": d.Processors} {
+		s.put(counter, "dials_dropped_by_cause_total", "The same, by what was full.", float64(dials), prometheus.Labels{"cause": cause})
+	}
+	for symptom, alarms := range map[string]int64{"queue": r.Alarms.Queue, "loss": r.Alarms.Loss, "dials": r.Alarms.Dials} {
+		s.put(counter, "network_alarms_total", "Spans of 0.4 s in which the network looked full.", float64(alarms), prometheus.Labels{"symptom": symptom})
+	}
+	s.put(counter, "window_trials_total", "Times that the window was doubled, to see whether more are then served.", float64(r.Trials), nil)
+}
+
 func (s sink) edge(server *server) {
 	l := server.limits
 	for use, q := range map[string]*quota{"voters": l.voters, "http": l.requests, "enquirers": l.enquirers} {
@@ -119,9 +133,7 @@ func (s sink) edge(server *server) {
 	}
 	s.put(gauge, "peer_connections", "Open connections to other replicas.", float64(server.turns.peers.Connections()), nil)
 	if server.gate != nil {
-		share, dropped := server.gate.Dropped()
-		s.put(gauge, "dials_dropping_ratio", "The share of dials that the gate drops now.", share, nil)
-		s.put(counter, "dials_dropped_total", "Dials dropped at the gate.", float64(dropped), nil)
+		s.gate(server.gate.Report())
 		s.put(gauge, "voters_window", "The most voters in hand that the network carries.", float64(min(int64(server.window()), l.voters.limit)), nil)
 	}
 	s.put(gauge, "handshakes_waiting", "Connections that wait for the processor.", float64(l.lobby.open.Load()), nil)

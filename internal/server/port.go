@@ -111,7 +111,7 @@ func openSockets(ctx context.Context, addresses []string, log *slog.Logger) (soc
 
 func (s *server) gateState() gate.State {
 	state := s.lobby.state()
-	state.Leads, state.Done = s.leadsLargeOffice(), s.limits.voters.ended.Load()
+	state.Leads, state.HasPart = s.leadsLargeOffice(), 10*state.Load >= 9*s.partOfLine()
 	return state
 }
 
@@ -127,10 +127,13 @@ func (s *server) leadsLargeOffice() bool {
 // gateWindow is what the network carries, and no more than this server's part of the leader's
 // line and runs. So an office whose leader is the limit holds voters back at its doors, where that is cheap.
 func (s *server) gateWindow() int {
-	office := &s.turns.manifest.Offices[s.turns.self.Office]
-	part := 2 * line.MaxWaiting / (len(office.Replicas) + len(office.Doors))
 	if s.gate == nil {
-		return part
+		return s.partOfLine()
 	}
-	return min(s.gate.Window(), part)
+	return min(s.gate.Window(), s.partOfLine())
+}
+
+func (s *server) partOfLine() int {
+	office := &s.turns.manifest.Offices[s.turns.self.Office]
+	return 2 * line.MaxWaiting / (len(office.Replicas) + len(office.Doors))
 }

@@ -7,6 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/server/gate"
 	"referendum/internal/server/transport"
 	"referendum/protocol"
 )
@@ -36,6 +37,7 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
 		}
 		return
 	}
+	defer s.tellGate(socket, s.limits.load(), t.Now())
 	opening.Accepted, opening.Held = opening.Accepted+waited, opening.Held+waited
 	_ = c.SetReadDeadline(time.Time{}) // from here on the node keeps the time
 	v := &visit{socket: socket, opening: opening, waiting: make(chan struct{}, 1)}
@@ -47,6 +49,13 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
 		if frame, _ = socket.Receive(); frame == nil { // as with any error
 			v.ending = socket.Ending()
 		}
+	}
+}
+
+// tellGate says what became of a voter who got her seat at some load and time.
+func (s *server) tellGate(socket *transport.WebSocket, load int, seated time.Duration) {
+	if s.gate != nil {
+		s.gate.Left(gate.Visit{Load: load, Stay: s.turns.Now() - seated, Served: socket.Served()})
 	}
 }
 

@@ -32,9 +32,9 @@ type State struct {
 	Load    int           // voters in hand, with those in their handshakes
 	Passed  int64         // connections that have left the lobby for their handshakes
 	Wait    time.Duration // of the first who is still in it
-	Done    int64         // voters who have been in hand, and are no longer
 	Waiting int           // how many are
 	Full    bool          // the lobby is, or nearly
+	HasPart bool          // the server has about its whole part of the leader's line in hand
 	Leads   bool          // the server leads an office whose voters spread over its doors
 }
 
@@ -58,11 +58,12 @@ type Gate struct {
 
 	mu       sync.Mutex
 	pace     pace
+	alarm    alarm
 	window   window
 	share    float64 // of the dials, that pass
 	filtered bool    // the kernel drops the others; if not, Accept does
 	unable   bool    // the kernel has refused the filter
-	dropped  int64   // in all
+	dropped  Drops
 	shutter  shutter
 
 	ticker *time.Timer // nil while it sleeps
@@ -73,7 +74,7 @@ type Gate struct {
 
 // New puts an open gate before a server's sockets.
 func New(sockets []*net.TCPListener, config Config) *Gate {
-	g := &Gate{port: newPort(sockets, config.Grows), config: config, share: 1, window: window{size: unlimited}}
+	g := &Gate{port: newPort(sockets, config.Grows), config: config, share: 1}
 	g.room.Store(math.MaxInt32)
 	for _, socket := range sockets {
 		keepFirstPackets(socket)
@@ -91,11 +92,11 @@ func (g *Gate) Add(socket *net.TCPListener) {
 // Window returns the most voters that the server should have in hand.
 func (g *Gate) Window() int { return int(g.room.Load()) }
 
-// Dropped returns the share of dials that are dropped now, and how many were so far.
-func (g *Gate) Dropped() (share float64, total int64) {
+// Left tells the gate of a voter who is no longer in hand.
+func (g *Gate) Left(v Visit) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return 1 - g.share, g.dropped
+	g.window.leave(v)
 }
 
 // Accept implements net.Listener.
@@ -142,7 +143,7 @@ func (g *Gate) stir(now time.Time) {
 		g.second, g.voters = now, 0
 	}
 	if g.voters++; g.voters >= wakeAfter && g.ticker == nil {
-		g.watch, g.pace, g.window = watch{}, pace{}, window{size: unlimited, usual: g.window.usual}
+		g.watch, g.pace = watch{}, pace{}
 		g.observe(g.port, g.config, now, g.share) // for the counts from which to start
 		g.ticker = time.AfterFunc(tick, g.review)
 	}
@@ -160,13 +161,14 @@ func (g *Gate) review() {
 	}
 	now := time.Now()
 	seen := g.observe(g.port, g.config, now, g.share)
-	g.window.take(seen)
-	g.room.Store(int64(min(g.window.size, math.MaxInt32)))
-	if g.dropped += int64(seen.dropped); seen.dropped > 0 {
+	g.window.take(seen, g.alarm.sounds(seen))
+	g.room.Store(int64(min(g.window.limit(), math.MaxInt32)))
+	if seen.dropped > 0 {
+		g.countDrops(seen)
 		g.config.Dropping()
 	}
 	g.set(g.pace.next(seen))
-	if g.pace.limiting || g.window.size != unlimited || seen.Wait > 0 || now.Sub(g.busy) < forgetAfter {
+	if g.pace.limiting || g.window.inForce || seen.Wait > 0 || now.Sub(g.busy) < forgetAfter {
 		g.ticker.Reset(tick)
 	} else {
 		g.ticker, g.watch = nil, watch{}

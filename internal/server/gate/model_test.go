@@ -1,7 +1,9 @@
 package gate
 
 import (
+	"cmp"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,20 +11,29 @@ import (
 	"referendum/internal/lab/known"
 )
 
-// An office is a model, in which voters flow like water. One takes a second while the
-// network has room. Beyond that a queue grows, and once it overflows, work is done twice.
+// An office is a model, in which voters flow like water. One takes a second while the network
+// has room. Beyond that they wait, and once they stay for three seconds, work is done twice.
+// That is harsher than the real links of journal/full-links.md, which still serve two thirds at six seconds.
 type office struct {
 	network, processors float64 // the voters a second that each carries
 	deep                bool    // the network queues before it drops
 	refusal             float64 // what a dial that is dropped takes of the network, as a share of what a voter does
 	noise               symptoms
+	slowness            float64 // the seconds that a voter takes while there is room, if not one
 	leads               bool
 
+	alarm       alarm
 	window      window
 	pace        pace
 	share       float64
 	lobby, load float64
-	wait        time.Duration
+	wait, now   time.Duration
+	seats       []seat // of those in hand, who leave in order
+}
+
+type seat struct {
+	load  int
+	since time.Duration
 }
 
 // run offers some dials a second for a time, and returns how many a second were served and dropped.
@@ -30,33 +41,45 @@ func (o *office) run(offered float64, span time.Duration) (served, dropped float
 	for range span / tick {
 		seen := observation{span: tick, symptoms: o.noise}
 		came := offered * tick.Seconds()
-		passed := max(min(o.lobby+came*o.share, o.window.size-o.load, o.processors*tick.Seconds()), 0)
+		passed := max(min(o.lobby+came*o.share, o.window.limit()-o.load, o.processors*tick.Seconds()), 0)
 		o.lobby, o.load = min(o.lobby+came*o.share-passed, 4*offered), o.load+passed
 		if o.wait += tick; passed > 0 || o.lobby == 0 {
 			o.wait = min(o.wait, time.Duration(float64(tick)*o.lobby/max(passed, 1)))
 		}
 		seen.accepted, seen.dropped = int(came*o.share), int(came*(1-o.share))
-		seen.State = State{Load: int(math.Ceil(o.load)), Passed: int64(passed), Wait: o.wait, Leads: o.leads}
+		seen.State = State{Load: int(math.Ceil(o.load)), Passed: int64(passed), Wait: o.wait, Waiting: int(o.lobby), Leads: o.leads}
 
 		network := max(o.network-o.refusal*offered*(1-o.share), 1)
-		excess, room := max(o.load/network-1, 0), 0.0
+		demand := o.load / cmp.Or(o.slowness, 1)
+		excess, room := max(demand/network-1, 0), 0.0
 		if o.deep {
 			room = 0.2
 			seen.queue += time.Duration(min(excess, room) * float64(time.Second))
 		}
-		loss := max(excess-room, 0) / (1 + excess)
-		seen.packets.add(count{200, int(200 * loss)})
-		done := min(o.load, network) * (1 - loss) * (1 - loss) * tick.Seconds()
-		o.load, served, dropped = o.load-done, served+done, dropped+came*(1-o.share)
-		seen.Done, seen.Waiting = int64(done), int(o.lobby)
-		o.window.take(seen)
+		seen.packets.add(count{200, int(200 * max(excess-room, 0) / (1 + excess))})
+		useful := min(3/(1+excess), 1)
+		done := min(demand, network) * useful * useful * tick.Seconds()
+		o.serve(done)
+		served, dropped = served+done, dropped+came*(1-o.share)
+		o.window.take(seen, o.alarm.sounds(seen))
 		o.share = o.pace.next(seen)
 	}
 	return served / span.Seconds(), dropped / span.Seconds()
 }
 
+// serve seats the newcomers, and lets a tick pass in which some voters are done.
+func (o *office) serve(done float64) {
+	for len(o.seats) < int(o.load) {
+		o.seats = append(o.seats, seat{int(o.load), o.now})
+	}
+	o.load, o.now = o.load-done, o.now+tick
+	for ; len(o.seats) > int(o.load); o.seats = o.seats[1:] {
+		o.window.leave(Visit{Load: o.seats[0].load, Stay: o.now - o.seats[0].since, Served: true})
+	}
+}
+
 func open(o office) *office {
-	o.share, o.window.size = 1, unlimited
+	o.share = 1
 	return &o
 }
 
@@ -75,7 +98,7 @@ func TestThreeTimesCapacityIsServedNearCapacityAndTheGateOpensAgain(t *testing.T
 		if served, _ := o.run(3*capacity, 30*time.Second); served < 0.8*capacity {
 			t.Errorf("%s: %.0f a second were served in the surge, of %.0f", name, served, capacity)
 		}
-		if o.run(0.6*capacity, 20*time.Second); o.share != 1 || o.window.size != unlimited || o.pace.limiting {
+		if o.run(0.6*capacity, 20*time.Second); o.share != 1 || o.window.inForce || o.pace.limiting {
 			t.Errorf("%s: after the surge %.2f of the dials pass, into a window of %.0f", name, o.share, o.window.size)
 		}
 	}
@@ -91,62 +114,83 @@ func TestAFloodOfDialsLeavesTheNetworkToThoseWhoAreServed(t *testing.T) {
 	}
 }
 
-// stayAt has a window that is full, and shows no symptom, serve some voters a second for a minute.
-func stayAt(rate float64, leads bool) (stay time.Duration) {
-	w := window{size: rate}
-	for range time.Minute / tick {
-		w.take(observation{span: tick, State: State{Load: int(w.size), Done: int64(rate * tick.Seconds()), Leads: leads}})
+func TestALongOverloadIsServedNearCapacityThroughItsTrials(t *testing.T) {
+	for _, rise := range []time.Duration{time.Second, 5 * time.Minute} {
+		o := open(office{network: 300, processors: 1e6, deep: true})
+		for at := time.Duration(0); at < rise; at += time.Second {
+			o.run(o.network*(0.6+float64(at)/float64(rise)), time.Second)
+		}
+		if served, _ := o.run(2*o.network, 10*time.Minute); served < 0.8*o.network || o.window.trials == 0 {
+			t.Errorf("after a rise of %v, %.0f a second were served, of %.0f, through %d trials", rise, served, o.network, o.window.trials)
+		}
 	}
-	return time.Duration(w.size / rate * float64(time.Second))
+}
+
+// stayAt returns how long a voter stays in a window that is full.
+func stayAt(rate float64, leads bool) time.Duration {
+	o := open(office{network: rate, processors: 1e6, deep: true, leads: leads})
+	o.run(3*rate, 50*time.Second)
+	return time.Duration(o.window.limit() / rate * float64(time.Second))
 }
 
 func TestAWindowStopsGrowingWhenMoreVotersWouldOnlyWait(t *testing.T) {
 	follower, leader := stayAt(200, false), stayAt(200, true)
-	if follower < longestStay*9/10 || follower > longestStay*11/10 || leader > follower*2/3 {
+	if follower < goodStay*9/10 || follower > goodStay*11/10 || leader > follower*2/3 {
 		t.Errorf("a voter stays for %v at a follower, and for %v at the leader", follower, leader)
 	}
 }
 
 func TestNoWindowStaysSmallWhileTheNetworkHasRoom(t *testing.T) {
 	for _, leads := range []bool{false, true} {
-		w := window{size: leastWindow}
+		w := window{size: leastWindow, inForce: true}
 		for range 2 * time.Minute / tick { // in which nobody is served, as if a batch would not fill
-			w.take(observation{span: tick, State: State{Load: int(w.size), Leads: leads}})
+			w.take(observation{span: tick, State: State{Load: int(w.limit()), Leads: leads}}, true)
 		}
-		if w.size <= federation.MaxBatch {
-			t.Errorf("leading: %t; the window is %.0f", leads, w.size)
+		if w.limit() <= federation.MaxBatch {
+			t.Errorf("leading: %t; the window is %.0f", leads, w.limit())
 		}
 	}
 }
 
 func TestAWindowGrowsOnlyWhileThatServesMore(t *testing.T) {
-	const farRelay = 3 * time.Second // the stay of each voter, however many there are
-	full, far := window{size: 400}, window{size: 400}
-	for range 5 * time.Minute / tick {
-		full.take(observation{span: tick, State: State{Load: int(full.size), Done: 20}})
-		far.take(observation{span: tick, State: State{Load: int(far.size), Done: int64(far.size) / int64(farRelay/tick)}})
-	}
-	if full.size > 400*probeStep || far.size < 10_000 {
-		t.Errorf("the window is %.0f on a full link, and %.0f with far relays", full.size, far.size)
+	full := open(office{network: 200, processors: 1e6, window: window{size: 400, inForce: true}})
+	far := open(office{network: 1e6, processors: 1e6, window: window{size: 400, inForce: true}, slowness: 3})
+	full.run(4000, 5*time.Minute)
+	far.run(4000, 5*time.Minute)
+	if full.window.limit() > 1.1*full.network*goodStay.Seconds() || far.window.limit() < 10_000 {
+		t.Errorf("the window is %.0f on a full link, and %.0f with far relays", full.window.limit(), far.window.limit())
 	}
 }
 
-func TestSymptomsWithAnotherCauseAreSoonTakenForUsual(t *testing.T) {
-	for name, noise := range map[string]symptoms{
-		"a slower link": {queue: 300 * time.Millisecond},
-		"a lossy link":  {packets: count{0, 20}},
-		"lossy clients": {dials: count{12, 7}},
-	} {
-		o := open(office{network: 1e6, processors: 1e6})
-		o.run(1000, 30*time.Second)
-		o.noise = noise
-		if served, _ := o.run(1000, 15*time.Second); served < 600 {
-			t.Errorf("%s: %.0f a second were served at first", name, served)
-		}
-		if served, dropped := o.run(1000, 30*time.Second); served < 990 || dropped > 0 {
-			t.Errorf("%s: later %.0f a second were served, and %.0f dropped", name, served, dropped)
+// noises are the same at any load, as when others share the link, so turning voters away gains nothing.
+var noises = map[string]symptoms{
+	"a shared link": {queue: 300 * time.Millisecond},
+	"a lossy link":  {packets: count{0, 20}},
+	"lossy clients": {dials: count{12, 7}},
+}
+
+// amidNoise runs a test for each noise, at a follower and a leader that have room, and have been serving some voters a second.
+func amidNoise(t *testing.T, offered float64, test func(*testing.T, *office, symptoms)) {
+	for name, noise := range noises {
+		for role, leads := range map[string]bool{"a follower": false, "the leader": true} {
+			t.Run(name+" at "+role, func(t *testing.T) {
+				o := open(office{network: 1e6, processors: 1e6, leads: leads})
+				o.run(offered, 30*time.Second)
+				test(t, o, noise)
+			})
 		}
 	}
+}
+
+func TestSymptomsWithAnotherCauseKeepNobodyOut(t *testing.T) {
+	amidNoise(t, 1000, func(t *testing.T, o *office, noise symptoms) {
+		o.noise = noise
+		for _, offered := range []float64{1000, 2000, 6000} {
+			if _, dropped := o.run(offered, 15*time.Second); dropped > 0 {
+				t.Errorf("%.0f of %.0f dials a second were dropped", dropped, offered)
+			}
+		}
+	})
 }
 
 func TestAShortStallDropsNobody(t *testing.T) {
@@ -160,37 +204,96 @@ func TestAShortStallDropsNobody(t *testing.T) {
 	}
 }
 
-// runInBursts is like run, while some noise comes for one second in every three.
-func (o *office) runInBursts(noise symptoms, offered float64, span time.Duration) (served float64) {
-	const burst, pause = time.Second, 2 * time.Second
-	rounds := span / (burst + pause)
-	for range rounds {
-		o.noise = noise
-		during, _ := o.run(offered, burst)
-		o.noise = symptoms{}
-		after, _ := o.run(offered, pause)
-		served += during*burst.Seconds() + after*pause.Seconds()
+// runInBursts is like run, while some noise and slowness come and go at random, for spans of some mean lengths.
+func (o *office) runInBursts(noise symptoms, slowness, offered float64, burst, pause time.Duration) (served, dropped float64) {
+	random, began := rand.New(rand.NewPCG(1, 2)), o.now
+	spell := func(mean time.Duration) {
+		span := tick + time.Duration(random.ExpFloat64()*float64(mean)).Truncate(tick)
+		s, d := o.run(offered, span)
+		served, dropped = served+s*span.Seconds(), dropped+d*span.Seconds()
 	}
-	return served / span.Seconds()
+	for range 100 {
+		o.noise, o.slowness = noise, slowness
+		spell(burst)
+		o.noise, o.slowness = symptoms{}, 1
+		spell(pause)
+	}
+	return served / (o.now - began).Seconds(), dropped / (o.now - began).Seconds()
 }
 
-// The noise is the same at any load, as when others share the link, so turning voters away gains nothing.
-func TestSymptomsThatComeAndGoWithAnotherCauseKeepNobodyOutForLong(t *testing.T) {
-	known.Bug(t, "noise-shuts-the-gate", "were served amid the noise")
+func TestSymptomsThatComeAndGoKeepNobodyOut(t *testing.T) {
 	const offered = 280
-	for name, noise := range map[string]symptoms{
-		"a shared link": {queue: 300 * time.Millisecond},
-		"a lossy link":  {packets: count{0, 20}},
-		"lossy clients": {dials: count{12, 7}},
-	} {
-		for _, leads := range []bool{false, true} {
-			o := open(office{network: 1e6, processors: 1e6, leads: leads})
-			o.run(offered, 30*time.Second)
-			o.runInBursts(noise, offered, time.Minute)
-			if served := o.runInBursts(noise, offered, time.Minute); served < 0.95*offered {
-				t.Errorf("%s, leading: %t: %.0f a second were served amid the noise, of %d, in a window of %.0f",
-					name, leads, served, offered, o.window.size)
+	amidNoise(t, offered, func(t *testing.T, o *office, noise symptoms) {
+		for _, burst := range []time.Duration{time.Second, 3 * time.Second} {
+			for _, slowness := range []float64{1, 2} {
+				if served, dropped := o.runInBursts(noise, slowness, offered, burst, 2*time.Second); served < 0.99*offered || dropped > 0 {
+					t.Errorf("in bursts of %v with stays of %.0f s, %.0f a second were served and %.1f dropped", burst, slowness, served, dropped)
+				}
 			}
 		}
+	})
+}
+
+func TestBurstsThatAllButStopAnOfficeKeepFewOut(t *testing.T) {
+	const offered = 280
+	amidNoise(t, offered, func(t *testing.T, o *office, noise symptoms) {
+		if served, _ := o.runInBursts(noise, 20, offered, time.Second, 2*time.Second); served < 0.8*offered {
+			t.Errorf("%.0f of %d a second were served", served, offered)
+		}
+	})
+}
+
+func TestStaysThatBecomeLongAtAnyLoadAreSoonAllowed(t *testing.T) {
+	const offered = 1000
+	for _, slowness := range []float64{2, 2.5, 3, 4, 6} {
+		amidNoise(t, offered, func(t *testing.T, o *office, noise symptoms) {
+			o.noise, o.slowness = noise, slowness
+			most := 0.4 * offered
+			if o.leads { // it gives way sooner, and its voters go to its followers
+				most = 0.6 * offered
+			}
+			if _, dropped := o.run(offered, 30*time.Second); dropped > most {
+				t.Errorf("with stays of %.1f s, %.0f dials a second were dropped at first", slowness, dropped)
+			}
+			if _, dropped := o.run(offered, 2*time.Minute); dropped > 0 {
+				t.Errorf("with stays of %.1f s, %.0f dials a second were dropped later", slowness, dropped)
+			}
+		})
+	}
+}
+
+func TestEvenStaysThatBecomeTenTimesAsLongAreAllowedInTheEnd(t *testing.T) {
+	const offered = 1000
+	amidNoise(t, offered, func(t *testing.T, o *office, noise symptoms) {
+		o.noise, o.slowness = noise, 10
+		o.run(offered, 3*time.Minute)
+		if _, dropped := o.run(offered, time.Minute); dropped > 0 {
+			t.Errorf("%.0f dials a second are still dropped", dropped)
+		}
+	})
+}
+
+// holdFor has a full window serve some rounds of voters, as each visit in turn says.
+func holdFor(rounds int, visits ...Visit) float64 {
+	w := window{size: 400, inForce: true, haste: 1}
+	for i := range rounds * 400 {
+		v := visits[i%len(visits)]
+		v.Load = int(w.limit())
+		w.leave(v)
+	}
+	return w.limit()
+}
+
+func TestVotersOnBadLinesDoNotShrinkTheWindowOfTheOthers(t *testing.T) {
+	quick, slow := Visit{Stay: time.Second, Served: true}, Visit{Stay: 30 * time.Second, Served: true}
+	if size := holdFor(5, quick, slow, Visit{Stay: 15 * time.Second}); size <= 400 {
+		t.Errorf("the window is %.0f, though one in three is served at once", size)
+	}
+}
+
+func TestVotersWhoGiveUpShrinkTheWindowAndThoseWhoAreRefusedDoNot(t *testing.T) {
+	gaveUp, refused := holdFor(5, Visit{Stay: time.Second}), holdFor(5, Visit{Stay: time.Millisecond})
+	if gaveUp != leastWindow || refused != 400 {
+		t.Errorf("the window is %.0f if all give up, and %.0f if all are refused", gaveUp, refused)
 	}
 }

@@ -1,9 +1,6 @@
 package gate
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// leastRate is the dials a second that always pass.
@@ -27,8 +24,7 @@ type pace struct {
 
 func (p *pace) next(seen observation) (share float64) {
 	follow := func(rate *float64, count int, memory time.Duration) {
-		weight := 1 - math.Exp(-float64(seen.span)/float64(memory))
-		*rate += weight * (float64(count)/seen.span.Seconds() - *rate)
+		*rate += weightOf(seen.span, memory) * (float64(count)/seen.span.Seconds() - *rate)
 	}
 	follow(&p.offered, seen.accepted+seen.dropped, offeredMemory)
 	follow(&p.passed, int(seen.Passed), passedMemory)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// An observation is what one tick has shown. Its Passed and Done are of that tick alone.
+// An observation is what one tick has shown. Its Passed is of that tick alone.
 type observation struct {
 	span              time.Duration
 	accepted, dropped int
@@ -23,9 +23,9 @@ type watch struct {
 	probes               []probe // oldest first
 
 	// As of then.
-	passed, done int64
-	drops        uint32
-	links        map[net.Conn]traffic
+	passed int64
+	drops  uint32
+	links  map[net.Conn]traffic
 
 	// dropsAcks is set if the kernel counts a drop for each connection: the bare
 	// acknowledgement that it discards while it waits for the ClientHello.
@@ -54,7 +54,6 @@ func (w *watch) arrived(conn *net.TCPConn, now time.Time) {
 func (w *watch) observe(port *port, config Config, now time.Time, share float64) observation {
 	seen := observation{span: now.Sub(w.since), accepted: w.accepted, State: config.State()}
 	seen.Passed, w.passed = seen.Passed-w.passed, seen.Passed
-	seen.Done, w.done = seen.Done-w.done, seen.Done
 	seen.dropped = w.countDropped(port.drops(), share)
 	seen.queue, seen.packets = w.busiestLink(config.Links())
 	for ; len(w.probes) > 0 && now.Sub(w.probes[0].at) >= probeAge; w.probes = w.probes[1:] {

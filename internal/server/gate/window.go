@@ -3,209 +3,206 @@ package gate
 import (
 	"math"
 	"time"
+
+	"referendum/internal/timing"
 )
 
 const (
-	// verdictEvery is the time over which the network is judged. A run's burst of packets is shorter.
-	verdictEvery = 400 * time.Millisecond
+	// goodStay is how long a voter may always be in hand. On a full link more voters would only wait, and void each other's runs.
+	goodStay = 2500 * time.Millisecond
+	// Where stays are long anyway, as with far relays or batches that fill slowly, they may be usualSlack times the usual.
+	usualSlack = 2
+	// Every voter's answer and ballots cross the leader's link, so that fills first, and its own voters
+	// add as much again. It allows them only this part of a stay, and so gives way to its followers.
+	leaderStay = 0.6
+	// One voter speaks for a window of between mostCut and mostRoom times the load that she met.
+	mostCut, mostRoom = 0.5, 4
 
-	// The network is full when a symptom is this much worse than usual. A run's messages
-	// are bursts, so a small link seems to have a shorter queue even while a third of it is idle.
-	alarmingQueue     = 50 * time.Millisecond
-	alarmingLoss      = 0.02
-	alarmingSuffering = 0.2
-	// A share counts only once there are leastBad such cases.
-	leastBad = 4
+	// No window applies until more than fewestToLimit are in hand, which is above the largest batch.
+	fewestToLimit = 256
+	// leastWindow lets an office's doors fill a usual batch, even while its leader has only leaderWindow.
+	leastWindow, leaderWindow = 48, 8
 
-	// leastWindow lets an office's doors fill a batch.
-	leastWindow = 48
-	// A cut leaves this much of the window, and has cutTakes to show its effect.
-	cutTo    = 0.8
-	cutTakes = 800 * time.Millisecond
-	// Every voter's answer and ballots cross the leader's link, so that fills first. Its own voters
-	// add as much again, and so it gives way to its followers: it cuts deeper, and keeps to a part of longestStay.
-	leaderCutTo, leaderStay, leaderWindow = 0.5, 0.6, 8
-	leaderYields                          = 30 * time.Second // after the last alarm
-	// After futileCuts in a row the symptoms have another cause, and are taken for usual.
-	futileCuts = 6
-	// A window that holds someone back grows by firstGrowth a second, and that doubles with each two calm ones.
-	firstGrowth, mostGrowth = 0.03, 0.2
-	// It stops at those who are served in longestStay. More would only wait, and a link that is
-	// full need not show that as a queue, since TCP may keep the backlog at the sender.
-	longestStay = 2 * time.Second
-	// Below fillsBatch it never does, since a stay may then be long for want of company.
-	fillsBatch = 128
-	// Beyond that it tries a step of probeStep, which it keeps only if probeGain times as many are then served.
-	probeStep, probeGain = 1.25, 1.1
-	probeAgain           = time.Minute // after a step that it has taken back
-	// One that has held nobody back for so long is forgotten.
+	// reviewEvery is how often a window must show that it costs no votes.
+	reviewEvery = 10 * time.Second
+	// It goes on trial if it serves only keptUp of those who were lately served well, and after trialEvery in any case.
+	keptUp     = 0.85
+	trialEvery = time.Minute
+	// Stays that are followed times the usual have grown with the load.
+	followed = 1.5
+
+	// A window that has held nobody back for so long is forgotten.
 	forgetAfter = 10 * time.Second
 )
 
 var unlimited = math.Inf(1)
 
-// A count is of cases, and of the bad ones among them.
-type count struct{ all, bad int }
+// A Visit is what became of a voter who was in hand.
+type Visit struct {
+	Load   int // as it was when she got her seat
+	Stay   time.Duration
+	Served bool // she was sent a receipt
+}
 
-func (c *count) add(d count) { c.all, c.bad = c.all+d.all, c.bad+d.bad }
+// A window is how many voters the network carries at once. A limit on the rate would not do: most of
+// a voter's packets follow a second or a minute after her dial, whereas a window lets one in only when another has left.
+//
+// Its size goes by one rule: it has room for as many as the server has been serving within an allowed stay.
+// So it grows while voters are served sooner than that, whatever the alarm says, and holds a newcomer back only
+// if she would have to wait anyway. An alarm is needed only to put it in force.
+//
+// Stays can also be long for a cause that no window cures. Reviews find that out, and such stays are then allowed.
+type window struct {
+	size       float64
+	inForce    bool
+	leads      bool
+	unused     time.Duration // since it last held someone back
+	alarmLasts time.Duration
 
-// share is of the bad cases. It is zero while they are too few to tell.
-func (c count) share() float64 {
-	if c.bad < leastBad {
+	haste float64 // the mean of 1/stay, in seconds, of those lately served. A few who stay very long hardly change it
+	usual float64 // the stay, in seconds, that is not of the load's making; zero if none is known to be
+
+	sinceReview, sinceTrial time.Duration
+	served, servedWell      float64 // since the last review; the latter within the allowed stay
+	mostServedWell          float64 // between two recent reviews
+	onTrial                 bool
+	trials                  int64
+}
+
+// limit returns the most voters that the server should have in hand. It has room for as many as were lately served well.
+func (w *window) limit() float64 {
+	if !w.inForce {
+		return unlimited
+	}
+	proven := w.mostServedWell * w.alwaysAllowed() / reviewEvery.Seconds()
+	if w.leads {
+		return max(w.size, proven, leaderWindow)
+	}
+	return max(w.size, proven, leastWindow)
+}
+
+// holds reports whether the window has just held someone back.
+func (w *window) holds() bool { return w.inForce && w.unused < time.Second }
+
+// stay returns the seconds for which those lately served were in hand.
+func (w *window) stay() float64 {
+	if w.haste == 0 {
 		return 0
 	}
-	return float64(c.bad) / float64(max(c.all, c.bad))
+	return 1 / w.haste
 }
 
-// above reports whether more are bad than the usual share, a margin and chance explain.
-func (c count) above(usual, margin float64) bool {
-	return c.share() > usual+margin+2*math.Sqrt(usual*(1-usual)/float64(max(c.all, 1)))
+// allowed returns the stay, in seconds, at which the window neither grows nor shrinks.
+func (w *window) allowed() float64 { return max(w.alwaysAllowed(), usualSlack*w.usual) }
+
+func (w *window) alwaysAllowed() float64 {
+	if w.leads && w.inForce {
+		return leaderStay * goodStay.Seconds()
+	}
+	return goodStay.Seconds()
 }
 
-// Symptoms show how full the network is. The office's busiest link meets any queue at
-// either of its ends, and the leader is at one. Voters meet one on their own way in.
-type symptoms struct {
-	queue   time.Duration // on that link: its round trip, less its shortest
-	packets count         // that it sent, and that were lost
-	dials   count         // new connections, and those that lost a packet
-}
-
-// usual is the symptoms of a network that has room. Phones lose packets of their own.
-type usual struct{ queue, loss, suffering float64 }
-
-// learn moves toward some symptoms, by one weight where they are better and by another where they are worse.
-func (u *usual) learn(s symptoms, better, worse float64) {
-	move := func(usual *float64, now float64) {
-		if now < *usual {
-			*usual += better * (now - *usual)
-		} else {
-			*usual += worse * (now - *usual)
+// leave takes in a visit. By Little's law, load/stay voters were being served each second meanwhile.
+// It goes by the load that the voter met, since by now the window may have another size.
+func (w *window) leave(v Visit) {
+	if !v.Served && v.Stay < timing.LeastBeat { // she was refused, and has not given up for silence
+		return
+	}
+	load, factor := float64(max(v.Load, 1)), mostCut
+	weight := 1 / load // so the means are of those who were in hand together
+	if v.Served {
+		haste := 1 / max(v.Stay, goodStay/mostRoom).Seconds()
+		factor = min(max(w.allowed()*haste, mostCut), mostRoom)
+		if w.haste == 0 {
+			w.haste, w.usual = haste, 1/haste
 		}
+		w.haste += weight * (haste - w.haste)
+		w.served++
 	}
-	move(&u.queue, s.queue.Seconds())
-	move(&u.loss, s.packets.share())
-	move(&u.suffering, s.dials.share())
-}
-
-func (u *usual) alarming(s symptoms) bool {
-	return (s.queue-alarmingQueue).Seconds() > u.queue ||
-		s.packets.above(u.loss, alarmingLoss) || s.dials.above(u.suffering, alarmingSuffering)
-}
-
-// A window is how many voters the network carries at once. It is found as TCP finds its
-// own. A limit on the rate would not do: most of a voter's packets follow a second or a
-// minute after its dial, whereas a window lets one in only when another has left.
-type window struct {
-	size  float64
-	usual usual
-
-	calmLoad     float64 // the mean of the last seconds without alarm
-	calmVerdicts int
-	done         float64       // the voters who have left in about the last longestStay
-	calm         time.Duration // since the last alarm
-	sinceCut     time.Duration
-	unused       time.Duration // since it last held someone back
-	cuts         int           // since it was last calm
-	firstCut     float64       // the size after the first of them
-
-	probeAt time.Duration // how long it must have been calm for the next look at a probe
-	probed  float64       // done, before the step that is being tried; or zero
-
-	// Toward the next verdict.
-	span     time.Duration
-	load     int // the highest
-	symptoms symptoms
-}
-
-func (w *window) take(seen observation) {
-	if w.span == 0 || seen.queue < w.symptoms.queue { // only a queue that never empties counts
-		w.symptoms.queue = seen.queue
+	room := load * factor
+	if factor < 1 { // one who was served badly is no reason to let more in
+		room = min(room, w.size)
+	} else {
+		w.servedWell++
 	}
-	w.done = w.done*max(1-float64(seen.span)/float64(longestStay), 0) + float64(seen.Done)
-	w.symptoms.packets.add(seen.packets)
-	w.symptoms.dials.add(seen.dials)
-	w.span, w.sinceCut, w.load = w.span+seen.span, w.sinceCut+seen.span, max(w.load, seen.Load)
-	if w.unused += seen.span; float64(seen.Load+1) >= w.size {
+	w.size += weight * (room - w.size)
+}
+
+// take takes in a tick, and whether it ended in an alarm.
+func (w *window) take(seen observation, alarmed bool) {
+	load := float64(seen.Load)
+	w.leads = seen.Leads
+	w.learnUsual(seen.span)
+	w.alarmLasts -= seen.span
+	if alarmed {
+		w.alarmLasts = forgetAfter // a full link shows its symptoms only now and then
+	}
+	if w.alarmLasts > 0 && !w.inForce && load > max(w.size, fewestToLimit) {
+		w.inForce, w.onTrial, w.size = true, false, max(w.size, fewestToLimit*mostCut)
+		w.served, w.servedWell, w.sinceReview, w.sinceTrial = 0, 0, 0, 0
+	}
+	w.unused += seen.span
+	if load+1 >= w.limit() {
 		w.unused = 0
 	}
-	if w.span < verdictEvery {
+	if w.unused >= forgetAfter {
+		w.inForce = false
+	}
+	w.sinceReview += seen.span
+	w.sinceTrial += seen.span
+	if w.sinceReview >= reviewEvery {
+		w.review()
+	}
+}
+
+// learnUsual follows shorter stays quickly. It follows longer ones slowly, and never in a window, which itself lets them grow.
+func (w *window) learnUsual(span time.Duration) {
+	const shorter, longer = 3 * time.Second, 20 * time.Second
+	switch change := w.stay() - w.usual; {
+	case change < 0:
+		w.usual += weightOf(span, shorter) * change
+	case !w.inForce:
+		w.usual += weightOf(span, longer) * change
+	}
+}
+
+// review has a window prove that the load makes the stays. A trial doubles the window, and takes the present stays
+// for usual. If they remain so, the window goes on doubling with each stay until it holds nobody back.
+func (w *window) review() {
+	served, servedWell := w.served, w.servedWell
+	w.served, w.servedWell, w.sinceReview = 0, 0, 0
+	if !w.inForce {
+		w.mostServedWell = max(servedWell, keptUp*w.mostServedWell)
 		return
 	}
-	if w.usual.alarming(w.symptoms) {
-		w.cut(seen.Leads)
-	} else {
-		w.relax()
+	staysGrew := w.stay() > followed*w.usual
+	if staysGrew {
+		w.usual = 0
 	}
-	if seen.Leads && w.size != unlimited && w.unused == 0 {
-		w.yield()
-	}
-	w.span, w.load, w.symptoms = 0, 0, symptoms{}
-}
-
-func (w *window) cut(leads bool) {
-	load, left, least := float64(w.load), cutTo, float64(leastWindow)
-	if leads {
-		left, least = leaderCutTo, leaderWindow
-	}
-	switch w.calm, w.probeAt, w.probed = 0, 0, 0; {
-	case w.size == unlimited: // by now the load is far above what the network carries
-		w.size = min(max(1.5*w.calmLoad, left*load/2), left*load)
-	case w.sinceCut < cutTakes, left*load > w.size: // the last cut has yet to work
+	if staysGrew && w.onTrial {
+		w.endTrial(served)
 		return
-	default:
-		w.size = left * min(w.size, load)
 	}
-	w.size, w.sinceCut, w.unused = max(w.size, least), 0, 0
-	if w.cuts++; w.cuts == 1 {
-		w.firstCut = w.size
-	} else if w.cuts == futileCuts {
-		w.usual.learn(w.symptoms, 1, 1)
-		w.size, w.cuts = w.firstCut/left, 0
+	fewerServed := served <= keptUp*w.mostServedWell
+	w.mostServedWell = max(w.mostServedWell, servedWell)
+	if w.unused < goodStay && (fewerServed || w.sinceTrial >= trialEvery) {
+		w.size, w.usual = usualSlack*w.limit(), w.stay()
+		w.onTrial, w.sinceTrial = true, 0
+		w.trials++
 	}
 }
 
-func (w *window) relax() {
-	const calmMemory = 25 // verdicts
-	w.calm, w.cuts, w.calmVerdicts = w.calm+w.span, 0, min(w.calmVerdicts+1, calmMemory)
-	w.calmLoad += (float64(w.load) - w.calmLoad) / float64(w.calmVerdicts)
-	switch {
-	case w.size == unlimited:
-		w.usual.learn(w.symptoms, 0.1, 0.01)
-		return
-	case w.unused >= forgetAfter:
-		w.size = unlimited
-	case w.unused < time.Second && w.size < max(w.done, w.company()):
-		w.size *= 1 + min(firstGrowth*math.Exp2(w.calm.Seconds()/2), mostGrowth)*verdictEvery.Seconds()
-	case w.unused < time.Second && w.calm >= forgetAfter:
-		w.probe()
-	}
-	w.usual.learn(w.symptoms, 0.1, 0) // or a queue that grows slowly would come to pass for the usual
-}
-
-// company returns the size that lets a batch fill: a usual one, and once the network has long been calm, the largest.
-func (w *window) company() float64 {
-	if w.calm >= leaderYields {
-		return 2 * fillsBatch
-	}
-	return fillsBatch
-}
-
-// probe finds out whether stays are long for another cause than a full link, such as far relays.
-func (w *window) probe() {
-	switch {
-	case w.calm < w.probeAt || w.done == 0:
-	case w.probed != 0 && w.done < probeGain*w.probed:
-		w.size, w.probed, w.probeAt = w.size/probeStep, 0, w.calm+probeAgain
-	default:
-		w.size, w.probed, w.probeAt = w.size*probeStep, w.done, w.calm+forgetAfter
+// endTrial notes that the network carries no more than were served in a trial, whatever it did before.
+// A leader leaves even that to its followers.
+func (w *window) endTrial(served float64) {
+	w.onTrial, w.sinceTrial = false, 0
+	w.mostServedWell = min(w.mostServedWell, served)
+	if w.leads {
+		w.mostServedWell = 0
 	}
 }
 
-// yield shrinks a leader's window toward its part.
-func (w *window) yield() {
-	part := leaderStay * w.done
-	if w.calm >= leaderYields {
-		part = max(part, w.company())
-	}
-	w.size = max(min(w.size, part), cutTo*w.size, leaderWindow)
+// weightOf returns the weight of a span of time, in a mean that looks about as far back as memory.
+func weightOf(span, memory time.Duration) float64 {
+	return 1 - math.Exp(-float64(span)/float64(memory))
 }

@@ -44,6 +44,7 @@ type WebSocket struct {
 	side ws.State
 
 	maxFrame atomic.Int64
+	served   atomic.Bool
 	opened   time.Time
 	heard    atomic.Int64 // when the last frame came, as a time.Duration since then
 
@@ -160,7 +161,15 @@ func (w *WebSocket) control(header ws.Header) error {
 
 // Queue adds a frame to those that the next Flush sends. It copies nothing, so it is
 // fit for a turn, and nobody may change frame before that Flush.
-func (w *WebSocket) Queue(frame []byte) { w.queue(message{ws.OpBinary, frame}) }
+func (w *WebSocket) Queue(frame []byte) {
+	if kind, _ := protocol.Split(frame); kind == protocol.KindReceipts || kind == protocol.KindLodged {
+		w.served.Store(true)
+	}
+	w.queue(message{ws.OpBinary, frame})
+}
+
+// Served reports whether a receipt has been queued.
+func (w *WebSocket) Served() bool { return w.served.Load() }
 
 var goodbye = message{ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, "")}
 
