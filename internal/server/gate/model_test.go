@@ -248,11 +248,11 @@ func TestStaysThatBecomeLongAtAnyLoadAreSoonAllowed(t *testing.T) {
 	for _, slowness := range []float64{2, 2.5, 3, 4, 6} {
 		amidNoise(t, offered, func(t *testing.T, o *office, noise symptoms) {
 			o.noise, o.slowness = noise, slowness
-			most := 0.4 * offered
-			if o.leads { // it gives way sooner, and its voters go to its followers
-				most = 0.6 * offered
+			first := 30 * time.Second
+			if o.leads { // it may leave some voters to its followers until its next trial
+				first += trialEvery
 			}
-			if _, dropped := o.run(offered, 30*time.Second); dropped > most {
+			if _, dropped := o.run(offered, first); dropped > 0.4*offered {
 				t.Errorf("with stays of %.1f s, %.0f dials a second were dropped at first", slowness, dropped)
 			}
 			if _, dropped := o.run(offered, 2*time.Minute); dropped > 0 {

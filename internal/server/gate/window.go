@@ -14,7 +14,7 @@ const (
 	usualSlack = 2
 	// Every voter's answer and ballots cross the leader's link, so that fills first, and its own voters
 	// add as much again. It allows them only this part of a stay, and so gives way to its followers.
-	leaderStay = 0.6
+	leaderPart = 0.6
 	// One voter speaks for a window of between mostCut and mostRoom times the load that she met.
 	mostCut, mostRoom = 0.5, 4
 
@@ -74,7 +74,7 @@ func (w *window) limit() float64 {
 	if !w.inForce {
 		return unlimited
 	}
-	proven := w.mostServedWell * w.alwaysAllowed() / reviewEvery.Seconds()
+	proven := w.part() * w.mostServedWell * goodStay.Seconds() / reviewEvery.Seconds()
 	if w.leads {
 		return max(w.size, proven, leaderWindow)
 	}
@@ -93,13 +93,14 @@ func (w *window) stay() float64 {
 }
 
 // allowed returns the stay, in seconds, at which the window neither grows nor shrinks.
-func (w *window) allowed() float64 { return max(w.alwaysAllowed(), usualSlack*w.usual) }
+func (w *window) allowed() float64 { return max(w.part()*goodStay.Seconds(), usualSlack*w.usual) }
 
-func (w *window) alwaysAllowed() float64 {
+// part returns how much the server keeps of what a follower would.
+func (w *window) part() float64 {
 	if w.leads && w.inForce {
-		return leaderStay * goodStay.Seconds()
+		return leaderPart
 	}
-	return goodStay.Seconds()
+	return 1
 }
 
 // leave takes in a visit. By Little's law, load/stay voters were being served each second meanwhile.
@@ -179,26 +180,16 @@ func (w *window) review() {
 	if staysGrew {
 		w.usual = 0
 	}
-	if staysGrew && w.onTrial {
-		w.endTrial(served)
+	if staysGrew && w.onTrial { // the network carries no more than this, whatever it did before
+		w.onTrial, w.sinceTrial, w.mostServedWell = false, 0, min(w.mostServedWell, served)
 		return
 	}
-	fewerServed := served <= keptUp*w.mostServedWell
+	fewerServed := served <= keptUp*w.part()*w.mostServedWell
 	w.mostServedWell = max(w.mostServedWell, servedWell)
 	if w.unused < goodStay && (fewerServed || w.sinceTrial >= trialEvery) {
 		w.size, w.usual = usualSlack*w.limit(), w.stay()
 		w.onTrial, w.sinceTrial = true, 0
 		w.trials++
-	}
-}
-
-// endTrial notes that the network carries no more than were served in a trial, whatever it did before.
-// A leader leaves even that to its followers.
-func (w *window) endTrial(served float64) {
-	w.onTrial, w.sinceTrial = false, 0
-	w.mostServedWell = min(w.mostServedWell, served)
-	if w.leads {
-		w.mostServedWell = 0
 	}
 }
 
