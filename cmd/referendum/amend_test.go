@@ -76,6 +76,7 @@ func TestAmendmentsGuide(t *testing.T) {
 	a.openCheckpoint()
 	a.stop("", syscall.SIGKILL)
 	a.expect(a.run("referendum verify proofs/rail.proof"+bareManifest), "counted in the total of Lanvale")
+	a.expect(a.run("referendum vote --wallet my.wallet --receipts again.receipts --code "+a.code+bareManifest), "rail=yes: saved")
 	a.expect(a.run("referendum audit archive"), total, "PASSED")
 	if _, err := os.Stat("../../verifier/node_modules"); err == nil {
 		a.expect(a.run("node "+must.Get(filepath.Abs("../../verifier/recount.js"))+" archive"), total)
@@ -107,7 +108,7 @@ func TestAReplacedKeyNeverComesBack(t *testing.T) {
 	a.expectFailure(thief, "has replaced this server's key")
 	a.amend("north/replica-1", "")
 
-	// Every majority now has a new key. The wallet and the file of receipts need nobody to say so.
+	// Every majority now has a new key. The file of receipts needs nobody to say so.
 	a.voteLate(0, bareManifest+" --receipts first.receipts")
 	a.stop("", syscall.SIGKILL)
 	a.expect(a.run("referendum verify first.receipts"+bareManifest+" || true"), "lodged, and held by North")
