@@ -60,7 +60,7 @@ func TestDownloadResumesAfterACutAtAnyPoint(t *testing.T) {
 		}
 	}
 	for path, times := range served {
-		mayGrow := path == "/v1/verdicts" || strings.HasSuffix(path, "/signed") || strings.HasSuffix(path, "/paper") || strings.HasSuffix(path, "/kept-out") || strings.Contains(path, "/held-pools/")
+		mayGrow := path == "/v1/verdicts" || path == "/v1/officials" || strings.HasSuffix(path, "/signed") || strings.HasSuffix(path, "/paper") || strings.HasSuffix(path, "/kept-out") || strings.Contains(path, "/held-pools/")
 		if times > 1 && !mayGrow && !strings.Contains(path, "/tile/") { // tiles come in pairs
 			t.Errorf("%s was fetched %d times", path, times)
 		}

@@ -33,7 +33,9 @@ func withClasses(text string, faults *[]string) List {
 
 func TestEachClassHasItsOwnKeysAndReserve(t *testing.T) {
 	list, dir := withClasses(classedList, nil), filepath.Join(t.TempDir(), "voters")
-	list.Earlier = Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{{"4", "Dario Conti"}: OnPaper}}
+	list.Earlier = Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{
+		{"1", "Anna Rossi"}: KeepsLetter, {"2", "Beat Keller"}: KeepsLetter, {"3", "Carla Meier"}: KeepsLetter, {"4", "Dario Conti"}: OnPaper,
+	}}
 	must.Get(Import(t.Context(), list, 1, dir))
 	roll := must.Get(federation.ParseRoll(must.Get(os.ReadFile(filepath.Join(dir, RollName)))))
 	if got, want := fmt.Sprint(roll.Label().Classes, roll.Divisions()), "[CITIZEN ABROAD FOREIGN] [{2 1 0} {2 1 1} {0 1 0}]"; got != want {

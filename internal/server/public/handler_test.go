@@ -8,6 +8,7 @@ import (
 
 	"referendum/internal/server/public"
 	"referendum/internal/server/public/publictest"
+	"referendum/record"
 )
 
 func TestStatusCodes(t *testing.T) {
@@ -37,7 +38,7 @@ func TestStatusCodes(t *testing.T) {
 		{town, "GET", federalPath + "seal?wait=-1", "", 400},
 		{town, "GET", federalPath + "batches/zz", "", 400},
 		{town, "GET", "/v1/transcripts/" + run[1:], "", 400},
-		{top, "POST", "/v1/declarations", strings.Repeat("x", 5000), 400},
+		{top, "POST", "/v1/declarations", strings.Repeat("x", record.MaxDocumentSize+1), 400},
 
 		{town, "GET", "/v1/referenda/other/seal", "", 404},
 		{town, "GET", "/v1/transcripts/" + run, "", 404},
