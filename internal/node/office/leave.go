@@ -16,6 +16,6 @@ func (n *Node) Leave() (done bool) {
 // SendVotersOn tells each voter here to try another door at once.
 func (n *Node) SendVotersOn() {
 	if n.municipal != nil {
-		n.municipal.door.Shut()
+		n.municipal.door.Leave()
 	}
 }

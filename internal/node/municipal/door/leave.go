@@ -3,6 +3,7 @@ package door
 import (
 	"slices"
 
+	"referendum/internal/timing"
 	"referendum/protocol"
 )
 
@@ -12,4 +13,15 @@ func (d *Door) HasBallotsInHand() bool {
 		isAsked := g.expect == protocol.KindAnswer || g.expect == protocol.KindLodgements
 		return !g.gone && (isAsked || g.unsure)
 	})
+}
+
+// Leave sends all voters to other doors, just before the process ends. The leader is not told that
+// they have left. It learns from the link that their door has, and so holds nothing against them.
+func (d *Door) Leave() {
+	frame := d.signed(protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter})
+	for _, g := range d.guests {
+		if !g.gone {
+			d.hangUp(g, frame)
+		}
+	}
 }

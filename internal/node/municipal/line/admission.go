@@ -27,7 +27,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	l.keepTime(l.now())
 	l.register(v)
 	v.unbidden = l.isUnbidden(v)
-	if l.calm() {
+	if l.calm() && !l.wasHandedOver(v) {
 		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
 	}
 	slow := l.prospects.holdsUp(v)

@@ -109,6 +109,7 @@ func (l *Line) orphan(at int) {
 	for _, v := range l.connectedVoters() {
 		if v.door == at {
 			v.orphaned = true
+			l.keepPlace(v)
 			l.expect(timing.Regather)
 			l.await(v, l.wayBack(v))
 			l.lose(v, unseen)

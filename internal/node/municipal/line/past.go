@@ -1,18 +1,21 @@
 package line
 
 import (
+	"time"
+
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
 	"referendum/protocol"
 )
 
-// A past is what the leader remembers of a voter who was in a run and has to join again.
+// A past is what the leader remembers of a voter who has to join again.
 type past struct {
-	strikes int  // runs left unfinished
-	voids   int  // runs that came to nothing, since it was last served
-	tooSlow bool // a run has gone on without it
-	hurried bool // it has had less than its time for a lodgement
-	rerun   bool // its last run came to nothing through no fault of its own
+	since   time.Time // it had been waiting, when its door went away
+	strikes int       // runs left unfinished
+	voids   int       // runs that came to nothing, since it was last served
+	tooSlow bool      // a run has gone on without it
+	hurried bool      // it has had less than its time for a lodgement
+	rerun   bool      // its last run came to nothing through no fault of its own
 }
 
 func (l *Line) pastOf(v *voter) *past {
@@ -47,6 +50,7 @@ func (l *Line) remember(v *voter) {
 		return
 	}
 	v.rerun, p.rerun = p.rerun, false
+	v.since, p.since = earliest(v.since, p.since), time.Time{}
 	if p.strikes > 0 {
 		v.since = l.now() // or with one long wait it could start batch after batch early
 	}
