@@ -605,4 +605,4 @@ Another model read the tests that the fourth check and the last fixes changed. T
 | `TestAGraveBlackoutShowsInTheSeal`, `TestABlackoutShowsInTheSealOfALaterQuestion` | The first is now `TestABlackoutUntilTheHardStopShowsInTheSeal`. Cases with fewer than twenty expect `cut-short` in place of uncounted |
 | `TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted` | Reversed, as `TestAnOfficeThatNeverMakesUpForRepeatedOutagesSaysSo`. It demanded a claim that the office cannot know to be true |
 | `TestRandomStallsAtAClose` | Stricter. It no longer excuses a latecomer of up to 3.6 s who is listed |
-| `expectSeal`, and the close's oracle | Stricter. The first allows no `cut-short`, and the second none without an outage |
+| `expectSeal`, and the close's oracle | Stricter. The first allows no `cut-short`, which `TestAnOfficeWithFarRelays…` now demands, and the second none without an outage |

@@ -155,6 +155,24 @@ func TestAShortStallGivesALatecomerNoPunctualTicket(t *testing.T) {
 	}
 }
 
+// She began just before last call, and her door has her join just before the closing time. It must ask for another.
+func TestBeingDatedAgainCostsASlowVoterNoVote(t *testing.T) {
+	t.Parallel()
+	s := townMixedBy(t, 1, 200, villageMixing, hours{0, townCloses})
+	s.FillPool(leaf, 0, sec)
+	arriving(s, townCloses-slowLine*5/2-sec/2, slowLine)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return edited{session, func(effect *voter.Effect) {
+			if kind, body := protocol.Split(effect.Data); kind == protocol.KindJoin && effect.Action != voter.Save {
+				join := must.Get(protocol.ParseJoin(body))
+				join.Waited += v.Arrives - townLastCall + sec/2
+				effect.Data = join.Frame()
+			}
+		}}
+	}
+	expectSaved(t, s, s.Voters)
+}
+
 // A client asks its run to allow for four times what it took to save its wallet.
 func TestADiskThatStallsMakesNoLatecomerPunctual(t *testing.T) {
 	t.Parallel()

@@ -44,6 +44,6 @@ func TestAnOfficeWithFarRelaysServesItsLastVotersInTime(t *testing.T) {
 			t.Errorf("the new leader took %d runs", counts.most(voter.Invited))
 		}
 		expectSaved(t, s, voters)
-		expectSeal(t, s, 0, len(voters), 0)
+		expectCutShort(t, s, 0, len(voters), 0) // a voter on the slowest line could still have been on the way
 	}
 }

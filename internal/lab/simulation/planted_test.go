@@ -117,7 +117,7 @@ var plantedBugs = []struct {
 	{"a stall that passes for a slow line", "TestAShortStallGives", "a latecomer has voted", []patch{{
 		"internal/node/municipal/door/date.go", "return !isSlowLine", "@ && !BUG",
 	}}},
-	{"a close that waits for nobody who is being dated", "TestASlowVoterWhomACutOffLeader", "have no receipt", []patch{{
+	{"a close that waits for nobody who is being dated", "TestBeingDatedAgain", "have no receipt", []patch{{
 		lineDir + "voters.go", "l.takeDating(note.Body)", "if !BUG { @ }",
 	}}},
 	{"a crowd of one", "TestOneVoterCannotPassForACrowd", "want within", []patch{{

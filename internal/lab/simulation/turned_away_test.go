@@ -4,6 +4,7 @@ package simulation_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -66,4 +67,24 @@ func TestAnOfficeThatStillTurnsVotersAwayAtItsHardStopSaysSo(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each door is full in its own way and at its own times, beside the faults of a village's close.
+func TestRandomOverloadsAtAClose(t *testing.T) {
+	t.Parallel()
+	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
+		r := rand.New(rand.NewPCG(seed, 10))
+		e := newEvening(t, seed, setting{
+			Faults:  oneOf(r, nil, nil, []string{"leader-kill"}, []string{"leader-pause"}),
+			Village: true, Questions: 1, Day: 40 * sec, Overtime: 150 * sec, Crowd: 25, Spread: oneOf(r, 3*sec, 30*sec), Late: 3, Slow: oneOf(r, 0, 0.1),
+		})
+		for _, door := range r.Perm(3)[r.IntN(3):] {
+			from, to := e.Day-e.Between(0, 35*sec), e.Day+e.Between(0, 20*sec)
+			overloadDoor(e.Simulation, door, oneOf(r, holdsJoins, dropsDials, world.Overload{Drops: 0.8}), from, to)
+			e.outages = append(e.outages, outage{from: from, to: to + holdsJoins.Holds})
+		}
+		if breaches := e.play(); len(breaches) > 0 {
+			t.Errorf("CLOSE seed=%d breaches=%v %+v outages=%v", seed, breaches, e.setting, e.outages)
+		}
+	})
 }

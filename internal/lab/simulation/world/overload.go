@@ -17,17 +17,19 @@ func (l *Link) isDropped() bool {
 	return m.Overload.Drops > 0 && m.world.Chance(m.Overload.Drops)
 }
 
-// hold keeps a voter waiting for so long, and then hangs up.
+// hold keeps a voter waiting for so long, and then hangs up. A process that is paused sends no beats.
 func (l *Link) hold(left time.Duration, beat []byte) {
 	const gap = time.Second / 2
-	if l.clientClosed || !l.process.alive() {
-		return
-	}
-	l.process.turnedAway = l.process.Now()
-	if left <= 0 {
-		l.closeClient(ErrBroken)
-		return
-	}
-	l.toClient(func() { l.client.Frame(beat) })
-	l.machine.world.After(gap, func() { l.hold(left-gap, beat) })
+	l.process.whenAwake(func() {
+		if l.clientClosed {
+			return
+		}
+		l.process.turnedAway = l.process.Now()
+		if left <= 0 {
+			l.closeClient(ErrBroken)
+			return
+		}
+		l.toClient(func() { l.client.Frame(beat) })
+		l.machine.world.After(gap, func() { l.hold(left-gap, beat) })
+	})
 }

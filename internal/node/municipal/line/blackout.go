@@ -77,6 +77,9 @@ func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
 // miss has a loss judged soon. Those who are unseen first get the time to come back by another door.
 func (l *Line) miss(index int, how loss, fell time.Duration) {
 	m, now := &l.blackout.missing, l.Host.Now()
+	if l.office.IsTestCode(index) {
+		return // its holder may have no vote, and must not be able to hold the office open
+	}
 	if how.ending == unseen && m.outUntil == never {
 		return // their return would pass for that of the others
 	}
