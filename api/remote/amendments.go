@@ -11,7 +11,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/fan"
 	"referendum/internal/base/pause"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // learnNewKey asks a server that has shown an unknown key for its amendments.

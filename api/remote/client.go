@@ -16,7 +16,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/pause"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/sig"
 )
 

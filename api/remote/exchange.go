@@ -11,7 +11,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // The client's limits.

@@ -10,7 +10,7 @@ import (
 	"referendum/api/remote"
 	"referendum/internal/officials/preflight"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 type checkCmd struct {

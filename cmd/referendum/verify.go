@@ -14,7 +14,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/record"
 	"referendum/voter"
 	"referendum/voter/native"

@@ -9,7 +9,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/fan"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // amendmentWait is how long a server that has requested an amendment looks for it, before it starts without.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 var serverProfile = flag.String("serverprofile", "", "write the CPU profile of a benchmark's server to this file")

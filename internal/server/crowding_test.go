@@ -12,7 +12,7 @@ import (
 	"referendum/api"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // With this many connections, 32 requests may be in hand.

@@ -7,8 +7,8 @@ import (
 	"referendum/api"
 	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
-	"referendum/internal/server/transport"
 	"referendum/internal/timing"
+	"referendum/internal/transport"
 	"referendum/protocol"
 )
 

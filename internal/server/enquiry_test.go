@@ -11,7 +11,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/protocol"
 	"referendum/sig"
 )

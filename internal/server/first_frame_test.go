@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/protocol"
 )
 

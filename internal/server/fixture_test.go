@@ -21,7 +21,7 @@ import (
 	"referendum/internal/node/host"
 	"referendum/internal/officials/setup"
 	"referendum/internal/server/public"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/sig"
 )
 

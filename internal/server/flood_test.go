@@ -16,7 +16,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/protocol"
 )
 

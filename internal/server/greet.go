@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 const (

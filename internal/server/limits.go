@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 const (

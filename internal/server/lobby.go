@@ -10,8 +10,8 @@ import (
 
 	"referendum/internal/base/self"
 	"referendum/internal/server/gate"
-	"referendum/internal/server/transport"
 	"referendum/internal/timing"
+	"referendum/internal/transport"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/node/host"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/protocol"
 	"referendum/voter"
 	"referendum/voter/native"

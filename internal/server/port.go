@@ -11,7 +11,7 @@ import (
 
 	"referendum/internal/node/municipal/line"
 	"referendum/internal/server/gate"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/protocol"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/gobwas/ws/wsutil"
 
 	"referendum/federation"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/protocol"
 )
 

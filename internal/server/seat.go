@@ -3,8 +3,8 @@ package server
 import (
 	"time"
 
-	"referendum/internal/server/transport"
 	"referendum/internal/timing"
+	"referendum/internal/transport"
 	"referendum/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/sig"

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"referendum/internal/base/must"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 func TestAVoterAndItsDoorSendPacketsThatEveryPathCarries(t *testing.T) {

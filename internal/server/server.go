@@ -23,7 +23,7 @@ import (
 	"referendum/internal/server/certificate"
 	"referendum/internal/server/gate"
 	"referendum/internal/server/public"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/protocol"
 )
 

@@ -13,7 +13,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/node/replica"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 func TestAReplicaStopsThoughAWriteHangs(t *testing.T) {

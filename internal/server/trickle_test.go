@@ -8,7 +8,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 func TestOnlyAFollowerWithManyReferendaLetsNewcomersInWhileChecksWait(t *testing.T) {

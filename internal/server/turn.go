@@ -17,7 +17,7 @@ import (
 	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/protocol"
 	"referendum/sig"
 )

@@ -8,7 +8,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/server/gate"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"referendum/api"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"syscall"
 
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 const connectionsPerCore = 4096

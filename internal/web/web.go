@@ -17,7 +17,7 @@ import (
 	"regexp"
 	"time"
 
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // The limits of Serve.

@@ -18,7 +18,7 @@ import (
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/replica"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/lodging"
 	"referendum/protocol"
 	"referendum/record"

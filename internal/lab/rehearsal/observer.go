@@ -11,7 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // answerLimit is how long an observer waits for a connection, and for each answer.

@@ -9,8 +9,8 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/server/transport"
 	"referendum/internal/timing"
+	"referendum/internal/transport"
 )
 
 // longWait is how many times the manifest's patience a voter may wait before

@@ -12,7 +12,7 @@ import (
 	"syscall"
 
 	"referendum/federation"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // An AddressCheck calls a server at each of its addresses. Every other check is content with

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // blockedPorts are the "bad ports" of the Fetch standard, to which no browser connects.

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // poll is how often the files are read again.

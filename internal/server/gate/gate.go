@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 const (

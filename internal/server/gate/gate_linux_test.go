@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"referendum/internal/base/must"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 func newGate(t *testing.T, address string) *Gate {

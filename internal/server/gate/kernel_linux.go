@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"referendum/internal/base/must"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // ipHeader is where a socket filter finds the IP header. Offset zero is TCP's.

@@ -15,7 +15,7 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/server/public"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/record"
 	"referendum/record/recordtest"
 )

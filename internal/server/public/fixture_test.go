@@ -10,7 +10,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/server/public/publictest"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/record"
 	"referendum/record/recordtest"
 )

@@ -6,7 +6,7 @@ import (
 	"net/url"
 
 	"referendum/federation"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // newBridge passes requests and WebSockets on to the replica at {address}. The

@@ -11,8 +11,8 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/fan"
 	"referendum/internal/officials/monitor"
-	"referendum/internal/server/transport"
 	"referendum/internal/timing"
+	"referendum/internal/transport"
 	"referendum/record"
 	"referendum/sig"
 )

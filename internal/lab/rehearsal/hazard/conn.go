@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 const (

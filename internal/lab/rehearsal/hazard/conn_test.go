@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 func TestAStreamAndItsEndArriveInOrderWhileFaultsComeAndGo(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"referendum/internal/base/pause"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 )
 
 // maxInFlight is the most bytes on their way in one direction of a link. It is

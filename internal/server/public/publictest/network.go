@@ -21,7 +21,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/server/public"
-	"referendum/internal/server/transport"
+	"referendum/internal/transport"
 	"referendum/record"
 	"referendum/shuffle"
 )
