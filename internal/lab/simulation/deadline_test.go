@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
 	"referendum/protocol"
 )
 
@@ -44,5 +47,32 @@ func TestJustBeforeTheHardStopALongLineLodgesOnlyInPart(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 	if joint := int(s.Seal(leaf, 0).Joint()); joint < villageMixing.Batch || joint > len(crowd)/2 {
 		t.Errorf("%d of %d have shuffled", joint, len(crowd))
+	}
+}
+
+// Those who are asked to fill the pools do so too late, so the others are in line at the hard stop.
+func TestLanesThatCloseTogetherCostAVoterInLineOneRefusal(t *testing.T) {
+	t.Parallel()
+	s := townMixedBy(t, 1, 100, villageMixing, slices.Repeat([]hours{{0, townCloses}}, 3)...)
+	stop := townCloses + villageMixing.Overtime
+	for _, v := range addHonest(s, 2*villageMixing.Batch, stop-sec/5, stop-sec/6) {
+		v.RoundTrip = 20 * time.Millisecond
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return boaster(session, v.Arrives-townLastCall+sec)
+	}
+	s.WrapNode = func(_ federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
+		return lateReader{node, h}
+	}
+	byLanes := map[int]int{}
+	s.Tap(func(e world.Event) {
+		if framed(world.FrameOut, protocol.KindRefusal)(e) && s.Now() < stop+sec/2 {
+			byLanes[len(must.Get(protocol.CheckRefusal(s.Manifest, leaf, e.Body[1:], s.Memo)).Referenda)]++
+		}
+	})
+	s.After(townLastCall-3*sec, func() { killOffice(s, leaf) })
+	s.After(stop-6*sec, func() { each(s.Offices[leaf], (*world.Machine).Start) })
+	if s.Pass(stop + sec); len(byLanes) != 1 || byLanes[3] == 0 {
+		t.Errorf("by their number of lanes, the refusals were %v", byLanes)
 	}
 }

@@ -60,6 +60,7 @@ type Box struct {
 
 	trusted           map[shuffle.RunID]*finding // what this replica worked out as leader
 	trustedLodgements []byte                     // the entry that it last checked as leader
+	genuine           genuineRequests
 }
 
 // A Stage is how far the log has taken a run.

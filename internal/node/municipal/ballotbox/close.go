@@ -6,7 +6,6 @@ import (
 
 	"referendum/federation"
 	"referendum/shuffle"
-	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -72,14 +71,7 @@ func (b *Box) checkClose(r *wire.Reader) *Close {
 		_, onRoll := b.roll.Index(q.Credential)
 		return !onRoll || !q.Lanes.Has(c.Lane) || b.manifest.Version < federation.MixVersion
 	})
-	var batch sig.Batch
-	for i := range requests {
-		batch.Add(requests[i].Credential, requests[i].Digest(b.manifest, b.office), requests[i].Signature)
-	}
-	for _, forged := range slices.Backward(batch.Verify()) {
-		requests = slices.Delete(requests, forged, forged+1)
-	}
-	c.Requests = requests
+	c.Requests = b.genuine.keep(b.manifest, b.office, requests)
 	return c
 }
 

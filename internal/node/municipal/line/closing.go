@@ -16,6 +16,7 @@ const longList = 1000
 // close proposes the close of each lane that is past its closing time and owes nobody a wait, or is past its hard stop.
 // It is the one place where a voter who asked in time loses a vote.
 func (l *Line) close(now time.Time) {
+	l.tellClosed()
 	for lane := range (l.hours.overdue &^ l.hours.closing).All() {
 		if l.isCasting(lane) || !l.hours.stopped.Has(lane) && l.awaitsVoters(lane) {
 			continue
@@ -89,6 +90,18 @@ func (l *Line) amend(now time.Time) {
 // Closed says that the log has closed a lane. Only now are its voters refused, since
 // another leader might have served them.
 func (l *Line) Closed() {
+	l.hours.untold, l.stale = true, true
+	l.tellClosed()
+}
+
+// tellClosed waits for the other closes that are under way. A long line would otherwise cost
+// a signature and a write for each voter in each lane, while the totals wait for the processor.
+func (l *Line) tellClosed() {
+	h := &l.hours
+	if !h.untold || (h.closing|h.stopped)&^l.Box.Closed() != 0 {
+		return
+	}
+	h.untold = false
 	l.sweep(l.now())
 	l.wakeHeld()
 	l.stale = true

@@ -19,6 +19,7 @@ type hours struct {
 	overdue federation.Lanes // past the closing time
 	stopped federation.Lanes // past the hard stop
 	amended bool             // the line has yet to be swept after an order
+	untold  bool             // or after a close
 	closing federation.Lanes // their close has been proposed
 
 	calls  []sharedCall    // as the log has them
