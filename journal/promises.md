@@ -593,6 +593,10 @@ Another model read the tests that the fourth check and the last fixes changed. T
 | `TestACancelledResidentIsNeverTakenForANewOne` | Its newcomers are listed as such. One that is not listed is refused |
 | `TestAFalseWithoutOrdersGivesTheDeadNoLetter` | Its old case must now be refused. It stays marked for replicas that have been moved away |
 | `TestManyReadersCostAReplicaOneRequest` | Fifty readers may also cost each replica one request for its replaced officials |
+| `TestDownloadResumesAfterACutAtAnyPoint` | That list can grow, so it may be fetched again |
+| `TestStatusCodes` | Its declaration is one byte over the new limit |
+| `TestEachClassHasItsOwnKeysAndReserve` | Its earlier poll book has all four residents |
+| The three tests of `failure` | They have moved from the command, and two call `CheckDue` in its place |
 
 ## Tests changed with the line `cut-short`
 

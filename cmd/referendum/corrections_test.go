@@ -137,4 +137,10 @@ func (c correcting) checkTheNewVote() {
 	c.follow(c.guide, "Withdraw the vote", "--manifest manifest", "--manifest corrected")
 	again := c.run("referendum roll import residents.csv --office NORTH --corrects corrected --earlier north/corrected-voters --out third")
 	c.expect(again, "On paper: +3 residents", "Left out: +1 resident whom")
+
+	const withNewcomer = "referendum roll import residents.csv --office NORTH --corrects corrected --earlier north/corrected-voters --out fourth"
+	c.run("echo 9000007,Ugo Bass,NORTH,2 Quay Street >>residents.csv")
+	c.write("newcomers.csv", "id\n9000007\n")
+	c.expectFailure(withNewcomer, "had no such resident")
+	c.expect(c.run(withNewcomer+" --newcomers newcomers.csv"), "60 voters of NORTH")
 }

@@ -1,6 +1,6 @@
 // Officials who have been replaced: "Boards" in docs/formats.md.
 import { digest, signed } from "./crypto.js";
-import { Missing, must } from "./fault.js";
+import { Fault, Missing, must } from "./fault.js";
 import { ascending, between } from "./lists.js";
 import { readStatement, signedBody } from "./statement.js";
 import { decode, hex, u32, u8 } from "./wire.js";
@@ -9,6 +9,9 @@ import { decode, hex, u32, u8 } from "./wire.js";
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./wire.js").Reader} Reader */
 /** @typedef {{office: Office, keys: Buffer[], successions: {seat: number, key: string}[]}} Board */
+
+/** A document whose board is well signed, and is a rival of the logged one. */
+export class NeverSeated extends Fault {}
 
 /** @type {(office: Office) => Board} */
 const firstBoard = (office) => ({ office, keys: [...office.officials], successions: [] });
@@ -94,6 +97,6 @@ export function seatedKeys(m, office, text) {
   must(encoded.toString("base64") === text, "base64 is malformed");
   const [board, logged] = [openBoard(m, office, encoded), m.boards.get(office) ?? firstBoard(office)];
   if (follows(logged, board)) return board.keys;
-  must(follows(board, logged), `it is signed by an official whom ${office.id} has never seated`);
+  if (!follows(board, logged)) throw new NeverSeated(`it is signed by an official whom ${office.id} has never seated`);
   throw new Missing(`it is signed by a new official of ${office.id}, and no office shows that replacement`);
 }

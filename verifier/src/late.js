@@ -1,5 +1,6 @@
 // What follows a close, and what goes from one office to another: "Late orders" and "Departures" in docs/formats.md.
-import { holds } from "./fault.js";
+import { NeverSeated } from "./board.js";
+import { Fault, Missing } from "./fault.js";
 import { majority, parseSignedList, readStatement } from "./statement.js";
 import { decode } from "./wire.js";
 
@@ -32,11 +33,22 @@ export function addLateOrders(orders, folder) {
     texts.push(...folder.parse(name, (file) => parseSignedList(m, office, `referenda/${referendum.id}/${name}`, file, readOrder)));
     if (folder.parse(name, (file) => decode(file, readStatement)).signatures.length < majority(office)) return undefined;
   }
-  const fits = (/** @type {Buffer} */ text) => {
+  return texts.filter((text) => !addIfItFits(orders, text)).length;
+}
+
+/**
+ * An order that is false is only left out. One whose signer is not known to have had a seat is a fault.
+ * @param {Orders} orders
+ * @param {Buffer} text
+ */
+function addIfItFits(orders, text) {
+  try {
     orders.add(text);
     return true;
-  };
-  return texts.filter((text) => !holds(() => fits(text))).length;
+  } catch (error) {
+    if (!(error instanceof Fault) || error instanceof Missing || error instanceof NeverSeated) throw error;
+    return false;
+  }
 }
 
 /**
