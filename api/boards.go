@@ -24,8 +24,14 @@ func EncodeBoards(boards []federation.LoggedBoard) []byte {
 func (r Reader) Boards() ([]federation.LoggedBoard, error) {
 	offices := len(r.Manifest.Offices)
 	return read(r, BoardsName, offices*MaxLoggedBoardSize, func(body []byte) ([]federation.LoggedBoard, error) {
+		last := -1
 		return parseList(body, offices, func(in *wire.Reader) federation.LoggedBoard {
-			board, err := r.Manifest.OpenLoggedBoard(federation.ReadStatement(in), r.Memo)
+			signed := federation.ReadStatement(in)
+			if signed.Office <= last {
+				in.Fail("an office's board is repeated or out of order")
+			}
+			last = signed.Office
+			board, err := r.Manifest.OpenLoggedBoard(signed, r.Memo)
 			if err != nil {
 				in.Fail("%v", err)
 			}

@@ -83,19 +83,20 @@ func (w *walker) readBoardsOf(ctx context.Context, office int) {
 		}
 		return boards, err
 	}
-	boards, err := readIfAny(ctx, w, office, get, func(boards []federation.LoggedBoard) (size int) {
+	// Every copy is noted. An honest one has each board above and beneath its office, so no liar outgrows it with those of strangers.
+	noteAndMeasure := func(boards []federation.LoggedBoard) (size int) {
 		for _, board := range boards {
-			size += len(board.Successions)
+			if isRival := w.noteBoard(board.Board); isRival {
+				w.fail(place{board.Office, noReferendum}, invalid("signed two rival replacements of its officials"))
+			}
+			if w.manifest.Covers(board.Office, office) || w.manifest.Covers(office, board.Office) {
+				size += len(board.Successions)
+			}
 		}
 		return size
-	})
-	if err != nil && !api.Absent(err) {
-		w.fail(place{office, noReferendum}, err)
 	}
-	for _, board := range boards {
-		if isRival := w.noteBoard(board.Board); isRival {
-			w.fail(place{board.Office, noReferendum}, invalid("signed two rival replacements of its officials"))
-		}
+	if _, err := readIfAny(ctx, w, office, get, noteAndMeasure); err != nil && !api.Absent(err) {
+		w.fail(place{office, noReferendum}, err)
 	}
 }
 

@@ -38,7 +38,7 @@ That order is taken by replicas that cannot start, from disks that may be older 
 - An office that can commit nothing can replace nobody. One with two officials, one of them ill, that also needs a keeper left out must have that keeper rebuilt.
 - An office that was off takes the old key until a neighbour's next round, at most 8 s after both run. To ask first at every start would make each order wait for other offices.
 - A keeper that has just started answers from what it has replayed so far. An old key could leave out a keeper in that moment, at an office that was restored too.
-- Holders and parents take a notice of an extension from any replica, whoever signed it. They must, since the town may have carried it out before the replacement. The same holds for a parent's question about a declaration, and for a relay's look at a reserve letter.
+- Holders and parents must take an old key's extension if the town carried it out before the replacement. At first they took it from any replica, and a second reading showed that one liar could then hold a count up for a week. It now takes a majority of one office. A liar within a holder or parent can still put it in that one log, and a relay cannot tell when a reserve letter was issued.
 - An audit sees that a replaced key signed, and not when. Sealed logs have no place for the replacement, and other offices' logs are not public.
 - A replica's amendment goes by the manifest's officials, since any server must be able to check it alone.
-- A correction is a new manifest, and has whatever officials the office's entry names.
+- A correction or the next vote is a new manifest, from an entry that still names the old key. At first only the manual said to change it. Now a record beside the manifest makes `freeze` and `init` refuse it, unless each of them runs in a new folder.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -53,6 +54,9 @@ func (c *manifestFreezeCmd) Run() error {
 	}
 	frozen, err := setup.Freeze(papers, key)
 	if err != nil {
+		return err
+	}
+	if err := setup.CheckNoneReplaced(frozen.Manifest, filepath.Dir(c.Key), filepath.Dir(c.Replaces), filepath.Dir(c.Out)); err != nil {
 		return err
 	}
 	if c.Preview {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"referendum/api/remote"
 	"referendum/federation"
@@ -66,8 +67,8 @@ func (c *replaceOfficialCmd) Run(ctx context.Context) error {
 
 func (c *replaceOfficialCmd) announce(ctx context.Context, client *remote.Client, board federation.LoggedBoard) error {
 	m, appointment := client.Manifest(), setup.AppointmentFile(c.New)
-	if err := setup.Appoint(m, appointment, board.Board); err != nil {
-		return fmt.Errorf("%s has logged the replacement, but the appointment could not be written, so run this again: %w", c.Office, err)
+	if err := errors.Join(setup.Appoint(m, appointment, board.Board), setup.NoteReplaced(m, filepath.Dir(c.Manifest), board)); err != nil {
+		return fmt.Errorf("%s has logged the replacement, but a file could not be written, so run this again: %w", c.Office, err)
 	}
 	fmt.Fprintf(stdout, "%s has replaced the official. The successor keeps %s beside the new .key file.\n", c.Office, appointment)
 	deliveries := succession.Announce(ctx, client, board, c.Timeout)

@@ -21,6 +21,7 @@ import (
 	"referendum/internal/officials/correction"
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
+	"referendum/internal/officials/succession"
 )
 
 type rollCmd struct {
@@ -233,6 +234,9 @@ func (c *rollImportCmd) recall(ctx context.Context) (residents.Earlier, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	earlier, err := correction.Recall(ctx, client, c.Earlier)
+	if office, tookPart := m.OfficeOfPlace(c.Office); err == nil && tookPart {
+		err = succession.Remember(ctx, client, office, filepath.Dir(c.Corrects))
+	}
 	if err == nil && c.Newcomers != "" {
 		earlier.Newcomers, err = residents.ReadNewcomers(c.Newcomers, c.Encoding)
 	}

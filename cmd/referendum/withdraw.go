@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"referendum/api/remote"
 	"referendum/internal/officials/correction"
+	"referendum/internal/officials/succession"
 	"referendum/record"
 )
 
@@ -32,6 +34,9 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 	client := remote.NewClient(m, remote.ClientConfig{Official: true})
 	defer client.Close()
 	deliveries := correction.Withdraw(ctx, client, order, c.Timeout)
+	if err := succession.Remember(ctx, client, office, filepath.Dir(c.Manifest)); err != nil {
+		warn([]string{err.Error()})
+	}
 	confirmed := printUnconfirmed(m, deliveries)
 	fmt.Fprintf(stdout, "The vote is withdrawn at %d of %d offices.\n", confirmed, len(deliveries))
 	if confirmed < len(deliveries) {

@@ -12,6 +12,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -243,4 +244,24 @@ func TestAnOldKeyLeavesNoKeeperOutAfterARestore(t *testing.T) {
 		return n.Replica().Ready, err
 	}))
 	r.awaitNews()
+}
+
+func TestHoldersTakeAnOldKeysExtensionOnlyFromAMajority(t *testing.T) {
+	t.Parallel()
+	r := newReshuffle(t, newSpec(1, 3, 60, []int{60, 60}, 1, hours{0, time.Minute}))
+	order := must.Get(record.NewExtension(r.Manifest, leaf, record.Extension{Closes: federationtest.Opens.Add(time.Hour), Reason: "None"}))
+	const version, topicNotice = 3, 1
+	notice, holder := record.Notice{Office: leaf, Order: recordtest.Signed(r.Federation, order)}.Append([]byte{version, topicNotice}), r.Federation.Office("N1")
+	r.replace()
+	for sender := range 2 {
+		each(r.Offices[holder], func(m *world.Machine) {
+			m.Turn(func() {
+				simulation.NodeOn(m).Peer(federation.ReplicaID{Office: leaf, Replica: sender}, host.KindExtension, notice)
+			})
+		})
+		r.Pass(time.Second)
+		if _, err := r.Running(holder)[0].Extension(leaf, 0); (err == nil) != (sender == 1) {
+			t.Errorf("after %d of the town's replicas have sent it, the holder's extension gives %v", sender+1, err)
+		}
+	}
 }

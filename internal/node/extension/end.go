@@ -1,6 +1,7 @@
 package extension
 
 import (
+	"errors"
 	"time"
 
 	"referendum/federation"
@@ -30,15 +31,21 @@ func (l *Ledger) openEnd(entry []byte) (_ subject, _ *record.Declaration, valid 
 
 // askedToEnd is for a holder, and for the town itself, which can say that it has closed.
 func (l *Ledger) askedToEnd(from federation.ReplicaID, entry []byte) {
-	switch s, _, valid := l.openEnd(entry); {
+	switch s, d, valid := l.openEnd(entry); {
 	case !valid || !l.ready:
 	case l.ended[s], s.office == l.Self.Office && l.Closed(s.referendum):
 		l.send(from, l.signed(endedAnswer(s)))
+	case l.isByReplaced(d):
 	case l.mayEnd(s):
 		l.endBacklog.Offer(s, entry)
 	case l.known[s].order != nil: // the asker has missed it
 		l.send(from, noticeMessage(record.Notice{Office: s.office, Order: l.known[s].order}))
 	}
+}
+
+// isByReplaced lets a successor pass of whom this holder has not heard, since the town that would have told it has failed.
+func (l *Ledger) isByReplaced(d *record.Declaration) bool {
+	return errors.Is(l.CheckSeated(&d.Document), federation.ErrReplaced)
 }
 
 func (l *Ledger) lacksEnd(s subject) bool {
@@ -50,7 +57,7 @@ func (l *Ledger) mayEnd(s subject) bool {
 }
 
 func (l *Ledger) offerEnd(entry []byte) {
-	if s, _, valid := l.openEnd(entry); valid && l.mayEnd(s) {
+	if s, d, valid := l.openEnd(entry); valid && !l.isByReplaced(d) && l.mayEnd(s) {
 		l.endBacklog.Offer(s, entry)
 	}
 }

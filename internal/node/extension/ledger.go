@@ -18,6 +18,7 @@ import (
 	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
+	"referendum/merkle"
 	"referendum/record"
 )
 
@@ -61,6 +62,7 @@ type Ledger struct {
 	told    map[int]voices // by referendum: who has said that its log has the latest
 	telling bool
 
+	passedOn   map[passer]merkle.Hash // the last order of each whose signers do not hold their seats
 	intentions map[intentionKey]*intention
 	endBacklog holder.Backlog[subject]
 	enquiries  map[subject]*enquiry
@@ -81,6 +83,7 @@ func New(c Config) *Ledger {
 		Config: c, known: map[subject]hours{}, latest: map[int]record.Notice{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
 		backlog: holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}, told: map[int]voices{},
 		endBacklog: holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose},
+		passedOn:   map[passer]merkle.Hash{},
 		ended:      map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{},
 	}
 }

@@ -76,7 +76,7 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 		n, err := record.OpenNotice(l.Manifest, r.Rest())
 		if err != nil {
 			l.Host.Log().Warn("refused a notice of an extension", "from", l.Manifest.ReplicaName(from), "error", err)
-		} else if l.ready && !l.offer(n) {
+		} else if l.ready && l.believes(from, n) && !l.offer(n) {
 			l.send(from, l.loggedMessage(n))
 		}
 	case topicLogged:
@@ -92,6 +92,29 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 			l.takeEnded(from, signature, s)
 		}
 	}
+}
+
+// believes reports whether a replica's notice may be logged. If a signer has been replaced, the town may have carried the order out
+// before that. It takes a majority of one office to say so, and every replica of an office that has the order passes it on.
+func (l *Ledger) believes(from federation.ReplicaID, n record.Notice) bool {
+	if l.CheckSeated(&n.Order.Document) == nil || len(l.news(n)) == 0 {
+		return true
+	}
+	s, order := subject{n.Office, n.Order.Extend.Referendum}, n.Order.Hash()
+	l.passedOn[passer{from, s}] = order
+	senders, saying := &l.Manifest.Offices[from.Office], 0
+	for replica := range senders.Replicas {
+		if l.passedOn[passer{federation.ReplicaID{Office: from.Office, Replica: replica}, s}] == order {
+			saying++
+		}
+	}
+	return saying >= senders.Majority()
+}
+
+// A passer is a replica that has passed on a notice about a town.
+type passer struct {
+	federation.ReplicaID
+	subject
 }
 
 // voices are the replicas that have said one thing, with their signatures of it.

@@ -1,6 +1,8 @@
 package setup
 
 import (
+	"path/filepath"
+
 	"referendum/federation"
 	"referendum/merkle"
 )
@@ -35,6 +37,13 @@ type Service struct {
 // must not serve this vote, and otherwise records that they do. It is safe to repeat.
 func (s Service) Begin() error {
 	if err := CheckListed(s.Manifest, s.Rolls); err != nil {
+		return err
+	}
+	folders := []string{s.SecretsDir, s.ManifestDir}
+	for _, file := range s.RollFiles {
+		folders = append(folders, filepath.Dir(file))
+	}
+	if err := CheckNoneReplaced(s.Manifest, folders...); err != nil {
 		return err
 	}
 	checkOrders := CheckOrdersKept

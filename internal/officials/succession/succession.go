@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -123,6 +124,15 @@ func LastKnown(ctx context.Context, m *federation.Manifest, office int) *federat
 		}
 	}
 	return latest
+}
+
+// Remember records in a folder the replaced keys that an office knows of, so that no correction brings one back.
+func Remember(ctx context.Context, client *remote.Client, office int, folder string) error {
+	boards, err := client.Boards(ctx, office)
+	if err != nil {
+		return fmt.Errorf("%s could not be asked which officials were replaced: %w", client.Manifest().Offices[office].ID, err)
+	}
+	return setup.NoteReplaced(client.Manifest(), folder, slices.Collect(maps.Values(boards))...)
 }
 
 // OtherSeats returns the other offices for which the manifest names a key. Each must replace it by itself.

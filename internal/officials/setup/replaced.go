@@ -1,0 +1,86 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"referendum/federation"
+	"referendum/internal/base/durable"
+	"referendum/sig"
+)
+
+// A succession holds for one manifest, and an office's entry still names the old key. So each command that
+// learns of one adds that key to a record in its folder, and no later manifest is frozen or set up there with it.
+const (
+	replacedName   = "officials.served"
+	replacedHeader = "referendum replaced officials v1"
+)
+
+// officialOf is what follows the hash of a manifest in a line of the record.
+func officialOf(office *federation.Office, key sig.PublicKey) string {
+	return fmt.Sprintf("%s %x", federation.FoldID(office.ID), key[:])
+}
+
+// readReplacedOfficials returns the lines of a record, with its header. It takes one that does not exist for an empty one.
+func readReplacedOfficials(folder string) ([]string, error) {
+	lines, err := ParseFile(filepath.Join(folder, replacedName), maxServedBytes, func(file []byte) ([]string, error) {
+		lines := strings.Split(strings.TrimSpace(string(file)), "\n")
+		if lines[0] != replacedHeader {
+			return nil, errors.New("this is not a record of replaced officials")
+		}
+		return lines, nil
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return []string{replacedHeader}, nil
+	}
+	return lines, err
+}
+
+// NoteReplaced adds the keys that some boards have replaced to a folder's record, if that can be written.
+func NoteReplaced(m *federation.Manifest, folder string, boards ...federation.LoggedBoard) error {
+	lines, err := readReplacedOfficials(folder)
+	if err != nil || len(boards) == 0 {
+		return err
+	}
+	for _, board := range boards {
+		for _, s := range board.Successions {
+			if line := fmt.Sprintf("%x %s", m.Hash, officialOf(&m.Offices[board.Office], s.Old)); !slices.Contains(lines, line) {
+				lines = append(lines, line)
+			}
+		}
+	}
+	if err := durable.Replace(filepath.Join(folder, replacedName), durable.Public, []byte(strings.Join(lines, "\n")+"\n")); !unwritable(err) {
+		return err
+	}
+	return nil
+}
+
+// CheckNoneReplaced refuses a new manifest that names an official whom the record in one of some folders has as replaced.
+func CheckNoneReplaced(m *federation.Manifest, folders ...string) error {
+	replaced := map[string]bool{}
+	for _, folder := range folders {
+		lines, err := readReplacedOfficials(folder)
+		if err != nil {
+			return err
+		}
+		for _, line := range lines {
+			// The vote in which a key was replaced still names it, and may have offices left to set up.
+			if vote, official, _ := strings.Cut(line, " "); vote != fmt.Sprintf("%x", m.Hash) {
+				replaced[official] = true
+			}
+		}
+	}
+	var faults []string
+	for i := range m.Offices {
+		for seat, key := range m.Offices[i].Officials {
+			if replaced[officialOf(&m.Offices[i], key)] {
+				faults = append(faults, fmt.Sprintf("%s: key %d under \"officials\" in its entry was replaced in an earlier vote, so put the successor's there", m.Offices[i].ID, seat+1))
+			}
+		}
+	}
+	return listFaults(faults)
+}
