@@ -21,6 +21,7 @@ func (t *turns) leave() {
 	for !t.tryToLeave(time.Now().After(deadline)) {
 		time.Sleep(leavePoll)
 	}
+	time.Sleep(leavePoll) // for its last messages to get out
 }
 
 func (t *turns) tryToLeave(overdue bool) (left bool) {

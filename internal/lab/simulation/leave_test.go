@@ -82,3 +82,20 @@ func TestVotersWhoAreSentOnKeepThePatienceThatTheyHaveSpent(t *testing.T) {
 		times.expectWithin(t, voters[0], voter.Invited, 12*sec, 3*sec)
 	}
 }
+
+// Eight voters happen to come within a second, at a village that has one a second.
+func TestTheNextLeaderKnowsThatAVillageWillHaveNoBatch(t *testing.T) {
+	t.Parallel()
+	s := newVillage(t, hours{0, 3 * time.Minute})
+	for i := range 30 {
+		arriving(s, time.Duration(i+2)*sec, 50*time.Millisecond)
+	}
+	cluster := addHonest(s, 8, 35*sec, 36*sec)
+	times := timeStages(s, cluster...)
+	passUntil(s, 33*sec)
+	stopInGoodOrder(t, s, s.Leader(leaf))
+	expectSaved(t, s, s.Voters)
+	for _, v := range cluster {
+		times.expectWithin(t, v, voter.Lodged, v.Arrives, 1500*time.Millisecond)
+	}
+}

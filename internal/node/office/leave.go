@@ -13,9 +13,14 @@ func (n *Node) Leave() (done bool) {
 	}
 }
 
-// SendVotersOn tells each voter here to try another door at once.
+// SendVotersOn tells each voter here to try another door at once, and the next leader how many to expect.
 func (n *Node) SendVotersOn() {
-	if n.municipal != nil {
-		n.municipal.door.Leave()
+	m := n.municipal
+	if m == nil {
+		return
 	}
+	if m.line != nil {
+		m.line.Bequeath()
+	}
+	m.door.Leave()
 }

@@ -40,6 +40,8 @@ type municipal struct {
 	earlySize int                           // in bytes
 	early     []earlyNote
 
+	bequest []byte // of the last leader, until there is another
+
 	ready       bool
 	aside       bool
 	leader      int
@@ -160,6 +162,9 @@ func (m *municipal) Changed(status replica.Status) {
 	if status.Leading {
 		m.lead()
 	}
+	if leader != replica.NoLeader {
+		m.bequest = nil
+	}
 	m.door.Follow(leader, m.term)
 	m.unannounced = true
 }
@@ -173,6 +178,7 @@ func (m *municipal) lead() {
 		Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Log: n.replica, Outbox: &m.outbox, Runs: m.runs,
 		Cosign: termSigner{n.cosign, m.leading}, Outside: m.outside,
 	})
+	m.line.TakeBequest(m.bequest)
 	for _, note := range m.early {
 		m.line.Note(note.from, note.Note)
 	}
@@ -219,6 +225,8 @@ func (m *municipal) take(term uint64, from int, notes []door.Note) {
 	stopped := m.mixer.Stopped() != ""
 	for _, note := range notes {
 		switch {
+		case note.Kind == door.Bequeath && from == m.leader && term == m.term:
+			m.bequest = slices.Clone(note.Body)
 		case note.Kind.ForDoor():
 			if from == m.leader && term == m.term {
 				m.door.Note(note)

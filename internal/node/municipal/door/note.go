@@ -32,14 +32,15 @@ const (
 	Expected   Kind = 12 // the body of an earlier leader's last Expect; no stay
 
 	// To a door.
-	Tell    Kind = 16 // a frame for each of the voters
-	Dismiss Kind = 17 // the same, if there is a frame, and then hang up
-	Restart Kind = 18 // have each voter join again; the body is that of protocol.KindAgain
-	Drain   Kind = 19 // last call has passed; no stay
-	Report  Kind = 20 // send Troubled; no stay
-	Confirm Kind = 22 // the body of a protocol.Confirmation, for a follower to sign; no stay
-	Echo    Kind = 23 // the body of a Probe; no stay
-	Expect  Kind = 28 // the places on the roll of some voters who would come to the next leader; no stay
+	Tell     Kind = 16 // a frame for each of the voters
+	Dismiss  Kind = 17 // the same, if there is a frame, and then hang up
+	Restart  Kind = 18 // have each voter join again; the body is that of protocol.KindAgain
+	Drain    Kind = 19 // last call has passed; no stay
+	Report   Kind = 20 // send Troubled; no stay
+	Confirm  Kind = 22 // the body of a protocol.Confirmation, for a follower to sign; no stay
+	Echo     Kind = 23 // the body of a Probe; no stay
+	Expect   Kind = 28 // the places on the roll of some voters who would come to the next leader; no stay
+	Bequeath Kind = 29 // the times of the last arrivals, which a replica keeps in case it leads next; no stay
 )
 
 // The bodies of Left.

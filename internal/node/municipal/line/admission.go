@@ -93,8 +93,7 @@ func (l *Line) admit(v *voter) {
 	if l.seen.Bit(v.index) == 0 {
 		// Only once, or one voter could pass for a rush.
 		l.seen.SetBit(&l.seen, v.index, 1)
-		l.prospects.arrivals.turnTo(l.office.IsTestCode(v.index))
-		l.prospects.arrivals.observe(l.steadyTime())
+		l.countArrival(v)
 		l.noteNewcomer(v)
 	}
 	v.queued, v.hopeful = l.Host.Now(), false

@@ -16,8 +16,9 @@ const remembered = 64
 
 // A forecast estimates arrivals from the latest few.
 type forecast struct {
-	times  []time.Time // ascending
-	ofTest bool        // they were those of test codes
+	times     []time.Time // ascending
+	ofTest    bool        // they were those of test codes
+	inherited bool        // the first of them were the last leader's
 }
 
 // turnTo forgets the test's arrivals at the first resident's, who would otherwise seem to come after a lull.
