@@ -262,6 +262,18 @@ func TestStaysThatBecomeLongAtAnyLoadAreSoonAllowed(t *testing.T) {
 	}
 }
 
+// Each run waits for its slowest member, so stays grow as voters on bad lines gather.
+func TestStaysThatGrowSlowlyAtAnyLoadKeepNobodyOut(t *testing.T) {
+	amidNoise(t, 60, func(t *testing.T, o *office, noise symptoms) {
+		o.noise = noise
+		for o.slowness = 1; o.slowness < 10; o.slowness += 0.25 {
+			if _, dropped := o.run(60, time.Second); dropped > 0 {
+				t.Fatalf("dials were dropped at stays of %.1f s", o.slowness)
+			}
+		}
+	})
+}
+
 func TestEvenStaysThatBecomeTenTimesAsLongAreAllowedInTheEnd(t *testing.T) {
 	const offered = 1000
 	amidNoise(t, offered, func(t *testing.T, o *office, noise symptoms) {

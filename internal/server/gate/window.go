@@ -20,14 +20,18 @@ const (
 
 	// No window applies until more than fewestToLimit are in hand, which is above the largest batch.
 	fewestToLimit = 256
+	// Nor does one until they are pileUp times its size. While an office keeps up, the size stays ahead of that.
+	pileUp = 2
 	// leastWindow lets an office's doors fill a usual batch, even while its leader has only leaderWindow.
 	leastWindow, leaderWindow = 48, 8
 
 	// reviewEvery is how often a window must show that it costs no votes.
 	reviewEvery = 10 * time.Second
-	// It goes on trial if it serves only keptUp of those who were lately served well, and after trialEvery in any case.
-	keptUp     = 0.85
-	trialEvery = time.Minute
+	// It goes on trial if it serves only keptUp of those who were lately served well, or stays are still tooLong.
+	keptUp  = 0.85
+	tooLong = goodStay * 6 / 5
+	// The second is no reason for a while after a trial has failed. There is one after trialEvery in any case.
+	respite, trialEvery = 30 * time.Second, time.Minute
 	// Stays that are followed times the usual have grown with the load.
 	followed = 1.5
 
@@ -65,7 +69,7 @@ type window struct {
 	sinceReview, sinceTrial time.Duration
 	served, servedWell      float64 // since the last review; the latter within the allowed stay
 	mostServedWell          float64 // between two recent reviews
-	onTrial                 bool
+	onTrial, trialFailed    bool
 	trials                  int64
 }
 
@@ -117,7 +121,9 @@ func (w *window) leave(v Visit) {
 		if w.haste == 0 {
 			w.haste, w.usual = haste, 1/haste
 		}
-		w.haste += weight * (haste - w.haste)
+		if load <= pileUp*w.limit() { // the stay of one who met a pile-up says nothing of the window
+			w.haste += weight * (haste - w.haste)
+		}
 		w.served++
 	}
 	room := load * factor
@@ -138,8 +144,8 @@ func (w *window) take(seen observation, alarmed bool) {
 	if alarmed {
 		w.alarmLasts = forgetAfter // a full link shows its symptoms only now and then
 	}
-	if w.alarmLasts > 0 && !w.inForce && load > max(w.size, fewestToLimit) {
-		w.inForce, w.onTrial, w.size = true, false, max(w.size, fewestToLimit*mostCut)
+	if w.alarmLasts > 0 && !w.inForce && load > max(pileUp*w.size, fewestToLimit) {
+		w.inForce, w.onTrial, w.trialFailed, w.size = true, false, false, max(w.size, fewestToLimit*mostCut)
 		w.served, w.servedWell, w.sinceReview, w.sinceTrial = 0, 0, 0, 0
 	}
 	w.unused += seen.span
@@ -158,7 +164,7 @@ func (w *window) take(seen observation, alarmed bool) {
 
 // learnUsual follows shorter stays quickly. It follows longer ones slowly, and never in a window, which itself lets them grow.
 func (w *window) learnUsual(span time.Duration) {
-	const shorter, longer = 3 * time.Second, 20 * time.Second
+	const shorter, longer = 3 * time.Second, 6 * time.Second
 	switch change := w.stay() - w.usual; {
 	case change < 0:
 		w.usual += weightOf(span, shorter) * change
@@ -181,12 +187,14 @@ func (w *window) review() {
 		w.usual = 0
 	}
 	if staysGrew && w.onTrial { // the network carries no more than this, whatever it did before
-		w.onTrial, w.sinceTrial, w.mostServedWell = false, 0, min(w.mostServedWell, served)
+		w.onTrial, w.trialFailed, w.sinceTrial = false, true, 0
+		w.mostServedWell = min(w.mostServedWell, served)
 		return
 	}
 	fewerServed := served <= keptUp*w.part()*w.mostServedWell
+	stillSlow := staysGrew && w.stay() > tooLong.Seconds() && (!w.trialFailed || w.sinceTrial >= respite)
 	w.mostServedWell = max(w.mostServedWell, servedWell)
-	if w.unused < goodStay && (fewerServed || w.sinceTrial >= trialEvery) {
+	if w.unused < goodStay && (fewerServed || stillSlow || w.sinceTrial >= trialEvery) {
 		w.size, w.usual = usualSlack*w.limit(), w.stay()
 		w.onTrial, w.sinceTrial = true, 0
 		w.trials++
