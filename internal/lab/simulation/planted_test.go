@@ -120,6 +120,9 @@ var plantedBugs = []struct {
 	{"a close that waits for nobody who is being dated", "TestBeingDatedAgain", "have no receipt", []patch{{
 		lineDir + "voters.go", "l.takeDating(note.Body)", "if !BUG { @ }",
 	}}},
+	{"beats for a voter whose frames are stuck", "TestAVoterWhoseLodgementsAreStuck", "have no receipt", []patch{{
+		"internal/node/municipal/door/door.go", "case g.isOverdue(now) && overdueAreStuck", "@ && !BUG",
+	}}},
 	{"a crowd of one", "TestOneVoterCannotPassForACrowd", "want within", []patch{{
 		lineDir + "admission.go", "if l.seen.Bit(v.index) == 0", "@ || BUG",
 	}}},

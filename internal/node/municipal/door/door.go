@@ -49,6 +49,8 @@ type Door struct {
 	tickAt   time.Duration // when the next tick is due, or zero
 	caughtUp time.Duration // when it has, after a standstill
 
+	newlyOverdue int // at the last tick, the guests whose joins had fallen overdue within the longest silence
+
 	post
 	watch
 	probe
@@ -78,7 +80,12 @@ type guest struct {
 	inRunUntil time.Duration // until then each frame is followed by a quicker beat
 	cutIn      uint64        // the last term in which a broken link made it join again
 
+	pace      time.Duration // its round trip, and its time for an answer
+	invitedAt time.Duration
+	rejoinBy  time.Duration // when the join that it was last told to send is overdue
+
 	voter  int              // on the roll
+	lanes  federation.Lanes // of its last join
 	unsure bool             // it may have answered a run, or lodged
 	told   federation.Lanes // in which it has been passed the receipts of the run that spent it
 }
@@ -145,7 +152,12 @@ func (d *Door) tick() {
 		d.caughtUp = now + timing.CatchUp
 	}
 	d.guests = slices.DeleteFunc(d.guests, func(g *guest) bool { return g.gone })
+	overdueAreStuck := d.takesOverdueForStuck()
+	d.newlyOverdue = 0
 	for _, g := range d.guests {
+		if g.isOverdue(now) && now < g.rejoinBy+timing.MostSilence {
+			d.newlyOverdue++
+		}
 		d.tellDating(g)
 		switch {
 		case g.expect == protocol.KindJoin && now-g.asked >= timing.DialLimit:
@@ -158,6 +170,8 @@ func (d *Door) tick() {
 		case now >= d.caughtUp && d.unheard(g, now):
 			d.cutOff()
 			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
+		case g.isOverdue(now) && overdueAreStuck:
+			d.endBeats(g)
 		case now >= g.beatDue():
 			d.reply(g, g.ticket)
 		default:
@@ -187,6 +201,7 @@ func (d *Door) Shut() {
 
 func (d *Door) restart(g *guest, why []byte) {
 	delete(d.byStay, g.stay)
+	g.rejoinBy = d.rejoinDue(g)
 	g.stay, g.undated, g.asked, g.stale, g.expect = 0, false, d.Host.Now(), g.expect != 0, protocol.KindJoin
 	d.reply(g, protocol.Frame(protocol.KindAgain, why))
 }
@@ -223,6 +238,7 @@ func (d *Door) join(g *guest, body []byte) {
 	// later one as long after it was asked for.
 	a := &Arrival{Join: join, Voter: voter, RoundTrip: d.Host.Now() - g.asked}
 	dated := d.date(g, a)
+	g.lanes, g.pace = join.Lanes, min(a.RoundTrip, timing.SlowLine)+min(join.Work, timing.Slowest)
 	g.joins, g.roundTrip, g.dating = g.joins+1, a.RoundTrip, false
 	if !d.knowsTime() {
 		g.expect, g.undated, g.joined, g.ticket = 0, true, d.Host.Now(), join.Ticket.Frame()
@@ -304,7 +320,7 @@ func (d *Door) Note(note Note) {
 func (d *Door) reply(g *guest, frame []byte) {
 	switch kind, _ := protocol.Split(frame); kind {
 	case protocol.KindInvitation:
-		g.expect = protocol.KindAnswer
+		g.expect, g.invitedAt = protocol.KindAnswer, d.Host.Now()
 		if !protocol.Breadth(d.office()).Large { // whose packets are what limits it
 			g.inRunUntil = d.Host.Now() + timing.RunBeats
 		}
