@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"referendum/internal/base/bulk"
 	"referendum/internal/base/group"
 	"referendum/sig"
 	"referendum/wire"
@@ -27,23 +28,41 @@ func (l *layer) mix(secret *Secret, batch sig.Digest, inputs []input, parcels []
 	if !slices.EqualFunc(parcels, inputs, func(p Parcel, in input) bool { return l.fits(p, in.stub) }) {
 		return Mix{}, nil, invalid("the parcels are not those of the stubs")
 	}
-	var openings []opening
-	for i, forged := range l.forged(inputs, parcels) {
-		p := parcels[i]
-		if forged {
-			m.Spoilt = append(m.Spoilt, Spoilt{Index: i, Parcel: p})
-		} else if o, sound := l.unlock(inputs[i].owner, p, agree(&secret.number, p)); sound {
-			openings = append(openings, o)
-		} else {
-			m.Spoilt = append(m.Spoilt, Spoilt{i, p, l.disclose(secret, p)})
-		}
-	}
+	openings, spoilt := l.openAll(secret, inputs, parcels)
+	m.Spoilt = spoilt
 	byFace := func(a, b opening) int { return bytes.Compare(a.face, b.face) }
 	for _, o := range slices.SortedFunc(slices.Values(openings), byFace) {
 		m.Faces, contents = append(m.Faces, o.face), append(contents, o.content)
 	}
 	m.Proof = proveShuffle(l.context(batch, inputs, &m), openings)
 	return m, contents, nil
+}
+
+// openAll returns the openings of the sound parcels, and the others as spoilt, both in order.
+func (l *layer) openAll(secret *Secret, inputs []input, parcels []Parcel) (sound []opening, spoilt []Spoilt) {
+	var indexes []int // of those whose makers' proofs are true
+	var made []Parcel
+	for i, forged := range l.forged(inputs, parcels) {
+		if forged {
+			spoilt = append(spoilt, Spoilt{Index: i, Parcel: parcels[i]})
+		} else {
+			indexes, made = append(indexes, i), append(made, parcels[i])
+		}
+	}
+	openings, terms := make([]opening, len(made)), make([][]bulk.Multiple, len(made))
+	for n, shared := range agreeAll(&secret.number, made) {
+		openings[n] = l.decrypt(inputs[indexes[n]].owner, made[n], shared[:])
+		terms[n] = commitment(&openings[n].value, &openings[n].blinder)
+	}
+	for n, committed := range bulk.CombineSecret(terms...) {
+		if p := made[n]; committed == p.commitment() {
+			sound = append(sound, openings[n])
+		} else {
+			spoilt = append(spoilt, Spoilt{indexes[n], p, l.disclose(secret, p)})
+		}
+	}
+	slices.SortFunc(spoilt, func(a, b Spoilt) int { return a.Index - b.Index })
+	return sound, spoilt
 }
 
 // check verifies that each input is either proven spoilt or among the faces.

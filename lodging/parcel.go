@@ -118,10 +118,15 @@ func (l *layer) forged(inputs []input, parcels []Parcel) []bool {
 	return append(l.forged(inputs[:half], parcels[:half]), l.forged(inputs[half:], parcels[half:])...)
 }
 
-// unlock decrypts a parcel, given e·K. The parcel is sound if the opening gives its C.
-func (l *layer) unlock(owner sig.PublicKey, p Parcel, shared []byte) (o opening, sound bool) {
+// decrypt opens a parcel, given e·K. The parcel is sound if the opening gives its C.
+func (l *layer) decrypt(owner sig.PublicKey, p Parcel, shared []byte) opening {
 	key := l.cipherKey(owner, p.ephemeral(), shared)
-	o = l.opening(key, crypt(key, p.encrypted()))
+	return l.opening(key, crypt(key, p.encrypted()))
+}
+
+// unlock decrypts a parcel, and makes that test.
+func (l *layer) unlock(owner sig.PublicKey, p Parcel, shared []byte) (o opening, sound bool) {
+	o = l.decrypt(owner, p, shared)
 	return o, bulk.CombineSecret(commitment(&o.value, &o.blinder))[0] == p.commitment()
 }
 

@@ -1,6 +1,7 @@
 package lodging
 
 import (
+	"referendum/internal/base/bulk"
 	"referendum/internal/base/group"
 	"referendum/wire"
 )
@@ -23,11 +24,17 @@ const (
 	sharedSize   = sharedPoints + group.Size
 )
 
-// agree returns k·E for a parcel whose maker's proof is true, so that E is a point.
-func agree(k *group.Number, p Parcel) []byte {
-	ephemeral, _ := group.DecodePoints(p.ephemeral())
-	return group.AppendPoints(nil, new(group.Point).Mul(ephemeral[0], group.Factor(k)))
+// agreeAll returns k·E for parcels whose makers' proofs are true, so that each E is a point.
+func agreeAll(k *group.Number, parcels []Parcel) []bulk.Encoded {
+	var ephemerals []bulk.Encoded
+	for _, p := range parcels {
+		ephemerals = append(ephemerals, bulk.Encoded(p.ephemeral()))
+	}
+	list, _ := bulk.Decode(ephemerals)
+	return list.TimesSecret(group.ScalarOf(k))
 }
+
+func agree(k *group.Number, p Parcel) []byte { return agreeAll(k, []Parcel{p})[0][:] }
 
 // disclose returns [Spoilt.Shared].
 func (l *layer) disclose(secret *Secret, p Parcel) []byte {

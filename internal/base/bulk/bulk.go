@@ -117,6 +117,17 @@ func (l List) Sums(sets ...[]int) (sums []Encoded) {
 	return sums
 }
 
+// TimesSecret returns each point times a scalar, in a time that does not depend on it.
+func (l List) TimesSecret(secret Scalar) (products []Encoded) {
+	if l.isTuned() {
+		return ifma.EncodeRistretto(ifma.MultiplyEach(l.tuned, &secret))
+	}
+	for _, p := range l.plain {
+		products = append(products, encode(new(curve.RistrettoPoint).Mul(p, plainScalar(&secret))))
+	}
+	return products
+}
+
 // A Term is the point at some position of a list, times a scalar.
 type Term struct {
 	At     int

@@ -174,6 +174,21 @@ func TestBothFormsCombineAlike(t *testing.T) {
 	}
 }
 
+func TestBothFormsMultiplyEachAlike(t *testing.T) {
+	for n := 1; n < 26; n++ {
+		s := newSource(n)
+		points, other := []*curve.RistrettoPoint{new(curve.RistrettoPoint).Identity()}, NewFixed(s.point())
+		var sets [][]Multiple
+		for range n {
+			points, sets = append(points, s.point()), append(sets, []Multiple{{Base, s.scalar(), false}, {other, s.scalar(), false}})
+		}
+		secret, swapped := s.scalar(), []Multiple{{other, s.scalar(), false}, {Base, s.scalar(), false}}
+		same(t, "each point times a secret", func() []Encoded { return ListOf(points...).TimesSecret(secret) })
+		same(t, "sets of the same points", func() []Encoded { return CombineSecret(sets...) })
+		same(t, "one set of others", func() []Encoded { return CombineSecret(append(sets, swapped)...) })
+	}
+}
+
 func TestBothFormsCombineManyAlike(t *testing.T) {
 	for seed, n := range []int{249, 250, 251, 357, 1000, 2049} {
 		s := newSource(seed)

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -12,19 +13,22 @@ import (
 
 // A Fixed is a point of ristretto255 that is multiplied often. It is safe for concurrent use.
 type Fixed struct {
-	Point  *curve.RistrettoPoint
-	table  func() *ifma.Fixed
-	lookup func() lookup.Fixed
+	Point   *curve.RistrettoPoint
+	table   func() *ifma.Fixed
+	windows func() *ifma.Windows
+	lookup  func() lookup.Fixed
 }
 
 // NewFixed takes a point, which the caller must not change. Its tables wait until they are needed.
 func NewFixed(p *curve.RistrettoPoint) *Fixed {
 	f := &Fixed{Point: p, lookup: sync.OnceValue(func() lookup.Fixed { return lookup.NewFixed(lookup.FromRistretto(encode(p))) })}
 	if ifma.Supported || ifma.Emulated {
-		f.table = sync.OnceValue(func() *ifma.Fixed {
+		decode := func() *ifma.Point {
 			decoded, _ := ifma.DecodeRistretto([]Encoded{encode(p)})
-			return ifma.NewFixed(&decoded[0])
-		})
+			return &decoded[0]
+		}
+		f.table = sync.OnceValue(func() *ifma.Fixed { return ifma.NewFixed(decode()) })
+		f.windows = sync.OnceValue(func() *ifma.Windows { return ifma.NewWindows(decode()) })
 	}
 	return f
 }
@@ -54,6 +58,13 @@ func CombineSecret(sets ...[]Multiple) (sums []Encoded) {
 		}
 		return sums
 	}
+	if areAlike(sets) {
+		var points []*ifma.Windows
+		for _, m := range sets[0] {
+			points = append(points, m.Of.windows())
+		}
+		return ifma.EncodeRistretto(ifma.CombineEach(points, len(sets), func(i, j int) *Scalar { return &sets[i][j].Scalar }))
+	}
 	totals := make([]ifma.Point, len(sets))
 	for i, set := range sets {
 		multiples := make([]ifma.Multiple, len(set))
@@ -63,6 +74,14 @@ func CombineSecret(sets ...[]Multiple) (sums []Encoded) {
 		totals[i] = ifma.CombineFixed(multiples)
 	}
 	return ifma.EncodeRistretto(totals)
+}
+
+// areAlike reports whether there are enough sets to give each a lane, and all have the same points.
+func areAlike(sets [][]Multiple) bool {
+	const fewest = 8
+	samePoint := func(a, b Multiple) bool { return a.Of == b.Of }
+	differs := func(set []Multiple) bool { return !slices.EqualFunc(set, sets[0], samePoint) }
+	return len(sets) >= fewest && !slices.ContainsFunc(sets, differs)
 }
 
 func combineSecret(set []Multiple) *curve.RistrettoPoint {

@@ -48,35 +48,23 @@ func (b *bench) encodeRatio(out [][32]byte, x, z row) {
 	}
 }
 
-// baseTable has, in lane i of window w, the base point times (i + 1)·16ʷ.
-var baseTable = sync.OnceValue(func() *[windows]prepared {
+var baseWindows = sync.OnceValue(func() *Windows {
 	encoded := [32]byte(append([]byte{0x58}, bytes.Repeat([]byte{0x66}, 31)...)) // y is 4/5
 	base, _ := DecodeEdwards([][32]byte{encoded})
-	d, table := new(desk), new([windows]prepared)
-	for lane := range lanes {
-		d.sum.set(lane, new(Sum(lane+1, func(int) *Point { return &base[0] })))
-	}
-	for w := range table {
-		table[w].from(&d.sum)
-		double(&d.sum, &d.room, 4)
-	}
-	return table
+	return NewWindows(&base[0])
 })
 
 // BaseMultiples returns the base point times each of some secret scalars, as X25519 encodes it.
 func BaseMultiples(scalars []Scalar) (encoded [][32]byte) {
-	d, table := desks.Get().(*desk), baseTable()
+	d := desks.Get().(*desk)
 	defer desks.Put(d)
 	encoded = make([][32]byte, len(scalars))
 	inRows(len(scalars), func(b *bench, from, count int) {
 		x, z := b.row(), b.row()
 		for i := range x {
 			first := from + i*lanes
-			byWindow := recodeAll(min(lanes, from+count-first), func(lane int) *Scalar { return &scalars[first+lane] })
 			d.sum = identities
-			for w := range table {
-				addShared(&d.sum, &d.room, &table[w], &byWindow[w])
-			}
+			d.addMultiples(baseWindows(), min(lanes, from+count-first), func(lane int) *Scalar { return &scalars[first+lane] })
 			addEach(&x[i], &d.sum.z, &d.sum.y, 1)
 			subEach(&z[i], &d.sum.z, &d.sum.y, 1)
 		}
