@@ -12,7 +12,7 @@ import (
 // A long line that lodged at once would delay the total in proportion to its length, and
 // take the processors from its own runs. So whoever finds no room to lodge goes on waiting for a run.
 
-// mostToMix counts batches of one lane. The largest office can thus have one in each of its lanes.
+// mostToMix counts batches of one lane. It is what the pools of the office with the most lanes may hold at any close.
 const mostToMix = federation.MaxLanes
 
 // lodging returns how many voters have been asked to lodge, and are not in the log yet.
@@ -25,13 +25,13 @@ func (l *Line) lodging() int {
 }
 
 // roomToMix returns how many more voters may lodge in some open lanes, although they could shuffle.
-// It leaves out what a pool must keep until the close, which no wait would lessen.
+// It leaves out the floor that each pool keeps, so there is room again once all cuts are mixed.
 func (l *Line) roomToMix(open federation.Lanes) int {
 	mixing := l.manifest.Mixing
 	ballots := mostToMix * mixing.Batch
 	for lane := range l.office.Lanes().All() {
 		pool := l.Box.Pool(lane)
-		ballots -= max(pool.Saved-pool.Mixed-mixing.Floor, 0) / mixing.Batch * mixing.Batch
+		ballots -= max(pool.Saved-pool.Mixed-mixing.Floor, 0)
 	}
 	return ballots/max(open.Len(), 1) - l.lodging()
 }
