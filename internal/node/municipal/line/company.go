@@ -47,6 +47,8 @@ func (l *Line) serveLine(now time.Time) {
 	l.askLonely(open, now)
 }
 
+// hasRoom reports whether another run may start. In overtime a leader keeps to a busy one's limit, since
+// the total waits for every run that the log has by the hard stop.
 func (l *Line) hasRoom() bool {
 	var running, backlog int
 	for _, b := range l.batches {
@@ -55,7 +57,7 @@ func (l *Line) hasRoom() bool {
 			backlog += b.lanes.Len()
 		}
 	}
-	return running < maxBusy || running < maxRunning && backlog < busyBacklog
+	return running < maxBusy || running < maxRunning && backlog < busyBacklog && l.hours.overdue == 0
 }
 
 // taking returns the lanes that take ballots now.

@@ -37,3 +37,13 @@ func TestABusyLeaderCountsTheRunsThatAreBeingAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestInOvertimeALongLineStartsNoBurstOfRuns(t *testing.T) {
+	l := &Line{hours: hours{overdue: 1}}
+	for l.hasRoom() {
+		l.batches = append(l.batches, &batch{lanes: 1})
+	}
+	if len(l.batches) != maxBusy {
+		t.Errorf("%d runs are under way, want %d", len(l.batches), maxBusy)
+	}
+}
