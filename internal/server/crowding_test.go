@@ -51,11 +51,11 @@ func TestThoseWhoWaitForASealStarveNobody(t *testing.T) {
 	for range waiters {
 		go wait()
 	}
-	lobby, turnedAway := r.host.(*turns).limits.lobby, int64(0)
+	lobby, turnedAway := r.host.(*turns).admission.Limits.Lobby, int64(0)
 	for range waiters - room/2 {
 		status := await(t, answered)
 		// On few cores the lobby overflows. Only those whom it has turned away may come again.
-		for ; status == 0 && turnedAway < lobby.refused.Load(); status = await(t, answered) {
+		for ; status == 0 && turnedAway < lobby.Refused.Load(); status = await(t, answered) {
 			turnedAway++
 			go wait()
 		}

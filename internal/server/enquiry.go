@@ -7,6 +7,7 @@ import (
 	"referendum/api"
 	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
+	"referendum/internal/server/admission"
 	"referendum/internal/timing"
 	"referendum/internal/transport"
 	"referendum/protocol"
@@ -21,10 +22,10 @@ const briefingAge = 100 * time.Millisecond
 
 // awaitJoin answers enquiries until another frame comes. It returns that frame, or nil
 // if the connection is to end, and how the node should take the connection to have begun.
-func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host.Opening) {
+func (s *server) awaitJoin(socket *transport.WebSocket, c *admission.Client) ([]byte, host.Opening) {
 	t := s.turns
-	opening := host.Opening{Accepted: c.accepted, Held: c.held}
-	roundTrip := t.Now() - c.accepted                                   // from the ClientHello to the request
+	opening := host.Opening{Accepted: c.Accepted, Held: c.Held}
+	roundTrip := t.Now() - c.Accepted                                   // from the ClientHello to the request
 	_ = c.SetReadDeadline(time.Now().Add(timing.DialLimit - roundTrip)) // the read meets the same error
 	t.tellAmendments(socket)
 	for enquiries := 0; ; enquiries++ {
@@ -42,7 +43,7 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 			return frame, opening
 		}
 		// A voter renews far more slowly than this.
-		tooMany := time.Duration(enquiries-1)*time.Second > t.Now()-c.accepted
+		tooMany := time.Duration(enquiries-1)*time.Second > t.Now()-c.Accepted
 		enquiry, err := protocol.ParseEnquiry(body)
 		if err != nil || tooMany {
 			return nil, opening
@@ -54,20 +55,20 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 		if keyTrips > 0 {
 			_ = socket.Flush() // the HTTP answer goes ahead, so that the voter waits for the rest; the briefing meets the same error
 		}
-		s.noteCredential(c, enquiry.Credential)
+		s.admission.NoteCredential(c, enquiry.Credential)
 		if !s.brief(socket, enquiry) {
 			return nil, opening
 		}
 		if enquiries == 0 {
-			c.joinBy.Store(int64(t.Now() + time.Duration(2+keyTrips)*roundTrip))
+			c.JoinBy.Store(int64(t.Now() + time.Duration(2+keyTrips)*roundTrip))
 			// Closing the oldest to make room would take each voter's connection just before its use.
-			defer s.limits.enquirers.open.Add(-1)
-			if s.limits.enquirers.open.Add(1) > s.limits.enquirers.limit {
-				s.limits.enquirers.refused.Add(1)
+			defer s.admission.Limits.Enquirers.Open.Add(-1)
+			if s.admission.Limits.Enquirers.Open.Add(1) > s.admission.Limits.Enquirers.Limit {
+				s.admission.Limits.Enquirers.Refused.Add(1)
 				return nil, opening
 			}
 		}
-		c.touch()
+		c.Touch()
 		_ = c.SetReadDeadline(time.Now().Add(2 * protocol.Renewal)) // the read meets the same error
 	}
 }
@@ -116,13 +117,4 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	}
 	t.tellAmendments(socket)
 	return socket.Send(b.Frame()) == nil
-}
-
-// touch makes an idle connection the last to be closed for room.
-func (c *client) touch() {
-	c.limits.mu.Lock()
-	defer c.limits.mu.Unlock()
-	if c.served = true; c.idle != nil {
-		c.limits.idle.MoveToBack(c.idle)
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/server/admission"
 	"referendum/internal/transport"
 	"referendum/protocol"
 	"referendum/sig"
@@ -76,13 +77,13 @@ func TestAnEnquirerIsArrivingUntilItsJoinIsDue(t *testing.T) {
 	r := newCluster(t).start(0, 0)
 	r.enquire(onRoll)
 	turns := r.host.(*turns)
-	eventually(t, "it is counted", func() bool { return turns.limits.enquirers.open.Load() == 1 })
-	briefed := turns.limits.idleClients(func(c *client) bool { return c.joinBy.Load() > int64(c.accepted) })
+	eventually(t, "it is counted", func() bool { return turns.admission.Limits.Enquirers.Open.Load() == 1 })
+	briefed := turns.admission.Limits.IdleClients(func(c *admission.Client) bool { return c.JoinBy.Load() > int64(c.Accepted) })
 	if len(briefed) != 1 {
 		t.Fatalf("%d connections have a join due", len(briefed))
 	}
 	eventually(t, "it is taken to be choosing", func() bool { return !turns.Arriving(turns.Now()) })
-	if briefed[0].joinBy.Add(int64(time.Hour)); !turns.Arriving(turns.Now()) || turns.Arriving(briefed[0].accepted-1) {
+	if briefed[0].JoinBy.Add(int64(time.Hour)); !turns.Arriving(turns.Now()) || turns.Arriving(briefed[0].Accepted-1) {
 		t.Error("on a slow line it should be arriving, from when it was accepted")
 	}
 }
@@ -90,12 +91,12 @@ func TestAnEnquirerIsArrivingUntilItsJoinIsDue(t *testing.T) {
 func TestEnquirersAreLimitedAndGiveWayToVoters(t *testing.T) {
 	const connections, kept, voters = 32, 24, 22
 	r := newCluster(t).start(0, connections)
-	limits := r.host.(*turns).limits
+	limits := r.host.(*turns).admission.Limits
 	var waiting []*transport.WebSocket
 	for i := range kept {
 		socket, _ := r.enquire(onRoll)
 		waiting = append(waiting, socket)
-		eventually(t, "it is counted", func() bool { return limits.enquirers.open.Load() == int64(i+1) })
+		eventually(t, "it is counted", func() bool { return limits.Enquirers.Open.Load() == int64(i+1) })
 	}
 	extra, _ := r.enquire(onRoll)
 	if _, err := extra.Receive(); err == nil {
@@ -161,6 +162,6 @@ func TestAVoterWhoWantsLongKeysIsAnsweredFirstAndAwaitedLonger(t *testing.T) {
 	}
 	defer socket.Close()
 	eventually(t, "its join is due after five round trips", func() bool {
-		return len(r.host.(*turns).limits.idleClients(func(c *client) bool { return c.joinBy.Load() >= int64(answered+5*lag) })) > 0
+		return len(r.host.(*turns).admission.Limits.IdleClients(func(c *admission.Client) bool { return c.JoinBy.Load() >= int64(answered+5*lag) })) > 0
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/wait"
 	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
 	"referendum/internal/officials/setup"
@@ -25,28 +26,12 @@ import (
 	"referendum/sig"
 )
 
-// patience is far longer than any loaded machine needs.
-const patience = time.Minute
-
 func await[T any](t testing.TB, from <-chan T) T {
 	t.Helper()
-	select {
-	case value := <-from:
-		return value
-	case <-time.After(patience):
-		t.Fatal("nothing came")
-		panic("unreachable")
-	}
+	return wait.For(t, from)
 }
 
-func eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
+var eventually = wait.Until
 
 var errBroken = errors.New("the disk is broken")
 

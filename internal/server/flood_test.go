@@ -16,6 +16,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/server/admission"
 	"referendum/internal/transport"
 	"referendum/protocol"
 )
@@ -24,11 +25,11 @@ import (
 // takes on one core, 1,000 a second. Each that gets in stays, and sends a largest
 // frame but for its last byte, which is the most memory that it can take up.
 func BenchmarkFlood(b *testing.B) {
-	const connections = connectionsPerCore
+	const connections = admission.ConnectionsPerCore
 	for b.Loop() {
 		c, id := newCluster(b), federation.ReplicaID{}
 		server := c.spawn(id, orders{Parrot: true, Connections: connections, CPUProfile: *serverProfile})
-		limit, size := must.Get(newLimits(connections, 1, transport.OpenFileLimit(), true)).voters.limit, maxFrame(&c.Manifest.Offices[0])
+		limit, size := must.Get(admission.NewLimits(connections, 1, transport.OpenFileLimit(), true)).Voters.Limit, maxFrame(&c.Manifest.Offices[0])
 		ctx, leave := context.WithCancel(b.Context())
 		var mu sync.Mutex
 		var refusals []time.Duration

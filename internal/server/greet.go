@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"referendum/internal/server/admission"
 	"referendum/internal/transport"
 )
 
@@ -23,7 +24,7 @@ const (
 type greeters struct {
 	net.Listener // the port
 	server       *server
-	next         chan *client // to one that is idle
+	next         chan *admission.Client // to one that is idle
 	idle         chan struct{}
 	requests     chan net.Conn
 	closed       chan struct{}
@@ -31,7 +32,7 @@ type greeters struct {
 
 func newGreeters(s *server, port net.Listener) *greeters {
 	return &greeters{
-		Listener: port, server: s, next: make(chan *client), idle: make(chan struct{}, maxIdleGreeters),
+		Listener: port, server: s, next: make(chan *admission.Client), idle: make(chan struct{}, maxIdleGreeters),
 		requests: make(chan net.Conn), closed: make(chan struct{}),
 	}
 }
@@ -47,8 +48,8 @@ func (g *greeters) Accept() (net.Conn, error) {
 }
 
 // take does not wait.
-func (g *greeters) take(c *client) {
-	g.server.limits.shaking.Add(1)
+func (g *greeters) take(c *admission.Client) {
+	g.server.admission.Limits.Shaking.Add(1)
 	select {
 	case g.next <- c:
 	default:
@@ -56,7 +57,7 @@ func (g *greeters) take(c *client) {
 	}
 }
 
-func (g *greeters) work(c *client) {
+func (g *greeters) work(c *admission.Client) {
 	life := time.NewTimer(greeterLife)
 	defer life.Stop()
 	for c != nil {
@@ -64,12 +65,12 @@ func (g *greeters) work(c *client) {
 			g.server.badGreetings.Add(1) // and never logged, because the error holds the client's address
 			_ = c.Close()
 		}
-		g.server.limits.shaking.Add(-1)
+		g.server.admission.Limits.Shaking.Add(-1)
 		c = g.await(life)
 	}
 }
 
-func (g *greeters) await(life *time.Timer) *client {
+func (g *greeters) await(life *time.Timer) *admission.Client {
 	select {
 	case g.idle <- struct{}{}:
 		defer func() { <-g.idle }()
@@ -88,7 +89,7 @@ func (g *greeters) await(life *time.Timer) *client {
 var starts = sync.Pool{New: func() any { return new([2 << 10]byte) }}
 
 // greet reports whether it has passed the connection on.
-func (g *greeters) greet(c *client) bool {
+func (g *greeters) greet(c *admission.Client) bool {
 	s := g.server
 	_ = c.SetDeadline(time.Now().Add(transport.GreetingTimeout)) // the handshake meets the same error
 	conn := tls.Server(c, s.identity.ServerTLS())
@@ -124,18 +125,18 @@ func (g *greeters) greet(c *client) bool {
 // A request is a connection for net/http, whose first bytes have been looked at.
 type request struct {
 	net.Conn
-	client *client
+	client *admission.Client
 	source io.Reader
 }
 
 func (r *request) Read(p []byte) (int, error) { return r.source.Read(p) }
 
 // serveLink serves another replica, which has proved its key.
-func (s *server) serveLink(conn *tls.Conn, c *client) {
+func (s *server) serveLink(conn *tls.Conn, c *admission.Client) {
 	defer c.Close()
-	if c.SetDeadline(time.Time{}) == nil && c.hold(&s.limits.links) {
-		if transport.MarkOwn(c); s.gate != nil {
-			s.gate.Linked(c)
+	if c.SetDeadline(time.Time{}) == nil && c.Hold(&s.admission.Limits.Links) {
+		if transport.MarkOwn(c); s.admission.Gate != nil {
+			s.admission.Gate.Linked(c)
 		}
 		s.turns.peers.Serve(conn)
 	}

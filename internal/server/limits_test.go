@@ -8,6 +8,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/node/host"
+	"referendum/internal/server/admission"
 	"referendum/protocol"
 )
 
@@ -46,13 +47,13 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 	c := newCluster(t)
 	r, peer := c.start(0, fewConnections), c.start(1, 0)
 	closed := make(chan error, 2*fewConnections)
-	limits := r.host.(*turns).limits
+	limits := r.host.(*turns).admission.Limits
 	for i := range cap(closed) {
 		conn := must.Get(net.Dial("tcp", r.replica.Address))
 		defer conn.Close()
 		must.Get(conn.Write([]byte{22})) // the start of a handshake
 		eventually(t, "it is let in", func() bool {
-			return len(limits.idleClients(func(*client) bool { return true }))+int(limits.evicted.Load()) > i
+			return len(limits.IdleClients(func(*admission.Client) bool { return true }))+int(limits.Evicted.Load()) > i
 		})
 		go func() {
 			_, err := conn.Read(make([]byte, 1))
@@ -67,7 +68,7 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 	for range cap(closed) - fewConnections {
 		_ = await(t, closed)
 	}
-	if evicted := limits.evicted.Load(); evicted < fewConnections {
+	if evicted := limits.Evicted.Load(); evicted < fewConnections {
 		t.Errorf("only %d were closed to make room", evicted)
 	}
 }
@@ -93,25 +94,12 @@ func TestIdleHTTPConnectionsGiveWayButVotersAndLinksDoNot(t *testing.T) {
 
 func TestRequestsBeyondTheirQuotaAreToldWhenToRetry(t *testing.T) {
 	r := newCluster(t).start(0, fewConnections)
-	requests := r.host.(*turns).limits.requests
-	requests.open.Add(requests.limit)
+	requests := r.host.(*turns).admission.Limits.Requests
+	requests.Open.Add(requests.Limit)
 	if a := r.get("/v1/nothing"); a.status != http.StatusTooManyRequests || a.header.Get("Retry-After") != "2" {
 		t.Errorf("got %v", a)
 	}
 	if a := r.get("/healthz"); a.status != http.StatusOK {
 		t.Errorf("a health check got %v", a)
-	}
-}
-
-func TestConnectionsMustFitTheFileLimit(t *testing.T) {
-	for files, want := range map[int]int{1024: 1024 - spareFiles, 1 << 20: 8 * connectionsPerCore} {
-		if l := must.Get(newLimits(0, 8, files, true)); l.total != want {
-			t.Errorf("with %d files, %d connections are let in", files, l.total)
-		}
-	}
-	for _, c := range [][2]int{{1000, 1024}, {5, 1024}, {-1, 1024}, {0, 256}} {
-		if _, err := newLimits(c[0], 1, c[1], true); err == nil {
-			t.Errorf("%d connections in %d files were accepted", c[0], c[1])
-		}
 	}
 }

@@ -13,7 +13,8 @@ import (
 	"referendum/api"
 	"referendum/internal/base/self"
 	"referendum/internal/node/replica"
-	"referendum/internal/server/gate"
+	"referendum/internal/server/admission"
+	"referendum/internal/server/admission/gate"
 )
 
 // metricsAge is how long one reading is served. Anyone may ask, and nobody is to
@@ -124,20 +125,20 @@ func (s sink) gate(r gate.Report) {
 }
 
 func (s sink) edge(server *server) {
-	l := server.limits
-	for use, q := range map[string]*quota{"voters": l.voters, "http": l.requests, "enquirers": l.enquirers} {
+	l := server.admission.Limits
+	for use, q := range map[string]*admission.Quota{"voters": l.Voters, "http": l.Requests, "enquirers": l.Enquirers} {
 		labels := prometheus.Labels{"use": use}
-		s.put(gauge, "connections", "Open connections.", float64(q.open.Load()), labels)
-		s.put(gauge, "connections_limit", "The most connections at once.", float64(q.limit), labels)
-		s.put(counter, "connections_refused_total", "Connections refused at the limit.", float64(q.refused.Load()), labels)
+		s.put(gauge, "connections", "Open connections.", float64(q.Open.Load()), labels)
+		s.put(gauge, "connections_limit", "The most connections at once.", float64(q.Limit), labels)
+		s.put(counter, "connections_refused_total", "Connections refused at the limit.", float64(q.Refused.Load()), labels)
 	}
 	s.put(gauge, "peer_connections", "Open connections to other replicas.", float64(server.turns.peers.Connections()), nil)
-	if server.gate != nil {
-		s.gate(server.gate.Report())
-		s.put(gauge, "voters_window", "The most voters in hand that the network carries.", float64(min(int64(server.window()), l.voters.limit)), nil)
+	if server.admission.Gate != nil {
+		s.gate(server.admission.Gate.Report())
+		s.put(gauge, "voters_window", "The most voters in hand that the network carries.", float64(min(int64(server.admission.Window()), l.Voters.Limit)), nil)
 	}
-	s.put(gauge, "handshakes_waiting", "Connections that wait for the processor.", float64(l.lobby.open.Load()), nil)
-	s.put(counter, "handshakes_refused_total", "Connections told to come back, for want of processor time.", float64(server.lobby.refused.Load()), nil)
+	s.put(gauge, "handshakes_waiting", "Connections that wait for the processor.", float64(l.Lobby.Open.Load()), nil)
+	s.put(counter, "handshakes_refused_total", "Connections told to come back, for want of processor time.", float64(server.admission.Refused()), nil)
 	s.put(counter, "handshakes_failed_total", "Connections that ended before their handshakes did.", float64(server.badGreetings.Load()), nil)
-	s.put(counter, "handshakes_evicted_total", "Unfinished handshakes and idle connections closed to make room.", float64(l.evicted.Load()), nil)
+	s.put(counter, "handshakes_evicted_total", "Unfinished handshakes and idle connections closed to make room.", float64(l.Evicted.Load()), nil)
 }

@@ -9,10 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"referendum/internal/node/municipal/line"
-	"referendum/internal/server/gate"
+	"referendum/internal/server/admission/gate"
 	"referendum/internal/transport"
-	"referendum/protocol"
 )
 
 // listen opens the replica's port.
@@ -36,11 +34,11 @@ func (s *server) listen(ctx context.Context, own string, options Options) (liste
 		tune(socket)
 	}
 	if t := s.turns; sockets != nil {
-		s.gate = gate.New(sockets, gate.Config{
+		s.admission.Gate = gate.New(sockets, gate.Config{
 			State: s.gateState, Links: func() []net.Conn { return t.peers.Inside() },
-			Dropping: func() { t.trouble.note(t.Now()) }, Log: t.log, Grows: s.moves != nil,
+			Dropping: s.admission.TurnedAway, Log: t.log, Grows: s.moves != nil,
 		})
-		listener = s.gate
+		listener = s.admission.Gate
 	}
 	if options.WrapListener != nil {
 		listener = options.WrapListener(listener)
@@ -69,7 +67,7 @@ func (s *server) followName(ctx context.Context, ticks <-chan time.Time) {
 			// It fails for an address that is open already, or is not this machine's.
 			if sockets, err := openSockets(ctx, []string{address}, s.turns.log); err == nil {
 				tune(sockets[0])
-				s.gate.Add(sockets[0])
+				s.admission.Gate.Add(sockets[0])
 				s.turns.log.Info("serving on a new address", "address", sockets[0].Addr().String())
 			}
 		}
@@ -107,33 +105,4 @@ func openSockets(ctx context.Context, addresses []string, log *slog.Logger) (soc
 		log.Warn("this machine lacks some of its name's addresses", "cause", lacking)
 	}
 	return sockets, nil
-}
-
-func (s *server) gateState() gate.State {
-	state := s.lobby.state()
-	state.Leads, state.HasPart = s.leadsLargeOffice(), 10*state.Load >= 9*s.partOfLine()
-	return state
-}
-
-func (s *server) leadsLargeOffice() bool {
-	t := s.turns
-	if !protocol.Breadth(&t.manifest.Offices[t.self.Office]).Large || t.follows() {
-		return false
-	}
-	last := t.snapshot.last.Load()
-	return last != nil && last.status.Leader == t.self.Replica
-}
-
-// gateWindow is what the network carries, and no more than this server's part of the leader's
-// line and runs. So an office whose leader is the limit holds voters back at its doors, where that is cheap.
-func (s *server) gateWindow() int {
-	if s.gate == nil {
-		return s.partOfLine()
-	}
-	return min(s.gate.Window(), s.partOfLine())
-}
-
-func (s *server) partOfLine() int {
-	office := &s.turns.manifest.Offices[s.turns.self.Office]
-	return 2 * line.MaxWaiting / (len(office.Replicas) + len(office.Doors))
 }

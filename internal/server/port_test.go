@@ -12,7 +12,8 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
-	"referendum/internal/server/gate"
+	"referendum/internal/server/admission"
+	"referendum/internal/server/admission/gate"
 )
 
 func TestAReplicaListensEverywhereIfCallsMayComeInElsewhere(t *testing.T) {
@@ -71,18 +72,20 @@ func TestAReplicaListensOnEachAddressThatItsMachineHas(t *testing.T) {
 
 func TestAReplicaListensOnAnAddressThatItsNameComesToHave(t *testing.T) {
 	var logged lockedBuffer
-	s := &server{turns: &turns{log: slog.New(slog.NewJSONHandler(&logged, nil))}}
-	s.gate = gate.New(must.Get(openSockets(t.Context(), []string{"127.0.0.1:0"}, s.turns.log)), gate.Config{Grows: true})
-	defer s.gate.Close()
-	s.moves = func(context.Context) []string { return []string{s.gate.Addr().String(), "192.0.2.7:0", "127.0.0.1:0"} }
+	s := &server{admission: new(admission.Control), turns: &turns{log: slog.New(slog.NewJSONHandler(&logged, nil))}}
+	s.admission.Gate = gate.New(must.Get(openSockets(t.Context(), []string{"127.0.0.1:0"}, s.turns.log)), gate.Config{Grows: true})
+	defer s.admission.Gate.Close()
+	s.moves = func(context.Context) []string {
+		return []string{s.admission.Gate.Addr().String(), "192.0.2.7:0", "127.0.0.1:0"}
+	}
 	ticks := make(chan time.Time)
 	go s.followName(t.Context(), ticks)
 	ticks <- time.Time{}
 	eventually(t, "it says so", func() bool { return logged.String() != "" })
 	var line struct{ Address string }
 	must.Do(json.Unmarshal([]byte(logged.String()), &line))
-	caller, conn := must.Get(net.Dial("tcp", line.Address)), must.Get(s.gate.Accept())
-	if line.Address == s.gate.Addr().String() || conn.LocalAddr().String() != line.Address {
+	caller, conn := must.Get(net.Dial("tcp", line.Address)), must.Get(s.admission.Gate.Accept())
+	if line.Address == s.admission.Gate.Addr().String() || conn.LocalAddr().String() != line.Address {
 		t.Errorf("a call to %v came in at %v", line.Address, conn.LocalAddr())
 	}
 	must.Do(errors.Join(caller.Close(), conn.Close()))

@@ -38,13 +38,13 @@ func TestAJoinWaitsForTheWindowWithBeatsAndAheadOfTheLobby(t *testing.T) {
 			_ = late.Close()
 		}
 	}()
-	eventually(t, "a newcomer waits in the lobby", func() bool { return turns.limits.lobby.open.Load() == 1 })
+	eventually(t, "a newcomer waits in the lobby", func() bool { return turns.admission.Limits.Lobby.Open.Load() == 1 })
 
 	_ = seated.Close()
 	for string(must.Get(joiner.Receive())) != greeting {
 	}
-	if turns.limits.voters.open.Load() != 1 {
-		t.Errorf("%d voters are in hand", turns.limits.voters.open.Load())
+	if turns.admission.Limits.Voters.Open.Load() != 1 {
+		t.Errorf("%d voters are in hand", turns.admission.Limits.Voters.Open.Load())
 	}
 }
 

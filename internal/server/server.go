@@ -20,8 +20,8 @@ import (
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/internal/officials/setup"
+	"referendum/internal/server/admission"
 	"referendum/internal/server/certificate"
-	"referendum/internal/server/gate"
 	"referendum/internal/server/public"
 	"referendum/internal/transport"
 	"referendum/protocol"
@@ -53,23 +53,17 @@ type Options struct {
 	WrapListener func(net.Listener) net.Listener
 	Dial         transport.DialFunc
 	Wall         func() time.Time
-	window       func() int // in place of the gate's
+	window       func() int // in place of its part of the line
 }
 
 type server struct {
-	identity     *transport.Identity
-	certificate  *certificate.Files // for browsers, or nil
-	roll         *federation.Roll   // nil at a parent
-	amendments   *amendmentsFile
-	turns        *turns
-	limits       *limits
-	gate         *gate.Gate                     // nil if the port is not the kernel's own
-	moves        func(context.Context) []string // where it would listen now; nil if that cannot change
-	window       func() int                     // the most voters that the network carries at once
-	lobby        *lobby
-	trickle      trickle
-	firstForSeat chan struct{} // holds the join that is next for the window
-	overloaded   []byte        // a refusal, signed once so that saying no is cheap
+	identity    *transport.Identity
+	certificate *certificate.Files // for browsers, or nil
+	amendments  *amendmentsFile
+	turns       *turns
+	admission   *admission.Control
+	moves       func(context.Context) []string // where it would listen now; nil if that cannot change
+	overloaded  []byte                         // a refusal, signed once so that saying no is cheap
 
 	badGreetings atomic.Int64
 }
@@ -143,10 +137,7 @@ func unlessHung(ctx context.Context, serve func() error) error {
 
 func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err error) {
 	office := &dir.Manifest.Offices[dir.ID.Office]
-	s := &server{roll: dir.Roll, firstForSeat: make(chan struct{}, 1), window: options.window}
-	if s.window == nil {
-		s.window = s.gateWindow
-	}
+	s := new(server)
 	var browsers func() *tls.Certificate
 	if options.CertFile != "" || options.KeyFile != "" {
 		host, _, _ := net.SplitHostPort(dir.Manifest.Replica(dir.ID).Address) // the manifest has checked it
@@ -158,9 +149,6 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 	if s.identity, err = transport.NewIdentity(dir.Manifest, dir.ID, dir.Secrets.Key, browsers); err != nil {
 		return nil, err
 	}
-	if s.limits, err = newLimits(options.Connections, cores, transport.OpenFileLimit()-linkFiles(dir.Manifest, office), office.Municipal()); err != nil {
-		return nil, err
-	}
 	refusal := protocol.Refusal{Code: protocol.Overloaded, RetryAfter: transport.RetryAfter}
 	s.overloaded = protocol.Frame(protocol.KindRefusal, refusal.Sign(signerOf(dir)))
 	if options.Log == nil {
@@ -170,12 +158,13 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 		options.Wall = time.Now
 	}
 	s.turns = &turns{
-		manifest: dir.Manifest, self: dir.ID, limits: s.limits, maxFrame: maxFrame(office), steady: newSteady(uptime), wall: options.Wall, stopped: make(chan struct{}),
+		manifest: dir.Manifest, self: dir.ID, maxFrame: maxFrame(office), steady: newSteady(uptime), wall: options.Wall, stopped: make(chan struct{}),
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{}, slowdown: slowdown{read: ownAccounts},
 	}
-	s.lobby = &lobby{limits: s.limits, crowded: s.crowded, spare: s.hasRoomToSpare, now: s.turns.Now, trouble: &s.turns.trouble}
-	return s, nil
+	s.admission, err = s.turns.newAdmission(dir.Roll, options, cores)
+	s.turns.admission = s.admission
+	return s, err
 }
 
 var errWorkHangs = errors.New("stopped with work unfinished, most likely because the disk hangs")
@@ -222,14 +211,13 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	}
 	handler := public.NewHandler(public.Config{
 		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: source, Lock: t, Dial: options.Dial,
-		Status: status, Room: int(s.limits.requests.limit), KeepAmendments: s.amendments.keep,
+		Status: status, Room: int(s.admission.Limits.Requests.Limit), KeepAmendments: s.amendments.keep,
 	})
 	greeters := newGreeters(s, listener)
-	s.lobby.greet = greeters.take
 	web := s.newWeb(handler)
 	var loops sync.WaitGroup
 	loops.Go(func() {
-		s.lobby.run(listener, t.log)
+		s.admission.Run(listener, greeters.take, t.log)
 		close(greeters.closed)
 	})
 	loops.Go(func() { fail(web.Serve(greeters)) })

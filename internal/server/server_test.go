@@ -157,7 +157,7 @@ func TestHealthAndMetrics(t *testing.T) {
 func TestMetricsDoNotShowWhenAVoterComes(t *testing.T) {
 	r := newCluster(t).start(0, 0)
 	turns, now := r.host.(*turns), time.Now()
-	m := &metrics{server: &server{window: func() int { return 1 }, turns: turns, limits: turns.limits, lobby: new(lobby)}, now: func() time.Time { return now }}
+	m := &metrics{server: &server{turns: turns, admission: turns.admission}, now: func() time.Time { return now }}
 	read := func() string {
 		answer := httptest.NewRecorder()
 		m.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))

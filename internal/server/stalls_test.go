@@ -71,7 +71,7 @@ func TestAClientThatReadsNothingHasNoMoreTimeForItsHandshake(t *testing.T) {
 			_ = tls.Client(deaf{far}, transport.ClientTLS(c.Manifest.Offices[0].Replicas[0].Key)).Handshake()
 		}()
 		began := time.Now()
-		if newGreeters(s, nil).greet(s.limits.admit(near, 0)) || time.Since(began) > 2*transport.GreetingTimeout {
+		if newGreeters(s, nil).greet(s.admission.Limits.Admit(near, 0)) || time.Since(began) > 2*transport.GreetingTimeout {
 			t.Errorf("it was kept for %v", time.Since(began))
 		}
 	})

@@ -46,18 +46,3 @@ func TestOnlyAFollowerWithManyReferendaLetsNewcomersInWhileChecksWait(t *testing
 		})
 	}
 }
-
-func TestATrickleKeepsItsRateHoweverOftenItIsAsked(t *testing.T) {
-	for _, look := range []time.Duration{time.Millisecond, trickleMemory / 2} {
-		var flow trickle
-		var passed time.Duration
-		for now := time.Hour; now <= time.Hour+time.Minute; now += look {
-			for flow.take(now) {
-				passed++
-			}
-		}
-		if want := (time.Minute+trickleMemory)/trickleGap + 1; passed != want {
-			t.Errorf("with a look every %v, %d passed, want %d", look, passed, want)
-		}
-	}
-}

@@ -17,6 +17,7 @@ import (
 	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
+	"referendum/internal/server/admission"
 	"referendum/internal/transport"
 	"referendum/protocol"
 	"referendum/sig"
@@ -45,18 +46,18 @@ type node interface {
 // node sends is only queued during the turn. Once the lock is free, other
 // goroutines encrypt and write it.
 type turns struct {
-	manifest *federation.Manifest
-	self     federation.ReplicaID
-	peers    *transport.Peers
-	limits   *limits
-	maxFrame int // from a voter who has joined
-	steady   *steady
-	wall     func() time.Time
-	log      *slog.Logger
-	fail     func(error) // stops the server
-	stopped  chan struct{}
-	working  sync.WaitGroup
-	crew     crew.Crew
+	manifest  *federation.Manifest
+	self      federation.ReplicaID
+	peers     *transport.Peers
+	admission *admission.Control
+	maxFrame  int // from a voter who has joined
+	steady    *steady
+	wall      func() time.Time
+	log       *slog.Logger
+	fail      func(error) // stops the server
+	stopped   chan struct{}
+	working   sync.WaitGroup
+	crew      crew.Crew
 
 	trouble                        trouble
 	slowdown                       slowdown

@@ -7,7 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
-	"referendum/internal/server/gate"
+	"referendum/internal/server/admission"
 	"referendum/internal/transport"
 	"referendum/protocol"
 )
@@ -20,7 +20,7 @@ func maxFrame(office *federation.Office) int {
 }
 
 // serveVoter tells the node of a voter's connection, its frames and its end.
-func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
+func (s *server) serveVoter(socket *transport.WebSocket, c *admission.Client) {
 	defer c.Close()
 	defer socket.Close()
 	frame, opening := s.awaitJoin(socket, c)
@@ -28,7 +28,7 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
 		return
 	}
 	t := s.turns
-	waited, seated := s.awaitSeat(socket, c, frame)
+	waited, seated := s.admission.AwaitSeat(socket, c, frame)
 	if !seated { // a page cannot read the status of a refused upgrade, but it can read a frame
 		t.trouble.note(t.Now())
 		socket.Queue(s.overloaded)
@@ -37,7 +37,7 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
 		}
 		return
 	}
-	defer s.tellGate(socket, s.limits.load(), t.Now())
+	defer s.admission.Left(socket, c)
 	opening.Accepted, opening.Held = opening.Accepted+waited, opening.Held+waited
 	_ = c.SetReadDeadline(time.Time{}) // from here on the node keeps the time
 	v := &visit{socket: socket, opening: opening, waiting: make(chan struct{}, 1)}
@@ -49,13 +49,6 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
 		if frame, _ = socket.Receive(); frame == nil { // as with any error
 			v.ending = socket.Ending()
 		}
-	}
-}
-
-// tellGate says what became of a voter who got her seat at some load and time.
-func (s *server) tellGate(socket *transport.WebSocket, load int, seated time.Duration) {
-	if s.gate != nil {
-		s.gate.Left(gate.Visit{Load: load, Stay: s.turns.Now() - seated, Served: socket.Served()})
 	}
 }
 

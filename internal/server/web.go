@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/internal/server/admission"
 	"referendum/internal/transport"
 )
 
@@ -44,11 +45,11 @@ func (s *server) routes(publicAPI http.Handler) http.Handler {
 	mux.Handle("GET "+api.Prefix+api.StatusName, publicAPI) // like the two below, it needs no share
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("GET /metrics", &metrics{server: s, now: time.Now})
-	readers := newTurnstile(s.turns.behind)
+	readers := admission.NewTurnstile(s.turns.behind)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := requester(r)
-		if c.touch(); !c.own {
-			readers.pass()
+		if c.Touch(); !c.Own {
+			readers.Pass()
 		}
 		mux.ServeHTTP(w, r)
 	})
@@ -57,14 +58,16 @@ func (s *server) routes(publicAPI http.Handler) http.Handler {
 type clientKey struct{}
 
 // requester returns the connection on which a request has come.
-func requester(r *http.Request) *client { return r.Context().Value(clientKey{}).(*client) }
+func requester(r *http.Request) *admission.Client {
+	return r.Context().Value(clientKey{}).(*admission.Client)
+}
 
 // limited counts a handler's requests against their quota. A connection is not
 // closed to make room while its request is being served.
 func (s *server) limited(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := requester(r)
-		if !c.hold(s.limits.requests) {
+		if !c.Hold(s.admission.Limits.Requests) {
 			// No request carries a cookie, so a page on any site may read the answer.
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
@@ -72,7 +75,7 @@ func (s *server) limited(handler http.Handler) http.Handler {
 			http.Error(w, "the replica has too many requests in hand", api.StatusOf(api.ErrBusy))
 			return
 		}
-		defer c.release()
+		defer c.Release()
 		wakeMonitor()
 		handler.ServeHTTP(w, r)
 	})
@@ -80,15 +83,11 @@ func (s *server) limited(handler http.Handler) http.Handler {
 
 // stopWeb gives the requests in hand a moment to finish, and closes every connection.
 func (s *server) stopWeb(web *http.Server) {
-	for _, c := range s.limits.idleClients(func(c *client) bool { return !c.served }) {
-		_ = c.Close() // or Shutdown would wait for its first request
-	}
+	s.admission.Limits.CloseUngreeted() // or Shutdown would wait for their first requests
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	_, _ = web.Shutdown(ctx), web.Close() // they report only on the listener and the time
-	for _, c := range s.limits.idleClients(func(*client) bool { return true }) {
-		_ = c.Close() // a voter who has yet to join
-	}
+	s.admission.Limits.CloseIdle()        // voters who have yet to join
 }
 
 // health answers 200 if the replica can serve voters now, and else 503 and why not.

@@ -1,4 +1,4 @@
-package server
+package admission
 
 import (
 	"hash/maphash"
@@ -61,19 +61,24 @@ func (s *strangers) has(from source, now time.Duration) bool {
 	return s.inVain[from] >= mostInVain
 }
 
-// noteCredential counts a connection for its source, if the credential that it has named is on the roll.
-func (s *server) noteCredential(c *client, credential sig.PublicKey) {
-	if s.roll == nil || c.judged.Load() {
+// IsStranger reports whether a connection has come to a town from the source of a flood.
+func (c *Client) IsStranger() bool {
+	return !c.Own && c.limits.takesVoters() && c.limits.strangers.has(c.source, c.Accepted)
+}
+
+// NoteCredential counts a connection for its source, if the credential that it has named is on the roll.
+func (a *Control) NoteCredential(c *Client, credential sig.PublicKey) {
+	if a.Roll == nil || c.judged.Load() {
 		return
 	}
-	if _, onRoll := s.roll.Index(credential); onRoll && !c.judged.Swap(true) {
+	if _, onRoll := a.Roll.Index(credential); onRoll && !c.judged.Swap(true) {
 		c.limits.strangers.count(c.source, -makesUpFor)
 	}
 }
 
 // judge counts a connection that has had its turn against its source, unless it has shown a credential.
-func (c *client) judge() {
-	if c.passed.Load() && !c.own && !c.judged.Swap(true) {
+func (c *Client) judge() {
+	if c.passed.Load() && !c.Own && !c.judged.Swap(true) {
 		c.limits.strangers.count(c.source, 1)
 	}
 }

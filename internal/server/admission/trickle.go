@@ -1,4 +1,4 @@
-package server
+package admission
 
 import (
 	"sync"
@@ -12,20 +12,11 @@ const (
 	trickleMemory = 100 * time.Millisecond
 	// trickleLoad is how many voters in hand end it. Two such doors fill all runs, and a line behind them.
 	trickleLoad = 1000
-	// trickleLanes is the fewest referenda at an office that has one. With fewer an entry is soon checked, and
-	// joins are much of the work, so the lobby must hold them back.
-	trickleLanes = 8
 )
 
-// trickles reports whether a newcomer may pass although jobs are waiting, and counts it. Entries of many referenda
-// keep every replica checking for seconds on end. If nobody got in meanwhile, the line would run dry: batches
-// would shrink, and then the leader would idle. Only followers do this, since the leader has the most work.
-func (s *server) trickles() bool {
-	t := s.turns
-	if len(t.manifest.Offices[t.self.Office].Questions()) < trickleLanes {
-		return false
-	}
-	return s.limits.load() < trickleLoad && !t.behindWith(0) && t.follows() && s.trickle.take(t.Now())
+// trickles reports whether a newcomer may pass although jobs are waiting, and counts it.
+func (a *Control) trickles() bool {
+	return a.Limits.load() < trickleLoad && a.MayTrickle() && a.trickle.take(a.Now())
 }
 
 // A trickle lets newcomers pass at a low, steady rate.

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/line"
+	"referendum/internal/server/admission"
+	"referendum/internal/server/admission/gate"
+	"referendum/internal/transport"
+	"referendum/protocol"
+)
+
+// This file tells package admission what it needs to know of the replica.
+
+// trickleLanes is the fewest referenda at an office that has a trickle. With fewer an entry is soon checked, and
+// joins are much of the work, so the lobby must hold them back.
+const trickleLanes = 8
+
+func (t *turns) newAdmission(roll *federation.Roll, options Options, cores int) (*admission.Control, error) {
+	office := &t.manifest.Offices[t.self.Office]
+	limits, err := admission.NewLimits(options.Connections, cores, transport.OpenFileLimit()-linkFiles(t.manifest, office), office.Municipal())
+	if err != nil {
+		return nil, err
+	}
+	part := options.window
+	if part == nil {
+		part = func() int { return 2 * line.MaxWaiting / (len(office.Replicas) + len(office.Doors)) }
+	}
+	return admission.New(admission.Config{
+		Limits: limits, Roll: roll, Now: t.Now, Part: part, Behind: t.behind, MayTrickle: t.mayTrickle,
+		TurnedAway: func() { t.trouble.note(t.Now()) },
+	}), nil
+}
+
+// linkFiles is the descriptors that an office's children may take: two links to each replica, which both ends may dial,
+// and the copy of the child's log with its lock. All its other links and copies fit in those that the limits keep spare.
+func linkFiles(m *federation.Manifest, office *federation.Office) (files int) {
+	for _, child := range office.Children {
+		files += 4*len(m.Offices[child].Replicas) + 2
+	}
+	return files
+}
+
+// mayTrickle reports whether a few newcomers should pass although jobs are waiting. Entries of many referenda
+// keep every replica checking for seconds on end. If nobody got in meanwhile, the line would run dry: batches
+// would shrink, and then the leader would idle. Only followers do this, since the leader has the most work.
+func (t *turns) mayTrickle() bool {
+	return len(t.manifest.Offices[t.self.Office].Questions()) >= trickleLanes && !t.behindWith(0) && t.follows()
+}
+
+// Arriving implements host.Host.
+func (t *turns) Arriving(by time.Duration) bool { return t.admission.Limits.Arriving(by, t.Now()) }
+
+func (s *server) gateState() gate.State {
+	state := s.admission.State()
+	state.Leads = s.leadsLargeOffice()
+	return state
+}
+
+func (s *server) leadsLargeOffice() bool {
+	t := s.turns
+	if !protocol.Breadth(&t.manifest.Offices[t.self.Office]).Large || t.follows() {
+		return false
+	}
+	last := t.snapshot.last.Load()
+	return last != nil && last.status.Leader == t.self.Replica
+}

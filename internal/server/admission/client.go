@@ -1,0 +1,97 @@
+package admission
+
+import (
+	"container/list"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"referendum/internal/transport"
+)
+
+// A Client is a connection that the port has accepted.
+type Client struct {
+	*transport.Wire
+	limits   *Limits
+	Accepted time.Duration // or let out of the lobby
+	Held     time.Duration // in the lobby
+	Own      bool          // it says that it is a replica's or an official's
+	source   source
+	passed   atomic.Bool  // it has left the lobby for its handshakes
+	judged   atomic.Bool  // it has been counted for or against its source
+	JoinBy   atomic.Int64 // when its join is due, if it has been briefed and its voter has already chosen
+
+	// Of a voter who has got a seat.
+	seatedAt time.Duration
+	loadMet  int
+
+	// Under the limits' lock. One of the first two is set until it is closed.
+	idle    *list.Element
+	quota   *Quota
+	greeted bool // it has got beyond its handshakes
+}
+
+// RemoteAddr hides the client's address, so that no handler or log can keep it.
+func (*Client) RemoteAddr() net.Addr { return &net.TCPAddr{} }
+
+// Hold gives an idle connection a place in q, and reports false if there is none.
+func (c *Client) Hold(q *Quota) bool {
+	l := c.limits
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.idle == nil { // it has been closed
+		return false
+	}
+	if q.Open.Load() >= q.Limit {
+		q.Refused.Add(1)
+		return false
+	}
+	c.vacate()
+	c.quota, c.greeted = q, q != l.Lobby
+	c.count(+1)
+	return true
+}
+
+// Release makes the connection idle again.
+func (c *Client) Release() {
+	c.limits.mu.Lock()
+	defer c.limits.mu.Unlock()
+	if c.quota != nil {
+		c.vacate()
+		c.idle = c.limits.idle.PushBack(c)
+	}
+}
+
+// Close gives up the connection and its place.
+func (c *Client) Close() error {
+	c.limits.mu.Lock()
+	c.vacate()
+	c.limits.mu.Unlock()
+	c.judge()
+	return c.Conn.Close()
+}
+
+func (c *Client) vacate() {
+	if c.idle != nil {
+		c.limits.idle.Remove(c.idle)
+	} else if c.quota != nil {
+		c.count(-1)
+	}
+	c.idle, c.quota = nil, nil
+}
+
+func (c *Client) count(change int) {
+	c.quota.Open.Add(int64(change))
+	if c.quota != &c.limits.Links {
+		c.limits.held += change
+	}
+}
+
+// Touch makes an idle connection the last to be closed for room.
+func (c *Client) Touch() {
+	c.limits.mu.Lock()
+	defer c.limits.mu.Unlock()
+	if c.greeted = true; c.idle != nil {
+		c.limits.idle.MoveToBack(c.idle)
+	}
+}
