@@ -51,6 +51,9 @@ So the door can always ask, and does whenever more than a second of doubt decide
 | Pass the first join on, and take its date back later | Not built. The voter would have the early ticket by then |
 | Ask again, and tell the leader | Built. By itself it still lost the voter whom a cut-off leader holds, since that door can tell nobody. The wait after a leader has fallen silent near last call is therefore 1.5 s longer |
 
+The first version told the leader only who the voter was, and five of 1,000 random closes then failed, all with slow lines. In three, the time of the extra round trip passed for the word of one who had been kept out, and the office closed about 20 s late. In two, a voter was lost while she was undated, and was neither missed nor waited for.
+So the note carries her first join, and the leader goes by that in these matters.
+
 A voter on a slow line who begins within about 2 s of last call now pays one more round trip. A voter with a round trip under 0.3 s costs no note.
 
 ## What stays

@@ -118,7 +118,7 @@ var plantedBugs = []struct {
 		"internal/node/municipal/door/date.go", "return !isSlowLine", "@ && !BUG",
 	}}},
 	{"a close that waits for nobody who is being dated", "TestBeingDatedAgain", "have no receipt", []patch{{
-		lineDir + "voters.go", "l.takeDating(note.Body)", "if !BUG { @ }",
+		lineDir + "voters.go", "l.takeDating(from, note.Body)", "if !BUG { @ }",
 	}}},
 	{"beats for a voter whose frames are stuck", "TestAVoterWhoseLodgementsAreStuck", "have no receipt", []patch{{
 		"internal/node/municipal/door/door.go", "case g.isOverdue(now) && overdueAreStuck", "@ && !BUG",

@@ -7,7 +7,6 @@ import (
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 	"referendum/protocol"
-	"referendum/wire"
 )
 
 // knowsTime reports whether the office's time has been agreed. This machine's own clock dates nobody.
@@ -129,15 +128,15 @@ func (d *Door) redate(g *guest, a *Arrival) {
 	g.redatings++
 	d.restart(g, nil)
 	if a.RoundTrip > timing.Resent && a.Signed(d.Signer) {
-		g.voter, g.dating = a.Voter, true
+		g.voter, g.dating = a.Voter, a.Encode()
 		d.tellDating(g)
 	}
 }
 
 // tellDating tells the leader that such a guest is still there. It is repeated at each tick.
 func (d *Door) tellDating(g *guest) {
-	if g.dating && d.leader != replica.NoLeader {
-		d.Outbox.Add(d.leader, Note{Kind: Dating, Body: wire.AppendU32(nil, g.voter)})
+	if g.dating != nil && d.leader != replica.NoLeader {
+		d.Outbox.Add(d.leader, Note{Kind: Dating, Body: g.dating})
 	}
 }
 

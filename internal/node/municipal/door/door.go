@@ -76,7 +76,7 @@ type guest struct {
 	unanswered time.Duration // since when it has joined with no sign that the leader has it, or never
 	redatings  int           // how often it has had to join again to be dated
 	roundTrip  time.Duration // of its last join
-	dating     bool          // the leader is being told that it has been asked for another
+	dating     []byte        // its last Arrival, while the leader is being told that it has been asked for another
 	inRunUntil time.Duration // until then each frame is followed by a quicker beat
 	cutIn      uint64        // the last term in which a broken link made it join again
 
@@ -239,7 +239,7 @@ func (d *Door) join(g *guest, body []byte) {
 	a := &Arrival{Join: join, Voter: voter, RoundTrip: d.Host.Now() - g.asked}
 	dated := d.date(g, a)
 	g.lanes, g.pace = join.Lanes, min(a.RoundTrip, timing.SlowLine)+min(join.Work, timing.Slowest)
-	g.joins, g.roundTrip, g.dating = g.joins+1, a.RoundTrip, false
+	g.joins, g.roundTrip, g.dating = g.joins+1, a.RoundTrip, nil
 	if !d.knowsTime() {
 		g.expect, g.undated, g.joined, g.ticket = 0, true, d.Host.Now(), join.Ticket.Frame()
 		d.reply(g, g.ticket)
@@ -269,7 +269,7 @@ func (d *Door) Disconnected(conn host.Conn, how host.Ending) {
 		d.tell(letter{Note: Note{Left, []Stay{stay}, []byte(Stopped)}})
 	case stay != 0:
 		d.tellLeft(stay)
-	case how != host.Goodbye && g.ticket != nil && !g.undated:
+	case how != host.Goodbye && (g.dating != nil || g.ticket != nil && !g.undated):
 		d.tell(letter{Note: Note{Kind: Lost, Body: wire.AppendBool(wire.AppendU32(nil, g.voter), how == host.Unreachable)}})
 	}
 }

@@ -28,7 +28,7 @@ const (
 	Probe      Kind = 8  // comes behind some joins, to learn that they have arrived; no stay
 	Dialling   Kind = 9  // a voter who had connected before a Drain is still on its way; its body, and no stay
 	Overloaded Kind = 10 // the last Trouble in which the door turned voters away; no stay
-	Dating     Kind = 11 // a voter has been asked for another join to be dated by; its place on the roll, and no stay
+	Dating     Kind = 11 // a voter has been asked for another join to be dated by; its last Arrival, and no stay
 	Expected   Kind = 12 // the body of an earlier leader's last Expect; no stay
 
 	// To a door.

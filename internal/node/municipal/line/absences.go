@@ -6,7 +6,6 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/timing"
-	"referendum/wire"
 )
 
 // This file decides for how long a close waits for a punctual voter who is not connected.
@@ -15,28 +14,6 @@ import (
 type absence struct {
 	lanes federation.Lanes
 	until time.Duration
-}
-
-// takeDating takes a door's word that it has a voter whose date is in doubt. That voter counts as met from now on,
-// so the time that its door takes to make sure costs it nothing.
-func (l *Line) takeDating(body []byte) {
-	r := wire.NewReader(body)
-	index, now := r.U32(), l.now()
-	if r.Done() != nil || index >= l.Roll.Len() || l.timeIsOld() {
-		return
-	}
-	l.keepTime(now)
-	l.undated[index] = absence{l.undated[index].lanes | l.office.Lanes()&^l.barred(), l.Host.Now() + timing.Reach}
-}
-
-// awaitsDate reports whether a door still has such a voter for a lane.
-func (l *Line) awaitsDate(lane int) bool {
-	for index, a := range l.undated {
-		if l.Host.Now() < a.until && (a.lanes & l.mayCast(index) &^ l.outstayed()).Has(lane) {
-			return true
-		}
-	}
-	return false
 }
 
 // wayBack returns how long a voter takes to notice that its door has failed, and to join by another.

@@ -9,13 +9,17 @@ import (
 	"referendum/protocol"
 )
 
-// arrive takes a join from a door.
-func (l *Line) arrive(at stay, a *door.Arrival) {
-	v := &voter{
+func (l *Line) newVoter(at stay, a *door.Arrival) *voter {
+	return &voter{
 		stay: at, index: a.Voter, request: a.Request(l.manifest), lanes: a.Lanes & l.office.Lanes(), offer: &a.Offer, unsure: a.Unsure, wary: a.Wary,
 		ticketed: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), waited: a.Waited, joined: l.Host.Now(), since: l.now().Add(-a.Waited),
 		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)}, page: a.Page, shared: a.Shared,
 	}
+}
+
+// arrive takes a join from a door.
+func (l *Line) arrive(at stay, a *door.Arrival) {
+	v := l.newVoter(at, a)
 	if !l.timed || l.pastLastCall() && l.timeIsOld() { // its own clock must neither open a lane nor let a latecomer in
 		l.stays[at] = v
 		l.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter})

@@ -41,18 +41,21 @@ func (l *Line) noteVoter(v *voter) {
 	b.spoke, v.spoke = now, now
 }
 
+// noticing is the longest that a door takes to notice that packets have stopped.
+const noticing = timing.Unacked + timing.MostBeat
+
 // lose counts a voter as missing, unless it has come back already or has no reason to.
 func (l *Line) lose(v *voter, how ending) {
 	c, now := l.callers[v.index], l.Host.Now()
 	if c == nil || c.last != v || !l.hasReasonToReturn(v, how) {
 		return
 	}
-	noticing := timing.Unacked + timing.MostBeat
+	fell := now - noticing
 	if how == unseen {
-		noticing += timing.Unheard // a link is slower to break than a voter's connection
+		fell -= timing.Unheard // a link is slower to break than a voter's connection
 	}
 	lost := loss{ending: how, door: v.door, company: max(v.company, len(l.stays), 1), served: v.state == answered && v.heldIn == 0}
-	l.miss(v.index, lost, max(now-noticing, v.spoke))
+	l.miss(v.index, lost, max(fell, v.spoke))
 }
 
 // hasReasonToReturn reports whether a voter whose connection has ended lacks an answer, or was staying for a floor.
@@ -97,10 +100,14 @@ func (l *Line) takeLost(from int, body []byte) {
 	r := wire.NewReader(body)
 	index, hasStopped := r.U32(), r.Bool()
 	c := l.callers[index]
-	if r.Done() != nil || c == nil {
+	if r.Done() != nil {
 		return
 	}
+	if hasStopped {
+		l.loseUndated(from, index)
+	}
 	switch p := l.pasts[index]; {
+	case c == nil:
 	case c.last.door != from || l.connected(c.last): // it has joined again since
 	case hasStopped:
 		l.lose(c.last, stopped)

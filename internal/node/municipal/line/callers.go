@@ -39,8 +39,8 @@ func (l *Line) register(v *voter) {
 	if l.present[v.index] == nil && !isTwin {
 		c.last = v
 	}
-	c.met |= l.office.Lanes()&^l.barred() | l.Box.Waited(v.index) | l.undated[v.index].lanes
-	delete(l.undated, v.index)
+	c.met |= l.office.Lanes()&^l.barred() | l.Box.Waited(v.index)
+	l.endDating(v, c)
 	c.joins = slices.DeleteFunc(c.joins, func(earlier *voter) bool { return l.unlisted(earlier)&^l.unlisted(v) == 0 })
 	c.joins = append(c.joins[:min(len(c.joins), maxJoins-1)], v)
 }

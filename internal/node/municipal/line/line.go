@@ -77,7 +77,7 @@ type Line struct {
 	stays      map[stay]*voter // those who are connected
 	present    map[int]*voter  // those who are waiting, seated or lodging, by place on the roll
 	awaited    map[int]absence // those who have gone, and for whom a close waits
-	undated    map[int]absence // those whom a door has asked for another join, with the lanes in which their word was taken then
+	undated    map[int]*undated
 	callers    map[int]*caller
 	pasts      map[int]*past
 	seen       big.Int // a bit for each place on the roll that has joined in this term
@@ -118,7 +118,7 @@ func New(config Config) *Line {
 	l := &Line{
 		Config: config, manifest: m, office: office,
 		stays: map[stay]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{},
-		awaited: map[int]absence{}, undated: map[int]absence{}, confirming: map[string]confirmation{},
+		awaited: map[int]absence{}, undated: map[int]*undated{}, confirming: map[string]confirmation{},
 		byID: map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
 		lodgers: lodgers{asks: map[int]int{}}, dockets: dockets{signing: map[*ballotbox.Docket][]*voter{}, reading: map[*ballotbox.Docket]bool{}},
 		policy: newPolicy(m.Mixing), queue: newQueue(), callers: map[int]*caller{},

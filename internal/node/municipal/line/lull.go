@@ -36,7 +36,7 @@ func (l *Line) noteNewcomer(v *voter) {
 	}
 	// One who began while others still got through has had trouble of its own.
 	beganInLull := now-waited >= b.lull.Began-shutOut && now-waited <= b.lull.Ended-timing.Stagger
-	if waited < shutOut || !beganInLull {
+	if v.weighed || waited < shutOut || !beganInLull {
 		return
 	}
 	// While the office owes time, its own trouble explains the wait.

@@ -58,6 +58,7 @@ type voter struct {
 	heldIn     federation.Lanes      // in which it has been told that it is held
 
 	member   shuffle.RunID    // the last run whose entry has it as a member
+	weighed  bool             // its word on a lull has been, while it was undated
 	unbidden bool             // it came back when the office had stopped waiting for it
 	orphaned bool             // its door has failed
 	unsure   bool             // it may have answered a run before this stay
@@ -87,7 +88,7 @@ func (l *Line) Note(from int, note door.Note) {
 	case door.Overloaded:
 		l.takeOverload(from, note.Body)
 	case door.Dating:
-		l.takeDating(note.Body)
+		l.takeDating(from, note.Body)
 	case door.Probe:
 		l.Outbox.Add(from, door.Note{Kind: door.Echo, Body: note.Body})
 	case door.Confirmed:
