@@ -58,7 +58,7 @@ It counts as known, for the seal, at the leader's own door or at two.
 To count all of one door's trouble would have been less code. But a process that is held up for half a second counts as troubled, so on a busy machine that would delay ordinary totals by up to 5 s.
 
 The simulator had no overload at all, which is why the oracle never found this. Its machines can now drop dials and hold joins. `TestRandomOverloadsAtAClose` fails on 26 of 200 seeds without the fix, and on none of 1,000 with it.
-The first cause is reproduced by a test of its own. The second is from reading: the scripted case that we wrote for it also passes without the fix.
+The first cause is reproduced by a test of its own. The second is from reading: the scripted case that we wrote for it also passed without the fix, and was not kept.
 
 ## A verdict that was lost
 

@@ -40,17 +40,6 @@ func TestAnOfficeWaitsForThoseWhomOneFullDoorHolds(t *testing.T) {
 	}
 }
 
-// Two doors have been full for a minute, so their voters pause for long. The third knows only of a short overload.
-func TestAnOfficeWaitsForTheLongestOverloadOfAnyDoor(t *testing.T) {
-	t.Parallel()
-	const lastCall = 70 * sec
-	s := newTown(t, 1, 200, lastCall+townMixing.LastCall)
-	overloadDoor(s, 0, holdsJoins, 5*sec, lastCall+2*sec)
-	overloadDoor(s, 1, holdsJoins, 5*sec, lastCall+2*sec)
-	overloadDoor(s, 2, dropsDials, lastCall, lastCall+2*sec)
-	expectSaved(t, s, addHonest(s, 60, lastCall-40*sec, lastCall))
-}
-
 func TestAnOfficeThatStillTurnsVotersAwayAtItsHardStopSaysSo(t *testing.T) {
 	t.Parallel()
 	for _, doors := range []int{1, 3} {
