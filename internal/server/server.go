@@ -237,9 +237,11 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	}
 	_ = listener.Close() // which ends the loops
 	loops.Wait()
+	if err == nil { // one that has failed, or lost its key, could finish nothing
+		t.leave()
+	}
 	handler.Close()
 	idle := t.stop()
-	t.peers.Close()
 	if s.stopWeb(web); !idle {
 		return errors.Join(err, errWorkHangs)
 	}

@@ -162,7 +162,6 @@ func (t *turns) abandon(cause error) {
 // stop takes the node out of service and closes its connections. It reports whether
 // the work in hand has ended. A write to a disk that hangs never does.
 func (t *turns) stop() (idle bool) {
-	t.leave()
 	t.Lock()
 	t.node = nil
 	for conn := range t.voters {
