@@ -313,6 +313,15 @@ var plantedBugs = []struct {
 	{"the last return to come stands", "TestReturnsInAStorm", "the paper total of P2 is wrong", []patch{{
 		"record/book.go", "return x.Revision - y.Revision", "if BUG { return 0 }; @",
 	}}},
+	{"an order behind its signer's replacement", "TestNothingOfAnOldKey", "the old key's order gives", []patch{{
+		"internal/node/office/clearance.go", "n.checkSeated(&order.Document) == nil", "@ || BUG",
+	}}},
+	{"a rival replacement of an official", "TestNothingOfAnOldKey", "--- FAIL", []patch{{
+		"internal/node/boards/ledger.go", "l.checkOwn(next) == nil", "(BUG || @)",
+	}}},
+	{"a restored office that asks no keeper who signs", "TestAnOldKeyLeavesNoKeeperOut", "--- FAIL", []patch{{
+		"internal/node/office/orders.go", "occasion == n.replica.Occasion()", "@ && (!BUG || n.replica.Status().Ready)",
+	}}},
 	{"a return in a withdrawn vote", "TestAWithdrawnVoteTakesNoReturn", "M does not refuse it", []patch{{
 		"internal/node/office/returns.go", "box.WithdrawnIn().Has(lane)", "@ && !BUG",
 	}}},

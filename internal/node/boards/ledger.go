@@ -55,9 +55,9 @@ type Ledger struct {
 	self   federation.ReplicaID
 	status replica.Status
 
-	boards   map[int]*known        // by office
-	proposed map[int]time.Duration // by office: until when this leader waits for its entry
-	stop     func()                // of the timer of the next round of telling, or nil
+	boards   map[int]*known           // by office
+	proposed map[string]time.Duration // by encoded board: until when this leader waits for its entry
+	stop     func()                   // of the timer of the next round of telling, or nil
 	enquiry  enquiry
 }
 
@@ -73,7 +73,7 @@ func (k *known) isSigned() bool { return k.Statement.Signatures != nil }
 // New returns the state before the first entry.
 func New(c Config) *Ledger {
 	signer := c.Cosign.Signer
-	return &Ledger{Config: c, m: signer.Manifest(), self: signer.ID(), boards: map[int]*known{}, proposed: map[int]time.Duration{}}
+	return &Ledger{Config: c, m: signer.Manifest(), self: signer.ID(), boards: map[int]*known{}, proposed: map[string]time.Duration{}}
 }
 
 // Of returns an office's board, as far as the applied log has it.
@@ -121,7 +121,7 @@ func (l *Ledger) Succeed(next *federation.Board) (done bool, _ error) {
 	if err := l.checkOwn(next); err != nil {
 		return false, Refusal(err, api.ErrRefused)
 	}
-	l.propose(next.Office, append(head(kindOwn), next.Encode()...))
+	l.propose(next, append(head(kindOwn), next.Encode()...))
 	return false, nil
 }
 
@@ -166,16 +166,17 @@ func (l *Ledger) Learn(board federation.LoggedBoard) (done bool, _ error) {
 	case !slices.Contains(board.Audience(), l.self.Office):
 		return false, fmt.Errorf("%w: those officials sign nothing for this office", api.ErrRefused)
 	}
-	l.propose(board.Office, board.Statement.Append(head(kindLogged)))
+	l.propose(board.Board, board.Statement.Append(head(kindLogged)))
 	return false, nil
 }
 
-func (l *Ledger) propose(office int, entry []byte) {
-	if !l.status.Leading || l.Host.Now() < l.proposed[office] {
+func (l *Ledger) propose(board *federation.Board, entry []byte) {
+	encoded := string(board.Encode())
+	if !l.status.Leading || l.Host.Now() < l.proposed[encoded] {
 		return
 	}
 	if l.Propose(entry) == nil { // otherwise the sender asks again
-		l.proposed[office] = l.Host.Now() + proposeAgain
+		l.proposed[encoded] = l.Host.Now() + proposeAgain
 	}
 }
 
@@ -221,7 +222,7 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 		return
 	}
 	l.boards[board.Office] = &known{board, l.neighboursIn(board.Audience()), map[federation.ReplicaID]bool{}}
-	delete(l.proposed, board.Office)
+	clear(l.proposed)
 	l.Replaced()
 	l.tell(firstPause)
 }
