@@ -25,16 +25,6 @@ const (
 	// leastWindow lets an office's doors fill a usual batch, even while its leader has only leaderWindow.
 	leastWindow, leaderWindow = 48, 8
 
-	// reviewEvery is how often a window must show that it costs no votes.
-	reviewEvery = 10 * time.Second
-	// It goes on trial if it serves only keptUp of those who were lately served well, or stays are still tooLong.
-	keptUp  = 0.85
-	tooLong = goodStay * 6 / 5
-	// The second is no reason for a while after a trial has failed. There is one after trialEvery in any case.
-	respite, trialEvery = 30 * time.Second, time.Minute
-	// Stays that are followed times the usual have grown with the load.
-	followed = 1.5
-
 	// A window that has held nobody back for so long is forgotten.
 	forgetAfter = 10 * time.Second
 )
@@ -66,11 +56,7 @@ type window struct {
 	haste float64 // the mean of 1/stay, in seconds, of those lately served. A few who stay very long hardly change it
 	usual float64 // the stay, in seconds, that is not of the load's making; zero if none is known to be
 
-	sinceReview, sinceTrial time.Duration
-	served, servedWell      float64 // since the last review; the latter within the allowed stay
-	mostServedWell          float64 // between two recent reviews
-	onTrial, trialFailed    bool
-	trials                  int64
+	record
 }
 
 // limit returns the most voters that the server should have in hand. It has room for as many as were lately served well.
@@ -78,7 +64,7 @@ func (w *window) limit() float64 {
 	if !w.inForce {
 		return unlimited
 	}
-	proven := w.part() * w.mostServedWell * goodStay.Seconds() / reviewEvery.Seconds()
+	proven := w.roomFor(w.mostServedWell)
 	if w.leads {
 		return max(w.size, proven, leaderWindow)
 	}
@@ -145,8 +131,8 @@ func (w *window) take(seen observation, alarmed bool) {
 		w.alarmLasts = forgetAfter // a full link shows its symptoms only now and then
 	}
 	if w.alarmLasts > 0 && !w.inForce && load > max(pileUp*w.size, fewestToLimit) {
-		w.inForce, w.onTrial, w.trialFailed, w.size = true, false, false, max(w.size, fewestToLimit*mostCut)
-		w.served, w.servedWell, w.sinceReview, w.sinceTrial = 0, 0, 0, 0
+		w.inForce, w.size = true, max(w.size, fewestToLimit*mostCut)
+		w.record = record{mostServedWell: w.mostServedWell, trials: w.trials}
 	}
 	w.unused += seen.span
 	if load+1 >= w.limit() {
@@ -170,34 +156,6 @@ func (w *window) learnUsual(span time.Duration) {
 		w.usual += weightOf(span, shorter) * change
 	case !w.inForce:
 		w.usual += weightOf(span, longer) * change
-	}
-}
-
-// review has a window prove that the load makes the stays. A trial doubles the window, and takes the present stays
-// for usual. If they remain so, the window goes on doubling with each stay until it holds nobody back.
-func (w *window) review() {
-	served, servedWell := w.served, w.servedWell
-	w.served, w.servedWell, w.sinceReview = 0, 0, 0
-	if !w.inForce {
-		w.mostServedWell = max(servedWell, keptUp*w.mostServedWell)
-		return
-	}
-	staysGrew := w.stay() > followed*w.usual
-	if staysGrew {
-		w.usual = 0
-	}
-	if staysGrew && w.onTrial { // the network carries no more than this, whatever it did before
-		w.onTrial, w.trialFailed, w.sinceTrial = false, true, 0
-		w.mostServedWell = min(w.mostServedWell, served)
-		return
-	}
-	fewerServed := served <= keptUp*w.part()*w.mostServedWell
-	stillSlow := staysGrew && w.stay() > tooLong.Seconds() && (!w.trialFailed || w.sinceTrial >= respite)
-	w.mostServedWell = max(w.mostServedWell, servedWell)
-	if w.unused < goodStay && (fewerServed || stillSlow || w.sinceTrial >= trialEvery) {
-		w.size, w.usual = usualSlack*w.limit(), w.stay()
-		w.onTrial, w.sinceTrial = true, 0
-		w.trials++
 	}
 }
 
