@@ -31,6 +31,7 @@ type Limits struct {
 	Links                   Quota        // outside the total, since the manifest bounds them
 	Enquirers               *Quota       // idle, between an enquiry and the join
 	Shaking                 atomic.Int64 // idle ones in their handshakes
+	cutShort                atomic.Int64 // those of the evicted that were still in their handshakes
 	Evicted                 atomic.Int64
 	strangers               *strangers
 
@@ -83,6 +84,9 @@ func (l *Limits) Admit(conn net.Conn, now time.Duration) *Client {
 	if l.held+l.idle.Len() >= l.total {
 		oldest = l.idle.Front().Value.(*Client)
 		oldest.vacate()
+		if !oldest.greeted {
+			l.cutShort.Add(1)
+		}
 	}
 	c.idle = l.idle.PushBack(c)
 	l.mu.Unlock()

@@ -81,7 +81,11 @@ func (l *lobby) run(port net.Listener, log *slog.Logger) {
 }
 
 func (l *lobby) enter(conn net.Conn) {
+	cutShort := l.limits.cutShort.Load()
 	c := l.limits.Admit(conn, l.now())
+	if l.limits.cutShort.Load() > cutShort { // it may have been a voter's. One who is still choosing loses nothing
+		l.turnedAway()
+	}
 	c.Own = transport.IsOwn(conn)
 	switch {
 	case c.IsStranger() && !l.takesStrangers():

@@ -86,18 +86,19 @@ func TestTheLobbyIsFairAndKeepsNobodyForEver(t *testing.T) {
 // A hall is a lobby whose clock and crowd a test sets.
 type hall struct {
 	*lobby
-	t         *testing.T
-	port      net.Listener
-	clock     atomic.Int64
-	isCrowded atomic.Bool
-	greeted   chan *Client
+	t                        *testing.T
+	port                     net.Listener
+	clock                    atomic.Int64
+	isCrowded, hasTurnedAway atomic.Bool
+	greeted                  chan *Client
 }
 
 func newHall(t *testing.T) *hall {
 	h := &hall{t: t, port: must.Get(net.Listen("tcp", "127.0.0.1:0")), greeted: make(chan *Client, 8)}
 	transport.AwaitHellos(h.port.(*net.TCPListener))
 	h.lobby = &lobby{
-		limits: must.Get(NewLimits(16*fewConnections, 1, 1024, true)), turnedAway: func() {}, greet: func(c *Client) { h.greeted <- c },
+		limits: must.Get(NewLimits(16*fewConnections, 1, 1024, true)), turnedAway: func() { h.hasTurnedAway.Store(true) },
+		greet:   func(c *Client) { h.greeted <- c },
 		crowded: h.isCrowded.Load, spare: func() bool { return true },
 		now: func() time.Duration { return time.Duration(h.clock.Load()) },
 	}
@@ -152,5 +153,22 @@ func TestAFloodWithoutCredentialsTakesNoPlaceFromVoters(t *testing.T) {
 	wait.For(t, h.greeted)
 	if h.limits.strangers.has(flood, strangerHalf) {
 		t.Error("the flood is not forgotten")
+	}
+}
+
+func TestAHandshakeThatIsClosedForRoomCountsAsTurnedAway(t *testing.T) {
+	t.Parallel()
+	for _, greeted := range []bool{false, true} {
+		h := newHall(t)
+		for range h.limits.total + 1 {
+			h.dialFrom(1)
+			if c := wait.For(t, h.greeted); greeted {
+				c.Touch()
+			}
+		}
+		if h.limits.Evicted.Load() != 1 || h.hasTurnedAway.Load() == greeted {
+			t.Errorf("greeted: %t; %d were closed; the close hears of it: %t", greeted, h.limits.Evicted.Load(), h.hasTurnedAway.Load())
+		}
+		h.limits.CloseIdle()
 	}
 }
