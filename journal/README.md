@@ -124,6 +124,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [collapse](collapse.md) | A rehearsal that did not recover from ten seconds without CPU | Current |
 | [cpu-of-a-small-office](cpu-of-a-small-office.md) | Where the CPU of 60 small replicas and their rehearsal goes | Current |
 | [stalls](stalls.md) | Dating a voter while its device or its door stands still | Current |
+| [liars-check](liars-check.md) | A fresh reading of the cryptography, and votes with lying servers on real processes | Current |
 | [keepers-check](keepers-check.md) | Whole offices lost under load on real processes, and what the record showed | Current |
 | [lodging-rehearsal](lodging-rehearsal.md) | Checking lodged ballots, and what the scenarios found | Current |
 | [measurement](measurement.md) | Measuring a vote | Current, with [honest-rehearsal](honest-rehearsal.md) |
