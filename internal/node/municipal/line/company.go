@@ -60,6 +60,19 @@ func (l *Line) hasRoom() bool {
 	return running < maxBusy || running < maxRunning && backlog < busyBacklog && l.hours.overdue == 0
 }
 
+// isBehind reports whether so many runs wait for their entries that the next would only wait behind them.
+// Such an office lets few voters in, so its line may be short while thousands wait outside. Short batches and
+// lodgements cost more for each ballot, and would put it further behind.
+func (l *Line) isBehind() bool {
+	unapplied := 0
+	for _, b := range l.batches {
+		if b.ended {
+			unapplied += b.lanes.Len()
+		}
+	}
+	return unapplied >= busyBacklog
+}
+
 // taking returns the lanes that take ballots now.
 func (l *Line) taking() federation.Lanes {
 	return l.hours.opened &^ (l.hours.stopped | l.hours.closing | l.Box.Closed())
@@ -138,6 +151,7 @@ func (l *Line) batchSize(lane int, shuffling federation.Lanes, now time.Time) in
 	case !regathered:
 	case p.reruns >= l.manifest.Mixing.Floor:
 		return p.waiting // they have just shown that they answer
+	case l.isBehind():
 	case p.waiting >= needed && (p.reruns > 0 || l.reached(l.patienceEnds(l.queue.first(federation.Lane(lane), 1)[0], shuffling), now)):
 		return p.waiting
 	}
@@ -169,7 +183,7 @@ func (l *Line) steadyTime() time.Time { return time.Time{}.Add(l.Host.Now()) }
 // askLonely has voters lodge from the front of the queue, until it comes to one whose batch is
 // likely. Those behind that one have more time.
 func (l *Line) askLonely(open federation.Lanes, now time.Time) {
-	if !l.hasRegathered() {
+	if !l.hasRegathered() || l.isBehind() {
 		return
 	}
 	for l.queue.wanting.atLeast(1, open) != 0 {

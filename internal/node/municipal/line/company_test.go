@@ -2,8 +2,10 @@ package line
 
 import (
 	"testing"
+	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 )
 
@@ -45,5 +47,28 @@ func TestInOvertimeALongLineStartsNoBurstOfRuns(t *testing.T) {
 	}
 	if len(l.batches) != maxBusy {
 		t.Errorf("%d runs are under way, want %d", len(l.batches), maxBusy)
+	}
+}
+
+// stoppedHost has a clock that stands at zero.
+type stoppedHost struct{ host.Host }
+
+func (stoppedHost) Now() time.Duration { return 0 }
+
+func TestALeaderThatIsBehindWaitsForAFullBatch(t *testing.T) {
+	const all = federation.Lanes(1<<federation.MaxLanes - 1)
+	m := &federation.Manifest{Mixing: federation.Mixing{Batch: 100, Floor: 30}}
+	l := &Line{Config: Config{Host: stoppedHost{}}, manifest: m, policy: newPolicy(m.Mixing), queue: newQueue()}
+	l.batches = []*batch{{lanes: all, ended: true}, {lanes: all, collected: true}}
+	if l.isBehind() {
+		t.Error("one entry puts it behind")
+	}
+	l.batches[1].ended = true
+	for waiting := 1; waiting <= m.Mixing.Batch; waiting++ {
+		l.queue.add(&voter{lanes: all, rerun: waiting == 1}, false)
+		l.askLonely(all, time.Time{})
+		if size, want := l.batchSize(0, all, time.Time{}), waiting/m.Mixing.Batch*waiting; size != want || l.queue.len() != waiting {
+			t.Fatalf("of %d voters %d still wait and %d start a run, want all and %d", waiting, l.queue.len(), size, want)
+		}
 	}
 }
