@@ -14,8 +14,9 @@ import (
 // ShowVariable is the one that, if set in the environment, lets marked tests run and fail like any other.
 const ShowVariable = "SHOW_KNOWN_BUGS"
 
-// Bug is the first call in a test of the right behaviour that fails today. The name is the bug's in the
-// README's known issues, and failure is a regular expression for what the test then prints.
+// Bug is the first call in a test of the right behaviour that fails today. The name is that of a bug in
+// docs/known-issues.md, or of a trust assumption in docs/guarantees.md, and failure is a regular
+// expression for what the test then prints.
 //
 // The test runs in a process of its own, with the default flags. It is skipped if it fails in that way.
 // If it passes, or fails otherwise, it fails.
@@ -44,7 +45,7 @@ func failsWith(t *testing.T, failure *regexp.Regexp) error {
 	output, err := test.CombinedOutput()
 	switch {
 	case err == nil:
-		return errors.New("its test passes: take out the mark, and the line in the README")
+		return errors.New("its test passes: take out the mark, and its entries in the README and in docs/")
 	case !failure.Match(output):
 		return fmt.Errorf("its test does not fail with %q (%w):\n%s", failure, err, output)
 	}

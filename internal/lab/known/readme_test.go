@@ -2,7 +2,6 @@ package known
 
 import (
 	"io/fs"
-	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -12,27 +11,54 @@ import (
 	"referendum/internal/base/must"
 )
 
-func TestTheReadmeListsJustTheMarkedBugs(t *testing.T) {
-	root, marked := os.DirFS("../../.."), map[string]bool{}
-	mark := regexp.MustCompile(`known\.Bug\(t, "([^"]+)"`)
-	must.Do(fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
+var (
+	repository = os.DirFS("../../..")
+
+	mark     = regexp.MustCompile(`known\.Bug\(t, "([^"]+)"`)
+	tableRow = regexp.MustCompile("(?m)^\\| `([a-z-]+)` \\|")
+	listItem = regexp.MustCompile("(?m)^- `([a-z-]+)`: ")
+)
+
+func TestEachMarkedTestHasOneEntryAndEachEntryATest(t *testing.T) {
+	_, assumptions, _ := strings.Cut(read("docs/guarantees.md"), "\n### Trust assumptions\n")
+	assumptions, _, _ = strings.Cut(assumptions, "\n#")
+	entries := names(tableRow, read("docs/known-issues.md")+assumptions)
+	if marked := markedNames(); !slices.Equal(entries, marked) {
+		t.Errorf("docs/known-issues.md and the trust assumptions of docs/guarantees.md have %q, and the tests %q", entries, marked)
+	}
+}
+
+func TestTheReadmeHasOneLineForEachBug(t *testing.T) {
+	lines, bugs := names(listItem, read("README.md")), names(tableRow, read("docs/known-issues.md"))
+	if !slices.Equal(lines, bugs) {
+		t.Errorf("the README has %q, and docs/known-issues.md %q", lines, bugs)
+	}
+}
+
+func read(path string) string { return string(must.Get(fs.ReadFile(repository, path))) }
+
+// names returns what a pattern captures in a text, sorted and with any repeats.
+func names(pattern *regexp.Regexp, text string) (found []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
+	}
+	slices.Sort(found)
+	return found
+}
+
+// markedNames returns each name that a test gives to Bug, sorted and once.
+func markedNames() (marked []string) {
+	must.Do(fs.WalkDir(repository, ".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
 		case entry.IsDir() && slices.Contains([]string{".git", "dist", "node_modules", "testdata"}, entry.Name()):
 			return fs.SkipDir
 		case strings.HasSuffix(path, "_test.go"):
-			for _, found := range mark.FindAllSubmatch(must.Get(fs.ReadFile(root, path)), -1) {
-				marked[string(found[1])] = true
-			}
+			marked = append(marked, names(mark, read(path))...)
 		}
 		return nil
 	}))
-	var listed []string
-	for _, found := range regexp.MustCompile("(?m)^\\| `([a-z-]+)` \\|").FindAllSubmatch(must.Get(fs.ReadFile(root, "README.md")), -1) {
-		listed = append(listed, string(found[1]))
-	}
-	if slices.Sort(listed); !slices.Equal(listed, slices.Sorted(maps.Keys(marked))) {
-		t.Errorf("the README has %q, and the tests %q", listed, slices.Sorted(maps.Keys(marked)))
-	}
+	slices.Sort(marked)
+	return slices.Compact(marked)
 }
