@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -123,7 +124,7 @@ func TestFiftyOfficesOnSixHosts(t *testing.T) {
 		return
 	}
 	d := deployTowns(t, 47, 150*time.Second, 100*time.Second)
-	hosts := append(hostsOf["alp"], hostsOf["bay"]...)
+	hosts := slices.Concat(hostsOf["alp"], hostsOf["bay"])
 	d.connect(hosts)
 	for _, host := range hosts {
 		d.boot(host)

@@ -1,0 +1,139 @@
+package compat
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"go/ast"
+	"go/importer"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"referendum/federation"
+	"referendum/internal/base/must"
+)
+
+var pin = flag.Bool("pin", false, "write the layouts of this source to their file")
+
+var (
+	hasFormats = regexp.MustCompile(`^referendum/(federation|record|protocol|shuffle|lodging|elgamal|merkle|sig|wire|internal/node/.*|internal/server/transport)$`)
+	isField    = regexp.MustCompile(`wire\.(Append|ReadList)|wire\.Reader\)\.(Bool|Bytes|Count|Duration|Fill|Rest|Take|U\d|Version)|binary\..*\.(Append|Put)`)
+	isTag      = regexp.MustCompile(`(?i)^(kind|topic|purpose)|(version|header|mark)$`)
+)
+
+// TestNoFormatChangesUnderOneManifestVersion is a tripwire. No run sends every kind of message, so it reads the source: the
+// fields that each function writes or reads, in order, and the numbers and words that tell kinds and versions apart.
+// It cannot see a field change its meaning.
+func TestNoFormatChangesUnderOneManifestVersion(t *testing.T) {
+	t.Parallel()
+	file, now := filepath.Join("layouts", fmt.Sprintf("manifest-%d.txt", federation.Version)), layouts(t)
+	if *pin {
+		must.Do(os.WriteFile(file, []byte(strings.Join(now, "")), 0o600))
+	}
+	pinned := slices.Collect(strings.Lines(string(must.Get(os.ReadFile(file)))))
+	if gone, added := without(pinned, now), without(now, pinned); gone+added != "" {
+		t.Errorf("These layouts are gone:\n%sThese are new:\n%s"+
+			"If any byte has changed, it may do so only under a new version of the manifest. If only the code has, show that with "+
+			"TestTwoReleasesHoldOneVote and the last release, and run this test with -pin.", gone, added)
+	}
+}
+
+// without disregards each line's comment, so that a function may be renamed or moved.
+func without(lines, others []string) (rest string) {
+	count := map[string]int{}
+	for _, line := range others {
+		layout, _, _ := strings.Cut(line, "\t#")
+		count[layout]++
+	}
+	for _, line := range lines {
+		layout, _, _ := strings.Cut(line, "\t#")
+		if count[layout]--; count[layout] < 0 {
+			rest += line
+		}
+	}
+	return rest
+}
+
+// A listed is what `go list` says of a package.
+type listed struct {
+	ImportPath, Dir, Export string
+	GoFiles                 []string
+}
+
+func layouts(t *testing.T) (lines []string) {
+	list := exec.CommandContext(t.Context(), "go", "list", "-deps", "-export", "-json=ImportPath,Dir,Export,GoFiles", "referendum/internal/server")
+	packages, positions := map[string]listed{}, token.NewFileSet()
+	for decoder := json.NewDecoder(bytes.NewReader(must.Get(list.Output()))); decoder.More(); {
+		var p listed
+		must.Do(decoder.Decode(&p))
+		packages[p.ImportPath] = p
+	}
+	checker := types.Config{Importer: importer.ForCompiler(positions, "gc", func(path string) (io.ReadCloser, error) { return os.Open(packages[path].Export) })}
+	for path, p := range packages {
+		if !hasFormats.MatchString(path) {
+			continue
+		}
+		var files []*ast.File
+		for _, name := range p.GoFiles {
+			files = append(files, must.Get(parser.ParseFile(positions, filepath.Join(p.Dir, name), nil, parser.SkipObjectResolution)))
+		}
+		info := &types.Info{Uses: map[*ast.Ident]types.Object{}, Types: map[ast.Expr]types.TypeAndValue{}}
+		checked := must.Get(checker.Check(path, positions, files, info))
+		lines = slices.Concat(lines, tagsOf(checked), layoutsOf(files, info))
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+func tagsOf(p *types.Package) (lines []string) {
+	for _, name := range p.Scope().Names() {
+		if constant, ok := p.Scope().Lookup(name).(*types.Const); ok && isTag.MatchString(name) {
+			lines = append(lines, fmt.Sprintf("%s = %s\t# %s\n", name, constant.Val().ExactString(), p.Name()))
+		}
+	}
+	return lines
+}
+
+func layoutsOf(files []*ast.File, info *types.Info) (lines []string) {
+	for _, file := range files {
+		for _, declaration := range file.Decls {
+			if function, ok := declaration.(*ast.FuncDecl); ok {
+				if fields := fieldsOf(function, info); fields != nil {
+					lines = append(lines, fmt.Sprintf("%s\t# %s.%s\n", strings.Join(fields, " "), file.Name, function.Name))
+				}
+			}
+		}
+	}
+	return lines
+}
+
+// fieldsOf returns nil unless a function encodes or decodes something. An array that it slices counts as a field.
+func fieldsOf(function *ast.FuncDecl, info *types.Info) (fields []string) {
+	encodes := false
+	for node := range ast.Preorder(function) {
+		switch node := node.(type) {
+		case *ast.Ident:
+			if called, ok := info.Uses[node].(*types.Func); ok && isField.MatchString(called.FullName()) {
+				fields, encodes = append(fields, called.Name()), true
+			}
+		case *ast.SliceExpr:
+			if array, ok := info.TypeOf(node.X).Underlying().(*types.Array); ok {
+				fields = append(fields, fmt.Sprintf("[%d]", array.Len()))
+			}
+		}
+	}
+	if !encodes {
+		return nil
+	}
+	return fields
+}
