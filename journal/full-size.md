@@ -53,6 +53,13 @@ One office said that it could not count, and one jammer's verdict was missing, s
 **3. No.** The city served 2,300 voters a second, where it was offered 6,000. The median wait was 6 s even for voters who met no fault, and three of five enquiries failed, while its machines were at most 61 to 82% busy.
 0.7.0 carried 7,400 on such machines, so this may be a regression. We suspect the gate again, but did not read its metrics. The voters' twelve machines were too few for the redials, so the run is void as a measure of capacity.
 
+## The second try
+
+The gate's window has since been [rebuilt](gate.md). On one machine noise no longer shuts it, but there we make the noise ourselves. Two questions were written down before machines were borrowed again.
+
+4. Was the gate the cause? Does `lanvale-rush.json` now serve everybody on the same 58 and 48 machines, and what binds next?
+5. Does the city carry 6,000 voters a second with the new gate, and with twice the machines for its voters?
+
 ## What to do next
 
 1. Make the gate tell its own load from others' noise. Nothing else at this size can be judged before that.
