@@ -41,6 +41,7 @@ The guess was that code is the weight. But 699 of the first 1,553 kB were data, 
 | --- | --- | --- |
 | One segment of memory in place of 79,000 | 97 | The memory is the same |
 | No tables of files, lines, inlined calls and arguments | 231 | Only stack traces read them, and `recover` those of wrappers, which stay. Under another Go release the step is skipped |
+| No names of libraries' functions, or of those that are only inlined | 13, on the client of 791 kB that had gained amendments and the test vote | The runtime looks only at its own names, those of `reflect` and those of wrappers. This program's stay too |
 | Numbers leave the code for lists of their kind | 132 in its first form, with six lists; 272 in a prototype with seven | A test restores the module byte for byte |
 
 The first form lost to the prototype because each function states its number of blocks four times over. Lists for those, for variables and for offsets were added together, and not timed apart.
@@ -50,7 +51,7 @@ The cost is that a panic in the page names its functions, and no lines. The brow
 
 - **No inlining** in the eight largest packages that do no arithmetic: 1.6 kB.
 - **Without `fmt` and `reflect`,** about 50 kB of code would go. Every package makes its errors with `fmt`, and so do `pem` and both libraries for the curve. It was not built.
-- **Without functions' names,** about 30 kB would go, and with them every readable trace.
+- **Without any function's name,** about 17 kB more would go, and with them every readable trace.
 - **One minified script** in place of 22 might save 20 kB. It needs a bundler, and voters would no longer get the source. It was not built.
 
 ## The price of a part

@@ -37,6 +37,6 @@ Nothing shows when a signature was made, so a stored one must count for ever. A 
 
 ## What it costs
 
-Without amendments: one atomic load for each signature check, message and frame, and one parked goroutine. No entry, timer, byte on a link or request is added. A part of the manifest also has the parents of its holders' and relays' offices.
+Without amendments: one atomic load for each signature check, message and frame, and one parked goroutine. No entry, timer, byte on a link or request is added. The page's client grew by 17 kB with this and the test vote, of which 13 [were won back](page-weight.md#after-linking). A part of the manifest also has the parents of its holders' and relays' offices.
 
 With one: about 340 bytes on each link, on each connection of a voter who needs it, and in one entry of every office's log. An old signature takes one more check for each later key of its server. The amended server starts anew, which for a leader is one orderly failover.

@@ -10,7 +10,7 @@ import (
 // This file blanks the tables with which Go's runtime puts files, lines, inlined calls and arguments into
 // a stack trace. No flag of the linker leaves them out, and they are a fifth of the compressed client.
 // The runtime does without each of them, as it must for functions in assembly, and a trace still names
-// its functions. What the collector, defer and a failed check of bounds need is kept.
+// the functions of the runtime and of this program. What the collector, defer and a failed check of bounds need is kept.
 
 // knownLayout is the Go release whose runtime/symtab.go and runtime2.go the numbers below are from.
 // Under any other the tables stay, and the client may then be over its limit.
@@ -24,6 +24,7 @@ const (
 
 	moduleFuncData = 40 * 8
 
+	funcName                                  = 4
 	funcStack, funcFile, funcLine, funcTables = 16, 20, 24, 28
 	funcUnit, funcKind, funcDataCount         = 32, 40, 43
 	funcSize                                  = 44
@@ -80,16 +81,29 @@ func (p *pool) sweep() {
 	}
 }
 
+// isWorthNaming reports whether a function keeps its name. The runtime knows its own and those of
+// package reflect by their names. Any other library's is only ever printed, and may be empty.
+func isWorthNaming(name []byte) bool {
+	return slices.ContainsFunc([]string{"runtime", "internal/", "reflect.", "main.", "referendum/"}, func(prefix string) bool {
+		return bytes.HasPrefix(name, []byte(prefix))
+	})
+}
+
 func blankTraceTables(m memory) {
 	header := m.find(tablesMagic)
 	part := func(field int) int { return header + m.pointer(header+field) }
 	module := m.find(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(header)), uint64(part(headerNames))))
 	tables := pool{m, part(headerPCTables), noTable, map[int]bool{}}
 	data := pool{m, m.pointer(module + moduleFuncData), noData, map[int]bool{}}
-	index := part(headerIndex)
+	index, names := part(headerIndex), m[part(headerNames):part(headerUnits)]
+	keptNames := make([]byte, len(names))
 	for i := range m.pointer(header + headerFunctions) {
 		function := index + m.word(index+8*i+4)
 		special := m[function+funcKind] != 0 // such as a wrapper, whose inlined calls recover must count
+		nameAt := m.word(function + funcName)
+		if name, _, _ := bytes.Cut(names[nameAt:], []byte{0}); special || isWorthNaming(name) {
+			copy(keptNames[nameAt:], name)
+		}
 		tables.visit(function+funcStack, true)
 		tables.visit(function+funcFile, false)
 		tables.visit(function+funcLine, false)
@@ -102,6 +116,7 @@ func blankTraceTables(m memory) {
 			data.visit(function+funcSize+4*(tableCount+n), n != dataArguments && n != dataLiveArguments && (n != dataInlined || special))
 		}
 	}
+	copy(names, keptNames)
 	tables.sweep()
 	data.sweep()
 	clear(m[part(headerUnits):part(headerPCTables)]) // the names of files
