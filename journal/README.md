@@ -71,7 +71,8 @@ Each entry has one design decision: the problem, the options with their numbers,
 | --- | --- | --- |
 | [roofline](roofline.md) | How fast the job could be | Current |
 | [gate](gate.md) | Dropping dials under overload | Current, but for the window's tuning |
-| [full-links](full-links.md) | Thrifty dials, lodging under overload, and floods without credentials | Current |
+| [full-links](full-links.md) | Thrifty dials, lodging under overload, and floods without credentials | Current, but for the window's tuning |
+| [window](window.md) | Sizing the gate's window by how soon voters are served, so that noise cannot shut it | Current |
 | [city](city.md) | How much one office carries | Current |
 | [full-size](full-size.md) | 2,004 replicas on one machine, and the whole federation on many | Current |
 | [doors](doors.md) | Doors as processes with no state | Current |

@@ -1,6 +1,6 @@
 # An office whose links are full
 
-It goes on from [gate](gate.md), and replaces that entry's tuning of the window.
+It goes on from [gate](gate.md), and replaces that entry's tuning of the window. That tuning has in turn given way to [window](window.md).
 
 ## The problem
 

@@ -76,7 +76,7 @@ Waiting clients, bulk requests and downloads now each have a share, and get 429 
 
 ## Noise that comes and goes shuts the gate
 
-This is open, as *noise-shuts-the-gate*. At full size, with 100 replicas on each machine behind a tunnel with bursts of queueing, about 16 healthy offices dropped nearly all dials for two minutes, and 29,000 voters went unserved. Dozens of replicas had windows of 48 to 170.
+This was *noise-shuts-the-gate*, and [window](window.md) ends it. At full size, with 100 replicas on each machine behind a tunnel with bursts of queueing, about 16 healthy offices dropped nearly all dials for two minutes, and 29,000 voters went unserved. Dozens of replicas had windows of 48 to 170.
 
 The model shows how that can happen. One calm verdict resets the count of futile cuts, so only unbroken symptoms are ever taken for usual. Each alarm cuts a fifth and sets the growth back to 3% a second.
 With noise for one second in three, a door with no other limit serves 49 or 50 of 280 voters a second, and a large office's leader serves 8.
@@ -99,4 +99,4 @@ So it cured only regular noise, and cost up to 30% where a link really is full. 
 Tripling at once and judging by stays alone served only 61 to 70% of capacity in the model's real surges.
 
 A narrower trial kept 97 a second at 20 Mbit/s and 142 at 8,000 packets, and cured the model's followers of regular noise. It went by stays alone, and only for a follower with under 96 in hand.
-That leaves out many of the windows that we saw, and we did not try it with random noise. It is the most promising start.
+That leaves out many of the windows that we saw, and we did not try it with random noise.

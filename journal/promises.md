@@ -610,3 +610,14 @@ Another model read the tests that the fourth check and the last fixes changed. T
 | `TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted` | Reversed, as `TestAnOfficeThatNeverMakesUpForRepeatedOutagesSaysSo`. It demanded a claim that the office cannot know to be true |
 | `TestRandomStallsAtAClose` | Stricter. It no longer excuses a latecomer of up to 3.6 s who is listed |
 | `expectSeal`, and the close's oracle | Stricter. The first allows no `cut-short`, which `TestAnOfficeWithFarRelays…` now demands, and the second none without an outage |
+
+## Tests changed with the gate's window
+
+[window.md](window.md) has the reasons.
+
+| Test | Change |
+| --- | --- |
+| The model of the gate's tests | **Looser.** It lost work as soon as a voter stayed for over 1 or 1.2 s, and now does from 3 s. Real links served their capacity at 2.5 s, and two thirds at 6 s. The limits of `TestThreeTimesCapacity…` are the same |
+| `TestSymptomsWithAnotherCause…`, `TestSymptomsThatComeAndGo…` | Stricter. No dial may be dropped, the bursts are random, and the second is no longer marked |
+| `TestAWindowStopsGrowing…`, `TestAWindowGrowsOnlyWhileThatServesMore` | They run the whole model. A stay is 2.5 s where it was 2 s, so a full link's window may be 550 where it was 500 |
+| `TestAVoterWhoseLodgementsAreStuck…` | No longer marked, and with one to three stuck connections |
