@@ -99,3 +99,14 @@ func TestTheNextLeaderKnowsThatAVillageWillHaveNoBatch(t *testing.T) {
 		times.expectWithin(t, v, voter.Lodged, v.Arrives, 1500*time.Millisecond)
 	}
 }
+
+func TestAFollowerDoesNotWaitForVotersWhoAreOnlyHeld(t *testing.T) {
+	t.Parallel()
+	s := newVillage(t)
+	addFirstLodgers(s, villageFloor-1)
+	arriving(s, 8*sec, 20*time.Millisecond)
+	handOverEarly(t, s)
+	passUntil(s, 6*sec)
+	stopInGoodOrder(t, s, s.Offices[leaf][0])
+	expectSaved(t, s, s.Voters)
+}

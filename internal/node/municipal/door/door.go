@@ -78,6 +78,7 @@ type guest struct {
 	roundTrip  time.Duration // of its last join
 	dating     []byte        // its last Arrival, while the leader is being told that it has been asked for another
 	inRunUntil time.Duration // until then each frame is followed by a quicker beat
+	outcomeBy  time.Duration // it has sent its ballots, and should hear of them by then
 	cutIn      uint64        // the last term in which a broken link made it join again
 
 	pace      time.Duration // its round trip, and its time for an answer
@@ -214,7 +215,7 @@ func (d *Door) Frame(conn host.Conn, frame []byte) {
 	case kind == protocol.KindJoin && g.expect == kind:
 		d.join(g, body)
 	case kind != 0 && g.expect == kind:
-		g.expect, g.unsure = 0, true
+		g.expect, g.unsure, g.outcomeBy = 0, true, d.Host.Now()+usualOutcome
 		d.tell(letter{Note: Note{Answered, []Stay{g.stay}, frame}})
 	case g.stale:
 		g.stale = false

@@ -2,16 +2,20 @@ package door
 
 import (
 	"slices"
+	"time"
 
 	"referendum/internal/timing"
 	"referendum/protocol"
 )
 
-// HasBallotsInHand reports whether a voter here has been asked for its ballots, or has sent them and is still connected.
+// usualOutcome is how soon after sending its ballots a voter hears of them. One who stays longer is held, or in line again.
+const usualOutcome = 1500 * time.Millisecond
+
+// HasBallotsInHand reports whether a voter here has been asked for its ballots, or has just sent them and is still connected.
 func (d *Door) HasBallotsInHand() bool {
 	return slices.ContainsFunc(d.guests, func(g *guest) bool {
 		isAsked := g.expect == protocol.KindAnswer || g.expect == protocol.KindLodgements
-		return !g.gone && (isAsked || g.unsure)
+		return !g.gone && (isAsked || d.Host.Now() < g.outcomeBy)
 	})
 }
 
