@@ -1,5 +1,5 @@
 # Alert rules for Prometheus. Scrape every replica's /metrics in a job named
-# "referendum", and give each target the label "office". docs/network.md has an example.
+# "referendum", and give each target the label "office". docs/reference/network.md has an example.
 groups:
   - name: referendum
     rules:

@@ -70,7 +70,7 @@ Of 63,466 voters 63,120 voted, and all but one of the rest were dropouts. Nothin
 
 ## The whole federation
 
-`scenarios/lanvale-rush.json`: 1,953 offices and 5,859 processes on 58 machines, and the voters on 72 more. The median machine was 59% busy at its peak. [rehearsal.md](../docs/rehearsal.md#on-several-machines) has the commands.
+`scenarios/lanvale-rush.json`: 1,953 offices and 5,859 processes on 58 machines, and the voters on 72 more. The median machine was 59% busy at its peak. [rehearsal.md](../docs/reference/rehearsal.md#on-several-machines) has the commands.
 
 | | target | measured | |
 | --- | --- | --- | --- |
@@ -84,7 +84,7 @@ Of 63,466 voters 63,120 voted, and all but one of the rest were dropouts. Nothin
 
 ## One large office
 
-These are ramps of `scenarios/city.json`, with two ballots a voter and a machine for each replica and [door](../docs/network.md#added-doors). [The journal](city.md) says what binds.
+These are ramps of `scenarios/city.json`, with two ballots a voter and a machine for each replica and [door](../docs/reference/network.md#added-doors). [The journal](city.md) says what binds.
 
 | machines | voters a second | `service_s.p99` |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Swiss cantons deliver their results in eCH-0252, and the exports were our own CSV and JSON and an American format. [results.md](../docs/results.md#ech-0252) says what is written now.
+Swiss cantons deliver their results in eCH-0252, and the exports were our own CSV and JSON and an American format. [results.md](../docs/reference/results.md#ech-0252) says what is written now.
 
 ## Which version
 

@@ -1,6 +1,6 @@
 # Results that do not wait and do not mislead
 
-[docs/results.md](../docs/results.md) describes the pages.
+[docs/reference/results.md](../docs/reference/results.md) describes the pages.
 
 ## A silent replica
 

@@ -14,7 +14,7 @@ import (
 	"referendum/voter"
 )
 
-// amending is a vote in which docs/amendments.md is followed. The commands that must find amendments
+// amending is a vote in which docs/guides/amendments.md is followed. The commands that must find amendments
 // by themselves use a copy of the manifest that has none beside it.
 type amending struct {
 	keeping

@@ -16,7 +16,7 @@ import (
 	"referendum/voter"
 )
 
-// TestBackupGuide follows docs/backup.md on real processes. NORTH loses its machines, its keys, its roll
+// TestBackupGuide follows docs/guides/backup.md on real processes. NORTH loses its machines, its keys, its roll
 // and one official's key in mid-vote, and every receipt is still in the total.
 func TestBackupGuide(t *testing.T) {
 	if testing.Short() {
@@ -83,7 +83,7 @@ type keeping struct {
 func startKeeping(t *testing.T, open time.Duration) keeping {
 	t.Parallel()
 	t.Cleanup(cores.Take())
-	k := keeping{&vote{shell: newShell(t), officials: readGuide(t, "officials.md"), voters: readGuide(t, "voters.md")}, readGuide(t, "backup.md")}
+	k := keeping{&vote{shell: newShell(t), officials: readGuide(t, "officials.md"), voters: readGuide(t, "command-line.md")}, readGuide(t, "backup.md")}
 	k.prepare(open)
 	k.run("referendum keygen mayor && referendum keygen registrar && referendum keygen notary")
 	backup := k.guide.take(t, "sh", "Make the backup")

@@ -79,8 +79,9 @@ func (v classedVote) setUp() {
 	v.expect(printed, `Grisons \(GR\), 2926 voters`, `Arosa \(AROSA\), 2182 voters`, `Praden \(AROSA\), 245 voters`, "the question well at AROSA has 245 voters", "matches the list")
 	v.fingerprint, v.manifest = exampleFingerprint.FindString(printed), must.Get(setup.ReadManifest(filepath.Join(v.dir, "manifest")))
 	for office, rolls := range map[string]string{"arosa": arosaRolls, "chur": "--roll chur/voters/roll", "gr": ""} {
-		v.follow(v.officials, "Get the replicas ready", as(office, "keys NORTH", "keys AROSA", ownRoll, rolls)...)
+		v.follow(v.officials, "Get the replicas ready", as(office, ownRoll, rolls)...)
 	}
+	v.follow(readGuide(v.t, "../reference/setup.md"), "Verifier keys", as("arosa")...)
 }
 
 func (v classedVote) hold() {

@@ -27,7 +27,7 @@ const insideVariable = "REFERENDUM_TEST_NAMESPACES"
 
 var hostsOf = map[string][]string{"alp": {"a1", "a2", "a3"}, "bay": {"b1", "b2", "b3"}}
 
-// A deployment is the example of docs/deploy.md. Each host's files are under a directory of its name.
+// A deployment is the example of docs/guides/deploy.md. Each host's files are under a directory of its name.
 type deployment struct {
 	vote
 	guide *guide

@@ -18,7 +18,7 @@ import (
 // extendedBy leaves SOUTH time for a batch and a last call after the manifest's close.
 const extendedBy = 15 * time.Second
 
-// TestElectionDay gives each order of docs/election-day.md to running offices.
+// TestElectionDay gives each order of docs/guides/election-day.md to running offices.
 func TestElectionDay(t *testing.T) {
 	if testing.Short() {
 		t.Skip("waits for a referendum to close")
@@ -28,6 +28,7 @@ func TestElectionDay(t *testing.T) {
 	v, day := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}, readGuide(t, "election-day.md")
 	v.prepare(untilLastCall + lastCall)
 	v.open()
+	v.expect(v.follow(day, "Watch the vote"), "Voting goes on")
 	closes := v.manifest.Referenda[0].Closes
 	until := []string{"2031-03-02T22:00:00+01:00", closes.Add(extendedBy).Format(time.RFC3339)}
 	v.expect(v.follow(day, "Extend voting", until...), "at 1 of 1 offices")

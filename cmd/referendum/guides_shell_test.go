@@ -17,7 +17,7 @@ import (
 	"time"
 )
 
-// A guide is the fenced blocks of one page of docs/.
+// A guide is the fenced blocks of one page of the manual.
 type guide struct {
 	name   string
 	blocks []*block
@@ -28,10 +28,11 @@ type block struct {
 	used                    bool
 }
 
-var headingOrBlock = regexp.MustCompile("(?ms)^#+ ([^\n]+)$|^```([a-z]*)\n(.*?)^```$")
+var headingOrBlock = regexp.MustCompile("(?ms)^#+ ([^\n]+)$|^( *)```([a-z]*)\n(.*?)^ *```$")
 
+// readGuide reads a page, whose name is relative to docs/guides. A block in a numbered step loses its indentation.
 func readGuide(t *testing.T, name string) *guide {
-	page, err := os.ReadFile(filepath.Join("..", "..", "docs", name))
+	page, err := os.ReadFile(filepath.Join("..", "..", "docs", "guides", name))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +41,8 @@ func readGuide(t *testing.T, name string) *guide {
 		if match[1] != "" {
 			heading = match[1]
 		} else {
-			g.blocks = append(g.blocks, &block{heading: heading, language: match[2], text: match[3]})
+			text := regexp.MustCompile("(?m)^"+match[2]).ReplaceAllString(match[4], "")
+			g.blocks = append(g.blocks, &block{heading: heading, language: match[3], text: text})
 		}
 	}
 	return g

@@ -43,15 +43,16 @@ const (
 // A vote is the running example of the guides, on real processes.
 type vote struct {
 	*shell
-	officials, voters, auditors, results *guide
-	manifest                             *federation.Manifest
-	morePlan                             string // follows the guide's plan
+	officials, voters, auditors, results, replicas *guide
+
+	manifest *federation.Manifest
+	morePlan string // follows the guide's plan
 
 	mu       sync.Mutex
 	receipts []*record.Receipt // of the neighbours
 }
 
-// TestGuides holds a vote with the commands that the four guides give. On the
+// TestGuides holds a vote with the commands that the main guides give. On the
 // way one replica dies and is replaced, and one office is lost for good.
 func TestGuides(t *testing.T) {
 	if testing.Short() {
@@ -62,11 +63,13 @@ func TestGuides(t *testing.T) {
 	v := &vote{
 		shell:     newShell(t),
 		officials: readGuide(t, "officials.md"),
-		voters:    readGuide(t, "voters.md"),
-		auditors:  readGuide(t, "auditors.md"),
+		voters:    readGuide(t, "command-line.md"),
+		auditors:  readGuide(t, "../auditors.md"),
 		results:   readGuide(t, "results.md"),
 	}
 	v.prepare(untilLastCall + lastCall)
+	reference := readGuide(t, "../reference/setup.md")
+	v.follow(reference, "Verifier keys")
 	v.open()
 	v.castBallots()
 	v.loseMachines()
@@ -74,7 +77,7 @@ func TestGuides(t *testing.T) {
 	v.recount()
 	v.holdTheNextVote()
 	v.checkNothingLeaked()
-	for _, g := range []*guide{v.officials, v.voters, v.auditors, v.results} {
+	for _, g := range []*guide{v.officials, v.voters, v.auditors, v.results, v.replicas, reference} {
 		g.checkAllRan(t)
 	}
 }
@@ -126,10 +129,10 @@ func (v *vote) prepare(open time.Duration) {
 		`last_call = "10m"`, fmt.Sprintf("last_call = %q", lastCall),
 		"batch = 100", fmt.Sprint("batch = ", votersPerTown),
 		`accept = ["ISLE"]`, v.officials.take(v.t, "toml", "Count a village with a neighbour")+`accept = ["NORTH", "SOUTH", "ISLE"]`,
-	).Replace(v.officials.take(v.t, "toml", "Freeze the manifest"))+v.morePlan)
+	).Replace(v.officials.take(v.t, "toml", "Write the plan"))+v.morePlan)
 	v.fingerprint = exampleFingerprint.FindString(v.follow(v.officials, "Freeze the manifest"))
 	for office, rolls := range map[string]string{"north": ownRoll, "south": sharedRolls, "isle": "--roll isle/voters/roll", "lv": ""} {
-		printed := v.follow(v.officials, "Get the replicas ready", as(office, "keys NORTH", "keys NORTH", ownRoll, rolls)...)
+		printed := v.follow(v.officials, "Get the replicas ready", as(office, ownRoll, rolls)...)
 		v.expect(printed, v.fingerprint, "just as it was sent in", `Hamlet \(HAMLET\), 10 voters, is counted with South Town`)
 	}
 	v.expect(v.follow(v.officials, "Print the letters"), "60 letters and 20 spares")
@@ -148,10 +151,11 @@ func (v *vote) handInRolls(exchange ...string) {
 }
 
 func (v *vote) open() {
+	v.replicas = readGuide(v.t, "replicas.md")
 	v.expectFailure("referendum check", `keys +FAILED`)
 	for i := range 3 {
 		for _, office := range append([]string{"lv"}, towns...) {
-			v.follow(v.officials, "Start a replica", as(office, "replica-0", fmt.Sprint("replica-", i))...)
+			v.follow(v.replicas, "Start a replica", as(office, "replica-0", fmt.Sprint("replica-", i))...)
 		}
 	}
 	v.await("the replicas", func() bool { return v.succeeds("referendum check") })
@@ -240,7 +244,7 @@ func (v *vote) neighbour(code, option string, memo *sig.Memo) error {
 func (v *vote) loseMachines() {
 	v.stop("isle/", syscall.SIGKILL)
 	v.stop("north/replica-0", syscall.SIGKILL)
-	v.follow(v.officials, "Replace a dead replica")
+	v.follow(v.replicas, "Replace a dead replica")
 	client := remote.NewClient(v.manifest, remote.ClientConfig{})
 	defer client.Close()
 	north, _ := v.manifest.OfficeIndex("NORTH")
@@ -255,7 +259,7 @@ func (v *vote) seal() {
 	// The officials of a parent can act only once its own clocks have passed the close.
 	time.Sleep(time.Until(v.manifest.Referenda[0].Closes))
 	v.await("the seal of NORTH", func() bool { return v.succeeds("referendum audit --office NORTH --patience 0s") })
-	v.expect(v.follow(v.officials, "Record an office as failed"), "not sent yet", "LV has recorded ISLE as failed")
+	v.expect(v.follow(v.results, "Record an office as failed"), "not sent yet", "LV has recorded ISLE as failed")
 	v.await("the total", func() bool { return v.succeeds("referendum audit --patience 0s") })
 	v.expectFailure("referendum declare-failed NORTH --referendum rail --reason Slow --key chair.key --key deputy.key", "seal of NORTH reached LV first")
 }
@@ -265,7 +269,7 @@ func (v *vote) recount() {
 	v.expect(v.follow(v.voters, "Check your receipts"), "counted in the total of Lanvale")
 	v.expect(v.follow(v.results, "Results"), `Passed\. 60 for “yes” and 30 against`, "Recorded as failed: Flooded", `30 for “yes” and 15 against`)
 	v.expect(v.run("cat rail.csv"), `rail,SOUTH,South Town \+ Hamlet,LV,sealed,60,,yes,30,`)
-	v.expect(v.follow(v.results, "The monitor"), `down +ISLE`, `NORTH +North Town +2/3`)
+	v.expect(v.follow(readGuide(v.t, "election-day.md"), "Watch the vote"), `down +ISLE`, `NORTH +North Town +2/3`)
 	v.expect(v.follow(v.auditors, "Recount from the offices"), total...)
 	v.expect(v.follow(v.auditors, "Recount a part"), `"yes": 30`, `"passed": true`, `"decisions": {}`)
 	v.follow(v.auditors, "Download an archive")
@@ -298,7 +302,7 @@ func (v *vote) holdTheNextVote() {
 
 	v.run("rm next")
 	for _, office := range append([]string{"lv"}, towns...) {
-		v.follow(v.officials, "Hold the next vote", as(office)...)
+		v.follow(v.results, "Hold the next vote", as(office)...)
 	}
 	v.fingerprint = exampleFingerprint.FindString(v.run(freeze + "organiser.key"))
 	v.expectFailure(initNext+"next-voters/roll", "with other secrets")

@@ -12,7 +12,7 @@ import (
 	"referendum/internal/lab/livetest"
 )
 
-// TestPaper follows docs/paper.md on real processes. ISLE is lost for good, and other replicas are killed on the way.
+// TestPaper follows docs/guides/paper.md on real processes. ISLE is lost for good, and other replicas are killed on the way.
 func TestPaper(t *testing.T) {
 	t.Parallel()
 	const keys = " --key chair.key --key clerk.key"

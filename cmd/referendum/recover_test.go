@@ -25,7 +25,7 @@ import (
 
 const holdersBackup = "--backup isle.backup --key chair.key --key clerk.key"
 
-// TestRecovery follows all of docs/recover.md.
+// TestRecovery follows all of docs/guides/recover.md.
 func TestRecovery(t *testing.T) {
 	v, steps := loseHolders(t), readGuide(t, "recover.md")
 	shown := v.follow(steps, "Find what it waits for")

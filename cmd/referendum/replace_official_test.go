@@ -13,7 +13,7 @@ import (
 	"referendum/sig"
 )
 
-// TestReplaceAnOfficial follows docs/replace-official.md on real processes, and goes on to a certified and audited result.
+// TestReplaceAnOfficial follows docs/guides/replace-official.md on real processes, and goes on to a certified and audited result.
 func TestReplaceAnOfficial(t *testing.T) {
 	t.Parallel()
 	const north, isle, top = 0, 1, 2

@@ -17,7 +17,7 @@ func TestASmallFederationNeedsNoTree(t *testing.T) {
 	v.write("residents.csv", list)
 	v.write("plan.toml", strings.NewReplacer(
 		"online_percent = 8", "online_percent = 30", `accept = ["ISLE"]`, `count_with.HAMLET = "ISLE"`,
-	).Replace(v.officials.take(t, "toml", "Freeze the manifest")))
+	).Replace(v.officials.take(t, "toml", "Write the plan")))
 	const rolls = " --roll isle/roll --roll hamlet/roll"
 	v.fingerprint = exampleFingerprint.FindString(v.run(`referendum roll import residents.csv --office ISLE --out isle >/dev/null
 referendum roll import residents.csv --office HAMLET --out hamlet >/dev/null

@@ -63,13 +63,13 @@ func (v testedVote) setUp() {
 		"2031-02-24T08:00:00", in(0), "2031-02-24T16:00:00", in(60), "2031-03-02T08:00:00", in(80), "2031-03-02T20:00:00", in(115),
 		`last_call = "10m"`, fmt.Sprintf("last_call = %q", lastCall), `overtime = "10m"`, `overtime = "20s"`, `patience = "10s"`, `patience = "2s"`,
 		`accept = ["ISLE"]`, v.officials.take(v.t, "toml", "Count a village with a neighbour")+`accept = ["NORTH", "SOUTH", "ISLE"]`,
-	).Replace(v.officials.take(v.t, "toml", "Freeze the manifest") + v.guide.take(v.t, "toml", "Plan the test"))
+	).Replace(v.officials.take(v.t, "toml", "Write the plan") + v.guide.take(v.t, "toml", "Plan the test"))
 	v.write("plan.toml", plan)
 	printed := v.follow(v.officials, "Freeze the manifest")
 	v.expect(printed, `Voters: +240\n`, "with 400 codes that count nowhere", "matches the list")
 	v.fingerprint, v.manifest = exampleFingerprint.FindString(printed), must.Get(setup.ReadManifest(filepath.Join(v.dir, "manifest")))
 	for office, rolls := range map[string]string{"north": ownRoll, "south": sharedRolls, "isle": "--roll isle/voters/roll", "lv": ""} {
-		v.follow(v.officials, "Get the replicas ready", as(office, "keys NORTH", "keys NORTH", ownRoll, rolls)...)
+		v.follow(v.officials, "Get the replicas ready", as(office, ownRoll, rolls)...)
 	}
 	v.write("late.toml", strings.Replace(plan, in(60), in(61), 1))
 	v.expectFailure("referendum manifest freeze late.toml --tree tree.csv --entries entries --rolls rolls --key organiser.key --preview", "before rail opens")

@@ -1,6 +1,6 @@
 // Package server runs one replica as a process: it gives the logic of package
 // office a clock, a port and links to other replicas. The one port serves peers,
-// voters and the public HTTP API. docs/network.md lists its limits.
+// voters and the public HTTP API. docs/reference/network.md lists its limits.
 package server
 
 import (

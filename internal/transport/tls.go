@@ -1,6 +1,6 @@
 // Package transport carries bytes between voters, auditors and replicas. Every
 // connection is TLS 1.3 to a key that the manifest pins, so no certificate
-// authority is trusted. docs/network.md describes the links and their limits.
+// authority is trusted. docs/reference/network.md describes the links and their limits.
 package transport
 
 import (

@@ -27,7 +27,7 @@ type resultsSite struct {
 }
 
 // Results returns the results pages of the source's federation, in the languages
-// that results.ReadTexts has found. docs/results.md lists their paths.
+// that results.ReadTexts has found. docs/reference/results.md lists their paths.
 func Results(source results.Source, languages map[string]texts.Texts) http.Handler {
 	s := newResultsSite(source, languages)
 	pages, mux := s.pages(), http.NewServeMux()

@@ -1,6 +1,6 @@
 // Package rehearsal runs a scenario on real processes: it starts a federation,
 // drives it with simulated voters, breaks what the scenario says, and checks
-// what the clients saw against the promises. docs/rehearsal.md is its manual.
+// what the clients saw against the promises. docs/guides/rehearsal.md is its manual.
 //
 // Its sub-packages each do one part of that:
 //

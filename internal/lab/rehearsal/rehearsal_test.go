@@ -169,7 +169,7 @@ func TestTown(t *testing.T) {
 func expectOnlyDocumentedFields(t *testing.T, dir string) {
 	t.Helper()
 	var manual string
-	for _, page := range must.Get(filepath.Glob("../../../docs/*.md")) {
+	for _, page := range append(must.Get(filepath.Glob("../../../docs/*.md")), must.Get(filepath.Glob("../../../docs/reference/*.md"))...) {
 		manual += string(must.Get(os.ReadFile(page)))
 	}
 	patterns := map[string]*regexp.Regexp{"/v1/status": regexp.MustCompile(`"(\w+)":`), "/metrics": regexp.MustCompile(`(?m)^# TYPE referendum_(\w+)`)}

@@ -205,7 +205,7 @@ func (h *Host) unit(server, state string) string {
 		command += " --cert " + h.Certificate + " --key " + h.Key
 	}
 	return strings.NewReplacer(
-		"# One replica. docs/network.md says how to install it.", "# `referendum deploy hosts` writes this file anew. Put changes in a drop-in.",
+		"# One replica. docs/guides/replicas.md says how to install it.", "# `referendum deploy hosts` writes this file anew. Put changes in a drop-in.",
 		"Description=Referendum replica", "Description=Referendum server "+server,
 		"StateDirectory=referendum", "StateDirectory="+state,
 		"serve /var/lib/referendum", command,

@@ -7,7 +7,7 @@ import (
 	"referendum/internal/base/figure"
 )
 
-// What the officials can do about each problem. docs/officials.md has the steps.
+// What the officials can do about each problem. docs/guides has the steps.
 const (
 	startReplica = "Start each silent replica, or mend its network. If its machine is lost, replace it with “referendum init --replace”."
 	startOffice  = "Start its replicas, or mend its network or its power. Keep their disks as they are. " +

@@ -11,7 +11,7 @@ import (
 	"referendum/record"
 )
 
-// jsonVersion is the version of the JSON form of a View; see docs/results.md.
+// jsonVersion is the version of the JSON form of a View; see docs/reference/monitor.md.
 const jsonVersion = 1
 
 type viewJSON struct {

@@ -11,7 +11,7 @@
 //  5. Either then takes a place in the [Quota] of its use, or is refused.
 //
 // The window is the most voters that the server has in hand. The gate sets it by how soon those who leave were
-// served. Replicas and officials wait at no step. docs/network.md has the figures.
+// served. Replicas and officials wait at no step. docs/reference/network.md has the figures.
 package admission
 
 import (

@@ -1,5 +1,5 @@
 // Package ech writes a canton's results in eCH-0252, the format in which Swiss cantons deliver
-// theirs. docs/results.md says what becomes of each figure.
+// theirs. docs/reference/results.md says what becomes of each figure.
 package ech
 
 import (
