@@ -60,6 +60,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [entry-cost](entry-cost.md) | Routine entries share a note, and turns and links do less | Current |
 | [wake-ups](wake-ups.md) | A calm replica wakes less, and a leader waits longer for keepers while all are slow | Current |
 | [brisk](brisk.md) | Replacing a silent leader | Current |
+| [upgrades](upgrades.md) | What a planned stop costs voters, and how releases stay able to mix | Current |
 | [failover](failover.md) | Heartbeats, idle cost and hung disks | Current, but a busy office's times are superseded by [brisk](brisk.md) |
 | [rollup](rollup.md) | How seals travel up | Current |
 | [sealed-log](sealed-log.md) | Holding and sealing millions of ballots | Its layout is superseded by [ten-million](ten-million.md), and its figures are of plain ballots |
@@ -104,6 +105,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [corrections](corrections.md) | A correction keeps the cancellations of the vote that it replaces | Current |
 | [choosing-keepers](choosing-keepers.md) | Keepers by size and host, and the quota and room of their copies | Current |
 | [vote-secrets](vote-secrets.md) | Secrets for one vote, a locked backup, and their destruction | Current |
+| [inventory](inventory.md) | Many offices on the hosts of a few operators | Current |
 | [set-up](set-up.md) | One tree, and rolls that serve one vote | Current, but its lasting keys are superseded by [vote-secrets](vote-secrets.md) |
 | [residents](residents.md) | Reading 22 million rows | Current |
 | [orders](orders.md) | Cancellations and extensions | Current |
