@@ -54,8 +54,8 @@ import { decode, hex } from "./wire.js";
  */
 export function recount({ m, root, offices }) {
   const walk = new Walk(m, offices);
+  if (root.has("amendments")) walk.takeAmendments(root); // before any signature of a server is checked
   walk.readBoards();
-  if (root.has("amendments")) walk.takeAmendments(root);
   walk.visit(m.top, []);
   walk.checkMoves();
   walk.noteTest();

@@ -10,13 +10,14 @@ import { publish } from "./publish.js";
 import { bytes, cat } from "./wire.js";
 
 const [town, next] = [m.offices[indexOf("TOWN")], keyOf("a new key")];
+const parent = town.path[1];
 const seal = "offices/TOWN/referenda/rail/seal";
 
-function amendments(officials = [0, 1]) {
-  const body = cat(u16(town.index), u8(1), u32(0), u32(1_900_000_000), bytes("new.example.org:7100"), next.key);
+function amendments(officials = [0, 1], office = town) {
+  const body = cat(u16(office.index), u8(1), u32(0), u32(1_900_000_000), bytes("new.example.org:7100"), next.key);
   const message = digest(m.hash, "amendment", body);
-  const signatures = officials.map((i) => cat(u8(town.officials.length + i), keyOf(`${town.path[1].id} official ${i}`).sign(message)));
-  return cat("referendum amendments\n", u8(1), m.hash, u32(1), body, keyOf("TOWN replica 1").sign(message), next.sign(message), u32(officials.length), ...signatures);
+  const signatures = officials.map((i) => cat(u8((office === parent ? 0 : office.officials.length) + i), keyOf(`${parent.id} official ${i}`).sign(message)));
+  return cat("referendum amendments\n", u8(1), m.hash, u32(1), body, keyOf(`${office.id} replica 1`).sign(message), next.sign(message), u32(officials.length), ...signatures);
 }
 
 // The town's seal is signed by the new key of replica 1, and by the frozen key of some replica.
@@ -31,6 +32,22 @@ test("a new key counts only with its amendment, and gives its replica no second 
   assert.match(bothSay(written(t, filesWith(0).set("amendments", amendments())), 0), /server 1 got a new key/);
   bothSay(written(t, filesWith(0)), 2);
   bothSay(written(t, filesWith(1).set("amendments", amendments())), 2);
+});
+
+// The parent has replaced an official, and the new key of its replica 1 has signed that.
+function loggedBoards() {
+  const successor = keyOf("a successor").key;
+  const succession = digest(m.hash, "succession", cat(u32(parent.index), u8(0), parent.officials[0], successor));
+  const signatures = [0, 1].map((seat) => cat(u8(seat), keyOf(`${parent.id} official ${seat}`).sign(succession)));
+  const board = cat(u8(1), u32(parent.index), u32(1), u8(0), successor, u32(2), ...signatures, u32(0), u32(0));
+  const message = messageOf(m, parent, "board", board);
+  return cat(u8(1), u32(1), u32(parent.index), bytes(board), u8(2), u8(0), keyOf(`${parent.id} replica 0`).sign(message), u8(1), next.sign(message));
+}
+
+test("a new key signs the replacement of an official", (t) => {
+  const files = publish().set(`offices/${parent.id}/officials`, loggedBoards());
+  bothSay(written(t, files), 2);
+  assert.match(bothSay(written(t, files.set("amendments", amendments([0, 1], parent))), 0), /gave the seat of official 0/);
 });
 
 test("an amendment that is not properly signed", (t) => {
