@@ -11,6 +11,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [one-round](one-round.md) | One answer from each voter, and one log entry for a run | Current |
 | [lodging](lodging.md) | Two mixes for lodged ballots, and their place in the public record | Current |
 | [encryption](encryption.md) | Encrypted ballots, their proof and their cost | Current |
+| [avx2](avx2.md) | Curve arithmetic in eight lanes without IFMA, and quicker mixes | Current |
 | [holders](holders.md) | Three other offices hold part of the keys | Current, but `--second-sum` is [gone](vote-secrets.md) |
 | [mixer](mixer.md) | Getting a pool's batches recorded and mixed | Current |
 | [shuffle](shuffle.md) | Power sums on a sparse ring | Current, but its rounds and shares are superseded by [one-round](one-round.md) |

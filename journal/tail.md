@@ -73,7 +73,7 @@ With 28% of their packets lost upstream, 5 of 320 were not served, against none 
 ### Frames that are stuck
 
 Such a voter is told to join again, but that join is stuck behind the rest, and she left only after 10 s without word from the leader. In 532fba03 a door stopped its beats once that join was overdue, and the close gave her a way back even after everyone was heard.
-**That was taken back, and has since been rebuilt.** With it `faults/overload-32` served 89% and took 63 s for its total. Without it one run served 98% and passed, as five earlier ones had. We guess that an overloaded door takes slow voters for stuck ones.
+**That was taken back, and has since been rebuilt.** With it `faults/overload-32` served 89% and took 63 s for its total. Without it one run served 98% and passed, as five earlier ones had. We guessed that an overloaded door takes slow voters for stuck ones, but [the cause](bugs/deadline-lodges-the-line.md) lay elsewhere.
 That scenario's slow total was later traced to the mixes of a long line that lodged at the close, so the guess was probably wrong. The rebuilt rule has three guards even so.
 A door goes on beating until the way back from its own last trouble is over. It does so too if over eight voters and a twentieth of the rest have just fallen overdue, since they then share a cause.
 And the voter gets one last beat, which a slow device reads only after it has sent its join.

@@ -112,6 +112,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An office that was stopped while it wrote counted as crashed](orderly-stop-not-noted.md)
 - [Commands succeeded though their output was lost](output-lost-with-status-0.md)
 - [The floor of `overload-32` was lowered, and the office wasted its time](overload-floor.md)
+- [At a deadline a whole line lodged, and the total waited for its mixes](deadline-lodges-the-line.md)
 - [Without CAP_NET_ADMIN, an overloaded office served little](overload-without-the-capability.md)
 - [The page said what it did not know, and kept a choice on the screen](page-said-what-it-did-not-know.md)
 - [The page's server filled up with idle connections, and kept its old certificate](page-server-lacks-the-ports-care.md)
