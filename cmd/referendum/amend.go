@@ -75,7 +75,8 @@ func (c *amendSignCmd) Run(ctx context.Context) error {
 	defer cancel()
 	unconfirmed, err := client.Publish(ctx, a)
 	if err != nil {
-		return fmt.Errorf("the amendment may not hold yet, and it is safe to run this again: %w", err)
+		return fmt.Errorf("the amendment may be in force already, so start the new server if the old one has stopped. "+
+			"A restore could still undo it, so run this again once more keepers are back: %w", err)
 	}
 	if m.Replica(a.Server) != a.Replica {
 		return errors.Join(fmt.Errorf("a later amendment of %s is in force: make a new request", name), keepAmendments(m, c.Manifest))

@@ -59,7 +59,12 @@ func (d *Directory) RequestAmendment(address string, now time.Time) (*federation
 	if err != nil {
 		return nil, err
 	}
-	return a, durable.WriteFile(filepath.Join(d.Path, amendedKeyName(a.Key)), durable.Secret, keyLine(secretKeyLabel, key.Seed()))
+	path := filepath.Join(d.Path, amendedKeyName(a.Key))
+	if err := durable.WriteFile(path, durable.Secret, keyLine(secretKeyLabel, key.Seed())); err != nil {
+		return nil, err
+	}
+	// An operator enters a service's directory as root. A server that could not read its new key would stop once officials had signed.
+	return a, giveToOwnerOfFolder(path)
 }
 
 // SignAmendment adds officials' signatures to the request in a file, if that has the fingerprint which they were told.
