@@ -42,7 +42,7 @@ func (t Transport) Dial(ctx context.Context, to federation.ReplicaID, first []by
 
 // explainKey asks a server that has shown another key than was tried for its amendments. It returns nil if they give it a new one.
 func (t Transport) explainKey(ctx context.Context, id federation.ReplicaID, tried federation.Replica, wrongKey error) error {
-	err := transport.DialFunc(t.DialTCP).LearnAmendments(ctx, t.Manifest, id)
+	err := t.learnAmendments(ctx, id)
 	switch {
 	case t.Manifest.Replica(id) != tried:
 		return nil
@@ -50,6 +50,21 @@ func (t Transport) explainKey(ctx context.Context, id federation.ReplicaID, trie
 		return err
 	}
 	return wrongKey
+}
+
+// learnAmendments goes on for some seconds after ctx has ended. On a slow line it takes longer
+// than any dial may, so each dial would otherwise begin with the old key again.
+func (t Transport) learnAmendments(ctx context.Context, from federation.ReplicaID) error {
+	ended := make(chan error, 1)
+	go func() {
+		ended <- transport.DialFunc(t.DialTCP).LearnAmendments(context.WithoutCancel(ctx), t.Manifest, from)
+	}()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // Fetch implements [voter.Web].
