@@ -113,4 +113,4 @@ an entry of release 0.1.0, and a replica can: it knows what it found at its star
 
 Not solved: the leader states the hold and times the invitations, and can split a batch with either. We worked that
 out from the code, and have no test of it beyond the control without a hold in
-[docs/guarantees.md](../docs/guarantees.md#measured-privacy).
+[docs/evidence.md](../docs/evidence.md#measured-privacy).

@@ -1,6 +1,6 @@
 # Measuring unlinkability
 
-[docs/guarantees.md](../docs/guarantees.md#measured-privacy) has the method and the current results. This is how the measurement
+[docs/evidence.md](../docs/evidence.md#measured-privacy) has the method and the current results. This is how the measurement
 was chosen, and the leaks that it found. Unless a rehearsal is named, figures are from
 `go test ./internal/lab/unlinkability -v`, in simulated time. The first three sections are of today's design. The rest are of
 the designs in which a voter had a second connection, to a relay. Their tests are at `08fa210`.

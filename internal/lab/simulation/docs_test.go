@@ -24,13 +24,13 @@ func TestPromisesNameOnlyTestsThatExist(t *testing.T) {
 		}
 		return err
 	}))
-	named := regexp.MustCompile("`(\\w+\\.)?(Test\\w+)`").FindAllStringSubmatch(string(must.Get(fs.ReadFile(module, "docs/guarantees.md"))), -1)
+	named := regexp.MustCompile("`(\\w+\\.)?(Test\\w+)`").FindAllStringSubmatch(string(must.Get(fs.ReadFile(module, "docs/evidence.md"))), -1)
 	for _, name := range named {
 		if !exists[cmp.Or(name[1], "simulation.")+name[2]] {
-			t.Errorf("docs/guarantees.md names %s, which does not exist", name[0])
+			t.Errorf("docs/evidence.md names %s, which does not exist", name[0])
 		}
 	}
 	if len(named) == 0 {
-		t.Error("docs/guarantees.md names no test")
+		t.Error("docs/evidence.md names no test")
 	}
 }

@@ -6,7 +6,7 @@
 // jammers, voters who leave and return, and failovers. Each known leak is then an
 // analysis of one recording and the public record, which says whom it suspects of
 // each ballot. It must do no better than guessing, and must succeed in a control
-// that lacks the defence. docs/guarantees.md gives the results of
+// that lacks the defence. docs/evidence.md gives the results of
 //
 //	go test ./internal/lab/unlinkability -v -timeout 0 -voters 12000 -storms 1-2000
 package unlinkability
