@@ -85,7 +85,7 @@ func TestBothEndsHearOfAMessageThatIsSlowToArrive(t *testing.T) {
 	}
 }
 
-// A writer that was still busy with one message used to take the next before its Flush.
+// A writer that is still busy with one message must not take the next before its Flush.
 func TestNothingLeavesBeforeItsFlush(t *testing.T) {
 	a, b, to, allowed := slowLine(t)
 	a.send(to, nil)

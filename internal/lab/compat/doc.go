@@ -11,7 +11,7 @@
 //
 // A set is never changed. A new release adds its own beside the others:
 //
-//	go test ./internal/lab/compat -run TestKeep -release 0.3.0
+//	go test ./internal/lab/compat -run TestKeep -release VERSION
 //
 // If a test fails on an earlier set, a format has changed. Give the new format
 // a new version, go on reading the old one, and say so in CHANGELOG.md.
