@@ -1,6 +1,8 @@
 # Journal
 
-Each entry has one design decision: the problem, the options with their numbers, and what failed. An entry's figures are of the commit that it names. [performance.md](../docs/performance.md) has today's.
+Each entry has one design decision: the problem, the options with their numbers, and what failed. An entry's figures are of the commit that it names. [performance.md](../docs/performance.md) has today's. An entry that a later one has replaced says so in its first line, and is otherwise left as it was.
+
+Models wrote the code and this journal, and did every review and trial that it reports. Where an entry speaks of *the design* or *the prototype*, it means a plan or a trial program that came before the code, and is not in this repository.
 
 [bugs/](bugs/README.md) has an entry for each bug. [limits](limits.md) argues those that cannot be mended, and [promises](promises.md) lists the promises whose words have changed.
 
@@ -12,15 +14,15 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [lodging](lodging.md) | Two mixes for lodged ballots, and their place in the public record | Current |
 | [encryption](encryption.md) | Encrypted ballots, their proof and their cost | Current |
 | [avx2](avx2.md) | Curve arithmetic in eight lanes without IFMA, and quicker mixes | Current |
-| [holders](holders.md) | Three other offices hold part of the keys | Current, but `--second-sum` is [gone](vote-secrets.md) |
+| [holders](holders.md) | Three other offices hold part of the keys | Superseded in part: [vote-secrets](vote-secrets.md) removed `--second-sum`, and [a deal now needs confirmations](bugs/lying-dealer.md) |
 | [mixer](mixer.md) | Getting a pool's batches recorded and mixed | Current |
-| [shuffle](shuffle.md) | Power sums on a sparse ring | Current, but its rounds and shares are superseded by [one-round](one-round.md) |
-| [one-connection](one-connection.md) | A voter talks only to its own office | Current, but its steps are superseded by [one-round](one-round.md) |
-| [protocol-review](protocol-review.md) | What reading the protocol found | Current; its second half is of 0.6.0 |
-| [unlinkability](unlinkability.md) | Measuring what a server can link | The method is current. The early leaks are of protocols that are gone |
+| [shuffle](shuffle.md) | Power sums on a sparse ring | Superseded in part: [one-round](one-round.md) replaced its rounds and shares |
+| [one-connection](one-connection.md) | A voter talks only to its own office | Superseded in part: [one-round](one-round.md) replaced its steps |
+| [protocol-review](protocol-review.md) | What reading the protocol found | Superseded in part: its second half is of the protocol of 0.6.0, which [one-round](one-round.md) replaced |
+| [unlinkability](unlinkability.md) | Measuring what a server can link | Superseded in part: the early leaks are of protocols that [one-connection](one-connection.md) and [one-round](one-round.md) replaced. The method is current |
 | [pledges](pledges.md) | Relays promise to act on a hold or a void | Superseded by [one-round](one-round.md) |
 | [deposit](deposit.md) | Ballots go to the relay before vectors | Superseded by [one-connection](one-connection.md) and [one-round](one-round.md) |
-| [relay](relay.md) | A relay that held voters' ballots | Superseded by [deposit](deposit.md) |
+| [relay](relay.md) | A relay that held voters' ballots | Superseded by [deposit](deposit.md), and then by [one-connection](one-connection.md) |
 | [dropouts](dropouts.md) | Shamir shares for the missing | Superseded by [one-round](one-round.md). A run still finishes without its dropouts |
 | [round-trips](round-trips.md) | Shortening a run with two connections | Superseded by [one-connection](one-connection.md) |
 | [tokens](tokens.md) | Tokens as trees of hashes | Superseded by [encryption](encryption.md) |
@@ -29,42 +31,42 @@ Each entry has one design decision: the problem, the options with their numbers,
 
 | Entry | Subject | Status |
 | --- | --- | --- |
-| [pool](pool.md) | Who lodges, and how the office takes it | Current, but its gap and margin are superseded by [tail](tail.md) |
+| [pool](pool.md) | Who lodges, and how the office takes it | Superseded in part: [tail](tail.md) replaced its gap and its margin |
 | [dispatch-lanes](dispatch-lanes.md) | Why a changed dispatch can neither stop a seal nor give two votes | Current |
 | [rush-with-lodging](rush-with-lodging.md) | The rush before and after lodging, with the runs that failed | Current |
 | [tail](tail.md) | Who waits longest in a rush, after a silence, and from the close to the total | Current |
 | [ten-minutes](ten-minutes.md) | The default time between last call and the close | Current |
 | [roll-call](roll-call.md) | Who is owed at the close | Superseded by [lost-time](lost-time.md) |
 | [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |
-| [lost-time](lost-time.md) | The close makes up lost time | Current, but for what a seal may say |
+| [lost-time](lost-time.md) | The close makes up lost time | Superseded in part: [owning-up](owning-up.md) replaced what a seal may say |
 | [owning-up](owning-up.md) | What a seal says of those who may have been kept out, and what one full door costs | Current |
-| [second-chance](second-chance.md) | The final batch may run again | Superseded by [pool](pool.md) |
+| [second-chance](second-chance.md) | The final batch may run again | Superseded by [reserve](reserve.md), and then by [pool](pool.md) |
 | [gatherings](gatherings.md) | Named times at quiet offices | Superseded by [pool](pool.md) |
-| [queue](queue.md) | How many voters are held back | Superseded by [pool](pool.md) |
-| [timeouts](timeouts.md) | Deadlines fitted to each voter | Current, but its figures are of runs with several steps |
-| [silence](silence.md) | Noticing a silent door | Current, but the leader's silence is superseded by [brisk](brisk.md) |
-| [close](close.md) | Closing like a polling station | Superseded by [lost-time](lost-time.md), but for the idea |
-| [last-call](last-call.md) | The burst at last call | Superseded by [lost-time](lost-time.md) and [second-chance](second-chance.md) |
-| [quiet-hour](quiet-hour.md) | A village's wait | Superseded by [gatherings](gatherings.md) |
+| [queue](queue.md) | How many voters are held back | Superseded by [reserve](reserve.md), and then by [pool](pool.md) |
+| [timeouts](timeouts.md) | Deadlines fitted to each voter | Superseded in part: its figures are of runs with several steps, which [one-round](one-round.md) replaced |
+| [silence](silence.md) | Noticing a silent door | Superseded in part: [brisk](brisk.md) replaced the leader's silence |
+| [close](close.md) | Closing like a polling station | Superseded by [lost-time](lost-time.md), but for the idea of a polling station |
+| [last-call](last-call.md) | The burst at last call | Superseded by [lost-time](lost-time.md) and [second-chance](second-chance.md), and then by [pool](pool.md) |
+| [quiet-hour](quiet-hour.md) | A village's wait | Superseded by [gatherings](gatherings.md), and then by [pool](pool.md) |
 
 ## Replicas
 
 | Entry | Subject | Status |
 | --- | --- | --- |
-| [witness-rule](witness-rule.md) | Nothing counts before witnesses hold it | Current |
+| [witness-rule](witness-rule.md) | Nothing counts before witnesses hold it | Superseded in part: [keepers](keepers.md) gave the witnesses a copy of the log, and [forks](forks.md) made their quorums stricter |
 | [keepers](keepers.md) | The rule as a pure core, the encrypted copy of the log, and rebuilding an office from it | Current |
 | [forks](forks.md) | Strict quorums, and proofs that each follower checks | Current |
 | [recovery](recovery.md) | Recovery after every start | Current, with [witness-rule](witness-rule.md) |
-| [witnesses](witnesses.md) | Telling a restore from a restart | The idea is current. Its rules are superseded by [witness-rule](witness-rule.md) |
-| [liars](liars.md) | An unnoticed restore, and one lying replica | Current, but restores are superseded by [witness-rule](witness-rule.md) |
+| [witnesses](witnesses.md) | Telling a restore from a restart | Superseded by [witness-rule](witness-rule.md), which reversed its main choice and kept the idea |
+| [liars](liars.md) | An unnoticed restore, and one lying replica | Superseded in part: [witness-rule](witness-rule.md) replaced its answer to restores, and [forks](forks.md) its answer to a forked log |
 | [entries](entries.md) | From a proposal to a majority's signature | Current |
 | [entry-cost](entry-cost.md) | Routine entries share a note, and turns and links do less | Current |
 | [wake-ups](wake-ups.md) | A calm replica wakes less, and a leader waits longer for keepers while all are slow | Current |
 | [brisk](brisk.md) | Replacing a silent leader | Current |
 | [upgrades](upgrades.md) | What a planned stop costs voters, and how releases stay able to mix | Current |
-| [failover](failover.md) | Heartbeats, idle cost and hung disks | Current, but a busy office's times are superseded by [brisk](brisk.md) |
+| [failover](failover.md) | Heartbeats, idle cost and hung disks | Superseded in part: [brisk](brisk.md) has a busy office notice a silent leader sooner, and a slow disk too |
 | [rollup](rollup.md) | How seals travel up | Current |
-| [sealed-log](sealed-log.md) | Holding and sealing millions of ballots | Its layout is superseded by [ten-million](ten-million.md), and its figures are of plain ballots |
+| [sealed-log](sealed-log.md) | Holding and sealing millions of ballots | Superseded in part: [ten-million](ten-million.md) replaced its layout, and its figures are of plain ballots |
 | [ten-million](ten-million.md) | Ballots stay in the log on the disk, and a start replays little | Current |
 
 ## Load
@@ -72,33 +74,33 @@ Each entry has one design decision: the problem, the options with their numbers,
 | Entry | Subject | Status |
 | --- | --- | --- |
 | [roofline](roofline.md) | How fast the job could be | Current |
-| [gate](gate.md) | Dropping dials under overload | Current, but for the window's tuning |
-| [full-links](full-links.md) | Thrifty dials, lodging under overload, and floods without credentials | Current, but for the window's tuning |
+| [gate](gate.md) | Dropping dials under overload | Superseded in part: [window](window.md) replaced the window's tuning |
+| [full-links](full-links.md) | Thrifty dials, lodging under overload, and floods without credentials | Superseded in part: [window](window.md) replaced the window's tuning |
 | [window](window.md) | Sizing the gate's window by how soon voters are served, so that noise cannot shut it | Current |
 | [city](city.md) | How much one office carries | Current |
 | [full-size](full-size.md) | 2,004 replicas on one machine, and the whole federation on many | Current |
 | [doors](doors.md) | Doors as processes with no state | Current |
 | [voter-cost](voter-cost.md) | What a voter costs an office | Current |
 | [open-connection](open-connection.md) | A connection that is open before Cast | Current |
-| [overload](overload.md) | Doors at every replica, the lobby, idle connections | Current, but refusing is superseded by [gate](gate.md), and the last two sections by [one-connection](one-connection.md) |
-| [transport](transport.md) | What a connection costs | The join in the upgrade is current. The server's form is superseded by [voter-cost](voter-cost.md) |
+| [overload](overload.md) | Doors at every replica, the lobby, idle connections | Superseded in part: [gate](gate.md) replaced its way of refusing, and [one-connection](one-connection.md) its last two sections |
+| [transport](transport.md) | What a connection costs | Superseded in part: [voter-cost](voter-cost.md) replaced the server's form. The join in the upgrade is current |
 | [casting](casting.md) | Casting alone, against etcd | Superseded by [one-connection](one-connection.md) |
 
 ## Voters, officials and auditors
 
 | Entry | Subject | Status |
 | --- | --- | --- |
-| [page](page.md) | The voting page | Current, but its steps are superseded by [page-floor](page-floor.md), and its gatherings by [page-lodging](page-lodging.md) |
-| [page-floor](page-floor.md) | The page from Cast to "saved" | Current |
+| [page](page.md) | The voting page | Superseded in part: [page-floor](page-floor.md) replaced its steps, and [page-lodging](page-lodging.md) its gatherings |
+| [page-floor](page-floor.md) | The page from Cast to "saved" | Superseded in part: the join and the answer [now wait for the disk](bugs/answer-before-wallet.md) |
 | [one-booth](one-booth.md) | What one tab may show after another was used | Current |
 | [page-weight](page-weight.md) | What a voter downloads before Cast | Current |
 | [web-servers](web-servers.md) | Serving the page and the results to many | Current |
 | [page-lodging](page-lodging.md) | Lodging on the page, and its browser tests | Current |
 | [notices](notices.md) | The word of voters who were kept out, from the client to the results | Current |
 | [lodging-client](lodging-client.md) | Lodging in the client, and the simulator under it | Current |
-| [client](client.md) | One client, as a state machine | Current, but what it saves and prepares is superseded by [one-round](one-round.md) |
+| [client](client.md) | One client, as a state machine | Superseded in part: [one-round](one-round.md) replaced what it saves and prepares |
 | [credentials](credentials.md) | What a code is | Current |
-| [manifest](manifest.md) | A binary manifest, small rolls and relays | Current |
+| [manifest](manifest.md) | A binary manifest, small rolls and relays | Superseded in part: [manifest-5](manifest-5.md) replaced its rule for small rolls |
 | [test-vote](test-vote.md) | A test under the real manifest and the real floor, with a public key and fixed answers | Current |
 | [classes](classes.md) | A question's own electorate, the sections of a roll, and what a class could give away | Current |
 | [ech-0252](ech-0252.md) | The Swiss export, its counting circles, and a real canton's vote held again | Current |
@@ -107,10 +109,15 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [choosing-keepers](choosing-keepers.md) | Keepers by size and host, and the quota and room of their copies | Current |
 | [vote-secrets](vote-secrets.md) | Secrets for one vote, a locked backup, and their destruction | Current |
 | [inventory](inventory.md) | Many offices on the hosts of a few operators | Current |
-| [set-up](set-up.md) | One tree, and rolls that serve one vote | Current, but its lasting keys are superseded by [vote-secrets](vote-secrets.md) |
+| [set-up](set-up.md) | One tree, and rolls that serve one vote | Superseded in part: [vote-secrets](vote-secrets.md) replaced its lasting keys |
 | [residents](residents.md) | Reading 22 million rows | Current |
 | [orders](orders.md) | Cancellations and extensions | Current |
-| [desk](desk.md) | Cards, paper after the close, reinstatements, newcomers and moves; and [an order that reached closed questions](bugs/order-reached-closed-questions.md) | Current |
+| [desk](desk.md) | Cards, paper after the close, reinstatements, newcomers and moves | Current |
+| [replacing-keys](replacing-keys.md) | Replacing a server's key or address in mid-vote | Current |
+| [paper-returns](paper-returns.md) | How counts of paper roll up, their floor, and the certificate | Current |
+| [counter-proposal](counter-proposal.md) | Three questions with one outcome | Current |
+| [only-what-is-known](only-what-is-known.md) | Outcomes before paper, and closing times above a town | Current |
+| [fewer-guesses](fewer-guesses.md) | Names, titles, footers and addresses | Current |
 | [officials](officials.md) | Replacing an official in mid-vote | Current |
 | [letters](letters.md) | Printing a million letters, with a barcode | Current |
 | [results](results.md) | Results and the monitor | Current |
@@ -135,14 +142,4 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [honest-rehearsal](honest-rehearsal.md) | A rehearsal that can fail | Current |
 | [earlier-figures](earlier-figures.md) | What the first version, 0.7.0 and an early 0.9.0 measured | Superseded by [performance.md](../docs/performance.md) |
 | [baseline](baseline.md) | The commits that releases are timed against | Current |
-
-## Officials' answers, and CI
-
-| Entry | Subject | Status |
-| --- | --- | --- |
-| [replacing-keys](replacing-keys.md) | Replacing a server's key or address in mid-vote | Current |
-| [paper-returns](paper-returns.md) | How counts of paper roll up, their floor, and the certificate | Current |
-| [counter-proposal](counter-proposal.md) | Three questions with one outcome | Current |
-| [only-what-is-known](only-what-is-known.md) | Outcomes before paper, and closing times above a town | Current |
-| [fewer-guesses](fewer-guesses.md) | Names, titles, footers and addresses | Current |
 | [ci](ci.md) | Steps side by side, and every failure in one run | Current |

@@ -1,5 +1,7 @@
 # The voter's client
 
+Superseded in part: [one-round](one-round.md) replaced what it saves and prepares.
+
 One client serves the command, the page, the rehearsal and the simulator, so whatever they show is true of
 what voters run. It is a state machine (`voter.Session`) that returns effects, and a short driver that
 carries them out in order. Because "save" is an effect like "send", a test can kill a voter between any two

@@ -1,6 +1,6 @@
 # Closing like a polling station
 
-Superseded by [lost-time.md](lost-time.md), but for the idea of a polling station.
+Superseded by [lost-time](lost-time.md), but for the idea of a polling station.
 
 ## The problem
 

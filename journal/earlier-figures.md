@@ -1,6 +1,8 @@
 # Earlier figures
 
-[performance.md](../docs/performance.md) has those of this release. The first table here is of an early 0.9.0, and all the others are of 0.7.0. `two-rounds` is 0.6.0 under the rehearsal of 0.7.0.
+Superseded by [performance.md](../docs/performance.md).
+
+The first table here is of an early 0.9.0, and all the others are of 0.7.0. `two-rounds` is 0.6.0 under the rehearsal of 0.7.0.
 
 | hardware | what |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Fast failover, against idle cost and needless elections
 
-A busy office now notices a silent leader sooner, and a slow disk too: see [brisk.md](brisk.md).
+Superseded in part: [brisk](brisk.md) has a busy office notice a silent leader sooner, and a slow disk too.
 
 ## The problem
 

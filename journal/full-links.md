@@ -1,6 +1,8 @@
 # An office whose links are full
 
-It goes on from [gate](gate.md), and replaces that entry's tuning of the window. That tuning has in turn given way to [window](window.md).
+Superseded in part: [window](window.md) replaced the window's tuning.
+
+It goes on from [gate](gate.md), and replaces that entry's tuning of the window.
 
 ## The problem
 

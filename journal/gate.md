@@ -1,5 +1,7 @@
 # Dropping dials under overload
 
+Superseded in part: [window](window.md) replaced the window's tuning.
+
 ## The problem
 
 An office whose network filled before its processors never recovered. Each replica had a link for about 400 voters a second. We offered 200, then 800 for 15 s, then 200 again.

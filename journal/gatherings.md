@@ -1,5 +1,7 @@
 # Gatherings
 
+Superseded by [pool](pool.md).
+
 ## The problem
 
 A batch needs 35 voters who are connected at once. At most offices they take many minutes to come, and a phone does not

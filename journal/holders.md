@@ -1,5 +1,7 @@
 # Holders
 
+Superseded in part: [vote-secrets](vote-secrets.md) removed `--second-sum`, and [a deal now needs confirmations](bugs/lying-dealer.md).
+
 ## The problem
 
 Encrypting the choices helps only if nobody can decrypt more than one sum. An office that has its own key reads every ballot. One that

@@ -1,6 +1,6 @@
 # The burst at last call, and the cost of a jam
 
-Superseded by [lost-time](lost-time.md) and [second-chance](second-chance.md).
+Superseded by [lost-time](lost-time.md) and [second-chance](second-chance.md), and then by [pool](pool.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # An unnoticed restore, and one replica that lies
 
+Superseded in part: [witness-rule](witness-rule.md) replaced its answer to restores, and [forks](forks.md) its answer to a forked log.
+
 ## A restore that four witnesses did not know of
 
 In `restore-unnoticed.json` six witnesses are down while the office, with all its replicas, saves 300 to 400 ballots. It is then restored. In 0.6.0 it went on

@@ -1,7 +1,7 @@
 # What is not mended, and why
 
 [guarantees.md](../docs/guarantees.md#limits) lists the limits. This page has the argument for each, or says that there is none and the bug is merely open.
-A name in italics has a test that is expected to fail. Models wrote these arguments, and nobody outside has checked them.
+A name in italics had a test that was expected to fail. Those that [known-issues.md](../docs/known-issues.md) and the guarantees no longer list have since been ended or renamed, and [the changelog](../CHANGELOG.md) names most of them. Models wrote these arguments, and nobody outside has checked them.
 
 ## Open, though a mend may exist
 
@@ -63,7 +63,7 @@ It [cannot close early](bugs/early-close.md), so the vote is still open when off
 
 ## Ruled out by the design
 
-**An office that never comes back.** A parent gets commitments and never ballots, so only the office has them. The total must either wait for good or leave them out, and the brief lets officials choose the second.
+**An office that never comes back.** A parent gets commitments and never ballots, so only the office has them. The total must either wait for good or leave them out, and officials may choose the second.
 The same holds for a majority of disks that are destroyed. If that is the top office, nobody stands above it to record the failure (*restored-top-office*). It could ask its children for their seals again, but not for the declarations that it has lost, so it might sign a second total. A seal that comes after the declaration stays out, since a total never changes. Paper ballots never enter the system, so a seal can only count their voters.
 
 **Every record of a roll is lost.** [Any one of them](bugs/corrections-past-the-record.md) refuses a second manifest. Without them all, the offices have the very bytes of a federation that never froze the first.

@@ -1,6 +1,8 @@
 # The close makes up lost time
 
-It replaces the stamped tickets, the note of the line and the fixed wait in [close.md](close.md). The first sections are of 0.7.0. [One rule, once voters can lodge](#one-rule-once-voters-can-lodge) is current, and replaces [roll-call.md](roll-call.md). [What a seal may say](#what-a-seal-may-say) is superseded by [owning-up.md](owning-up.md).
+Superseded in part: [owning-up](owning-up.md) replaced what a seal may say.
+
+It replaces the stamped tickets, the note of the line and the fixed wait in [close.md](close.md). The first sections are of 0.7.0. [One rule, once voters can lodge](#one-rule-once-voters-can-lodge) is current, and replaces [roll-call.md](roll-call.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Why the manifest is binary
 
+Superseded in part: [manifest-5](manifest-5.md) replaced its rule for small rolls.
+
 ## The problem
 
 Each of 5,859 replicas, and every voter's browser, reads the whole manifest before it does anything else. And its hash

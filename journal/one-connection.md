@@ -1,5 +1,7 @@
 # One connection for each voter
 
+Superseded in part: [one-round](one-round.md) replaced its steps.
+
 ## The problem
 
 Up to 0.5.0 a voter had two connections: one to its office by name, and one through a relay. The last release of tuning had left the p99 where it was. With phones and links

@@ -1,5 +1,7 @@
 # Sharing a large office's load, and what gives way beyond it
 
+Superseded in part: [gate](gate.md) replaced its way of refusing, and [one-connection](one-connection.md) its last two sections.
+
 ## One leader, or all replicas
 
 The capital takes 2,100 voters a second, and three times that in its surge, on two cores a replica. Most of

@@ -1,6 +1,6 @@
 # The page from Cast to "saved"
 
-Status: current, except that the join and the answer now wait for the disk; see [bugs/answer-before-wallet.md](bugs/answer-before-wallet.md).
+Superseded in part: the join and the answer [now wait for the disk](bugs/answer-before-wallet.md).
 
 ## The problem
 

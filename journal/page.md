@@ -1,5 +1,7 @@
 # The voting page
 
+Superseded in part: [page-floor](page-floor.md) replaced its steps, and [page-lodging](page-lodging.md) its gatherings.
+
 All figures are from Chromium 156 on a shared 32-core AMD EPYC, by the benchmarks of `internal/web/page`.
 
 ## A screen that forgets, and a vote that does not

@@ -1,5 +1,7 @@
 # The pool: who lodges, and how the office takes it
 
+Superseded in part: [tail](tail.md) replaced its gap and its margin.
+
 ## The problem
 
 [lodging.md](lodging.md) gave a voter without company a way to leave a ballot. The office still had to decide who takes it. The joint shuffle was to stay the way for all who have company, and a lone voter was to have an answer within 2 s.

@@ -142,7 +142,7 @@ An office now needs two holders [for its keys](bugs/lying-dealer.md), and [for a
 
 ## Tests that needed too few keepers, or a fork, and were replaced in 0.9.0
 
-[forks.md](forks.md) says why. A [second reader](#the-third-check-of-090) has checked these changes.
+[forks.md](forks.md) says why. A [second model](#the-third-check-of-090) has checked these changes.
 
 | Test | It expected | Now |
 | --- | --- | --- |
@@ -249,7 +249,7 @@ One delay was argued and not shown. Once a closed lane has signed its list for r
 
 ## Tests of the old line and close, ported in 0.9.0
 
-At first 56 of the 137 tests that the guarantees cite ran only without lodging. Every vote of a test now has pools. A model that wrote none of the new close ported them, and then used them to [check it](oracle.md). A [second reader](#the-third-check-of-090) has since made several rows stricter.
+At first 56 of the 137 tests that the guarantees cite ran only without lodging. Every vote of a test now has pools. A model that wrote none of the new close ported them, and then used them to [check it](oracle.md). A [second model](#the-third-check-of-090) has since made several rows stricter.
 
 **A test of a run must have one.** With an empty pool the first floor of voters lodge, so many tests passed without the run that they were written for. About 80 now have a floor of other residents lodge first, and fail if nobody answers a run.
 Hostile voters took their credentials from the same end of the roll as those residents, and so had voted before they could do harm. They now have their own.
@@ -297,7 +297,7 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 
 ## Tests that expected a restored office to stop, and were replaced in 0.9.0
 
-[keepers.md](keepers.md) says why. A [second reader](#the-third-check-of-090) has checked these changes. In every test of `replica`, each applied entry is compared with the first that was applied at its index, and must now also be synced at a quorum of keepers.
+[keepers.md](keepers.md) says why. A [second model](#the-third-check-of-090) has checked these changes. In every test of `replica`, each applied entry is compared with the first that was applied at its index, and must now also be synced at a quorum of keepers.
 
 | Test | It expected | Now |
 | --- | --- | --- |
@@ -317,7 +317,7 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 
 ## Tests that used one office's secrets for two votes, and were changed in 0.9.0
 
-[vote-secrets.md](vote-secrets.md) says why. A [second reader](#the-third-check-of-090) has checked these changes.
+[vote-secrets.md](vote-secrets.md) says why. A [second model](#the-third-check-of-090) has checked these changes.
 
 | Test | It expected | Now |
 | --- | --- | --- |
@@ -327,7 +327,7 @@ Tests that are not listed keep their voters, times, faults, seeds and checks. Na
 
 ## Tests of the client, the page and the monitor that changed with the new close
 
-A [second reader](#the-third-check-of-090) has checked these changes.
+A [second model](#the-third-check-of-090) has checked these changes.
 
 | Test | It expected | Now |
 | --- | --- | --- |
@@ -346,7 +346,7 @@ A [second reader](#the-third-check-of-090) has checked these changes.
 
 ## The line's own tests, under the new close
 
-A [second reader](#the-third-check-of-090) has checked these changes.
+A [second model](#the-third-check-of-090) has checked these changes.
 
 | Test | Change |
 | --- | --- |
@@ -435,7 +435,7 @@ This was a reading, and is no proof. It found no reuse of a key and nonce in the
 | `secrets destroy` | It demands the totals of the office and of all that it keeps, and every holder is a keeper. It did not look for another unfinished vote with the same secrets. [No two votes have the same now](vote-secrets.md#no-vote-shares-its-secrets) |
 | The locked backup | Anyone can lock a file for the officials, so `rebuild` rightly demands the fingerprint |
 
-The rehearsal counts a dropout who returns after last call, and is refused as *unheard*, as having dropped out. A second reader found that as strict as before: 0.8.0 told such a voter *closed* or *stranded*, and both were counted so. A voter who stayed, or was back by last call, still counts as kept out.
+The rehearsal counts a dropout who returns after last call, and is refused as *unheard*, as having dropped out. A second model found that as strict as before: 0.8.0 told such a voter *closed* or *stranded*, and both were counted so. A voter who stayed, or was back by last call, still counts as kept out.
 
 Since waiters are logged, the planted *vote before catching up* shows as two replicas that apply different entries, and no longer as a refused log. Its test catches it either way, and now stops at the first broken promise. Only its author has checked that change.
 
@@ -446,7 +446,7 @@ The leader now gets signed ones, and shows its followers five kinds of false cle
 
 ### When a seal says that it could not count
 
-[The rule changed](lost-time.md#what-a-seal-may-say), and with it these tests. A [second reader](#the-fourth-check-of-090) has checked them.
+[The rule changed](lost-time.md#what-a-seal-may-say), and with it these tests. A [second model](#the-fourth-check-of-090) has checked them.
 
 | Test | Change |
 | --- | --- |
@@ -458,7 +458,7 @@ Two scripts of the line follow the [shorter waits](tail.md). In `slow_voters` a 
 
 ### Tests changed for paper returns
 
-A [second reader](#the-fourth-check-of-090) has checked these.
+A [second model](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
@@ -472,7 +472,7 @@ A [second reader](#the-fourth-check-of-090) has checked these.
 
 ### Tests changed for classes of voters
 
-A [second reader](#the-fourth-check-of-090) has checked these.
+A [second model](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
@@ -482,7 +482,7 @@ A [second reader](#the-fourth-check-of-090) has checked these.
 
 ### Tests changed for the lighter page
 
-A [second reader](#the-fourth-check-of-090) has checked these.
+A [second model](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
@@ -493,7 +493,7 @@ A [second reader](#the-fourth-check-of-090) has checked these.
 
 ### Tests changed as ballots moved to the disk, and for entries of version 3
 
-A [second reader](#the-fourth-check-of-090) has checked these.
+A [second model](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
@@ -505,7 +505,7 @@ A [second reader](#the-fourth-check-of-090) has checked these.
 
 ### Tests changed for fewer wake-ups
 
-A [second reader](#the-fourth-check-of-090) has checked these.
+A [second model](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |
@@ -514,7 +514,7 @@ A [second reader](#the-fourth-check-of-090) has checked these.
 
 ### Tests changed for full links
 
-A [second reader](#the-fourth-check-of-090) has checked these.
+A [second model](#the-fourth-check-of-090) has checked these.
 
 | Test | Change |
 | --- | --- |

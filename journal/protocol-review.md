@@ -1,5 +1,7 @@
 # Reviewing the protocol
 
+Superseded in part: its second half is of the protocol of 0.6.0, which [one-round](one-round.md) replaced.
+
 Each review was a reading by a model that had not written the code. None is an outside audit, and nothing here is a proof.
 
 ## The tests that were replaced (release 0.8.0)

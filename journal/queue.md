@@ -1,6 +1,8 @@
 # How many voters the queue holds back
 
-Superseded in part by [reserve](reserve.md). The code then called these voters the cushion.
+Superseded by [reserve](reserve.md), and then by [pool](pool.md).
+
+The code then called these voters the cushion.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A quiet hour
 
-Superseded by [gatherings](gatherings.md).
+Superseded by [gatherings](gatherings.md), and then by [pool](pool.md).
 
 ## What we measured
 

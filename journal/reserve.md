@@ -1,6 +1,8 @@
 # A reserve or nobody
 
-Current. It replaces the partial cushion of [queue.md](queue.md), and the three kinds of patience in [second-chance.md](second-chance.md).
+Superseded by [pool](pool.md).
+
+It replaces the partial cushion of [queue.md](queue.md), and the three kinds of patience in [second-chance.md](second-chance.md).
 
 ## The rule
 

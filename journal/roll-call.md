@@ -1,6 +1,8 @@
 # The roll call, and blackouts
 
-Current. It changes how [lost-time.md](lost-time.md) admits and counts, and keeps its way back.
+Superseded by [lost-time](lost-time.md).
+
+It changes how [lost-time.md](lost-time.md) admits and counts, and keeps its way back.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Holding, sealing and proving two million ballots
 
+Superseded in part: [ten-million](ten-million.md) replaced its layout, and its figures are of plain ballots.
+
 ## The problem
 
 The sealed log is in canonical order, which is not the order of arrival, so its tree cannot be grown as

@@ -1,6 +1,8 @@
 # A second chance for the final batch
 
-Superseded in part by [reserve](reserve.md). It reverses the choice in [last-call.md](last-call.md) never to run a final batch again.
+Superseded by [reserve](reserve.md), and then by [pool](pool.md).
+
+It reverses the choice in [last-call.md](last-call.md) never to run a final batch again.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Setting up from one tree, and rolls that serve one vote
 
+Superseded in part: [vote-secrets](vote-secrets.md) replaced its lasting keys.
+
 ## The problem
 
 New users who followed the guide of release 0.6.0 got three wrong results that passed the audit. A town that named the top office as its parent became a

@@ -1,5 +1,7 @@
 # The shuffle
 
+Superseded in part: [one-round](one-round.md) replaced its rounds and shares.
+
 **Decision:** a DC-net of power sums on a sparse ring, whose result is kept as a polynomial and never
 factored. [docs/shuffle.md](../docs/shuffle.md) has the protocol, and [dropouts.md](dropouts.md) the
 choice of how to survive dropouts.

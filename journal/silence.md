@@ -1,5 +1,7 @@
 # Noticing a silent machine
 
+Superseded in part: [brisk](brisk.md) replaced the leader's silence.
+
 ## The problem
 
 A killed process closes its sockets, and everyone knows at once. A paused or cut-off one says nothing. In 0.5.0 a voter took 3 to 4 s to turn away from it,

@@ -71,7 +71,7 @@ One more restart with 100,000 took 9.1 s, on 0.3 s of CPU, while the machine's l
 
 The first request for a batch opens its envelopes, and those of the batch before: 530 µs in place of 48 (`BenchmarkServeBatch`), beside about 700 for the voter's TLS. An office keeps the first 256 MiB that it has fetched, so only one with over 900,000 ballots pays that more than once.
 A replica with a flipped bit used to serve its ballots from memory. Now it stops and repairs itself, as it did for a transcript.
-We overlooked that a read outside the turns can hang unseen. A second tester hung a leader's disk while no write was due: it stayed leader, and lodgers who came back got no receipt. Such reads are now timed like writes.
+We overlooked that a read outside the turns can hang unseen. A second model hung a leader's disk while no write was due: it stayed leader, and lodgers who came back got no receipt. Such reads are now timed like writes.
 
 The seal got quicker, since its tree no longer keeps the lowest four levels: 0.22 s for two million in place of 0.36, in one run each.
 

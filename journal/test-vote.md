@@ -2,7 +2,7 @@
 
 ## The problem
 
-To try a vote, officials needed another manifest, other rolls and other directories. That proved nothing about the real ones. And when five testers tried one, the floor refused them all.
+To try a vote, officials needed another manifest, other rolls and other directories. That proved nothing about the real ones. And when five voters were played in one, the floor refused them all.
 
 ## Where the test lives
 
@@ -49,7 +49,7 @@ What remains is 8 bytes in each briefing, 259 in the part of a manifest of three
 
 ## A test that stopped the vote
 
-An office stops taking votes once its holders have recorded a batch that its log lacks. A second reader saw that this rule looked at the test's lane too. In the simulator the real total then had none of its 30 ballots. The rule now passes over the test.
+An office stops taking votes once its holders have recorded a batch that its log lacks. A second model saw that this rule looked at the test's lane too. In the simulator the real total then had none of its 30 ballots. The rule now passes over the test.
 
 ## No test by default
 

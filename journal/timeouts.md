@@ -1,5 +1,7 @@
 # Fixed or fitted step timeouts
 
+Superseded in part: its figures are of runs with several steps, which [one-round](one-round.md) replaced.
+
 ## The problem
 
 With 2% dropout, half of it silent, most batches have a step that ends by its timeout. So the

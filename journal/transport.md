@@ -1,10 +1,12 @@
 # What a connection costs
 
+Superseded in part: [voter-cost](voter-cost.md) replaced the server's form. The join in the upgrade is current.
+
 ## Back to the standard library
 
 Up to 0.5.0 a replica had an epoll poller of its own, raw system calls, a WebSocket frame reader, a goroutine pool, a kernel
 timer, a pacer for the collector and huge pages. That was about 1,200 lines, partly facing the internet, and the usual form had never
-been built. The rule for this round was to keep a part only if it gains 10% at a saturated office.
+been built. Our rule was to keep a part only if it gains 10% at a saturated office.
 
 The hand-written form is 7ea54b2, and lost. The plain one is 2476358 and 4017771: net/http does every handshake, gobwas/ws reads the
 frames, and each connection has a goroutine. Both speak the protocol with two legs, so only the plumbing differs.

@@ -1,5 +1,7 @@
 # Measuring unlinkability
 
+Superseded in part: the early leaks are of protocols that [one-connection](one-connection.md) and [one-round](one-round.md) replaced. The method is current.
+
 [docs/evidence.md](../docs/evidence.md#measured-privacy) has the method and the current results. This is how the measurement
 was chosen, and the leaks that it found. Unless a rehearsal is named, figures are from
 `go test ./internal/lab/unlinkability -v`, in simulated time. The first three sections are of today's design. The rest are of

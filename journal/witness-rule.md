@@ -1,7 +1,9 @@
 # One rule for witnesses
 
+Superseded in part: [keepers](keepers.md) gave the witnesses a copy of the log, and [forks](forks.md) made their quorums stricter.
+
 [witnesses.md](witnesses.md) chose not to wait for witnesses while all replicas keep up, and patched what that let through case by case. Restores still lost ballots, and the log could fork.
-This round took the option that it had turned down: **nothing counts before witnesses hold it.** [docs/storage.md](../docs/storage.md#keepers) has the rule.
+We now took the option that it had turned down: **nothing counts before witnesses hold it.** [docs/storage.md](../docs/storage.md#keepers) has the rule.
 
 ## Choices
 
@@ -30,6 +32,6 @@ This round took the option that it had turned down: **nothing counts before witn
 `replica.TestModel` searches an office of three with two sound witnesses, within four terms, two restarts and two entries. It has no twins, and takes the quorums' overlap as given.
 The rules hold in 1.8 million states with one old disk at a time, and in 2.1 million with restores. Each of five weakenings loses an entry. With three entries the first search held in 36 million states, and we did not finish the second.
 
-About 57,000 storms ran while the rules changed, 21,000 of them on nearly the final code, and none lost an entry or forked a log. Testers on real processes still found three unnoticed restores in the rules for orderly stops and for `vouch`, whose cases the storms are too coarse to reach.
+About 57,000 storms ran while the rules changed, 21,000 of them on nearly the final code, and none lost an entry or forked a log. Models that tested real processes still found three unnoticed restores in the rules for orderly stops and for `vouch`, whose cases the storms are too coarse to reach.
 
 We did not measure the cost again. The earlier trial of always waiting added 120 ms to the median of a rush.

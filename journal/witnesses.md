@@ -1,6 +1,6 @@
 # Witnesses
 
-[witness-rule.md](witness-rule.md) has since reversed this page's main choice.
+Superseded by [witness-rule](witness-rule.md), which reversed its main choice and kept the idea.
 
 ## The problem
 

@@ -2,6 +2,8 @@
 
 Each entry says who found the bug, how it showed, its cause, its fix and its test.
 
+An entry describes the code of its time, and some of that is gone. [Lodging](../pool.md) replaced gatherings, final batches and the reserve of waiting voters. [One rule for lost time](../lost-time.md) replaced roll calls, [keepers](../keepers.md) replaced `vouch`, and [corrections](../corrections.md) now keep their cancellations.
+
 - [An added door that kept failing held its office open](added-door-holds-the-close.md)
 - [Another question's gathering held a final batch, or sent it home](another-questions-gathering.md)
 - [The wallet learnt of an answer after it had left](answer-before-wallet.md)
@@ -109,6 +111,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
 - [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
+- [An order reached questions whose logs did not have it](order-reached-closed-questions.md)
 - [An office that was stopped while it wrote counted as crashed](orderly-stop-not-noted.md)
 - [Commands succeeded though their output was lost](output-lost-with-status-0.md)
 - [The floor of `overload-32` was lowered, and the office wasted its time](overload-floor.md)

@@ -7,6 +7,6 @@
 **Cause.** A start after an orderly stop went by the lists of the most advanced log. The office may have gone on from any of the disks.
 
 **Fix.** It trusts no office that one of the last three lists of any disk leaves out.
-The same tester then found a second way. A replica that was cut off learnt a later term from a witness before it was stopped, so that term excused the restore. Only the last entry's term is now excused, or the next if a majority had reached it.
+The same model then found a second way. A replica that was cut off learnt a later term from a witness before it was stopped, so that term excused the restore. Only the last entry's term is now excused, or the next if a majority had reached it.
 
 **Tests.** `replica.TestTermThatARestingReplicaHadOnlyHeardOfIsNoExcuse` and `replica.TestRestTrustsNoOfficeThatAnyDiskLeavesOut`.

@@ -1,6 +1,6 @@
 # An office could make up a batch from its own reserve
 
-**Found** when the reserve was designed, and listed as its price. A model that held the documents against the brief named it as a broken promise.
+**Found** when the reserve was designed, and listed as its price. A model that held the documents against the five promises named it as a broken promise.
 
 **How it showed.** The leader seats one voter with 29 letters of the reserve, whose codes the office keeps. The relay mixes the batch, and the one envelope
 that the office did not make is that voter's. The run need never reach the log, so no audit sees it.
