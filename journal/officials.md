@@ -33,11 +33,13 @@ The one who stays signs, and two of the parent's officials back that. The succes
 
 That order is taken by replicas that cannot start, from disks that may be older than the replacement. Their own log would let the old key through, in the one order that can lose ballots. They now ask their other keepers first, whom they need anyway. A planted bug that skips the question is caught by `TestAnOldKeyLeavesNoKeeperOutAfterARestore`.
 
+At first the quickest keeper office decided. On real processes, where one operator had lost all its hosts, that was the very keeper to be left out: it was nearest, and empty. The old key's order then took effect, while its command said that it was refused. Now that keeper's reply decides nothing, and the others have 2 s if any is silent.
+
 ## What remains
 
 - An office that can commit nothing can replace nobody. One with two officials, one of them ill, that also needs a keeper left out must have that keeper rebuilt.
 - An office that was off takes the old key until a neighbour's next round, at most 8 s after both run. To ask first at every start would make each order wait for other offices.
-- A keeper that has just started answers from what it has replayed so far. An old key could leave out a keeper in that moment, at an office that was restored too.
+- A keeper that has just started answers from what it has replayed so far. If all that reply within 2 s are like that, an old key can leave out a keeper at an office that was restored too.
 - Holders and parents must take an old key's extension if the town carried it out before the replacement. At first they took it from any replica, and a second reading showed that one liar could then hold a count up for a week. It now takes a majority of one office. A liar within a holder or parent can still put it in that one log, and a relay cannot tell when a reserve letter was issued.
 - An audit sees that a replaced key signed, and not when. Sealed logs have no place for the replacement, and other offices' logs are not public.
 - A replica's amendment goes by the manifest's officials, since any server must be able to check it alone.

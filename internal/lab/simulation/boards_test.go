@@ -219,6 +219,15 @@ func TestOneOfTwoRivalReplacementsHoldsInAStorm(t *testing.T) {
 	})
 }
 
+// leaveOut returns an order to the town that the old key has signed.
+func (r *reshuffle) leaveOut(keeper int) *record.Order {
+	l := record.LeaveOut{Keeper: keeper, Until: federationtest.Opens.Add(time.Hour)}
+	each(r.Offices[leaf], func(m *world.Machine) {
+		m.Turn(func() { l.Occasions = append(l.Occasions, simulation.NodeOn(m).Status().Occasion) })
+	})
+	return recordtest.Signed(r.Federation, must.Get(record.NewLeaveOut(r.Manifest, leaf, l)))
+}
+
 // The town comes back from a backup that is older than the replacement, and waits for a keeper that is gone.
 func TestAnOldKeyLeavesNoKeeperOutAfterARestore(t *testing.T) {
 	t.Parallel()
@@ -227,11 +236,7 @@ func TestAnOldKeyLeavesNoKeeperOutAfterARestore(t *testing.T) {
 	r.replace()
 	killOffice(r.Simulation, gone)
 	restore()
-	l := record.LeaveOut{Keeper: gone, Until: federationtest.Opens.Add(time.Hour)}
-	each(r.Offices[leaf], func(m *world.Machine) {
-		m.Turn(func() { l.Occasions = append(l.Occasions, simulation.NodeOn(m).Status().Occasion) })
-	})
-	order := recordtest.Signed(r.Federation, must.Get(record.NewLeaveOut(r.Manifest, leaf, l)))
+	order := r.leaveOut(gone)
 	if err := r.ask(leaf, ordering(order)); !errors.Is(err, federation.ErrReplaced) {
 		t.Fatalf("the old key's order gives %v", err)
 	}
@@ -244,6 +249,40 @@ func TestAnOldKeyLeavesNoKeeperOutAfterARestore(t *testing.T) {
 		return n.Replica().Ready, err
 	}))
 	r.awaitNews()
+}
+
+// Keepers that have lost their disks along with the town know of no replacement, and they reply first.
+func TestAnOldKeyLeavesNoKeeperOutOnTheWordOfEmptyOnes(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		lost       []string
+		othersLate time.Duration
+	}{{[]string{"N2"}, 5 * time.Second}, {[]string{"N1", "N2"}, 500 * time.Millisecond}} {
+		r := newReshuffle(t, newSpec(1, 3, 40, []int{3, 3}, 1, hours{0, time.Hour}))
+		r.replace()
+		lost := []int{leaf}
+		for _, id := range c.lost {
+			lost = append(lost, r.Federation.Office(id))
+		}
+		for _, office := range lost {
+			killOffice(r.Simulation, office)
+			backUpAndLose(r.Simulation, office, diskLosses["wiped"])()
+		}
+		r.Pass(3 * time.Second)
+		for _, keeper := range r.Manifest.Offices[leaf].Keepers {
+			if !slices.Contains(lost, keeper) {
+				each(r.Offices[keeper], func(m *world.Machine) { r.After(c.othersLate, m.Pause()) })
+			}
+		}
+		for _, keeper := range lost[1:] {
+			order := r.leaveOut(keeper)
+			each(r.Offices[leaf], func(m *world.Machine) { m.Turn(func() { _, _ = simulation.NodeOn(m).Order(order) }) })
+			r.Pass(200 * time.Millisecond)
+		}
+		if r.Pass(15 * time.Second); r.Leader(leaf) != nil {
+			t.Errorf("the town went on without %v by the old key's order", c.lost)
+		}
+	}
 }
 
 func TestHoldersTakeAnOldKeysExtensionOnlyFromAMajority(t *testing.T) {

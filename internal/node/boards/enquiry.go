@@ -16,41 +16,64 @@ import (
 // An order to leave out a keeper is taken by replicas that have not caught up, and whose disks may be older than a
 // succession. So they first ask their other keepers, without whom they could not go on anyway.
 
-// repliesLast is how long after the first question its replies are believed.
-const repliesLast = 10 * time.Second
+const (
+	// repliesLast is how long after the first question its replies are believed.
+	repliesLast = 10 * time.Second
+	// repliesDue is how long a keeper office that has not replied is waited for, if another has.
+	repliesDue = 2 * time.Second
+)
 
 type enquiry struct {
 	nonce   uint64
-	until   time.Duration
-	replies map[federation.ReplicaID]*federation.Board
-	heard   func() // to be called once, or nil
+	began   time.Duration
+	replies map[federation.ReplicaID]*federation.Board // nil before the first enquiry
+	leaving int                                        // the keeper that the latest order would leave out
+	heard   func()                                     // to be called once for that order, or nil
 }
 
-// AskKeepers reports whether a majority of one keeper office has lately said who signs this office's orders.
-// If none has, it asks them all, and calls heard once one has.
-func (l *Ledger) AskKeepers(heard func()) (haveReplied bool) {
-	if l.Host.Now() >= l.enquiry.until {
+// AskKeepers reports whether the keepers besides one that is to be left out have lately said who signs this
+// office's orders. If they have not, it asks them all, and calls heard once they have.
+func (l *Ledger) AskKeepers(leaving int, heard func()) (haveReplied bool) {
+	if now := l.Host.Now(); l.enquiry.replies == nil || now >= l.enquiry.began+repliesLast {
 		random := sig.Random(l.Host.Rand())
-		l.enquiry = enquiry{nonce: wire.NewReader(random[:]).U64(), until: l.Host.Now() + repliesLast, replies: map[federation.ReplicaID]*federation.Board{}}
+		l.enquiry = enquiry{nonce: wire.NewReader(random[:]).U64(), began: now, replies: map[federation.ReplicaID]*federation.Board{}}
+		l.Host.After(repliesDue, l.endEnquiry)
 	}
-	if l.keeperHasReplied() {
+	if l.othersHaveReplied(leaving) {
 		return true
 	}
-	l.enquiry.heard = heard
+	l.enquiry.leaving, l.enquiry.heard = leaving, heard
 	for _, id := range l.m.Witnesses(l.self.Office) {
 		l.Host.Send(id, host.KindBoards, wire.AppendU64(head(kindEnquiry), l.enquiry.nonce))
 	}
 	return false
 }
 
-func (l *Ledger) keeperHasReplied() bool {
-	replied := map[int]int{}
+// othersHaveReplied does not go by the quickest office. That is often one which has lost its disks
+// along with this one, and so knows of no replacement. The keeper that is leaving most likely has.
+func (l *Ledger) othersHaveReplied(leaving int) bool {
+	replies := map[int]int{}
 	for id := range l.enquiry.replies {
-		if replied[id.Office]++; replied[id.Office] >= l.m.Offices[id.Office].Majority() {
-			return true
+		replies[id.Office]++
+	}
+	replied, silent := 0, 0
+	for _, keeper := range l.m.Offices[l.self.Office].Keepers {
+		switch {
+		case keeper == leaving:
+		case replies[keeper] >= l.m.Offices[keeper].Majority():
+			replied++
+		default:
+			silent++
 		}
 	}
-	return false
+	return silent == 0 || replied > 0 && l.Host.Now() >= l.enquiry.began+repliesDue
+}
+
+func (l *Ledger) endEnquiry() {
+	if heard := l.enquiry.heard; heard != nil && l.othersHaveReplied(l.enquiry.leaving) {
+		l.enquiry.heard = nil
+		heard()
+	}
 }
 
 // CheckByKeepers is [record.Document.CheckSeated] for an order to this office, by its own log and by each keeper that has replied.
@@ -93,8 +116,5 @@ func (l *Ledger) takeReply(from federation.ReplicaID, r *wire.Reader) {
 		}
 	}
 	l.enquiry.replies[from] = board
-	if heard := l.enquiry.heard; heard != nil && l.keeperHasReplied() {
-		l.enquiry.heard = nil
-		heard()
-	}
+	l.endEnquiry()
 }

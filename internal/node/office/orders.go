@@ -82,7 +82,7 @@ func (n *Node) leaveOut(order *record.Order) (done bool, _ error) {
 	}
 	occasion := order.LeaveOut.Occasions[n.id.Replica]
 	if occasion == n.replica.Occasion() && n.manifest.Version >= federation.LodgingVersion { // on any other occasion it changes nothing
-		if !n.boards.AskKeepers(func() { _, _ = n.leaveOut(order) }) { // the officials learn how it went when they ask again
+		if !n.boards.AskKeepers(order.LeaveOut.Keeper, func() { _, _ = n.leaveOut(order) }) { // the officials learn how it went when they ask again
 			return false, nil
 		}
 		if err := n.boards.CheckByKeepers(&order.Document); err != nil {
