@@ -29,6 +29,11 @@ Each line is one run, on three or four cores of a busy machine. No run lost a re
 | 3 | As before, and a replaced key stops it at once | 1.50, 7.1 | 3 | +4.6 s |
 | 4 | Calm | 0.87, 1.7 | 0 | |
 | 4 | The same | 1.22, 5.0 | 0 | +0.4 s |
+| 3 | With all five steps below | 1.21, 2.2 | 0 | +0.6 s |
+| 5 | Calm | 0.96, 1.2 | 0 | |
+| 5 | With all five steps | 1.36, 2.8 | 85 | +1.4 s |
+
+The last two runs with events meet the goal. Only seed 5 was new to the finished code.
 
 A voter's own wait cannot be compared between two runs. Any event shifts who is in which batch, and that moves a wait by up to the 10 s of patience, either way. `service_s` leaves that out, but for one who waits for a batch and then lodges. Such a voter gave the 5.0 s of seed 4, and was done sooner than a batch would have been.
 

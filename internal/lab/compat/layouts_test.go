@@ -26,7 +26,7 @@ import (
 var pin = flag.Bool("pin", false, "write the layouts of this source to their file")
 
 var (
-	hasFormats = regexp.MustCompile(`^referendum/(federation|record|protocol|shuffle|lodging|elgamal|merkle|sig|wire|internal/node/.*|internal/server/transport)$`)
+	hasFormats = regexp.MustCompile(`^referendum/(federation|record|protocol|shuffle|lodging|elgamal|merkle|sig|wire|internal/node/.*|internal/transport)$`)
 	isField    = regexp.MustCompile(`wire\.(Append|ReadList)|wire\.Reader\)\.(Bool|Bytes|Count|Duration|Fill|Rest|Take|U\d|Version)|binary\..*\.(Append|Put)`)
 	isTag      = regexp.MustCompile(`(?i)^(kind|topic|purpose)|(version|header|mark)$`)
 )
