@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"referendum/api/remote"
-	"referendum/federation"
 	"referendum/internal/officials/preflight"
 	"referendum/internal/officials/setup"
 )
@@ -28,14 +26,9 @@ func (c *mayStopCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	named, err := readEach(c.Servers, func(name string) ([]federation.ReplicaID, error) { return findServers(m, name) })
-	if err != nil {
-		return err
-	}
-	leaving := slices.Concat(named...)
 	client := remote.NewClient(m, remote.ClientConfig{Official: true})
 	defer client.Close()
-	objections, err := preflight.AwaitStop(ctx, m, leaving, client.Status, c.Wait)
+	leaving, objections, err := preflight.AwaitStopOf(ctx, m, c.Servers, client.Status, c.Wait)
 	if err != nil {
 		return err
 	}
@@ -51,20 +44,4 @@ func (c *mayStopCmd) Run(ctx context.Context) error {
 	}
 	fmt.Fprintln(stdout)
 	return nil
-}
-
-// findServers returns the server that has a name, or all on the host of that name.
-func findServers(m *federation.Manifest, name string) (found []federation.ReplicaID, _ error) {
-	host := federation.Replica{Address: name + ":"}.Host()
-	for office := range m.Offices {
-		for server := range m.Offices[office].Servers() {
-			if id := (federation.ReplicaID{Office: office, Replica: server}); m.ReplicaName(id) == name || m.Replica(id).Host() == host {
-				found = append(found, id)
-			}
-		}
-	}
-	if found == nil {
-		return nil, fmt.Errorf("the manifest has no server %q, and none on a host of that name", name)
-	}
-	return found, nil
 }

@@ -55,6 +55,42 @@ func AwaitStop(ctx context.Context, m *federation.Manifest, leaving []federation
 	}
 }
 
+// AwaitStopOf is [AwaitStop] for the servers and hosts that have some names, and also returns those servers.
+// It begins again if the answers have brought an amendment, which may have moved a server to such a host.
+func AwaitStopOf(ctx context.Context, m *federation.Manifest, names []string, ask api.Ask, patience time.Duration) ([]federation.ReplicaID, []string, error) {
+	for deadline := time.Now().Add(patience); ; {
+		known := m.AmendmentsDigest()
+		var leaving []federation.ReplicaID
+		for _, name := range names {
+			named, err := findServers(m, name)
+			if err != nil {
+				return nil, nil, err
+			}
+			leaving = append(leaving, named...)
+		}
+		objections, err := AwaitStop(ctx, m, leaving, ask, time.Until(deadline))
+		if err != nil || m.AmendmentsDigest() == known {
+			return leaving, objections, err
+		}
+	}
+}
+
+// findServers returns the server that has a name, or all on the host of that name.
+func findServers(m *federation.Manifest, name string) (found []federation.ReplicaID, _ error) {
+	host := federation.Replica{Address: name + ":"}.Host()
+	for office := range m.Offices {
+		for server := range m.Offices[office].Servers() {
+			if id := (federation.ReplicaID{Office: office, Replica: server}); m.ReplicaName(id) == name || m.Replica(id).Host() == host {
+				found = append(found, id)
+			}
+		}
+	}
+	if found == nil {
+		return nil, fmt.Errorf("the manifest has no server %q, and none on a host of that name", name)
+	}
+	return found, nil
+}
+
 func (s *stop) anyLeaves(ids []federation.ReplicaID) bool {
 	return slices.ContainsFunc(ids, func(id federation.ReplicaID) bool { return s.leaving[id] })
 }

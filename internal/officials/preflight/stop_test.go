@@ -11,6 +11,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 )
 
 func TestWhatSpeaksAgainstAStop(t *testing.T) {
@@ -62,5 +63,20 @@ func TestAStopWaitsForTheReplicaBefore(t *testing.T) {
 	}, time.Hour)
 	if len(objections) > 0 || err != nil || asked.Load() != 3 {
 		t.Errorf("after %d rounds: %q, %v", asked.Load(), objections, err)
+	}
+}
+
+func TestAHostsStopIncludesAServerThatHasMovedThere(t *testing.T) {
+	t.Parallel()
+	f := federationtest.New(federationtest.Flat(1, 1))
+	m, own := f.Manifest, replicas(f.Manifest, 0)
+	known, _ := f.Amendment(own[0], "spare.invalid:7100")
+	unknown, _ := f.Amendment(own[1], "spare.invalid:7101")
+	must.Do(m.Amend(m.EncodeAmendments(known)))
+	leaving, objections, err := AwaitStopOf(t.Context(), m, []string{"spare.invalid"}, func(context.Context, federation.ReplicaID) (api.Status, error) {
+		return api.Status{UptimeS: 60, Ready: true}, m.Amend(m.EncodeAmendments(unknown)) // as a client learns from any answer
+	}, 0)
+	if !slices.Equal(leaving, own[:2]) || len(objections) == 0 || err != nil {
+		t.Errorf("a stop of %v meets %q, %v", leaving, objections, err)
 	}
 }
