@@ -14,8 +14,9 @@ type Failures struct {
 	office   int
 
 	worst error
-	noes  int // replicas that lack or refuse it
-	wrong int // replicas whose answer failed its checks
+	no    error // the most telling plain no
+	noes  int   // replicas that lack or refuse it
+	wrong int   // replicas whose answer failed its checks
 }
 
 // NewFailures returns those of an office that has not been asked yet.
@@ -25,20 +26,26 @@ func NewFailures(m *federation.Manifest, office int) *Failures {
 
 // Add notes a replica's error. Each replica is added at most once.
 func (f *Failures) Add(replica int, err error) {
+	name := f.manifest.ReplicaName(federation.ReplicaID{Office: f.office, Replica: replica})
+	err = fmt.Errorf("replica %s: %w", name, err)
+	f.worst = graver(f.worst, err)
 	switch {
 	case PlainNo(err):
+		f.no = graver(f.no, err)
 		f.noes++
 	case !Absent(err):
 		f.wrong++
 	}
-	if f.worst == nil || gravity(err) > gravity(f.worst) {
-		name := f.manifest.ReplicaName(federation.ReplicaID{Office: f.office, Replica: replica})
-		f.worst = fmt.Errorf("replica %s: %w", name, err)
-	}
 }
 
-// MajoritySaysNo reports whether the office has answered, so that nobody need wait for its other replicas.
-func (f *Failures) MajoritySaysNo() bool { return f.noes >= f.majority() }
+// No returns a plain no once a majority has given one, and nil until then.
+// That is the office's answer, whatever its other replicas have sent or may yet send.
+func (f *Failures) No() error {
+	if f.noes < f.majority() {
+		return nil
+	}
+	return f.no
+}
 
 // Lasting reports whether a majority gave answers that they would give again if they were asked soon.
 func (f *Failures) Lasting() bool { return f.noes+f.wrong >= f.majority() }
@@ -58,6 +65,14 @@ func (f *Failures) Err() error {
 // PlainNo reports whether a replica has answered that it lacks or refuses what was
 // asked, so that asking it again soon would not help.
 func PlainNo(err error) bool { return err != nil && Absent(err) && !Passing(err) }
+
+// graver returns the more telling of two errors. The first may be nil.
+func graver(earlier, later error) error {
+	if earlier == nil || gravity(later) > gravity(earlier) {
+		return later
+	}
+	return earlier
+}
 
 // gravity ranks errors. Wrong data says more than a plain no, and a plain no more than silence.
 // Among plain noes "not sealed" says most, since it comes from a replica that runs this vote and knows the referendum.

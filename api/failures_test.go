@@ -28,9 +28,9 @@ func TestWhatTheFailuresOfReplicasSayOfTheirOffice(t *testing.T) {
 		for replica, err := range c.errs {
 			failures.Add(replica, err)
 		}
-		if err := failures.Err(); !errors.Is(err, c.want) || failures.Lasting() != c.lasting || failures.MajoritySaysNo() != c.no {
+		if err := failures.Err(); !errors.Is(err, c.want) || failures.Lasting() != c.lasting || (failures.No() != nil) != c.no {
 			t.Errorf("%s: got %v, lasting %t and a majority's no %t; want %v, %t and %t",
-				c.name, err, failures.Lasting(), failures.MajoritySaysNo(), c.want, c.lasting, c.no)
+				c.name, err, failures.Lasting(), failures.No() != nil, c.want, c.lasting, c.no)
 		}
 	}
 }

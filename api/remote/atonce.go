@@ -38,8 +38,8 @@ func first[T any](ctx context.Context, c *Client, office int, read func(api.Read
 			return a.Value, nil
 		}
 		failures.Add(a.From, a.Err)
-		if failures.MajoritySaysNo() {
-			break
+		if no := failures.No(); no != nil {
+			return none, no
 		}
 	}
 	return none, failures.Err()
