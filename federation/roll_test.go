@@ -66,7 +66,18 @@ func FuzzParseRoll(f *testing.F) {
 	f.Add(federation.RollStart(federation.Label{Office: "M0", TestCodes: []sig.PublicKey{{1}}}, federation.Headcount{}))
 	f.Add(federation.RollStart(federation.Label{}, federation.Headcount{Voters: federation.MaxRoll}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if roll, err := federation.ParseRoll(data); err == nil && roll.Label().Office == "" && !bytes.Equal(roll.Encode(), data) {
+		roll, err := federation.ParseRoll(data)
+		if err != nil {
+			return
+		}
+		encoded := roll.Encode()
+		if roll.Label().Office != "" { // which Encode leaves out
+			encoded = federation.RollStart(roll.Label(), roll.Divisions()...)
+			for i := range roll.Len() {
+				encoded = append(encoded, new(roll.Key(i))[:]...)
+			}
+		}
+		if !bytes.Equal(encoded, data) {
 			t.Error("a roll has two encodings")
 		}
 	})

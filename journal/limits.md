@@ -21,6 +21,10 @@ The leader could keep back its "waiting for other voters" until the log has her.
 
 **Three voters who stop their packets** (*three-voters-feign-a-blackout*) show a quiet office just what a network shows that stays down. The office waits until its hard stop, and its seal [says that its wait was cut short](owning-up.md). To stop waiting would cost votes in a true outage, where waiting costs only time. A higher number would only take more accomplices, and miss more true outages.
 
+**Whom an outage has kept out** (*seal-misjudges-an-outage*) is not in anything that the office gets. Five voters whose network stays down send what five send who feign it, so no rule passes the tests of both. [owning-up.md](owning-up.md) has the options.
+
+**A link that wastes work at the first loss** (*window-overfills-a-lossy-link*) needs a window that is cut by losses, and noise shut that one. [window.md](window.md#in-the-earlier-model) has the figures.
+
 **An entry that goes to a slow keeper** (*slow-keeper-delays-an-entry*). To ask every keeper at once takes nine messages and syncs for each entry, in place of three.
 
 **A line that gives up in a restart** (*leavers-pass-for-an-outage*) [cannot be told from one that is kept out](bugs/leavers-pass-for-an-outage.md).

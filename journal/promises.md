@@ -621,3 +621,65 @@ Another model read the tests that the fourth check and the last fixes changed. T
 | `TestSymptomsWithAnotherCause…`, `TestSymptomsThatComeAndGo…` | Stricter. No dial may be dropped, the bursts are random, and the second is no longer marked |
 | `TestAWindowStopsGrowing…`, `TestAWindowGrowsOnlyWhileThatServesMore` | They run the whole model. A stay is 2.5 s where it was 2 s, so a full link's window may be 550 where it was 500 |
 | `TestAVoterWhoseLodgementsAreStuck…` | No longer marked, and with one to three stuck connections |
+
+## The fifth check of 0.9.0
+
+A model that wrote none of them read every change to an existing test, script, planted bug, the simulator, the rehearsal and CI from a03ff12f to 39fc60e4, and so the three sections above.
+No scenario, floor, rule of the rehearsal's checker or stored vote of a release has changed. It did not read the stored vote of 0.9.0.
+
+### Looser, and now marked
+
+Each old form was run, and fails.
+
+| Test | Verdict |
+| --- | --- |
+| The gate's model | On the earlier one the window serves 27 to 38% of capacity, where 80% was asked and 90% served. That is back as `TestThreeTimesCapacityIsServedThoughEachLossWastesWork` (*window-overfills-a-lossy-link*) |
+| `TestAFloodOfDials…` | This page lacked it. It was marked and still is, but [its figure fell](window.md#in-the-earlier-model) from 54% to 11% |
+| Blackouts that cut off 5 to 19 | `cut-short` is a weaker promise than uncounted, since it does not enter `could_change`. The old case is back as `TestABlackoutThatCutsOffFewLeavesTheRestUncounted` (*seal-misjudges-an-outage*) |
+| `TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted` | It was reversed. One of its six cases is back under the same mark |
+| The tests of feigning | As strict up to 19 voters. The mark went with them although twenty still succeed, so `TestTwentyVotersCannotHaveARollCalledUncounted` has it |
+
+### Strict again
+
+This page lacked all but the first.
+
+| Test | It had | It has |
+| --- | --- | --- |
+| `TestAWindowGrowsOnlyWhileThatServesMore` | A limit of 550 | 500 |
+| `TestAWindowStopsGrowing…` | 50 s | Its minute |
+| `TestSymptomsWithAnotherCause…` | Lost its floor on those served | 990 of 1,000, from the start |
+| `FuzzParseRoll` | Passed over every roll with a label. The old form was wrong for those, since `Encode` leaves the label out | One encoding for those too |
+| The tests of `failure` | Left nothing that shows the command to call `CheckDue` | `referendum.TestNoDeclarationIsSentBeforeItIsDue` |
+
+### Looser, and left so
+
+| Test | How, and why |
+| --- | --- |
+| The two tests of a window's size | A stay is 2.5 s and was 2 s. They look between trials, in which a window is twice that for 10 s. The earlier probes added a quarter |
+| `TestManyReadersCostAReplicaOneRequest`, `TestDownloadResumes…` | The officials are one more list that grows. The limits on all else are the same |
+| `TestAnOfficeWithFarRelays…`, and the first question of `TestABlackoutShowsInTheSealOfALaterQuestion` | Their seals had no mark, and now say `cut-short`. All counts are the same |
+| The tests of a manifest's part | It also has the parents of the offices that a voter trusts, whose officials sign amendments |
+
+### Judged as strict
+
+All other changes in those sections, and these, which this page lacked:
+
+- The scripts of `reruns` refuse a cheat after the verdict and not before it. That is stricter, and a new case shows why.
+- `TestMemoryOfVersion1…` has a manifest of the release that wrote such memories. Under a later one they must now be refused.
+- `checkRequests` takes an amended address for its office's. `livetest` excuses only the process that was killed, where it had gone by the replica.
+- The rehearsal takes the longest list of verdicts that any replica has. Each is of an applied entry.
+- *shared-box-checked-as-a-sum* and *noise-shuts-the-gate* have ended. The old case of the second, with regular bursts, passes. A dead resident under a new id is refused, unless the clerk lists her as a newcomer.
+- The planted *quiet spell* went with its code, and the others follow their text. The tests that moved to `admission` and `transport` are the same.
+- The test of the README's bugs is now two, for the README and for docs/known-issues.md.
+
+### The new code
+
+It read the lanes on AVX2, the bounds on lodging at a deadline, the end of beats, the stop that finishes its runs, `api.Failures`, and the fixes of the fresh reading.
+For AVX2 it worked out the bound of each column, followed every factor to a carry, and found no branch or address that depends on a secret. It did not read the assembly, but its generator, and timed nothing.
+
+| Fault | Test, which failed before |
+| --- | --- |
+| One replica whose false answer came first turned a majority's "not sealed" into an error, in the results and the monitor | `remote.TestAQuickLiarHidesNoMajoritysNo` |
+| The crash at a late note in a rebuild had been mended without a test | `replica.TestRebuildGoesOnAfterALateNote` |
+
+A voter's earlier visits are now dated by a majority's clocks. If no majority agrees before she gives up, she is told only that voting has closed, and her next visit tries again.

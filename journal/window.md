@@ -59,3 +59,19 @@ In the second a window still came into force, and one door dropped some dials fo
 
 Two designs were not built. Doors that each learn a longer stay at their least window would push each other up without end, so a failed trial always goes back to 2.5 s.
 And TCP's own estimate of a link's rate would need no trials, but replicas on one fast network can share a thin line to their voters.
+
+## In the earlier model
+
+The model of the gate's tests was eased along with this change: it had wasted work at the first lost packet, and now does from a stay of 3 s. A later check ran both models at three times capacity, for 30 s.
+These are shares of the capacity. The flood is that of *dials-fill-the-links*, whose mark had hidden the fall.
+
+| | Earlier model, a link that queues | The same, one that only drops | A flood of dials | Other tests of the model |
+| --- | --- | --- | --- | --- |
+| The window before | 94% | 90% | 54%, in the earlier model | Noise shuts it |
+| **This window** | 38% | 27% | 11%, and 4% in the earlier model | Pass |
+| In force at 1.5 times its size | 59% | 38% | 29% | Pass |
+| In force at its size | 61% | 40% | 49% | Three fail |
+| The same, with stays of 1.3 s | Over 80% | Over 80% | 57% | Seven fail |
+
+The model's voters never give up, so its first pile-up drains far more slowly than a real one. Real links lost 8%, and the one with a short queue gained.
+A factor of 1.5 is the next thing to try. It was not taken, since it has run on no real link, and an earlier limit had cost voters on lossy lines.

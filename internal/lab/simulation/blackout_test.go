@@ -66,15 +66,29 @@ func TestAnOfficeWhoseVotersAllLoseTheirConnectionsWaitsForTheirNetwork(t *testi
 	}
 }
 
-func TestAnOfficeWhoseVotersNetworkStaysDownSaysSo(t *testing.T) {
-	t.Parallel()
+// cutOffFiveForGood has the voters' network fail while five are connected, and stay down.
+func cutOffFiveForGood(t *testing.T) *simulation.Simulation {
 	const fails, hardStop = townLastCall - 4*time.Second, townCloses + 5*time.Second
 	s := newTown(t, 1, 200, townCloses)
 	addHonest(s, 5, fails-3*time.Second, fails-time.Second)
 	cutVoters(s, fails, hardStop+townMixing.Overtime)
 	s.Pass(hardStop + townMixing.Overtime)
 	finishVote(t, s)
-	expectCutShort(t, s, 0, 0, 5)
+	return s
+}
+
+func TestAnOfficeWhoseVotersNetworkStaysDownSaysSo(t *testing.T) {
+	t.Parallel()
+	expectCutShort(t, cutOffFiveForGood(t), 0, 0, 5)
+}
+
+// Any of the others may have been kept out too, and could have changed the outcome.
+func TestABlackoutThatCutsOffFewLeavesTheRestUncounted(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "seal-misjudges-an-outage", "5 are listed and 0 uncounted")
+	if seal := cutOffFiveForGood(t).Seal(leaf, 0); seal.NotServed != 5 || seal.Uncounted != 195 {
+		t.Errorf("%d are listed and %d uncounted", seal.NotServed, seal.Uncounted)
+	}
 }
 
 // Four are connected when it fails. Five more begin while it is down.

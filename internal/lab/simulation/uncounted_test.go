@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/protocol"
 )
@@ -28,20 +29,32 @@ func failOffice(s *simulation.Simulation, fault string, from, to time.Duration) 
 	})
 }
 
-// Each outage begins before the office has made up for the last. These voters are all served after the first,
-// but one who pauses for longer could have missed each gap, and the office cannot know that there is none.
+// failRepeatedly begins each outage before the office has made up for the last. Its voters are all served after the first.
+func failRepeatedly(t *testing.T, fault string, lastEnds time.Duration) *simulation.Simulation {
+	s := townWithShortOvertime(t)
+	addHonest(s, 20, townLastCall-6*sec, townLastCall)
+	failOffice(s, fault, townLastCall-4*sec, townLastCall+sec)
+	failOffice(s, fault, townLastCall+9*sec, townLastCall+13*sec)
+	failOffice(s, fault, townLastCall+25*sec, lastEnds)
+	s.Pass(lastEnds)
+	expectSaved(t, s, s.Voters)
+	return s
+}
+
+func TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "seal-misjudges-an-outage", "180 are uncounted")
+	s := failRepeatedly(t, "kill", shortHardStop-9*sec)
+	expectCounts(t, s, 0, len(s.Voters), 0)
+}
+
+// A voter who pauses for longer could have missed each gap, and the office cannot know that there is none.
 func TestAnOfficeThatNeverMakesUpForRepeatedOutagesSaysSo(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"kill", "pause"} {
 		for _, lastEnds := range []time.Duration{shortHardStop - 9*sec, shortHardStop - sec, shortHardStop + 5*sec} {
 			t.Run(fmt.Sprint(fault, " until ", lastEnds), func(t *testing.T) {
-				s := townWithShortOvertime(t)
-				addHonest(s, 20, townLastCall-6*sec, townLastCall)
-				failOffice(s, fault, townLastCall-4*sec, townLastCall+sec)
-				failOffice(s, fault, townLastCall+9*sec, townLastCall+13*sec)
-				failOffice(s, fault, townLastCall+25*sec, lastEnds)
-				s.Pass(lastEnds)
-				expectSaved(t, s, s.Voters)
+				s := failRepeatedly(t, fault, lastEnds)
 				if seal := s.Seal(leaf, 0); seal.NotServed != 0 || seal.Uncounted != 180 {
 					t.Errorf("the seal is %+v", seal.Seal)
 				}
@@ -106,19 +119,36 @@ func TestVotersCannotHaveARollCalledUncounted(t *testing.T) {
 	}
 }
 
-// The network is well, and nobody else comes. The office gets just what it gets when their network stays down.
+// feignBlackout has some voters stop their packets and stay away. The network is well, and nobody else comes.
+// The office gets just what it gets when their network stays down.
+func feignBlackout(t *testing.T, s *simulation.Simulation, n int) {
+	const stop = townLastCall - 4*sec
+	for _, v := range addHonest(s, n, stop-3*sec, stop-sec) {
+		s.After(townCloses, v.Quit)
+	}
+	cutVoters(s, stop, townCloses+sec)
+	s.Pass(shortHardStop)
+	finishVote(t, s)
+}
+
 func TestVotersCannotHaveTheRollOfAnIdleOfficeCalledUncounted(t *testing.T) {
 	t.Parallel()
-	const stop = townLastCall - 4*sec
 	for _, n := range []int{3, 4, 5, villageFloor - 1} {
 		s := townWithShortOvertime(t)
-		for _, v := range addHonest(s, n, stop-3*sec, stop-sec) {
-			s.After(townCloses, v.Quit)
-		}
-		cutVoters(s, stop, townCloses+sec)
-		s.Pass(shortHardStop)
-		finishVote(t, s)
+		feignBlackout(t, s, n)
 		expectCutShort(t, s, 0, 0, n)
+	}
+}
+
+func TestTwentyVotersCannotHaveARollCalledUncounted(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "three-voters-feign-a-blackout", "180 are uncounted")
+	mixing := townMixing // whose floor they do not reach
+	mixing.Overtime = shortOvertime
+	s := townMixedBy(t, 1, 200, mixing, hours{0, townCloses})
+	feignBlackout(t, s, 20)
+	if seal := s.Seal(leaf, 0); seal.Uncounted != 0 {
+		t.Errorf("%d are uncounted", seal.Uncounted)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 type office struct {
 	network, processors float64 // the voters a second that each carries
 	deep                bool    // the network queues before it drops
+	brittle             bool    // work is done twice as soon as it drops a packet
 	refusal             float64 // what a dial that is dropped takes of the network, as a share of what a voter does
 	noise               symptoms
 	slowness            float64 // the seconds that a voter takes while there is room, if not one
@@ -56,8 +57,12 @@ func (o *office) run(offered float64, span time.Duration) (served, dropped float
 			room = 0.2
 			seen.queue += time.Duration(min(excess, room) * float64(time.Second))
 		}
-		seen.packets.add(count{200, int(200 * max(excess-room, 0) / (1 + excess))})
+		loss := max(excess-room, 0) / (1 + excess)
+		seen.packets.add(count{200, int(200 * loss)})
 		useful := min(3/(1+excess), 1)
+		if o.brittle {
+			useful = 1 - loss
+		}
 		done := min(demand, network) * useful * useful * tick.Seconds()
 		o.serve(done)
 		served, dropped = served+done, dropped+came*(1-o.share)
@@ -114,6 +119,21 @@ func TestAFloodOfDialsLeavesTheNetworkToThoseWhoAreServed(t *testing.T) {
 	}
 }
 
+// A window lets voters stay for longer than such a network carries without loss.
+func TestThreeTimesCapacityIsServedThoughEachLossWastesWork(t *testing.T) {
+	known.Bug(t, "window-overfills-a-lossy-link", "were served in the surge")
+	for name, o := range map[string]*office{
+		"a network that queues":     open(office{network: 300, processors: 1e6, brittle: true, deep: true}),
+		"a network that only drops": open(office{network: 300, processors: 1e6, brittle: true}),
+		"a large network":           open(office{network: 9000, processors: 1e6, brittle: true, deep: true}),
+	} {
+		o.run(0.6*o.network, 30*time.Second)
+		if served, _ := o.run(3*o.network, 30*time.Second); served < 0.8*o.network {
+			t.Errorf("%s: %.0f a second were served in the surge, of %.0f", name, served, o.network)
+		}
+	}
+}
+
 func TestALongOverloadIsServedNearCapacityThroughItsTrials(t *testing.T) {
 	for _, rise := range []time.Duration{time.Second, 5 * time.Minute} {
 		o := open(office{network: 300, processors: 1e6, deep: true})
@@ -129,7 +149,7 @@ func TestALongOverloadIsServedNearCapacityThroughItsTrials(t *testing.T) {
 // stayAt returns how long a voter stays in a window that is full.
 func stayAt(rate float64, leads bool) time.Duration {
 	o := open(office{network: rate, processors: 1e6, deep: true, leads: leads})
-	o.run(3*rate, 50*time.Second)
+	o.run(3*rate, time.Minute)
 	return time.Duration(o.window.limit() / rate * float64(time.Second))
 }
 
@@ -157,7 +177,7 @@ func TestAWindowGrowsOnlyWhileThatServesMore(t *testing.T) {
 	far := open(office{network: 1e6, processors: 1e6, window: window{size: 400, inForce: true}, slowness: 3})
 	full.run(4000, 5*time.Minute)
 	far.run(4000, 5*time.Minute)
-	if full.window.limit() > 1.1*full.network*goodStay.Seconds() || far.window.limit() < 10_000 {
+	if math.Round(full.window.limit()) > 500 || far.window.limit() < 10_000 {
 		t.Errorf("the window is %.0f on a full link, and %.0f with far relays", full.window.limit(), far.window.limit())
 	}
 }
@@ -183,6 +203,12 @@ func amidNoise(t *testing.T, offered float64, test func(*testing.T, *office, sym
 }
 
 func TestSymptomsWithAnotherCauseKeepNobodyOut(t *testing.T) {
+	amidNoise(t, 1000, func(t *testing.T, o *office, noise symptoms) {
+		o.noise = noise
+		if served, dropped := o.run(1000, 45*time.Second); served < 990 || dropped > 0 {
+			t.Errorf("%.0f a second were served, and %.0f dropped", served, dropped)
+		}
+	})
 	amidNoise(t, 1000, func(t *testing.T, o *office, noise symptoms) {
 		o.noise = noise
 		for _, offered := range []float64{1000, 2000, 6000} {
