@@ -2,7 +2,10 @@ package record
 
 import (
 	"fmt"
+	"slices"
 	"time"
+
+	"referendum/federation"
 )
 
 // Close notes when the office closed the referendum, and whether it could count who was
@@ -17,6 +20,27 @@ func (b *Box) Close(at time.Time, counted bool) {
 // CutShort notes that the office stopped waiting while it had signs that voters were being kept out.
 // It is called under a manifest of version 5 or later.
 func (b *Box) CutShort() { b.seal.CutShort = 1 }
+
+// mostKeptOut returns the most voters whom the offices in a tally can have kept out by cutting their wait short.
+// A tally does not say which offices those are, so they are taken to be the largest at or beneath its own.
+func (t Tally) mostKeptOut(m *federation.Manifest, office, referendum int) uint64 {
+	if t.CutShort == 0 {
+		return 0
+	}
+	var electorates []uint64
+	for town := range m.Offices {
+		if m.Offices[town].Municipal() && m.Covers(office, town) {
+			electorates = append(electorates, m.Electorate(town, referendum))
+		}
+	}
+	slices.Sort(electorates)
+	slices.Reverse(electorates)
+	most := t.Roll.Added()
+	for _, electorate := range electorates[:min(t.CutShort, uint64(len(electorates)))] {
+		most += electorate
+	}
+	return most
+}
 
 // unaccounted returns how many of an electorate and of those added to it have no token, and are in no other count.
 func (t Tally) unaccounted(electorate uint64) uint64 {

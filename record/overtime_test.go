@@ -38,12 +38,24 @@ func TestASealSaysThatItsWaitWasCutShort(t *testing.T) {
 	box.Close(federationtest.Closes, true)
 	box.CutShort()
 	text := box.Seal().Seal().Text(m)
-	if seal, err := record.ParseSeal(m, text); err != nil || seal.CutShort != 1 || record.Decide(m, seal).CouldChange {
+	if seal, err := record.ParseSeal(m, text); err != nil || seal.CutShort != 1 || !record.Decide(m, seal).CouldChange {
 		t.Fatalf("the seal is %+v, with the error %v", seal, err)
 	}
 	for _, wrong := range []string{"cut-short 0", "cut-short 2"} {
 		if _, err := record.ParseSeal(m, bytes.Replace(text, []byte("cut-short 1"), []byte(wrong), 1)); err == nil {
 			t.Errorf("a town's seal may say %q", wrong)
+		}
+	}
+}
+
+// The towns have 450 voters, of whom 220 have voted for the proposal.
+func TestOfficesThatWereCutShortAreTakenToBeTheLargest(t *testing.T) {
+	m := federationtest.New(federationtest.Flat(100, 200, 150)).Manifest
+	for offices, want := range map[uint64]uint64{0: 0, 1: 200, 2: 230, 4: 230} {
+		total := &record.Seal{Office: m.Top, Electorate: 450, Tally: record.Tally{Tokens: 220, Counts: []uint64{220, 0, 0}, CutShort: offices}}
+		leftOut := record.NewBook(m, m.Top, 0).Canvass().Turnout(m, total, m.Top).NotServed
+		if could := record.Decide(m, total).CouldChange; leftOut != want || could != (want >= 220) {
+			t.Errorf("%d offices leave out up to %d voters, who could change the outcome: %v", offices, leftOut, could)
 		}
 	}
 }

@@ -123,7 +123,7 @@ type Turnout struct {
 	// These are in neither count, and nobody is in two of them.
 	Awaited   uint64 // the most paper ballots that towns have yet to return
 	Missing   uint64 // the other voters of failed offices
-	NotServed uint64 // with the uncounted
+	NotServed uint64 // with the uncounted, and all whom a wait that was cut short can have kept out
 }
 
 // Turnout returns that of the seal's office, or of one of its slots or areas.
@@ -149,7 +149,8 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 	default:
 		t.Awaited = less(t.Online.Paper, registered)
 	}
-	t.NotServed, t.Missing = min(t.Online.NotServed+t.Online.Uncounted, less(absent, t.Awaited)), less(t.Missing, failed.Received)
+	notServed := t.Online.NotServed + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
+	t.NotServed, t.Missing = min(notServed, less(absent, t.Awaited)), less(t.Missing, failed.Received)
 	if polls && !c.Certified {
 		t.Awaited, t.Missing = t.Awaited+failed.Unsettled, less(t.Missing, failed.Unsettled)
 	}

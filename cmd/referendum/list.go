@@ -135,6 +135,9 @@ func (c *listCmd) ask(ctx context.Context, source api.Source, office, referendum
 	if err == nil && report.Seals[0].Uncounted > 0 {
 		fmt.Fprintf(os.Stderr, "%s could not count who was waiting at its hard stop, so all who did not vote are taken as not served.\n", c.Office)
 	}
+	if err == nil && report.Seals[0].CutShort > 0 {
+		fmt.Fprintf(os.Stderr, "%s closed while there were signs that voters were being kept out. Any resident who did not vote may be one of them, listed or not.\n", c.Office)
+	}
 	if err == nil && c.Who == clerk.KeptOut {
 		sum := keptOutOf(m, report.Seals[0], report)
 		if sum == nil || sum.Unasked > 0 {

@@ -90,14 +90,19 @@ export function leftOut(seal, office, book, ended) {
   const absent = less(seal.electorate(office) + added, lost + (total?.tokens ?? 0) + registered);
   const due = polls ? Math.min(unsettled + added, absent) : less(total?.paper ?? 0, registered);
   const [awaited, fromFailed] = [unsettled > 0 ? due : 0, polls && !ended ? failed.unsettled : 0];
+  // A total does not say which of its offices cut their wait short, so they are taken to be the largest.
+  const mostKeptOut = total?.cutShort ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, total.cutShort)) : 0;
   return {
     ...paper,
     counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),
     awaited: awaited + fromFailed,
     missing: less(lost, failed.received + fromFailed),
-    notServed: Math.min(total ? total.notServed + total.uncounted : 0, less(absent, awaited)),
+    notServed: Math.min(total ? total.notServed + total.uncounted + mostKeptOut : 0, less(absent, awaited)),
   };
 }
+
+/** @type {(office: Office) => Office[]} */
+const townsOf = (office) => (office.children.length > 0 ? office.children.flatMap(townsOf) : [office]);
 
 /** @type {(a: number, b: number) => number} */
 const less = (a, b) => Math.max(a - b, 0);

@@ -25,7 +25,7 @@ for (const [name, story, ground, couldChange] of /** @type {[string, import("./p
   ["blanks", voting(0, 0, 41), "only_blanks", false],
   ["a tie", voting(23, 23), "tie", false],
   ["a tie, and uncounted voters", { ...voting(23, 23), seal: uncounted }, "tie", true],
-  ...(version >= 5 ? [["a tie, and a wait that was cut short", { ...voting(23, 23), seal: cutShort(1) }, "tie", false]] : []),
+  ...(version >= 5 ? [["a tie, and a wait that was cut short", { ...voting(23, 23), seal: cutShort(1) }, "tie", true]] : []),
   ["more against", voting(20, 21), "outvoted", false],
   ["one ballot short of the share", voting(23, 22), "share_missed", true],
   ["just the share", voting(24, 21), won, true],

@@ -26,7 +26,7 @@ var columns = []string{
 	"option", "count", "ballots", "tokens", "missing", "seal",
 	"no_answer", "not_served", "outcome", "could_change", "uncounted", "paper", "kept_out",
 	"paper_count", "total_count", "total_ballots", "paper_received", "paper_blank", "paper_invalid", "paper_contested", "paper_unopened", "certified",
-	"group", "adopted", "newcomers", "moved_in", "moved_out", "reinstated",
+	"group", "adopted", "newcomers", "moved_in", "moved_out", "reinstated", "cut_short",
 }
 
 // WriteCSV writes a row for each option at each office, so that referenda with
@@ -97,7 +97,7 @@ func (a Area) numbers(option int) map[string]*uint64 {
 	if c := a.Count; c != nil {
 		maps.Copy(all, map[string]*uint64{
 			"count": &c.Options[option], "ballots": &c.Ballots, "tokens": &c.Tokens, "missing": &c.Missing,
-			"no_answer": c.NoAnswer, "not_served": c.NotServed, "uncounted": c.Uncounted, "paper": c.Paper,
+			"no_answer": c.NoAnswer, "not_served": c.NotServed, "uncounted": c.Uncounted, "paper": c.Paper, "cut_short": c.CutShort,
 		})
 	}
 	if c := a.Roll; c != nil {

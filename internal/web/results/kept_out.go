@@ -44,6 +44,8 @@ func (r *Result) keptOutWords() string {
 	k, what := r.KeptOut, r.l.Say(either(r.Office.ID == r.Referendum.District, "caveat.outcome", "caveat.majority"))
 	var sentences []string
 	switch {
+	case k.Notices > 0 && !k.CouldChange && r.Seal.CutShort > 0: // see caveat
+		sentences = []string{r.l.Say("keptOut.some", "count", k.Notices)}
 	case k.Notices > 0:
 		sentences = []string{r.l.Say("keptOut.some", "count", k.Notices), r.l.Say(either(k.CouldChange, "keptOut.could", "keptOut.couldNot"), "what", what)}
 	case k.Unasked == 0:

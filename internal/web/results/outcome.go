@@ -44,9 +44,6 @@ func (r *Result) outcome() *Outcome {
 		PaperCouldChange: d.PaperCouldChange,
 		Headline:         r.headline(d, ground), Detail: r.detail(d), Caveat: r.caveat(d),
 	}
-	if n := r.Seal.CutShort; n > 0 {
-		o.Caveat = strings.TrimSpace(o.Caveat + " " + r.l.Say("caveat.cutShort", "count", n))
-	}
 	if passed != nil && r.Provisional() {
 		o.Headline = r.l.Say("outcome.provisional", "outcome", o.Headline)
 	}
@@ -92,17 +89,23 @@ func threshold(s federation.Share) figure.Threshold {
 	return figure.Threshold{Part: uint64(s.Numerator), Whole: uint64(s.Denominator)}
 }
 
+// caveat never says that those left out could not have changed a decision if their number is not known.
 func (r *Result) caveat(d record.Decision) string {
-	groups := r.leftOutOfTotal()
-	if len(groups) == 0 {
-		return ""
+	var sentences []string
+	if groups := r.leftOutOfTotal(); len(groups) > 0 {
+		sentences = append(sentences, r.l.Say("caveat", "groups", strings.Join(groups, r.l.Say("caveat.and"))))
+	}
+	if n := r.Seal.CutShort; n > 0 {
+		sentences = append(sentences, r.l.Say("caveat.cutShort", "count", n))
 	}
 	could := "caveat.couldNot"
 	if d.CouldChange {
 		could = either(d.GapsCouldChange || d.NotServedCouldChange || d.PaperCouldChange, "caveat.could", "caveat.together")
 	}
-	return r.l.Say("caveat", "groups", strings.Join(groups, r.l.Say("caveat.and"))) + " " +
-		r.l.Say(could, "what", r.l.Say(either(d.Binding, "caveat.outcome", "caveat.majority")))
+	if len(sentences) > 0 && (d.CouldChange || r.Seal.CutShort == 0) {
+		sentences = append(sentences, r.l.Say(could, "what", r.l.Say(either(d.Binding, "caveat.outcome", "caveat.majority"))))
+	}
+	return strings.Join(sentences, " ")
 }
 
 // A Share is one option's part of the ballots that decide: those for and against.

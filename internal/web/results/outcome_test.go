@@ -164,6 +164,12 @@ func TestAResultSaysThatAnOfficeStoppedWaiting(t *testing.T) {
 		seal.CutShort = uint64(office)
 		return record.Filling{Seal: recordtest.Sign(n.Federation, seal)}
 	})
-	wantWords(t, read(t, n, "TOP", results.Alone), "Passed.", "1 office closed while there were still signs")
+	total := read(t, n, "TOP", results.Alone)
+	wantWords(t, total, "Passed.", "1 office closed while there were still signs", "They could have changed the outcome.")
+	var sheet strings.Builder
+	if err := results.WriteCSV(&sheet, total); err != nil || !strings.Contains(sheet.String(), ",carried,true,") || !strings.HasSuffix(strings.TrimSpace(sheet.String()), ",1") {
+		t.Errorf("the CSV is %s, with the error %v", &sheet, err)
+	}
+	wantWords(t, read(t, n, n.Manifest.Offices[1].ID, results.Alone), "still signs", "!have changed")
 	wantWords(t, read(t, n, n.Manifest.Offices[0].ID, results.Alone), "!still signs")
 }
