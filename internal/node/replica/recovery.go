@@ -214,6 +214,7 @@ func (r *Replica) weighAnswers() {
 		r.host.Log().Error(r.recoveryWaitsFor())
 	}
 	switch {
+	case loss == "" && r.awaitsSlowKeepers():
 	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.followsCleanShutdown()):
 		r.adopt()
 	case loss == "" && r.isEarly() && !r.hasLostMajority():
@@ -329,6 +330,20 @@ func (r *Replica) hasReadWitnesses() bool {
 		return rule.IsRead(answered, witness.DepthFor(allReplicas))
 	}
 	return rule.IsReadAtStart(answered, allReplicas)
+}
+
+// awaitsSlowKeepers reports whether the replica should hear more keepers than a reading takes. One of the others may know of an entry
+// that never counted. If it says so only in the election, the process ends with [ErrBehind], and the next could do just the same.
+// Each such election leaves a term without an entry, so the wait grows with those.
+func (r *Replica) awaitsSlowKeepers() bool {
+	const mostTerms = 8
+	term, lastEntry := r.log.State().Term, r.recovery.goal
+	if lastEntry.Index == 0 || term <= lastEntry.Term || !r.needsWitnesses() {
+		return false
+	}
+	wait := time.Duration(min(term-lastEntry.Term, mostTerms)) * patience
+	awaited := r.panel.those(func(s *panelist) bool { return !s.hasAnswered() && !s.broken })
+	return awaited != 0 && r.host.Now()-r.openedAt < wait
 }
 
 // isEarly reports whether the office is new, and no referendum has opened. Offices are set up one
