@@ -49,6 +49,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A failover forgot voters who had left the line](failover-forgets-leavers.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
+- [A far keeper kept a rebuilt office without a leader](far-keeper-stops-each-election.md)
 - [A fast time source closed the vote while the witnesses were silent](fast-clock-without-witnesses.md)
 - [A leader whose time source ran fast closed the vote while a follower was down](fast-time-source.md)
 - [Receipts and proofs were replaced unseen](files-replaced-unseen.md)

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -145,14 +146,20 @@ func TestRestoredOfficeLearnsFromItsCopyWhomItHasLeftOut(t *testing.T) {
 	}
 }
 
-// One keeper's replica has an entry that never counted. It names that, and then dies or gives nothing.
+// tellOnlyOneKeeper leaves an entry that never counts with one keeper's replica. The office stays cut off from the others until mend.
+func tellOnlyOneKeeper(t *testing.T) (g *group, only *world.Machine, mend func()) {
+	g = newGroup(t, 1, 3)
+	g.commit("saved")
+	mend = g.sever(g.machines, g.witnesses[1:])
+	g.propose(0, "lost")
+	g.Run(time.Second)
+	return g, g.witnesses[0], mend
+}
+
+// That keeper names the entry, and then dies or gives nothing.
 func TestNoteThatNeverCountedHoldsUpNoRebuild(t *testing.T) {
 	for _, dies := range []bool{true, false} {
-		g := newGroup(t, 1, 3)
-		g.commit("saved")
-		only, mend := g.witnesses[0], g.sever(g.machines, g.witnesses[1:])
-		g.propose(0, "lost")
-		g.Run(time.Second)
+		g, only, mend := tellOnlyOneKeeper(t)
 		g.Drop = func(e world.Event) bool {
 			if isFetch(e) && dies && only.Program() != nil {
 				only.CutPower()
@@ -165,6 +172,39 @@ func TestNoteThatNeverCountedHoldsUpNoRebuild(t *testing.T) {
 			t.Error("the entry was fetched after all")
 		}
 	}
+}
+
+// That keeper is further away than the others, so each start has its reading before it hears of the entry.
+func TestRebuildWaitsForAFarKeeperThatStopsItsElections(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{48, 90, 135, 168, 239} {
+		g, only, mend := tellOnlyOneKeeper(t)
+		random := rand.New(rand.NewPCG(seed, 0))
+		for _, m := range slices.Concat(g.machines, g.witnesses) {
+			m.Lag = time.Duration(random.IntN(20)) * time.Millisecond
+		}
+		only.Lag *= 6
+		wipe(g.machines...)
+		mend()
+		g.expectRebuild(8 * time.Second)
+	}
+}
+
+// That keeper is heard just after what seemed the last piece, while a round of recovery still waits for a peer.
+func TestRebuildGoesOnAfterALateNote(t *testing.T) {
+	t.Parallel()
+	g, only, mend := tellOnlyOneKeeper(t)
+	wake, fetching := only.Pause(), false
+	g.Tap(func(e world.Event) { fetching = fetching || isFetch(e) })
+	wipe(g.machines...)
+	mend()
+	g.await("a fetch", time.Second, func() bool { return fetching })
+	for _, m := range g.witnesses[1:] {
+		g.After(800*time.Millisecond, m.Pause())
+	}
+	g.After(900*time.Millisecond, wake)
+	g.After(2*time.Second, g.machines[2].Pause())
+	g.expectRebuild(8 * time.Second)
 }
 
 // The keepers that hold the last entry answer, and give nothing.
