@@ -635,9 +635,8 @@ Each old form was run, and fails.
 | --- | --- |
 | The gate's model | On the earlier one the window serves 27 to 38% of capacity, where 80% was asked and 90% served. That is back as `TestThreeTimesCapacityIsServedThoughEachLossWastesWork` (*window-overfills-a-lossy-link*) |
 | `TestAFloodOfDials…` | This page lacked it. It was marked and still is, but [its figure fell](window.md#in-the-earlier-model) from 54% to 11% |
-| Blackouts that cut off 5 to 19 | `cut-short` is a weaker promise than uncounted, since it does not enter `could_change`. The old case is back as `TestABlackoutThatCutsOffFewLeavesTheRestUncounted` (*seal-misjudges-an-outage*) |
-| `TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted` | It was reversed. One of its six cases is back under the same mark |
-| The tests of feigning | As strict up to 19 voters. The mark went with them although twenty still succeed, so `TestTwentyVotersCannotHaveARollCalledUncounted` has it |
+| `TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted` | It was reversed. One of its six cases is back (*seal-misjudges-an-outage*) |
+| The tests of feigning | Three or four voters had left no mark, and now leave `cut-short`, which can put an outcome in doubt. Five to 19 do less harm than before. The mark went with them although twenty still succeed, so `TestTwentyVotersCannotHaveARollCalledUncounted` has it |
 
 ### Strict again
 
@@ -649,6 +648,7 @@ This page lacked all but the first.
 | `TestAWindowStopsGrowing…` | 50 s | Its minute |
 | `TestSymptomsWithAnotherCause…` | Lost its floor on those served | 990 of 1,000, from the start |
 | `FuzzParseRoll` | Passed over every roll with a label. The old form was wrong for those, since `Encode` leaves the label out | One encoding for those too |
+| The rehearsal's reading of verdicts | Passed over replicas that had failed in the last 10 s. If all had, three rules went unchecked | It then asks those too |
 | The tests of `failure` | Left nothing that shows the command to call `CheckDue` | `referendum.TestNoDeclarationIsSentBeforeItIsDue` |
 
 ### Looser, and left so
@@ -664,10 +664,10 @@ This page lacked all but the first.
 
 All other changes in those sections, and these, which this page lacked:
 
+- Blackouts that cut off 5 to 19 expect `cut-short`. That was looser, and is as strict now that it enters `could_change`. `…StaysDownSaysSo` wants the whole roll taken as left out.
 - The scripts of `reruns` refuse a cheat after the verdict and not before it. That is stricter, and a new case shows why.
 - `TestMemoryOfVersion1…` has a manifest of the release that wrote such memories. Under a later one they must now be refused.
 - `checkRequests` takes an amended address for its office's. `livetest` excuses only the process that was killed, where it had gone by the replica.
-- The rehearsal takes the longest list of verdicts that any replica has. Each is of an applied entry.
 - *shared-box-checked-as-a-sum* and *noise-shuts-the-gate* have ended. The old case of the second, with regular bursts, passes. A dead resident under a new id is refused, unless the clerk lists her as a newcomer.
 - The planted *quiet spell* went with its code, and the others follow their text. The tests that moved to `admission` and `transport` are the same.
 - The test of the README's bugs is now two, for the README and for docs/known-issues.md.
@@ -680,6 +680,7 @@ For AVX2 it worked out the bound of each column, followed every factor to a carr
 | Fault | Test, which failed before |
 | --- | --- |
 | One replica whose false answer came first turned a majority's "not sealed" into an error, in the results and the monitor | `remote.TestAQuickLiarHidesNoMajoritysNo` |
+| [A rebuilt office could stay without a leader](bugs/far-keeper-stops-each-election.md) | `replica.TestRebuildWaitsForAFarKeeperThatStopsItsElections` |
 | The crash at a late note in a rebuild had been mended without a test | `replica.TestRebuildGoesOnAfterALateNote` |
 
 A voter's earlier visits are now dated by a majority's clocks. If no majority agrees before she gives up, she is told only that voting has closed, and her next visit tries again.

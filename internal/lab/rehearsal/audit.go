@@ -59,7 +59,7 @@ func (r *run) readVerdicts(ctx context.Context, offices []int, logs *check.Logs)
 		// A replica that lags has only the first of them, so the longest list counts.
 		var mu sync.Mutex
 		longest := -1
-		r.client.ReadEach(ctx, office, func(replica api.Reader) error {
+		read := func(replica api.Reader) error {
 			verdicts, err := replica.Verdicts()
 			mu.Lock()
 			defer mu.Unlock()
@@ -68,7 +68,11 @@ func (r *run) readVerdicts(ctx context.Context, offices []int, logs *check.Logs)
 				logs.AddVerdicts(office, verdicts)
 			}
 			return err
-		})
+		}
+		r.client.ReadEach(ctx, office, read)
+		if longest < 0 { // that passes over replicas that have failed of late, and no verdict would then be checked
+			_ = r.client.Read(ctx, office, read)
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/voter"
 )
 
@@ -66,28 +67,19 @@ func TestAnOfficeWhoseVotersAllLoseTheirConnectionsWaitsForTheirNetwork(t *testi
 	}
 }
 
-// cutOffFiveForGood has the voters' network fail while five are connected, and stay down.
-func cutOffFiveForGood(t *testing.T) *simulation.Simulation {
+func TestAnOfficeWhoseVotersNetworkStaysDownSaysSo(t *testing.T) {
+	t.Parallel()
 	const fails, hardStop = townLastCall - 4*time.Second, townCloses + 5*time.Second
 	s := newTown(t, 1, 200, townCloses)
 	addHonest(s, 5, fails-3*time.Second, fails-time.Second)
 	cutVoters(s, fails, hardStop+townMixing.Overtime)
 	s.Pass(hardStop + townMixing.Overtime)
 	finishVote(t, s)
-	return s
-}
-
-func TestAnOfficeWhoseVotersNetworkStaysDownSaysSo(t *testing.T) {
-	t.Parallel()
-	expectCutShort(t, cutOffFiveForGood(t), 0, 0, 5)
-}
-
-// Any of the others may have been kept out too, and could have changed the outcome.
-func TestABlackoutThatCutsOffFewLeavesTheRestUncounted(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "seal-misjudges-an-outage", "5 are listed and 0 uncounted")
-	if seal := cutOffFiveForGood(t).Seal(leaf, 0); seal.NotServed != 5 || seal.Uncounted != 195 {
-		t.Errorf("%d are listed and %d uncounted", seal.NotServed, seal.Uncounted)
+	expectCutShort(t, s, 0, 0, 5)
+	// Any of the others may have been kept out too, and could have changed the outcome.
+	canvass := record.NewBook(s.Manifest, leaf, 0).Canvass()
+	if leftOut := canvass.Turnout(s.Manifest, s.Seal(leaf, 0).Seal, leaf).NotServed; leftOut != 200 {
+		t.Errorf("%d are taken as left out", leftOut)
 	}
 }
 
