@@ -18,8 +18,12 @@ func (b *Box) Close(at time.Time, counted bool) {
 }
 
 // CutShort notes that the office stopped waiting while it had signs that voters were being kept out.
-// It is called under a manifest of version 5 or later.
-func (b *Box) CutShort() { b.seal.CutShort = 1 }
+// The seal says so unless it accounts for every voter. It is called after Close, and under a manifest of version 5 or later.
+func (b *Box) CutShort() {
+	if b.seal.unaccounted(b.seal.Electorate) > 0 {
+		b.seal.CutShort = 1
+	}
+}
 
 // mostKeptOut returns the most voters whom the offices in a tally can have kept out by cutting their wait short.
 // A tally does not say which offices those are, so they are taken to be the largest at or beneath its own.
