@@ -60,6 +60,11 @@ The gate's window has since been [rebuilt](gate.md). On one machine noise no lon
 4. Was the gate the cause? Does `lanvale-rush.json` now serve everybody on the same 58 and 48 machines, and what binds next?
 5. Does the city carry 6,000 voters a second with the new gate, and with twice the machines for its voters?
 
+Their answers left two more, for one last borrowing.
+
+6. Which sign makes a sound town wait until its hard stop, and so delays the federal total by half a minute? It strikes one town in 1,800, and no smaller run has shown it.
+7. Was 0.7.0's city quicker only because it sent packets larger than any phone's line carries?
+
 ## What to do next
 
 1. Make the gate tell its own load from others' noise. Nothing else at this size can be judged before that.
