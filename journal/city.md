@@ -10,6 +10,8 @@ Release 0.6.0 carried about 6,000, and collapsed beyond that.
 The runs were on AMD EPYC VMs of eight cores, one for each replica and door, at about df22722. Voters had two ballots, and 90% were browsers. Each figure is of one run.
 These machines allow a process 20,000 files, and their network passes through a tunnel that takes about two cores of a busy one.
 
+**Those rates probably rest on packets far longer than any voter's.** See [the packets](#the-packets-of-a-voter).
+
 ## With no fault
 
 Each run is a ramp. The rate is the highest that it passed at that p99, and the CPU is of the whole run.
@@ -122,3 +124,68 @@ and they go to another door after a second anyway. With a third of a core for ea
 In a true overload, on two cores each, a build with it had a p99 of 10.4 s for those who met the kill, where 0.8.0 had 6.1 s.
 
 So a failover is quick if the two that are left can carry the load, and otherwise the gate makes some voters pause for 16 s. `city-failover.json` needs about 10 of their 16 cores by this profile, before their network.
+
+## The packets of a voter
+
+At a4bcd0ef `city-failover.json` served 2,300 of 6,480 voters a second on many machines, where 0.7.0 had carried 7,400. The replicas' machines were 50 to 65% busy.
+Each sent 85,000 to 105,000 packets a second from the start, which seems to be all that its tunnel carries.
+
+We counted packets in network namespaces, at 200 voters a second with two ballots and 90% browsers, in builds that count a roll of 100,000 as large. Each column is one run of about 1,850 voters.
+At a city's rate more notes would share a packet within the office.
+
+| Packets for each of the office's voters | 0.7.0, MTU 60,000 | 0.7.0, MTU 1,500 | 9efcf956, MTU 60,000 |
+| --- | --- | --- | --- |
+| To the voter: data; bare acknowledgements; opening and closing | 5.9; 3.2; 2.1 | 15.0; 6.1; 2.1 | 16.1; 4.6; 2.1 |
+| From the voter, likewise | 6.5; 7.9; 2.1 | 11.5; 16.6; 2.1 | 12.4; 17.5; 2.2 |
+| Within the office, both ways | 4.2 | 11.0 | 12.1 |
+| With relays, witnesses and keepers, both ways | 1.0 | 3.8 | 8.0 |
+| The busiest replica, both ways | 13.4 | 28.0 | 30.1 |
+| **Those that it sends** | **5.7** | **13.2** | **14.7** |
+| The same each second, at 6,480 voters | 37,000 | 86,000 | 95,000 |
+
+**The difference is large enough to explain the loss, and most of it is the size of a packet.** Those machines' network carries 60,000 bytes in one unless it is told otherwise, and we did not note its setting for 0.7.0.
+That release sent what the path allowed. Today no packet has over [1,280 bytes](bugs/voters-long-packets-lost.md), so the MTU makes no difference: a smaller office's leader had 70.9 and 70.3 packets a voter at the two sizes.
+With Ethernet's packets, 0.7.0 would by this count have been at the tunnel's limit too. Against that column the busiest replica now sends 11% more. The leader sends a third more, mostly four copies of its log for the keepers.
+
+We had suspected enquiries and beats, and were wrong. A voter opens 1.1 connections, as in 0.7.0, and in a calm office gets hardly any beat.
+
+| A browser's packets with data | From it | To it |
+| --- | --- | --- |
+| TLS | 3 | 3 |
+| The upgrade with the enquiry; the briefing | 1 | 2 |
+| The join; the ticket and the roster | 1 | 4 |
+| The answer; the receipts | 6 | 6 |
+| The goodbye | 1 | |
+
+With six to open and close, and one acknowledgement for each of six flights that get no prompt answer, the floor is about 39 of today's 55. Nearly all the rest are the voter's kernel acknowledging each packet, which no page can change.
+A door sends 22.8, and its floor is 18.
+
+| Option | Gain, by these counts | Outcome |
+| --- | --- | --- |
+| No limit on a packet's size | Over half on those machines, and about a tenth on Ethernet | Not taken. The limit mended two faults, and no phone has longer packets than Ethernet |
+| No limit between replicas only | About half of what the leader sends, with jumbo frames as far as the keepers | Not built. They share the voters' port, whose limit is announced before the caller is known |
+| Followers feed three of the four keeper offices | 3.2 of the leader's 14.7, but a follower already sends 13 | Not built |
+| A reset in place of the door's last exchange | 1 of 55 | Not built. It may overtake the receipts |
+
+So nothing was cut. A city of 6,480 voters a second needs about 200,000 packets a second at each replica, both ways together, and more while one is dead. Otherwise it needs [added doors](doors.md).
+
+## A gate that stayed shut after the close
+
+In that run 132,000 voters who were not served needed over two minutes to hear that the vote was over, and 1,017 never did. One replica had a window of 192.
+
+Such a voter makes three visits: for her refusal, to leave her [notice](notices.md), and to have a second replica confirm it. A notice waits about half a second for its entry.
+The window took whoever left after half a second without a receipt for one who had given up, and a quicker visit had no say. So visits could only shrink it, and they undid each trial. We found that by reading, and have no trace of that replica.
+
+Now, while no referendum is open, the window has room for at least as many as were lately answered in a second. During the vote nothing has changed, or quick refusals of latecomers would widen a window that those in line need narrow.
+In `TestACrowdThatWasNotServedIsSoonToldOfTheClose`, a model of a door with room had not told 44,000 voters after ten minutes, and now takes under 20 s. If visits take over a second at any load, the rule adds nothing.
+
+A wider window must not choke a link that is still full. So 6,003 voters came within 25 s to replicas with 3,500 packets a second each, and the hard stop was at 34 s. Two builds ran side by side on four cores.
+
+| Design | Voters who were done by 100 s | The window after the close |
+| --- | --- | --- |
+| Before, in two runs | 3,053; 2,366 | 8 to 105 |
+| Each who is answered speaks for a size, as one who is served does | 1,155, in a record that may have been cut short | Up to 2,000 |
+| **Room for a second's answers** | 3,672 | Mostly 60 to 150 |
+
+The second design passed the model. But a stay begins only after the handshakes, which are most of such a visit, and one that fails has no say. A count of the answers falls with both.
+The runs also differed in how many had been served before the close, so they show that the rule does no harm there, and no more.

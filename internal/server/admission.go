@@ -1,8 +1,10 @@
 package server
 
 import (
+	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/municipal/line"
 	"referendum/internal/server/admission"
@@ -54,8 +56,18 @@ func (t *turns) Arriving(by time.Duration) bool { return t.admission.Limits.Arri
 
 func (s *server) gateState() gate.State {
 	state := s.admission.State()
-	state.Leads = s.leadsLargeOffice()
+	state.Leads, state.Closed = s.leadsLargeOffice(), s.hasNothingOpen()
 	return state
+}
+
+// hasNothingOpen reports whether the replica knows that no referendum is open. It does not wait.
+func (s *server) hasNothingOpen() bool {
+	last := s.turns.snapshot.last.Load()
+	if s.admission.Window() < s.admission.Part() { // only then is a fresh one worth a turn
+		last = s.turns.recentReading()
+	}
+	isOpen := func(r api.ReferendumStatus) bool { return r.Phase == api.Open }
+	return last != nil && len(last.status.Referenda) > 0 && !slices.ContainsFunc(last.status.Referenda, isOpen)
 }
 
 func (s *server) leadsLargeOffice() bool {

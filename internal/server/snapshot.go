@@ -63,11 +63,17 @@ func (t *turns) status(age time.Duration) api.Status {
 
 // follows reports whether another replica led when the status was last read. It does not wait.
 func (t *turns) follows() bool {
+	r := t.recentReading()
+	return r != nil && r.status.Leader >= 0 && r.status.Leader != t.self.Replica
+}
+
+// recentReading returns the last reading, or nil. It orders the next if that is a second old.
+func (t *turns) recentReading() *reading {
 	r, now := t.snapshot.last.Load(), t.Now()
 	if r == nil || now-r.at > time.Second {
 		t.orderReading(now)
 	}
-	return r != nil && r.status.Leader >= 0 && r.status.Leader != t.self.Replica
+	return r
 }
 
 func (t *turns) orderReading(now time.Duration) (read <-chan struct{}, ordered time.Duration) {

@@ -45,6 +45,7 @@ type WebSocket struct {
 
 	maxFrame atomic.Int64
 	served   atomic.Bool
+	answered atomic.Bool
 	opened   time.Time
 	heard    atomic.Int64 // when the last frame came, as a time.Duration since then
 
@@ -162,14 +163,20 @@ func (w *WebSocket) control(header ws.Header) error {
 // Queue adds a frame to those that the next Flush sends. It copies nothing, so it is
 // fit for a turn, and nobody may change frame before that Flush.
 func (w *WebSocket) Queue(frame []byte) {
-	if kind, _ := protocol.Split(frame); kind == protocol.KindReceipts || kind == protocol.KindLodged {
+	switch kind, _ := protocol.Split(frame); kind {
+	case protocol.KindReceipts, protocol.KindLodged:
 		w.served.Store(true)
+	case protocol.KindRefusal, protocol.KindNoted:
+		w.answered.Store(true)
 	}
 	w.queue(message{ws.OpBinary, frame})
 }
 
 // Served reports whether a receipt has been queued.
 func (w *WebSocket) Served() bool { return w.served.Load() }
+
+// Told reports whether a refusal, or the answer to a notice, has been queued.
+func (w *WebSocket) Told() bool { return w.answered.Load() }
 
 var goodbye = message{ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, "")}
 

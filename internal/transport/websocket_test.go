@@ -235,3 +235,17 @@ func FuzzWebSocket(f *testing.F) {
 		}
 	})
 }
+
+func TestASocketKnowsWhetherItsVoterWasServedOrTold(t *testing.T) {
+	type outcome struct{ served, told bool }
+	for kind, want := range map[protocol.Kind]outcome{
+		protocol.KindReceipts: {served: true}, protocol.KindLodged: {served: true},
+		protocol.KindRefusal: {told: true}, protocol.KindNoted: {told: true}, protocol.KindTicket: {},
+	} {
+		var socket WebSocket
+		socket.Queue(protocol.Frame(kind, nil))
+		if got := (outcome{socket.Served(), socket.Told()}); got != want {
+			t.Errorf("after a frame of kind %d: %+v", kind, got)
+		}
+	}
+}

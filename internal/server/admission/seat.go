@@ -68,7 +68,7 @@ func (a *Control) seat(c *Client) bool {
 // Left tells the gate what became of a voter who had a seat.
 func (a *Control) Left(socket *transport.WebSocket, c *Client) {
 	if a.Gate != nil {
-		a.Gate.Left(gate.Visit{Load: c.loadMet, Stay: a.Now() - c.seatedAt, Served: socket.Served()})
+		a.Gate.Left(gate.Visit{Load: c.loadMet, Stay: a.Now() - c.seatedAt, Served: socket.Served(), Told: socket.Told()})
 	}
 }
 

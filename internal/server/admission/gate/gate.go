@@ -36,6 +36,7 @@ type State struct {
 	Full    bool          // the lobby is, or nearly
 	HasPart bool          // the server has about its whole part of the leader's line in hand
 	Leads   bool          // the server leads an office whose voters spread over its doors
+	Closed  bool          // no referendum is open, so voters come only to be told that
 }
 
 // Config ties a Gate to its server. The functions are called on any goroutine.

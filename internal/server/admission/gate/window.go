@@ -12,6 +12,8 @@ const (
 	goodStay = 2500 * time.Millisecond
 	// Where stays are long anyway, as with far relays or batches that fill slowly, they may be usualSlack times the usual.
 	usualSlack = 2
+	// toldStay is how long one may be in hand, with her handshakes, who only comes to be told that nothing is open.
+	toldStay = time.Second
 	// Every voter's answer and ballots cross the leader's link, so that fills first, and its own voters
 	// add as much again. It allows them only this part of a stay, and so gives way to its followers.
 	leaderPart = 0.6
@@ -36,6 +38,7 @@ type Visit struct {
 	Load   int // as it was when she got her seat
 	Stay   time.Duration
 	Served bool // she was sent a receipt
+	Told   bool // she was sent a refusal, or the answer to her notice
 }
 
 // A window is how many voters the network carries at once. A limit on the rate would not do: most of
@@ -56,15 +59,19 @@ type window struct {
 	haste float64 // the mean of 1/stay, in seconds, of those lately served. A few who stay very long hardly change it
 	usual float64 // the stay, in seconds, that is not of the load's making; zero if none is known to be
 
+	told     int     // since the last tick
+	toldRate float64 // a second, of late, while nothing was open
+
 	record
 }
 
-// limit returns the most voters that the server should have in hand. It has room for as many as were lately served well.
+// limit returns the most voters that the server should have in hand. It has room for as many as were lately served well,
+// or told of the close. Nobody is served after that, so the size alone would stay as small as an overload has left it.
 func (w *window) limit() float64 {
 	if !w.inForce {
 		return unlimited
 	}
-	proven := w.roomFor(w.mostServedWell)
+	proven := max(w.roomFor(w.mostServedWell), w.toldRate*toldStay.Seconds())
 	if w.leads {
 		return max(w.size, proven, leaderWindow)
 	}
@@ -96,6 +103,9 @@ func (w *window) part() float64 {
 // leave takes in a visit. By Little's law, load/stay voters were being served each second meanwhile.
 // It goes by the load that the voter met, since by now the window may have another size.
 func (w *window) leave(v Visit) {
+	if v.Told {
+		w.told++
+	}
 	if !v.Served && v.Stay < timing.LeastBeat { // she was refused, and has not given up for silence
 		return
 	}
@@ -126,6 +136,7 @@ func (w *window) take(seen observation, alarmed bool) {
 	load := float64(seen.Load)
 	w.leads = seen.Leads
 	w.learnUsual(seen.span)
+	w.countTold(seen)
 	w.alarmLasts -= seen.span
 	if alarmed {
 		w.alarmLasts = forgetAfter // a full link shows its symptoms only now and then
@@ -157,6 +168,16 @@ func (w *window) learnUsual(span time.Duration) {
 	case !w.inForce:
 		w.usual += weightOf(span, longer) * change
 	}
+}
+
+// countTold ignores refusals during the vote, when those of latecomers would widen a window that the line needs narrow.
+func (w *window) countTold(seen observation) {
+	rate := 0.0
+	if seen.Closed {
+		rate = float64(w.told) / seen.span.Seconds()
+	}
+	w.toldRate += weightOf(seen.span, toldStay) * (rate - w.toldRate)
+	w.told = 0
 }
 
 // weightOf returns the weight of a span of time, in a mean that looks about as far back as memory.
