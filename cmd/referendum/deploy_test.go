@@ -158,13 +158,13 @@ func TestFiftyOfficesOnSixHosts(t *testing.T) {
 // connect puts the hosts on one bridge, which leads nowhere else, and gives them their names.
 func (d *deployment) connect(hosts []string) {
 	d.run(`mount -t tmpfs none /run
-ip link set lo up && ip link add lan up type bridge && ip address add 10.77.0.254/24 dev lan
+ip link set lo up && ip link add lan up type bridge && ip address add 10.44.0.254/24 dev lan
 `)
 	names := "127.0.0.1 localhost\n"
 	for i, host := range hosts {
-		names += fmt.Sprintf("10.77.0.%d %s.example.org\n", i+1, host)
+		names += fmt.Sprintf("10.44.0.%d %s.example.org\n", i+1, host)
 		d.run(fmt.Sprintf(`ip netns add %[1]s && ip link add to-%[1]s master lan up type veth peer name eth0 netns %[1]s
-ip -n %[1]s link set lo up && ip -n %[1]s link set eth0 up && ip -n %[1]s address add 10.77.0.%[2]d/24 dev eth0
+ip -n %[1]s link set lo up && ip -n %[1]s link set eth0 up && ip -n %[1]s address add 10.44.0.%[2]d/24 dev eth0
 `, host, i+1))
 	}
 	d.write("names", names)
