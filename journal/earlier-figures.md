@@ -2,7 +2,7 @@
 
 Superseded by [performance.md](../docs/performance.md).
 
-The first table here is of an early 0.9.0, and all the others are of 0.7.0. `two-rounds` is 0.6.0 under the rehearsal of 0.7.0.
+The first two tables here are of early builds of 0.9.0, and all the others are of 0.7.0. `two-rounds` is 0.6.0 under the rehearsal of 0.7.0.
 
 | hardware | what |
 | --- | --- |
@@ -32,6 +32,27 @@ On one machine, 0.8.0 and 15dbb322, before the work on speed, ran `referendum re
 | how long its cores waited for their host, in all | 38, 206, 45 s | 208, 122, 11 s | |
 
 The total comes later than in 0.8.0. The close waits for a punctual voter who has broken off, and the last mixes follow it.
+
+## The rush before AVX2
+
+0.8.0 and f287149e ran in turn on one machine, with seeds 81361 to 81363.
+
+| | 0.8.0 | 0.9.0 | target |
+| --- | --- | --- | --- |
+| **`service_s.p99`** | collapsed, 5.33, 4.39 s | **0.95, 0.99, 0.96 s** | 1.0 s, met |
+| `service_s.p50` | 55, 0.59, 0.59 s | 0.52, 0.52, 0.51 s | 0.50 s, **missed** |
+| `wait_s.p99` | 119, 22.3, 22.2 s | 13.9, 13.5, 13.6 s | |
+| voted | 79.17, 99.43, 99.44% | 99.90, 99.88, 99.91% | |
+| stranded | 53, 89, 104 | 39, 71, 33 | |
+| shuffled jointly | all | 91.2, 90.7, 90.7% | 80%, met |
+| `total_s` | 33, 1.9, 2.1 s | **2.3, 3.0, 3.7 s** | 1.5 s, **missed** |
+| all servers' CPU for a voter | 12.2, 7.1, 7.1 ms | 4.8, 4.9, 4.7 ms | 4.3 ms, **missed** |
+| the machine's load at its peak | 98, 85, 86% | 72, 72, 68% | |
+| how long its cores waited for their host, in all | 627, 2, 4 s | 17, 13, 3 s | |
+
+The first run of 0.8.0 had a busy host, and broke promises. No other did. On a host that was three times as busy, an earlier build of this release did not end within 220 s.
+The p99 has no margin: a03ff12f gave 1.02, 0.98 and 0.99 s on the same seeds. At [half the rate](rush-with-lodging.md#at-half-the-rate) more voters lodge, and it is 1.1 to 1.2 s.
+The total comes later than in 0.8.0, since the last mixes follow the close. [The journal](tail.md) has the floors.
 
 ## The closing rush
 

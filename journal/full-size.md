@@ -30,7 +30,16 @@ Leaders now [wait longer](wake-ups.md) in that case. `wide.json` was not run aga
 
 ## The answers
 
-All runs were of f287149e, and [performance.md](../docs/performance.md#the-whole-federation) has their figures. They took 586 core-hours, of which about a fifth went on two starts whose opening time had passed.
+All runs were of f287149e. They took 586 core-hours, of which about a fifth went on two starts whose opening time had passed.
+
+| | `lanvale-rush.json` | `lanvale-rush.json` | a provider fails | the same at half the rate |
+| --- | --- | --- | --- | --- |
+| machines for servers; for voters | 40; 48 | 58; 48 | 58; 48 | 51; 36 |
+| ballots a second, with a target of 40,000 | collapsed | 44,100 | 33,800 | 22,900 |
+| `service_s`, p50 and p99, with a target of 1.2 s | | 0.72 s, **102 s** | 1.09 s, never | 0.63 s, 10 s |
+| voted | | 99.08% | 87.58% | 99.87% |
+| `total_s`, with a target of 3 s | none in 140 s | 32 s | 167 s | 24 s |
+| every receipt is in the total | not checked | yes, of 6.2 million | not all audited in time | yes, of 3.1 million |
 
 **1. No.** On 320 cores the servers were 70 to 80% busy at a fifth of the peak, since every village's first 30 voters lodge. They were saturated by 30 s. Writes then took over 1.5 s, so replicas stepped aside.
 It never recovered: one server had sent six million handshake packets again, and its tunnel was still full of them at 300 s. That run's disks need about nine operations for a sync, and those of the later runs about three.
@@ -55,7 +64,7 @@ One office said that it could not count, and one jammer's verdict was missing, s
 
 ## The second try
 
-The gate's window has since been [rebuilt](gate.md). On one machine noise no longer shuts it, but there we make the noise ourselves. Two questions were written down before machines were borrowed again.
+The gate's window has since been [rebuilt](window.md). On one machine noise no longer shuts it, but there we make the noise ourselves. Two questions were written down before machines were borrowed again.
 
 4. Was the gate the cause? Does `lanvale-rush.json` now serve everybody on the same 58 and 48 machines, and what binds next?
 5. Does the city carry 6,000 voters a second with the new gate, and with twice the machines for its voters?
@@ -65,9 +74,30 @@ Their answers left two more, for one last borrowing.
 6. Which sign makes a sound town wait until its hard stop, and so delays the federal total by half a minute? It strikes one town in 1,800, and no smaller run has shown it.
 7. Was 0.7.0's city quicker only because it sent packets larger than any phone's line carries?
 
+The two borrowings took 390 core-hours. [performance.md](../docs/performance.md#the-whole-federation) has the figures.
+
+**4. Yes, on the evidence of two seeds.** With seeds 81411 and 81413 the p99 was 1.20 and 1.23 s, where it had been 102 s, and no promise broke. In the first no dial was dropped for the network. We also left out the `monitor` at the peak this time, and other fixes had landed, so the window's own share is not measured.
+
+The third seed, 81415, on other machines, had a p99 of 7.95 s. After its leader was killed the capital dropped 980,000 dials for the network and 150,000 for its processors, and did not recover before the hard stop. Its machines, which it shares with other offices, were 26 to 69% busy meanwhile.
+So **a window can still outlast the failover that set it off.** We did not find out whether the tunnel was really full.
+
+The provider's failure ran again at the full rate, with seed 81412. Six of 58 machines lost power at 45 to 51 s, and started again at 67 s. Two towns and a province were destroyed at about 70 s, and replaced at 112, 151 and 193 s. A region was cut off across the close.
+All 6,133,045 saved ballots were in the audited totals, so question 2 now has the answer **yes**. But 1.8% did not vote, and 33 offices said that they could not count. Four of the voters' 45 machines were saturated, which voids the run as a measure of service.
+The checker found 185 punctual voters unserved under seals that did not own up, and thousands without an answer. Those 185 were all on the saturated machines.
+
+**5 and 7. No, and probably yes.** With 24 machines for its voters, which were 12% busy, the city still served 2,300 a second. So we were wrong to blame the old gate, and wrong to blame the voters' machines. That run was not audited, since we stopped its servers too early.
+Since 0.7.0 every connection is held to packets of 1,280 bytes, whereas these machines' tunnel takes 60,000 and pays for each packet. [Counted at one size](city.md), the busiest replica sends 11% more packets than that of 0.7.0. We did not record the size in the runs of 0.7.0.
+
+A build without that limit, which is no use on real lines, carried all 6,480 voters a second until the leader was killed, at 57 to 71% of its machines. The other two replicas then ran out of processors.
+It served 98.9% and passed every check, with a median of 0.64 s. But those who met the failover had a p99 of 35 s, against a target of 2 s and 22 s in 0.7.0.
+
+**6. Lost goodbyes.** In five towns a few lodgers who had been served left with a packet unacknowledged, which the door took for a blackout. That is [still open](limits.md). The capital also waited until its hard stop in that run.
+Of 1,710 offices without a fault, 1,652 closed within a second, and most sealed after 3 to 8 s: all 1,800 mix and count at once. So the total would miss its 3 s even without the stragglers.
+
 ## What to do next
 
-1. Make the gate tell its own load from others' noise. Nothing else at this size can be judged before that.
-2. Run the city on 0.7.0, 0.8.0 and this release, on the same machines.
+1. Tell a voter who has been served and has gone from one who is cut off. That alone would not give the total in 3 s, but it is most of the 31.
+2. Let a window end as soon as the crowd of a failover has been served, and trace the capital in the third seed.
 3. Make a village's entries cheaper, and the close's fewer. A lodger in a village costs ten times what the mean voter of the rush does.
-4. Let `monitor` ask again only the replicas that have yet to try their relays. It now asks all twice, and spends 18 CPU-seconds itself.
+4. Measure added doors again. Their figures are of 0.7.0, and probably of large packets too.
+5. Let `monitor` ask again only the replicas that have yet to try their relays. It now asks all twice, and spends 18 CPU-seconds itself.
