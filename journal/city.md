@@ -147,6 +147,9 @@ At a city's rate more notes would share a packet within the office.
 That release sent what the path allowed. Today no packet has over [1,280 bytes](bugs/voters-long-packets-lost.md), so the MTU makes no difference: a smaller office's leader had 70.9 and 70.3 packets a voter at the two sizes.
 With Ethernet's packets, 0.7.0 would by this count have been at the tunnel's limit too. Against that column the busiest replica now sends 11% more. The leader sends a third more, mostly four copies of its log for the keepers.
 
+**A second run on those machines bore that out.** Both had an MTU of 60,000. This one was of a scratch build without the limit on a packet's size, and with the rule of the next section, which applies only after the close.
+It carried 6,480 a second until the leader was killed, served 98.9%, and had a median of 0.64 s. The two replicas that were left could not keep up: the p99 was 34 s, and the total took 30.6 s. So the target is missed even with such packets.
+
 We had suspected enquiries and beats, and were wrong. A voter opens 1.1 connections, as in 0.7.0, and in a calm office gets hardly any beat.
 
 | A browser's packets with data | From it | To it |
@@ -167,14 +170,14 @@ A door sends 22.8, and its floor is 18.
 | Followers feed three of the four keeper offices | 3.2 of the leader's 14.7, but a follower already sends 13 | Not built |
 | A reset in place of the door's last exchange | 1 of 55 | Not built. It may overtake the receipts |
 
-So nothing was cut. A city of 6,480 voters a second needs about 200,000 packets a second at each replica, both ways together, and more while one is dead. Otherwise it needs [added doors](doors.md).
+So nothing was cut. A city of 6,480 voters a second needs about 200,000 packets a second at each replica, both ways together, and more while one is dead. Without that it needs [added doors](doors.md).
 
 ## A gate that stayed shut after the close
 
 In that run 132,000 voters who were not served needed over two minutes to hear that the vote was over, and 1,017 never did. One replica had a window of 192.
 
 Such a voter makes three visits: for her refusal, to leave her [notice](notices.md), and to have a second replica confirm it. A notice waits about half a second for its entry.
-The window took whoever left after half a second without a receipt for one who had given up, and a quicker visit had no say. So visits could only shrink it, and they undid each trial. We found that by reading, and have no trace of that replica.
+The window took whoever left after half a second without a receipt for one who had given up, and a quicker visit had no say. So visits could only shrink it, and they undid each trial. We have no trace of that replica, but real processes in network namespaces showed the same.
 
 Now, while no referendum is open, the window has room for at least as many as were lately answered in a second. During the vote nothing has changed, or quick refusals of latecomers would widen a window that those in line need narrow.
 In `TestACrowdThatWasNotServedIsSoonToldOfTheClose`, a model of a door with room had not told 44,000 voters after ten minutes, and now takes under 20 s. If visits take over a second at any load, the rule adds nothing.
@@ -189,3 +192,5 @@ A wider window must not choke a link that is still full. So 6,003 voters came wi
 
 The second design passed the model. But a stay begins only after the handshakes, which are most of such a visit, and one that fails has no say. A count of the answers falls with both.
 The runs also differed in how many had been served before the close, so they show that the rule does no harm there, and no more.
+
+We then lifted the links' limit at 35 s, in one run of each build by itself. Before, the windows were still 8 to 96 after 20 s, every gate still dropped dials, and 507 voters were not done at 65 s. Now all three gates had opened by then, and 6 were not done.
