@@ -76,7 +76,7 @@ func (m *Manifest) amend(data []byte, perServer int) error {
 func (m *Manifest) newsAmong(amendments []*Amendment, perServer int) (news []*Amendment, overLimit error) {
 	known, added := m.amended.load().byServer, map[ReplicaID][]*Amendment{}
 	for _, a := range amendments {
-		if m.lacksSignersOf(a.Server.Office) || m.Knows(a) || slices.ContainsFunc(added[a.Server], a.saysTheSame) {
+		if m.lacks(a.Server.Office) || m.Knows(a) || slices.ContainsFunc(added[a.Server], a.saysTheSame) {
 			continue
 		}
 		if len(known[a.Server])+len(added[a.Server]) >= perServer {
@@ -99,14 +99,8 @@ func (m *Manifest) Knows(a *Amendment) bool {
 	return slices.ContainsFunc(m.amended.load().byServer[a.Server], a.saysTheSame)
 }
 
-// lacksSignersOf reports whether this is a part of a manifest, without an office or without its parent.
-func (m *Manifest) lacksSignersOf(office int) bool {
-	if !m.HasOffice(office) {
-		return false
-	}
-	o := &m.Offices[office]
-	return o.ID == "" || o.Parent >= 0 && m.Offices[o.Parent].ID == ""
-}
+// lacks reports whether this is a part of a manifest, without an office. With an office a part has all who can sign its amendments.
+func (m *Manifest) lacks(office int) bool { return m.HasOffice(office) && m.Offices[office].ID == "" }
 
 func (m *Manifest) newAmendmentSet(learned []*Amendment) *amendmentSet {
 	set := &amendmentSet{learned: learned, byServer: map[ReplicaID][]*Amendment{}, outdated: make(chan struct{})}

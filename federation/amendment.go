@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/internal/base/must"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -21,7 +22,7 @@ const (
 	// MaxServerAmendments is how often one server can be amended in a vote.
 	MaxServerAmendments = 16
 	// MaxAmendmentBytes bounds the encoding of a list of one amendment.
-	MaxAmendmentBytes = 640
+	MaxAmendmentBytes = 640 + MaxBoardBytes
 	// MaxAmendmentsBytes bounds that of any list.
 	MaxAmendmentsBytes = 8 << 20
 	// leastAmendmentBytes keeps a false count from taking much more memory than its input.
@@ -36,7 +37,7 @@ var ErrOtherAmendments = errors.New("the amendments are those of another vote")
 //
 // It is signed by the server's key in the manifest, by the new key, and by two officials. A thief of the
 // first key lacks the officials, and the officials of a parent cannot take over a server without its operator.
-// It depends on no other amendment, so amendments may arrive in any order.
+// It depends on no other amendment and on no log, so amendments may arrive in any order, and any server can check one alone.
 type Amendment struct {
 	Server ReplicaID
 	Dated  time.Time // in whole seconds; the latest amendment of a server is in force
@@ -44,6 +45,7 @@ type Amendment struct {
 
 	byServer, byNewKey sig.Signature
 	officials          []OfficialSignature // by ascending position in [Manifest.amenders]
+	board              []byte              // if a successor has signed, the encoded [Board] of the office or of its parent
 }
 
 // NewAmendment returns an amendment that only officials have yet to sign. The first key is a server's key in the
@@ -70,26 +72,71 @@ func (a *Amendment) Hash(m *Manifest) sig.Digest {
 	return sig.Hash(m.Hash, purposeAmendment, a.appendBody(nil))
 }
 
-// amenders lists the officials who may sign for an office's servers: its own, and then its parent's.
-func (m *Manifest) amenders(office int) []sig.PublicKey {
+// amenders lists the officials who may sign for an office's servers: its own, and then its parent's. They
+// are those of the manifest, but an encoded board of either office takes the place of that office's list.
+func (m *Manifest) amenders(office int, board []byte) ([]sig.PublicKey, error) {
 	o := &m.Offices[office]
-	if o.Parent < 0 {
-		return o.Officials
+	var above []sig.PublicKey
+	if o.Parent >= 0 {
+		above = m.Offices[o.Parent].Officials
 	}
-	return slices.Concat(o.Officials, m.Offices[o.Parent].Officials)
+	if len(board) == 0 {
+		return slices.Concat(o.Officials, above), nil
+	}
+	switch b, err := m.OpenBoard(board); {
+	case err != nil:
+		return nil, err
+	case b.Office == office:
+		return slices.Concat(b.Keys, above), nil
+	case b.Office == o.Parent:
+		return slices.Concat(o.Officials, b.Keys), nil
+	}
+	return nil, errors.New("the replaced officials are those of another office")
+}
+
+// Signers returns the keys of the officials who have signed a checked amendment.
+func (a *Amendment) Signers(m *Manifest) (keys []sig.PublicKey) {
+	officials := must.Get(m.amenders(a.Server.Office, a.board))
+	for _, s := range a.officials {
+		keys = append(keys, officials[s.Official])
+	}
+	return keys
 }
 
 // Sign adds an official's signature to a checked amendment, unless it has that one or is complete.
-func (a *Amendment) Sign(m *Manifest, key *sig.PrivateKey) error {
-	official := slices.Index(m.amenders(a.Server.Office), key.Public())
-	if official < 0 {
-		return fmt.Errorf("the key is not that of an official whom the manifest names for %s or its parent", m.Offices[a.Server.Office].ID)
+// A successor brings the board that has seated them, among any others.
+func (a *Amendment) Sign(m *Manifest, key *sig.PrivateKey, boards ...*Board) error {
+	signatures := map[sig.PublicKey]sig.Signature{key.Public(): key.Sign(a.Hash(m))}
+	for i, signer := range a.Signers(m) {
+		signatures[signer] = a.officials[i].Signature
 	}
-	at, signed := slices.BinarySearchFunc(a.officials, official, func(s OfficialSignature, i int) int { return s.Official - i })
-	if !signed && !a.Complete() {
-		a.officials = slices.Insert(a.officials, at, OfficialSignature{official, key.Sign(a.Hash(m))})
+	candidates := [][]byte{a.board}
+	for _, b := range boards {
+		candidates = append(candidates, b.Encode())
 	}
-	return nil
+	for _, board := range candidates {
+		officials, _ := m.amenders(a.Server.Office, board) // another office's board seats nobody
+		numbered := numberSignatures(officials, signatures)
+		if len(numbered) < len(signatures) {
+			continue
+		}
+		if !a.Complete() {
+			a.officials, a.board = numbered, board
+		}
+		return nil
+	}
+	return fmt.Errorf("the key is not that of an official of %s or its parent who can sign beside the other. "+
+		"A successor needs its .appointment file, and two successors must be of one office", m.Offices[a.Server.Office].ID)
+}
+
+// numberSignatures gives each signature the first position of its key among some officials. It leaves out those that have none.
+func numberSignatures(officials []sig.PublicKey, signatures map[sig.PublicKey]sig.Signature) (numbered []OfficialSignature) {
+	for position, key := range officials {
+		if signature, signed := signatures[key]; signed && slices.Index(officials, key) == position {
+			numbered = append(numbered, OfficialSignature{position, signature})
+		}
+	}
+	return numbered
 }
 
 // Complete reports whether enough officials have signed.
@@ -112,19 +159,16 @@ func (a *Amendment) Check(m *Manifest) error {
 	return CheckAddress(a.Address)
 }
 
+// isSigned checks the server's signatures first, so that no stranger can have a long board checked.
 func (a *Amendment) isSigned(m *Manifest) bool {
-	digest, officials, next := a.Hash(m), m.amenders(a.Server.Office), 0
-	for _, s := range a.officials {
-		if s.Official < next || s.Official >= len(officials) {
-			return false
-		}
-		// One person may be an official of both offices, and has only the first of those positions.
-		if key := officials[s.Official]; slices.Index(officials, key) != s.Official || !key.Verify(digest, s.Signature) {
-			return false
-		}
-		next = s.Official + 1
+	digest := a.Hash(m)
+	if !m.frozenServer(a.Server).Key.Verify(digest, a.byServer) || !a.Key.Verify(digest, a.byNewKey) {
+		return false
 	}
-	return m.frozenServer(a.Server).Key.Verify(digest, a.byServer) && a.Key.Verify(digest, a.byNewKey)
+	officials, err := m.amenders(a.Server.Office, a.board)
+	// One person may be an official of both offices, and has only the first of those positions.
+	isSecondPosition := func(s OfficialSignature) bool { return slices.Index(officials, officials[s.Official]) != s.Official }
+	return err == nil && signedBySeats(officials, digest, a.officials) && !slices.ContainsFunc(a.officials, isSecondPosition)
 }
 
 func (m *Manifest) hasServer(id ReplicaID) bool { return m.HasReplica(id) || m.IsDoor(id) }
@@ -149,20 +193,15 @@ func (a *Amendment) appendBody(b []byte) []byte {
 
 func appendAmendment(b []byte, a *Amendment) []byte {
 	b = append(append(a.appendBody(b), a.byServer[:]...), a.byNewKey[:]...)
-	return wire.AppendList(b, a.officials, func(b []byte, s OfficialSignature) []byte {
-		return append(wire.AppendU8(b, s.Official), s.Signature[:]...)
-	})
+	return wire.AppendBytes(wire.AppendList(b, a.officials, appendOfficialSignature), a.board)
 }
 
 func readAmendment(r *wire.Reader) *Amendment {
 	a := &Amendment{Server: ReplicaID{r.U16(), r.U8()}, Dated: time.Unix(int64(r.U64()), 0).UTC(), Replica: readReplica(r)}
 	r.Fill(a.byServer[:])
 	r.Fill(a.byNewKey[:])
-	a.officials = wire.ReadList(r, OfficialsQuorum, func(r *wire.Reader) OfficialSignature {
-		s := OfficialSignature{Official: r.U8()}
-		r.Fill(s.Signature[:])
-		return s
-	})
+	a.officials = wire.ReadList(r, OfficialsQuorum, readOfficialSignature)
+	a.board = slices.Clone(r.Bytes(MaxBoardBytes))
 	return a
 }
 

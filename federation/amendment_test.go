@@ -9,6 +9,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/sig"
 )
 
@@ -107,11 +108,99 @@ func TestAnAmendmentTakesItsServerAndTwoOfficials(t *testing.T) {
 	must.Do(m.Amend(list))
 }
 
+// request returns an amendment of an office's first replica that no official has signed.
+func request(f *federationtest.Federation, office int) *federation.Amendment {
+	next := sig.NewKey([32]byte{1})
+	return must.Get(federation.NewAmendment(f.Manifest, &f.Secrets[office][0].Key, &next, movedTo, federationtest.Opens))
+}
+
+func TestASuccessorSignsAnAmendment(t *testing.T) {
+	t.Parallel()
+	f := newAmendable()
+	m, officials, successor := f.Manifest, f.Officials[f.Manifest.Top], federationtest.Successor(0)
+	board := federationtest.Succeed(m.FirstBoard(m.Top), 0, successor, officials[1:]...)
+	for office, inTurn := range map[int][]sig.PrivateKey{0: {successor, officials[1]}, m.Top: {officials[1], successor}} {
+		a := request(f, office)
+		if a.Sign(m, &successor) == nil {
+			t.Error("a successor signs without a board")
+		}
+		for _, key := range inTurn {
+			must.Do(a.Sign(m, &key, board))
+		}
+		list := m.EncodeAmendments(a)
+		for i := len(list) - len(board.Encode()); i < len(list); i++ {
+			altered := slices.Clone(list)
+			if altered[i] ^= 1; m.Amend(altered) == nil {
+				t.Fatalf("byte %d can change unnoticed", i)
+			}
+		}
+		if must.Do(m.Amend(list)); !m.Knows(a) {
+			t.Errorf("the amendment of office %d does not count", office)
+		}
+	}
+	for _, oneSeat := range [][]sig.PrivateKey{{officials[0], successor}, {successor, officials[0]}} {
+		a := request(f, 1)
+		if must.Do(a.Sign(m, &oneSeat[0], board)); a.Sign(m, &oneSeat[1], board) == nil {
+			t.Error("one seat has two voices")
+		}
+	}
+}
+
+// Each town's parent has two officials, and the office above it has backed the replacement of one.
+func TestAPartChecksTheAmendmentsOfBackedSuccessors(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Tree(3, 2, 2)
+	for i := range spec.Offices {
+		spec.Offices[i].Officials = 2
+	}
+	f := federationtest.New(spec)
+	m, successor := f.Manifest, federationtest.Successor(0)
+	var towns []int
+	for office := range m.Offices {
+		if !m.Offices[office].Municipal() {
+			continue
+		}
+		above, a := m.Ancestors(office), request(f, office)
+		stayer, backers := f.Officials[above[0]][1], f.Officials[above[1]]
+		board := federationtest.Succeed(m.FirstBoard(above[0]), 0, successor, stayer, backers[0], backers[1])
+		if request(f, m.Top).Sign(m, &successor, board) == nil {
+			t.Error("a successor signs for another office")
+		}
+		must.Do(errors.Join(a.Sign(m, &stayer), a.Sign(m, &successor, board)))
+		must.Do(m.Amend(m.EncodeAmendments(a)))
+		towns = append(towns, office)
+	}
+	parts := must.Get(m.Parts())
+	for _, town := range towns {
+		part := must.Get(federation.ParsePart(parts.Encode(town), m.Hash)).Manifest
+		err := part.Amend(m.EncodeAmendments(m.Amendments()...))
+		if lacking := slices.DeleteFunc(m.AmendmentsFor(town), part.Knows); err != nil || len(lacking) > 0 {
+			t.Errorf("the part of office %d lacks %d: %v", town, len(lacking), err)
+		}
+	}
+}
+
+// A server cannot tell this from an amendment that was signed before the replacement, and has come late.
+func TestNoServerTakesAnAmendmentThatAReplacedOfficialHasSigned(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "replaced-official-has-help", "the replaced key has signed an amendment that is in force")
+	f := newAmendable()
+	m, officials := f.Manifest, f.Officials[f.Manifest.Top]
+	board := federationtest.Succeed(m.FirstBoard(m.Top), 0, federationtest.Successor(0), officials[1:]...)
+	bySuccessor := request(f, 0)
+	must.Do(errors.Join(bySuccessor.Sign(m, new(federationtest.Successor(0)), board), bySuccessor.Sign(m, &officials[1])))
+	must.Do(m.Amend(m.EncodeAmendments(bySuccessor)))
+	later, _ := f.Amendment(bySuccessor.Server, "thief.invalid:7100")
+	if m.Amend(m.EncodeAmendments(later)) == nil && m.Replica(later.Server) == later.Replica {
+		t.Error("the replaced key has signed an amendment that is in force")
+	}
+}
+
 func TestTheLargestAmendmentFitsItsLimit(t *testing.T) {
 	t.Parallel()
 	f := newAmendable()
 	a, _ := f.Amendment(amendedServer, string(bytes.Repeat([]byte("a"), 253))+":65535")
-	if size := len(f.Manifest.EncodeAmendments(a)); size > federation.MaxAmendmentBytes {
+	if size := len(f.Manifest.EncodeAmendments(a)); size+federation.MaxBoardBytes > federation.MaxAmendmentBytes {
 		t.Errorf("it has %d bytes", size)
 	}
 }

@@ -43,7 +43,7 @@ func trailer(root merkle.Hash) []byte { return append(root[:], trailerMark) }
 type Part struct {
 	Office int
 	// Manifest has the hash and the indexes of the whole. It holds the office, its referenda, and the offices
-	// that it must trust: those above it, its holders, those of its relays, and their parents. All others are zero, so no
+	// that it must trust: those above it, its holders, those of its relays, and those above them. All others are zero, so no
 	// signature of theirs counts. It cannot be encoded, and knows nobody's keepers but by their indexes.
 	Manifest *Manifest
 }
@@ -79,13 +79,12 @@ func (p *Parts) Encode(office int) []byte {
 	return slices.Concat(p.tree.AppendMultiproof(b, leaves), p.state, m.signature[:])
 }
 
-// officesInPart adds the parent of each trusted office, whose officials may sign its amendments.
+// officesInPart adds all above each trusted office. Its parent's officials may sign its
+// amendments, and those of each office may have backed a succession at the one beneath.
 func (m *Manifest) officesInPart(office int) []int {
 	offices := m.trustedBy(office)
 	for _, trusted := range offices {
-		if m.HasOffice(trusted) && m.Offices[trusted].Parent >= 0 {
-			offices = append(offices, m.Offices[trusted].Parent)
-		}
+		offices = m.appendAbove(offices, trusted)
 	}
 	slices.Sort(offices)
 	return slices.Compact(offices)
@@ -97,13 +96,18 @@ func (m *Manifest) trustedBy(office int) []int {
 	for _, relay := range m.Offices[office].Relays {
 		trusted = append(trusted, relay.Office)
 	}
-	// The depth is bounded here because nobody has checked the tree of a part that is being read.
-	above := m.Offices[office].Parent
-	for depth := 1; depth < MaxDepth && m.HasOffice(above); depth++ {
-		trusted, above = append(trusted, above), m.Offices[above].Parent
-	}
+	trusted = m.appendAbove(trusted, office)
 	slices.Sort(trusted)
 	return slices.Compact(trusted)
+}
+
+// appendAbove bounds the depth, because nobody has checked the tree of a part that is being read.
+func (m *Manifest) appendAbove(offices []int, office int) []int {
+	for depth := 1; depth < MaxDepth && m.HasOffice(office) && m.HasOffice(m.Offices[office].Parent); depth++ {
+		office = m.Offices[office].Parent
+		offices = append(offices, office)
+	}
+	return offices
 }
 
 // ParsePart reads a part of the manifest with a given hash. A part cannot show that the whole keeps
@@ -128,7 +132,7 @@ func parsePart(data []byte) (*Part, error) {
 	m.Offices, m.Referenda = make([]Office, r.Count(MaxOffices)), make([]Referendum, r.Count(MaxReferenda))
 	m.offices, m.referenda = map[string]int{}, map[string]int{}
 	in := partReader{r: r, m: m, leaves: []merkle.Leaf{{Index: 0, Hash: merkle.LeafHash(m.headRecord())}}}
-	office, listed := r.U16(), wire.ReadList(r, MaxDepth+2*(MaxHolders+MaxRelays), in.office)
+	office, listed := r.U16(), wire.ReadList(r, MaxDepth*(1+MaxHolders+MaxRelays), in.office)
 	if err := r.Err(); err != nil {
 		return nil, err
 	}

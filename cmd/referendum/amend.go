@@ -12,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/officials/setup"
+	"referendum/internal/officials/succession"
 )
 
 type amendCmd struct {
@@ -56,11 +57,7 @@ func (c *amendSignCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	keys, err := readEach(c.Key, setup.ReadKey)
-	if err != nil {
-		return err
-	}
-	a, err := setup.SignAmendment(m, c.Request, c.Fingerprint, keys)
+	a, err := c.sign(ctx, m)
 	if err != nil {
 		return err
 	}
@@ -90,6 +87,25 @@ func (c *amendSignCmd) Run(ctx context.Context) error {
 		fmt.Fprintf(stdout, "These did not answer, and hear of it from the others once they run: %s.\n", strings.Join(silent, ", "))
 	}
 	return keepAmendments(m, c.Manifest)
+}
+
+// sign adds the signatures to the request's file.
+func (c *amendSignCmd) sign(ctx context.Context, m *federation.Manifest) (*federation.Amendment, error) {
+	signers, err := setup.ReadSigners(m, c.Key)
+	if err != nil {
+		return nil, err
+	}
+	a, err := setup.SignAmendment(m, c.Request, c.Fingerprint, signers)
+	if err != nil {
+		return nil, err
+	}
+	// A complete amendment counts wherever it is shown, so it must not reach the disk unchecked.
+	if a.Complete() {
+		if err := succession.CheckAmendment(ctx, m, a); err != nil {
+			return nil, err
+		}
+	}
+	return a, durable.Replace(c.Request, durable.Public, m.EncodeAmendments(a))
 }
 
 type amendFetchCmd struct {

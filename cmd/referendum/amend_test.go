@@ -130,4 +130,14 @@ func TestAReplacedKeyNeverComesBack(t *testing.T) {
 	a.voteLate(1, " --receipts second.receipts")
 	a.awaitWords("referendum monitor --office NORTH", "2 held")
 	a.awaitWords("referendum check"+bareManifest, `(?s)amended: NORTH/2.*keys +ok`)
+	a.amendWithASuccessor()
+}
+
+func (a amending) amendWithASuccessor() {
+	a.run("referendum keygen successor\nreferendum replace-official LV --old chair.pub --new successor.pub --key chair.key --key clerk.key")
+	sign := a.request("lv/replica-0", "")
+	a.expectFailure(sign, "has been replaced at LV")
+	a.expect(a.run(strings.Replace(sign, "chair.key", "successor.key", 1)), "LV/0 has a new key")
+	a.awaitWords("referendum monitor"+bareManifest, "LV/0 got a new key")
+	a.awaitAllReady()
 }

@@ -20,7 +20,7 @@ const firstBoard = (office) => ({ office, keys: [...office.officials], successio
 const follows = (later, earlier) => earlier.successions.every(({ seat, key }, i) => later.successions[i]?.seat === seat && later.successions[i].key === key);
 
 /** @type {(r: Reader) => {seat: number, signature: Buffer}[]} */
-const readSeats = (r) => r.list(() => ({ seat: r.u8(), signature: r.take(64) }));
+export const readSeats = (r) => r.list(() => ({ seat: r.u8(), signature: r.take(64) }));
 
 /**
  * Checks one succession, and changes the board by it.

@@ -13,11 +13,11 @@ const [town, next] = [m.offices[indexOf("TOWN")], keyOf("a new key")];
 const parent = town.path[1];
 const seal = "offices/TOWN/referenda/rail/seal";
 
-function amendments(officials = [0, 1], office = town) {
+function amendments(officials = [0, 1], office = town, board = cat()) {
   const body = cat(u16(office.index), u8(1), u32(0), u32(1_900_000_000), bytes("new.example.org:7100"), next.key);
   const message = digest(m.hash, "amendment", body);
-  const signatures = officials.map((i) => cat(u8((office === parent ? 0 : office.officials.length) + i), keyOf(`${parent.id} official ${i}`).sign(message)));
-  return cat("referendum amendments\n", u8(1), m.hash, u32(1), body, keyOf(`${office.id} replica 1`).sign(message), next.sign(message), u32(officials.length), ...signatures);
+  const signatures = officials.map((i) => cat(u8((office === parent ? 0 : office.officials.length) + i), keyOf(i === 0 && board.length > 0 ? "a successor" : `${parent.id} official ${i}`).sign(message)));
+  return cat("referendum amendments\n", u8(1), m.hash, u32(1), body, keyOf(`${office.id} replica 1`).sign(message), next.sign(message), u32(officials.length), ...signatures, bytes(board));
 }
 
 // The town's seal is signed by the new key of replica 1, and by the frozen key of some replica.
@@ -34,12 +34,17 @@ test("a new key counts only with its amendment, and gives its replica no second 
   bothSay(written(t, filesWith(1).set("amendments", amendments())), 2);
 });
 
-// The parent has replaced an official, and the new key of its replica 1 has signed that.
-function loggedBoards() {
+// The parent has replaced its official 0.
+function parentsBoard(seats = [0, 1]) {
   const successor = keyOf("a successor").key;
   const succession = digest(m.hash, "succession", cat(u32(parent.index), u8(0), parent.officials[0], successor));
-  const signatures = [0, 1].map((seat) => cat(u8(seat), keyOf(`${parent.id} official ${seat}`).sign(succession)));
-  const board = cat(u8(1), u32(parent.index), u32(1), u8(0), successor, u32(2), ...signatures, u32(0), u32(0));
+  const signatures = seats.map((seat) => cat(u8(seat), keyOf(`${parent.id} official ${seat}`).sign(succession)));
+  return cat(u8(1), u32(parent.index), u32(1), u8(0), successor, u32(seats.length), ...signatures, u32(0), u32(0));
+}
+
+// The new key of the parent's replica 1 has signed that.
+function loggedBoards() {
+  const board = parentsBoard();
   const message = messageOf(m, parent, "board", board);
   return cat(u8(1), u32(1), u32(parent.index), bytes(board), u8(2), u8(0), keyOf(`${parent.id} replica 0`).sign(message), u8(1), next.sign(message));
 }
@@ -50,8 +55,14 @@ test("a new key signs the replacement of an official", (t) => {
   assert.match(bothSay(written(t, files.set("amendments", amendments([0, 1], parent))), 0), /gave the seat of official 0/);
 });
 
+test("a successor signs an amendment, with the board that has seated them", (t) => {
+  for (const office of [town, parent]) {
+    assert.match(bothSay(written(t, publish().set("amendments", amendments([0, 1], office, parentsBoard()))), 0), /server 1 got a new key/);
+  }
+});
+
 test("an amendment that is not properly signed", (t) => {
-  for (const list of [amendments([0]), amendments([0, 0]), flipped(amendments(), 80)]) {
+  for (const list of [amendments([0]), amendments([0, 0]), flipped(amendments(), 80), amendments([0, 1], town, parentsBoard([0]))]) {
     assert.match(bothSay(written(t, publish().set("amendments", list)), 2), /amendments/);
   }
 });

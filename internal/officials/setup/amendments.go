@@ -67,8 +67,8 @@ func (d *Directory) RequestAmendment(address string, now time.Time) (*federation
 	return a, giveToOwnerOfFolder(path)
 }
 
-// SignAmendment adds officials' signatures to the request in a file, if that has the fingerprint which they were told.
-func SignAmendment(m *federation.Manifest, file, fingerprint string, keys []sig.PrivateKey) (*federation.Amendment, error) {
+// SignAmendment returns the request in a file with officials' signatures added, if it has the fingerprint which they were told.
+func SignAmendment(m *federation.Manifest, file, fingerprint string, signers Signers) (*federation.Amendment, error) {
 	requests, err := ParseFile(file, federation.MaxAmendmentBytes, m.ParseAmendments)
 	if err != nil {
 		return nil, err
@@ -80,12 +80,12 @@ func SignAmendment(m *federation.Manifest, file, fingerprint string, keys []sig.
 	if err := a.Check(m); err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}
-	for i := range keys {
-		if err := a.Sign(m, &keys[i]); err != nil {
-			return nil, fmt.Errorf("key %d of %d: %w", i+1, len(keys), err)
+	for i := range signers.Keys {
+		if err := a.Sign(m, &signers.Keys[i], signers.Boards...); err != nil {
+			return nil, fmt.Errorf("key %d of %d: %w", i+1, len(signers.Keys), err)
 		}
 	}
-	return a, durable.Replace(file, durable.Public, m.EncodeAmendments(a))
+	return a, nil
 }
 
 func amendedKeyName(key sig.PublicKey) string {

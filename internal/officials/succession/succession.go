@@ -126,6 +126,23 @@ func LastKnown(ctx context.Context, m *federation.Manifest, office int) *federat
 	return latest
 }
 
+// CheckAmendment refuses a new amendment if one of its signers is known to have been replaced, at the server's office or its parent.
+func CheckAmendment(ctx context.Context, m *federation.Manifest, a *federation.Amendment) error {
+	for _, office := range []int{a.Server.Office, m.Offices[a.Server.Office].Parent} {
+		if office < 0 || len(m.Offices[office].Officials) == 0 {
+			continue
+		}
+		board := LastKnown(ctx, m, office)
+		for _, key := range a.Signers(m) {
+			// The answers have also taught the manifest whether the amendment was published before.
+			if _, replaced := board.Successor(key); replaced && !m.Knows(a) {
+				return fmt.Errorf("%w at %s, so nothing was signed. If that key had signed before you, ask for a new request", federation.ErrReplaced, m.Offices[office].ID)
+			}
+		}
+	}
+	return nil
+}
+
 // Remember records in a folder the replaced keys that an office knows of, so that no correction brings one back.
 func Remember(ctx context.Context, client *remote.Client, office int, folder string) error {
 	boards, err := client.Boards(ctx, office)
