@@ -65,6 +65,9 @@ func ParseSecrets(data []byte) (Secrets, error) {
 // were made for another manifest.
 func (m *Manifest) CheckSecrets(s Secrets) (ReplicaID, error) {
 	id, found := m.FindReplica(s.Key.Public())
+	if !found { // an amendment may have given it this key
+		id, found = m.ServerWithKey(s.Key.Public())
+	}
 	if !found {
 		return id, errors.New("these secrets belong to no replica in this manifest")
 	}

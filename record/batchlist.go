@@ -89,12 +89,15 @@ func (l *BatchList) Pass(m *federation.Manifest, backup federation.Secrets) (fed
 	return signer.Statement(purposePass, hash[:]), nil
 }
 
-// CheckPass verifies what Pass made, and returns whose backup it was. The memo may be nil.
+// CheckPass verifies what Pass made with a key in force, and returns whose backup it was. The memo may be nil.
 func (l *BatchList) CheckPass(m *federation.Manifest, pass federation.Statement, memo *sig.Memo) (federation.ReplicaID, error) {
 	if hash := l.Hash(m); !m.HoldsFor(pass.Office, l.Office) || !bytes.Equal(pass.Body, hash[:]) {
 		return federation.ReplicaID{}, inconsistent("the pass is for another list, or no holder's")
 	}
 	if err := m.CheckSigned(purposePass, pass, memo); err != nil {
+		return federation.ReplicaID{}, err
+	}
+	if err := m.CheckFresh(purposePass, pass, memo); err != nil {
 		return federation.ReplicaID{}, err
 	}
 	return federation.ReplicaID{Office: pass.Office, Replica: pass.Signatures[0].Replica}, nil

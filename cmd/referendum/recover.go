@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"referendum/api/remote"
@@ -57,16 +58,20 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	return c.decrypt(ctx, client, found)
 }
 
-// secrets returns those of one replica of a holder.
-func (c *recoverCmd) secrets(ctx context.Context) (federation.Secrets, error) {
+// secrets returns those of one replica of a holder, with its key in force. The office takes no other key's word.
+func (c *recoverCmd) secrets(ctx context.Context, m *federation.Manifest) (federation.Secrets, error) {
 	if c.Backup == "" {
-		return setup.ReadSecrets(c.Secrets)
+		secrets, err := setup.ReadSecrets(c.Secrets)
+		if err != nil {
+			return secrets, err
+		}
+		return setup.FirstInForce(m, filepath.Dir(c.Secrets), secrets)
 	}
 	b, err := openBackup(ctx, c.Backup, c.Key)
 	if err != nil {
 		return federation.Secrets{}, err
 	}
-	return b.Secrets[0], nil
+	return setup.FirstInForce(m, filepath.Dir(c.Backup), b.Secrets...)
 }
 
 func (c *recoverCmd) mix(ctx context.Context, client *remote.Client, found *recovery.Case) error {
@@ -84,7 +89,7 @@ func (c *recoverCmd) mix(ctx context.Context, client *remote.Client, found *reco
 	case !setup.SameFingerprint(c.Batches, fingerprint):
 		return errors.New("this is not the list that you gave: if you typed it right, the office has signed two, and nothing was mixed")
 	}
-	backup, err := c.secrets(ctx)
+	backup, err := c.secrets(ctx, m)
 	if err != nil {
 		return err
 	}
@@ -122,7 +127,7 @@ func (c *recoverCmd) decrypt(ctx context.Context, client *remote.Client, found *
 	case !setup.SameFingerprint(c.Closing, federation.Fingerprint(found.Closing.Hash(m))):
 		return errors.New("this is not the closing that you gave: if you typed it right, the office has signed two, and nothing was decrypted")
 	}
-	backup, err := c.secrets(ctx)
+	backup, err := c.secrets(ctx, m)
 	if err != nil {
 		return err
 	}

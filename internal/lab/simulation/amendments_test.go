@@ -1,11 +1,13 @@
 package simulation_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -14,6 +16,7 @@ import (
 	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
 	"referendum/internal/node/office"
+	"referendum/record"
 )
 
 // An amendedVote has a federation of its own, whose manifest and secrets follow the amendments.
@@ -151,6 +154,44 @@ func TestTwoKeysThatLeakInTurnAreNoMajority(t *testing.T) {
 			}
 			v.Drop = nil
 			expectSaved(t, v.Simulation, v.Voters)
+		})
+	}
+}
+
+// The town cannot reach its holders, and somebody stands in for them with the secrets of one replica.
+func TestOnlyAKeyInForceStandsInForTheHolders(t *testing.T) {
+	t.Parallel()
+	for step, standIn := range map[string]func(*federation.Manifest, simulation.Node, federation.Secrets) error{
+		"batch": func(m *federation.Manifest, n simulation.Node, backup federation.Secrets) error {
+			list := must.Get(n.BatchList(0))
+			_, err := n.Deposits(0, append(must.Get(list.Pass(m, backup)).Append(nil), list.IDs[0][:]...))
+			return err
+		},
+		"closing": func(m *federation.Manifest, n simulation.Node, backup federation.Secrets) error {
+			keys := must.Get(record.OpenKeySet(m, leaf, must.Get(n.Keys()), nil))
+			return n.Recover(0, must.Get(record.Recover(keys, must.Get(n.Closing(0)), backup)))
+		},
+	} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			v := newAmendedVote(t, 1, poolFederation)
+			addPoolVoters(v.Simulation, federation.MinFloor)
+			v.Drop = deliveries[step]
+			passUntil(v.Simulation, heldCloses+5*time.Second)
+			v.amend(v.Offices[1][0])
+			v.Pass(2 * time.Second)
+			leader := v.Leader(leaf)
+			leader.Turn(func() {
+				if err := standIn(v.Manifest, simulation.NodeOn(leader), v.frozen.Secrets[1][0]); !errors.Is(err, api.ErrRefused) {
+					t.Errorf("the old key gives %v", err)
+				}
+				if err := standIn(v.Manifest, simulation.NodeOn(leader), v.Federation.Secrets[1][0]); err != nil {
+					t.Errorf("the new key gives %v", err)
+				}
+			})
+			if v.Pass(2 * time.Second); step == "closing" && v.Seal(leaf, 0) == nil {
+				t.Error("the new key's share has led to no seal")
+			}
 		})
 	}
 }

@@ -116,6 +116,26 @@ func (d *Directory) InForce() (*Directory, error) {
 	return &amended, err
 }
 
+// FirstInForce returns the first of some replicas' secrets whose key is in force, or whose new key lies in a folder and takes its place.
+func FirstInForce(m *federation.Manifest, folder string, replicas ...federation.Secrets) (federation.Secrets, error) {
+	for _, secrets := range replicas {
+		id, err := m.CheckSecrets(secrets)
+		if err != nil {
+			return federation.Secrets{}, err
+		}
+		frozen := Directory{Path: folder, ID: id, Manifest: m, Secrets: secrets}
+		switch dir, err := frozen.InForce(); {
+		case errors.Is(err, ErrKeyReplaced), m.IsDoor(id): // a door has none of its office's secrets
+		case err != nil:
+			return federation.Secrets{}, err
+		default:
+			return dir.Secrets, nil
+		}
+	}
+	return federation.Secrets{}, errors.New("these secrets have no replica's key in force. If amendments have replaced them all, " +
+		"give --secrets the file `secrets` in a directory that has a new key: rebuild and amend one if need be")
+}
+
 // checkKeys keeps a key that an amendment has replaced out of the manifest that corrects its vote.
 func (c Correction) checkKeys(offices []federation.DraftOffice) error {
 	if c.Replaces == "" {

@@ -45,3 +45,20 @@ func TestOnlyAManifestsOwnAmendmentsAreReadBesideIt(t *testing.T) {
 	_, err := ReadManifest(file)
 	wantError(t, err, "may be deleted")
 }
+
+func TestABackupStandsInWithAKeyInForce(t *testing.T) {
+	f, folder := federationtest.New(federationtest.Flat(5, 5)), t.TempDir()
+	m, backup := f.Manifest, f.Secrets[0]
+	dir := must.Get(Write(folder, Contents{Manifest: m, Secrets: backup[0], Roll: f.Rolls[0]}))
+	a := must.Get(dir.RequestAmendment("", federationtest.Opens))
+	f.SignAmendment(a)
+	must.Do(m.Amend(m.EncodeAmendments(a)))
+	for folder, replica := range map[string]int{folder: 0, t.TempDir(): 1} {
+		secrets := must.Get(FirstInForce(m, folder, backup...))
+		if id := must.Get(m.CheckSecrets(secrets)); id.Replica != replica || secrets.Key.Public() != m.Replica(id).Key {
+			t.Errorf("got a key of %v, want that in force of replica %d", id, replica)
+		}
+	}
+	_, err := FirstInForce(m, t.TempDir(), backup[0])
+	wantError(t, err, "no replica's key in force")
+}

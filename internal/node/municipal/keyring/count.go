@@ -166,6 +166,9 @@ func (k *Keyring) Recover(referendum int, encoded []byte) error {
 	claimed := record.Warrant{Keys: k.dealing.signed, Closing: closing, Records: []federation.Statement{federation.ReadStatement(r)}, Recovered: true}
 	w, err := record.OpenWarrant(k.m, claimed.Append(nil), k.Memo)
 	if err = errors.Join(r.Err(), err); err == nil {
+		err = k.m.CheckFresh(record.PurposeRecovery, w.Records[0], k.Memo)
+	}
+	if err == nil {
 		err = k.takeShare(k.count(referendum), w, r.Rest())
 	}
 	if err != nil {
