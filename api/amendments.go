@@ -22,7 +22,7 @@ func (r Reader) LearnAmendments() error {
 	if err != nil {
 		return err
 	}
-	return r.Manifest.Amend(list)
+	return r.Manifest.AmendFrom(r.Office, list)
 }
 
 // An Amendment is a [federation.Amendment] as reports show it.

@@ -1,8 +1,9 @@
 package federation
 
 import (
+	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,7 @@ type amended struct {
 type amendmentSet struct {
 	learned  []*Amendment               // in the order in which they came
 	byServer map[ReplicaID][]*Amendment // the latest first
+	bytesOf  map[int]int                // by office
 	digest   sig.Digest                 // which does not depend on that order; zero if there are none
 	outdated chan struct{}              // closed once there is a larger set
 }
@@ -51,20 +53,34 @@ func (a *amended) load() *amendmentSet {
 // Amend learns the amendments in what [Manifest.EncodeAmendments] wrote, which may come from anyone. It stops at one
 // that is false or incomplete. A [Part] passes over those of the offices that it lacks. No amendment conflicts with
 // another, so all who have had the same ones agree, in whatever order they came.
-func (m *Manifest) Amend(data []byte) error { return m.amend(data, math.MaxInt) }
+func (m *Manifest) Amend(data []byte) error {
+	return m.amend(data, func(int) bool { return false })
+}
 
-// AmendWithinLimit is [Manifest.Amend] for what comes unasked. It passes over a server's amendments
-// beyond [MaxServerAmendments], so that no office can flood the others with its own.
-func (m *Manifest) AmendWithinLimit(data []byte) error { return m.amend(data, MaxServerAmendments) }
+// AmendWithinLimit is [Manifest.Amend] for what a server hears from outside its office. It passes over
+// an office's amendments beyond the limits, so that no office can flood the others with its own.
+func (m *Manifest) AmendWithinLimit(data []byte) error {
+	return m.amend(data, func(int) bool { return true })
+}
 
-func (m *Manifest) amend(data []byte, perServer int) error {
+// AmendFrom is [Manifest.Amend] for what an office shows a reader. Only that office's own amendments are held to the
+// limits, and only it can suffer by that. Those of others are all taken, since its records may have a signature by any of them.
+func (m *Manifest) AmendFrom(source int, data []byte) error {
+	err := m.amend(data, func(office int) bool { return office == source })
+	if errors.Is(err, errLimit) {
+		return nil
+	}
+	return err
+}
+
+func (m *Manifest) amend(data []byte, isLimited func(office int) bool) error {
 	amendments, err := m.ParseAmendments(data)
 	if err != nil {
 		return err
 	}
 	m.amended.learning.Lock()
 	defer m.amended.learning.Unlock()
-	news, err := m.newsAmong(amendments, perServer)
+	news, err := m.newsAmong(amendments, isLimited)
 	if old := m.amended.load(); len(news) > 0 {
 		m.amended.now.Store(m.newAmendmentSet(slices.Concat(old.learned, news)))
 		close(old.outdated)
@@ -73,14 +89,21 @@ func (m *Manifest) amend(data []byte, perServer int) error {
 }
 
 // newsAmong returns those of some amendments that are new and sound, even with an error.
-func (m *Manifest) newsAmong(amendments []*Amendment, perServer int) (news []*Amendment, overLimit error) {
+func (m *Manifest) newsAmong(amendments []*Amendment, isLimited func(office int) bool) (news []*Amendment, overLimit error) {
 	known, added := m.amended.load().byServer, map[ReplicaID][]*Amendment{}
+	bytesOf := map[int]int{}
+	maps.Copy(bytesOf, m.amended.load().bytesOf)
 	for _, a := range amendments {
-		if m.lacks(a.Server.Office) || m.Knows(a) || slices.ContainsFunc(added[a.Server], a.saysTheSame) {
+		office := a.Server.Office
+		if m.lacks(office) || m.Knows(a) || slices.ContainsFunc(added[a.Server], a.saysTheSame) {
 			continue
 		}
-		if len(known[a.Server])+len(added[a.Server]) >= perServer {
+		if isLimited(office) && len(known[a.Server])+len(added[a.Server]) >= MaxServerAmendments {
 			overLimit = m.errTooOften(a.Server)
+			continue
+		}
+		if isLimited(office) && bytesOf[office] >= maxOfficeAmendmentBytes {
+			overLimit = fmt.Errorf("the amendments of %s fill %d bytes, %w", m.Offices[office].ID, maxOfficeAmendmentBytes, errLimit)
 			continue
 		}
 		if err := a.Check(m); err != nil {
@@ -90,6 +113,7 @@ func (m *Manifest) newsAmong(amendments []*Amendment, perServer int) (news []*Am
 			return news, fmt.Errorf("the amendment of %s is %w: it takes %d officials", m.ReplicaName(a.Server), ErrNotSigned, OfficialsQuorum)
 		}
 		news, added[a.Server] = append(news, a), append(added[a.Server], a)
+		bytesOf[office] += a.size()
 	}
 	return news, overLimit
 }
@@ -103,12 +127,13 @@ func (m *Manifest) Knows(a *Amendment) bool {
 func (m *Manifest) lacks(office int) bool { return m.HasOffice(office) && m.Offices[office].ID == "" }
 
 func (m *Manifest) newAmendmentSet(learned []*Amendment) *amendmentSet {
-	set := &amendmentSet{learned: learned, byServer: map[ReplicaID][]*Amendment{}, outdated: make(chan struct{})}
+	set := &amendmentSet{learned: learned, byServer: map[ReplicaID][]*Amendment{}, bytesOf: map[int]int{}, outdated: make(chan struct{})}
 	latestFirst := slices.Clone(learned)
 	slices.SortFunc(latestFirst, func(a, b *Amendment) int { return CompareAmendments(b, a) })
 	var bodies []byte
 	for _, a := range latestFirst {
 		set.byServer[a.Server], bodies = append(set.byServer[a.Server], a), a.appendBody(bodies)
+		set.bytesOf[a.Server.Office] += a.size()
 	}
 	set.digest = sig.Hash(m.Hash, "amendments", bodies)
 	return set

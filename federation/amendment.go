@@ -21,6 +21,8 @@ const (
 
 	// MaxServerAmendments is how often one server can be amended in a vote.
 	MaxServerAmendments = 16
+	// maxOfficeAmendmentBytes is the size at which one office's amendments are full, however few they are.
+	maxOfficeAmendmentBytes = 256 << 10
 	// MaxAmendmentBytes bounds the encoding of a list of one amendment.
 	MaxAmendmentBytes = 640 + MaxBoardBytes
 	// MaxAmendmentsBytes bounds that of any list.
@@ -31,6 +33,9 @@ const (
 
 // ErrOtherAmendments means that a list of amendments is not of this manifest.
 var ErrOtherAmendments = errors.New("the amendments are those of another vote")
+
+// errLimit ends each error about an amendment too many.
+var errLimit = errors.New("which is the limit")
 
 // An Amendment gives one replica or added door a new key and an address, in mid-vote. Even a mere move
 // takes a new key, so that the machine that was left behind can never take its place back.
@@ -174,7 +179,7 @@ func (a *Amendment) isSigned(m *Manifest) bool {
 func (m *Manifest) hasServer(id ReplicaID) bool { return m.HasReplica(id) || m.IsDoor(id) }
 
 func (m *Manifest) errTooOften(id ReplicaID) error {
-	return fmt.Errorf("%s has been amended %d times, which is the limit", m.ReplicaName(id), MaxServerAmendments)
+	return fmt.Errorf("%s has been amended %d times, %w", m.ReplicaName(id), MaxServerAmendments, errLimit)
 }
 
 // CompareAmendments orders amendments from the earliest. All who know two agree which is later.
@@ -195,6 +200,8 @@ func appendAmendment(b []byte, a *Amendment) []byte {
 	b = append(append(a.appendBody(b), a.byServer[:]...), a.byNewKey[:]...)
 	return wire.AppendBytes(wire.AppendList(b, a.officials, appendOfficialSignature), a.board)
 }
+
+func (a *Amendment) size() int { return len(appendAmendment(nil, a)) }
 
 func readAmendment(r *wire.Reader) *Amendment {
 	a := &Amendment{Server: ReplicaID{r.U16(), r.U8()}, Dated: time.Unix(int64(r.U64()), 0).UTC(), Replica: readReplica(r)}

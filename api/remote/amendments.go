@@ -93,7 +93,7 @@ func (c *Client) postAmendment(ctx context.Context, a *federation.Amendment, ser
 		if list == nil {
 			failed = append(failed, servers[i])
 		} else {
-			_ = c.manifest.Amend(list) // a liar gains nothing by a false list
+			_ = c.manifest.AmendFrom(servers[i].Office, list) // a liar gains nothing by a false list
 		}
 	}
 	return failed, failure

@@ -112,7 +112,7 @@ func (l *link) tradeIfKeysDiffer(cause error) {
 	})
 }
 
-// LearnAmendments has the manifest learn all amendments that the server at some address knows, whatever key that shows.
+// LearnAmendments has the manifest learn the amendments that the server at some address knows, whatever key that shows.
 func (dial DialFunc) LearnAmendments(ctx context.Context, m *federation.Manifest, from federation.ReplicaID) error {
 	return dial.tradeAmendments(ctx, m, from, nil, nil)
 }
@@ -150,5 +150,5 @@ func (dial DialFunc) tradeAmendments(ctx context.Context, m *federation.Manifest
 	if response.StatusCode != http.StatusOK {
 		return api.ErrorOf(response.StatusCode, string(list[:min(len(list), api.MaxErrorText)]))
 	}
-	return m.Amend(list)
+	return m.AmendWithinLimit(list) // since anybody may have answered
 }
