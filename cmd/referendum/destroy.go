@@ -23,6 +23,9 @@ type secretsDestroyCmd struct {
 	// Abandon lets secrets go although a question has no total. It is empty by default, because that
 	// question can then never be counted. Use it for an office that is lost with its backup. See journal/vote-secrets.md.
 	Abandon []string `placeholder:"ID" help:"A referendum that will never have a total, a week or more after its close."`
+	// RefuseNotices lets secrets go on the day of the close. It is off by default, because voters who were kept out
+	// can then no longer say so. Use it after a break-in, or for a trial. See journal/vote-secrets.md.
+	RefuseNotices bool `help:"Do not wait for the day after the close, in which voters who were kept out can leave a notice."`
 }
 
 func (*secretsDestroyCmd) Help() string {
@@ -74,7 +77,13 @@ func (c *secretsDestroyCmd) find(ctx context.Context) (_ *audit.Archive, office 
 	if office, copies, err = vault.FindCopies(m, c.Paths); err != nil {
 		return nil, 0, nil, err
 	}
-	return archive, office, copies, vault.CheckFinal(ctx, archive, office, abandoned, time.Now())
+	if err := vault.CheckFinal(ctx, archive, office, abandoned, time.Now()); err != nil {
+		return nil, 0, nil, err
+	}
+	if end := vault.NoticesEnd(ctx, archive, office); time.Now().Before(end) && !c.RefuseNotices {
+		return nil, 0, nil, fmt.Errorf("voters who were kept out can leave notices until %s: let the servers run until then, and get the archive again", localTime(end))
+	}
+	return archive, office, copies, nil
 }
 
 // sign returns the record with these officials' signatures added, or nil if none is wanted.

@@ -71,7 +71,7 @@ func TestReplaceAnOfficial(t *testing.T) {
 	for _, from := range []string{"", " --archive archive"} {
 		v.expect(v.run("referendum results"+from), "replaced an official during the vote: Office NORTH, Office ISLE, Office LV")
 	}
-	const destroy = "referendum secrets destroy rebuilt/replica-0 --archive archive --record destroyed --key clerk.key"
+	const destroy = "referendum secrets destroy rebuilt/replica-0 --refuse-notices --archive archive --record destroyed --key clerk.key"
 	v.expectFailure(destroy+" --key chair.key", "has been replaced at NORTH")
 	v.expect(v.run(destroy+" --key successor.key\nreferendum secrets records destroyed --archive archive"), "NORTH destroyed its secrets")
 	guide.checkAllRan(t)

@@ -73,3 +73,19 @@ func TestSecretsStayUntilThePaperBallotsAreCertified(t *testing.T) {
 		t.Errorf("after the certificate: %v", err)
 	}
 }
+
+// M0 has closed an hour late, M1 has no seal, and each office is a keeper of the others.
+func TestTheDayOfNoticesRunsFromTheLastClose(t *testing.T) {
+	t.Parallel()
+	f := federationtest.New(federationtest.Flat(40, 40))
+	n, closed := publictest.Start(t, f), federationtest.Closes.Add(time.Hour)
+	box := record.NewBox(f.Manifest, 0, 0)
+	box.Order(recordtest.Signed(f, must.Get(record.NewExtension(f.Manifest, 0, record.Extension{Closes: closed, Reason: "Snow"}))))
+	box.Close(closed, true)
+	n.SealLog(box.Seal())
+	for office := range f.Manifest.Offices {
+		if end := NoticesEnd(t.Context(), n.Client(), office); !end.Equal(closed.Add(record.NoticeTime)) {
+			t.Errorf("office %d must wait until %v", office, end)
+		}
+	}
+}
