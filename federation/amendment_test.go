@@ -3,6 +3,7 @@ package federation_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -193,6 +194,36 @@ func TestNoServerTakesAnAmendmentThatAReplacedOfficialHasSigned(t *testing.T) {
 	later, _ := f.Amendment(bySuccessor.Server, "thief.invalid:7100")
 	if m.Amend(m.EncodeAmendments(later)) == nil && m.Replica(later.Server) == later.Replica {
 		t.Error("the replaced key has signed an amendment that is in force")
+	}
+}
+
+// An office pads each of its amendments with a long board.
+func TestAnOfficesAmendmentsAreLimitedInSizeToo(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Flat(30, 30)
+	spec.Replicas = 5
+	f := federationtest.New(spec)
+	m, officials := f.Manifest, f.Officials[f.Manifest.Top]
+	board, successor := m.FirstBoard(m.Top), officials[0]
+	for i := range federation.MaxSuccessions {
+		next := federationtest.Successor(i)
+		board, successor = federationtest.Succeed(board, 0, next, successor, officials[1], officials[2]), next
+	}
+	var flood []*federation.Amendment
+	for i := range 70 {
+		a := must.Get(federation.NewAmendment(m, &f.Secrets[0][i%5].Key, &successor, fmt.Sprint("moved.invalid:", 1+i), federationtest.Opens))
+		must.Do(errors.Join(a.Sign(m, &officials[1]), a.Sign(m, &successor, board)))
+		flood = append(flood, a)
+	}
+	for some := range slices.Chunk(flood, 40) {
+		must.Do(m.AmendFrom(0, m.EncodeAmendments(some...)))
+	}
+	last := m.EncodeAmendments(flood[len(flood)-1])
+	if size := len(m.EncodeAmendments(m.Amendments()...)); size > 256<<10+federation.MaxAmendmentBytes || m.AmendWithinLimit(last) == nil {
+		t.Errorf("it has taken %d bytes, or takes more", size)
+	}
+	if must.Do(m.AmendFrom(1, last)); !m.Knows(flood[len(flood)-1]) {
+		t.Error("a reader refuses an amendment that another office may have logged")
 	}
 }
 

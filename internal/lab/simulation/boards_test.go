@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -10,8 +11,10 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/boards"
 	"referendum/internal/node/host"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -141,6 +144,21 @@ func TestAReplacedOfficialSignsNothingMore(t *testing.T) {
 	for _, figures := range []record.Figures{paper, recordtest.Via(recordtest.PaperCount(f, "N2", 30, 0, 0), m.Top)} {
 		made := recordtest.Returned(f, figures).Return
 		r.takesOnlyAnew("a return", figures.HandedTo, &made.Document, func(n simulation.Node) (bool, error) { return n.File(made.Filing()) })
+	}
+}
+
+func TestAnOfficeThatHasNotHeardOfAReplacementTakesNoOrderOfTheOldKey(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "replaced-official-has-help", "the town has carried out the old key's order")
+	r := newReshuffle(t, newSpec(1, 3, 40, []int{3, 3}, 1, hours{0, time.Hour}))
+	r.Drop = func(e world.Event) bool {
+		return e.Peer.Office == leaf && bytes.HasPrefix(e.Body, []byte{boards.EntryMark})
+	}
+	must.Do(r.ask(r.province, succeedTo(r.board)))
+	r.Pass(time.Second)
+	order := recordtest.NewDesk(r.Federation, leaf, 0).Cancellation(0, record.Cancellation{Cause: record.Died})
+	if r.ask(leaf, ordering(order)) == nil {
+		t.Error("the town has carried out the old key's order")
 	}
 }
 
