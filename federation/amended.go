@@ -95,7 +95,7 @@ func (m *Manifest) newsAmong(amendments []*Amendment, isLimited func(office int)
 	maps.Copy(bytesOf, m.amended.load().bytesOf)
 	for _, a := range amendments {
 		office := a.Server.Office
-		if m.lacks(office) || m.Knows(a) || slices.ContainsFunc(added[a.Server], a.saysTheSame) {
+		if m.lacksSignersOf(office) || m.Knows(a) || slices.ContainsFunc(added[a.Server], a.saysTheSame) {
 			continue
 		}
 		if isLimited(office) && len(known[a.Server])+len(added[a.Server]) >= MaxServerAmendments {
@@ -123,8 +123,11 @@ func (m *Manifest) Knows(a *Amendment) bool {
 	return slices.ContainsFunc(m.amended.load().byServer[a.Server], a.saysTheSame)
 }
 
-// lacks reports whether this is a part of a manifest, without an office. With an office a part has all who can sign its amendments.
-func (m *Manifest) lacks(office int) bool { return m.HasOffice(office) && m.Offices[office].ID == "" }
+// lacksSignersOf reports whether this is a part of a manifest, without an office or without one of its signers above.
+func (m *Manifest) lacksSignersOf(office int) bool {
+	isLeftOut := func(other int) bool { return m.Offices[other].ID == "" }
+	return m.HasOffice(office) && (isLeftOut(office) || slices.ContainsFunc(m.signersAbove(office), isLeftOut))
+}
 
 func (m *Manifest) newAmendmentSet(learned []*Amendment) *amendmentSet {
 	set := &amendmentSet{learned: learned, byServer: map[ReplicaID][]*Amendment{}, bytesOf: map[int]int{}, outdated: make(chan struct{})}

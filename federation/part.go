@@ -43,7 +43,7 @@ func trailer(root merkle.Hash) []byte { return append(root[:], trailerMark) }
 type Part struct {
 	Office int
 	// Manifest has the hash and the indexes of the whole. It holds the office, its referenda, and the offices
-	// that it must trust: those above it, its holders, those of its relays, and those above them. All others are zero, so no
+	// that it must trust: those above it, its holders, those of its relays, and their signers above. All others are zero, so no
 	// signature of theirs counts. It cannot be encoded, and knows nobody's keepers but by their indexes.
 	Manifest *Manifest
 }
@@ -79,15 +79,26 @@ func (p *Parts) Encode(office int) []byte {
 	return slices.Concat(p.tree.AppendMultiproof(b, leaves), p.state, m.signature[:])
 }
 
-// officesInPart adds all above each trusted office. Its parent's officials may sign its
-// amendments, and those of each office may have backed a succession at the one beneath.
+// officesInPart adds those on whose officials the amendments of each trusted office can rest.
 func (m *Manifest) officesInPart(office int) []int {
 	offices := m.trustedBy(office)
 	for _, trusted := range offices {
-		offices = m.appendAbove(offices, trusted)
+		offices = append(offices, m.signersAbove(trusted)...)
 	}
 	slices.Sort(offices)
 	return slices.Compact(offices)
+}
+
+// signersAbove lists an office's parent, and then each office whose officials can back a succession at the last.
+// The depth is bounded because nobody has checked the tree of a part that is being read.
+func (m *Manifest) signersAbove(office int) (above []int) {
+	for len(above) < MaxDepth && m.HasOffice(office) && m.HasOffice(m.Offices[office].Parent) {
+		office = m.Offices[office].Parent
+		if above = append(above, office); len(m.Offices[office].Officials) > OfficialsQuorum {
+			break
+		}
+	}
+	return above
 }
 
 // trustedBy lists the offices whose replicas' signatures an office's voters meet, in ascending order.
@@ -96,18 +107,13 @@ func (m *Manifest) trustedBy(office int) []int {
 	for _, relay := range m.Offices[office].Relays {
 		trusted = append(trusted, relay.Office)
 	}
-	trusted = m.appendAbove(trusted, office)
+	// The depth is bounded here because nobody has checked the tree of a part that is being read.
+	above := m.Offices[office].Parent
+	for depth := 1; depth < MaxDepth && m.HasOffice(above); depth++ {
+		trusted, above = append(trusted, above), m.Offices[above].Parent
+	}
 	slices.Sort(trusted)
 	return slices.Compact(trusted)
-}
-
-// appendAbove bounds the depth, because nobody has checked the tree of a part that is being read.
-func (m *Manifest) appendAbove(offices []int, office int) []int {
-	for depth := 1; depth < MaxDepth && m.HasOffice(office) && m.HasOffice(m.Offices[office].Parent); depth++ {
-		office = m.Offices[office].Parent
-		offices = append(offices, office)
-	}
-	return offices
 }
 
 // ParsePart reads a part of the manifest with a given hash. A part cannot show that the whole keeps

@@ -166,7 +166,8 @@ func (b *Board) readSuccession(r *wire.Reader) (Succession, error) {
 	seat, successor := r.U8(), readKey(r)
 	own, backing := wire.ReadList(r, MaxOfficials, readOfficialSignature), wire.ReadList(r, MaxOfficials, readOfficialSignature)
 	backers := r.Bytes(MaxBoardBytes)
-	if r.Err() != nil || seat >= len(b.Keys) {
+	hasNeedlessBackers := len(backers) > 0 && len(b.Keys) > OfficialsQuorum // whom a part of the manifest could not check
+	if r.Err() != nil || seat >= len(b.Keys) || hasNeedlessBackers {
 		return Succession{}, errors.New("the replacement of an official is damaged")
 	}
 	s, err := b.Draft(b.Keys[seat], successor)

@@ -148,3 +148,15 @@ func FuzzBoard(f *testing.F) {
 		}
 	})
 }
+
+// A voter's part of the manifest may lack the parent of such an office, and must judge its board as the whole does.
+func TestAnOfficeOfThreeCarriesNoBoardOfBackers(t *testing.T) {
+	t.Parallel()
+	f := newBoards()
+	own := ft.Succeed(f.Manifest.FirstBoard(town), 0, ft.Successor(0), f.Officials[town][1:]...).Encode()
+	above := ft.Succeed(f.Manifest.FirstBoard(province), 0, ft.Successor(1), f.Officials[province][1:]...).Encode()
+	withBackers := wire.AppendBytes(bytes.TrimSuffix(own, wire.AppendBytes(nil, nil)), above)
+	if _, err := f.Manifest.OpenBoard(withBackers); err == nil {
+		t.Error("it opens")
+	}
+}

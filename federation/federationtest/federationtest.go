@@ -53,7 +53,7 @@ type Office struct {
 	Reserve    int
 	Paper      int                // those of Voters who have a paper key, and whose credential is of no use
 	Doors      int                // their secrets follow those of the replicas
-	Officials  int                // at a municipal office; a parent always has three
+	Officials  int                // by default three at a parent, and none at a municipal office
 	Places     []federation.Place // their voters are among Voters, with codes of the office itself
 	// PaperOfPlace is how many of the paper keys belong to each of Places. The office itself has the others.
 	PaperOfPlace int
@@ -179,7 +179,7 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 		credentials []federation.Credential
 	)
 	if parent {
-		office.Officials = officialsPerParent
+		office.Officials = cmp.Or(office.Officials, officialsPerParent)
 	}
 	for range office.Officials {
 		key := sig.NewKey(sig.Random(random))

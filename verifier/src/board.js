@@ -36,6 +36,7 @@ function succeed(m, board, r) {
 
   const parent = office.path[1];
   must(parent || backersBoard.length === 0, "the top office has no parent");
+  must(keys.length <= 2 || backersBoard.length === 0, "an office with over two officials has no backers");
   const above = backersBoard.length > 0 ? openBoard(m, parent, backersBoard).keys : (parent?.officials ?? [m.organiser]);
   const backers = keys.length > 2 ? [] : above;
   const message = digest(m.hash, "succession", Buffer.concat([u32(office.index), u8(successions.length), keys[seat], key]));
