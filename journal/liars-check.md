@@ -29,7 +29,7 @@ Every fault lay beside the cryptography, where a signature is true and still is 
 | A note with one signature, as 0.6.0 stored it, was believed under any manifest. One replica and one keeper could plant a note of any term | Reading | It counts up to manifest 3 only. `witness.TestOneReplicasNoteCountsInNoVoteOfALaterRelease` |
 | A replica that still seemed behind after its last fetched piece shifted by −1, and crashed | The replica that lied about its own log crashed | The count stops at 0. This has no test: 2,400 simulated rebuilds with late keepers did not bring an honest replica there |
 
-Two things were seen and left. `secrets destroy` does not wait for the day of notices. And followers that have caught a leader forking its log will elect it again: on starved cores one led nine terms in a row, and its office could not count. That is *peer-can-stop-a-replica*.
+Two things were seen and left. `secrets destroy` did not wait for the day of notices, as it [now does](vote-secrets.md#destruction). And followers that have caught a leader forking its log will elect it again: on starved cores one led nine terms in a row, and its office could not count. That is *peer-can-stop-a-replica*.
 
 ## The votes with liars
 

@@ -42,5 +42,5 @@ At first the quickest keeper office decided. On real processes, where one operat
 - A keeper that has just started answers from what it has replayed so far. If all that reply within 2 s are like that, an old key can leave out a keeper at an office that was restored too.
 - Holders and parents must take an old key's extension if the town carried it out before the replacement. At first they took it from any replica, and a second reading showed that one liar could then hold a count up for a week. It now takes a majority of one office. A liar within a holder or parent can still put it in that one log, and a relay cannot tell when a reserve letter was issued.
 - An audit sees that a replaced key signed, and not when. Sealed logs have no place for the replacement, and other offices' logs are not public.
-- A replica's amendment goes by the manifest's officials, since any server must be able to check it alone.
+- A server takes an amendment that a replaced official has signed, since it must be able to [check it alone](replacing-keys.md#holes-that-were-left-at-first).
 - A correction or the next vote is a new manifest, from an entry that still names the old key. At first only the manual said to change it. Now a record beside the manifest makes `freeze` and `init` refuse it, unless each of them runs in a new folder.

@@ -12,7 +12,7 @@ A trial of a whole voting Sunday found no way to deal with a leaked key: new sec
 | Two officials | A town without officials uses its parent's. Two people of a province could then take over a town and its holders, deal a key set of their own, and read ballots. No single office may be able to |
 | **Two officials and the server's key in the manifest** | Chosen. A leaked key is not a lost one: the keys' directory and the backup have it. The thief lacks the officials, and they lack the key |
 
-Each amendment is signed by the frozen key and not by the last one, so it stands alone: no chain, no gaps, and a lost later key costs nothing. The thief can make a request too, so officials must type its fingerprint. Officials of the parent may always sign, which spares the format any knowledge of replaced officials. The price is that a replaced official can still be one of the two.
+Each amendment is signed by the frozen key and not by the last one, so it stands alone: no chain, no gaps, and a lost later key costs nothing. The thief can make a request too, so officials must type its fingerprint. Officials of the parent may always sign, which spares the format any knowledge of replaced officials. The price is that a replaced official can still be one of the two. Successors [came later](#holes-that-were-left-at-first).
 
 There is one kind of amendment. A move without a new key was considered, but the old machine would take its place back at its next start, by the rule for twins.
 
@@ -31,9 +31,34 @@ Nothing shows when a signature was made, so a stored one must count for ever. A 
 
 ## Wrong guesses
 
-- **The set refused a second amendment with the same key, and a server's seventeenth.** The first to arrive won, so a lying holder could have had an honest town log a signature that auditors refuse. One key in two places gains its owner nothing, so that rule is gone. The limit now applies only to what another office sends unasked. A lying office that gives every server other amendments can still fill an archive's 8 MiB.
+- **The set refused a second amendment with the same key, and a server's seventeenth.** The first to arrive won, so a lying holder could have had an honest town log a signature that auditors refuse. One key in two places gains its owner nothing, so that rule is gone. The limit then applied only to what another office sent unasked, which was [too little](#holes-that-were-left-at-first). A lying office that gives every server other amendments can still fill an archive's 8 MiB.
 - **Only failures seemed to be remembered across an amendment.** A remembered key set also held on to the manifest that first read it. The first seeds of the storm with amendments stuck at the count.
 - **The leaked key came back in the next vote,** since `secrets renew` kept the signing keys. It now draws new ones.
+
+## Holes that were left at first
+
+**A successor could not sign.** An office of two that had replaced one could amend nothing at the top, and nor could its towns without officials.
+
+| Option | |
+| --- | --- |
+| The organiser may sign for the top office | No byte changes, but the towns stay stuck. To let the organiser sign everywhere widens its trust |
+| Servers go by the boards in their logs | Boards reach only their audience, and amendments reach everybody, voters too. Replicas would judge one amendment differently |
+| **The amendment carries one board, as an order does** | Chosen. It costs 4 bytes without a successor. One board is enough, since each has two seats or more |
+
+A board can rest on backers from further up, so a voter's part of the manifest needs them. With every ancestor, a part at full size had 10,498 bytes and failed its test. It now goes up only past offices of two.
+
+**A replaced official still counts.** `amend sign` now asks before it completes an amendment. A check at the server's door was dropped on paper: a server posts its own old amendment to a peer that missed it, and would be refused. A thief needs only one server that has not heard, after which links must spread it (*replaced-official-has-help*).
+
+**A holder's replaced key stood in for the holders.** A town gave it deposits, and published its share as the act of that holder's officials. Both now take a key in force. The price is one more step where all keys in a backup were replaced and every machine is lost: an amendment first.
+
+**The flood was worse than it was written down.** The limit of 16 applied to what came unasked. But a server that meets an unknown key asks for amendments, and took all that came. By the code, two full answers would have left it with a file that it could not read at its next start, and a list that no reader could fetch. An auditor took all from the liar too.
+
+| Option | |
+| --- | --- |
+| Everybody keeps a server's 16 latest | All would agree, but a lying holder could push out a key that an honest town has logged |
+| **Servers limit all that comes from outside. Readers limit what an office says of itself** | Chosen. An office can then spoil only its own records. A limit in bytes came with it, since a board makes an amendment up to twenty times as large |
+
+A reader must still take the union of what honest offices have logged (*scattered-amendments*). Its test shows that growth with two offices, and does not fill 8 MiB. An archive with one list for each office would end it.
 
 ## What it costs
 

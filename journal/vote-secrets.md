@@ -48,6 +48,8 @@ Asking the running offices whether all have sealed would let the secrets go whil
 So the command goes by an archive. One rule covers both dangers: it must have the total of every question of the office and of those that it keeps, and the office's own log must pass a recount.
 A town that is lost for good never gives its local question a total, and would hold its keepers' secrets for ever. `--abandon` is for that, once no extension can be running.
 
+A total is out within seconds, and voters who were kept out have a day to say so. So the command also waits for that day, from the last close among the office and the towns that it keeps. `--refuse-notices` is for a trial, or for a break-in after which the secrets should go at once. The tests on real processes use it, after they have seen the refusal.
+
 The record is only two officials' word. A signature by each replica would prove no more, since a copy could have been made before.
 
 ## `recover --second-sum` is gone
