@@ -150,7 +150,7 @@ func TestASuccessorSignsAnAmendment(t *testing.T) {
 // Each town's parent has two officials, and the office above it has backed the replacement of one.
 func TestAPartChecksTheAmendmentsOfBackedSuccessors(t *testing.T) {
 	t.Parallel()
-	spec := federationtest.Tree(3, 2, 2)
+	spec := federationtest.Tree(3, 2, 2, 2)
 	for i := range spec.Offices {
 		spec.Offices[i].Officials = 2
 	}
