@@ -33,7 +33,7 @@ The one who stays signs, and two of the parent's officials back that. The succes
 
 That order is taken by replicas that cannot start, from disks that may be older than the replacement. Their own log would let the old key through, in the one order that can lose ballots. They now ask their other keepers first, whom they need anyway. A planted bug that skips the question is caught by `TestAnOldKeyLeavesNoKeeperOutAfterARestore`.
 
-At first the quickest keeper office decided. On real processes, where one operator had lost all its hosts, that was the very keeper to be left out: it was nearest, and empty. The old key's order then took effect, while its command said that it was refused. Now that keeper's reply decides nothing, and the others have 2 s if any is silent.
+At first the quickest keeper office decided. Where one operator has lost all its hosts, that can be the very keeper to be left out, which is nearest and empty. In the simulator the old key's order then took effect. Now that keeper's reply decides nothing, and the others have 2 s if any is silent.
 
 ## What remains
 
