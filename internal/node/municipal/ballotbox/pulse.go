@@ -3,6 +3,7 @@ package ballotbox
 import (
 	"time"
 
+	"referendum/federation"
 	"referendum/shuffle"
 	"referendum/wire"
 )
@@ -20,6 +21,8 @@ type Pulse struct {
 	Known time.Time
 	// Missed are the places on the roll of some voters whose network is down.
 	Missed []int
+	// CutShort has the lanes that count as heard although signs of an outage still stand.
+	CutShort federation.Lanes
 }
 
 // MaxMissed is the most places in a pulse.
@@ -31,7 +34,11 @@ func (p *Pulse) Entry() []byte {
 	for _, t := range []time.Time{p.Heard, p.Silent, p.Owed, p.Doubted, p.Known} {
 		b = wire.AppendU64(b, uint64(max(t.UnixMilli(), 0)))
 	}
-	return wire.AppendList(b, p.Missed, wire.AppendU32)
+	b = wire.AppendList(b, p.Missed, wire.AppendU32)
+	if p.CutShort != 0 {
+		b = wire.AppendU32(b, int(p.CutShort))
+	}
+	return b
 }
 
 func readPulse(r *wire.Reader) (p Pulse) {
@@ -42,6 +49,9 @@ func readPulse(r *wire.Reader) (p Pulse) {
 	}
 	for range r.Count(MaxMissed) {
 		p.Missed = append(p.Missed, r.U32())
+	}
+	if r.Len() > 0 {
+		p.CutShort = federation.Lanes(r.U32())
 	}
 	return p
 }

@@ -20,6 +20,9 @@ type Waiter struct {
 type waiters struct {
 	byPlace map[int][]Waiter
 	swept   int // how many places the last sweep left
+
+	latest []int  // some of the places that were logged last
+	tokens uint64 // of all lanes, when they were
 }
 
 // maxWaiters is how many are kept of one credential. One would not do, since a door may have forged it.
@@ -47,10 +50,12 @@ func judgeWaiters(entry []byte) []byte {
 
 func (b *Box) applyWaiters(r *wire.Reader) Event {
 	all := b.waiters.byPlace
+	b.waiters.latest, b.waiters.tokens = b.waitersSinceLastToken(), b.allTokens()
 	for _, w := range readWaiters(r) {
 		if voter, onRoll := b.roll.Index(w.Request.Credential); onRoll {
 			kept := all[voter]
 			all[voter] = append(kept[:min(len(kept), maxWaiters-1)], w)
+			b.waiters.latest = append(b.waiters.latest[:min(len(b.waiters.latest), MaxMissed-1)], voter)
 		}
 	}
 	// Nearly all are served within seconds. A sweep each time that they have doubled costs a constant for each.
@@ -82,4 +87,28 @@ func (b *Box) Waited(voter int) (lanes federation.Lanes) {
 		lanes |= w.Lanes
 	}
 	return lanes
+}
+
+// LastWaiting returns the places of voters who may still have been connected when the log ended: those who are held
+// in a lane, and some of the waiters since whom nobody has been served. One who is still there is served with the next.
+func (b *Box) LastWaiting(lane int) []int {
+	places := slices.Clone(b.waitersSinceLastToken())
+	for _, g := range b.pools[lane].held() {
+		places = append(places, g.voter)
+	}
+	return places
+}
+
+func (b *Box) waitersSinceLastToken() []int {
+	if b.allTokens() != b.waiters.tokens {
+		return nil
+	}
+	return b.waiters.latest
+}
+
+func (b *Box) allTokens() (tokens uint64) {
+	for lane := range b.lanes {
+		tokens += b.Tokens(lane)
+	}
+	return tokens
 }

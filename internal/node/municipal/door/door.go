@@ -5,6 +5,7 @@
 package door
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -41,6 +42,7 @@ type Door struct {
 	leaderless time.Duration // since when
 	heard      time.Duration // when the leader last sent a note
 	expected   []byte        // the body of its last Expect
+	informedAt time.Duration // when its first leader has had the time to send one, or zero
 
 	guests   []*guest // in the order in which they came; it may hold some who are gone
 	byConn   map[host.Conn]*guest
@@ -125,11 +127,22 @@ func (d *Door) Follow(leader int, term uint64) {
 		return
 	}
 	d.gainLeader()
-	if d.expected != nil && d.ledTerm != term {
-		d.Outbox.Add(leader, Note{Kind: Expected, Body: d.expected})
-		d.expected = nil
+	if d.ledTerm != term {
+		d.handOnExpected()
 	}
 	d.rejoinAll()
+}
+
+// handOnExpected tells a new leader whom the last had connected, or that this process is too new to know.
+func (d *Door) handOnExpected() {
+	now := d.Host.Now()
+	d.informedAt = cmp.Or(d.informedAt, now+timing.QueuedEvery)
+	if d.expected != nil {
+		d.Outbox.Add(d.leader, Note{Kind: Expected, Body: d.expected})
+	} else if now < d.informedAt && !d.added {
+		d.Outbox.Add(d.leader, Note{Kind: Forgotten})
+	}
+	d.expected = nil
 }
 
 // Connected takes a new connection.

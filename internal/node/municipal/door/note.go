@@ -30,6 +30,7 @@ const (
 	Overloaded Kind = 10 // the last Trouble in which the door turned voters away; no stay
 	Dating     Kind = 11 // a voter has been asked for another join to be dated by; its last Arrival, and no stay
 	Expected   Kind = 12 // the body of an earlier leader's last Expect; no stay
+	Forgotten  Kind = 13 // the door has just started, and so lacks any earlier Expect; no stay
 
 	// To a door.
 	Tell     Kind = 16 // a frame for each of the voters

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
@@ -20,6 +22,7 @@ type blackout struct {
 	missing missing
 	named   []int // those whom the other replicas were last told to expect
 	namedAt time.Duration
+	forgot  smallset.Set // the replicas that have restarted since an earlier leader could name any
 
 	spoke   time.Duration // when a voter last did
 	lull    door.Trouble  // the last span in which none did
@@ -191,8 +194,26 @@ func (l *Line) nameLine() {
 
 // takeExpected takes from a door what the last leader told it.
 func (l *Line) takeExpected(from int, body []byte) {
-	if from < len(l.office.Replicas) && l.Host.Now()-l.blackout.elected < timing.Unheard {
+	if l.mayHandOn(from) {
 		l.inheritMissing(wire.ReadList(wire.NewReader(body), ballotbox.MaxMissed, (*wire.Reader).U32), unseen)
+	}
+}
+
+func (l *Line) mayHandOn(from int) bool {
+	return from < len(l.office.Replicas) && l.Host.Now()-l.blackout.elected < timing.Unheard
+}
+
+// takeForgotten takes a door's word that it has restarted. If a majority has, the names may be lost, and the log must stand in for them.
+func (l *Line) takeForgotten(from int) {
+	b := &l.blackout
+	if !l.mayHandOn(from) || b.forgot.Has(from) {
+		return
+	}
+	b.forgot = b.forgot.With(from, true)
+	for lane := range (l.office.Lanes() &^ (l.Box.Closed() | l.hearing.settled)).All() {
+		if b.forgot.Len() == l.office.Majority() && l.nearsLastCall(federation.Lane(lane)) {
+			l.inheritMissing(sample(l.Box.LastWaiting(lane)), unseen)
+		}
 	}
 }
 

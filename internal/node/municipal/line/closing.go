@@ -69,6 +69,7 @@ func (l *Line) Amended(order *record.Order) {
 		lanes := l.office.LanesOf(order.Extend.Referendum)
 		l.hours.calls = l.sharedCalls()
 		l.hours.closing &^= lanes // a close that was proposed for the old time will change nothing
+		l.hearing.cutShort &^= lanes
 		for _, v := range l.stays {
 			v.reopened |= lanes & l.hours.overdue &^ (v.lanes | l.Box.Settled(v.index))
 		}

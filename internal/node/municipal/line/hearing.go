@@ -17,6 +17,8 @@ type hearing struct {
 	settled federation.Lanes // those of them in which nobody was owed a ballot at the last look
 	lookAt  time.Duration    // when the next look is due
 
+	cutShort federation.Lanes // an earlier leader still doubted these, and this one cannot see those signs end
+
 	logged   ballotbox.Pulse // as last proposed
 	loggedAt time.Duration
 }
@@ -63,6 +65,7 @@ func (l *Line) hear(now time.Time) {
 		// A silence that began after that time would take no hearing back, so it must be judged first.
 		if madeUp && l.troubles.silent.Before(by) {
 			h.at, h.lookAt = latest(h.at, by), 0
+			l.lost.overrule(l.steadyOf(lastCall), l.Host.Now())
 		}
 	}
 	h.settled &= l.heardAt(h.at)

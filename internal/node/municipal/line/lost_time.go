@@ -52,6 +52,14 @@ func (g *lostTime) doubt(began, ended time.Duration) {
 	g.doubted.Add(door.Trouble{Began: began, Ended: ended}, g.breadth)
 }
 
+// overrule notes that everyone who began by a last call counts as heard. A doubt that still stands has then outlasted
+// timing.Doubt, so it is as old as that last call, even if this leader has only known of it since its election.
+func (g *lostTime) overrule(lastCall, now time.Duration) {
+	if now < g.backFrom(g.doubted, 0) {
+		g.doubted.Began = min(g.doubted.Began, lastCall)
+	}
+}
+
 // overload enters a span in which a door has turned voters away. One door may lie, and any voter gets past one,
 // so the time is in doubt. It is known to be lost if the door is the leader's own, or another has said the like.
 func (g *lostTime) overload(at int, span door.Trouble, isOwn bool) {

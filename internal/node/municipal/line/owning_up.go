@@ -1,6 +1,7 @@
 package line
 
 import (
+	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
 )
 
@@ -17,7 +18,7 @@ func (l *Line) ownUp(c *ballotbox.Close) {
 		c.Uncounted = true // no client even asks under an earlier release's manifest
 	case !heard && l.knowsOfLostTime():
 		c.Uncounted = true
-	case !heard || l.stillDoubts(c.Lane):
+	case !heard || l.heardInDoubt().Has(c.Lane):
 		c.CutShort = true
 	}
 }
@@ -27,8 +28,11 @@ func (l *Line) knowsOfLostTime() bool {
 	return !l.troubles.silent.IsZero() || l.Host.Now() < l.lost.knownUntil()
 }
 
-// stillDoubts reports whether signs of an outage from before a lane's hearing have outlasted timing.Doubt, and still stand.
-func (l *Line) stillDoubts(lane int) bool {
-	g := &l.lost
-	return l.Host.Now() < g.backFrom(g.doubted, 0) && l.timeOf(g.doubted.Began).Before(l.heardBy(lane))
+// heardInDoubt returns the lanes in which signs of an outage from before the hearing have outlasted timing.Doubt, and still stand.
+func (l *Line) heardInDoubt() federation.Lanes {
+	h, g := &l.hearing, &l.lost
+	if h.at.IsZero() || l.Host.Now() >= g.backFrom(g.doubted, 0) {
+		return h.cutShort
+	}
+	return h.cutShort | l.heardAt(h.at)&^l.heardAt(l.timeOf(g.doubted.Began))
 }

@@ -15,7 +15,7 @@ import (
 // inherit goes on from the log's last pulse. No clock's leap can make that cost more than the longest way back.
 func (l *Line) inherit() {
 	p, g := l.Box.Pulse(), &l.lost
-	l.hearing = hearing{at: p.Heard, settled: l.heardAt(p.Heard), logged: p}
+	l.hearing = hearing{at: p.Heard, settled: l.heardAt(p.Heard), cutShort: p.CutShort, logged: p}
 	longest := l.Host.Now() + timing.WayBack(timing.MostBackOff, g.breadth)
 	until := func(t time.Time) time.Duration { return min(l.steadyOf(latest(t, l.now())), longest) }
 	g.owedBefore, g.knownBefore, g.doubtedBefore = until(p.Owed), until(p.Known), until(p.Doubted)
@@ -30,6 +30,7 @@ func (l *Line) pulse() ballotbox.Pulse {
 	h, g, m := &l.hearing, &l.lost, &l.blackout.missing
 	p := ballotbox.Pulse{
 		Heard: h.at, Silent: l.troubles.silent, Owed: h.logged.Owed, Known: h.logged.Known, Doubted: l.timeOf(g.doubtedUntil(0)),
+		CutShort: l.heardInDoubt(),
 	}
 	for lane := range (l.heardAt(h.at) &^ h.settled).All() {
 		p.Heard = earliest(p.Heard, l.heardBy(lane).Add(-time.Millisecond))
@@ -59,7 +60,7 @@ func (l *Line) logPulse(now time.Time) {
 	}
 	lostMore := isLater(p.Owed, h.logged.Owed) || isLater(p.Doubted, h.logged.Doubted)
 	heardOthers := !p.Heard.Equal(h.logged.Heard) && (l.heardAt(p.Heard)^l.heardAt(h.logged.Heard))&open != 0
-	signsChanged := !p.Silent.Equal(h.logged.Silent) || len(p.Missed) != len(h.logged.Missed)
+	signsChanged := !p.Silent.Equal(h.logged.Silent) || len(p.Missed) != len(h.logged.Missed) || (p.CutShort^h.logged.CutShort)&open != 0
 	lossIsDue := lostMore && l.Host.Now()-h.loggedAt >= timing.QueuedEvery
 	if !heardOthers && !signsChanged && !lossIsDue {
 		return

@@ -83,6 +83,8 @@ func (l *Line) Note(from int, note door.Note) {
 		l.takeDrained(from, note)
 	case door.Expected:
 		l.takeExpected(from, note.Body)
+	case door.Forgotten:
+		l.takeForgotten(from)
 	case door.Troubled:
 		l.takeTrouble(from, note.Body)
 	case door.Overloaded:
