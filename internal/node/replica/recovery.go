@@ -63,6 +63,7 @@ type answer struct {
 	cleanShutdown     witness.CleanShutdown
 	leftOut           witness.LeftOut
 	history           disklog.History
+	colleagues        smallset.Set // the peers that it hears, if it has a leader
 }
 
 const (
@@ -86,8 +87,11 @@ func (r *Replica) beginRound() {
 
 func (r *Replica) probeAll() {
 	rec := r.recovery
-	for _, to := range r.unanswered() {
-		r.probe(to)
+	needsNews := r.waited(rec.began) && r.awaitsLinks(r.unanswered()) // of whom the others still hear
+	for to, a := range rec.answers {
+		if r.isPeer(to) && (a == nil || needsNews) {
+			r.probe(to)
+		}
 	}
 	if rec.earlier == nil || rec.tries > 0 {
 		r.askWitnesses()
@@ -140,6 +144,9 @@ func (r *Replica) ownAnswer() *answer {
 	a := &answer{incarnation: r.incarnation, certificate: r.certified.Certificate, sure: r.isSure(r.id.Replica), cleanShutdown: r.cleanShutdown}
 	if r.node != nil {
 		r.handleReady()
+		for i := range r.peers {
+			a.colleagues = a.colleagues.With(i, r.role().leader != NoLeader && r.heardWithin(i, timing.PeerDoubt))
+		}
 	}
 	a.term, a.whole, a.history, a.leftOut = r.log.State().Term, r.log.State().Whole, r.log.History(), r.log.lists.LeftOut()
 	return a
@@ -149,14 +156,14 @@ func (a *answer) append(b []byte) []byte {
 	for _, n := range []uint64{a.term, a.cleanShutdown.Tenures, a.cleanShutdown.Term, uint64(a.cleanShutdown.SkippedOffices)} {
 		b = wire.AppendU64(b, n)
 	}
-	b = wire.AppendBool(wire.AppendBool(b, a.whole), a.sure)
+	b = wire.AppendU8(wire.AppendBool(wire.AppendBool(b, a.whole), a.sure), int(a.colleagues))
 	return wire.AppendList(a.leftOut.Append(a.certificate.Append(b)), a.history, disklog.AppendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
 	a := &answer{term: in.U64()}
 	a.cleanShutdown = witness.CleanShutdown{Tenures: in.U64(), Term: in.U64(), SkippedOffices: smallset.Set(in.U64())}
-	a.whole, a.sure = in.Bool(), in.Bool()
+	a.whole, a.sure, a.colleagues = in.Bool(), in.Bool(), smallset.Set(in.U8())
 	a.certificate, a.leftOut, a.history = witness.ReadCertificate(in), witness.ReadLeftOut(in), disklog.ReadHistory(in)
 	if a.history.Last().Term > a.term {
 		in.Fail("an answer contradicts its own log")
@@ -174,8 +181,12 @@ func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 	if a.term > r.lastTerm() {
 		in.Fail("an answer's term is beyond belief")
 	}
-	if err := in.Done(); err != nil || rec == nil || round != rec.round || rec.copying || rec.answers[from] != nil || r.peers[from].lied {
+	if err := in.Done(); err != nil || rec == nil || round != rec.round || rec.copying || r.peers[from].lied {
 		return err
+	}
+	if first := rec.answers[from]; first != nil {
+		first.colleagues = a.colleagues
+		return nil
 	}
 	r.keeper.Merge(memories)
 	r.peers[from].copied = true
@@ -248,7 +259,20 @@ func (r *Replica) roundIsOver() bool {
 		return false
 	}
 	expected := func(peer int) bool { return rec.earlier == nil || rec.earlier[peer] != nil }
-	return !slices.ContainsFunc(missing, expected) || r.waited(rec.began)
+	return !slices.ContainsFunc(missing, expected) || r.waited(rec.began) && !r.awaitsLinks(missing)
+}
+
+// awaitsLinks reports whether all the missing peers live, and their links to this new process may still be coming up.
+// To make do without them would depose a leader who is doing well without this replica.
+func (r *Replica) awaitsLinks(missing []int) bool {
+	var alive smallset.Set
+	for i, a := range r.recovery.answers {
+		if a != nil && r.isPeer(i) && !r.isMissing(i) {
+			alive |= a.colleagues
+		}
+	}
+	isDead := func(peer int) bool { return !alive.Has(peer) || r.peers[peer].lied }
+	return r.host.Now()-r.openedAt < timing.LinkDialLimit && !slices.ContainsFunc(missing, isDead)
 }
 
 func (r *Replica) waited(since time.Duration) bool {

@@ -261,3 +261,21 @@ func TestForeignDiskIsRefused(t *testing.T) {
 		t.Error("Init overwrites a log")
 	}
 }
+
+// A dial that loses a packet takes a second more, and one that loses two takes three.
+func TestAReplicaWhoseLinkIsSlowToComeUpDeposesNoLeader(t *testing.T) {
+	t.Parallel()
+	for slow := range 2 {
+		g := newGroup(t, 1, 3)
+		g.settle()
+		g.machines[2].Kill()
+		g.commit("without it")
+		term := g.node(g.leader()).Status().Term
+		g.After(3*time.Second, g.cutOff(2, slow))
+		g.machines[2].Start()
+		g.settle()
+		if now := g.node(g.leader()).Status().Term; now != term {
+			t.Errorf("a slow link to replica %d takes the office from term %d to %d", slow, term, now)
+		}
+	}
+}
