@@ -40,6 +40,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |
 | [lost-time](lost-time.md) | The close makes up lost time | Superseded in part: [owning-up](owning-up.md) replaced what a seal may say |
 | [owning-up](owning-up.md) | What a seal says of those who may have been kept out, and what one full door costs | Current |
+| [late-seals](late-seals.md) | Why a full-size total took 30 s, and the signs of a blackout that a restart, a failover or a result had lost | Current |
 | [second-chance](second-chance.md) | The final batch may run again | Superseded by [reserve](reserve.md), and then by [pool](pool.md) |
 | [gatherings](gatherings.md) | Named times at quiet offices | Superseded by [pool](pool.md) |
 | [queue](queue.md) | How many voters are held back | Superseded by [reserve](reserve.md), and then by [pool](pool.md) |

@@ -21,6 +21,8 @@ The leader could keep back its "waiting for other voters" until the log has her.
 
 **Three voters who stop their packets** (*three-voters-feign-a-blackout*) show a quiet office just what a network shows that stays down. The office waits until its hard stop, and its seal [says that its wait was cut short](owning-up.md). To stop waiting would cost votes in a true outage, where waiting costs only time. A higher number would only take more accomplices, and miss more true outages.
 
+**Voters whose goodbyes are lost** (*lost-goodbyes-pass-for-a-blackout*) look like voters whose receipts are lost. If nobody comes after them, nothing shows that the network is back. [late-seals.md](late-seals.md#the-hard-stop) has the options.
+
 **Whom repeated outages have kept out** (*seal-misjudges-an-outage*) is not in anything that the office gets. A client may pause for longer than each gap between them. [owning-up.md](owning-up.md) has the options.
 
 **A link that wastes work at the first loss** (*window-overfills-a-lossy-link*) needs a window that is cut by losses, and noise shut that one. [window.md](window.md#in-the-earlier-model) has the figures.

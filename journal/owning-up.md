@@ -38,9 +38,8 @@ The column of 0.8.0 is from reading its code.
 
 ### What it costs
 
-- A true outage that cuts off fewer than twenty does not enter `could_change`, beyond those who are listed. The result says in words that an unknown number may have been kept out, and their notices count, which they do not under `uncounted`.
+- At first `cut-short` did not enter `could_change`, and a failover could lose it. [late-seals.md](late-seals.md) mends both. A seal that accounts for every voter does not say it, as with `uncounted`.
 - Outages in a row until the hard stop give `uncounted` again, even if all voters were in fact served. The office cannot know that: a client may pause for 15 s, and the gaps were 8 and 12 s.
-- A doubt that has outlasted its 100 s is in no pulse. If the leader fails between then and the close, the seal can lack the mark.
 
 ## One full door
 

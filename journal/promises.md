@@ -608,6 +608,7 @@ Another model read the tests that the fourth check and the last fixes changed. T
 | `TestFourVoters…` and `TestFiveVotersCannotHaveTheRollOfAnIdleOfficeCalledUncounted` | One test, no longer marked, for 3, 4, 5 and 19 voters. It also demands `cut-short` |
 | `TestAGraveBlackoutShowsInTheSeal`, `TestABlackoutShowsInTheSealOfALaterQuestion` | The first is now `TestABlackoutUntilTheHardStopShowsInTheSeal`. Cases with fewer than twenty expect `cut-short` in place of uncounted |
 | `TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted` | Reversed, as `TestAnOfficeThatNeverMakesUpForRepeatedOutagesSaysSo`. It demanded a claim that the office cannot know to be true |
+| `TestASealSaysThatItsWaitWasCutShort`, and the second verifier's tie with that line | Reversed: they now demand `could_change`. Six expected rows of CSV have gained the column `cut_short` |
 | `TestRandomStallsAtAClose` | Stricter. It no longer excuses a latecomer of up to 3.6 s who is listed |
 | `expectSeal`, and the close's oracle | Stricter. The first allows no `cut-short`, which `TestAnOfficeWithFarRelays…` now demands, and the second none without an outage |
 

@@ -766,3 +766,24 @@ func cutOffAQuietOffice(t *testing.T) *simulation.Simulation {
 	addHonest(s, 40, sec, 7*sec)
 	return s
 }
+
+// The last few lodge together at last call, and their network stalls just as they have their receipts.
+func TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop(t *testing.T) {
+	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", "the office closed 30s late, with cut-short 1")
+	t.Parallel()
+	s := townWithShortOvertime(t)
+	s.FillPool(leaf, 0, sec)
+	var last []*simulation.Voter
+	for range 5 {
+		last = append(last, arriving(s, townLastCall-sec, 100*time.Millisecond))
+	}
+	// The first has an entry to itself, and the others share the next.
+	if !s.RunUntil(townCloses, func() bool { return slices.ContainsFunc(last[1:], func(v *simulation.Voter) bool { return v.Done }) }) {
+		t.Fatal("the last voters were not served")
+	}
+	cutVoters(s, 0, 5*sec)
+	expectSaved(t, s, last)
+	if late := closedAfter(s, townCloses); late > 10*sec {
+		t.Errorf("the office closed %v late, with cut-short %d", late, s.Seal(leaf, 0).CutShort)
+	}
+}
