@@ -67,7 +67,8 @@ The office made up its own two seconds, and closed on four voters who were still
 | After any restart, doubt until a voter gets through | Not built. An idle town would wait 100 s, and put the result in doubt |
 | **Take the names from the log:** those who are held, and the waiters since whom nobody has been served | Built. It costs nothing until a majority restarts near last call |
 
-If three of those have left for good, and few others come, the office waits 100 s and says `cut-short`. Voters who had waited under a second or so are in no log, so an office with only those still sees nothing.
+At first half of those had to come back, as after a failover. That failed `TestALineThatLeavesDuringARestartShowsNoOutage`, in which eight of ten give up, so one is now enough.
+If all have left for good, and few others come, the office waits 100 s and says `cut-short`. Voters who had waited under a second or so are in no log, so an office with only those still sees nothing.
 
 ## A failover forgot a doubt
 

@@ -195,7 +195,7 @@ func (l *Line) nameLine() {
 // takeExpected takes from a door what the last leader told it.
 func (l *Line) takeExpected(from int, body []byte) {
 	if l.mayHandOn(from) {
-		l.inheritMissing(wire.ReadList(wire.NewReader(body), ballotbox.MaxMissed, (*wire.Reader).U32), unseen)
+		l.inheritMissing(wire.ReadList(wire.NewReader(body), ballotbox.MaxMissed, (*wire.Reader).U32), loss{ending: unseen})
 	}
 }
 
@@ -212,14 +212,15 @@ func (l *Line) takeForgotten(from int) {
 	b.forgot = b.forgot.With(from, true)
 	for lane := range (l.office.Lanes() &^ (l.Box.Closed() | l.hearing.settled)).All() {
 		if b.forgot.Len() == l.office.Majority() && l.nearsLastCall(federation.Lane(lane)) {
-			l.inheritMissing(sample(l.Box.LastWaiting(lane)), unseen)
+			l.inheritMissing(sample(l.Box.LastWaiting(lane)), loss{ending: unseen, guessed: true})
 		}
 	}
 }
 
 // inheritMissing misses those of an earlier leader's voters who have not come back. Of those who were only
 // connected, some have been served since and will not.
-func (l *Line) inheritMissing(places []int, how ending) {
+func (l *Line) inheritMissing(places []int, how loss) {
+	how.door, how.company = l.Signer.ID().Replica, len(places)
 	fell := l.Host.Now() - timing.MostBackOff
 	if l.hearing.settled != 0 {
 		fell = max(fell, l.steadyOf(l.hearing.at)+timing.Tick) // that leader had missed nobody by then
@@ -228,8 +229,8 @@ func (l *Line) inheritMissing(places []int, how ending) {
 		if index >= l.Roll.Len() || l.callers[index] != nil {
 			continue
 		}
-		if how == stopped || l.Box.Held(index)&^l.Box.Closed() != 0 || l.Box.Spent(index) == 0 {
-			l.miss(index, loss{ending: how, door: l.Signer.ID().Replica, company: len(places)}, fell)
+		if how.ending == stopped || l.Box.Held(index)&^l.Box.Closed() != 0 || l.Box.Spent(index) == 0 {
+			l.miss(index, how, fell)
 		}
 	}
 }

@@ -36,6 +36,7 @@ type loss struct {
 	door    int
 	company int  // how many were connected with it, itself included
 	served  bool // it may have all its receipts, and so never come back
+	guessed bool // only the log speaks of it, so it may have left long ago
 }
 
 // missing weighs some voters who went unbidden, each soon after the last, against those who have got
@@ -59,8 +60,10 @@ func (m *missing) lose(index int, how loss, fell, now time.Duration) {
 	if m.weight == 0 || showNothing && now-m.last > together { // the earlier losses have nothing to do with this one
 		*m = missing{lost: map[int]loss{}, through: map[int]bool{}, fell: fell}
 	}
-	if _, known := m.lost[index]; !known {
+	if earlier, known := m.lost[index]; !known {
 		m.lost[index], m.weight, m.last = how, m.weight+outweighs, now
+	} else if earlier.guessed {
+		m.lost[index] = how
 	}
 }
 
@@ -69,8 +72,11 @@ func (m *missing) noteThrough(index int) {
 	if m.weight == 0 {
 		return
 	}
-	_, lost := m.lost[index]
+	how, lost := m.lost[index]
 	delete(m.lost, index)
+	if how.guessed {
+		m.dropGuesses()
+	}
 	switch {
 	case lost && !m.through[index]:
 		m.weight -= 2 * outweighs
@@ -82,6 +88,16 @@ func (m *missing) noteThrough(index int) {
 	m.through[index], m.anyBack = true, m.anyBack || lost
 	if m.weight <= 0 {
 		*m = missing{}
+	}
+}
+
+// dropGuesses forgets those of whom only the log speaks. Most may have left for good, so one who is back must do for all.
+func (m *missing) dropGuesses() {
+	for index, lost := range m.lost {
+		if lost.guessed {
+			delete(m.lost, index)
+			m.weight -= outweighs
+		}
 	}
 }
 

@@ -19,7 +19,7 @@ func (l *Line) inherit() {
 	longest := l.Host.Now() + timing.WayBack(timing.MostBackOff, g.breadth)
 	until := func(t time.Time) time.Duration { return min(l.steadyOf(latest(t, l.now())), longest) }
 	g.owedBefore, g.knownBefore, g.doubtedBefore = until(p.Owed), until(p.Known), until(p.Doubted)
-	l.inheritMissing(p.Missed, stopped)
+	l.inheritMissing(p.Missed, loss{ending: stopped})
 	if l.Outside != nil {
 		l.troubles.silent, l.troubles.unjudged = p.Silent, !p.Silent.IsZero()
 	}
