@@ -10,10 +10,18 @@ We guessed that leaders stepped aside for slow disks. No log says so. There were
 | Cause | Seals after | State |
 | --- | --- | --- |
 | The links between the machines stall at the close | 4 to 9 s, everywhere | Open. We do not know why they do |
-| A replica that comes back deposes the new leader | Mostly 15 to 20 s | Mended |
+| A replica that comes back deposes the new leader | Mostly 15 to 20 s | Mended, though some second elections remain |
 | One town takes something for a blackout | 30 s | Open (*lost-goodbyes-pass-for-a-blackout*) |
 
-A few offices sealed after 16 to 25 s with one election or none. Their logs do not say what they waited for.
+A third run had the first form of the mend below, and leaders that logged what they waited for. Its total took 30.8 s, so the mend alone gains nothing there.
+
+| In the third run | Offices |
+| --- | --- |
+| No fault, and closed within a second. Most seals came after 3 to 8 s, so that time goes on the last mix and the seal | 1,652 of 1,710 |
+| Leader killed, and closed within a second | 60 of 90 |
+| Leader killed, and closed after 6 to 29 s. The slowest were making up their own trouble in the stall, or a second election | 30 of 90 |
+| Held until the hard stop by lost goodbyes | 5 |
+| Held until then by its voters, after its doors had been overloaded for a minute | The largest city |
 
 ### The stall
 
@@ -33,15 +41,14 @@ Each new leader owes a whole way back, about 10 s here, since its predecessor's 
 | Wait while a peer has heard the missing one in the last 2 s, which each message says anyway | Built first. It also waited for a leader that had just been killed, and failed `TestTheOnlyReplicaThatCanWinGivesNoHeadStart` |
 | **A peer's answer names those whom it hears, if it has a leader.** The replica asks again while it waits | Built. A longer wait cannot make a recovery less safe |
 
-In the simulator, a link that takes 3 s moved the office from term 1 to term 3, and now leaves it in term 1.
+In the simulator, a link that takes 3 s moved the office from term 1 to term 3, and now leaves it in term 1. At full size the first form took the second elections from 48 to 15, in one run. The final form has not run there.
 If the missing peer loses power just then, the wait can be about 0.7 s longer than it was, by the constants.
 
 ### The hard stop
 
 In each run exactly one town sealed with `cut-short`. In the first it had no fault, no election, and nobody who was not served. So the voters whom it missed had their ballots.
 Those who are still in line lodge together just after last call, and nobody comes after them. If a few of their goodbyes are lost or late, they count as cut off, and never come back.
-The simulator then gives the same seal at the same time. That is a match and no proof, since a leader does not log whom it misses.
-In the second run the largest city's own total also took 30 s, with no mark on its seal. We do not know why.
+The simulator then gives the same seal at the same time. The third run bore that out: each of the five towns missed two to ten voters, all of whom had been sent their receipts. Most of their connections ended 0.7 to 1.1 s later, with a packet unacknowledged.
 
 | Option | Why it was not built |
 | --- | --- |
