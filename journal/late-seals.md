@@ -72,9 +72,10 @@ The office made up its own two seconds, and closed on four voters who were still
 | Write the names beside the time at which the door last served | Not built. That file is not synced, so a power cut loses it |
 | Sync them, or log them | Not built. It costs each replica a sync a second, in the busiest minute |
 | After any restart, doubt until a voter gets through | Not built. An idle town would wait 100 s, and put the result in doubt |
-| **Take the names from the log:** those who are held, and the waiters since whom nobody has been served | Built. It costs nothing until a majority restarts near last call |
+| **Take the names from the log:** those who are held, and the waiters since whom nobody has been served | Built. It costs no entry and no sync |
 
 At first half of those had to come back, as after a failover. That failed `TestALineThatLeavesDuringARestartShowsNoOutage`, in which eight of ten give up, so one is now enough.
+Waiters who had already left then made an office close 15 s late (seed 500), so the log now has a byte for each that tells them apart.
 If all have left for good, and few others come, the office waits 100 s and says `cut-short`. Voters who had waited under a second or so are in no log, so an office with only those still sees nothing.
 
 ## A failover forgot a doubt

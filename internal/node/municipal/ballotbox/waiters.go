@@ -14,6 +14,7 @@ import (
 type Waiter struct {
 	Lanes   federation.Lanes
 	Request federation.Request
+	Present bool // the voter was still there when this was logged
 }
 
 // waiters are those that the log has. Some have been served since.
@@ -21,7 +22,7 @@ type waiters struct {
 	byPlace map[int][]Waiter
 	swept   int // how many places the last sweep left
 
-	latest []int  // some of the places that were logged last
+	latest []int  // some of the places that were last logged as present
 	tokens uint64 // of all lanes, when they were
 }
 
@@ -30,13 +31,25 @@ const maxWaiters = 8
 
 // WaitersEntry returns the entry that notes up to MaxRequests waiters.
 func WaitersEntry(some []Waiter) []byte {
-	return wire.AppendList(head(kindWaiters, shuffle.RunID{}, len(some)*(4+federation.RequestSize)), some, func(b []byte, w Waiter) []byte {
+	entry := wire.AppendList(head(kindWaiters, shuffle.RunID{}, len(some)*(5+federation.RequestSize)), some, func(b []byte, w Waiter) []byte {
 		return w.Request.Append(wire.AppendU32(b, int(w.Lanes)))
 	})
+	for _, w := range some {
+		entry = wire.AppendBool(entry, w.Present)
+	}
+	return entry
 }
 
 func readWaiters(r *wire.Reader) []Waiter {
-	return wire.ReadList(r, MaxRequests, func(r *wire.Reader) Waiter { return Waiter{federation.Lanes(r.U32()), federation.ReadRequest(r)} })
+	some := wire.ReadList(r, MaxRequests, func(r *wire.Reader) Waiter {
+		return Waiter{Lanes: federation.Lanes(r.U32()), Request: federation.ReadRequest(r)}
+	})
+	if r.Len() > 0 {
+		for i := range some {
+			some[i].Present = r.Bool()
+		}
+	}
+	return some
 }
 
 // judgeWaiters checks no signature, since a close checks each request that it lists. The entry is its own effect.
@@ -55,7 +68,9 @@ func (b *Box) applyWaiters(r *wire.Reader) Event {
 		if voter, onRoll := b.roll.Index(w.Request.Credential); onRoll {
 			kept := all[voter]
 			all[voter] = append(kept[:min(len(kept), maxWaiters-1)], w)
-			b.waiters.latest = append(b.waiters.latest[:min(len(b.waiters.latest), MaxMissed-1)], voter)
+			if w.Present && len(b.waiters.latest) < MaxMissed {
+				b.waiters.latest = append(b.waiters.latest, voter)
+			}
 		}
 	}
 	// Nearly all are served within seconds. A sweep each time that they have doubled costs a constant for each.

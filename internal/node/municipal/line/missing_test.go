@@ -11,7 +11,7 @@ import (
 func TestWhatTheMissingShow(t *testing.T) {
 	const now, ownDoor = time.Minute, 0
 	some := func(n int, how ending, door, company int) []loss {
-		return slices.Repeat([]loss{{how, door, company, false}}, n)
+		return slices.Repeat([]loss{{ending: how, door: door, company: company}}, n)
 	}
 	for name, c := range map[string]struct {
 		lost    []loss
@@ -25,7 +25,7 @@ func TestWhatTheMissingShow(t *testing.T) {
 		"one voter in a tunnel":             {lost: some(1, stopped, 0, 1)},
 		"a proxy that fails":                {lost: some(5, hungUp, 0, 10), until: now + timing.DialLimit},
 		"a door that fails with its voters": {lost: some(9, unseen, 1, 9), until: never},
-		"lodgers whose goodbyes are lost":   {lost: slices.Repeat([]loss{{stopped, 0, 3, true}}, 3), until: never},
+		"lodgers whose goodbyes are lost":   {lost: slices.Repeat([]loss{{ending: stopped, company: 3, served: true}}, 3), until: never},
 		"one door's word":                   {lost: some(9, stopped, 1, 9), until: never},
 		"and two phones that sleep":         {lost: append(some(9, stopped, 1, 11), some(2, stopped, 0, 11)...), until: never},
 		"the word of two doors":             {lost: append(some(3, stopped, 1, 9), some(3, stopped, 2, 9)...), until: never, certain: true},

@@ -67,7 +67,7 @@ func (l *Line) proposeWaiters() {
 			// A waiter counts as met, so one whose word was not taken must not become one.
 			lanes := l.unlisted(v) & c.met & l.hours.opened &^ (l.hours.closing | v.logged | c.logged)
 			if lanes != 0 && len(news) < ballotbox.MaxRequests {
-				joins, news = append(joins, v), append(news, ballotbox.Waiter{Lanes: lanes, Request: v.request})
+				joins, news = append(joins, v), append(news, ballotbox.Waiter{Lanes: lanes, Request: v.request, Present: l.present[index] != nil})
 			}
 		}
 	}
