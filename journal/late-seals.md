@@ -42,7 +42,7 @@ Each new leader owes a whole way back, about 10 s here, since its predecessor's 
 | **A peer's answer names those whom it hears, if it has a leader.** The replica asks again while it waits | Built. A longer wait cannot make a recovery less safe |
 
 In the simulator, a link that takes 3 s moved the office from term 1 to term 3, and now leaves it in term 1. At full size the first form took the second elections from 48 to 15, in one run. The final form has not run there.
-If the missing peer loses power just then, the wait can be about 0.7 s longer than it was, by the constants.
+If the missing peer loses power just then, the wait can be about 0.5 s longer than it was, by the constants.
 
 ### The hard stop
 

@@ -145,7 +145,7 @@ func (r *Replica) ownAnswer() *answer {
 	if r.node != nil {
 		r.handleReady()
 		for i := range r.peers {
-			a.colleagues = a.colleagues.With(i, r.role().leader != NoLeader && r.heardWithin(i, timing.PeerDoubt))
+			a.colleagues = a.colleagues.With(i, r.role().leader != NoLeader && r.heardWithin(i, timing.IdleHeartbeat+timing.Slack))
 		}
 	}
 	a.term, a.whole, a.history, a.leftOut = r.log.State().Term, r.log.State().Whole, r.log.History(), r.log.lists.LeftOut()
@@ -186,6 +186,7 @@ func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 	}
 	if first := rec.answers[from]; first != nil {
 		first.colleagues = a.colleagues
+		r.weighAnswers()
 		return nil
 	}
 	r.keeper.Merge(memories)

@@ -139,7 +139,7 @@ func (d *Door) handOnExpected() {
 	d.informedAt = cmp.Or(d.informedAt, now+timing.QueuedEvery)
 	if d.expected != nil {
 		d.Outbox.Add(d.leader, Note{Kind: Expected, Body: d.expected})
-	} else if now < d.informedAt && !d.added {
+	} else if now < d.informedAt && d.Diary != nil { // an added door is told no names
 		d.Outbox.Add(d.leader, Note{Kind: Forgotten})
 	}
 	d.expected = nil
