@@ -138,6 +138,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [stalls](stalls.md) | Dating a voter while its device or its door stands still | Current |
 | [liars-check](liars-check.md) | A fresh reading of the cryptography, and votes with lying servers on real processes | Current |
 | [keepers-check](keepers-check.md) | Whole offices lost under load on real processes, and what the record showed | Current |
+| [upkeep-check](upkeep-check.md) | Amendments, replaced officials, restarts and the test under faults on real processes, and how often each promise was checked | Current |
 | [lodging-rehearsal](lodging-rehearsal.md) | Checking lodged ballots, and what the scenarios found | Current |
 | [measurement](measurement.md) | Measuring a vote | Current, with [honest-rehearsal](honest-rehearsal.md) |
 | [honest-rehearsal](honest-rehearsal.md) | A rehearsal that can fail | Current |
