@@ -685,3 +685,8 @@ For AVX2 it worked out the bound of each column, followed every factor to a carr
 | The crash at a late note in a rebuild had been mended without a test | `replica.TestRebuildGoesOnAfterALateNote` |
 
 A voter's earlier visits are now dated by a majority's clocks. If no majority agrees before she gives up, she is told only that voting has closed, and her next visit tries again.
+
+It then read the code and the changed tests up to 02a8ab06, and found none looser. `secrets destroy` now needs `--refuse-notices` in two tests, and one of them first demands the refusal.
+The stricter `expectSeal` failed on three seeds of `TestStormAtTheCount`: an office whose whole roll had voted said `cut-short`. The seal was mended, and the test is the same.
+
+`witness.Vote` and `witness.Report` both encode two heads and a signature, and stay apart. Their heads mean different things, and their first fields and signed bodies differ.
