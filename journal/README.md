@@ -144,4 +144,5 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [honest-rehearsal](honest-rehearsal.md) | A rehearsal that can fail | Current |
 | [earlier-figures](earlier-figures.md) | What the first version, 0.7.0 and an early 0.9.0 measured | Superseded by [performance.md](../docs/performance.md) |
 | [baseline](baseline.md) | The commits that releases are timed against | Current |
+| [structure](structure.md) | What became of the ten changes that a review asked for | Current |
 | [ci](ci.md) | Steps side by side, and every failure in one run | Current |

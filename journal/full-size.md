@@ -83,7 +83,7 @@ So **a window can still outlast the failover that set it off.** We did not find 
 
 The provider's failure ran again at the full rate, with seed 81412. Six of 58 machines lost power at 45 to 51 s, and started again at 67 s. Two towns and a province were destroyed at about 70 s, and replaced at 112, 151 and 193 s. A region was cut off across the close.
 All 6,133,045 saved ballots were in the audited totals, so question 2 now has the answer **yes**. But 1.8% did not vote, and 33 offices said that they could not count. Four of the voters' 45 machines were saturated, which voids the run as a measure of service.
-The checker found 185 punctual voters unserved under seals that did not own up, and thousands without an answer. Those 185 were all on the saturated machines.
+The checker found thousands without an answer, and 183 punctual voters unserved at offices that had time for them. The seals list 176 of those, and seven are in no count. All 183 were on the saturated machines.
 
 **5 and 7. No, and probably yes.** With 24 machines for its voters, which were 12% busy, the city still served 2,300 a second. So we were wrong to blame the old gate, and wrong to blame the voters' machines. That run was not audited, since we stopped its servers too early.
 Since 0.7.0 every connection is held to packets of 1,280 bytes, whereas these machines' tunnel takes 60,000 and pays for each packet. [Counted at one size](city.md), the busiest replica sends 11% more packets than that of 0.7.0. We did not record the size in the runs of 0.7.0.
@@ -91,7 +91,7 @@ Since 0.7.0 every connection is held to packets of 1,280 bytes, whereas these ma
 A build without that limit, which is no use on real lines, carried all 6,480 voters a second until the leader was killed, at 57 to 71% of its machines. The other two replicas then ran out of processors.
 It served 98.9% and passed every check, with a median of 0.64 s. But those who met the failover had a p99 of 35 s, against a target of 2 s and 22 s in 0.7.0.
 
-**6. Lost goodbyes.** In five towns a few lodgers who had been served left with a packet unacknowledged, which the door took for a blackout. That is [still open](limits.md). The capital also waited until its hard stop in that run.
+**6. Lost goodbyes.** In five towns a few lodgers who had been served left with a packet unacknowledged, which the door took for a blackout. That is [still open](late-seals.md). The capital also waited until its hard stop in that run.
 Of 1,710 offices without a fault, 1,652 closed within a second, and most sealed after 3 to 8 s: all 1,800 mix and count at once. So the total would miss its 3 s even without the stragglers.
 
 ## What to do next
