@@ -14,3 +14,9 @@ Disjoint cores within `go test` were the other option for the last. Half of the 
 The client stays committed, since `go install` needs it.
 
 The first full run took 1,674 s on 32 cores, against 1,942 s before, with three more scenarios and the sweeps of lodging added. The longest lane took 558 s, of 1,689 s for all four, and the scenarios 864 s. It showed two unrelated failures at once.
+
+## Two tests with one port
+
+Two tests of the guides once failed together, since six ports that they had been given were taken before their replicas started. All tests of that package counted upwards from one random port, which we thought was enough.
+But a marked test runs in a process of its own, which drew its own start. By our estimate the two ranges met in one run of ten. We did not see who held the ports, and know of no other user of that range.
+A test now holds the UDP port of the same number until its process ends, so the kernel keeps the reservation for all processes. No assertion changed.

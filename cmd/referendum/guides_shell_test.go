@@ -4,14 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -141,21 +138,10 @@ func (s *shell) command(ctx context.Context, line string) *exec.Cmd {
 	return cmd
 }
 
-// The shells of all tests take their ports in turn, so that no two get the same one.
-var (
-	firstPort  = 7000 + rand.IntN(2500)
-	portsTaken atomic.Int32
-)
-
-// address finds a free port below those that the system gives to outgoing
-// connections, since the port stands unused until its server starts.
+// address returns the one that stands for an example's in this shell.
 func (s *shell) address(example string) string {
-	for s.addresses[example] == "" {
-		address := fmt.Sprint("127.0.0.1:", firstPort+int(portsTaken.Add(1)))
-		if listener, err := net.Listen("tcp", address); err == nil {
-			listener.Close()
-			s.addresses[example] = address
-		}
+	if s.addresses[example] == "" {
+		s.addresses[example] = reserveAddress(s.t)
 	}
 	return s.addresses[example]
 }
