@@ -197,9 +197,17 @@ func TestOnlyAKeyInForceStandsInForTheHolders(t *testing.T) {
 }
 
 // A replica that catches up checks entries ahead of those that it has applied, and so before their amendments.
+// Whether it gets that far ahead depends on the order of events, so there are several seeds.
 func TestAReplicaThatCatchesUpCountsTheRunsOfNewKeys(t *testing.T) {
 	t.Parallel()
-	v := newAmendedVote(t, 1, federationtest.New(newSpec(1, 3, 80, []int{3}, 1, hours{0, time.Minute})))
+	for seed := uint64(1); seed <= 12; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { catchUpAcrossAmendments(t, seed) })
+	}
+}
+
+func catchUpAcrossAmendments(t *testing.T, seed uint64) {
+	t.Parallel()
+	v := newAmendedVote(t, seed, federationtest.New(newSpec(1, 3, 80, []int{3}, 1, hours{0, time.Minute})))
 	v.FillPool(leaf, 0, time.Second)
 	v.Pass(5 * time.Second)
 	mend := v.Offices[leaf][(v.Leader(leaf).ID.Replica+1)%3].Isolate()
