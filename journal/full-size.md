@@ -78,7 +78,7 @@ The two borrowings took 390 core-hours. [performance.md](../docs/performance.md#
 
 **4. Yes, on the evidence of two seeds.** With seeds 81411 and 81413 the p99 was 1.20 and 1.23 s, where it had been 102 s, and no promise broke. In the first no dial was dropped for the network. We also left out the `monitor` at the peak this time, and other fixes had landed, so the window's own share is not measured.
 
-The third seed, 81415, on other machines, had a p99 of 7.95 s. After its leader was killed the capital dropped 980,000 dials for the network and 150,000 for its processors, and did not recover before the hard stop. Its machines, which it shares with other offices, were 26 to 69% busy meanwhile.
+The third seed, 81415, on other machines, had a p99 of 7.95 s. After its leader was killed the capital dropped 980,000 dials for the network and 150,000 for its processors, and did not recover before the hard stop. It left 104 voters unserved, and its seal said that it could not count. Its machines, which it shares with other offices, were 26 to 69% busy meanwhile.
 So **a window can still outlast the failover that set it off.** We did not find out whether the tunnel was really full.
 
 The provider's failure ran again at the full rate, with seed 81412. Six of 58 machines lost power at 45 to 51 s, and started again at 67 s. Two towns and a province were destroyed at about 70 s, and replaced at 112, 151 and 193 s. A region was cut off across the close.
@@ -89,7 +89,7 @@ The checker found thousands without an answer, and 183 punctual voters unserved 
 Since 0.7.0 every connection is held to packets of 1,280 bytes, whereas these machines' tunnel takes 60,000 and pays for each packet. [Counted at one size](city.md), the busiest replica sends 11% more packets than that of 0.7.0. We did not record the size in the runs of 0.7.0.
 
 A build without that limit, which is no use on real lines, carried all 6,480 voters a second until the leader was killed, at 57 to 71% of its machines. The other two replicas then ran out of processors.
-It served 98.9% and passed every check, with a median of 0.64 s. But those who met the failover had a p99 of 35 s, against a target of 2 s and 22 s in 0.7.0.
+It served 98.9% and passed every check, with a median of 0.64 s. But the p99 was 34 s, and 35 s for those who met the failover, against a target of 2 s and 22 s in 0.7.0.
 
 **6. Lost goodbyes.** In five towns a few lodgers who had been served left with a packet unacknowledged, which the door took for a blackout. That is [still open](late-seals.md). The capital also waited until its hard stop in that run.
 Of 1,710 offices without a fault, 1,652 closed within a second, and most sealed after 3 to 8 s: all 1,800 mix and count at once. So the total would miss its 3 s even without the stragglers.

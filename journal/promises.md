@@ -690,3 +690,10 @@ It then read the code and the changed tests up to 02a8ab06, and found none loose
 The stricter `expectSeal` failed on three seeds of `TestStormAtTheCount`: an office whose whole roll had voted said `cut-short`. The seal was mended, and the test is the same.
 
 `witness.Vote` and `witness.Report` both encode two heads and a signature, and stay apart. Their heads mean different things, and their first fields and signed bodies differ.
+
+## Two last changes
+
+A model that had not written them read both, and found them at least as strict.
+
+- `TestAReplicaThatCatchesUpCountsTheRunsOfNewKeys` passed, but no longer caught its planted bug, since its one seed had stopped reaching the case. It now runs that seed and eleven more.
+- The guides' tests [reserve their ports](ci.md#two-tests-with-one-port) across processes.

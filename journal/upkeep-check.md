@@ -70,3 +70,14 @@ In 81 lanes the seal said *uncounted*, as it must after faults near a hard stop 
 ## Not checked
 
 Browsers, wrong clocks, jammers, voters who feign an outage, corrections, two releases in one vote, systemd itself, and a thief who runs changed code with an old key. Secrecy was not measured here.
+
+## After the last fix
+
+The check ran once more on b7ad16fb, which has the final code of 0.9.0, with twenty votes at a time on 32 cores. **It did not pass whole.** Of the first 37 votes to end, six broke a rule. None lost or doubled a receipt, and no total was wrong.
+
+| Seeds | What broke | Our reading |
+| --- | --- | --- |
+| 501, 504, 523 | The results said that the outcome could change, where the checker said that it could not | Each had a seal with `cut-short`, which has entered `could_change` since that rule was written. We did not change the rule or repeat the votes |
+| 43 | Two punctual voters were not served after an outage of their network. The seal counts both | It looks like `outage-without-a-trace`. That seed had passed on earlier builds, so it may be a regression |
+| 510 | In an overload on a narrow link, two punctual voters were not served, and the seal counts only one | Not traced. The simulated voters lagged by 1.7 s |
+| 521 | `list not-served` lacked one resident | She moved away in the second of the close. We did not find out whether the list or the checker is right |
