@@ -20,3 +20,10 @@ The first full run took 1,674 s on 32 cores, against 1,942 s before, with three 
 Two tests of the guides once failed together, since six ports that they had been given were taken before their replicas started. All tests of that package counted upwards from one random port, which we thought was enough.
 But a marked test runs in a process of its own, which drew its own start. By our estimate the two ranges met in one run of ten. We did not see who held the ports, and know of no other user of that range.
 A test now holds the UDP port of the same number until its process ends, so the kernel keeps the reservation for all processes. No assertion changed.
+
+## A tap that missed, and a race in a stand-in
+
+The next full run had two other failures, both of tests that had passed twice.
+
+- A browser test tapped a button on the first screen, and nothing happened. It takes the button's place and then taps there, and the page changes its height when the client arrives. We infer that the tap missed, and did not reproduce it. A tap that lands above or below its control is now kept from the page, and aimed again. One that hits is never repeated.
+- The stand-in for an office in `publictest` gave out its own slice of slots, which a test changed while an abandoned request was still encoding it. It now gives a copy, as a real parent does.

@@ -1,6 +1,7 @@
 package publictest
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -160,9 +161,9 @@ func (o *Office) KeptOut(referendum int) ([]record.KeptOut, error) {
 // Blame implements public.Source.
 func (o *Office) Blame(run shuffle.RunID) (public.Read, error) { return find(o.Evidence, run) }
 
-// Fillings implements public.Source.
+// Fillings implements public.Source. It returns a copy, since the handler encodes that after it has let go of the lock.
 func (o *Office) Fillings(referendum int) ([]record.Filling, error) {
-	return o.Referenda[referendum].Fillings, nil
+	return slices.Clone(o.Referenda[referendum].Fillings), nil
 }
 
 // Conflicts implements public.Source.
