@@ -73,6 +73,8 @@ type Refusal struct {
 	RetryAfter time.Duration // for a temporary code
 	Subject    sig.PublicKey // the credential refused; zero if none was read
 	Referenda  []int         // those that it speaks of; none for all
+	// Undoable is set if officials can take a cancellation back. It is told only to a voter whose ballot may have left.
+	Undoable bool
 	// Seconded is set by CheckRefusal if the refusal is final, and two replicas have signed it.
 	Seconded bool
 }
@@ -88,6 +90,9 @@ const (
 func (r Refusal) Sign(signer *federation.Signer) []byte {
 	body := append(wire.AppendDuration([]byte{byte(r.Code)}, r.RetryAfter), r.Subject[:]...)
 	body = wire.AppendList(body, r.Referenda, wire.AppendU32)
+	if r.Undoable {
+		body = wire.AppendBool(body, true)
+	}
 	return signer.Statement(purposeRefusal, body).Append(nil)
 }
 
@@ -135,5 +140,6 @@ func parseRefusal(body []byte) (Refusal, error) {
 	refusal := Refusal{Code: Code(r.U8()), RetryAfter: r.Duration()}
 	r.Fill(refusal.Subject[:])
 	refusal.Referenda = wire.ReadList(r, maxReferenda, (*wire.Reader).U32)
+	refusal.Undoable = refusal.Code == Cancelled && r.Len() > 0 && r.Bool()
 	return refusal, r.Done()
 }

@@ -35,9 +35,11 @@ func (s *Session) conclude() {
 	s.changed = s.changed || s.unsure
 	s.done = true
 	for referendum, why := range s.denied {
-		if s.seconded[referendum] {
+		switch refusal, seconded := s.seconded[referendum]; {
+		case refusal.Undoable: // the wallet keeps its ballots, and a later visit asks again
+		case seconded:
 			s.giveUp(referendum, why)
-		} else if s.needsSecond(referendum, why) {
+		case s.needsSecond(referendum, why):
 			s.done = false
 		}
 	}
@@ -53,7 +55,7 @@ func (s *Session) conclude() {
 func (s *Session) giveUp(referendum int, why error) {
 	refusal, _ := errors.AsType[protocol.Refusal](why)
 	switch g := s.wallet.lodgement(referendum); {
-	case g == nil || !g.held():
+	case g == nil || g.Receipt == nil:
 		s.wallet.forget(referendum)
 	case refusal.Code != protocol.Served && refusal.Code != protocol.Blamed: // which are true of a lodgement that stands
 		g.Refused = refusal.Code // the voter keeps the word that it was held, to check against the sealed log

@@ -84,6 +84,7 @@ func (s *Session) lodge(body []byte) error {
 	}
 	s.leave(Progress{Stage: LeftOut})
 	s.admitted()
+	s.doubtHeld(request.Lanes)
 	s.stopAsking(request.Lanes)
 	answer := protocol.Lodgements{Lanes: request.Lanes & s.wanted()}
 	switch {
@@ -107,14 +108,22 @@ func (s *Session) lodge(body []byte) error {
 	return nil
 }
 
+// doubtHeld takes an answer that an office gives only in lanes in which it holds nothing of the voter's.
+func (s *Session) doubtHeld(lanes federation.Lanes) {
+	lanes &= s.wanted()
+	s.pooled &^= lanes
+	for _, referendum := range s.config.office().ReferendaOf(lanes) {
+		if g := s.wallet.lodgement(referendum); g != nil && g.held() {
+			g.Doubted, s.changed = true, true
+		}
+	}
+}
+
 // wrap returns the lodgement of the voter's choice, which has the same bytes each time. A voter who has
 // changed its mind gets another, and keeps the earlier one, since that may still reach the log first.
 func (s *Session) wrap(referendum int) lodging.Lodgement {
 	c := &s.config
 	number := numberOf(c.Manifest, referendum, c.Choices[referendum])
-	if g := s.wallet.lodgement(referendum); g != nil && g.held() {
-		number = g.Secret.Choice
-	}
 	seed, sentBefore := s.wallet.seedOf(referendum, number)
 	if !sentBefore {
 		seed = sig.Random(c.Rand)

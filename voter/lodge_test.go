@@ -222,7 +222,7 @@ func TestAVoterWhoStaysAsksForALaterQuestionWhenItOpens(t *testing.T) {
 }
 
 func TestAfterALodgementOnlyASecondedRefusalMeansNotSaved(t *testing.T) {
-	for held, before := range map[bool]voter.State{false: voter.NotKnown, true: voter.Held} {
+	for _, held := range []bool{false, true} {
 		for _, code := range []protocol.Code{protocol.Stranded, protocol.Cancelled, protocol.Closed} {
 			d, g := lodger()
 			if held {
@@ -232,7 +232,7 @@ func TestAfterALodgementOnlyASecondedRefusalMeansNotSaved(t *testing.T) {
 			for range 2 {
 				d.refuse(code, rail)
 			}
-			if d.Done() || d.Results()[rail].State != before {
+			if d.Done() || d.Results()[rail].State != voter.NotKnown || (d.Results()[rail].Receipt != nil) != held {
 				t.Fatalf("%q from single replicas gave %+v", code, d.Results())
 			}
 			d.second(code)

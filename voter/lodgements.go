@@ -25,12 +25,16 @@ type Lodgement struct {
 	Receipt *record.LodgedReceipt
 	// Refused is set once two replicas have signed that a held one will never count.
 	Refused protocol.Code
+	// Doubted is set once the office has answered as if it no longer held this one. Officials' orders can
+	// withdraw a held lodgement, and the receipt is kept in case none did.
+	Doubted bool
 }
 
-func (g *Lodgement) held() bool { return g.Receipt != nil && g.Receipt.Held() && g.Refused == 0 }
+// held reports whether the office's last word on the lodgement is that it holds it.
+func (g *Lodgement) held() bool { return g.Receipt != nil && !g.final() && !g.Doubted }
 
 // final reports whether the office can have no more to say of the lodgement.
-func (g *Lodgement) final() bool { return g.Receipt != nil && !g.held() }
+func (g *Lodgement) final() bool { return g.Receipt != nil && (!g.Receipt.Held() || g.Refused != 0) }
 
 // ballot returns as much of the ballot as needs no encryption.
 func (g *Lodgement) ballot() *record.Ballot {
@@ -40,17 +44,17 @@ func (g *Lodgement) ballot() *record.Ballot {
 func appendLodgement(b []byte, g Lodgement) []byte {
 	b = g.Secret.Append(append(wire.AppendU32(b, g.Referendum), g.Stub[:]...))
 	if b = wire.AppendBool(b, g.Receipt != nil); g.Receipt != nil {
-		b = wire.AppendU8(g.Receipt.Evidence().Append(b), int(g.Refused))
+		b = wire.AppendBool(wire.AppendU8(g.Receipt.Evidence().Append(b), int(g.Refused)), g.Doubted)
 	}
 	return b
 }
 
-func readLodgement(r *wire.Reader) (g Lodgement) {
+func readLodgement(r *wire.Reader, version int) (g Lodgement) {
 	g.Referendum = r.U32()
 	r.Fill(g.Stub[:])
 	if g.Secret = record.ReadLodgedSecret(r); r.Bool() {
 		g.Receipt, g.Refused = record.ReadLodgedReceipt(r), protocol.Code(r.U8())
-		g.Receipt.Secret = g.Secret
+		g.Receipt.Secret, g.Doubted = g.Secret, version > walletWithLodgements && r.Bool()
 	}
 	return g
 }
@@ -80,7 +84,11 @@ func (w *Wallet) noteSent(g Lodgement) bool {
 	if last := w.lodgement(g.Referendum); last != nil && last.Stub == g.Stub {
 		return false
 	}
-	w.Lodgements = append(slices.DeleteFunc(w.Lodgements, func(other Lodgement) bool { return other.Stub == g.Stub }), g)
+	if i := slices.IndexFunc(w.Lodgements, func(other Lodgement) bool { return other.Stub == g.Stub }); i >= 0 {
+		g = w.Lodgements[i]
+		w.Lodgements = slices.Delete(w.Lodgements, i, i+1)
+	}
+	w.Lodgements = append(w.Lodgements, g)
 	return true
 }
 

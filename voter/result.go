@@ -21,6 +21,8 @@ var (
 	// ErrNotRecast means that the office has no receipt for a ballot of an earlier visit, and that this
 	// visit had no choice in its referendum. Only the close can prove that it does not count.
 	ErrNotRecast = errors.New("the office has no receipt for the ballot that you sent earlier; give your choice again to cast a new one")
+	// ErrNoLongerHeld is [ErrNotRecast] for a ballot that was [Held].
+	ErrNoLongerHeld = errors.New("the office no longer holds your ballot, as happens when officials cancel a code and undo that; give your choice again to cast a new one")
 	// ErrOldVote means that the manifest is of a version under which this release takes no ballots.
 	ErrOldVote = errors.New("this vote was set up for an earlier release, and can only be checked with this one")
 )
@@ -34,7 +36,7 @@ type State uint8
 const (
 	// NotSaved means that the ballot does not count: it was never sent, or at least two replicas have signed that.
 	NotSaved State = iota
-	// NotKnown means that the ballot may count, and no answer has come.
+	// NotKnown means that the ballot may count, and no final answer has come.
 	// Voting again with the same wallet finds out, even after the close.
 	NotKnown
 	// Saved means that a majority of the office's replicas signed a receipt.
@@ -56,7 +58,7 @@ type Result struct {
 	// cannot be changed, so this can differ from the choice last asked for.
 	Choice int
 	State  State
-	// Receipt is set if the ballot is Saved or Held, or was held before it was refused. Its Lodged is nil for a ballot of a run.
+	// Receipt is set if the ballot is Saved or Held, or was held before the office denied it. Its Lodged is nil for a ballot of a run.
 	Receipt *record.Receipt
 	Err     error  // why it is not Saved; nil if it is Held, or the visit was cut short
 	Notice  Notice // of a voter who began in time, and was kept out
@@ -76,6 +78,7 @@ func (s *Session) Results() []Result {
 			result.State = NotKnown
 		}
 		_, chosen := s.config.Choices[referendum]
+		notRecast := s.asked&s.config.office().LanesOf(referendum) != 0 && !chosen
 		switch t, g := s.wallet.token(referendum), s.wallet.lodgement(referendum); {
 		case g != nil && g.Refused != 0:
 			result.Receipt, result.Err = g.Receipt.Receipt(), cmp.Or[error](result.Err, protocol.Refusal{Code: g.Refused})
@@ -83,7 +86,11 @@ func (s *Session) Results() []Result {
 			result.State, result.Receipt, result.Err = Held, g.Receipt.Receipt(), nil
 		case g != nil && g.final():
 			result.State, result.Receipt, result.Err = Saved, g.Receipt.Receipt(), nil
-		case t == nil && s.asked&s.config.office().LanesOf(referendum) != 0 && !chosen:
+		case g != nil && g.Doubted:
+			if result.Receipt = g.Receipt.Receipt(); notRecast {
+				result.Err = cmp.Or(result.Err, ErrNoLongerHeld)
+			}
+		case t == nil && notRecast:
 			result.Err = cmp.Or(result.Err, ErrNotRecast)
 		case t == nil || t.Choice == NoChoice:
 		case t.Receipt != nil:

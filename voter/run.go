@@ -237,9 +237,10 @@ func (s *Session) refused(body []byte) error {
 	}
 	if s.denier = s.dialer.chosen.replica; refusal.Seconded {
 		for _, referendum := range c.office().ReferendaOf(lanes) {
-			s.seconded[referendum] = true
+			s.seconded[referendum] = refusal
 		}
 	}
+	s.doubtHeld(lanes)
 	s.deny(lanes, refusal)
 	if s.wanted() == 0 {
 		s.conclude()

@@ -38,8 +38,8 @@ type Session struct {
 	done    bool          // every ballot has its final answer
 	errand  *errand       // nil until then
 
-	seconded map[int]bool  // the referenda whose refusal two replicas have signed
-	pause    time.Duration // before it next asks for one
+	seconded map[int]protocol.Refusal // the refusals that two replicas have signed, by referendum
+	pause    time.Duration            // before it next asks for one
 
 	servers   []federation.ReplicaID        // all at which the voter may join
 	strangers map[federation.ReplicaID]bool // the replicas that say that they serve another vote
@@ -82,7 +82,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if config.Rand == nil {
 		config.Rand = rand.Reader
 	}
-	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, seconded: map[int]bool{}, timer: never, newsBy: never, prepareAt: never, opensAt: never}
+	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, seconded: map[int]protocol.Refusal{}, timer: never, newsBy: never, prepareAt: never, opensAt: never}
 	s.strangers, s.taken = map[federation.ReplicaID]bool{}, map[int]error{}
 	var err error
 	if s.wallet, err = config.OpenWallet(wallet); err != nil {

@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	walletVersion = 7
+	walletVersion = 8
 	// The earlier versions that brought a deposit's key, its fingerprint, the token beside its seed, the seat, and encrypted ballots.
 	walletWithDeposit, walletWithFingerprint, walletWithToken, walletWithSeat, walletWithSecrets = 2, 3, 4, 5, 6
+	// The one that brought lodgements, attempts and amendments.
+	walletWithLodgements = 7
 	// MaxWalletSize fits the longest receipts in every lane.
 	MaxWalletSize = 16 << 20
 	// maxOthersRead allows for a wallet of 0.8.0, which kept most of them without their ballots.
@@ -46,7 +48,7 @@ type Wallet struct {
 	// a join, which have no run, and may have answered one all the same.
 	Others []Token
 	// Lodgements are all that may have left the device, the last sent last. Each choice has at most one.
-	// Once one has a receipt, it is all that the wallet has of its referendum.
+	// Once one has a receipt that is not doubted, it is all that the wallet has of its referendum.
 	Lodgements []Lodgement
 	// Attempts has at most one for each referendum.
 	Attempts []Attempt
@@ -109,8 +111,8 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	if w.Tokens = wire.ReadList(r, federation.MaxLanes, read); version >= walletWithSecrets {
 		w.Others = wire.ReadList(r, federation.MaxLanes*maxOthersRead, read)
 	}
-	if version == walletVersion {
-		w.Lodgements = wire.ReadList(r, maxLodgements, readLodgement)
+	if version >= walletWithLodgements {
+		w.Lodgements = wire.ReadList(r, maxLodgements, func(r *wire.Reader) Lodgement { return readLodgement(r, version) })
 		w.Attempts = wire.ReadList(r, federation.MaxLanes, readAttempt)
 		if size := r.Len() - len(sig.Digest{}); size > 0 {
 			w.Amendments = r.Take(size)
@@ -176,9 +178,15 @@ func skipDeposit(r *wire.Reader, version int) {
 }
 
 // WalletID names the wallet of this credential in this vote.
-func (c *Config) WalletID() sig.Digest {
-	credential := c.Key.Public()
-	return sig.Hash(c.Manifest.Hash, purposeOwner, credential[:])
+func (c *Config) WalletID() sig.Digest { return walletID(c.Manifest, c.Key.Public()) }
+
+func walletID(m *federation.Manifest, credential sig.PublicKey) sig.Digest {
+	return sig.Hash(m.Hash, purposeOwner, credential[:])
+}
+
+// IsOf reports whether the wallet is a credential's in a vote.
+func (w *Wallet) IsOf(m *federation.Manifest, credential sig.PublicKey) bool {
+	return w.Owner == walletID(m, credential)
 }
 
 // OpenWallet decodes this voter's wallet, or starts one if saved is empty. The manifest learns its amendments.

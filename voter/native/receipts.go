@@ -36,7 +36,8 @@ func CheckReceiptsFile(m *federation.Manifest, path string, wallet *voter.Wallet
 	}
 	return checkReceipts(m, path, file, func(r *record.Receipt) bool {
 		if r.Lodged != nil {
-			return slices.ContainsFunc(wallet.Lodgements, func(g voter.Lodgement) bool { return g.Stub == r.Lodged.Stub })
+			return r.Held() && wallet.IsOf(m, r.Lodged.Credential) ||
+				slices.ContainsFunc(wallet.Lodgements, func(g voter.Lodgement) bool { return g.Stub == r.Lodged.Stub })
 		}
 		return slices.ContainsFunc(slices.Concat(wallet.Tokens, wallet.Others), func(t voter.Token) bool { return t.Token == r.Cast.Token })
 	})
@@ -55,12 +56,14 @@ func WriteReceipts(m *federation.Manifest, path string, file []byte) error {
 	})
 }
 
-// replaces reports whether a receipt shows all that another does.
+// replaces reports whether a receipt shows all that another does, or is of the ballot that its voter cast
+// after the other was held and withdrawn.
 func replaces(r, old *record.Receipt) bool {
 	if r.Lodged == nil || old.Lodged == nil {
 		return r.Cast.Ballot == old.Cast.Ballot && (r.Secret != nil || old.Secret == nil)
 	}
-	return r.Lodged.Stub == old.Lodged.Stub && (r.Lodged.Secret != nil || old.Lodged.Secret == nil) && (!r.Held() || old.Held())
+	recast := old.Held() && r.Lodged.Credential == old.Lodged.Credential && r.Lodged.Lane == old.Lodged.Lane
+	return (r.Lodged.Stub == old.Lodged.Stub || recast) && (r.Lodged.Secret != nil || old.Lodged.Secret == nil) && (!r.Held() || old.Held())
 }
 
 // WriteProof leaves a proof of the same ballot in place if that shows more, and then reports true.

@@ -249,7 +249,7 @@ func (b *Box) Settled(voter int) federation.Lanes { return b.closed | b.spent[vo
 
 // Barred returns the referenda in which a voter has no token, and never will.
 func (b *Box) Barred(voter int) federation.Lanes {
-	return (b.closed | b.cancelledForGood(voter)) &^ b.spent[voter]
+	return (b.closed | b.CancelledIn(voter)&^b.Suspended(voter)) &^ b.spent[voter]
 }
 
 // Cheated reports whether a verdict has named a voter.

@@ -57,7 +57,8 @@ func (b *Box) Pool(lane int) Pool {
 }
 
 // Held returns the lanes in which a voter's lodgement waits for the floor, or was waiting at the close.
-func (b *Box) Held(voter int) federation.Lanes { return b.held[voter] }
+// None does once the vote is withdrawn, although the seal still lists its voter.
+func (b *Box) Held(voter int) federation.Lanes { return b.held[voter] &^ b.WithdrawnIn() }
 
 // BelowFloor returns the lanes in which no run may be issued, since their pools have yet to reach
 // the floor. A run would take the voters whom the held ones need.

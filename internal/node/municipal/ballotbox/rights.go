@@ -24,14 +24,13 @@ func (b *Box) CancelledIn(voter int) federation.Lanes {
 	return b.lanesWhere(voter, (*record.Amendments).CancelledOnline) | b.lanesWhere(voter, (*record.Amendments).EntitledOnline)&b.WithdrawnIn()
 }
 
-// cancelledForGood is CancelledIn without what officials can undo. A run or a lodgement that is
+// Suspended returns the part of CancelledIn that officials can undo. A run or a lodgement that is
 // on its way into the log would count behind a reinstatement.
-func (b *Box) cancelledForGood(voter int) federation.Lanes {
-	lanes := b.CancelledIn(voter)
+func (b *Box) Suspended(voter int) federation.Lanes {
 	if order := b.amendments.cancelled[voter]; order != nil && order.Cancel.Cause.CanBeUndone() && !b.withdrawn() {
-		lanes &^= order.Dispatch.Open
+		return b.CancelledIn(voter) & order.Dispatch.Open &^ b.closed
 	}
-	return lanes
+	return 0
 }
 
 func (b *Box) lanesWhere(voter int, holds func(*record.Amendments, int) bool) (lanes federation.Lanes) {

@@ -99,7 +99,7 @@ var refusalKeys = map[protocol.Code]string{
 
 var errorKeys = map[error]string{
 	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign", voter.ErrNoQuestion: "foreign", federation.ErrNoTest: "foreign",
-	voter.ErrNoReceipt: "noReceipt", voter.ErrNotRecast: "notRecast", voter.ErrOldVote: "oldVote",
+	voter.ErrNoReceipt: "noReceipt", voter.ErrNotRecast: "notRecast", voter.ErrNoLongerHeld: "noLongerHeld", voter.ErrOldVote: "oldVote",
 	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", voter.ErrLocked: "locked", voter.ErrOtherCode: "otherCode",
 	api.ErrOtherVote: "otherVote", errStorage: "storage", errOwnOffice: "ownOffice", errDownload: "download",
 }
@@ -168,6 +168,8 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 			view.Unfinished = true
 		case !v.stopped(result) || closed || slices.Contains(taken, result.Referendum):
 			view.Unfinished = true
+		case result.Receipt != nil && unheard == nil:
+			result.Err = voter.ErrNoLongerHeld
 		default: // the office has nothing to say of it yet
 			result.Err = voter.ErrNotRecast
 		}

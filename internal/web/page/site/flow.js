@@ -8,13 +8,16 @@ import { redraw, shown } from "./dom.js";
 /** The problems after which another try can succeed. */
 const passing = [undefined, "notOpen"];
 
+/** The problems of a ballot that has left the device, and of which the office has nothing. */
+const recastable = ["notRecast", "noLongerHeld"];
+
 /**
  * The questions on which this code may still vote. Only its office can say that it is too late.
  * @param {Visit} visit
  */
 export function answerable(visit) {
   return visit.questions.filter(({ hours, used, held, result }) => (hours === "open" || hours === "unknown") && !used && !held &&
-    (!result || result.problem?.key === "notRecast" || (result.state === "notSaved" && passing.includes(result.problem?.key))));
+    (!result || recastable.includes(result.problem?.key ?? "") || (result.state === "notSaved" && passing.includes(result.problem?.key))));
 }
 
 /**

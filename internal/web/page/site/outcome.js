@@ -9,6 +9,7 @@ import { hoursOf, questionCard } from "./texts.js";
 
 /** @param {Question} question */
 function stateOf({ result, used, held, hours }) {
+  if (result?.state === "notKnown" && result.lodged && ["cancelled", "noLongerHeld"].includes(result.problem?.key ?? "")) return "withdrawn";
   if (result && result.state !== "notSaved") return result.state;
   const problem = result?.problem?.key;
   if (problem ? problem === "served" : used) return "elsewhere";
@@ -20,7 +21,7 @@ function stateOf({ result, used, held, hours }) {
 }
 
 /** The first of these states that any question has gives the screen its title. */
-const titles = ["notKnown", "keptOut", "refused", "held", "heldElsewhere", "saved", "elsewhere", "unknown", "open", "early", "late", "missed"];
+const titles = ["withdrawn", "notKnown", "keptOut", "refused", "held", "heldElsewhere", "saved", "elsewhere", "unknown", "open", "early", "late", "missed"];
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawDone() {
@@ -32,18 +33,18 @@ export function drawDone() {
   let title = titles.find((state) => states.some((other) => other === state)) ?? "none";
   const saved = states.includes("saved"); // or else the file has only the office's word that it held the ballots
   if ((saved || states.includes("held")) && (title === "refused" || title === "keptOut" || lost)) title = "partly";
-  const more = title === "refused" ? "again" : ["open", "unknown", "notKnown"].includes(title) ? "done.vote" : "done.more";
+  const more = title === "refused" ? "again" : ["open", "unknown", "notKnown", "withdrawn"].includes(title) ? "done.vote" : "done.more";
   const unconfirmed = questions.some(({ result }) => result?.problem?.notice === "unconfirmed");
   return [text(`done.${title}`),
     states.includes("elsewhere") && paragraph(text("done.elsewhereHelp", { office }), "card notice"),
     states.includes("heldElsewhere") && paragraph(text("done.heldElsewhereHelp", { office }), "card notice"),
     held.length > 0 && heldHelp(visit, held),
     ...questions.map((question, i) => cardOf(question, states[i])),
-    questions.some(({ result }) => result?.lodged && result.state !== "notSaved") && paragraph(text("done.lodged"), "quiet"),
+    questions.some(({ result }) => result?.lodged && ["saved", "held"].includes(result.state)) && paragraph(text("done.lodged"), "quiet"),
     receipts !== "" && (visit.unkept ? paragraph(text("done.unkept"), "card notice") : paragraph(text(saved ? "done.keep" : "done.keepHeld"), "quiet")),
     actions(
       answerable(visit).length > 0 && button("more", text(more), () => signIn("choose")),
-      (["notKnown", "early"].includes(title) || visit.unkept || unconfirmed) && button("again", text("again"), () => signIn()),
+      (["notKnown", "withdrawn", "early"].includes(title) || visit.unkept || unconfirmed) && button("again", text("again"), () => signIn()),
       leaveButton(),
       receipts !== "" && button("download", text(saved ? "done.download" : "done.downloadHeld"), () => download(visit)),
       receipts !== "" && button("check", text("done.check"), () => check(receipts)))];

@@ -1,0 +1,125 @@
+package voter_test
+
+import (
+	"cmp"
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/record/recordtest"
+	"referendum/voter"
+	"referendum/voter/native"
+)
+
+// A heldVoter is the first resident of a village, whose yes is held.
+type heldVoter struct {
+	*town
+	wallet   []byte
+	receipts string // their file
+	desk     *recordtest.Desk
+}
+
+func newHeldVoter(t *testing.T) *heldVoter {
+	h := &heldVoter{town: newVillage(t), desk: recordtest.NewDesk(lanvale, home, 0), receipts: filepath.Join(t.TempDir(), "receipts")}
+	if got := h.visit(voter.Choices{rail: yes}); got.State != voter.Held {
+		t.Fatalf("the first visit gave %+v", got)
+	}
+	return h
+}
+
+func (h *heldVoter) visit(choices voter.Choices) voter.Result {
+	h.t.Helper()
+	v := h.add(func(p *simulation.Plan) { p.Place, p.Choices, p.LeavesHeld = 0, choices, true })
+	if v.Wallet = h.wallet; !h.RunUntil(5*time.Second, func() bool { return v.Done }) {
+		h.t.Fatal("the visit does not end: ", h.Err())
+	}
+	h.wallet = v.Wallet
+	if err := cmp.Or(native.CheckReceiptsFile(h.Manifest, h.receipts, must.Get(voter.ParseWallet(h.wallet))),
+		native.WriteReceipts(h.Manifest, h.receipts, voter.EncodeReceipts(h.Manifest, v.Results))); err != nil {
+		h.t.Error(err)
+	}
+	return resultOf(v, rail)
+}
+
+func (h *heldVoter) order(order *record.Order) {
+	h.t.Helper()
+	var done bool
+	var err error
+	for range 2 {
+		leader := h.Leader(home)
+		leader.Turn(func() { done, err = simulation.NodeOn(leader).Order(order) })
+		h.Run(time.Second)
+	}
+	if !done {
+		h.t.Fatal("the order is not carried out: ", err)
+	}
+	h.CarriedOut(order)
+}
+
+func (h *heldVoter) cancel(cause record.Cause) {
+	h.order(h.desk.Cancellation(0, record.Cancellation{Cause: cause}))
+}
+
+// offline returns what the wallet says while no office answers.
+func (h *heldVoter) offline() voter.Result {
+	config := must.Get(voter.NewConfig(h.Manifest, lanvale.Credentials[home][0]))
+	return must.Get(voter.NewSession(config, h.wallet)).Results()[0]
+}
+
+func TestNoBallotIsCalledHeldOnceAnOrderHasWithdrawnIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		order func(*heldVoter)
+		state voter.State
+	}{
+		"paper":         {func(h *heldVoter) { h.cancel(record.Paper) }, voter.NotSaved},
+		"a death":       {func(h *heldVoter) { h.cancel(record.Died) }, voter.NotKnown},
+		"another cause": {func(h *heldVoter) { h.cancel(record.Other) }, voter.NotKnown},
+		"the vote's withdrawal": {func(h *heldVoter) {
+			h.order(recordtest.Signed(lanvale, must.Get(record.NewWithdrawal(h.Manifest, home, record.Withdrawal{Reason: "A misprint"}))))
+		}, voter.NotSaved},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHeldVoter(t)
+			c.order(h)
+			for _, choices := range []voter.Choices{nil, {rail: yes}, {rail: no}} {
+				got := h.visit(choices)
+				if refusal, _ := errors.AsType[protocol.Refusal](got.Err); got.State != c.state || refusal.Code != protocol.Cancelled || got.Receipt == nil {
+					t.Errorf("a visit with %v gave %+v", choices, got)
+				}
+			}
+			if got := h.offline(); got.State != c.state {
+				t.Errorf("the wallet says %+v", got)
+			}
+		})
+	}
+}
+
+func TestAReinstatedVoterCastsHerLastChoice(t *testing.T) {
+	t.Parallel()
+	for variant := range 16 {
+		choice, asksBefore, asksAfter, floorReached := variant&1, variant&2 != 0, variant&4 != 0, variant&8 != 0
+		h, want := newHeldVoter(t), voter.Held
+		if h.cancel(record.Died); asksBefore {
+			h.visit(nil)
+		}
+		if h.order(h.desk.Reinstatement(0, 0)); floorReached {
+			h.FillPool(home, 0, 0)
+			h.Run(time.Second)
+			want = voter.Saved
+		}
+		if asksAfter {
+			if got := h.visit(nil); got.State != voter.NotKnown || !errors.Is(got.Err, voter.ErrNoLongerHeld) {
+				t.Errorf("variant %d: a visit without a choice gave %+v", variant, got)
+			}
+		}
+		if got := h.visit(voter.Choices{rail: choice}); got.State != want || got.Choice != choice || must.Get(got.Receipt.Choice(h.Manifest)) != choice {
+			t.Errorf("variant %d: the choice %d gave %+v", variant, choice, got)
+		}
+	}
+}
