@@ -43,9 +43,24 @@ func OrdersPage(all []*record.Order, page int) (text []byte, _ error) {
 	return text, nil
 }
 
-// OpenOrdersPage checks a page of an office's final orders, and their signatures. It returns the cancellations, and reports
-// whether the withdrawal followed them. A registered card is given as one for paper, and a reinstatement as one without a cause.
-func OpenOrdersPage(m *federation.Manifest, office int, text []byte) (cancellations []record.Cancellation, last bool, _ error) {
+// FinalOrders are what the orders of an office whose vote is withdrawn have done, in the order of its log.
+type FinalOrders struct {
+	// Cancellations have a registered card as one for paper, and a reinstatement as one without a cause.
+	Cancellations []record.Cancellation
+	Admissions    []record.Admission
+}
+
+// OpenOrdersPage is [FinalOrders.AddPage] for the cancellations of one page.
+func OpenOrdersPage(m *federation.Manifest, office int, text []byte) (_ []record.Cancellation, last bool, err error) {
+	var f FinalOrders
+	if last, err = f.AddPage(m, office, text); err != nil {
+		return nil, false, err
+	}
+	return f.Cancellations, last, nil
+}
+
+// AddPage checks the next page of an office's final orders, and their signatures. It reports whether the withdrawal followed them.
+func (f *FinalOrders) AddPage(m *federation.Manifest, office int, text []byte) (last bool, _ error) {
 	orders := 0
 	for ; len(text) > 0; orders++ {
 		var took []byte
@@ -54,38 +69,39 @@ func OpenOrdersPage(m *federation.Manifest, office int, text []byte) (cancellati
 		}
 		end := bytes.Index(text, []byte("\n\n"))
 		if end < 0 || last || orders == OrdersPerPage {
-			return nil, false, errors.New("a page of orders is cut short, or goes on past its end")
+			return false, errors.New("a page of orders is cut short, or goes on past its end")
 		}
 		order, err := record.OpenOrder(m, text[:end+1])
 		switch {
 		case err != nil:
-			return nil, false, err
+			return false, err
 		case !m.Covers(order.Office, office) || order.Extend != nil:
-			return nil, false, errors.New("an order is neither about a resident nor a withdrawal at this office")
+			return false, errors.New("an order is neither about a resident nor a withdrawal at this office")
 		case order.Register != nil && len(took) != len(order.Register.Cards):
-			return nil, false, errors.New("a registration does not say which cards it took")
+			return false, errors.New("a registration does not say which cards it took")
 		}
-		cancellations = appendCancellations(cancellations, order, took)
+		f.add(order, took)
 		text, last = text[end+2:], order.Withdraw != nil
 	}
 	if !last && orders < OrdersPerPage {
-		return nil, false, errors.New("the orders end without a withdrawal")
+		return false, errors.New("the orders end without a withdrawal")
 	}
-	return cancellations, last, nil
+	return last, nil
 }
 
-func appendCancellations(all []record.Cancellation, order *record.Order, took []byte) []record.Cancellation {
+func (f *FinalOrders) add(order *record.Order, took []byte) {
 	switch {
+	case order.Admit != nil:
+		f.Admissions = append(f.Admissions, *order.Admit)
 	case order.Cancel != nil:
-		all = append(all, *order.Cancel)
+		f.Cancellations = append(f.Cancellations, *order.Cancel)
 	case order.Reinstate != nil:
-		all = append(all, record.Cancellation{Credential: order.Reinstate.Credential})
+		f.Cancellations = append(f.Cancellations, record.Cancellation{Credential: order.Reinstate.Credential})
 	case order.Register != nil:
 		for i, card := range order.Register.Cards {
 			if took[i] != '0' {
-				all = append(all, record.Cancellation{Credential: card, Cause: record.Paper})
+				f.Cancellations = append(f.Cancellations, record.Cancellation{Credential: card, Cause: record.Paper})
 			}
 		}
 	}
-	return all
 }

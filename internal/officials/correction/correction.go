@@ -17,7 +17,6 @@ import (
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
 	"referendum/record"
-	"referendum/sig"
 )
 
 // Withdraw hands a withdrawal to every municipal office that it binds, and gives each so long to confirm it.
@@ -35,25 +34,26 @@ func Withdraw(ctx context.Context, client *remote.Client, order *record.Order, t
 // Offices are those of a withdrawn vote. A remote.Client is one.
 type Offices interface {
 	Manifest() *federation.Manifest
-	FinalCancellations(ctx context.Context, office int) ([]record.Cancellation, error)
+	FinalOrders(ctx context.Context, office int) (*api.FinalOrders, error)
 }
 
 // Recall returns what a withdrawn vote has left the residents of some of its rolls, each
 // given by the directory that `roll import` made.
 func Recall(ctx context.Context, offices Offices, dirs []string) (residents.Earlier, error) {
-	earlier := residents.Earlier{Fates: map[residents.Person]residents.Fate{}}
+	earlier := residents.Earlier{Fates: map[residents.Person]residents.Fate{}, Doubts: map[residents.Person]string{}}
 	if len(dirs) > federation.MaxFollowed {
 		return earlier, fmt.Errorf("a roll can follow at most %d others", federation.MaxFollowed)
 	}
+	t := &tracer{Offices: offices, heard: map[int]*letters{}}
 	for _, dir := range dirs {
-		if err := recall(ctx, offices, dir, &earlier); err != nil {
+		if err := recall(ctx, t, dir, &earlier); err != nil {
 			return earlier, fmt.Errorf("%s: %w", dir, err)
 		}
 	}
 	return earlier, nil
 }
 
-func recall(ctx context.Context, offices Offices, dir string, earlier *residents.Earlier) error {
+func recall(ctx context.Context, offices *tracer, dir string, earlier *residents.Earlier) error {
 	roll, book, err := readVoters(dir)
 	if err != nil {
 		return err
@@ -65,19 +65,18 @@ func recall(ctx context.Context, offices Offices, dir string, earlier *residents
 	if office < 0 {
 		return errors.New("its roll is not in the manifest that is to be corrected")
 	}
-	cancellations, err := offices.FinalCancellations(ctx, office)
-	if errors.Is(err, api.ErrNotFound) {
+	if err := offices.lettersOf(ctx, office).err; errors.Is(err, api.ErrNotFound) {
 		return fmt.Errorf("%s can still cancel letters in that vote: its officials must first run `referendum withdraw`", m.Offices[office].ID)
 	} else if err != nil {
 		return fmt.Errorf("the replicas of that vote must run, since only they know whose letters were cancelled: %w", err)
 	}
 	earlier.Rolls = append(earlier.Rolls, roll.Root())
-	fates := fatesOf(cancellations)
+	enrolled := map[residents.Person]bool{}
 	for _, row := range book {
 		person := residents.Person{ID: row.ID, Name: row.Name}
-		earlier.Fates[person] = max(earlier.Fates[person], fates[row.Key])
-		if federation.IsPaperKey(row.Key) {
-			earlier.Fates[person] = max(earlier.Fates[person], residents.OnPaper)
+		fate, err := offices.fateOf(ctx, office, row.Key)
+		if earlier.Fates[person], enrolled[person] = max(earlier.Fates[person], fate), true; err != nil {
+			earlier.Doubts[person] = err.Error()
 		}
 	}
 	if len(roll.Label().Follows) == 0 {
@@ -85,7 +84,9 @@ func recall(ctx context.Context, offices Offices, dir string, earlier *residents
 	}
 	leftOut, err := residents.ReadLeftOut(dir)
 	for _, person := range leftOut {
-		earlier.Fates[person] = residents.LeftOut
+		if !enrolled[person] { // or else officials have admitted the resident again
+			earlier.Fates[person] = residents.LeftOut
+		}
 	}
 	return err
 }
@@ -102,25 +103,4 @@ func readVoters(dir string) (*federation.Roll, []clerk.Row, error) {
 	}
 	rows := book.Residents()
 	return roll, rows, clerk.CheckResidents(roll, rows)
-}
-
-// fatesOf goes backward through the log, so that a lost credential can take the fate of its
-// replacement, and a reinstatement is known before what it undoes.
-func fatesOf(cancellations []record.Cancellation) map[sig.PublicKey]residents.Fate {
-	fates, reinstated := map[sig.PublicKey]residents.Fate{}, map[sig.PublicKey]bool{}
-	for _, c := range slices.Backward(cancellations) {
-		var fate residents.Fate
-		switch {
-		case c.Cause == "":
-			reinstated[c.Credential] = true
-		case c.Cause == record.Lost:
-			fate = fates[c.Replacement]
-		case c.Cause == record.Paper:
-			fate = residents.OnPaper
-		case !reinstated[c.Credential]:
-			fate = residents.LeftOut
-		}
-		fates[c.Credential] = max(fates[c.Credential], fate)
-	}
-	return fates
 }

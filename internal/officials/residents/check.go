@@ -198,7 +198,7 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 	if problem := s.carrier.meet(person, r.line); problem != "" {
 		s.report(Fault{r.line, problem})
 	}
-	if s.carrier.Fates[personOf(person)] == LeftOut {
+	if s.carrier.Fates[personOf(person)].leavesRoll() {
 		s.summary.Cancelled.add(r.line)
 		return nil
 	}

@@ -28,15 +28,20 @@ type Fate int
 
 // The fates, from the least that is taken away to the most.
 const (
-	KeepsLetter Fate = iota
-	OnPaper          // stays in the electorate, and gets no code
-	LeftOut          // has died, or lost the right to vote in another way
+	KeepsLetter    Fate = iota
+	PaperElsewhere      // has moved here, and stays in the electorate of the office that gave them a paper ballot
+	OnPaper             // stays in the electorate, and gets no code
+	LeftOut             // has died, or lost the right to vote in another way
 )
+
+func (f Fate) leavesRoll() bool { return f == PaperElsewhere || f == LeftOut }
 
 // Earlier is what a correction keeps of the vote that it replaces.
 type Earlier struct {
 	Rolls []merkle.Hash
 	Fates map[Person]Fate // of everyone on those rolls, or left out of them
+	// Doubts says of some of those why it is not known whether they have a paper ballot. They count as newcomers.
+	Doubts map[Person]string
 	// Newcomers has the ids of those whom officials add. Nobody else gets a letter who had none, since no list shows
 	// whether such a one is a cancelled resident under another id and name, or one whom another office has cancelled.
 	Newcomers map[string]bool
@@ -81,8 +86,11 @@ func (c *carrier) meet(r resident, line int) (problem string) {
 	switch {
 	case fate != KeepsLetter && own:
 		c.found[person] = true
+	case fate == PaperElsewhere: // which is where the resident belongs
 	case fate != KeepsLetter:
 		return "this office cancelled the resident's letter in the withdrawn vote, and another would send a new one: keep the resident at this office"
+	case own && c.Doubts[person] != "" && !c.Newcomers[person.ID]:
+		return c.Doubts[person] + ". Have its replicas started, or make sure by other means and list the id with --newcomers"
 	case known || !own:
 	case idEnded:
 		return fmt.Sprintf("the id was that of %q, whose letter was cancelled in the withdrawn vote: keep that name, or give a new resident a new id", holder.Name)
@@ -127,7 +135,7 @@ func (c *carrier) writeLeftOut(dir string) error {
 	}
 	return writeTable(filepath.Join(dir, LeftOutName), []string{"id", "name", RowCheckColumn}, func(out *spreadsheet.Writer) error {
 		for _, person := range c.ended {
-			if c.Fates[person] == LeftOut {
+			if c.Fates[person].leavesRoll() {
 				_ = out.Write(person.ID, person.Name, CheckValue(person.ID, person.Name)) // the flush reports every error
 			}
 		}

@@ -1,0 +1,94 @@
+package correction
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/officials/residents"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// A tracer follows a resident's letters from office to office, and asks each office once.
+type tracer struct {
+	Offices
+	heard map[int]*letters
+}
+
+// letters are what one office's orders have done, by credential.
+type letters struct {
+	err      error                               // why that is not known
+	ended    map[sig.PublicKey]record.Cause      // its holder has died or moved, or has lost the vote otherwise
+	paper    map[sig.PublicKey]bool              // its holder got a paper ballot for it
+	replaces map[sig.PublicKey]sig.PublicKey     // a lost letter
+	arrivals map[sig.PublicKey]*record.Departure // by which its holder was admitted
+}
+
+func (t *tracer) lettersOf(ctx context.Context, office int) *letters {
+	if t.heard[office] != nil {
+		return t.heard[office]
+	}
+	orders, err := t.FinalOrders(ctx, office)
+	l := &letters{
+		err: err, ended: map[sig.PublicKey]record.Cause{}, paper: map[sig.PublicKey]bool{},
+		replaces: map[sig.PublicKey]sig.PublicKey{}, arrivals: map[sig.PublicKey]*record.Departure{},
+	}
+	if t.heard[office] = l; err == nil {
+		l.cancel(orders.Cancellations)
+		for _, a := range orders.Admissions {
+			l.arrivals[a.Credential] = a.Departure
+		}
+	}
+	return l
+}
+
+// cancel notes each order under the first of a resident's letters, by which the poll book knows the resident.
+func (l *letters) cancel(cancellations []record.Cancellation) {
+	for _, c := range cancellations {
+		switch first := l.first(c.Credential); c.Cause {
+		case record.Lost:
+			l.replaces[c.Replacement] = first
+		case record.Paper:
+			l.paper[first] = true
+		default:
+			l.ended[first] = c.Cause // a reinstatement has none
+		}
+	}
+}
+
+// first returns the letter that a credential's holder had at this office before any was lost.
+func (l *letters) first(credential sig.PublicKey) sig.PublicKey {
+	if lost, found := l.replaces[credential]; found {
+		return lost
+	}
+	return credential
+}
+
+func (l *letters) hasPaper(first sig.PublicKey) bool {
+	return l.paper[first] || federation.IsPaperKey(first)
+}
+
+// fateOf fails if the resident has come from an office that does not say whether it gave them a paper ballot.
+func (t *tracer) fateOf(ctx context.Context, office int, credential sig.PublicKey) (residents.Fate, error) {
+	l := t.lettersOf(ctx, office)
+	credential = l.first(credential)
+	switch cause := l.ended[credential]; {
+	case l.hasPaper(credential) && (cause == "" || cause == record.Moved): // that ballot is counted here
+		return residents.OnPaper, nil
+	case cause != "":
+		return residents.LeftOut, nil
+	}
+	// A departure lists every question that was used up, at that office or at any before it.
+	var met []*record.Departure
+	for d := l.arrivals[credential]; d != nil && len(d.Used) > 0 && !slices.Contains(met, d); d = l.arrivals[credential] {
+		if l = t.lettersOf(ctx, d.From); l.err != nil {
+			return residents.KeepsLetter, fmt.Errorf("the resident has moved from %s, which does not say whether it gave them a paper ballot (%w)", t.Manifest().Offices[d.From].ID, l.err)
+		}
+		if credential, met = l.first(d.Credential), append(met, d); l.hasPaper(credential) {
+			return residents.PaperElsewhere, nil
+		}
+	}
+	return residents.KeepsLetter, nil
+}
