@@ -2,10 +2,11 @@ package clerk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -21,19 +22,21 @@ const AddedSuffix = ".added"
 // Newcomer returns the row of a resident who is to get a letter of the reserve. The book must be read whole.
 // Only the same resident with the same letter can be asked for twice.
 func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
-	if err := errors.Join(federation.CheckText("id", id, federation.MaxNameBytes), federation.CheckText("name", name, federation.MaxNameBytes)); err != nil {
+	id, name = plainID(id), residents.AsListed(name)
+	if err := cmp.Or(residents.CheckPerson(residents.Person{ID: id, Name: name}),
+		federation.CheckText("id", id, federation.MaxNameBytes), federation.CheckText("name", name, federation.MaxNameBytes)); err != nil {
 		return Row{}, err
 	}
 	spare, err := b.Find(spareID)
 	if err != nil {
 		return Row{}, err
 	}
-	row := Row{ID: plainID(id), Name: name, Key: spare.Key, Card: spare.Card, Added: true}
+	row := Row{ID: id, Name: name, Key: spare.Key, Card: spare.Card, Added: true}
 	for _, other := range b.Rows {
 		switch {
 		case other.Added && other.ID == row.ID && other.Key == row.Key:
 			return other, nil
-		case other.ID == row.ID, asNumber(other.ID) == asNumber(row.ID) && compareNames(name, other.Name) != otherName:
+		case unspaced(other.ID) == unspaced(row.ID), asNumber(other.ID) == asNumber(row.ID) && compareNames(name, other.Name) != otherName:
 			return Row{}, fmt.Errorf("resident %v has a letter already", other)
 		case other.Key == row.Key && other.Name != "":
 			return Row{}, fmt.Errorf("the letter %s is that of resident %v", spareID, other)
@@ -41,6 +44,8 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 	}
 	return row, nil
 }
+
+func unspaced(id string) string { return strings.Join(strings.Fields(id), "") }
 
 // Add keeps a row of [PollBook.Newcomer] in the supplement.
 func (b *PollBook) Add(newcomer Row) error {

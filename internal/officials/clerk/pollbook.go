@@ -119,7 +119,7 @@ func parseRow(line residents.Line) (Row, error) {
 	return row, nil
 }
 
-func plainID(id string) string { return spreadsheet.Plain(strings.TrimSpace(id)) }
+func plainID(id string) string { return spreadsheet.Plain(residents.AsListed(id)) }
 
 // Find returns the row with an id.
 func (b *PollBook) Find(id string) (Row, error) {

@@ -2,6 +2,7 @@ package residents
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -49,6 +50,17 @@ func (s *scan) resident(r row) (person resident) {
 // plainText makes what looks alike compare alike: a letter can be stored whole or with
 // a separate accent, and a space can be a no-break one.
 func plainText(cell string) string { return strings.ReplaceAll(norm.NFC.String(cell), "\u00a0", " ") }
+
+// AsListed returns text that was typed or pasted as a table's cell would give it.
+func AsListed(text string) string { return plainText(strings.TrimFunc(text, isBlank)) }
+
+// CheckPerson refuses an id or a name that no list of residents may have.
+func CheckPerson(p Person) error {
+	if problem := cmp.Or(checkCell(columnID, p.ID), checkCell(columnName, p.Name)); problem != "" {
+		return errors.New(problem)
+	}
+	return nil
+}
 
 // formulaError matches what a spreadsheet shows, in any language, for a value that it could not work out.
 var formulaError = regexp.MustCompile(`^(#{3,}|#[¡¿]?\p{Lu}[\p{Lu}/_.]+0?[!?]|#\p{Lu}[\p{Lu}.]*[/_.][\p{Lu}/_.]+|#(N[ABDV]|YOK|\p{Lu}{5,})|Err:\d{3})$`)
