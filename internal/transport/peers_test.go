@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -292,7 +293,9 @@ func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
 	stranger.key = n.Organiser
 	stranger.certificate = stranger.selfSigned()
 	outdated.peerProtocol += "0"
-	for name, identity := range map[string]*Identity{"unrelated": unrelated, "stranger": stranger, "another manifest": outdated} {
+	older := n.identity(parent, nil)
+	older.peerProtocol = fmt.Sprintf("referendum-peer/1/%x", n.Manifest.Hash)
+	for name, identity := range map[string]*Identity{"unrelated": unrelated, "stranger": stranger, "another manifest": outdated, "release 0.9.0": older} {
 		caller := n.dialler(identity, time.Hour)
 		caller.send(neighbour, nil)
 		if _ = await(t, caller.downs); len(server.arrivals) > 0 {

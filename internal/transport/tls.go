@@ -100,7 +100,7 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 	if key.Public() != m.Replica(self).Key {
 		return nil, fmt.Errorf("the manifest pins another key for %s", m.ReplicaName(self))
 	}
-	id := &Identity{manifest: m, self: self, key: key, peerProtocol: fmt.Sprintf(peerPrefix+"1/%x", m.Hash)}
+	id := &Identity{manifest: m, self: self, key: key, peerProtocol: fmt.Sprintf(peerPrefix+"2/%x", m.Hash)}
 	id.certificate = id.selfSigned()
 	pinned, peers := serverTLS(id.certificate, "http/1.1"), serverTLS(id.certificate, id.peerProtocol)
 	peers.ClientAuth = tls.RequireAnyClientCert
