@@ -75,3 +75,9 @@ func readDeclaration(m *federation.Manifest, text []byte, signatures func(*Docum
 	}
 	return d, nil
 }
+
+// InOvertime says that the declaration's office is still at work.
+func (d *Declaration) InOvertime(m *federation.Manifest) error {
+	return fmt.Errorf("%s has not failed: it is running, and voters who began in time may be served there or beneath it "+
+		"for %v after the closing time. Nothing was recorded; wait for its seal", m.Offices[d.Office].ID, m.Mixing.Overtime)
+}

@@ -307,7 +307,7 @@ func TestHoldersTakeAnOldKeysExtensionOnlyFromAMajority(t *testing.T) {
 	t.Parallel()
 	r := newReshuffle(t, newSpec(1, 3, 60, []int{60, 60}, 1, hours{0, time.Minute}))
 	order := must.Get(record.NewExtension(r.Manifest, leaf, record.Extension{Closes: federationtest.Opens.Add(time.Hour), Reason: "None"}))
-	const version, topicNotice = 3, 1
+	const version, topicNotice = 3, 5
 	notice, holder := record.Notice{Office: leaf, Order: recordtest.Signed(r.Federation, order)}.Append([]byte{version, topicNotice}), r.Federation.Office("N1")
 	r.replace()
 	for sender := range 2 {

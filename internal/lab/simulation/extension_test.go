@@ -142,20 +142,23 @@ func TestAnExtendedOfficeCanBeRecordedAsFailedAfterItsNewTime(t *testing.T) {
 	}
 }
 
-// The office tells nobody, so the officials must.
+// The office tells nobody, and the officials see that, until it lets two of its holders know.
 func TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension(t *testing.T) {
 	t.Parallel()
 	s := newHeldVote(t)
 	f := newForger(s)
-	s.Drop = func(e world.Event) bool { return e.Message == host.KindExtension && e.Machine.Office == leaf }
+	s.Drop = func(e world.Event) bool { return hasTopic(e, noticeTopic) }
 	s.Pass(5 * time.Second)
-	askToExtend(s)
+	orderM(t, s)
 	for _, holder := range heldHolders[:2] {
+		if postCopy(s, holder); postCopy(s, holder) {
+			t.Fatal("a holder confirms an extension of which it has no word")
+		}
+		passOn(s, s.Leader(holder))
 		if err := notify(t, s, holder); err != nil {
 			t.Fatal(err)
 		}
 	}
-	orderM(t, s)
 	running := f.closingOf(s.Voters)
 	for passUntil(s, heldCloses); s.Now() < extendedCloses-3*time.Second; s.Pass(time.Second) {
 		f.beg(running, heldHolders...)
@@ -174,18 +177,17 @@ func TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner(t *testing.T) {
 		s := newHeldVote(t)
 		f := newForger(s)
 		s.Pass(5 * time.Second)
-		running, notice := f.closingOf(s.Voters), extensionOfM(s)
+		running := f.closingOf(s.Voters)
 		each(s.Offices[leaf], func(m *world.Machine) { m.Isolate() })
 		passUntil(s, heldCloses+time.Second)
 		holder := heldHolders[0]
 		s.After(5*time.Millisecond+lead, func() {
 			for _, office := range []int{holder, heldParent} {
-				m := world.Pick(s.World, s.Offices[office])
-				m.Turn(func() { _, _ = simulation.NodeOn(m).Notify(notice) })
+				passOn(s, world.Pick(s.World, s.Offices[office]))
 			}
 		})
 		s.After(5*time.Millisecond, func() {
-			declare(s, leaf)
+			declareUnheard(s, leaf)
 			m := s.Leader(holder)
 			m.Turn(func() {
 				m.Program().Peer(s.Offices[leaf][0].ID, host.KindToHolder, holding.Message{Topic: holding.Record, Body: running.Encode()}.Encode())
@@ -270,7 +272,7 @@ func TestOfAnExtensionAndADeclarationOnlyOneWinsUnderAnyCut(t *testing.T) {
 			}
 			passUntil(s, heldCloses)
 			s.After(100*time.Millisecond+lead, func() { askToExtend(s) })
-			s.After(100*time.Millisecond, func() { declare(s, failed) })
+			s.After(100*time.Millisecond, func() { declareUnheard(s, failed) })
 			s.Pass(5 * time.Second)
 			order, _ := s.Running(leaf)[0].Extension(leaf, 0)
 			extended, recorded := order != nil, recordedAsFailed(s, parent)
@@ -286,7 +288,7 @@ func TestAnExtensionIsRefusedOnceTheHoldersHaveLetTheTownFail(t *testing.T) {
 	t.Parallel()
 	s := newVoteInOvertime(t)
 	passUntil(s, heldCloses+50*time.Millisecond)
-	declare(s, leaf)
+	declareUnheard(s, leaf)
 	s.Pass(50 * time.Millisecond)
 	order := extensionOfM(s).Order
 	if err := insist(t, s, leaf, func(n simulation.Node) (bool, error) { return n.Order(order) }); !strings.Contains(fmt.Sprint(err), "its holders have taken M for closed") {
@@ -311,6 +313,7 @@ func TestWithoutHoldersADeclarationNeedsTheTownsOwnWordOrSevenDays(t *testing.T)
 	}
 
 	s = newVote(leaf, 1, 2)
+	declareUnheard(s, leaf)
 	var err error
 	leader := s.Leader(heldParent)
 	leader.Turn(func() {

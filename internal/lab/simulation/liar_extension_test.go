@@ -118,7 +118,7 @@ func TestALeaderCannotExtendWithoutTheHolders(t *testing.T) {
 		closes := extensionOfM(s).Order.Extend.Closes.Unix()
 		inventAnswers(s, leaf, noticeLogged, wire.AppendBool(wire.AppendU64(nil, uint64(closes)), false))
 		passUntil(s, heldCloses+time.Second)
-		declare(s, leaf)
+		declareUnheard(s, leaf)
 		s.Pass(time.Second)
 		return slices.ContainsFunc(followers, isExtended) && recordedAsFailed(s, heldParent)
 	})
@@ -134,7 +134,7 @@ func TestALeaderCannotRecordAFailureWithoutTheHolders(t *testing.T) {
 		s.Pass(5 * time.Second)
 		orderM(t, s)
 		passUntil(s, heldCloses+time.Second)
-		declare(s, leaf)
+		declareUnheard(s, leaf)
 		if s.Pass(time.Second); recordedAsFailed(s, heldParent) {
 			t.Fatal("it took no lie")
 		}

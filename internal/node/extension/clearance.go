@@ -34,7 +34,7 @@ func Detach(cleared []byte) (_ Clearance, entry []byte, _ error) {
 	return c, r.Rest(), r.Err()
 }
 
-// AllowsExtension reports whether most of a town's holders have logged an extension in time.
+// AllowsExtension reports whether most of a town's holders have logged the intent of an extension in time.
 func (c Clearance) AllowsExtension(m *federation.Manifest, town int, e *record.Extension) bool {
 	return c.answers(m).haveMostHolders(town, loggedAnswer(subject{town, e.Referendum}, e.Closes, false))
 }

@@ -13,7 +13,7 @@ import (
 // An office above a town may have missed its extension, and cannot tell a dead town from one that is cut
 // off. So before it records a failure, it has most of the town's holders log an end: no extension
 // is running, and any later one comes too late. A town carries out an extension only once most of its
-// holders have logged it in time. The two majorities share a holder, whose log says which came first.
+// holders have logged the intent in time. The two majorities share a holder, whose log says which came first.
 
 // EndMark is the first byte of the entry that logs an end, which is its own effect. The body of topicEnd follows.
 const EndMark = 0x86
@@ -38,8 +38,8 @@ func (l *Ledger) askedToEnd(from federation.ReplicaID, entry []byte) {
 	case l.isByReplaced(d):
 	case l.mayEnd(s):
 		l.endBacklog.Offer(s, entry)
-	case l.known[s].order != nil: // the asker has missed it
-		l.send(from, noticeMessage(record.Notice{Office: s.office, Order: l.known[s].order}))
+	default: // the asker may have missed it
+		l.show(from, s)
 	}
 }
 
@@ -53,7 +53,7 @@ func (l *Ledger) lacksEnd(s subject) bool {
 }
 
 func (l *Ledger) mayEnd(s subject) bool {
-	return l.lacksEnd(s) && !l.Clock().Before(l.Closes(s.office, s.referendum))
+	return l.lacksEnd(s) && !l.Clock().Before(l.Closes(s.office, s.referendum)) && !l.mayServe(s)
 }
 
 func (l *Ledger) offerEnd(entry []byte) {

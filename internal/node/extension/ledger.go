@@ -2,9 +2,9 @@
 // closing time: its holders, who record no closing before it, and the offices above,
 // which record no failure before it.
 //
-// Each of those keeps a [record.Notice] in its log. A town carries out an extension only once most of
-// its holders have that, and an office above asks those holders before it records a failure.
-// The officials send the notice too, since they need not trust the town. It runs in host turns.
+// Each of those keeps a [record.Notice] in its log, once the town has carried the order out. A town does that
+// only once most of its holders have logged its intent, and an office above asks those holders before it
+// records a failure. The officials ask them all whether they have the notice. It runs in host turns.
 package extension
 
 import (
@@ -40,9 +40,13 @@ type Config struct {
 	Clock func() time.Time
 	// Closed reports whether this office is a town whose log has closed a referendum.
 	Closed func(referendum int) bool
+	// Led reports whether this replica follows a leader, or leads a majority.
+	Led func() bool
+	// Unfinished reports whether this office still takes voters in a referendum, or waits for a child.
+	Unfinished func(referendum int) bool
 	// CheckSeated says whether those who signed an order hold their seats in the applied log.
 	CheckSeated func(*record.Document) error
-	// Cleared is called whenever [Ledger.MayBeOpen] has one town less.
+	// Cleared is called whenever [Ledger.MayBeOpen] has one town less, or [Ledger.AtWork] may know more.
 	Cleared func()
 }
 
@@ -52,20 +56,24 @@ type Ledger struct {
 	ready bool
 
 	// The applied state.
-	known  map[subject]hours
-	latest map[int]record.Notice // of this office and those beneath it, by referendum
-	whole  map[int]time.Time     // the latest closing time of an order for all of this office, by referendum
-	ended  map[subject]bool      // the towns of which this holder takes no more extensions
+	known   map[subject]hours
+	intents map[subject]hours     // of the towns whose keys this office holds
+	latest  map[int]record.Notice // of this office and those beneath it, by referendum
+	whole   map[int]time.Time     // the latest closing time of an order for all of this office, by referendum
+	ended   map[subject]bool      // the towns of which this holder takes no more extensions
 
 	offered map[subject]time.Time // the latest that has been on its way into the log
 	backlog holder.Backlog[subject]
 	told    map[int]voices // by referendum: who has said that its log has the latest
 	telling bool
 
-	passedOn   map[passer]merkle.Hash // the last order of each whose signers do not hold their seats
-	intentions map[intentionKey]*intention
-	endBacklog holder.Backlog[subject]
-	enquiries  map[subject]*enquiry
+	passedOn      map[passer]merkle.Hash    // the last order of each
+	fetchAt       map[subject]time.Duration // nobody is asked before it
+	intentions    map[intentionKey]*intention
+	intentBacklog holder.Backlog[subject]
+	endBacklog    holder.Backlog[subject]
+	hearings      map[subject]*hearing
+	enquiries     map[subject]*enquiry
 }
 
 // A subject's office is a child of this one, or one whose keys it holds.
@@ -79,12 +87,12 @@ type hours struct {
 
 // New returns the state before the first entry.
 func New(c Config) *Ledger {
+	backlog := holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}
 	return &Ledger{
 		Config: c, known: map[subject]hours{}, latest: map[int]record.Notice{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
-		backlog: holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}, told: map[int]voices{},
-		endBacklog: holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose},
-		passedOn:   map[passer]merkle.Hash{},
-		ended:      map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{},
+		backlog: backlog, intentBacklog: backlog, endBacklog: backlog, told: map[int]voices{},
+		passedOn: map[passer]merkle.Hash{}, fetchAt: map[subject]time.Duration{}, intents: map[subject]hours{}, hearings: map[subject]*hearing{},
+		ended: map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{},
 	}
 }
 
@@ -137,7 +145,8 @@ func (l *Ledger) news(n record.Notice) []subject {
 	return slices.DeleteFunc(l.subjects(n), func(s subject) bool { return !n.Order.Extend.Closes.After(l.known[s].closes) })
 }
 
-// Notify reports whether the log has a notice's time or a later one, and otherwise tries to get it there.
+// Notify reports whether the log has a notice's time or a later one, and otherwise asks those who can
+// know whether the town has carried it out. Anybody may have sent it, so it is never logged on that word.
 // It is record.ErrCannotAmend if the notice came too late, or is no business of this office.
 func (l *Ledger) Notify(n record.Notice) (done bool, _ error) {
 	subjects, unseated := l.subjects(n), l.CheckSeated(&n.Order.Document)
@@ -149,7 +158,8 @@ func (l *Ledger) Notify(n record.Notice) (done bool, _ error) {
 	case unseated != nil && len(l.news(n)) > 0:
 		// If a town carried the order out before its signer was replaced, that town passes it on.
 		return false, boards.Refusal(unseated, record.ErrCannotAmend)
-	case l.offer(n):
+	case len(l.news(n)) > 0:
+		l.fetch(townOf(n))
 		return false, nil
 	}
 	for _, s := range subjects {
@@ -192,7 +202,13 @@ func (l *Ledger) whyLate(s subject) string {
 func (l *Ledger) Offer(entry []byte) {
 	if entry[0] == EndMark {
 		l.offerEnd(entry)
-	} else if n, err := record.OpenNotice(l.Manifest, entry[1:]); err == nil {
+		return
+	}
+	switch n, err := record.OpenNotice(l.Manifest, entry[1:]); {
+	case err != nil:
+	case entry[0] == IntentMark:
+		l.offerIntent(n)
+	default:
 		l.offer(n)
 	}
 }
@@ -202,7 +218,8 @@ func (l *Ledger) Judge(e replica.Entry) []byte {
 	if e.Data[0] == EndMark {
 		return l.judgeEnd(e.Data)
 	}
-	if n, err := record.OpenNotice(l.Manifest, e.Data[1:]); err != nil || len(l.news(n)) == 0 {
+	n, err := record.OpenNotice(l.Manifest, e.Data[1:])
+	if err != nil || e.Data[0] == IntentMark && !l.lacksIntent(n) || e.Data[0] == EntryMark && len(l.news(n)) == 0 {
 		return nil
 	}
 	return e.Data
@@ -218,15 +235,16 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 	if err != nil {
 		return
 	}
+	if effect[0] == IntentMark {
+		l.applyIntent(n)
+		return
+	}
 	for _, s := range l.news(n) {
 		l.known[s] = hours{n.Order, n.Order.Extend.Closes, l.whyLate(s)}
 		if !l.offered[s].After(l.known[s].closes) {
 			l.backlog.Settle(s)
 		}
 		l.moved(s)
-	}
-	if l.ready && l.Manifest.HoldsFor(l.Self.Office, n.Office) { // the town is most likely waiting
-		l.sendToOffice(n.Office, l.loggedMessage(n))
 	}
 	if l.Manifest.Covers(l.Self.Office, n.Office) {
 		l.Extended(n)
@@ -248,6 +266,7 @@ func (l *Ledger) Extended(n record.Notice) {
 // Changed implements replica.Machine.
 func (l *Ledger) Changed(status replica.Status) {
 	l.ready = status.Ready
+	l.intentBacklog.Changed(status)
 	l.backlog.Changed(status)
 	l.endBacklog.Changed(status)
 	l.tell()

@@ -10,14 +10,23 @@ import (
 	"referendum/wire"
 )
 
-// A message of host.KindExtension has a version and a topic. An answer ends with its sender's signature of the rest.
+// A message of host.KindExtension has a version and a topic. An answer that goes into a clearance ends with its sender's signature of the rest.
 const (
 	version = 3
 
-	topicNotice = 1 // a notice follows
+	topicIntent = 1 // a notice follows, of an order that the town has yet to carry out
 	topicLogged = 2 // the answer, once the log has it: a subject, u64 closing time in Unix seconds, u8 whether it came too late
 	topicEnd    = 3 // u32 town, and a declaration of its failure, or of that of an office above it
 	topicEnded  = 4 // the answer, once no extension can follow: a subject
+	topicNotice = 5 // a notice follows, of an order that the town has carried out
+	topicNoted  = 6 // the answer, once the log has it: a subject, u64 closing time in Unix seconds
+	topicFetch  = 7 // a subject, whose latest notice is wanted
+
+	topicAtWork  = 8  // a subject, whose office has been declared as failed
+	topicWorking = 9  // the answer, if it still takes voters or waits for a child: the subject
+	topicIdle    = 10 // the answer otherwise: the subject
+
+	topicCleared = 11 // within a town: the clearance of an extension
 )
 
 const purposeAnswer sig.Purpose = "closing time"
@@ -50,6 +59,8 @@ func (s subject) append(b []byte) []byte {
 	return wire.AppendU32(wire.AppendU32(b, s.office), s.referendum)
 }
 
+func townOf(n record.Notice) subject { return subject{n.Office, n.Order.Extend.Referendum} }
+
 func readSubject(r *wire.Reader) subject { return subject{r.U32(), r.U32()} }
 
 // send also reaches this replica itself, since a parent may be a holder.
@@ -71,18 +82,29 @@ func (l *Ledger) sendToOffice(office int, message []byte) {
 func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 	r := wire.NewReader(body)
 	r.Version(version)
-	switch r.U8() {
-	case topicNotice:
-		n, err := record.OpenNotice(l.Manifest, r.Rest())
-		if err != nil {
+	withNotice := func(take func(federation.ReplicaID, record.Notice)) {
+		if n, err := record.OpenNotice(l.Manifest, r.Rest()); err != nil {
 			l.Host.Log().Warn("refused a notice of an extension", "from", l.Manifest.ReplicaName(from), "error", err)
-		} else if l.ready && l.believes(from, n) && !l.offer(n) {
-			l.send(from, l.loggedMessage(n))
+		} else {
+			take(from, n)
 		}
+	}
+	withSubject := func(take func(federation.ReplicaID, subject)) {
+		if s := readSubject(r); r.Done() == nil && l.Manifest.HasOffice(s.office) && l.Manifest.Offices[s.office].Holds(s.referendum) {
+			take(from, s)
+		}
+	}
+	switch r.U8() {
+	case topicIntent:
+		withNotice(l.takeIntent)
 	case topicLogged:
 		s, closes, late := readSubject(r), time.Unix(int64(r.U64()), 0), r.Bool()
 		if signature, valid := l.readSignature(r, from, body); valid {
 			l.takeLogged(from, signature, s, closes, late)
+		}
+	case topicCleared:
+		if c, _, err := Detach(r.Rest()); err == nil && from.Office == l.Self.Office && len(c) <= len(l.Manifest.Holders(from.Office)) {
+			l.takeCleared(c)
 		}
 	case topicEnd:
 		l.askedToEnd(from, append([]byte{EndMark}, r.Rest()...))
@@ -91,30 +113,21 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 		if signature, valid := l.readSignature(r, from, body); valid {
 			l.takeEnded(from, signature, s)
 		}
-	}
-}
-
-// believes reports whether a replica's notice may be logged. If a signer has been replaced, the town may have carried the order out
-// before that. It takes a majority of one office to say so, and every replica of an office that has the order passes it on.
-func (l *Ledger) believes(from federation.ReplicaID, n record.Notice) bool {
-	if l.CheckSeated(&n.Order.Document) == nil || len(l.news(n)) == 0 {
-		return true
-	}
-	s, order := subject{n.Office, n.Order.Extend.Referendum}, n.Order.Hash()
-	l.passedOn[passer{from, s}] = order
-	senders, saying := &l.Manifest.Offices[from.Office], 0
-	for replica := range senders.Replicas {
-		if l.passedOn[passer{federation.ReplicaID{Office: from.Office, Replica: replica}, s}] == order {
-			saying++
+	case topicNotice:
+		withNotice(l.takeNotice)
+	case topicNoted:
+		if s, closes := readSubject(r), time.Unix(int64(r.U64()), 0); r.Done() == nil {
+			l.takeNoted(from, s, closes)
 		}
+	case topicFetch:
+		withSubject(l.show)
+	case topicAtWork:
+		withSubject(l.askedIfAtWork)
+	case topicWorking:
+		withSubject(l.takeWorking)
+	case topicIdle:
+		withSubject(l.takeIdle)
 	}
-	return saying >= senders.Majority()
-}
-
-// A passer is a replica that has passed on a notice about a town.
-type passer struct {
-	federation.ReplicaID
-	subject
 }
 
 // voices are the replicas that have said one thing, with their signatures of it.

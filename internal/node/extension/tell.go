@@ -1,78 +1,71 @@
 package extension
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"referendum/federation"
 	"referendum/record"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // tellEvery paces a question that has had no answer.
 const tellEvery = 250 * time.Millisecond
 
-// An intention is an extension that this town has been ordered, and that waits for its holders.
-type intention struct {
-	timely, late voices
-	next         time.Duration // nobody is asked before it
-	agreed       func()
-}
-
-type intentionKey struct {
-	referendum int
-	closes     int64 // in Unix seconds
-}
-
-// Intend returns the clearance with which this town may carry out an extension, once most of its holders
-// have logged that in time. Until then it returns nil, asks them, and calls agreed once they have. It repeats nothing by itself, since the
-// officials repeat their order. It is record.ErrCannotAmend if too many of them have taken the town for closed.
-func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
-	m, town, key := l.Manifest, l.Self.Office, intentionKey{order.Extend.Referendum, order.Extend.Closes.Unix()}
-	if l.intentions[key] == nil {
-		l.intentions[key] = &intention{timely: voices{}, late: voices{}}
-	}
-	i := l.intentions[key]
-	if l.isAgreed(i) {
-		return i.timely.statements(m, m.Holders(town), loggedAnswer(subject{town, key.referendum}, order.Extend.Closes, false)), nil
-	}
-	if _, left := i.late.split(m, town); !m.MostHolders(town, left) {
-		return nil, fmt.Errorf("%w: its holders have taken %s for closed, so that it can be recorded as failed or counted", record.ErrCannotAmend, m.Offices[town].ID)
-	}
-	i.agreed = agreed
-	if now := l.Host.Now(); now >= i.next {
-		i.next = now + tellEvery
-		l.ask(m.Holders(town), i.timely, noticeMessage(record.Notice{Office: town, Order: order}))
-	}
-	return nil, nil
-}
-
-func (l *Ledger) isAgreed(i *intention) bool {
-	holders, _ := i.timely.split(l.Manifest, l.Self.Office)
-	return l.Manifest.MostHolders(l.Self.Office, holders)
-}
-
 func noticeMessage(n record.Notice) []byte { return n.Append([]byte{version, topicNotice}) }
 
-func (l *Ledger) loggedMessage(n record.Notice) []byte {
-	s := subject{n.Office, n.Order.Extend.Referendum}
-	return l.signed(loggedAnswer(s, n.Order.Extend.Closes, l.known[s].late != ""))
+func (l *Ledger) takeNotice(from federation.ReplicaID, n record.Notice) {
+	if l.ready && l.believes(from, n) && !l.offer(n) {
+		l.send(from, wire.AppendU64(townOf(n).append([]byte{version, topicNoted}), uint64(n.Order.Extend.Closes.Unix())))
+	}
 }
 
-func (l *Ledger) takeLogged(from federation.ReplicaID, signature sig.Signature, s subject, closes time.Time, late bool) {
-	if last := l.latest[s.referendum]; last.Order != nil && last.Office == s.office && last.Order.Extend.Closes.Unix() == closes.Unix() {
-		l.told[s.referendum][from] = signature
+// believes reports whether a replica's notice may be logged. An order is public, and does not show that the town has carried it
+// out. So it takes a majority of an office that can know: the town, one of its holders, or one above it.
+func (l *Ledger) believes(from federation.ReplicaID, n record.Notice) bool {
+	m := l.Manifest
+	if len(l.news(n)) == 0 {
+		return true
 	}
-	switch i := l.intentions[intentionKey{s.referendum, closes.Unix()}]; {
-	case i == nil || s.office != l.Self.Office || l.isAgreed(i):
-	case late:
-		i.late[from] = signature
-	default:
-		i.timely[from] = signature
-		if l.isAgreed(i) {
-			i.agreed()
+	if !m.Covers(from.Office, n.Office) && !m.HoldsFor(from.Office, n.Office) {
+		return false
+	}
+	s, order := townOf(n), n.Order.Hash()
+	l.passedOn[passer{from, s}] = order
+	senders, saying := &m.Offices[from.Office], 0
+	for replica := range senders.Replicas {
+		if l.passedOn[passer{federation.ReplicaID{Office: from.Office, Replica: replica}, s}] == order {
+			saying++
 		}
+	}
+	return saying >= senders.Majority()
+}
+
+// A passer is a replica that has passed on a notice about a town.
+type passer struct {
+	federation.ReplicaID
+	subject
+}
+
+func (l *Ledger) takeNoted(from federation.ReplicaID, s subject, closes time.Time) {
+	if last := l.latest[s.referendum]; last.Order != nil && last.Office == s.office && last.Order.Extend.Closes.Unix() == closes.Unix() {
+		l.told[s.referendum][from] = sig.Signature{}
+	}
+}
+
+// fetch asks a town and its holders for its latest notice, since officials speak of one that has not come.
+func (l *Ledger) fetch(s subject) {
+	if now := l.Host.Now(); now >= l.fetchAt[s] {
+		l.fetchAt[s] = now + tellEvery
+		l.ask(askedAbout(l.Manifest, s.office), nil, s.append([]byte{version, topicFetch}))
+	}
+}
+
+// show sends the latest notice of a town, if this is that town or one of its holders, and has any.
+func (l *Ledger) show(to federation.ReplicaID, s subject) {
+	if order := l.Of(s.office, s.referendum); l.ready && order != nil && l.Manifest.Offices[s.office].Municipal() {
+		l.send(to, noticeMessage(record.Notice{Office: s.office, Order: order}))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"referendum/internal/node/extension"
+	"referendum/internal/node/replica"
 	"referendum/record"
 )
 
@@ -36,6 +37,20 @@ func (n *Node) closes(referendum int) time.Time {
 
 func (n *Node) hasClosed(referendum int) bool {
 	return n.municipal != nil && n.municipal.box.Closed()&n.office().LanesOf(referendum) != 0
+}
+
+// isLed goes by the clocks that a leader has heard lately, since it does not step down when it is alone.
+func (n *Node) isLed() bool {
+	status := n.replica.Status()
+	_, hearsMost := n.replica.Clock()
+	return status.Ready && status.Leader != replica.NoLeader && (hearsMost || status.Leader != n.id.Replica)
+}
+
+func (n *Node) unfinished(referendum int) bool {
+	if n.parent != nil {
+		return len(n.parent.WaitsFor(referendum)) > 0
+	}
+	return !n.hasClosed(referendum)
 }
 
 // askHolders returns the clearance with which an extension may go into the log, or nil. If one comes later, the order is taken up again then.

@@ -91,8 +91,14 @@ func (p *Parent) Declare(text []byte) error {
 		return d.TooEarly(p.m, closes)
 	case p.early(f): // this replica's clock is fast, or it has not heard the others'
 		return api.ErrNotReady
+	}
+	switch atWork, known := p.AtWork(d); {
+	case atWork:
+		return d.InOvertime(p.m)
 	case p.hold(s, f) == nil:
 		return api.ErrBusy
+	case !known:
+		return fmt.Errorf("%w: %s has yet to say whether it is still at work", api.ErrNotReady, p.m.Offices[d.Office].ID)
 	}
 	if towns := p.MayBeOpen(d); towns != nil {
 		return p.errMayBeOpen(d, towns)
@@ -126,7 +132,14 @@ func (p *Parent) DropUnseated() {
 
 func (p *Parent) hasLapsed(held *proposal) bool {
 	d := held.filling.Declaration
-	return d != nil && p.host.Now() >= held.since+holdersWait && p.MayBeOpen(d) != nil
+	if d == nil {
+		return false
+	}
+	atWork, known := p.AtWork(d)
+	if !known { // the holders are asked only afterwards
+		held.since = p.host.Now()
+	}
+	return atWork || p.host.Now() >= held.since+holdersWait && p.MayBeOpen(d) != nil
 }
 
 // hold returns the slot's proposal of f, and sends it off if it is new. It
@@ -179,13 +192,17 @@ func (p *Parent) entryOf(held *proposal) []byte {
 
 // due keeps a declaration out of the log until a majority's clocks have passed
 // the close, so that one fast clock cannot write off an office that is open. Nor may
-// any town beneath be serving an extension of which this office has not heard.
+// that office be in its overtime, or any town beneath be serving an extension of which this office has not heard.
 func (p *Parent) due(f record.Filling) bool {
 	if f.Declaration == nil {
 		return true
 	}
 	now, known := p.log.Clock()
-	return known && !now.Before(p.Closes(f.Declaration.Office, f.Declaration.Referendum)) && p.MayBeOpen(f.Declaration) == nil
+	if !known || now.Before(p.Closes(f.Declaration.Office, f.Declaration.Referendum)) {
+		return false
+	}
+	atWork, heard := p.AtWork(f.Declaration)
+	return heard && !atWork && p.MayBeOpen(f.Declaration) == nil
 }
 
 // early reports whether a filling is a declaration whose office is open, as far as a majority's

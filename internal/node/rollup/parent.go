@@ -25,6 +25,8 @@ type Log interface {
 type Parent struct {
 	// Closes returns the latest closing time of a child and all beneath it. At first it goes by the manifest.
 	Closes func(child, referendum int) time.Time
+	// AtWork reports whether a declaration's office is in its overtime, and tries to find out. At first none is.
+	AtWork func(*record.Declaration) (atWork, known bool)
 	// MayBeOpen returns the towns whose extensions could make a declaration premature, and tries to find out. At first it knows of none.
 	MayBeOpen func(*record.Declaration) []int
 	// WithClearance returns what to propose for the entry of a declaration. At first that is the entry itself.
@@ -55,6 +57,7 @@ func NewParent(publisher *Publisher) *Parent {
 		publisher: publisher, host: publisher.host, m: publisher.m, self: publisher.self,
 		status: replica.Status{Leader: replica.NoLeader}, memo: sig.NewMemo(rememberedSeals),
 		Closes:        func(_, referendum int) time.Time { return publisher.m.Referenda[referendum].Closes },
+		AtWork:        func(*record.Declaration) (bool, bool) { return false, true },
 		MayBeOpen:     func(*record.Declaration) []int { return nil },
 		WithClearance: func(_ *record.Declaration, entry []byte) []byte { return entry },
 		CheckSeated:   func(*record.Document) error { return nil },

@@ -3,7 +3,6 @@ package failure
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -66,8 +65,7 @@ func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.De
 	if int(atWork.Load()) < office.Majority() {
 		return nil
 	}
-	return fmt.Errorf("%s has not failed: it is running, and voters who began in time may be served there or beneath it "+
-		"for %v after the closing time. Nothing was recorded; wait for its seal", office.ID, m.Mixing.Overtime)
+	return d.InOvertime(m)
 }
 
 // inOvertime reports whether a referendum is unfinished at an office, between its closing time there and the hard stop.

@@ -1,0 +1,61 @@
+package simulation_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/record/recordtest"
+	"referendum/wire"
+)
+
+func declareAt(s *simulation.Simulation, m *world.Machine, office int) (err error) {
+	text := recordtest.Failed(s.Federation, 0, office, "no word from it").Declaration.Encode()
+	m.Turn(func() { err = simulation.NodeOn(m).Declare(text) })
+	return err
+}
+
+// declareUnheard is declare at a parent that takes the office for idle at once, whatever it does.
+// Only the holders then stand in the way.
+func declareUnheard(s *simulation.Simulation, office int) {
+	drop := s.Drop
+	s.Drop = func(e world.Event) bool { return hasTopic(e, atWorkTopic) || drop != nil && drop(e) }
+	idle := wire.AppendU32(wire.AppendU32([]byte{hoursVersion, idleTopic}, office), 0)
+	for _, m := range s.Offices[s.Manifest.Offices[office].Parent] {
+		_ = declareAt(s, m, office) // it has yet to hear
+		for _, from := range s.Offices[office] {
+			m.Turn(func() { m.Program().Peer(from.ID, host.KindExtension, idle) })
+		}
+	}
+}
+
+func TestAnOfficeInItsOvertimeIsNotRecordedAsFailed(t *testing.T) {
+	t.Parallel()
+	for _, office := range []int{leaf, heldParent} {
+		for name, isLost := range map[string]func(s *simulation.Simulation, e world.Event) bool{
+			"with no fault":             func(*simulation.Simulation, world.Event) bool { return false },
+			"only one replica is heard": func(_ *simulation.Simulation, e world.Event) bool { return e.Machine.Replica != 2 },
+			"only followers hear it":    func(s *simulation.Simulation, e world.Event) bool { return e.Peer == s.Leader(e.Peer.Office).ID },
+			"it answers late":           func(s *simulation.Simulation, _ world.Event) bool { return s.Now() < heldCloses+3*time.Second },
+		} {
+			s := newVoteInOvertime(t)
+			parent := s.Manifest.Offices[office].Parent
+			s.Drop = func(e world.Event) bool {
+				return e.Message == host.KindExtension && e.Machine.Office == office && isLost(s, e)
+			}
+			var err error
+			for passUntil(s, heldCloses); s.Now() < heldCloses+4*time.Second; s.Pass(time.Second / 4) {
+				for _, m := range s.Offices[parent] {
+					err = declareAt(s, m, office)
+				}
+			}
+			if s.Pass(time.Minute); recordedAsFailed(s, parent) || !strings.Contains(fmt.Sprint(err), "has not failed") {
+				t.Errorf("office %d, %s: recorded as failed: %v, and the officials are told: %v", office, name, recordedAsFailed(s, parent), err)
+			}
+		}
+	}
+}

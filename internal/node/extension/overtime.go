@@ -1,0 +1,93 @@
+package extension
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/record"
+)
+
+// Between its closing time and the hard stop, an office that only serves the voters who began in time looks
+// like one that has failed. So its parent asks it before it acts on a declaration, and any one replica's word that
+// it is at work is enough. A liar gains no more by that than the overtime.
+
+const (
+	// hearingTime is how long an office gets to answer. It allows for an election, and for a slow line.
+	hearingTime = 5 * time.Second
+	// refusalsForDown is how often a replica's link must fail, since the first may be one from before its restart.
+	refusalsForDown = 2
+)
+
+// A hearing is what a parent has heard of an office that officials have declared as failed.
+type hearing struct {
+	since, asked time.Duration // the first and the last question, without a break between
+	doubts       []int         // by replica: how many more failed links show that it is not at work
+	atWorkUntil  time.Duration
+}
+
+// AtWork reports whether a declaration's office says that it is in its overtime. While that is
+// not known it asks the office, and must be called again and again.
+func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
+	s, now := subject{d.Office, d.Referendum}, l.Host.Now()
+	if !l.Manifest.TakesVoters() || !l.Clock().Before(l.OpenUntil(s.office, s.referendum).Add(l.Manifest.Mixing.Overtime)) {
+		return false, true
+	}
+	h := l.hearing(s)
+	anew := h.doubts == nil || now > h.asked+4*tellEvery
+	if anew {
+		h.since, h.doubts = now, slices.Repeat([]int{refusalsForDown}, len(l.Manifest.Offices[s.office].Replicas))
+	}
+	if anew || now >= h.asked+tellEvery {
+		h.asked = now
+		l.sendToOffice(s.office, s.append([]byte{version, topicAtWork}))
+	}
+	atWork = now < h.atWorkUntil
+	return atWork, atWork || slices.Max(h.doubts) <= 0 || now >= h.since+hearingTime
+}
+
+func (l *Ledger) hearing(s subject) *hearing {
+	if l.hearings[s] == nil {
+		l.hearings[s] = new(hearing)
+	}
+	return l.hearings[s]
+}
+
+// LinkDown says that the link to a replica broke, or could not be made.
+func (l *Ledger) LinkDown(peer federation.ReplicaID) {
+	for s, h := range l.hearings {
+		if s.office == peer.Office && peer.Replica < len(h.doubts) {
+			h.doubts[peer.Replica]--
+		}
+	}
+}
+
+// askedIfAtWork gives no answer while the office has no leader, since it may be about to elect one, or never will.
+func (l *Ledger) askedIfAtWork(from federation.ReplicaID, s subject) {
+	if !l.Led() || s.office != l.Self.Office {
+		return
+	}
+	topic := byte(topicIdle)
+	if l.Unfinished(s.referendum) {
+		topic = topicWorking
+	}
+	l.send(from, s.append([]byte{version, topic}))
+}
+
+// takeWorking passes a child's word on, so that no leader records what another replica has refused.
+func (l *Ledger) takeWorking(from federation.ReplicaID, s subject) {
+	if l.Manifest.Offices[s.office].Parent != l.Self.Office || from.Office != s.office && from.Office != l.Self.Office {
+		return
+	}
+	l.hearing(s).atWorkUntil = l.Host.Now() + hearingTime
+	if from.Office == s.office {
+		l.sendToOffice(l.Self.Office, s.append([]byte{version, topicWorking}))
+	}
+}
+
+func (l *Ledger) takeIdle(from federation.ReplicaID, s subject) {
+	if h := l.hearings[s]; h != nil && from.Office == s.office && from.Replica < len(h.doubts) && h.doubts[from.Replica] > 0 {
+		h.doubts[from.Replica] = 0
+		l.Cleared()
+	}
+}
