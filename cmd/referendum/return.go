@@ -65,13 +65,14 @@ func (c *returnCmd) Run(ctx context.Context) error {
 		return err
 	}
 	drafts, err := known.Drafts(rows, c.Recount)
-	if err != nil {
+	if err := cmp.Or(err, canvass.CheckFilled(rows, drafts)); err != nil {
 		return fmt.Errorf("%w\nNothing was sent", err)
 	}
 	var documents []*record.Document
 	for _, d := range drafts {
 		if !d.Filed {
 			documents = append(documents, &d.Document)
+			printCount(m, d)
 		}
 	}
 	if len(documents) > 0 {
@@ -160,6 +161,19 @@ func fileReturns(ctx context.Context, counter canvass.Counter, drafts []canvass.
 	}
 	fmt.Fprintf(stdout, "The district has %s.\n", figure.CountOf(uint64(len(filed)), "return"))
 	return nil
+}
+
+// printCount shows officials the figures that they are about to sign.
+func printCount(m *federation.Manifest, d canvass.Draft) {
+	if d.Count == nil {
+		return
+	}
+	r := &m.Referenda[d.Referendum]
+	fmt.Fprintf(stdout, "The count of %s in %s:", d.Town.ID(m), r.ID)
+	for i, option := range r.Options {
+		fmt.Fprintf(stdout, " %s=%d", option, d.Count.Options[i])
+	}
+	fmt.Fprintf(stdout, ", and %d blank, %d invalid and %d contested ballots.\n", d.Count.Blank, d.Count.Invalid, d.Count.Contested)
 }
 
 func describeDraft(m *federation.Manifest, d canvass.Draft) string {

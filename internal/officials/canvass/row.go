@@ -43,6 +43,8 @@ type Row struct {
 	Count                  *record.PaperCount
 	Host                   *record.Town
 	Reason                 string
+
+	unfilled bool // its sheet has no figure for some option
 }
 
 // fields reads the fields of one row, and keeps the first error.

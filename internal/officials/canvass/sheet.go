@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"referendum/federation"
 	"referendum/internal/base/spreadsheet"
@@ -22,10 +23,17 @@ func ReadSheet(m *federation.Manifest, path, encoding string, defaults map[strin
 	}
 	var faults []error
 	for _, line := range lines {
-		row, err := ParseRow(m, func(field string) string {
+		var ambiguous error
+		text := func(field string) string {
 			cell, _ := line.Under(field)
+			ambiguous = cmp.Or(ambiguous, line.CheckHeading(field))
 			return cmp.Or(spreadsheet.Plain(cell), defaults[field])
-		})
+		}
+		row, err := ParseRow(m, text)
+		if ambiguous != nil {
+			return nil, fmt.Errorf("%s: %w: give each question a sheet of its own, or rows of its own with a column %q", path, ambiguous, FieldReferendum)
+		}
+		row.unfilled = slices.ContainsFunc(m.Referenda[row.Referendum].Options, func(option string) bool { return text(option) == "" })
 		if row.Where = fmt.Sprintf("%s: line %d: ", path, line.Number); err != nil {
 			faults = append(faults, fmt.Errorf("%s%w", row.Where, err))
 		}
@@ -35,4 +43,17 @@ func ReadSheet(m *federation.Manifest, path, encoding string, defaults map[strin
 		return nil, errors.Join(faults...)
 	}
 	return rows, nil
+}
+
+// CheckFilled refuses the rows of towns that have yet to report. A sheet's formula gives those 0 ballots received.
+func CheckFilled(rows []Row, drafts []Draft) error {
+	var faults []error
+	for _, row := range rows {
+		expectsBallots := func(d Draft) bool { return d.Town == row.Town && d.Referendum == row.Referendum && d.Registered > 0 }
+		if row.unfilled && row.Received == 0 && slices.ContainsFunc(drafts, expectsBallots) {
+			faults = append(faults, fmt.Errorf("%sresidents are registered for paper, and the options' cells are empty: "+
+				"delete the row until the town has counted, or write 0 under each option", row.Where))
+		}
+	}
+	return errors.Join(faults...)
 }

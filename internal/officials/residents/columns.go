@@ -17,6 +17,15 @@ type Line struct {
 
 	all    []string
 	places map[string]int // of the table's headings, by matchKey
+	header []string
+}
+
+// CheckHeading refuses a heading that the table has twice, since either column could be meant.
+func (l Line) CheckHeading(heading string) error {
+	if place, found := l.placeOf(heading); found && find(l.header[place+1:], heading) >= 0 {
+		return fmt.Errorf("two columns are called %q", heading)
+	}
+	return nil
 }
 
 // All returns every cell of the row.
@@ -111,7 +120,7 @@ func visitColumns(file io.Reader, encoding string, headings []string, visit func
 		if kind != dataRow && kind != titleRow {
 			continue
 		}
-		line := Line{r.line, make([]string, len(headings)), kind == titleRow, r.inner, make([]string, max(len(t.header), len(r.cells))), places}
+		line := Line{r.line, make([]string, len(headings)), kind == titleRow, r.inner, make([]string, max(len(t.header), len(r.cells))), places, t.header}
 		for place, cell := range r.cells {
 			line.all[place] = plainText(cell)
 		}

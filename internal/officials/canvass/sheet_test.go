@@ -1,0 +1,37 @@
+package canvass_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/internal/base/must"
+	"referendum/internal/officials/canvass"
+)
+
+func TestAnAmbiguousSheetIsRefused(t *testing.T) {
+	t.Parallel()
+	for sheet, want := range map[string]string{
+		",,rail,,,road,,\ntown,received,yes,no,blank,yes,no,blank\nM0,100,60,38,2,30,68,2\n": `two columns are called "blank"`,
+		"town,received,yes,no,blank,No\nM0,100,60,38,2,37\n":                                 `two columns are called "no"`,
+		"town,referendum,received,yes,no,blank,Referendum\nM0,,100,60,38,2,road\n":           `two columns are called "referendum"`,
+		"town,received,yes,%,no,%,blank\nM0,100,60,60,38,38,2\n":                             "<nil>",
+		"town,received,yes,no,blank\nM2,0,,,\nM0,0,,,\n":                                     "line 3: residents are registered for paper",
+		"town,received,yes,no,blank\nM0,0,,,0\n":                                             "line 2: residents are registered for paper",
+		"town,received,yes,no,blank\nM2,0,,,\nM0,0,0,0,0\n":                                  "<nil>",
+	} {
+		o, path := newVillages(), filepath.Join(t.TempDir(), "returns.csv")
+		must.Do(os.WriteFile(path, []byte(sheet), 0o600))
+		rows, err := canvass.ReadSheet(o.m, path, "", map[string]string{canvass.FieldReferendum: o.m.Referenda[0].ID})
+		if err == nil {
+			known := must.Get(canvass.Counter{Offices: o, Timeout: time.Minute}.Ask(t.Context(), rows))
+			err = canvass.CheckFilled(rows, must.Get(known.Drafts(rows, false)))
+		}
+		if !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gives %v, want %q", sheet, err, want)
+		}
+	}
+}
