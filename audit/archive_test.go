@@ -78,8 +78,8 @@ func TestDownloadMendsDamageAndFollowsGrowingLists(t *testing.T) {
 	}
 	wantFindings(t, recount(t, must.Get(audit.OpenArchive(dir))), "altered: office TOWN: roll:")
 
-	n.StopOffice(province) // whose part is whole already
-	wantFindings(t, must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{})))
+	n.StopOffice(province) // whose part is kept, though it may be old by now
+	wantFindings(t, must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{})), "unreachable: office "+n.Manifest.Offices[province].ID+": unreachable: no majority")
 	report := recount(t, must.Get(audit.OpenArchive(dir)))
 	if wantFindings(t, report); report.Blames != 1 {
 		t.Errorf("the archive has %d blames, want 1", report.Blames)

@@ -95,7 +95,7 @@ func (w *walker) readBoardsOf(ctx context.Context, office int) {
 		}
 		return size
 	}
-	if _, err := readIfAny(ctx, w, office, get, noteAndMeasure); err != nil && !api.Absent(err) {
+	if _, err := readLatest(ctx, w, place{office, noReferendum}, get, noteAndMeasure); err != nil && !api.Absent(err) {
 		w.fail(place{office, noReferendum}, err)
 	}
 }

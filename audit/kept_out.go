@@ -20,7 +20,7 @@ func (w *walker) checkKeptOut(ctx context.Context, seal *record.Seal, roll *fede
 		invalid int
 	}
 	at := place{seal.Office, seal.Referendum}
-	fullest, err := readIfAny(ctx, w, at.office, func(r api.Reader) (list, error) {
+	fullest, err := readLatest(ctx, w, at, func(r api.Reader) (list, error) {
 		notices, err := r.KeptOut(at.referendum)
 		valid := record.ValidKeptOut(w.manifest, at.office, at.referendum, notices, func(credential sig.PublicKey) bool {
 			place, onRoll := roll.Index(credential)

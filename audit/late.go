@@ -14,7 +14,6 @@ import (
 // liar can neither hide an order nor add one that was refused. No total of online ballots rests on it.
 
 // gatherLateRecords returns the different records that the source has, each with the signatures of all who show it.
-// If there is none, it says why.
 func (w *walker) gatherLateRecords(ctx context.Context, at place) (map[merkle.Hash]*api.LateRecord, error) {
 	var mu sync.Mutex
 	shown := map[merkle.Hash]*api.LateRecord{}
@@ -29,11 +28,15 @@ func (w *walker) gatherLateRecords(ctx context.Context, at place) (map[merkle.Ha
 		}
 		return 0
 	}
-	if survey(ctx, w, at.office, get, gather); len(shown) > 0 {
-		return shown, nil
+	source := w.source
+	if m, copying := source.(*mirror); copying {
+		source = m.from // or the archive's own copy would pass for the word of a majority
 	}
-	_, err := readIfAny(ctx, w, at.office, get, gather)
-	return shown, err
+	if _, running := source.(replicated); running {
+		_, err := surveyLatest(ctx, w, source, at.office, get, gather)
+		return shown, err
+	}
+	return shown, source.Read(ctx, at.office, (&measures[*api.LateRecord]{get: get, size: gather}).take)
 }
 
 // readLateOrders takes the longest record that a majority have signed, and has a download keep their signatures.
@@ -49,24 +52,37 @@ func (w *walker) readLateOrders(ctx context.Context, at place) (_ []api.LateOrde
 	}
 	agreed := longestOfAMajority(shown)
 	switch {
-	case api.Absent(err):
+	case len(shown) == 0 && (err == nil || api.Absent(err)):
 		w.note(at, "it shows no record of its orders after the close, so it is not known who was registered for paper since")
-	case err != nil:
+	case err != nil && !api.Absent(err):
 		w.fail(at, err)
-	case agreed == nil:
+	case agreed == nil || err != nil:
 		w.note(at, "no majority of its replicas have signed the same orders after the close, so it is not known who was registered for paper since")
-	case len(shown) > 1 && !w.isDownload():
+	case len(shown) > 1:
 		w.note(at, "a replica shows other orders after the close than the majority, whose list is taken")
 	}
-	if agreed == nil {
+	if agreed == nil || err != nil {
+		w.notRenewed(at)
 		return nil, false
 	}
 	if m, copying := w.source.(*mirror); copying {
-		for name, body := range agreed.Pages() {
-			_ = m.keep(at.office, file{name, body}) // a failed write ends the download
-		}
+		m.keepLateOrders(ctx, at, agreed)
 	}
 	return agreed.Orders, true
+}
+
+// keepLateOrders lets no record of a majority give way to a shorter one.
+func (m *mirror) keepLateOrders(ctx context.Context, at place, agreed *api.LateRecord) {
+	var own *api.LateRecord
+	if m.Archive.Read(ctx, at.office, func(r api.Reader) (err error) {
+		own, err = r.LateOrders(at.referendum)
+		return err
+	}) == nil && own.HasMajority() && len(own.Orders) > len(agreed.Orders) {
+		return
+	}
+	for name, body := range agreed.Pages() {
+		_ = m.keep(at.office, file{name, body}) // a failed write ends the download
+	}
 }
 
 func longestOfAMajority(shown map[merkle.Hash]*api.LateRecord) (longest *api.LateRecord) {

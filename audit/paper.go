@@ -37,7 +37,10 @@ func (w *walker) readBook(ctx context.Context, at place) (*record.Book, error) {
 		ctx = remote.WithoutPatience(ctx)
 	}
 	total := func(r api.Reader) (*record.PaperTotal, error) { return r.PaperTotal(at.referendum) }
-	sizes := survey(ctx, w, at.office, total, func(t *record.PaperTotal) int { return cmp.Or(t, &record.PaperTotal{}).Size })
+	sizes, err := surveyLatest(ctx, w, w.source, at.office, total, func(t *record.PaperTotal) int { return cmp.Or(t, &record.PaperTotal{}).Size })
+	if err != nil {
+		return nil, err
+	}
 	return readAtLeast(ctx, w, at.office, func(r api.Reader) (*record.Book, error) {
 		switch t, err := total(r); {
 		case err != nil:
@@ -86,18 +89,16 @@ func (w *walker) readBooks(ctx context.Context, offices []int) map[place]*record
 // bookOf returns nil for a book that is wrong, or cannot be had. Only the top's is owed, since that has all that counts.
 func (w *walker) bookOf(ctx context.Context, at place) *record.Book {
 	book, err := w.readBook(ctx, at)
-	_, copying := w.source.(*mirror)
-	switch seal := w.seals[at].seal; {
+	switch {
 	case err == nil:
 		return book
 	case !api.Absent(err):
 		w.fail(at, err)
-	case seal == nil || !w.isTop(at):
-	case copying, !errors.Is(err, api.ErrNotReady), seal.ExpectsPaper(w.manifest), len(seal.Gaps) > 0: // no seal knows of a failed office's paper
+	case w.seals[at].seal == nil:
+	case w.isDownload():
+		w.notRenewed(at)
+	case w.isTop(at):
 		w.fail(at, err)
-	default:
-		w.note(at, "it could not be asked for returns, and its seal has nobody on paper")
-		return record.NewBook(w.manifest, at.office, at.referendum)
 	}
 	return nil
 }

@@ -20,29 +20,54 @@ type replicated interface {
 // survey asks every copy, and returns the different sizes of what get has checked, the largest first.
 // A source with one copy is not asked, and gives 0.
 func survey[T any](ctx context.Context, w *walker, office int, get func(api.Reader) (T, error), size func(T) int) (sizes []int) {
-	source, has := w.source.(replicated)
-	if !has {
+	m := measures[T]{get: get, size: size}
+	if _, asked := w.askEach(ctx, w.source, office, m.take); !asked {
 		return []int{0}
 	}
-	var mu sync.Mutex
-	errs := source.ReadEach(ctx, office, func(r api.Reader) error {
-		value, err := get(r)
-		if err == nil {
-			mu.Lock()
-			defer mu.Unlock()
-			sizes = append(sizes, size(value))
+	return m.largestFirst()
+}
+
+// askEach returns how many replicas answered, and notes those that did not. It does not ask a source with one copy.
+func (w *walker) askEach(ctx context.Context, source Source, office int, read func(api.Reader) error) (answers int, asked bool) {
+	copies, has := source.(replicated)
+	if !has {
+		return 0, false
+	}
+	for replica, err := range copies.ReadEach(ctx, office, read) {
+		if isAnswer(err) {
+			answers++
 		}
-		return err
-	})
-	for replica, err := range errs {
 		if api.Passing(err) && !w.excused(place{office, noReferendum}) {
 			note := fmt.Sprintf("replica %s/%d did not answer, so a proof that it alone may hold was not seen", w.manifest.Offices[office].ID, replica)
 			w.update(func(r *Report) { r.Notes = append(r.Notes, note) })
 		}
 	}
-	slices.Sort(sizes)
-	slices.Reverse(sizes)
-	return slices.Compact(sizes)
+	return answers, true
+}
+
+// measures are the sizes of the copies of one list.
+type measures[T any] struct {
+	get  func(api.Reader) (T, error)
+	size func(T) int
+
+	mu    sync.Mutex
+	sizes []int
+}
+
+func (m *measures[T]) take(r api.Reader) error {
+	value, err := m.get(r)
+	if err == nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.sizes = append(m.sizes, m.size(value))
+	}
+	return err
+}
+
+func (m *measures[T]) largestFirst() []int {
+	slices.Sort(m.sizes)
+	slices.Reverse(m.sizes)
+	return slices.Compact(m.sizes)
 }
 
 // readFullest returns the copy that has the most in it.
@@ -55,8 +80,12 @@ func readFullest[T any](ctx context.Context, w *walker, office int, get func(api
 
 // readIfAny is readFullest for what an office need not have, or show. Its error is ErrNotFound unless a copy passes,
 // or the archive's own is damaged.
-func readIfAny[T any](ctx context.Context, w *walker, office int, get func(api.Reader) (T, error), size func(T) int) (none T, _ error) {
-	if sizes := survey(ctx, w, office, get, size); len(sizes) > 0 {
+func readIfAny[T any](ctx context.Context, w *walker, office int, get func(api.Reader) (T, error), size func(T) int) (T, error) {
+	return readAnyOf(ctx, w, office, get, size, survey(ctx, w, office, get, size))
+}
+
+func readAnyOf[T any](ctx context.Context, w *walker, office int, get func(api.Reader) (T, error), size func(T) int, sizes []int) (none T, _ error) {
+	if len(sizes) > 0 {
 		return readSurveyed(ctx, w, office, get, size, sizes)
 	}
 	if m, copying := w.source.(*mirror); copying {

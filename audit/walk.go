@@ -31,8 +31,10 @@ type walker struct {
 	options  Options
 	ofTest   bool // it goes through the test, and otherwise through the questions
 
-	seals map[place]fetchedSeal // does not change after fetchSeals
-	bytes atomic.Int64
+	seals     map[place]fetchedSeal // does not change after fetchSeals
+	bytes     atomic.Int64
+	silent    sync.Map // the offices for whose majority it has waited in vain
+	unrenewed sync.Map // those of which a download may lack the latest
 
 	mu          sync.Mutex
 	report      Report
@@ -82,6 +84,7 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 		return nil, context.Cause(ctx)
 	}
 
+	w.reportUnrenewed()
 	w.checkMoves()
 	w.reportSuccessions()
 	w.checkAmendments()
@@ -162,7 +165,7 @@ func read[T any](ctx context.Context, w *walker, office int, get func(api.Reader
 // but what it does show must be right.
 func (w *walker) fail(at place, err error) {
 	f := Finding{Kind: kindOf(err), Office: w.manifest.Offices[at.office].ID, Detail: err.Error()}
-	if f.Kind > Altered && w.excused(at) && (w.options.Insist == nil || !w.options.Insist(at.office)) {
+	if f.Kind > Altered && !w.owesData(at) {
 		return
 	}
 	if at.referendum != noReferendum {
@@ -172,6 +175,10 @@ func (w *walker) fail(at place, err error) {
 		f.Entry = &entry.Index
 	}
 	w.update(func(r *Report) { r.Findings = append(r.Findings, f) })
+}
+
+func (w *walker) owesData(at place) bool {
+	return !w.excused(at) || w.options.Insist != nil && w.options.Insist(at.office)
 }
 
 func (w *walker) note(at place, format string, args ...any) {

@@ -18,7 +18,7 @@ type archiveCmd struct {
 func (*archiveCmd) Help() string {
 	return `Copies all that "referendum audit" reads. With the archive, voters can still check their receipts once the servers run another vote. If it is cut off, run it again: it keeps what it has.
 
-Exits with 0 if the archive is whole, 2 if an office serves altered or invalid data, and 3 if some data could not be had.`
+Exits with 0 if the archive is whole, 2 if an office serves altered or invalid data, and 3 if some data could not be had, or could not be renewed from a majority of its office's replicas.`
 }
 
 func (c *archiveCmd) Run(ctx context.Context) error {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"slices"
 
 	"referendum/federation"
 	"referendum/internal/officials/setup"
@@ -28,15 +27,7 @@ func (c *resultsCmd) deliver(ctx context.Context, source results.Source, version
 	if err := d.Write(os.Stdout, version, all); err != nil {
 		return err
 	}
-	// The format cannot tell a town that has not counted from one that could not be asked.
-	for _, r := range all {
-		for _, a := range slices.Concat([]results.Area{r.Office}, r.Beneath) {
-			if a.State == results.Unknown {
-				return exitError{fmt.Sprintf("the delivery may lack figures of %s. %s: %s", r.Referendum.ID, a.ID, r.Note(a)), exitNotKnown}
-			}
-		}
-	}
-	return unreadReturns("delivery", all)
+	return notKnown(results.CheckKnownBeneath(all...))
 }
 
 func (c *resultsCmd) delivery(m *federation.Manifest) (*ech.Delivery, error) {

@@ -77,7 +77,7 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 		return servePages(ctx, c.Listen, web.Results(source, languages))
 	}
 	if c.Static != "" {
-		return c.writeFolder(ctx, web.NewFolder(c.Static, source, languages))
+		return c.writeFolder(ctx, source, languages)
 	}
 	if version, isDelivery := ech.Versions[c.Format]; isDelivery {
 		return c.deliver(ctx, source, version)
@@ -99,31 +99,26 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 		if r.UnreadAbove != nil {
 			warn([]string{fmt.Sprintf("%s could not be read, so it is not known whether the totals above count %s", r.UnreadAbove[0].ID, r.Office.ID)})
 		}
-		if r.Office.State != results.Unknown {
-			continue
-		}
-		problem := r.Office.ID + ": " + r.Note(r.Office)
-		if r.Office.Cause == results.OtherVote || r.Office.Cause == results.OtherKeys {
-			problem += ". Give the archive of this vote with --archive"
-		}
-		return exitError{problem, exitNotKnown}
 	}
-	return unreadReturns("result", all)
+	return notKnown(results.CheckKnown(all...))
 }
 
-// unreadReturns returns an error if what has been printed may lack paper ballots.
-func unreadReturns(printed string, all []*results.Result) error {
-	for _, r := range all {
-		if r.Returns != nil && r.Returns.Unread {
-			return exitError{fmt.Sprintf("the %s may lack returns of %s, since %s could not be read", printed, r.Referendum.ID, r.Referendum.District), exitNotKnown}
-		}
+// notKnown gives the error of a check of results its exit status.
+func notKnown(err error) error {
+	if err == nil {
+		return nil
 	}
-	return nil
+	return exitError{err.Error(), exitNotKnown}
 }
 
-func (c *resultsCmd) writeFolder(ctx context.Context, folder *web.Folder) error {
+func (c *resultsCmd) writeFolder(ctx context.Context, source results.Source, languages map[string]texts.Texts) error {
+	folder := web.NewFolder(c.Static, source, languages)
 	if c.Archive != "" {
-		return folder.Renew(ctx)
+		if err := folder.Renew(ctx); err != nil {
+			return err
+		}
+		all, err := results.NewReader(source).ReadEach(ctx, nil, results.District, results.Alone)
+		return cmp.Or(err, notKnown(results.CheckKnown(all...)))
 	}
 	outliveTerminal()
 	fmt.Printf("Keeping the results in %s\n", c.Static)

@@ -165,7 +165,7 @@ func TestTheResultsInABrowser(t *testing.T) {
 	s.set(resultsOf(valley(t, now.Add(-time.Minute), "")))
 	p.until(`document.body.innerText.includes("Passed")`)
 	p.until(`document.activeElement === link && Math.abs(link.getBoundingClientRect().top - before) < 1`)
-	p.until(`!document.querySelector("main").dataset.refresh`)
+	p.until(`document.querySelector("main").dataset.refresh === "30"`)
 	p.shows("sealed", "29 voters who asked in time", "They could have changed the outcome")
 
 	p.do(chromedp.Navigate(s.url))

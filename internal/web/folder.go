@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -28,8 +29,8 @@ const (
 	pagesAtOnce = 32
 	// downloadsEvery is after how many passes the downloads of an unchanged page are renewed. They can list offices that it does not.
 	downloadsEvery = 6
-	// allEvery is after how many passes the pages that ask for no update are renewed too, since notices come for a day after the count.
-	allEvery = 30
+	// allEvery is after how many passes the pages that await nothing are renewed too, since notices and recounts come after the count.
+	allEvery = 5 * downloadsEvery
 )
 
 // A Folder keeps the results as static files. It follows the pages' own links, so it has whatever they offer.
@@ -41,7 +42,7 @@ type Folder struct {
 	mu      sync.Mutex
 	pages   []string          // all so far, those nearest to the first page first
 	found   map[string]bool   // the same
-	due     []string          // those that are new, or ask to be updated
+	due     []string          // those that are new, or await something
 	written map[string]string // the hash of each file
 }
 
@@ -94,7 +95,7 @@ func (f *Folder) Renew(ctx context.Context) error {
 	return nil
 }
 
-// renewPage writes a page after its downloads, so that it never offers one that is not there.
+// renewPage writes a page after its downloads, so that it never offers one that is yet to be written.
 func (f *Folder) renewPage(ctx context.Context, page string) (changes bool, _ error) {
 	body, err := f.fetch(ctx, page)
 	if err != nil {
@@ -102,7 +103,7 @@ func (f *Folder) renewPage(ctx context.Context, page string) (changes bool, _ er
 	}
 	file := static.New(nil, body)
 	links, changes := readPage(page, body)
-	if f.has(page, file) && (!changes || f.passes%downloadsEvery != 0) {
+	if f.has(page, file) && f.passes%downloadsEvery != 0 {
 		return changes, nil
 	}
 	for _, link := range links {
@@ -115,21 +116,23 @@ func (f *Folder) renewPage(ctx context.Context, page string) (changes bool, _ er
 			return false, ctx.Err()
 		}
 		if err != nil { // a server would refuse it too, and still serve all else
-			continue
+			changes, err = true, f.remove(link)
+		} else {
+			err = f.write(link, static.New(nil, download))
 		}
-		if err := f.write(link, static.New(nil, download)); err != nil {
+		if err != nil {
 			return false, err
 		}
 	}
 	return changes, f.write(page, file)
 }
 
-// readPage returns the paths that a page links to, and whether it asks to be updated.
+// readPage returns the paths that a page links to, and whether it awaits something.
 func readPage(page string, body []byte) (links []string, changes bool) {
 	at := url.URL{Path: page}
 	for tokens := html.NewTokenizer(bytes.NewReader(body)); tokens.Next() != html.ErrorToken; {
 		for _, attribute := range tokens.Token().Attr {
-			changes = changes || attribute.Key == "data-refresh"
+			changes = changes || attribute.Key == "data-refresh" && attribute.Val == strconv.Itoa(unsealedRefresh)
 			if attribute.Key != "href" {
 				continue
 			}
@@ -185,4 +188,12 @@ func (f *Folder) write(name string, file *static.File) error {
 		name += "index.html"
 	}
 	return file.Write(filepath.Join(f.dir, filepath.FromSlash(name)))
+}
+
+// remove takes away a download that cannot be renewed, which would pass for the latest.
+func (f *Folder) remove(name string) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.written, name)
+	return static.Remove(filepath.Join(f.dir, filepath.FromSlash(name)))
 }

@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// unsealedRefresh is how often, in seconds, a page is updated while anything on it can change.
+	// unsealedRefresh is how often, in seconds, a page is updated while it awaits something.
 	unsealedRefresh = 10
-	maxFound        = 50
+	// settledRefresh is the same for any other. No result is the last, since a return or a certificate can always follow.
+	settledRefresh = 30
+	maxFound       = 50
 )
 
 type resultsSite struct {
@@ -60,7 +62,7 @@ func refreshFor(shown ...*results.Result) int {
 			return unsealedRefresh
 		}
 	}
-	return 0
+	return settledRefresh
 }
 
 // A match is a place that a search found.

@@ -191,8 +191,8 @@ func TestServeEndsWithItsContext(t *testing.T) {
 func TestATownsPageIsUpdatedUntilNoFailureAboveCanLeaveItOut(t *testing.T) {
 	site := resultsOf(start(t, federationtest.New(closingIn(-time.Minute, federationtest.Tree(100, 2, 2))), "", "O-0-1"))
 	for town, want := range map[string]bool{"O-0-0": true, "O-1-0": false} {
-		if got := strings.Contains(get(site, "/federal/"+town).Body.String(), "data-refresh"); got != want {
-			t.Errorf("%s is updated: %v", town, got)
+		if got := strings.Contains(get(site, "/federal/"+town).Body.String(), `data-refresh="10"`); got != want {
+			t.Errorf("%s is updated every 10 s: %v", town, got)
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 type circle struct {
 	m          *federation.Manifest
 	referendum int
-	certified  bool
+	of         *results.Result
 	boxes      []box // the one whose town counted the paper comes first
 }
 
@@ -27,11 +27,11 @@ type box struct {
 }
 
 func circlesOf(m *federation.Manifest, referendum int, r *results.Result) (circles []*circle) {
-	certified, byOffice := r.Returns != nil && r.Returns.Certificate != nil, map[int]*circle{}
+	byOffice := map[int]*circle{}
 	for _, a := range slices.Concat([]results.Area{r.Office}, r.Beneath) {
 		// A box without an electorate has no ballots either, unless newcomers were admitted.
 		if office, _ := m.OfficeIndex(a.ID); m.Offices[office].Municipal() && (a.Electorate > 0 || a.Count != nil && a.Count.Ballots > 0) {
-			byOffice[office] = &circle{m, referendum, certified, []box{{office, a}}}
+			byOffice[office] = &circle{m, referendum, r, []box{{office, a}}}
 			circles = append(circles, byOffice[office])
 		}
 	}
@@ -99,7 +99,9 @@ func (c *circle) result(version int) *resultData {
 // isComplete reports whether no more ballots are to come from a box.
 func (c *circle) isComplete(b box) bool {
 	switch paper := cmp.Or(b.Paper, &results.Paper{}); {
-	case c.certified:
+	case c.of.ReturnsUnread():
+		return false
+	case c.of.Certified():
 		return true
 	case b.State != results.Sealed:
 		return false

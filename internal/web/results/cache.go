@@ -75,6 +75,13 @@ func (c *cache[T]) start(k key) promise[T] {
 
 func (c *cache[T]) get(ctx context.Context, k key) (T, error) { return c.start(k)(ctx) }
 
+// last returns what was last fetched, however old it is.
+func (c *cache[T]) last(k key) T {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cells[k].value
+}
+
 func (c *cache[T]) renew(k key, last T) (fresh cell[T]) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(c.limit, fetchTimeout))

@@ -63,6 +63,8 @@ func (r *Result) decided() map[string]string {
 	cells := map[string]string{}
 	if o := r.Outcome; o != nil {
 		cells["outcome"], cells["could_change"], cells["certified"] = o.Ground, strconv.FormatBool(o.CouldChange), strconv.FormatBool(o.Certified)
+	} else if r.ReturnsUnread() {
+		cells["outcome"] = returnsUnread
 	}
 	if g := r.Group; g != nil {
 		cells["group"], cells["adopted"] = g.ID, string(g.Adopted)

@@ -30,17 +30,23 @@ func (r *Reader) findGroup(ctx context.Context, result *Result) {
 	}
 	g, counted := &Group{ID: group.ID, Role: role.String(), Certified: true, Binding: true}, true
 	var decisions [federation.Roles]record.Decision
+	unread := false
 	for role, referendum := range group.Referenda() {
 		other := result
 		if g.Referenda = append(g.Referenda, r.m.Referenda[referendum].ID); referendum != result.referendum {
 			other = r.readTotal(ctx, key{referendum, result.Seal.Office})
 		}
 		if counted = counted && other.Seal != nil; counted {
-			decisions[role] = other.canvass.Decide(r.m, other.Seal.Seal)
+			decisions[role], unread = other.canvass.Decide(r.m, other.Seal.Seal), unread || other.outcomeUnread()
 		}
-		g.Certified, g.Binding = g.Certified && other.canvass.Certified, g.Binding && !other.Provisional()
+		g.Certified, g.Binding = g.Certified && other.Certified(), g.Binding && !other.Provisional()
 	}
-	if g.Adopted = notCounted; counted {
+	switch {
+	case !counted:
+		g.Adopted = notCounted
+	case unread:
+		g.Adopted, g.CouldChange = returnsUnread, true
+	default:
 		g.GroupDecision = record.DecideGroup(decisions)
 	}
 	g.Binding = g.Binding && g.stated()
@@ -57,7 +63,7 @@ func (r *Reader) readTotal(ctx context.Context, district key) *Result {
 }
 
 func (g *Group) stated() bool {
-	return g.Adopted != notCounted && g.Adopted != record.AwaitsPaper && g.Adopted != record.WasWithdrawn
+	return g.Adopted != notCounted && g.Adopted != returnsUnread && g.Adopted != record.AwaitsPaper && g.Adopted != record.WasWithdrawn
 }
 
 func (r *Result) groupHeadline() string {

@@ -33,7 +33,7 @@ func WriteNIST(w io.Writer, results ...*Result) error {
 	complete, certified, detailed := true, true, false
 	for _, r := range results {
 		contests, notes = append(contests, r.contest()), append(notes, r.nistNote())
-		complete, certified, detailed = complete && r.complete(), certified && r.canvass.Certified, detailed || r.Beneath != nil
+		complete, certified, detailed = complete && r.complete(), certified && r.Certified(), detailed || r.Beneath != nil
 		opens = slices.MinFunc([]time.Time{opens, r.Referendum.Opens}, time.Time.Compare)
 		closes = slices.MaxFunc([]time.Time{closes, r.Referendum.Closes}, time.Time.Compare)
 	}
@@ -133,7 +133,7 @@ func (r *Result) contest() object {
 
 // complete reports whether all the ballots are counted, online and on paper.
 func (r *Result) complete() bool {
-	return r.Seal != nil && (r.Returns == nil || r.canvass.Complete(r.m, r.Seal.Seal))
+	return r.Seal != nil && !r.ReturnsUnread() && (r.Returns == nil || r.canvass.Complete(r.m, r.Seal.Seal))
 }
 
 // voteCounts gives an option's total, and its two parts if there is paper.
@@ -152,7 +152,9 @@ func (a Area) voteCounts(option int) []object {
 // nistNote has what the format has no field for: the decision, and whom it leaves out.
 func (r *Result) nistNote() string {
 	head := r.Referendum.ID + " at " + r.Office.ID + ": "
-	if r.Seal == nil {
+	if r.Seal == nil && r.ReturnsUnread() {
+		return head + r.News.Headline + ". " + r.l.Say("paper.unread")
+	} else if r.Seal == nil {
 		return head + r.News.Headline + "."
 	}
 	note := strings.TrimSpace(head + r.Outcome.Headline + ". " + r.Outcome.Detail + " " + r.Outcome.Caveat)

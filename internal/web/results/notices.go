@@ -13,8 +13,10 @@ const (
 	// noticesFreshPerTown spreads the questions about notices. However large a federation is and however
 	// many read its results, about seven of its offices are asked each second: each of 1,800 every 4.5 minutes.
 	noticesFreshPerTown = 150 * time.Millisecond
-	// noticesWait is how long a page waits for offices that have never been asked.
+	// noticesWait is how long a page waits for offices of which it has no answer.
 	noticesWait = 500 * time.Millisecond
+	// noticesGrace is how long an answer is still given once it has missed two renewals.
+	noticesGrace = 10 * time.Second
 )
 
 // Notices is how many voters say that they were kept out of one referendum at one municipal office.
@@ -25,10 +27,11 @@ type Notices struct {
 }
 
 // noticeBoard remembers the notices of the municipal offices. No seal carries them upward, so each office is asked, but only
-// while somebody reads, and no more once its day is over. Readers get what is known while it is asked again.
+// while somebody reads, and no more once its day is over. Readers get a recent answer while it is asked again.
 type noticeBoard struct {
-	source Source
-	wait   time.Duration
+	source      Source
+	limit       time.Duration // of one office's answer, if longer than fetchTimeout
+	wait, grace time.Duration
 
 	mu    sync.Mutex
 	towns map[int]*posting
@@ -41,10 +44,11 @@ type posting struct {
 	round   chan struct{} // is closed when the round that is asking it ends; nil if none is
 }
 
-// of returns the known counts by office, whether all are final, and whether some are still being fetched for the first time.
+// of returns the known counts by office, whether all are final, and whether some are still being waited for.
 func (b *noticeBoard) of(ctx context.Context, referendum int, towns []int) (counts map[int]uint64, final, asking bool) {
 	ctx, cancel := context.WithTimeout(ctx, b.wait)
 	defer cancel()
+	b.forgetOld(towns)
 	for round := b.renew(referendum, towns); round != nil && ctx.Err() == nil; round = b.renew(referendum, towns) {
 		select {
 		case <-round:
@@ -64,13 +68,30 @@ func (b *noticeBoard) of(ctx context.Context, referendum int, towns []int) (coun
 	return counts, final, asking
 }
 
+// fresh returns how long an answer is not renewed. The offices of all pages count,
+// or each town with a reader of its own would be asked every second.
+func (b *noticeBoard) fresh() time.Duration {
+	return max(freshFor, time.Duration(len(b.towns))*noticesFreshPerTown)
+}
+
+// forgetOld drops what went unrenewed for want of readers, so that the next one waits as the first did.
+func (b *noticeBoard) forgetOld(towns []int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, town := range towns {
+		if p := b.towns[town]; p != nil && time.Since(p.at) > 2*b.fresh()+b.grace {
+			maps.DeleteFunc(p.notices, func(_ int, old Notices) bool { return !old.Final })
+			maps.DeleteFunc(p.asked, func(referendum int, _ bool) bool { return !p.notices[referendum].Final })
+		}
+	}
+}
+
 // renew starts a round of the offices that are due. It returns one that a reader should wait for, or nil.
 func (b *noticeBoard) renew(referendum int, towns []int) (awaited chan struct{}) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var due []int
-	// The offices of all pages count, or each town with a reader of its own would be asked every second.
-	round, fresh := make(chan struct{}), max(freshFor, time.Duration(len(b.towns))*noticesFreshPerTown)
+	round, fresh := make(chan struct{}), b.fresh()
 	for _, town := range towns {
 		p := b.towns[town]
 		if p == nil {
@@ -97,7 +118,7 @@ func (b *noticeBoard) ask(referendum int, towns []int, round chan struct{}) {
 	group.SetLimit(askAtOnce)
 	for _, town := range towns {
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
+			ctx, cancel := context.WithTimeout(context.Background(), max(fetchTimeout, b.limit))
 			defer cancel()
 			b.post(referendum, town, b.source.Notices(ctx, town))
 			return nil

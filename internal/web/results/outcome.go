@@ -13,7 +13,7 @@ import (
 type Outcome struct {
 	Binding   bool   `json:"binding"` // it is the district's, and not provisional
 	Certified bool   `json:"certified"`
-	Passed    *bool  `json:"passed"` // nil while paper ballots could change it
+	Passed    *bool  `json:"passed"` // nil while paper ballots could change it, or are unread
 	Ground    string `json:"ground"` // see record.Ground
 	// Share is the proposal's part of the ballots for and against, or nil if there are none.
 	Share         *float64 `json:"share"`
@@ -37,12 +37,19 @@ func (o *Outcome) QuorumMissed() bool { return o.Ground == record.QuorumMissed.S
 func (r *Result) outcome() *Outcome {
 	d := r.canvass.Decide(r.m, r.Seal.Seal)
 	passed, ground := d.Stated()
+	if r.outcomeUnread() {
+		passed, ground = nil, returnsUnread
+		d.CouldChange, d.PaperCouldChange = true, true
+	}
 	o := &Outcome{
-		Binding: d.Binding && passed != nil && !r.Provisional(), Certified: r.canvass.Certified,
+		Binding: d.Binding && passed != nil && !r.Provisional(), Certified: r.Certified(),
 		Passed: passed, Ground: ground, QuorumBallots: d.QuorumBallots,
 		CouldChange: d.CouldChange, GapsCouldChange: d.GapsCouldChange, NotServedCouldChange: d.NotServedCouldChange,
 		PaperCouldChange: d.PaperCouldChange,
-		Headline:         r.headline(d, ground), Detail: r.detail(d), Caveat: r.caveat(d),
+		Headline:         r.headline(d, ground), Detail: r.detail(d),
+	}
+	if !r.outcomeUnread() { // the returns say who is left out
+		o.Caveat = r.caveat(d)
 	}
 	if passed != nil && r.Provisional() {
 		o.Headline = r.l.Say("outcome.provisional", "outcome", o.Headline)

@@ -129,14 +129,16 @@ func fullerSoFar(ctx context.Context, source Source, k key, known *record.Book) 
 	return book
 }
 
-// findPaper adds the paper ballots to a result whose office has sealed or failed. They come from the
+// findPaper adds the paper ballots to each of a result's offices that has sealed or failed. They come from the
 // district's book, so that all pages agree, and only if that cannot be had from the office's own.
 func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
 	ctx, cancel := context.WithTimeout(ctx, r.ledgerWait)
 	defer cancel()
-	l, err := r.ledgers.get(ctx, key{here.referendum, result.question().District})
-	// No seal knows of a failed office's paper.
-	expected := result.Seal != nil && (result.Seal.ExpectsPaper(r.m) || l == nil && len(result.Seal.Gaps) > 0)
+	district := key{here.referendum, result.question().District}
+	l, err := r.ledgers.get(ctx, district)
+	if l == nil {
+		l = r.ledgers.last(district)
+	}
 	if l == nil && result.Seal != nil {
 		l, _ = r.ledgers.get(ctx, here) // the result says that it is unread either way
 	}
@@ -145,7 +147,8 @@ func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
 		l = &ledger{empty, empty, empty.Canvass()}
 	}
 	result.canvass = l.Canvass
-	if !record.TakesReturns(r.m) || !expected && l.whole.Len() == 0 {
+	expected := result.Seal != nil && result.Seal.ExpectsPaper(r.m)
+	if !record.TakesReturns(r.m) || err == nil && !expected && l.whole.Len() == 0 {
 		return
 	}
 	result.Returns = l.returns(r.m, here.office)
@@ -214,5 +217,5 @@ func newReturn(m *federation.Manifest, r *record.Return, counts bool) Return {
 	return shown
 }
 
-// Provisional reports whether paper ballots have a part in the result, and officials have yet to certify it.
-func (r *Result) Provisional() bool { return r.Returns != nil && r.Returns.Certificate == nil }
+// Provisional reports whether paper ballots may have a part in the result, and it is not known to be certified.
+func (r *Result) Provisional() bool { return r.Returns != nil && !r.Certified() }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
@@ -62,23 +61,10 @@ func TestPaperStandsBesideTheSealsInEveryForm(t *testing.T) {
 
 	n.StopOffice(0)
 	r = read(t, n, "O-1-0", results.Alone)
-	wantWritten(t, results.WriteText, r, "(provisional). 60 for", "cannot be read just now")
+	wantWritten(t, results.WriteText, r, "cannot be read. So far, there are 60 for", "cannot be read just now")
 	wantWritten(t, results.WriteJSON, r, `"unread": true`, `"unreturned": null`)
 	if r.UnreadAbove = nil; r.Record().Unread == nil {
 		t.Error("a record can be signed without the returns")
-	}
-}
-
-func TestAVoteWithoutPaperStaysFinalOnceItsServersAreGone(t *testing.T) {
-	t.Parallel()
-	n := start(t, "", "")
-	reader := results.NewReader(results.Live(n.Client()))
-	for range 2 {
-		if r := must.Get(reader.Read(t.Context(), 0, 0, results.Alone)); !r.Outcome.Binding || r.Returns != nil {
-			t.Errorf("the outcome is %+v", r.Outcome)
-		}
-		n.StopOffice(0)
-		time.Sleep(1100 * time.Millisecond) // after which the book is asked for again
 	}
 }
 

@@ -3,6 +3,7 @@ package results
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"referendum/internal/base/figure"
@@ -24,7 +25,7 @@ func (r *Result) PaperWords() (sentences []string) {
 		say(p.Unregistered > 0, "paper.unregistered", "count", p.Unregistered)
 		say(len(all.Unreturned) > 0, "paper.unreturned", "names", r.names(all.Unreturned))
 	} else {
-		say(!all.Unread, "paper.none")
+		say(!all.Unread && !slices.ContainsFunc(r.Beneath, func(a Area) bool { return a.Paper != nil }), "paper.none")
 	}
 	if c := all.Certificate; c != nil {
 		say(true, "paper.certified", "hash", c.Hash)

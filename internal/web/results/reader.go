@@ -54,7 +54,7 @@ type Reader struct {
 
 // NewReader returns a Reader of the source's federation.
 func NewReader(source Source) *Reader {
-	r := &Reader{m: source.Manifest(), notices: noticeBoard{source: source, wait: noticesWait, towns: map[int]*posting{}}}
+	r := &Reader{m: source.Manifest(), notices: noticeBoard{source: source, wait: noticesWait, grace: noticesGrace, towns: map[int]*posting{}}}
 	r.seals.fetch = func(ctx context.Context, k key, _ *record.SignedSeal) (*record.SignedSeal, bool, error) {
 		seal, err := source.Seal(ctx, k.office, k.referendum)
 		return seal, err == nil, err
@@ -77,6 +77,10 @@ func NewReader(source Source) *Reader {
 		seal, _ := r.sealsOfLogs.Load(k)
 		extensions, err := source.Extensions(ctx, seal.(*record.Seal))
 		return extensions, err == nil, err
+	}
+	if _, onDisk := source.(archived); onDisk { // which is never silent
+		r.notices.limit, r.notices.grace = logTimeout, logTimeout
+		return r.Patient()
 	}
 	return r
 }
@@ -137,6 +141,8 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		r.boards.start(key{office: result.question().District})
 		r.findPaper(ctx, here, result)
 		r.findOfficials(ctx, here, result)
+	} else if slices.ContainsFunc(result.Beneath, func(a Area) bool { return a.Count != nil || a.declared }) {
+		r.findPaper(ctx, here, result)
 	}
 	if seal != nil && r.m.TakesVoters() {
 		r.findKeptOut(ctx, result)

@@ -44,7 +44,7 @@ type Result struct {
 	Outcome    *Outcome   `json:"outcome"` // nil without a count
 	// Group is set beside a district's count of a question that is in one.
 	Group *Group `json:"group,omitempty"`
-	// Returns is nil if paper has no part in the vote, and until the office has sealed or failed.
+	// Returns is nil if paper is known to have no part in the vote, and until the office or one in its list has sealed or failed.
 	Returns *Returns `json:"returns,omitempty"`
 	// KeptOut is nil without a count, and in a vote that takes no notices.
 	KeptOut *KeptOut `json:"kept_out,omitempty"`

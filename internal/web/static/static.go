@@ -7,7 +7,9 @@ import (
 	"compress/gzip"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"math/bits"
 	"net/http"
@@ -143,6 +145,16 @@ func (f *File) Write(path string) error {
 			return err
 		}
 		if err := os.Rename(draft, path+form.ending); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Remove undoes [File.Write], if that has written anything at a path.
+func Remove(path string) error {
+	for _, ending := range []string{".br", ".gz", ""} {
+		if err := os.Remove(path + ending); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

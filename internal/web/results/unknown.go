@@ -1,0 +1,55 @@
+package results
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// What could not be read is never taken to be empty, nor what was last read to be the latest. Every form of a
+// result goes by this file: it states no outcome on returns that are unread, and says what is unknown, or else fails.
+
+// returnsUnread stands in place of a ground, or of a group's outcome.
+const returnsUnread = "returns_unread"
+
+// ReturnsUnread reports whether a majority of the district has not just shown its book. No seal can stand in
+// for that, since a town can return ballots for which nobody was registered.
+func (r *Result) ReturnsUnread() bool { return r.Returns != nil && r.Returns.Unread }
+
+// outcomeUnread reports whether the outcome of a sealed result depends on returns that are unread.
+func (r *Result) outcomeUnread() bool { return r.ReturnsUnread() && !r.Seal.WithdrawnEverywhere() }
+
+// Certified reports whether the figures are known to be those of the last certificate.
+func (r *Result) Certified() bool { return r.canvass.Certified && !r.ReturnsUnread() }
+
+// CheckKnown returns an error if the figures of a result's own office could not be read.
+func CheckKnown(all ...*Result) error {
+	for _, r := range all {
+		if o := r.Office; o.State == Unknown {
+			problem := o.ID + ": " + r.Note(o)
+			if o.Cause == OtherVote || o.Cause == OtherKeys {
+				problem += ". Give the archive of this vote with --archive"
+			}
+			return errors.New(problem)
+		}
+	}
+	for _, r := range all {
+		if r.ReturnsUnread() || r.Group != nil && r.Group.Adopted == returnsUnread {
+			return fmt.Errorf("the result may lack returns of %s, since %s could not be read", r.Referendum.ID, r.Referendum.District)
+		}
+	}
+	return nil
+}
+
+// CheckKnownBeneath is [CheckKnown] for a form that cannot tell an office which has not counted from one that
+// could not be asked. An office that a failure leaves out has no figures to give.
+func CheckKnownBeneath(all ...*Result) error {
+	for _, r := range all {
+		for _, a := range slices.Concat([]Area{r.Office}, r.Beneath) {
+			if a.State == Unknown && !a.lost && r.Failure == nil {
+				return fmt.Errorf("the result may lack figures of %s. %s: %s", r.Referendum.ID, a.ID, r.Note(a))
+			}
+		}
+	}
+	return CheckKnown(all...)
+}

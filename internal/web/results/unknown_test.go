@@ -1,0 +1,73 @@
+package results_test
+
+import (
+	"context"
+	"testing"
+
+	"referendum/api"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
+	"referendum/internal/web/results"
+	"referendum/record"
+	rt "referendum/record/recordtest"
+)
+
+// unreadBook is a source that has its seals, and no majority for the books of one referendum.
+type unreadBook struct {
+	results.Source
+	referendum int
+}
+
+func (u unreadBook) Book(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error) {
+	if referendum == u.referendum {
+		return nil, api.ErrUnreachable
+	}
+	return u.Source.Book(ctx, office, referendum, earlier)
+}
+
+// No seal has anybody on paper, which keeps no town from returning ballots.
+func TestUnreadReturnsDoNotPassForNone(t *testing.T) {
+	t.Parallel()
+	n := start(t, "", "")
+	if r := read(t, n, "TOP", results.Alone); !r.Outcome.Binding || r.Returns != nil || results.CheckKnown(r) != nil {
+		t.Errorf("with a book that is known to be empty, the outcome is %+v", r.Outcome)
+	}
+	for _, office := range []string{"TOP", "O-1-0"} {
+		r := must.Get(results.NewReader(unreadBook{Source: results.Live(n.Client())}).Read(t.Context(), 0, n.Office(office), results.Full))
+		if r.Outcome.Binding || r.Outcome.Passed != nil || results.CheckKnown(r) == nil || r.Record().Unread == nil {
+			t.Errorf("%s: the outcome is %+v", office, r.Outcome)
+		}
+		wantWritten(t, results.WriteText, r, "is not known: the returns")
+		wantWritten(t, results.WriteCSV, r, ",returns_unread,true,")
+		wantWritten(t, results.WriteNIST, r, `"Status":"unofficial-partial"`, `"Status":"in-process"`)
+	}
+}
+
+func TestAGroupHasNoOutcomeWhileTheReturnsOfOneQuestionAreUnread(t *testing.T) {
+	t.Parallel()
+	f := federationtest.New(federationtest.WithGroup(federationtest.Tree(100, 2)))
+	n := publictest.Start(t, f)
+	for referendum := range f.Manifest.Referenda {
+		n.RollUp(referendum, func(office int) record.Filling {
+			if !f.Manifest.Offices[office].Municipal() {
+				return record.Filling{}
+			}
+			return rt.Sealed(f, referendum, office, 30, 20)
+		})
+	}
+	r := must.Get(results.NewReader(unreadBook{results.Live(n.Client()), 1}).Patient().Read(t.Context(), 0, 0, results.Alone))
+	if g := r.Group; g.Binding || g.Adopted != "returns_unread" || results.CheckKnown(r) == nil {
+		t.Errorf("the group is %+v", g)
+	}
+}
+
+func TestATownHasItsPaperInTheListOfAnOfficeThatHasNotSealed(t *testing.T) {
+	t.Parallel()
+	n := start(t, "", "O-1-1")
+	n.File(rt.Returned(n.Federation, rt.PaperCount(n.Federation, "O-1-0", 10, 30, 0)))
+	r := read(t, n, "O-1", results.Children)
+	if shown := r.Beneath[0].Shown(); shown.Options[0] != 40 || shown.Options[1] != 50 || r.Office.Shown() != nil {
+		t.Errorf("the town's row has %v, and its province %v", shown, r.Office.Shown())
+	}
+}
