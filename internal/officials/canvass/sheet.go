@@ -9,19 +9,27 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/spreadsheet"
 	"referendum/internal/officials/residents"
+	"referendum/record"
 )
 
 // ReadSheet reads a table with a row for each town and referendum, in CSV or as a workbook. Defaults stand in for
 // empty cells, and columns that are no field are passed over. It gives all the faults, or else all the rows.
 func ReadSheet(m *federation.Manifest, path, encoding string, defaults map[string]string) (rows []Row, _ error) {
-	lines, err := residents.ReadFile(path, encoding, FieldTown, FieldReceived)
+	var lines []residents.Line
+	var faults []error
+	err := residents.VisitFile(path, encoding, []string{FieldTown, FieldReceived}, func(line residents.Line) {
+		if !line.Title {
+			lines = append(lines, line)
+		} else if isTownsRow(m, line) {
+			faults = append(faults, fmt.Errorf("%s: line %d: the town stands above the header", path, line.Number))
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
-	if len(lines) == 0 {
+	if len(lines)+len(faults) == 0 {
 		return nil, fmt.Errorf("%s lists no town", path)
 	}
-	var faults []error
 	for _, line := range lines {
 		var ambiguous error
 		text := func(field string) string {
@@ -43,6 +51,13 @@ func ReadSheet(m *federation.Manifest, path, encoding string, defaults map[strin
 		return nil, errors.Join(faults...)
 	}
 	return rows, nil
+}
+
+// isTownsRow tells a title from a row that was sorted before its header.
+func isTownsRow(m *federation.Manifest, line residents.Line) bool {
+	_, isTown := record.FindTown(m, spreadsheet.Plain(line.Cells[0]))
+	_, err := ParseBallots(line.Cells[1])
+	return isTown && err == nil
 }
 
 // CheckFilled refuses the rows of towns that have yet to report. A sheet's formula gives those 0 ballots received.

@@ -22,6 +22,8 @@ func TestAnAmbiguousSheetIsRefused(t *testing.T) {
 		"town,received,yes,no,blank\nM2,0,,,\nM0,0,,,\n":                                     "line 3: residents are registered for paper",
 		"town,received,yes,no,blank\nM0,0,,,0\n":                                             "line 2: residents are registered for paper",
 		"town,received,yes,no,blank\nM2,0,,,\nM0,0,0,0,0\n":                                  "<nil>",
+		"M0,100,60,38,2\ntown,received,yes,no,blank\nM2,0,,,\n":                              "line 1: the town stands above the header",
+		"M0,,Rail,,\ntown,received,yes,no,blank\nM0,100,60,38,2\n":                           "<nil>",
 	} {
 		o, path := newVillages(), filepath.Join(t.TempDir(), "returns.csv")
 		must.Do(os.WriteFile(path, []byte(sheet), 0o600))
