@@ -35,13 +35,14 @@ func compareNames(listed, inBook string) (match nameMatch) {
 		// The list's O'Dowd is one word and the book's is two, so that O is no initial, and ODOWD fits too.
 		listed = without(listed, isApostrophe)
 		for _, inBook := range spellings(inBook) {
-			match = max(match, compareWords(words(listed), words(inBook)))
+			match = max(match, compareWords(words(listed), inBook))
 		}
 	}
 	return match
 }
 
-func compareWords(listed, unused []string) nameMatch {
+func compareWords(listed []string, inBook string) nameMatch {
+	unused := words(inBook)
 	letters := strings.Join(slices.DeleteFunc(slices.Clone(listed), isInitial), "")
 	if slices.Equal(listed, unused) {
 		return wholeName
@@ -51,7 +52,7 @@ func compareWords(listed, unused []string) nameMatch {
 	// The longest word is tried first, so that Anna is not taken for Ann and a rest.
 	slices.SortFunc(unused, func(a, b string) int { return len(b) - len(a) })
 	for letters != "" {
-		i := slices.IndexFunc(unused, func(word string) bool { return strings.HasPrefix(letters, word) })
+		i := slices.IndexFunc(unused, func(word string) bool { return strings.HasPrefix(letters, word) && joins(word, inBook) })
 		if i < 0 {
 			return otherName
 		}
@@ -73,6 +74,13 @@ func compareWords(listed, unused []string) nameMatch {
 		return partOfName
 	}
 	return match
+}
+
+// joins reports whether a word of a name may be written together with another. The O of O'Dowd may, and the A of Paul A. may not.
+func joins(word, name string) bool {
+	return !isInitial(word) || strings.ContainsFunc(apostrophes, func(mark rune) bool {
+		return strings.Contains(name, word+string(mark)) || strings.Contains(name, string(mark)+word)
+	})
 }
 
 // spellings returns the two ways to write a name without capitals and accents.
