@@ -4,8 +4,8 @@
 
 **How it showed.** A sheet of recounts was sorted together with its header. `return` filed the towns below it, said nothing of the one above, and exited with 0.
 
-**Cause.** A line above the header is a title unless it reads as a resident, which a row of figures does not.
+**Cause.** A line above the header is a title unless its id has the shape of those below it, which a longer name need not.
 
 **Fix.** A sheet is refused if such a line has a town's id and a number of ballots. It costs nothing.
 
-**Test.** `canvass.TestAnAmbiguousSheetIsRefused`.
+**Test.** `canvass.TestATownAboveTheHeaderIsNotDropped`.

@@ -102,6 +102,8 @@ func TestATownIsExtendedAlthoughItsLeaderReachesNoHolder(t *testing.T) {
 	s := newHeldVote(t)
 	s.Pass(5 * time.Second)
 	leader := s.Leader(leaf).ID
-	s.Drop = func(e world.Event) bool { return e.Message == host.KindExtension && e.Peer == leader && e.Machine.Office != leaf }
+	s.Drop = func(e world.Event) bool {
+		return e.Message == host.KindExtension && e.Peer == leader && e.Machine.Office != leaf
+	}
 	orderM(t, s)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/canvass"
 )
@@ -22,8 +23,6 @@ func TestAnAmbiguousSheetIsRefused(t *testing.T) {
 		"town,received,yes,no,blank\nM2,0,,,\nM0,0,,,\n":                                     "line 3: residents are registered for paper",
 		"town,received,yes,no,blank\nM0,0,,,0\n":                                             "line 2: residents are registered for paper",
 		"town,received,yes,no,blank\nM2,0,,,\nM0,0,0,0,0\n":                                  "<nil>",
-		"M0,100,60,38,2\ntown,received,yes,no,blank\nM2,0,,,\n":                              "line 1: the town stands above the header",
-		"M0,,Rail,,\ntown,received,yes,no,blank\nM0,100,60,38,2\n":                           "<nil>",
 	} {
 		o, path := newVillages(), filepath.Join(t.TempDir(), "returns.csv")
 		must.Do(os.WriteFile(path, []byte(sheet), 0o600))
@@ -34,6 +33,19 @@ func TestAnAmbiguousSheetIsRefused(t *testing.T) {
 		}
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q gives %v, want %q", sheet, err, want)
+		}
+	}
+}
+
+func TestATownAboveTheHeaderIsNotDropped(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Flat(100, 100)
+	spec.Offices[0].ID, spec.Offices[1].ID = "ST-GALLEN", "WIL"
+	m, path := federationtest.New(spec).Manifest, filepath.Join(t.TempDir(), "returns.csv")
+	for first, want := range map[string]string{"ST-GALLEN,40,10,30,0": "line 1: the town stands above the header", "ST-GALLEN,and others": "<nil>"} {
+		must.Do(os.WriteFile(path, []byte(first+"\ntown,received,yes,no,blank\nWIL,40,21,19,0\n"), 0o600))
+		if _, err := canvass.ReadSheet(m, path, "", map[string]string{canvass.FieldReferendum: m.Referenda[0].ID}); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gives %v, want %q", first, err, want)
 		}
 	}
 }
