@@ -100,7 +100,7 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 	if key.Public() != m.Replica(self).Key {
 		return nil, fmt.Errorf("the manifest pins another key for %s", m.ReplicaName(self))
 	}
-	id := &Identity{manifest: m, self: self, key: key, peerProtocol: fmt.Sprintf(peerPrefix+"2/%x", m.Hash)}
+	id := &Identity{manifest: m, self: self, key: key, peerProtocol: fmt.Sprintf(peerPrefix+"%d/%x", LinkVersion, m.Hash)}
 	id.certificate = id.selfSigned()
 	pinned, peers := serverTLS(id.certificate, "http/1.1"), serverTLS(id.certificate, id.peerProtocol)
 	peers.ClientAuth = tls.RequireAnyClientCert
@@ -126,6 +126,9 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 	}
 	return id, nil
 }
+
+// LinkVersion is that of all that replicas send each other and put in their logs. Releases work together only if it is the same.
+const LinkVersion = 2
 
 // PeerProtocol returns the ALPN name of a link to another replica.
 func (id *Identity) PeerProtocol() string { return id.peerProtocol }

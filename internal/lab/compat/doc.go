@@ -16,7 +16,7 @@
 // If a test fails on an earlier set, a format has changed. Give the new format
 // a new version, go on reading the old one, and say so in CHANGELOG.md.
 //
-// Under one version of the manifest nothing may change at all, since releases mix in one vote and can go back.
+// Under one version of the manifest and of the links nothing may change at all, since such releases mix in one vote and can go back.
 // layouts/ pins what the source encodes. Before a release, also hold a vote with the last one's binary:
 //
 //	go test ./internal/lab/compat -run TwoReleases -earlier /path/to/referendum

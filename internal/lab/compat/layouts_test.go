@@ -21,6 +21,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/transport"
 )
 
 var pin = flag.Bool("pin", false, "write the layouts of this source to their file")
@@ -31,19 +32,19 @@ var (
 	isTag      = regexp.MustCompile(`(?i)^(kind|topic|purpose)|(version|header|mark)$`)
 )
 
-// TestNoFormatChangesUnderOneManifestVersion is a tripwire. No run sends every kind of message, so it reads the source: the
+// TestNoFormatChangesUnderOneVersion is a tripwire. No run sends every kind of message, so it reads the source: the
 // fields that each function writes or reads, in order, and the numbers and words that tell kinds and versions apart.
 // It cannot see a field change its meaning.
-func TestNoFormatChangesUnderOneManifestVersion(t *testing.T) {
+func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 	t.Parallel()
-	file, now := filepath.Join("layouts", fmt.Sprintf("manifest-%d.txt", federation.Version)), layouts(t)
+	file, now := filepath.Join("layouts", fmt.Sprintf("manifest-%d-link-%d.txt", federation.Version, transport.LinkVersion)), layouts(t)
 	if *pin {
 		must.Do(os.WriteFile(file, []byte(strings.Join(now, "")), 0o600))
 	}
 	pinned := slices.Collect(strings.Lines(string(must.Get(os.ReadFile(file)))))
 	if gone, added := without(pinned, now), without(now, pinned); gone+added != "" {
 		t.Errorf("These layouts are gone:\n%sThese are new:\n%s"+
-			"If any byte has changed, it may do so only under a new version of the manifest. If only the code has, show that with "+
+			"If any byte has changed, it may do so only under a new version of the manifest or of the links. If only the code has, show that with "+
 			"TestTwoReleasesHoldOneVote and the last release, and run this test with -pin.", gone, added)
 	}
 }
