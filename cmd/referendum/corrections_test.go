@@ -134,6 +134,7 @@ func (c correcting) checkTheNewVote() {
 	c.expect(c.run("referendum list paper --referendum rail"+desk), onPaper, "3 of the 59 residents")
 
 	// A second correction keeps the cancellations of both votes.
+	c.expectFailure("rm -f skipped && "+freezeAnew+"--key organiser.key --replaces corrected --without-orders LV", "keep earlier cancellations")
 	c.follow(c.guide, "Withdraw the vote", "--manifest manifest", "--manifest corrected")
 	again := c.run("referendum roll import residents.csv --office NORTH --corrects corrected --earlier north/corrected-voters --out third")
 	c.expect(again, "On paper: +3 residents", "Left out: +1 resident whom")

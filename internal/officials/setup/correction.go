@@ -55,6 +55,10 @@ func (c Correction) excused(old *federation.Manifest) (map[string]bool, error) {
 	excused := map[string]bool{}
 	for _, id := range c.WithoutOrders {
 		named, isOffice := old.OfficeIndex(id)
+		if isOffice && !old.Offices[named].Municipal() && old.Replaces != [32]byte{} {
+			return nil, fmt.Errorf("the vote to be replaced is a correction, so the rolls beneath %s keep earlier cancellations and paper ballots even if it never ran: "+
+				"start it, withdraw it, and import with --corrects. Name only a town that is lost for good", id)
+		}
 		for i := range old.Offices {
 			for _, place := range old.Offices[i].Sharers() {
 				if place.ID == id || isOffice && old.Covers(named, i) {
