@@ -37,7 +37,7 @@ func (b *Box) RegisteredForPaper(lane int) (n uint64, final bool) {
 // an entry, since an earlier reading of its tray may have taken some, and the clerk may not have heard so.
 // A lane in overtime does not count as closed here, because an extension can open its paper polls again.
 func (b *Box) ComesTooLate(order *record.Order) bool {
-	if order.Register == nil || b.takingOrders()&order.Register.Lanes != 0 {
+	if order.Register == nil || order.Office != b.office || b.takingOrders()&order.Register.Lanes != 0 {
 		return false
 	}
 	_, delegated := b.amendments.desks[order.Register.Desk]
