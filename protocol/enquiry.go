@@ -60,18 +60,31 @@ func (b *Briefing) Frame() []byte {
 // KeyTrips returns how many round trips longer a Briefing takes for an office's keys. On a new
 // connection TCP sends ten packets, and twice as many after each round trip. Most keys need none.
 func KeyTrips(m *federation.Manifest, office int) (trips int) {
-	const packet, besideParts = 1208, 2000 // the latter is for signatures, the rest of the frame and the HTTP answer
-	left := besideParts
-	for _, referendum := range m.Offices[office].Questions() {
-		left += 2 * elgamal.PartSize(record.Choices(m, referendum)) // the office's and the holders'
-	}
+	const packet = 1208
+	left := keyBytes(m, office)
 	for window := 10 * packet; left > window; window *= 2 {
 		left, trips = left-window, trips+1
 	}
 	return trips
 }
 
-// KeyTime returns how long those take on the slowest line that is promised service.
+// keyBytes returns about the size of a Briefing with an office's keys.
+func keyBytes(m *federation.Manifest, office int) int {
+	bytes := 2000 // for signatures, the rest of the frame and the HTTP answer
+	for _, referendum := range m.Offices[office].Questions() {
+		bytes += 2 * elgamal.PartSize(record.Choices(m, referendum)) // the office's and the holders'
+	}
+	return bytes
+}
+
+// ThinKeyTime returns how long the keys take on the thinnest line that is promised service. A browser shows
+// nothing of a frame before its end, so by then the voter has asked every replica, and all are sending them.
+func ThinKeyTime(m *federation.Manifest, office int) time.Duration {
+	const payload = timing.ThinnestLine * 7 / 8 // the rest is headers
+	return time.Duration(len(m.Offices[office].Replicas)*keyBytes(m, office)) * time.Second / payload
+}
+
+// KeyTime returns how long the [KeyTrips] take on the slowest line that is promised service.
 func KeyTime(m *federation.Manifest, office int) time.Duration {
 	return time.Duration(KeyTrips(m, office)) * timing.SlowLine
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"referendum/api"
@@ -74,11 +75,21 @@ type enquirer struct {
 	*Config
 	transport Transport
 	wantsKeys bool
+	answered  *atomic.Bool // if not nil, it is set once any replica has
+}
+
+// keyTime returns how much longer an answer may take if it has the office's keys.
+func (c *Config) keyTime() time.Duration {
+	return max(protocol.KeyTime(c.Manifest, c.Office), protocol.ThinKeyTime(c.Manifest, c.Office))
 }
 
 // askOffice returns the account to go by. Its line, if it has one, is the best on which to join.
 func (q enquirer) askOffice(ctx context.Context) account {
-	ctx, cancel := context.WithTimeout(ctx, enquiryLimit)
+	limit := enquiryLimit
+	if q.wantsKeys {
+		limit += q.keyTime()
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	a := q.askReplicas(ctx)
 	if a.err != nil {
@@ -252,6 +263,9 @@ func (q enquirer) ask(ctx context.Context, replica federation.ReplicaID) account
 	if err != nil {
 		_ = conn.Close() // the first error says more
 		return account{err: err}
+	}
+	if q.answered != nil {
+		q.answered.Store(true)
 	}
 	return account{
 		Enquiry: q.enquiryOf(&b, time.Now()), leader: b.Leader, keys: b.Keys,

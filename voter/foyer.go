@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"referendum/api"
@@ -16,9 +17,12 @@ import (
 
 const (
 	// enquiryPatience is as long as a voter may be kept from the questions. The enquiry goes on behind them.
+	// It does not hold once a replica has answered, and only a second is awaited.
 	enquiryPatience = 5 * time.Second
 	// enquiryLife is how long an answer still serves to describe a vote that went well.
 	enquiryLife = time.Minute
+	// lateLife is how long one that came too late serves the next enquiry.
+	lateLife = 2 * enquiryPatience
 )
 
 // A Foyer is where a voter is between entering a code and casting. It asks the office
@@ -33,6 +37,7 @@ type Foyer struct {
 	dropped time.Time          // when the last enquiry began, if the office seems to have dropped its dials
 	keys    *record.KeySet     // verified
 	leave   context.CancelFunc // ends the enquiries
+	late    chan account       // gets the answer of one that has outlasted its caller's patience
 
 	preparation *Preparation
 }
@@ -56,20 +61,48 @@ func (f *Foyer) Enquire(ctx context.Context, results []Result) (Enquiry, error) 
 	case settled && len(results) == len(f.Referenda()):
 		return f.Timetable(time.Now()), nil
 	}
+	first, answered := f.enquiry(ctx)
+	patience := time.After(enquiryPatience)
+	for {
+		select {
+		case a := <-first:
+			return a.Enquiry, a.err
+		case <-ctx.Done():
+			return f.Timetable(time.Now()), ctx.Err()
+		case <-patience:
+			if !answered.Load() {
+				f.leaveBehind(first, answered)
+				return f.Timetable(time.Now()), fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)
+			}
+		}
+	}
+}
+
+// enquiry begins one, unless the last is still under way or has only just been answered. On a slow line a new one would be as late.
+func (f *Foyer) enquiry(ctx context.Context) (first chan account, answered *atomic.Bool) {
+	f.mu.Lock()
+	first, answered, f.late = f.late, f.answered, nil
+	isCurrent := first != nil && (len(first) == 0 || time.Since(f.heard) < lateLife)
+	f.mu.Unlock()
+	if isCurrent {
+		return first, answered
+	}
 	f.Close()
+	first, answered = make(chan account, 1), new(atomic.Bool)
 	staying, leave := context.WithCancel(context.WithoutCancel(ctx))
 	f.mu.Lock()
-	f.leave = leave
+	f.leave, f.answered = leave, answered
 	f.mu.Unlock()
-	first := make(chan account, 1)
 	go f.stay(staying, first)
-	select {
-	case a := <-first:
-		return a.Enquiry, a.err
-	case <-ctx.Done():
-		return f.Timetable(time.Now()), ctx.Err()
-	case <-time.After(enquiryPatience):
-		return f.Timetable(time.Now()), fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)
+	return first, answered
+}
+
+// leaveBehind keeps an enquiry for the next call, unless it has been ended.
+func (f *Foyer) leaveBehind(first chan account, answered *atomic.Bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.answered == answered {
+		f.late = first
 	}
 }
 
@@ -127,6 +160,7 @@ func (f *Foyer) take() *openConn {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.leave()
+	f.late, f.answered = nil, nil
 	line := f.account.line
 	f.account.line = nil
 	return line

@@ -141,7 +141,7 @@ func (s *Session) Connected(now time.Duration, link Link) []Effect {
 	if c := s.dialer.find(link); c != nil {
 		s.dialer.connected(c, now)
 		if s.config.Keys == nil {
-			c.deadline += protocol.KeyTime(s.config.Manifest, s.config.Office) // a dial that nobody answers gets no longer
+			c.deadline += s.config.keyTime() // a dial that nobody answers gets no longer
 		}
 	}
 	return s.flush()

@@ -53,6 +53,7 @@ type Client struct {
 	manifest *federation.Manifest
 	config   ClientConfig
 	http     *http.Transport
+	line     line
 
 	turn    atomic.Uint32                          // spreads requests over an office's replicas
 	shunned [][federation.MaxReplicas]atomic.Int64 // by office and replica: until when, in Unix nanoseconds

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"time"
 
 	"referendum/api"
@@ -14,17 +15,8 @@ import (
 	"referendum/internal/transport"
 )
 
-// The client's limits.
-const (
-	// silence is how long a replica may send nothing. It is longer than a busy
-	// replica keeps a request waiting.
-	silence = 5 * time.Second
-	// An answer may take answerTime, and timePerMiB for what it has brought. That is more than a replica
-	// gives its client, and an answer that never ends cannot hold a reader for good.
-	answerTime, timePerMiB = time.Minute, 10 * time.Second
-	// readStep is the most that is allocated on a server's word alone.
-	readStep = 1 << 20
-)
+// readStep is the most that is allocated on a server's word alone.
+const readStep = 1 << 20
 
 var errSilent = errors.New("the replica fell silent, or sends too slowly")
 
@@ -53,10 +45,10 @@ func (c *Client) exchange(ctx context.Context, q request) ([]byte, error) {
 func (c *Client) exchangeWith(ctx context.Context, server federation.Replica, q request) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(silence+q.wait, func() { cancel(errSilent) })
-	defer watchdog.Stop()
+	dog := c.line.watch(q.wait, func() { cancel(errSilent) })
+	defer dog.stop()
 
-	response, err := c.send(ctx, server, q)
+	response, err := c.send(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: dog.gotConn}), server, q)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
 	}
@@ -73,7 +65,7 @@ func (c *Client) exchangeWith(ctx context.Context, server federation.Replica, q 
 		return nil, api.ErrorOf(response.StatusCode, string(words))
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), readStep)+bytes.MinRead))
-	_, err = body.ReadFrom(&watched{io.LimitReader(response.Body, int64(q.limit)+1), watchdog, time.Now().Add(answerTime)})
+	_, err = body.ReadFrom(watched{io.LimitReader(response.Body, int64(q.limit)+1), dog})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
@@ -96,18 +88,4 @@ func (c *Client) send(ctx context.Context, server federation.Replica, q request)
 		return nil, err
 	}
 	return c.http.RoundTrip(request) // which, unlike an http.Client, follows no redirect
-}
-
-// watched puts off a watchdog for as long as bytes keep coming fast enough.
-type watched struct {
-	from     io.Reader
-	watchdog *time.Timer
-	until    time.Time
-}
-
-func (w *watched) Read(p []byte) (int, error) {
-	w.watchdog.Reset(min(silence, time.Until(w.until)))
-	n, err := w.from.Read(p)
-	w.until = w.until.Add(time.Duration(n) * (timePerMiB >> 20))
-	return n, err
 }

@@ -48,9 +48,10 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *admission.Client) ([]
 		if err != nil || tooMany {
 			return nil, opening
 		}
-		keyTrips := 0
+		keyTrips, idle := 0, 2*protocol.Renewal
 		if enquiry.WantsKeys {
 			keyTrips = protocol.KeyTrips(t.manifest, t.self.Office)
+			idle += protocol.ThinKeyTime(t.manifest, t.self.Office)
 		}
 		if keyTrips > 0 {
 			_ = socket.Flush() // the HTTP answer goes ahead, so that the voter waits for the rest; the briefing meets the same error
@@ -69,7 +70,7 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *admission.Client) ([]
 			}
 		}
 		c.Touch()
-		_ = c.SetReadDeadline(time.Now().Add(2 * protocol.Renewal)) // the read meets the same error
+		_ = c.SetReadDeadline(time.Now().Add(idle)) // the read meets the same error
 	}
 }
 

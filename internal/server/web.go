@@ -63,7 +63,7 @@ func requester(r *http.Request) *admission.Client {
 }
 
 // limited counts a handler's requests against their quota. A connection is not
-// closed to make room while its request is being served.
+// closed to make room while its request is being served, unless that waits for the client.
 func (s *server) limited(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := requester(r)
@@ -77,7 +77,9 @@ func (s *server) limited(handler http.Handler) http.Handler {
 		}
 		defer c.Release()
 		wakeMonitor()
-		handler.ServeHTTP(w, r)
+		awaited := *r // net/http goes by the type of its own request's body
+		awaited.Body = awaitedBody{r.Body, c}
+		handler.ServeHTTP(awaitedAnswer{w, c}, &awaited)
 	})
 }
 

@@ -37,6 +37,16 @@ func unreachable(conn net.Conn, d time.Duration) (lost bool) {
 	return lost
 }
 
+// Carried counts the bytes that have come on conn, and those that the other end has acknowledged. It is zero if that is not known.
+func Carried(conn net.Conn) (bytes uint64) {
+	WithSocket(conn, func(fd int) {
+		if info, err := tcpInfo(fd); err == nil {
+			bytes = info.Bytes_acked + info.Bytes_received
+		}
+	})
+	return bytes
+}
+
 // pathOf asks the kernel how the packets of conn fare.
 func pathOf(conn net.Conn) (p pathState) {
 	p.inUse = true // unless it says otherwise

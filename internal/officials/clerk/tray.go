@@ -15,12 +15,16 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/federation"
+	"referendum/internal/timing"
 	"referendum/record"
 	"referendum/sig"
 )
 
 // registrationsAtOnce bounds the load that a long list puts on an office that is taking votes.
 const registrationsAtOnce = 8
+
+// If the first registration takes longer than quickRegistration, the others would only share a thin line, and go one at a time.
+const quickRegistration = 2 * time.Second
 
 // A Tray is one reading of a pile of cards at a desk.
 type Tray struct {
@@ -105,7 +109,13 @@ func (t *Tray) ask(ctx context.Context, credentials []sig.PublicKey) []answer {
 	slices.SortFunc(cards, func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })
 	var mu sync.Mutex
 	var senders errgroup.Group
-	senders.SetLimit(registrationsAtOnce)
+	senders.SetLimit(1)
+	began := time.Now()
+	widen := sync.OnceFunc(func() {
+		if _ = senders.Wait(); time.Since(began) < quickRegistration {
+			senders.SetLimit(registrationsAtOnce)
+		}
+	})
 	byCard := map[sig.PublicKey]answer{}
 	for some := range slices.Chunk(slices.Compact(cards), record.MaxCards) {
 		senders.Go(func() error {
@@ -119,6 +129,7 @@ func (t *Tray) ask(ctx context.Context, credentials []sig.PublicKey) []answer {
 			}
 			return nil
 		})
+		widen()
 	}
 	_ = senders.Wait() // each error is kept with its cards
 	answers := make([]answer, len(credentials))
@@ -139,7 +150,8 @@ func (t *Tray) send(ctx context.Context, cards []sig.PublicKey) ([]api.Card, err
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, t.Timeout)
+	onTheLine := 2 * len(m.Offices[t.Office].Replicas) * len(cards) * len(sig.PublicKey{}) // each replica is asked at least twice
+	ctx, cancel := context.WithTimeout(ctx, t.Timeout+time.Duration(onTheLine)*time.Second/timing.ThinnestLine)
 	defer cancel()
 	return t.Client.Register(ctx, order)
 }

@@ -29,7 +29,18 @@ type Client struct {
 	idle    *list.Element
 	quota   *Quota
 	greeted bool // it has got beyond its handshakes
+	awaited *list.Element
 }
+
+// A Delay is what a client that holds a place can be slow at.
+type Delay int
+
+// Anybody may take the place of one that is slow at sending, and an official that of one that is slow at reading.
+const (
+	Sending Delay = iota
+	Reading
+	delays
+)
 
 // RemoteAddr hides the client's address, so that no handler or log can keep it.
 func (*Client) RemoteAddr() net.Addr { return &net.TCPAddr{} }
@@ -37,6 +48,12 @@ func (*Client) RemoteAddr() net.Addr { return &net.TCPAddr{} }
 // Hold gives an idle connection a place in q, and reports false if there is none.
 func (c *Client) Hold(q *Quota) bool {
 	l := c.limits
+	var ousted *Client
+	defer func() {
+		if ousted != nil {
+			_ = ousted.Conn.Close() // its goroutine gives up
+		}
+	}()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c.idle == nil { // it has been closed
@@ -44,12 +61,51 @@ func (c *Client) Hold(q *Quota) bool {
 	}
 	if q.Open.Load() >= q.Limit {
 		q.Refused.Add(1)
-		return false
+		if ousted = q.yieldsTo(c); ousted == nil {
+			return false
+		}
+		ousted.vacate()
 	}
 	c.vacate()
 	c.quota, c.greeted = q, q != l.Lobby
 	c.count(+1)
 	return true
+}
+
+// yieldsTo returns the client whose place a newcomer may take, or nil.
+func (q *Quota) yieldsTo(newcomer *Client) *Client {
+	longest := q.awaited[Sending].Front()
+	if longest == nil && newcomer.Own {
+		longest = q.awaited[Reading].Front()
+	}
+	if longest == nil {
+		return nil
+	}
+	return longest.Value.(*Client)
+}
+
+// Await says that the replica is waiting for this client, until done is called.
+func (c *Client) Await(delay Delay) (done func()) {
+	c.limits.mu.Lock()
+	defer c.limits.mu.Unlock()
+	if c.quota != nil {
+		c.awaited = c.quota.awaited[delay].PushBack(c)
+	}
+	return func() {
+		c.limits.mu.Lock()
+		defer c.limits.mu.Unlock()
+		c.endWait()
+	}
+}
+
+func (c *Client) endWait() {
+	if c.awaited == nil {
+		return
+	}
+	for delay := range delays {
+		c.quota.awaited[delay].Remove(c.awaited) // which the other list ignores
+	}
+	c.awaited = nil
 }
 
 // Release makes the connection idle again.
@@ -72,6 +128,7 @@ func (c *Client) Close() error {
 }
 
 func (c *Client) vacate() {
+	c.endWait()
 	if c.idle != nil {
 		c.limits.idle.Remove(c.idle)
 	} else if c.quota != nil {

@@ -44,6 +44,8 @@ type Limits struct {
 type Quota struct {
 	Limit         int64
 	Open, Refused atomic.Int64
+
+	awaited [delays]list.List // of the *Client that hold a place, the longest awaited first; under the limits' lock
 }
 
 // NewLimits divides some connections among their uses. With zero, the cores and the files decide how many there are.

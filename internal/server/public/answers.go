@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"time"
 
 	"referendum/api"
 	"referendum/federation"
@@ -31,8 +30,7 @@ func (h *Handler) readQuery(w http.ResponseWriter, r *http.Request, res *resourc
 	if err != nil || limit == 0 {
 		return q, err
 	}
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTime)) // every real connection has deadlines
-	if q.body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, int64(limit))); err != nil {
+	if q.body, err = io.ReadAll(&steadyReader{body: http.MaxBytesReader(w, r.Body, int64(limit)), w: w}); err != nil {
 		return q, refused("the body must come whole, and have at most %d bytes", limit)
 	}
 	return q, nil
@@ -63,9 +61,8 @@ func (h *Handler) serveRoll(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
-	allowTransfer(w, int(info.Size()))
 	w.Header()["Content-Type"], w.Header()["Cache-Control"] = binary, changing
-	http.ServeContent(w, r, "", info.ModTime(), io.NewSectionReader(file, 0, info.Size()))
+	http.ServeContent(steadyWriter{w}, r, "", info.ModTime(), io.NewSectionReader(file, 0, info.Size()))
 }
 
 func (h *Handler) openRoll() (*os.File, error) {

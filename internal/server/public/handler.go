@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -244,17 +243,17 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, res *resource) e
 	return nil
 }
 
-// serveBulk holds the gate only while it computes, so that a slow client
-// cannot keep others out.
+// serveBulk takes a place only once the request is whole, and holds the gate only while it
+// computes, so that a slow client cannot keep others out.
 func (h *Handler) serveBulk(w http.ResponseWriter, r *http.Request, res *resource) error {
-	if !h.bulk.take() {
-		return api.ErrBusy
-	}
-	defer h.bulk.leave()
 	q, err := h.readQuery(w, r, res)
 	if err != nil {
 		return err
 	}
+	if !h.bulk.take() {
+		return api.ErrBusy
+	}
+	defer h.bulk.leave()
 	body, err := h.gated(q, res)
 	if err != nil {
 		return err
@@ -281,21 +280,15 @@ func (h *Handler) gated(q query, res *resource) ([]byte, error) {
 }
 
 func (res *resource) write(w http.ResponseWriter, body []byte) {
-	allowTransfer(w, len(body))
+	allowStep(w)
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"] = res.contentType, res.cache
 	header["Content-Length"] = []string{strconv.Itoa(len(body))}
-	_, _ = w.Write(body) // a client that has gone needs no answer
-}
-
-// allowTransfer sets the time within which the client must take an answer.
-func allowTransfer(w http.ResponseWriter, size int) {
-	limit := transferTime * time.Duration(1+size/leastRate)
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(limit)) // every real connection has deadlines
+	_, _ = steadyWriter{w}.Write(body) // a client that has gone needs no answer
 }
 
 func refuse(w http.ResponseWriter, err error) {
-	allowTransfer(w, 0)
+	allowStep(w)
 	status, words := api.StatusOf(err), err.Error()
 	if status == http.StatusInternalServerError {
 		words = "the replica could not read its disk" // the error would name its files

@@ -26,11 +26,10 @@ const (
 	chainWait = 2 * time.Second
 	// sealsRemembered spares a replica checking the signatures in their slots each time.
 	sealsRemembered = 1 << 12
-	// transferTime is what a client gets to send a request, or to take an
-	// answer of up to leastRate bytes. Larger answers get it again for each
-	// leastRate bytes.
-	transferTime = 10 * time.Second
-	leastRate    = 1 << 20
+	// transferTime is what a client gets for transferStep bytes. The kernel takes more only
+	// once a third of its buffer has left, and the client may have other transfers on a thin line.
+	transferTime = time.Minute
+	transferStep = 16 << 10
 )
 
 // A quota admits a fixed number of holders.
