@@ -81,6 +81,11 @@ func TestServersThatRunAnotherVoteAreNamedAsTheCause(t *testing.T) {
 
 func TestAnArchiveGivesTheSameResultsWithoutAServer(t *testing.T) {
 	n, dir := start(t, "O-0-0", ""), filepath.Join(t.TempDir(), "archive")
+	for _, o := range n.Offices { // each still takes notices, and has none
+		o.Change(func() {
+			o.Standing = []api.ReferendumStatus{{ID: "rail", KeptOut: &api.KeptOutStatus{Until: time.Now().Add(time.Hour)}}}
+		})
+	}
 	var live, archived strings.Builder
 	must.Do(results.WriteJSON(&live, read(t, n, "TOP", results.Descendants)))
 	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{Referenda: []int{0}}))
