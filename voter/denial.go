@@ -36,8 +36,8 @@ func (s *Session) conclude() {
 	s.done = true
 	for referendum, why := range s.denied {
 		switch refusal, seconded := s.seconded[referendum]; {
-		case refusal.Undoable: // the wallet keeps its ballots, and a later visit asks again
-		case seconded:
+		case refusal.Undoable && s.mayLeaveWithdrawn(referendum):
+		case seconded && !refusal.Undoable:
 			s.giveUp(referendum, why)
 		case s.needsSecond(referendum, why):
 			s.done = false
@@ -49,6 +49,13 @@ func (s *Session) conclude() {
 		s.askAgain(s.pause)
 		s.pause = min(s.pause+timing.RetryAfter, timing.MostPause)
 	}
+}
+
+// mayLeaveWithdrawn reports whether a cancellation that officials can undo ends the visit. It does for a voter
+// who would have left the ballot as held. One who stays for a final answer, or has had none at all, goes on asking.
+func (s *Session) mayLeaveWithdrawn(referendum int) bool {
+	g := s.wallet.lodgement(referendum)
+	return !s.config.Stay && g != nil && g.Doubted
 }
 
 // giveUp acts on a refusal that two replicas have signed.

@@ -10,6 +10,8 @@
 
 **Not taken.** Saying "not saved" on two replicas' word. A door that lags behind a reinstatement would second a lying leader's refusal of a ballot that counts.
 
+**What failed.** At first that refusal ended every visit, and `TestStormAtTheDesk` found voters without a final answer (seeds 102 and 138). Now it ends only the visit of one who would have left her ballot as held.
+
 **Cost.** Wallets have version 8, and that refusal has one more byte. A lying leader can turn "held" into "not known" until another answers.
 
 **What remains.** A lying leader that has kept the withdrawn lodgement could log it again after a reinstatement, before its voter returns. That was only reasoned.
