@@ -697,3 +697,16 @@ A model that had not written them read both, and found them at least as strict.
 
 - `TestAReplicaThatCatchesUpCountsTheRunsOfNewKeys` passed, but no longer caught its planted bug, since its one seed had stopped reaching the case. It now runs that seed and eleven more.
 - The guides' tests [reserve their ports](ci.md#two-tests-with-one-port) across processes.
+
+## Tests replaced in 0.10.0
+
+A model that had not written the changes read the first five rows. Nobody has checked the last.
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `TestAfterALodgementOnlyASecondedRefusalMeansNotSaved` | It demanded "held" after a refusal, and now "not known" | As strict |
+| `TestOfAnExtensionAndADeclarationOnlyOneWinsUnderAnyCut`, `TestAnExtensionIsRefusedOnceTheHoldersHaveLetTheTownFail`, `TestWithoutHoldersADeclarationNeedsTheTownsOwnWordOrSevenDays`, `TestALeaderCannotExtendWithoutTheHolders`, `TestALeaderCannotRecordAFailureWithoutTheHolders` | They needed a running town to be declared at once, and now get past the parent's question | As strict |
+| `TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner`, `TestHoldersTakeAnOldKeysExtensionOnlyFromAMajority` | The notice comes from the town, under its new topic | As strict |
+| `TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension` | Holders no longer log a posted order, since anybody can post one | **Looser.** A town that hides an extension can have its one count at the old time. Officials only see that the holders have not confirmed. A post that carries the town's signed confirmation would restore the promise |
+| `TestNoFormatChangesUnderOneManifestVersion`, now `…UnderOneVersion` | Layouts are pinned by the links' version too | **Looser.** A new version of links also excuses changes for clients and disks, and one voters' message has changed. Releases under manifest 5 no longer all work together |
+| `TestAVoteWithoutPaperStaysFinalOnceItsServersAreGone`, now `TestUnreadReturnsDoNotPassForNone`; `TestPaperStandsBesideTheSealsInEveryForm`, `TestATownsPageIsUpdatedUntilNoFailureAboveCanLeaveItOut`, the results' browser test, `TestDownloadMendsDamageAndFollowsGrowingLists`, `TestAnArchiveGivesTheSameResultsWithoutAServer` | They expected unread returns or notices to pass for none, or a page to stop updating | Not checked |

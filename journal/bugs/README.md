@@ -9,6 +9,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The wallet learnt of an answer after it had left](answer-before-wallet.md)
 - [`archive` called damage whole, and the verifiers exited differently](archive-statuses.md)
 - [A candidate and a follower each asked only once](asked-only-once.md)
+- [An audit's downloads cut each other off](audit-starves-its-own-downloads.md)
 - [An overloaded leader spent its core on asking whom it awaits](awaited-line-takes-the-leader.md)
 - [A renewal that browsers refuse replaced a good certificate](bad-renewal-replaces-certificate.md)
 - [A run was let go while a bare floor still needed it](bare-floor-left-alone.md)
@@ -22,6 +23,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A replica whose clock had fallen to 1970 never joined](clock-at-1970.md)
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
+- [A correction let a mover count on paper and online](correction-counts-a-mover-twice.md)
 - [The steps for a correction handed out a second paper ballot](correction-hands-out-second-paper.md)
 - [The steps for a correction lost a late paper ballot](correction-list-goes-stale.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
@@ -39,6 +41,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
 - [Voters who came back early used up a gathering](early-return-splits-the-gathering.md)
 - [A visit before the opening cost a later notice](early-visit-costs-a-notice.md)
+- [A town that had not reported was filed as having no ballots](empty-row-filed-as-zero.md)
 - [An empty wallet was taken for none](empty-wallet-taken-for-none.md)
 - [An extended town could be recorded as failed while it was open](extended-town-cut-off.md)
 - [An extension in overtime did not reach those in line](extension-in-overtime.md)
@@ -59,6 +62,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A line that was back for a moment hid the rest of its outage](flapping-line.md)
 - [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
+- [Another town's registration made a handler panic](foreign-cards-panic-the-handler.md)
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
 - [A correction that was given up moved the deadline for the next](given-up-correction.md)
 - [Restarted replicas gave a head start to one that was away](head-start-after-a-failure.md)
@@ -80,6 +84,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Late answers of the witnesses set an office's time back for good](late-witnesses-set-the-time-back.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
 - [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
+- [A town could not be extended while its leader was cut off from its holders](leader-cut-from-holders-blocks-extension.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
 - [A leader whose time source leapt ahead closed its town's vote](leap-of-one-time-source.md)
@@ -93,6 +98,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Lists of results still disagreed with an office's own](lists-disagree-with-own-results.md)
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [Long keys outlast a slow voter's dial](long-briefing-outlasts-the-dial.md)
+- [A desk on a slow uplink never learnt what became of a long list](long-list-on-a-thin-uplink.md)
 - [After a long search, a very slow line never connected](long-search-never-connects.md)
 - [A dealer could make saved ballots uncountable](lying-dealer.md)
 - [An office that was upgraded first called the others silent, and pointed to `vouch`](mixed-releases.md)
@@ -105,6 +111,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
 - [One backup of 0.7.0 said that it served its seals, and served none](old-backup-serves-nothing.md)
 - [One try long ago made a late voter punctual](old-cast-made-voter-punctual.md)
+- [Pages and files gave an old result as the latest](old-result-given-as-latest.md)
 - [A wallet of 0.7.0 was told "not known yet" after the seal](old-wallet-never-known.md)
 - [One sealed backup, or a prompt one, served nothing](one-backup-cannot-serve.md)
 - [One broken link to the leader](one-broken-link-to-the-leader.md)
@@ -126,7 +133,9 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A cancellation was refused, and then carried out](paper-refused-then-done.md)
 - [An audit of a part passed without its parent](part-audit-passes.md)
 - [Voters on another network hid a blackout](partial-blackout.md)
+- [A pasted id gave a resident a second letter](pasted-id-gets-a-second-letter.md)
 - [A path that carried less than 1,280 bytes stopped every run](path-below-1280-bytes.md)
+- [A clerk's list took Paula for Paul A.](paula-taken-for-paul-a.md)
 - [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
 - [Punctual voters were dated late, or given a false reason](punctual-voters-dated-late.md)
 - [A message could leave before its flush](raft-overtakes-a-backlog.md)
@@ -153,12 +162,16 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
+- [A town that was serving voters was recorded as failed](serving-town-declared-failed.md)
 - [`cancel --list` could not take a shared box's list](shared-box-list-fits-no-book.md)
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
+- [A sheet's town was dropped because it stood above the header](sheet-drops-a-town-above-the-header.md)
+- [A counter-proposal was filed with the initiative's figures](sheet-files-another-questions-figures.md)
 - [With a short last call, the close came before a cut uplink was noticed](short-last-call.md)
 - [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [An office with a slow disk never elected a leader](slow-disks-elect-no-leader.md)
+- [On a slow line the page never fetched a held ballot's receipt](slow-line-never-gets-receipt.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
 - [On a slow line, `declare-failed` recorded an open town as failed](slow-official-fails-an-open-town.md)
@@ -175,7 +188,9 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
 - [Five tests failed now and then on a busy machine](tests-that-failed-under-load.md)
 - [The wrong one of two twins gave way, or both did](the-wrong-twin-gives-way.md)
+- [A voter on a thin line could not verify her ballot](thin-line-cannot-verify.md)
 - [A voter on a thin line lost her extra time with her connection](thin-line-loses-its-time.md)
+- [A voter on a thin line never got long keys](thin-line-never-gets-long-keys.md)
 - [After a silence, a voter never dialled one of three replicas again](third-replica-never-dialled.md)
 - [Two replicas exchanged tickets without end](tickets-without-end.md)
 - ["Try again" dropped the receipts on the screen](try-again-dropped-receipts.md)
@@ -184,6 +199,10 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An office had one state in a list, and another on its own page](two-states-of-one-office.md)
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
 - [A unanimous election passed a fence, and the office hung while it said that it was ready](unanimous-election-passes-a-fence.md)
+- [An extension that a town never carried out locked its count](undone-extension-locks-the-count.md)
+- [Unfinished POSTs shut officials out](unfinished-posts-shut-out-officials.md)
+- [What could not be read passed for nothing](unread-passed-for-none.md)
+- [Correcting a correction that had never run forgot the paper ballots](unstarted-correction-forgets-paper.md)
 - [The second verifier could not hold a large roll](verifier-and-large-rolls.md)
 - [`verify` believed one cut-off replica of the parent](verify-believes-cut-off-parent.md)
 - [`verify` passed half a file, missed a failure, and gave up on a narrow line](verify-gave-up-or-passed.md)
@@ -196,6 +215,8 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)
 - [A voter who stumbled in the run of a whole roll was stranded](whole-roll-has-no-second-chance.md)
 - [The run of a whole roll spent a question that some had yet to answer](whole-roll-spends-a-question-not-asked.md)
+- [A reinstated voter chose no, and her withdrawn yes was counted](withdrawn-choice-cast-again.md)
+- [A withdrawn vote told voters that their ballots were held](withdrawn-vote-still-said-held.md)
 - [An entry was lost with the one witness office that knew of it](witness-office-restored-too.md)
 - [A woken leader that was cut off had a slow voter join it again](woken-leader-recalls-a-slow-voter.md)
 - [The office believed the wrong voters about an outage](word-of-a-lull.md)
