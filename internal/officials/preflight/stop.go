@@ -47,7 +47,12 @@ func Stop(ctx context.Context, m *federation.Manifest, leaving []federation.Repl
 
 // AwaitStop repeats [Stop] until nothing speaks against it, or the patience has run out.
 func AwaitStop(ctx context.Context, m *federation.Manifest, leaving []federation.ReplicaID, ask api.Ask, patience time.Duration) ([]string, error) {
-	for deadline := time.Now().Add(patience); ; {
+	deadline := time.Now().Add(patience)
+	Stop(ctx, m, leaving, ask) // has the replicas try their links, of which a first status may have old news
+	if err := pause.For(ctx, linkPause); err != nil {
+		return nil, err
+	}
+	for {
 		objections := Stop(ctx, m, leaving, ask)
 		if len(objections) == 0 || time.Now().After(deadline) || pause.For(ctx, stopPause) != nil {
 			return objections, ctx.Err()
@@ -99,6 +104,42 @@ func (s *stop) remains(id federation.ReplicaID) bool {
 	return !s.leaving[id] && s.answers[id].Err == nil
 }
 
+// cuts returns how many of a group of servers a replica does not reach, besides those that are known to be gone.
+// A status does not say which they are, so each may be one that is needed.
+func (s *stop) cuts(reach api.Reach, group []federation.ReplicaID, leftOut []string) int {
+	cuts := reach.Total - reach.Reachable
+	for _, id := range group {
+		if s.answers[id].Err != nil || s.isAmong(leftOut, id) {
+			cuts--
+		}
+	}
+	return max(cuts, 0)
+}
+
+func (s *stop) isAmong(names []string, id federation.ReplicaID) bool {
+	return slices.Contains(names, s.m.ReplicaName(id)) || slices.Contains(names, s.m.Offices[id.Office].ID)
+}
+
+// cutsToKeeper is cuts for the group in which a replica's status counts one of its keeper offices.
+func (s *stop) cutsToKeeper(id federation.ReplicaID, keeper int, leftOut []string) int {
+	reach, offices := s.answers[id].Keepers, s.m.OtherKeepers(id.Office)
+	switch {
+	case keeper == s.m.Offices[id.Office].Parent:
+		reach, offices = s.answers[id].Parent, []int{keeper}
+	case s.m.HoldsFor(keeper, id.Office):
+		reach, offices = s.answers[id].Holders, s.m.Holders(id.Office)
+	}
+	var group []federation.ReplicaID
+	for _, office := range offices {
+		group = append(group, replicas(s.m, office)...)
+	}
+	return s.cuts(reach, group, leftOut)
+}
+
+func (s *stop) remaining(ids []federation.ReplicaID) []federation.ReplicaID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id federation.ReplicaID) bool { return !s.remains(id) })
+}
+
 // forPeers asks for all other replicas, and not only for a majority. One that starts
 // while a peer is missing deposes the leader, and has to read the keepers.
 func (s *stop) forPeers(office int) (objections []string) {
@@ -106,7 +147,7 @@ func (s *stop) forPeers(office int) (objections []string) {
 	if !s.anyLeaves(all) {
 		return nil
 	}
-	staying := slices.DeleteFunc(all, func(id federation.ReplicaID) bool { return s.leaving[id] })
+	staying := slices.DeleteFunc(slices.Clone(all), func(id federation.ReplicaID) bool { return s.leaving[id] })
 	if len(staying) < o.Majority() {
 		return []string{fmt.Sprintf("%s would be left with %d of its %d replicas", o.ID, len(staying), len(o.Replicas))}
 	}
@@ -120,13 +161,16 @@ func (s *stop) forPeers(office int) (objections []string) {
 			objections = append(objections, name+" knows of no leader")
 		case a.UptimeS < settleSeconds:
 			objections = append(objections, name+" has only just started")
+		case s.cuts(a.Peers, all, nil) > 0:
+			objections = append(objections, fmt.Sprintf("%s reaches %d of its %d peers", name, a.Peers.Reachable, a.Peers.Total))
 		}
 	}
 	return objections
 }
 
 // forKeepers asks for a majority of each keeper office that is not left out. That lets an entry count
-// whether or not the office lacks a replica. A keeper that has come back helps only once it has been taken back.
+// whether or not the office lacks a replica. A keeper that has come back helps only once it has been taken back,
+// and one that raises an alarm may be storing nothing. Any replica that stays may come to lead, so each must reach such a majority.
 func (s *stop) forKeepers(office int) (objections []string) {
 	if !s.anyLeaves(replicas(s.m, office)) && !s.anyLeaves(s.m.Witnesses(office)) {
 		return nil
@@ -134,12 +178,22 @@ func (s *stop) forKeepers(office int) (objections []string) {
 	leftOut := s.furthest(office).LeftOut
 	for _, k := range s.m.Offices[office].Keepers {
 		keeper := &s.m.Offices[k]
-		counted := slices.DeleteFunc(replicas(s.m, k), func(id federation.ReplicaID) bool {
-			return !s.remains(id) || slices.Contains(leftOut, s.m.ReplicaName(id))
+		if slices.Contains(leftOut, keeper.ID) {
+			continue
+		}
+		counted := slices.DeleteFunc(s.remaining(replicas(s.m, k)), func(id federation.ReplicaID) bool {
+			return s.answers[id].Alarm != "" || s.isAmong(leftOut, id)
 		})
-		if len(counted) < keeper.Majority() && !slices.Contains(leftOut, keeper.ID) {
+		if len(counted) < keeper.Majority() {
 			objections = append(objections, fmt.Sprintf("%s could count on only %d of the %d replicas of its keeper %s",
 				s.m.Offices[office].ID, len(counted), len(keeper.Replicas), keeper.ID))
+			continue
+		}
+		for _, id := range s.remaining(replicas(s.m, office)) {
+			if reached := len(counted) - s.cutsToKeeper(id, k, leftOut); reached < keeper.Majority() {
+				objections = append(objections, fmt.Sprintf("%s lacks links, and might reach only %d of the %d replicas of its keeper %s",
+					s.m.ReplicaName(id), max(reached, 0), len(keeper.Replicas), keeper.ID))
+			}
 		}
 	}
 	return objections
@@ -156,7 +210,10 @@ func (s *stop) furthest(office int) (status api.Status) {
 }
 
 func (s *stop) forRelays(office int) []string {
-	if o := &s.m.Offices[office]; s.anyLeaves(o.Relays) && !slices.ContainsFunc(o.Relays, s.remains) {
+	o, own := &s.m.Offices[office], replicas(s.m, office)
+	relays := len(s.remaining(o.Relays))
+	reachesOne := func(id federation.ReplicaID) bool { return s.cuts(s.answers[id].Relays, o.Relays, nil) < relays }
+	if (s.anyLeaves(o.Relays) || s.anyLeaves(own) && relays > 0) && !slices.ContainsFunc(s.remaining(own), reachesOne) {
 		return []string{o.ID + " would be left without a relay"}
 	}
 	return nil

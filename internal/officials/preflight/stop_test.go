@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"referendum/api"
@@ -78,5 +79,35 @@ func TestAHostsStopIncludesAServerThatHasMovedThere(t *testing.T) {
 	}, 0)
 	if !slices.Equal(leaving, own[:2]) || len(objections) == 0 || err != nil {
 		t.Errorf("a stop of %v meets %q, %v", leaving, objections, err)
+	}
+}
+
+func TestAStopIsJudgedByLinksAndAlarms(t *testing.T) {
+	t.Parallel()
+	m := federationtest.New(federationtest.Flat(1, 1, 1, 1, 1, 1)).Manifest
+	town, own := &m.Offices[0], replicas(m, 0)
+	keeper := replicas(m, town.Keepers[0])
+	for want, c := range map[string]struct {
+		at    []federation.ReplicaID
+		fault func(*api.Status)
+	}{
+		"reaches 1 of its 2 peers": {own[1:], func(s *api.Status) { s.Peers = api.Reach{Reachable: 1, Total: 2} }},
+		"/2 lacks links":           {own[2:], func(s *api.Status) { s.Holders.Total, s.Parent.Total = 9, 3 }},
+		"without a relay":          {own[1:], func(s *api.Status) { s.Relays.Total = len(town.Relays) }},
+		"could count on only 1":    {keeper[1:2], func(s *api.Status) { s.Alarm = "its copy takes no more" }},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			objections, err := AwaitStop(t.Context(), m, []federation.ReplicaID{own[0], keeper[0]}, func(_ context.Context, id federation.ReplicaID) (api.Status, error) {
+				s := api.Status{UptimeS: 60, Ready: true}
+				if slices.Contains(c.at, id) && time.Since(began) > 0 { // a first status has old news
+					c.fault(&s)
+				}
+				return s, nil
+			}, 0)
+			if got := strings.Join(objections, "\n"); !strings.Contains(got, want) || err != nil {
+				t.Errorf("want %q, got %q, %v", want, got, err)
+			}
+		})
 	}
 }
