@@ -102,14 +102,19 @@ func Announce(ctx context.Context, client *remote.Client, board federation.Logge
 	return clerk.ToEach(ctx, board.Audience(), timeout, func(ctx context.Context, office int) error { return client.TellBoard(ctx, office, board) })
 }
 
-// LastKnown returns an office's board as the first to answer has it, of that office and its keepers. If all are off, that is the manifest's.
+// LastKnown returns an office's board as that office has it, or else the latest that its keepers show in time. If all are off, that is the manifest's.
 func LastKnown(ctx context.Context, m *federation.Manifest, office int) *federation.Board {
-	latest := m.FirstBoard(office)
 	if m.Version < federation.LodgingVersion {
-		return latest
+		return m.FirstBoard(office)
 	}
 	client := remote.NewClient(m, remote.ClientConfig{Official: true})
 	defer client.Close()
+	return lastShown(ctx, client, office)
+}
+
+func lastShown(ctx context.Context, client *remote.Client, office int) *federation.Board {
+	m := client.Manifest()
+	latest := m.FirstBoard(office)
 	ctx, cancel := context.WithTimeout(ctx, lookWait)
 	defer cancel()
 	asked := append(m.WitnessOffices(office), office)
@@ -119,7 +124,7 @@ func LastKnown(ctx context.Context, m *federation.Manifest, office int) *federat
 		if shown, found := a.Value[office]; found && shown.Supersedes(latest) {
 			latest = shown.Board
 		}
-		if a.Err == nil {
+		if a.Err == nil && asked[a.From] == office { // a keeper may not have heard
 			break
 		}
 	}
