@@ -20,6 +20,8 @@ const (
 	nameServers = 3
 	// lookUpLimit outlasts a resolver that tries each of them twice, for 5 s.
 	lookUpLimit = 35 * time.Second
+	// ipv4Try is the try that asks for no IPv6 address, since some name servers never answer that question.
+	ipv4Try = -1
 )
 
 // A directory finds the addresses of host names. A look-up outlives the dial that began
@@ -41,6 +43,9 @@ type lookUp struct {
 	done  chan struct{}
 	found []netip.Addr
 	err   error
+
+	hasIPv4 chan struct{} // may be closed long before done
+	ipv4    []netip.Addr
 }
 
 var names = newDirectory(askNameServer)
@@ -58,14 +63,17 @@ func (d *directory) find(ctx context.Context, host string) ([]netip.Addr, error)
 	}
 	l, last := d.begin(host)
 	var enough <-chan time.Time
+	hasIPv4 := l.hasIPv4
 	if last != nil {
-		enough = time.After(nameServers * nextTry)
+		enough, hasIPv4 = time.After(nameServers*nextTry), nil
 	}
 	select {
 	case <-l.done:
 		if l.err == nil || last == nil {
 			return l.found, l.err
 		}
+	case <-hasIPv4:
+		return l.ipv4, nil
 	case <-enough:
 	case <-ctx.Done():
 		return nil, fmt.Errorf("no name server has answered for %s: %w", host, ctx.Err())
@@ -77,7 +85,7 @@ func (d *directory) begin(host string) (_ *lookUp, last []netip.Addr) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.pending[host] == nil {
-		d.pending[host] = &lookUp{done: make(chan struct{})}
+		d.pending[host] = &lookUp{done: make(chan struct{}), hasIPv4: make(chan struct{})}
 		go d.finish(host, d.pending[host])
 	}
 	return d.pending[host], d.last[host]
@@ -91,6 +99,12 @@ func (d *directory) finish(host string, l *lookUp) {
 	defer cancel()
 	servers := new(serverList)
 	ask := func(ctx context.Context, try int) ([]netip.Addr, error) { return d.ask(ctx, host, try, servers) }
+	defer time.AfterFunc((1+nameServers)*nextTry, func() {
+		if found, err := ask(ctx, ipv4Try); err == nil {
+			l.ipv4 = found
+			close(l.hasIPv4)
+		}
+	}).Stop()
 	for a := range fan.InTurn(ctx, 1+nameServers, nextTry, ask, nil) {
 		if l.found, l.err = a.Value, a.Err; a.Err == nil || a.From == 0 {
 			break
@@ -109,11 +123,13 @@ var errSkipped = errors.New("this name server is asked by another try")
 // is longer than anything here waits, so every later try asks one server alone. They go from the second in the
 // list round to the first: the resolver has probably asked that one, but with "options rotate" it may not have.
 func askNameServer(ctx context.Context, host string, try int, servers *serverList) ([]netip.Addr, error) {
-	resolver := net.DefaultResolver
-	if try > 0 {
+	resolver, network := net.DefaultResolver, "ip"
+	if try == ipv4Try {
+		network = "ip4"
+	} else if try > 0 {
 		resolver = &net.Resolver{PreferGo: true, Dial: servers.only(try, new(net.Dialer).DialContext)}
 	}
-	found, err := resolver.LookupNetIP(ctx, "ip", host)
+	found, err := resolver.LookupNetIP(ctx, network, host)
 	for i := range found {
 		found[i] = found[i].Unmap()
 	}

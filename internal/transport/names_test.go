@@ -154,3 +154,22 @@ func TestAFailedDialIsJudgedByTheAddressThatWorkedOrElseByIPv4(t *testing.T) {
 		}
 	}
 }
+
+func TestIPv4ServesUntilANameServerHasAnsweredForIPv6Too(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		both := append([]netip.Addr{netip.MustParseAddr("2001:db8::1")}, twoAddresses...)
+		d := newDirectory(func(_ context.Context, _ string, try int, _ *serverList) ([]netip.Addr, error) {
+			if try == ipv4Try {
+				return twoAddresses, nil
+			}
+			time.Sleep(10 * time.Second)
+			return both, nil
+		})
+		for _, want := range [][]netip.Addr{twoAddresses, both} {
+			if found, err := findWithin(d, 2*time.Second); !slices.Equal(found, want) {
+				t.Errorf("want %v, got %v, %v", want, found, err)
+			}
+			time.Sleep(lookUpLimit)
+		}
+	})
+}
