@@ -29,6 +29,11 @@ func Files(t testing.TB, folder, name string) string {
 	return "http://" + start(t, 1, fmt.Sprintf("; root %q; include %q;", folder, deployed(name)))
 }
 
+// Alias is Files under a prefix that ends with a slash, as does the URL.
+func Alias(t testing.TB, prefix, folder, name string) string {
+	return "http://" + start(t, 1, fmt.Sprintf("; location %s { alias %q; include %q; }", prefix, folder+"/", deployed(name))) + prefix
+}
+
 // FilesWithTLS is Files with HTTP/2 and a worker for each core. One file has the certificate and its key.
 func FilesWithTLS(t testing.TB, folder, name, pem string) string {
 	const server = "ssl http2; ssl_protocols TLSv1.3; ssl_certificate %[1]q; ssl_certificate_key %[1]q; root %q; include %q;"
