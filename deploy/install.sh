@@ -1,6 +1,6 @@
 #!/bin/sh
 # Installs the folder that `referendum deploy hosts` made for this host, and starts the replicas that are new.
-# It is safe to repeat: it never touches a replica's directory that exists, and restarts nothing.
+# It is safe to repeat: it never touches a replica's directory that holds anything, and restarts nothing.
 # Given a directory, it only puts the files beneath that, as for an image.
 set -eu
 root=${1:+$(realpath "$1")}
@@ -15,7 +15,8 @@ fi
 for replica in var/lib/*/*; do
 	case $replica in *.unfinished-*) continue ;; esac
 	target=$root/$replica
-	if [ -e "$target" ]; then
+	# systemd makes a lost directory anew, and empty, whenever it restarts the unit.
+	if [ -e "$target" ] && [ -n "$(ls -A "$target")" ]; then
 		echo "kept $target"
 		continue
 	fi
@@ -23,7 +24,7 @@ for replica in var/lib/*/*; do
 	rm -rf "$target.unfinished"
 	(umask 077 && cp -R "$replica" "$target.unfinished")
 	sync -f "$target.unfinished"
-	mv "$target.unfinished" "$target"
+	mv -T "$target.unfinished" "$target"
 	echo "made $target"
 done
 

@@ -78,6 +78,9 @@ func (inv *Inventory) WriteHosts(c HostsConfig) (written []*Folder, err error) {
 			written = append(written, f)
 		}
 	}
+	if c.Replace != "" && written == nil {
+		return nil, fmt.Errorf("no server runs on %s by the manifest and the amendments beside it", c.Replace)
+	}
 	return written, nil
 }
 
@@ -160,10 +163,11 @@ func (c HostsConfig) writeOffice(office int, rolls []string, folders map[string]
 	if err := service.Begin(); err != nil {
 		return err
 	}
-	for number, server := range o.Servers() {
-		if f := folders[server.Host()]; f != nil {
+	for number := range o.Servers() {
+		id := federation.ReplicaID{Office: office, Replica: number}
+		if f := folders[m.Replica(id).Host()]; f != nil {
 			contents.Secrets = secrets[number]
-			if err := f.add(federation.ReplicaID{Office: office, Replica: number}, contents); err != nil {
+			if err := f.add(id, contents); err != nil {
 				return err
 			}
 		}

@@ -59,7 +59,7 @@ func (inv *Inventory) MakeKeys(c KeysConfig) (offices []Office, err error) {
 		return nil, err
 	}
 	seats := newSeating()
-	earlier, err := inv.readEarlier(c, all, seats)
+	earlier, err := inv.readEarlier(c, all, seats, officials)
 	if err != nil {
 		return nil, err
 	}
@@ -84,8 +84,8 @@ func (inv *Inventory) MakeKeys(c KeysConfig) (offices []Office, err error) {
 	return offices, nil
 }
 
-// readEarlier seats the offices that have keys already, and makes sure that they are still this operator's.
-func (inv *Inventory) readEarlier(c KeysConfig, all layout, seats *seating) (map[string]bool, error) {
+// readEarlier seats the offices that have keys already, and makes sure that they are still this operator's, with the same officials.
+func (inv *Inventory) readEarlier(c KeysConfig, all layout, seats *seating, officials map[string][]sig.PublicKey) (map[string]bool, error) {
 	earlier := map[string]bool{}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		dir := keysDir(c.Dir, id)
@@ -101,6 +101,9 @@ func (inv *Inventory) readEarlier(c KeysConfig, all layout, seats *seating) (map
 		if err == nil && (byHosts != c.Operator || entry.Operator != c.Operator || all[id][0].Operator != c.Operator) {
 			err = fmt.Errorf("by the inventory or by its entry, %s is not an office of %q", id, c.Operator)
 		}
+		if err == nil && c.Officials != "" && !sameKeys(entry.Officials, officials[id]) {
+			err = fmt.Errorf("the entry of %s was made with other officials than %s has now", id, c.Officials)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%w. Unless a manifest has been frozen with it, delete %s and its entry in %s", err, dir, EntriesDir(c.Dir))
 		}
@@ -110,6 +113,10 @@ func (inv *Inventory) readEarlier(c KeysConfig, all layout, seats *seating) (map
 		earlier[id] = true
 	}
 	return earlier, nil
+}
+
+func sameKeys(a, b []sig.PublicKey) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(key sig.PublicKey) bool { return !slices.Contains(b, key) })
 }
 
 func (c KeysConfig) create(id string, hosts []*Host, seats *seating, officials []sig.PublicKey) error {

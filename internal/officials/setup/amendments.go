@@ -59,6 +59,9 @@ func (d *Directory) RequestAmendment(address string, now time.Time) (*federation
 	if err != nil {
 		return nil, err
 	}
+	if err := checkMove(d.Manifest, a); err != nil {
+		return nil, err
+	}
 	path := filepath.Join(d.Path, amendedKeyName(a.Key))
 	if err := durable.WriteFile(path, durable.Secret, keyLine(secretKeyLabel, key.Seed())); err != nil {
 		return nil, err
@@ -80,12 +83,30 @@ func SignAmendment(m *federation.Manifest, file, fingerprint string, signers Sig
 	if err := a.Check(m); err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}
+	if err := checkMove(m, a); err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
 	for i := range signers.Keys {
 		if err := a.Sign(m, &signers.Keys[i], signers.Boards...); err != nil {
 			return nil, fmt.Errorf("key %d of %d: %w", i+1, len(signers.Keys), err)
 		}
 	}
 	return a, nil
+}
+
+// checkMove holds a new address to the rules of the set-up.
+func checkMove(m *federation.Manifest, a *federation.Amendment) error {
+	if a.Address == m.Replica(a.Server).Address {
+		return nil
+	}
+	for office := range m.Offices {
+		for server := range m.Offices[office].Servers() {
+			if id := (federation.ReplicaID{Office: office, Replica: server}); strings.EqualFold(m.Replica(id).Address, a.Address) {
+				return fmt.Errorf("%s is the address of %s, so choose another", a.Address, m.ReplicaName(id))
+			}
+		}
+	}
+	return checkPorts([]string{a.Address})
 }
 
 func amendedKeyName(key sig.PublicKey) string {

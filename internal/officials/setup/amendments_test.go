@@ -62,3 +62,24 @@ func TestABackupStandsInWithAKeyInForce(t *testing.T) {
 	_, err := FirstInForce(m, t.TempDir(), backup[0])
 	wantError(t, err, "no replica's key in force")
 }
+
+func TestANewDirectoryKeepsAMovedServerWhereItIsAndTakesNoUnusableAddress(t *testing.T) {
+	f, folder := federationtest.New(federationtest.Flat(5, 5)), t.TempDir()
+	m := f.Manifest
+	moved, _ := f.Amendment(federation.ReplicaID{}, "moved.invalid:7100")
+	must.Do(m.Amend(m.EncodeAmendments(moved)))
+	must.Get(Write(folder, Contents{Manifest: m, Secrets: f.Secrets[0][0], Roll: f.Rolls[0], Replacement: true}))
+	dir := must.Get(Open(folder))
+	if a := must.Get(dir.RequestAmendment("", federationtest.Opens)); a.Address != moved.Address {
+		t.Errorf("it is sent to %s", a.Address)
+	}
+	for address, why := range map[string]string{m.Offices[1].Replicas[2].Address: "the address of M1/2", "moved.invalid:10080": "choose another"} {
+		_, err := dir.RequestAmendment(address, federationtest.Opens)
+		wantError(t, err, why)
+		a, _ := f.Amendment(federation.ReplicaID{}, address)
+		file := filepath.Join(t.TempDir(), "request")
+		put(t, file, m.EncodeAmendments(a))
+		_, err = SignAmendment(m, file, federation.Fingerprint(a.Hash(m)), Signers{})
+		wantError(t, err, why)
+	}
+}

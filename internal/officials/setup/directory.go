@@ -91,6 +91,11 @@ func (d *Directory) fill(c Contents) error {
 	if err := linkOrCreate(c.ManifestFile, d.ManifestFile(), c.Manifest.Encode); err != nil {
 		return err
 	}
+	if len(c.Manifest.Amendments()) > 0 {
+		if err := WriteAmendments(c.Manifest, d.ManifestFile()); err != nil {
+			return err
+		}
+	}
 	if d.municipal() {
 		if err := linkOrCreate(c.RollFile, d.RollFile(), c.Roll.Encode); err != nil {
 			return err
@@ -110,7 +115,7 @@ func (d *Directory) fill(c Contents) error {
 
 // Unmake takes back what Write has just put into an empty directory, so that it can be tried again.
 func (d *Directory) Unmake() (err error) {
-	for _, path := range []string{filepath.Join(d.Path, secretsName), d.DataDir(), d.townsFile(), d.RollFile(), d.ManifestFile()} {
+	for _, path := range []string{filepath.Join(d.Path, secretsName), d.DataDir(), d.townsFile(), d.RollFile(), AmendmentsFile(d.ManifestFile()), d.ManifestFile()} {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err

@@ -1,0 +1,54 @@
+package inventory
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/internal/base/must"
+	"referendum/internal/officials/setup"
+)
+
+func TestKeysAreNotMadeAgainForOtherOfficials(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	must.Get(s.keys(hosts, "alp"))
+	must.Do(os.Rename(s.path("officials/WEST/WEST-chair.pub"), s.path("officials/EAST/EAST-chair.pub")))
+	if _, err := s.keys(hosts, "alp"); err == nil || !strings.Contains(err.Error(), "EAST was made with other officials") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReplacementHasTheServersThatMovedToItsHost(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.freeze(t)
+	state := filepath.Join(stateDir, VoteName(s.m), "E1-0")
+	dir := must.Get(setup.Open(filepath.Join(must.Get(s.hosts("alp", ""))[0].Path, state)))
+	a := must.Get(dir.RequestAmendment("a2.example:9000", time.Now()))
+	for _, official := range []string{"EAST-chair", "EAST-clerk"} {
+		key := must.Get(setup.ReadKey(s.path(official + ".key")))
+		must.Do(a.Sign(s.m, &key))
+	}
+	must.Do(s.m.Amend(s.m.EncodeAmendments(a)))
+	for host, wanted := range map[string]bool{"a1.example": false, "a2.example": true} {
+		if _, err := os.Stat(filepath.Join(must.Get(s.hosts("alp", host))[0].Path, state)); (err == nil) != wanted {
+			t.Errorf("%s is to have the server: %v, and: %v", host, wanted, err)
+		}
+	}
+}
+
+func TestTheInstallerFillsAnEmptyDirectory(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.freeze(t)
+	dir := s.path("a1", stateDir, VoteName(s.m), "E1-0")
+	must.Do(os.MkdirAll(dir, 0o700))
+	must.Do(exec.CommandContext(t.Context(), "sh", filepath.Join(must.Get(s.hosts("alp", "a1.example"))[0].Path, "install.sh"), s.path("a1")).Run())
+	if _, err := setup.Open(dir); err != nil {
+		t.Error(err)
+	}
+}
