@@ -31,7 +31,7 @@ groups:
           action: Its /healthz says what is wrong and what to do.
 
       - alert: NoRelay
-        # Only a municipal office has relays, and a closing time of its own.
+        # Only a municipal office has relays, and this metric.
         expr: |
           max by (office) (referendum_relays_reachable) == 0
             and on (office) referendum_closes_timestamp_seconds > time()

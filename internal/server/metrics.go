@@ -1,7 +1,9 @@
 package server
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"referendum/api"
+	"referendum/federation"
 	"referendum/internal/base/self"
 	"referendum/internal/node/replica"
 	"referendum/internal/server/admission"
@@ -53,7 +56,7 @@ func (*metrics) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
-	sink(out).status(m.server.turns.status(0), m.server.turns.self.Replica)
+	sink(out).status(m.server.turns.manifest, m.server.turns.status(0), m.server.turns.self.Replica)
 	sink(out).put(gauge, "batch_floor", "The fewest voters in a batch.", float64(m.server.turns.manifest.Mixing.Floor), nil)
 	sink(out).put(gauge, "build_info", "Always 1. Its label is the program's release.", 1, prometheus.Labels{"release": self.Release})
 	sink(out).edge(m.server)
@@ -81,7 +84,7 @@ func oneIf(b bool) float64 {
 	return 0
 }
 
-func (s sink) status(st api.Status, own int) {
+func (s sink) status(m *federation.Manifest, st api.Status, own int) {
 	s.put(gauge, "ready", "Whether the replica has caught up with its peers.", oneIf(st.Ready), nil)
 	s.put(gauge, "has_leader", "Whether the replica knows its office's leader.", oneIf(st.Ready && st.Leader >= 0), nil)
 	s.put(gauge, "leading", "Whether the replica is the leader.", oneIf(st.Ready && st.Leader == own), nil)
@@ -89,7 +92,9 @@ func (s sink) status(st api.Status, own int) {
 	s.put(gauge, "term", "The Raft term.", float64(st.Term), nil)
 	s.put(gauge, "applied_index", "The last log entry applied.", float64(st.Applied), nil)
 	s.put(gauge, "peers_reachable", "The office's other replicas that answer.", float64(st.Peers.Reachable), nil)
-	s.put(gauge, "relays_reachable", "The office's relays that answer.", float64(st.Relays.Reachable), nil)
+	if st.Relays.Total > 0 {
+		s.put(gauge, "relays_reachable", "The office's relays that answer.", float64(st.Relays.Reachable), nil)
+	}
 	s.put(gauge, "queue_length", "Voters who wait for a batch.", float64(st.Queue.Length), nil)
 	s.put(gauge, "queue_oldest_seconds", "The wait of the first voter in the queue.", float64(st.Queue.OldestWaitMS)/1000, nil)
 	s.put(gauge, "runs_in_flight", "Runs that have no outcome yet.", float64(st.Runs.InFlight), nil)
@@ -104,11 +109,14 @@ func (s sink) status(st api.Status, own int) {
 		s.put(counter, "tokens_issued_total", "Tokens issued.", float64(r.TokensIssued), labels)
 		s.put(gauge, "sealed", "Whether the office has sealed.", oneIf(r.Phase == api.Sealed), labels)
 		s.put(gauge, "empty_slots", "Children that a total waits for.", float64(len(r.WaitsFor)), labels)
-		if !r.Closes.IsZero() {
-			s.put(gauge, "closes_timestamp_seconds", "The closing time in force.", float64(r.Closes.Unix()), labels)
-			s.put(gauge, "holders_awaited", "Holders that a closed office waits for.", float64(len(r.Holders)), labels)
-		}
+		s.put(gauge, "closes_timestamp_seconds", "The latest closing time at or beneath the office.", float64(latestClose(m, r).Unix()), labels)
+		s.put(gauge, "holders_awaited", "Holders that a closed office waits for.", float64(len(r.Holders)), labels)
 	}
+}
+
+func latestClose(m *federation.Manifest, r api.ReferendumStatus) time.Time {
+	frozen := m.Referenda[slices.IndexFunc(m.Referenda, func(q federation.Referendum) bool { return q.ID == r.ID })].Closes
+	return slices.MaxFunc(slices.AppendSeq([]time.Time{frozen, r.Closes}, maps.Values(r.Extended)), time.Time.Compare)
 }
 
 func (s sink) gate(r gate.Report) {

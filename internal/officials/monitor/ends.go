@@ -36,7 +36,7 @@ func (s *Snapshot) askParents(ctx context.Context, group *errgroup.Group, source
 	if before != nil {
 		known = before.ends
 	}
-	s.ends = make(map[part]end)
+	s.ends, s.empty = make(map[part]end), make(map[part]bool)
 	maps.Copy(s.ends, known)
 	var mu sync.Mutex
 	for parent, o := range m.Offices {
@@ -62,11 +62,13 @@ func (s *Snapshot) askParents(ctx context.Context, group *errgroup.Group, source
 			group.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, askTimeout)
 				defer cancel()
-				fillings, _ := source.Fillings(ctx, parent, referendum) // a parent's silence shows in its health
+				fillings, err := source.Fillings(ctx, parent, referendum) // a parent's silence shows in its health
 				mu.Lock()
 				defer mu.Unlock()
 				for slot, f := range fillings {
-					s.record(part{referendum, o.Children[slot]}, f)
+					child := part{referendum, o.Children[slot]}
+					s.record(child, f)
+					s.empty[child] = err == nil && !s.ends[child].recorded
 				}
 				return nil
 			})
@@ -117,6 +119,9 @@ func (s *Snapshot) undelivered(p part) bool {
 	listed, q := &s.Manifest.Offices[p.office], &s.Manifest.Referenda[p.referendum]
 	if e, ended := s.ends[p]; !ended || e.recorded || e.failed || q.District == p.office || !s.overdue(p) {
 		return false
+	}
+	if p.office == s.Root { // whose parent is not asked how it is
+		return s.empty[p]
 	}
 	parent := &s.offices[listed.Parent]
 	said := parent.Says(q.ID)

@@ -47,6 +47,7 @@ type Snapshot struct {
 
 	offices []Office
 	ends    map[part]end
+	empty   map[part]bool // by the slots that the parents have shown in this round
 }
 
 type answer struct {
@@ -133,23 +134,24 @@ func glance(ctx context.Context, source Source, m *federation.Manifest, office i
 	return &o
 }
 
-// Once is Poll for whoever looks only once. If a replica says that it reaches no
-// relay, which it also says until it has tried them, it polls a second time.
+// Once is Poll for whoever looks only once. Its first round counts for little: a status tells of links as the one
+// before had them tried, and a server that has moved is called at its old address. A lack of relays is asked about twice.
 func Once(ctx context.Context, source Source, root int) (*Snapshot, error) {
-	known := source.Manifest().AmendmentsDigest()
 	s, err := Poll(ctx, source, root, nil)
-	if err == nil && source.Manifest().AmendmentsDigest() != known { // a server that has moved was called at its old address
-		s, err = Poll(ctx, source, root, nil)
+	again := func() {
+		if err = pause.For(ctx, tryRelays); err == nil {
+			s, err = Poll(ctx, source, root, s)
+		}
 	}
-	if err != nil || !slices.ContainsFunc(s.offices, func(o Office) bool {
-		return slices.ContainsFunc(o.answers, func(a answer) bool { return a.noRelay() })
+	if err == nil {
+		again()
+	}
+	if err == nil && slices.ContainsFunc(s.offices, func(o Office) bool {
+		return slices.ContainsFunc(o.answers, func(a answer) bool { return a.noRelay() && !a.noRelayBefore })
 	}) {
-		return s, err
+		again()
 	}
-	if err := pause.For(ctx, tryRelays); err != nil {
-		return nil, err
-	}
-	return Poll(ctx, source, root, s)
+	return s, err
 }
 
 // Watch polls with a pause between rounds, and shows each round. It returns

@@ -48,7 +48,7 @@ func (o *Office) judgePools(m *federation.Manifest, now time.Time) (problems []s
 		if pool.Held == 0 || h.Closed || !behind {
 			continue
 		}
-		o.Stranded = max(o.Stranded, pool.Held)
+		o.Stranded += pool.Held
 		o.advise(fillPool)
 		problems = append(problems, fmt.Sprintf("its pool for %s may miss the floor: it holds %d of the %d ballots that it needs by %s",
 			q.ID, pool.Held, m.Mixing.Floor, figure.Moment(h.Closes.Local())))

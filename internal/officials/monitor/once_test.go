@@ -1,0 +1,50 @@
+package monitor_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/officials/monitor"
+	"referendum/record"
+)
+
+func TestOneLookShowsTheLinksAsTheyAreNow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		r := closingIn(30*time.Minute, func(name string, s *api.Status) bool {
+			if s.Referenda[0].Phase = api.Open; name == "O-0/1" && time.Since(began) > 0 {
+				s.Relays.Reachable = 0
+			}
+			return true
+		}, 2)
+		wantText(t, must.Get(monitor.Once(t.Context(), r, 0)).View(0), "reaches no relay")
+	})
+}
+
+func TestATownsOwnMonitorSeesThatItsSealIsNotDelivered(t *testing.T) {
+	r := newReplicas(func(string, *api.Status) bool { return true }, 2)
+	r.recorded = make([]record.Filling, len(r.Manifest().Offices))
+	town := r.Office("O-0")
+	wantText(t, must.Get(monitor.Poll(t.Context(), r, town, nil)).View(town), "has not reached its parent", "!Nothing needs to be done")
+}
+
+func TestTheHeldBallotsOfEveryPoolAreCounted(t *testing.T) {
+	spec := federationtest.Tree(100, 2)
+	for _, id := range []string{"rail", "road"} {
+		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{ID: id, Opens: time.Now().Add(-time.Hour), Closes: time.Now().Add(time.Minute)})
+	}
+	r := replicas{Federation: federationtest.New(spec), change: func(name string, s *api.Status) bool {
+		s.Referenda = []api.ReferendumStatus{{ID: "rail", Phase: api.Open}, {ID: "road", Phase: api.Open}}
+		if strings.HasPrefix(name, "O-1") {
+			s.Referenda[0].Pool, s.Referenda[1].Pool = &api.PoolStatus{Held: 7}, &api.PoolStatus{Held: 6}
+		}
+		return true
+	}}
+	wantText(t, r.poll(t, nil).View(0), "13 held ballots will not be counted")
+}
