@@ -191,7 +191,7 @@ func TestFaultyPlansAreRefused(t *testing.T) {
 		{`"quorum"`, `"double-majority"` + "\nareas = { M0 = 1, M2 = 1 }", `"M2" are not among`},
 		{`"quorum"`, `"double-majority"` + "\nareas = { TOP = 1 }", "does not lie beneath"},
 		{"floor = 20", `overtime = "0s"`, "above zero"},
-		{"floor = 20", `overtime = "1999ms"`, "no time for a run"},
+		{"floor = 20", "last_call = \"8s\"\novertime = \"1999ms\"", "no time for a run"},
 		{"floor = 20", `last_call = "12h"`, "must open before last call"},
 		{`blank = ["spoilt"]`, "", `unclear whether all of "spoilt", "no" count against "yes"`},
 		{`"spoilt", "no"`, `"spoilt", "no", "NO"`, "both read"},
