@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"time"
 
+	"referendum/api/remote"
 	"referendum/audit"
 	"referendum/internal/base/durable"
 	"referendum/internal/officials/setup"
@@ -83,7 +84,9 @@ func (c *secretsDestroyCmd) find(ctx context.Context) (_ *audit.Archive, office 
 	if end := vault.NoticesEnd(ctx, archive, office); time.Now().Before(end) && !c.RefuseNotices {
 		return nil, 0, nil, fmt.Errorf("voters who were kept out can leave notices until %s: let the servers run until then, and get the archive again", localTime(end))
 	}
-	return archive, office, copies, nil
+	client := remote.NewClient(m, remote.ClientConfig{Official: true})
+	defer client.Close()
+	return archive, office, copies, vault.CheckCurrent(ctx, archive, client, copies, abandoned)
 }
 
 // sign returns the record with these officials' signatures added, or nil if none is wanted.

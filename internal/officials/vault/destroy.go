@@ -4,19 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
+	"referendum/internal/node/disklog"
 	"referendum/internal/officials/setup"
 )
 
 // A Copy is one file that holds a vote's secrets.
 type Copy struct {
 	Path   string
-	office int
+	server federation.ReplicaID // of a backup, only the office
+	data   string               // the directory of its replica's log of this vote, if it has one
 	// remains is what the file keeps: a replica's signing key, which opens nothing.
 	// Of a backup nothing remains.
 	remains []byte
@@ -40,10 +43,10 @@ func FindCopies(m *federation.Manifest, paths []string) (office int, copies []Co
 			}
 		}
 	}
-	if len(copies) == 0 || slices.ContainsFunc(copies, func(c Copy) bool { return c.office != copies[0].office }) {
+	if len(copies) == 0 || slices.ContainsFunc(copies, func(c Copy) bool { return c.server.Office != copies[0].server.Office }) {
 		return 0, nil, errors.New("name the files of exactly one office")
 	}
-	return copies[0].office, copies, nil
+	return copies[0].server.Office, copies, nil
 }
 
 func copiesAt(m *federation.Manifest, path string) (copies []Copy, _ error) {
@@ -59,7 +62,7 @@ func copiesAt(m *federation.Manifest, path string) (copies []Copy, _ error) {
 		if l.Manifest != m.Hash || !m.HasOffice(l.Office) {
 			return nil, fmt.Errorf("%s is the backup of another vote, whose fingerprint is %s", path, federation.Fingerprint(l.Manifest))
 		}
-		return []Copy{{Path: path, office: l.Office}}, nil
+		return []Copy{{Path: path, server: federation.ReplicaID{Office: l.Office}}}, nil
 	}
 	files, err := setup.RetiredSecrets(path, m)
 	if err != nil {
@@ -74,9 +77,19 @@ func copiesAt(m *federation.Manifest, path string) (copies []Copy, _ error) {
 		if err != nil && !errors.Is(err, federation.ErrDestroyed) {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
-		copies = append(copies, Copy{file, id.Office, federation.Secrets{Key: s.Key}.Encode()})
+		copies = append(copies, Copy{file, id, dataOf(m, path), federation.Secrets{Key: s.Key}.Encode()})
 	}
 	return copies, nil
+}
+
+// dataOf returns nothing for a directory of keys, or that of a replica which has not run under this very manifest.
+func dataOf(m *federation.Manifest, path string) string {
+	d := &setup.Directory{Path: path}
+	own, err := setup.ReadManifest(d.ManifestFile())
+	if _, noLog := os.Stat(filepath.Join(d.DataDir(), disklog.LogFile)); errors.Is(noLog, fs.ErrNotExist) || err == nil && own.Hash != m.Hash {
+		return ""
+	}
+	return d.DataDir()
 }
 
 // Destroy takes the secrets out of the file, and writes zeros over the bytes that held them,

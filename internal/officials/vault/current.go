@@ -1,0 +1,136 @@
+package vault
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/audit"
+	"referendum/internal/node/disklog"
+	"referendum/internal/node/municipal/notices"
+	"referendum/internal/node/replica"
+	"referendum/internal/node/returns"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// askFor is how long a district has to answer. Most are stopped by now.
+const askFor = 5 * time.Second
+
+// CheckCurrent returns an error if an archive that has passed [CheckFinal] lacks what has come since it was made.
+// No archive can show that of itself. So it is held against each replica among the copies, which
+// will never serve its log again, and against each district that still runs.
+func CheckCurrent(ctx context.Context, archive *audit.Archive, offices *remote.Client, copies []Copy, abandoned []int) error {
+	m, office := archive.Manifest(), copies[0].server.Office
+	held, err := readHoldings(ctx, archive, office, abandoned)
+	if err != nil {
+		return err
+	}
+	for _, c := range copies {
+		if c.data == "" {
+			continue
+		}
+		var lacking string
+		if err := replica.ReadSaved(disklog.Dir(c.data), m, c.server, func(saved []byte) { lacking = cmp.Or(held.lacks(saved), lacking) }); err != nil {
+			return fmt.Errorf("comparing the archive with %s: %w", c.data, err)
+		}
+		if lacking != "" {
+			return fmt.Errorf("the archive lacks %s, which is in %s: start the office's replicas, and get the archive again", lacking, c.data)
+		}
+	}
+	return held.checkDistricts(ctx, offices)
+}
+
+// holdings are what an archive has of all that follows the seals, in the referenda that need an office.
+type holdings struct {
+	*audit.Archive
+	office int
+
+	districts map[int]*record.Book // by referendum
+	own       map[int]*record.Book // only of those in which it has the office's seal
+	notices   map[sig.PublicKey]bool
+}
+
+func readHoldings(ctx context.Context, archive *audit.Archive, office int, abandoned []int) (h holdings, err error) {
+	m := archive.Manifest()
+	h = holdings{archive, office, map[int]*record.Book{}, map[int]*record.Book{}, map[sig.PublicKey]bool{}}
+	for _, referendum := range concerning(m, office) {
+		if slices.Contains(abandoned, referendum) {
+			continue
+		}
+		if h.districts[referendum], err = archive.Book(ctx, m.Referenda[referendum].District, referendum, nil); err != nil {
+			return h, err
+		}
+	}
+	// What cannot be read here counts as lacking.
+	return h, archive.Read(ctx, office, func(r api.Reader) error {
+		for _, referendum := range m.Offices[office].Referenda {
+			list, _ := r.KeptOut(referendum)
+			for _, notice := range list {
+				h.notices[notice.Credential] = true
+			}
+			if _, err := r.Seal(referendum); err == nil && h.districts[referendum] != nil {
+				book, _ := archive.Book(ctx, office, referendum, nil)
+				h.own[referendum] = cmp.Or(book, record.NewBook(m, office, referendum))
+			}
+		}
+		return nil
+	})
+}
+
+// lacks names something in an entry or effect of the office's log that the archive does not have.
+func (h holdings) lacks(saved []byte) string {
+	m := h.Manifest()
+	for _, f := range returns.FilingsIn(m, h.office, saved) {
+		_, referendum := f.Address()
+		if h.own[referendum] == nil {
+			continue
+		}
+		_, here := h.own[referendum].Find(f)
+		switch _, above := h.districts[referendum].Find(f); {
+		case here || above:
+		case f.Return != nil:
+			return fmt.Sprintf("return number %d of %s in %s", f.Return.Revision, f.Return.Town.ID(m), m.Referenda[referendum].ID)
+		default:
+			return "a certificate of " + m.Referenda[referendum].ID
+		}
+	}
+	for _, notice := range notices.In(saved) {
+		owed := slices.ContainsFunc(m.Offices[h.office].ReferendaOf(notice.Lanes), func(referendum int) bool { return h.own[referendum] != nil })
+		if owed && !h.notices[notice.Credential] {
+			return "the notice of a voter who was kept out"
+		}
+	}
+	return ""
+}
+
+// checkDistricts takes any replica's word for a longer book, since a majority has signed its total.
+func (h holdings) checkDistricts(ctx context.Context, offices *remote.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, askFor)
+	defer cancel()
+	var asking errgroup.Group
+	for referendum, book := range h.districts {
+		asking.Go(func() error {
+			var longer atomic.Bool
+			offices.ReadEach(ctx, book.Office, func(r api.Reader) error {
+				total, err := r.PaperSoFar(referendum)
+				if total != nil && total.Size > book.Len() {
+					longer.Store(true)
+				}
+				return err
+			})
+			if m := h.Manifest(); longer.Load() {
+				return fmt.Errorf("%s has returns or a certificate of %s that the archive lacks: get the archive again", m.Offices[book.Office].ID, m.Referenda[referendum].ID)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}

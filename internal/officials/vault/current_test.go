@@ -1,0 +1,71 @@
+package vault
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/node/disklog"
+	"referendum/internal/node/municipal/notices"
+	"referendum/internal/node/returns"
+	"referendum/internal/server/public/publictest"
+	"referendum/record"
+	rt "referendum/record/recordtest"
+	"referendum/wire"
+)
+
+// stoppedWith returns a replica whose log, or file of effects, has just one record.
+func stoppedWith(t *testing.T, m *federation.Manifest, office int, name string, saved []byte) Copy {
+	c := Copy{server: federation.ReplicaID{Office: office}, data: t.TempDir()}
+	head := disklog.AppendPosition(map[string][]byte{disklog.LogFile: {2}}[name], disklog.Position{Term: 1, Index: 1})
+	file := must.Get(disklog.OpenRecords(disklog.Dir(c.data), name, m, c.server))
+	defer file.Close()
+	must.Do(file.Write(file.Start(), []disklog.Record{{Head: head, Body: saved}}))
+	return c
+}
+
+func TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave(t *testing.T) {
+	t.Parallel()
+	const town, top = 0, 1
+	f := federationtest.New(federationtest.Flat(40))
+	m, n, box := f.Manifest, publictest.Start(t, f), record.NewBox(f.Manifest, town, 0)
+	box.Close(federationtest.Closes, true)
+	n.SealLog(box.Seal())
+	seal := n.SealParent(top, 0)
+	count := func(revision int, yes uint64) (returned, certificate record.Filing) {
+		returned = rt.Returned(f, rt.Revised(rt.PaperCount(f, "M0", yes, 35-yes, 0), revision))
+		n.File(returned)
+		certificate = rt.Certified(f, must.Get(n.Offices[top].Referenda[0].Book.Certify(seal, "")))
+		n.File(certificate)
+		return returned, certificate
+	}
+	download := func() *audit.Archive {
+		dir := t.TempDir()
+		must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+		return must.Get(audit.OpenArchive(dir))
+	}
+	count(1, 20)
+	old := download()
+	recount, certificate := count(2, 15)
+	notice := []record.KeptOut{record.SignKeptOut(m, town, new(f.Credentials[town][0].Key()), federation.Lane(0))}
+	n.Offices[town].Change(func() { n.Offices[town].Referenda[0].KeptOut = notice })
+	fresh := download()
+	expect := func(want string, c Copy) {
+		t.Helper()
+		if err := CheckCurrent(t.Context(), old, n.Client(), []Copy{c}, nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("with the old archive: %v, want %q", err, want)
+		}
+		if err := CheckCurrent(t.Context(), fresh, n.Client(), []Copy{c}, nil); err != nil {
+			t.Errorf("with an archive that has %s: %v", want, err)
+		}
+	}
+	expect("returns or a certificate", Copy{})
+	n.StopOffice(top)
+	expect("a certificate", stoppedWith(t, m, top, disklog.EffectsFile, wire.AppendList([]byte{returns.EntryMark, 4}, []record.Filing{certificate}, record.AppendFiling)))
+	expect("return number 2", stoppedWith(t, m, town, disklog.LogFile, slices.Concat([]byte{returns.EntryMark, 1}, recount.Text)))
+	expect("the notice", stoppedWith(t, m, town, disklog.EffectsFile, wire.AppendList(wire.AppendU32([]byte{notices.EntryMark}, 1), notice, record.AppendKeptOut)))
+}
