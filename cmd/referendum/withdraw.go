@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"referendum/api/remote"
 	"referendum/internal/officials/correction"
@@ -39,6 +40,12 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 	}
 	confirmed := printUnconfirmed(m, deliveries)
 	fmt.Fprintf(stdout, "The vote is withdrawn at %d of %d offices.\n", confirmed, len(deliveries))
+	for referendum := range m.Questions() {
+		q := &m.Referenda[referendum]
+		if concerned := m.Covers(office, q.District) || m.Covers(q.District, office); confirmed > 0 && concerned && time.Now().After(q.Closes) {
+			fmt.Fprintf(stdout, "The closing time of %s has passed. Wherever it had closed before the withdrawal, its count stands.\n", q.ID)
+		}
+	}
 	if confirmed < len(deliveries) {
 		return errors.New("the offices named above have not confirmed the withdrawal; it is safe to run this again")
 	}

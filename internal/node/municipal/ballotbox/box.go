@@ -153,6 +153,8 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return judgeWaiters(e.Data)
 	case kindOrder:
 		return b.judgeOrder(f)
+	case kindWithdrawal:
+		return b.judgeWithdrawal(f)
 	case kindLapse:
 		return b.judgeLapse(e.Data)
 	}
@@ -198,7 +200,7 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		b.pulse, event = readPulse(r), Event{}
 	case kindWaiters:
 		event = b.applyWaiters(r)
-	case kindOrder:
+	case kindOrder, kindWithdrawal:
 		event = b.applyOrder(r)
 	case kindLapse:
 		b.amendments.lapsed, event = readLapse(r), Event{}

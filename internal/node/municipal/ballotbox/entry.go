@@ -30,6 +30,8 @@ const (
 	kindMixed   = 19
 	kindPulse   = 21
 	kindWaiters = 22
+
+	kindWithdrawal = 27 // up to release 0.9.0 it had kindOrder, under which no paper polls bar it
 )
 
 // effectIssued is the kind of an issued run's effect. Up to release 0.8.0 that had its entry's kind.

@@ -47,7 +47,7 @@ func (b *Box) question(e replica.Entry) (f *finding, checks []func()) {
 	case kind == kindClose:
 		return f, []func(){func() { f.closing = b.checkClose(r) }}
 	case b.manifest.Version < federation.MixVersion:
-	case kind == kindOrder:
+	case kind == kindOrder, kind == kindWithdrawal:
 		return f, []func(){func() { f.order, _ = record.OpenDispatched(b.manifest, r.Rest()) }} // a false one changes nothing
 	case kind == kindVerdict && trusted != nil && trusted.verdict != nil:
 		return trusted, nil

@@ -15,7 +15,7 @@ func (b *Box) ExtensionIn(e replica.Entry) *record.Extension {
 
 // OrderIn returns the well-signed order of an entry, or nil.
 func (b *Box) OrderIn(e replica.Entry) *record.Order {
-	if kind, _, _ := split(e.Data); kind != kindOrder {
+	if kind, _, _ := split(e.Data); kind != kindOrder && kind != kindWithdrawal {
 		return nil
 	}
 	return b.finding(e).order

@@ -57,8 +57,11 @@ func (b *Box) newAmendments() amendments {
 
 // OrderEntry returns the entry that carries out an order.
 func OrderEntry(order *record.Order) []byte {
-	text := order.Dispatched()
-	return append(head(kindOrder, shuffle.RunID{}, len(text)), text...)
+	kind, text := kindOrder, order.Dispatched()
+	if order.Withdraw != nil {
+		kind = kindWithdrawal
+	}
+	return append(head(kind, shuffle.RunID{}, len(text)), text...)
 }
 
 // CarriedOut reports whether the log has this order, whoever signed it there. One withdrawal is as good as another.
@@ -67,7 +70,10 @@ func (b *Box) CarriedOut(order *record.Order) bool {
 	if order.Delegate != nil && b.revoked(order.Delegate.Desk) {
 		return false
 	}
-	return b.amendments.done[sentHash(order)] != nil || order.Withdraw != nil && b.withdrawn()
+	if order.Withdraw != nil {
+		return b.withdrawn() && !b.withdrewNothing()
+	}
+	return b.amendments.done[sentHash(order)] != nil
 }
 
 func (b *Box) revoked(desk sig.PublicKey) bool {
@@ -99,6 +105,8 @@ func (b *Box) lanesFor(order *record.Order) (federation.Lanes, error) {
 	switch {
 	case !b.manifest.Covers(order.Office, b.office):
 		return 0, refuse("it is addressed to " + b.manifest.Offices[order.Office].ID)
+	case b.withdrewNothing():
+		return 0, refuse("every referendum has closed, and its count stands")
 	case b.withdrawn():
 		return 0, refuse("the vote is withdrawn")
 	case order.Withdraw != nil:

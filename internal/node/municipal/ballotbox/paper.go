@@ -24,6 +24,9 @@ func (b *Box) EntryFor(order *record.Order, now time.Time) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if order.Withdraw != nil {
+		return b.withdrawalEntry(order, now)
+	}
 	meant, open := order.Dispatch.Open, lanes&b.paperOpenAt(now)
 	if order.Cancel == nil || meant == 0 {
 		if order.Register == nil {
