@@ -86,7 +86,7 @@ func (c *recount) finish() error {
 	if s := c.seal; c.changes.Withdrawn != "" && s.Tokens+s.NotServed+s.Paper+s.Uncounted != s.Electorate+s.Roll.Added() {
 		return invalid("the vote was withdrawn, but the seal does not take all who have not voted as uncounted")
 	}
-	if (c.changes.Withdrawn != "") != (c.seal.Withdrawn > 0) {
+	if (c.changes.Withdrawn != "" && c.seal.Electorate > 0) != (c.seal.Withdrawn > 0) { // which is a number of voters
 		return invalid("the seal and the log differ on whether the vote was withdrawn")
 	}
 	c.tally.Uncounted, c.tally.CutShort = c.seal.Uncounted, c.seal.CutShort // the office's word, whose arithmetic was checked with the seal

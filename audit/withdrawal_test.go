@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"referendum/audit"
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
@@ -49,4 +50,20 @@ func TestNoOrderGivesAVoterOnPaperACredential(t *testing.T) {
 			t.Errorf("place %d, on paper %v: %v", place, roll.OnPaper(place), err)
 		}
 	}
+}
+
+// M1 has no foreign resident, so its seal of their question is withdrawn for nobody.
+func TestAWithdrawnTownWithoutVotersInAQuestionPassesTheAudit(t *testing.T) {
+	spec := federationtest.WithClasses(30, 0, 30, 30)
+	spec.Referenda[1] = federation.DraftReferendum{ID: "council", Franchise: federation.Franchise{Classes: []int{federationtest.Foreign}}}
+	f := federationtest.New(spec)
+	n := publictest.Start(t, f)
+	for office := range 2 {
+		box := record.NewBox(f.Manifest, office, 1)
+		box.Order(recordtest.Signed(f, must.Get(record.NewWithdrawal(f.Manifest, 2, record.Withdrawal{Reason: "A misprint"}))))
+		box.Close(federationtest.Closes, false)
+		n.SealLog(box.Seal())
+	}
+	n.SealParent(2, 1)
+	wantFindings(t, must.Get(audit.Run(t.Context(), n.Client(), audit.Options{Referenda: []int{1}})))
 }

@@ -46,6 +46,9 @@ const (
 	// Reinstated is Withdrawn where officials have since undone the cancellation. Nothing shows when a ballot was held,
 	// so only its voter knows whether that was before the cancellation. If it was after, the office has dropped it.
 	Reinstated
+	// VoteWithdrawn means that the ballot is in its office's seal, and that officials had withdrawn the vote there.
+	// The ballot does not count in a correction.
+	VoteWithdrawn
 )
 
 // A Verification is what [Verify] could prove.
@@ -241,6 +244,8 @@ func verificationOf(m *federation.Manifest, chain record.Chain, proof *record.Pr
 	top := chain.Seals[len(chain.Seals)-1].Office
 	found := Verification{Standing: Pending, Office: m.Offices[top].Parent, Seals: chain.Seals, Proof: proof}
 	switch {
+	case chain.Seals[0].Withdrawn > 0:
+		found.Standing, found.Office = VoteWithdrawn, chain.Seals[0].Office
 	case chain.Final:
 		found.Standing, found.Office = Counted, top
 	case chain.Gap != nil:

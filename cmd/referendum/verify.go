@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"referendum/api"
@@ -179,6 +180,9 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, found vo
 	case found.Standing == voter.Reinstated:
 		fmt.Fprintf(stdout, "  not counted: the sealed log of %s shows that officials cancelled this code, and later undid that. If you cast this ballot after they undid it, it should have counted: keep the receipt, and tell the organiser.\n", name(found.Office))
 		return errNotCounted
+	case found.Standing == voter.VoteWithdrawn:
+		fmt.Fprintf(stdout, "  officials withdrew the vote at %s. If it is held again, this ballot does not count in it, so vote again.\n", name(found.Office))
+		return errNotCounted
 	case found.Standing == voter.BelowFloor:
 		fmt.Fprintf(stdout, "  not counted: fewer than %d voted on this question at %s, so no ballot there could be kept secret. Its sealed log lists you as not served.\n", m.Mixing.Floor, name(found.Office))
 		return errNotCounted
@@ -199,6 +203,9 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, found vo
 		return errNotCountedYet
 	}
 	fmt.Fprintf(stdout, "  counted in the total of %s\n", name(found.Office))
+	if slices.ContainsFunc(found.Seals, func(s *record.SignedSeal) bool { return s.Withdrawn > 0 }) {
+		fmt.Fprintln(stdout, "  officials withdrew the vote at other offices: the results say whether it has an outcome")
+	}
 	if found.Proof == nil {
 		fmt.Fprintln(stdout, "  provided that the voter's device made it properly, which only the voter's own copy shows")
 	}

@@ -262,6 +262,8 @@ func (c *check) box(id federation.ReplicaID, s api.Status) {
 	for _, ref := range s.Referenda {
 		switch {
 		case ref.Test:
+		case ref.Withdrawn:
+			c.report(Box, id, "takes no voter in %q, since officials have withdrawn the vote", ref.ID)
 		case ref.TokensIssued > 0:
 			c.report(Box, id, "has issued %d tokens in %q", ref.TokensIssued, ref.ID)
 		case ref.Phase == api.Closed || ref.Phase == api.Sealed:

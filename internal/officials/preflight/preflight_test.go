@@ -53,6 +53,7 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 		"a full disk":     {"M0/1", func(s *status) { s.FreeBytes = new(int64) }, []Topic{Disks}},
 		"a keeper's disk": {"M2/0", func(s *status) { s.FreeBytes = new(m.Room(2) - 1) }, []Topic{Disks}},
 		"room enough":     {"M2/0", func(s *status) { s.FreeBytes = new(m.Room(2)) }, nil},
+		"a withdrawal":    {"M0/1", func(s *status) { s.Referenda[0].Withdrawn = true }, []Topic{Box}},
 		"a token issued":  {"M0/1", func(s *status) { s.Referenda[0].TokensIssued = 30 }, []Topic{Box}},
 		"sealed already":  {"M0/1", func(s *status) { s.Referenda[0].Phase = api.Sealed }, []Topic{Box}},
 	} {

@@ -64,10 +64,17 @@ func (c *circle) info(version int) circleInfo {
 		first = places[0]
 	}
 	info := circleInfo{ID: idOf(c.m.Offices[c.boxes[0].office].Sharers()[first]), Name: shorten(strings.Join(names, " + "), maxName), Type: domainTypes["municipal"]}
-	if slices.ContainsFunc(c.boxes, func(b box) bool { return b.State == results.Sealed || b.Paper != nil }) {
+	if !c.isWithdrawn() && slices.ContainsFunc(c.boxes, func(b box) bool { return b.State == results.Sealed || b.Paper != nil }) {
 		info.Result = c.result(version)
 	}
 	return info
+}
+
+// isWithdrawn reports whether the circle's ballots are no result, which the standard can say only by having no figures.
+// A certificate counts them, since it is given only where the withdrawal cannot have changed the outcome.
+func (c *circle) isWithdrawn() bool {
+	everywhere := c.of.Seal != nil && c.of.Seal.WithdrawnEverywhere()
+	return !c.of.Certified() && (everywhere || slices.ContainsFunc(c.boxes, func(b box) bool { return b.Count != nil && b.Count.Withdrawn > 0 }))
 }
 
 func (c *circle) result(version int) *resultData {
@@ -103,7 +110,7 @@ func (c *circle) isComplete(b box) bool {
 		return false
 	case c.of.Certified():
 		return true
-	case b.State != results.Sealed:
+	case b.State != results.Sealed, c.of.Outcome != nil && c.of.Outcome.Ground == record.WasWithdrawn:
 		return false
 	case b.Paper != nil && paper.Returned == paper.Towns:
 		return true

@@ -8,12 +8,17 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
 	"referendum/internal/web"
 	"referendum/internal/web/results"
+	"referendum/record"
+	rt "referendum/record/recordtest"
 )
 
 func TestNoDeliveryPassesForWholeWhileItsReturnsAreUnread(t *testing.T) {
@@ -43,5 +48,32 @@ func TestNoDeliveryPassesForWholeWhileItsReturnsAreUnread(t *testing.T) {
 	}
 	if delivery := deliver(t, n, "TOP", 2); bytes.Contains(delivery, []byte("isFullyCounted>true")) {
 		t.Errorf("a circle is fully counted in\n%s", delivery)
+	}
+}
+
+func TestACircleWhoseVoteWasWithdrawnHasNoFigures(t *testing.T) {
+	t.Parallel()
+	const towns = 6
+	f := federationtest.New(cantonSpec())
+	for _, withdrawn := range []int{1, towns} {
+		n := publictest.Start(t, f)
+		for town := range towns {
+			box := record.NewBox(f.Manifest, town, federal)
+			if town < withdrawn {
+				box.Order(rt.Signed(f, must.Get(record.NewWithdrawal(f.Manifest, town, record.Withdrawal{Reason: "A misprint"}))))
+			}
+			box.Close(f.Manifest.Referenda[federal].Closes, town >= withdrawn)
+			n.SealLog(box.Seal())
+		}
+		for _, sealAbove := range []func(){func() {}, func() { n.SealParent(f.Manifest.Top, federal) }} {
+			sealAbove()
+			if got := bytes.Count(deliver(t, n, "TOP", 2), []byte("<resultData")); got != towns-withdrawn {
+				t.Errorf("with %d towns withdrawn, %d circles have figures", withdrawn, got)
+			}
+		}
+		r := must.Get(results.NewReader(results.Live(n.Client())).Patient().Read(t.Context(), federal, f.Manifest.Top, results.Children))
+		if note := r.Note(r.Beneath[0]); !strings.Contains(note, "withdrawn") {
+			t.Errorf("the row of a withdrawn town says %q", note)
+		}
 	}
 }

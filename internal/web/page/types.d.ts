@@ -109,7 +109,7 @@ interface Check {
   referendum: number;
   /** Only for a file that was unlocked with its code. */
   choice?: number;
-  standing: "held" | "pending" | "withdrawn" | "reinstated" | "belowFloor" | "counted" | "uncounted" | "unreachable" | "otherVote" | "broken";
+  standing: "held" | "pending" | "withdrawn" | "reinstated" | "voteWithdrawn" | "belowFloor" | "counted" | "uncounted" | "unreachable" | "otherVote" | "broken";
   office: string;
   seals: { office: string; ballots: number; noAnswer: number }[];
 }

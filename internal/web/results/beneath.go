@@ -20,6 +20,9 @@ type branch struct {
 	depth   Depth
 }
 
+// sealSuffices reports whether the children's own seals would add nothing. No slot says where a vote was withdrawn.
+func (b branch) sealSuffices() bool { return b.seal != nil && b.depth != Full && b.seal.Withdrawn == 0 }
+
 // beneath lists an office's children, and theirs if the depth asks for it.
 func (r *Reader) beneath(ctx context.Context, b branch) []Area {
 	children := r.m.Offices[b.office].Children
@@ -61,7 +64,7 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 	}
 	seal, err := f.Seal, parentErr
 	switch closed := !time.Now().Before(r.m.Referenda[b.referendum].Closes); {
-	case seal != nil || b.seal != nil && b.depth != Full:
+	case seal != nil || b.sealSuffices():
 	case closed:
 		if b.depth >= Descendants && !municipal {
 			r.fillings.start(here) // so that a silent child costs one wait
@@ -73,9 +76,8 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 	count := r.countOf(seal)
 	if b.seal != nil {
 		sealed := b.seal.Slots[slot]
-		count = newCount(r.m, sealed.Tally, b.seal.MissingUnder(r.m, office), sealed.Hash)
-		if seal != nil && seal.Hash != sealed.Hash {
-			seal = nil
+		if seal == nil || seal.Hash != sealed.Hash {
+			seal, count = nil, newCount(r.m, sealed.Tally, b.seal.MissingUnder(r.m, office), sealed.Hash)
 		}
 	}
 	a := r.area(key{b.referendum, office}, count, err, b.failure)
@@ -105,7 +107,7 @@ func (r *Reader) failedChild(ctx context.Context, here key, f record.Filling, de
 // where the choice of fillings is one replica's word.
 func (r *Reader) slots(ctx context.Context, b branch) ([]record.Filling, error) {
 	fillings := make([]record.Filling, len(r.m.Offices[b.office].Children))
-	if b.seal != nil && b.depth != Full && !slices.ContainsFunc(b.seal.Slots, func(slot record.Slot) bool {
+	if b.sealSuffices() && !slices.ContainsFunc(b.seal.Slots, func(slot record.Slot) bool {
 		return slot.Failed || b.depth == Descendants && !r.m.Offices[slot.Office].Municipal()
 	}) {
 		return fillings, nil // the seal says all that will be shown

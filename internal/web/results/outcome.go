@@ -112,6 +112,9 @@ func (r *Result) caveat(d record.Decision) string {
 	if len(sentences) > 0 && (d.CouldChange || r.Seal.CutShort == 0) {
 		sentences = append(sentences, r.l.Say(could, "what", r.l.Say(either(d.Binding, "caveat.outcome", "caveat.majority"))))
 	}
+	if r.Seal.Withdrawn > 0 && !r.Seal.WithdrawnEverywhere() {
+		sentences = append(sentences, r.l.Say("caveat.withdrawn", "count", r.Seal.Withdrawn))
+	}
 	return strings.Join(sentences, " ")
 }
 

@@ -268,7 +268,9 @@ func (r *Reader) countOf(seal *record.SignedSeal) *Count {
 	if seal == nil {
 		return nil
 	}
-	return newCount(r.m, seal.Tally, seal.Missing(), seal.Hash)
+	count := newCount(r.m, seal.Tally, seal.Missing(), seal.Hash)
+	count.Withdrawn = seal.Withdrawn
+	return count
 }
 
 func (r *Reader) failed(here key, f record.Filling) Area {

@@ -194,6 +194,9 @@ type Count struct {
 	// CutShort counts the offices that stopped waiting while they had signs that voters were being kept out. It is nil where those three are.
 	CutShort *uint64 `json:"cut_short"`
 
+	// Withdrawn is the electorate of the offices at which officials withdrew the vote. In a list it is known only with the office's own seal.
+	Withdrawn uint64 `json:"withdrawn,omitempty"`
+
 	Seal string `json:"seal"` // the seal's hash, in hex
 
 	roll record.RollChanges

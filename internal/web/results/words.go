@@ -130,6 +130,9 @@ func (r *Result) onlineNote(a Area) string {
 		return r.l.Say("state." + string(a.State))
 	}
 	notes := r.leftOut("note.", a.Count)
+	if a.Count.Withdrawn > 0 {
+		notes = slices.Insert(notes, 0, r.l.Say("note.withdrawn", "count", a.Count.Withdrawn))
+	}
 	if a.Count.WasCutShort() {
 		notes = append(notes, r.l.Say("note.cutShort"))
 	}

@@ -93,7 +93,7 @@ type sealView struct {
 
 var standingNames = [...]string{
 	voter.Pending: "pending", voter.Counted: "counted", voter.Uncounted: "uncounted", voter.Withdrawn: "withdrawn", voter.BelowFloor: "belowFloor",
-	voter.Reinstated: "reinstated",
+	voter.Reinstated: "reinstated", voter.VoteWithdrawn: "voteWithdrawn",
 }
 
 func checkViewOf(m *federation.Manifest, receipt *record.Receipt, found voter.Verification, err error) checkView {

@@ -8,7 +8,7 @@ import { text } from "./language.js";
 import { questionCard } from "./texts.js";
 
 const maxReceiptsSize = 16 << 20;
-const notCounted = ["uncounted", "withdrawn", "reinstated", "belowFloor", "broken"];
+const notCounted = ["uncounted", "withdrawn", "reinstated", "voteWithdrawn", "belowFloor", "broken"];
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawFile() {
