@@ -8,8 +8,12 @@ import (
 	"referendum/api"
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/server/public/publictest"
+	"referendum/record"
+	rt "referendum/record/recordtest"
 )
 
 // withhold has some replicas of an office say that they are not ready, when asked for one kind of list.
@@ -52,8 +56,54 @@ func TestNoAuditDecidesWithoutAMajoritysWordOnTheReturns(t *testing.T) {
 		withhold(n, top, api.PaperName, silent...)
 		report := recount(t, n.Client())
 		wantFindings(t, report, "unreachable: office TOP, referendum federal*no majority")
-		if _, known := report.Paper(n.Offices[top].Referenda[0].Seal.Seal); known {
+		if _, decided := report.Paper(n.Offices[top].Referenda[0].Seal.Seal); decided {
 			t.Errorf("without the replicas %v, there is a decision all the same", silent)
 		}
+	}
+}
+
+func TestATownsOlderBookInAResumedArchiveAccusesNobody(t *testing.T) {
+	t.Parallel()
+	v := newPaperVote(t, paperSpec())
+	v.file(v.returns(40, 10)...)
+	dir, _ := v.audit(t, "honest, with an older book")
+	v.file(rt.Revised(v.returns(30, 10)[2], 2))
+	v.StopOffice(town)
+	wantFindings(t, must.Get(audit.Download(t.Context(), v.Client(), dir, audit.Options{})), "unreachable: office A")
+	wantFindings(t, recount(t, must.Get(audit.OpenArchive(dir))))
+}
+
+func TestOlderLateOrdersInAResumedArchiveAccuseNobody(t *testing.T) {
+	known.Bug(t, "older-late-orders-accuse-a-town", "has no such cancellation")
+	f := deskFederation()
+	moved := rt.NewDesk(f, 1, 0).Cancellation(38, record.Cancellation{Cause: record.Moved})
+	arrival := rt.NewDesk(f, 0, 0).Admission(firstSpare, &record.Departure{From: 1, Credential: f.Rolls[1].Key(38)})
+	n, dir := deskDay{sealed: [2][]*record.Order{{arrival}}}.publish(t), t.TempDir()
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{Offices: func(office int) bool { return office == 1 }}))
+	n.Offices[1].Change(func() { n.Offices[1].Referenda[0].LateOrders = []*record.Order{moved} })
+	if recount(t, n.Client()).Wrong() {
+		t.Fatal("the offices' own record is wrong")
+	}
+	withhold(n, 1, api.LateOrdersDir, 1, 2)
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+	if report := recount(t, must.Get(audit.OpenArchive(dir))); report.Wrong() {
+		t.Errorf("found %q", report.Findings)
+	}
+}
+
+func TestAWithdrawnVillageOwesNoReturn(t *testing.T) {
+	known.Bug(t, "withdrawn-town-blocks-certificate", "no certificate")
+	spec := federationtest.Flat(100, 5)
+	spec.Referenda = []federation.DraftReferendum{{ID: "federal", PaperCloses: federationtest.Closes}}
+	f := federationtest.New(spec)
+	n, box := publictest.Start(t, f), record.NewBox(f.Manifest, 1, 0)
+	box.Order(rt.Signed(f, must.Get(record.NewWithdrawal(f.Manifest, 1, record.Withdrawal{Reason: "A misprint"}))))
+	box.Close(federationtest.Closes, false)
+	n.SealLog(box.Seal())
+	sealRuns(n, 0)
+	seal := n.SealParent(2, 0)
+	n.File(rt.Returned(f, rt.PaperCount(f, "M0", 60, 10, 0)))
+	if _, err := n.Offices[2].Referenda[0].Book.Certify(seal, "M1 has no count"); err != nil {
+		t.Errorf("no certificate: %v", err)
 	}
 }

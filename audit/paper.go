@@ -141,7 +141,7 @@ func (a auditor) checkFilings(at place, book *record.Book, books map[place]*reco
 		origin, _ := f.Address()
 		a.checkSigners(place{origin, at.referendum}, f.Document())
 		// Nobody signs that a book is empty, so that proves nothing against the office above.
-		if first := books[place{origin, at.referendum}]; lacks(first, f) && first.Len() > 0 {
+		if first := books[place{origin, at.referendum}]; lacks(first, f) && first.Len() > 0 && !a.mayPrecede(first, f) {
 			return fmt.Errorf("it counts a return of %s which %s does not have", f.Return.Town.ID(m), m.Offices[origin].ID)
 		}
 		if origin == at.office {
@@ -157,6 +157,12 @@ func (a auditor) checkFilings(at place, book *record.Book, books map[place]*reco
 		}
 	}
 	return nil
+}
+
+// mayPrecede reports whether a book may have been copied before a return was made. An archive does not say when each of its files was fetched.
+func (a auditor) mayPrecede(book *record.Book, f record.Filing) bool {
+	_, archived := a.source.(*Archive)
+	return archived && book.Revision(f.Return.Town) < f.Return.Revision
 }
 
 func (a auditor) checkHandedIn(at place, before *record.Book, f record.Filing) error {

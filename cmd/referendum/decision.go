@@ -63,7 +63,7 @@ func printPaper(w io.Writer, m *federation.Manifest, seal *record.Seal, report *
 	}
 	if printDecision(w, m, seal, paper); paper.Certified {
 		fmt.Fprintf(w, "  Officials have certified exactly these figures, in %x.\n", [32]byte(paper.Certificate.Hash()))
-	} else if sum.Settled > 0 && seal.Office == m.Referenda[seal.Referendum].District {
+	} else if (sum.Settled > 0 || record.TakesReturns(m) && seal.ExpectsPaper(m)) && seal.Office == m.Referenda[seal.Referendum].District {
 		fmt.Fprintln(w, "  That is PROVISIONAL, since officials have not certified it.")
 	}
 }

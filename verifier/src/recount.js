@@ -219,10 +219,13 @@ class Walk {
     this.filings.set(part.referendum, rules);
     const [book, folder] = [new Book(rules, part.office), this.folderOf(part)];
     if (this.m.lodging && (part.seal || folder.has("paper"))) book.read(folder, part.seal, registerOf(part));
-    const beneath = new Map(booksBeneath(part).map((other) => [other.office, new Set(other.filings.map(({ hash }) => hash))]));
+    const beneath = new Map(booksBeneath(part).map((other) => [other.office, { filings: other.filings, hashes: new Set(other.filings.map(({ hash }) => hash)) }]));
     for (const { made, hash } of book.filings) {
       const first = made && beneath.get(made.handedTo);
-      must(!first?.size || first.has(hash), "it counts a return which the office that it was handed to does not have");
+      if (!made || !first || first.hashes.has(hash)) continue;
+      // A book that has only a town's earlier returns may have been copied before this one was made.
+      const mayPrecede = first.filings.every((other) => other.made?.town !== made.town || other.made.revision < made.revision);
+      must(mayPrecede, "it counts a return which the office that it was handed to does not have");
     }
     if (part.seal && part.office === part.referendum.district) {
       const parts = this.parts.filter(({ referendum }) => referendum === part.referendum);

@@ -85,6 +85,7 @@ function changeLines({ office, referendum, cancelled, extensions, withdrawn, car
 function resultText(m, { referendum, seal, decision, keptOut, book }) {
   const row = (/** @type {number} */ n, /** @type {string} */ what) => `${String(n).padStart(12)}  ${what}\n`;
   const paper = book.sum(seal.office);
+  const hasPaper = paper.returned > 0 || (m.lodging && (seal.paper > 0 || referendum.paperCloses));
   return [
     `${referendum.id}, at ${seal.office.id}: ${referendum.question}\n`,
     ...referendum.options.map((option, i) => row(seal.counts[i], option)),
@@ -100,7 +101,7 @@ function resultText(m, { referendum, seal, decision, keptOut, book }) {
     ...(paper.returned > 0 ? referendum.options.map((option, i) => row(paper.counts[i], `${option}, on paper`)) : []),
     `  The proposal is ${outcomeText(decision)}.\n`,
     decision.certified ? "  Officials have certified exactly these figures.\n" : "",
-    !decision.certified && paper.returned > 0 ? "  That is provisional, since officials have not certified it.\n" : "",
+    !decision.certified && hasPaper ? "  That is provisional, since officials have not certified it.\n" : "",
     decision.could_change ? "  The voters whom the total leaves out could have changed that.\n" : "",
     m.lodging ? row(keptOut.notices, "non-voters have signed that they were kept out, which nobody can check") : "",
     m.lodging && keptOut.offices_not_asked > 0 ? row(keptOut.offices_not_asked, "offices have no list of them in the archive") : "",
