@@ -38,7 +38,8 @@ test("the rehearsal is a vote with lodging", () => assert(openArchive(archive).m
 
 test("the archives of earlier releases are recounted as the audit does", () => {
   const releases = join(import.meta.dirname, "../../internal/lab/compat/testdata");
-  const archives = readdirSync(releases).map((release) => join(releases, release, "archive")).filter((dir) => existsSync(dir));
+  const oldestFirst = readdirSync(releases).sort(new Intl.Collator("en", { numeric: true }).compare);
+  const archives = oldestFirst.map((release) => join(releases, release, "archive")).filter((dir) => existsSync(dir));
   assert.deepEqual([...new Set(archives.map((dir) => openArchive(dir).m.version))].slice(0, 3), [1, 2, 3]);
   for (const dir of archives) {
     // Each lacks the files of its second referendum.
