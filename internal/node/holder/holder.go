@@ -52,6 +52,7 @@ type Holder struct {
 	backlog  Backlog[subject]
 	askers   map[subject][]federation.ReplicaID       // wait for the record
 	warrants map[federation.ReplicaID]*record.Warrant // the last of each asker, for its key set
+	keySets  map[federation.ReplicaID][]byte          // likewise, from its questions about batches
 
 	histories    map[subject]*history
 	lodgers      map[int]*dense.Set[sig.PublicKey] // by office
@@ -66,8 +67,8 @@ func New(c Config) *Holder {
 	return &Holder{
 		Config: c, m: c.Signer.Manifest(), self: c.Signer.ID().Office,
 		records: map[subject]*record.Closing{}, askers: map[subject][]federation.ReplicaID{},
-		warrants: map[federation.ReplicaID]*record.Warrant{},
-		backlog:  Backlog[subject]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
+		warrants: map[federation.ReplicaID]*record.Warrant{}, keySets: map[federation.ReplicaID][]byte{},
+		backlog: Backlog[subject]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
 
 		histories:    map[subject]*history{},
 		lodgers:      map[int]*dense.Set[sig.PublicKey]{},
@@ -93,8 +94,9 @@ func (h *Holder) Peer(from federation.ReplicaID, raw []byte) {
 	case BatchRecord:
 		err = h.askedForRecord(from, q)
 	case Batch:
-		h.takeBatch(from, q.Body)
+		h.takeBatch(from, h.withKeys(from, q.Body))
 	case Mix:
+		q.Body = h.withKeys(from, q.Body)
 		h.askedToMix(from, q)
 	case Share:
 		err = h.share(from, q.Body)

@@ -20,8 +20,8 @@ const (
 	// BatchRecord asks with a batch's id. The answer has that id, and then nothing if the replica lacks the
 	// batch, or else its signed record of that batch or of one that overlaps it.
 	BatchRecord Topic = 6
-	Batch       Topic = 7 // what [record.ShowCut] makes; it is answered as BatchRecord is
-	Mix         Topic = 8 // what [MixQuestion] makes; the batch's id, and the holders' mix
+	Batch       Topic = 7 // what [record.ShowCut] makes, perhaps [WithoutKeys]; it is answered as BatchRecord is
+	Mix         Topic = 8 // what [MixQuestion] makes, likewise; the batch's id, and the holders' mix
 
 	// Among holders, these two and Batch have the office's index before their bodies.
 	Mention Topic = 9  // the id of a batch that the sender has recorded; Fetch, from one that lacks it

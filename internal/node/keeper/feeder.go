@@ -17,6 +17,9 @@ const (
 	windowBytes = 4 << 20 // sent to a keeper and not acknowledged
 	// pollAfter is how long a keeper's copy may stand still before it is asked whether something was lost.
 	pollAfter = timing.Heartbeat / 2
+	// While the leader's line is busy, polls are busyPollGap apart, and a piece counts as large from busySmallBytes.
+	busyPollGap    = timing.BusyLine / 2
+	busySmallBytes = 2 << 10
 )
 
 // A Feeder brings each of an office's keepers to a goal, by sending the note and the entries that the keeper lacks.
@@ -30,6 +33,7 @@ type Feeder struct {
 	log         Chain
 	lines       []line
 	sending     func(keeper int)
+	lineIsBusy  bool // as of the last heartbeat
 }
 
 // A line is the way to one keeper.
@@ -38,14 +42,15 @@ type line struct {
 	goal Goal
 	told bool // the last message for that goal has been sent
 
-	placed  bool       // it is known where the keeper's copy ends
-	sent    chain.Head // and where it will once all flights have arrived
-	flights []flight
-	movedAt time.Duration // when it last acknowledged a flight, or had none
-	resetAt time.Duration // answers to messages from before then say nothing about the flights
-	misses  int           // pieces that it did not take, since the last that it did
-	perByte time.Duration // how long its last large piece took, or 0
-	alone   bool          // it has been slow, so it neither passes pieces on nor waits for a peer to
+	placed   bool       // it is known where the keeper's copy ends
+	sent     chain.Head // and where it will once all flights have arrived
+	flights  []flight
+	movedAt  time.Duration // when it last acknowledged a flight, or had none
+	polledAt time.Duration
+	resetAt  time.Duration // answers to messages from before then say nothing about the flights
+	misses   int           // pieces that it did not take, since the last that it did
+	perByte  time.Duration // how long its last large piece took, or 0
+	alone    bool          // it has been slow, so it neither passes pieces on nor waits for a peer to
 }
 
 // A flight is a piece that has not been acknowledged.
@@ -182,7 +187,7 @@ func (f *Feeder) nextPiece(l *line, made *[]Piece) (Piece, error) {
 func (f *Feeder) sendToOffice(first int, piece Piece) {
 	carrier := &f.lines[first]
 	var riders []int
-	bulk := piece.size() > smallBytes || carrier.hasBulkInFlight()
+	bulk := piece.size() > smallBytes || f.lineIsBusy && piece.size() > busySmallBytes || carrier.hasBulkInFlight()
 	for i := range f.lines {
 		if l := &f.lines[i]; i != first && l.canRideWith(carrier) && f.isDue(l) {
 			riders, bulk = append(riders, i), bulk || l.hasBulkInFlight()
@@ -268,6 +273,7 @@ func (f *Feeder) LinkDown(keeper int) { f.lines[keeper].reset(f.host.Now()) }
 // behind it, and the keeper misses that if something was lost. That does not work behind a piece
 // that a peer passes on, so while the leader's line is busy such a keeper is polled only once a peer has the piece.
 func (f *Feeder) Poll(behind func(keeper int, goal Goal) bool, lineIsBusy bool) error {
+	f.lineIsBusy = lineIsBusy
 	for i := range f.lines {
 		l := &f.lines[i]
 		if !behind(i, l.goal) {
@@ -277,14 +283,16 @@ func (f *Feeder) Poll(behind func(keeper int, goal Goal) bool, lineIsBusy bool) 
 			l.told, l.misses = false, min(l.misses, 1)
 			continue
 		}
-		if f.host.Now()-l.movedAt < pollAfter {
+		now, isOverdue := f.host.Now(), !lineIsBusy || f.hasCompanion(l, (*line).isIdle)
+		if now-l.movedAt < pollAfter || !isOverdue && now-l.polledAt < busyPollGap {
 			continue
 		}
+		l.polledAt = now
 		f.sending(i)
 		if l.hasBulkInFlight() { // so that it can show at once that it is there
 			f.host.Send(l.id, host.KindWitness, f.ask().Encode())
 		}
-		if isOverdue := !lineIsBusy || f.hasCompanion(l, (*line).isIdle); isOverdue || !l.flights[0].passedOn {
+		if isOverdue || !l.flights[0].passedOn {
 			l.alone = l.alone || isOverdue
 			f.host.Send(l.id, kindFor(l.hasBulkInFlight()), Tell{Ask: f.ask(), Goal: l.goal, Piece: Piece{After: l.sent}}.Encode())
 		}

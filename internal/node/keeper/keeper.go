@@ -156,7 +156,15 @@ func (k *Keeper) Receive(from federation.ReplicaID, message any) error {
 		c.next.tell(m)
 	case Fetch:
 		others := slices.DeleteFunc(c.next.fetchers, func(f fetcher) bool { return f.id == from })
-		c.next.fetchers = slices.Concat(others, []fetcher{{id: from, landmarks: m.Landmarks}})
+		limit := fetchBytes
+		if from.Office == k.id.Office {
+			limit = refillBytes
+		}
+		c.next.fetchers = slices.Concat(others, []fetcher{{id: from, landmarks: m.Landmarks, limit: limit}})
+	case Poll:
+		k.answerPoll(c, from, m)
+	case Polled:
+		k.takePolled(c, from, m)
 	case Fetched:
 		if c.lacksEntries() && c.next.admits(m.Piece) {
 			c.next.refills = append(c.next.refills, m.Piece)
@@ -180,6 +188,14 @@ func (k *Keeper) subjectOf(from federation.ReplicaID, message any) int {
 			return m.Office
 		}
 	case Fetched:
+		if isPeer {
+			return m.Office
+		}
+	case Poll:
+		if isPeer {
+			return m.Office
+		}
+	case Polled:
 		if isPeer {
 			return m.Office
 		}

@@ -25,6 +25,8 @@ const (
 	kindFetch    = 5
 	kindFetched  = 6
 	kindPassedOn = 7
+	kindPoll     = 8
+	kindPolled   = 9
 )
 
 // smallBytes is the size of the largest piece that travels among the urgent messages.
@@ -161,7 +163,30 @@ func (f Fetched) Encode() []byte {
 	return f.Piece.append(slices.Grow(wire.AppendU32([]byte{Version, kindFetched}, f.Office), entryOverhead+f.Piece.size()))
 }
 
-// Decode returns an [Ask], [Tell], [PassedOn], [Answer], [Fetch] or [Fetched], which shares its entries with body.
+// A Poll asks a peer what has become of a Fetch.
+type Poll struct {
+	Office  int
+	Request uint64 // the asker's number for that
+}
+
+// Encode returns the message.
+func (p Poll) Encode() []byte { return p.begin(kindPoll) }
+
+func (p Poll) begin(kind byte) []byte {
+	return wire.AppendU64(wire.AppendU32([]byte{Version, kind}, p.Office), p.Request)
+}
+
+// A Polled answers a Poll.
+type Polled struct {
+	Poll
+	// IsLast says that it was sent behind any piece, on the same connection.
+	IsLast bool
+}
+
+// Encode returns the message.
+func (p Polled) Encode() []byte { return wire.AppendBool(p.begin(kindPolled), p.IsLast) }
+
+// Decode returns an [Ask], [Tell], [PassedOn], [Answer], [Fetch], [Fetched], [Poll] or [Polled], which shares its entries with body.
 func Decode(body []byte) (message any, err error) {
 	in := wire.NewReader(body)
 	in.Version(Version)
@@ -178,6 +203,10 @@ func Decode(body []byte) (message any, err error) {
 		message = Fetch{Office: in.U32(), Landmarks: readLandmarks(in)}
 	case kindFetched:
 		message = Fetched{Office: in.U32(), Piece: readPiece(in)}
+	case kindPoll:
+		message = Poll{in.U32(), in.U64()}
+	case kindPolled:
+		message = Polled{Poll{in.U32(), in.U64()}, in.Bool()}
 	default:
 		in.Fail("unknown kind %d", kind)
 	}

@@ -1,19 +1,30 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 )
 
 // An office's leader refills a keeper that has lost entries. But the office may be down just then,
 // and about to need them. So a keeper that knows of a note without its entries also asks its own peers.
+//
+// On a slow line a piece may take any time, so the keeper polls in place of asking again. One reply
+// shows at once that the peer is there. The other travels behind the piece, and so says that no more is coming.
 
-// refillPatience is how long a copy that lacks entries waits for the next piece, at first. The wait doubles up to a minute.
 const (
+	// refillPatience is the time between two polls. After a request that brought nothing, it doubles up to a minute.
 	refillPatience  = 250 * time.Millisecond
 	refillDoublings = 8
+	// refillBytes is the size of a piece from a peer. Its office's own entries wait behind one.
+	refillBytes = 256 << 10
+	// A peer is given up after firstSilence if it has not answered yet, and otherwise when its link would be.
+	firstSilence, laterSilence = time.Second, timing.LinkPatience * timing.LinkPulse
+	// longestRefill gives up one that only answers polls.
+	longestRefill = fetchBytes * time.Second / timing.SlowestLine
 )
 
 type refill struct {
@@ -21,6 +32,13 @@ type refill struct {
 	moved   bool // the copy has grown since that was set
 	tries   int  // since it last grew
 	peer    int  // who was asked last
+
+	request           uint64 // counts them
+	askedAt, awaitsTo time.Duration
+}
+
+func (k *Keeper) awaitsPiece(r *refill) bool {
+	return k.host.Now() < min(r.awaitsTo, r.askedAt+longestRefill)
 }
 
 func (k *Keeper) watchRefill(c *officeCopy) {
@@ -29,10 +47,18 @@ func (k *Keeper) watchRefill(c *officeCopy) {
 		return
 	}
 	r.watched, r.moved = true, false
-	k.host.After(refillPatience<<min(r.tries, refillDoublings), func() {
-		if !r.moved && c.working == nil && c.lacksEntries() {
+	pause, awaited := refillPatience, k.awaitsPiece(r)
+	if !awaited {
+		pause <<= min(r.tries, refillDoublings)
+	}
+	k.host.After(pause, func() {
+		switch {
+		case !c.lacksEntries():
+		case k.awaitsPiece(r):
+			k.host.Send(k.refiller(c), host.KindWitness, Poll{c.office, r.request}.Encode())
+		case !awaited && !r.moved && c.working == nil:
 			r.tries, r.peer = r.tries+1, r.peer+1
-			k.askPeer(c)
+			k.askPeer(c, firstSilence)
 		}
 		r.watched = false
 		k.watchRefill(c)
@@ -45,13 +71,41 @@ func (k *Keeper) goOnRefilling(c *officeCopy, b *batch, grew bool) {
 		c.refill.moved, c.refill.tries = true, 0
 	}
 	if grew && len(b.refills) > 0 && c.lacksEntries() {
-		k.askPeer(c)
+		k.askPeer(c, laterSilence)
 	}
 	k.watchRefill(c)
 }
 
-func (k *Keeper) askPeer(c *officeCopy) {
+func (k *Keeper) refiller(c *officeCopy) federation.ReplicaID {
 	replicas := len(k.manifest.Offices[k.id.Office].Replicas)
-	peer := federation.ReplicaID{Office: k.id.Office, Replica: (k.id.Replica + 1 + c.refill.peer%(replicas-1)) % replicas}
-	k.host.Send(peer, host.KindWitness, Fetch{c.office, c.landmarks}.Encode())
+	return federation.ReplicaID{Office: k.id.Office, Replica: (k.id.Replica + 1 + c.refill.peer%(replicas-1)) % replicas}
+}
+
+func (k *Keeper) askPeer(c *officeCopy, silence time.Duration) {
+	r, now := &c.refill, k.host.Now()
+	r.request, r.askedAt, r.awaitsTo = r.request+1, now, now+silence
+	k.host.Send(k.refiller(c), host.KindWitness, Fetch{c.office, c.landmarks}.Encode())
+}
+
+func (k *Keeper) answerPoll(c *officeCopy, from federation.ReplicaID, p Poll) {
+	if !c.durable { // it gives no piece either
+		return
+	}
+	k.host.Send(from, host.KindWitness, Polled{Poll: p}.Encode())
+	isOwed := func(b *batch) bool {
+		return b != nil && slices.ContainsFunc(b.fetchers, func(f fetcher) bool { return f.id == from })
+	}
+	if !isOwed(&c.next) && !isOwed(c.working) {
+		k.host.Send(from, host.KindCopy, Polled{Poll: p, IsLast: true}.Encode())
+	}
+}
+
+func (k *Keeper) takePolled(c *officeCopy, from federation.ReplicaID, p Polled) {
+	switch r := &c.refill; {
+	case from != k.refiller(c) || p.Request != r.request:
+	case p.IsLast:
+		r.request, r.awaitsTo = r.request+1, 0
+	default:
+		r.awaitsTo = k.host.Now() + laterSilence
+	}
 }

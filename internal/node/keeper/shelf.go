@@ -40,6 +40,7 @@ type outcome struct {
 type fetcher struct {
 	id        federation.ReplicaID
 	landmarks Landmarks
+	limit     int   // in bytes
 	piece     Piece // the answer
 }
 
@@ -207,7 +208,11 @@ func (s *shelf) sample(b *batch) {
 func (s *shelf) read(fetchers []fetcher) (err error) {
 	kept := s.file.withoutDraft()
 	for i, asked := range fetchers {
-		if fetchers[i].piece, err = cut(kept, asked.landmarks.lastOn(kept).Index, kept.Len(), fetchBytes); err != nil {
+		after, limit := asked.landmarks.lastOn(kept), asked.limit
+		if len(asked.landmarks) > 0 && after != asked.landmarks[0] { // a short piece might end before the chains part
+			limit = fetchBytes
+		}
+		if fetchers[i].piece, err = cut(kept, after.Index, kept.Len(), limit); err != nil {
 			return err
 		}
 	}

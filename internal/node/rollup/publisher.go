@@ -9,6 +9,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
+	"referendum/internal/node/uplink"
 	"referendum/record"
 )
 
@@ -23,6 +24,7 @@ const warmAhead = 3 * time.Second
 // It stores nothing. After a restart the log gives the same seals again, the
 // peers sign them again, and the parent acknowledges them again.
 type Publisher struct {
+	line   *uplink.Line
 	host   host.Host
 	m      *federation.Manifest
 	self   federation.ReplicaID
@@ -34,6 +36,7 @@ type Publisher struct {
 	held      []*publication       // until the replica is ready
 	unacked   []*publication
 	resending bool
+	pushedAt  time.Duration
 	target    int // the parent's replica to push to
 }
 
@@ -45,10 +48,10 @@ type publication struct {
 }
 
 // NewPublisher returns the publisher of the replica that the collector signs for.
-func NewPublisher(collector *cosign.Collector) *Publisher {
+func NewPublisher(collector *cosign.Collector, line *uplink.Line) *Publisher {
 	self := collector.Signer.ID()
 	return &Publisher{
-		host: collector.Host, m: collector.Signer.Manifest(), self: self, cosign: collector,
+		host: collector.Host, m: collector.Signer.Manifest(), self: self, cosign: collector, line: line,
 		notify: func() {}, published: make(map[int]*publication),
 		// Each replica pushes to the parent's replica of its own number. That
 		// makes three disjoint paths, so a dead replica at either end delays nothing.
@@ -158,6 +161,7 @@ func (p *Publisher) goesUp(referendum int) bool {
 
 func (p *Publisher) push(f record.Filling) {
 	parent := p.office().Parent
+	p.pushedAt = p.host.Now()
 	p.target %= len(p.m.Offices[parent].Replicas)
 	p.host.Send(federation.ReplicaID{Office: parent, Replica: p.target}, host.KindToParent, encodeFilling(f))
 }
@@ -169,6 +173,10 @@ func (p *Publisher) resendLater() {
 	p.resending = true
 	p.host.After(resendEvery, func() {
 		if p.resending = false; len(p.unacked) == 0 {
+			return
+		}
+		if p.line.Excuses(p.pushedAt, 0) {
+			p.resendLater()
 			return
 		}
 		p.target++

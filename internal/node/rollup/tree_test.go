@@ -12,6 +12,7 @@ import (
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
+	"referendum/internal/node/uplink"
 	"referendum/merkle"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -72,7 +73,7 @@ func newTree(t testing.TB, seed uint64, f *federationtest.Federation) *tree {
 }
 
 func (tr *tree) boot(id federation.ReplicaID, h host.Host, disk disklog.Disk) (_ world.Program, err error) {
-	n := &node{Publisher: NewPublisher(cosign.New(cosign.Config{Host: h, Signer: tr.Signer(id.Office, id.Replica)}))}
+	n := &node{Publisher: NewPublisher(cosign.New(cosign.Config{Host: h, Signer: tr.Signer(id.Office, id.Replica)}), uplink.New(h, tr.Manifest, id))}
 	config := replica.Config{Host: h, Signer: tr.Signer(id.Office, id.Replica), Disk: disk}
 	if seal := tr.leaves[id.Office]; seal != nil {
 		n.Ready()

@@ -87,6 +87,12 @@ func (p *process) Send(id federation.ReplicaID, kind host.Kind, body []byte) {
 	if w.blocked(from, to) || w.Drop != nil && w.Drop(sent) || w.Chance(w.Weather.Loss) {
 		return
 	}
+	for _, line := range w.lines {
+		if line.carries(from.ID, id) {
+			line.send(p, to, kind, body)
+			return
+		}
+	}
 	for again := true; again; again = w.Chance(w.Weather.Repeat) {
 		w.After(w.latency(from, to), func() { p.arrive(to, kind, body) })
 	}

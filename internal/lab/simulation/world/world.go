@@ -40,6 +40,7 @@ type World struct {
 	planned  uint64
 	machines map[federation.ReplicaID]*Machine
 	cuts     map[route]int
+	lines    []*Line
 	taps     []func(Event)
 	digest   uint32
 }

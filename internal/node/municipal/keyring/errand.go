@@ -1,13 +1,14 @@
 package keyring
 
-import "time"
+import (
+	"time"
+
+	"referendum/record"
+)
 
 const (
 	// These bound how long a question goes without an answer before it is put again.
 	askEvery, askAtLeastEvery = 250 * time.Millisecond, 2 * time.Second
-	// On a slow line it may be this long, since to ask elsewhere would only add to the load.
-	// A holder that pretends to be slow gains no more than that.
-	askSlowlyEvery = 4 * time.Second
 	// These bound how long the followers leave an errand to the leader.
 	followersWait, longestFollowersWait = time.Second, 10 * time.Second
 )
@@ -26,12 +27,12 @@ type errand struct {
 
 // begin starts an errand in a matter of some age.
 func (k *Keyring) begin(age time.Duration, wanted func() bool, ask func()) *errand {
-	e := &errand{k: k, wanted: wanted, ask: ask, since: k.Host.Now() - age}
+	e := &errand{k: k, wanted: wanted, ask: ask, since: k.Host.Now() - age, last: k.Host.Now()}
 	wait := min(max(age, followersWait), longestFollowersWait)
 	if k.status.Leading {
 		wait = 0
 	}
-	e.stop = k.Host.After(wait, e.hurry)
+	e.stop = k.Host.After(wait, e.repeat)
 	return e
 }
 
@@ -47,13 +48,17 @@ func (e *errand) hurry() {
 	e.stop = e.k.Host.After(min(max((e.last-e.since)/4, askEvery), askAtLeastEvery), e.repeat)
 }
 
+// repeat takes a follower's first question for a repeat of the leader's.
 func (e *errand) repeat() {
-	if now := e.k.Host.Now(); now < e.k.slowUntil && now-e.last < askSlowlyEvery {
+	if isFirst := e.asked == 0 && e.k.status.Leading; !isFirst && e.k.Line.Excuses(e.last, e.k.longestRound()) {
 		e.stop = e.k.Host.After(askEvery, e.repeat)
 	} else {
 		e.hurry()
 	}
 }
+
+// longestRound returns about the most bytes that one round of questions takes: a key set for each holder.
+func (k *Keyring) longestRound() int { return len(k.holders) * record.MaxKeySetSize }
 
 // overdue reports whether some question has had its time, and no answer that helped.
 func (e *errand) overdue() bool { return e != nil && e.asked > 1 }

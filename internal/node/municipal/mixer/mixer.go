@@ -11,7 +11,8 @@
 //
 // While nothing fails, each step is set off by the one before, at the leader. Once a lane has
 // stood still for a while the followers do the same, in case it is the leader that is cut off
-// from the holders. With no batch to mix, nothing is sent.
+// from the holders. Nobody repeats a step that a slow line is still carrying, and window.go
+// limits the batches that are under way. With no batch to mix, nothing is sent.
 package mixer
 
 import (
@@ -25,7 +26,7 @@ import (
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/replica"
-	"referendum/internal/timing"
+	"referendum/internal/node/uplink"
 	"referendum/lodging"
 	"referendum/record"
 	"referendum/sig"
@@ -34,8 +35,7 @@ import (
 const (
 	// A question without an answer is put again after a pause, which doubles.
 	firstPause, longestPause = 500 * time.Millisecond, 2 * time.Second
-	// On a slow line the pause may be this long, since to ask again would only add to the load.
-	// A holder that pretends to be slow gains no more than that.
+	// slowPause is the longest that a mix is given because its holders were slow to record it.
 	slowPause = 10 * time.Second
 	// followersWait is how long a lane must have stood still before the followers take part.
 	followersWait = 2 * time.Second
@@ -48,6 +48,7 @@ const (
 // Config is what a Mixer needs.
 type Config struct {
 	Host    host.Host
+	Line    *uplink.Line
 	Secrets federation.Secrets
 	Roll    *federation.Roll
 	Box     *ballotbox.Box
@@ -68,8 +69,12 @@ type Mixer struct {
 
 	// burden counts the mixes that each holder's replica has been asked for and has not delivered.
 	// Asking the least burdened spreads the work, and avoids one that is dead, slow or lying.
-	burden    map[federation.ReplicaID]int
-	slowUntil time.Duration // a long message to or from a holder is taken to be on its way
+	burden map[federation.ReplicaID]int
+	// told has the key set that each holder's replica has been sent.
+	told map[federation.ReplicaID]*record.KeySet
+
+	window    window
+	mixedAt   time.Duration // when the log last mixed a batch of any lane
 	stopTimer func()
 }
 
@@ -90,12 +95,14 @@ type job struct {
 	batch    lodging.Batch
 	cut      *ballotbox.Cut
 	deposits []lodging.Parcel // nil until they are read, which is before the batch is shown
+	bytes    int              // of those
 	reading  bool
 	id       sig.Digest
 
 	rounds  int           // of asking, since the last step forward
 	askedAt time.Duration // when the last of them began
 
+	place
 	recording
 	mixing
 }
@@ -103,6 +110,7 @@ type job struct {
 // New returns a mixer that does nothing until its replica is ready.
 func New(c Config) *Mixer {
 	x := &Mixer{Config: c, m: c.Cosign.Signer.Manifest(), self: c.Cosign.Signer.ID(), burden: map[federation.ReplicaID]int{}, stopTimer: func() {}}
+	x.told, x.window = map[federation.ReplicaID]*record.KeySet{}, window{size: firstWindow}
 	for lane, referendum := range x.m.Offices[x.self.Office].Referenda {
 		x.queues = append(x.queues, &queue{lane: lane, referendum: referendum})
 	}
@@ -141,12 +149,14 @@ func (x *Mixer) lookIn(d time.Duration) {
 func (x *Mixer) look() {
 	for _, q := range x.queues {
 		x.followBox(q)
+	}
+	for _, q := range x.queues {
 		x.propose(q)
-		if !x.status.Leading && x.Host.Now() < q.movedAt+followersWait {
+		if len(q.jobs) == 0 || x.leavesToLeader(q) {
 			continue
 		}
 		for _, j := range q.jobs {
-			if x.isDue(j) {
+			if x.resume(j); x.isDue(j) {
 				x.beginRound(j)
 			}
 		}
@@ -156,7 +166,16 @@ func (x *Mixer) look() {
 	}
 	if slices.ContainsFunc(x.queues, func(q *queue) bool { return len(q.jobs) > 0 }) {
 		x.lookIn(lookEvery)
+	} else {
+		x.window.size = firstWindow // the line may be another by the next batch
 	}
+}
+
+// leavesToLeader reports whether this is a follower that has no cause yet to take part in a lane.
+// While other lanes move, this one may only be waiting for a place in the leader's window.
+func (x *Mixer) leavesToLeader(q *queue) bool {
+	first, movedAt := q.jobs[0], max(q.movedAt, x.mixedAt)
+	return !x.status.Leading && (!first.waits && x.Host.Now() < movedAt+followersWait || x.isUnderWay(first, movedAt))
 }
 
 // followBox ends the jobs whose batches the log has mixed, and begins those for the next.
@@ -165,28 +184,32 @@ func (x *Mixer) followBox(q *queue) {
 	if len(q.jobs) == 0 || q.jobs[0].batch.First < mixed {
 		q.movedAt = x.Host.Now()
 	}
+	for _, j := range q.jobs {
+		if j.batch.First < mixed {
+			x.mixedAt = x.Host.Now()
+			x.Line.Moved()
+			x.fitWindow(j)
+		}
+	}
 	q.jobs = slices.DeleteFunc(q.jobs, func(j *job) bool { return j.batch.First < mixed })
 	for _, cut := range x.Box.Cuts(q.lane, holder.Window)[len(q.jobs):] {
 		j := &job{queue: q, lane: x.Box.Keys().Lane(q.referendum), recording: x.newRecording(), mixing: newMixing()}
 		j.cut, j.batch = cut, cut.Batch()
 		j.id = j.lane.BatchID(j.batch)
+		j.bytes = len(j.batch.Members) * lodging.DepositSize(record.Choices(x.m, q.referendum))
 		q.jobs = append(q.jobs, j)
 	}
 }
 
 func (x *Mixer) isDue(j *job) bool {
-	if j.rounds == 0 {
-		return true
+	if j.rounds == 0 || j.waits {
+		return !j.waits
 	}
 	pause := firstPause
 	for round := 1; round < j.rounds && pause < longestPause; round++ {
 		pause *= 2
 	}
-	pause = max(pause, j.mixTime)
-	if x.Host.Now() < x.slowUntil {
-		pause = slowPause
-	}
-	return j.checking == 0 && x.Host.Now() >= j.askedAt+pause
+	return j.checking == 0 && x.Host.Now() >= j.askedAt+max(pause, j.mixTime) && !x.isUnderWay(j, j.askedAt)
 }
 
 // beginRound asks for whatever a job lacks.
@@ -199,7 +222,8 @@ func (x *Mixer) beginRound(j *job) {
 	case j.shown == nil:
 		x.sign(j)
 	default:
-		j.hasMixer = false
+		clear(x.told) // the question that had the key set may have been lost
+		j.hasMixer, j.placed = false, false
 		x.askToMix(j)
 		x.poll(j)
 	}
@@ -213,12 +237,8 @@ func (q *queue) isStuck() bool {
 	return len(q.jobs) > 0 && q.jobs[0].rounds > 1 && q.jobs[0].shown != nil && q.jobs[0].transcript == nil
 }
 
-// Slow says that a long message to or from a replica is still on its way.
-func (x *Mixer) Slow(peer federation.ReplicaID) {
-	if x.m.HoldsFor(peer.Office, x.self.Office) {
-		x.slowUntil = x.Host.Now() + timing.SlowFor
-	}
-}
+// LinkDown says that the link to a replica broke. It may come back without the key set.
+func (x *Mixer) LinkDown(peer federation.ReplicaID) { delete(x.told, peer) }
 
 func (x *Mixer) queueOf(referendum int) *queue {
 	if i := slices.IndexFunc(x.queues, func(q *queue) bool { return q.referendum == referendum }); i >= 0 {
@@ -253,6 +273,15 @@ func (x *Mixer) Peer(from federation.ReplicaID, a holder.Message) {
 	case a.Topic == holder.Mix:
 		x.takeReply(j, from, body)
 	}
+}
+
+// sendWithKeys is for a body that begins with the key set, which each replica needs only once.
+func (x *Mixer) sendWithKeys(j *job, to federation.ReplicaID, topic holder.Topic, keys *record.KeySet, body []byte) {
+	if x.told[to] == keys {
+		body = holder.WithoutKeys(body)
+	}
+	x.told[to] = keys
+	x.send(j, to, topic, body)
 }
 
 func (x *Mixer) send(j *job, to federation.ReplicaID, topic holder.Topic, body []byte) {

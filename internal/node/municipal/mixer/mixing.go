@@ -34,7 +34,7 @@ func newMixing() mixing {
 // askToMix sends the deposits to one replica in each round. It turns to another holder
 // before it asks the same one again, since all of a holder's replicas may lie alike.
 func (x *Mixer) askToMix(j *job) {
-	if j.records == nil || j.hasMixer || j.transcript != nil || len(j.heard) == 0 {
+	if j.records == nil || j.hasMixer || j.transcript != nil || len(j.heard) == 0 || !x.findPlace(j) {
 		return
 	}
 	var alive []federation.ReplicaID
@@ -50,7 +50,7 @@ func (x *Mixer) askToMix(j *job) {
 	j.asked[chosen.Office]++
 	j.owing[chosen]++
 	x.burden[chosen]++
-	x.send(j, chosen, holder.Mix, holder.MixQuestion(x.Keys(), j.batch, j.records, j.deposits))
+	x.sendWithKeys(j, chosen, holder.Mix, x.Keys(), holder.MixQuestion(x.Keys(), j.batch, j.records, j.deposits))
 }
 
 func (x *Mixer) takeReply(j *job, from federation.ReplicaID, reply []byte) {
@@ -114,7 +114,7 @@ func (x *Mixer) mix(j *job, encoded []byte, done func(error)) {
 	}, func() {
 		j.checking--
 		if err == nil && j.transcript == nil {
-			j.reply, j.transcript, j.entry = encoded, transcript, entry
+			j.reply, j.transcript, j.entry, j.waits = encoded, transcript, entry, false
 			x.passOn(j)
 			x.lookIn(0)
 		}

@@ -14,7 +14,8 @@ import (
 
 // recording is the part of a job that gets its batch signed and recorded.
 type recording struct {
-	shown   []byte // the batch as holders are shown it, once the office's majority has signed it
+	shown   []byte         // the batch as holders are shown it, once the office's majority has signed it
+	keys    *record.KeySet // with which that begins
 	answers *holder.Answers
 	records []federation.Statement // once they are those of most holders
 
@@ -46,7 +47,7 @@ func (x *Mixer) sign(j *job) {
 		}
 		x.readDeposits(j, func() {
 			j.shown = record.ShowCut(keys, record.NewCut(j.lane, j.batch, x.Roll, x.Box.Replacements(j.batch.Credentials()), s.Signatures))
-			j.polledAt = x.Host.Now()
+			j.keys, j.polledAt = keys, x.Host.Now()
 			x.stepForward(j)
 			x.poll(j)
 		})
@@ -94,9 +95,9 @@ func (x *Mixer) takeRecord(j *job, from federation.ReplicaID, signed []byte) {
 
 // show sends the batch to a replica that lacks it. At first one replica of each holder is enough, since it tells its leader.
 func (x *Mixer) show(j *job, to federation.ReplicaID) {
-	if j.rounds > 1 || !j.shownTo[to.Office] {
+	if (j.rounds > 1 || !j.shownTo[to.Office]) && x.findPlace(j) {
 		j.shownTo[to.Office] = true
-		x.send(j, to, holder.Batch, j.shown)
+		x.sendWithKeys(j, to, holder.Batch, j.keys, j.shown)
 	}
 }
 

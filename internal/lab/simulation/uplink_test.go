@@ -1,0 +1,112 @@
+package simulation_test
+
+// This file has an office whose line to the others is the slowest that the manual allows.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	holding "referendum/internal/node/holder"
+	"referendum/internal/node/host"
+	"referendum/internal/timing"
+)
+
+// newUplinkTown has so many residents, and batches of 100.
+func newUplinkTown(t *testing.T, questions, options, residents int, closes time.Duration) *simulation.Simulation {
+	spec := federationtest.Spec{
+		Seed: 1, Replicas: 3,
+		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: residents}, {ID: "N1", Parent: "P"}, {ID: "N2", Parent: "P"}, {ID: "P"}},
+		Mixing:  federation.Mixing{Batch: 100, Floor: federation.MinFloor, Patience: 2 * time.Second, LastCall: lastCall, Overtime: overtime},
+	}
+	for number := range questions {
+		q := hours{0, closes}.referendum(number)
+		for len(q.Options) < options {
+			q.Options = append(q.Options, fmt.Sprint("site ", len(q.Options)))
+		}
+		spec.Referenda = append(spec.Referenda, q)
+	}
+	return newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+}
+
+func thinUplink(s *simulation.Simulation) *world.Line {
+	return s.Limit(timing.SlowestLine, func(from, to federation.ReplicaID) bool { return from.Office == leaf && to.Office != leaf })
+}
+
+// countQuestions counts those to holders by topic, and by replica those about batches that have the key set.
+func countQuestions(s *simulation.Simulation) (sent map[holding.Topic]int, keySets map[federation.ReplicaID]int) {
+	sent, keySets = map[holding.Topic]int{}, map[federation.ReplicaID]int{}
+	s.Tap(func(e world.Event) {
+		if q := topicOf(e); e.Kind == world.Sent && e.Message == host.KindToHolder {
+			if sent[q.Topic]++; q.Topic >= holding.Batch && len(holding.WithoutKeys(q.Body)) < len(q.Body) {
+				keySets[e.Peer]++
+			}
+		}
+	})
+	return sent, keySets
+}
+
+func TestOnTheSlowestLineACloseSendsEachBatchOnce(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ questions, options, voters int }{
+		"full batches":     {3, 3, 100 + federation.MinFloor - 1},
+		"the most options": {3, federation.MaxOptions, federation.MinFloor},
+		"the most lanes":   {federation.MaxLanes, 3, federation.MinFloor},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const closes = 30 * time.Second
+			s := newUplinkTown(t, c.questions, c.options, c.voters, closes)
+			addPoolVoters(s, c.voters)
+			passUntil(s, closes-time.Second)
+			line := thinUplink(s)
+			sent, keySets := countQuestions(s)
+			for referendum := range c.questions {
+				if err := s.Await("the seals", 5*time.Minute, func() bool { return s.Seal(leaf, referendum) != nil }); err != nil {
+					t.Fatal(err)
+				}
+			}
+			took, needs := s.Now()-closes, time.Duration(line.Sent)*time.Second/timing.SlowestLine
+			t.Logf("%d kB in %v: %v", line.Sent/1000, took, sent)
+			if sent[holding.Mix] != c.questions || sent[holding.Batch] > c.questions*federation.MaxHolders {
+				t.Errorf("%d batches were shown %d times, and their deposits sent %d times", c.questions, sent[holding.Batch], sent[holding.Mix])
+			}
+			if asked := sent[holding.Share] + sent[holding.AnotherShare]; asked > 2*c.questions {
+				t.Errorf("%d shares were asked for", asked)
+			}
+			for id, times := range keySets {
+				if times > 1 {
+					t.Errorf("%v was sent the key set with %d batches", id, times)
+				}
+			}
+			if took > needs*5/4 {
+				t.Errorf("the line was idle: it needs %v, and the close took %v", needs, took)
+			}
+		})
+	}
+}
+
+func TestOnTheSlowestLineReceiptsGoOnWhileBatchesAreMixed(t *testing.T) {
+	t.Parallel()
+	const questions, cutAt, later = 4, 100 + federation.MinFloor, 12
+	s := newUplinkTown(t, questions, 3, cutAt+later, 10*time.Minute)
+	addPoolVoters(s, cutAt-1)
+	passUntil(s, 20*time.Second)
+	thinUplink(s)
+	for range 1 + later {
+		addPoolVoters(s, 1)
+		if err := s.Await("a receipt", 20*time.Second, func() bool { return saved(s) == questions*len(s.Voters) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	passUntil(s, 4*time.Minute)
+	for _, q := range simulation.NodeOn(s.Leader(leaf)).Status().Referenda {
+		if q.Pool.Mixed != 100 {
+			t.Errorf("%d are mixed in %s", q.Pool.Mixed, q.ID)
+		}
+	}
+}
