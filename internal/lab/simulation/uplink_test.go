@@ -4,16 +4,20 @@ package simulation_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
+	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 // newUplinkTown has so many residents, and batches of 100.
@@ -108,5 +112,32 @@ func TestOnTheSlowestLineReceiptsGoOnWhileBatchesAreMixed(t *testing.T) {
 		if q.Pool.Mixed != 100 {
 			t.Errorf("%d are mixed in %s", q.Pool.Mixed, q.ID)
 		}
+	}
+}
+
+// A command has 16 orders under way, and repeats each five times a second.
+func TestOnTheSlowestLineARepeatedOrderIsProposedOnce(t *testing.T) {
+	t.Parallel()
+	const atOnce = 16
+	s := newUplinkTown(t, 1, 3, 2*federation.MinFloor, 10*time.Minute)
+	s.Pass(5 * time.Second)
+	thinUplink(s)
+	var orders []*record.Order
+	for place := range atOnce {
+		c := record.Cancellation{Credential: s.Federation.Rolls[leaf].Key(place), Cause: record.Paper}
+		orders = append(orders, recordtest.Signed(s.Federation, must.Get(record.NewCancellation(s.Manifest, leaf, c))))
+	}
+	leader := s.Leader(leaf)
+	node := simulation.NodeOn(leader)
+	before := node.Replica().Applied
+	for range 50 {
+		orders = slices.DeleteFunc(orders, func(order *record.Order) (done bool) {
+			leader.Turn(func() { done = must.Get(node.Order(order)) })
+			return done
+		})
+		s.Pass(200 * time.Millisecond)
+	}
+	if s.Pass(time.Minute); len(orders) > 0 || node.Replica().Applied != before+atOnce {
+		t.Errorf("%d orders were not carried out after 10 s, and the log has grown by %d entries", len(orders), node.Replica().Applied-before)
 	}
 }

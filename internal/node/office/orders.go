@@ -1,7 +1,6 @@
 package office
 
 import (
-	"crypto/sha256"
 	"fmt"
 
 	"referendum/api"
@@ -44,32 +43,16 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if entry == nil || n.municipal.leading == nil || n.municipal.awaitsExtension(order) {
 		return false, nil
 	}
-	if order.Register != nil {
-		return false, n.proposeOnce(entry)
-	}
 	if clearance != nil {
 		entry = clearance.Attach(entry)
 	}
-	if n.replica.Propose(entry) != nil {
+	if n.proposals.once(entry) != nil {
 		return false, api.ErrNotReady
 	}
 	if order.Extend != nil {
 		n.municipal.extending[order.Hash()] = order
 	}
 	return false, nil
-}
-
-// proposeOnce keeps an office that commits slowly from filling its log, since a desk asks five times a second with up to 18 kB.
-func (n *Node) proposeOnce(entry []byte) error {
-	term, hash := n.municipal.leading, sha256.Sum256(entry)
-	if term.registrations[hash] {
-		return nil
-	}
-	if n.replica.Propose(entry) != nil {
-		return api.ErrNotReady
-	}
-	term.noteRegistration(hash)
-	return nil
 }
 
 // leaveOut is for an office of any level, also while it waits to start.

@@ -37,7 +37,7 @@ func (n *Node) register(referendum int) (_ record.Register, final bool) {
 
 func (n *Node) endRegister() {
 	if entry := n.municipal.box.LapseEntry(n.clock()); entry != nil {
-		_ = n.replica.Propose(entry) // the officials ask again
+		_ = n.proposals.once(entry) // the officials ask again
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
-	"referendum/merkle"
 	"referendum/sig"
 )
 
@@ -15,15 +14,6 @@ import (
 type term struct {
 	host.Host
 	over bool
-	// registrations are the hashes of their entries that have been proposed. Within a term none is lost.
-	registrations map[merkle.Hash]bool
-}
-
-func (t *term) noteRegistration(entry merkle.Hash) {
-	if t.registrations == nil {
-		t.registrations = map[merkle.Hash]bool{}
-	}
-	t.registrations[entry] = true
 }
 
 // After implements host.Host.
