@@ -5,7 +5,6 @@ Each patch applies with `git am -3`. None has passed all of CI, and nobody but i
 | Patch | What it mends | What is left |
 | --- | --- | --- |
 | `keepers.patch` | Two copies of each entry, a reading at every start, blank keepers, orders in turn | With `close.patch`, `faults/all-relays-dead` and `faults/long-line-failover` fail, and the other 45 scenarios pass. Which patch causes that is not known. Three scripts can no longer set up. Five limits on cost are raised. Its jump of the term trusts the clock |
-| `lines.patch` | Repeats that flood a thin line | With 32 questions on 2 Mbit/s, only 22 totals come in 90 s. It has not met two copies. It also has the manual's lines on transfers, which are out of date |
 | `close.patch` | The default last call, which stands alone. An office's own late outage, with counts held back meanwhile | One unexplained hang on 0.9.0's disks. Towns whose parent is down count early. It conflicts in `office/node.go`, and `unfinished` must cover a count that is held back |
 | `book.patch` | Who owes a return, and the secrecy of small counts | A draft, not known to pass any test |
 
