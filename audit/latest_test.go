@@ -92,7 +92,6 @@ func TestOlderLateOrdersInAResumedArchiveAccuseNobody(t *testing.T) {
 }
 
 func TestAWithdrawnVillageOwesNoReturn(t *testing.T) {
-	known.Bug(t, "withdrawn-town-blocks-certificate", "no certificate")
 	spec := federationtest.Flat(100, 5)
 	spec.Referenda = []federation.DraftReferendum{{ID: "federal", PaperCloses: federationtest.Closes}}
 	f := federationtest.New(spec)

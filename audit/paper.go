@@ -166,22 +166,14 @@ func (a auditor) mayPrecede(book *record.Book, f record.Filing) bool {
 }
 
 func (a auditor) checkHandedIn(at place, before *record.Book, f record.Filing) error {
-	if err := before.CheckNext(f); err != nil || f.Return == nil {
-		return err
+	if r := f.Return; r != nil && r.NeedsReason() != "" {
+		a.note(at, "return number %d of %s %s: %q", r.Revision, r.Town.ID(a.manifest), r.NeedsReason(), r.Reason)
 	}
-	r, seal := f.Return, a.seals[at].seal
-	if why := r.NeedsReason(); why != "" {
-		a.note(at, "return number %d of %s %s: %q", r.Revision, r.Town.ID(a.manifest), why, r.Reason)
-	}
-	if r.BelowFloor(a.manifest) && seal != nil {
-		if err := before.CheckDecisive(r, seal.Seal); err != nil {
-			return err
-		}
-	}
+	seal := a.seals[at].seal
 	if register, known := a.register(at); known {
-		return before.CheckRegister(r, register)
+		return before.Judge(f, seal, &register)
 	}
-	return nil
+	return before.Judge(f, seal, nil)
 }
 
 // canvass puts the paper of the audit's top office in the report.
@@ -198,7 +190,7 @@ func (a auditor) canvass(at place, book *record.Book) {
 	if later := book.Len() - inForce.Len() - 1; later > 0 {
 		a.note(at, "%d returns came after the certificate, and are no part of the result", later)
 	}
-	if err := a.checkRegisters(at, inForce); err != nil {
+	if err := cmp.Or(a.checkRegisters(at, inForce), a.checkExcused(at, inForce, book.LastCertificate())); err != nil {
 		a.fail(at, invalidError{err})
 		return
 	}
@@ -218,6 +210,21 @@ func (a auditor) checkRegisters(at place, inForce *record.Book) error {
 		if register, known := a.register(place{r.Town.Office, at.referendum}); known {
 			if err := inForce.CheckWithinRegister(r, register); err != nil {
 				return fmt.Errorf("it counts a return although %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// checkExcused holds each town that a certificate, which may be nil, goes without against the log of its office.
+func (a auditor) checkExcused(at place, inForce *record.Book, c *record.Certificate) error {
+	if c == nil || c.Version1 {
+		return nil
+	}
+	for _, town := range inForce.Owing(a.seals[at].seal.Seal) {
+		if register, known := a.register(place{town.Office, at.referendum}); known {
+			if err := inForce.CheckExcused(town, register); err != nil {
+				return fmt.Errorf("there is a certificate, although %w", err)
 			}
 		}
 	}

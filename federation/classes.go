@@ -83,6 +83,18 @@ func (m *Manifest) PlaceElectorate(office, place, referendum int) uint64 {
 	return uint64(m.Referenda[referendum].admitted(o.CohortsOf(place)).Voters)
 }
 
+// PlaceReserve returns how many spares of a municipal office can give a newcomer to one place a vote in a referendum.
+func (m *Manifest) PlaceReserve(office, place, referendum int) uint64 {
+	o := &m.Offices[office]
+	switch {
+	case m.Referenda[referendum].IsTest():
+		return 0
+	case len(o.Cohorts) == 0:
+		return o.Reserve
+	}
+	return uint64(m.Referenda[referendum].admitted(o.CohortsOf(place)).Reserve)
+}
+
 // PaperAtStart is the part of a municipal office's [Manifest.Electorate] that has paper keys.
 func (m *Manifest) PaperAtStart(office, referendum int) uint64 {
 	o := &m.Offices[office]

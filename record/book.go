@@ -50,6 +50,16 @@ func (b *Book) Filings() []Filing { return slices.Clip(b.filings) }
 // Returns lists a town's, by ascending revision.
 func (b *Book) Returns(town Town) []*Return { return b.returns[town] }
 
+// AllReturns lists those of every town, in the order in which they came.
+func (b *Book) AllReturns() (all []*Return) {
+	for _, f := range b.filings {
+		if f.Return != nil {
+			all = append(all, f.Return)
+		}
+	}
+	return all
+}
+
 // Revision returns a town's highest, or 0.
 func (b *Book) Revision(town Town) int {
 	if all := b.returns[town]; len(all) > 0 {
@@ -142,39 +152,23 @@ func (b *Book) CheckNext(f Filing) error {
 	return nil
 }
 
-// CheckRevision makes sure that a return supersedes the town's earlier ones, and that taking
-// one of them from it does not give the count of a neighbour with too few ballots.
+// CheckRevision makes sure that a return supersedes the town's earlier ones, and passes [CheckSubtraction].
 func (b *Book) CheckRevision(r *Return) error {
 	if next := NextRevision(b.returns[r.Town]); r.Revision < next {
 		return cannotFile("%s has made its return number %d already", r.Town.ID(b.m), next-1)
 	}
-	for _, earlier := range b.returns[r.Town] {
-		// A count of the same number of ballots only corrects whose they were.
-		if r.Count == nil || earlier.Count == nil || earlier.Count.Ballots() == 0 || earlier.Count.Ballots() == r.Count.Ballots() {
-			continue
-		}
-		if tooFew(b.m, onlyIn(r.Guests, earlier.Guests)) || tooFew(b.m, onlyIn(earlier.Guests, r.Guests)) {
-			return cannotFile("its difference from return number %d of %s would show how a neighbour with fewer than %d ballots voted",
-				earlier.Revision, r.Town.ID(b.m), b.m.PaperFloor)
-		}
+	if r.Version1 {
+		return b.checkSubtractionV1(r)
 	}
-	return nil
-}
-
-// onlyIn returns the ballots of the guests who are not among the others.
-func onlyIn(guests, others []Guest) (ballots uint64) {
-	for _, guest := range guests {
-		if !slices.ContainsFunc(others, func(other Guest) bool { return other.Town == guest.Town }) {
-			ballots += guest.Ballots
-		}
-	}
-	return ballots
+	return CheckSubtraction(b.m, r, b.AllReturns())
 }
 
 // A Register is what a municipal office's log says of one referendum, once nobody can be added.
 type Register struct {
 	Paper, Tokens uint64
 	Withdrawn     bool
+	// Unfinished says that it is from before the paper polls closed, so that more residents can be registered.
+	Unfinished bool
 	// ByTown divides Paper among the towns of a shared box. Only the office can tell, so an auditor's is nil.
 	ByTown []uint64
 }
@@ -201,23 +195,39 @@ func (b *Book) CheckRegister(r *Return, log Register) error {
 func (b *Book) CheckWithinRegister(r *Return, log Register) error {
 	o := &b.m.Offices[r.Town.Office]
 	switch sum, roll := b.boxWith(r), b.m.Electorate(r.Town.Office, b.Referendum)+o.Reserve; {
-	case sum.Registered > log.Paper:
+	case log.Withdrawn && !r.Version1 && (r.Revision == 1 || r.Received > 0 || r.Guests != nil): // one that was made by mistake can be taken back
+		return ErrWithdrawn
+	case r.Logged > log.Paper && !log.Unfinished:
+		return cannotFile("%s has %d residents registered for paper, and not %d", o.ID, log.Paper, r.Logged)
+	case sum.Registered > log.Paper && !log.Unfinished:
 		return b.otherRegistered(r, sum, log)
 	case log.ByTown != nil && r.Registered > log.ByTown[r.Town.Place]:
 		return b.otherInTown(r, log)
 	case sum.Received+log.Tokens > roll:
-		return cannotFile("%s would have %d ballots on paper and %d online, from a roll of %d", o.ID, sum.Received, log.Tokens, roll)
+		return pastRoll(o, sum.Received, log.Tokens, roll)
 	}
 	return nil
 }
 
+func pastRoll(o *federation.Office, received, tokens, roll uint64) error {
+	return cannotFile("%s would have %d ballots on paper and %d online, from a roll of %d", o.ID, received, tokens, roll)
+}
+
+// standingWith is [Book.Standing] once a next return, which may be nil, is taken.
+func (b *Book) standingWith(town Town, next *Return) *Return {
+	if next != nil && next.Town == town {
+		return next
+	}
+	return b.Standing(town)
+}
+
 // boxWith adds up the residents and ballots of a return, and of those that stand for the other towns of its box.
 func (b *Book) boxWith(r *Return) (sum PaperSum) {
-	for _, town := range TownsUnder(b.m, r.Town.Office, b.Referendum) {
-		made := b.Standing(town)
-		if town == r.Town {
-			made = r
+	for _, town := range PossibleTowns(b.m, r.Town.Office, b.Referendum) {
+		if r.Version1 && town.Electorate(b.m, b.Referendum) == 0 {
+			continue
 		}
+		made := b.standingWith(town, r)
 		if sum.Towns++; made != nil {
 			sum.add(PaperSum{Settled: 1, Registered: made.Registered, Received: made.Received})
 		}

@@ -1,8 +1,10 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"referendum/federation"
 	"referendum/merkle"
@@ -10,7 +12,7 @@ import (
 )
 
 const (
-	certificateLabel               = "referendum certificate v1"
+	certificateLabel               = "referendum certificate"
 	purposeCertificate sig.Purpose = "certified result"
 )
 
@@ -25,35 +27,117 @@ type Certificate struct {
 
 	Unopened uint64
 	Count    PaperCount // its options have the online ballots too
-	Outcome  string     // a Ground
+	Outcome  string     // a Ground, or AwaitsPaper
 	Reason   string     // why the paper of failed offices is left out, if any is
+
+	Version1 bool
 }
 
-// Certify returns the certificate of a district's book as it is, which nobody has signed yet.
+// IsWaiver reports whether it certifies no result, and only gives up the paper of failed offices. Unopened
+// ballots are not counted before that, since the missing paper may well settle the outcome.
+func (c *Certificate) IsWaiver() bool { return c.Outcome == AwaitsPaper }
+
+// Certify returns the certificate of a district's book as it is, which nobody has signed yet. It may be a waiver.
 func (b *Book) Certify(seal *SignedSeal, reason string) (*Certificate, error) {
-	m, canvass := b.m, b.Canvass()
-	canvass.Certified = true
-	unsettled := b.Unsettled(b.Office)
-	disputed := slices.IndexFunc(unsettled, func(town Town) bool { return b.Revision(town) > 0 })
-	failed := slices.IndexFunc(unsettled, func(town Town) bool { return seal.lost(m, town.Office) })
+	return b.certify(seal, reason, false)
+}
+
+func (b *Book) certify(seal *SignedSeal, reason string, version1 bool) (*Certificate, error) {
+	m, canvass := b.m, b.ended()
 	d := canvass.Decide(m, seal.Seal)
-	switch {
-	case d.Withdrawn:
+	if d.Withdrawn {
 		return nil, ErrWithdrawn
-	case disputed >= 0:
-		return nil, cannotFile("the return of %s does not count, since it has a rival or does not agree with its neighbour's", unsettled[disputed].ID(m))
-	case !canvass.Complete(m, seal.Seal):
-		return nil, cannotFile("paper ballots have yet to be returned: %d towns have made no return, such as %s", len(unsettled), unsettled[0].ID(m))
-	case d.PaperCouldChange:
-		return nil, cannotFile("the unopened ballots could change the outcome, so they must be counted")
-	case failed >= 0 && reason == "":
-		return nil, cannotFile("the office of %s has failed, and the town has made no return. It takes a reason to leave its paper out", unsettled[failed].ID(m))
+	}
+	if err := b.checkUndisputed(); err != nil {
+		return nil, cannotFile("%v", err)
+	}
+	checkComplete := b.checkComplete
+	if version1 {
+		checkComplete = b.checkCompleteV1
+	}
+	if err := checkComplete(seal.Seal); err != nil {
+		return nil, err
+	}
+	failed := slices.DeleteFunc(b.unreturnedInGaps(seal.Seal), func(town Town) bool { return version1 && town.Electorate(m, b.Referendum) == 0 })
+	switch {
+	case len(failed) > 0 && reason == "":
+		return nil, cannotFile("the office of %s has failed, and the town has made no return. It takes a reason to leave its paper out", failed[0].ID(m))
+	case d.PaperCouldChange && (len(failed) == 0 || b.hasGivenUp() || version1):
+		return nil, cannotFile("%s", b.WhatIsUnopened(seal.Seal))
 	}
 	sum := canvass.Sums[b.Office]
+	_, outcome := d.Stated()
 	return newCertificate(m, Certificate{
 		Office: b.Office, Referendum: b.Referendum, Seal: seal.Hash, Size: b.Len(), Root: b.Tree(b.Len()).Root(),
-		Unopened: sum.Unopened, Count: sum.Plus(PaperCount{Options: seal.Counts}), Outcome: d.Ground.String(), Reason: reason,
+		Unopened: sum.Unopened, Count: sum.Plus(PaperCount{Options: seal.Counts}), Outcome: outcome, Reason: reason, Version1: version1,
 	})
+}
+
+// WhatIsUnopened says what officials must do about unopened ballots that could change the outcome.
+func (b *Book) WhatIsUnopened(seal *Seal) string {
+	const because = "the unopened ballots could change the outcome"
+	if err := b.checkReturned(b.Owing(seal)); err != nil {
+		return fmt.Sprintf("%s. Open none yet, since %v", because, err)
+	}
+	town, _ := b.NextToCount(seal)
+	return fmt.Sprintf("%s, so those of %s must be counted. Open no others, and then certify again", because, town.ID(b.m))
+}
+
+func (b *Book) checkUndisputed() error {
+	for _, town := range b.Unsettled(b.Office) {
+		if b.Revision(town) > 0 {
+			return fmt.Errorf("the return of %s does not count, since it has a rival or does not agree with its neighbour's", town.ID(b.m))
+		}
+	}
+	return nil
+}
+
+func (b *Book) checkReturned(owing []Town) error {
+	if len(owing) > 0 {
+		return fmt.Errorf("other towns have yet to make their returns. %s", b.nameOwing(owing))
+	}
+	return nil
+}
+
+func (b *Book) nameOwing(owing []Town) string {
+	return fmt.Sprintf("Towns that owe a return, if only of no ballots: %d, such as %s", len(owing), owing[0].ID(b.m))
+}
+
+// checkComplete makes sure that the returns have each resident whom the seal has on paper, and no more.
+func (b *Book) checkComplete(s *Seal) error {
+	if owing := b.unexcused(s); len(owing) > 0 {
+		return cannotFile("paper ballots have yet to be returned. %s", b.nameOwing(owing))
+	}
+	c := b.Canvass()
+	if s.Withdrawn > 0 && !c.Complete(b.m, s) && c.Decide(b.m, s).Withdrawn { // for the paper that a withdrawal leaves uncounted
+		return ErrWithdrawn
+	}
+	unchecked := b.Unchecked(s)
+	for _, slot := range slices.Concat(s.Areas, s.Slots) {
+		registered := c.Sums[slot.Office].Registered - c.failedUnder(b.m, s, slot.Office).Registered
+		typed := slices.ContainsFunc(unchecked, func(r *Return) bool { return b.m.Covers(slot.Office, r.Town.Office) })
+		if typed && registered > slot.Paper && !HasPaperPolls(b.m, b.Referendum) {
+			return cannotFile("%s has %d residents registered for paper, but the returns of its towns have %d", b.m.Offices[slot.Office].ID, slot.Paper, registered)
+		}
+	}
+	return b.checkWithinRolls(s, nil)
+}
+
+// checkAllIn makes sure that no return is still to come.
+func (b *Book) checkAllIn(s *Seal) error {
+	if failed := b.unreturnedInGaps(s); len(failed) > 0 && !b.hasGivenUp() {
+		return fmt.Errorf("%s, whose office has failed, has yet to make its return. The district can give that up, by certifying with a reason", failed[0].ID(b.m))
+	}
+	return cmp.Or(b.checkUndisputed(), b.checkReturned(b.Owing(s)))
+}
+
+func (b *Book) unreturnedInGaps(s *Seal) []Town {
+	return slices.DeleteFunc(b.Unsettled(b.Office), func(town Town) bool { return !s.lost(b.m, town.Office) })
+}
+
+// hasGivenUp reports whether the district's officials have said that they wait for no failed office's paper.
+func (b *Book) hasGivenUp() bool {
+	return slices.ContainsFunc(b.filings, func(f Filing) bool { return f.Certificate != nil })
 }
 
 func newCertificate(m *federation.Manifest, c Certificate) (*Certificate, error) {
@@ -63,7 +147,7 @@ func newCertificate(m *federation.Manifest, c Certificate) (*Certificate, error)
 	if m.IsTest(c.Referendum) {
 		return nil, malformed("the test has no result to certify")
 	}
-	body := appendFilings(fmt.Appendf(heading(m, certificateLabel, c.Referendum, c.Office), "seal %x\n", c.Seal[:]), c.Size, c.Root)
+	body := appendFilings(fmt.Appendf(heading(m, versioned(certificateLabel, c.Version1), c.Referendum, c.Office), "seal %x\n", c.Seal[:]), c.Size, c.Root)
 	body = c.Count.appendText(fmt.Appendf(body, "unopened %d\n", c.Unopened))
 	body, err := appendAnyReason(fmt.Appendf(body, "outcome %s\n", c.Outcome), c.Reason)
 	if err != nil {
@@ -74,8 +158,8 @@ func newCertificate(m *federation.Manifest, c Certificate) (*Certificate, error)
 }
 
 func readCertificate(p *textParser) (*Certificate, error) {
-	var c Certificate
-	if c.Referendum, c.Office = p.heading(certificateLabel); p.err != nil {
+	c := Certificate{Version1: strings.HasPrefix(p.rest, versioned(certificateLabel, true))}
+	if c.Referendum, c.Office = p.heading(versioned(certificateLabel, c.Version1)); p.err != nil {
 		return nil, p.err
 	}
 	c.Seal = p.key("seal").hash()
@@ -90,7 +174,7 @@ func readCertificate(p *textParser) (*Certificate, error) {
 // LastCertificate returns the one that is in force, or nil.
 func (b *Book) LastCertificate() *Certificate {
 	for _, f := range slices.Backward(b.filings) {
-		if f.Certificate != nil {
+		if f.Certificate != nil && !f.Certificate.IsWaiver() {
 			return f.Certificate
 		}
 	}
@@ -101,14 +185,18 @@ func (b *Book) LastCertificate() *Certificate {
 // makes sure that the certificate says exactly what that part and the district's seal give.
 func (b *Book) Certified(c *Certificate, seal *SignedSeal) (*Book, error) {
 	part := b.Prefix(b.index[c.Hash()])
-	due, err := part.Certify(seal, c.Reason)
-	switch {
-	case err != nil:
+	if err := part.checkCertificate(c, seal); err != nil {
 		return nil, inconsistent("there is a certificate, although %v", err)
-	case due.Hash() != c.Hash():
-		return nil, inconsistent("the certificate does not say what the seal and the returns before it give")
 	}
 	return part, nil
+}
+
+func (b *Book) checkCertificate(c *Certificate, seal *SignedSeal) error {
+	due, err := b.certify(seal, c.Reason, c.Version1)
+	if err == nil && due.Hash() != c.Hash() {
+		return cannotFile("the certificate does not say what the seal and the returns before it give")
+	}
+	return err
 }
 
 // InForce returns what the result rests on, with its sums: the part of the book that was last
@@ -122,5 +210,5 @@ func (b *Book) InForce(seal *SignedSeal) (*Book, Canvass, error) {
 	if err != nil {
 		return nil, Canvass{}, err
 	}
-	return part, Canvass{Sums: part.Canvass().Sums, Certified: true}, nil
+	return part, part.ended(), nil
 }

@@ -33,6 +33,21 @@ func (f Filing) Document() *Document {
 	return &f.Certificate.Document
 }
 
+// Version1 reports whether the filing is of the version that releases up to 0.9.0 made.
+func (f Filing) Version1() bool {
+	if f.Return != nil {
+		return f.Return.Version1
+	}
+	return f.Certificate.Version1
+}
+
+func versioned(label string, version1 bool) string {
+	if version1 {
+		return label + " v1"
+	}
+	return label + " v2"
+}
+
 // Address returns the office to which the filing is handed, and its referendum.
 func (f Filing) Address() (office, referendum int) {
 	if f.Return != nil {

@@ -13,11 +13,12 @@ type PaperSum struct {
 	Unsettled      uint64 // the electorate of the other towns
 
 	Registered, Received, Unregistered, Unopened uint64
-	// Accounted is how many of the residents on paper no return is awaited for. Nobody has checked a town's Registered while another
-	// in its box has no return. Until then only those count whose ballots it has, so that it cannot hide the other town's.
+	// Accounted is Registered, but has only those whose ballots came while another town in their box has no return.
 	Accounted uint64
 	// PaperCount has a guest's ballots where they were counted, and Received where they were cast.
 	PaperCount
+
+	bound paperBound
 }
 
 // Turnout returns the ballots that were counted, or left unopened.
@@ -27,6 +28,7 @@ func (s *PaperSum) add(t PaperSum) {
 	s.Towns, s.Settled, s.Unsettled = s.Towns+t.Towns, s.Settled+t.Settled, s.Unsettled+t.Unsettled
 	s.Registered, s.Received, s.Accounted = s.Registered+t.Registered, s.Received+t.Received, s.Accounted+t.Accounted
 	s.Unregistered, s.Unopened = s.Unregistered+t.Unregistered, s.Unopened+t.Unopened
+	s.bound = s.bound.plus(t.bound)
 	s.PaperCount.add(t.PaperCount)
 }
 
@@ -44,13 +46,13 @@ func (b *Book) Settled(town Town) *Return {
 	}
 	host := r
 	if r.Host != nil && b.m.Covers(b.Office, r.Host.Office) {
-		if host = b.Standing(*r.Host); host == nil || !slices.Contains(host.Guests, Guest{town, r.Received}) {
+		if host = b.Standing(*r.Host); host == nil || !slices.Contains(host.Guests, Guest{town, r.Uncounted()}) {
 			return nil
 		}
 	}
 	for _, guest := range host.Guests {
 		own := b.Standing(guest.Town)
-		agrees := own != nil && own.Host != nil && *own.Host == host.Town && own.Received == guest.Ballots
+		agrees := own != nil && own.Host != nil && *own.Host == host.Town && own.Uncounted() == guest.Ballots
 		if !agrees && b.m.Covers(b.Office, guest.Town.Office) {
 			return nil
 		}
@@ -66,10 +68,10 @@ func (b *Book) SumOf(town Town) PaperSum {
 		return s
 	}
 	s.Settled, s.Registered, s.Received, s.Unregistered = 1, r.Registered, r.Received, r.Unregistered()
-	if r.Count != nil {
+	if s.Contested = r.SetAside; r.Count != nil {
 		s.PaperCount.add(*r.Count)
 	} else if r.Host == nil {
-		s.Unopened = r.Received
+		s.Unopened = r.Uncounted()
 	}
 	return s
 }
@@ -77,7 +79,7 @@ func (b *Book) SumOf(town Town) PaperSum {
 // A Canvass is the sums of a book, for its office and each one beneath. It never changes. The zero Canvass decides like that of an empty book.
 type Canvass struct {
 	Sums map[int]PaperSum
-	// Certified says that officials have ended the count, so that no return is awaited from a failed office.
+	// Certified says that officials have ended the count, so that no return is awaited.
 	Certified bool
 }
 
@@ -88,15 +90,19 @@ func (b *Book) Canvass() Canvass {
 	return c
 }
 
+// ended is [Book.Canvass] for a count to which nothing more will come.
+func (b *Book) ended() Canvass { return Canvass{Sums: b.Canvass().Sums, Certified: true} }
+
 func (b *Book) sumUnder(office int, sums map[int]PaperSum) PaperSum {
 	sum := newPaperSum(b.m, b.Referendum)
 	for _, child := range b.m.Offices[office].Children {
 		sum.add(b.sumUnder(child, sums))
 	}
 	if b.m.Offices[office].Municipal() {
-		for _, town := range TownsUnder(b.m, office, b.Referendum) {
+		for _, town := range b.Towns(office) {
 			sum.add(b.SumOf(town))
 		}
+		sum.bound = b.boundOf(office)
 		if sum.Accounted = sum.Registered; sum.Settled < sum.Towns {
 			sum.Accounted = sum.Received - sum.Unregistered
 		}
@@ -142,17 +148,12 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 	absent := less(electorate+t.Online.Roll.Added(), t.Missing+t.Online.Tokens+registered)
 
 	polls := HasPaperPolls(m, s.Referendum)
-	switch {
-	case unsettled == 0:
-	case polls:
-		t.Awaited = min(unsettled+t.Online.Roll.Added(), absent)
-	default:
-		t.Awaited = less(t.Online.Paper, registered)
-	}
+	t.Awaited = c.awaited(m, s, office)
+	awaitedAbsent := min(t.Awaited, unsettled+t.Online.Roll.Added()) // the others came after the seal
 	notServed := t.Online.NotServed + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
-	t.NotServed, t.Missing = min(notServed, less(absent, t.Awaited)), less(t.Missing, failed.Received)
+	t.NotServed, t.Missing = min(notServed, less(absent, awaitedAbsent)), less(t.Missing, failed.Received)
 	if polls && !c.Certified {
-		t.Awaited, t.Missing = t.Awaited+failed.Unsettled, less(t.Missing, failed.Unsettled)
+		t.Awaited, t.Missing = t.Awaited+failed.bound.open, less(t.Missing, failed.Unsettled)
 	}
 	return t
 }
@@ -168,44 +169,12 @@ func (c Canvass) failedUnder(m *federation.Manifest, s *Seal, office int) PaperS
 	return sum
 }
 
-// Complete reports whether every town that a seal counts has made the return that it owes. Without
-// paper polls the seal has all who were registered, and a town that has none of them owes no return.
-func (c Canvass) Complete(m *federation.Manifest, s *Seal) bool {
-	if c.Sums[s.Office].Unsettled == c.failedUnder(m, s, s.Office).Unsettled {
-		return true
-	}
-	return !HasPaperPolls(m, s.Referendum) && c.Turnout(m, s, s.Office).Awaited == 0
-}
-
-// Unsettled returns the towns at or beneath an office that have no return which counts.
-func (b *Book) Unsettled(office int) []Town {
-	return slices.DeleteFunc(TownsUnder(b.m, office, b.Referendum), func(town Town) bool { return b.Settled(town) != nil })
-}
-
 // Unchecked lists the returns that count, and have passed by an office whose online ballots count too.
 func (b *Book) Unchecked(s *Seal) (passed []*Return) {
-	for _, town := range TownsUnder(b.m, b.Office, b.Referendum) {
+	for _, town := range b.Towns(b.Office) {
 		if r := b.Settled(town); r != nil && r.HandedTo != town.Office && !s.lost(b.m, town.Office) {
 			passed = append(passed, r)
 		}
 	}
 	return passed
-}
-
-// CheckDecisive makes sure that the outcome depends on ballots which were left unopened for being too
-// few, and that a return below the floor is of those. Only then does their secrecy yield.
-func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
-	earlier, canvass := b.Standing(r.Town), b.Canvass()
-	canvass.Certified = true // no failed office is waited for
-	switch {
-	case earlier != nil && earlier.BelowFloor(b.m): // a recount shows nothing new
-		return nil
-	case earlier == nil || earlier.Count != nil || earlier.Host != nil || len(r.Guests) > 0:
-		return cannotFile("%v: only a town's own ballots that it has returned as unopened can be counted below the floor", ErrBelowFloor)
-	case !canvass.Complete(b.m, seal):
-		return cannotFile("%v, and other towns have yet to make their returns", ErrBelowFloor)
-	case !canvass.Decide(b.m, seal).PaperCouldChange:
-		return cannotFile("%v, and they cannot change the outcome", ErrBelowFloor)
-	}
-	return nil
 }

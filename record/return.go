@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	returnLabel               = "referendum return v1"
+	returnLabel               = "referendum return"
 	purposeReturn sig.Purpose = "return"
 
 	// MaxRevision is the most returns that a town can make in one referendum.
@@ -29,7 +29,7 @@ type Return struct {
 	Figures
 }
 
-// Figures are what a [Return] says. A town with fewer ballots than the manifest's paper floor has no Count.
+// Figures are what a [Return] says. A town with fewer ballots to open than the manifest's paper floor has no Count.
 // It names the Host that counts them with its own, or else leaves them unopened.
 type Figures struct {
 	Referendum int
@@ -40,11 +40,18 @@ type Figures struct {
 	HandedTo int
 
 	Registered uint64 // the residents who are registered for paper
-	Received   uint64 // the town's own ballots
-	Host       *Town
-	Guests     []Guest     // by ascending town
-	Count      *PaperCount // of its own ballots and its guests'
-	Reason     string      // see [Figures.NeedsReason]
+	// Logged is that number for the whole box, as the log or the seal of its office has it. Nobody types it. It
+	// is 0 if neither could be read, and in a return that the office takes itself.
+	Logged   uint64
+	Received uint64 // the town's own ballots
+	// SetAside are the contested ones among them, in a return without a Count. They stay closed, and go to no host.
+	SetAside uint64
+	Host     *Town
+	Guests   []Guest     // by ascending town
+	Count    *PaperCount // of its own ballots and its guests'
+	Reason   string      // see [Figures.NeedsReason]
+
+	Version1 bool
 }
 
 // A Guest is a town whose ballots a neighbour counts.
@@ -63,6 +70,9 @@ type PaperCount struct {
 func (c PaperCount) Ballots() uint64 {
 	return Tally{Counts: c.Options}.Ballots() + c.Blank + c.Invalid + c.Contested
 }
+
+// Opened returns the number of those among which a voter's choice is hidden. A contested envelope hides nobody.
+func (c PaperCount) Opened() uint64 { return c.Ballots() - c.Contested }
 
 func (c *PaperCount) add(d PaperCount) {
 	c.Blank, c.Invalid, c.Contested = c.Blank+d.Blank, c.Invalid+d.Invalid, c.Contested+d.Contested
@@ -95,13 +105,23 @@ func (p *textParser) paperCount(referendum int) PaperCount {
 // Unregistered returns by how many the ballots exceed the residents who were registered for one.
 func (f *Figures) Unregistered() uint64 { return less(f.Received, f.Registered) }
 
+// Uncounted returns the ballots that a return without a Count leaves unopened, or to its host.
+func (f *Figures) Uncounted() uint64 { return less(f.Received, f.SetAside) }
+
 // less subtracts, but never goes below zero.
 func less(a, b uint64) uint64 { return a - min(a, b) }
 
 // BelowFloor reports whether the return shows how fewer ballots than the floor were cast. Only the
 // district takes such a return, and only if the outcome depends on it.
 func (f *Figures) BelowFloor(m *federation.Manifest) bool {
-	return f.Count != nil && tooFew(m, f.Count.Ballots())
+	return f.Count != nil && tooFew(m, f.towardFloor())
+}
+
+func (f *Figures) towardFloor() uint64 {
+	if f.Version1 {
+		return f.Count.Ballots()
+	}
+	return f.Count.Opened()
 }
 
 func tooFew(m *federation.Manifest, ballots uint64) bool {
@@ -126,8 +146,14 @@ func NewReturn(m *federation.Manifest, f Figures) (*Return, error) {
 	if err := f.check(m); err != nil {
 		return nil, err
 	}
-	body := fmt.Appendf(heading(m, returnLabel, f.Referendum, f.Town.Office), "town %s\nrevision %d\nhanded-to %s\nregistered %d\nreceived %d\n",
+	body := fmt.Appendf(heading(m, versioned(returnLabel, f.Version1), f.Referendum, f.Town.Office), "town %s\nrevision %d\nhanded-to %s\nregistered %d\nreceived %d\n",
 		f.Town.ID(m), f.Revision, m.Offices[f.HandedTo].ID, f.Registered, f.Received)
+	if f.Logged > 0 {
+		body = fmt.Appendf(body, "logged %d\n", f.Logged)
+	}
+	if f.SetAside > 0 {
+		body = fmt.Appendf(body, "set-aside %d\n", f.SetAside)
+	}
 	for _, guest := range f.Guests {
 		body = fmt.Appendf(body, "includes %s %d\n", guest.Town.ID(m), guest.Ballots)
 	}
@@ -159,6 +185,10 @@ func (f *Figures) check(m *federation.Manifest) error {
 		return malformed("a town can make at most %d returns in one referendum, which are numbered from 1", MaxRevision)
 	case !m.Covers(f.HandedTo, f.Town.Office) || !m.Offices[f.HandedTo].Holds(f.Referendum):
 		return malformed("a return goes to the town's own office, or to one above it within the district")
+	case f.Logged > 0 && (f.Version1 || f.HandedTo == f.Town.Office || f.Logged > m.Electorate(f.Town.Office, f.Referendum)+reserve):
+		return malformed("only a return that passes by its office quotes that office's log, and with no more residents than its roll has")
+	case f.SetAside > 0 && (f.Version1 || f.Count != nil):
+		return malformed("only a return without a count sets ballots aside")
 	case f.Received > electorate+reserve:
 		return inconsistent("%d ballots were received, but the electorate is %d, and the reserve %d", f.Received, electorate, reserve)
 	case f.Registered > electorate+reserve:
@@ -181,8 +211,8 @@ func (f *Figures) checkUncounted(m *federation.Manifest) error {
 	switch {
 	case len(f.Guests) > 0:
 		return inconsistent("%s counts no ballots, so it cannot count a neighbour's", f.Town.ID(m))
-	case !tooFew(m, f.Received):
-		return inconsistent("a town with %d ballots gives its own count. Only one with fewer than %d, and more than none, does not", f.Received, m.PaperFloor)
+	case !tooFew(m, f.Uncounted()):
+		return inconsistent("a town with %d uncontested ballots gives its own count. Only one with fewer than %d, and more than none, does not", f.Uncounted(), m.PaperFloor)
 	case f.Host != nil:
 		return f.checkNeighbour(m, *f.Host)
 	}
@@ -210,7 +240,7 @@ func (f *Figures) checkCount(m *federation.Manifest) error {
 	case c.Ballots() != ballots:
 		return inconsistent("%d ballots were received, but the options and the blank, invalid and contested ones add up to %d", ballots, c.Ballots())
 	case f.BelowFloor(m) && (f.HandedTo != m.Referenda[f.Referendum].District || f.Revision == 1):
-		return fmt.Errorf("%w: there are %d, and the floor is %d", ErrBelowFloor, ballots, m.PaperFloor)
+		return fmt.Errorf("%w: there are %d that are not contested, and the floor is %d", ErrBelowFloor, f.towardFloor(), m.PaperFloor)
 	}
 	return nil
 }
@@ -227,10 +257,16 @@ func (f *Figures) checkNeighbour(m *federation.Manifest, neighbour Town) error {
 }
 
 func readReturn(p *textParser) (*Return, error) {
-	var f Figures
-	f.Referendum, _ = p.heading(returnLabel) // the office is that of the town, or the text comes out otherwise
+	f := Figures{Version1: strings.HasPrefix(p.rest, versioned(returnLabel, true))}
+	f.Referendum, _ = p.heading(versioned(returnLabel, f.Version1)) // the office is that of the town, or the text comes out otherwise
 	f.Town, f.Revision = p.key("town").town(), int(min(p.key("revision").number(), MaxRevision+1))
 	f.HandedTo, f.Registered, f.Received = p.key("handed-to").office(), p.key("registered").number(), p.key("received").number()
+	if p.skips("logged ") {
+		f.Logged = p.number()
+	}
+	if p.skips("set-aside ") {
+		f.SetAside = p.number()
+	}
 	for p.skips("includes ") {
 		f.Guests = append(f.Guests, Guest{p.town(), p.number()})
 	}

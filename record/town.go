@@ -1,6 +1,10 @@
 package record
 
-import "referendum/federation"
+import (
+	"slices"
+
+	"referendum/federation"
+)
 
 // A Town is one municipality of a manifest, which counts its own paper ballots.
 type Town struct {
@@ -51,17 +55,32 @@ func (t Town) Compare(u Town) int {
 	return t.Place - u.Place
 }
 
-// TownsUnder returns the towns at or beneath an office that have a vote in one of its referenda.
-func TownsUnder(m *federation.Manifest, office, referendum int) (towns []Town) {
+// mayVote reports whether the town has voters in a referendum, or spares that can give it some.
+func (t Town) mayVote(m *federation.Manifest, referendum int) bool {
+	return t.Electorate(m, referendum) > 0 || m.PlaceReserve(t.Office, t.Place, referendum) > 0
+}
+
+// TownsUnder returns the towns at or beneath an office that had voters in one of its referenda at the freeze.
+func TownsUnder(m *federation.Manifest, office, referendum int) []Town {
+	return NewBook(m, office, referendum).Towns(office)
+}
+
+// Towns is [TownsUnder] with the other towns that have made a return.
+func (b *Book) Towns(office int) []Town {
+	return slices.DeleteFunc(PossibleTowns(b.m, office, b.Referendum), func(t Town) bool { return t.Electorate(b.m, b.Referendum) == 0 && b.Revision(t) == 0 })
+}
+
+// PossibleTowns is [TownsUnder] with the towns whose only voters can have come since.
+func PossibleTowns(m *federation.Manifest, office, referendum int) (towns []Town) {
 	o := &m.Offices[office]
 	for _, child := range o.Children {
-		towns = append(towns, TownsUnder(m, child, referendum)...)
+		towns = append(towns, PossibleTowns(m, child, referendum)...)
 	}
 	if !o.Municipal() {
 		return towns
 	}
 	for place := range 1 + len(o.Places) {
-		if town := (Town{office, place}); town.Electorate(m, referendum) > 0 {
+		if town := (Town{office, place}); town.mayVote(m, referendum) {
 			towns = append(towns, town)
 		}
 	}
@@ -99,7 +118,7 @@ func (t Town) checkVotes(m *federation.Manifest, referendum int) error {
 	if o := &m.Offices[t.Office]; !o.Municipal() || t.Place < 0 || t.Place > len(o.Places) {
 		return malformed("%s has no town number %d", o.ID, t.Place)
 	}
-	if t.Electorate(m, referendum) == 0 {
+	if !t.mayVote(m, referendum) {
 		return malformed("nobody in %s has a vote in %s", t.ID(m), m.Referenda[referendum].ID)
 	}
 	return nil

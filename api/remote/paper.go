@@ -106,9 +106,12 @@ func (c *Client) Registered(ctx context.Context, office, referendum int) (record
 		case said.OnPaperByTown != nil && len(said.OnPaperByTown) != 1+len(c.manifest.Offices[office].Places):
 			return none, errors.New("the status is about other towns")
 		default:
-			return record.Register{Paper: *said.OnPaper, ByTown: said.OnPaperByTown, Tokens: said.TokensIssued}, nil
+			return record.Register{
+				Paper: *said.OnPaper, ByTown: said.OnPaperByTown, Tokens: said.TokensIssued,
+				Withdrawn: said.PaperWithdrawn, Unfinished: status.Clock.Before(c.manifest.Referenda[referendum].PaperCloses),
+			}, nil
 		}
 	}, func(a, b record.Register) bool {
-		return a.Paper == b.Paper && a.Tokens == b.Tokens && slices.Equal(a.ByTown, b.ByTown)
+		return a.Paper == b.Paper && a.Tokens == b.Tokens && a.Withdrawn == b.Withdrawn && a.Unfinished == b.Unfinished && slices.Equal(a.ByTown, b.ByTown)
 	})
 }

@@ -38,14 +38,14 @@ func (c *certifyCmd) Run(ctx context.Context) error {
 	}
 	client := remote.NewClient(m, remote.ClientConfig{Official: true, Patience: c.Timeout / 2})
 	defer client.Close()
-	certificate, filed, err := canvass.DraftCertificate(ctx, client, referendum, c.Reason, c.Timeout)
+	certificate, err := canvass.DraftCertificate(ctx, client, referendum, c.Reason, c.Timeout)
 	if err == nil {
-		err = c.checkStated(m, certificate)
+		err = c.checkStated(m, certificate.Certificate)
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was certified: %w", err)
 	}
-	if !filed {
+	if !certificate.Filed {
 		if complete, err := c.sign(m, &certificate.Document); !complete {
 			return err
 		}
@@ -56,6 +56,9 @@ func (c *certifyCmd) Run(ctx context.Context) error {
 		} else if err != nil {
 			return fmt.Errorf("it is not known whether the certificate is filed, and it is safe to run this again: %w", err)
 		}
+	}
+	if certificate.IsWaiver() {
+		return fmt.Errorf("the paper of the failed offices is given up, but nothing was certified: %w", certificate.Unopened)
 	}
 	hash := certificate.Hash()
 	fmt.Fprintf(stdout, "The result of %s is certified: %s.\nCertificate %x\n", c.Referendum, certificate.Outcome, hash[:])

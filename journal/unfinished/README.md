@@ -6,13 +6,10 @@ Each patch applies with `git am -3`. None has passed all of CI, and nobody but i
 | --- | --- | --- |
 | `keepers.patch` | Two copies of each entry, a reading at every start, blank keepers, orders in turn | With `close.patch`, `faults/all-relays-dead` and `faults/long-line-failover` fail, and the other 45 scenarios pass. Which patch causes that is not known. Three scripts can no longer set up. Five limits on cost are raised. Its jump of the term trusts the clock |
 | `close.patch` | The default last call, which stands alone. An office's own late outage, with counts held back meanwhile | One unexplained hang on 0.9.0's disks. Towns whose parent is down count early. It conflicts in `office/node.go`, and `unfinished` must cover a count that is held back |
-| `book.patch` | Who owes a return, and the secrecy of small counts | A draft, not known to pass any test |
 
 ## New bugs without a fix or a test
 
 A model that had not written the code showed each on separate processes.
 
-- With a sealed town's servers off, `return --via` and `certify` take more ballots than its roll has.
-- Contested envelopes count towards the paper floor, so one opened ballot's choice is published.
 - A declaration that records no failure leaves ends with the holders, and the town can never be extended.
 - `list paper` omits a newcomer whom another desk admitted, and exits with 0.

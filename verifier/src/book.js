@@ -1,11 +1,13 @@
 // An office's book of returns, and what it adds up to: "Paper" in docs/formats.md.
-import { decide, leftOut } from "./decision.js";
+import { decide, decides } from "./decision.js";
 import { must } from "./fault.js";
-import { ballotsIn } from "./filing.js";
+import { ballotsIn, openedIn, uncountedIn } from "./filing.js";
 import { between, sum } from "./lists.js";
 import { within } from "./manifest.js";
 import { rootOf } from "./merkle.js";
+import { stretchesOf } from "./owing.js";
 import { readStatement, signedBody } from "./statement.js";
+import { differences, showsTooFew } from "./subtraction.js";
 import { decode, hex } from "./wire.js";
 
 /** @typedef {import("./filing.js").Filing} Filing */
@@ -29,7 +31,7 @@ export class Book {
   filings = [];
   /** @type {Map<Town, Return[]>} */
   returns = new Map();
-  /** @type {{hash: string, book: Book} | undefined} The last certificate, and the book as it was before it. */
+  /** @type {{hash: string, version: number, book: Book} | undefined} The last certificate, and the book as it was before it. */
   certified;
 
   /**
@@ -75,8 +77,8 @@ export class Book {
   }
 
   /** @param {string} kind */
-  head(kind) {
-    return `referendum ${kind} v1\nmanifest ${hex(this.rules.m.hash)}\nreferendum ${this.rules.referendum.id}\noffice ${this.office.id}\n`;
+  head(kind, version = 1) {
+    return `referendum ${kind} v${version}\nmanifest ${hex(this.rules.m.hash)}\nreferendum ${this.rules.referendum.id}\noffice ${this.office.id}\n`;
   }
 
   treeLines() {
@@ -104,9 +106,11 @@ export class Book {
   settled(town) {
     const made = this.standing(town);
     const host = made?.host && within(made.host.office, this.office) ? this.standing(made.host) : made;
-    if (!made || !host || (host !== made && host.guests.get(town) !== made.received)) return undefined;
-    const agreed = [...host.guests].every(([guest, ballots]) =>
-      !within(guest.office, this.office) || (this.standing(guest)?.host === host.town && this.standing(guest)?.received === ballots));
+    if (!made || !host || (host !== made && host.guests.get(town) !== uncountedIn(made))) return undefined;
+    const agreed = [...host.guests].every(([guest, ballots]) => {
+      const own = this.standing(guest);
+      return !within(guest.office, this.office) || (own?.host === host.town && uncountedIn(own) === ballots);
+    });
     return agreed ? made : undefined;
   }
 
@@ -118,22 +122,30 @@ export class Book {
     return [...[office, ...office.places].flatMap(({ id }) => this.rules.towns.get(id) ?? []), ...office.children.flatMap((child) => this.townsOf(child))];
   }
 
+  /** @param {Office} office */
+  unsettled(office) {
+    return this.townsOf(office).filter((town) => !this.settled(town));
+  }
+
   /** @param {Office[]} offices None lies within another. */
   sum(...offices) {
-    const towns = offices.flatMap((office) => this.townsOf(office));
+    const listed = (/** @type {Office} */ office) => this.townsOf(office).filter((town) => town.electorate > 0 || this.of(town).length > 0);
+    const towns = offices.flatMap(listed);
+    const openBoxes = new Set(offices.flatMap((office) => this.unsettled(office)).map(({ office }) => office));
     const settled = towns.flatMap((town) => this.settled(town) ?? []);
     const total = (/** @type {(made: Return) => number | undefined} */ figure) => sum(settled.map((made) => figure(made) ?? 0));
     return {
       towns: towns.length,
       returned: settled.length,
       unsettled: sum(towns.map((town) => town.electorate)) - total((made) => made.town.electorate),
+      reserves: sum([...openBoxes].map(({ reserve }) => reserve)),
       registered: total((made) => made.registered),
-      accounted: total((made) => (this.townsOf(made.town.office).every((town) => this.settled(town)) ? made.registered : Math.min(made.registered, made.received))),
+      accounted: total((made) => (listed(made.town.office).every((town) => this.settled(town)) ? made.registered : Math.min(made.registered, made.received))),
       received: total((made) => made.received),
-      unopened: total((made) => (made.count || made.host ? 0 : made.received)),
+      unopened: total((made) => (made.count || made.host ? 0 : uncountedIn(made))),
       blank: total((made) => made.count?.blank),
       invalid: total((made) => made.count?.invalid),
-      contested: total((made) => made.count?.contested),
+      contested: total((made) => made.count?.contested ?? made.setAside),
       counts: this.rules.referendum.options.map((_, option) => total((made) => made.count?.counts[option])),
     };
   }
@@ -149,23 +161,36 @@ export class Book {
     must(earlier.filter(({ revision }) => revision === made.revision).length < 2, "a return has two rivals");
     if (made.handedTo !== this.office) return;
     must(supersedes(made, earlier), "a return does not supersede the earlier ones");
-    must(!earlier.some((other) => this.showsNeighbour(made, other)), "a recount shows how a neighbour voted");
-    if (seal && this.belowFloor(made)) this.checkDecisive(made, seal);
+    const shows = made.version === 1 ? earlier.some((other) => this.showsNeighbourV1(made, other)) : showsTooFew(made, this.filings.flatMap((filing) => filing.made ?? []), this.rules);
+    must(!shows, "a recount shows how a neighbour voted");
+    const sealed = made.version > 1 && seal?.quoted.get(made.town.office)?.total;
+    if (sealed) this.checkRegister(made, { paper: this.rules.referendum.paperCloses ? Infinity : sealed.paper, tokens: sealed.tokens, withdrawn: false }, true);
+    if (seal && made.version > 1) must([...seal.quoted.keys()].every((office) => this.withinRolls(seal, office, made)), "it has more ballots than its roll");
+    if (seal && this.rules.belowFloor(made)) this.checkDecisive(made, seal);
     if (register) this.checkRegister(made, register);
   }
 
-  /** @param {Return} [made] */
-  belowFloor(made) {
-    return made?.count !== undefined && this.rules.tooFew(ballotsIn(made.count));
+  /**
+   * Whether the towns of an office that a seal quotes have no more ballots than their rolls.
+   * @param {Seal} seal
+   * @param {Office} office
+   * @param {Return} [next] It replaces its town's standing return.
+   */
+  withinRolls(seal, office, next) {
+    const towns = this.townsOf(office).filter((town) => !seal.gaps.some((gap) => within(town.office, gap)));
+    /** @type {(one: Office) => number} */
+    const rolls = (one) => (seal.gaps.includes(one) ? 0 : one.children.length > 0 ? sum(one.children.map(rolls)) : seal.electorate(one) + one.reserve);
+    const received = sum(towns.map((town) => (town === next?.town ? next : this.standing(town))?.received ?? 0));
+    return (next !== undefined && !towns.includes(next.town)) || received + (seal.quoted.get(office)?.total?.tokens ?? 0) <= rolls(office);
   }
 
   /**
    * @param {Return} made
    * @param {Return} earlier
    */
-  showsNeighbour(made, earlier) {
+  showsNeighbourV1(made, earlier) {
     if (!made.count || !earlier.count || [0, ballotsIn(made.count)].includes(ballotsIn(earlier.count))) return false;
-    return [[made, earlier], [earlier, made]].some(([a, b]) => this.rules.tooFew(sum([...a.guests].map(([guest, n]) => (b.guests.has(guest) ? 0 : n)))));
+    return differences(made.guests, earlier.guests).some((n) => this.rules.tooFew(n));
   }
 
   /**
@@ -174,9 +199,12 @@ export class Book {
    */
   checkDecisive(made, seal) {
     const earlier = this.standing(made.town);
-    if (this.belowFloor(earlier)) return;
+    if (made.version === 1 ? this.rules.belowFloor(earlier) : made.guests.size === 0 && this.of(made.town).some((shown) => this.rules.belowFloor(shown))) return;
     must(earlier && !earlier.count && !earlier.host && made.guests.size === 0, "a count below the floor is not of unopened ballots");
-    must(this.complete(seal) && decide(this.rules.referendum.rule, seal, this, true).ground === "awaits_paper", "a count below the floor was not needed");
+    const needed = made.version === 1
+      ? this.complete(seal, 1) && decide(this.rules.referendum.rule, seal, this, true).ground === "awaits_paper"
+      : this.owing(seal).length === 0 && this.undisputed() && !this.awaitsFailed(seal) && decides(seal, this, made.town, Math.min(openedIn(made), uncountedIn(earlier)));
+    must(needed, "a count below the floor was not needed");
   }
 
   /**
@@ -185,8 +213,10 @@ export class Book {
    * @param {boolean} [passedBy] Only the bounds on its ballots then hold.
    */
   checkRegister(made, { paper, tokens, withdrawn }, passedBy = false) {
-    must(passedBy || !withdrawn, "it took a return although the vote was withdrawn");
-    const towns = this.townsOf(made.town.office);
+    const takesBack = made.revision > 1 && made.received === 0 && made.guests.size === 0;
+    must(!withdrawn || (passedBy && (made.version === 1 || takesBack)), "it took a return although the vote was withdrawn");
+    must(made.logged <= paper, "a return misquotes its office's log");
+    const towns = this.townsOf(made.town.office).filter(({ electorate }) => electorate > 0 || made.version > 1);
     const all = towns.flatMap((town) => (town === made.town ? made : (this.standing(town) ?? [])));
     const completes = !passedBy && all.length === towns.length && (towns.length === 1 || this.of(made.town).length === 0);
     must(between(sum(all.map(({ registered }) => registered)), completes ? paper : 0, paper), "its returns have other residents registered for paper than its log");
@@ -205,10 +235,54 @@ export class Book {
     }
   }
 
-  /** @param {Seal} seal Whether every town that it counts has made the return that it owes. */
-  complete(seal) {
-    if (this.sum(seal.office).unsettled === this.sum(...seal.gaps).unsettled) return true;
-    return !this.rules.referendum.paperCloses && leftOut(seal, seal.office, this, true).awaited === 0;
+  /**
+   * Holds each town that the last certificate goes without against its office's log.
+   * @param {Seal} seal
+   * @param {Map<Office, Register | undefined>} registers
+   */
+  checkExcused(seal, registers) {
+    if (!this.certified || this.certified.version === 1) return;
+    const { book } = this.certified;
+    for (const { office, electorate } of book.owing(seal)) {
+      const register = registers.get(office);
+      if (!register || register.withdrawn) continue;
+      must(!(this.rules.referendum.paperCloses && electorate > 0) && register.paper <= book.sum(office).registered, "a result was certified without a town's paper");
+    }
+  }
+
+  /** @param {Seal} seal It gives the towns outside its gaps that may have ballots which the book lacks. */
+  owing(seal) {
+    return stretchesOf(seal, seal.office, this).flatMap(({ towns, awaited }) => (awaited > 0 || this.rules.referendum.paperCloses ? towns : []));
+  }
+
+  undisputed() {
+    return this.unsettled(this.office).every((town) => this.of(town).length === 0);
+  }
+
+  /** @param {Seal} seal Whether a town in one of its gaps has no return, and the district has not given that up. */
+  awaitsFailed(seal) {
+    return seal.gaps.some((gap) => this.unsettled(gap).length > 0) && this.filings.every(({ made }) => made);
+  }
+
+  /**
+   * Whether a certificate needs no more returns of the towns that the seal counts.
+   * @param {Seal} seal
+   * @param {number} version
+   */
+  complete(seal, version) {
+    const polls = this.rules.referendum.paperCloses;
+    if (version === 1) {
+      const [all, failed] = [this.sum(seal.office), this.sum(...seal.gaps)];
+      return all.unsettled === failed.unsettled || (!polls && seal.paper <= all.accounted - failed.accounted);
+    }
+    const registered = (/** @type {Office} */ office) => this.sum(office).registered - this.sum(...seal.gaps.filter((gap) => within(gap, office))).registered;
+    const sealed = (/** @type {Office} */ office) => (office === seal.office ? seal : seal.quoted.get(office)?.total)?.paper ?? 0;
+    const [owing, quoted] = [this.owing(seal), [...seal.quoted.keys()]];
+    const boxes = new Set(owing.filter(({ electorate, office }) => !polls || electorate > 0 || sealed(office) > registered(office)).map(({ office }) => office));
+    if (boxes.size > 0 && (seal.withdrawn === 0 || sum([...boxes].map(seal.electorate)) > seal.withdrawn)) return false;
+    if (owing.length > 0 && decide(this.rules.referendum.rule, seal, this, false).ground === "withdrawn") return false;
+    const typed = (/** @type {Town} */ town) => (this.settled(town)?.handedTo ?? town.office) !== town.office && !seal.gaps.some((gap) => within(town.office, gap));
+    return quoted.every((office) => (polls || !this.townsOf(office).some(typed) || registered(office) <= sealed(office)) && this.withinRolls(seal, office));
   }
 
   /**
@@ -219,14 +293,16 @@ export class Book {
     must(this.office === this.rules.referendum.district, "only the district has certificates");
     if (!seal) return;
     const { carried, ground } = decide(this.rules.referendum.rule, seal, this, true);
-    const unsettled = this.townsOf(this.office).filter((town) => !this.settled(town));
-    must(carried !== null && this.complete(seal) && unsettled.every((town) => this.of(town).length === 0), "a result was certified before it was whole");
-    must(reason || !unsettled.some((town) => seal.gaps.some((gap) => within(town.office, gap))), "a certificate leaves out a failed town without a reason");
+    const version = certifies?.startsWith("referendum certificate v1") ? 1 : 2;
+    const waives = version > 1 && ground === "awaits_paper" && this.awaitsFailed(seal);
+    must((carried !== null || waives) && this.complete(seal, version) && this.undisputed(), "a result was certified before it was whole");
+    must(reason || !seal.gaps.some((gap) => this.unsettled(gap).some(({ electorate }) => electorate > 0 || version > 1)), "a certificate leaves out a failed town without a reason");
     const paper = this.sum(this.office);
     const together = countLines({ ...paper, counts: paper.counts.map((n, option) => n + seal.counts[option]) });
-    must(certifies === `${this.head("certificate")}seal ${seal.hash}\n${this.treeLines()}${together}outcome ${ground}\n`, "the certificate does not say what the seal and the returns give");
+    must(certifies === `${this.head("certificate", version)}seal ${seal.hash}\n${this.treeLines()}${together}outcome ${ground}\n`, "the certificate does not say what the seal and the returns give");
+    if (waives) return;
     const book = new Book(this.rules, this.office);
     for (const filing of this.filings) book.add(filing);
-    this.certified = { hash, book };
+    this.certified = { hash, version, book };
   }
 }

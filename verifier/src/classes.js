@@ -45,6 +45,12 @@ export function townElectorateOf(referendum, { cohorts, places, electorate }, pl
   return place > 0 ? places[place - 1].voters : electorate - sum(places.map(({ voters }) => voters));
 }
 
+/** @type {(referendum: Referendum, office: Office, place: number) => number} The spares that can give a newcomer to a town a vote in it. */
+export const townReserveOf = (referendum, { cohorts, reserve }, place) => {
+  if (referendum.isTest) return 0;
+  return cohorts.length > 0 ? headcountOf(cohorts.filter((cohort) => cohort.place === place && admits(referendum, cohort))).reserve : reserve;
+};
+
 /** @type {(referendum: Referendum, office: Office) => number} Those of a municipal office's electorate in it who have paper keys. */
 export const paperKeysOf = (referendum, office) => sum(sectionsIn(referendum, office).map(({ paper }) => paper));
 

@@ -1,6 +1,8 @@
 // Applies a referendum's rule to its district's seal and returns: "Decision" in docs/formats.md.
+import { uncountedIn } from "./filing.js";
 import { sum } from "./lists.js";
 import { within } from "./manifest.js";
+import { stretchesOf } from "./owing.js";
 import { addedOf } from "./seal.js";
 
 /** @typedef {import("./book.js").Book} Book */
@@ -22,7 +24,7 @@ function needs({ n, d, exceed }, whole) {
  * @param {Rule} rule
  * @param {Seal} seal
  * @param {Book} book
- * @param {boolean} ended Whether no return is awaited from a failed office.
+ * @param {boolean} ended Whether no return is awaited.
  */
 export function standingOf(rule, seal, book, ended) {
   const counted = [seal.office, ...rule.areas.map(({ office }) => office)].map((office) => leftOut(seal, office, book, ended));
@@ -41,6 +43,32 @@ export function decide(...vote) {
   const { byAll, byPaper, withdrawn, ...decision } = standingOf(...vote);
   const stated = withdrawn || byPaper ? { ...decision, carried: null, ground: withdrawn ? "withdrawn" : "awaits_paper" } : decision;
   return { ...stated, could_change: byAll };
+}
+
+/**
+ * Whether so many of a town's unopened ballots turn the outcome, with the others' for the proposal up to some town, and against it from there on.
+ * @param {Seal} seal
+ * @param {Book} book
+ * @param {import("./filing.js").Town} town
+ * @param {number} ballots
+ */
+export function decides(seal, book, town, ballots) {
+  const { rule } = book.rules.referendum;
+  const offices = [seal.office, ...rule.areas.map(({ office }) => office)];
+  let counted = offices.map((office) => leftOut(seal, office, book, true));
+  /** @type {(from: Office, n: number) => typeof counted} */
+  const favoured = (from, n) => counted.map((one, i) =>
+    (within(from, offices[i]) ? { ...one, unopened: one.unopened - n, counts: one.counts.map((c, option) => (option === rule.proposal ? c + n : c)) } : one));
+  const turns = () => {
+    const [before, after] = [counted, favoured(town.office, ballots)].map((all) => apply(rule, seal, all, { side: "against", onlyPaper: true }));
+    return rule.tieBreak ? before.ground !== after.ground : before.carried !== after.carried;
+  };
+  for (const made of book.townsOf(seal.office).flatMap((other) => book.settled(other) ?? [])) {
+    if (made.town === town || made.count || made.host) continue;
+    if (turns()) return true;
+    counted = favoured(made.town.office, uncountedIn(made));
+  }
+  return turns();
 }
 
 /**
@@ -88,16 +116,16 @@ export function leftOut(seal, office, book, ended) {
   const [registered, unsettled, polls] = [paper.accounted - failed.accounted, paper.unsettled - failed.unsettled, book.rules.referendum.paperCloses];
   const added = total ? addedOf(total) : 0;
   const absent = less(seal.electorate(office) + added, lost + (total?.tokens ?? 0) + registered);
-  const due = polls ? Math.min(unsettled + added, absent) : less(total?.paper ?? 0, registered);
-  const [awaited, fromFailed] = [unsettled > 0 ? due : 0, polls && !ended ? failed.unsettled : 0];
+  const awaited = ended ? 0 : sum(stretchesOf(seal, office, book).map((stretch) => stretch.awaited));
+  const [fromFailed, failedReserves] = polls && !ended ? [failed.unsettled, failed.reserves] : [0, 0];
   // A total does not say which of its offices cut their wait short, so they are taken to be the largest.
   const mostKeptOut = total?.cutShort ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, total.cutShort)) : 0;
   return {
     ...paper,
     counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),
-    awaited: awaited + fromFailed,
+    awaited: awaited + fromFailed + failedReserves,
     missing: less(lost, failed.received + fromFailed),
-    notServed: Math.min(total ? total.notServed + total.uncounted + mostKeptOut : 0, less(absent, awaited)),
+    notServed: Math.min(total ? total.notServed + total.uncounted + mostKeptOut : 0, less(absent, Math.min(awaited, unsettled + added))),
   };
 }
 

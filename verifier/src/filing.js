@@ -1,5 +1,5 @@
 // Returns and certificates: "Paper" in docs/formats.md.
-import { townElectorateOf } from "./classes.js";
+import { townElectorateOf, townReserveOf } from "./classes.js";
 import { sha256 } from "./crypto.js";
 import { must } from "./fault.js";
 import { ascending, between, sum } from "./lists.js";
@@ -15,11 +15,14 @@ import { hex } from "./wire.js";
 /** @typedef {{blank: number, invalid: number, contested: number, counts: number[]}} Count */
 /**
  * @typedef {object} Return
+ * @property {1 | 2} version
  * @property {Town} town
  * @property {number} revision
  * @property {Office} handedTo
  * @property {number} registered
  * @property {number} received
+ * @property {number} setAside The contested ballots of a return without a count.
+ * @property {number} logged
  * @property {Map<Town, number>} guests
  * @property {Town} [host]
  * @property {Count} [count]
@@ -28,6 +31,12 @@ import { hex } from "./wire.js";
 
 /** @param {Count} count */
 export const ballotsIn = ({ blank, invalid, contested, counts }) => blank + invalid + contested + sum(counts);
+
+/** @param {Return} made */
+export const openedIn = ({ count }) => (count ? ballotsIn(count) - count.contested : 0);
+
+/** @param {Return} made One without a count. */
+export const uncountedIn = ({ received, setAside }) => received - setAside;
 
 /** The towns of one referendum, and what their officials and the district's may sign. */
 export class Filings {
@@ -46,7 +55,7 @@ export class Filings {
       const area = office.path.find((above) => areas.has(above)) ?? referendum.district;
       [office, ...office.places].forEach(({ id }, place) => {
         const electorate = townElectorateOf(referendum, office, place);
-        if (electorate > 0) this.towns.set(id, { id, office, rank: this.towns.size, electorate, area });
+        if (electorate + townReserveOf(referendum, office, place) > 0) this.towns.set(id, { id, office, rank: this.towns.size, electorate, area });
       });
     }
   }
@@ -56,6 +65,11 @@ export class Filings {
     return between(ballots, 1, this.m.paperFloor - 1);
   }
 
+  /** @param {Return} [made] */
+  belowFloor(made) {
+    return made?.count !== undefined && this.tooFew(made.version === 1 ? ballotsIn(made.count) : openedIn(made));
+  }
+
   /**
    * @param {Buffer} text
    * @returns {Filing}
@@ -63,7 +77,7 @@ export class Filings {
   parse(text) {
     const { m, referendum } = this;
     const lines = new Document(text, 16 << 10);
-    const made = lines.peek() === "referendum certificate v1" ? undefined : this.takeReturn(lines);
+    const made = /^referendum certificate v[12]$/.test(lines.peek()) ? undefined : this.takeReturn(lines);
     const certifies = made ? undefined : `${lines.lines.slice(0, (lines.next = 13)).join("\n")}\n`;
     const reason = lines.peek().startsWith("reason ") ? lines.takeReason() : "";
     must(!made || reason || (made.revision === 1 && made.received <= made.registered && made.handedTo === made.town.office), "a return lacks its reason");
@@ -81,12 +95,22 @@ export class Filings {
   /** @param {Document} lines */
   takeReturn(lines) {
     const figure = (/** @type {string} */ key) => Number(lines.take(`${key} (${number})`, key)[1]);
-    lines.takeHead("return v1", this.m, `referendum ${this.referendum.id}`);
+    const version = lines.peek() === "referendum return v1" ? 1 : 2;
+    lines.takeHead(`return v${version}`, this.m, `referendum ${this.referendum.id}`);
     const [office, town, revision] = [lines.take("office (.+)", "an office")[1], this.town(lines.take("town (.+)", "a town")[1]), figure("revision")];
     const handedTo = this.m.byId.get(lines.take("handed-to (.+)", "an office")[1]);
     must(office === town.office.id && handedTo && within(town.office, handedTo) && within(handedTo, this.referendum.district), "a return names a wrong office");
     /** @type {Return} */
-    const made = { town, revision, handedTo, registered: figure("registered"), received: figure("received"), guests: new Map() };
+    const made = { version, town, revision, handedTo, registered: figure("registered"), received: figure("received"), logged: 0, setAside: 0, guests: new Map() };
+    if (lines.peek().startsWith("logged ")) {
+      made.logged = figure("logged");
+      const roll = town.office.reserve + sum([town.office, ...town.office.places].map(({ id }) => this.towns.get(id)?.electorate ?? 0));
+      must(version > 1 && handedTo !== town.office && between(made.logged, 1, roll), "a return cannot quote this of its office's log");
+    }
+    if (lines.peek().startsWith("set-aside ")) {
+      made.setAside = figure("set-aside");
+      must(version > 1 && made.setAside > 0, "a return cannot set these ballots aside");
+    }
     while (lines.peek().startsWith("includes ")) {
       const [, id, ballots] = lines.take(`includes (.+) (${number})`, "a neighbour's ballots");
       must(!made.guests.has(this.town(id)), "a neighbour stands twice");
@@ -104,16 +128,17 @@ export class Filings {
   }
 
   /** @param {Return} made */
-  check({ town, revision, handedTo, registered, received, guests, host, count }) {
+  check(made) {
+    const { town, revision, handedTo, registered, received, setAside, guests, host, count } = made;
     must(between(revision, 1, 100) && Math.max(registered, received) <= town.electorate + town.office.reserve, "a return is past its limits");
     const neighbours = [...guests.keys(), ...(host ? [host] : [])];
     must(neighbours.every((other) => other !== town && other.area === town.area), "a neighbour is not another town of the same area");
     if (!count) {
-      must(guests.size === 0 && this.tooFew(received), "a return lacks its count");
+      must(guests.size === 0 && this.tooFew(uncountedIn(made)), "a return lacks its count");
       return;
     }
     must(guests.size <= 64 && ascending(neighbours.map(({ rank }) => rank)) && [...guests.values()].every((n) => this.tooFew(n)), "the neighbours of a return are wrong");
-    must(ballotsIn(count) === received + sum([...guests.values()]), "a return does not add up");
-    must(!this.tooFew(ballotsIn(count)) || (handedTo === this.referendum.district && revision > 1), "a return is below the floor");
+    must(setAside === 0 && ballotsIn(count) === received + sum([...guests.values()]), "a return does not add up");
+    must(!this.belowFloor(made) || (handedTo === this.referendum.district && revision > 1), "a return is below the floor");
   }
 }

@@ -229,7 +229,9 @@ class Walk {
     }
     if (part.seal && part.office === part.referendum.district) {
       const parts = this.parts.filter(({ referendum }) => referendum === part.referendum);
-      (book.certified?.book ?? book).checkPassedBy(part.seal, new Map(parts.map((other) => [other.office, registerOf(other)])));
+      const registers = new Map(parts.map((other) => [other.office, registerOf(other)]));
+      (book.certified?.book ?? book).checkPassedBy(part.seal, registers);
+      book.checkExcused(part.seal, registers);
     }
     return book;
   }

@@ -266,7 +266,9 @@ func TestTheDistrictTakesOnlyWhatItsSealBearsOut(t *testing.T) {
 		return figures
 	}
 	opened := func(town string) record.Figures {
-		return recordtest.Via(recordtest.Revised(recordtest.PaperCount(f, town, 2, 1, 0), 2), top)
+		figures := recordtest.Via(recordtest.Revised(recordtest.PaperCount(f, town, 2, 1, 0), 2), top)
+		figures.Registered = 0
+		return figures
 	}
 	c.file(unopened("M"), opened("M"), c.counted("N1", 1, 35), unopened("N2"))
 	book, otherSeal := c.expect("P2", 4, 37), *c.Seal(top, 0)

@@ -63,7 +63,7 @@ func (n *Node) PaperSoFar(referendum int) (*record.PaperTotal, []record.Filing, 
 func (n *Node) reportPaper(status *api.ReferendumStatus, referendum int) {
 	if status.Returns = n.returns.Status(referendum); n.hasClosed(referendum) && record.TakesReturns(n.manifest) {
 		register, _ := n.register(referendum)
-		status.OnPaper = &register.Paper
+		status.OnPaper, status.PaperWithdrawn = &register.Paper, register.Withdrawn
 		// While cards are being scanned, each change of these would show the town of a credential.
 		if !n.timeOrOwn().Before(n.manifest.Referenda[referendum].PaperCloses) {
 			status.OnPaperByTown = register.ByTown

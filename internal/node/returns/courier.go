@@ -14,7 +14,7 @@ import (
 const (
 	// The pause between two rounds doubles while nothing moves.
 	firstPause, longestPause = 250 * time.Millisecond, 4 * time.Second
-	// maxMisses is how many rounds an office may leave unanswered before the one above it is tried too.
+	// maxMisses is how many rounds an office may pass nothing on before the one above it is tried too.
 	maxMisses = 4
 )
 
@@ -28,15 +28,14 @@ type courier struct {
 // A recipient is an office above.
 type recipient struct {
 	office, majority int
-	reached          []int        // by replica: so many of the book's filings have reached the district, it says
-	holding          map[int]bool // the replicas that have answered in this round
+	reached          []int // by replica: so many of the book's filings have reached the district, it says
 	misses           int
 }
 
 func (r *Registry) newCourier(referendum int) (c courier) {
 	for _, office := range r.m.Ancestors(r.self.Office) {
 		if o := &r.m.Offices[office]; o.Holds(referendum) {
-			c.above = append(c.above, &recipient{office: office, majority: o.Majority(), reached: make([]int, len(o.Replicas)), holding: map[int]bool{}})
+			c.above = append(c.above, &recipient{office: office, majority: o.Majority(), reached: make([]int, len(o.Replicas))})
 		}
 	}
 	return c
@@ -84,10 +83,7 @@ func (r *Registry) send(s *shelf) {
 	}
 	s.stop = r.Host.After(s.pause, func() {
 		for _, to := range asked {
-			if to.misses++; len(to.holding) >= to.majority {
-				to.misses = 0
-			}
-			clear(to.holding)
+			to.misses++
 		}
 		s.stop, s.pause = nil, min(2*s.pause, longestPause)
 		r.send(s)
@@ -147,8 +143,9 @@ func (r *Registry) takeAck(from federation.ReplicaID, body []byte) {
 			continue
 		}
 		before := to.confirmed()
-		to.holding[from.Replica], to.reached[from.Replica] = true, max(to.reached[from.Replica], a.reached)
+		to.reached[from.Replica] = max(to.reached[from.Replica], a.reached)
 		if to.confirmed() > before {
+			to.misses = 0
 			r.dispatch(s)
 		}
 	}

@@ -1,6 +1,7 @@
 package returns
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ func (r *Registry) File(f record.Filing) (done bool, _ error) {
 	office, referendum := f.Address()
 	switch {
 	case office != r.self.Office:
-		return false, r.checkLogged(f)
+		return false, r.checkLogged(f, nil)
 	case !r.ready():
 		return false, api.ErrNotReady
 	}
@@ -26,26 +27,27 @@ func (r *Registry) File(f record.Filing) (done bool, _ error) {
 	if position, found := s.Find(f); found {
 		return position < s.signed(), nil
 	}
+	if f.Version1() {
+		return false, fmt.Errorf("%w: it was made by a release before 0.10.0. Sign it again with this one", record.ErrCannotFile)
+	}
 	if err := r.checkTimely(f); err != nil {
 		return false, err
 	}
 	if r.status.Leading && r.EndRegister != nil {
 		r.EndRegister()
 	}
-	if err := r.checkLogged(f); err != nil {
-		return false, err
-	}
-	if err := r.checkAgainstSeal(s, f); err != nil {
+	seal, unsealed := r.sealFor(f)
+	if err := cmp.Or(r.checkLogged(f, seal), unsealed); err != nil {
 		return false, err
 	}
 	if r.mayPropose(f) {
-		r.propose(append(head(kindFiling), f.Text...), f)
+		r.propose(encodeFiling(f, seal), f)
 	}
 	return false, nil
 }
 
-// checkLogged makes the checks that are a function of the applied log, and so come out alike at every replica.
-func (r *Registry) checkLogged(f record.Filing) error {
+// checkLogged makes the checks that are a function of an entry and the applied log, and so come out alike at every replica.
+func (r *Registry) checkLogged(f record.Filing, seal *record.SignedSeal) error {
 	office, referendum := f.Address()
 	if office != r.self.Office {
 		return fmt.Errorf("%w: it is addressed to %s", record.ErrCannotFile, r.m.Offices[office].ID)
@@ -54,14 +56,14 @@ func (r *Registry) checkLogged(f record.Filing) error {
 		return boards.Refusal(err, record.ErrCannotFile)
 	}
 	s := r.shelf(referendum)
-	if err := s.CheckNext(f); err != nil || f.Return == nil || r.Register == nil {
-		return err
+	if f.Return == nil || r.Register == nil {
+		return s.Judge(f, seal, nil)
 	}
 	register, final := r.Register(referendum)
 	if !final {
 		return errRegisterOpen
 	}
-	return s.CheckRegister(f.Return, register)
+	return s.Judge(f, seal, &register)
 }
 
 // checkTimely publishes no count while the town's residents can still vote.
@@ -82,33 +84,17 @@ func (r *Registry) checkTimely(f record.Filing) error {
 	return fmt.Errorf("%w: the polls are open until %s", record.ErrCannotFile, r.m.Local(closes).Format(time.RFC3339))
 }
 
-// checkAgainstSeal is left to the replica that proposes, since a seal is signed outside the log. Every reader checks a certificate again.
-// An office above the towns learns only from their seals that the vote was withdrawn, so it takes no return before it has its own.
-func (r *Registry) checkAgainstSeal(s *shelf, f record.Filing) error {
-	if f.Return != nil && r.Register != nil && !f.Return.BelowFloor(r.m) {
-		return nil
+// sealFor returns nil for a filing that needs no seal.
+func (r *Registry) sealFor(f record.Filing) (*record.SignedSeal, error) {
+	if !f.NeedsSeal(r.m) {
+		return nil, nil
 	}
-	signed, err := r.Seal(s.Referendum)
+	_, referendum := f.Address()
+	signed, err := r.Seal(referendum)
 	if err != nil {
-		return fmt.Errorf("%w: the online total is not out yet. If it waits for an office that is lost, record that as failed", api.ErrNotReady)
+		return nil, fmt.Errorf("%w: the online total is not out yet. If it waits for an office that is lost, record that as failed", api.ErrNotReady)
 	}
-	seal, err := record.TrustSeal(r.m, signed)
-	if err != nil {
-		return err
-	}
-	switch {
-	case seal.WithdrawnEverywhere():
-		return record.ErrWithdrawn
-	case f.Return != nil && f.Return.BelowFloor(r.m):
-		return s.CheckDecisive(f.Return, seal.Seal)
-	case f.Return != nil:
-		return nil
-	}
-	due, err := s.Certify(seal, f.Certificate.Reason)
-	if err == nil && due.Hash() != f.Certificate.Hash() {
-		return fmt.Errorf("%w: its figures are not those of the seal and the returns", record.ErrCannotFile)
-	}
-	return err
+	return record.TrustSeal(r.m, signed)
 }
 
 // proposeAgain is how long a leader waits for its entry before it makes another of the same filing.

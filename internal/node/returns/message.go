@@ -13,10 +13,12 @@ import (
 const EntryMark = 0xb1
 
 const (
-	kindFiling   = 1 // an entry: what officials handed in
+	kindFilingV1 = 1 // an entry: a filing of version 1, of which only its proposer checked what needs a seal
 	kindDelivery = 2 // a message and an entry: returns from an office beneath
 	kindAck      = 3 // the answer to that message
 	kindEffect   = 4
+	kindFiling   = 5 // an entry: what officials handed in
+	kindWithSeal = 6 // the same behind the office's seal, which is signed outside the log
 
 	// perDelivery keeps the signatures that one turn checks to some milliseconds.
 	perDelivery = 64
@@ -45,6 +47,35 @@ func encodeEffect(filings []record.Filing) []byte { return appendFilings(head(ki
 func parseEffect(effect []byte) [][]byte {
 	_, body := split(effect)
 	return readTexts(wire.NewReader(body))
+}
+
+// encodeFiling takes a seal if the filing needs one.
+func encodeFiling(f record.Filing, seal *record.SignedSeal) []byte {
+	if seal == nil {
+		return append(head(kindFiling), f.Text...)
+	}
+	return record.AppendFiling(seal.Statement.Append(head(kindWithSeal)), f)
+}
+
+var errOtherKind = errors.New("the filing belongs in another kind of entry")
+
+func (r *Registry) openFiling(kind byte, body []byte) (f record.Filing, seal *record.SignedSeal, err error) {
+	if kind == kindWithSeal {
+		in := wire.NewReader(body)
+		seal, err = record.OpenSeal(r.m, federation.ReadStatement(in), r.Memo)
+		body = record.ReadFilingText(in)
+		if err = errors.Join(err, in.Done()); err != nil {
+			return f, nil, err
+		}
+	}
+	if f, err = record.OpenFiling(r.m, body); err != nil {
+		return f, nil, err
+	}
+	switch office, referendum := f.Address(); {
+	case f.Version1() != (kind == kindFilingV1), kind == kindFiling && f.NeedsSeal(r.m), seal != nil && (seal.Office != office || seal.Referendum != referendum):
+		return f, nil, errOtherKind
+	}
+	return f, seal, nil
 }
 
 // A delivery is a stretch of an office's book, with the proof that a majority of that office has signed for it.

@@ -89,8 +89,8 @@ func (*Registry) Offer([]byte) {}
 func (r *Registry) Judge(e replica.Entry) []byte {
 	var news []record.Filing
 	switch kind, body := split(e.Data); kind {
-	case kindFiling:
-		if f, err := record.OpenFiling(r.m, body); err == nil && r.checkLogged(f) == nil {
+	case kindFilingV1, kindFiling, kindWithSeal:
+		if f, seal, err := r.openFiling(kind, body); err == nil && r.checkLogged(f, seal) == nil {
 			news = append(news, f)
 		}
 	case kindDelivery:

@@ -22,6 +22,7 @@ import (
 	"referendum/internal/lab/known"
 	"referendum/internal/officials/canvass"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/sig"
 )
 
@@ -33,6 +34,8 @@ type offices struct {
 	down       map[int]bool
 	books      map[int]*record.Book
 	registered map[string]uint64
+	logs       map[string]record.Register // with all else that they say
+	sealed     map[int]record.Filling
 }
 
 func newOffices(m *federation.Manifest, officials []sig.PrivateKey, registered map[string]uint64) *offices {
@@ -53,7 +56,27 @@ func (o *offices) Book(_ context.Context, office, _ int, _ *record.Book) (*recor
 }
 
 func (o *offices) Registered(_ context.Context, office, _ int) (record.Register, error) {
-	return record.Register{Paper: o.registered[o.m.Offices[office].ID]}, nil
+	if o.down[office] {
+		return record.Register{}, api.ErrUnreachable
+	}
+	log := o.logs[o.m.Offices[office].ID]
+	log.Paper = o.registered[o.m.Offices[office].ID]
+	return log, nil
+}
+
+// WaitSeal gives nil in a test that has no seals.
+func (o *offices) WaitSeal(_ context.Context, office, _ int) (*record.SignedSeal, error) {
+	return o.sealed[office].Seal, nil
+}
+
+func (o *offices) Fillings(_ context.Context, office, _ int) (fillings []record.Filling, _ error) {
+	if o.down[office] {
+		return nil, api.ErrUnreachable
+	}
+	for _, child := range o.m.Offices[office].Children {
+		fillings = append(fillings, o.sealed[child])
+	}
+	return fillings, nil
 }
 
 func (o *offices) File(ctx context.Context, f record.Filing) error {
@@ -367,4 +390,61 @@ func TestItalysTownsGiveTheMinistrysProvinces(t *testing.T) {
 	if err != nil || c.Size != 7895 || c.Outcome != "outvoted" || !slices.Equal(c.Count.Options, []uint64{12_448_216, 14_461_375}) {
 		t.Errorf("the certificate is %+v: %v", c, err)
 	}
+}
+
+func TestASheetIsJudgedAsItsOfficesWillBeforeAnyIsSent(t *testing.T) {
+	t.Parallel()
+	for words, log := range map[string]record.Register{
+		"40 ballots on paper and 70 online": {Tokens: 70},
+		"the polls are open":                {Unfinished: true},
+		"the vote was withdrawn":            {Withdrawn: true},
+	} {
+		o := newVillages()
+		o.logs = map[string]record.Register{"M2": log}
+		o.registered["M2"] = 40
+		for _, via := range []string{",", "TOP,It refuses"} {
+			o.expectRefusal(t, viaHeader+"M0,,1200,700,500,0,,\nM2,,40,30,10,0,"+via+"\n", false, words)
+		}
+		if o.books[o.m.Top].Len() > 0 {
+			t.Errorf("a row was sent although %s", words)
+		}
+	}
+}
+
+func TestASilentOfficeIsHeldToTheSealThatItsParentHas(t *testing.T) {
+	t.Parallel()
+	o := newVillages()
+	o.down[2] = true
+	o.sealed = map[int]record.Filling{2: recordtest.SealedTally(villages(), 0, 2, record.Tally{Counts: []uint64{60, 10, 0}, Paper: 30})}
+	const header = "town,received,yes,no,blank,unregistered,via,reason\n"
+	o.expectRefusal(t, header+"M2,40,30,10,0,10,TOP,Flooded\n", false, "40 ballots on paper and 70 online")
+	must.Do(o.enter(t, header+"M2,30,20,10,0,,TOP,Flooded\n", false))
+}
+
+func TestARecountThatWasStuckDoesNotBeatTheWordThatTookItBack(t *testing.T) {
+	t.Parallel()
+	o := newVillages()
+	must.Do(o.enter(t, viaHeader+"M0,,1200,700,500,0,,\n", false))
+	o.down[o.m.Top] = true
+	must.Do(o.enter(t, viaHeader+"M0,,1200,500,700,0,,Swapped\n", true))
+	o.down = map[int]bool{0: true}
+	must.Do(o.enter(t, viaHeader+"M0,,1200,700,500,0,TOP,The first was right\n", true))
+	must.Do(o.books[o.m.Top].Add(o.books[0].Filings()[1]))
+	if got := o.total(); strings.Contains(got, "500 700") {
+		t.Errorf("the total is %s", got)
+	}
+}
+
+func TestContestedEnvelopesFillNoFloor(t *testing.T) {
+	t.Parallel()
+	const header = "town,received,yes,no,blank,contested,counted_with,unopened,reason\n"
+	o := newVillages()
+	o.registered["M2"] = 30
+	o.expectRefusal(t, header+"M2,30,1,0,0,29,,,\n", false, "Name a neighbour")
+	must.Do(o.enter(t, header+"M2,30,,,,29,,30,\n", false))
+	must.Do(o.enter(t, header+"M2,30,1,0,0,29,M0,,A host\nM0,1100,600,500,0,,,,\n", true))
+	if got := o.total(); got != "1130 {[601 500 0] 0 0 29}" {
+		t.Errorf("the total is %s", got)
+	}
+	o.expectRefusal(t, header+"M0,1130,602,500,0,29,,,A late sack\n", true, "would show how those were cast")
 }

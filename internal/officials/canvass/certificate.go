@@ -2,6 +2,7 @@ package canvass
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,24 +10,34 @@ import (
 	"referendum/record"
 )
 
-// DraftCertificate returns that of a referendum's figures as they stand, and whether the district has it already.
-func DraftCertificate(ctx context.Context, client *remote.Client, referendum int, reason string, timeout time.Duration) (_ *record.Certificate, filed bool, _ error) {
+// A Certification is a certificate that is to be filed, or the one that the district has already.
+type Certification struct {
+	*record.Certificate
+	Filed bool
+	// Unopened says why a waiver certifies nothing. It is nil for any other certificate.
+	Unopened error
+}
+
+// DraftCertificate returns that of a referendum's figures as they stand.
+func DraftCertificate(ctx context.Context, client *remote.Client, referendum int, reason string, timeout time.Duration) (c Certification, _ error) {
 	seal, err := client.Seal(ctx, client.Manifest().Referenda[referendum].District, referendum)
 	if err != nil {
-		return nil, false, fmt.Errorf("the online total: %w", err)
+		return c, fmt.Errorf("the online total: %w", err)
 	}
 	book, err := client.Book(ctx, seal.Office, referendum, nil)
 	if err != nil {
-		return nil, false, err
+		return c, err
 	}
 	if last := book.LastCertificate(); last != nil && last.Size == book.Len()-1 {
 		if _, err := book.Certified(last, seal); err == nil {
-			return last, true, nil
+			return Certification{Certificate: last, Filed: true}, nil
 		}
 	}
-	certificate, err := book.Certify(seal, reason)
-	if err != nil {
-		return nil, false, err
+	if c.Certificate, err = book.Certify(seal, reason); err != nil {
+		return c, err
 	}
-	return certificate, false, Counter{Offices: client, Timeout: timeout}.CheckPassedBy(ctx, book, seal.Seal)
+	if c.IsWaiver() {
+		c.Unopened = errors.New(book.WhatIsUnopened(seal.Seal))
+	}
+	return c, Counter{Offices: client, Timeout: timeout}.CheckPassedBy(ctx, book, seal.Seal)
 }

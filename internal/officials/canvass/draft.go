@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"referendum/federation"
-	"referendum/internal/base/figure"
 	"referendum/record"
 )
 
@@ -27,9 +27,14 @@ type subject struct {
 // with recount may one supersede another, so that an old sheet cannot undo a correction.
 func (k *Knowledge) Drafts(rows []Row, recount bool) (drafts []Draft, _ error) {
 	rows, faults := joinCounts(k.m, rows)
-	guests := k.guests(rows)
+	guests, published := k.guests(rows), k.published()
+	trials := map[shelf]*record.Book{}
 	for _, row := range rows {
 		draft, err := k.draft(row, guests[subject{row.Referendum, row.Town}], recount)
+		if err == nil && !draft.Filed {
+			err = cmp.Or(k.checkSecrecy(draft.Return, published[row.Referendum], row.Miscounted), k.tryOut(draft.Return, trials))
+			published[row.Referendum] = append(published[row.Referendum], draft.Return)
+		}
 		if err != nil {
 			faults = append(faults, row.fault(k.m, err))
 		}
@@ -79,7 +84,7 @@ func (k *Knowledge) guests(rows []Row) map[subject][]record.Guest {
 		for _, f := range book.Filings() {
 			if f.Return != nil && f.Return.Host != nil {
 				latest := k.latest(f.Return.Referendum, f.Return.Town)
-				stated[subject{latest.Referendum, latest.Town}] = Row{Host: latest.Host, Received: latest.Received}
+				stated[subject{latest.Referendum, latest.Town}] = Row{Host: latest.Host, Received: latest.Received, SetAside: latest.SetAside}
 			}
 		}
 	}
@@ -90,7 +95,7 @@ func (k *Knowledge) guests(rows []Row) map[subject][]record.Guest {
 	for s, row := range stated {
 		if row.Host != nil {
 			host := subject{s.referendum, *row.Host}
-			guests[host] = append(guests[host], record.Guest{Town: s.town, Ballots: row.Received})
+			guests[host] = append(guests[host], record.Guest{Town: s.town, Ballots: row.Received - row.SetAside})
 			slices.SortFunc(guests[host], func(a, b record.Guest) int { return a.Town.Compare(b.Town) })
 		}
 	}
@@ -99,28 +104,36 @@ func (k *Knowledge) guests(rows []Row) map[subject][]record.Guest {
 
 func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, error) {
 	m, earlier, last := k.m, k.returns(row.Referendum, row.Town), k.latest(row.Referendum, row.Town)
+	if own := (shelf{row.Town.Office, row.Referendum}); k.books[own] != nil && k.registers[own].Unfinished {
+		return Draft{}, fmt.Errorf("the polls are open until %s", m.Local(m.Referenda[row.Referendum].PaperCloses).Format(time.RFC3339))
+	}
 	registered, err := k.registeredFor(row, last)
 	if err != nil {
 		return Draft{}, err
 	}
 	f := record.Figures{
 		Referendum: row.Referendum, Town: row.Town, Revision: record.NextRevision(earlier), HandedTo: row.HandedTo, Reason: row.Reason,
-		Registered: registered, Received: row.Received, Host: row.Host, Count: row.Count,
+		Registered: registered, Received: row.Received, SetAside: row.SetAside, Host: row.Host, Count: row.Count,
 	}
 	if f.Count != nil {
 		f.Guests = guests
 	}
+	if last != nil && f.BelowFloor(m) && (last.Count == nil || last.BelowFloor(m)) {
+		f.HandedTo = m.Referenda[f.Referendum].District
+	}
+	if f.HandedTo != f.Town.Office {
+		f.Logged = k.registers[shelf{f.Town.Office, f.Referendum}].Paper
+	}
 	stands := last != nil && f.Revision == last.Revision+1 && !hasRival(earlier, last)
 	switch same := stands && sameBallots(f, last.Figures); {
 	case last == nil, same && k.stuckBeneath(f.HandedTo, last):
+	case same && recount && k.mustRestate(f, last):
 	case same:
 		return Draft{last, true}, nil
 	case !recount && !stands:
 		return Draft{}, errors.New("two offices were handed different returns of it, so none counts. To say which figures hold, give --recount and a reason")
 	case !recount:
 		return Draft{}, fmt.Errorf("its return number %d says something else. To supersede that in public, give --recount and a reason", last.Revision)
-	case f.BelowFloor(m) && (last.Count == nil || last.BelowFloor(m)):
-		f.HandedTo = m.Referenda[f.Referendum].District
 	}
 	if f.Unregistered() != row.Unregistered && f.Received <= f.Town.Electorate(m, f.Referendum)+m.Offices[f.Town.Office].Reserve {
 		return Draft{}, fmt.Errorf("%d ballots were received, and %d residents are registered for paper. If both are right, give %d as unregistered, and a reason",
@@ -130,7 +143,14 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 	if err != nil {
 		return Draft{}, explain(m, f, err)
 	}
-	return Draft{Return: r}, cmp.Or(k.checkAgainstOffices(r), checkDifference(m, r, earlier, row.Miscounted))
+	return Draft{Return: r}, k.checkAgainstOffices(r)
+}
+
+// mustRestate reports whether a recount is filed although it gives the figures of the last known return. A book that was
+// not read may hold another, which it is meant to take back. Only the very same recount is a repeated command.
+func (k *Knowledge) mustRestate(f record.Figures, last *record.Return) bool {
+	repeated := last.Revision > 1 && f.Reason == last.Reason && f.HandedTo == last.HandedTo
+	return !repeated && f.Reason != "" && !k.knowsAll(f.Referendum, f.Town)
 }
 
 func hasRival(all []*record.Return, r *record.Return) bool {
@@ -151,23 +171,24 @@ func (k *Knowledge) checkAgainstOffices(r *record.Return) error {
 	return nil
 }
 
-// checkDifference keeps officials from showing a late envelope's choice by mistake. Only they can tell such an
-// envelope from a ballot that was in the box and was overlooked, whose voter nobody knows.
-func checkDifference(m *federation.Manifest, r *record.Return, earlier []*record.Return, miscounted uint64) error {
-	counts := slices.DeleteFunc(slices.Clone(earlier), func(e *record.Return) bool { return e.Count == nil || e.Count.Ballots() == 0 })
-	if r.Count == nil || len(counts) == 0 {
+// tryOut judges a return as its office will, in a copy of that office's book which has the sheet's earlier returns.
+// Whether a count below the floor is needed shows only once all the others have reached the district.
+func (k *Knowledge) tryOut(r *record.Return, trials map[shelf]*record.Book) error {
+	at := shelf{r.HandedTo, r.Referendum}
+	if r.BelowFloor(k.m) {
 		return nil
 	}
-	last := slices.MaxFunc(counts, byRevision)
-	before, now := *last.Count, *r.Count
-	difference := max(before.Ballots(), now.Ballots()) - min(before.Ballots(), now.Ballots())
-	now.Contested = before.Contested // which show no choice
-	if difference == 0 || difference >= uint64(m.PaperFloor) || difference == miscounted || reflect.DeepEqual(before, now) {
-		return nil
+	if trials[at] == nil {
+		trials[at] = k.books[at].Prefix(k.books[at].Len())
 	}
-	return fmt.Errorf("it differs from return number %d by %s, and the two together would show how those were cast. "+
-		"Leave an envelope that came late unopened, and add it to the contested ballots. If the box was only miscounted, give %d as miscounted",
-		last.Revision, figure.CountOf(difference, "ballot"), difference)
+	var register *record.Register
+	if logged, municipal := k.registers[at]; municipal {
+		register = &logged
+	}
+	if err := trials[at].Judge(r.Filing(), k.seals[at], register); err != nil {
+		return err
+	}
+	return trials[at].Add(r.Filing())
 }
 
 func byRevision(a, b *record.Return) int { return a.Revision - b.Revision }
@@ -184,13 +205,13 @@ func explain(m *federation.Manifest, f record.Figures, err error) error {
 
 // sameBallots reports whether two returns say the same of a town's ballots.
 func sameBallots(f, g record.Figures) bool {
-	f.Revision, f.HandedTo, f.Reason = g.Revision, g.HandedTo, g.Reason
+	f.Revision, f.HandedTo, f.Reason, f.Logged, f.Version1 = g.Revision, g.HandedTo, g.Reason, g.Logged, g.Version1
 	return reflect.DeepEqual(f, g)
 }
 
 func (k *Knowledge) registeredFor(row Row, last *record.Return) (uint64, error) {
 	register, answered := k.registers[shelf{row.Town.Office, row.Referendum}]
-	logged, known := register.Paper, answered && len(record.TownsUnder(k.m, row.Town.Office, row.Referendum)) == 1
+	logged, known := register.Paper, answered && !register.Unfinished && len(record.PossibleTowns(k.m, row.Town.Office, row.Referendum)) == 1
 	if register.ByTown != nil {
 		logged, known = register.ByTown[row.Town.Place], true
 	}

@@ -1,9 +1,11 @@
 package canvass
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +33,8 @@ type Offices interface {
 	Manifest() *federation.Manifest
 	Book(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error)
 	Registered(ctx context.Context, office, referendum int) (record.Register, error)
+	WaitSeal(ctx context.Context, office, referendum int) (*record.SignedSeal, error)
+	Fillings(ctx context.Context, office, referendum int) ([]record.Filling, error)
 	File(context.Context, record.Filing) error
 }
 
@@ -46,6 +50,7 @@ type shelf struct{ office, referendum int }
 type Knowledge struct {
 	m         *federation.Manifest
 	books     map[shelf]*record.Book
+	seals     map[shelf]*record.SignedSeal // of the offices above the towns that are to take returns
 	registers map[shelf]record.Register
 }
 
@@ -53,7 +58,7 @@ type Knowledge struct {
 type role int
 
 const (
-	passedBy role = iota // a town's own, which may well run again
+	passedBy role = iota // a town's own, which may well run again, or another that may hold an earlier return
 	district             // a town can make its return while this is down
 	taker
 )
@@ -67,8 +72,40 @@ func (c Counter) Ask(ctx context.Context, rows []Row) (*Knowledge, error) {
 				roles[s] = max(roles[s], as)
 			}
 		}
+		if row.Reason != "" { // it may be a recount
+			addPath(m, roles, row.Referendum, row.Town)
+		}
 	}
-	k := &Knowledge{m: m, books: map[shelf]*record.Book{}, registers: map[shelf]record.Register{}}
+	k := &Knowledge{m: m, books: map[shelf]*record.Book{}, registers: map[shelf]record.Register{}, seals: map[shelf]*record.SignedSeal{}}
+	if err := c.askAll(ctx, k, roles); err != nil {
+		return k, err
+	}
+	hosts := map[shelf]role{}
+	for _, host := range k.unheardHosts(rows) {
+		addPath(m, hosts, host.referendum, host.town)
+	}
+	maps.DeleteFunc(hosts, func(s shelf, _ role) bool {
+		_, asked := roles[s]
+		return asked
+	})
+	return k, c.askAll(ctx, k, hosts)
+}
+
+// addPath adds every office that can have taken a return of a town.
+func addPath(m *federation.Manifest, roles map[shelf]role, referendum int, town record.Town) {
+	for _, s := range pathOf(m, referendum, town) {
+		roles[s] = max(roles[s], passedBy)
+	}
+}
+
+func pathOf(m *federation.Manifest, referendum int, town record.Town) (path []shelf) {
+	for office := town.Office; office >= 0 && m.Offices[office].Holds(referendum); office = m.Offices[office].Parent {
+		path = append(path, shelf{office, referendum})
+	}
+	return path
+}
+
+func (c Counter) askAll(ctx context.Context, k *Knowledge, roles map[shelf]role) error {
 	var mu sync.Mutex
 	var faults []error
 	var asking errgroup.Group
@@ -76,12 +113,19 @@ func (c Counter) Ask(ctx context.Context, rows []Row) (*Knowledge, error) {
 	for s, as := range roles {
 		asking.Go(func() error {
 			book, register, err := c.ask(ctx, s, as)
+			if register == nil && as == passedBy {
+				register = c.sealedRegister(ctx, s)
+			}
+			var seal *record.SignedSeal
+			if err == nil && as == taker && !k.m.Offices[s.office].Municipal() {
+				seal, err = c.sealOf(ctx, s)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				k.books[s] = book
+				k.books[s], k.seals[s] = book, seal
 			} else if as == taker {
-				faults = append(faults, cannotAsk(m.Offices[s.office].ID, err))
+				faults = append(faults, cannotAsk(k.m.Offices[s.office].ID, err))
 			}
 			if register != nil {
 				k.registers[s] = *register
@@ -90,10 +134,13 @@ func (c Counter) Ask(ctx context.Context, rows []Row) (*Knowledge, error) {
 		})
 	}
 	_ = asking.Wait() // each error is among the faults
-	return k, errors.Join(faults...)
+	return errors.Join(faults...)
 }
 
 func cannotAsk(id string, err error) error {
+	if errors.Is(err, errNoTotal) {
+		return fmt.Errorf("%s takes no return, since %w", id, err)
+	}
 	if errors.Is(err, api.ErrNotSealed) {
 		return fmt.Errorf("%s takes no return yet, since voting has not closed there", id)
 	}
@@ -118,18 +165,59 @@ func (c Counter) ask(ctx context.Context, s shelf, as role) (*record.Book, *reco
 	return book, &register, nil
 }
 
-// CheckPassedBy holds each return that has passed by its town's office against that office's log, if it answers now.
-// The audit does the same, and would refuse the result.
+var errNoTotal = errors.New("its online total is not out yet. If that waits for an office that is lost, record that as failed")
+
+func (c Counter) sealOf(ctx context.Context, s shelf) (*record.SignedSeal, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	seal, err := c.Offices.WaitSeal(ctx, s.office, s.referendum)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoTotal, err)
+	}
+	return seal, nil
+}
+
+// sealedRegister returns what a municipal office's seal tells of it, or nil. Its parent has that seal too.
+func (c Counter) sealedRegister(ctx context.Context, s shelf) *record.Register {
+	m := c.Offices.Manifest()
+	if !m.Offices[s.office].Municipal() || s.office == m.Referenda[s.referendum].District {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(remote.WithoutPatience(ctx), min(c.Timeout, passedByWait))
+	defer cancel()
+	fillings, _ := c.Offices.Fillings(ctx, m.Offices[s.office].Parent, s.referendum) // the district's seal still bounds the ballots
+	for _, f := range fillings {
+		if f.Seal != nil && f.Seal.Office == s.office {
+			register, _ := f.Seal.RegisterOf(m, s.office)
+			return &register
+		}
+	}
+	return nil
+}
+
+// CheckPassedBy asks the towns' offices what the district cannot know. It holds each return that has passed by an office against that
+// office's log or seal, and so each town that a certificate would go without. The audit does the same, and would refuse the result.
 func (c Counter) CheckPassedBy(ctx context.Context, book *record.Book, seal *record.Seal) error {
-	unchecked := book.Unchecked(seal)
-	faults := make([]error, len(unchecked))
+	unchecked, excused := book.Unchecked(seal), book.Owing(seal)
+	faults := make([]error, len(unchecked)+len(excused))
 	var asking errgroup.Group
 	asking.SetLimit(atOnce)
 	for i, r := range unchecked {
 		asking.Go(func() error {
-			if _, register, err := c.ask(ctx, shelf{r.Town.Office, r.Referendum}, passedBy); err == nil {
+			s := shelf{r.Town.Office, r.Referendum}
+			_, register, err := c.ask(ctx, s, passedBy)
+			if err != nil {
+				register = c.sealedRegister(ctx, s)
+			}
+			if register != nil {
 				faults[i] = book.CheckWithinRegister(r, *register)
 			}
+			return nil
+		})
+	}
+	for i, town := range excused {
+		asking.Go(func() error {
+			faults[len(unchecked)+i] = c.checkExcused(ctx, book, town)
 			return nil
 		})
 	}
@@ -137,14 +225,32 @@ func (c Counter) CheckPassedBy(ctx context.Context, book *record.Book, seal *rec
 	return errors.Join(faults...)
 }
 
+func (c Counter) checkExcused(ctx context.Context, book *record.Book, town record.Town) error {
+	if sealed := c.sealedRegister(ctx, shelf{town.Office, book.Referendum}); sealed != nil && (sealed.Withdrawn || !sealed.Unfinished) {
+		return book.CheckExcused(town, *sealed)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	register, err := c.Offices.Registered(ctx, town.Office, book.Referendum)
+	if err != nil {
+		return fmt.Errorf("%s must make a return, if only of no ballots, since its office does not say whether it has admitted a voter: %w", town.ID(c.Offices.Manifest()), err)
+	}
+	return book.CheckExcused(town, register)
+}
+
 // booksOver returns the known books that a town's returns can be in.
 func (k *Knowledge) booksOver(referendum int, town record.Town) (books []*record.Book) {
-	for office := town.Office; office >= 0; office = k.m.Offices[office].Parent {
-		if book := k.books[shelf{office, referendum}]; book != nil {
+	for _, s := range pathOf(k.m, referendum, town) {
+		if book := k.books[s]; book != nil {
 			books = append(books, book)
 		}
 	}
 	return books
+}
+
+// knowsAll reports whether no return of a town can be in a book that was not read.
+func (k *Knowledge) knowsAll(referendum int, town record.Town) bool {
+	return len(k.booksOver(referendum, town)) == len(pathOf(k.m, referendum, town))
 }
 
 func (k *Knowledge) returns(referendum int, town record.Town) (all []*record.Return) {
@@ -178,14 +284,43 @@ func (k *Knowledge) stuckBeneath(office int, r *record.Return) bool {
 }
 
 // File hands the signed drafts to their offices, and returns the error of each. Those of one
-// office go in their order, since the towns of a shared box are checked together.
+// office go in their order, since the towns of a shared box are checked together. Counts below
+// the floor go last and one by one, the largest first, since each return may make them needless.
 func (c Counter) File(ctx context.Context, drafts []Draft) []error {
-	errs, queues := make([]error, len(drafts)), map[shelf][]int{}
+	errs, plain, small := make([]error, len(drafts)), map[shelf][]int{}, map[shelf][]int{}
 	for i, d := range drafts {
-		if s := (shelf{d.Town.Office, d.Referendum}); !d.Filed {
-			queues[s] = append(queues[s], i)
+		switch own, taker := (shelf{d.Town.Office, d.Referendum}), (shelf{d.HandedTo, d.Referendum}); {
+		case d.Filed:
+		case d.BelowFloor(c.Offices.Manifest()):
+			small[taker] = append(small[taker], i)
+		default:
+			plain[own] = append(plain[own], i)
 		}
 	}
+	if c.fileQueues(ctx, drafts, plain, errs); len(small) == 0 {
+		return errs
+	}
+	var filed []Draft
+	for _, i := range slices.Concat(slices.Collect(maps.Values(plain))...) {
+		if errs[i] == nil {
+			filed = append(filed, drafts[i])
+		}
+	}
+	underWay := c.Follow(ctx, filed)
+	for s, queue := range small {
+		slices.SortStableFunc(queue, func(i, j int) int { return cmp.Compare(drafts[j].Received, drafts[i].Received) })
+		if slices.ContainsFunc(underWay, func(d Draft) bool { return d.Referendum == s.referendum }) {
+			for _, i := range queue {
+				errs[i] = fmt.Errorf("%w: the sheet's other returns have yet to reach the district, and may make this count needless", api.ErrRefused)
+			}
+			delete(small, s)
+		}
+	}
+	c.fileQueues(ctx, drafts, small, errs)
+	return errs
+}
+
+func (c Counter) fileQueues(ctx context.Context, drafts []Draft, queues map[shelf][]int, errs []error) {
 	var filing errgroup.Group
 	filing.SetLimit(atOnce)
 	for _, queue := range queues {
@@ -199,7 +334,6 @@ func (c Counter) File(ctx context.Context, drafts []Draft) []error {
 		})
 	}
 	_ = filing.Wait() // each error is in its place
-	return errs
 }
 
 // Follow waits for filed returns to reach their districts, and returns those that are not known to have.

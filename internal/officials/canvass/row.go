@@ -40,6 +40,7 @@ type Row struct {
 	Registered             *uint64 // nil leaves it to the office to say
 	Received, Unregistered uint64
 	Miscounted             uint64 // by how many ballots the town's last count of the same box was off
+	SetAside               uint64 // the contested ballots of a town that gives no count of its own
 	Count                  *record.PaperCount
 	Host                   *record.Town
 	Reason                 string
@@ -73,14 +74,22 @@ func ParseRow(m *federation.Manifest, text func(field string) string) (Row, erro
 		return Row{}, f.err
 	}
 	options, unopened := m.Referenda[r.Referendum].Options, f.number(FieldUnopened)
-	given := slices.ContainsFunc(append([]string{FieldBlank, FieldInvalid, FieldContested}, options...), func(field string) bool { return f.number(field) > 0 })
+	given := slices.ContainsFunc(append([]string{FieldBlank, FieldInvalid}, options...), func(field string) bool { return f.number(field) > 0 })
+	contested := f.apart(FieldContested, options)
 	switch {
-	case unopened > 0 && (unopened != r.Received || given || r.Host != nil):
+	case contested > r.Received && (unopened > 0 || r.Host != nil):
+		f.fail("more ballots are contested than were received")
+	case unopened > 0 && (unopened != r.Received && unopened+contested != r.Received || given || r.Host != nil):
 		f.fail("a town leaves all of its ballots unopened, or none")
-	case r.Received == 0 && !given:
+	case r.Received+contested == 0 && !given:
 		r.Count = &record.PaperCount{Options: make([]uint64, len(options))}
 	case given || unopened == 0 && r.Host == nil:
 		r.Count = f.count(options)
+	}
+	if unopened > 0 || r.Host != nil {
+		if r.SetAside = contested; r.Count != nil {
+			r.Count.Contested = 0
+		}
 	}
 	return r, f.err
 }
@@ -119,14 +128,16 @@ func (f *fields) referendum() int {
 	return referendum
 }
 
-func (f *fields) count(options []string) *record.PaperCount {
-	apart := func(field string) uint64 {
-		if slices.ContainsFunc(options, func(option string) bool { return strings.EqualFold(option, field) }) {
-			return 0
-		}
-		return f.number(field)
+// apart returns 0 for a field that an option has taken.
+func (f *fields) apart(field string, options []string) uint64 {
+	if slices.ContainsFunc(options, func(option string) bool { return strings.EqualFold(option, field) }) {
+		return 0
 	}
-	c := &record.PaperCount{Blank: apart(FieldBlank), Invalid: apart(FieldInvalid), Contested: apart(FieldContested)}
+	return f.number(field)
+}
+
+func (f *fields) count(options []string) *record.PaperCount {
+	c := &record.PaperCount{Blank: f.apart(FieldBlank, options), Invalid: f.apart(FieldInvalid, options), Contested: f.apart(FieldContested, options)}
 	for _, option := range options {
 		c.Options = append(c.Options, f.required(option))
 	}

@@ -43,7 +43,7 @@ type Returns struct {
 	Unread      bool         `json:"unread"`
 	Certificate *Certificate `json:"certificate"`
 	Later       int          `json:"after_certificate"` // returns in the whole district, which do not count
-	Unreturned  []Town       `json:"unreturned"`        // the towns without a return that counts, or nil if it is unread
+	Unreturned  []Town       `json:"unreturned"`        // the towns that may have ballots and no return that counts, or nil if it is unread
 	// List has every return of a municipal office. Above that it has those of the towns
 	// that have given a reason, or whose ballots were too few to be counted alone.
 	List []Return `json:"list"`
@@ -151,7 +151,7 @@ func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
 	if !record.TakesReturns(r.m) || err == nil && !expected && l.whole.Len() == 0 {
 		return
 	}
-	result.Returns = l.returns(r.m, here.office)
+	result.Returns = l.returns(r.m, here.office, result.Seal)
 	if err != nil {
 		result.Returns.Unread, result.Returns.Unreturned = true, nil
 	}
@@ -179,18 +179,36 @@ func (a Area) Shown() *Total {
 	return a.Total
 }
 
-func (l *ledger) returns(m *federation.Manifest, office int) *Returns {
-	all := &Returns{Unreturned: []Town{}, List: []Return{}}
+// unreturned lists the towns to wait for. Without the office's seal, which may be nil, that is each one with voters and no return that counts.
+func (l *ledger) unreturned(m *federation.Manifest, office int, seal *record.SignedSeal) []Town {
+	owing := map[record.Town]bool{}
+	if seal != nil && !l.Certified {
+		for _, town := range l.inForce.Owing(seal.Seal) {
+			owing[town] = true
+		}
+	}
+	towns := []Town{}
+	for _, town := range l.inForce.Unsettled(office) {
+		unknown := town.Electorate(m, l.inForce.Referendum) > 0
+		if seal != nil {
+			_, unknown = seal.GapOver(m, town.Office)
+		}
+		if owing[town] || unknown || l.inForce.Revision(town) > 0 {
+			towns = append(towns, newTown(m, town))
+		}
+	}
+	return towns
+}
+
+func (l *ledger) returns(m *federation.Manifest, office int, seal *record.SignedSeal) *Returns {
+	all := &Returns{Unreturned: l.unreturned(m, office, seal), List: []Return{}}
 	if c := l.whole.LastCertificate(); l.Certified {
 		hash := c.Hash()
 		all.Certificate, all.Later = &Certificate{hex.EncodeToString(hash[:]), c.Reason}, l.whole.Len()-c.Size-1
 	}
 	notable := func(r *record.Return) bool { return r.Reason != "" || r.Count == nil || r.Guests != nil }
-	for _, town := range record.TownsUnder(m, office, l.inForce.Referendum) {
+	for _, town := range l.inForce.Towns(office) {
 		settled, made := l.inForce.Settled(town), l.inForce.Returns(town)
-		if settled == nil {
-			all.Unreturned = append(all.Unreturned, newTown(m, town))
-		}
 		if !m.Offices[office].Municipal() && !slices.ContainsFunc(made, notable) {
 			continue
 		}

@@ -36,15 +36,19 @@ func TestPaperStandsBesideTheSealsInEveryForm(t *testing.T) {
 	f, top := n.Federation, n.Offices[0].Referenda[0]
 	guest := rt.Uncounted(f, "O-1-1", 3, "O-1-0")
 	host := rt.Hosting(rt.PaperCount(f, "O-1-0", 10, 30, 0), guest)
-	for _, figures := range []record.Figures{rt.Via(rt.PaperCount(f, "O-0-0", 30, 65, 5), n.Office("O-0")), guest, host} {
-		n.File(rt.Returned(f, figures))
-	}
+	n.File(rt.Returned(f, guest))
+	n.File(rt.Returned(f, rt.Via(rt.PaperCount(f, "O-0-0", 30, 65, 5), n.Office("O-0"))))
+	wantWritten(t, results.WriteText, read(t, n, "TOP", results.Alone), "Without a return that counts: Office O-1-1")
+	n.File(rt.Returned(f, host))
 	r := read(t, n, "TOP", results.Descendants)
 	wantStates(t, read(t, n, "TOP", results.Alone), "TOP sealed[90 60 0]")
 	if o := r.Outcome; o.Binding || o.Certified || *o.Passed || o.CouldChange {
 		t.Errorf("the outcome is %+v", o)
 	}
-	wantWritten(t, results.WriteText, r, "Rejected (provisional). 130 for “yes” and 155 against", "290 ballots from 400", "Counted with Office O-1-0", "Without a return that counts: Office O-0-1")
+	wantWritten(t, results.WriteText, r, "Rejected (provisional). 130 for “yes” and 155 against", "290 ballots from 400", "Counted with Office O-1-0")
+	if len(r.Returns.Unreturned) > 0 {
+		t.Errorf("%v is awaited, although nobody there is registered for paper", r.Returns.Unreturned)
+	}
 	if text := wantWritten(t, results.WriteText, r).String(); strings.Contains(text, "On paper: 0.") {
 		t.Errorf("the seal's number contradicts the returns in\n%s", text)
 	}

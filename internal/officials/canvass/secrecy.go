@@ -1,0 +1,99 @@
+package canvass
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/base/figure"
+	"referendum/merkle"
+	"referendum/record"
+)
+
+// A town's office knows nothing of the counts that other offices have taken, and publishes what it takes. So
+// it falls to the officials' program to hold a count against all the others before it leaves their machine.
+
+// published returns every known return by referendum, those of the highest offices first.
+func (k *Knowledge) published() map[int][]*record.Return {
+	all, seen := map[int][]*record.Return{}, map[merkle.Hash]bool{}
+	for _, s := range slices.SortedFunc(maps.Keys(k.books), func(a, b shelf) int {
+		return cmp.Or(len(k.m.Ancestors(a.office))-len(k.m.Ancestors(b.office)), a.office-b.office)
+	}) {
+		for _, r := range k.books[s].AllReturns() {
+			if hash := r.Hash(); !seen[hash] {
+				all[s.referendum], seen[hash] = append(all[s.referendum], r), true
+			}
+		}
+	}
+	return all
+}
+
+// formerHosts returns the other towns that may have counted the ballots of a town or of its guests.
+func (k *Knowledge) formerHosts(referendum int, town record.Town, guests []record.Guest) (hosts []record.Town) {
+	for _, part := range append([]record.Guest{{Town: town}}, guests...) {
+		for _, r := range k.returns(referendum, part.Town) {
+			if r.Host != nil && *r.Host != town {
+				hosts = append(hosts, *r.Host)
+			}
+		}
+	}
+	return hosts
+}
+
+// unheardHosts returns the former hosts of all rows. Their counts need not have reached the district.
+func (k *Knowledge) unheardHosts(rows []Row) (hosts []subject) {
+	guests := k.guests(rows)
+	for _, row := range rows {
+		for _, host := range k.formerHosts(row.Referendum, row.Town, guests[subject{row.Referendum, row.Town}]) {
+			hosts = append(hosts, subject{row.Referendum, host})
+		}
+	}
+	return hosts
+}
+
+func (k *Knowledge) checkSecrecy(r *record.Return, published []*record.Return, miscounted uint64) error {
+	if r.Count == nil {
+		return nil
+	}
+	district := k.m.Referenda[r.Referendum].District
+	if hosts := k.formerHosts(r.Referendum, r.Town, r.Guests); len(hosts) > 0 && k.books[shelf{district, r.Referendum}] == nil {
+		return fmt.Errorf("some of its ballots were to be counted with those of %s, and %s cannot be asked which counts of them are public. Try again when it answers",
+			hosts[0].ID(k.m), k.m.Offices[district].ID)
+	}
+	return cmp.Or(record.CheckSubtraction(k.m, r, published), checkDifference(k.m, r, published, miscounted))
+}
+
+// checkDifference keeps officials from showing a late envelope's choice by mistake. Only they can tell such an
+// envelope from a ballot that was in the box and was overlooked, whose voter nobody knows.
+func checkDifference(m *federation.Manifest, r *record.Return, published []*record.Return, miscounted uint64) error {
+	var last *record.Return
+	for _, earlier := range published {
+		if r.SharesBallots(earlier) {
+			last = earlier
+		}
+	}
+	if last == nil || slices.ContainsFunc(published, r.Repeats) {
+		return nil
+	}
+	before, now := *last.Count, *r.Count
+	difference := distance(before.Ballots(), now.Ballots())
+	if difference >= uint64(m.PaperFloor) { // which contested envelopes cannot fill
+		difference = distance(before.Opened(), now.Opened())
+	}
+	now.Contested = before.Contested // which show no choice
+	if difference == 0 || difference >= uint64(m.PaperFloor) || difference == miscounted || reflect.DeepEqual(before, now) {
+		return nil
+	}
+	which := fmt.Sprint("return number ", last.Revision)
+	if last.Town != r.Town {
+		which += " of " + last.Town.ID(m)
+	}
+	return fmt.Errorf("it differs from %s by %s, and the two together would show how those were cast. "+
+		"Leave an envelope that came late unopened, and add it to the contested ballots. If the box was only miscounted, give %d as miscounted",
+		which, figure.CountOf(difference, "ballot"), difference)
+}
+
+func distance(a, b uint64) uint64 { return max(a, b) - min(a, b) }

@@ -1,0 +1,118 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+)
+
+// CheckDecisive makes sure that a return below the floor is of ballots which were left unopened for being too
+// few, and that the outcome can depend on those very ballots. Only then does their secrecy yield.
+func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
+	if r.Version1 {
+		return b.checkDecisiveV1(r, seal)
+	}
+	earlier := b.Standing(r.Town)
+	switch {
+	case len(r.Guests) == 0 && slices.ContainsFunc(b.returns[r.Town], func(shown *Return) bool { return shown.BelowFloor(b.m) }):
+		return nil // a recount shows nothing new
+	case !opens(r, earlier):
+		return errNotUnopened
+	}
+	if err := b.checkAllIn(seal); err != nil {
+		return cannotFile("%v, and %v", ErrBelowFloor, err)
+	}
+	if !b.unopened(seal).decides(r.Town, min(r.Count.Opened(), earlier.Uncounted())) {
+		return errNotDecisive
+	}
+	return nil
+}
+
+var (
+	errNotUnopened = cannotFile("%v: only a town's own ballots that it has returned as unopened can be counted below the floor", ErrBelowFloor)
+	errNotDecisive = cannotFile("%v, and they cannot change the outcome as it stands", ErrBelowFloor)
+)
+
+// opens reports whether a count is of nothing but the ballots that an earlier return left unopened.
+func opens(r, earlier *Return) bool {
+	return earlier != nil && earlier.Count == nil && earlier.Host == nil && len(r.Guests) == 0
+}
+
+// A bundle is one town's unopened ballots.
+type bundle struct {
+	town    Town
+	ballots uint64
+	areas   []int // the positions in the rule of those that it lies in
+}
+
+// bundles are all that a complete count leaves open.
+type bundles struct {
+	poll poll
+	all  []bundle
+}
+
+func (b *Book) unopened(seal *Seal) bundles {
+	u := bundles{poll: b.ended().poll(b.m, seal)}
+	for _, town := range b.Towns(b.Office) {
+		one := bundle{town: town, ballots: b.SumOf(town).Unopened}
+		if one.ballots == 0 {
+			continue
+		}
+		for i := range u.poll.areas {
+			if b.m.Covers(u.poll.rule.Areas[i].Office, town.Office) {
+				one.areas = append(one.areas, i)
+			}
+		}
+		u.all = append(u.all, one)
+	}
+	return u
+}
+
+// decides looks for a case in which so many of a town's ballots give one outcome if all are for the proposal, and another if none is.
+// It tries those in which the other bundles are for it up to some town, and against it from there on.
+//
+// If all bundles together can change the outcome, one of them does so when they change sides in turn. So some town can always count.
+func (u bundles) decides(town Town, ballots uint64) bool {
+	p := u.poll
+	p.areas = slices.Clone(p.areas)
+	own := u.all[slices.IndexFunc(u.all, func(one bundle) bool { return one.town == town })]
+	own.ballots = ballots
+	turns := func() bool {
+		with := p
+		with.areas = slices.Clone(p.areas)
+		with.favour(own)
+		before, after := p.decide(supposition{paper: true}), with.decide(supposition{paper: true})
+		return before.Passed != after.Passed || p.tieBreak && before.Ground != after.Ground
+	}
+	for _, other := range u.all {
+		if other.town == town {
+			continue
+		}
+		if turns() {
+			return true
+		}
+		p.favour(other)
+	}
+	return turns()
+}
+
+// favour supposes that a bundle was opened, and that all of it is for the proposal.
+func (p *poll) favour(one bundle) {
+	count := PaperCount{Options: make([]uint64, p.rule.Proposal+1)}
+	count.Options[p.rule.Proposal] = one.ballots
+	open := func(s *PaperSum) { s.Unopened, s.PaperCount = s.Unopened-one.ballots, s.Plus(count) }
+	open(&p.whole.Paper)
+	for _, i := range one.areas {
+		open(&p.areas[i].Paper)
+	}
+}
+
+// NextToCount returns the town with the most unopened ballots, of those whose count the district takes. It may make the others' needless.
+func (b *Book) NextToCount(seal *Seal) (Town, bool) {
+	u := b.unopened(seal)
+	for _, one := range slices.SortedStableFunc(slices.Values(u.all), func(x, y bundle) int { return cmp.Compare(y.ballots, x.ballots) }) {
+		if u.decides(one.town, one.ballots) {
+			return one.town, true
+		}
+	}
+	return Town{}, false
+}

@@ -1,0 +1,153 @@
+package record_test
+
+import (
+	"errors"
+	"testing"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/record"
+	rt "referendum/record/recordtest"
+)
+
+func expectAwaited(t *testing.T, m *federation.Manifest, b *record.Book, seal *record.SignedSeal, town string) {
+	t.Helper()
+	if _, ground := b.Canvass().Decide(m, seal.Seal).Stated(); ground != record.AwaitsPaper {
+		t.Errorf("it is %s without the ballots of %s", ground, town)
+	}
+	expectRefusal(t, "certifying", second(b.Certify(seal, "No time")), "such as "+town)
+}
+
+func TestATypedFigureHidesNoOtherTownsBallots(t *testing.T) {
+	t.Parallel()
+	c := newCanton(false, nil)
+	mistyped := rt.Via(rt.PaperCount(c.Federation, "B", 20, 10), 0)
+	mistyped.Registered = 80
+	expectAwaited(t, c.Manifest, c.book(mistyped), c.seal(online(0, 0, 80)), "A")
+}
+
+func TestATownWhoseOnlyVotersAreNewcomersOwesAReturn(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.WithClasses(25, 6, 7, 5)
+	spec.Offices[1].Cohorts = []federation.Cohort{
+		{Headcount: federation.Headcount{Reserve: 3}}, {Class: federationtest.Foreign, Headcount: federation.Headcount{Voters: 5}},
+	}
+	f := federationtest.New(spec)
+	seal := rt.RollUp(f, 0, func(office int) record.Filling {
+		if office == f.Manifest.Top {
+			return record.Filling{}
+		}
+		newcomers := uint64(2 * office)
+		return rt.SealedTally(f, 0, office, record.Tally{Counts: []uint64{0, 0, 0}, Paper: newcomers, Roll: record.RollChanges{Newcomers: newcomers}})
+	})[f.Manifest.Top].Seal
+	b := record.NewBook(f.Manifest, f.Manifest.Top, 0)
+	expectAwaited(t, f.Manifest, b, seal, "M1")
+	expectRefusal(t, "its return", second(record.NewReturn(f.Manifest, rt.Uncounted(f, "M1", 2, ""))), "")
+}
+
+func TestNewcomersAfterTheSealAreAwaited(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	f := c.Federation
+	b := c.book(rt.PaperCount(f, "A", 52, 0), rt.PaperCount(f, "B", 0, 0), rt.PaperCount(f, "C", 0, 0), rt.PaperCount(f, "D", 0, 0))
+	expectAwaited(t, c.Manifest, b, c.seal(online(0, 0, 0)), "H")
+}
+
+func TestNoReturnPassesByTheSealOfItsOffice(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	f := c.Federation
+	sealed := rt.RollUp(f, 0, func(office int) record.Filling {
+		if !c.Manifest.Offices[office].Municipal() {
+			return record.Filling{}
+		}
+		return rt.Sealed(f, 0, office, 30, 10)
+	})
+	for _, via := range []int{0, f.Office("EAST")} {
+		for ballots, words := range map[uint64]string{60: "", 61: "61 ballots on paper and 40 online"} {
+			figures := rt.Via(rt.PaperCount(f, "D", ballots, 0), via)
+			expectRefusal(t, "taking it", record.NewBook(c.Manifest, via, 0).Judge(rt.Returned(f, figures), sealed[via].Seal, nil), words)
+			expectRefusal(t, "certifying it", second(c.whole(figures).Certify(sealed[0].Seal, "")), words)
+		}
+	}
+}
+
+func contesting(f record.Figures, envelopes uint64) record.Figures {
+	if f.Registered, f.Received = f.Registered+envelopes, f.Received+envelopes; f.Count == nil {
+		f.SetAside = envelopes
+	} else {
+		f.Count.Contested = envelopes
+	}
+	return f
+}
+
+func TestContestedEnvelopesHideNoChoice(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	f := c.Federation
+	padded := contesting(rt.PaperCount(f, "B", 1, 0), 29)
+	expectRefusal(t, "one opened ballot", second(record.NewReturn(c.Manifest, padded)), "the floor is 30")
+	padded.Version1 = true
+	expectRefusal(t, "the same in an old book", second(record.OpenFiling(c.Manifest, rt.Returned(f, padded).Text)), "")
+
+	guest := rt.Uncounted(f, "B", 1, "C")
+	b := c.whole(contesting(guest, 29), rt.Hosting(rt.PaperCount(f, "C", 30, 1), guest), contesting(rt.Uncounted(f, "D", 29, ""), 2))
+	for _, filing := range b.Filings() {
+		must.Get(record.OpenFiling(c.Manifest, filing.Text))
+	}
+	if s := b.Canvass().Sums[0]; s.Settled != 5 || s.Contested != 31 || s.Unopened != 29 || s.Turnout() != s.Received {
+		t.Errorf("the true counts add up to %+v", s)
+	}
+}
+
+func (c canton) opened(town string, yes, no uint64) record.Filing {
+	return rt.Returned(c.Federation, rt.Via(rt.Revised(rt.PaperCount(c.Federation, town, yes, no), 2), 0))
+}
+
+func TestOnlyTheBallotsThatCanMatterAreOpened(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, withAreas)
+	b, seal := c.whole(rt.Uncounted(c.Federation, "B", 9, ""), rt.Uncounted(c.Federation, "D", 3, "")), c.seal(online(90, 10, 0))
+	expectRefusal(t, "certifying", second(b.Certify(seal, "")), "those of D must be counted")
+	expectRefusal(t, "in the area that is won", b.Judge(c.opened("B", 9, 0), seal, nil), "cannot change the outcome")
+	expectRefusal(t, "in the other", b.Judge(c.opened("D", 2, 1), seal, nil), "")
+}
+
+func TestNoBallotIsOpenedWhileAFailedTownsReturnMayCome(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	b, seal := c.whole(rt.Uncounted(c.Federation, "B", 1, "")).Prefix(4), c.seal(online(20, 20, 0), "D")
+	opened := c.opened("B", 1, 0)
+	expectRefusal(t, "opening", b.Judge(opened, seal, nil), "D, whose office has failed")
+	waiver := rt.Certified(c.Federation, must.Get(b.Certify(seal, "Its ballots burnt")))
+	must.Do(errors.Join(b.Judge(waiver, seal, nil), b.Add(waiver), b.Judge(opened, seal, nil), b.Add(opened)))
+	if due := must.Get(b.Certify(seal, "Its ballots burnt")); b.LastCertificate() != nil || due.Outcome != "carried" {
+		t.Errorf("the waiver passes for a certificate, or the outcome is %s", due.Outcome)
+	}
+}
+
+func TestSubtractionIsJudgedOnEveryTownsCounts(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	f := c.Federation
+	host := func(town string, yes uint64, guests ...string) record.Figures {
+		figures := rt.PaperCount(f, town, yes, 0)
+		for _, guest := range guests {
+			figures = rt.Hosting(figures, rt.Uncounted(f, guest, map[string]uint64{"A": 15, "H": 1, "B": 15, "C": 15, "D": 15}[guest], town))
+		}
+		return figures
+	}
+	for name, test := range map[string]struct {
+		published []record.Figures
+		next      record.Figures
+		refusal   string
+	}{
+		"a new host adds one":      {[]record.Figures{host("A", 30, "B")}, host("B", 31, "A", "H"), "number 1 of A would show"},
+		"two counts and one more":  {[]record.Figures{host("A", 30, "B"), host("C", 30, "D")}, host("B", 61, "A", "H", "C", "D"), "and others"},
+		"a new host of the same":   {[]record.Figures{host("A", 30, "B")}, host("B", 30, "A"), ""},
+		"one of two rivals, again": {[]record.Figures{host("A", 40), host("A", 41, "H")}, rt.Revised(host("A", 41, "H"), 3), ""},
+	} {
+		expectRefusal(t, name, c.book(test.published...).CheckRevision(rt.Returned(f, test.next).Return), test.refusal)
+	}
+}
