@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"referendum/api"
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/record"
@@ -55,4 +56,16 @@ func FuzzOpenOrdersPage(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestFinalOrdersSayInWhichLanesPaperWasGiven(t *testing.T) {
+	f := federationtest.New(federationtest.Flat(2, 1))
+	desk := recordtest.NewDesk(f, 0, 0)
+	byHand, card := desk.Cancellation(0, record.Cancellation{Cause: record.Paper}), desk.Registration(1)
+	byHand.Dispatch.Open, card.Took = 2, []federation.Lanes{5}
+	var got api.FinalOrders
+	_, err := got.AddPage(f.Manifest, 0, must.Get(api.OrdersPage(append([]*record.Order{byHand, card}, finalOrders(f, 0)...), 0)))
+	if err != nil || got.Paper[f.Rolls[0].Key(0)] != 2 || got.Paper[f.Rolls[0].Key(1)] != 5 {
+		t.Errorf("got %v, %v", got.Paper, err)
+	}
 }

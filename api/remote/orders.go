@@ -18,14 +18,39 @@ import (
 // leaveOutPause gives a leader time to call the keeper between two copies of the order.
 const leaveOutPause = time.Second
 
+// settleFor is time for the followers to apply what a leader has proposed, even if they must elect another first.
+const settleFor = 4 * time.Second
+
 var errPending = errors.New("the order is not in the log yet")
 
 // Order hands a complete order to all replicas of a municipal office, again and
-// again, until a majority say that it is carried out. If a majority refuse it, the
+// again, until a majority say that it is carried out. If they refuse it for good, the
 // error is api.ErrRefused. After any other error the order may yet take effect, and it
 // is safe to send it again.
 func (c *Client) Order(ctx context.Context, office int, order *record.Order) error {
-	return c.insist(ctx, office, api.OrdersName, order.Dispatched())
+	body := order.Dispatched()
+	err := c.insist(ctx, office, api.OrdersName, body)
+	if !errors.Is(err, api.ErrRefused) {
+		return err
+	}
+	// Followers that lag may refuse what their leader is proposing. So unless all refuse, the refusal must last.
+	settling, cancel := context.WithTimeout(ctx, settleFor)
+	defer cancel()
+	if c.allRefuse(settling, office, body) {
+		return err
+	}
+	<-settling.Done()
+	return c.insist(ctx, office, api.OrdersName, body)
+}
+
+func (c *Client) allRefuse(ctx context.Context, office int, order []byte) bool {
+	left := len(c.manifest.Offices[office].Replicas)
+	for a := range fan.Once(ctx, left, c.handOver(api.OrdersName, order).at(office)) {
+		if errors.Is(a.Err, api.ErrRefused) {
+			left--
+		}
+	}
+	return left == 0
 }
 
 // Occasions returns [record.LeaveOut.Occasions] for an office as it is now. A majority of its replicas must answer.
@@ -100,6 +125,22 @@ func (c *Client) Cancellation(ctx context.Context, office int, credential sig.Pu
 		return nil, nil
 	}
 	return order, err
+}
+
+// Admitted returns how many residents an office has admitted with a vote in a referendum, as a majority of its replicas give that.
+func (c *Client) Admitted(ctx context.Context, office, referendum int) (uint64, error) {
+	return agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (uint64, error) {
+		status, err := c.Status(ctx, id)
+		if err == nil && !status.Ready {
+			err = api.ErrNotReady
+		}
+		for _, r := range status.Referenda {
+			if r.ID == c.manifest.Referenda[referendum].ID && r.Desk != nil {
+				return r.Desk.Added(), err
+			}
+		}
+		return 0, err
+	}, func(a, b uint64) bool { return a == b })
 }
 
 // Voted returns the ids of the referenda in which a credential has its token, as

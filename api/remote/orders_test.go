@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,5 +45,27 @@ func TestOneReplicaCanNeitherConfirmNorRefuseAnOrder(t *testing.T) {
 			t.Errorf("a replica %s: %v", name, err)
 		}
 		cancel()
+	}
+}
+
+func TestFollowersThatLagRefuseNothingForGood(t *testing.T) {
+	t.Parallel()
+	f := federationtest.New(federationtest.Flat(30, 30))
+	n := publictest.Start(t, f)
+	n.Offices[0].Change(func() { n.Offices[0].OnOrder = func(*record.Order) (bool, error) { return true, nil } })
+	for replica := range f.Manifest.Offices[0].Replicas {
+		var asked atomic.Bool
+		n.Wrap(federation.ReplicaID{Replica: replica}, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if replica > 0 && !asked.Swap(true) {
+					http.Error(w, "the credential has voted", http.StatusBadRequest)
+				} else {
+					next.ServeHTTP(w, r)
+				}
+			})
+		})
+	}
+	if err := n.Client().Order(t.Context(), 0, recordtest.NewDesk(f, 0, 0).Cancellation(0, record.Cancellation{Cause: record.Died})); err != nil {
+		t.Error(err)
 	}
 }

@@ -35,6 +35,9 @@ func (c *reinstateCmd) undo(ctx context.Context, d *desk, row clerk.Row, standin
 	}
 	fmt.Fprintf(stdout, "%s has undone the cancellation of resident %v, whose letter is good again for all that is still open.\n"+
 		"  If a ballot of theirs was held, the cancellation withdrew it, and they must vote again.\n", c.Office, row)
+	if len(standing.Paper) > 0 {
+		fmt.Fprintf(stdout, "  The resident stays registered for paper in %s, which cannot be undone.\n", strings.Join(standing.Paper, ", "))
+	}
 	return nil
 }
 
@@ -73,6 +76,7 @@ func (c *admitCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	order.Dispatch.Sender = row.Sender()
 	if done, err := d.give(ctx, &c.signing, order); !done {
 		return err
 	}

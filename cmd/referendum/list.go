@@ -51,6 +51,9 @@ func (c *listCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("resident %v: %w", resident, err)
 		} else if on {
 			listed = append(listed, []string{resident.ID, resident.Name, books[i]})
+			if slices.Contains(resident.OwedIDs(), c.Referendum) {
+				fmt.Fprintf(os.Stderr, "Resident %v got no ballot for %s in the withdrawn vote; `cancel --cause paper` hands it out, once.\n", resident, c.Referendum)
+			}
 		}
 	}
 	header := []string{"id", "name"}

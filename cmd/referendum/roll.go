@@ -269,6 +269,9 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 		fmt.Fprintf(stdout, "Left out:    %s whom that vote cancelled for a death or another cause, on %s\n",
 			english.Plural(summary.Cancelled.Count, "resident", ""), describeLines(&summary.Cancelled))
 	}
+	for _, note := range earlier.Notes {
+		fmt.Fprintln(stdout, note)
+	}
 	voters := summary.Offices[federation.FoldID(c.Office)].Count
 	delete(summary.Offices, federation.FoldID(c.Office))
 	if len(summary.Offices) > 0 {

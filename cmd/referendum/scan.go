@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -99,7 +98,7 @@ func (r *reading) readScanner(ctx context.Context, books []string) error {
 		return errors.New("the poll book has no column card, so give a --list with a column id")
 	}
 	if r.Name == "" {
-		r.Name = "tray-" + rand.Text()[:10]
+		r.Name = clerk.NewTrayName()
 	}
 	fmt.Fprintf(os.Stderr, "Scan the cards, and end with Ctrl-D. To read these same cards again, give --tray %s.\n", r.Name)
 	lines, waiting := bufio.NewScanner(os.Stdin), make(chan clerk.Scan, scansAtOnce)

@@ -80,7 +80,7 @@ func TestNobodyCountsTwiceAtARealDesk(t *testing.T) {
 
 	f.CloseVote()
 	awaitTotals(t, f.Manifest)
-	v.write("sunday", strings.Join(cards[first:first+racers+late], "\n")+"\n"+strings.ToLower(cards[first+racers])+"\n"+cards[1]+"\nC12\n")
+	v.write("sunday", strings.Join(cards[first:first+racers+late], "\n")+"\n"+strings.ToLower(cards[first+racers])+"\n"+cards[1]+"\nC000000000000000012\n")
 	for line, want := range map[string]map[string]int{
 		scan + " --list monday": {"\nREPEAT": paper, "has voted online": racers - paper},
 		scan + " <sunday":       {"\nACCEPT": late, "SECOND CARD": paper + 1, "has voted online": racers - paper + 1, "no such card": 1},
@@ -127,6 +127,12 @@ func (v *vote) followDeskGuide() {
 		v.expect(follow("Add a newcomer"), "reserve-4 is now good")
 	}
 	v.expectFailure("referendum admit reserve-6 --new --id 9000001 --name Lea"+isle+twoKeys, "has a letter already")
+	v.run("cp isle/voters/pollbook.csv second-desk.csv")
+	const secondDesk = " --office ISLE --poll-book second-desk.csv"
+	v.expectFailure("referendum admit reserve-4 --new --id 9000007 --name Tom"+secondDesk+twoKeys, "has been issued already")
+	v.expectFailure("referendum list paper --referendum rail"+secondDesk, "names 0 of the 1 whom the office has admitted")
+	v.expect(v.run("referendum admit reserve-4 --new --id 9000001 --name 'Lea Caduff'"+secondDesk+twoKeys), "is now good")
+	v.expect(v.run("referendum list not-voted --referendum rail"+secondDesk), "9000001,Lea")
 	v.run("grep -h reserve-4, isle/voters/pollbook.csv | grep -o 'C[0-9]*' >card")
 	v.expect(follow("Scan cards", "post-1.key", "post-1.key <card"), `ACCEPT  9000001, "Lea Caduff": votes on paper in rail`)
 
@@ -134,6 +140,9 @@ func (v *vote) followDeskGuide() {
 	v.write("tuesday.txt", "id\n0000002\n")
 	v.expect(follow("Read a list"), "ACCEPT  0000002")
 	v.expect(follow("Read a list"), "REPEAT  0000002")
+	v.run("referendum keygen post-2 && referendum desk delegate post-2.pub --office ISLE" + twoKeys)
+	v.write("tuesday.txt", "id\r\n0000002\r\n")
+	v.expect(follow("Read a list", "post-1", "post-2"), "REPEAT  0000002")
 	v.expectFailure("referendum reinstate 0000002"+isle+twoKeys, "cannot be undone")
 	v.expect(follow("Revoke a key"), "has revoked")
 	v.expectFailure("referendum desk scan --key post-1.key <card"+isle, "officials have revoked this key")

@@ -39,7 +39,7 @@ func (n *Node) Rights(credential sig.PublicKey) (api.Rights, error) {
 	}
 	o := n.office()
 	return api.Rights{
-		Paper: o.ReferendaOf(box.PaperIn(voter)), NotAsked: o.ReferendaOf(o.QuestionLanes() &^ o.LanesAt(voter)), Reinstated: box.Reinstated(voter),
+		Paper: o.ReferendaOf(box.PaperIn(voter)), NotAsked: o.ReferendaOf(box.NotAsked(voter)), Reinstated: box.Reinstated(voter),
 	}, nil
 }
 

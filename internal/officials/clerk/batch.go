@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/internal/officials/monitor"
 	"referendum/record"
 	"referendum/sig"
@@ -57,14 +58,19 @@ func (c Canceller) prepare(ctx context.Context, row Row, ground Ground, ownQuest
 		return Cancellation{}, fmt.Errorf("resident %v: %w", row, err)
 	}
 	m := c.Client.Manifest()
+	one := Cancellation{Row: row, Standing: standing}
 	if ownQuestions {
-		for _, id := range standing.NotAsked {
-			referendum, _ := m.ReferendumIndex(id)
-			ground.Paper &^= m.Offices[c.Office].LanesOf(referendum)
-		}
+		ground.Paper &^= lanesOf(m, c.Office, standing.NotAsked)
 	}
-	order, refusal := standing.Cancellation(m, c.Office, ground, c.Sent)
-	return Cancellation{Row: row, Standing: standing, Order: order, Err: refusal}, nil
+	if !federation.IsPaperKey(row.Key) {
+		one.Order, one.Err = standing.Cancellation(m, c.Office, ground, c.Sent)
+		return one, nil
+	}
+	if ownQuestions {
+		ground.Paper &= lanesOf(m, c.Office, row.OwedIDs())
+	}
+	one.Order, one.Err = standing.forPaperKey(m, c.Office, row, ground, c.Sent)
+	return one, nil
 }
 
 // refuseRepeats leaves one order for each credential. A resident's id and that of her replacement

@@ -24,12 +24,12 @@ type Ground struct {
 // It is unsigned, unless it is one that has taken effect, which this desk has sent without learning the end.
 func (s *Standing) Cancellation(m *federation.Manifest, office int, g Ground, sent *Sent) (*record.Order, error) {
 	cause, spare, paper := g.Cause, g.Spare, g.Paper
-	if n := len(s.Cancellations); n > 0 {
-		if last := s.Cancellations[n-1]; last.Cancel.Cause == cause && last.Cancel.Replacement == spare.Key && last.Cancel.To == g.To {
-			switch sent.Step(last) {
+	for _, taken := range s.Cancellations { // another desk may have cancelled the replacement since
+		if taken.Cancel.Cause == cause && taken.Cancel.Replacement == spare.Key && taken.Cancel.To == g.To {
+			switch sent.Step(taken) {
 			case Sending:
-				last.Dispatch = sent.dispatch(sentCopy{paper, sent.run})
-				return last, nil
+				taken.Dispatch = sent.dispatch(sentCopy{paper, sent.run})
+				return taken, nil
 			case Telling:
 				return nil, errors.New("an earlier run at this desk cancelled the credential, and was cut off as it said so: " +
 					"only this desk can know whether the resident got what is due")
@@ -37,7 +37,7 @@ func (s *Standing) Cancellation(m *federation.Manifest, office int, g Ground, se
 		}
 	}
 	if cause, ended := s.Ended(); ended {
-		return nil, fmt.Errorf("the credential was cancelled earlier, with the cause %q", cause)
+		return nil, cancelledEarlier(cause)
 	}
 	if cause == record.Lost && s.ReplacedBy(spare.Key) {
 		return nil, fmt.Errorf("the resident was given %s earlier", spare.ID)
@@ -52,6 +52,10 @@ func (s *Standing) Cancellation(m *federation.Manifest, office int, g Ground, se
 	}
 	order.Dispatch = sent.dispatch(sentCopy{paper, sent.run})
 	return order, nil
+}
+
+func cancelledEarlier(cause record.Cause) error {
+	return fmt.Errorf("the credential was cancelled earlier, with the cause %q", cause)
 }
 
 // Cancel sends a signed cancellation that is noted as [Sending]. It succeeds for one desk at most, however many send

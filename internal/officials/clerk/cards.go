@@ -1,6 +1,7 @@
 package clerk
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -10,18 +11,7 @@ import (
 	"strings"
 
 	"referendum/internal/officials/residents"
-	"referendum/internal/officials/setup"
 )
-
-// maxListBytes is room for a list of a few million cards.
-const maxListBytes = 256 << 20
-
-var cardNumber = regexp.MustCompile(`^C\d{18}$`)
-
-// plainCard returns a card's number however a scanner or a clerk has typed it.
-func plainCard(text string) string {
-	return strings.ToUpper(strings.Join(strings.Fields(strings.TrimPrefix(text, "\ufeff")), ""))
-}
 
 // Cards says whose each card is.
 type Cards map[string]*Row
@@ -72,57 +62,89 @@ func (c Cards) Scan(text string) Scan {
 // A Pile is the cards that a list names.
 type Pile struct {
 	Scans []Scan
-	Name  string   // stands for the list's content
+	Name  string   // stands for its cards, however the list was saved or sorted
 	Notes []string // for the clerk to read
 }
 
 // ReadPile reads a list of cards, or of the ids of the residents who have sent them. It is a
 // number on each line, or a table with a column card or id.
 func ReadPile(path string, books []string) (*Pile, error) {
-	content, err := setup.ParseFile(path, maxListBytes, func(data []byte) ([]byte, error) { return data, nil })
-	if err != nil {
-		return nil, err
-	}
-	pile := &Pile{Name: fmt.Sprintf("list-%.8x", sha256.Sum256(content))}
-	texts, err := cardsIn(path, string(content))
+	pile := new(Pile)
+	entries, err := cardsIn(path)
 	switch {
-	case texts == nil && err == nil:
+	case entries == nil && err == nil:
 		return nil, fmt.Errorf("%s lists no card", path)
-	case texts == nil:
+	case entries == nil:
 		list, noIDs := ReadList(path)
 		if noIDs != nil {
 			return nil, errors.Join(err, noIDs)
 		}
-		return pile, pile.addIDs(list, books)
-	case err != nil:
+		err = pile.addIDs(list, books)
+	case err == nil:
+		err = pile.addCards(entries, books)
+	}
+	if err != nil {
 		return nil, err
 	}
-	cards, err := ReadCards(books, texts...)
-	for _, text := range texts {
-		pile.Scans = append(pile.Scans, cards.Scan(text))
-	}
-	return pile, err
+	pile.name()
+	return pile, nil
 }
 
-// cardsIn returns all that a list gives as cards, up to any fault.
-func cardsIn(path, content string) (texts []string, _ error) {
-	for line := range strings.FieldsFuncSeq(content, func(r rune) bool { return r == '\r' || r == '\n' }) {
-		if plainCard(line) != "" {
-			texts = append(texts, line)
+// name leaves out what is nobody's card, which changes no answer.
+func (p *Pile) name() {
+	var lines []string
+	for _, scan := range p.Scans {
+		if scan.Row.ID != "" {
+			lines = append(lines, cmp.Or(scan.Row.Card, scan.Row.ID)+"\n")
 		}
 	}
-	if texts == nil || cardNumber.MatchString(plainCard(texts[0])) {
-		return texts, nil
-	}
-	texts = nil
+	slices.Sort(lines)
+	p.Name = fmt.Sprintf("list-%.8x", sha256.Sum256([]byte(strings.Join(lines, ""))))
+}
+
+// An entry is what one line of a list gives as a card.
+type entry struct {
+	line int
+	text string
+}
+
+func (e entry) isCard() bool { return plainCard(e.text) != "" }
+
+var heading = regexp.MustCompile(`(?i)(^|[,;|\t])[ "]*(id|card)[ "]*($|[,;|\t])`)
+
+func (e entry) isHeader() bool { return heading.MatchString(e.text) }
+
+// cardsIn returns the entries of a column card, up to any fault. Without any header it returns every line, if any of them has a card.
+func cardsIn(path string) (entries []entry, _ error) {
 	err := residents.VisitFile(path, "", []string{residents.CardColumn}, func(line residents.Line) {
 		for _, text := range slices.Concat(line.Cells, line.Inner) {
-			if !line.Title || cardNumber.MatchString(plainCard(text)) {
-				texts = append(texts, text)
+			if e := (entry{line.Number, text}); !line.Title || e.isCard() {
+				entries = append(entries, e)
 			}
 		}
 	})
-	return texts, err
+	if entries != nil || err == nil {
+		return entries, err
+	}
+	fault := residents.VisitRows(path, func(line int, text string) { entries = append(entries, entry{line, text}) })
+	if entries == nil || slices.ContainsFunc(entries, entry.isCard) && !slices.ContainsFunc(entries, entry.isHeader) {
+		return entries, fault
+	}
+	return nil, err
+}
+
+func (p *Pile) addCards(entries []entry, books []string) error {
+	texts := make([]string, len(entries))
+	for i, e := range entries {
+		texts[i] = e.text
+	}
+	cards, err := ReadCards(books, texts...)
+	for _, e := range entries {
+		scan := cards.Scan(e.text)
+		scan.Line = e.line
+		p.Scans = append(p.Scans, scan)
+	}
+	return err
 }
 
 func (p *Pile) addIDs(list *List, books []string) error {

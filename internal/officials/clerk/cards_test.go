@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/xuri/excelize/v2"
+	"golang.org/x/text/encoding/unicode"
+
 	"referendum/api"
 	"referendum/internal/base/must"
 	"referendum/record"
@@ -76,4 +79,44 @@ func FuzzReadPile(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestACardIsReadHoweverItIsTyped(t *testing.T) {
+	const card = "C012345678901234567"
+	for text, want := range map[string]string{
+		`Cà&é"'(-è_çà&é"'(-è`: card, `cà&é"'(§è!çà&é"'(§è`: card, "Cé+ěščřžýáíé+ěščřžý": card, "\u0421" + card[1:]: card,
+		"]C0" + card: card, `9:00;"` + card + `"`: card, card + "\t7": card, "c 0123 4567 8901 2345 67": card,
+		card[:18]: "", card[:18] + `"`: "", card + "8": "", card + card: "", card[1:]: "", "NOREAD": "",
+	} {
+		scan := Cards{}.Scan(text)
+		if verdict, _ := scan.Verdict(); plainCard(text) != want || (verdict == Unknown) != (want == "") {
+			t.Errorf("%q is read as %q, and an empty poll book gives %s", text, plainCard(text), verdict)
+		}
+	}
+}
+
+func TestAListIsTheSameTrayHoweverItIsSaved(t *testing.T) {
+	const plain = annsCard + "\n" + bobsCard + "\n"
+	book := excelize.NewFile()
+	must.Do(book.SetSheetCol("Sheet1", "A1", &[]string{annsCard, bobsCard}))
+	want := must.Get(pileOf(t, plain)).Name
+	for _, list := range []string{
+		annsCard + "\r\n" + bobsCard, bobsCard + "\n" + annsCard, `"` + annsCard + "\"\n\"" + bobsCard + `"`, "NOREAD\n" + plain, "card\n" + plain,
+		must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plain)), must.Get(book.WriteToBuffer()).String(),
+	} {
+		if pile, err := pileOf(t, list); err != nil || pile.Name != want {
+			t.Errorf("%.60q gives %v, %v", list, pile, err)
+		}
+	}
+	if must.Get(pileOf(t, annsCard)).Name == want {
+		t.Error("another list is the same tray")
+	}
+}
+
+func TestAListWithTwoColumnsOfOneNameIsRefused(t *testing.T) {
+	for _, list := range []string{"id,name,name\n2,Bob,Ann\n", "card,card\n" + annsCard + ",\n"} {
+		if _, err := pileOf(t, list); !strings.Contains(fmt.Sprint(err), "two columns") {
+			t.Errorf("%q gives %v", list, err)
+		}
+	}
 }

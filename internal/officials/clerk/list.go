@@ -23,7 +23,13 @@ type List struct {
 // ReadList reads a clerk's table.
 func ReadList(path string) (*List, error) {
 	l := &List{path: path}
-	return l, residents.VisitFile(path, "", []string{"id"}, func(line residents.Line) { l.lines = append(l.lines, line) })
+	if err := residents.VisitFile(path, "", []string{"id"}, func(line residents.Line) { l.lines = append(l.lines, line) }); err != nil || l.lines == nil {
+		return l, err
+	}
+	if err := errors.Join(l.lines[0].CheckHeading("name"), l.lines[0].CheckHeading(BookColumn)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return l, nil
 }
 
 // KeepBook drops the lines that name another poll book than this one, and returns their number.

@@ -78,9 +78,10 @@ func compareWords(listed []string, inBook string) nameMatch {
 
 // joins reports whether a word of a name may be written together with another. The O of O'Dowd may, and the A of Paul A. may not.
 func joins(word, name string) bool {
-	return !isInitial(word) || strings.ContainsFunc(apostrophes, func(mark rune) bool {
-		return strings.Contains(name, word+string(mark)) || strings.Contains(name, string(mark)+word)
-	})
+	count := func(name string) int { // the words that are this one, which an apostrophe's neighbour no longer is without it
+		return len(slices.DeleteFunc(words(name), func(other string) bool { return other != word }))
+	}
+	return !isInitial(word) || count(name) > count(without(name, isApostrophe))
 }
 
 // spellings returns the two ways to write a name without capitals and accents.

@@ -40,7 +40,9 @@ func TestANameIsKnownInAnySpellingAndARelativesIsNot(t *testing.T) {
 }
 
 func TestAnInitialMakesNoOtherName(t *testing.T) {
-	for listed, inBook := range map[string]string{"Paula Rossi": "Paul A. Rossi", "ROSSI, DANIELE": "Daniel E Rossi", "Ivan Berg": "I. van Berg"} {
+	for listed, inBook := range map[string]string{
+		"Paula D'Angelo": "Paul A. D'Angelo", "Paula Rossi": "Paul A. Rossi", "ROSSI, DANIELE": "Daniel E Rossi", "Ivan Berg": "I. van Berg",
+	} {
 		if compareNames(listed, inBook) != otherName {
 			t.Errorf("%q is taken for %q", listed, inBook)
 		}

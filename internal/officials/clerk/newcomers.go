@@ -3,6 +3,7 @@ package clerk
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"referendum/internal/base/durable"
 	"referendum/internal/base/spreadsheet"
 	"referendum/internal/officials/residents"
+	"referendum/merkle"
 )
 
 // AddedSuffix follows a poll book's name in that of its supplement, which has the residents whom officials have admitted.
@@ -44,6 +46,9 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 	}
 	return row, nil
 }
+
+// Sender stands for a newcomer in an admission, so that the office confirms a spare for the same resident at any desk, and for no other.
+func (r Row) Sender() merkle.Hash { return sha256.Sum256([]byte(r.Card + "\n" + r.ID)) }
 
 func unspaced(id string) string { return strings.Join(strings.Fields(id), "") }
 

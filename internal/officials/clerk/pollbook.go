@@ -23,6 +23,7 @@ type Row struct {
 	Key      sig.PublicKey // of the credential that was printed for it
 	Letter   string        // the check value of that letter's line, or empty
 	Card     string        // the number on that letter, or empty
+	Owed     string        // see [Row.OwedIDs]
 	Added    bool          // the resident was admitted after the freeze, with a letter of the reserve
 }
 
@@ -32,6 +33,9 @@ func (r Row) String() string {
 	}
 	return fmt.Sprintf("%s, %q", r.ID, r.Name)
 }
+
+// OwedIDs returns, for a paper key, the questions for which the resident got no ballot in the vote that this one corrects.
+func (r Row) OwedIDs() []string { return strings.Fields(r.Owed) }
 
 // A PollBook says whose each key on a roll is.
 type PollBook struct {
@@ -82,7 +86,14 @@ func PollBookRows(path string) iter.Seq2[Row, error] {
 
 func rowsOf(path string, keep func(residents.Line) bool) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
+		headings := []string{residents.CardColumn, residents.OwedColumn, residents.RowCheckColumn, residents.LetterCheckColumn}
 		for line, err := range residents.Lines(path, "id", "name", "key") {
+			for _, heading := range headings {
+				if twice := line.CheckHeading(heading); twice != nil {
+					err = fmt.Errorf("%s: %w: %w", path, twice, errChangedBook)
+				}
+			}
+			headings = nil // all lines have the same
 			if err != nil {
 				yield(Row{}, err)
 				return
@@ -112,7 +123,8 @@ func parseRow(line residents.Line) (Row, error) {
 	row.Key = sig.PublicKey(key)
 	row.Letter, _ = line.Under(residents.LetterCheckColumn)
 	row.Card, _ = line.Under(residents.CardColumn)
-	if check, has := line.Under(residents.RowCheckColumn); has && check != residents.RowCheck(line.Cells[0], line.Cells[1], line.Cells[2], row.Card) {
+	row.Owed, _ = line.Under(residents.OwedColumn)
+	if check, has := line.Under(residents.RowCheckColumn); has && check != residents.RowCheck(line.Cells[0], line.Cells[1], line.Cells[2], row.Card+row.Owed) {
 		return row, fmt.Errorf("the id %q, its name and its key do not belong together, as after a spreadsheet has changed ids or sorted some columns alone: %w",
 			row.ID, errChangedBook)
 	}

@@ -24,7 +24,7 @@ type Standing struct {
 	Voted []string
 	// Paper has the ids of those in which the resident votes on paper.
 	Paper []string
-	// NotAsked has the ids of those that are put only to other classes or places.
+	// NotAsked has the ids of those that are put only to other classes or places, or that the resident has used at another office.
 	NotAsked []string
 	// Reinstated is how often a cancellation of the latest credential has been undone.
 	Reinstated int
@@ -83,10 +83,10 @@ func (s *Standing) Reinstatement(m *federation.Manifest, office int) (*record.Or
 	case cause.CanBeUndone():
 	case ended:
 		return nil, fmt.Errorf("a cancellation with the cause %q cannot be undone, since the resident has another way to vote", cause)
+	case s.Reinstated > 0 && len(s.Paper)+len(s.NotAsked) < len(m.Offices[office].Questions()):
+		r.Reinstated--
 	case len(s.Paper) > 0:
 		return nil, errors.New("a desk has registered the resident for paper, which cannot be undone")
-	case s.Reinstated > 0:
-		r.Reinstated--
 	default:
 		return nil, errors.New("the resident's latest letter is not cancelled, and one that was replaced stays cancelled")
 	}

@@ -2,10 +2,12 @@ package clerk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"maps"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/timing"
+	"referendum/merkle"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -38,6 +41,21 @@ type Tray struct {
 	accepted map[ballot]bool // in this reading
 }
 
+// NewTrayName returns a name that no other pile has.
+func NewTrayName() string { return "tray-" + rand.Text()[:10] }
+
+// madeName matches those names, and those of lists.
+var madeName = regexp.MustCompile(`^(tray-[A-Z2-7]{10}|list-[0-9a-f]{16})$`)
+
+// hash is the same at every desk, unless a clerk has chosen the name: another may have chosen it too, for another pile.
+func (t *Tray) hash() merkle.Hash {
+	if madeName.MatchString(t.Name) {
+		return sha256.Sum256([]byte(t.Name))
+	}
+	desk := t.Key.Public()
+	return sha256.Sum256(append(desk[:], t.Name...))
+}
+
 // A ballot is one credential's paper ballot in one referendum.
 type ballot struct {
 	credential sig.PublicKey
@@ -47,6 +65,7 @@ type ballot struct {
 // A Scan is one card as it was read, and what became of it.
 type Scan struct {
 	Text string // what was read
+	Line int    // of a list of cards
 	Row  Row    // zero if no poll book has that card
 	ByID bool   // the row was named by its id, so it stands for the resident's latest letter
 
@@ -68,34 +87,44 @@ func (t *Tray) Register(ctx context.Context, scans []Scan) {
 
 func replaced(fate api.CardFate) bool { return fate.Cause == record.Lost }
 
-// followReplacements registers the latest letter of each resident who was named by id, and has lost the first.
+// followReplacements registers the later letters of each resident who was named by id, and has lost the first.
+// It takes them in turn, since one that has been replaced since may have been accepted for some questions.
 func (t *Tray) followReplacements(ctx context.Context, scans []Scan) {
-	latest := make([]sig.PublicKey, len(scans))
+	later, most := make([][]sig.PublicKey, len(scans)), 0
 	for i := range scans {
 		if s := &scans[i]; s.ByID && slices.ContainsFunc(slices.Collect(maps.Values(s.Card)), replaced) {
-			latest[i], s.Err = t.latest(ctx, s.Row.Key)
+			later[i], s.Err = t.replacements(ctx, s.Row.Key)
+			most = max(most, len(later[i]))
 		}
 	}
-	for i, answer := range t.ask(ctx, latest) {
-		if answer.err != nil {
-			scans[i].Err = answer.err
+	for turn := range most {
+		next := make([]sig.PublicKey, len(scans))
+		for i := range scans {
+			if turn < len(later[i]) && scans[i].Err == nil {
+				next[i] = later[i][turn]
+			}
 		}
-		for id, fate := range answer.card {
-			if replaced(scans[i].Card[id]) {
-				scans[i].Card[id] = fate
+		for i, answer := range t.ask(ctx, next) {
+			scans[i].Err = cmp.Or(scans[i].Err, answer.err)
+			for id, fate := range answer.card {
+				if replaced(scans[i].Card[id]) {
+					scans[i].Card[id] = fate
+				}
 			}
 		}
 	}
 }
 
-func (t *Tray) latest(ctx context.Context, first sig.PublicKey) (sig.PublicKey, error) {
+func (t *Tray) replacements(ctx context.Context, first sig.PublicKey) (letters []sig.PublicKey, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, t.Timeout)
 	defer cancel()
 	standing, err := Look(ctx, t.Client, t.Office, first)
-	if err != nil {
-		return sig.PublicKey{}, err
+	for _, order := range standing.Cancellations {
+		if spare, issues := order.Issues(); issues {
+			letters = append(letters, spare)
+		}
 	}
-	return standing.Credential, nil
+	return letters, err
 }
 
 type answer struct {
@@ -142,7 +171,7 @@ func (t *Tray) ask(ctx context.Context, credentials []sig.PublicKey) []answer {
 func (t *Tray) send(ctx context.Context, cards []sig.PublicKey) ([]api.Card, error) {
 	m := t.Client.Manifest()
 	order, err := record.NewRegistration(m, t.Office, record.Registration{
-		Desk: t.Key.Public(), Lanes: t.Lanes, Tray: sha256.Sum256([]byte(t.Name)), Nonce: sig.Random(rand.Reader), Cards: cards,
+		Desk: t.Key.Public(), Lanes: t.Lanes, Tray: t.hash(), Nonce: sig.Random(rand.Reader), Cards: cards,
 	})
 	if err == nil {
 		err = order.Sign(m, &t.Key)

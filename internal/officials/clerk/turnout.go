@@ -93,7 +93,7 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 		NotServed: func(_, _ int, credential sig.PublicKey) { known[credential] = NotServed },
 		KeptOut:   func(_, _ int, credential sig.PublicKey) { known[credential] = KeptOut },
 		Cancelled: func(_, _ int, credential sig.PublicKey, cause record.Cause) {
-			if cause == record.Paper || known[credential] == "" { // paper serves whoever was left out online
+			if cause != record.Lost && known[credential] != Voted { // whoever was left out online is owed nothing more here
 				known[credential] = Part(cause)
 			}
 		},
@@ -126,7 +126,7 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 		parts[i] = others
 		// The audit has shown that no spare is issued twice. A letter that was replaced after the close can have a part too.
 		for credential := resident.Key; credential != (sig.PublicKey{}); credential = replaced[credential] {
-			if part := known[credential]; part != "" && part != Part(record.Lost) {
+			if part := known[credential]; part != "" {
 				parts[i] = part
 			}
 		}
@@ -134,7 +134,22 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 			parts[i] = NoVote
 		}
 	}
-	return parts, report, nil
+	return parts, report, checkAdmitted(residents, parts, uint64(len(admitted)))
+}
+
+// checkAdmitted makes sure that the poll books have as many admitted residents with a vote in a referendum as the office has.
+func checkAdmitted(residents []Row, parts []Part, admitted uint64) error {
+	named := map[sig.PublicKey]bool{}
+	for i, resident := range residents {
+		if resident.Added && parts[i] != NoVote {
+			named[resident.Key] = true
+		}
+	}
+	if uint64(len(named)) < admitted {
+		return fmt.Errorf("the poll book's supplement names %d of the %d whom the office has admitted, so the list could lack somebody: "+
+			"copy the rows of the other desks' %s files into it, or repeat their `admit` here", len(named), admitted, AddedSuffix)
+	}
+	return nil
 }
 
 // MarkUnasked gives the part NoVote to each resident to whom a referendum is not put.
@@ -148,6 +163,12 @@ func MarkUnasked(parts []Part, residents []Row, roll *federation.Roll, office *f
 
 // PresentParts asks an office that has not sealed for each resident's part so far.
 func PresentParts(ctx context.Context, client *remote.Client, office, referendum int, residents []Row, timeout time.Duration) ([]Part, error) {
+	asking, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	admitted, err := client.Admitted(asking, office, referendum)
+	if err != nil {
+		return nil, err
+	}
 	parts := make([]Part, len(residents))
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(ResidentsAtOnce)
@@ -170,13 +191,15 @@ func PresentParts(ctx context.Context, client *remote.Client, office, referendum
 	if slices.Contains(parts, "") {
 		return nil, context.Cause(ctx)
 	}
-	return parts, nil
+	return parts, checkAdmitted(residents, parts, admitted)
 }
 
 func (s *Standing) part(referendum string) Part {
 	switch cause, _ := s.Ended(); {
 	case slices.Contains(s.Voted, referendum):
 		return Voted
+	case slices.Contains(s.NotAsked, referendum):
+		return NoVote
 	case slices.Contains(s.Paper, referendum):
 		return OnPaper
 	case cause == record.Paper && len(s.Paper) == 0: // an order is carried out for one referendum at least

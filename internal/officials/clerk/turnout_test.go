@@ -3,7 +3,9 @@ package clerk
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
@@ -57,5 +59,34 @@ func TestAListIsRefusedIfTheOfficeDoesNotSayWhoIsOnIt(t *testing.T) {
 				t.Errorf("%s for %v, on the list %s: %v, %v", c.cause, c.paper, list, on, err)
 			}
 		}
+	}
+}
+
+func TestASealedListIsRefusedIfItCouldLackANewcomer(t *testing.T) {
+	f := federationtest.New(federationtest.Spec{Offices: []federationtest.Office{{ID: "A", Parent: "TOP", Voters: 5, Reserve: 1}, {ID: "TOP"}}})
+	n, box, newcomer := publictest.Start(t, f), record.NewBox(f.Manifest, 0, 0), Row{Key: f.Rolls[0].Key(5), Added: true}
+	box.Order(recordtest.Signed(f, must.Get(record.NewAdmission(f.Manifest, 0, record.Admission{Credential: newcomer.Key}))))
+	box.Close(federationtest.Closes, true)
+	n.SealLog(box.Seal())
+	for _, residents := range [][]Row{nil, {newcomer}} {
+		if _, _, err := SealedParts(t.Context(), n.Client(), 0, 0, residents); (err == nil) != (residents != nil) {
+			t.Errorf("with %d newcomers in the poll book: %v", len(residents), err)
+		}
+	}
+}
+
+func TestTheDeadAreNotListedAsNotServed(t *testing.T) {
+	f := federationtest.New(federationtest.Spec{
+		Offices:   []federationtest.Office{{ID: "A", Parent: "TOP", Voters: 5}, {ID: "TOP"}},
+		Referenda: []federation.DraftReferendum{{ID: "rail", PaperCloses: federationtest.Closes.Add(time.Hour)}},
+	})
+	n, box := publictest.Start(t, f), record.NewBox(f.Manifest, 0, 0)
+	box.NotServed(recordtest.Request(f, 0, 3))
+	box.Close(federationtest.Closes, true)
+	n.SealLog(box.Seal())
+	died := recordtest.NewDesk(f, 0, 0).Cancellation(3, record.Cancellation{Cause: record.Died})
+	n.Offices[0].Change(func() { n.Offices[0].Referenda[0].LateOrders = []*record.Order{died} })
+	if got, _, err := SealedParts(t.Context(), n.Client(), 0, 0, []Row{{Key: f.Rolls[0].Key(3)}}); !slices.Equal(got, []Part{Died}) {
+		t.Errorf("got %v, %v", got, err)
 	}
 }

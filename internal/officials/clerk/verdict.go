@@ -38,6 +38,10 @@ func (s *Scan) Verdict() (Verdict, string) {
 
 func (s *Scan) judge() (Verdict, string) {
 	switch {
+	case s.Row.ID == "" && plainCard(s.Text) == "" && s.Line > 0:
+		return Unknown, fmt.Sprintf("line %d is unreadable: if it stands for an envelope, scan that card again", s.Line)
+	case s.Row.ID == "" && plainCard(s.Text) == "":
+		return Unknown, "this is unreadable: scan the card again, or type the number below its barcode"
 	case s.Row.ID == "":
 		return Refuse, "the poll book has no such card"
 	case errors.Is(s.Err, api.ErrRefused):

@@ -40,7 +40,10 @@ type Offices interface {
 // Recall returns what a withdrawn vote has left the residents of some of its rolls, each
 // given by the directory that `roll import` made.
 func Recall(ctx context.Context, offices Offices, dirs []string) (residents.Earlier, error) {
-	earlier := residents.Earlier{Fates: map[residents.Person]residents.Fate{}, Doubts: map[residents.Person]string{}}
+	earlier := residents.Earlier{
+		Fates: map[residents.Person]residents.Fate{}, Doubts: map[residents.Person]string{},
+		Owed: map[residents.Person][]string{}, MovedTo: map[residents.Person][]string{},
+	}
 	if len(dirs) > federation.MaxFollowed {
 		return earlier, fmt.Errorf("a roll can follow at most %d others", federation.MaxFollowed)
 	}
@@ -78,6 +81,7 @@ func recall(ctx context.Context, offices *tracer, dir string, earlier *residents
 		if earlier.Fates[person], enrolled[person] = max(earlier.Fates[person], fate), true; err != nil {
 			earlier.Doubts[person] = err.Error()
 		}
+		offices.follow(ctx, office, row, earlier)
 	}
 	if len(roll.Label().Follows) == 0 {
 		return nil
@@ -89,6 +93,24 @@ func recall(ctx context.Context, offices *tracer, dir string, earlier *residents
 		}
 	}
 	return err
+}
+
+// follow notes what a resident whose fate is known has done beyond their office, and what they still lack.
+func (t *tracer) follow(ctx context.Context, office int, row clerk.Row, earlier *residents.Earlier) {
+	m, l, person := t.Manifest(), t.lettersOf(ctx, office), residents.Person{ID: row.ID, Name: row.Name}
+	switch move, left := l.moves[row.Key]; {
+	case earlier.Fates[person] == residents.OnPaper:
+		earlier.Owed[person] = t.owed(ctx, row, t.journey(ctx, office, row.Key))
+	case left:
+		earlier.MovedTo[person] = homes(&m.Offices[move.To])
+	}
+	if earlier.Fates[person] == residents.PaperElsewhere {
+		earlier.Notes = append(earlier.Notes, fmt.Sprintf("Resident %v stays on the roll of the office that first gave them a paper ballot. "+
+			"For any question that only this office has, repeat their move in the new vote.", person))
+		for _, referendum := range m.Offices[office].ReferendaOf(l.lanes[row.Key]) {
+			earlier.Notes = append(earlier.Notes, fmt.Sprintf("  Their paper ballot for %s is counted here, as one that is --unregistered.", m.Referenda[referendum].ID))
+		}
+	}
 }
 
 // readVoters makes sure that a directory's poll book names every voter of its roll, since one who is missing could be cancelled.

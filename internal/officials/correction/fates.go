@@ -19,11 +19,14 @@ type tracer struct {
 
 // letters are what one office's orders have done, by credential.
 type letters struct {
-	err      error                               // why that is not known
-	ended    map[sig.PublicKey]record.Cause      // its holder has died or moved, or has lost the vote otherwise
-	paper    map[sig.PublicKey]bool              // its holder got a paper ballot for it
-	replaces map[sig.PublicKey]sig.PublicKey     // a lost letter
-	arrivals map[sig.PublicKey]*record.Departure // by which its holder was admitted
+	err      error                                 // why that is not known
+	ended    map[sig.PublicKey]record.Cause        // its holder has died or moved, or has lost the vote otherwise
+	paper    map[sig.PublicKey]bool                // its holder got a paper ballot for it
+	lanes    map[sig.PublicKey]federation.Lanes    // and in which lanes
+	moves    map[sig.PublicKey]record.Cancellation // by which its holder left
+	replaces map[sig.PublicKey]sig.PublicKey       // a lost letter
+	arrivals map[sig.PublicKey]*record.Departure   // by which its holder was admitted
+	admits   map[sig.PublicKey]sig.PublicKey       // by the letter that its holder had before
 }
 
 func (t *tracer) lettersOf(ctx context.Context, office int) *letters {
@@ -34,11 +37,15 @@ func (t *tracer) lettersOf(ctx context.Context, office int) *letters {
 	l := &letters{
 		err: err, ended: map[sig.PublicKey]record.Cause{}, paper: map[sig.PublicKey]bool{},
 		replaces: map[sig.PublicKey]sig.PublicKey{}, arrivals: map[sig.PublicKey]*record.Departure{},
+		lanes: map[sig.PublicKey]federation.Lanes{}, moves: map[sig.PublicKey]record.Cancellation{}, admits: map[sig.PublicKey]sig.PublicKey{},
 	}
 	if t.heard[office] = l; err == nil {
 		l.cancel(orders.Cancellations)
 		for _, a := range orders.Admissions {
-			l.arrivals[a.Credential] = a.Departure
+			l.arrivals[a.Credential], l.admits[a.Formerly()] = a.Departure, a.Credential
+		}
+		for credential, lanes := range orders.Paper {
+			l.lanes[l.first(credential)] |= lanes
 		}
 	}
 	return l
@@ -52,6 +59,8 @@ func (l *letters) cancel(cancellations []record.Cancellation) {
 			l.replaces[c.Replacement] = first
 		case record.Paper:
 			l.paper[first] = true
+		case record.Moved:
+			l.ended[first], l.moves[first] = c.Cause, c
 		default:
 			l.ended[first] = c.Cause // a reinstatement has none
 		}
@@ -71,12 +80,13 @@ func (l *letters) hasPaper(first sig.PublicKey) bool {
 }
 
 // fateOf fails if the resident has come from an office that does not say whether it gave them a paper ballot.
+// Only the first office that did keeps them, since a paper key is registered in all of an office's questions.
 func (t *tracer) fateOf(ctx context.Context, office int, credential sig.PublicKey) (residents.Fate, error) {
-	l := t.lettersOf(ctx, office)
+	l, fate := t.lettersOf(ctx, office), residents.KeepsLetter
 	credential = l.first(credential)
 	switch cause := l.ended[credential]; {
-	case l.hasPaper(credential) && (cause == "" || cause == record.Moved): // that ballot is counted here
-		return residents.OnPaper, nil
+	case l.hasPaper(credential) && !t.endsInLoss(ctx, t.journey(ctx, office, credential)): // that ballot is counted here
+		fate = residents.OnPaper
 	case cause != "":
 		return residents.LeftOut, nil
 	}
@@ -84,11 +94,11 @@ func (t *tracer) fateOf(ctx context.Context, office int, credential sig.PublicKe
 	var met []*record.Departure
 	for d := l.arrivals[credential]; d != nil && len(d.Used) > 0 && !slices.Contains(met, d); d = l.arrivals[credential] {
 		if l = t.lettersOf(ctx, d.From); l.err != nil {
-			return residents.KeepsLetter, fmt.Errorf("the resident has moved from %s, which does not say whether it gave them a paper ballot (%w)", t.Manifest().Offices[d.From].ID, l.err)
+			return fate, fmt.Errorf("the resident has moved from %s, which does not say whether it gave them a paper ballot (%w)", t.Manifest().Offices[d.From].ID, l.err)
 		}
 		if credential, met = l.first(d.Credential), append(met, d); l.hasPaper(credential) {
 			return residents.PaperElsewhere, nil
 		}
 	}
-	return residents.KeepsLetter, nil
+	return fate, nil
 }

@@ -2,11 +2,13 @@ package correction
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/residents"
 	"referendum/record"
 	"referendum/sig"
@@ -56,9 +58,49 @@ func TestAMoversPaperBallotFollowsHerIntoACorrection(t *testing.T) {
 			}
 		}
 	}
+	died := journey(0)
+	died[2].Cancellations = append(died[2].Cancellations, record.Cancellation{Credential: key(2, 1), Cause: record.Died})
+	if fate, _ := (&tracer{died, map[int]*letters{}}).fateOf(t.Context(), 0, key(0, 0)); fate != out {
+		t.Errorf("she has died at her last town, and her fate at the first is %v", fate)
+	}
 	silent := journey(0)
 	delete(silent, 0)
 	if fate, err := (&tracer{silent, map[int]*letters{}}).fateOf(t.Context(), 2, key(2, 0)); err == nil {
 		t.Errorf("her first town is silent, and her fate is %v", fate)
 	}
 }
+
+// She has paper for rail at A, moves, and has paper for road at B. Its own question is left.
+func TestAMoverWithPaperInTwoTownsIsOnOneRollAndIsOwedTheRest(t *testing.T) {
+	m := federationtest.New(federationtest.Spec{
+		Offices:   []federationtest.Office{{ID: "A", Parent: "TOP", Voters: 30}, {ID: "B", Parent: "TOP", Voters: 30}, {ID: "TOP"}},
+		Referenda: []federation.DraftReferendum{{ID: "rail"}, {ID: "road"}, {ID: "dam"}, {ID: "pool", District: "B"}},
+	}).Manifest
+	old, spare := sig.PublicKey{1}, sig.PublicKey{2}
+	paper := func(office int, key sig.PublicKey, id string) *api.FinalOrders {
+		referendum, _ := m.ReferendumIndex(id)
+		return &api.FinalOrders{
+			Cancellations: []record.Cancellation{{Credential: key, Cause: record.Paper}},
+			Paper:         map[sig.PublicKey]federation.Lanes{key: m.Offices[office].LanesOf(referendum)},
+		}
+	}
+	a, b := paper(0, old, "rail"), paper(1, spare, "road")
+	a.Cancellations = append(a.Cancellations, record.Cancellation{Credential: old, Cause: record.Moved, To: 1})
+	b.Admissions = []record.Admission{{Credential: spare, Departure: &record.Departure{To: 1, Credential: old, Used: []int{0}}}}
+	for want, answering := range map[string]towns{"[dam pool]": {0: a, 1: b}, "[]": {0: a}} {
+		tracer := &tracer{under{answering, m}, map[int]*letters{}}
+		if owed := tracer.owed(t.Context(), clerk.Row{Key: old}, tracer.journey(t.Context(), 0, old)); fmt.Sprint(owed) != want {
+			t.Errorf("she is owed %v, want %s", owed, want)
+		}
+		if fate, err := tracer.fateOf(t.Context(), 1, spare); answering[1] != nil && fate != residents.PaperElsewhere {
+			t.Errorf("her fate at B is %v, %v", fate, err)
+		}
+	}
+}
+
+type under struct {
+	towns
+	manifest *federation.Manifest
+}
+
+func (u under) Manifest() *federation.Manifest { return u.manifest }

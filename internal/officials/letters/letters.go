@@ -48,7 +48,7 @@ func (l *Letter) Column(heading string) (string, error) {
 	if !found && !l.Spare {
 		return "", fmt.Errorf("the list of residents has no column %q", heading)
 	}
-	return spreadsheet.Plain(cell), nil
+	return spreadsheet.Plain(cell), l.row.CheckHeading(heading)
 }
 
 // codesAtOnce is how many codes' keys are derived together, on all cores.

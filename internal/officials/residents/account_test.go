@@ -160,3 +160,14 @@ func TestAQueryInAWorkbookIsNotRead(t *testing.T) {
 		t.Errorf("got %+v, %v", summary, err)
 	}
 }
+
+func TestALineThatIsShorterThanEveryRowIsNoRow(t *testing.T) {
+	for address, sound := range map[string]bool{
+		"1 Mill Lane\nNorthby,NY 10001": true, "Via dei Pini,12\nBorgonuovo,RM": true, "1 Mill Lane,\nNorthby,": true, "Rose Cottage\n9,Di,Mill": false,
+	} {
+		summary, err := Check(t.Context(), List{Reader: strings.NewReader("id,name,address\n1,Al,\"" + address + "\"\n2,Bo,Quay\n"), Office: "N"})
+		if (err == nil) != sound || sound && !slices.Equal(summary.Joined.Lines, []int{2}) {
+			t.Errorf("%q: got %+v, %v", address, summary, err)
+		}
+	}
+}

@@ -23,6 +23,8 @@ const progressEvery = 8192
 // A List is a CSV file or an xlsx workbook that gives each resident an id, a name
 // and an office. It may have other columns.
 type List struct {
+	headless bool // for [VisitRows]
+
 	Reader   io.Reader
 	Size     int64  // in bytes, if known; only for Progress
 	Encoding string // of a file without a byte-order mark; empty means UTF-8

@@ -33,7 +33,7 @@ func CheckValue(cells ...string) string {
 	return string(value)
 }
 
-// RowCheck returns the check value of a poll book's row. One of release 0.8.0, or with a paper key, has no card.
+// RowCheck returns the check value of a poll book's row. One of release 0.8.0 has no card, and a paper key has what it is owed in that place.
 func RowCheck(id, name, key, card string) string {
 	if card == "" {
 		return CheckValue(id, name, key)

@@ -19,6 +19,10 @@ const (
 
 // openCSV finds the header, which also shows what separates the cells.
 func (t *table) openCSV(text io.Reader) error {
+	if t.headless {
+		t.openLines(text)
+		return nil
+	}
 	buffered := bufio.NewReaderSize(&lineEnds{text: text}, maxRowBytes)
 	start, err := buffered.Peek(maxRowBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -32,7 +36,7 @@ func (t *table) openCSV(text io.Reader) error {
 		}
 	}
 	if rows.csv != nil {
-		t.next = rows.next
+		t.next, rows.areFull = rows.next, rowsAreFull(start, rows.csv.Comma, header.line, rows.headerWidth)
 		_, err := t.takeHeader(header)
 		return err
 	}
@@ -106,6 +110,7 @@ type csvRows struct {
 	width, widthOn int // of the narrowest full row so far, and its line
 	held           row // is returned next, if it has cells
 
+	areFull bool            // see rowsAreFull
 	offices map[string]bool // the cells under that heading so far
 }
 

@@ -42,6 +42,12 @@ type Earlier struct {
 	Fates map[Person]Fate // of everyone on those rolls, or left out of them
 	// Doubts says of some of those why it is not known whether they have a paper ballot. They count as newcomers.
 	Doubts map[Person]string
+	// Owed has for each who stays on paper the ids of the questions for which they have had no ballot, here or where they have moved.
+	Owed map[Person][]string
+	// MovedTo has for each who has left the folded ids of the places that may have admitted them, and then decide on their letter.
+	MovedTo map[Person][]string
+	// Notes tell the officials what is left to do for those who stay on another office's roll.
+	Notes []string
 	// Newcomers has the ids of those whom officials add. Nobody else gets a letter who had none, since no list shows
 	// whether such a one is a cancelled resident under another id and name, or one whom another office has cancelled.
 	Newcomers map[string]bool
@@ -57,13 +63,15 @@ type carrier struct {
 	endedIDs   map[string]Person
 	endedNames map[string]bool
 	found      map[Person]bool
-	namesakes  map[string]int // the line of a new resident who has one of endedNames
+	movedOn    map[Person]bool // the list has them at their new place
+	namesakes  map[string]int  // the line of a new resident who has one of endedNames
 }
 
 func newCarrier(earlier Earlier, office string) *carrier {
 	c := &carrier{
 		Earlier: earlier, office: federation.FoldID(office),
 		endedIDs: map[string]Person{}, endedNames: map[string]bool{}, found: map[Person]bool{}, namesakes: map[string]int{},
+		movedOn: map[Person]bool{},
 	}
 	c.ended = slices.DeleteFunc(slices.Collect(maps.Keys(c.Fates)), func(p Person) bool { return c.Fates[p] == KeepsLetter })
 	slices.SortFunc(c.ended, func(a, b Person) int { return cmp.Or(strings.Compare(a.ID, b.ID), strings.Compare(a.Name, b.Name)) })
@@ -84,13 +92,15 @@ func (c *carrier) meet(r resident, line int) (problem string) {
 	fate, known := c.Fates[person]
 	holder, idEnded := c.endedIDs[person.ID]
 	switch {
+	case own && c.Doubts[person] != "" && !c.Newcomers[person.ID]:
+		return c.Doubts[person] + ". Have its replicas started, or make sure by other means and list the id with --newcomers"
 	case fate != KeepsLetter && own:
 		c.found[person] = true
 	case fate == PaperElsewhere: // which is where the resident belongs
+	case slices.Contains(c.MovedTo[person], federation.FoldID(r[columnOffice])):
+		c.found[person], c.movedOn[person] = true, true
 	case fate != KeepsLetter:
 		return "this office cancelled the resident's letter in the withdrawn vote, and another would send a new one: keep the resident at this office"
-	case own && c.Doubts[person] != "" && !c.Newcomers[person.ID]:
-		return c.Doubts[person] + ". Have its replicas started, or make sure by other means and list the id with --newcomers"
 	case known || !own:
 	case idEnded:
 		return fmt.Sprintf("the id was that of %q, whose letter was cancelled in the withdrawn vote: keep that name, or give a new resident a new id", holder.Name)
@@ -135,7 +145,7 @@ func (c *carrier) writeLeftOut(dir string) error {
 	}
 	return writeTable(filepath.Join(dir, LeftOutName), []string{"id", "name", RowCheckColumn}, func(out *spreadsheet.Writer) error {
 		for _, person := range c.ended {
-			if c.Fates[person].leavesRoll() {
+			if c.Fates[person].leavesRoll() && !c.movedOn[person] {
 				_ = out.Write(person.ID, person.Name, CheckValue(person.ID, person.Name)) // the flush reports every error
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/federation"
 	"referendum/merkle"
 )
 
@@ -45,5 +46,18 @@ func TestADeadResidentIsKnownUnderANewIDAndName(t *testing.T) {
 	list := List{Reader: strings.NewReader("id,name\n01,Ada\n07,Cyrus\n"), Office: "A", Earlier: earlier, Fault: func(Fault) {}}
 	if summary, err := Import(t.Context(), list, 0, filepath.Join(t.TempDir(), "voters")); err == nil && summary.Residents > 1 {
 		t.Error("the dead resident has a new letter")
+	}
+}
+
+func TestOneRegisterMayListAMoverOnlyWhereSheWent(t *testing.T) {
+	cy := Person{"03", "Cy"}
+	earlier := Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{{"01", "Ada"}: KeepsLetter, cy: LeftOut}, MovedTo: map[Person][]string{cy: {federation.FoldID("B")}}}
+	for office, good := range map[string]bool{"B": true, "C": false} {
+		list := List{Reader: strings.NewReader("id,name,office\n01,Ada,A\n03,Cy," + office), Office: "A", Earlier: earlier, Fault: func(Fault) {}}
+		dir := filepath.Join(t.TempDir(), "voters")
+		_, err := Import(t.Context(), list, 0, dir)
+		if leftOut, _ := ReadLeftOut(dir); (err == nil) != good || leftOut != nil {
+			t.Errorf("at %s: %v, and %v are to be taken off the register", office, err, leftOut)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
@@ -30,6 +31,9 @@ const CredentialColumn = "credential"
 
 // CardColumn is the heading, in the poll book, of the numbers that the letters show as barcodes.
 const CardColumn = "card"
+
+// OwedColumn is the heading, in a correction's poll book, of [Earlier.Owed].
+const OwedColumn = "owed"
 
 const (
 	// keysAtOnce is how many credentials' keys are derived together, on all cores.
@@ -101,7 +105,8 @@ type importer struct {
 }
 
 func (im *importer) write(ctx context.Context, dir string) error {
-	err := writeTable(filepath.Join(dir, PollbookName), im.withClass(ClassColumn, "id", "name", "key", RowCheckColumn, LetterCheckColumn, CardColumn), func(pollbook *spreadsheet.Writer) error {
+	header := im.withOwed(OwedColumn, im.withClass(ClassColumn, "id", "name", "key", RowCheckColumn, LetterCheckColumn, CardColumn))
+	err := writeTable(filepath.Join(dir, PollbookName), header, func(pollbook *spreadsheet.Writer) error {
 		im.pollbook = pollbook
 		enrolAll := func(letters *spreadsheet.Writer) error { return im.enrolAll(ctx, letters) }
 		if err := writeTable(filepath.Join(dir, LettersName), im.lettersHeader(), enrolAll); err != nil {
@@ -240,7 +245,17 @@ func (im *importer) enterDrawn(keep func(resident, sig.PublicKey)) error {
 
 func (im *importer) enterInPollbook(holder resident, key sig.PublicKey, letterCheck, card string) error {
 	cells := []string{holder[columnID], holder[columnName], hex.EncodeToString(key[:])}
-	return im.pollbook.Write(im.withClass(holder[columnClass], append(cells, RowCheck(cells[0], cells[1], cells[2], card), letterCheck, card)...)...)
+	owed := strings.Join(im.scan.carrier.Owed[personOf(holder)], " ")
+	cells = append(cells, RowCheck(cells[0], cells[1], cells[2], card+owed), letterCheck, card)
+	return im.pollbook.Write(im.withOwed(owed, im.withClass(holder[columnClass], cells...))...)
+}
+
+// withOwed adds a cell for the ballots that are owed, in a correction.
+func (im *importer) withOwed(owed string, cells []string) []string {
+	if len(im.scan.carrier.Rolls) == 0 {
+		return cells
+	}
+	return append(cells, owed)
 }
 
 // drawReserve puts the class in a spare letter's id, which is all that a clerk sees of a sealed one.

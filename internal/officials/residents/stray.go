@@ -1,7 +1,10 @@
 package residents
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -18,11 +21,34 @@ func (c *csvRows) noteOffice(r row) {
 	}
 }
 
+// rowsAreFull reports whether the start of a file has rows of one line, and each has a cell for every column, as programs write them.
+// A line with fewer is then no row of that file.
+func rowsAreFull(start []byte, separator rune, headerLine, width int) (seen bool) {
+	if len(start) == maxRowBytes {
+		start = start[:bytes.LastIndexByte(start, '\n')+1]
+	}
+	for reader := newCSV(bytes.NewReader(start), separator); ; {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return seen
+		} else if err != nil || slices.ContainsFunc(cells, broken) || len(trimRow(cells)) == 0 {
+			continue
+		}
+		if line, _ := reader.FieldPos(0); line > headerLine {
+			if seen = true; len(cells) < width {
+				return false
+			}
+		}
+	}
+}
+
+func broken(cell string) bool { return strings.Contains(cell, "\n") }
+
 // swallowed takes a record's cells with their spaces. If several of its lines have the cells of a row, that is a
-// problem, unless the separators between the marks are those of prose. Then it returns what would be the further lines' ids.
+// problem, unless the separators between the marks are those of prose, or the lines are too short for this file.
+// Then it returns what would be the further lines' ids.
 func (c *csvRows) swallowed(cells []string) (problem string, inner []string) {
 	t := c.table
-	broken := func(cell string) bool { return strings.Contains(cell, "\n") }
 	if !slices.ContainsFunc(cells, broken) || t.wanted[columnID][0] == CredentialColumn { // whose codes are counted, and never printed
 		return "", nil
 	}
@@ -37,10 +63,13 @@ func (c *csvRows) swallowed(cells []string) (problem string, inner []string) {
 		}
 	}
 	var rows []row
+	full := 0
 	for line := range strings.Lines(strings.Join(flat, separator)) {
 		parts := strings.Split(line, separator)
 		if r := (row{cells: trimRow(parts)}); len(parts) >= t.needed() && t.cell(r, columnID) != "" {
-			rows = append(rows, r)
+			if rows = append(rows, r); len(parts) >= c.headerWidth || !c.areFull {
+				full++
+			}
 		}
 	}
 	if !separated || len(rows) < 2 {
@@ -53,7 +82,7 @@ func (c *csvRows) swallowed(cells []string) (problem string, inner []string) {
 	})
 	for _, r := range rows[1:] {
 		id, office := t.cell(r, columnID), t.cell(r, columnOffice)
-		if asInRows || office != "" && (officeQuoted && c.offices[office] || office == t.cell(rows[0], columnOffice)) {
+		if asInRows && full > 1 || office != "" && (officeQuoted && c.offices[office] || office == t.cell(rows[0], columnOffice)) {
 			return fmt.Sprintf("a quotation mark makes one cell of several lines, which read as rows, such as that of %.64q: "+
 				"take out the stray marks, or the line breaks", id), nil
 		}

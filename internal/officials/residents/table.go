@@ -39,6 +39,7 @@ type table struct {
 	wanted   [len(columnNames)][]string // the headings to look for
 	optional [len(columnNames)]bool
 
+	headless   bool
 	header     []string
 	headerLine int
 	columns    [len(columnNames)][]int // where the wanted headings stand
@@ -88,7 +89,7 @@ func openTable(list List) (*table, error) {
 }
 
 func newTable(list List) *table {
-	t := &table{close: func() {}}
+	t := &table{close: func() {}, headless: list.headless}
 	t.optional[columnOffice] = list.Office != "" && list.Columns.Office == ""
 	if classes := len(list.Classes.ids); classes > 0 {
 		t.wanted[columnClass] = []string{cmp.Or(list.Columns.Class, ClassColumn)}

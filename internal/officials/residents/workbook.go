@@ -81,6 +81,9 @@ func (t *table) onlySheet(book *excelize.File, doubts *doubts) (string, error) {
 }
 
 func (t *table) findHeader(book *excelize.File, sheet string) error {
+	if t.headless {
+		return nil
+	}
 	rows, err := t.openSheet(book, sheet, nil)
 	if err != nil {
 		return err

@@ -79,7 +79,7 @@ func (b *Box) passedOver(order *record.Order, credential sig.PublicKey, lane int
 	case !onRoll:
 	case l.registeredBy != nil && l.registeredBy[voter] != 0:
 		first := b.amendments.final[l.registeredBy[voter]-1].Register
-		if first.Desk == order.Register.Desk && first.Tray == order.Register.Tray {
+		if first.Tray == order.Register.Tray {
 			return api.CardFate{Outcome: api.Repeated}
 		}
 		return api.CardFate{Outcome: api.SecondCard, Desk: b.amendments.desks[first.Desk]}

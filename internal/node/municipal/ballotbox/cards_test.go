@@ -167,3 +167,12 @@ func TestACardWithdrawsAHeldLodgement(t *testing.T) {
 		t.Errorf("the resident has voted in %b, and has paper in %b", l.Spent(0), l.PaperIn(0))
 	}
 }
+
+func TestAMoverIsNotAskedWhatSheHasUsed(t *testing.T) {
+	a, b := newTownHall(deskTowns, 0), newTownHall(deskTowns, 1)
+	a.takes(a.desk.RegistrationFor([]int{1}, 0))
+	a.takes(a.desk.Cancellation(0, record.Cancellation{Cause: record.Moved, To: 1}))
+	if b.takes(b.desk.Admission(30, a.Departure(0))); b.NotAsked(30) != federation.Lane(1) {
+		t.Errorf("she is not asked the lanes %b", b.NotAsked(30))
+	}
+}

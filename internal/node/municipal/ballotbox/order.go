@@ -28,6 +28,7 @@ type amendments struct {
 	cancelled  map[int]*record.Order    // by place on the roll, until it is undone
 	issued     map[int]*record.Order    // by place in the reserve
 	arrived    map[sig.PublicKey]bool   // the former credentials of those who were admitted
+	served     map[int]bool             // the places with paper keys that have got the ballots which they lacked
 	desks      map[sig.PublicKey]string // their names
 	final      []*record.Order          // those that changed a right to vote, and last any withdrawal
 	withdrawal *record.Order
@@ -46,7 +47,7 @@ type laneOrders struct {
 func (b *Box) newAmendments() amendments {
 	o := amendments{
 		roll: b.roll, done: map[merkle.Hash]*record.Order{}, desks: map[sig.PublicKey]string{}, arrived: map[sig.PublicKey]bool{},
-		cancelled: map[int]*record.Order{}, issued: map[int]*record.Order{},
+		cancelled: map[int]*record.Order{}, issued: map[int]*record.Order{}, served: map[int]bool{},
 	}
 	for lane, referendum := range b.own().Referenda {
 		voted := func(voter int) bool { return b.Spent(voter).Has(lane) }
@@ -82,10 +83,11 @@ func (b *Box) revoked(desk sig.PublicKey) bool {
 }
 
 // sentHash tells the copies of a cancellation apart by their dispatch. The lanes are part of that, since
-// a held lodgement still counts in one that a lying leader has left out. No other order is new by its dispatch alone.
+// a held lodgement still counts in one that a lying leader has left out. An admission has a sender for each resident.
+// No other order is new by its dispatch alone.
 func sentHash(order *record.Order) merkle.Hash {
 	hash := order.Hash()
-	if order.Cancel == nil {
+	if order.Cancel == nil && order.Admit == nil {
 		return hash
 	}
 	return sha256.Sum256(wire.AppendU64(append(hash[:], order.Dispatch.Sender[:]...), uint64(order.Dispatch.Open)))
@@ -117,6 +119,8 @@ func (b *Box) lanesFor(order *record.Order) (federation.Lanes, error) {
 		return 0, refuse("that letter of the reserve has been issued already")
 	case order.Admit != nil && b.amendments.arrived[order.Admit.Formerly()]:
 		return 0, refuse("the resident has been admitted already")
+	case isForPaperKey(order):
+		return b.lanesOfPaperKey(order)
 	case order.Cancel != nil:
 		return b.lanesToCancel(order)
 	case order.Register != nil:
@@ -218,6 +222,10 @@ func (b *Box) applyOrder(r *wire.Reader) Event {
 		lanes, b.amendments.leftOut = lanes&meant, append(b.amendments.leftOut, order)
 	}
 	order.Dispatch.Open = lanes // from here on, those in which it stands
+	if isForPaperKey(order) {
+		b.applyToPaperKey(order)
+		return Event{}
+	}
 	b.remember(order)
 	for lane := range lanes.All() {
 		b.enforce(order, lane)

@@ -100,6 +100,11 @@ func (b *Box) localLanes() (lanes federation.Lanes) {
 	return lanes
 }
 
+// NotAsked returns the lanes of the questions that are not put to a place's class and town, or that its resident has used at another office.
+func (b *Box) NotAsked(voter int) federation.Lanes {
+	return b.own().QuestionLanes() &^ (b.own().LanesAt(voter) &^ b.own().LanesOf(b.usedElsewhere(voter)...))
+}
+
 // usedElsewhere follows lost letters back to the departure by which a resident came, if any. Without it one could
 // vote on a province's question, move out of the province and back into it, and vote again.
 func (b *Box) usedElsewhere(voter int) (referenda []int) {

@@ -1,0 +1,35 @@
+package ballotbox
+
+import (
+	"testing"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/merkle"
+	"referendum/record"
+)
+
+func TestAPaperKeyTakesOneOrderForPaperAndOneMove(t *testing.T) {
+	f := federationtest.New(federationtest.Spec{
+		Replaces:  merkle.Hash{1},
+		Offices:   []federationtest.Office{{ID: "A", Parent: "TOP", Voters: 30, Paper: 1}, {ID: "B", Parent: "TOP", Voters: 30}, {ID: "TOP"}},
+		Referenda: []federation.DraftReferendum{{ID: "rail"}, {ID: "road"}},
+	})
+	a, place := newTownHall(f, 0), 0
+	for !f.Rolls[0].OnPaper(place) {
+		place++
+	}
+	paper, move := record.Cancellation{Cause: record.Paper}, record.Cancellation{Cause: record.Moved, To: 1}
+	for desk, c := range []record.Cancellation{move, paper, paper, move, {Cause: record.Died}} {
+		order := a.desk.Cancellation(place, c)
+		if order.Dispatch.Sender[0] = byte(desk); c == paper {
+			order.Dispatch.Open = federation.Lane(1)
+		}
+		if a.takes(order); a.CarriedOut(order) != (desk < 2) {
+			t.Errorf("order %d is carried out: %v", desk, a.CarriedOut(order))
+		}
+	}
+	if n, _ := a.RegisteredForPaper(1); n != 1 || len(a.Departure(place).Used) != 2 {
+		t.Errorf("%d are registered, and the departure is %+v", n, a.Departure(place))
+	}
+}

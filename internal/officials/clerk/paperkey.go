@@ -1,0 +1,50 @@
+package clerk
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"referendum/federation"
+	"referendum/record"
+)
+
+// forPaperKey is [Standing.Cancellation] for a resident who had paper in the vote that this one corrects. Only the poll book
+// knows for which questions, so it decides what the order may give them. The office only takes each kind of order once.
+func (s *Standing) forPaperKey(m *federation.Manifest, office int, row Row, g Ground, sent *Sent) (*record.Order, error) {
+	here := &m.Offices[office]
+	gains := here.ReferendaOf(g.Paper)
+	if g.Cause == record.Moved {
+		gains = slices.DeleteFunc(slices.Clone(m.Offices[g.To].Questions()), here.Holds)
+	}
+	if len(gains) == 0 && (g.Cause != record.Moved || g.To != office || row.Owed == "") {
+		return nil, cancelledEarlier(record.Paper)
+	}
+	if g.Cause == record.Moved && g.To == office {
+		gains = here.ReferendaOf(lanesOf(m, office, s.NotAsked))
+	}
+	for _, referendum := range gains {
+		if id := m.Referenda[referendum].ID; !slices.Contains(row.OwedIDs(), id) {
+			return nil, fmt.Errorf("%w, and the withdrawn vote left the resident no vote on %s", cancelledEarlier(record.Paper), id)
+		}
+	}
+	order, err := record.NewCancellation(m, office, record.Cancellation{Credential: row.Key, Cause: g.Cause, To: g.To})
+	if err != nil {
+		return nil, err
+	}
+	if step := sent.Step(order); step == Telling || step == Told {
+		return nil, errors.New("an earlier run at this desk has done that")
+	}
+	order.Dispatch = sent.dispatch(sentCopy{g.Paper, sent.run})
+	return order, nil
+}
+
+// lanesOf returns an office's lanes for some referenda's ids, of which any may be unknown.
+func lanesOf(m *federation.Manifest, office int, ids []string) (lanes federation.Lanes) {
+	for _, id := range ids {
+		if referendum, known := m.ReferendumIndex(id); known {
+			lanes |= m.Offices[office].LanesOf(referendum)
+		}
+	}
+	return lanes
+}

@@ -1,0 +1,68 @@
+package clerk
+
+import (
+	"crypto/rand"
+	"io"
+	"path/filepath"
+	"testing"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// twoTowns vote on rail and road, and B on a pool too.
+var twoTowns = federationtest.New(federationtest.Spec{
+	Offices:   []federationtest.Office{{ID: "A", Parent: "TOP", Voters: 30, Reserve: 2}, {ID: "B", Parent: "TOP", Voters: 30}, {ID: "TOP"}},
+	Referenda: []federation.DraftReferendum{{ID: "rail"}, {ID: "road"}, {ID: "pool", District: "B"}},
+})
+
+func newSent(t *testing.T) *Sent {
+	sent := must.Get(OpenSent(t.Context(), filepath.Join(t.TempDir(), "sent"), func() {}))
+	t.Cleanup(func() { _ = sent.Close() })
+	return sent
+}
+
+func TestARepeatedReinstatementIsTheFirstEvenWithSomePaper(t *testing.T) {
+	s := Standing{Credential: twoTowns.Rolls[0].Key(0), Paper: []string{"rail"}, Reinstated: 1}
+	if order, err := s.Reinstatement(twoTowns.Manifest, 0); err != nil || order.Reinstate.Reinstated != 0 {
+		t.Errorf("got %v, %v", order, err)
+	}
+}
+
+func TestAnInterruptedReplacementIsFoundBehindAnotherDesksOrder(t *testing.T) {
+	desk, sent := recordtest.NewDesk(twoTowns, 0, 0), newSent(t)
+	own, other := desk.Replacement(0, 30), desk.Replacement(30, 31)
+	must.Do(sent.Note(Sending, own))
+	s := Standing{Credential: other.Cancel.Replacement, Cancellations: []*record.Order{own, other}}
+	if order, err := s.Cancellation(twoTowns.Manifest, 0, Ground{Cause: record.Lost, Spare: Row{Key: own.Cancel.Replacement}}, sent); order != own {
+		t.Errorf("got %v, %v", order, err)
+	}
+}
+
+func TestAPaperKeyGetsOnlyWhatItIsOwed(t *testing.T) {
+	m, key := twoTowns.Manifest, federation.NewPaperKey(rand.Reader)
+	paper := func(ids ...string) Ground { return Ground{Cause: record.Paper, Paper: lanesOf(m, 0, ids)} }
+	move := Ground{Cause: record.Moved, To: 1}
+	for _, c := range []struct {
+		owed   string
+		ground Ground
+		good   bool
+	}{
+		{"road", paper("road"), true}, {"road", paper("rail", "road"), false}, {"", paper(), false},
+		{"pool", move, true}, {"road", move, false}, {"road", Ground{Cause: record.Died}, false},
+	} {
+		s, row, sent := Standing{Credential: key}, Row{Key: key, Owed: c.owed}, newSent(t)
+		order, err := s.forPaperKey(m, 0, row, c.ground, sent)
+		if (err == nil) != c.good {
+			t.Errorf("%+v: %v", c, err)
+		} else if err == nil {
+			must.Do(sent.Tell(order, io.Discard, nil))
+			if _, err := s.forPaperKey(m, 0, row, c.ground, sent); err == nil {
+				t.Errorf("%+v is done twice", c)
+			}
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# A correction refused a register that had a mover at her new town
+
+**Found by** a model that had not written the code.
+
+**How it showed.** The old town's import advised keeping her there, and then neither town gave her a letter.
+
+**Cause.** A move was treated like a death.
+
+**Fix.** The register may have her at the office that her cancellation names. She is then not among those to take off the list.
+
+**Tests.** `TestOneRegisterMayListAMoverOnlyWhereSheWent`.
