@@ -12,4 +12,3 @@ Each patch applies with `git am -3`. None has passed all of CI, and nobody but i
 A model that had not written the code showed each on separate processes.
 
 - A declaration that records no failure leaves ends with the holders, and the town can never be extended.
-- `list paper` omits a newcomer whom another desk admitted, and exits with 0.
