@@ -19,7 +19,7 @@ type leaveOutCmd struct {
 
 func (*leaveOutCmd) Help() string {
 	return "Have the keeper rebuilt instead if that can be done. " +
-		"If the office was restored or rebuilt too, and that keeper alone had its last entries, this order loses them."
+		"If the office was restored or rebuilt too, and only keepers that are left out had its last entries, this order loses them."
 }
 
 func (c *leaveOutCmd) Run(ctx context.Context) error {
@@ -49,7 +49,8 @@ func (c *leaveOutCmd) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	if err := client.LeaveOut(ctx, order); err != nil {
-		return fmt.Errorf("%s has not confirmed the order, and it is safe to run this again: %w", c.Office, err)
+		return fmt.Errorf("%s has not confirmed the order, and it is safe to run this again. "+
+			"If it waits for another keeper too, it keeps this order until it has one for that: %w", c.Office, err)
 	}
 	fmt.Fprintf(stdout, "%s goes on without %s.\n", c.Office, c.Keeper)
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"referendum/api/remote"
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/lab/livetest"
@@ -36,15 +37,25 @@ func TestAnOfficeAboveTheTownsTakesAnOrderToLeaveOutAKeeper(t *testing.T) {
 	for replica := range f.Manifest.Offices[gone].Replicas {
 		f.Kill(federation.ReplicaID{Office: gone, Replica: replica})
 	}
+	orderLeaveOut(t, f.Federation, top, gone)
+}
+
+// orderLeaveOut does as the officials do, until an office has left out a keeper.
+func orderLeaveOut(t *testing.T, f *federationtest.Federation, office, gone int) {
+	t.Helper()
+	client := remote.NewClient(f.Manifest, remote.ClientConfig{Official: true})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
 	for {
-		occasions := must.Get(client.Occasions(ctx, top))
+		occasions := must.Get(client.Occasions(ctx, office))
 		order := record.LeaveOut{Keeper: gone, Until: time.Now().Add(24 * time.Hour).Truncate(time.Second), Occasions: occasions}
-		err := client.LeaveOut(ctx, recordtest.Signed(f.Federation, must.Get(record.NewLeaveOut(f.Manifest, top, order))))
+		err := client.LeaveOut(ctx, recordtest.Signed(f, must.Get(record.NewLeaveOut(f.Manifest, office, order))))
 		if err == nil {
 			return
 		}
 		// A change of leader ends the occasion, and officials then sign anew.
-		if ctx.Err() != nil || slices.Equal(occasions, must.Get(client.Occasions(ctx, top))) {
+		if ctx.Err() != nil || slices.Equal(occasions, must.Get(client.Occasions(ctx, office))) {
 			t.Fatal(err)
 		}
 	}

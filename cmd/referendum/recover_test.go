@@ -106,6 +106,9 @@ func loseHolders(t *testing.T) *vote {
 		v.stop(holder, syscall.SIGKILL)
 		v.run("rm -r " + holder + "-?")
 	}
+	for _, office := range []string{"NORTH", "LV"} { // each has only one keeper left
+		orderLeaveOut(t, f, f.Office(office), f.Office("SOUTH"))
+	}
 	time.Sleep(time.Until(f.Manifest.Referenda[0].Closes))
 	v.awaitWords("referendum monitor", "NORTH.*waits for its holders SOUTH, ISLE, WEST")
 	v.awaitWords("referendum monitor", `NORTH: .*referendum recover(?s:.*)SOUTH, ISLE, WEST: Another office cannot count without it`)

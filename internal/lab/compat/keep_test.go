@@ -18,6 +18,7 @@ import (
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
@@ -64,6 +65,7 @@ func TestKeep(t *testing.T) {
 	}
 	v := setUp(t, t.TempDir())
 	v.start(v.m.Referenda[rail].Closes.Add(-time.Hour))
+	v.leaveOutIsle()
 	v.fillPools()
 	receipts := v.castBallots()
 	v.closeAndSeal(rail)
@@ -129,6 +131,20 @@ func (v *vote) createOffice(office setup.Office) {
 	}
 	files := must.Get(setup.CreateOffice(v.path(office.ID, "keys"), office))
 	must.Do(os.Rename(files.Entry, v.path("entries", filepath.Base(files.Entry))))
+}
+
+// leaveOutIsle lets the new offices start, since a first start waits for every keeper.
+func (v *vote) leaveOutIsle() {
+	for _, name := range running {
+		office := v.office(name)
+		order := must.Get(record.NewLeaveOut(v.m, office, record.LeaveOut{
+			Keeper: v.office("ISLE"), Until: v.m.Referenda[rail].Closes, Occasions: must.Get(v.client.Occasions(v.ctx, office)),
+		}))
+		for _, official := range []string{"chair", "clerk"} {
+			must.Do(order.Sign(v.m, new(must.Get(setup.ReadKey(v.path(official+".key"))))))
+		}
+		must.Do(v.client.LeaveOut(v.ctx, order))
+	}
 }
 
 // fillPools has a floor of each town lodge, and keeps the files of two of them.

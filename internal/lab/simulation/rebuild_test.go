@@ -3,6 +3,7 @@ package simulation_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -134,6 +135,38 @@ func TestOneBackupWithoutProofsServesItsSealOnceItsKeepersAnswer(t *testing.T) {
 	}
 }
 
+func leaveOutOrder(s *simulation.Simulation, office, keeper int, life time.Duration) *record.Order {
+	l := record.LeaveOut{Keeper: keeper, Until: federationtest.Opens.Add(life)}
+	each(s.Offices[office], func(m *world.Machine) {
+		m.Turn(func() { l.Occasions = append(l.Occasions, simulation.NodeOn(m).Status().Occasion) })
+	})
+	return recordtest.Signed(s.Federation, must.Get(record.NewLeaveOut(s.Manifest, office, l)))
+}
+
+// giveOrder gives it once to each of an office's replicas.
+func giveOrder(s *simulation.Simulation, office int, order *record.Order) (done bool, err error) {
+	each(s.Offices[office], func(m *world.Machine) {
+		m.Turn(func() {
+			isOut, refusal := simulation.NodeOn(m).Order(order)
+			done, err = done || isOut, errors.Join(err, refusal)
+		})
+	})
+	return done, err
+}
+
+// leaveOutEverywhere has each running office do without a keeper that has just failed. Those need that which have only one left.
+func leaveOutEverywhere(t *testing.T, s *simulation.Simulation, keeper int) {
+	t.Helper()
+	for office, o := range s.Manifest.Offices {
+		if len(s.Running(office)) == 0 || !slices.Contains(o.Keepers, keeper) {
+			continue
+		}
+		if _, err := giveOrder(s, office, leaveOutOrder(s, office, keeper, time.Hour)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 // The power fails everywhere, and a village that keeps the town and its parent never comes back.
 func TestAnOrderLetsOfficesOfAnyLevelStartWithoutAKeeper(t *testing.T) {
 	t.Parallel()
@@ -144,18 +177,10 @@ func TestAnOrderLetsOfficesOfAnyLevelStartWithoutAKeeper(t *testing.T) {
 	restartOffices(s, leaf, top)
 	s.Pass(5 * time.Second)
 	give := func(to, of int, life time.Duration) (done bool, err error) {
-		l := record.LeaveOut{Keeper: gone, Until: federationtest.Opens.Add(life)}
-		each(s.Offices[of], func(m *world.Machine) {
-			m.Turn(func() { l.Occasions = append(l.Occasions, simulation.NodeOn(m).Status().Occasion) })
-		})
-		order := recordtest.Signed(f, must.Get(record.NewLeaveOut(f.Manifest, of, l)))
+		order := leaveOutOrder(s, of, gone, life)
 		for range 10 {
-			each(s.Offices[to], func(m *world.Machine) {
-				m.Turn(func() {
-					isOut, refusal := simulation.NodeOn(m).Order(order)
-					done, err = done || isOut, errors.Join(err, refusal)
-				})
-			})
+			isOut, refusal := giveOrder(s, to, order)
+			done, err = done || isOut, errors.Join(err, refusal)
 			s.Pass(time.Second / 2)
 		}
 		return done, err

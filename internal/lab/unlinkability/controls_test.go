@@ -89,9 +89,21 @@ type stuck [32]byte
 
 func (s stuck) Read(b []byte) (int, error) { return copy(b, s[:]), nil }
 
-// withTokensReused has each voter bring the same token and stake to every run.
+// failFirstRun kills the leader as soon as the first voter has sent its token.
+func failFirstRun(v *vote, turn int, plan *simulation.Plan) {
+	watch, isDue := plan.Watch, turn == 0
+	plan.Watch = func(who *simulation.Voter, p voter.Progress) {
+		if watch(who, p); isDue && p.Stage == voter.Deposited && v.Leader(office) != nil {
+			isDue = false
+			v.After(0, v.Leader(office).Kill)
+			v.After(downTime, v.Leader(office).Start)
+		}
+	}
+}
+
+// withTokensReused has each voter bring the same token and stake to every run. One run is certain to fail, since its leader dies.
 var withTokensReused = sync.OnceValue(func() *vote {
-	return hold(setting{voters: controlVoters, wrapVoter: func(v *vote, who *simulation.Voter, _ simulation.Session) simulation.Session {
+	return hold(setting{voters: controlVoters, plan: failFirstRun, wrapVoter: func(v *vote, who *simulation.Voter, _ simulation.Session) simulation.Session {
 		config := voter.Config{
 			Manifest: v.Manifest, Office: office, Key: who.Credential, Keys: v.Keys(office), Choices: voter.Choices{rail: who.Choices[rail]},
 			Rand: stuck(who.Credential.Seed()), Memo: v.Memo,

@@ -23,7 +23,7 @@ const (
 	recordMark    = 3 // all before it had been synced when it was written
 	recordVouch   = 4 // releases up to 0.8.0 wrote it; it means nothing now
 	recordTenures = 5
-	recordRest    = 6 // the process was stopped in good order
+	recordRest    = 6 // releases up to 0.9.0 wrote it at an orderly stop; it means nothing now
 	recordEntry   = 7
 )
 
@@ -59,7 +59,6 @@ type Log struct {
 	file     *RecordFile
 	observer Observer
 	state    State
-	rested   bool // when the file was opened, its last record said so
 	history  History
 	places   []EntryPlace // of the entry with index i, at i-1
 
@@ -140,7 +139,6 @@ func (l *Log) Load() (err error) {
 func (l *Log) loadRecord(payload []byte, at Place) error {
 	r := wire.NewReader(payload)
 	kind := r.U8()
-	l.rested = kind == recordRest
 	switch kind {
 	case recordVouch, recordRest:
 		return r.Done()

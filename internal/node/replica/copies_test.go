@@ -48,7 +48,7 @@ func TestKeepersSeeNoEntry(t *testing.T) {
 	g.expectFullCopies()
 }
 
-func TestBusyOfficeCostsItsKeepersLittleMoreThanOneOfficesSyncs(t *testing.T) {
+func TestBusyOfficeCostsItsKeepersLittleMoreThanTwoOfficesSyncs(t *testing.T) {
 	g := newGroupIn(t, 1, fourWitnessOffices)
 	g.settle()
 	syncs := 0
@@ -65,7 +65,7 @@ func TestBusyOfficeCostsItsKeepersLittleMoreThanOneOfficesSyncs(t *testing.T) {
 		g.commit(fmt.Sprint(n))
 		g.Run(time.Second)
 	}
-	if most := entries*3 + entries*9/timing.KeeperBatch + len(g.witnesses); syncs > most {
+	if most := entries*6 + entries*6/timing.KeeperBatch + len(g.witnesses); syncs > most {
 		t.Errorf("%d entries took %d syncs, and not %d", entries, syncs, most)
 	}
 }
@@ -81,8 +81,8 @@ func TestOfficeAsksNoMoreKeepersWhenEveryDiskIsSlow(t *testing.T) {
 		g.propose(0, fmt.Sprint(n))
 		g.await("a commit", time.Minute, func() bool { return g.isCommitted(fmt.Sprint(n)) })
 	}
-	// Three replicas and three keepers sync each entry, and the other nine a batch of two or more.
-	if each := float64(counts["syncs"]) / entries; each > 3+3+9/2.0 || len(g.committed) > founding+entries {
+	// Three replicas and six keepers sync each entry, and the other six a batch of two or more.
+	if each := float64(counts["syncs"]) / entries; each > 3+6+6/2.0 || len(g.committed) > founding+entries {
 		t.Errorf("an entry took %.1f syncs, and the office wrote %d more by itself", each, len(g.committed)-founding-entries)
 	}
 }
@@ -191,7 +191,7 @@ func TestCopyThatFailsRaisesAnAlarmAndStopsNeitherOffice(t *testing.T) {
 	}
 }
 
-// The leader's line carries one entry in three seconds. The first two, which show that, may go to all four keeper offices.
+// The leader's line carries one entry in three seconds. Each goes to two keeper offices. The first two, which show how thin it is, may go to all four.
 func TestOnAThinLineTheOtherKeepersWaitUntilTheRushIsOver(t *testing.T) {
 	const size, entries, each = 100 << 10, 20, 3 * time.Second
 	g := newGroupIn(t, 1, fourWitnessOffices)
@@ -215,7 +215,7 @@ func TestOnAThinLineTheOtherKeepersWaitUntilTheRushIsOver(t *testing.T) {
 		g.propose(0, entry)
 		g.await("the entry", time.Minute, func() bool { return g.isCommitted(entry) })
 	}
-	if took := g.Now() - began; took > (entries+2*3)*each {
+	if took := g.Now() - began; took > (2*entries+2*2)*each {
 		t.Errorf("%d entries took %v", entries, took)
 	}
 	g.Run(4*entries*each + 3*timing.KeeperLag)

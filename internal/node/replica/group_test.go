@@ -35,6 +35,7 @@ func newFederation(towns, replicas int) *federationtest.Federation {
 type group struct {
 	*world.World
 	t         testing.TB
+	manifest  *federation.Manifest
 	office    int
 	machines  []*world.Machine
 	witnesses []*world.Machine
@@ -71,6 +72,7 @@ func newGroupIn(t testing.TB, seed uint64, f *federationtest.Federation) *group 
 }
 
 func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *world.Machine {
+	g.manifest = f.Manifest
 	m := g.Add(id, func(h host.Host, disk disklog.Disk) (world.Program, error) {
 		if id.Office != g.office {
 			h = witnessOnly{h}
@@ -169,8 +171,8 @@ func (n *notebook) Apply(e replica.Entry, effect []byte) {
 	}
 }
 
-// expectKept checks that the bytes of an entry that has just counted have been synced by the smallest of all quorums.
-// That is one keeper office whole, or a majority of each that a leader cannot leave out.
+// expectKept checks that the bytes of an entry that has just counted have been synced by majorities of two keeper offices.
+// One is enough only after an order, or if there are no more than two.
 func (g *group) expectKept(sealed []byte, readErr error) {
 	if readErr != nil || g.hasLiar { // a storm may have struck just this read
 		return
@@ -178,14 +180,11 @@ func (g *group) expectKept(sealed []byte, readErr error) {
 	offices, majorities := slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), 0
 	for _, office := range offices {
 		holders := slices.DeleteFunc(slices.Clone(office), func(m *world.Machine) bool { return !m.Disk.HasSynced(sealed) })
-		if len(holders) == len(office) {
-			return
-		}
 		if 2*len(holders) > len(office) {
 			majorities++
 		}
 	}
-	if majorities == 0 || 2*majorities < len(offices) && !g.ordered {
+	if majorities == 0 || majorities == 1 && len(offices) > 2 && !g.ordered {
 		g.t.Fatalf("entry %d has counted, and only %d keeper offices have a majority with its bytes", len(g.committed), majorities)
 	}
 }

@@ -51,7 +51,7 @@ func (r *Replica) waitsFor() string {
 			"Start the other replicas, or mend the network to them", r.panel.horizon.Floor.Index)
 	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):
 	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, witness.Shallow):
-		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them"
+		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + r.orderAdvice()
 	case r.role().leader == NoLeader && r.needsReading() && !r.canRead(witness.Shallow) && r.depthNow() == witness.Shallow:
 		return "stalled: " + r.describeWitnesses() + r.orderAdvice()
 	case r.lacksWitnesses() && r.heldUp(), r.role().leader == NoLeader && r.needsReading() && !r.canRead(r.depthNow()):

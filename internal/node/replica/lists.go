@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/witness"
 	"referendum/internal/timing"
 )
@@ -16,14 +17,14 @@ func (r *Replica) settleLists() {
 		Answered:         r.panel.those(r.holdsClaim),
 		Current:          r.panel.those(r.isUpToDate),
 		Present:          r.panel.those(r.answersWithin(r.patience(timing.LeaveOutWitness))),
-		PresentForOffice: r.panel.those(r.answersWithin(r.patience(timing.LeaveOutOffice))),
-		Ordered:          r.orders.inForce(r.host.Now()),
+		PresentForOffice: r.panel.all() &^ r.silentKeepers(),
+		Ordered:          r.orders.offices,
 	})
 	if step == witness.KeepList {
 		return
 	}
 	// The rest must have shown that they are there, or the list could leave out one that the office needs.
-	if step == witness.ChangeList && !r.written(r.hasJustAnswered, r.depthNow()) {
+	if step == witness.ChangeList && !r.rule().CanWriteList(next, r.panel.those(r.hasJustAnswered), r.depthNow()) {
 		r.callWitnesses(timing.Heartbeat)
 		return
 	}
@@ -42,7 +43,15 @@ func (r *Replica) needsNoList() bool {
 	return punctual.Len() == len(r.panel.panelists)
 }
 
-func (r *Replica) isUpToDate(s *panelist) bool { return !s.owes && r.holdsClaim(s) }
+// silentKeepers returns the witnesses that have owed an answer for so long that an office is left out.
+func (r *Replica) silentKeepers() smallset.Set {
+	return r.panel.all() &^ r.panel.those(r.answersWithin(r.patience(timing.LeaveOutOffice)))
+}
+
+// isUpToDate is false while a keeper is being refilled. If it were taken back then, entries might have to wait for that.
+func (r *Replica) isUpToDate(s *panelist) bool {
+	return !s.owes && r.holdsClaim(s) && s.holds.Index >= r.log.lists.Last().Index
+}
 
 func (r *Replica) hasJustAnswered(s *panelist) bool {
 	return s.answered && !s.broken && r.host.Now()-s.heardAt < timing.PeerDoubt

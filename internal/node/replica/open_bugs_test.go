@@ -65,7 +65,7 @@ func TestWitnessThatComesBackMakesAMajorityOfTheOnlyOffice(t *testing.T) {
 
 // The office lacks a replica and leaves out one witness office, which comes back just as another goes.
 func TestWitnessOfficeThatComesBackStandsInForAnother(t *testing.T) {
-	known.Bug(t, "returned-witness-office-is-not-counted", "stalled: a replica is missing")
+	known.Bug(t, "returned-witness-office-is-not-counted", "were left out while they were away")
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	cutPower(g.machines[2])
@@ -85,10 +85,10 @@ func TestFirstEntryWaitsOnlyForTheNearestKeeperOffice(t *testing.T) {
 	}
 }
 
-// Only the first keeper office holds the last entry, and it is restored as the office burns down.
+// One of two keeper offices is cut off, so only the other holds the last entry. That is restored as the office burns down.
 func TestOfficeNoticesWhatItHasLostTogetherWithARestoredKeeper(t *testing.T) {
 	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was \"saved\"")
-	g := newGroup(t, 1, 3)
+	g := newGroupIn(t, 1, twoWitnessOffices)
 	g.commit("a")
 	g.Run(15 * time.Second)
 	restoreKeeper, mend := backUp(g.witnesses[:3]...), g.sever(g.machines, g.witnesses[3:])

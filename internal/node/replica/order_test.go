@@ -3,6 +3,8 @@ package replica_test
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/keeper"
 	"referendum/internal/node/replica"
 )
 
@@ -91,14 +94,17 @@ func TestNewOfficeStartsWithoutItsParentByOrder(t *testing.T) {
 	g.expectRebuild(2 * time.Second)
 }
 
-// The parent and the first keeper have founded the office, and the others have heard of nothing. They are most of those who are left.
+// The parent and the first keeper have the office's first entries, and the others have none. They are most of those who are left.
 func TestOrderLetsNoWipedOfficePassForANewOne(t *testing.T) {
 	g := newGroupIn(t, 1, fourWitnessOffices)
-	mend := g.sever(g.machines, g.witnesses[3:9])
+	g.Drop = func(e world.Event) bool {
+		tell, _ := keeperMessage[keeper.Tell](e)
+		return !tell.Note.IsClaim() && isFor(e, g.witnesses[3:9])
+	}
 	g.await("the first entry", 5*time.Second, func() bool { return len(g.committed) > 0 })
 	cutPower(slices.Concat(g.witnesses[:3], g.witnesses[9:])...)
 	wipe(g.machines...)
-	mend()
+	g.Drop = nil
 	if done, err := g.order(g.witnesses[9], g.machines...); done || err != nil {
 		t.Errorf("the order has had an effect; error: %v", err)
 	}
@@ -170,8 +176,7 @@ func TestCopyOfAnOrderExcusesNoLaterRestore(t *testing.T) {
 	start(keeper...)
 	g.keepBusy(3 * time.Second)
 	g.Run(15 * time.Second)
-	restore, mend := backUp(g.machines...), g.sever(g.machines, g.witnesses[3:])
-	g.commit("saved")
+	restore, mend := backUp(g.machines...), g.commitAtFirstKeeper("saved")
 	cutPower(keeper...)
 	restore()
 	mend()
@@ -196,4 +201,90 @@ func TestOrderEndsWithTheLeaderThatCarriedItOut(t *testing.T) {
 	if _, err := g.orderFor(signed, g.witnesses[0], g.machines[1]); !errors.Is(err, replica.ErrOtherOccasion) {
 		t.Errorf("the copy gives %v", err)
 	}
+}
+
+func TestOfficeThatCannotStartKeepsOneOrderUntilTheNextComes(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[:6]...)
+	g.restart()
+	if done, err := g.order(g.witnesses[0], g.machines...); done || err != nil {
+		t.Fatalf("one order has had an effect; error: %v", err)
+	}
+	g.Run(5 * time.Minute)
+	g.leaveOut(g.witnesses[3], g.machines...)
+	g.expectRebuild(time.Second)
+}
+
+// The officials have given up all keepers, and one comes back.
+func TestOrderSkipsNoKeeperThatIsBack(t *testing.T) {
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("a")
+	cutPower(g.witnesses...)
+	g.restart()
+	for _, gone := range []int{0, 3} {
+		if done, err := g.order(g.witnesses[gone], g.machines...); done || err != nil {
+			t.Fatalf("an order has had an effect; error: %v", err)
+		}
+	}
+	start(g.witnesses[:3]...)
+	g.expectRebuild(3 * time.Second)
+}
+
+// The same leader goes on, and the keeper fails again together with another.
+func TestOrderEndsOnceItsKeeperIsBack(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[:3]...)
+	g.leaveOut(g.witnesses[0], g.machines...)
+	start(g.witnesses...)
+	g.keepBusy(3 * time.Second)
+	g.Run(time.Second)
+	cutPower(g.witnesses[:6]...)
+	g.propose(0, "b")
+	g.expectStall("referendum leave-out", 0)
+}
+
+// The office changes leaders while it reaches only one keeper, burns, and is rebuilt from the other by order. That happens twice.
+func TestChainThatAnOrderAbandonedReplacesNoLaterEntry(t *testing.T) {
+	for _, burnsAgain := range []bool{true, false} {
+		g := newGroupIn(t, 1, twoWitnessOffices)
+		g.commit("a")
+		for round := range 2 {
+			g.Run(15 * time.Second)
+			skipped, other := g.witnesses[3*round:][:3], g.witnesses[3*(1-round):][:3]
+			kept, leaders, mend := len(g.committed), maps.Clone(g.leaders), g.sever(g.machines, other)
+			for range 6 {
+				leader := g.machines[g.awaitLeader()]
+				leader.Kill()
+				leader.Start()
+				g.Run(5 * time.Second)
+			}
+			cutPower(skipped...)
+			g.committed, g.leaders = g.committed[:kept], leaders // the order gives up the first entries of those terms
+			wipe(g.machines...)
+			mend()
+			g.leaveOut(skipped[0], g.machines...)
+			g.commit(fmt.Sprint("after order ", round))
+			if start(skipped...); burnsAgain {
+				wipe(g.machines...)
+			}
+			g.Run(5 * time.Second)
+			g.expectRebuild(time.Second)
+		}
+	}
+}
+
+// One keeper is left out for good, and the other is rebuilt while the office has no power.
+func TestOrderStartsASoundOfficeWhoseLastKeeperIsEmpty(t *testing.T) {
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("saved")
+	cutPower(g.witnesses[:3]...)
+	g.leaveOut(g.witnesses[0], g.machines...)
+	cutPower(g.machines...)
+	wipe(g.witnesses[3:]...)
+	start(g.machines...)
+	g.expectStall("referendum leave-out", 0, 1, 2)
+	g.leaveOut(g.witnesses[0], g.machines...)
+	g.expectRebuild(time.Second)
 }

@@ -17,7 +17,7 @@ import (
 	"referendum/wire"
 )
 
-const messageVersion = 5
+const messageVersion = 6
 
 // The kinds of message between an office's replicas. Kind 2 is not used.
 const (

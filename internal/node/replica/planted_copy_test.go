@@ -13,10 +13,12 @@ func init() {
 		{"a rebuild gives up a note without a reading", "rebuild.go", "s.answered, s.known, s.reached = false, false, ", "s.reached = ", "TestRebuildNeverGivesUp"},
 		{"an abandoned branch replaces a tail", "rebuild.go", "replacesTail && end.Term <= last.Term", "false", "TestAbandonedBranch"},
 		{"replaced machines take their office back", "rebuild.go", "t.sureVoters.Len() < r.majority() ||", "true ||", "TestReplacedMachines"},
-		{"a replacement leaves the old leader a keeper", "../witness/election.go", "e.Rested && ", "", "TestReplacementLeadsOnly"},
+		{"a replacement leaves the old leader a keeper", "../witness/election.go", "r.IsRead(holders, r.readingDepth(e))", "basis == Fence", "TestReplacementLeadsOnly"},
 		{"an order excuses a missing replica too", "../witness/quorum.go", "r.Skipped != 0 && d == Shallow", "r.Skipped != 0", "TestOfficeStartsAfterABlackoutWithout"},
 		{"an order outweighs a keeper that has more", "order.go", "With(s.office, false)", "With(s.office, offices.Has(s.office))", "TestMistakenOrder"},
 		{"an order holds for any occasion", "order.go", "case occasion != r.Occasion():", "case false:", "TestCopyOfAnOrder"},
+		{"an order leaves later terms behind", "order.go", "\tr.passUnknownTerms()", "", "TestChainThatAnOrderAbandoned"},
+		{"an order outlasts its keeper's return", "consent.go", "r.endNeedlessOrders()", "", "TestOrderEndsOnceItsKeeperIsBack"},
 		{"a public key vouches for entries", "rebuild.go", "r.log.keys.Public &&", "false &&", "TestKeeperCannotForge"},
 	}...)
 }

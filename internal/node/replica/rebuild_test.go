@@ -45,7 +45,7 @@ var losses = map[string]func(g *group, machines []*world.Machine) (strike func()
 		return func() {
 			for _, m := range machines {
 				m.Disk.Restore(nil)
-				must.Do(replica.Init(m.Disk, manifests[len(g.machines)], m.ID))
+				must.Do(replica.Init(m.Disk, g.manifest, m.ID))
 			}
 			start(machines...)
 		}
@@ -98,8 +98,7 @@ func TestOfficeThatIsWipedWithAKeeperWaitsForOneOfTheirDisks(t *testing.T) {
 				strike, strikeKeeper := prepare(g, g.machines), losses[howTheKeeper](g, g.witnesses[:3])
 				g.commit("b")
 				g.Run(15 * time.Second)
-				mend := g.sever(g.machines, g.witnesses[3:])
-				g.commit("saved")
+				mend := g.commitAtFirstKeeper("saved")
 				found := backUp(g.witnesses[:3]...)
 				strike()
 				strikeKeeper()
@@ -219,6 +218,22 @@ func TestRebuildNeverGivesUpAnEntryThatCounted(t *testing.T) {
 	g.expectRebuild(3 * time.Second)
 }
 
+// The same, where the third keeper of that office has only earlier entries.
+func TestRebuildNeverGivesUpAnEntryThatAMajorityOfAnOfficeHolds(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(15 * time.Second)
+	restore, rejoin := backUp(g.machines...), g.sever(g.machines, g.witnesses[2:3])
+	mend := g.commitAtFirstKeeper("saved")
+	g.Drop = isFetch
+	restore()
+	rejoin()
+	mend()
+	g.expectStall("fetching its log from its keepers", 0, 1, 2)
+	g.Drop = nil
+	g.expectRebuild(3 * time.Second)
+}
+
 func TestKeeperCannotChangeWhatItGivesBack(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("saved")
@@ -333,15 +348,56 @@ func TestReplacedMachinesThatStillRunDoNoHarm(t *testing.T) {
 	}
 }
 
-// The new machines have read all keepers, and then do not reach the first with their claim. The old leader reaches only that.
+// The new machines have read all keepers, and then do not reach those with their claim that the old leader writes to.
+// If only two are replaced, the third runs on beside the new ones.
 func TestReplacementLeadsOnlyOnceTheOldLeaderCanWriteNowhere(t *testing.T) {
+	for _, c := range []struct{ keepers, replaced int }{{2, 3}, {3, 2}, {3, 3}, {4, 2}, {4, 3}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			g := newGroupIn(t, 1, withTwoToFourKeepers[c.keepers-2])
+			g.commit("a")
+			old, ofTheNew := g.machines[:c.replaced], 3*(c.keepers/2)
+			fresh := slices.Concat(g.Replace(old), g.machines[c.replaced:])
+			g.sever(old, slices.Concat(fresh, g.witnesses[:ofTheNew]))
+			g.Drop = func(e world.Event) bool { return raftMessage(e).GetType() == pb.MsgPreVote }
+			g.Run(time.Second)
+			g.Drop = func(e world.Event) bool {
+				tell, isTell := keeperMessage[keeper.Tell](e)
+				return isTell && tell.Note.IsClaim() && isFor(e, g.witnesses[ofTheNew:])
+			}
+			g.Run(20 * time.Second)
+			g.sever(fresh, g.witnesses[ofTheNew:])
+			g.Run(20 * time.Second)
+			g.commit("of the old") // the group checks that the new ones have not used its index
+			if len(g.leaders) > 1 {
+				t.Errorf("the leaders by term were %v", g.leaders)
+			}
+		})
+	}
+}
+
+// The parent is set up anew with the office, and the keeper that has the log is late.
+func TestKeeperThatWasSetUpAnewHidesNoLog(t *testing.T) {
+	for _, how := range []string{"wiped", "set up anew"} {
+		g := newGroupIn(t, 1, twoWitnessOffices)
+		g.commit("saved")
+		g.Run(15 * time.Second)
+		mend := g.sever(g.machines, g.witnesses[:3])
+		losses["set up anew"](g, g.witnesses[3:])()
+		losses[how](g, g.machines)()
+		g.expectStall(awaitsReading, 0, 1, 2)
+		mend()
+		g.expectStall("have lost their copies", 0, 1, 2)
+		_, _ = g.order(g.witnesses[3], g.machines...) // it is refused once that keeper is refilled
+		g.expectRebuild(time.Second)
+	}
+}
+
+// The keepers have never been told anything, as in a vote that release 0.5.0 began.
+func TestTwoEmptyDisksWaitForTheThirdWhileNoKeeperHasAnEntry(t *testing.T) {
 	g := newGroup(t, 1, 3)
-	g.commit("a")
-	old, fresh := g.machines, g.Replace(g.machines)
-	g.sever(old, slices.Concat(fresh, g.witnesses[3:]))
-	g.Drop = func(e world.Event) bool { return raftMessage(e).GetType() == pb.MsgPreVote && g.Now() < 5*time.Second }
-	g.Run(time.Second)
-	g.sever(fresh, g.witnesses[:3])
-	g.Run(8 * time.Second)
-	g.commit("of the old") // the group checks that the new ones have not used its index
+	g.commit("saved")
+	cutPower(g.machines...)
+	losses["set up anew"](g, g.witnesses)()
+	wipe(g.machines[1:]...)
+	g.expectStall("waiting for an answer from replicas [0]", 1, 2)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"referendum/internal/lab/simulation/world"
-	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 )
 
@@ -18,7 +17,8 @@ func (g *group) stopInTurn() {
 	}
 }
 
-func TestOfficeThatWasStoppedInGoodOrderStartsWithoutOneWitnessOffice(t *testing.T) {
+// Its disks cannot be told from a backup that was made after that stop.
+func TestOfficeThatWasStoppedInGoodOrderNeedsAnOrderToStartWithoutAWitnessOffice(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		g := newGroup(t, 1, size)
 		g.commit("a")
@@ -26,66 +26,41 @@ func TestOfficeThatWasStoppedInGoodOrderStartsWithoutOneWitnessOffice(t *testing
 		g.stopInTurn()
 		cutPower(g.witnesses[:size]...)
 		start(g.machines...)
+		g.expectStall(awaitsReading, 0, 1, 2)
+		g.leaveOut(g.witnesses[0], g.machines...)
 		g.expectService(2 * time.Second)
 	}
 }
 
-// A server lets its work end before it closes the replica, but gives that no turn in which to hear of it.
-func TestOfficeThatWasStoppedWhileItWroteHasRestedToo(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.commit("a")
-	g.Run(time.Second)
-	g.machines[0].Disk.Mishap = func(name string, op world.Op) world.Mishap {
-		if name == disklog.LogFile && op == world.Sync {
-			g.machines[0].Disk.Mishap = nil
-			g.After(0, g.machines[0].Stop)
-		}
-		return world.None
-	}
-	g.propose(0, "b")
-	g.Run(100 * time.Millisecond)
-	g.stopInTurn()
-	cutPower(g.witnesses[:3]...)
-	start(g.machines...)
-	g.expectService(2 * time.Second)
-}
-
-// The office goes on after its backup, and tells only one witness office as far as it may. That one is then away.
+// The office goes on after its backup. The only witness office with its last entry is then away, and the others may have an earlier one to give.
 func TestRestoreOfAColdBackupIsNoticed(t *testing.T) {
-	for _, hearClaims := range []bool{true, false} {
+	for _, othersHaveMore := range []bool{true, false} {
 		g := newGroup(t, 1, 3)
 		g.commit("a")
 		g.Run(time.Second)
 		g.stopInTurn()
-		restore := backUp(g.machines...)
-		g.Drop = func(e world.Event) bool {
-			const kindAsk, indexOfNote = 1, 18
-			if e.Message != host.KindWitness || e.Machine.Office != 0 || e.Body[1] == kindAsk || e.Peer.Office == g.witnesses[0].ID.Office {
-				return false
-			}
-			return !hearClaims || slices.Max(e.Body[indexOfNote:indexOfNote+8]) > 0
-		}
+		restore, forget := backUp(g.machines...), backUp(g.witnesses[3:]...)
 		start(g.machines...)
-		if !hearClaims {
-			g.expectStall("")
-			continue
+		g.commit("b")
+		g.Run(15 * time.Second)
+		mend := g.commitAtFirstKeeper("saved")
+		if cutPower(g.witnesses[:3]...); !othersHaveMore {
+			forget()
 		}
-		g.commit("saved")
-		cutPower(g.witnesses[:3]...)
-		g.Drop = nil
 		restore()
-		g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+		mend()
+		g.expectStall(awaitsReading, 0, 1, 2)
+		start(g.witnesses...)
+		g.expectRebuild(3 * time.Second)
 	}
 }
 
-// With one witness office away there is no reading, so the claim is no fence. If it could count at just one
-// office, a backup of the shutdown could later start with the other two, and pass for the latest disks.
-func TestWholeRestartWaitsUntilItsClaimIsHeldWidely(t *testing.T) {
+// Every witness answers, and one of their offices gets no claim.
+func TestWholeRestartWaitsUntilAReadingHoldsItsClaim(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.Run(time.Second)
 	g.stopInTurn()
-	cutPower(g.witnesses[6:]...)
 	g.Drop = func(e world.Event) bool {
 		const kindAsk = 1
 		return e.Message == host.KindWitness && e.Body[1] != kindAsk && isFor(e, g.witnesses[3:6])
@@ -113,8 +88,7 @@ func TestBackupsOfOneReplicaAtATimeAreNoRest(t *testing.T) {
 		g.settle()
 		g.Run(time.Second)
 	}
-	mend := g.sever(g.machines, g.witnesses[3:])
-	g.commit("saved")
+	mend := g.commitAtFirstKeeper("saved")
 	mend()
 	cutPower(slices.Concat(g.machines, g.witnesses[:3])...)
 	for _, restore := range restores {

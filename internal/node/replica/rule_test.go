@@ -116,8 +116,7 @@ func TestOfficeRestartsWithoutAWitnessOfficeThatItHasLeftOut(t *testing.T) {
 	g.expectStall("stalled", g.leader())
 	mend()
 	g.keepBusy(2 * time.Second)
-	mend = g.sever(g.machines, g.witnesses[3:])
-	g.commit("saved")
+	mend = g.commitAtFirstKeeper("saved")
 	mend()
 	cutPower(gone...)
 	restore()
@@ -513,15 +512,15 @@ func TestEntryDoesNotCountOnAWitnessOfficeThatARestartDoesWithout(t *testing.T) 
 	}
 }
 
-// One witness office is all that is left, and the leader's uplink fails.
-func TestWholeOfficeNeedsOneWitnessOfficeAndAMajorityTwo(t *testing.T) {
-	g := newGroup(t, 1, 3)
+// One of two witness offices is all that is left, and the leader's uplink fails.
+func TestWholeOfficeNeedsOneOfTwoWitnessOfficesAndAMajorityBoth(t *testing.T) {
+	g := newGroupIn(t, 1, twoWitnessOffices)
 	g.commit("a")
-	cutPower(g.witnesses[:6]...)
+	cutPower(g.witnesses[:3]...)
 	g.sever(g.machines[:1], g.witnesses)
 	g.keepBusy(5 * time.Second)
 	g.commit("b")
-	g.machines[g.leader()].Kill()
+	g.machines[g.awaitLeader()].Kill()
 	g.expectStall("stalled: a replica is missing", 3-g.leaders[g.committed[len(g.committed)-1].Term])
 	start(g.machines...)
 	g.expectService(5 * time.Second)

@@ -111,7 +111,7 @@ func TestBusyWitnessesWithSlowDisksAreEnoughForAFence(t *testing.T) {
 	}
 }
 
-// After an orderly stop, and without one witness office, an election needs every vote.
+// With only one witness office in full, an election after a restart needs every vote.
 func TestElectionThatNeedsEveryVoteWaitsForASlowOne(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
@@ -119,7 +119,7 @@ func TestElectionThatNeedsEveryVoteWaitsForASlowOne(t *testing.T) {
 	for _, m := range g.machines {
 		m.Stop()
 	}
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.minorities()[1:]...)
 	g.machines[2].Disk.Delay = world.Delay{Min: 5 * time.Second, Max: 5 * time.Second}
 	start(g.machines...)
 	g.await("a leader", time.Minute, func() bool { return g.leader() != replica.NoLeader })

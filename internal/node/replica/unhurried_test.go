@@ -37,7 +37,7 @@ func TestUnhurriedEntriesShareOneNote(t *testing.T) {
 		g.Run(timing.Unwitnessed / entries)
 	}
 	g.await("the last entry", timing.IdleHeartbeat, func() bool { return g.isCommitted(fmt.Sprint(entries - 1)) })
-	if oneOffice := 3; messages != oneOffice {
+	if twoOffices := 6; messages != twoOffices {
 		t.Errorf("%d witnesses were sent %d messages", len(g.witnesses), messages)
 	}
 }

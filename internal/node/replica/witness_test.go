@@ -119,24 +119,31 @@ func TestSourceDiesDuringTheCopy(t *testing.T) {
 	g.expectService(5 * time.Second)
 }
 
-// onlyOneOfficeHears lets the witnesses of only one office hear of an entry, and then has them answer late.
+// commitAtFirstKeeper leaves the first keeper office as the only one with some entries that have counted.
+// The second holds them too, and is then restored. The office stays cut off from all but the first until mend.
+func (g *group) commitAtFirstKeeper(entries ...string) (mend func()) {
+	g.t.Helper()
+	forget, mendRest := backUp(g.witnesses[3:6]...), g.sever(g.machines, g.witnesses[6:])
+	g.commit(entries...)
+	mendSecond := g.sever(g.machines, g.witnesses[3:6])
+	forget()
+	return func() { mendSecond(); mendRest() }
+}
+
+// onlyOneOfficeHears lets the witnesses of only one office know of an entry, and then has them answer late.
 // It returns what puts the office back to before that entry.
 func onlyOneOfficeHears(t *testing.T, election bool, lag time.Duration) (g *group, restore func()) {
 	g = newGroup(t, 1, 3)
 	g.commit("a")
 	g.Run(2 * time.Second)
 	restore = backUp(g.machines...)
-	g.Drop = func(e world.Event) bool {
-		const kindTell = 2
-		return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Peer.Office != g.witnesses[0].ID.Office
-	}
 	if election {
 		g.machines[0].Kill()
 		g.machines[0].Start()
 	}
-	g.commit("saved", "and known to count")
+	mend := g.commitAtFirstKeeper("saved", "and known to count")
 	cutPower(g.machines...)
-	g.Drop = nil
+	mend()
 	for _, m := range g.witnesses[:3] {
 		m.Lag = lag
 	}
@@ -169,7 +176,7 @@ func TestFederationComesBackInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestNewOfficeIsReadyBeforeTheOpeningAndWritesWithMostOfItsWitnessOffices(t *testing.T) {
+func TestNewOfficeIsReadyBeforeTheOpeningAndWritesOnceItHasReadItsWitnesses(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	cutPower(slices.Concat(g.machines, g.witnesses)...)
 	for _, m := range g.machines {
@@ -182,6 +189,8 @@ func TestNewOfficeIsReadyBeforeTheOpeningAndWritesWithMostOfItsWitnessOffices(t 
 		t.Fatalf("replica 0 says %+v", s)
 	}
 	start(g.witnesses[3:6]...)
+	g.expectStall("")
+	start(g.witnesses[6:8]...)
 	g.expectService(5 * time.Second)
 
 	// Orders are taken before the opening, so an empty log may be an old one.
@@ -400,12 +409,12 @@ func TestWitnessCannotInventAnEntry(t *testing.T) {
 	}
 }
 
-// newGroupNear returns a group whose keeper offices have just become slow, but for one.
+// newGroupNear returns a group whose keeper offices have just become slow, but for one and the next.
 func newGroupNear(t *testing.T, nearest int) *group {
 	g := newGroup(t, 1, 3)
 	g.settle()
 	for i, m := range g.witnesses {
-		if i/3 != nearest {
+		if i/3 != nearest && i/3 != (nearest+1)%3 {
 			m.Lag = time.Second
 		}
 	}
@@ -413,7 +422,7 @@ func newGroupNear(t *testing.T, nearest int) *group {
 }
 
 // The first entry may go to an office that has just become slow, and then to all.
-func TestOfficeWaitsOnlyForItsNearestWitnessOffice(t *testing.T) {
+func TestOfficeWaitsOnlyForItsTwoNearestWitnessOffices(t *testing.T) {
 	for nearest := range 3 {
 		g := newGroupNear(t, nearest)
 		for n, limit := 0, 45*time.Millisecond; n < 500; n, limit = n+1, 9*time.Millisecond {

@@ -116,6 +116,19 @@ func TestOnlyTheLeaderSaysThatKeepersHoldAnEntry(t *testing.T) {
 	}
 }
 
+// A liar has kept the true votes of term 1. A log with that mandate behind term 2 could not be loaded again.
+func TestTermsOfALogNeverGoBack(t *testing.T) {
+	for term, want := range map[uint64]bool{1: false, 3: true} {
+		var m Mandate
+		for replica := range 3 {
+			m.Votes = append(m.Votes, SignVote(fourKeepers.Signer(0, replica), term, 0, chain.Head{}, chain.Head{}))
+		}
+		if err := judge.CheckEntry(nineEntries, term, m.Entry()); (err == nil) != want {
+			t.Errorf("a mandate of term %d: %v", term, err)
+		}
+	}
+}
+
 // Nobody has signed anything for term 5, or for a list, so no bytes may pass for either.
 func FuzzEntry(f *testing.F) {
 	vote := SignVote(fourKeepers.Signer(0, 1), 4, 0, headAt(2, 9), chain.Head{})

@@ -1,0 +1,39 @@
+# Two copies, and no shortcut past the reading
+
+Release 0.9.0 lost ballots with receipts in eight ways. Most came from three shortcuts: an entry counted at one keeper office, and both a first start and an orderly stop spared the reading.
+This entry supersedes those parts of [keepers](keepers.md). The aim is that an office and any one keeper office may lose everything together.
+
+## The rules
+
+1. Nothing counts until majorities of two keeper offices have it.
+2. A majority that starts always reads its keepers, and so does the election after it. Any other election needs majorities of all keeper offices but one.
+3. For an office that knows of its loss, a keeper without entries is no evidence.
+
+| Exception | Why | What a loss then takes |
+| --- | --- | --- |
+| An office with two keepers goes on with one after 3 s of silence | Otherwise one town's failure takes the vote from its only neighbour | Faults in all three offices. In a federation of two it takes both |
+| The officials' order can leave one keeper | Keepers can be gone for good | The loss of the office and of that keeper |
+| A log of 0.7.0 or earlier, which has no list, skips one silent keeper of three or four | The kept sets of those releases have a keeper that never ran, and did not open without this | The loss of the office and of a keeper, a second keeper silent, and a third that has got no list since the upgrade |
+
+## Where an office now waits
+
+| Case | Until |
+| --- | --- |
+| Only one of three or four keepers answers | A second is back, or the leader has an order. One order is enough |
+| A first start, or one after an orderly stop, with a dark keeper that is not left out | It is back, or all replicas have an order for each such keeper |
+| A failover while two of four keepers are dark and not left out | One is back, or there is an order |
+| One of two keepers falls silent | 3 s have passed |
+| Two replicas restart beside a third that runs on, and a keeper fails between their start and their election | It is back, or there is an order |
+| The second copy can only go to a keeper that is being refilled, and was never left out | The refill is over |
+| The office has lost its disks, and a keeper has no entry | An old disk of that keeper is back, or there is an order |
+| Two empty disks, while no keeper has an entry | The third replica answers |
+
+## What failed
+
+- With two copies always required, one office of three that was down stopped both others.
+- The list alone cannot excuse a silent keeper. A leader proposes one only once its first entry has counted, so a failover would stall. The rule therefore spares that keeper as soon as a list could.
+- A keeper used to be taken back once it held the leader's claim. With two copies the office would then wait for its whole refill, so it must first hold the last list.
+
+## What it costs
+
+Each entry takes six keepers' syncs in place of three, and waits for the second quickest keeper office. A thin line carries it twice: the simulated rush of 20 entries takes 130 s, where 78 s were allowed before.
