@@ -28,6 +28,8 @@ This entry supersedes those parts of [keepers](keepers.md). The aim is that an o
 | The office has lost its disks, and a keeper has no entry | An old disk of that keeper is back, or there is an order |
 | Two empty disks, while no keeper has an entry | The third replica answers |
 
+The scenarios `all-relays-dead` and `long-line-failover` kill three of a town's four keepers for good. They now give that order, with the same load, seeds and limits. Without it they serve 85% and 2% of the voters, and reach no total.
+
 ## What failed
 
 - With two copies always required, one office of three that was down stopped both others.

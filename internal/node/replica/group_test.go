@@ -45,6 +45,7 @@ type group struct {
 	proposed  map[string]uint64 // the term in which each entry was proposed
 	hasLiar   bool              // which may pass for another term's leader, and say falsely that keepers hold what all replicas have
 	ordered   bool              // the officials have given an order to leave out a keeper
+	clockless bool              // processes that start from now on take the time for 1970
 	errs      []error           // with which processes stopped
 }
 
@@ -77,6 +78,9 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 		if id.Office != g.office {
 			h = witnessOnly{h}
 		}
+		if g.clockless {
+			h = withoutClock{h}
+		}
 		n := &notebook{group: g, id: id.Replica, due: len(g.committed)}
 		var err error
 		n.Replica, err = replica.Open(replica.Config{Host: h, Signer: f.Signer(id.Office, id.Replica), Secrets: f.Secrets[id.Office][id.Replica], Disk: disk, Machine: n, Examine: examine})
@@ -95,6 +99,10 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 	}
 	return m
 }
+
+type withoutClock struct{ host.Host }
+
+func (withoutClock) Wall() time.Time { return time.UnixMilli(1) }
 
 // witnessOnly keeps a replica's own office from ever recovering. All it does is
 // answer the group.

@@ -247,12 +247,15 @@ func TestOrderEndsOnceItsKeeperIsBack(t *testing.T) {
 
 // The office changes leaders while it reaches only one keeper, burns, and is rebuilt from the other by order. That happens twice.
 func TestChainThatAnOrderAbandonedReplacesNoLaterEntry(t *testing.T) {
-	for _, burnsAgain := range []bool{true, false} {
+	for _, c := range []struct{ burnsAgain, clockless bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
 		g := newGroupIn(t, 1, twoWitnessOffices)
 		g.commit("a")
 		for round := range 2 {
 			g.Run(15 * time.Second)
 			skipped, other := g.witnesses[3*round:][:3], g.witnesses[3*(1-round):][:3]
+			if c.clockless { // one keeper then knows of both orders
+				skipped, other = g.witnesses[:3], g.witnesses[3:]
+			}
 			kept, leaders, mend := len(g.committed), maps.Clone(g.leaders), g.sever(g.machines, other)
 			for range 6 {
 				leader := g.machines[g.awaitLeader()]
@@ -262,11 +265,12 @@ func TestChainThatAnOrderAbandonedReplacesNoLaterEntry(t *testing.T) {
 			}
 			cutPower(skipped...)
 			g.committed, g.leaders = g.committed[:kept], leaders // the order gives up the first entries of those terms
+			g.clockless = c.clockless
 			wipe(g.machines...)
 			mend()
 			g.leaveOut(skipped[0], g.machines...)
 			g.commit(fmt.Sprint("after order ", round))
-			if start(skipped...); burnsAgain {
+			if start(skipped...); c.burnsAgain {
 				wipe(g.machines...)
 			}
 			g.Run(5 * time.Second)

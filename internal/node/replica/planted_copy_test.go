@@ -17,7 +17,7 @@ func init() {
 		{"an order excuses a missing replica too", "../witness/quorum.go", "r.Skipped != 0 && d == Shallow", "r.Skipped != 0", "TestOfficeStartsAfterABlackoutWithout"},
 		{"an order outweighs a keeper that has more", "order.go", "With(s.office, false)", "With(s.office, offices.Has(s.office))", "TestMistakenOrder"},
 		{"an order holds for any occasion", "order.go", "case occasion != r.Occasion():", "case false:", "TestCopyOfAnOrder"},
-		{"an order leaves later terms behind", "order.go", "\tr.passUnknownTerms()", "", "TestChainThatAnOrderAbandoned"},
+		{"an order leaves later terms behind", "recovery.go", "\tr.passUnknownTerms()", "", "TestChainThatAnOrderAbandoned"},
 		{"an order outlasts its keeper's return", "consent.go", "r.endNeedlessOrders()", "", "TestOrderEndsOnceItsKeeperIsBack"},
 		{"a public key vouches for entries", "rebuild.go", "r.log.keys.Public &&", "false &&", "TestKeeperCannotForge"},
 	}...)

@@ -21,7 +21,7 @@ const (
 
 // hinders reports whether a fault can keep a server from its voters or its peers.
 func hinders(f history.Fault) bool {
-	return !slices.Contains([]scenario.Action{scenario.Skew, scenario.DeclareFailed, scenario.Recover}, f.Do)
+	return !slices.Contains([]scenario.Action{scenario.Skew, scenario.DeclareFailed, scenario.Recover, scenario.LeaveOut}, f.Do)
 }
 
 // outBefore reports whether an office had an outage within the time for recovery before some moment.

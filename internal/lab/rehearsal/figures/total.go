@@ -62,7 +62,7 @@ func (t Total) waitedFor(s *scenario.Scenario, fault history.Fault) bool {
 // stops reports whether a fault keeps its replicas from helping to seal.
 func (t Total) stops(s *scenario.Scenario, fault history.Fault) bool {
 	switch fault.Do {
-	case scenario.Slow, scenario.CutVoters, scenario.DeclareFailed, scenario.Recover:
+	case scenario.Slow, scenario.CutVoters, scenario.DeclareFailed, scenario.Recover, scenario.LeaveOut:
 		return false
 	case scenario.CutUplink:
 		return fault.Office != t.District

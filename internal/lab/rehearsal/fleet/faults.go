@@ -102,7 +102,7 @@ func (f *Fleet) play(ctx context.Context, number, office int, begun func(history
 		Number: number, Do: fault.Do, Office: office, From: f.Clock.Now(), To: history.Never,
 		Replicas: f.Plan.Scenario.Victims(number, office, leader),
 	}
-	officials := map[scenario.Action]func(context.Context, int){scenario.DeclareFailed: f.declare, scenario.Recover: f.recoverSums}
+	officials := map[scenario.Action]func(context.Context, int){scenario.DeclareFailed: f.declare, scenario.Recover: f.recoverSums, scenario.LeaveOut: f.leaveOut}
 	if act := officials[fault.Do]; act != nil {
 		record.Replicas, record.To = nil, record.From
 		begun(record)

@@ -25,6 +25,7 @@ const (
 	Skew          Action = "skew"
 	DeclareFailed Action = "declare_failed"
 	Recover       Action = "recover"
+	LeaveOut      Action = "leave_out"
 
 	Upgrade         Action = "upgrade"
 	Downgrade       Action = "downgrade"
@@ -33,7 +34,7 @@ const (
 	ReplaceOfficial Action = "replace_official"
 )
 
-var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, CutVoters, Slow, Skew, DeclareFailed, Recover}
+var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, CutVoters, Slow, Skew, DeclareFailed, Recover, LeaveOut}
 
 var maintenance = []Action{Upgrade, Downgrade, ReplaceKey, Move, ReplaceOfficial}
 
