@@ -6,8 +6,8 @@
 
 **Cause.** The rebuilt town took a term above those that its other keepers knew, and below the parent's. So the abandoned chain was the more advanced one.
 
-**Fix.** A claim now needs two keeper offices, so skipping one hides no term. That leaves offices with one keeper in reach. So a replica that takes an order while it is unsure also moves to the Unix time as its term. A fixed leap would not do: after two orders in turn, both chains would have made it. One of the office's clocks must be about right.
+**Fix.** A claim now needs two keeper offices, so skipping one hides no term. That leaves offices with one keeper in reach. So a replica that takes an order while it is unsure also moves 65,536 terms on, which needs no clock. If two orders in turn have left no keeper in common, both chains have made that leap, and nothing stored can order them. For that case the term is also at least the time in milliseconds, so only there must the clocks be about right.
 
-**Cost.** After such an order the status shows a term of ten digits.
+**Cost.** After such an order the status shows a term of thirteen digits.
 
 **Tests.** `replica.TestChainThatAnOrderAbandonedReplacesNoLaterEntry`.

@@ -40,7 +40,7 @@ func (f *Fleet) orderLeaveOut(ctx context.Context, office, keeper int) error {
 	if err != nil {
 		return err
 	}
-	for _, key := range plan.Officials(f.Manifest.Offices[office].ID) {
+	for _, key := range plan.Officials(f.Manifest.Offices[order.Signers].ID) {
 		if err := order.Sign(f.Manifest, &key); err != nil {
 			return err
 		}
