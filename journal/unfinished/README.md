@@ -4,7 +4,6 @@ Each patch applies with `git am -3`. None has passed all of CI, and nobody but i
 
 | Patch | What it mends | What is left |
 | --- | --- | --- |
-| `keepers.patch` | Two copies of each entry, a reading at every start, blank keepers, orders in turn | With `close.patch`, `faults/all-relays-dead` and `faults/long-line-failover` fail, and the other 45 scenarios pass. Which patch causes that is not known. Three scripts can no longer set up. Five limits on cost are raised. Its jump of the term trusts the clock |
 | `close.patch` | The default last call, which stands alone. An office's own late outage, with counts held back meanwhile | One unexplained hang on 0.9.0's disks. Towns whose parent is down count early. It conflicts in `office/node.go`, and `unfinished` must cover a count that is held back |
 
 ## New bugs without a fix or a test
