@@ -117,3 +117,15 @@ func TestASealThatOnlyReplacedKeysHaveSignedFailsTheAudit(t *testing.T) {
 		t.Errorf("the thief's seal passes, with a note: %t", isNoted(report, "a key that signed its seal has been replaced"))
 	}
 }
+
+// The top office answers only once the reader has heard of an amendment, as one does that has moved.
+func TestAnOfficeIsAskedAgainOnceItsTownsHaveShownAmendments(t *testing.T) {
+	t.Parallel()
+	n := publishTwoTowns(t)
+	showAmendments(n, 1, 1)
+	m := n.Manifest.Unamended()
+	wrapOffice(n, m.Top, func(*http.Request) bool { return len(m.Amendments()) > 0 })
+	client := remote.NewClient(m, remote.ClientConfig{Dial: n.Dial})
+	defer client.Close()
+	wantFindings(t, recount(t, client))
+}

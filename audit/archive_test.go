@@ -32,6 +32,16 @@ func wrapOffice(n *publictest.Network, office int, allow func(*http.Request) boo
 	}
 }
 
+// fetchesInOneAttempt is 0 unless a list can grow. Each of three replicas is asked for it, and one is then copied.
+func fetchesInOneAttempt(path string) int {
+	for _, list := range []string{"/v1/verdicts", "/v1/officials", "/signed", "/paper", "/kept-out", "/held-pools/"} {
+		if strings.Contains(path, list) {
+			return 3 + 1
+		}
+	}
+	return 0
+}
+
 func TestDownloadResumesAfterACutAtAnyPoint(t *testing.T) {
 	n := finishedVote(t, townRuns()...)
 	var mu sync.Mutex
@@ -51,6 +61,15 @@ func TestDownloadResumesAfterACutAtAnyPoint(t *testing.T) {
 		left = allowed
 		mu.Unlock()
 		report := must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+		mu.Lock()
+		for path, times := range served {
+			if most := fetchesInOneAttempt(path); most > 0 {
+				if delete(served, path); times > most {
+					t.Errorf("%s was fetched %d times in one attempt", path, times)
+				}
+			}
+		}
+		mu.Unlock()
 		partial := recount(t, must.Get(audit.OpenArchive(dir)))
 		if report.Wrong() || partial.Wrong() || (len(report.Findings) == 0) != (len(partial.Findings) == 0) {
 			t.Fatalf("the download found %v, and its audit %v", report.Findings, partial.Findings)
@@ -60,8 +79,7 @@ func TestDownloadResumesAfterACutAtAnyPoint(t *testing.T) {
 		}
 	}
 	for path, times := range served {
-		mayGrow := path == "/v1/verdicts" || path == "/v1/officials" || strings.HasSuffix(path, "/signed") || strings.HasSuffix(path, "/paper") || strings.HasSuffix(path, "/kept-out") || strings.Contains(path, "/held-pools/")
-		if times > 1 && !mayGrow && !strings.Contains(path, "/tile/") { // tiles come in pairs
+		if times > 1 && !strings.Contains(path, "/tile/") { // tiles come in pairs
 			t.Errorf("%s was fetched %d times", path, times)
 		}
 	}

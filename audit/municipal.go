@@ -43,27 +43,35 @@ type checkedRun struct {
 
 func (a auditor) visitMunicipal(ctx context.Context, office, width int) {
 	seals := a.soundSeals(office, a.checkCounted)
-	if len(seals) == 0 {
+	_, running := a.source.(replicated) // in an archive, one missing file says nothing of the next
+	if len(seals) == 0 && running {
 		return
 	}
-	o := &municipal{auditor: a, office: office, width: width}
-	var err error
-	if o.roll, err = read(ctx, a.walker, office, api.Reader.Roll); err != nil {
-		a.fail(place{office, noReferendum}, err)
-		return
+	sealed := len(seals) > 0
+	judge := func(err error) {
+		if err != nil && (sealed || !api.Absent(err)) {
+			a.fail(place{office, noReferendum}, err)
+		}
 	}
+	roll, err := read(ctx, a.walker, office, api.Reader.Roll)
+	if judge(err); err == nil {
+		(&municipal{auditor: a, office: office, width: width, roll: roll}).checkLogs(ctx, seals)
+	}
+	if err == nil || !running {
+		judge(a.checkBlame(ctx, office, width))
+	}
+}
+
+func (o *municipal) checkLogs(ctx context.Context, seals []*record.SignedSeal) {
 	for _, seal := range seals {
 		err := o.checkLog(ctx, seal)
 		if err == nil {
-			err = a.checkSigned(ctx, seal, func(run shuffle.RunID) bool {
+			err = o.checkSigned(ctx, seal, func(run shuffle.RunID) bool {
 				_, found := o.logged.Load(loggedRun{seal.Referendum, run})
 				return found
 			})
 		}
-		a.settle(seal, err)
-	}
-	if err := a.checkBlame(ctx, office, width); err != nil {
-		a.fail(place{office, noReferendum}, err)
+		o.settle(seal, err)
 	}
 }
 

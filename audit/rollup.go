@@ -24,7 +24,12 @@ func (a auditor) checkCounted(seal *record.SignedSeal) error {
 	if at := (place{seal.Office, seal.Referendum}); a.excused(at) && !a.selected(office.Parent) { // else the notes of those above say so
 		a.note(at, noTotalCounts, seal.Saved())
 	}
-	parent := a.seals[place{office.Parent, seal.Referendum}].seal
+	return a.checkInParent(seal)
+}
+
+// checkInParent compares a seal with its slot in its parent's, unless that has recorded it as failed.
+func (a auditor) checkInParent(seal *record.SignedSeal) error {
+	parent := a.seals[place{a.manifest.Offices[seal.Office].Parent, seal.Referendum}].seal
 	if parent == nil {
 		return nil // which is a finding at the parent, or checkAbove's
 	}
@@ -84,6 +89,14 @@ func (a auditor) checkSlot(ctx context.Context, at place) error {
 
 func (a auditor) visitTop(ctx context.Context, at place) {
 	a.checkAbove(at, func(at place) error { return a.checkSlot(ctx, at) })
+	for _, office := range a.manifest.Ancestors(at.office) {
+		above := place{office, at.referendum}
+		if seal := a.seals[above].seal; seal != nil && !a.selected(office) {
+			if err := a.checkInParent(seal); err != nil {
+				a.fail(above, err)
+			}
+		}
+	}
 }
 
 // conflicts returns the seals that came to a parent's full slots.

@@ -23,17 +23,25 @@ type fetchedSeal struct {
 	err  error
 }
 
-// fetchSeals reads the seals of the given offices and of all above them. It goes
-// down the tree a level at a time, so that it does not wait for an office that a
-// seal above it records as failed.
+// fetchSeals reads the seals of the given offices and of all above them. Their answers
+// may show that an office has moved which was asked before them.
 func (w *walker) fetchSeals(ctx context.Context, offices []int) {
+	w.seals = map[place]fetchedSeal{}
+	amendments := w.manifest.AmendmentsDigest()
+	if w.fetchMissingSeals(ctx, offices); w.manifest.AmendmentsDigest() != amendments {
+		w.fetchMissingSeals(ctx, offices)
+	}
+}
+
+// fetchMissingSeals goes down the tree a level at a time, so that it does not wait
+// for an office that a seal above it records as failed.
+func (w *walker) fetchMissingSeals(ctx context.Context, offices []int) {
 	wanted := map[int]bool{}
 	for _, office := range offices {
 		for ; office >= 0; office = w.manifest.Offices[office].Parent {
 			wanted[office] = true
 		}
 	}
-	w.seals = map[place]fetchedSeal{}
 	for level := []int{w.manifest.Top}; len(level) > 0; {
 		level = slices.DeleteFunc(level, func(office int) bool { return !wanted[office] })
 		fetched := make([]map[place]fetchedSeal, len(level))
@@ -64,6 +72,9 @@ func (w *walker) fetchSealsOf(ctx context.Context, office int) map[place]fetched
 	waited := false
 	for i, referendum := range referenda {
 		at, own := place{office, referendum}, &fetched[i]
+		if *own = w.seals[at]; own.seal != nil {
+			continue
+		}
 		if waited || w.excused(at) {
 			hasty.Go(func() { own.seal, own.err = w.readSeal(remote.WithoutPatience(ctx), at) })
 			continue

@@ -171,3 +171,27 @@ func TestAMissingSealHidesNoFaultOfAnotherReferendum(t *testing.T) {
 	wantFindings(t, recount(t, must.Get(audit.OpenArchive(dir))),
 		"altered: office TOWN, referendum local", "unreachable: office TOWN, referendum federal")
 }
+
+// The island is recorded as failed, so it owes no file. What it shows must be right all the same.
+func TestAMissingFileHidesNoFaultInAnother(t *testing.T) {
+	const folder = "offices/"
+	archive := load(t, download(t, finishedVote(t, townRuns()...).Client()))
+	for missing, altered := range map[string]string{
+		"ISLAND/referenda/federal/seal": "ISLAND/roll", "ISLAND/roll": "ISLAND/verdicts",
+		"TOWN/referenda/federal/checkpoint": "TOWN/referenda/federal/tile/entries/000",
+	} {
+		without := maps.Clone(archive)
+		delete(without, folder+missing)
+		if _, report := without.auditWith(t, folder+altered, []byte("altered")); !report.Wrong() {
+			t.Errorf("without %s, any %s passes", missing, altered)
+		}
+	}
+}
+
+func TestTheAuditOfATownFollowsItsSealUpToTheTotal(t *testing.T) {
+	const total = "offices/TOP/referenda/federal/seal"
+	archive := load(t, download(t, finishedVote(t, townRuns()[0]).Client()))
+	archive[total] = load(t, download(t, finishedVote(t).Client()))[total]
+	report := must.Get(audit.Run(t.Context(), archive, audit.Options{Offices: func(office int) bool { return office == town }}))
+	wantFindings(t, report, "invalid: office P, referendum federal*does not hold this seal of P")
+}

@@ -226,6 +226,10 @@ func (w *walker) update(change func(*Report)) {
 // its entries. Bundles are fetched side by side, and cut into stretches in order.
 func (w *walker) readLog(ctx context.Context, seal *record.Seal, width int) (opening *record.Opening, _ iter.Seq2[stretch, error], err error) {
 	_, err = read(ctx, w, seal.Office, func(r api.Reader) ([]byte, error) { return r.Checkpoint(seal) })
+	if errors.Is(err, errNoFile) { // the seal has the same root, so its absence must not hide a fault in the log
+		w.fail(place{seal.Office, seal.Referendum}, err)
+		err = nil
+	}
 	if err == nil && seal.Closing != (merkle.Hash{}) {
 		opening, err = read(ctx, w, seal.Office, func(r api.Reader) (*record.Opening, error) { return r.Opening(seal) })
 	}

@@ -136,9 +136,15 @@ func follow(m *federation.Manifest, receipts []*record.Receipt, memo *sig.Memo, 
 		}
 	}
 	for i, receipt := range receipts {
-		if found[i].Err == nil {
-			found[i].Verification, found[i].Err = counts[i].judge(m, receipt, memo)
+		if found[i].Err != nil {
+			continue
 		}
+		// No signature covers the secret, so a false one proves nothing against the office.
+		if _, err := receipt.Choice(m); err != nil && !errors.Is(err, record.ErrNoSecret) {
+			found[i].Err = fmt.Errorf("%w: it is damaged, or the device that voted has cheated: %w", ErrReceipt, err)
+			continue
+		}
+		found[i].Verification, found[i].Err = counts[i].judge(m, receipt, memo)
 		if failed := counts[i].failed; failed != nil && !errors.Is(found[i].Err, ErrBroken) {
 			found[i].Standing, found[i].Office, found[i].Err = Uncounted, *failed, nil
 		}

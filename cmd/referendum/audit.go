@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 )
 
 type auditCmd struct {
-	Archive  string `arg:"" optional:"" type:"existingdir" help:"Recount this archive, offline. Without it, read from the offices."`
+	Archive  string `arg:"" optional:"" help:"Recount this archive, offline. Without it, read from the offices."`
 	Manifest string `placeholder:"FILE" help:"The manifest that you trust. An archive must hold the same one. Without an archive, the default is manifest."`
 	auditScope
 	JSON bool `name:"json" help:"Print the result as JSON."`
@@ -82,7 +83,7 @@ func (c *auditCmd) source() (audit.Source, error) {
 var errOtherArchive = errors.New("the archive's manifest is")
 
 // openArchive makes sure that an archive holds the manifest in the given file,
-// unless that name is empty.
+// unless that name is empty. The amendments beside that file count too, since an archive's maker can leave some out.
 func openArchive(dir, manifestFile string) (*audit.Archive, error) {
 	archive, err := audit.OpenArchive(dir)
 	if err != nil || manifestFile == "" {
@@ -95,7 +96,7 @@ func openArchive(dir, manifestFile string) (*audit.Archive, error) {
 	if got := archive.Manifest(); got.Hash != trusted.Hash {
 		return nil, fmt.Errorf("%w %s, not %s", errOtherArchive, got.Fingerprint(), trusted.Fingerprint())
 	}
-	return archive, nil
+	return archive, archive.Manifest().Amend(trusted.EncodeAmendments(trusted.Amendments()...))
 }
 
 // client warns once of each replica that serves bad data, because the audit
@@ -117,6 +118,9 @@ func (s *auditScope) options(m *federation.Manifest, stage string, bar *progress
 		if top, err = setup.FindOffice(m, s.Office); err != nil {
 			return options, err
 		}
+		if !slices.ContainsFunc(m.Referenda, func(q federation.Referendum) bool { return overlap(m, top, q.District) }) {
+			return options, fmt.Errorf("%s takes part in no referendum", s.Office)
+		}
 		options.Offices = func(office int) bool { return m.Covers(top, office) }
 		options.Insist = func(office int) bool { return office == top }
 	}
@@ -125,13 +129,16 @@ func (s *auditScope) options(m *federation.Manifest, stage string, bar *progress
 		if err != nil {
 			return options, err
 		}
-		if district := m.Referenda[referendum].District; !m.Covers(top, district) && !m.Covers(district, top) {
+		if !overlap(m, top, m.Referenda[referendum].District) {
 			return options, fmt.Errorf("%s takes no part in %s", s.Office, id)
 		}
 		options.Referenda = append(options.Referenda, referendum)
 	}
 	return options, nil
 }
+
+// overlap reports whether two offices have a town in common.
+func overlap(m *federation.Manifest, a, b int) bool { return m.Covers(a, b) || m.Covers(b, a) }
 
 const (
 	exitAuditWrong      = 2
@@ -204,7 +211,7 @@ func printChanges(w io.Writer, changes []audit.Changes) {
 	var lines []string
 	for _, c := range changes {
 		at := fmt.Sprintf("referendum %s, office %s: ", c.Referendum, c.Office)
-		if n := c.Cancelled; len(n) > 0 {
+		if n := c.Cancelled; n[record.Lost]+n[record.Paper]+n[record.Died]+n[record.Other] > 0 { // moves have a line of their own
 			lines = append(lines, at+fmt.Sprintf("credentials cancelled: %d lost and replaced, %d for a vote on paper, %d for a death, %d for another cause",
 				n[record.Lost], n[record.Paper], n[record.Died], n[record.Other]))
 		}

@@ -20,7 +20,7 @@ func (c *resultsCmd) deliver(ctx context.Context, source results.Source, version
 	if err != nil {
 		return err
 	}
-	all, err := d.Read(ctx, results.NewReader(source).Patient())
+	all, err := results.ReadOnce(source, func(reader *results.Reader) ([]*results.Result, error) { return d.Read(ctx, reader) })
 	if err != nil {
 		return err
 	}

@@ -82,7 +82,7 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 	if version, isDelivery := ech.Versions[c.Format]; isDelivery {
 		return c.deliver(ctx, source, version)
 	}
-	all, err := c.read(ctx, source.Manifest(), results.NewReader(source).Patient())
+	all, err := results.ReadOnce(source, func(reader *results.Reader) ([]*results.Result, error) { return c.read(ctx, source.Manifest(), reader) })
 	if err != nil {
 		return err
 	}

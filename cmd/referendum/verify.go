@@ -109,7 +109,7 @@ func (c *verifyCmd) follow(ctx context.Context, m *federation.Manifest, archive 
 	var unwritten error
 	for i, found := range findings {
 		err := printVerification(m, receipts[i], found.Verification, found.Err)
-		if verdict == nil || errors.Is(err, errNotCounted) {
+		if verdict == nil || errors.Is(err, errNotCounted) || err != nil && errors.Is(verdict, errNotCountedYet) {
 			verdict = err
 		}
 		unwritten = cmp.Or(unwritten, c.keep(m, found.Verification))
@@ -168,6 +168,9 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, found vo
 		fmt.Fprintf(stdout, "  among the %d ballots of %s, seal %x\n", seal.Saved(), name(seal.Office), seal.Hash[:8])
 	}
 	switch {
+	case errors.Is(err, voter.ErrReceipt):
+		fmt.Fprintf(stdout, "  %v. --evidence writes a copy without the secret, which can still be followed.\n", err)
+		return err
 	case errors.Is(err, voter.ErrBroken):
 		fmt.Fprintf(stdout, "  NOT COUNTED: %v. Keep the receipt. --evidence writes a copy to show to others.\n", err)
 		return errNotCounted

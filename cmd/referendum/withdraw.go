@@ -42,7 +42,7 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 	fmt.Fprintf(stdout, "The vote is withdrawn at %d of %d offices.\n", confirmed, len(deliveries))
 	for referendum := range m.Questions() {
 		q := &m.Referenda[referendum]
-		if concerned := m.Covers(office, q.District) || m.Covers(q.District, office); confirmed > 0 && concerned && time.Now().After(q.Closes) {
+		if confirmed > 0 && overlap(m, office, q.District) && time.Now().After(q.Closes) {
 			fmt.Fprintf(stdout, "The closing time of %s has passed. Wherever it had closed before the withdrawal, its count stands.\n", q.ID)
 		}
 	}

@@ -3,6 +3,8 @@ package web
 import (
 	"io"
 	"net/http"
+	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,13 +15,14 @@ import (
 // delivery serves a canton's results in eCH-0252, unless some are unknown, which that format cannot say.
 func (s resultsSite) delivery(a reply) {
 	name := a.r.PathValue("file")
-	id, format, _ := strings.Cut(strings.TrimSuffix(name, ".xml"), ".")
-	canton, isOffice := s.m.OfficeIndex(id)
-	d, err := ech.New(s.m, canton, nil)
-	if !isOffice || err != nil || ech.Versions[format] == 0 {
+	stem := strings.TrimSuffix(name, ".xml")
+	format := strings.TrimPrefix(path.Ext(stem), ".")
+	offered := slices.IndexFunc(s.cantons, func(d *ech.Delivery) bool { return d.ID+"."+format == stem })
+	if offered < 0 || ech.Versions[format] == 0 {
 		a.notFound()
 		return
 	}
+	d := s.cantons[offered]
 	all, err := d.Read(a.r.Context(), s.reader)
 	if err == nil {
 		err = results.CheckKnownBeneath(all...)

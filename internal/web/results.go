@@ -25,7 +25,7 @@ type resultsSite struct {
 	site
 	reader  *results.Reader
 	places  results.Gazetteer
-	cantons []*federation.Office // those that have a delivery
+	cantons []*ech.Delivery
 }
 
 // Results returns the results pages of the source's federation, in the languages

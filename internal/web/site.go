@@ -17,6 +17,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/figure"
+	"referendum/internal/web/ech"
 	"referendum/internal/web/results"
 	"referendum/internal/web/texts"
 )
@@ -105,7 +106,7 @@ type page struct {
 	Trail   []*federation.Office // the offices above this page's, from the top
 	Refresh int                  // seconds; zero for a page that will not change
 	Query   string               // in the search field
-	Cantons []*federation.Office // whose deliveries it offers
+	Cantons []*ech.Delivery      // those that it offers
 	Data    any
 
 	// These are the site's.

@@ -78,6 +78,7 @@ export function learnBoards(m, file) {
     r.version();
     return r.list(readStatement);
   });
+  must(statements.every(({ office }, i) => i === 0 || statements[i - 1].office < office), "an office's board is repeated or out of order");
   for (const statement of statements) {
     const office = m.offices[statement.office];
     must(office, "a board is of no office");

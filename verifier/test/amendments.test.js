@@ -66,3 +66,9 @@ test("an amendment that is not properly signed", (t) => {
     assert.match(bothSay(written(t, publish().set("amendments", list)), 2), /amendments/);
   }
 });
+
+test("an office's board stands once in a list", (t) => {
+  const board = loggedBoards().subarray(5);
+  const files = publish().set("amendments", amendments()).set(`offices/${parent.id}/officials`, cat(u8(1), u32(2), board, board));
+  assert.match(bothSay(written(t, files), 2), /repeated or out of order/);
+});

@@ -98,7 +98,7 @@ func parseHost(line residents.Line) (*Host, error) {
 	if err := federation.CheckText("operator", h.Operator, federation.MaxNameBytes); err != nil {
 		return nil, err
 	}
-	cell := optional(line, "first_port", "first port", "first-port", "firstport")
+	cell := optional(line, "first_port")
 	port, err := strconv.ParseUint(cmp.Or(cell, usualFirstPort), 10, 16)
 	if err != nil || port < lowestPort {
 		return nil, fmt.Errorf("the first_port %q must be from %d to 65535, in digits alone", cell, lowestPort)
@@ -111,13 +111,9 @@ func parseHost(line residents.Line) (*Host, error) {
 }
 
 // optional returns the cell under whichever spelling of a heading the table has, if any.
-func optional(line residents.Line, spellings ...string) string {
-	for _, heading := range spellings {
-		if cell, found := line.Under(heading); found {
-			return cell
-		}
-	}
-	return ""
+func optional(line residents.Line, heading string) string {
+	cell, _ := line.Under(heading)
+	return cell
 }
 
 func foldHost(name string) string { return federation.Replica{Address: name + ":"}.Host() }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 )
 
 // A Line is one row of a table that people keep, with the cells that were asked for.
@@ -45,13 +46,15 @@ func (l Line) placeOf(heading string) (place int, found bool) {
 	return place, found
 }
 
-// Under returns the row's cell under any heading, and whether the table has it.
+// Under returns the row's cell under any heading, and whether the table has it. In place of
+// an underscore, the table may have a space, a hyphen or nothing.
 func (l Line) Under(heading string) (cell string, found bool) {
-	place, found := l.placeOf(heading)
-	if found {
-		cell = l.all[place]
+	for _, joint := range []string{"_", " ", "-", ""} {
+		if place, found := l.placeOf(strings.ReplaceAll(heading, "_", joint)); found {
+			return l.all[place], true
+		}
 	}
-	return cell, found
+	return "", false
 }
 
 // ReadFile reads a whole table as a list of residents is read: CSV with any separator, or a

@@ -72,7 +72,34 @@ func newTree(lines []residents.Line) (Tree, error) {
 			return nil, fmt.Errorf("line %d: the parents of %s run in a circle, or are more than %d", line.Number, id, federation.MaxDepth-1)
 		}
 	}
-	return tree, nil
+	return tree, tree.checkNumbers(lines)
+}
+
+// checkNumbers refuses an official number that a reader of the results could take for another's. Towns are
+// numbered throughout the highest office that has a number itself, and other offices among their siblings.
+func (t Tree) checkNumbers(lines []residents.Line) error {
+	type numbered struct {
+		within, number string
+		town           bool
+	}
+	taken := map[numbered]*Node{}
+	for _, line := range lines {
+		n := t[line.Cells[0]]
+		if n.Number == "" {
+			continue
+		}
+		key := numbered{n.Parent, strings.TrimLeft(n.Number, "0"), n.Children == nil}
+		for _, above := range t.Above(n.ID) {
+			if key.town && t[above].Number != "" {
+				key.within = above
+			}
+		}
+		if other := taken[key]; other != nil {
+			return fmt.Errorf("line %d: %s has the official number %s, and so has %s on line %d", n.line, n.ID, n.Number, other.ID, other.line)
+		}
+		taken[key] = n
+	}
+	return nil
 }
 
 // Above lists the offices above one, from its parent up, and no more than federation.MaxDepth.

@@ -19,6 +19,9 @@ type circle struct {
 	referendum int
 	of         *results.Result
 	boxes      []box // the one whose town counted the paper comes first
+	// Paper that has crossed the canton's border cannot be put back, so the figures are never those of the circle's voters.
+	crossed   bool
+	outsiders []string // the names of the towns beyond it whose paper was counted here
 }
 
 type box struct {
@@ -30,8 +33,8 @@ func circlesOf(m *federation.Manifest, referendum int, r *results.Result) (circl
 	byOffice := map[int]*circle{}
 	for _, a := range slices.Concat([]results.Area{r.Office}, r.Beneath) {
 		// A box without an electorate has no ballots either, unless newcomers were admitted.
-		if office, _ := m.OfficeIndex(a.ID); m.Offices[office].Municipal() && (a.Electorate > 0 || a.Count != nil && a.Count.Ballots > 0) {
-			byOffice[office] = &circle{m, referendum, r, []box{{office, a}}}
+		if office, _ := m.OfficeIndex(a.ID); m.Offices[office].Municipal() && (a.Electorate > 0 || a.Count != nil && a.Count.Ballots > 0 || a.Paper != nil && a.Paper.Received+a.Total.Ballots > 0) {
+			byOffice[office] = &circle{m: m, referendum: referendum, of: r, boxes: []box{{office, a}}}
 			circles = append(circles, byOffice[office])
 		}
 	}
@@ -39,16 +42,27 @@ func circlesOf(m *federation.Manifest, referendum int, r *results.Result) (circl
 		town, _ := record.FindTown(m, t.ID)
 		return byOffice[town.Office]
 	}
-	for _, made := range cmp.Or(r.Returns, &results.Returns{}).List {
-		if !made.Counts || made.CountedWith == nil {
+	returns := slices.DeleteFunc(slices.Clone(cmp.Or(r.Returns, &results.Returns{}).List), func(made results.Return) bool {
+		return !made.Counts || circleOf(made.Town) == nil
+	})
+	for _, made := range returns {
+		if made.CountedWith == nil {
 			continue
 		}
-		// A host in another canton has no circle here.
 		if guest, host := circleOf(made.Town), circleOf(*made.CountedWith); host != nil && host != guest {
 			for _, b := range guest.boxes {
 				byOffice[b.office] = host
 			}
 			host.boxes, guest.boxes = append(host.boxes, guest.boxes...), nil
+		}
+	}
+	for _, made := range returns { // a town of another canton has no circle here
+		c := circleOf(made.Town)
+		c.crossed = c.crossed || made.CountedWith != nil && circleOf(*made.CountedWith) == nil
+		for _, guest := range made.Includes {
+			if circleOf(guest) == nil {
+				c.crossed, c.outsiders = true, append(c.outsiders, guest.Name)
+			}
 		}
 	}
 	return slices.DeleteFunc(circles, func(c *circle) bool { return c.boxes == nil })
@@ -59,6 +73,7 @@ func (c *circle) info(version int) circleInfo {
 	for _, b := range c.boxes {
 		names = append(names, b.Name)
 	}
+	names = append(names, c.outsiders...)
 	first := 0
 	if places := c.m.Referenda[c.referendum].Places; len(places) > 0 {
 		first = places[0]
@@ -79,7 +94,7 @@ func (c *circle) isWithdrawn() bool {
 
 func (c *circle) result(version int) *resultData {
 	ref := &c.m.Referenda[c.referendum]
-	count, complete := record.PaperCount{Options: make([]uint64, len(ref.Options))}, true
+	count, complete := record.PaperCount{Options: make([]uint64, len(ref.Options))}, !c.crossed
 	var online, unopened uint64
 	for _, b := range c.boxes {
 		if b.State == results.Sealed { // and not left out by a failure
@@ -91,7 +106,7 @@ func (c *circle) result(version int) *resultData {
 		complete = complete && c.isComplete(b)
 	}
 	r := sortBallots(ref, count, unopened)
-	if r.Voters = c.voters(); r.Received <= r.Voters.Total && r.Voters.Total > 0 {
+	if r.Voters = c.voters(); r.Received <= r.Voters.Total && r.Voters.Total > 0 && !c.crossed {
 		hundredths := (10_000*r.Received + r.Voters.Total/2) / r.Voters.Total
 		r.Turnout = fmt.Sprintf("%d.%02d", hundredths/100, hundredths%100)
 	}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -32,23 +33,25 @@ const (
 // ErrNoCanton means that a delivery was asked of an office that is no canton.
 var ErrNoCanton = errors.New("a delivery is of one canton: an office with others under it, and an official_number from 1 to 26 in the tree")
 
-// A Delivery is some of the questions that are put in one canton.
+// A Delivery is some of the questions that are put in one canton on one polling day.
 type Delivery struct {
 	Sender string // by default a URN made from the canton's id
+	// ID and Name are the canton's, with the day if it has several.
+	ID, Name string
 
 	m         *federation.Manifest
 	canton    int
+	day       string
 	referenda []int
 }
 
-// Cantons returns the offices for which [New] can deliver all questions.
-func Cantons(m *federation.Manifest) (offices []*federation.Office) {
+// Cantons returns the deliveries of each canton that can deliver all its questions.
+func Cantons(m *federation.Manifest) (all []*Delivery) {
 	for office := range m.Offices {
-		if _, err := New(m, office, nil); err == nil {
-			offices = append(offices, &m.Offices[office])
-		}
+		days, _ := byDay(m, office, nil)
+		all = append(all, days...)
 	}
-	return offices
+	return all
 }
 
 // cantonNumber returns 0 for an office that is no canton. Some municipalities have the same numbers.
@@ -63,11 +66,25 @@ func cantonNumber(o *federation.Office) int {
 // New returns the delivery of some referenda, or else of all that are put anywhere in a canton.
 // It refuses a vote that the standard cannot hold, so that every delivery can be written.
 func New(m *federation.Manifest, canton int, referenda []int) (*Delivery, error) {
+	days, err := byDay(m, canton, referenda)
+	if err != nil {
+		return nil, err
+	}
+	if len(days) > 1 {
+		first, second := days[0], days[1]
+		return nil, fmt.Errorf("a delivery is of one polling day, but %s ends on %s and %s on %s: name the questions of one day",
+			m.Referenda[first.referenda[0]].ID, first.day, m.Referenda[second.referenda[0]].ID, second.day)
+	}
+	return days[0], nil
+}
+
+// byDay is [New] with a delivery for each polling day.
+func byDay(m *federation.Manifest, canton int, referenda []int) ([]*Delivery, error) {
 	o := &m.Offices[canton]
 	if cantonNumber(o) == 0 {
 		return nil, ErrNoCanton
 	}
-	d := &Delivery{Sender: "urn:referendum:" + o.ID, m: m, canton: canton}
+	d := &Delivery{Sender: "urn:referendum:" + o.ID, ID: o.ID, Name: o.Name, m: m, canton: canton}
 	for referendum := range m.Questions() {
 		ref, named := &m.Referenda[referendum], slices.Contains(referenda, referendum)
 		switch inside := o.Holds(referendum) || m.Covers(canton, ref.District); {
@@ -83,7 +100,23 @@ func New(m *federation.Manifest, canton int, referenda []int) (*Delivery, error)
 	if len(d.referenda) == 0 || len(d.referenda) > maxQuestions || keysUnder(m, canton) > maxCount {
 		return nil, fmt.Errorf("a delivery has from 1 to %d questions, and at most %d voters", maxQuestions, maxCount)
 	}
-	return d, nil
+	return d.split(), nil
+}
+
+func (d *Delivery) split() (days []*Delivery) {
+	referenda := map[string][]int{}
+	for _, referendum := range d.referenda {
+		day := results.PollingDay(d.m, referendum)
+		referenda[day] = append(referenda[day], referendum)
+	}
+	for _, day := range slices.Sorted(maps.Keys(referenda)) {
+		own := *d
+		if own.day, own.referenda = day, referenda[day]; len(referenda) > 1 {
+			own.ID, own.Name = d.ID+"."+day, d.Name+", "+day
+		}
+		days = append(days, &own)
+	}
+	return days
 }
 
 func keysUnder(m *federation.Manifest, office int) (keys uint64) {
@@ -119,14 +152,14 @@ func (d *Delivery) Write(w io.Writer, version int, all []*results.Result) error 
 			Sender: d.Sender, ID: rand.Text(), Type: messageType, Application: application{"referendum", "referendum", self.Release},
 			Date: d.m.Local(time.Now()).Format(time.RFC3339), Action: newMessage,
 		},
-		Body: body{Canton: cantonNumber(&d.m.Offices[d.canton]), Entries: len(all)},
+		Body: body{Canton: cantonNumber(&d.m.Offices[d.canton]), Day: d.day, Entries: len(all)},
 	}
 	for i, referendum := range d.referenda {
 		info := voteInfo{Vote: d.vote(referendum)}
 		for _, c := range circlesOf(d.m, referendum, all[i]) {
 			info.Circles = append(info.Circles, c.info(version))
 		}
-		doc.Body.Votes, doc.Body.Day = append(doc.Body.Votes, info), max(doc.Body.Day, info.Vote.Day)
+		doc.Body.Votes = append(doc.Body.Votes, info)
 	}
 	text, err := xml.MarshalIndent(doc, "", "  ")
 	if err != nil {
@@ -138,11 +171,10 @@ func (d *Delivery) Write(w io.Writer, version int, all []*results.Result) error 
 
 func (d *Delivery) vote(referendum int) vote {
 	ref := &d.m.Referenda[referendum]
-	v := vote{
-		ID: ref.ID, Domain: d.domain(referendum), Titles: titles(ref), Majority: ofPeople, SubType: 1,
-		Day: d.m.Local(cmp.Or(ref.PaperCloses, ref.Closes).Add(-time.Millisecond)).Format(time.DateOnly), // midnight ends a day
-	}
-	if len(ref.Rule.Areas) > 0 {
+	v := vote{ID: ref.ID, Domain: d.domain(referendum), Titles: titles(ref), Majority: ofPeople, SubType: 1, Day: d.day}
+	if slices.ContainsFunc(ref.Rule.Areas, func(a federation.Area) bool { return a.Office == d.canton }) {
+		v.Majority = ofPeopleAndCantons
+	} else if len(ref.Rule.Areas) > 0 {
 		v.Majority = ofPeopleAndAreas
 	}
 	if ref.Number != "" {

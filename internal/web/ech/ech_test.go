@@ -128,7 +128,7 @@ func TestACantonDeliversItsPartOfAFederalGroup(t *testing.T) {
 	}
 	n := publictest.Start(t, federationtest.New(spec))
 	got := slices.DeleteFunc(strings.Split(outline(echtest.Read(t, deliver(t, n, "O-0", 2))), "\n"), func(line string) bool { return strings.HasPrefix(line, "O-0-0 ") })
-	if want := "[cash-a CH TOP 4 1][cash-b cash-a CH TOP 4 2][cash-c cash-a CH TOP 4 3][own CT 18 1 1]"; strings.Join(got, "") != want {
+	if want := "[cash-a CH TOP 5 1][cash-b cash-a CH TOP 5 2][cash-c cash-a CH TOP 5 3][own CT 18 1 1]"; strings.Join(got, "") != want {
 		t.Errorf("got %q", got)
 	}
 	if _, err := ech.New(n.Manifest, n.Office("O-0"), []int{4}); !errors.Is(err, results.ErrNoPart) {

@@ -15,7 +15,7 @@ const (
 	messageType = "1198"
 	newMessage  = 1
 
-	ofPeople, ofPeopleAndAreas = 1, 4
+	ofPeople, ofPeopleAndAreas, ofPeopleAndCantons = 1, 4, 5
 
 	maxName, maxTitle = 100, 700
 )

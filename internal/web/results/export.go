@@ -4,8 +4,11 @@ import (
 	"encoding/json"
 	"io"
 	"maps"
+	"slices"
 	"strconv"
+	"time"
 
+	"referendum/federation"
 	"referendum/internal/base/spreadsheet"
 )
 
@@ -127,4 +130,10 @@ func number(n *uint64) string {
 		return ""
 	}
 	return strconv.FormatUint(*n, 10)
+}
+
+// PollingDay returns the date on which the last of a question's polls close, online or on paper. Midnight ends a day.
+func PollingDay(m *federation.Manifest, referendum int) string {
+	q := &m.Referenda[referendum]
+	return m.Local(slices.MaxFunc([]time.Time{q.Closes, q.PaperCloses}, time.Time.Compare).Add(-time.Millisecond)).Format(time.DateOnly)
 }

@@ -27,7 +27,7 @@ func WriteNIST(w io.Writer, results ...*Result) error {
 		return fmt.Errorf("%w: there is nothing to report", ErrNoPart)
 	}
 	m, now := results[0].m, time.Now().UTC()
-	opens, closes := results[0].Referendum.Opens, results[0].Referendum.Closes
+	opens, lastDay := results[0].Referendum.Opens, ""
 	var contests []object
 	var notes []string
 	complete, certified, detailed := true, true, false
@@ -35,7 +35,7 @@ func WriteNIST(w io.Writer, results ...*Result) error {
 		contests, notes = append(contests, r.contest()), append(notes, r.nistNote())
 		complete, certified, detailed = complete && r.complete(), certified && r.Certified(), detailed || r.Beneath != nil
 		opens = slices.MinFunc([]time.Time{opens, r.Referendum.Opens}, time.Time.Compare)
-		closes = slices.MaxFunc([]time.Time{closes, r.Referendum.Closes}, time.Time.Compare)
+		lastDay = max(lastDay, PollingDay(m, r.referendum))
 	}
 	top := &m.Offices[m.Top]
 	return json.NewEncoder(w).Encode(class("ElectionReport", object{
@@ -48,7 +48,7 @@ func WriteNIST(w io.Writer, results ...*Result) error {
 		"GpUnit":             append(units(m), districts(results)...),
 		"Election": []object{class("Election", object{
 			"Name": untranslated(m.Name), "Type": "other", "OtherType": "referendum", "ElectionScopeId": unitID(top.ID),
-			"StartDate": m.Local(opens).Format(time.DateOnly), "EndDate": m.Local(closes).Format(time.DateOnly), "Contest": contests,
+			"StartDate": m.Local(opens).Format(time.DateOnly), "EndDate": lastDay, "Contest": contests,
 		})},
 	}))
 }

@@ -92,6 +92,17 @@ func (r *Reader) Patient() *Reader {
 	return r
 }
 
+// ReadOnce is for a command, which has no next time: if an office was missed, and others have meanwhile
+// shown amendments, it reads again. That office may have moved.
+func ReadOnce(source Source, read func(*Reader) ([]*Result, error)) ([]*Result, error) {
+	amendments := source.Manifest().AmendmentsDigest()
+	all, err := read(NewReader(source).Patient())
+	if err == nil && CheckKnownBeneath(all...) != nil && source.Manifest().AmendmentsDigest() != amendments {
+		return read(NewReader(source).Patient())
+	}
+	return all, err
+}
+
 // Read returns a referendum at an office. An office that does not answer is no
 // error: the result says so.
 func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) (*Result, error) {

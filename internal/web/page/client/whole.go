@@ -57,6 +57,9 @@ func (c *client) verify(args []js.Value) (any, error) {
 	}
 	var checks []checkView
 	for i, found := range voter.VerifyAll(context.Background(), m, receipts, c.network, nil, 0) {
+		if errors.Is(found.Err, voter.ErrReceipt) {
+			return nil, found.Err
+		}
 		check := checkViewOf(m, receipts[i], found.Verification, found.Err)
 		if choice, err := receipts[i].Choice(m); locked && err == nil { // a plain file may have been picked by anyone at this device
 			if choice == record.NoAnswer(m, check.Referendum) {
