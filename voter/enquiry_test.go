@@ -142,3 +142,16 @@ func FuzzKeptFiles(f *testing.F) {
 		}
 	})
 }
+
+func TestAHeldVoterHearsOfAnExtensionFromTheOffice(t *testing.T) {
+	ann, _ := residents()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(federationtest.Closes) + time.Minute)
+		extended := reply{clock: time.Now(), phase: api.Open, closes: time.Now().Add(time.Hour)}
+		foyer := voter.NewFoyer(ann, replies{extended, extended, extended})
+		defer foyer.Close()
+		if e, err := foyer.Enquire(t.Context(), []voter.Result{{State: voter.Held}}); e.Hours[0] != voter.Open {
+			t.Errorf("got %+v, %v", e, err)
+		}
+	})
+}

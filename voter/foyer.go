@@ -55,11 +55,14 @@ func (f *Foyer) Enquire(ctx context.Context, results []Result) (Enquiry, error) 
 	last, fresh := f.account.Enquiry, !f.heard.IsZero() && time.Since(f.heard) < enquiryLife
 	f.mu.Unlock()
 	settled := len(results) > 0 && !slices.ContainsFunc(results, func(r Result) bool { return r.State == NotSaved })
+	// What a held voter is told turns on whether voting has closed, and only the office knows of an extension.
+	timetable := f.Timetable(time.Now())
+	overdue := func(r Result) bool { return r.State == Held && timetable.Hours[r.Referendum] == AfterClose }
 	switch {
 	case settled && fresh:
 		return last, nil
-	case settled && len(results) == len(f.Referenda()):
-		return f.Timetable(time.Now()), nil
+	case settled && len(results) == len(f.Referenda()) && !slices.ContainsFunc(results, overdue):
+		return timetable, nil
 	}
 	first, answered := f.enquiry(ctx)
 	patience := time.After(enquiryPatience)

@@ -91,3 +91,15 @@ func TestAVoterGivesUpOnAnOfficeThatClosedWithoutKeys(t *testing.T) {
 		t.Errorf("got %+v", s.Results())
 	}
 }
+
+func TestAVoterGivesUpOnServersWithTheKeysOfAnotherVote(t *testing.T) {
+	s := withoutKeys()
+	effects := s.Start(0)
+	for range 2 {
+		dial := effects[slices.IndexFunc(effects, func(e voter.Effect) bool { return e.Action == voter.Dial })]
+		effects = s.Closed(time.Millisecond, dial.Link, api.ErrOtherVote)
+	}
+	if got := s.Results()[0]; !s.Done() || !errors.Is(got.Err, api.ErrOtherVote) {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -28,6 +28,28 @@ type Lodgement struct {
 	// Doubted is set once the office has answered as if it no longer held this one. Officials' orders can
 	// withdraw a held lodgement, and the receipt is kept in case none did.
 	Doubted bool
+	// Resent is set while a doubted one has been sent again, and has had no answer.
+	Resent bool
+}
+
+// UnderWay reports whether the lodgement has been sent, and the office has not answered since.
+func (g *Lodgement) UnderWay() bool { return g.Receipt == nil || g.Resent && g.Refused == 0 }
+
+// The values of a wallet's byte for Doubted and Resent.
+const (
+	undoubted = iota
+	doubted
+	resent
+)
+
+func (g *Lodgement) doubt() int {
+	switch {
+	case g.Resent:
+		return resent
+	case g.Doubted:
+		return doubted
+	}
+	return undoubted
 }
 
 // held reports whether the office's last word on the lodgement is that it holds it.
@@ -44,7 +66,7 @@ func (g *Lodgement) ballot() *record.Ballot {
 func appendLodgement(b []byte, g Lodgement) []byte {
 	b = g.Secret.Append(append(wire.AppendU32(b, g.Referendum), g.Stub[:]...))
 	if b = wire.AppendBool(b, g.Receipt != nil); g.Receipt != nil {
-		b = wire.AppendBool(wire.AppendU8(g.Receipt.Evidence().Append(b), int(g.Refused)), g.Doubted)
+		b = wire.AppendU8(wire.AppendU8(g.Receipt.Evidence().Append(b), int(g.Refused)), g.doubt())
 	}
 	return b
 }
@@ -54,7 +76,12 @@ func readLodgement(r *wire.Reader, version int) (g Lodgement) {
 	r.Fill(g.Stub[:])
 	if g.Secret = record.ReadLodgedSecret(r); r.Bool() {
 		g.Receipt, g.Refused = record.ReadLodgedReceipt(r), protocol.Code(r.U8())
-		g.Receipt.Secret, g.Doubted = g.Secret, version > walletWithLodgements && r.Bool()
+		if g.Receipt.Secret = g.Secret; version > walletWithLodgements {
+			doubt := r.U8()
+			if g.Doubted, g.Resent = doubt != undoubted, doubt == resent; doubt > resent {
+				r.Fail("a lodgement has the unknown state %d", doubt)
+			}
+		}
 	}
 	return g
 }
@@ -81,13 +108,14 @@ func (w *Wallet) seedOf(referendum, number int) (elgamal.Secret, bool) {
 
 // noteSent makes a lodgement the last that was sent in its referendum, and reports whether that changed the wallet.
 func (w *Wallet) noteSent(g Lodgement) bool {
-	if last := w.lodgement(g.Referendum); last != nil && last.Stub == g.Stub {
+	if last := w.lodgement(g.Referendum); last != nil && last.Stub == g.Stub && last.Resent == last.Doubted {
 		return false
 	}
 	if i := slices.IndexFunc(w.Lodgements, func(other Lodgement) bool { return other.Stub == g.Stub }); i >= 0 {
 		g = w.Lodgements[i]
 		w.Lodgements = slices.Delete(w.Lodgements, i, i+1)
 	}
+	g.Resent = g.Doubted
 	w.Lodgements = append(w.Lodgements, g)
 	return true
 }

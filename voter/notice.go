@@ -19,6 +19,8 @@ import (
 type errand struct {
 	lanes   federation.Lanes // in which the voter began in time, and that have no answer yet
 	undated federation.Lanes // in which an earlier visit began, which may have been in time
+	// unknown are those that no majority has dated. The wallet does not keep that, so the next visit has them dated anew.
+	unknown federation.Lanes
 
 	answers  map[answer]uint32 // a bit for each replica that has given it
 	datings  map[dating]uint32 // likewise
@@ -73,6 +75,14 @@ func (s *Session) beginErrand() {
 	s.noteNotice(e.lanes, NoticeUnconfirmed)
 }
 
+// noticeIn returns how the voter's notice stands in a referendum.
+func (s *Session) noticeIn(referendum int) Notice {
+	if e := s.errand; e != nil && (e.undated|e.unknown)&s.config.office().LanesOf(referendum) != 0 {
+		return NoticeUnconfirmed
+	}
+	return s.wallet.attempt(referendum).Notice
+}
+
 // ticketPredates reports whether the office dates the voter by a visit from before a lane opened.
 func (s *Session) ticketPredates(lane int) bool {
 	ticket, opens := s.wallet.Ticket, s.config.Manifest.Referenda[s.config.office().Referenda[lane]].Opens
@@ -108,7 +118,7 @@ func (s *Session) runErrand() time.Duration {
 	}
 	e := s.errand
 	if s.now >= e.until {
-		e.lanes, e.undated = 0, 0
+		e.lanes, e.undated, e.unknown = 0, 0, e.unknown|e.undated
 	}
 	for _, c := range slices.Clone(e.calls) {
 		if e.isOver() || c.deadline <= s.now {

@@ -235,3 +235,18 @@ func TestOneReplicasClockDecidesNoNotice(t *testing.T) {
 		}
 	}
 }
+
+func TestANoticeThatNoMajorityHasDatedIsNotGivenUp(t *testing.T) {
+	d, closing := newDesk(), lanvale.Manifest.Referenda[rail].Closes
+	for _, d.config.Began = range []time.Time{lanvale.Manifest.Mixing.LastCallBefore(closing).Add(-10 * time.Second), closing.Add(time.Hour)} {
+		d.visit()
+	}
+	d.refuse(protocol.Closed)
+	d.refuse(protocol.Closed)
+	for ; !d.Done() && d.now < 2*timing.NoticePatience; d.now += time.Second {
+		d.note(d.Timer(d.now))
+	}
+	if got := d.Results()[rail]; !d.Done() || got.Notice != voter.NoticeUnconfirmed {
+		t.Errorf("got %+v", got)
+	}
+}

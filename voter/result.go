@@ -103,7 +103,7 @@ func (s *Session) Results() []Result {
 			result.Err = ErrNoReceipt
 		}
 		if refusal, _ := errors.AsType[protocol.Refusal](result.Err); slices.Contains(lateRefusals, refusal.Code) {
-			result.Notice = s.wallet.attempt(referendum).Notice
+			result.Notice = s.noticeIn(referendum)
 		}
 		results = append(results, result)
 	}

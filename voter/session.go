@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/timing"
 	"referendum/protocol"
@@ -115,7 +116,11 @@ func (s *Session) settleChoices() {
 		}
 	}
 	for _, g := range s.wallet.Lodgements {
-		s.choices[g.Referendum] = choiceOf(s.config.Manifest, g.Referendum, g.Secret.Choice)
+		choice, chosen := s.config.Choices[g.Referendum]
+		if withdrawn := g.Doubted && !g.Resent; !chosen || !withdrawn {
+			choice = choiceOf(s.config.Manifest, g.Referendum, g.Secret.Choice)
+		}
+		s.choices[g.Referendum] = choice
 	}
 }
 
@@ -209,7 +214,10 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 func (s *Session) Closed(now time.Duration, link Link, cause error) []Effect {
 	s.now = now
 	if c := s.dialer.find(link); c != nil {
-		s.fail(c, cmp.Or(cause, errHungUp))
+		// The servers of the next vote have other keys, so that no briefing comes to say so.
+		if !errors.Is(cause, api.ErrOtherVote) || s.otherVote(c) != nil {
+			s.fail(c, cmp.Or(cause, errHungUp))
+		}
 	} else if c := s.errandCall(link); c != nil {
 		s.endErrandCall(c)
 	}

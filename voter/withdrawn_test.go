@@ -3,6 +3,7 @@ package voter_test
 import (
 	"cmp"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -121,5 +122,41 @@ func TestAReinstatedVoterCastsHerLastChoice(t *testing.T) {
 		if got := h.visit(voter.Choices{rail: choice}); got.State != want || got.Choice != choice || must.Get(got.Receipt.Choice(h.Manifest)) != choice {
 			t.Errorf("variant %d: the choice %d gave %+v", variant, choice, got)
 		}
+	}
+}
+
+func TestAReinstatedVotersUnansweredChoiceIsKept(t *testing.T) {
+	t.Parallel()
+	h := newHeldVoter(t)
+	h.cancel(record.Died)
+	h.order(h.desk.Reinstatement(0, 0))
+	h.visit(nil)
+	if must.Get(voter.ParseWallet(h.wallet)).Lodgements[0].UnderWay() {
+		t.Error("the withdrawn ballot passes for one on its way, so she cannot stop another")
+	}
+	config, wallet := must.Get(voter.NewConfig(h.Manifest, lanvale.Credentials[home][0])), filepath.Join(t.TempDir(), "wallet")
+	config.Choices = voter.Choices{rail: no}
+	results := must.Get(voter.NewSession(config, h.wallet)).Results()
+	must.Do(os.WriteFile(wallet+".choices", config.EncodeChoices(), 0o600))
+	native.DropChoices(wallet, results)
+	if _, err := os.Stat(wallet + ".choices"); err != nil || results[0].Choice != no {
+		t.Errorf("a visit that reached nobody gave %+v, and of her choices: %v", results[0], err)
+	}
+}
+
+func TestAWithdrawnStatementKeepsNoReceiptOutOfItsFile(t *testing.T) {
+	t.Parallel()
+	h := newHeldVoter(t)
+	v := h.add(func(p *simulation.Plan) { p.Place, p.Choices, p.LeavesHeld = 0, voter.Choices{park: yes}, true })
+	h.Run(5 * time.Second)
+	later := voter.EncodeReceipts(h.Manifest, v.Results)
+	for place, mine := range []bool{false, true} {
+		config := must.Get(voter.NewConfig(h.Manifest, lanvale.Credentials[home][1-place]))
+		if err := native.WriteOwnReceipts(&config, h.receipts, later); (err == nil) != mine {
+			t.Errorf("the statement is the voter's: %v, and: %v", mine, err)
+		}
+	}
+	if all := must.Get(voter.OpenReceipts(h.Manifest, must.Get(os.ReadFile(h.receipts)))); len(all) != 2 {
+		t.Errorf("the file has %d receipts", len(all))
 	}
 }

@@ -242,7 +242,7 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 	if receipts == nil {
 		return verdict
 	}
-	switch err := native.WriteReceipts(config.Manifest, c.Receipts, receipts); {
+	switch err := native.WriteOwnReceipts(&config, c.Receipts, receipts); {
 	case err != nil && kept:
 		return fmt.Errorf("the receipts are in the wallet, but could not be copied: %w", err)
 	case err != nil:

@@ -75,7 +75,7 @@ var noticeWords = map[voter.Notice]string{
 	voter.NoticeRecorded: "You began in time. A majority of your office's servers have recorded your notice that you were kept out. " +
 		"It holds no choice and is no vote. The results show how many left one.",
 	voter.NoticeInSeal:      "You began in time, and your office's result counts you among those whom it did not serve, or could not count.",
-	voter.NoticeUnconfirmed: "You began in time, but your office has not confirmed your notice that you were kept out. Run this command again within a day of the close.",
+	voter.NoticeUnconfirmed: "Your office has not confirmed your notice that you were kept out. Run this command again within a day of the close.",
 	voter.NoticeDeclined:    "You began in time, but your office did not record your notice that you were kept out. It takes them only for a day after it closes. You can still tell its officials.",
 }
 
@@ -102,6 +102,8 @@ func printQuestions(ctx context.Context, config voter.Config) {
 		switch {
 		case slices.Contains(enquiry.Voted, i):
 			fmt.Fprintln(stdout, "  "+votedElsewhere)
+		case slices.Contains(enquiry.Held, i):
+			fmt.Fprintln(stdout, "  This code has cast a ballot that is held, and counts only if enough others vote by the close. If it was not yours, tell your office.")
 		case err == nil && enquiry.Hours[i] == voter.AfterClose:
 			fmt.Fprintln(stdout, "  Voting has closed, and this code did not vote.")
 		}

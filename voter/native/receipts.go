@@ -45,14 +45,37 @@ func CheckReceiptsFile(m *federation.Manifest, path string, wallet *voter.Wallet
 
 // WriteReceipts writes a file of receipts, unless that would lose any that it has.
 func WriteReceipts(m *federation.Manifest, path string, file []byte) error {
+	return writeReceipts(m, path, file, func(*record.Receipt) bool { return false })
+}
+
+// WriteOwnReceipts is [WriteReceipts] after a vote. The office's word that it held one of the voter's
+// ballots stays in the file if nothing replaces it, since the wallet drops that once another device has voted.
+func WriteOwnReceipts(config *voter.Config, path string, file []byte) error {
+	return writeReceipts(config.Manifest, path, file, func(r *record.Receipt) bool { return r.Held() && r.Lodged.Credential == config.Key.Public() })
+}
+
+func writeReceipts(m *federation.Manifest, path string, file []byte, stays func(*record.Receipt) bool) error {
 	receipts, err := voter.OpenReceipts(m, file)
 	if err != nil {
 		return err
 	}
 	return UpdateFile(path, voter.MaxReceiptsSize, func(old []byte) ([]byte, error) {
-		return file, checkReceipts(m, path, old, func(old *record.Receipt) bool {
-			return slices.ContainsFunc(receipts, func(r *record.Receipt) bool { return replaces(r, old) })
+		all := receipts
+		err := checkReceipts(m, path, old, func(old *record.Receipt) bool {
+			if slices.ContainsFunc(receipts, func(r *record.Receipt) bool { return replaces(r, old) }) {
+				return true
+			}
+			all = append(all, old)
+			return stays(old)
 		})
+		if err != nil || len(all) == len(receipts) {
+			return file, err
+		}
+		results := make([]voter.Result, len(all))
+		for i := range all {
+			results[i].Receipt = all[i]
+		}
+		return voter.EncodeReceipts(m, results), nil
 	})
 }
 

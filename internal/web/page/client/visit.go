@@ -110,7 +110,7 @@ func (v *visit) recall() ([]voter.Result, error) {
 	v.sent = sent{}
 	_, v.sent.inRun = wallet.Unsettled()
 	for _, g := range wallet.Lodgements {
-		if _, chosen := v.config.Choices[g.Referendum]; chosen && (g.Receipt == nil || g.Doubted && g.Refused == 0) {
+		if _, chosen := v.config.Choices[g.Referendum]; chosen && g.UnderWay() {
 			v.sent.lodged = append(v.sent.lodged, g.Referendum)
 		}
 	}
