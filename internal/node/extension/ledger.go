@@ -23,7 +23,16 @@ import (
 )
 
 // EntryMark is the first byte of the entry that logs a notice, which is its own effect. The notice follows.
-const EntryMark = 0x83
+const EntryMark = 0x88
+
+// earlierMark is what releases up to 0.9.0 logged for an intent and a notice alike. A holder takes it for an
+// intent. A town that has carried the order out says so again whenever it starts.
+const earlierMark = 0x83
+
+// Owns reports whether an entry or effect with some first byte is a Ledger's.
+func Owns(mark byte) bool {
+	return mark == EntryMark || mark == earlierMark || mark == IntentMark || mark == EndMark
+}
 
 // Config is what a Ledger needs.
 type Config struct {
@@ -219,7 +228,7 @@ func (l *Ledger) Judge(e replica.Entry) []byte {
 		return l.judgeEnd(e.Data)
 	}
 	n, err := record.OpenNotice(l.Manifest, e.Data[1:])
-	if err != nil || e.Data[0] == IntentMark && !l.lacksIntent(n) || e.Data[0] == EntryMark && len(l.news(n)) == 0 {
+	if err != nil || e.Data[0] == IntentMark && !l.lacksIntent(n) || e.Data[0] != IntentMark && len(l.news(n)) == 0 {
 		return nil
 	}
 	return e.Data
@@ -240,6 +249,12 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 		return
 	}
 	for _, s := range l.news(n) {
+		if effect[0] == earlierMark && l.Manifest.HoldsFor(l.Self.Office, s.office) {
+			if l.lacksIntent(n) {
+				l.applyIntent(n)
+			}
+			continue
+		}
 		l.known[s] = hours{n.Order, n.Order.Extend.Closes, l.whyLate(s)}
 		if !l.offered[s].After(l.known[s].closes) {
 			l.backlog.Settle(s)

@@ -41,7 +41,7 @@ func (m *machine) guestOf(data []byte) guest {
 		return m.amendments
 	case data[0] == holder.EntryMark || data[0] == holder.BatchMark:
 		return m.holder
-	case data[0] == extension.EntryMark || data[0] == extension.IntentMark || data[0] == extension.EndMark:
+	case extension.Owns(data[0]):
 		return m.extensions
 	case data[0] == boards.EntryMark:
 		return m.boards
