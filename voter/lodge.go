@@ -189,7 +189,12 @@ func (s *Session) yield(other *record.LodgedReceipt) {
 	if other.Held() {
 		why = fmt.Errorf("%w: %w", why, ErrHeldElsewhere)
 	}
-	s.wallet.disown(other.Referendum)
+	// Of two ballots that the office has held, either may be the one that was withdrawn.
+	if g := s.wallet.lodgement(other.Referendum); other.Held() && g != nil && g.Receipt != nil {
+		s.doubtHeld(s.config.office().LanesOf(other.Referendum))
+	} else {
+		s.wallet.disown(other.Referendum)
+	}
 	s.taken[other.Referendum], s.changed = why, true
 	s.out.report(Progress{Stage: Refused, Referenda: referenda, Err: why})
 }

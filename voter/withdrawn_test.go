@@ -160,3 +160,22 @@ func TestAWithdrawnStatementKeepsNoReceiptOutOfItsFile(t *testing.T) {
 		t.Errorf("the file has %d receipts", len(all))
 	}
 }
+
+// A leader that has been deposed may repeat the word that it holds a ballot which is gone.
+func TestNoHeldBallotMakesAWalletDropAnother(t *testing.T) {
+	t.Parallel()
+	h := newHeldVoter(t)
+	h.cancel(record.Died)
+	h.order(h.desk.Reinstatement(0, 0))
+	h.add(func(p *simulation.Plan) { p.Place, p.Choices, p.LeavesHeld = 0, voter.Choices{rail: no}, true })
+	h.Run(5 * time.Second)
+	if got := h.visit(nil); !errors.Is(got.Err, voter.ErrHeldElsewhere) || got.State == voter.Held || got.Receipt == nil {
+		t.Errorf("while the other is held: %+v", got)
+	}
+	h.FillPool(home, 0, 0)
+	v := h.add(func(p *simulation.Plan) { p.Place, p.Choices = 0, nil })
+	v.Wallet = h.wallet
+	if h.Run(10 * time.Second); resultOf(v, rail).State != voter.NotSaved {
+		t.Errorf("once the other is saved: %+v", v.Results)
+	}
+}
