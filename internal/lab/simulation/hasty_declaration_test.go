@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
+	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/wire"
 )
@@ -58,4 +60,43 @@ func TestAnOfficeInItsOvertimeIsNotRecordedAsFailed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// expectNoFailure has officials declare M as failed for some seconds.
+func expectNoFailure(t *testing.T, s *simulation.Simulation) {
+	t.Helper()
+	for until := s.Now() + 7*time.Second; s.Now() < until; s.Pass(time.Second / 4) {
+		for _, m := range s.Offices[heldParent] {
+			_ = declareAt(s, m, leaf) // what counts is the record
+		}
+	}
+	if recordedAsFailed(s, heldParent) {
+		t.Error("a town that is at work is recorded as failed")
+	}
+}
+
+func TestItsHoldersSpeakForATownThatIsCutOffFromItsParent(t *testing.T) {
+	t.Parallel()
+	s := newVoteInOvertime(t)
+	s.Drop = func(e world.Event) bool {
+		return e.Message != 0 && (e.Machine.Office == leaf && e.Peer.Office == heldParent || e.Machine.Office == heldParent && e.Peer.Office == leaf)
+	}
+	passUntil(s, heldCloses)
+	expectNoFailure(t, s)
+}
+
+func TestAParentThatHasMissedAnExtensionAsksTheTown(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	by := s.Manifest.Mixing.Overtime + time.Minute
+	closes := heldCloses + by
+	order := recordtest.Signed(s.Federation, must.Get(record.NewExtension(s.Manifest, leaf, record.Extension{Closes: s.Manifest.Referenda[0].Closes.Add(by), Reason: "A flood"})))
+	s.Pass(5 * time.Second)
+	killOffice(s, heldParent)
+	must.Do(insist(t, s, leaf, func(n simulation.Node) (bool, error) { return n.Order(order) }))
+	passUntil(s, closes-lastCall-time.Second)
+	killOffice(s, leaf)
+	passUntil(s, closes+time.Second)
+	restartOffices(s, leaf, heldParent)
+	expectNoFailure(t, s)
 }

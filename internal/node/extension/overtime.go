@@ -10,7 +10,8 @@ import (
 
 // Between its closing time and the hard stop, an office that only serves the voters who began in time looks
 // like one that has failed. So its parent asks it before it acts on a declaration, and any one replica's word that
-// it is at work is enough. A liar gains no more by that than the overtime.
+// it is at work is enough. A liar gains no more by that than the overtime. A town's holders pass on both question and answer, in
+// case it is cut off from its parent. All show its latest notice, in case the parent has missed an extension.
 
 const (
 	// hearingTime is how long an office gets to answer. It allows for an election, and for a slow line.
@@ -30,7 +31,8 @@ type hearing struct {
 // not known it asks the office, and must be called again and again.
 func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 	s, now := subject{d.Office, d.Referendum}, l.Host.Now()
-	if !l.Manifest.TakesVoters() || !l.Clock().Before(l.OpenUntil(s.office, s.referendum).Add(l.Manifest.Mixing.Overtime)) {
+	beforeHardStop := func(closes time.Time) bool { return l.Clock().Before(closes.Add(l.Manifest.Mixing.Overtime)) }
+	if !beforeHardStop(NeedsClearanceUntil(l.Manifest, d)) {
 		return false, true
 	}
 	h := l.hearing(s)
@@ -40,9 +42,11 @@ func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 	}
 	if anew || now >= h.asked+tellEvery {
 		h.asked = now
-		l.sendToOffice(s.office, s.append([]byte{version, topicAtWork}))
+		for _, office := range askedAbout(l.Manifest, s.office) {
+			l.sendToOffice(office, s.append([]byte{version, topicAtWork}))
+		}
 	}
-	atWork = now < h.atWorkUntil
+	atWork = now < h.atWorkUntil && beforeHardStop(l.OpenUntil(s.office, s.referendum))
 	return atWork, atWork || slices.Max(h.doubts) <= 0 || now >= h.since+hearingTime
 }
 
@@ -64,6 +68,10 @@ func (l *Ledger) LinkDown(peer federation.ReplicaID) {
 
 // askedIfAtWork gives no answer while the office has no leader, since it may be about to elect one, or never will.
 func (l *Ledger) askedIfAtWork(from federation.ReplicaID, s subject) {
+	l.show(from, s)
+	if l.Manifest.HoldsFor(l.Self.Office, s.office) && from.Office != l.Self.Office && from.Office == l.Manifest.Offices[s.office].Parent {
+		l.sendToOffice(s.office, s.append([]byte{version, topicAtWork}))
+	}
 	if !l.Led() || s.office != l.Self.Office {
 		return
 	}
@@ -76,12 +84,12 @@ func (l *Ledger) askedIfAtWork(from federation.ReplicaID, s subject) {
 
 // takeWorking passes a child's word on, so that no leader records what another replica has refused.
 func (l *Ledger) takeWorking(from federation.ReplicaID, s subject) {
-	if l.Manifest.Offices[s.office].Parent != l.Self.Office || from.Office != s.office && from.Office != l.Self.Office {
-		return
+	m, parent := l.Manifest, l.Manifest.Offices[s.office].Parent
+	if parent == l.Self.Office && (from.Office == parent || slices.Contains(askedAbout(m, s.office), from.Office)) {
+		l.hearing(s).atWorkUntil = l.Host.Now() + hearingTime
 	}
-	l.hearing(s).atWorkUntil = l.Host.Now() + hearingTime
-	if from.Office == s.office {
-		l.sendToOffice(l.Self.Office, s.append([]byte{version, topicWorking}))
+	if from.Office == s.office && (parent == l.Self.Office || parent >= 0 && m.HoldsFor(l.Self.Office, s.office)) {
+		l.sendToOffice(parent, s.append([]byte{version, topicWorking}))
 	}
 }
 

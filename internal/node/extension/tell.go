@@ -81,14 +81,14 @@ func (l *Ledger) audience(referendum int) (offices []int) {
 	return offices
 }
 
-// tell sends the latest notices until they are answered, or their time has passed.
+// tell sends the latest notices until they are answered, or their hard stop has passed.
 func (l *Ledger) tell() {
 	if !l.ready || l.telling || len(l.latest) == 0 {
 		return
 	}
 	for _, referendum := range l.Manifest.Offices[l.Self.Office].Referenda {
 		n := l.latest[referendum]
-		if n.Order == nil || !l.Host.Wall().Before(n.Order.Extend.Closes) {
+		if n.Order == nil || !l.Host.Wall().Before(n.Order.Extend.Closes.Add(l.Manifest.Mixing.Overtime)) {
 			continue
 		}
 		if sent := l.ask(l.audience(referendum), l.told[referendum], noticeMessage(n)); sent {
