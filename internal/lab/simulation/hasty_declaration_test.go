@@ -79,7 +79,7 @@ func TestItsHoldersSpeakForATownThatIsCutOffFromItsParent(t *testing.T) {
 	t.Parallel()
 	s := newVoteInOvertime(t)
 	s.Drop = func(e world.Event) bool {
-		return e.Message != 0 && (e.Machine.Office == leaf && e.Peer.Office == heldParent || e.Machine.Office == heldParent && e.Peer.Office == leaf)
+		return e.Message == host.KindExtension && (e.Machine.Office == leaf && e.Peer.Office == heldParent || e.Machine.Office == heldParent && e.Peer.Office == leaf)
 	}
 	passUntil(s, heldCloses)
 	expectNoFailure(t, s)
