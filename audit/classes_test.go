@@ -28,6 +28,7 @@ var classedFederation = sync.OnceValue(func() *federationtest.Federation {
 	spec.Offices[0].Places = []federation.Place{{ID: "HAMLET", Name: "Hamlet"}}
 	spec.Offices[0].Cohorts = append(spec.Offices[0].Cohorts, federation.Cohort{Place: 1, Headcount: federation.Headcount{Voters: 4}})
 	spec.Offices[0].Cohorts[federationtest.Foreign].Paper = 1
+	spec.Offices[1].Cohorts[0].Reserve = 1
 	spec.Referenda[local].Places = []int{0}
 	spec.Referenda[federal].Rule = federation.Rule{Majority: federation.AtLeastPercent(1), Quorum: federation.MoreThanHalf}
 	return federationtest.New(spec)
@@ -115,5 +116,23 @@ func TestAuditorsHoldEachQuestionToItsElectorate(t *testing.T) {
 				t.Errorf("the total is %+v", total.Seal)
 			}
 		})
+	}
+}
+
+func TestOnlyALetterThatWasNotAskedLeavesWithoutACancellation(t *testing.T) {
+	t.Parallel()
+	f := classedFederation()
+	for lanes, findings := range map[federation.Lanes][]string{onlyLocal: nil, onlyFederal: {"*no such cancellation"}} {
+		n, box, dir := publictest.Start(t, f), record.NewBox(f.Manifest, 1, federal), filepath.Join(t.TempDir(), "archive")
+		box.Order(recordtest.NewDesk(f, 1, 0).Admission(f.Rolls[1].Electorate(), &record.Departure{To: 1, Credential: f.Rolls[0].Key(firstWith(lanes))}))
+		for _, box := range []*record.Box{box, record.NewBox(f.Manifest, 0, federal), record.NewBox(f.Manifest, 0, local)} {
+			n.SealLog(box.Seal())
+		}
+		if n.SealParent(f.Manifest.Top, federal); findings == nil {
+			dir = filepath.Join(archiveDir(t, "a move into another class"), "archive")
+			must.Do(os.MkdirAll(filepath.Dir(dir), 0o755))
+		}
+		must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+		wantFindings(t, recount(t, must.Get(audit.OpenArchive(dir))), findings...)
 	}
 }

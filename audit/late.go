@@ -147,6 +147,6 @@ func (w *walker) noteLate(at place, c *recount) {
 		if r.Late[at.referendum] == nil {
 			r.Late[at.referendum] = map[int]record.Amended{}
 		}
-		r.Late[at.referendum][at.office], w.moves[at] = c.changes.Late, c.moves
+		r.Late[at.referendum][at.office], w.moves[at] = c.changes.Late, c.allMoves()
 	})
 }

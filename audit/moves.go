@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"referendum/record"
 	"referendum/sig"
 )
@@ -9,6 +11,7 @@ import (
 type moves struct {
 	left    map[sig.PublicKey]int // the office to which each went
 	arrived []arrival
+	unasked []sig.PublicKey // of other classes and places, so that this record has no cancellation of them
 }
 
 type arrival struct {
@@ -18,7 +21,7 @@ type arrival struct {
 
 func (c *recount) noteMove(order *record.Order, late bool) {
 	switch {
-	case order.Admit != nil && order.Admit.Departure != nil && !c.gainsQuestion(order.Admit.Departure):
+	case order.Admit != nil && order.Admit.Departure != nil:
 		c.moves.arrived = append(c.moves.arrived, arrival{order.Admit.Departure, late})
 	case order.Cancel != nil && order.Cancel.Cause == record.Moved:
 		if c.moves.left == nil {
@@ -28,12 +31,15 @@ func (c *recount) noteMove(order *record.Order, late bool) {
 	}
 }
 
-// gainsQuestion reports whether a resident has moved within the box from a place that is not
-// asked this question. Its record then has no cancellation of the former letter.
-func (c *recount) gainsQuestion(d *record.Departure) bool {
-	o := &c.manifest.Offices[c.seal.Office]
-	former, onRoll := c.roll.Index(d.Credential)
-	return onRoll && o.LanesAt(former)&o.LanesOf(c.seal.Referendum) == 0
+// allMoves adds the letters whose holders can gain this question by a move.
+func (c *recount) allMoves() moves {
+	all, o := c.moves, &c.manifest.Offices[c.seal.Office]
+	for place, lane := 0, o.LanesOf(c.seal.Referendum)&o.QuestionLanes(); lane != 0 && len(o.Cohorts) > 0 && place < c.roll.Len(); place++ {
+		if o.LanesAt(place)&lane == 0 {
+			all.unasked = append(all.unasked, c.roll.Key(place))
+		}
+	}
+	return all
 }
 
 // checkMoves holds each departure that an office has signed against that office's own record, where the audit has read both.
@@ -42,7 +48,7 @@ func (w *walker) checkMoves() {
 		for _, a := range here.arrived {
 			from := place{a.From, at.referendum}
 			there, read := w.moves[from]
-			if to, left := there.left[a.Credential]; !read || left && to == at.office {
+			if to, left := there.left[a.Credential]; !read || left && to == at.office || slices.Contains(there.unasked, a.Credential) {
 				continue
 			}
 			const fault = "it signed that the credential %x has moved to %s, but its own record has no such cancellation"

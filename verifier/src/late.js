@@ -61,7 +61,7 @@ export function falseDepartures(parts) {
     (moves?.arrived ?? []).flatMap(({ from, credential, late }) => {
       const part = byPlace.get(`${from.id}/${referendum.id}`);
       const text = `it signed that the credential ${credential} has moved to ${office.id}, but its own record has no such cancellation`;
-      return part?.moves && part.moves.left.get(credential) !== office ? [{ part, late, text }] : [];
+      return part?.moves && part.moves.left.get(credential) !== office && !part.moves.unasked?.(credential) ? [{ part, late, text }] : [];
     }),
   );
 }

@@ -22,7 +22,7 @@ import { decode, hex } from "./wire.js";
  * @property {RollChanges} [roll]
  * @property {Amended} [late]
  */
-/** @typedef {{left: Map<string, Office>, arrived: {from: Office, credential: string, late: boolean}[]}} Moves */
+/** @typedef {{left: Map<string, Office>, arrived: {from: Office, credential: string, late: boolean}[], unasked?: (credential: string) => boolean}} Moves */
 
 const week = 7 * 24 * 3600 * 1000;
 const [mostReinstatements, mostDesks, mostCards] = [8, 4096, 256];
@@ -32,6 +32,15 @@ export const noRollChanges = { reinstated: 0, newcomers: 0, moved_in: 0, moved_o
 
 /** @param {Office} office */
 export const signersOf = (office) => (office.officials.length >= 2 ? office : office.path[1]);
+
+/**
+ * Tells the letters of other classes and places, of which a referendum's record has no cancellation.
+ * @type {(roll: import("./roll.js").Roll, referendum: Referendum, office: Office) => (credential: string) => boolean}
+ */
+const unaskedOn = (roll, referendum, office) => (credential) => {
+  const index = roll.get(credential);
+  return index !== undefined && !mayVote(referendum, office, index);
+};
 
 /** @param {string | undefined} cause */
 const canBeUndone = (cause) => cause === "died" || cause === "other";
@@ -66,6 +75,7 @@ export class Orders {
     this.roll = roll;
     this.voters = voters;
     this.closes = referendum.closes;
+    if (office.sections.some(({ referenda }) => !referenda.includes(referendum))) this.moves.unasked = unaskedOn(roll, referendum, office);
   }
 
   /** @param {number | undefined} index on the roll */

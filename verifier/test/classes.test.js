@@ -13,6 +13,7 @@ const expected = {
   "a replacement": [0, /21 tokens and an electorate of 40\n/],
   "a replacement with more questions": [2, /the replacement/],
   "a move within the box": [0, /referendum local: before the close: 1 moved in\n/],
+  "a move into another class": [0, /1 moved in/],
   "a move that keeps both letters": [2, /the former letter/],
   "a ballot of another class": [2, /has a token, but/],
   "a request of another class": [2, /the request is not an eligible voter's/],

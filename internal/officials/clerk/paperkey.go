@@ -15,13 +15,12 @@ func (s *Standing) forPaperKey(m *federation.Manifest, office int, row Row, g Gr
 	here := &m.Offices[office]
 	gains := here.ReferendaOf(g.Paper)
 	if g.Cause == record.Moved {
-		gains = slices.DeleteFunc(slices.Clone(m.Offices[g.To].Questions()), here.Holds)
+		gains = slices.DeleteFunc(slices.Clone(m.Offices[g.To].Questions()), func(referendum int) bool {
+			return here.Holds(referendum) && !slices.Contains(s.NotAsked, m.Referenda[referendum].ID)
+		})
 	}
-	if len(gains) == 0 && (g.Cause != record.Moved || g.To != office || row.Owed == "") {
+	if len(gains) == 0 {
 		return nil, cancelledEarlier(record.Paper)
-	}
-	if g.Cause == record.Moved && g.To == office {
-		gains = here.ReferendaOf(lanesOf(m, office, s.NotAsked))
 	}
 	for _, referendum := range gains {
 		if id := m.Referenda[referendum].ID; !slices.Contains(row.OwedIDs(), id) {

@@ -48,3 +48,11 @@ func TestAMoveWithinASharedBoxExchangesTheLocalQuestion(t *testing.T) {
 		t.Error("a resident can move within a box that is not shared")
 	}
 }
+
+func TestAMoverHasNotUsedAQuestionThatWasNeverPutToHer(t *testing.T) {
+	f := federationtest.New(federationtest.WithClasses(30, 3, 3, 30))
+	a, foreign := newTownHall(f, 0), f.WithLanes(0, federation.Lane(1))[0]
+	if a.takes(a.desk.Cancellation(foreign, record.Cancellation{Cause: record.Moved, To: 1})); len(a.Departure(foreign).Used) > 0 {
+		t.Errorf("she has used %v", a.Departure(foreign).Used)
+	}
+}

@@ -81,23 +81,10 @@ func (b *Box) Departure(voter int) *record.Departure {
 	if order == nil || order.Cancel.Cause != record.Moved {
 		return nil
 	}
-	unreached := b.own().QuestionLanes() &^ order.Dispatch.Open
-	if order.Cancel.To == b.office {
-		unreached &^= b.localLanes() &^ b.own().LanesAt(voter) // the resident gains the new place's own questions
-	}
+	unreached := b.own().QuestionLanes() & b.own().LanesAt(voter) &^ order.Dispatch.Open
 	used := slices.Concat(b.own().ReferendaOf(unreached), b.usedElsewhere(voter))
 	slices.Sort(used)
 	return &record.Departure{From: b.office, To: order.Cancel.To, Credential: order.Cancel.Credential, Used: slices.Compact(used)}
-}
-
-// localLanes returns those whose questions are put to only some of the places that share the box.
-func (b *Box) localLanes() (lanes federation.Lanes) {
-	for lane, referendum := range b.own().Referenda {
-		if len(b.manifest.Referenda[referendum].Places) > 0 {
-			lanes |= federation.Lane(lane)
-		}
-	}
-	return lanes
 }
 
 // NotAsked returns the lanes of the questions that are not put to a place's class and town, or that its resident has used at another office.
