@@ -21,7 +21,7 @@ func withhold(n *publictest.Network, office int, list string, replicas ...int) {
 	for _, replica := range replicas {
 		n.Wrap(federation.ReplicaID{Office: office, Replica: replica}, func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if strings.Contains(r.URL.Path, "/"+list) {
+				if strings.Contains(r.URL.RequestURI(), "/"+list) {
 					w.WriteHeader(api.StatusOf(api.ErrNotReady))
 				} else {
 					next.ServeHTTP(w, r)
@@ -104,5 +104,20 @@ func TestAWithdrawnVillageOwesNoReturn(t *testing.T) {
 	n.File(rt.Returned(f, rt.PaperCount(f, "M0", 60, 10, 0)))
 	if _, err := n.Offices[2].Referenda[0].Book.Certify(seal, "M1 has no count"); err != nil {
 		t.Errorf("no certificate: %v", err)
+	}
+}
+
+func TestAnArchiveTakesTheLongerBookOfADistrictWithoutKeepers(t *testing.T) {
+	t.Parallel()
+	v := newPaperVote(t, paperSpec())
+	v.file(v.returns(40, 10)...)
+	dir := download(t, v.Client())
+	v.File(v.certificate())
+	withhold(v.Network, top, api.PaperName+"?", 0, 1, 2)
+	for dir, certified := range map[string]bool{dir: true, t.TempDir(): false} {
+		wantFindings(t, must.Get(audit.Download(t.Context(), v.Client(), dir, audit.Options{})), "unreachable: office TOP")
+		if paper, _ := recount(t, must.Get(audit.OpenArchive(dir))).Paper(v.seal.Seal); paper.Certified != certified {
+			t.Errorf("the archive had a book: %v; it has the certificate: %v", certified, paper.Certified)
+		}
 	}
 }

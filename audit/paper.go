@@ -97,6 +97,7 @@ func (w *walker) bookOf(ctx context.Context, at place) *record.Book {
 	case w.seals[at].seal == nil:
 	case w.isDownload():
 		w.notRenewed(at)
+		w.source.(*mirror).lengthenBook(ctx, at)
 	case w.isTop(at):
 		w.fail(at, err)
 	}

@@ -59,7 +59,8 @@ func printPaper(w io.Writer, m *federation.Manifest, seal *record.Seal, report *
 		for option, count := range sum.Options {
 			fmt.Fprintf(w, "  %10d  %s\n", count, m.Referenda[seal.Referendum].Options[option])
 		}
-		fmt.Fprintf(w, "  %10d  received: %d blank, %d invalid, %d contested and %d unopened\n", sum.Received, sum.Blank, sum.Invalid, sum.Contested, sum.Unopened)
+		reported := sum.Reported(m.Referenda[seal.Referendum].Options)
+		fmt.Fprintf(w, "  %10d  received: %d blank, %d invalid, %d contested and %d unopened\n", sum.Received, reported.Blank, reported.Invalid, reported.Contested, sum.Unopened)
 	}
 	if printDecision(w, m, seal, paper); paper.Certified {
 		fmt.Fprintf(w, "  Officials have certified exactly these figures, in %x.\n", [32]byte(paper.Certificate.Hash()))

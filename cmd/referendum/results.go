@@ -144,6 +144,9 @@ func (c *resultsCmd) printRecords(m *federation.Manifest, languages map[string]t
 		if unread := r.Record().Unread; unread != nil {
 			return exitError{fmt.Sprintf("the record of %s is incomplete: %s could not be read. Try again, or use an archive", r.Referendum.ID, unread[0].ID), exitNotKnown}
 		}
+		if r.Record().Early {
+			return exitError{fmt.Sprintf("the record of %s cannot be signed until the towns have made their returns", r.Referendum.ID), exitNotKnown}
+		}
 	}
 	return nil
 }

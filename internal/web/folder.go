@@ -35,9 +35,10 @@ const (
 
 // A Folder keeps the results as static files. It follows the pages' own links, so it has whatever they offer.
 type Folder struct {
-	dir    string
-	site   http.Handler
-	passes int
+	dir       string
+	site      http.Handler
+	districts []string // the page of each referendum's
+	passes    int
 
 	mu      sync.Mutex
 	pages   []string          // all so far, those nearest to the first page first
@@ -50,7 +51,12 @@ type Folder struct {
 func NewFolder(dir string, source results.Source, languages map[string]texts.Texts) *Folder {
 	s := newResultsSite(source, languages)
 	s.inFolder = true
-	return &Folder{dir: dir, site: s.pages(), pages: []string{"/"}, found: map[string]bool{"/": true}, written: map[string]string{}}
+	var districts []string
+	for referendum := range s.m.Questions() {
+		q := &s.m.Referenda[referendum]
+		districts = append(districts, "/"+q.ID+"/"+s.m.Offices[q.District].ID)
+	}
+	return &Folder{dir: dir, site: s.pages(), districts: districts, pages: []string{"/"}, found: map[string]bool{"/": true}, written: map[string]string{}}
 }
 
 // Follow renews the files until ctx ends.
@@ -67,6 +73,9 @@ func (f *Folder) Follow(ctx context.Context) error {
 
 // Renew writes the files that have changed.
 func (f *Folder) Renew(ctx context.Context) error {
+	if f.settledHasChanged(ctx) {
+		f.passes = 0
+	}
 	if f.passes%allEvery == 0 {
 		f.due = slices.Clone(f.pages)
 	}
@@ -95,6 +104,17 @@ func (f *Folder) Renew(ctx context.Context) error {
 	return nil
 }
 
+// settledHasChanged reports whether a district's page that awaited nothing is out of date. Every return and certificate shows there.
+func (f *Folder) settledHasChanged(ctx context.Context) bool {
+	return slices.ContainsFunc(f.districts, func(page string) bool {
+		if !f.found[page] || slices.Contains(f.due, page) {
+			return false
+		}
+		body, err := f.fetch(ctx, page)
+		return err != nil || !f.has(page, static.New(nil, body))
+	})
+}
+
 // renewPage writes a page after its downloads, so that it never offers one that is yet to be written.
 func (f *Folder) renewPage(ctx context.Context, page string) (changes bool, _ error) {
 	body, err := f.fetch(ctx, page)
@@ -105,6 +125,9 @@ func (f *Folder) renewPage(ctx context.Context, page string) (changes bool, _ er
 	links, changes := readPage(page, body)
 	if f.has(page, file) && f.passes%downloadsEvery != 0 {
 		return changes, nil
+	}
+	if err := f.removeUnoffered(page, links); err != nil {
+		return false, err
 	}
 	for _, link := range links {
 		if path.Ext(link) == "" {
@@ -125,6 +148,14 @@ func (f *Folder) renewPage(ctx context.Context, page string) (changes bool, _ er
 		}
 	}
 	return changes, f.write(page, file)
+}
+
+// removeUnoffered takes away the seal and the record that an earlier vote has left beside a page that has none.
+func (f *Folder) removeUnoffered(page string, links []string) error {
+	if slices.Contains(links, page+".seal") {
+		return nil
+	}
+	return cmp.Or(f.remove(page+".seal"), f.remove(page+".record"))
 }
 
 // readPage returns the paths that a page links to, and whether it awaits something.

@@ -31,6 +31,8 @@ func TestTheThreeQuestionsOfAGroupShowOneOutcome(t *testing.T) {
 		wantText(t, bodies, path, "The initiative is adopted", "the tie-break decides")
 	}
 	wantText(t, bodies, "/cash-c/TOP", "The initiative is preferred", "62.9% of the ballots and 40.0% of the areas, and the counter-proposal 37.1% and 60.0%")
+	wantText(t, bodies, "/cash-a/TOP", "Passed")
+	wantText(t, bodies, "/cash-b/TOP", "It has a majority, but lost the tie-break")
 	wantText(t, bodies, "/cash-c/M1", "The counter-proposal is preferred, here")
 	wantText(t, bodies, "/cash-b/TOP.all.json", `"adopted": "initiative"`, `"role": "counter_proposal"`)
 	wantText(t, bodies, "/all.csv", ",cash,initiative,0,0,0,0,0\r\n")

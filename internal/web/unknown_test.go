@@ -48,3 +48,27 @@ func TestAPageWithAnOutcomeGoesOnBeingUpdated(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderShowsAReturnAfterTheOutcomeInItsNextPass(t *testing.T) {
+	t.Parallel()
+	n, dir := start(t, federationtest.New(closingIn(-time.Minute, federationtest.Tree(400, 2))), "", ""), t.TempDir()
+	folder := web.NewFolder(dir, results.Live(n.Client()), must.Get(results.ReadTexts(nil)))
+	must.Do(folder.Renew(t.Context()))
+	n.File(rt.Returned(n.Federation, rt.PaperCount(n.Federation, "O-0", 0, 200, 0)))
+	time.Sleep(1100 * time.Millisecond) // for which an office's answer is reused
+	must.Do(folder.Renew(t.Context()))
+	if page := string(must.Get(os.ReadFile(filepath.Join(dir, "index.html")))); strings.Contains(page, "Passed") {
+		t.Errorf("the first page still has\n%s", page)
+	}
+}
+
+func TestAFolderKeepsNoRecordOfTheVoteThatItsOwnReplaces(t *testing.T) {
+	t.Parallel()
+	f, dir := federationtest.New(closingIn(-time.Minute, federationtest.Tree(400, 2))), t.TempDir()
+	for _, late := range []string{"", "O-0"} {
+		must.Do(web.NewFolder(dir, results.Live(start(t, f, "", late).Client()), must.Get(results.ReadTexts(nil))).Renew(t.Context()))
+		if _, err := os.Stat(filepath.Join(dir, "federal", "TOP.record")); (err == nil) != (late == "") {
+			t.Errorf("while %q has no seal, the record: %v", late, err)
+		}
+	}
+}

@@ -13,3 +13,12 @@
 **Cost.** The command reads each replica's log once, and waits up to 5 s for a silent district.
 
 **Not done.** It does not read the copies that a replica keeps for other offices. So a keeper's secrets can go on an old archive while the district is stopped.
+
+## Two holes in that fix
+
+Models that had not written it showed both on real processes.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Without `data/effects`, a certificate in the log was overlooked | Certificates had got a new kind of entry, and the reader had its own list of kinds | It opens entries by the registry's own code | `vault.TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave` |
+| The keepers destroyed their secrets while the district was stopped. It was never ready again, so its last certificate could not be archived | A town's log has no certificate, and `archive` took only a book that was known to be the latest | An archive whose last return awaits a certificate destroys nothing. And `archive` lengthens a book that it has by any longer signed one, while it still exits with 3 | The same, and `audit.TestAnArchiveTakesTheLongerBookOfADistrictWithoutKeepers` |

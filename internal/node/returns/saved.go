@@ -6,22 +6,24 @@ import (
 )
 
 // FilingsIn returns those in an entry or an effect of an office's log. One of another package has none.
+// It opens an entry as [Registry.Judge] does, and takes any new kind for one that officials handed in.
 func FilingsIn(m *federation.Manifest, office int, data []byte) (filings []record.Filing) {
-	var texts [][]byte
+	r := &Registry{m: m, self: federation.ReplicaID{Office: office}}
 	switch kind, body := split(data); kind {
-	case kindFiling:
-		texts = [][]byte{body}
+	case 0:
 	case kindEffect:
-		texts = parseEffect(data)
+		for _, text := range parseEffect(data) {
+			if f, err := record.TrustFiling(m, text); err == nil {
+				filings = append(filings, f)
+			}
+		}
 	case kindDelivery:
-		r := &Registry{m: m, self: federation.ReplicaID{Office: office}}
 		if d, err := r.openDelivery(body); err == nil {
 			return d.filings
 		}
-	}
-	for _, text := range texts {
-		if f, err := record.TrustFiling(m, text); err == nil {
-			filings = append(filings, f)
+	default:
+		if f, _, err := r.openFiling(kind, body); err == nil {
+			return []record.Filing{f}
 		}
 	}
 	return filings

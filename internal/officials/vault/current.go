@@ -68,6 +68,10 @@ func readHoldings(ctx context.Context, archive *audit.Archive, office int, aband
 		if h.districts[referendum], err = archive.Book(ctx, m.Referenda[referendum].District, referendum, nil); err != nil {
 			return h, err
 		}
+		if book := h.districts[referendum]; book.LastCertificate() != nil && book.Filings()[book.Len()-1].Return != nil {
+			return h, fmt.Errorf("a return of %s has come since the archive's last certificate: once the officials of %s have run `referendum certify` again, get the archive again",
+				m.Referenda[referendum].ID, m.Offices[book.Office].ID)
+		}
 	}
 	// What cannot be read here counts as lacking.
 	return h, archive.Read(ctx, office, func(r api.Reader) error {

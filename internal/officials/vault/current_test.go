@@ -64,8 +64,13 @@ func TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave(t *testing.T) {
 		}
 	}
 	expect("returns or a certificate", Copy{})
+	n.File(rt.Returned(f, rt.Revised(rt.PaperCount(f, "M0", 20, 15, 0), 3)))
+	if err := CheckCurrent(t.Context(), download(), n.Client(), []Copy{{}}, nil); err == nil || !strings.Contains(err.Error(), "since the archive's last certificate") {
+		t.Errorf("with a recount that awaits its certificate: %v", err)
+	}
 	n.StopOffice(top)
 	expect("a certificate", stoppedWith(t, m, top, disklog.EffectsFile, wire.AppendList([]byte{returns.EntryMark, 4}, []record.Filing{certificate}, record.AppendFiling)))
-	expect("return number 2", stoppedWith(t, m, town, disklog.LogFile, slices.Concat([]byte{returns.EntryMark, 1}, recount.Text)))
+	expect("return number 2", stoppedWith(t, m, town, disklog.LogFile, slices.Concat([]byte{returns.EntryMark, 5}, recount.Text)))
+	expect("a certificate", stoppedWith(t, m, top, disklog.LogFile, record.AppendFiling(seal.Statement.Append([]byte{returns.EntryMark, 6}), certificate)))
 	expect("the notice", stoppedWith(t, m, town, disklog.EffectsFile, wire.AppendList(wire.AppendU32([]byte{notices.EntryMark}, 1), notice, record.AppendKeptOut)))
 }

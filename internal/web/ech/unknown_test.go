@@ -77,3 +77,27 @@ func TestACircleWhoseVoteWasWithdrawnHasNoFigures(t *testing.T) {
 		}
 	}
 }
+
+func TestALostTownsOwnQuestionHoldsUpNoDelivery(t *testing.T) {
+	t.Parallel()
+	const town = 0
+	f := federationtest.New(cantonSpec())
+	for failed, want := range map[bool]int{true: http.StatusOK, false: http.StatusServiceUnavailable} {
+		n := publictest.Start(t, f)
+		n.RollUp(federal, func(office int) record.Filling {
+			switch {
+			case office == f.Manifest.Top:
+				return record.Filling{}
+			case office == town && failed:
+				return rt.Failed(f, federal, office, "flooded")
+			}
+			return rt.Sealed(f, federal, office, 30, 20, 1)
+		})
+		n.StopOffice(town)
+		answer := httptest.NewRecorder()
+		web.Results(results.Live(n.Client()), must.Get(results.ReadTexts(nil))).ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/TOP.ech-0252.xml", nil))
+		if answer.Code != want {
+			t.Errorf("the town is recorded as failed: %v; the status is %d", failed, answer.Code)
+		}
+	}
+}

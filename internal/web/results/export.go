@@ -10,6 +10,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/spreadsheet"
+	"referendum/record"
 )
 
 // WriteJSON writes each result as one JSON object.
@@ -88,7 +89,7 @@ func (a Area) rows(q *Referendum, decided map[string]string) (rows [][]string) {
 	}
 	for i, option := range q.Options {
 		cells["option"] = option
-		for column, n := range a.numbers(i) {
+		for column, n := range a.numbers(q, i) {
 			cells[column] = number(n)
 		}
 		rows = append(rows, inColumns(cells))
@@ -97,7 +98,7 @@ func (a Area) rows(q *Referendum, decided map[string]string) (rows [][]string) {
 }
 
 // numbers returns those in an option's row, by column.
-func (a Area) numbers(option int) map[string]*uint64 {
+func (a Area) numbers(q *Referendum, option int) map[string]*uint64 {
 	all := map[string]*uint64{"total_count": &a.Shown().Options[option], "total_ballots": &a.Shown().Ballots, "kept_out": a.KeptOut}
 	if c := a.Count; c != nil {
 		maps.Copy(all, map[string]*uint64{
@@ -109,9 +110,10 @@ func (a Area) numbers(option int) map[string]*uint64 {
 		maps.Copy(all, map[string]*uint64{"newcomers": &c.Newcomers, "moved_in": &c.MovedIn, "moved_out": &c.MovedOut, "reinstated": &c.Reinstated})
 	}
 	if p := a.Paper; p != nil {
+		c := record.PaperCount(p.PaperCount).Reported(q.Options)
 		maps.Copy(all, map[string]*uint64{
 			"paper_count": &p.Options[option], "paper_received": &p.Received,
-			"paper_blank": &p.Blank, "paper_invalid": &p.Invalid, "paper_contested": &p.Contested, "paper_unopened": &p.Unopened,
+			"paper_blank": &c.Blank, "paper_invalid": &c.Invalid, "paper_contested": &c.Contested, "paper_unopened": &p.Unopened,
 		})
 	}
 	return all

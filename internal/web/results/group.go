@@ -90,12 +90,24 @@ func (r *Result) GroupWords() string {
 func (r *Result) headline(d record.Decision, ground string) string {
 	preferred := ground == record.Carried.String() || ground == record.Outvoted.String()
 	switch stated, _ := d.Stated(); {
-	case !r.m.IsTieBreak(r.referendum) || stated == nil:
+	case ground == record.Carried.String() && r.lostTieBreak():
+		return r.l.Say("outcome.notAdopted")
+	case !r.m.IsTieBreak(r.referendum) || stated == nil || ground == returnsUnread || ground == countedTogether:
 		return r.l.Say(either(d.Binding, "ground.", "local.") + ground) // below the district, only a simple majority is reported
 	case preferred:
 		return r.l.Say(either(d.Binding, "prefer.", "prefer.local.") + ground)
 	}
 	return r.l.Say("prefer.neither")
+}
+
+// lostTieBreak reports whether the result is of one text of a group, and the tie-break has adopted the other.
+func (r *Result) lostTieBreak() bool {
+	g := r.Group
+	if g == nil || !g.ByTieBreak || r.m.IsTieBreak(r.referendum) {
+		return false
+	}
+	adopted := string(g.Adopted)
+	return adopted != g.Role && (adopted == federation.Initiative.String() || adopted == federation.CounterProposal.String())
 }
 
 // percentages gives each text's part of the ballots and of the areas, in a tie-break.

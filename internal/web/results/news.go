@@ -42,7 +42,7 @@ func (r *Result) news() *News {
 	}
 	switch {
 	case o.State == Failed:
-		return r.newNews("state.failed", say("news.failed"))
+		return r.newNews("state.failed", say(either(o.Paper == nil, "news.failed", "news.failed.paper")))
 	case o.withdrawn:
 		return r.newNews("news.withdrawn", say("news.withdrawn.why"))
 	case o.Cause == OtherVote:

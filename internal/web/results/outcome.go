@@ -34,12 +34,23 @@ type Outcome struct {
 // QuorumMissed reports whether the turnout decided, and not the split of the ballots.
 func (o *Outcome) QuorumMissed() bool { return o.Ground == record.QuorumMissed.String() }
 
+// countedTogether stands in place of a ground beneath the district.
+const countedTogether = "counted_together"
+
+// mixingHides reports whether the paper that was counted across the area's border can have turned its majority.
+func (r *Result) mixingHides(d record.Decision) bool {
+	away, hosted := r.crossings()
+	return away+hosted > 0 && away+hosted >= max(d.For, d.Against)-min(d.For, d.Against)
+}
+
 func (r *Result) outcome() *Outcome {
 	d := r.canvass.Decide(r.m, r.Seal.Seal)
 	passed, ground := d.Stated()
 	if r.outcomeUnread() {
 		passed, ground = nil, returnsUnread
 		d.CouldChange, d.PaperCouldChange = true, true
+	} else if passed != nil && !d.Binding && r.mixingHides(d) {
+		passed, ground = nil, countedTogether
 	}
 	o := &Outcome{
 		Binding: d.Binding && passed != nil && !r.Provisional(), Certified: r.Certified(),

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -42,7 +43,7 @@ type Returns struct {
 	// Unread says that the district could not be asked just now. It may have more returns, or a certificate.
 	Unread      bool         `json:"unread"`
 	Certificate *Certificate `json:"certificate"`
-	Later       int          `json:"after_certificate"` // returns in the whole district, which do not count
+	Later       int          `json:"after_certificate"` // returns, which are in the list and do not count
 	Unreturned  []Town       `json:"unreturned"`        // the towns that may have ballots and no return that counts, or nil if it is unread
 	// List has every return of a municipal office. Above that it has those of the towns
 	// that have given a reason, or whose ballots were too few to be counted alone.
@@ -66,6 +67,7 @@ type Return struct {
 	Town        Town        `json:"town"`
 	Revision    int         `json:"revision"`
 	Counts      bool        `json:"counts"` // it is in the totals
+	Later       bool        `json:"after_certificate,omitempty"`
 	HandedTo    string      `json:"handed_to"`
 	Registered  uint64      `json:"registered"`
 	Received    uint64      `json:"received"`
@@ -132,15 +134,10 @@ func fullerSoFar(ctx context.Context, source Source, k key, known *record.Book) 
 // findPaper adds the paper ballots to each of a result's offices that has sealed or failed. They come from the
 // district's book, so that all pages agree, and only if that cannot be had from the office's own.
 func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
-	ctx, cancel := context.WithTimeout(ctx, r.ledgerWait)
-	defer cancel()
 	district := key{here.referendum, result.question().District}
-	l, err := r.ledgers.get(ctx, district)
-	if l == nil {
-		l = r.ledgers.last(district)
-	}
-	if l == nil && result.Seal != nil {
-		l, _ = r.ledgers.get(ctx, here) // the result says that it is unread either way
+	l, err := r.lastLedger(ctx, district)
+	if l == nil && result.Seal != nil && here != district {
+		l, _ = r.lastLedger(ctx, here) // the result says that it is unread either way
 	}
 	if l == nil {
 		empty := record.NewBook(r.m, here.office, here.referendum)
@@ -163,6 +160,14 @@ func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
 	}
 }
 
+// lastLedger gives each office a wait of its own. With an error, it returns any that is known from before.
+func (r *Reader) lastLedger(ctx context.Context, k key) (*ledger, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.ledgerWait)
+	defer cancel()
+	l, err := r.ledgers.get(ctx, k)
+	return cmp.Or(l, r.ledgers.last(k)), err
+}
+
 func (a *Area) addPaper(sum record.PaperSum) {
 	a.Paper = &Paper{sum.Towns, sum.Settled, sum.Registered, sum.Received, sum.Unregistered, sum.Unopened, PaperCount(sum.PaperCount)}
 	a.Total = &Total{sum.Options, sum.Turnout()}
@@ -171,12 +176,15 @@ func (a *Area) addPaper(sum record.PaperSum) {
 	}
 }
 
-// Shown returns the figures that people are shown of an area, or nil if it has none.
+// Shown returns the figures that people are shown of an area, or nil if it has none. Beneath a failure, only paper is in them.
 func (a Area) Shown() *Total {
-	if a.Total == nil && a.Count != nil {
-		return &Total{a.Count.Options, a.Count.Ballots}
+	switch {
+	case a.Total != nil || a.Count == nil:
+		return a.Total
+	case a.lost:
+		return &Total{Options: make([]uint64, len(a.Count.Options))}
 	}
-	return a.Total
+	return &Total{a.Count.Options, a.Count.Ballots}
 }
 
 // unreturned lists the towns to wait for. Without the office's seal, which may be nil, that is each one with voters and no return that counts.
@@ -204,16 +212,19 @@ func (l *ledger) returns(m *federation.Manifest, office int, seal *record.Signed
 	all := &Returns{Unreturned: l.unreturned(m, office, seal), List: []Return{}}
 	if c := l.whole.LastCertificate(); l.Certified {
 		hash := c.Hash()
-		all.Certificate, all.Later = &Certificate{hex.EncodeToString(hash[:]), c.Reason}, l.whole.Len()-c.Size-1
+		all.Certificate = &Certificate{hex.EncodeToString(hash[:]), c.Reason}
 	}
 	notable := func(r *record.Return) bool { return r.Reason != "" || r.Count == nil || r.Guests != nil }
 	for _, town := range l.inForce.Towns(office) {
-		settled, made := l.inForce.Settled(town), l.inForce.Returns(town)
-		if !m.Offices[office].Municipal() && !slices.ContainsFunc(made, notable) {
+		settled, inForce, made := l.inForce.Settled(town), l.inForce.Returns(town), l.whole.Returns(town)
+		all.Later += len(made) - len(inForce)
+		if !m.Offices[office].Municipal() && len(made) == len(inForce) && !slices.ContainsFunc(made, notable) {
 			continue
 		}
 		for _, r := range made {
-			all.List = append(all.List, newReturn(m, r, r == settled))
+			shown := newReturn(m, r, r == settled)
+			shown.Later = !slices.Contains(inForce, r)
+			all.List = append(all.List, shown)
 		}
 	}
 	return all

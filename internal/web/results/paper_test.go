@@ -52,13 +52,15 @@ func TestPaperStandsBesideTheSealsInEveryForm(t *testing.T) {
 	if text := wantWritten(t, results.WriteText, r).String(); strings.Contains(text, "On paper: 0.") {
 		t.Errorf("the seal's number contradicts the returns in\n%s", text)
 	}
-	wantWritten(t, results.WriteCSV, r, ",40,130,290,140,0,0,0,0,false,,,0,0,0,0,0\r\n", "failed,100,'=flooded,no,,,,,,,,,,,,,65,65,100,100,")
+	wantWritten(t, results.WriteCSV, r, ",40,130,290,140,5,0,0,0,false,,,0,0,0,0,0\r\n", "failed,100,'=flooded,no,,,,,,,,,,,,,65,65,100,100,")
 	wantWritten(t, results.WriteText, read(t, n, "O-0-0", results.Alone), "Received: 100")
 
 	n.File(rt.Certified(f, must.Get(top.Book.Certify(top.Seal, ""))))
 	n.File(rt.Returned(f, rt.Revised(rt.Hosting(rt.PaperCount(f, "O-1-0", 30, 10, 0), guest), 2)))
 	r = read(t, n, "TOP", results.Descendants)
 	wantWritten(t, results.WriteJSON, r, `"headline": "Rejected"`, `"binding": true`, `"certified": true`, `"after_certificate": 1`)
+	wantWritten(t, results.WriteText, r, "It came after the certificate")
+	wantWritten(t, results.WriteJSON, read(t, n, "O-0-1", results.Alone), `"after_certificate": 0`)
 	wantWritten(t, results.WriteText, read(t, n, "O-1-0", results.Alone), "40 for “yes” and 50 against", "With the ballots of Office O-1-1")
 	report := wantWritten(t, results.WriteNIST, r, `"Status":"certified"`, `"Count":130,"GpUnitId":"office.TOP","Type":"total"`, `"Count":30,"GpUnitId":"office.O-0-0","OtherType":"paper"`)
 	must.Do(must.Get(jsonschema.NewCompiler().Compile("testdata/NIST_V2_election_results_reporting.json")).Validate(must.Get(jsonschema.UnmarshalJSON(report))))
@@ -91,5 +93,40 @@ func TestADistrictWithoutKeepersShowsItsPaperAsPerhapsOld(t *testing.T) {
 	n := start(t, "O-0-0", "")
 	n.File(rt.Returned(n.Federation, rt.PaperCount(n.Federation, "O-1-0", 10, 30, 0)))
 	r := must.Get(results.NewReader(withoutKeepers{results.Live(n.Client()), n.Client()}).Patient().Read(t.Context(), 0, n.Office("TOP"), results.Alone))
+	wantWritten(t, results.WriteText, r, "Received: 40", "There may be more of them")
+}
+
+func TestTheRowsBeneathAFailureAddUp(t *testing.T) {
+	t.Parallel()
+	n := start(t, "O-1", "")
+	n.File(rt.Returned(n.Federation, rt.Via(rt.PaperCount(n.Federation, "O-1-0", 10, 30, 0), n.Office("TOP"))))
+	shown := map[string]uint64{}
+	for _, a := range read(t, n, "TOP", results.Descendants).Beneath {
+		shown[a.ID] = a.Shown().Ballots
+	}
+	if shown["O-1"] != 40 || shown["O-1-0"] != 40 || shown["O-1-1"] != 0 {
+		t.Errorf("the rows have %v", shown)
+	}
+}
+
+// silentDistrict is a source whose top office takes a request for its book, and does not answer.
+type silentDistrict struct {
+	results.Source
+	until <-chan struct{}
+}
+
+func (s silentDistrict) Book(ctx context.Context, office, referendum int, earlier *record.Book) (*record.Book, error) {
+	if office == s.Manifest().Top {
+		<-s.until
+		return nil, api.ErrUnreachable
+	}
+	return s.Source.Book(ctx, office, referendum, earlier)
+}
+
+func TestASilentDistrictLeavesTimeForAnOfficesOwnBook(t *testing.T) {
+	t.Parallel()
+	n := start(t, "", "")
+	n.File(rt.Returned(n.Federation, rt.PaperCount(n.Federation, "O-1-0", 10, 30, 0)))
+	r := must.Get(results.NewReader(silentDistrict{results.Live(n.Client()), t.Context().Done()}).Read(t.Context(), 0, n.Office("O-1"), results.Alone))
 	wantWritten(t, results.WriteText, r, "Received: 40", "There may be more of them")
 }

@@ -20,8 +20,9 @@ func (r *Result) PaperWords() (sentences []string) {
 	}
 	say(all.Unread, "paper.unread")
 	if p := r.Office.Paper; p != nil {
+		c := record.PaperCount(p.PaperCount).Reported(r.question().Options)
 		say(true, "paper.towns", "returned", p.Returned, "towns", p.Towns)
-		say(true, "paper.figures", "registered", p.Registered, "received", p.Received, "blank", p.Blank, "invalid", p.Invalid, "contested", p.Contested)
+		say(true, "paper.figures", "registered", p.Registered, "received", p.Received, "blank", c.Blank, "invalid", c.Invalid, "contested", c.Contested)
 		say(p.Unregistered > 0, "paper.unregistered", "count", p.Unregistered)
 		say(len(all.Unreturned) > 0, "paper.unreturned", "names", r.names(all.Unreturned))
 	} else {
@@ -51,7 +52,14 @@ func (r *Result) names(towns []Town) string {
 // ReturnNote returns what a row about a return must say beside its figures, if anything.
 func (r *Result) ReturnNote(made Return) string {
 	var notes []string
-	if !made.Counts {
+	superseded := slices.ContainsFunc(r.Returns.List, func(other Return) bool { return other.Town == made.Town && other.Revision > made.Revision })
+	switch {
+	case made.Counts:
+	case made.Later:
+		notes = append(notes, r.l.Say("return.later"))
+	case made.CountedWith != nil && !superseded:
+		return strings.TrimSpace(r.l.Say("return.waits", "name", made.CountedWith.Name) + " " + r.reasonOf(made))
+	default:
 		notes = append(notes, r.l.Say("return.void"))
 	}
 	switch {
@@ -62,10 +70,42 @@ func (r *Result) ReturnNote(made Return) string {
 	case made.Includes != nil:
 		notes = append(notes, r.l.Say("return.includes", "names", r.names(made.Includes)))
 	}
-	if made.Reason != "" {
-		notes = append(notes, r.l.Say("paper.reason", "reason", made.Reason))
+	return strings.TrimSpace(strings.Join(append(notes, r.reasonOf(made)), " "))
+}
+
+func (r *Result) reasonOf(made Return) string {
+	if made.Reason == "" {
+		return ""
 	}
-	return strings.Join(notes, " ")
+	return r.l.Say("paper.reason", "reason", made.Reason)
+}
+
+// crossings returns how many paper ballots of the result's area were counted outside it, and how many from outside were counted in it.
+func (r *Result) crossings() (away, hosted uint64) {
+	p := r.Office.Paper
+	if p == nil {
+		return 0, 0
+	}
+	for _, made := range r.Returns.List {
+		if !made.Counts || made.CountedWith == nil {
+			continue
+		}
+		if host, _ := record.FindTown(r.m, made.CountedWith.ID); !r.m.Covers(r.Seal.Office, host.Office) {
+			away += made.Received
+		}
+	}
+	return away, max(p.inFigures()+away, p.Received) - p.Received
+}
+
+// inFigures differs from Received where towns have counted together.
+func (p *Paper) inFigures() uint64 { return record.PaperCount(p.PaperCount).Ballots() + p.Unopened }
+
+// ShareWords says what the figures are of, while more paper may come.
+func (r *Result) ShareWords() string {
+	if r.Certified() || r.complete() {
+		return ""
+	}
+	return r.l.Say(either(r.Office.Paper == nil, "index.online", "index.soFar"))
 }
 
 func (r *Result) writePaper(w io.Writer) {
@@ -127,6 +167,12 @@ func (r *Result) Note(a Area) string {
 		a.Count = new(*a.Count)
 		a.Count.Paper = nil
 	}
-	paper := r.l.Say(either(a.Count == nil || a.lost, "note.onlyPaper", "note.withPaper"), "count", a.Paper.Received, "returned", a.Paper.Returned, "towns", a.Paper.Towns)
+	received, counted := a.Paper.Received, a.Paper.inFigures()
+	paper := r.l.Say(either(a.Count == nil || a.lost, "note.onlyPaper", "note.withPaper"), "count", min(received, counted), "returned", a.Paper.Returned, "towns", a.Paper.Towns)
+	if received > counted {
+		paper += "; " + r.l.Say("note.paperAway", "count", received-counted)
+	} else if counted > received {
+		paper += "; " + r.l.Say("note.paperHosted", "count", counted-received)
+	}
 	return strings.TrimPrefix(r.onlineNote(a)+"; "+paper, "; ")
 }

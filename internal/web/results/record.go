@@ -46,6 +46,7 @@ type Record struct {
 	Extended []Area
 	Unserved []Area // municipal offices that left voters unserved, or could not count them
 	Unread   []Area // with any of these, the lists above may lack something
+	Early    bool   // paper that is still out decides the outcome
 }
 
 // Record sorts the offices of a result that was read to the depth Full.
@@ -77,6 +78,7 @@ func (r *Result) Record() (lists Record) {
 	if r.Returns != nil && r.Returns.Unread && !slices.ContainsFunc(lists.Unread, isDistrict) {
 		lists.Unread = append(lists.Unread, newArea(r.m, r.referendum, r.question().District, Unknown))
 	}
+	lists.Early = r.Provisional() && !r.complete() && r.Outcome != nil && r.Outcome.Ground == record.AwaitsPaper
 	return lists
 }
 

@@ -32,7 +32,8 @@ func (r *Result) writeOwn(w io.Writer) {
 		fmt.Fprintf(w, "%s could not be read, so it is not known whether the totals above count this office.\n", a.Name)
 	}
 	if r.Failure != nil {
-		fmt.Fprintf(w, "%s was recorded as failed, so no total above it counts this office: %s\n", r.Failure.Name, r.Failure.Reason)
+		fmt.Fprintf(w, "%s was recorded as failed, so %s: %s\n", r.Failure.Name,
+			either(r.Office.Paper == nil, "no total above it counts this office", "the totals above it count only this office's paper ballots"), r.Failure.Reason)
 	}
 	c := r.Office.Count
 	if c == nil {

@@ -44,6 +44,7 @@ func CheckKnown(all ...*Result) error {
 // CheckKnownBeneath is [CheckKnown] for a form that cannot tell an office which has not counted from one that
 // could not be asked. An office that a failure leaves out has no figures to give.
 func CheckKnownBeneath(all ...*Result) error {
+	all = slices.DeleteFunc(slices.Clone(all), func(r *Result) bool { return r.isLostDistrict(all) })
 	for _, r := range all {
 		for _, a := range slices.Concat([]Area{r.Office}, r.Beneath) {
 			if a.State == Unknown && !a.lost && r.Failure == nil {
@@ -52,4 +53,12 @@ func CheckKnownBeneath(all ...*Result) error {
 		}
 	}
 	return CheckKnown(all...)
+}
+
+// isLostDistrict reports whether a result is that of a silent district which another result has as failed.
+// Nobody can record that in its own question.
+func (r *Result) isLostDistrict(others []*Result) bool {
+	return r.Office.ID == r.Referendum.District && r.Office.Cause == NoReply && slices.ContainsFunc(others, func(other *Result) bool {
+		return slices.ContainsFunc(other.Beneath, func(a Area) bool { return a.ID == r.Office.ID && (a.declared || a.lost) })
+	})
 }

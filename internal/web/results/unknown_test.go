@@ -71,3 +71,17 @@ func TestATownHasItsPaperInTheListOfAnOfficeThatHasNotSealed(t *testing.T) {
 		t.Errorf("the town's row has %v, and its province %v", shown, r.Office.Shown())
 	}
 }
+
+func TestATieBreakPrefersNothingWhileItsReturnsAreUnread(t *testing.T) {
+	t.Parallel()
+	f := federationtest.New(federationtest.WithGroup(federationtest.Tree(100, 2)))
+	n := publictest.Start(t, f)
+	n.RollUp(2, func(office int) record.Filling {
+		if !f.Manifest.Offices[office].Municipal() {
+			return record.Filling{}
+		}
+		return rt.Sealed(f, 2, office, 30, 20)
+	})
+	r := must.Get(results.NewReader(unreadBook{results.Live(n.Client()), 2}).Patient().Read(t.Context(), 2, 0, results.Alone))
+	wantWritten(t, results.WriteJSON, r, `"headline": "The outcome is not known`)
+}
