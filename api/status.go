@@ -107,6 +107,8 @@ type ReferendumStatus struct {
 	// decrypt its sum. OtherClosing are those of them that have recorded another closing.
 	Holders      []string `json:"waits_for_holders,omitempty"`
 	OtherClosing []string `json:"other_closing,omitempty"`
+	// Embargoed says that a closed municipal office keeps its count back, since another may still be taking ballots.
+	Embargoed bool `json:"embargoed,omitempty"`
 	// Closes is the closing time in force at a municipal office. It is later than
 	// the manifest's if voting was extended there. An office above has one only if it was extended as a whole.
 	Closes time.Time `json:"closes,omitzero"`

@@ -217,7 +217,7 @@ func offerRivalSeals(t *testing.T, beforeFinish func(*simulation.Simulation)) {
 func TestSealRacesDeclaration(t *testing.T) {
 	t.Parallel()
 	declared := map[bool]int{}
-	for delay := time.Duration(0); delay < 16*time.Millisecond; delay += time.Millisecond {
+	for delay := time.Duration(0); delay < 32*time.Millisecond; delay += time.Millisecond {
 		for _, killed := range []bool{false, true} {
 			s, _ := newVote(t)
 			s.After(closesAfter+delay, func() { declare(s, leaf) })

@@ -17,6 +17,7 @@ import (
 	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/door"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/sig"
 )
@@ -74,6 +75,9 @@ func TestNoOutageOfAddedDoorsCostsAPunctualVoterTheVote(t *testing.T) {
 						each(machines(s), func(m *world.Machine) { s.After(20*time.Second, fault(m)) })
 					})
 					s.Pass(cityLastCall + at + 20*time.Second) // the office then makes up for that time
+					if who == "all replicas" {
+						s.Pass(timing.Detour(timing.SlowLine)) // beyond the longest way back
+					}
 					expectSaved(t, s, voters)
 					expectSeal(t, s, 0, len(voters), 0)
 				}

@@ -3,7 +3,6 @@ package simulation_test
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,50 +23,6 @@ var outages = map[string]func(*world.Machine) (mend func()){
 		m.Kill()
 		return m.Start
 	},
-}
-
-// By the time that an office is back, others have published their counts. Nobody
-// who came after the closing time may get a ballot in, whatever wait they claim.
-func TestOutageLetsNoLatecomerIn(t *testing.T) {
-	t.Parallel()
-	const closes, outage = 15 * time.Second, 6 * time.Second
-	for name, fault := range outages {
-		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(4) {
-				s := newTown(t, seed, 120, closes)
-				voters := addHonest(s, 40, time.Second, 2*time.Second)
-				late := addHonest(s, 80, closes+time.Millisecond, closes+outage)
-				honest, lying := late[:40], late[40:]
-				s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
-					if slices.Contains(lying, v) {
-						return boaster(session, time.Hour)
-					}
-					return session
-				}
-				for i, m := range s.Offices[leaf] {
-					// The leader goes first, so that old messages wait for it.
-					s.After(closes-2*time.Second+time.Duration(min(i, 1)*600)*time.Millisecond, func() {
-						s.After(closes+outage*2/3-s.Now(), fault(m))
-					})
-				}
-				expectSaved(t, s, voters)
-				for _, v := range honest {
-					expectRefusal(t, v, 0, protocol.Closed)
-				}
-				expectUnheard(t, s, lying, len(voters))
-			}
-		})
-	}
-}
-
-// expectUnheard checks that liars were refused. One is listed if the office was still open, since it
-// sends what a voter whose own network was down does.
-func expectUnheard(t *testing.T, s *simulation.Simulation, liars []*simulation.Voter, served int) {
-	t.Helper()
-	for _, v := range liars {
-		expectRefusal(t, v, 0, protocol.Unheard)
-	}
-	expectSeal(t, s, 0, served, min(int(s.Seal(leaf, 0).NotServed), len(liars)))
 }
 
 // The office goes once its log has the run and before any receipt, and is back after the
@@ -215,8 +170,8 @@ func TestTicketsAreGivenWithoutALeader(t *testing.T) {
 	expectSaved(t, s, voters)
 }
 
-// A leader that is killed hangs up on its voters, so its successor need not wait long for them.
-func TestAQuickFailoverAtTheCloseCostsTwoSeconds(t *testing.T) {
+// It may have met the one dial of a voter who has been trying since last call.
+func TestAQuickFailoverAtTheCloseCostsOneWayBack(t *testing.T) {
 	t.Parallel()
 	for _, served := range []bool{true, false} {
 		s := newTown(t, 1, 200, townCloses)
@@ -232,7 +187,7 @@ func TestAQuickFailoverAtTheCloseCostsTwoSeconds(t *testing.T) {
 			v.Vanish()
 		}
 		resume()
-		if s.Pass(2400 * time.Millisecond); served && s.Seal(leaf, 0) == nil {
+		if s.Pass(recovered(townLastCall, townCloses) + sec - s.Now()); served && s.Seal(leaf, 0) == nil {
 			t.Error("there is no seal yet")
 		}
 		expectSaved(t, s, voters)

@@ -50,7 +50,7 @@ func (n *Node) unfinished(referendum int) bool {
 	if n.parent != nil {
 		return len(n.parent.WaitsFor(referendum)) > 0
 	}
-	return !n.hasClosed(referendum)
+	return !n.hasClosed(referendum) || n.keyring.IsEmbargoed(referendum)
 }
 
 // askHolders returns the clearance with which an extension may go into the log, or nil. If one comes later, the order is taken up again then.

@@ -54,6 +54,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
 		status.Closes, status.Withdrawn = n.municipal.box.Closes(lane), !closed && n.municipal.box.FinalOrders() != nil
 		status.Holders, status.OtherClosing = n.keyring.WaitsFor(referendum)
+		status.Embargoed = n.keyring.IsEmbargoed(referendum)
 		status.Desk = n.deskStatus(lane)
 		if notices, err := n.KeptOut(referendum); err == nil {
 			status.KeptOut = &api.KeptOutStatus{Notices: len(notices), Until: n.notices.Until(lane).UTC()}

@@ -45,7 +45,7 @@ func checkNotExtended(ctx context.Context, client *remote.Client, d *record.Decl
 }
 
 // checkNotInOvertime refuses an office that only looks failed because its seal is late: until the hard stop, one of which a
-// majority says that it is still serving voters, or waiting for an office beneath it.
+// majority says that it is still serving voters, or waiting for another office.
 func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.Declaration) error {
 	ctx, cancel := context.WithTimeout(ctx, leastLook)
 	defer cancel()
@@ -70,7 +70,7 @@ func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.De
 
 // inOvertime reports whether a referendum is unfinished at an office, between its closing time there and the hard stop.
 func inOvertime(r *api.ReferendumStatus, closes time.Time, overtime time.Duration) bool {
-	if r == nil || r.Phase != api.Open && len(r.WaitsFor) == 0 {
+	if r == nil || r.Phase != api.Open && len(r.WaitsFor) == 0 && !r.Embargoed {
 		return false
 	}
 	closes = slices.MaxFunc(slices.AppendSeq([]time.Time{closes, r.Closes}, maps.Values(r.Extended)), time.Time.Compare)

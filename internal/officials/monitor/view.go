@@ -194,6 +194,9 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 	// An office that says nothing may have sealed before it fell silent.
 	if p.settled = s.settled(here); !p.settled && s.At.After(q.Closes) {
 		holdups := s.holdups(here)
+		if causes := slices.DeleteFunc(slices.Clone(holdups), func(h Holdup) bool { return h.isEmbargoed(q.ID) }); len(causes) > 0 {
+			holdups = causes
+		}
 		p.stuck = slices.ContainsFunc(holdups, func(h Holdup) bool {
 			at, said := part{referendum, h.Index}, h.Says(q.ID)
 			return h.Health == Down || s.undelivered(at) || said != nil && (said.OtherClosing != nil || said.Holders != nil && s.overdue(at))
@@ -233,12 +236,19 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 	switch {
 	case found != nil:
 		return found
+	case r.Embargoed:
+		return []Holdup{{o, "has closed, and keeps its count back until its parent says that all towns have"}}
 	case r.Closes.After(s.At):
 		return []Holdup{{o, "takes votes until " + figure.Moment(r.Closes.Local()) + ", by an extension"}}
 	case s.Manifest.Offices[p.office].Municipal() && o.Queue+o.InFlight > 0:
 		return []Holdup{{o, "is still serving its line"}}
 	}
 	return []Holdup{{o, "has not sealed"}}
+}
+
+func (h Holdup) isEmbargoed(referendum string) bool {
+	said := h.Says(referendum)
+	return said != nil && said.Embargoed && h.Health != Down
 }
 
 // holders lists those of an office's holders that its status names, and nothing else that it says.

@@ -9,7 +9,7 @@ import (
 )
 
 // This file keeps one invariant. A voter's word for when it began gets it in only until the closing time,
-// or until the office has heard everyone who began by last call, if that is later.
+// or until the office has heard everyone who began by last call, if that is later. Its own trouble suspends a hearing: see recovery.go.
 
 // A hearing is how far that has come.
 type hearing struct {
@@ -34,16 +34,21 @@ func (l *Line) heardAt(at time.Time) federation.Lanes {
 	return open &^ l.calledBy(at.Add(time.Nanosecond-min(timing.Hearing, l.manifest.Mixing.LastCall)), open)
 }
 
-// heard returns the open lanes in which everyone has been heard, whoever is to blame for a silence of the outside.
+// heard returns the open lanes in which everyone has been heard. Nobody has while the outside is silent, whoever is to blame.
 func (l *Line) heard() federation.Lanes {
-	if l.hearing.at.IsZero() {
+	if l.hearing.at.IsZero() || !l.troubles.silent.IsZero() {
 		return 0
 	}
-	return l.heardAt(earliest(l.hearing.at, l.troubles.silent))
+	return l.heardAt(l.hearing.at) &^ l.recovering()
 }
 
 // barred returns the lanes in which a voter's word is taken no more.
-func (l *Line) barred() federation.Lanes { return l.hours.overdue & l.heard() }
+func (l *Line) barred() federation.Lanes {
+	if l.hours.overdue == 0 { // as for nearly every join
+		return 0
+	}
+	return l.hours.overdue & l.heard()
+}
 
 // unhear takes a hearing back, if an outage that has just come to light began before it was due.
 func (l *Line) unhear(began time.Duration) {
