@@ -4,7 +4,6 @@ Each patch applies with `git am -3`. None has passed all of CI, and nobody but i
 
 | Patch | What it mends | What is left |
 | --- | --- | --- |
-| `close.patch` | The default last call, which stands alone. An office's own late outage, with counts held back meanwhile | One unexplained hang on 0.9.0's disks. Towns whose parent is down count early. It conflicts in `office/node.go`, and `unfinished` must cover a count that is held back |
 
 ## New bugs without a fix or a test
 
