@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"referendum/api"
@@ -176,6 +177,7 @@ type onWeb struct {
 	manifest *federation.Manifest
 	web      Web
 	memo     *sig.Memo
+	silent   *sync.Map // the replicas that have kept the voter waiting in vain, and are not asked again
 }
 
 func (w onWeb) Manifest() *federation.Manifest { return w.manifest }
@@ -212,6 +214,10 @@ func (w onWeb) reader(ctx context.Context, id federation.ReplicaID) api.Reader {
 }
 
 func (w onWeb) get(ctx context.Context, from federation.ReplicaID, name string) ([]byte, error) {
+	silence := fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)
+	if _, silent := w.silent.Load(from); silent {
+		return nil, silence
+	}
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
 	watchdog := time.AfterFunc(fetchSilence, cancel)
@@ -219,7 +225,8 @@ func (w onWeb) get(ctx context.Context, from federation.ReplicaID, name string) 
 	status, body, err := w.web.Fetch(context.WithValue(ctx, watchdogKey{}, watchdog), from, api.Path(w.manifest, name))
 	switch {
 	case err != nil && !watchdog.Stop():
-		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)
+		w.silent.Store(from, true)
+		return nil, silence
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
 	case status != statusOK:

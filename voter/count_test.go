@@ -3,6 +3,7 @@ package voter_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,4 +79,22 @@ func TestOnlySilenceEndsAFetch(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACheckWaitsOnceForASilentOffice(t *testing.T) {
+	c := newCount()
+	synctest.Test(t, func(t *testing.T) {
+		var waits atomic.Int32
+		web := webFunc(func(ctx context.Context, from federation.ReplicaID, _ string) (int, []byte, error) {
+			if from.Office == c.town {
+				waits.Add(1)
+			}
+			<-ctx.Done()
+			return 0, nil, ctx.Err()
+		})
+		found := voter.VerifyAll(t.Context(), c.Manifest, []*record.Receipt{c.receipts[0][0], c.receipts[1][2]}, web, nil, 5*time.Second)
+		if waits.Load() != 3 || !errors.Is(found[1].Err, voter.ErrUnreachable) {
+			t.Errorf("after %d waits for the town: %v", waits.Load(), found[1].Err)
+		}
+	})
 }

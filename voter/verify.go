@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"referendum/api"
@@ -92,7 +93,7 @@ func Verify(ctx context.Context, m *federation.Manifest, receipt *record.Receipt
 // directly. It looks for the voter's ballots only after its last request, so no
 // request, and no pause between two, depends on them.
 func VerifyAll(ctx context.Context, m *federation.Manifest, receipts []*record.Receipt, web Web, memo *sig.Memo, wait time.Duration) []Finding {
-	offices, until := onWeb{m, web, memo}, time.Now().Add(wait)
+	offices, until := onWeb{m, web, memo, new(sync.Map)}, time.Now().Add(wait)
 	return follow(m, receipts, memo, func(id batchID) count {
 		c := fetchCount(ctx, offices, id, count{})
 		for wait > 0 && !c.Chain.Settled(m) && !errors.Is(c.missing, api.ErrOtherVote) {
@@ -100,6 +101,7 @@ func VerifyAll(ctx context.Context, m *federation.Manifest, receipts []*record.R
 				c.askEachAbove(ctx, offices)
 				break
 			}
+			offices.silent.Clear()
 			c = fetchCount(ctx, offices, id, c)
 		}
 		// No office is recorded as failed while the vote is open, and then too many voters ask.
