@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"referendum/internal/base/spool"
+	"referendum/internal/officials/setup"
 	"referendum/internal/server"
 )
 
@@ -29,6 +30,9 @@ func (c *serveCmd) Help() string {
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
+	if err := setup.CheckMayServe(c.Dir, time.Now()); err != nil {
+		return err
+	}
 	hangups := outliveTerminal()
 	// Lines are logged in turns, which must never wait.
 	direct := slog.New(slog.NewJSONHandler(os.Stderr, nil))
