@@ -97,6 +97,24 @@ func TestAnExtensionThatATownCannotCarryOutHoldsUpNoDeclaration(t *testing.T) {
 	}
 }
 
+func TestAnIntentEndsOnceItsTownHasClosed(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	s.Pass(5 * time.Second)
+	s.Drop = func(e world.Event) bool { // only one holder hears of the order, and none records a closing
+		return aboutKeys(e) && e.Machine.Office == leaf || e.Message == host.KindExtension && e.Machine.Office == leaf && e.Peer.Office != heldHolders[0]
+	}
+	askToExtend(s)
+	passUntil(s, heldCloses+8*time.Second)
+	killOffice(s, leaf)
+	killOffice(s, heldHolders[1])
+	s.Pass(time.Second)
+	declare(s, leaf)
+	if passUntil(s, extendedCloses-time.Second); !recordedAsFailed(s, heldParent) {
+		t.Error("M cannot be recorded as failed")
+	}
+}
+
 func TestATownIsExtendedAlthoughItsLeaderReachesNoHolder(t *testing.T) {
 	t.Parallel()
 	s := newHeldVote(t)

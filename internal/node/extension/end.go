@@ -162,6 +162,12 @@ func (l *Ledger) hasEnded(s subject) bool {
 }
 
 func (l *Ledger) takeEnded(from federation.ReplicaID, signature sig.Signature, s subject) {
+	if _, intended := l.intents[s]; intended && from.Office == s.office {
+		if l.closedBy[s] == nil {
+			l.closedBy[s] = voices{}
+		}
+		l.closedBy[s][from] = signature
+	}
 	if l.enquiries[s] == nil || l.hasEnded(s) {
 		return
 	}

@@ -36,6 +36,7 @@ func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
 	m, town, key := l.Manifest, l.Self.Office, intentionKey{order.Extend.Referendum, order.Extend.Closes.Unix()}
 	if l.intentions[key] == nil {
 		l.intentions[key] = &intention{timely: voices{}, late: voices{}}
+		l.disclaim(order.Extend, time.Second)
 	}
 	i := l.intentions[key]
 	// A town that can log nothing must not keep its own failure from being recorded.
@@ -57,6 +58,18 @@ func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
 		l.ask(m.Holders(town), i.timely, record.Notice{Office: town, Order: order}.Append([]byte{version, topicIntent}))
 	}
 	return nil, nil
+}
+
+// disclaim tells the holders, ever more seldom, once this town has closed without an extension that it intended.
+func (l *Ledger) disclaim(e *record.Extension, pause time.Duration) {
+	if last := l.Latest(e.Referendum); last != nil && !last.Extend.Closes.Before(e.Closes) || l.Host.Wall().After(e.Closes) {
+		return
+	}
+	if town := l.Self.Office; l.ready && l.Closed(e.Referendum) {
+		l.ask(l.Manifest.Holders(town), nil, l.signed(endedAnswer(subject{town, e.Referendum})))
+		pause *= 2
+	}
+	l.Host.After(pause, func() { l.disclaim(e, pause) })
 }
 
 func (l *Ledger) isAgreed(i *intention) bool {
@@ -128,5 +141,6 @@ func (l *Ledger) applyIntent(n record.Notice) {
 
 // mayServe reports whether a town may be open by an intent, also one that is still on its way into the log.
 func (l *Ledger) mayServe(s subject) bool {
-	return l.Ended(s.office, s.referendum) == "" && (l.intentBacklog.Has(s) || l.Clock().Before(l.intents[s].closes))
+	hasClosed := l.Ended(s.office, s.referendum) != "" || l.closedBy[s].majority(l.Manifest, s.office) != nil
+	return !hasClosed && (l.intentBacklog.Has(s) || l.Clock().Before(l.intents[s].closes))
 }

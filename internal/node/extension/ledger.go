@@ -83,6 +83,7 @@ type Ledger struct {
 	endBacklog    holder.Backlog[subject]
 	hearings      map[subject]*hearing
 	enquiries     map[subject]*enquiry
+	closedBy      map[subject]voices // the replicas that say that their town has closed in spite of its intent
 }
 
 // A subject's office is a child of this one, or one whose keys it holds.
@@ -101,7 +102,7 @@ func New(c Config) *Ledger {
 		Config: c, known: map[subject]hours{}, latest: map[int]record.Notice{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
 		backlog: backlog, intentBacklog: backlog, endBacklog: backlog, told: map[int]voices{},
 		passedOn: map[passer]merkle.Hash{}, fetchAt: map[subject]time.Duration{}, intents: map[subject]hours{}, hearings: map[subject]*hearing{},
-		ended: map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{},
+		ended: map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{}, closedBy: map[subject]voices{},
 	}
 }
 
