@@ -55,17 +55,15 @@ func (w *walker) readBook(ctx context.Context, at place) (*record.Book, error) {
 
 // readBooks returns those that could be had. It goes down the tree, so that
 // every return in a book was in the books beneath it when those were read.
-func (w *walker) readBooks(ctx context.Context, offices []int) map[place]*record.Book {
+func (w *walker) readBooks(ctx context.Context, places map[place]bool) map[place]*record.Book {
 	if !record.TakesReturns(w.manifest) {
 		return nil
 	}
 	w.report.papers = map[place]Paper{}
 	books, levels := map[place]*record.Book{}, map[int][]place{}
-	for _, office := range offices {
-		for _, referendum := range w.referendaOf(office) {
-			depth := len(w.manifest.Ancestors(office))
-			levels[depth] = append(levels[depth], place{office, referendum})
-		}
+	for at := range places {
+		depth := len(w.manifest.Ancestors(at.office))
+		levels[depth] = append(levels[depth], at)
 	}
 	for _, depth := range slices.Sorted(maps.Keys(levels)) {
 		var readers errgroup.Group

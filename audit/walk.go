@@ -76,7 +76,7 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 		}
 	}
 	// A return comes after the last registration for paper, so the logs that are read after it have them all.
-	books := w.readBooks(ctx, offices)
+	books := w.readBooks(ctx, w.withBooks(offices))
 	w.readBoards(ctx, offices)
 	w.visitOffices(ctx, offices, v)
 	v.visitBooks(books)
@@ -99,6 +99,19 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 	})
 	r.Bytes, r.Elapsed, r.CPU = w.bytes.Load(), time.Since(start), self.CPU()-startCPU
 	return r, nil
+}
+
+// withBooks returns the places whose books are read. The archive of a part needs each district's too, which says which returns count.
+func (w *walker) withBooks(offices []int) map[place]bool {
+	places := map[place]bool{}
+	for _, office := range offices {
+		for _, referendum := range w.referendaOf(office) {
+			if places[place{office, referendum}] = true; w.isDownload() {
+				places[place{w.manifest.Referenda[referendum].District, referendum}] = true
+			}
+		}
+	}
+	return places
 }
 
 func (r *Report) sortFindings() {

@@ -123,7 +123,7 @@ func (f *Folder) renewPage(ctx context.Context, page string) (changes bool, _ er
 	}
 	file := static.New(nil, body)
 	links, changes := readPage(page, body)
-	if f.has(page, file) && f.passes%downloadsEvery != 0 {
+	if f.has(page, file) && f.passes%downloadsEvery != 0 && !slices.ContainsFunc(links, f.lacks) {
 		return changes, nil
 	}
 	if err := f.removeUnoffered(page, links); err != nil {
@@ -204,6 +204,13 @@ func (f *Folder) has(name string, file *static.File) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.written[name] == file.Hash
+}
+
+// lacks reports whether a link is to a download that could not be made.
+func (f *Folder) lacks(link string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return path.Ext(link) != "" && f.written[link] == ""
 }
 
 // write claims a file's new content first, so that two pages which offer one download do not both write it.

@@ -35,20 +35,35 @@ func NewMarkedWriter(w io.Writer) *Writer {
 func (w *Writer) Write(cells ...string) error {
 	w.cells = w.cells[:0]
 	for _, cell := range cells {
-		if likeFormula(cell) {
-			cell = "'" + cell
-		}
-		w.cells = append(w.cells, cell)
+		w.cells = append(w.cells, eachPart(cell, guard))
 	}
 	return w.csv.Write(w.cells)
+}
+
+// eachPart changes what a spreadsheet takes for cells if it splits at semicolons, as it does in much of Europe.
+func eachPart(cell string, change func(string) string) string {
+	parts := strings.Split(cell, ";")
+	for i := range parts {
+		parts[i] = change(parts[i])
+	}
+	return strings.Join(parts, ";")
+}
+
+func guard(cell string) string {
+	if likeFormula(cell) {
+		return "'" + cell
+	}
+	return cell
 }
 
 func likeFormula(cell string) bool {
 	return strings.IndexAny(strings.TrimLeftFunc(cell, unicode.IsSpace), "=+-@＝＋－＠") == 0
 }
 
-// Plain returns a cell without the apostrophe that a Writer put before it.
-func Plain(cell string) string {
+// Plain returns a cell without the apostrophes that a Writer put in it.
+func Plain(cell string) string { return eachPart(cell, unguard) }
+
+func unguard(cell string) string {
 	if rest, found := strings.CutPrefix(cell, "'"); found && likeFormula(rest) {
 		return rest
 	}

@@ -18,3 +18,12 @@ func TestNoCellStartsAFormula(t *testing.T) {
 		t.Errorf("got %q, want %q", out.String(), want)
 	}
 }
+
+func TestNoSemicolonStartsAFormula(t *testing.T) {
+	const cell, guarded = "x;=2+2;y", "x;'=2+2;y"
+	var out strings.Builder
+	w := NewWriter(&out)
+	if w.Write(cell) != nil || w.Flush() != nil || out.String() != guarded+"\r\n" || Plain(guarded) != cell {
+		t.Errorf("got %q, which reads as %q", out.String(), Plain(guarded))
+	}
+}

@@ -42,7 +42,11 @@ type Office struct {
 	status  *api.Status // of its most advanced ready replica, or nil
 	heard   bool        // some replica gave a status
 	advice  []string    // what to do about Problem
+	lodges  bool        // it is Down only for want of a relay, so its voters lodge their ballots
 }
+
+// Stopped reports whether the office takes no ballot in any way.
+func (o *Office) Stopped() bool { return o.Health == Down && !o.lodges }
 
 // Says returns what the office's most advanced ready replica says of a referendum, or nil.
 func (o *Office) Says(referendum string) *api.ReferendumStatus {
@@ -128,7 +132,7 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 		o.Health, o.Warnings = Warning, 1
 	case !o.heard && busy == 0 && !slices.Contains(o.advice, useManifest):
 		o.Health, o.Down, problems = Down, 1, []string{"no replica answers"}
-	case o.Ready < majority || !relayed:
+	case o.Ready < majority:
 		o.Health, o.Down = Down, 1
 	case !led:
 		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "it has no leader")
@@ -142,6 +146,8 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 	case !keyed:
 		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "it has no keys for its ballots yet")
 		o.advise(reachHolders)
+	case !relayed:
+		o.Health, o.Down, o.lodges = Down, 1, m.HasPools()
 	case len(problems) > 0:
 		o.Health, o.Warnings = Warning, 1
 	}

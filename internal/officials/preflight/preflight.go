@@ -266,6 +266,8 @@ func (c *check) box(id federation.ReplicaID, s api.Status) {
 			c.report(Box, id, "takes no voter in %q, since officials have withdrawn the vote", ref.ID)
 		case ref.TokensIssued > 0:
 			c.report(Box, id, "has issued %d tokens in %q", ref.TokensIssued, ref.ID)
+		case ref.Pool != nil && ref.Pool.Held+ref.Pool.Unmixed+ref.Pool.Mixed > 0:
+			c.report(Box, id, "has lodged ballots in %q", ref.ID)
 		case ref.Phase == api.Closed || ref.Phase == api.Sealed:
 			c.report(Box, id, "has closed %q", ref.ID)
 		}

@@ -54,6 +54,7 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 		"a keeper's disk": {"M2/0", func(s *status) { s.FreeBytes = new(m.Room(2) - 1) }, []Topic{Disks}},
 		"room enough":     {"M2/0", func(s *status) { s.FreeBytes = new(m.Room(2)) }, nil},
 		"a withdrawal":    {"M0/1", func(s *status) { s.Referenda[0].Withdrawn = true }, []Topic{Box}},
+		"a lodged ballot": {"M0/1", func(s *status) { s.Referenda[0].Pool = &api.PoolStatus{Held: 1} }, []Topic{Box}},
 		"a token issued":  {"M0/1", func(s *status) { s.Referenda[0].TokensIssued = 30 }, []Topic{Box}},
 		"sealed already":  {"M0/1", func(s *status) { s.Referenda[0].Phase = api.Sealed }, []Topic{Box}},
 	} {

@@ -108,6 +108,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// read it.
 	header := w.Header()
 	header["Access-Control-Allow-Origin"] = anyOrigin
+	header["Access-Control-Expose-Headers"] = exposed
 	header["X-Content-Type-Options"] = noSniff
 	if r.Method == http.MethodOptions {
 		header.Set("Access-Control-Allow-Methods", "GET, POST")
@@ -126,6 +127,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // Header values, which all answers share.
 var (
 	anyOrigin = []string{"*"}
+	exposed   = []string{api.AmendmentsHeader + ", Retry-After"}
 	noSniff   = []string{"nosniff"}
 
 	binary    = []string{"application/octet-stream"}

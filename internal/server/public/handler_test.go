@@ -64,7 +64,7 @@ func TestStatusCodes(t *testing.T) {
 		if got.status != c.want {
 			t.Errorf("%s %s: %d %.80q, want %d", c.method, c.path, got.status, got.body, c.want)
 		}
-		if got.header.Get("Access-Control-Allow-Origin") != "*" || got.header.Get("Set-Cookie") != "" {
+		if got.header.Get("Access-Control-Allow-Origin") != "*" || !strings.Contains(got.header.Get("Access-Control-Expose-Headers"), "Referendum-Amendments") || got.header.Get("Set-Cookie") != "" {
 			t.Errorf("%s %s: header %v", c.method, c.path, got.header)
 		}
 	}

@@ -2,6 +2,7 @@ package ech_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -9,9 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
@@ -98,6 +101,51 @@ func TestALostTownsOwnQuestionHoldsUpNoDelivery(t *testing.T) {
 		web.Results(results.Live(n.Client()), must.Get(results.ReadTexts(nil))).ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/TOP.ech-0252.xml", nil))
 		if answer.Code != want {
 			t.Errorf("the town is recorded as failed: %v; the status is %d", failed, answer.Code)
+		}
+	}
+}
+
+// lapsing is a source that can lose all offices but the top.
+type lapsing struct {
+	results.Source
+	silent atomic.Bool
+}
+
+func (l *lapsing) Fillings(ctx context.Context, office, referendum int) ([]record.Filling, error) {
+	if l.silent.Load() && office != l.Manifest().Top {
+		return nil, api.ErrUnreachable
+	}
+	return l.Source.Fillings(ctx, office, referendum)
+}
+
+func (l *lapsing) Seal(ctx context.Context, office, referendum int) (*record.SignedSeal, error) {
+	if l.silent.Load() && office != l.Manifest().Top {
+		return nil, api.ErrUnreachable
+	}
+	return l.Source.Seal(ctx, office, referendum)
+}
+
+func TestADeliveryComesBackBesideASettledPage(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Tree(100, 1, 1, 2)
+	spec.Offices[0].Number, spec.Referenda = "18", cantonSpec().Referenda[:1]
+	spec.Referenda[0].Classes = nil
+	f := federationtest.New(spec)
+	n, dir := publictest.Start(t, f), t.TempDir()
+	n.RollUp(federal, func(office int) record.Filling {
+		if !f.Manifest.Offices[office].Municipal() {
+			return record.Filling{}
+		}
+		return rt.Sealed(f, federal, office, 30, 20, 1)
+	})
+	source := &lapsing{Source: results.Live(n.Client())}
+	folder := web.NewFolder(dir, source, must.Get(results.ReadTexts(nil)))
+	for _, silent := range []bool{true, true, false} {
+		source.silent.Store(silent)
+		time.Sleep(1100 * time.Millisecond) // for which an office's answer is reused
+		must.Do(folder.Renew(t.Context()))
+		if _, err := os.Stat(filepath.Join(dir, "TOP.ech-0252.xml")); (err != nil) != silent {
+			t.Errorf("offices are silent: %v; the delivery: %v", silent, err)
 		}
 	}
 }

@@ -165,3 +165,25 @@ func (o *town) Book(_ context.Context, office, referendum int, _ *record.Book) (
 }
 
 func (*town) Notices(context.Context, int) map[int]results.Notices { return nil }
+
+// A relayless town is sound, and reaches no relay.
+type relayless struct{ *town }
+
+func (o relayless) Status(ctx context.Context, id federation.ReplicaID) (api.Status, error) {
+	status, err := o.town.Status(ctx, id)
+	status.Relays.Total = 3
+	return status, err
+}
+
+func TestATownWhoseVotersCanOnlyLodgeIsNotSaidToBeStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, spec := &town{closes: time.Now().Add(time.Hour)}, federationtest.Tree(100, 1)
+		spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: o.closes}}
+		o.m = federationtest.New(spec).Manifest
+		reader := results.NewReader(relayless{o})
+		for range 3 {
+			wantWords(t, must.Get(reader.Read(t.Context(), 0, 1, results.Alone)), "Voting is open")
+			time.Sleep(10 * time.Second)
+		}
+	})
+}

@@ -227,6 +227,7 @@ func (r *Reader) above(ctx context.Context, here key, result *Result) (own recor
 		cells = append(cells, r.fillings.start(key{here.referendum, r.m.Offices[at].Parent}))
 	}
 	child := here.office
+	var below *record.SignedSeal // the last on the way
 	for _, cell := range cells {
 		parent := r.m.Offices[child].Parent
 		var filling record.Filling // with a seal that covers the office, if there is one
@@ -250,12 +251,25 @@ func (r *Reader) above(ctx context.Context, here key, result *Result) (own recor
 				result.Failure = new(r.failed(key{here.referendum, gap.Office}, record.Filling{}))
 				return own, nearest
 			}
+			if err := r.checkHolds(filling.Seal, below); err != nil {
+				result.UnreadAbove = []Area{r.area(key{here.referendum, filling.Seal.Office}, nil, err, nil)}
+				return own, nearest
+			}
+			below = filling.Seal
 		default:
 			result.Awaited = true
 		}
 		child = parent
 	}
 	return own, nearest
+}
+
+// checkHolds compares a seal with one beneath it, if that is its child's. They differ only if an office has signed two.
+func (r *Reader) checkHolds(seal, below *record.SignedSeal) error {
+	if below == nil || r.m.Offices[below.Office].Parent != seal.Office {
+		return nil
+	}
+	return seal.CheckChild(r.m, below)
 }
 
 // area gives an office its state, in its own result and in every list. It takes the office's count, or else the

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"referendum/api"
+	"referendum/audit"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
@@ -84,4 +85,44 @@ func TestATieBreakPrefersNothingWhileItsReturnsAreUnread(t *testing.T) {
 	})
 	r := must.Get(results.NewReader(unreadBook{results.Live(n.Client()), 2}).Patient().Read(t.Context(), 2, 0, results.Alone))
 	wantWritten(t, results.WriteJSON, r, `"headline": "The outcome is not known`)
+}
+
+// twoFaced is a source whose top office has counted other seals than those beneath it show.
+type twoFaced struct {
+	results.Source
+	top results.Source
+}
+
+func (s twoFaced) Fillings(ctx context.Context, office, referendum int) ([]record.Filling, error) {
+	if office == s.Manifest().Top {
+		return s.top.Fillings(ctx, office, referendum)
+	}
+	return s.Source.Fillings(ctx, office, referendum)
+}
+
+func TestATownsResultSaysIfTheTotalHasAnotherSealOfIt(t *testing.T) {
+	t.Parallel()
+	n := start(t, "", "")
+	other := publictest.Start(t, n.Federation)
+	other.RollUp(0, func(office int) record.Filling {
+		if !n.Manifest.Offices[office].Municipal() {
+			return record.Filling{}
+		}
+		return rt.Sealed(n.Federation, 0, office, 20, 30, 0)
+	})
+	source := twoFaced{results.Live(n.Client()), results.Live(other.Client())}
+	if r := must.Get(results.NewReader(source).Patient().Read(t.Context(), 0, n.Office("O-1-0"), results.Alone)); len(r.UnreadAbove) != 1 || r.UnreadAbove[0].Cause != results.Invalid {
+		t.Errorf("in doubt are %+v", r.UnreadAbove)
+	}
+}
+
+func TestTheArchiveOfAPartHasTheReturnsThatItsResultNeeds(t *testing.T) {
+	t.Parallel()
+	n, dir := start(t, "", ""), t.TempDir()
+	part := n.Office("O-1")
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{Offices: func(office int) bool { return office == part }}))
+	r := must.Get(results.NewReader(results.Archived(must.Get(audit.OpenArchive(dir)))).Read(t.Context(), 0, part, results.Alone))
+	if err := results.CheckKnown(r); err != nil {
+		t.Error(err)
+	}
 }

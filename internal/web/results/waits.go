@@ -111,7 +111,7 @@ func (r *Reader) noteStanding(a *Area, o *monitor.Office, referendum int, result
 	a.ExtendedUntil = result.Referendum.later(a.ExtendedUntil, hours.Closes)
 	a.hoursKnown = a.hoursKnown || hours.Heard || hours.Closed
 	// An office that says "not sealed" has answered, so a glance that heard nobody shows only a slow line.
-	a.Stopped = o.Health == monitor.Down && o.Heard() && a.State == NotSealed && result.at.Before(hours.Closes)
+	a.Stopped = o.Stopped() && o.Heard() && a.State == NotSealed && result.at.Before(hours.Closes)
 	if said := o.Says(result.Referendum.ID); said != nil {
 		a.withdrawn = said.Withdrawn
 		for _, holder := range r.m.Holders(o.Index) {
