@@ -9,7 +9,7 @@ import (
 	"referendum/merkle"
 )
 
-// maxRivals is how many different returns of one town and revision a book keeps. Two show the dispute.
+// maxRivals is how many different returns of one town and revision a book keeps from one office. An honest office takes only one.
 const maxRivals = 2
 
 // ErrCannotFile means that a well-signed filing does not fit what its office knows.
@@ -90,8 +90,10 @@ func NextRevision(earlier []*Return) int {
 	return last + 1
 }
 
-func (b *Book) rivals(town Town, revision int) []*Return {
-	return slices.DeleteFunc(slices.Clone(b.returns[town]), func(r *Return) bool { return r.Revision != revision })
+func (b *Book) rivals(r *Return) []*Return {
+	return slices.DeleteFunc(slices.Clone(b.returns[r.Town]), func(other *Return) bool {
+		return other.Revision != r.Revision || !r.Version1 && other.HandedTo != r.HandedTo
+	})
 }
 
 // Find returns the position of a filing, or of the one that made it needless.
@@ -99,7 +101,7 @@ func (b *Book) Find(f Filing) (position int, found bool) {
 	if position, found = b.index[f.Document().Hash()]; found || f.Return == nil {
 		return position, found
 	}
-	if rivals := b.rivals(f.Return.Town, f.Return.Revision); len(rivals) == maxRivals {
+	if rivals := b.rivals(f.Return); len(rivals) >= maxRivals {
 		return b.index[rivals[maxRivals-1].Hash()], true
 	}
 	return 0, false

@@ -21,10 +21,16 @@ func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
 	if err := b.checkAllIn(seal); err != nil {
 		return cannotFile("%v, and %v", ErrBelowFloor, err)
 	}
-	if !b.unopened(seal).decides(r.Town, min(r.Count.Opened(), earlier.Uncounted())) {
+	if !b.bundles(seal, false).decides(r.Town, min(r.Count.Opened(), earlier.Uncounted())) {
 		return errNotDecisive
 	}
 	return nil
+}
+
+// RulingMatters reports whether all returns are in, and the outcome can depend on so many of a town's contested ballots.
+func (b *Book) RulingMatters(town Town, ballots uint64, seal *Seal) bool {
+	ballots = min(ballots, b.SumOf(town).Contested)
+	return ballots > 0 && b.checkAllIn(seal) == nil && b.bundles(seal, true).decides(town, ballots)
 }
 
 var (
@@ -50,10 +56,20 @@ type bundles struct {
 	all  []bundle
 }
 
-func (b *Book) unopened(seal *Seal) bundles {
+func (b *Book) bundles(seal *Seal, withContested bool) bundles {
+	closed := func(s *PaperSum) uint64 {
+		if withContested {
+			s.Unopened, s.Contested = s.Unopened+s.Contested, 0
+		}
+		return s.Unopened
+	}
 	u := bundles{poll: b.ended().poll(b.m, seal)}
+	closed(&u.poll.whole.Paper)
+	for i := range u.poll.areas {
+		closed(&u.poll.areas[i].Paper)
+	}
 	for _, town := range b.Towns(b.Office) {
-		one := bundle{town: town, ballots: b.SumOf(town).Unopened}
+		one := bundle{town: town, ballots: closed(new(b.SumOf(town)))}
 		if one.ballots == 0 {
 			continue
 		}
@@ -108,7 +124,7 @@ func (p *poll) favour(one bundle) {
 
 // NextToCount returns the town with the most unopened ballots, of those whose count the district takes. It may make the others' needless.
 func (b *Book) NextToCount(seal *Seal) (Town, bool) {
-	u := b.unopened(seal)
+	u := b.bundles(seal, false)
 	for _, one := range slices.SortedStableFunc(slices.Values(u.all), func(x, y bundle) int { return cmp.Compare(y.ballots, x.ballots) }) {
 		if u.decides(one.town, one.ballots) {
 			return one.town, true

@@ -73,6 +73,16 @@ func TestNoReturnPassesByTheSealOfItsOffice(t *testing.T) {
 	}
 }
 
+func TestNoRivalFromAThirdOfficeIsDropped(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	first := rt.PaperCount(c.Federation, "B", 30, 0)
+	b := c.book(first, rt.Via(first, 1), rt.Revised(first, 3), rt.Via(rt.PaperCount(c.Federation, "B", 0, 30), 0))
+	if r := b.Standing(first.Town); r != nil {
+		t.Errorf("number %d stands, although it was made without knowing of the last word", r.Revision)
+	}
+}
+
 func contesting(f record.Figures, envelopes uint64) record.Figures {
 	if f.Registered, f.Received = f.Registered+envelopes, f.Received+envelopes; f.Count == nil {
 		f.SetAside = envelopes

@@ -106,13 +106,15 @@ func (c *returnCmd) rows(m *federation.Manifest) ([]canvass.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	for option := range counts {
-		if flag := strings.ToLower(option); own[flag] != "" {
+	for option, count := range counts {
+		flag := strings.ToLower(canvass.OptionField(option))
+		if own[flag] != "" {
 			return nil, exitError{fmt.Sprintf("--%s and --count %s=N are the same figure, so give only one", flag, option), exitUsage}
 		}
+		own[flag] = count
 	}
 	row, err := canvass.ParseRow(m, func(field string) string {
-		return cmp.Or(counts[field], own[strings.ToLower(field)], common[field])
+		return cmp.Or(own[strings.ToLower(field)], common[field])
 	})
 	return []canvass.Row{row}, err
 }

@@ -158,7 +158,7 @@ export class Book {
   checkReturn(made, seal, register) {
     const earlier = this.of(made.town);
     must(within(made.handedTo, this.office), "a return is from outside the office");
-    must(earlier.filter(({ revision }) => revision === made.revision).length < 2, "a return has two rivals");
+    must(earlier.filter(({ revision, handedTo }) => revision === made.revision && (made.version === 1 || handedTo === made.handedTo)).length < 2, "a return has two rivals");
     if (made.handedTo !== this.office) return;
     must(supersedes(made, earlier), "a return does not supersede the earlier ones");
     const shows = made.version === 1 ? earlier.some((other) => this.showsNeighbourV1(made, other)) : showsTooFew(made, this.filings.flatMap((filing) => filing.made ?? []), this.rules);

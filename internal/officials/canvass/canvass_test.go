@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/csv"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -19,7 +20,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/officials/canvass"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -264,10 +264,39 @@ func TestNoLateEnvelopeIsShownByMistake(t *testing.T) {
 
 func TestNoRulingOnOneEnvelopeShowsItsChoice(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "recount-shows-a-ballot", "gives <nil>")
 	o := newVillages()
 	must.Do(o.enter(t, recountHeader+"M0,1101,600,500,0,1,,\n", false))
 	o.expectRefusal(t, recountHeader+"M0,1101,601,500,0,0,,The court admits the late envelope\n", true, "would show")
+}
+
+func TestARulingIsPublishedOnlyIfTheOutcomeCanDependOnIt(t *testing.T) {
+	t.Parallel()
+	const ruling = recountHeader + "M0,1101,551,550,0,0,,The court admits the late envelope\n"
+	for lead, matters := range map[uint64]bool{0: true, 2: false} {
+		o := newVillages()
+		o.sealed = maps.Collect(slices.All(recordtest.RollUp(villages(), 0, func(office int) record.Filling {
+			if office == o.m.Top {
+				return record.Filling{}
+			}
+			return recordtest.Sealed(villages(), 0, office, lead, 0, 0)
+		})))
+		must.Do(o.enter(t, recountHeader+"M0,1101,550,550,0,1,,\n", false))
+		if err := o.enter(t, ruling, true); (err == nil) != matters {
+			t.Errorf("with a lead of %d in each town: %v", lead, err)
+		}
+	}
+}
+
+func TestAnOptionWithTheNameOfAFieldIsNotTakenForIt(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Flat(100)
+	spec.Referenda = []federation.DraftReferendum{{ID: "unions", Options: []string{"Registered", "town"}}}
+	f := federationtest.New(spec)
+	o := newOffices(f.Manifest, f.Officials[f.Manifest.Top], map[string]uint64{"M0": 40})
+	must.Do(o.enter(t, "town,registered,received,count registered,count town\nM0,40,40,10,30\n", false))
+	if got := o.total(); got != "40 {[10 30] 0 0 0}" {
+		t.Errorf("the total is %s", got)
+	}
 }
 
 func FuzzASheet(f *testing.F) {

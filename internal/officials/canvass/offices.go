@@ -80,6 +80,7 @@ func (c Counter) Ask(ctx context.Context, rows []Row) (*Knowledge, error) {
 	if err := c.askAll(ctx, k, roles); err != nil {
 		return k, err
 	}
+	c.askForRulings(ctx, k, rows)
 	hosts := map[shelf]role{}
 	for _, host := range k.unheardHosts(rows) {
 		addPath(m, hosts, host.referendum, host.town)

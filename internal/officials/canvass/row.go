@@ -30,6 +30,15 @@ const (
 	FieldReason       = "reason"
 )
 
+// OptionField returns the field of an option's count. That is its name, unless another field has it.
+func OptionField(option string) string {
+	switch strings.ToLower(option) {
+	case FieldTown, FieldReferendum, FieldReceived, FieldRegistered, FieldUnregistered, FieldMiscounted, FieldCountedWith, FieldUnopened, FieldVia, FieldReason:
+		return "count " + option
+	}
+	return option
+}
+
 // A Row is what officials state of one town in one referendum.
 type Row struct {
 	Where      string // in the input, for errors
@@ -74,7 +83,7 @@ func ParseRow(m *federation.Manifest, text func(field string) string) (Row, erro
 		return Row{}, f.err
 	}
 	options, unopened := m.Referenda[r.Referendum].Options, f.number(FieldUnopened)
-	given := slices.ContainsFunc(append([]string{FieldBlank, FieldInvalid}, options...), func(field string) bool { return f.number(field) > 0 })
+	given := slices.ContainsFunc(append([]string{FieldBlank, FieldInvalid}, options...), func(field string) bool { return f.number(OptionField(field)) > 0 })
 	contested := f.apart(FieldContested, options)
 	switch {
 	case contested > r.Received && (unopened > 0 || r.Host != nil):
@@ -139,7 +148,7 @@ func (f *fields) apart(field string, options []string) uint64 {
 func (f *fields) count(options []string) *record.PaperCount {
 	c := &record.PaperCount{Blank: f.apart(FieldBlank, options), Invalid: f.apart(FieldInvalid, options), Contested: f.apart(FieldContested, options)}
 	for _, option := range options {
-		c.Options = append(c.Options, f.required(option))
+		c.Options = append(c.Options, f.required(OptionField(option)))
 	}
 	return c
 }

@@ -2,12 +2,12 @@ package canvass
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
 
-	"referendum/federation"
 	"referendum/internal/base/figure"
 	"referendum/merkle"
 	"referendum/record"
@@ -63,12 +63,13 @@ func (k *Knowledge) checkSecrecy(r *record.Return, published []*record.Return, m
 		return fmt.Errorf("some of its ballots were to be counted with those of %s, and %s cannot be asked which counts of them are public. Try again when it answers",
 			hosts[0].ID(k.m), k.m.Offices[district].ID)
 	}
-	return cmp.Or(record.CheckSubtraction(k.m, r, published), checkDifference(k.m, r, published, miscounted))
+	return cmp.Or(record.CheckSubtraction(k.m, r, published), k.checkDifference(r, published, miscounted))
 }
 
 // checkDifference keeps officials from showing a late envelope's choice by mistake. Only they can tell such an
 // envelope from a ballot that was in the box and was overlooked, whose voter nobody knows.
-func checkDifference(m *federation.Manifest, r *record.Return, published []*record.Return, miscounted uint64) error {
+func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return, miscounted uint64) error {
+	m := k.m
 	var last *record.Return
 	for _, earlier := range published {
 		if r.SharesBallots(earlier) {
@@ -80,11 +81,15 @@ func checkDifference(m *federation.Manifest, r *record.Return, published []*reco
 	}
 	before, now := *last.Count, *r.Count
 	difference := distance(before.Ballots(), now.Ballots())
-	if difference >= uint64(m.PaperFloor) { // which contested envelopes cannot fill
+	if difference == 0 || difference >= uint64(m.PaperFloor) { // which contested envelopes can feign
 		difference = distance(before.Opened(), now.Opened())
 	}
 	now.Contested = before.Contested // which show no choice
 	if difference == 0 || difference >= uint64(m.PaperFloor) || difference == miscounted || reflect.DeepEqual(before, now) {
+		return nil
+	}
+	district := shelf{m.Referenda[r.Referendum].District, r.Referendum}
+	if book, seal := k.books[district], k.seals[district]; seal != nil && admitsContested(last, r.Count) && book.RulingMatters(r.Town, difference, seal.Seal) {
 		return nil
 	}
 	which := fmt.Sprint("return number ", last.Revision)
@@ -92,8 +97,24 @@ func checkDifference(m *federation.Manifest, r *record.Return, published []*reco
 		which += " of " + last.Town.ID(m)
 	}
 	return fmt.Errorf("it differs from %s by %s, and the two together would show how those were cast. "+
-		"Leave an envelope that came late unopened, and add it to the contested ballots. If the box was only miscounted, give %d as miscounted",
+		"Keep an envelope that came late among the contested ballots, unless the outcome depends on it. If all were mixed in the box, give %d as miscounted",
 		which, figure.CountOf(difference, "ballot"), difference)
+}
+
+func admitsContested(last *record.Return, next *record.PaperCount) bool {
+	return last != nil && last.Count != nil && next != nil && next.Contested < last.Count.Contested
+}
+
+// askForRulings fetches the district's seal for each row that admits contested ballots. Without it, they are not known to matter.
+func (c Counter) askForRulings(ctx context.Context, k *Knowledge, rows []Row) {
+	ctx, cancel := context.WithTimeout(ctx, passedByWait)
+	defer cancel()
+	for _, row := range rows {
+		at := shelf{k.m.Referenda[row.Referendum].District, row.Referendum}
+		if k.books[at] != nil && k.seals[at] == nil && row.Miscounted == 0 && admitsContested(k.latest(row.Referendum, row.Town), row.Count) {
+			k.seals[at], _ = c.sealOf(ctx, at)
+		}
+	}
 }
 
 func distance(a, b uint64) uint64 { return max(a, b) - min(a, b) }

@@ -41,7 +41,7 @@ func ReadSheet(m *federation.Manifest, path, encoding string, defaults map[strin
 		if ambiguous != nil {
 			return nil, fmt.Errorf("%s: %w: give each question a sheet of its own, or rows of its own with a column %q", path, ambiguous, FieldReferendum)
 		}
-		row.unfilled = slices.ContainsFunc(m.Referenda[row.Referendum].Options, func(option string) bool { return text(option) == "" })
+		row.unfilled = slices.ContainsFunc(m.Referenda[row.Referendum].Options, func(option string) bool { return text(OptionField(option)) == "" })
 		if row.Where = fmt.Sprintf("%s: line %d: ", path, line.Number); err != nil {
 			faults = append(faults, fmt.Errorf("%s%w", row.Where, err))
 		}

@@ -1,0 +1,11 @@
+# A ruling on one envelope showed its choice
+
+**Found by** a model that had not written the code, in a voting day from the manual.
+
+**How it showed.** A recount that admitted one contested envelope was published without a question, whatever the margin.
+
+**Cause.** The command compared the ballots received, which had not changed.
+
+**Fix.** It compares the opened ones too. A few are admitted only if the outcome can depend on them, or if officials state that they were mixed in the box. No program can check that statement: a late envelope and an overlooked ballot give the same figures, and refusing both would make a miscount incorrigible. The guide's recount now needs `--miscounted 1`.
+
+**Test.** `canvass.TestNoRulingOnOneEnvelopeShowsItsChoice` and `TestARulingIsPublishedOnlyIfTheOutcomeCanDependOnIt`.
