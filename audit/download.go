@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -32,9 +33,11 @@ func Download(ctx context.Context, from Source, dir string, options Options) (*R
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	w := &walker{source: newMirror(archive, from, abort), manifest: from.Manifest(), options: options}
+	copies := newMirror(archive, from, abort)
+	open := copies.openLateOrders(ctx)
+	w := &walker{source: copies, manifest: from.Manifest(), options: options}
 	report, err := w.run(ctx, copier{w})
-	if err != nil {
+	if err := cmp.Or(err, copies.setAsideOutrun(w, open)); err != nil {
 		return nil, err
 	}
 	return report, w.addTest(ctx, func(ctx context.Context) (*Report, error) {
@@ -87,8 +90,10 @@ type mirror struct {
 	from  Source
 	abort context.CancelCauseFunc // a failed write is no office's fault, and ends the download
 
-	writing    sync.Mutex // two reads may bring the same file
-	amendments int        // how many the archive has, or -1 if its file is damaged
+	writing     sync.Mutex // two reads may bring the same file
+	amendments  int        // how many the archive has, or -1 if its file is damaged
+	grown       bool       // the archive has a file that it had not
+	lateRenewed sync.Map   // the places whose late orders a majority has shown
 }
 
 // newMirror gives the archive the source's manifest, which from then on has the amendments of both.
@@ -141,6 +146,9 @@ func (m *mirror) write(office int, files []file) error {
 		return err
 	}
 	for _, f := range files {
+		if _, err := os.Stat(m.path(office, f.name)); err != nil {
+			m.grown = true
+		}
 		if err := replaceFile(m.path(office, f.name), f.body); err != nil {
 			return err
 		}

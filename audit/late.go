@@ -73,6 +73,7 @@ func (w *walker) readLateOrders(ctx context.Context, at place) (_ []api.LateOrde
 
 // keepLateOrders lets no record of a majority give way to a shorter one.
 func (m *mirror) keepLateOrders(ctx context.Context, at place, agreed *api.LateRecord) {
+	m.lateRenewed.Store(at, nil)
 	var own *api.LateRecord
 	if m.Archive.Read(ctx, at.office, func(r api.Reader) (err error) {
 		own, err = r.LateOrders(at.referendum)

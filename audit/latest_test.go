@@ -10,7 +10,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	rt "referendum/record/recordtest"
@@ -74,7 +73,6 @@ func TestATownsOlderBookInAResumedArchiveAccusesNobody(t *testing.T) {
 }
 
 func TestOlderLateOrdersInAResumedArchiveAccuseNobody(t *testing.T) {
-	known.Bug(t, "older-late-orders-accuse-a-town", "has no such cancellation")
 	f := deskFederation()
 	moved := rt.NewDesk(f, 1, 0).Cancellation(38, record.Cancellation{Cause: record.Moved})
 	arrival := rt.NewDesk(f, 0, 0).Admission(firstSpare, &record.Departure{From: 1, Credential: f.Rolls[1].Key(38)})

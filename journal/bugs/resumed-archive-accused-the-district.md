@@ -10,4 +10,4 @@
 
 **Test.** `audit.TestATownsOlderBookInAResumedArchiveAccusesNobody`.
 
-**Not done.** An older list of late orders still accuses (`older-late-orders-accuse-a-town`). Nothing in it says whether it is the last, so it looks just like that of a town which hides a cancellation.
+[Older late orders](older-late-orders-accused-a-town.md) did the same.
