@@ -23,7 +23,7 @@ type pageCmd struct {
 	Key           string `and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
 	Texts         string `type:"existingdir" placeholder:"DIR" help:"Translations, named like de.json."`
 	Static        string `placeholder:"DIR" help:"Write the page as files for any web server, and exit."`
-	WholeManifest bool   `help:"Have every voter fetch the whole manifest, so that no request shows the voter's office. The page then loads more slowly."`
+	WholeManifest bool   `default:"true" negatable:"" help:"Have every voter fetch the whole manifest (the default). Without it the page loads faster, but its server sees each voter's town."`
 	English       bool   `help:"Print the English texts, to start a translation from, and exit."`
 }
 
@@ -42,7 +42,7 @@ func (c *pageCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := page.Config{Manifest: m, WholeManifest: c.WholeManifest}
+	config := page.Config{Manifest: m, InParts: !c.WholeManifest}
 	if c.Texts != "" {
 		config.Texts = os.DirFS(c.Texts)
 	}

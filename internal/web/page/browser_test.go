@@ -141,6 +141,8 @@ func TestBrowser(t *testing.T) {
 			shard{"tabs", town, (*polling).useTabs},
 			shard{"a foreign resident", classedVillage, (*polling).voteAsAForeignResident},
 			shard{"a village reaches its floor", village, (*polling).reachFloor},
+			shard{"a village's news", village, (*polling).tellNews},
+			shard{"a question that opens later", villageInTwoRounds, (*polling).voteOnSome},
 			shard{"a village misses its floor", village, (*polling).missFloor})
 	}
 	for some := range slices.Chunk(sample(mishaps), 7) {
@@ -319,7 +321,7 @@ func (s *polling) saved(p *tab, heading string) {
 
 func (s *polling) voteThroughBridge(t *testing.T) {
 	var broken atomic.Bool
-	handler := must.Get(newSite(Config{Manifest: s.Manifest, Bridge: true, WholeManifest: true}, s.client))
+	handler := must.Get(newSite(Config{Manifest: s.Manifest, Bridge: true}, s.client))
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == handler.pathOf("whole.client") && broken.Load() {
 			panic(http.ErrAbortHandler)
@@ -368,6 +370,9 @@ func (s *polling) checkRequests(t *testing.T) (sockets int) {
 		}
 		if socket && office != livetest.Home {
 			t.Errorf("the browser opened %s", url)
+		}
+		if strings.HasPrefix(url, s.url+"/") && strings.Contains(url, "/parts/") {
+			t.Errorf("the page's server learns the voter's town from %s", url)
 		}
 		bridged := strings.HasPrefix(url, "http://127.0.0.1:") || strings.HasPrefix(url, "ws://127.0.0.1:")
 		if office < 0 && !strings.HasPrefix(url, s.url) && !bridged {

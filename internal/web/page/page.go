@@ -42,13 +42,13 @@ type Config struct {
 	// need no certificate that browsers trust. The server then stands in for
 	// every office, so it is only for a trial on one machine.
 	Bridge bool
-	// WholeManifest has every voter fetch the same files, so that no request shows the voter's office. It is off by default,
-	// as it doubles the download in a federation of 2,000 offices. Set it if others can log the requests. See journal/page-weight.md.
-	WholeManifest bool
+	// InParts has each voter fetch only one office's part of the manifest, which saves two fifths of the download with 2,000 offices.
+	// It is off by default, as that request shows the voter's town. Set it only if nobody can log requests. See journal/page-weight.md.
+	InParts bool
 }
 
 // inParts reports whether each voter fetches only one office's part of the manifest.
-func (c Config) inParts() bool { return !c.WholeManifest && c.Manifest.TakesVoters() }
+func (c Config) inParts() bool { return c.InParts && c.Manifest.TakesVoters() }
 
 // client returns the name of the client with which the page starts.
 func (c Config) client() string {

@@ -43,25 +43,31 @@ func TestAnotherProgramHasOtherPaths(t *testing.T) {
 
 // beforeCast returns the paths that a voter of some office fetches, the page itself first.
 func (s *Site) beforeCast(office string) []string {
-	paths := []string{"/", s.pathOf("parts/" + office)}
+	paths := []string{"/", "/" + folderOf(s.manifest) + "manifest"}
+	if part := folderOf(s.manifest) + "parts/" + office; s.files[part] != nil {
+		paths[1] = "/" + part
+	}
 	for path := range s.files {
-		if strings.HasPrefix(path, "program/") && !strings.HasSuffix(path, "whole.client") {
+		if strings.HasPrefix(path, "program/") && (!strings.HasSuffix(path, ".client") || strings.Contains(s.index, path)) {
 			paths = append(paths, "/"+path)
 		}
 	}
 	return paths
 }
 
-// At 0.4 Mbit/s these bytes take 17 s, and the round trips take the rest of 20 s.
+// At 0.4 Mbit/s the bytes of a page in parts take 17 s, and the round trips take the rest of 20 s.
 func TestAllThatAVoterFetchesBeforeCastIsSmall(t *testing.T) {
 	t.Parallel()
-	const limit = 850_000
-	site, total := must.Get(New(Config{Manifest: federationtest.New(lanvale()).Manifest})), 0
-	for _, path := range site.beforeCast("L3N0") {
-		total += get(site, path, "br", "gzip").Body.Len()
-	}
-	if t.Log(total, "bytes"); total > limit || get(site, site.pathOf("casting.client")).Code != http.StatusOK {
-		t.Errorf("the page takes %d bytes, and the limit is %d with its client; is that generated?", total, limit)
+	m := federationtest.New(lanvale()).Manifest
+	for inParts, limit := range map[bool]int{true: 850_000, false: 1_500_000} {
+		config := Config{Manifest: m, InParts: inParts}
+		site, total := must.Get(New(config)), 0
+		for _, path := range site.beforeCast("L3N0") {
+			total += get(site, path, "br", "gzip").Body.Len()
+		}
+		if t.Log(total, "bytes with", config.client()); total > limit || get(site, site.pathOf(config.client())).Code != http.StatusOK {
+			t.Errorf("the page takes %d bytes, and the limit is %d with %s; is that generated?", total, limit, config.client())
+		}
 	}
 }
 
@@ -69,7 +75,7 @@ func TestEveryCodeHasThePartOfItsOffice(t *testing.T) {
 	spec := federationtest.Flat(40, 40)
 	spec.Offices[1].Places = []federation.Place{{ID: "Is-le", Name: "The Isle", Voters: 10}}
 	m := federationtest.New(spec).Manifest
-	site, whole := must.Get(New(Config{Manifest: m})), must.Get(New(Config{Manifest: m, WholeManifest: true}))
+	site, whole := must.Get(New(Config{Manifest: m, InParts: true})), must.Get(New(Config{Manifest: m}))
 	for id, office := range map[string]int{"M0": 0, "M1": 1, "Is-le": 1} {
 		path := "/" + folderOf(m) + "parts/" + must.Get(federation.NewCredential(id, rand.Reader)).Issuer()
 		if part, err := federation.ParsePart(get(site, path).Body.Bytes(), m.Hash); err != nil || part.Office != office {

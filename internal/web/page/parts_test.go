@@ -16,7 +16,7 @@ import (
 // refuseWrongParts has the page's server give anything but the voter's part, and then that.
 func (s *polling) refuseWrongParts(t *testing.T) {
 	var given atomic.Pointer[[]byte]
-	files, parts := must.Get(newSite(Config{Manifest: s.Manifest}, s.client)), must.Get(s.Manifest.Parts())
+	files, parts := must.Get(newSite(Config{Manifest: s.Manifest, InParts: true}, s.client)), must.Get(s.Manifest.Parts())
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if part := given.Load(); part != nil && path.Base(r.URL.Path) == "M0" {
 			_, _ = w.Write(*part)
@@ -45,7 +45,9 @@ func (s *polling) refuseWrongParts(t *testing.T) {
 
 // serveTwoOffices has a page read one part after another. The first holds the second voter's office too, but not all that it trusts.
 func (s *polling) serveTwoOffices(t *testing.T) {
-	p := s.otherDevice(t)
+	site := httptest.NewTLSServer(must.Get(newSite(Config{Manifest: s.Manifest, InParts: true}, s.client)))
+	t.Cleanup(site.Close)
+	p := s.newBrowser(t).open(t, site.URL)
 	p.signIn(s.Credentials[1][0].Code())
 	p.at("choose")
 	p.click("#leave")
@@ -53,4 +55,6 @@ func (s *polling) serveTwoOffices(t *testing.T) {
 	p.voteNo()
 	s.saved(p, "Your vote is saved")
 	p.until(`performance.getEntriesByType("resource").filter(({name}) => name.includes("/parts/")).length == 2`)
+	p.click("#check")
+	p.says("has not sealed its count yet")
 }

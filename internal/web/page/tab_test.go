@@ -199,28 +199,11 @@ func (p *tab) press(keys ...string) {
 }
 
 // click taps a control, as if its screen had been there long enough to take a tap.
-// The page can shift between the aim and the tap, as when its client arrives. Only such a miss is tried again.
 func (p *tab) click(selector string) {
 	p.t.Helper()
-	p.await("able to hit "+selector, func() bool {
-		p.until(fmt.Sprintf("document.querySelector(%q) && delete document.body.dataset.settling", selector))
-		p.run(fmt.Sprintf(catchMiss, selector))
-		p.tap(selector)
-		return evaluate[bool](p, "window.aim?.abort(), !window.tapMissed")
-	})
+	p.until(fmt.Sprintf("document.querySelector(%q) && delete document.body.dataset.settling", selector))
+	p.tap(selector)
 }
-
-// catchMiss keeps from the page a tap that lands above or below its control, and notes it.
-const catchMiss = `
-	window.tapMissed = false;
-	window.aim = new AbortController();
-	addEventListener("click", (event) => {
-		const place = document.querySelector(%q)?.getBoundingClientRect();
-		if (!place || (event.clientY >= place.top && event.clientY <= place.bottom)) return;
-		window.tapMissed = true;
-		event.preventDefault();
-		event.stopPropagation();
-	}, {capture: true, once: true, signal: window.aim.signal})`
 
 func (p *tab) tap(selector string) {
 	p.t.Helper()

@@ -21,8 +21,8 @@ interface Client {
   withdraw(code: string, shelf: Shelf): Promise<boolean>;
   /** Carries the stored vote on, allowing for a household of votes that answer at once. It lodges once hurry is aborted. */
   vote(code: string, shelf: Shelf, report: (progress: Progress) => void, signal: AbortSignal, household: number, hurry: AbortSignal): Promise<Visit>;
-  /** Asks the office what has become of held ballots, and stores its answer if one comes soon. It casts nothing. */
-  collect(code: string, shelf: Shelf): Promise<void>;
+  /** Asks the office what has become of held ballots, stores its answer, and reports whether one came soon. It casts nothing. */
+  collect(code: string, shelf: Shelf): Promise<boolean>;
   /** Puts the receipts of a Visit that is unkept into the wallet. */
   restore(code: string, shelf: Shelf, receipts: string): Promise<void>;
   wording(referendum: number, languages: string[]): Wording;

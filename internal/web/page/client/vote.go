@@ -89,8 +89,10 @@ func (c *client) vote(args []js.Value) (any, error) {
 	}
 	report.Invoke(plain(progressView{Stage: "joining", Skew: v.skew, Binding: v.sent.binding()}))
 	if !v.prepared {
-		// Voting may have closed since, or another tab may have ended the vote.
-		if view := v.describe(ctx, results); !view.Unfinished || ctx.Err() != nil {
+		// Voting may have closed since, or another tab may have ended the vote. But a choice beside a held
+		// ballot may have been cast on news that the wallet could not keep.
+		recast := len(v.config.Choices) > 0 && slices.ContainsFunc(results, held)
+		if view := v.describe(ctx, results); !view.Unfinished && !recast || ctx.Err() != nil {
 			return view, ctx.Err()
 		}
 		if p := v.foyer.Preparation(); p != nil { // or else the session would freeze the page with it
@@ -117,7 +119,7 @@ func (c *client) vote(args []js.Value) (any, error) {
 // collectLimit is as long as a voter is kept from the screen for news of a held ballot. It allows for the slowest line.
 const collectLimit = 20 * time.Second
 
-// collect has the wallet take what the office now says of its held ballots.
+// collect has the wallet take what the office now says of its held ballots, and reports whether that has answered.
 func (c *client) collect(args []js.Value) (any, error) {
 	v, err := c.visitOf(args[0].String())
 	if err != nil {
@@ -126,7 +128,10 @@ func (c *client) collect(args []js.Value) (any, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), collectLimit)
 	defer cancel()
 	_, err = voter.Vote(ctx, v.config, c.transport, v.wallet.on(args[1]), nil)
-	return nil, err
+	if errors.Is(err, errStorage) || errors.Is(err, voter.ErrNotKept) {
+		return nil, err
+	}
+	return err == nil, nil
 }
 
 // restore also takes the locked receipts of a vote that could not keep them, and puts them in the wallet.

@@ -8,6 +8,7 @@
 //   casting                     votes that were cast, and go on whatever the screen shows
 //   booth                       the voter at the screen, and when they are forgotten
 //   flow                        which screen a voter's action leads to
+//   receipts                    the buttons that two screens share
 //   code, choose, wait, outcome, check, cards   what is drawn
 
 import { openBooth } from "./booth.js";

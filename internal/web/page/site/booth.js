@@ -75,7 +75,7 @@ export function openBooth(table, changed) {
   // A message needs no storage, which may be full, and a frozen tab gets it as it wakes.
   const otherTabs = new BroadcastChannel("booth");
   addEventListener("input", () => otherTabs.postMessage("taken"), { capture: true });
-  otherTabs.onmessage = () => leave("code.otherTab");
+  otherTabs.onmessage = () => vacant() || leave(uncast() ? "code.otherTabUncast" : "code.otherTab");
   // Not the focus, which the page moves by itself. A screen reader may send only a click.
   for (const use of ["pointerdown", "click", "keydown", "input", "wheel"]) {
     addEventListener(use, () => (watchIdling(), (lastUse = Date.now())), { capture: true, passive: true });
@@ -103,8 +103,12 @@ function uncast() {
   return !listed && ["choose", "review"].includes(shown());
 }
 
+function vacant() {
+  return shown() === "code" && !booth.code && !booth.visit;
+}
+
 function watchIdling() {
-  const left = shown() === "code" && !booth.code && !booth.visit ? Infinity : lastUse + idleMs - Date.now();
+  const left = vacant() ? Infinity : lastUse + idleMs - Date.now();
   const warning = left > 0 && left <= idleWarningMs ? text(uncast() ? "idle.soonUncast" : "idle.soon") : "";
   if (part("idle").textContent !== warning) part("idle").textContent = warning;
   if (left > 0) return;

@@ -2,24 +2,31 @@
 
 import { booth } from "./booth.js";
 import { castings, removeNotice, run, underWay } from "./casting.js";
-import { button, element, paragraph, part } from "./dom.js";
+import { button, element, paragraph, part, room } from "./dom.js";
 import { text } from "./language.js";
 import { coded, entries } from "./ledger.js";
-import { progressOf } from "./texts.js";
+import { progressOf, spaceFor } from "./texts.js";
 
 export function drawCards() {
   const all = entries();
   all.delete(booth.visit?.wallet ?? "");
-  const votes = [...all].sort(([, a], [, b]) => a.number - b.number).map(([wallet, entry]) => ({ wallet, entry, state: entry.outcome ?? stateOf(wallet) }));
+  const votes = [...all].sort(([, a], [, b]) => a.number - b.number).map(([wallet, entry]) => ({ wallet, entry, state: stateOf(wallet, entry) }));
   const count = votes.filter(({ state }) => !["saved", "held", "stopped"].includes(state)).length;
   const [pending, cards] = [count > 0 ? text("casting.pending", { count }) : "", votes.map(cardOf)];
   // A screen reader would repeat what is written again.
   if (pending !== part("pending").textContent) part("pending").textContent = pending;
-  if (cards.map((card) => card.textContent).join("") !== part("castings").textContent) part("castings").replaceChildren(...cards);
+  const places = part("castings").children;
+  if (places.length !== cards.length) part("castings").replaceChildren(...cards.map(() => room(element("div"))));
+  for (const [i, card] of cards.entries()) if (card.textContent !== places[i].textContent) places[i].replaceChildren(card);
 }
 
-/** @param {string} wallet */
-function stateOf(wallet) {
+/**
+ * Without the voter's code, the page cannot ask what became of a held vote at the close.
+ * @param {string} wallet
+ * @param {import("./ledger.js").Entry} entry
+ */
+function stateOf(wallet, { outcome, until = Infinity }) {
+  if (outcome) return Date.now() < until ? outcome : "wasHeld";
   return castings.has(wallet) || underWay.has(wallet) || coded().includes(wallet) ? "waiting" : "needsCode";
 }
 
@@ -31,7 +38,7 @@ function cardOf({ wallet, entry: { number, time, outcome }, state }) {
     paragraph(text("casting.time", { time: new Date(time - time % 60_000) }), "quiet"),
     state === "needsCode" && paragraph(text("casting.needsCodeHelp")),
     outcome && paragraph(text("casting.details")),
-    casting ? paragraph(progressOf(casting)) : !outcome && underWay.has(wallet) && paragraph(text("wait.otherTab")),
+    casting ? spaceFor(paragraph(progressOf(casting))) : !outcome && underWay.has(wallet) && paragraph(text("wait.otherTab")),
     element("div", { class: "actions minor" },
       Boolean(casting?.error) && button(`again-${number}`, text("again"), () => void run(wallet)),
       state !== "waiting" && button(`dismiss-${number}`, text("casting.dismiss"), () => removeNotice(wallet))));

@@ -7,6 +7,7 @@
 import { client, loadedClient } from "./client.js";
 import { coded, codeOf, end, enter, strike, tidy, waiting } from "./ledger.js";
 import { erase } from "./pads.js";
+import { shelfForNews } from "./storage.js";
 import { busy, inTurn, neglected, overtaken, turns } from "./tab-lock.js";
 
 /**
@@ -90,13 +91,15 @@ export async function restore(code, { wallet, receipts }) {
 }
 
 /**
- * Stores what has become of a vote's held ballots.
+ * Finds out what has become of a vote's held ballots, even if that cannot be stored. It reports whether the office has answered.
  * @param {string} wallet
  * @param {string} code
  */
 export async function collect(wallet, code) {
+  /** @param {Shelf} shelf */
+  const ask = async (shelf) => (await client()).collect(code, shelf);
   // It takes the turn from nobody, since a voter's Cast or Stop matters more.
-  await inTurn(wallet, { signal: AbortSignal.timeout(freshMs) }, async (shelf) => (await client()).collect(code, shelf));
+  return await inTurn(wallet, { signal: AbortSignal.timeout(freshMs) }, ask).catch(async () => ask(await shelfForNews(wallet)));
 }
 
 /**
@@ -202,7 +205,7 @@ export async function run(wallet, steal = true) {
     const outcome = outcomeOf(visit);
     casting.attempt.abort();
     castings.delete(wallet);
-    end(wallet, outcome);
+    end(wallet, outcome, outcome === "held" ? heldUntil(visit) : undefined);
     casting.onEnd?.(visit, outcome);
   } catch (error) {
     if (signal.aborted) return;
@@ -224,6 +227,14 @@ function outcomeOf({ questions, receipts, chosen }) {
   const lacking = questions.some(({ result, hours }) => result ? result.state === "notSaved" : !chosen && hours !== "early");
   if (!receipts || lacking) return "notSaved";
   return questions.some(({ result }) => result?.state === "held") ? "held" : "saved";
+}
+
+/**
+ * Returns when the first question with a held ballot closes, by this device's clock.
+ * @param {Visit} visit
+ */
+function heldUntil({ questions, skew }) {
+  return Math.min(...questions.filter(({ result }) => result?.state === "held").map(({ closes }) => closes)) - skew;
 }
 
 /**

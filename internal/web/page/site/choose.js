@@ -23,7 +23,7 @@ export function drawChoose() {
     clockWarning(visit.skew),
     form(next,
       ...questions.flatMap((question) => [introductionOf(question), fieldsetOf(question)]),
-      ...visit.questions.filter(({ hours }) => hours !== "open" && hours !== "unknown").map((question) =>
+      ...visit.questions.filter(({ hours }) => hours === "early" || hours === "closed").map((question) =>
         questionCard(question.referendum, undefined, paragraph(hoursOf(question), "quiet"))),
       paragraph(text("choose.skipHelp"), "quiet"),
       actions(element("button", { id: "review" }, text("choose.submit")), leaveButton("leave.unvoted")))];
@@ -71,19 +71,22 @@ function fieldsetOf(question) {
     roleOf(wording),
     ...paragraphs.map((words) => element("p", inLanguage(wording), words)),
     paragraph(hoursOf(question), "quiet"),
+    question.hours === "late" && paragraph(text("hours.lateHelp")),
     ...wording.options.map((option, choice) => radio(choice, element("span", inLanguage(wording), option))),
     radio(noAnswer, element("span", {}, text("choose.skip"))));
 }
 
 /**
  * Every question that was shown gets its ballot now, so that the office cannot tell
- * which were skipped. The review says that this is final.
+ * which were skipped. The review says that this is final. Those past their last call are left out
+ * unless one is answered, since the office refuses them to all who did not begin in time.
  * @returns {import("./dom.js").Drawing}
  */
 export function drawReview() {
   const visit = visitInBooth();
+  const finishes = answerable(visit).some(({ referendum, hours }) => hours === "late" && pickOf(referendum) !== noAnswer);
   /** @type {Choice[]} */
-  const choices = answerable(visit).map(({ referendum }) => [referendum, pickOf(referendum)]);
+  const choices = answerable(visit).filter(({ hours }) => finishes || hours !== "late").map(({ referendum }) => [referendum, pickOf(referendum)]);
   referendumClient.choose(choices);
   const submit = async () => {
     await castAndWait(choices);

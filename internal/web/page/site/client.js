@@ -1,5 +1,5 @@
-// Loads the client, which asks for the manifest or for an office's part of it. Most pages start with
-// a small client that can only cast, and load the whole one when a voter checks a count.
+// Loads the client, which asks for the manifest or for an office's part of it. A page in parts starts with
+// a small client that can only cast, and loads the whole one when a voter checks a count.
 
 import { element, part } from "./dom.js";
 import { engine } from "./engine.js";

@@ -38,6 +38,20 @@ export function part(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
 }
 
+/** Until the next screen a room never shrinks, or what is below it would move under a finger. A shorter page would scroll. */
+const rooms = new ResizeObserver((changes) => {
+  for (const { target, contentRect } of changes) /** @type {HTMLElement} */ (target).style.minHeight = `${contentRect.height}px`;
+});
+
+/** @param {HTMLElement} node has no padding above or below */
+export function room(node) {
+  node.classList.add("room");
+  rooms.observe(node);
+  return node;
+}
+
+for (const node of [document.body, part("pending"), part("screen"), part("loading")]) room(node);
+
 /** Draws the present screen again, as in another language. */
 export let redraw = () => {};
 
@@ -51,7 +65,13 @@ export function show(name, draw) {
   const [title, ...children] = draw();
   const heading = element("h1", { tabindex: "-1" }, title);
   part("problem").replaceChildren();
+  const earlier = /** @type {NodeListOf<HTMLElement>} */ (document.querySelectorAll(".room"));
   part("screen").replaceChildren(heading, ...present(children));
+  for (const node of earlier) {
+    node.style.minHeight = "";
+    rooms.unobserve(node);
+    if (node.isConnected) rooms.observe(node);
+  }
   if (shown() !== "" && shown() !== name) settle();
   part("screen").dataset.name = name;
   scrollTo(0, 0);

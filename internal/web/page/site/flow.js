@@ -12,12 +12,21 @@ const passing = [undefined, "notOpen"];
 const recastable = ["notRecast", "noLongerHeld"];
 
 /**
- * The questions on which this code may still vote. Only its office can say that it is too late.
+ * The questions on which this code may still vote. Only its office can say that it is too late,
+ * since after last call it still serves a voter who began in time, on any device.
  * @param {Visit} visit
  */
 export function answerable(visit) {
-  return visit.questions.filter(({ hours, used, held, result }) => (hours === "open" || hours === "unknown") && !used && !held &&
+  return visit.questions.filter(({ hours, used, held, result }) => hours !== "early" && hours !== "closed" && !used && !held &&
     (!result || recastable.includes(result.problem?.key ?? "") || (result.state === "notSaved" && passing.includes(result.problem?.key))));
+}
+
+/**
+ * Reports whether the voter has a question left whose last call has not passed.
+ * @param {Visit} visit
+ */
+export function mayBegin(visit) {
+  return answerable(visit).some(({ hours }) => hours !== "late");
 }
 
 /**
@@ -31,8 +40,9 @@ export async function signIn(wish = "look") {
   if (voter !== booth) return;
   let visit = await (await client()).signIn(code);
   if (holds(visit) && !visit.unheard) {
-    await collect(visit.wallet, code).catch(() => {}); // they stay held until the wallet has other news
-    if (voter === booth) visit = await (await client()).signIn(code);
+    const heard = await collect(visit.wallet, code).catch(() => false);
+    const news = voter === booth ? await (await client()).signIn(code) : visit;
+    visit = heard ? news : doubted(news, news.unheard ? visit : news);
   }
   if (voter !== booth || code !== booth.code) return;
   admit(visit);
@@ -41,8 +51,8 @@ export async function signIn(wish = "look") {
   if (visit.notOnRoll) throw { key: "notOnRoll" };
   if (visit.unheard?.key === "otherVote" && !visit.receipts) throw visit.unheard;
   const answered = visit.questions.some(({ result, used, held }) => result || used || held);
-  const state = answerable(visit).length > 0 && (!answered || wish === "choose") ? "choose" : "done";
-  go(state, wish === "stopped" || wish === "tooLate" ? afterStop(visit, wish) : "");
+  const offered = wish === "choose" ? answerable(visit).length > 0 : !answered && mayBegin(visit);
+  go(offered ? "choose" : "done", wish === "stopped" || wish === "tooLate" ? afterStop(visit, wish) : "");
 }
 
 /**
@@ -51,6 +61,17 @@ export async function signIn(wish = "look") {
  */
 function holds({ questions, unfinished }) {
   return !unfinished && questions.some(({ result }) => result?.state === "held");
+}
+
+/**
+ * Calls no ballot held that the office has denied, although it has given no final answer.
+ * @param {Visit} visit
+ * @param {Visit} heard the last for which it could be asked
+ * @returns {Visit}
+ */
+function doubted(visit, heard) {
+  const denied = heard.questions.map(({ held, used }) => !held && !used);
+  return { ...visit, questions: visit.questions.map((q, i) => q.result?.state === "held" && denied[i] ? { ...q, result: { ...q.result, state: "notKnown" } } : q) };
 }
 
 /**

@@ -15,6 +15,7 @@ import { busy } from "./tab-lock.js";
  * @property {number} time when it was cast
  * @property {Outcome} [outcome]
  * @property {number} [ended] when it got that
+ * @property {number} [until] when "held" may cease to be true
  */
 
 /** How long a vote stays in the ledger after its end. */
@@ -98,12 +99,13 @@ function dropNote(wallet) {
 /**
  * @param {string} wallet
  * @param {Outcome} outcome
+ * @param {number} [until]
  */
-export function end(wallet, outcome) {
+export function end(wallet, outcome, until) {
   const entry = waiting(wallet);
   dropNote(wallet);
   void erase(wallet);
-  if (entry) write(wallet, { ...entry, outcome, ended: Date.now() });
+  if (entry) write(wallet, { ...entry, outcome, ended: Date.now(), until });
 }
 
 /** @param {string} wallet */

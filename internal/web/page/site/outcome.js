@@ -1,10 +1,10 @@
 // Says whether this code has voted: after a vote, on a later visit, on another device, or after the close.
 
 import { leaveButton, visitInBooth } from "./booth.js";
-import { actions, button, element, paragraph, saveFile } from "./dom.js";
-import { answerable, check, signIn } from "./flow.js";
+import { actions, button, element, paragraph } from "./dom.js";
+import { answerable, mayBegin, signIn } from "./flow.js";
 import { explain, text } from "./language.js";
-import settings from "./settings.js";
+import { receiptButtons } from "./receipts.js";
 import { hoursOf, questionCard } from "./texts.js";
 
 /** @param {Question} question */
@@ -33,21 +33,22 @@ export function drawDone() {
   let title = titles.find((state) => states.some((other) => other === state)) ?? "none";
   const saved = states.includes("saved"); // or else the file has only the office's word that it held the ballots
   if ((saved || states.includes("held")) && (title === "refused" || title === "keptOut" || lost)) title = "partly";
-  const more = title === "refused" ? "again" : ["open", "unknown", "notKnown", "withdrawn"].includes(title) ? "done.vote" : "done.more";
+  const more = title === "refused" ? "again" : ["open", "unknown", "late", "notKnown", "withdrawn"].includes(title) ? "done.vote" : "done.more";
   const unconfirmed = questions.some(({ result }) => result?.problem?.notice === "unconfirmed");
+  const remains = states.includes("early") || mayBegin(visit);
   return [text(`done.${title}`),
+    remains && (saved || held.length > 0) && paragraph(text("done.remains"), "card notice"),
     states.includes("elsewhere") && paragraph(text("done.elsewhereHelp", { office }), "card notice"),
     states.includes("heldElsewhere") && paragraph(text("done.heldElsewhereHelp", { office }), "card notice"),
-    held.length > 0 && heldHelp(visit, held),
+    held.length > 0 && heldHelp(visit, held, !remains && !states.includes("notKnown") && !states.includes("withdrawn")),
     ...questions.map((question, i) => cardOf(question, states[i])),
     questions.some(({ result }) => result?.lodged && ["saved", "held"].includes(result.state)) && paragraph(text("done.lodged"), "quiet"),
     receipts !== "" && (visit.unkept ? paragraph(text("done.unkept"), "card notice") : paragraph(text(saved ? "done.keep" : "done.keepHeld"), "quiet")),
     actions(
       answerable(visit).length > 0 && button("more", text(more), () => signIn("choose")),
-      (["notKnown", "withdrawn", "early"].includes(title) || visit.unkept || unconfirmed) && button("again", text("again"), () => signIn()),
+      (["notKnown", "withdrawn"].includes(title) || states.includes("early") || visit.unkept || unconfirmed) && button("again", text("again"), () => signIn()),
       leaveButton(),
-      receipts !== "" && button("download", text(saved ? "done.download" : "done.downloadHeld"), () => download(visit)),
-      receipts !== "" && button("check", text("done.check"), () => check(receipts)))];
+      ...receiptButtons(visit))];
 }
 
 /** @param {string} state */
@@ -59,10 +60,11 @@ function isHeld(state) {
  * Says what "held" means. After the close only the office's silence leaves a ballot so.
  * @param {Visit} visit
  * @param {Question[]} held
+ * @param {boolean} finished no other question needs the voter
  */
-function heldHelp({ office, floor }, held) {
+function heldHelp({ office, floor }, held, finished) {
   const open = held.some(({ hours, closes }) => hours === "unknown" ? Date.now() < closes : hours !== "closed");
-  const keys = open ? ["done.heldLeave", "done.heldHelp", "done.heldPaper"] : ["done.heldHelp", "done.heldUnheard"];
+  const keys = open ? [...finished ? ["done.heldLeave"] : [], "done.heldHelp", "done.heldPaper"] : ["done.heldHelp", "done.heldUnheard"];
   return element("div", { class: "card notice" }, ...keys.map((key) => paragraph(text(key, { office, floor }))));
 }
 
@@ -79,18 +81,7 @@ function cardOf(question, state) {
     !voted && result?.problem && result.problem.key !== "closed" && paragraph(explain(result.problem)),
     state === "refused" && !result?.problem && paragraph(text("problem.stranded")),
     state === "keptOut" && paragraph(text(`notice.${result?.problem?.notice}`)),
+    state === "late" && paragraph(text("hours.lateHelp")),
     state === "missed" && result && paragraph(text("question.absent")),
     !voted && state !== "notKnown" && result?.problem?.key !== "cancelled" && paragraph(hoursOf(question), "quiet"));
-}
-
-/**
- * The file's name tells the voters of one household apart, and its first lines say what it is.
- * @param {Visit} visit
- */
-function download({ receipts, wallet, office, testAnswer }) {
-  const address = location.origin + location.pathname;
-  const about = text("receipts.about", { vote: settings.name, office, address }).replaceAll("-----", "–"); // dashes would begin a PEM block
-  const name = `${text("receipts.name")} ${settings.name.slice(0, 40)} ${wallet.slice(0, 6)}`.replace(/[^\p{L}\p{N}]+/gu, "-");
-  const ofTest = testAnswer && `${text("test.notice", { option: testAnswer })}\n`;
-  saveFile(`${name}.txt`, "text/plain;charset=utf-8", `${ofTest}${about}\n\n${receipts}`);
 }

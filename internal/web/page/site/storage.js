@@ -46,11 +46,33 @@ async function transact(mode, act, durability = "strict") {
   return await result;
 }
 
+/** @type {Map<string, { over: string, value: Uint8Array }>} news that could not be stored, and what the disk had then */
+const unkept = new Map();
+
+/** @param {string} name */
+function stored(name) {
+  return transact("readonly", (store) => store.get(name));
+}
+
 /** @type {Shelf} */
 export const shelf = {
-  get: (name) => transact("readonly", (store) => store.get(name)),
+  async get(name) {
+    const [value, news] = [await stored(name), unkept.get(name)];
+    return news && news.over === String(value) ? news.value : value;
+  },
   put: async (name, value) => void (await transact("readwrite", (store) => store.put(value, name))),
 };
+
+/**
+ * Returns a shelf for news of a wallet that cannot be stored. This tab reads that in place of the stored
+ * wallet, until any tab writes one. No ballot may leave on the strength of it.
+ * @param {string} wallet
+ * @returns {Promise<Shelf>}
+ */
+export async function shelfForNews(wallet) {
+  const over = String(await stored(wallet));
+  return { get: shelf.get, put: async (name, value) => void unkept.set(name, { over, value }) };
+}
 
 /**
  * Makes this tab the holder of a wallet, and returns a shelf that writes only until

@@ -92,6 +92,11 @@ export function clockWarning(skew) {
   return Math.abs(skew) > harmlessSkewMs && paragraph(text("clock", { time: new Date(minute) }), "card notice");
 }
 
+/** @param {Node} progress is given the space of its longest words, so that it moves no button as it changes */
+export function spaceFor(progress) {
+  return element("div", { class: "space", "data-longest": text("wait.blocked") }, progress);
+}
+
 /** @param {{ error?: unknown, progress: Progress }} casting */
 export function progressOf({ error, progress }) {
   if (error) return explain(error);

@@ -2,10 +2,11 @@
 
 import { booth, leaveButton, visitInBooth } from "./booth.js";
 import { castings, run } from "./casting.js";
-import { button, element, paragraph, redraw, shown } from "./dom.js";
+import { button, element, paragraph, redraw, room, shown } from "./dom.js";
 import { stop } from "./flow.js";
 import { text } from "./language.js";
-import { progressOf } from "./texts.js";
+import { receiptButtons } from "./receipts.js";
+import { progressOf, spaceFor } from "./texts.js";
 
 /** The stages in which a voter may be waiting for a batch. One who was cut off from a run is told no more than "joined". */
 const inLine = ["joined", "queued", "again"];
@@ -45,13 +46,13 @@ export function drawWait() {
   };
   update();
   return [text("wait.title"),
-    element("div", { class: "card" }, !error && bar, status),
+    element("div", { class: "card" }, !error && bar, spaceFor(status)),
     paragraph(text("wait.kept")),
     paragraph(text("wait.number", { number }), "quiet"),
     element("div", { class: error ? "actions" : "actions minor" },
       Boolean(error) && button("again", text("again"), () => void run(wallet)),
       leaveButton("leave.waiting"),
-      stopButton),
-    tooLate,
+      ...receiptButtons(visitInBooth())),
+    room(element("div", {}, element("div", { class: "actions minor stop" }, stopButton), tooLate)),
     hurry]; // last, so that it moves no other button as it comes and goes
 }
