@@ -25,5 +25,5 @@ A test now holds the UDP port of the same number until its process ends, so the 
 
 The next full run had two other failures, both of tests that had passed twice.
 
-- A browser test tapped a button on the first screen, and nothing happened. It takes the button's place and then taps there, and the page changes its height when the client arrives. We infer that the tap missed, and did not reproduce it. A tap that lands above or below its control is now kept from the page, and aimed again. One that hits is never repeated.
+- A browser test tapped a button on the first screen, and nothing happened. It takes the button's place and then taps there, and the page changes its height when the client arrives. We infer that the tap missed, and did not reproduce it. For a while such a tap was aimed again. Now [the page keeps still](bugs/page-moves-under-a-finger.md), and the tests tap once.
 - The stand-in for an office in `publictest` gave out its own slice of slots, which a test changed while an abandoned request was still encoding it. It now gives a copy, as a real parent does.

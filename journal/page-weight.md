@@ -66,3 +66,8 @@ Every visitor used to fetch the same files. Now the page's server learns the sta
 
 `--whole-manifest` is for that last case. A voter who checks the count fetches the whole client and manifest then, 1.4 MB, which with the first visit is still less than before.
 A part cannot show that the rest of the manifest keeps its rules; the offices have checked that. And the page now needs its server once more, when the first code of an office is entered.
+
+## Parts are off by default
+
+Since 0.10.0 a default [shows nobody the voter's town](bugs/page-server-learns-the-town.md). `--no-whole-manifest` gives the page in parts, at 846 kB in place of 1,432.
+That release's new texts also left only 450 bytes below the limit of 850 kB. So of this program's functions only those of `main`, `voter` and `protocol` keep their names, which gains 3.6 kB.

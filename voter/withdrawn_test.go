@@ -40,8 +40,9 @@ func (h *heldVoter) visit(choices voter.Choices) voter.Result {
 		h.t.Fatal("the visit does not end: ", h.Err())
 	}
 	h.wallet = v.Wallet
+	config := must.Get(voter.NewConfig(h.Manifest, lanvale.Credentials[home][0]))
 	if err := cmp.Or(native.CheckReceiptsFile(h.Manifest, h.receipts, must.Get(voter.ParseWallet(h.wallet))),
-		native.WriteReceipts(h.Manifest, h.receipts, voter.EncodeReceipts(h.Manifest, v.Results))); err != nil {
+		native.WriteOwnReceipts(&config, h.receipts, voter.EncodeReceipts(h.Manifest, v.Results))); err != nil {
 		h.t.Error(err)
 	}
 	return resultOf(v, rail)
@@ -158,6 +159,18 @@ func TestAWithdrawnStatementKeepsNoReceiptOutOfItsFile(t *testing.T) {
 	}
 	if all := must.Get(voter.OpenReceipts(h.Manifest, must.Get(os.ReadFile(h.receipts)))); len(all) != 2 {
 		t.Errorf("the file has %d receipts", len(all))
+	}
+}
+
+func TestAWithdrawnStatementIsNotCopiedOverALaterOne(t *testing.T) {
+	t.Parallel()
+	h := newHeldVoter(t)
+	withdrawn := must.Get(os.ReadFile(h.receipts))
+	h.cancel(record.Died)
+	h.order(h.desk.Reinstatement(0, 0))
+	h.visit(voter.Choices{rail: no})
+	if native.WriteReceipts(h.Manifest, h.receipts, withdrawn) == nil {
+		t.Error("the statement of the ballot that is held is gone")
 	}
 }
 

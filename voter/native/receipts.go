@@ -54,7 +54,7 @@ func WriteOwnReceipts(config *voter.Config, path string, file []byte) error {
 	return writeReceipts(config.Manifest, path, file, func(r *record.Receipt) bool { return r.Held() && r.Lodged.Credential == config.Key.Public() })
 }
 
-func writeReceipts(m *federation.Manifest, path string, file []byte, stays func(*record.Receipt) bool) error {
+func writeReceipts(m *federation.Manifest, path string, file []byte, outdated func(*record.Receipt) bool) error {
 	receipts, err := voter.OpenReceipts(m, file)
 	if err != nil {
 		return err
@@ -62,11 +62,11 @@ func writeReceipts(m *federation.Manifest, path string, file []byte, stays func(
 	return UpdateFile(path, voter.MaxReceiptsSize, func(old []byte) ([]byte, error) {
 		all := receipts
 		err := checkReceipts(m, path, old, func(old *record.Receipt) bool {
-			if slices.ContainsFunc(receipts, func(r *record.Receipt) bool { return replaces(r, old) }) {
+			if slices.ContainsFunc(receipts, func(r *record.Receipt) bool { return replaces(r, old, outdated(old)) }) {
 				return true
 			}
 			all = append(all, old)
-			return stays(old)
+			return outdated(old)
 		})
 		if err != nil || len(all) == len(receipts) {
 			return file, err
@@ -80,12 +80,12 @@ func writeReceipts(m *federation.Manifest, path string, file []byte, stays func(
 }
 
 // replaces reports whether a receipt shows all that another does, or is of the ballot that its voter cast
-// after the other was held and withdrawn.
-func replaces(r, old *record.Receipt) bool {
+// after the other was held and withdrawn. Of two held ballots, only her wallet knows which is outdated.
+func replaces(r, old *record.Receipt, outdated bool) bool {
 	if r.Lodged == nil || old.Lodged == nil {
 		return r.Cast.Ballot == old.Cast.Ballot && (r.Secret != nil || old.Secret == nil)
 	}
-	recast := old.Held() && r.Lodged.Credential == old.Lodged.Credential && r.Lodged.Lane == old.Lodged.Lane
+	recast := old.Held() && (outdated || !r.Held()) && r.Lodged.Credential == old.Lodged.Credential && r.Lodged.Lane == old.Lodged.Lane
 	return (r.Lodged.Stub == old.Lodged.Stub || recast) && (r.Lodged.Secret != nil || old.Lodged.Secret == nil) && (!r.Held() || old.Held())
 }
 

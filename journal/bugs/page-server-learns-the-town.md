@@ -1,0 +1,11 @@
+# By default the page's server learned each voter's town
+
+**Found by** a model that had not written the code, in the documents of 0.9.0.
+
+**Cause.** To load faster, the page asked for the part of the manifest that the start of a code names.
+
+**Fix.** Every voter fetches the same files, unless the organiser gives `--no-whole-manifest`.
+
+**Cost.** With 1,953 offices a first visit fetches 1,432 kB in place of 846. At 0.4 Mbit/s those bytes alone take 29 s, so the default misses the target of 20 s.
+
+**Tests.** `page.TestEveryCodeHasThePartOfItsOffice`, and the check of requests that ends `TestBrowser`'s votes. The limit of 850 kB now holds for the page in parts, and the default has one of 1.5 MB.
