@@ -13,3 +13,11 @@
 | Pages of other origins could not read `Referendum-Amendments` or `Retry-After` | They were not exposed | The table of requests in `public/handler_test.go` |
 
 `results.TestRandomCounts` plays returns, recounts and certificates while each office's book is sound, refused, silent or old. It holds the results against a plain model. It has no shared counts, movers or withdrawals.
+
+## Still open
+
+These have no test.
+
+- `secrets destroy` takes a correction's archive without looking at a question of the first vote whose count stands. It would need that vote's archive too.
+- A running `results --listen` can miss a district whose replicas have all moved, until a page makes it ask another office.
+- eCH-0252 has no `countOfVotesWithoutAnswer` for a group. The totals do not say who skipped one question and who all three.

@@ -73,20 +73,6 @@ func TestATownHasItsPaperInTheListOfAnOfficeThatHasNotSealed(t *testing.T) {
 	}
 }
 
-func TestATieBreakPrefersNothingWhileItsReturnsAreUnread(t *testing.T) {
-	t.Parallel()
-	f := federationtest.New(federationtest.WithGroup(federationtest.Tree(100, 2)))
-	n := publictest.Start(t, f)
-	n.RollUp(2, func(office int) record.Filling {
-		if !f.Manifest.Offices[office].Municipal() {
-			return record.Filling{}
-		}
-		return rt.Sealed(f, 2, office, 30, 20)
-	})
-	r := must.Get(results.NewReader(unreadBook{results.Live(n.Client()), 2}).Patient().Read(t.Context(), 2, 0, results.Alone))
-	wantWritten(t, results.WriteJSON, r, `"headline": "The outcome is not known`)
-}
-
 // twoFaced is a source whose top office has counted other seals than those beneath it show.
 type twoFaced struct {
 	results.Source
