@@ -17,4 +17,7 @@ Two attempts failed in the simulator. A limit on excuses that ran from each ques
 
 **Tests.** `TestOnTheSlowestLineACloseSendsEachBatchOnce`, `TestOnTheSlowestLineReceiptsGoOnWhileBatchesAreMixed`. The simulator's `world.Line` is a shared line.
 
-**Still open.** With 32 questions of 32 options on 2 Mbit/s, the questions now seal one after another, but only 22 within 90 s. In the simulator most of the excess is a further keeper's copy, which is sent when the first are late and does not yield.
+**Then** 32 questions of 32 options on 2 Mbit/s still gave only 22 totals in 90 s. A trace of real processes showed two more causes.
+
+- The line counted as thin only if every keeper's last large piece had been slow, and those that were not in use kept their old pace. So all four got each entry. Now only recent pieces count, and a busy line stays thin for 30 s. Without that second rule, bursts of acknowledgements still let the further copies through (`TestNeitherAnOldPaceNorABurstHidesAThinLine`).
+- Each question's opening put the key set of 138 kB into the log again. The entry now leaves it out, and its effect has it (`TestNoQuestionAddsTheKeySetToTheLogAgain`).

@@ -11,3 +11,5 @@
 **Cost.** A refill from peers takes 16 times as many round trips and syncs. A dead peer costs it 1 to 5 s, where it was 250 ms.
 
 **Tests.** `keeper.TestOnTheSlowestLineEachPieceOfARefillIsSentOnce`, `keeper.TestRefillGoesOnPastLostMessagesAndADarkPeer`.
+
+**A second cause** showed in a later run. While Raft looked for the end of the follower's log, it sent the same megabyte at each heartbeat, 17 times. A repeat now goes without its entries (`TestOnASlowLineAFollowerIsSentWhatItMissedOnce`).

@@ -4,6 +4,7 @@ package simulation_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -139,5 +140,30 @@ func TestOnTheSlowestLineARepeatedOrderIsProposedOnce(t *testing.T) {
 	}
 	if s.Pass(time.Minute); len(orders) > 0 || node.Replica().Applied != before+atOnce {
 		t.Errorf("%d orders were not carried out after 10 s, and the log has grown by %d entries", len(orders), node.Replica().Applied-before)
+	}
+}
+
+// Each transcript takes about one and a half key sets.
+func TestNoQuestionAddsTheKeySetToTheLogAgain(t *testing.T) {
+	t.Parallel()
+	const closes, questions = 30 * time.Second, 10
+	s := newUplinkTown(t, questions, federation.MaxOptions, federation.MinFloor, closes)
+	addPoolVoters(s, federation.MinFloor)
+	passUntil(s, closes-time.Second)
+	thinUplink(s)
+	copied := map[int]int{}
+	s.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Message == host.KindCopy && e.Machine.Office == leaf && e.Peer.Office != leaf {
+			copied[e.Peer.Office] += len(e.Body)
+		}
+	})
+	for referendum := range questions {
+		if err := s.Await("the seals", 5*time.Minute, func() bool { return s.Seal(leaf, referendum) != nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	keySets := questions * len(recordtest.KeySet(s.Federation, leaf).Body())
+	if sizes := slices.Collect(maps.Values(copied)); slices.Max(sizes) > 2*keySets {
+		t.Errorf("by the last seal, the keeper offices were sent %v bytes", sizes)
 	}
 }

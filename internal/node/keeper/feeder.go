@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type Feeder struct {
 	lines       []line
 	sending     func(keeper int)
 	lineIsBusy  bool // as of the last heartbeat
+
+	thinPace, thinAt time.Duration // for a byte, or 0 if the line is not thin; and when that was measured
 }
 
 // A line is the way to one keeper.
@@ -50,6 +53,7 @@ type line struct {
 	resetAt  time.Duration // answers to messages from before then say nothing about the flights
 	misses   int           // pieces that it did not take, since the last that it did
 	perByte  time.Duration // how long its last large piece took, or 0
+	timedAt  time.Duration // and when that ended
 	alone    bool          // it has been slow, so it neither passes pieces on nor waits for a peer to
 }
 
@@ -83,25 +87,31 @@ func (f *Feeder) Aiming(n witness.Note) (keepers smallset.Set) {
 // Stalled returns for how long a keeper that has not reached its goal has made no way towards it.
 func (f *Feeder) Stalled(keeper int) time.Duration { return f.host.Now() - f.lines[keeper].movedAt }
 
-// ThinLine reports whether even the quickest keeper has taken its last large piece at under 2 Mbit/s.
-// If so, it also returns how long all that is on its way will take.
+// ThinLine reports whether the line has lately been thin. If so, it also returns how long all that is on its way will take.
 func (f *Feeder) ThinLine() (isThin bool, backlog time.Duration) {
-	const thin = 4 * time.Microsecond
-	var perByte time.Duration
-	bytes := 0
 	for i := range f.lines {
-		l := &f.lines[i]
-		if l.perByte > 0 && (perByte == 0 || l.perByte < perByte) {
-			perByte = l.perByte
-		}
-		if !l.isIdle() && !l.flights[0].passedOn {
-			bytes += l.inFlight()
+		if l := &f.lines[i]; !l.isIdle() && !l.flights[0].passedOn {
+			backlog += f.thinPace * time.Duration(l.inFlight())
 		}
 	}
-	if perByte < thin {
-		return false, 0
+	return f.thinPace > 0, backlog
+}
+
+// timeLine follows a keeper's large piece. The line is thin if even the quickest has taken its last at under 2 Mbit/s.
+// One that has had none for a while says nothing. Nor do a few quick pieces, since lost packets make them arrive in bursts.
+func (f *Feeder) timeLine(now time.Duration) {
+	const thin, thinFor = 4 * time.Microsecond, 3 * timing.BusyLine
+	pace := time.Duration(math.MaxInt64)
+	for i := range f.lines {
+		if l := &f.lines[i]; l.perByte > 0 && now-l.timedAt < timing.KeeperLag/2 {
+			pace = min(pace, l.perByte)
+		}
 	}
-	return true, perByte * time.Duration(bytes)
+	if pace >= thin {
+		f.thinPace, f.thinAt = pace, now
+	} else if !f.lineIsBusy || now-f.thinAt > thinFor {
+		f.thinPace = 0
+	}
 }
 
 // Aim gives some keepers a goal, which is a claim or on the log. An error is that of reading the log.
@@ -245,21 +255,24 @@ func (f *Feeder) Heard(keeper int, a Answer) error {
 	case !l.placed || len(l.flights) == 0:
 		l.placed, l.sent = true, a.Has
 	default:
-		l.acknowledge(a.Has, f.host.Now())
+		if now := f.host.Now(); l.acknowledge(a.Has, now) {
+			f.timeLine(now)
+		}
 	}
 	return f.feed()
 }
 
-func (l *line) acknowledge(has chain.Head, now time.Duration) {
+func (l *line) acknowledge(has chain.Head, now time.Duration) (timed bool) {
 	for len(l.flights) > 0 && l.flights[0].end <= has.Index {
 		if bytes := l.flights[0].bytes; bytes > smallBytes && now > l.movedAt {
-			l.perByte = max((now-l.movedAt)/time.Duration(bytes), 1)
+			l.perByte, l.timedAt, timed = max((now-l.movedAt)/time.Duration(bytes), 1), now, true
 		}
 		l.flights, l.movedAt, l.misses = l.flights[1:], now, 0
 	}
 	if len(l.flights) == 0 {
 		l.sent, l.alone = has, false
 	}
+	return timed
 }
 
 func (l *line) reset(now time.Duration) { l.placed, l.flights, l.resetAt = false, nil, now }

@@ -47,7 +47,7 @@ func (m *machine) guestOf(data []byte) guest {
 		return m.boards
 	case data[0] == returns.EntryMark:
 		return m.returns
-	case m.keyring != nil && (data[0] == keyring.KeysMark || data[0] == keyring.AdoptionMark || data[0] == keyring.OpeningMark):
+	case m.keyring != nil && keyring.IsMark(data[0]):
 		return m.keyring
 	case m.notices != nil && data[0] == notices.EntryMark:
 		return m.notices

@@ -60,6 +60,8 @@ type peer struct {
 	copied    bool   // and has its memories
 	lied      bool   // or that one has given it a false log, and counts as missing
 
+	probe probe
+
 	twinUntil time.Duration // two machines were found to run as this peer; the end of the alarm
 
 	heard      bool

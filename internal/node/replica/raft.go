@@ -166,6 +166,7 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 		if isUnwanted(m) {
 			continue
 		}
+		r.peers[to].probe.spare(m)
 		if isFromLeader(m) && !r.attachProof(to, m) {
 			continue
 		}

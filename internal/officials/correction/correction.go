@@ -87,9 +87,9 @@ func recall(ctx context.Context, offices *tracer, dir string, earlier *residents
 		return nil
 	}
 	leftOut, err := residents.ReadLeftOut(dir)
-	for _, person := range leftOut {
+	for person, fate := range leftOut {
 		if !enrolled[person] { // or else officials have admitted the resident again
-			earlier.Fates[person] = residents.LeftOut
+			earlier.Fates[person] = fate
 		}
 	}
 	return err

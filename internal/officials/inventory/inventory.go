@@ -89,6 +89,9 @@ var (
 )
 
 func parseHost(line residents.Line) (*Host, error) {
+	if err := cmp.Or(line.CheckHeading("first_port"), line.CheckHeading("certificate"), line.CheckHeading("key")); err != nil {
+		return nil, err
+	}
 	h := &Host{Name: foldHost(line.Cells[0]), Operator: federation.FoldOperator(line.Cells[1]), line: line.Number}
 	h.offices = strings.FieldsFunc(line.Cells[2], func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' })
 	h.Certificate, h.Key = optional(line, "certificate"), optional(line, "key")

@@ -273,3 +273,11 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestTwoColumnsOfOneMeaningAreRefused(t *testing.T) {
+	for _, heading := range []string{"First Port", "key"} {
+		if _, err := read(strings.Replace(hosts, "certificate", heading, 1)); err == nil || !strings.Contains(err.Error(), "two columns") {
+			t.Errorf("a second %s gives %v", heading, err)
+		}
+	}
+}

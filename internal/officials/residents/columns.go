@@ -23,11 +23,19 @@ type Line struct {
 
 // CheckHeading refuses a heading that the table has twice, since either column could be meant.
 func (l Line) CheckHeading(heading string) error {
-	if place, found := l.placeOf(heading); found && find(l.header[place+1:], heading) >= 0 {
-		return fmt.Errorf("two columns are called %q", heading)
+	seen := map[int]bool{}
+	for _, joint := range joints {
+		spelt := strings.ReplaceAll(heading, "_", joint)
+		if place, found := l.placeOf(spelt); found {
+			if seen[place] = true; len(seen) > 1 || find(l.header[place+1:], spelt) >= 0 {
+				return fmt.Errorf("two columns are called %q", heading)
+			}
+		}
 	}
 	return nil
 }
+
+var joints = []string{"_", " ", "-", ""}
 
 // All returns every cell of the row.
 func (l Line) All() []string { return l.all }
@@ -49,7 +57,7 @@ func (l Line) placeOf(heading string) (place int, found bool) {
 // Under returns the row's cell under any heading, and whether the table has it. In place of
 // an underscore, the table may have a space, a hyphen or nothing.
 func (l Line) Under(heading string) (cell string, found bool) {
-	for _, joint := range []string{"_", " ", "-", ""} {
+	for _, joint := range joints {
 		if place, found := l.placeOf(strings.ReplaceAll(heading, "_", joint)); found {
 			return l.all[place], true
 		}

@@ -18,6 +18,11 @@ import (
 // credential, so that a further correction leaves them out too. It is confidential.
 const LeftOutName = "left-out.csv"
 
+// whyColumn is that file's heading for whyLeftOut.
+const whyColumn = "why"
+
+var whyLeftOut = map[Fate]string{PaperElsewhere: "on paper at another office"}
+
 // A Person is a resident as a poll book has them.
 type Person struct{ ID, Name string }
 
@@ -143,10 +148,11 @@ func (c *carrier) writeLeftOut(dir string) error {
 	if len(c.Rolls) == 0 {
 		return nil
 	}
-	return writeTable(filepath.Join(dir, LeftOutName), []string{"id", "name", RowCheckColumn}, func(out *spreadsheet.Writer) error {
+	return writeTable(filepath.Join(dir, LeftOutName), []string{"id", "name", RowCheckColumn, whyColumn}, func(out *spreadsheet.Writer) error {
 		for _, person := range c.ended {
 			if c.Fates[person].leavesRoll() && !c.movedOn[person] {
-				_ = out.Write(person.ID, person.Name, CheckValue(person.ID, person.Name)) // the flush reports every error
+				why := whyLeftOut[c.Fates[person]]
+				_ = out.Write(person.ID, person.Name, CheckValue(person.ID, person.Name+why), why) // the flush reports every error
 			}
 		}
 		return nil
@@ -164,17 +170,22 @@ func ReadNewcomers(path, encoding string) (map[string]bool, error) {
 }
 
 // ReadLeftOut returns those whom the import of a correction left out of a directory's roll.
-func ReadLeftOut(dir string) (people []Person, _ error) {
+func ReadLeftOut(dir string) (people map[Person]Fate, _ error) {
 	path := filepath.Join(dir, LeftOutName)
 	lines, err := ReadFile(path, "", "id", "name", RowCheckColumn)
 	if err != nil {
 		return nil, err
 	}
+	people = map[Person]Fate{}
 	for _, line := range lines {
-		if line.Cells[2] != CheckValue(line.Cells[:2]...) {
+		why, _ := line.Under(whyColumn)
+		if line.Cells[2] != CheckValue(line.Cells[0], line.Cells[1]+why) {
 			return nil, fmt.Errorf("%s: line %d was changed: give the file as `roll import` wrote it", path, line.Number)
 		}
-		people = append(people, Person{spreadsheet.Plain(line.Cells[0]), spreadsheet.Plain(line.Cells[1])})
+		person := Person{spreadsheet.Plain(line.Cells[0]), spreadsheet.Plain(line.Cells[1])}
+		if people[person] = LeftOut; why == whyLeftOut[PaperElsewhere] {
+			people[person] = PaperElsewhere
+		}
 	}
 	return people, nil
 }

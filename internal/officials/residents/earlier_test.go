@@ -56,8 +56,17 @@ func TestOneRegisterMayListAMoverOnlyWhereSheWent(t *testing.T) {
 		list := List{Reader: strings.NewReader("id,name,office\n01,Ada,A\n03,Cy," + office), Office: "A", Earlier: earlier, Fault: func(Fault) {}}
 		dir := filepath.Join(t.TempDir(), "voters")
 		_, err := Import(t.Context(), list, 0, dir)
-		if leftOut, _ := ReadLeftOut(dir); (err == nil) != good || leftOut != nil {
+		if leftOut, _ := ReadLeftOut(dir); (err == nil) != good || len(leftOut) > 0 {
 			t.Errorf("at %s: %v, and %v are to be taken off the register", office, err, leftOut)
 		}
+	}
+}
+
+func TestTheNextCorrectionKnowsWhoIsOnPaperElsewhere(t *testing.T) {
+	cy, di, dir := Person{"03", "Cy"}, Person{"04", "Di"}, filepath.Join(t.TempDir(), "voters")
+	earlier := Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{{"01", "Ada"}: KeepsLetter, cy: PaperElsewhere, di: LeftOut}}
+	_, err := Import(t.Context(), List{Reader: strings.NewReader("id,name\n01,Ada\n"), Office: "A", Earlier: earlier}, 0, dir)
+	if fates, _ := ReadLeftOut(dir); fates[cy] != PaperElsewhere || fates[di] != LeftOut {
+		t.Errorf("got %v, %v", fates, err)
 	}
 }

@@ -46,6 +46,9 @@ func newTree(lines []residents.Line) (Tree, error) {
 	for _, line := range lines {
 		n := &Node{ID: line.Cells[0], Parent: line.Cells[1], Name: line.Cells[2], line: line.Number}
 		n.Number, _ = line.Under("official_number")
+		if err := line.CheckHeading("official_number"); err != nil {
+			return nil, err
+		}
 		if err := errors.Join(federation.CheckID(n.ID), federation.CheckText("name", n.Name, federation.MaxNameBytes), federation.CheckNumber(n.Number)); err != nil {
 			return nil, fmt.Errorf("line %d: %w", n.line, err)
 		}
