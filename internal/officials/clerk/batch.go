@@ -68,6 +68,8 @@ func (c Canceller) prepare(ctx context.Context, row Row, ground Ground, ownQuest
 	}
 	if ownQuestions {
 		ground.Paper &= lanesOf(m, c.Office, row.OwedIDs())
+	} else if row.Owed != "" {
+		ground.closed = m.Offices[c.Office].LanesOf(c.Closed(ctx)...)
 	}
 	one.Order, one.Err = standing.forPaperKey(m, c.Office, row, ground, c.Sent)
 	return one, nil

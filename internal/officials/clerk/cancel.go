@@ -18,6 +18,8 @@ type Ground struct {
 	Spare Row              // of the reserve, for the cause Lost
 	Paper federation.Lanes // whose ballots are handed out, for Paper
 	To    int              // the office, for Moved
+
+	closed federation.Lanes // which an order for a paper key may leave out
 }
 
 // Cancellation returns the order that cancels a resident's latest credential.

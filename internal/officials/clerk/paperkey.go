@@ -27,6 +27,9 @@ func (s *Standing) forPaperKey(m *federation.Manifest, office int, row Row, g Gr
 			return nil, fmt.Errorf("%w, and the withdrawn vote left the resident no vote on %s", cancelledEarlier(record.Paper), id)
 		}
 	}
+	if owed := lanesOf(m, office, row.OwedIDs()) &^ lanesOf(m, office, s.NotAsked); g.Cause == record.Paper && owed&^(g.Paper|g.closed) != 0 {
+		return nil, fmt.Errorf("the resident can get ballots only once, so name each of these that is still open: %s", row.Owed)
+	}
 	order, err := record.NewCancellation(m, office, record.Cancellation{Credential: row.Key, Cause: g.Cause, To: g.To})
 	if err != nil {
 		return nil, err

@@ -1,14 +1,19 @@
 package clerk
 
 import (
+	"bytes"
 	"crypto/rand"
 	"io"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/officials/residents"
+	"referendum/merkle"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -52,6 +57,7 @@ func TestAPaperKeyGetsOnlyWhatItIsOwed(t *testing.T) {
 		good   bool
 	}{
 		{"road", paper("road"), true}, {"road", paper("rail", "road"), false}, {"", paper(), false},
+		{"rail road", paper("road"), false}, {"rail road", Ground{Cause: record.Paper, Paper: 2, closed: 1}, true},
 		{"pool", move, true}, {"road", move, false}, {"road", Ground{Cause: record.Died}, false},
 	} {
 		s, row, sent := Standing{Credential: key}, Row{Key: key, Owed: c.owed}, newSent(t)
@@ -64,5 +70,21 @@ func TestAPaperKeyGetsOnlyWhatItIsOwed(t *testing.T) {
 				t.Errorf("%+v is done twice", c)
 			}
 		}
+	}
+}
+
+func TestThePollBookKeepsWhatIsOwedUnchanged(t *testing.T) {
+	ben, dir := residents.Person{ID: "02", Name: "Ben"}, filepath.Join(t.TempDir(), "voters")
+	earlier := residents.Earlier{
+		Rolls: []merkle.Hash{{1}}, Fates: map[residents.Person]residents.Fate{ben: residents.OnPaper}, Owed: map[residents.Person][]string{ben: {"pool", "road"}},
+	}
+	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n02,Ben\n"), Office: "A", Earlier: earlier}, 0, dir))
+	path := filepath.Join(dir, residents.PollbookName)
+	if book, err := ReadPollBook(path); err != nil || book.Rows[0].Owed != "pool road" {
+		t.Errorf("got %v, %v", book, err)
+	}
+	must.Do(os.WriteFile(path, bytes.Replace(must.Get(os.ReadFile(path)), []byte("road"), []byte("rail"), 1), 0o600))
+	if _, err := ReadPollBook(path); err == nil {
+		t.Error("a changed poll book is taken")
 	}
 }

@@ -95,3 +95,11 @@ func TestEachRollOfASharedBoxMustKeepItsCancellations(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuestionHasNotClosedWhileItsPaperPollsAreOpen(t *testing.T) {
+	l, spec := newLedger(), federationtest.Flat(1)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", PaperCloses: federationtest.Closes.AddDate(0, 0, 1)}}
+	must.Do(l.serveQuestions(federationtest.New(spec).Manifest, federationtest.Opens))
+	spec.Referenda[0].Question = "The railway?"
+	wantError(t, l.serveQuestions(federationtest.New(spec).Manifest, federationtest.Closes), "has not closed")
+}

@@ -150,7 +150,8 @@ func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
 func questionsOf(m *federation.Manifest) (questions []question) {
 	for _, ref := range m.Questions() {
 		wording := sha256.Sum256([]byte(m.Offices[ref.District].ID + " " + ref.Question))
-		questions = append(questions, question{fmt.Sprintf("%x", m.Hash), federation.FoldID(ref.ID), fmt.Sprintf("%x", wording), ref.Closes.Unix()})
+		closes := max(ref.Closes.Unix(), ref.PaperCloses.Unix())
+		questions = append(questions, question{fmt.Sprintf("%x", m.Hash), federation.FoldID(ref.ID), fmt.Sprintf("%x", wording), closes})
 	}
 	return questions
 }
