@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"referendum/federation"
 	"referendum/record"
 	"referendum/wire"
 )
@@ -29,6 +30,40 @@ type ReturnsStatus struct {
 	Towns       int  `json:"towns"`       // whose returns count
 	Undelivered int  `json:"undelivered"` // filings that are not known to have reached the district
 	Certified   bool `json:"certified"`
+
+	// Counted has a bit for each of the office's [record.PossibleTowns], from the low end of each byte. It is set if that town's return counts.
+	Counted []byte `json:"counted,omitempty"`
+	Ballots uint64 `json:"ballots,omitempty"` // that those towns have received
+	// Later is the number of filings after the last certificate.
+	Later int `json:"after_certificate,omitempty"`
+	// MustCount is the id of a town whose unopened ballots the district needs for its outcome.
+	MustCount string `json:"must_count,omitempty"`
+}
+
+// NewReturnsStatus describes a book, but for what is undelivered. The seal is that of the book's office, or nil.
+func NewReturnsStatus(m *federation.Manifest, book *record.Book, seal *record.Seal) ReturnsStatus {
+	towns := record.PossibleTowns(m, book.Office, book.Referendum)
+	s := ReturnsStatus{Filings: book.Len(), Counted: make([]byte, (len(towns)+7)/8)}
+	for i, town := range towns {
+		if r := book.Settled(town); r != nil {
+			s.Towns, s.Ballots = s.Towns+1, s.Ballots+r.Received
+			s.Counted[i/8] |= 1 << (i % 8)
+		}
+	}
+	if c := book.LastCertificate(); c != nil {
+		s.Certified, s.Later = true, book.Len()-c.Size-1
+	}
+	if seal != nil {
+		if town, must := book.MustCount(seal); must {
+			s.MustCount = town.ID(m)
+		}
+	}
+	return s
+}
+
+// Counts reads one bit of Counted.
+func (s *ReturnsStatus) Counts(town int) bool {
+	return town/8 < len(s.Counted) && s.Counted[town/8]>>(town%8)&1 != 0
 }
 
 // PaperTotal returns the office's latest, or nil if its book is empty.

@@ -122,6 +122,17 @@ func (p *poll) favour(one bundle) {
 	}
 }
 
+// MustCount is [Book.NextToCount] once nothing else keeps a district from its outcome.
+func (b *Book) MustCount(seal *Seal) (Town, bool) {
+	if b.Office != b.m.Referenda[b.Referendum].District || b.checkAllIn(seal) != nil {
+		return Town{}, false
+	}
+	if _, ground := b.ended().Decide(b.m, seal).Stated(); ground != AwaitsPaper {
+		return Town{}, false
+	}
+	return b.NextToCount(seal)
+}
+
 // NextToCount returns the town with the most unopened ballots, of those whose count the district takes. It may make the others' needless.
 func (b *Book) NextToCount(seal *Seal) (Town, bool) {
 	u := b.bundles(seal, false)

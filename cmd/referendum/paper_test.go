@@ -50,7 +50,7 @@ func TestPaper(t *testing.T) {
 	})
 	v.await("the total", func() bool { return v.succeeds("referendum audit --patience 0s") })
 	v.expect(v.run("referendum results"), "No outcome until the paper ballots are counted")
-	v.expect(v.run("referendum monitor"), "yet to run “referendum return”: SOUTH, NORTH")
+	v.expect(v.run("referendum monitor"), "yet to run “referendum return”: SOUTH, HAMLET, NORTH, ISLE")
 
 	v.expectFailure(strings.Replace(first, "--blank 1", "--blank 5 --count blank=1", 1), "give only one")
 	v.expectFailure("referendum return SOUTH --referendum rail --via LV --reason Slow --registered 50 --received 50 --count yes=50 --count no=0 --blank 0"+keys,

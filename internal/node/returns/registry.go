@@ -56,7 +56,8 @@ type shelf struct {
 	*record.Book
 	total              *record.PaperTotal // the largest that a majority has signed, or nil
 	signing, insisting bool               // each has a timer
-	settled            int                // the towns whose returns count, when the book was last added up
+	summary            api.ReturnsStatus  // of the book when it was last asked for
+	withSeal           bool               // the summary was made with the office's seal
 	courier
 }
 
@@ -155,5 +156,11 @@ func (r *Registry) Status(referendum int) *api.ReturnsStatus {
 	if s == nil || s.Len() == 0 || !r.ready() {
 		return nil
 	}
-	return &api.ReturnsStatus{Filings: s.Len(), Towns: s.settled, Undelivered: s.Len() - s.delivered(), Certified: s.LastCertificate() != nil}
+	if signed, err := r.Seal(referendum); s.summary.Filings != s.Len() || err == nil && !s.withSeal {
+		seal, _ := record.ParseSeal(r.m, signed.Body) // nil if there is none yet
+		s.summary, s.withSeal = api.NewReturnsStatus(r.m, s.Book, seal), err == nil
+	}
+	status := s.summary
+	status.Undelivered = s.Len() - s.delivered()
+	return &status
 }

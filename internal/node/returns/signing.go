@@ -28,7 +28,6 @@ func (r *Registry) signSoon(s *shelf) {
 
 func (r *Registry) sign(s *shelf) {
 	size := s.Len()
-	s.settled = s.Canvass().Sums[s.Office].Settled
 	r.Cosign.Ask(record.PurposePaper, s.TotalText(), func(signed federation.Statement) {
 		if total, err := record.TrustPaperTotal(r.m, signed); err == nil && size > s.signed() {
 			s.total = total

@@ -47,7 +47,8 @@ type Snapshot struct {
 
 	offices []Office
 	ends    map[part]end
-	empty   map[part]bool // by the slots that the parents have shown in this round
+	counted map[townIn]bool // at some office
+	empty   map[part]bool   // by the slots that the parents have shown in this round
 }
 
 type answer struct {
@@ -99,6 +100,7 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 	for _, o := range s.under(root) {
 		s.adviseAfterClose(o)
 	}
+	s.hearReturns()
 	s.sum(root)
 	return s, nil
 }

@@ -1,9 +1,13 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
+	"referendum/api"
 	"referendum/internal/base/figure"
 	"referendum/record"
 )
@@ -12,9 +16,50 @@ import (
 type Returns struct {
 	Towns       uint64   `json:"towns"`
 	Returned    uint64   `json:"returned"`    // as the top of that part has them
-	Awaited     []string `json:"awaited"`     // the municipal offices that owe a return
+	Awaited     []string `json:"awaited"`     // the towns that owe a return
 	Undelivered []string `json:"undelivered"` // the offices with one that is not known to have reached the district
 	Certified   bool     `json:"certified"`
+
+	ballots uint64
+}
+
+// A townIn is one town in one referendum.
+type townIn struct {
+	referendum int
+	record.Town
+}
+
+func (s *Snapshot) hearReturns() {
+	s.counted = map[townIn]bool{}
+	for _, o := range s.under(s.Root) {
+		for _, referendum := range s.Manifest.Offices[o.Index].Questions() {
+			said := o.Says(s.Manifest.Referenda[referendum].ID)
+			if said == nil || said.Returns == nil {
+				continue
+			}
+			for i, town := range record.PossibleTowns(s.Manifest, o.Index, referendum) {
+				if said.Returns.Counts(i) {
+					s.counted[townIn{referendum, town}] = true
+				}
+			}
+		}
+	}
+}
+
+// owing returns an office's own towns that have yet to make their returns. One that is silent may have ballots if any paper is expected.
+func (s *Snapshot) owing(referendum int, o *Office, paperExpected bool) []record.Town {
+	m, said := s.Manifest, o.Says(s.Manifest.Referenda[referendum].ID)
+	polls, uncounted := record.HasPaperPolls(m, referendum), false
+	switch {
+	case !m.Offices[o.Index].Municipal(), said != nil && (said.OnPaper == nil || said.PaperWithdrawn):
+		return nil
+	case said != nil:
+		uncounted = *said.OnPaper > cmp.Or(said.Returns, &api.ReturnsStatus{}).Ballots
+	}
+	return slices.DeleteFunc(record.PossibleTowns(m, o.Index, referendum), func(town record.Town) bool {
+		owes := uncounted || town.Electorate(m, referendum) > 0 && (polls || said == nil && paperExpected)
+		return !owes || s.counted[townIn{referendum, town}]
+	})
 }
 
 // returns is nil while there is nothing to say of paper, or the top of the part is silent.
@@ -24,32 +69,70 @@ func (s *Snapshot) returns(referendum, office int) *Returns {
 	if top == nil || s.At.Before(q.PaperCloses) {
 		return nil
 	}
-	r := &Returns{Awaited: []string{}, Undelivered: []string{}}
-	if top.Returns != nil {
-		r.Returned, r.Certified = uint64(max(top.Returns.Towns, 0)), top.Returns.Certified
-	}
-	for _, o := range s.under(office) {
-		said, returned := o.Says(q.ID), 0
-		if said == nil {
-			continue
+	r, book, all := &Returns{Awaited: []string{}, Undelivered: []string{}}, cmp.Or(top.Returns, &api.ReturnsStatus{}), s.under(office)
+	r.Returned, r.Certified, r.ballots = uint64(max(book.Towns, 0)), book.Certified, min(book.Ballots, m.Electorate(office, referendum))
+	paperExpected := top.Returns != nil || slices.ContainsFunc(all, func(o *Office) bool {
+		said := o.Says(q.ID)
+		return said != nil && said.OnPaper != nil && *said.OnPaper > 0
+	})
+	for _, o := range all {
+		if said := o.Says(q.ID); said != nil && said.Returns != nil && said.Returns.Undelivered > 0 {
+			r.Undelivered = append(r.Undelivered, o.ID)
 		}
-		if said.Returns != nil {
-			if returned = said.Returns.Towns; said.Returns.Undelivered > 0 {
-				r.Undelivered = append(r.Undelivered, o.ID)
-			}
-		}
-		owes := said.OnPaper != nil && (*said.OnPaper > 0 || record.HasPaperPolls(m, referendum))
-		if owes && returned < len(record.TownsUnder(m, o.Index, referendum)) {
-			r.Awaited = append(r.Awaited, o.ID)
+		if !r.Certified {
+			r.Awaited = append(r.Awaited, each(s.owing(referendum, o, paperExpected), func(town record.Town) string { return town.ID(m) })...)
 		}
 	}
 	if top.Returns == nil && len(r.Awaited)+len(r.Undelivered) == 0 {
 		return nil
 	}
-	if r.Towns = uint64(len(record.TownsUnder(m, office, referendum))); r.Returned == r.Towns {
-		r.Awaited = []string{} // their returns have passed them by
+	for i, town := range record.PossibleTowns(m, office, referendum) {
+		if town.Electorate(m, referendum) > 0 || book.Counts(i) {
+			r.Towns++
+		}
 	}
 	return r
+}
+
+const (
+	makeReturn   = "Count the paper ballots of each town that is named above, and hand them in with “referendum return”. If its office has failed, give --via."
+	countFew     = "The outcome of %s depends on the unopened ballots of %s. Count those, and hand them in with “referendum return --recount”."
+	certify      = "Check the result of %s, and run “referendum certify”."
+	certifyAgain = "Returns have come since %s was certified. They take effect only if you run “referendum certify” again."
+)
+
+// paperSteps says what stands between the paper ballots and a certified result.
+func (s *Snapshot) paperSteps(referenda []Progress) (steps []Step) {
+	m, owing := s.Manifest, map[int]bool{}
+	for _, p := range referenda {
+		if p.Returns == nil {
+			continue
+		}
+		for _, id := range p.Returns.Awaited {
+			town, _ := record.FindTown(m, id)
+			owing[town.Office] = true
+		}
+		book := p.Office.Says(p.ID).Returns
+		if book == nil || p.Office.Index != m.Referenda[p.referendum].District {
+			continue
+		}
+		add := func(o *Office, do string, args ...any) {
+			steps = append(steps, Step{fmt.Sprintf(do, args...), figure.FirstOf([]*Office{o})})
+		}
+		switch town, named := record.FindTown(m, book.MustCount); {
+		case named:
+			add(&s.offices[town.Office], countFew, p.ID, town.ID(m))
+		case book.Later > 0:
+			add(p.Office, certifyAgain, p.ID)
+		case !book.Certified && len(p.Returns.Awaited)+len(p.Returns.Undelivered) == 0:
+			add(p.Office, certify, p.ID)
+		}
+	}
+	if len(owing) == 0 {
+		return steps
+	}
+	offices := each(slices.Sorted(maps.Keys(owing)), func(office int) *Office { return &s.offices[office] })
+	return append([]Step{{makeReturn, figure.FirstOf(offices)}}, steps...)
 }
 
 func (r *Returns) lines(id string) []figure.Sentence {

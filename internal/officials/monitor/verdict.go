@@ -116,7 +116,11 @@ func (s *Snapshot) verdict(v *View) Verdict {
 		}
 		verdict.Lines = append(verdict.Lines, p.Returns.lines(p.ID)...)
 		if !p.Desks.IsZero() {
-			verdict.Lines = append(verdict.Lines, figure.Say("Residents at the desks for %s: %s", p.ID, p.Desks.String()))
+			desks := p.Desks.String()
+			if p.silentDesks {
+				desks += ", or more"
+			}
+			verdict.Lines = append(verdict.Lines, figure.Say("Residents at the desks for %s: %s", p.ID, desks))
 		}
 		if p.KeptOut > 0 {
 			verdict.Lines = append(verdict.Lines, figure.Say("Voters who say that they were kept out of %s: %s. “referendum list kept-out” names them", p.ID, figure.Count(p.KeptOut)))

@@ -62,10 +62,11 @@ type Progress struct {
 	Returns            *Returns            // may be nil
 	Waits              figure.List[Holdup] // after the close
 
-	referendum int
-	turnout    uint64 // as the results will count it, where that is known
-	stuck      bool   // its total waits for something that will not pass by itself
-	settled    bool   // no total waits for this part
+	referendum  int
+	turnout     uint64 // as the results will count it, where that is known
+	stuck       bool   // its total waits for something that will not pass by itself
+	silentDesks bool   // some municipal office does not say what its desks have done
+	settled     bool   // no total waits for this part
 }
 
 // A Holdup is an office that a total waits for, and that itself waits for nobody.
@@ -113,7 +114,7 @@ func (s *Snapshot) View(office int) *View {
 	slices.SortStableFunc(troubled, func(a, b *Office) int {
 		return cmp.Or(cmp.Compare(b.Health, a.Health), cmp.Compare(m.Offices[b.Index].Electorate, m.Offices[a.Index].Electorate))
 	})
-	v.Attention, v.Steps, v.Failures = figure.FirstOf(troubled), figure.FirstOf(steps(troubled)), figure.FirstOf(s.failuresAround(office))
+	v.Attention, v.Steps, v.Failures = figure.FirstOf(troubled), figure.FirstOf(append(steps(troubled), s.paperSteps(v.Referenda)...)), figure.FirstOf(s.failuresAround(office))
 	v.Verdict, v.Releases = s.verdict(v), releasesOf(v.all)
 	return v
 }
@@ -160,6 +161,7 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 			continue
 		}
 		p.Municipal++
+		p.silentDesks = p.silentDesks || o.Says(q.ID) == nil
 		p.Pools.add(o.Says(q.ID))
 		if said := o.Says(q.ID); said != nil && said.KeptOut != nil {
 			p.KeptOut += uint64(max(said.KeptOut.Notices, 0))
@@ -180,7 +182,9 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 			p.turnout += min(e.turnout, most)
 		}
 	}
-	p.Returns = s.returns(referendum, office)
+	if p.Returns = s.returns(referendum, office); p.Returns != nil {
+		p.turnout += p.Returns.ballots
+	}
 	here := part{referendum, office}
 	r := p.Office.status.Referendum(q.ID)
 	switch e, ended := s.ends[here]; {
