@@ -308,7 +308,7 @@ var plantedBugs = []struct {
 		"internal/node/returns/courier.go", "return slices.Sorted(", "if BUG { return slices.Max(to.reached) }; @",
 	}}},
 	{"a return that the log does not judge", "TestAnOfficeChecksAReturn", "for the returns at P2", []patch{{
-		"internal/node/returns/registry.go", "r.checkLogged(f) == nil", "(BUG || @)",
+		"internal/node/returns/registry.go", "r.checkLogged(f, seal) == nil", "(BUG || @)",
 	}}},
 	{"the last return to come stands", "TestReturnsInAStorm", "the paper total of P2 is wrong", []patch{{
 		"record/book.go", "return x.Revision - y.Revision", "if BUG { return 0 }; @",
