@@ -21,3 +21,7 @@ Two attempts failed in the simulator. A limit on excuses that ran from each ques
 
 - The line counted as thin only if every keeper's last large piece had been slow, and those that were not in use kept their old pace. So all four got each entry. Now only recent pieces count, and a busy line stays thin for 30 s. Without that second rule, bursts of acknowledgements still let the further copies through (`TestNeitherAnOldPaceNorABurstHidesAThinLine`).
 - Each question's opening put the key set of 138 kB into the log again. The entry now leaves it out, and its effect has it (`TestNoQuestionAddsTheKeySetToTheLogAgain`).
+
+All 32 now come within the 90 s, with two copies of each entry, but with little to spare.
+
+**Still open.** In a traced run the two further keeper offices still got their copies during the close, which was 4 of its 17 MB. More patience with the first keepers while a thin line is busy has not been tried.

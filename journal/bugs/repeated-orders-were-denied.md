@@ -9,3 +9,5 @@
 **Fix.** They look at all of her cancellations and letters.
 
 **Tests.** `TestARepeatedReinstatementIsTheFirstEvenWithSomePaper`, `TestAnInterruptedReplacementIsFoundBehindAnotherDesksOrder`. The third letter has none.
+
+**Still open,** and not tried: a resident who moves away and back cannot be admitted under her own id, and the card of a replacement letter is shown under the id of the spare.
