@@ -310,7 +310,7 @@ var plantedBugs = []struct {
 	{"a return that the log does not judge", "TestAnOfficeChecksAReturn", "for the returns at P2", []patch{{
 		"internal/node/returns/registry.go", "r.checkLogged(f, seal) == nil", "(BUG || @)",
 	}}},
-	{"the last return to come stands", "TestReturnsInAStorm", "the paper total of P2 is wrong", []patch{{
+	{"the last return to come stands", "TestAReturnThatItsRecountHasOvertaken", "the paper total of P2 is wrong", []patch{{
 		"record/book.go", "return x.Revision - y.Revision", "if BUG { return 0 }; @",
 	}}},
 	{"an order behind its signer's replacement", "TestNothingOfAnOldKey", "the old key's order gives", []patch{{

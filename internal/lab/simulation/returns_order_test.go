@@ -30,6 +30,14 @@ func TestTwoSmallCountsThatCrossAreJudgedInTheOrderOfTheLog(t *testing.T) {
 	c.expect("P2", 4, 25)
 }
 
+func TestAReturnThatItsRecountHasOvertakenDoesNotStand(t *testing.T) {
+	t.Parallel()
+	c := newCanvass(t, 1)
+	finishVote(t, c.Simulation)
+	c.file(recordtest.Via(c.counted("M", 2, 31), c.Manifest.Top), c.counted("M", 1, 30))
+	c.expect("P2", 2, 31)
+}
+
 func TestReturnsPassByAnOfficeThatAnswersAndPassesNothingOn(t *testing.T) {
 	t.Parallel()
 	c := newCanvass(t, 1)
