@@ -700,13 +700,52 @@ A model that had not written them read both, and found them at least as strict.
 
 ## Tests replaced in 0.10.0
 
-A model that had not written the changes read the first five rows. Nobody has checked the last.
+A model that had not written the changes read every changed or deleted test. "By the rule" means that the test is looser only as far as an accepted rule demands. "Run" means that the old form was run against the new code. All else was only read.
+
+### From 5692c01c to e20c53a0
 
 | Tests | Change | Verdict |
 | --- | --- | --- |
 | `TestAfterALodgementOnlyASecondedRefusalMeansNotSaved` | It demanded "held" after a refusal, and now "not known" | As strict |
 | `TestOfAnExtensionAndADeclarationOnlyOneWinsUnderAnyCut`, `TestAnExtensionIsRefusedOnceTheHoldersHaveLetTheTownFail`, `TestWithoutHoldersADeclarationNeedsTheTownsOwnWordOrSevenDays`, `TestALeaderCannotExtendWithoutTheHolders`, `TestALeaderCannotRecordAFailureWithoutTheHolders` | They needed a running town to be declared at once, and now get past the parent's question | As strict |
 | `TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner`, `TestHoldersTakeAnOldKeysExtensionOnlyFromAMajority` | The notice comes from the town, under its new topic | As strict |
-| `TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension` | Holders no longer log a posted order, since anybody can post one | **Looser.** A town that hides an extension can have its one count at the old time. Officials only see that the holders have not confirmed. A post that carries the town's signed confirmation would restore the promise |
-| `TestNoFormatChangesUnderOneManifestVersion`, now `…UnderOneVersion` | Layouts are pinned by the links' version too | **Looser.** A new version of links also excuses changes for clients and disks, and one voters' message has changed. Releases under manifest 5 no longer all work together |
-| `TestAVoteWithoutPaperStaysFinalOnceItsServersAreGone`, now `TestUnreadReturnsDoNotPassForNone`; `TestPaperStandsBesideTheSealsInEveryForm`, `TestATownsPageIsUpdatedUntilNoFailureAboveCanLeaveItOut`, the results' browser test, `TestDownloadMendsDamageAndFollowsGrowingLists`, `TestAnArchiveGivesTheSameResultsWithoutAServer` | They expected unread returns or notices to pass for none, or a page to stop updating | Not checked |
+| `TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension` | Holders no longer log a posted order, since anybody can post one | Looser, but a lying town gains nothing against `extend`. That told the holders only once the town had confirmed, so a town that did not could always have its one count at the old time. `extend` fails then as now, and its success still bars an early count. Officials can no longer bind the holders by a request of their own making |
+| `TestNoFormatChangesUnderOneManifestVersion`, now `…UnderOneVersion` | Layouts are pinned by the links' version too, and were pinned anew after e20c53a0 | **Looser without need.** A new version of links also excuses changes for clients and disks, and one voters' message has changed. Those layouts should be pinned by the manifest's version alone |
+| `TestAVoteWithoutPaperStaysFinalOnceItsServersAreGone`, now `TestUnreadReturnsDoNotPassForNone`; `TestPaperStandsBesideTheSealsInEveryForm`, `TestDownloadMendsDamageAndFollowsGrowingLists`, `TestAnArchiveGivesTheSameResultsWithoutAServer` | Unread returns or notices passed for none | As strict. The old answers were the bug. Live results are no longer final once the servers are gone |
+| `TestATownsPageIsUpdatedUntilNoFailureAboveCanLeaveItOut`, the results' browser test | A settled page is updated every 30 s, where it stopped | As strict |
+
+### Since e20c53a0: the keepers
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `faults/all-relays-dead`, `faults/long-line-failover`, `loseHolders`, `TestKeep` | Officials order a keeper to be left out. Seeds, loads and floors are the same | By the rule. An office with one keeper of several left, or a first start without one, may stall until that order. The scenarios give it after 0.5 s, so they do not show what a real wait costs |
+| `TestNoOfficeIsRecordedAsFailedDuringAnExtension…`, `TestOfficesThatHaveHungUpHoldNoTown`, `TestALastMixWaitsForTwoHolders…` | The same | By the rule. Run: each fails without the order |
+| `TestBusyOfficeCosts…`, `TestOfficeAsksNoMoreKeepers…`, `TestOnAThinLine…`, `TestUnhurriedEntriesShareOneNote`, `newGroupNear` | The same limits for two copies | By the rule. The thin line may take 132 s, not 78 |
+| `TestOfficeThatWasStoppedInGoodOrder…`, `TestNewOfficeIsReady…`, `TestWholeRestartWaits…`, `TestWholeOfficeNeedsOne…`, the tables of quorums and elections | They demand a wait where a shortcut was | By the rule: stricter on safety, and an office waits more often |
+| `TestStartAfterACleanShutdown`, `TestFoundingQuorums…`, three planted bugs of the orderly stop | Deleted with their code. Three other planted bugs follow their text or test | By the rule |
+| `TestOfficeThatWasStoppedWhileItWroteHasRestedToo` | Deleted | **Looser without need.** It stopped a replica during a sync. Run: it passes once it gives the order |
+| `TestHowFarEntriesAreWritten` | It wants the same entry at both depths | **Looser without need.** The package's tests pass if `LastWritten` ignores the depth |
+| Users of `commitAtFirstKeeper`, `TestRestoreOfAColdBackupIsNoticed`, `TestOrderLetsNoWipedOffice…`, `TestLyingFollowerCannotFeignAFork`, `TestElectionThatNeedsEveryVote…`, `expectHonestService` | They reach their case under two copies | As strict |
+| `expectKept`, `TestReplacementLeadsOnly…`, `TestUnanimousVotesOfDeadProcesses…` | Two copies are demanded, and there are more cases | Stricter |
+| The marked *office-and-keeper-lost-together* and *returned-witness-office-is-not-counted* | Two keepers for three; other words | Both were marked before. The first is now the accepted exception |
+
+### The close
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `TestOutageLetsNoLatecomerIn`, now `TestAnOutageLetsNoLatecomerInWhoHasSeenACount` | Liars may vote, blind | That is by the rule. **Looser without need:** it no longer checks the seal, or strikes the leader first |
+| `TestAParentThatIsDownFromBeforeLastCallLetsNoCountOutEarly` | New, and marked | **It marks a regression.** Run with its faults, e20c53a0 refuses every liar. Now a liar votes, and the town is open for 24 s after a count is out |
+| `TestAQuickFailoverAtTheCloseCosts…`, `TestANewLeaderJudgesASilence…`, `TestNoOutageOfAddedDoors…` | Limits follow from the way back | By the rule. Run: the first fails with 2 s less, and the others with their old limits. The second closes after 24 s, where 8 were allowed |
+| `TestTheNextLeaderServesAVoterWhomTheLastHadMet`, three scripts of `close.txt` | The hearing ends one way back later | By the rule. A liar can vote until then |
+| `TestAnOutageAfterEveryoneHasBeenHeard…`, `TestAPauseOfTheOtherOffices…` | An outage that is not made up no longer has a clean seal | By the rule, and still exact |
+| `TestSealRacesDeclaration`, `TestEveryPlanHasTenMinutes…`, `TestFaultyPlansAreRefused` | More delays; the new default | As strict |
+
+### Readers, clerks and the page
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `TestAllThatAVoterFetchesBeforeCastIsSmall` | The default page may take 1,500 kB, not 850. A page in parts keeps its limit | **Looser,** as the price of hiding the voter's town. The default misses the target of 20 s at 0.4 Mbit/s |
+| `BenchmarkLoad`, `BenchmarkArrivals` | They ask for the page in parts | **Looser without need.** Neither times the default |
+| `TestPaperStandsBesideTheSealsInEveryForm`, `TestACantonDeliversItsPart…`, `TestARecordHasAllThatIsToBeCertified`, `TestPaper` | They expected a wrong figure, code or word | As strict |
+| `TestTheDistrictTakesOnlyWhatItsSealBearsOut`, `TestNobodyCountsTwiceAtARealDesk`, the verifier's earlier releases, the tests of parts, `withhold`, `heldVoter`, `livetest`, the registry's planted bug | Inputs or set-up only | As strict |
+| `TestDownloadResumesAfterACutAtAnyPoint`, `TestStatusCodes`, the page's `click` and `checkRequests`, `TestNoRulingOnOneEnvelopeShowsItsChoice` | More bounds, no second tap, and one mark less | Stricter |
