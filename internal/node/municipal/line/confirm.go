@@ -40,10 +40,14 @@ func (l *Line) confirm(voters []*voter) {
 		if protocol.Confirmers(l.office) == 1 {
 			l.sendConfirmation(body)
 		}
-		for to := range l.office.Replicas {
-			if to != l.Signer.ID().Replica {
-				l.Outbox.Add(to, door.Note{Kind: door.Confirm, Body: body})
-			}
+		l.askToConfirm(body)
+	}
+}
+
+func (l *Line) askToConfirm(body []byte) {
+	for to := range l.office.Replicas {
+		if to != l.Signer.ID().Replica {
+			l.Outbox.Add(to, door.Note{Kind: door.Confirm, Body: body})
 		}
 	}
 }
@@ -51,6 +55,7 @@ func (l *Line) confirm(voters []*voter) {
 // takeConfirmed takes a follower's signature. The first that is true will do.
 func (l *Line) takeConfirmed(from int, note []byte) {
 	s := federation.ReadStatement(wire.NewReader(note))
+	l.takePresent(from, s.Body)
 	_, wanted := l.confirming[string(s.Body)]
 	isSenders := s.Office == l.Signer.ID().Office && len(s.Signatures) == 1 && s.Signatures[0].Replica == from
 	if wanted && isSenders && l.manifest.CheckSigned(protocol.PurposeConfirmation, s, nil) == nil {

@@ -19,6 +19,8 @@ type dockets struct {
 	signing map[*ballotbox.Docket][]*voter // those whose signatures are being gathered
 	reading map[*ballotbox.Docket]bool     // from the disk
 	held    []*voter                       // have had that word, and stay for the floor. Some may be gone
+
+	rollCall rollCall
 }
 
 // untold returns the lanes of a voter's lodgements of which it has yet to hear. One who is sure
@@ -45,6 +47,9 @@ func (l *Line) recallLodged(v *voter) bool {
 		return true
 	}
 	for lane := range l.untold(v).All() {
+		if l.untold(v)&l.Box.Held(v.index) != 0 && l.awaitsRollCall(v) {
+			return true
+		}
 		docket, _ := l.Box.Docket(v.index, lane)
 		l.become(v, following)
 		l.signDocket(docket, false, v)

@@ -135,6 +135,10 @@ func (o *office) deliver(at int, note door.Note) {
 	if note.Kind == door.Drain {
 		o.inTerm(hop, func() { o.line.Note(at, door.Note{Kind: door.Drained, Body: note.Body}) })
 	}
+	if note.Kind == door.Confirm {
+		signed := o.Signer(0, at).Statement(protocol.PurposeConfirmation, note.Body)
+		o.inTerm(hop, func() { o.line.Note(at, door.Note{Kind: door.Confirmed, Body: signed.Append(nil)}) })
+	}
 	if note.Kind == door.Report {
 		o.inTerm(hop, func() { o.line.Note(at, door.Note{Kind: door.Troubled, Body: o.trouble.Encode(o.Now())}) })
 	}

@@ -233,6 +233,7 @@ func (l *Line) Lodged(docket *ballotbox.Docket) {
 	voters := slices.Concat(g.entering, g.behind)
 	for _, v := range g.entering {
 		delete(g.asks, v.index)
+		l.noteLed(v)
 	}
 	g.entering, g.behind = nil, nil
 	if docket != nil {
