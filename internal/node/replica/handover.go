@@ -116,7 +116,7 @@ func (r *Replica) tryFor(lacks smallset.Set) {
 		return
 	}
 	h.triedAt = now
-	heard := func(s *panelist) bool { return s.answered && now-s.heardAt < timing.WitnessSilence }
+	heard := func(s *panelist) bool { return s.answered && !s.stuck && now-s.heardAt < timing.WitnessSilence }
 	h.reaches = smallset.Set(0).With(needWitnesses, r.written(heard, witness.Shallow)).With(needDepth, r.written(heard, witness.Deep)).
 		With(needRelays, lacks.Has(needRelays) && r.relays != nil && r.relays.Reached())
 	for _, s := range r.panel.panelists {

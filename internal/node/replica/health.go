@@ -49,7 +49,7 @@ func (r *Replica) waitsFor() string {
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return fmt.Sprintf("behind: the office's keepers know of entry %d, and this replica hears no leader that has it. "+
 			"Start the other replicas, or mend the network to them", r.panel.horizon.Floor.Index)
-	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):
+	case r.status.Ready && !r.status.Retired && r.isBeingSetUp():
 	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, witness.Shallow):
 		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + r.orderAdvice()
 	case r.role().leader == NoLeader && r.needsReading() && !r.canRead(witness.Shallow) && r.depthNow() == witness.Shallow:
@@ -138,7 +138,7 @@ func (r *Replica) alarmText() string {
 			"It lies, or most of the office's clocks are fast. Switch it off, and check the clocks", r.earlyEntry.from)
 	}
 	waitsToLead := r.status.Ready && r.isBeingSetUp() && r.isClaiming() && now-r.consent.claimedAt >= overdue
-	if (r.status.Leading || waitsToLead) && r.lacksWitnesses() && !r.isFinished() {
+	if (r.status.Leading || waitsToLead) && r.lacksWitnesses() {
 		return r.withOtherReleases(r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +
 			"Until then this office can save nothing")
 	}
@@ -159,12 +159,14 @@ func (r *Replica) inReach(s *panelist) bool {
 func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNow()) }
 
 func (r *Replica) describeWitnesses() string {
-	var silent, blank, back []string
+	var silent, blank, full, back []string
 	out, lost := r.log.lists.LeftOut().InEither, r.blankKeepers()
 	for _, s := range r.panel.panelists {
 		switch office := r.signer.Manifest().Offices[s.id.Office].ID; {
 		case lost.Has(s.place) && r.answersWithin(overdue)(s):
 			blank = append(blank, office)
+		case !r.inReach(s) && s.stuck && r.hasAnsweredLately(s):
+			full = append(full, office)
 		case !r.inReach(s):
 			silent = append(silent, office)
 		case r.hasAnsweredLately(s) && (out.Offices.Has(s.office) || out.Witnesses.Has(s.place)):
@@ -178,6 +180,9 @@ func (r *Replica) describeWitnesses() string {
 	}
 	if blank != nil {
 		text += fmt.Sprintf(". Keepers in %v have lost their copies", slices.Compact(blank))
+	}
+	if full != nil {
+		text += fmt.Sprintf(". The disks of keepers in %v are full or failing, and take no entries", slices.Compact(full))
 	}
 	if back != nil {
 		text += fmt.Sprintf(". Keepers in %v were left out while they were away, and count again only once the office can write", slices.Compact(back))

@@ -116,10 +116,11 @@ func TestOfficeThatIsWipedWithAKeeperGoesOnByOrder(t *testing.T) {
 	g.Run(15 * time.Second)
 	wipe(slices.Concat(g.machines, g.witnesses[:3])...)
 	g.expectStall("have lost their copies", 0, 1, 2)
-	if _, err := g.order(g.witnesses[0], g.machines...); !errors.Is(err, replica.ErrKeeperIsThere) {
-		t.Errorf("once the keeper is refilled, the order gives %v", err)
-	}
+	g.leaveOut(g.witnesses[0], g.machines...)
 	g.expectRebuild(time.Second)
+	if _, err := g.order(g.witnesses[3], g.machines...); !errors.Is(err, replica.ErrKeeperIsThere) {
+		t.Errorf("the order for a sound keeper gives %v", err)
+	}
 }
 
 // The officials take a keeper for gone that alone has the last entry of their restored office, and is slow to give it.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,7 @@ type rebuild struct {
 	tries   int           // requests since then
 	givenUp int           // notes so far, whose entries nobody gave
 	syncing bool
+	shared  chain.Head // the end of the last piece that had nothing new. Landmarks alone would bring that piece again
 
 	// pending are opened entries that do not yet reach a later term than the tail of the log that they would replace.
 	pending []*pb.Entry
@@ -58,8 +60,8 @@ func (r *Replica) reopenIfBehind() {
 	if now.state != raft.StateCandidate || t.term != now.term || t.voters().Len() < r.majority() || !r.lacksWitnessed() {
 		return
 	}
-	// One that has seen nothing count since its start may be the replacement, and have lost the race for a term to the old machines.
-	if t.sureVoters.Len() < r.majority() || r.applied <= r.readyGoal.Index {
+	// One that started by a reading, and has seen nothing count since, may be the replacement, and have lost the race for a term to the old machines.
+	if t.sureVoters.Len() < r.majority() || r.startedByReading && r.applied <= r.readyGoal.Index {
 		r.fail(ErrBehind)
 		return
 	}
@@ -121,6 +123,10 @@ func (r *Replica) fetchFromKeeper(from int) {
 			continue
 		}
 		fetch := keeper.FetchFor(r.id.Office, sealedLog{r.log})
+		if r.log.has(b.shared) && b.shared.Index > 0 {
+			fetch.Landmarks = append(fetch.Landmarks, b.shared)
+			slices.SortFunc(fetch.Landmarks, func(a, b chain.Head) int { return cmp.Compare(b.Index, a.Index) })
+		}
 		if len(b.pending) > 0 {
 			fetch.Landmarks = slices.Insert(fetch.Landmarks, 0, b.end)
 		}
@@ -138,6 +144,10 @@ func (r *Replica) receiveFetched(from federation.ReplicaID, piece keeper.Piece) 
 	}
 	entries, end, err := r.openPiece(piece)
 	if len(entries) == 0 {
+		if err == nil && len(piece.Entries) > 0 && end.Index > b.shared.Index {
+			b.shared, b.movedAt, b.tries = end, r.host.Now(), 0
+			r.fetchFromKeeper(s.place)
+		}
 		return err
 	}
 	first, last := entries[0].GetIndex(), r.log.History().Last()
