@@ -86,7 +86,7 @@ func (l *Ledger) Of(office int) *federation.Board {
 
 // All returns the boards with a replaced official, by ascending office.
 func (l *Ledger) All() (all []federation.LoggedBoard, _ error) {
-	if own := l.boards[l.self.Office]; !l.status.Ready || own != nil && !own.isSigned() {
+	if own := l.boards[l.self.Office]; !l.status.Ready || l.status.Retired || own != nil && !own.isSigned() {
 		return nil, api.ErrNotReady
 	}
 	for _, office := range l.offices() {

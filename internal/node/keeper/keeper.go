@@ -91,8 +91,19 @@ func Open(c Config) (*Keeper, error) {
 		s.load()
 		k.copies = append(k.copies, &officeCopy{office: office, state: s.state(), shelf: s})
 		k.watchRefill(k.copies[i])
+		k.announceIfLost(k.copies[i])
 	}
 	return k, nil
+}
+
+// announceIfLost answers an office unasked. An idle one would not notice for long that it has a copy less.
+func (k *Keeper) announceIfLost(c *officeCopy) {
+	if c.memory.Known || !c.durable {
+		return
+	}
+	for replica := range k.manifest.Offices[c.office].Replicas {
+		c.next.ask(federation.ReplicaID{Office: c.office, Replica: replica}, Ask{}, false)
+	}
 }
 
 func (k *Keeper) openFile(c Config, office int, plot *plot, first witness.Memory) (*file, error) {

@@ -11,7 +11,7 @@ import (
 
 // find returns the state of a municipal replica that has caught up, and a credential's place on its roll.
 func (n *Node) find(credential sig.PublicKey) (_ *ballotbox.Box, voter int, _ error) {
-	box, err := n.ballotBox()
+	box, err := n.currentBox()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -24,7 +24,7 @@ func (n *Node) find(credential sig.PublicKey) (_ *ballotbox.Box, voter int, _ er
 
 // Cards implements public.Source.
 func (n *Node) Cards(registration *record.Order) ([]api.Card, error) {
-	box, err := n.ballotBox()
+	box, err := n.currentBox()
 	if err != nil {
 		return nil, err
 	}
@@ -73,4 +73,12 @@ func (n *Node) deskStatus(lane int) *api.DeskStatus {
 		return &api.DeskStatus{Amended: total, Late: late}
 	}
 	return nil
+}
+
+// currentBox is [Node.ballotBox] for what orders can change after the seals. A retired replica's disk may be older than those.
+func (n *Node) currentBox() (*ballotbox.Box, error) {
+	if n.municipal != nil && n.replica.Status().Retired {
+		return nil, api.ErrNotReady
+	}
+	return n.ballotBox()
 }

@@ -17,7 +17,7 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if order.LeaveOut != nil {
 		return n.leaveOut(order)
 	}
-	box, err := n.ballotBox()
+	box, err := n.currentBox()
 	if err != nil {
 		return false, err
 	}
@@ -108,7 +108,7 @@ func (n *Node) Cancellation(credential sig.PublicKey) (*record.Order, error) {
 
 // FinalOrders implements public.Source.
 func (n *Node) FinalOrders() ([]*record.Order, error) {
-	box, err := n.ballotBox()
+	box, err := n.currentBox()
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,8 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
 	case r.replaced:
 		return replacedText
+	case r.proofs.writing && r.host.Now()-r.proofs.beganAt > farBehind:
+		return "stalled: a write to data/" + disklog.ProofFile + " hangs, and receipts wait for it. Check the disk"
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return fmt.Sprintf("behind: the office's keepers know of entry %d, and this replica hears no leader that has it. "+
 			"Start the other replicas, or mend the network to them", r.panel.horizon.Floor.Index)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"time"
 
 	"referendum/internal/node/disklog"
 )
@@ -15,8 +16,9 @@ type proofFile struct {
 	records []disklog.Record // yet to be written
 	waiters []func()
 	writing bool
-	written bool // by this process
-	damaged bool // a record that had been synced was found unsound
+	beganAt time.Duration // the last write
+	written bool          // by this process
+	damaged bool          // a record that had been synced was found unsound
 }
 
 // proofMark follows each write once that is synced. So an unsound record before one was not merely torn.
@@ -63,6 +65,7 @@ func (r *Replica) writeProofs() {
 	}
 	start, records, waiters, first := f.end, f.records, f.waiters, !f.written
 	f.records, f.waiters, f.writing, f.written = nil, nil, true, true
+	f.beganAt = r.host.Now()
 	for _, rec := range records {
 		f.end += rec.Size()
 	}
