@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/keeper"
 )
@@ -119,4 +120,28 @@ func TestKeeperThatStartsEmptyIsRefilledAtOnce(t *testing.T) {
 	wipe(g.witnesses[:3]...)
 	g.Run(3 * time.Second)
 	g.expectFullCopies()
+}
+
+// Two replicas of a keeper office take the claim on empty disks, and get their memory from the third only afterwards.
+func TestCandidateAsksABlankKeeperAgain(t *testing.T) {
+	groups, _ := startEveryOffice(t, world.New(1, federationtest.Opens), federations[3])
+	g, keepers := groups[0], groups[1]
+	g.settle()
+	cutPower(groups[2].machines...)
+	g.keepBusy(5 * time.Second)
+	cutPower(slices.Concat(g.machines, keepers.machines[1:])...)
+	mend := keepers.cutOff(0, 1, 2)
+	g.Drop = func(e world.Event) bool {
+		_, isTell := keeperMessage[keeper.Tell](e)
+		return isTell
+	}
+	wipe(keepers.machines[1])
+	start(g.machines...)
+	g.Run(2 * time.Second)
+	wipe(keepers.machines[2])
+	g.Run(2 * time.Second)
+	g.Drop = nil
+	g.Run(2 * time.Second)
+	mend()
+	g.expectService(5 * time.Second)
 }

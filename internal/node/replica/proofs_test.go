@@ -45,3 +45,12 @@ func TestDamagedProofRaisesAnAlarmAndCostsNoOther(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaWhoseProofsHangSaysSo(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.Run(time.Second)
+	g.machines[1].Disk.Hang()
+	g.machines[1].Turn(func() { g.node(1).KeepProof([]byte("receipt"), func() {}) })
+	g.expectStall("data/proofs", 1)
+}

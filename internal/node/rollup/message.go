@@ -40,7 +40,7 @@ func openFilling(m *federation.Manifest, b []byte, memo *sig.Memo) (record.Filli
 }
 
 // An ack is a message of host.KindToChild. It says that the seal's slot is
-// full in the parent's applied state, so that pushing can stop.
+// full in the parent's applied state, so that pushing can stop. One without a seal says that the slot is empty.
 type ack struct {
 	referendum int
 	seal       merkle.Hash

@@ -135,6 +135,9 @@ func (p *Parent) Apply(_ replica.Entry, effect []byte) {
 
 // Changed implements replica.Machine.
 func (p *Parent) Changed(status replica.Status) {
+	if status.Ready && !p.status.Ready {
+		p.planReminders()
+	}
 	if p.status = status; status.Ready {
 		p.publisher.Ready()
 	}

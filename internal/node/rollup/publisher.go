@@ -207,6 +207,10 @@ func (p *Publisher) Peer(from federation.ReplicaID, body []byte) {
 		p.host.Log().Warn("dropped a stray acknowledgement", "from", p.m.ReplicaName(from), "error", err)
 		return
 	}
+	if a.isReminder() {
+		p.pushAgain(a.referendum)
+		return
+	}
 	i := slices.IndexFunc(p.unacked, func(pub *publication) bool {
 		return pub.seal.Referendum == a.referendum && pub.signed.Hash == a.seal
 	})
