@@ -257,6 +257,11 @@ type routed interface {
 	NoRoute(peer federation.ReplicaID)
 }
 
+// A versioned node wants to know if a link failed because the peer runs another release.
+type versioned interface {
+	LinkFailed(peer federation.ReplicaID, byVersion bool)
+}
+
 // LinkDown implements transport.Receiver.
 func (t *turns) LinkDown(peer federation.ReplicaID, cause error) {
 	t.take(func(n node) {
@@ -266,6 +271,9 @@ func (t *turns) LinkDown(peer federation.ReplicaID, cause error) {
 		}
 		if r, ok := n.(routed); ok && !transport.HungUp(cause) {
 			r.NoRoute(peer)
+		}
+		if v, ok := n.(versioned); ok {
+			v.LinkFailed(peer, transport.RefusedProtocol(cause))
 		}
 		n.LinkDown(peer)
 	})

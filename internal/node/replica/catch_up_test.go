@@ -137,9 +137,8 @@ func TestCandidateAsksABlankKeeperAgain(t *testing.T) {
 	}
 	wipe(keepers.machines[1])
 	start(g.machines...)
-	g.Run(2 * time.Second)
+	g.Run(200 * time.Millisecond)
 	wipe(keepers.machines[2])
-	g.Run(2 * time.Second)
 	g.Drop = nil
 	g.Run(2 * time.Second)
 	mend()

@@ -98,3 +98,9 @@ func TestOfficeNoticesWhatItHasLostTogetherWithARestoredKeeper(t *testing.T) {
 	mend()
 	g.expectStall("keepers", 0, 1, 2)
 }
+
+// A start from an older disk would skip the keeper that is back, so its copy cannot be the second.
+func TestWitnessOfficeThatComesBackGivesTheSecondCopy(t *testing.T) {
+	known.Bug(t, "returned-witness-office-is-not-counted", "were left out while they were away")
+	newGroupWhoseKeepersFailInTurn(t).expectService(time.Minute)
+}

@@ -293,3 +293,22 @@ func TestOrderStartsASoundOfficeWhoseLastKeeperIsEmpty(t *testing.T) {
 	g.leaveOut(g.witnesses[0], g.machines...)
 	g.expectRebuild(time.Second)
 }
+
+func newGroupWhoseKeepersFailInTurn(t *testing.T) *group {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[:3]...)
+	g.keepBusy(10 * time.Second)
+	cutPower(g.witnesses[3:6]...)
+	start(g.witnesses[:3]...)
+	return g
+}
+
+func TestOrderLetsAKeeperThatIsBackStandInForAnother(t *testing.T) {
+	g := newGroupWhoseKeepersFailInTurn(t)
+	g.leaveOut(g.witnesses[3], g.machines...)
+	g.keepBusy(3 * time.Second)
+	if g.expectService(0); len(g.node(0).LeftOut()) != 1 {
+		t.Errorf("the log leaves out %v", g.node(0).LeftOut())
+	}
+}

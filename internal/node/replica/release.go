@@ -29,7 +29,7 @@ func (r *Replica) withOtherReleases(trouble string) string {
 		offices = append(offices, r.signer.Manifest().Offices[id.Office].ID)
 	}
 	slices.Sort(offices)
-	return fmt.Sprintf("%s. Replicas of the offices %v run another release, whose messages this one cannot read. Install the same release everywhere",
+	return fmt.Sprintf("%s. Replicas of the offices %v run another release or vote, whose messages this one cannot read. Install the same release everywhere",
 		trouble, slices.Compact(offices))
 }
 
@@ -40,4 +40,13 @@ func (r *Replica) orderAdvice() string {
 		return ""
 	}
 	return ". If such an office's copy is gone for good, see \"referendum leave-out\""
+}
+
+// LinkFailed says whether a link has failed because the other end speaks another version. No message then shows that.
+func (r *Replica) LinkFailed(with federation.ReplicaID, byVersion bool) {
+	if byVersion && (with.Office == r.id.Office || r.panel.panelist(with) != nil) {
+		r.otherRelease[with] = true
+	} else {
+		delete(r.otherRelease, with)
+	}
 }

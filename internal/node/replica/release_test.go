@@ -37,3 +37,14 @@ func TestStatusNamesThoseWhoRunAnotherRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestKeeperThatRefusesTheLinkIsNotCalledGone(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[:3]...)
+	g.restart()
+	g.node(0).LinkFailed(g.witnesses[0].ID, true)
+	if g.expectStall("run another release", 0); strings.Contains(g.node(0).Status().Waiting, "leave-out") {
+		t.Errorf("the replica says %+v", g.node(0).Status())
+	}
+}
