@@ -70,8 +70,11 @@ func TestReplacedMachinesStayStoppedAfterARollingRestart(t *testing.T) {
 	}
 	old, fresh := g.machines, g.Replace(g.machines)
 	g.sever(old, fresh)
+	mend := g.sever(old, g.witnesses)
 	g.machines = fresh
 	g.expectRebuild(10 * time.Second)
+	g.After(10*time.Second, old[0].Pause()) // so that one of the other two stands
+	mend()
 	g.Run(time.Minute)
 	if g.machines = old; len(g.errs) > 0 || !g.says("other machines have gone on as this office") {
 		t.Errorf("the old machines have not stopped, or start anew: %v", g.errs)

@@ -14,6 +14,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
+	"referendum/internal/node/keeper"
 	"referendum/internal/node/replica"
 )
 
@@ -77,6 +78,8 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 	m := g.Add(id, func(h host.Host, disk disklog.Disk) (world.Program, error) {
 		if id.Office != g.office {
 			h = witnessOnly{h}
+		} else {
+			h = amongKeepers{h, append(f.Manifest.WitnessOffices(g.office), g.office)}
 		}
 		if g.clockless {
 			h = withoutClock{h}
@@ -98,6 +101,22 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 		g.t.Fatal(err)
 	}
 	return m
+}
+
+// amongKeepers drops the unasked answers to offices that are no keepers of the group, since most worlds lack those.
+type amongKeepers struct {
+	host.Host
+	offices []int
+}
+
+func (h amongKeepers) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
+	if !slices.Contains(h.offices, to.Office) {
+		message, _ := keeper.Decode(body)
+		if answer, ok := message.(keeper.Answer); ok && answer.Ask == (keeper.Ask{}) {
+			return
+		}
+	}
+	h.Host.Send(to, kind, body)
 }
 
 type withoutClock struct{ host.Host }
