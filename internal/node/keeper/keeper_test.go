@@ -93,7 +93,9 @@ func newBench(t testing.TB, seed uint64, quota int64) *bench {
 		b.sent = append(b.sent, must.Get(keeper.Decode(e.Body)))
 		return true
 	}
-	for _, id := range []federation.ReplicaID{leader, follower, stranger, {Office: top, Replica: 1}, {Office: top, Replica: 2}} {
+	for _, id := range []federation.ReplicaID{
+		leader, follower, {Replica: 2}, stranger, {Office: 1, Replica: 1}, {Office: 1, Replica: 2}, {Office: top, Replica: 1}, {Office: top, Replica: 2},
+	} {
 		b.Add(id, nil)
 	}
 	b.machine.Start()

@@ -78,9 +78,8 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 	m := g.Add(id, func(h host.Host, disk disklog.Disk) (world.Program, error) {
 		if id.Office != g.office {
 			h = witnessOnly{h}
-		} else {
-			h = amongKeepers{h, append(f.Manifest.WitnessOffices(g.office), g.office)}
 		}
+		h = amongKeepers{h, append(f.Manifest.WitnessOffices(g.office), g.office)}
 		if g.clockless {
 			h = withoutClock{h}
 		}
