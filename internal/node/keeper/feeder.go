@@ -55,6 +55,9 @@ type line struct {
 	perByte  time.Duration // how long its last large piece took, or 0
 	timedAt  time.Duration // and when that ended
 	alone    bool          // it has been slow, so it neither passes pieces on nor waits for a peer to
+
+	refusals int           // pieces in a row that its disk did not take
+	retryAt  time.Duration // it then gets a single entry, and ever more seldom
 }
 
 // A flight is a piece that has not been acknowledged.
@@ -147,6 +150,8 @@ func (f *Feeder) isDue(l *line) bool {
 		return true
 	case !Holds(f.log, l.goal.Note.Head): // the leader was deposed
 		return false
+	case f.host.Now() < l.retryAt:
+		return false
 	default:
 		// Those that have got the same pieces wait for each other, so that they get the next together too.
 		return !l.isFull() && !f.hasCompanion(l, (*line).isFull)
@@ -183,6 +188,9 @@ func (f *Feeder) nextPiece(l *line, made *[]Piece) (Piece, error) {
 	}
 	if !l.placed || !Holds(f.log, l.sent) || l.sent.Index >= goal.Index {
 		return Piece{After: goal.Head}, nil
+	}
+	if l.refusals > 0 {
+		return cut(f.log, l.sent.Index, l.sent.Index+1, pieceBytes)
 	}
 	if i := slices.IndexFunc(*made, func(p Piece) bool { return p.After == l.sent && p.endIndex() <= goal.Index }); i >= 0 {
 		return (*made)[i], nil
@@ -248,6 +256,10 @@ func (f *Feeder) Heard(keeper int, a Answer) error {
 		if len(l.flights) > 0 {
 			l.misses++
 		}
+		if a.Stuck && len(l.flights) > 0 {
+			l.retryAt = f.host.Now() + min(time.Duration(l.refusals)*time.Second, timing.KeeperLag)
+			l.refusals++
+		}
 		l.reset(f.host.Now())
 		// After a second miss it waits for the next poll, so that a keeper that takes nothing costs little.
 		l.placed, l.sent, l.told = true, a.Landmarks.lastOn(f.log), l.misses > 1
@@ -267,7 +279,7 @@ func (l *line) acknowledge(has chain.Head, now time.Duration) (timed bool) {
 		if bytes := l.flights[0].bytes; bytes > smallBytes && now > l.movedAt {
 			l.perByte, l.timedAt, timed = max((now-l.movedAt)/time.Duration(bytes), 1), now, true
 		}
-		l.flights, l.movedAt, l.misses = l.flights[1:], now, 0
+		l.flights, l.movedAt, l.misses, l.refusals = l.flights[1:], now, 0, 0
 	}
 	if len(l.flights) == 0 {
 		l.sent, l.alone = has, false
@@ -278,7 +290,10 @@ func (l *line) acknowledge(has chain.Head, now time.Duration) (timed bool) {
 func (l *line) reset(now time.Duration) { l.placed, l.flights, l.resetAt = false, nil, now }
 
 // LinkDown says that the link to a keeper broke. It may come back on another disk.
-func (f *Feeder) LinkDown(keeper int) { f.lines[keeper].reset(f.host.Now()) }
+func (f *Feeder) LinkDown(keeper int) {
+	f.lines[keeper].reset(f.host.Now())
+	f.lines[keeper].retryAt = 0
+}
 
 // Poll is called at each heartbeat, with the keepers that are not known to hold their goals.
 //
