@@ -46,3 +46,4 @@ Each entry takes six keepers' syncs in place of three, and waits for the second 
 | --- | --- |
 | A start with one dark keeper (*restart-waits-for-witness-office*) | The office sees just what it would if it had been restored with one keeper, and the dark one had the second copy. To go on would lose that entry |
 | A keeper that was left out is back, and another has gone (*returned-witness-office-is-not-counted*) | A start from a disk with that list skips the one that is back, so its copy cannot be the second. 0.9.0 went on here with one copy. An order for the keeper that has gone ends the wait. Never skipping a keeper would end it too, but every start would then wait for one that has long been dead |
+| The second quickest keeper is on a thin line (*slow-keeper-delays-an-entry*) | To take it for silent would leave one copy during every rush, with no fault at all. Letting an order leave it out would be safe, and was not tried |

@@ -8,6 +8,7 @@ import (
 
 	"referendum/api"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
 	"referendum/sig"
 )
 
@@ -50,4 +51,30 @@ func TestSealedTownSaysThatItCanSaveNothing(t *testing.T) {
 			t.Errorf("it says %q", says)
 		}
 	}
+}
+
+func TestRestoredDistrictServesNoOldTotalAsItCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := newCanvass(t, 1)
+	finishVote(t, c.Simulation)
+	c.file(c.counted("M", 1, 30))
+	c.expect("P2", 1, 30)
+	c.Pass(10 * time.Second)
+	top := c.Manifest.Top
+	restore := backUpAndLose(c.Simulation, top, diskLosses["restored"])
+	c.file(c.counted("M", 2, 10))
+	c.expect("P2", 2, 10)
+	c.Drop = func(e world.Event) bool { return e.Machine.Office != e.Peer.Office }
+	restore()
+	c.Pass(5 * time.Second)
+	c.Drop = nil
+	for range 2000 {
+		c.Pass(5 * time.Millisecond)
+		for _, node := range c.Running(top) {
+			if total, _, err := node.PaperTotal(0); err == nil && total.Size < 2 {
+				t.Fatal("it serves the total of its backup")
+			}
+		}
+	}
+	c.expect("P2", 2, 10)
 }

@@ -104,3 +104,12 @@ func TestWitnessOfficeThatComesBackGivesTheSecondCopy(t *testing.T) {
 	known.Bug(t, "returned-witness-office-is-not-counted", "were left out while they were away")
 	newGroupWhoseKeepersFailInTurn(t).expectService(time.Minute)
 }
+
+// One of two keepers answers every call, and its entries hardly get through.
+func TestKeeperOnAThinLineHoldsUpNoEntry(t *testing.T) {
+	known.Bug(t, "slow-keeper-delays-an-entry", "for a commit")
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("a")
+	g.Drop = func(e world.Event) bool { return e.Message == host.KindCopy && isFor(e, g.witnesses[:3]) }
+	g.commit(string(bytes.Repeat([]byte("b"), 1<<20)))
+}

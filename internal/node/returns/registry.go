@@ -59,6 +59,8 @@ type shelf struct {
 	summary            api.ReturnsStatus  // of the book when it was last asked for
 	withSeal           bool               // the summary was made with the office's seal
 	courier
+
+	recovered int // the size at which a retired replica caught up. A smaller total is that of its old disk
 }
 
 // New returns the state before the first entry.
@@ -125,9 +127,13 @@ func (r *Registry) Changed(status replica.Status) {
 	if status.Term != r.status.Term || !status.Leading {
 		clear(r.proposed)
 	}
+	hasRecovered := r.status.Retired && !status.Retired
 	r.status = status
 	for _, referendum := range r.m.Offices[r.self.Office].Referenda {
 		if s := r.shelves[referendum]; s != nil {
+			if hasRecovered {
+				s.recovered = s.Len()
+			}
 			r.signSoon(s)
 		}
 	}
@@ -143,7 +149,7 @@ func (r *Registry) Total(referendum int) (*record.PaperTotal, []record.Filing, e
 		return nil, nil, api.ErrNotReady
 	case s == nil || s.Len() == 0:
 		return nil, nil, api.ErrNotFound
-	case s.total == nil:
+	case s.total == nil || s.signed() < s.recovered:
 		return nil, nil, api.ErrNotReady
 	default:
 		return s.total, s.Filings()[:s.total.Size], nil
