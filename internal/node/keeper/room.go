@@ -12,6 +12,10 @@ import (
 // roomStep is how far a copy may grow before the disk is measured again.
 const roomStep = 256 << 10
 
+// firstNotes is what a copy's notes may take however short the disk is of what its own office may need. A keeper
+// that can write none is silent, and no office starts for the first time without a word from each keeper.
+const firstNotes = 64 << 10
+
 var errNoRoom = errors.New("the rest of the disk is kept for this office's own log and its other copies")
 
 // A room shares one disk between a replica's own office and the copies that it keeps. The quotas cannot do that: each
@@ -42,7 +46,7 @@ func (p *plot) admitEntries(size int64) error {
 // admitNotes is for any write. Notes may use some of the spare room, so that an office
 // whose entries are refused can still elect a leader, and go on with its other keepers.
 func (p *plot) admitNotes(size int64) error {
-	if size <= p.entriesUpTo {
+	if size <= max(p.entriesUpTo, firstNotes) {
 		return nil
 	}
 	return p.grow(&p.notesUpTo, size, federation.SpareRoom*3/4)
