@@ -50,6 +50,30 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 }
 
 // without disregards each line's comment, so that a function may be renamed or moved.
+// changedUnderManifest5 are the layouts of 0.9.0 that are gone, and why each may be.
+var changedUnderManifest5 = []string{
+	// These pass only between servers, which link only under one version.
+	"# replica.readAnswer", "# extension.Peer", "# keeper.Decode", "messageVersion = 5\t# replica", "topicNotice = 1\t# extension",
+	// These entries are still read, under other names.
+	"EntryMark = 131\t# extension", "kindFiling = 1\t# returns",
+	// A refusal that officials can undo has one byte more. CHANGELOG.md has the step for clients.
+	"# protocol.Sign", "# protocol.parseRefusal",
+}
+
+// A new version of the links excuses no change for clients or disks, and -pin does not write this test's file.
+func TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor(t *testing.T) {
+	t.Parallel()
+	released := slices.Collect(strings.Lines(string(must.Get(os.ReadFile(filepath.Join("layouts", "manifest-5.txt"))))))
+	excuses := slices.Clone(changedUnderManifest5)
+	for gone := range strings.Lines(without(released, layouts(t))) {
+		if i := slices.IndexFunc(excuses, func(end string) bool { return strings.HasSuffix(gone, end+"\n") }); i >= 0 {
+			excuses = slices.Delete(excuses, i, i+1)
+		} else {
+			t.Errorf("this layout is gone: %s", gone)
+		}
+	}
+}
+
 func without(lines, others []string) (rest string) {
 	count := map[string]int{}
 	for _, line := range others {
