@@ -285,3 +285,13 @@ func groupsOfFour(text string) []string {
 	}
 	return append(groups, text)
 }
+
+// UnopenedAt returns the lanes of an office that open after some time. A ticket of that date does not count in them.
+func (m *Manifest) UnopenedAt(office int, at time.Time) (lanes Lanes) {
+	for lane, referendum := range m.Offices[office].Referenda {
+		if at.UnixMilli() < m.Referenda[referendum].Opens.UnixMilli() {
+			lanes |= Lane(lane)
+		}
+	}
+	return lanes
+}
