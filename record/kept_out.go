@@ -99,27 +99,43 @@ func (s *Seal) Towns(m *federation.Manifest) (towns []int) {
 // SumKeptOut takes the number of notices by municipal office. An office takes none from a voter whom
 // its seal counts in any way, so they can be added to those who were not served.
 func (c Canvass) SumKeptOut(m *federation.Manifest, s *Seal, notices map[int]uint64) (sum KeptOutSum) {
+	known := map[int]uint64{}
+	for _, town := range s.Towns(m) {
+		n, asked := notices[town]
+		if !asked {
+			sum.Unasked++
+		}
+		known[town], sum.Notices = n, sum.Notices+n
+	}
+	sum.CouldChange = sum.Notices > 0 && c.DecideWithNotices(m, s, known).CouldChange
+	return sum
+}
+
+// DecideWithNotices is [Canvass.Decide] as a reader states it. CouldChange also counts those who have left a notice, and
+// all voters of an office whose notices are not known. Nothing else rests on notices, since nobody can check them.
+func (c Canvass) DecideWithNotices(m *federation.Manifest, s *Seal, notices map[int]uint64) Decision {
+	d := c.Decide(m, s)
+	if !m.TakesVoters() {
+		return d
+	}
 	beneath := map[int]uint64{}
 	for _, town := range s.Towns(m) {
 		n, known := notices[town]
 		if !known {
-			sum.Unasked++
+			n = m.Electorate(town, s.Referendum) + s.Roll.Added()
 		}
 		for office := town; n > 0 && office >= 0; office = m.Offices[office].Parent {
 			beneath[office] += n
 		}
 	}
-	if sum.Notices = beneath[s.Office]; sum.Notices == 0 {
-		return sum
-	}
 	supposed := *s
-	supposed.NotServed += sum.Notices
+	supposed.NotServed += beneath[s.Office]
 	supposed.Slots, supposed.Areas = slices.Clone(s.Slots), slices.Clone(s.Areas)
 	for _, slots := range [][]Slot{supposed.Slots, supposed.Areas} {
 		for i := range slots {
 			slots[i].NotServed += beneath[slots[i].Office]
 		}
 	}
-	sum.CouldChange = c.Decide(m, &supposed).CouldChange
-	return sum
+	d.CouldChange = c.Decide(m, &supposed).CouldChange
+	return d
 }

@@ -254,7 +254,7 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 			totals[referendum.ID], apart[referendum.ID] = map[string]map[string]uint64{}, map[string]map[string]any{}
 		}
 		paper, _ := report.Paper(seal.Seal)
-		d := paper.Decide(m, seal.Seal)
+		d := paper.DecideWithNotices(m, seal.Seal, report.KeptOut[seal.Referendum])
 		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
 			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
 			"lodged": seal.Lodged, "spoilt": seal.Spoilt, "cut_short": seal.CutShort, "kept_out": keptOutOf(m, seal, report), "returns": paperJSON(paper.Sums[seal.Office]),

@@ -25,17 +25,24 @@ function needs({ n, d, exceed }, whole) {
  * @param {Seal} seal
  * @param {Book} book
  * @param {boolean} ended Whether no return is awaited.
+ * @param {(town: Office) => number | undefined} noticesAt Undefined where the archive has no list of them.
  */
-export function standingOf(rule, seal, book, ended) {
-  const counted = [seal.office, ...rule.areas.map(({ office }) => office)].map((office) => leftOut(seal, office, book, ended));
+export function standingOf(rule, seal, book, ended, noticesAt = () => 0) {
+  const offices = [seal.office, ...rule.areas.map(({ office }) => office)];
+  const counted = offices.map((office) => leftOut(seal, office, book, ended));
+  const noticed = offices.map((office) => {
+    const sealed = townsOf(office).filter((town) => !seal.gaps.some((gap) => within(town, gap)));
+    return leftOut(seal, office, book, ended, sum(sealed.map((town) => noticesAt(town) ?? seal.electorate(town) + addedOf(seal))));
+  });
   const decision = apply(rule, seal, counted);
-  const [byAll, byPaper] = [false, true].map((onlyPaper) => {
-    const [allFor, allAgainst] = [apply(rule, seal, counted, { side: "pro", onlyPaper }), apply(rule, seal, counted, { side: "against", onlyPaper })];
+  /** @type {(voters: typeof counted, onlyPaper: boolean) => boolean} */
+  const turns = (voters, onlyPaper) => {
+    const [allFor, allAgainst] = [apply(rule, seal, voters, { side: "pro", onlyPaper }), apply(rule, seal, voters, { side: "against", onlyPaper })];
     if (rule.tieBreak) return allFor.ground !== allAgainst.ground;
     return decision.carried ? !allAgainst.carried : allFor.carried;
-  });
+  };
   const everywhere = seal.withdrawn + sum(seal.gaps.map(seal.electorate)) === seal.electorate(seal.office);
-  return { ...decision, byAll, byPaper, withdrawn: seal.withdrawn > 0 && (byAll || everywhere) };
+  return { ...decision, byAll: turns(noticed, false), byPaper: turns(counted, true), withdrawn: seal.withdrawn > 0 && (turns(counted, false) || everywhere) };
 }
 
 /** @param {Parameters<typeof standingOf>} vote It gives what may be published. */
@@ -108,8 +115,9 @@ function apply(rule, seal, counted, supposed) {
  * @param {Office} office The district, or one of its areas.
  * @param {Book} book
  * @param {boolean} ended
+ * @param {number} notices How many more are taken as not served.
  */
-export function leftOut(seal, office, book, ended) {
+export function leftOut(seal, office, book, ended, notices = 0) {
   const total = office === seal.office ? seal : seal.quoted.get(office)?.total;
   const gaps = total ? seal.gaps.filter((gap) => within(gap, office)) : [office];
   const [paper, failed, lost] = [book.sum(office), book.sum(...gaps), sum(gaps.map(seal.electorate))];
@@ -125,7 +133,7 @@ export function leftOut(seal, office, book, ended) {
     counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),
     awaited: awaited + fromFailed + failedReserves,
     missing: less(lost, failed.received + fromFailed),
-    notServed: Math.min(total ? total.notServed + total.uncounted + mostKeptOut : 0, less(absent, Math.min(awaited, unsettled + added))),
+    notServed: Math.min(total ? total.notServed + total.uncounted + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + added))),
   };
 }
 

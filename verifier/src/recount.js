@@ -60,15 +60,20 @@ export function recount({ m, root, offices }) {
   walk.checkMoves();
   walk.noteTest();
   const totals = walk.parts.filter(({ referendum }) => !referendum.isTest).flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal, keptOut: keptOut(part), book: part.falseReturns ? undefined : part.book }] : []));
+  /** @type {(referendum: Part["referendum"]) => (town: Part["office"]) => number | undefined} */
+  const noticesIn = (referendum) => {
+    const notices = new Map(walk.parts.filter((part) => part.referendum === referendum).map((part) => [part.office, part.notices]));
+    return (town) => (m.lodging ? notices.get(town) : 0);
+  };
   const districts = totals.filter(({ referendum, seal }) => seal.office === referendum.district);
   const results = districts.flatMap(({ book, ...total }) => {
     if (!book) return [];
     const [inForce, certified] = [book.certified?.book ?? book, book.certified !== undefined];
-    return [{ ...total, book: inForce, decision: { ...decide(total.referendum.rule, total.seal, inForce, certified), certified } }];
+    return [{ ...total, book: inForce, decision: { ...decide(total.referendum.rule, total.seal, inForce, certified, noticesIn(total.referendum)), certified } }];
   });
   const groups = m.groups.flatMap(({ id, first }) => {
     const three = results.filter(({ referendum }) => referendum.index >= first && referendum.index < first + 3);
-    const standings = three.map(({ referendum, seal, book, decision }) => standingOf(referendum.rule, seal, book, decision.certified));
+    const standings = three.map(({ referendum, seal, book, decision }) => standingOf(referendum.rule, seal, book, decision.certified, noticesIn(referendum)));
     return three.length === 3 ? [{ id, ...decideGroup(standings), certified: three.every(({ decision }) => decision.certified) }] : [];
   });
   return { m, totals, results, groups, findings: walk.findings, changes: walk.changes, blames: walk.blames };

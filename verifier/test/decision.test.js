@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { openArchive } from "../src/archive.js";
 import { recount } from "../src/recount.js";
-import { townWeight, version } from "./federation.js";
+import { signedList, townWeight, version } from "./federation.js";
 import { referendum, written } from "./programs.js";
 import { change, honestRuns, lie, publish } from "./publish.js";
 
@@ -15,6 +15,12 @@ const voting = (...counts) => {
 const uncounted = { TOWN: change("uncounted 0", "uncounted 44") };
 /** @param {number} offices */
 const cutShort = (offices) => ({ TOWN: change("closed ", `cut-short ${offices}\nclosed `) });
+/** @param {Map<string, Buffer>} files Its towns say that nobody has left a notice. */
+function withoutNotices(files) {
+  const name = "referenda/rail/kept-out";
+  for (const town of version >= 5 ? ["TOWN", "EMPTY"] : []) files.set(`offices/${town}/${name}`, signedList(town, name, []));
+  return files;
+}
 const won = townWeight > 2 ? "carried" : "areas_missed";
 
 for (const [name, story, ground, couldChange] of /** @type {[string, import("./publish.js").Story, string, boolean][]} */ ([
@@ -33,7 +39,7 @@ for (const [name, story, ground, couldChange] of /** @type {[string, import("./p
   ["all for, and uncounted voters", { ...voting(46), seal: uncounted }, won, true],
 ])) {
   test(`${name}: ${ground}`, (t) => {
-    const dir = written(t, publish(story));
+    const dir = written(t, withoutNotices(publish(story)));
     const [{ decision }] = recount(openArchive(dir)).results;
     assert.deepEqual([decision.ground, decision.could_change], [ground, couldChange]);
     const audited = JSON.parse(referendum("audit", dir, "--json").stdout).decisions.rail;

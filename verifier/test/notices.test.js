@@ -42,3 +42,12 @@ test("both programs count one notice for each voter who is in no count of the se
 test("a list of notices that is not as it was signed", (t) => {
   assert.match(bothSay(archiveWith(t, flipped(signedList("TOWN", name, [notice(voter(60))]))), 2), /kept-out/);
 });
+
+test("both programs count notices among those who could have changed the outcome", (t) => {
+  for (const count of [0, 30]) {
+    const files = publish({ runs: [] }).set(`offices/EMPTY/${name}`, signedList("EMPTY", name, []));
+    const dir = written(t, files.set(`offices/TOWN/${name}`, signedList("TOWN", name, Array.from({ length: count }, (_, i) => notice(voter(i))))));
+    assert.equal(/could have changed/.test(bothSay(dir, 0)), count > 0);
+    assert.equal(JSON.parse(referendum("audit", "--json", dir).stdout).decisions.rail.could_change, count > 0);
+  }
+});

@@ -37,7 +37,7 @@ func (r *Reader) findGroup(ctx context.Context, result *Result) {
 			other = r.readTotal(ctx, key{referendum, result.Seal.Office})
 		}
 		if counted = counted && other.Seal != nil; counted {
-			decisions[role], unread = other.canvass.Decide(r.m, other.Seal.Seal), unread || other.outcomeUnread()
+			decisions[role], unread = other.withNotices(), unread || other.outcomeUnread()
 		}
 		g.Certified, g.Binding = g.Certified && other.Certified(), g.Binding && !other.Provisional()
 	}
@@ -58,6 +58,9 @@ func (r *Reader) readTotal(ctx context.Context, district key) *Result {
 	result := newResult(r.m, district.referendum)
 	if result.Seal, _ = r.seals.get(ctx, district); result.Seal != nil { // that question's own result says why there is none
 		r.findPaper(ctx, district, result)
+		if r.m.TakesVoters() {
+			result.notices, _, _ = r.notices.of(ctx, district.referendum, result.Seal.Towns(r.m))
+		}
 	}
 	return result
 }

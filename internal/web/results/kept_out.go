@@ -23,6 +23,7 @@ func (r *Reader) findKeptOut(ctx context.Context, result *Result) {
 	towns := result.Seal.Towns(r.m)
 	counts, final, asking := r.notices.of(ctx, result.referendum, towns)
 	result.KeptOut = &KeptOut{KeptOutSum: result.canvass.SumKeptOut(r.m, result.Seal.Seal, counts), Final: final, Asking: asking}
+	result.notices = counts
 	r.findRoll(result, towns)
 	sums, unasked := map[string]uint64{}, map[string]bool{}
 	for _, town := range towns {
@@ -37,6 +38,10 @@ func (r *Reader) findKeptOut(ctx context.Context, result *Result) {
 			a.KeptOut = &sum
 		}
 	}
+}
+
+func (r *Result) withNotices() record.Decision {
+	return r.canvass.DecideWithNotices(r.m, r.Seal.Seal, r.notices)
 }
 
 // keptOutWords never says that nobody was kept out, since a voter who gave up has left no notice.

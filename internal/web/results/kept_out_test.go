@@ -18,7 +18,7 @@ func postNotices(n *publictest.Network, until time.Time, counts map[string]int) 
 	for id, count := range counts {
 		o := n.Offices[n.Office(id)]
 		o.Change(func() {
-			o.Standing = []api.ReferendumStatus{{ID: "rail", KeptOut: &api.KeptOutStatus{Notices: count, Until: until}}}
+			o.Standing = []api.ReferendumStatus{{ID: n.Manifest.Referenda[0].ID, KeptOut: &api.KeptOutStatus{Notices: count, Until: until}}}
 		})
 	}
 }
@@ -32,12 +32,13 @@ func TestNoticesAreAddedUpBesideTheTotal(t *testing.T) {
 		"There is no notice":                     {map[string]int{"O-0-0": 0, "O-0-1": 0, "O-1-0": 0, "O-1-1": 0}, record.KeptOutSum{}},
 		"4 offices could not be asked":           {nil, record.KeptOutSum{Unasked: 4}},
 		"so many could not have changed":         {map[string]int{"O-0-0": 30, "O-0-1": 0, "O-1-0": 9, "O-1-1": 0}, record.KeptOutSum{Notices: 39}},
+		"40 voters say":                          {map[string]int{"O-0-0": 30, "O-0-1": 1, "O-1-0": 9, "O-1-1": 0}, record.KeptOutSum{Notices: 40, CouldChange: true}},
 		"so many could have changed the outcome": {map[string]int{"O-0-0": 30, "O-0-1": 1, "O-1-0": 9}, record.KeptOutSum{Notices: 40, Unasked: 1, CouldChange: true}},
 	} {
 		n := start(t, "", "")
 		postNotices(n, time.Now().Add(time.Hour), c.counts)
 		r := read(t, n, "TOP", results.Children)
-		if k := r.KeptOut; k.KeptOutSum != c.want || k.Final || !strings.Contains(k.Words, words) || r.Outcome.CouldChange {
+		if k := r.KeptOut; k.KeptOutSum != c.want || k.Final || !strings.Contains(k.Words, words) || r.Outcome.CouldChange != (c.want.CouldChange || c.want.Unasked > 0) {
 			t.Errorf("%v gave %+v, and the outcome %+v", c.counts, k, r.Outcome)
 		}
 		if second := r.Beneath[1].KeptOut; (second == nil) != (c.want.Unasked > 0) || second != nil && int(*second) != c.counts["O-1-0"] {

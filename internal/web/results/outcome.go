@@ -55,7 +55,7 @@ func (r *Result) outcome() *Outcome {
 	o := &Outcome{
 		Binding: d.Binding && passed != nil && !r.Provisional(), Certified: r.Certified(),
 		Passed: passed, Ground: ground, QuorumBallots: d.QuorumBallots,
-		CouldChange: d.CouldChange, GapsCouldChange: d.GapsCouldChange, NotServedCouldChange: d.NotServedCouldChange,
+		CouldChange: d.CouldChange || r.withNotices().CouldChange, GapsCouldChange: d.GapsCouldChange, NotServedCouldChange: d.NotServedCouldChange,
 		PaperCouldChange: d.PaperCouldChange,
 		Headline:         r.headline(d, ground), Detail: r.detail(d),
 	}
@@ -120,7 +120,7 @@ func (r *Result) caveat(d record.Decision) string {
 	if d.CouldChange {
 		could = either(d.GapsCouldChange || d.NotServedCouldChange || d.PaperCouldChange, "caveat.could", "caveat.together")
 	}
-	if len(sentences) > 0 && (d.CouldChange || r.Seal.CutShort == 0) {
+	if len(sentences) > 0 && (d.CouldChange || r.Seal.CutShort == 0 && !r.withNotices().CouldChange) {
 		sentences = append(sentences, r.l.Say(could, "what", r.l.Say(either(d.Binding, "caveat.outcome", "caveat.majority"))))
 	}
 	if r.Seal.Withdrawn > 0 && !r.Seal.WithdrawnEverywhere() {

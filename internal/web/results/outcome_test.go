@@ -43,10 +43,10 @@ func TestAnOutcomeIsToldAsItIs(t *testing.T) {
 	}{
 		"stranded voters": {0, 0, cast(22, 12, 0), &record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 29}, "TOP", []string{
 			"Passed.", "29 voters who asked in time and could not be served. They could have changed the outcome",
-			"29 voters not served", `"not_served": 29`, `"not_served_could_change": true`, ",0,29,carried,true,0,0,,,22,34,,,,,,false,,,0,0,0,0,0\r\n",
+			"29 voters not served", `"not_served": 29`, `"not_served_could_change": true`, ",0,29,carried,true,0,0,0,,22,34,,,,,,false,,,0,0,0,0,0\r\n",
 		}},
 		"too few stranded to matter": {0, 0, cast(22, 12, 0), &record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 9, NoAnswer: 4}, "TOP", []string{
-			"They could not have changed", "Gave no answer: 4.", "34 ballots", ",4,9,carried,false,0,0,,,22,34,,,,,,false,,,0,0,0,0,0\r\n",
+			"They could not have changed", "Gave no answer: 4.", "34 ballots", ",4,9,carried,false,0,0,0,,22,34,,,,,,false,,,0,0,0,0,0\r\n",
 		}},
 		"only both groups matter": {0, 0, &record.Tally{Counts: []uint64{45, 0, 0}, NotServed: 5}, nil, "TOP", []string{
 			"40 eligible voters in offices recorded as failed, and 5 voters", "Together they could have", `"gaps_could_change": false`,
@@ -80,6 +80,7 @@ func TestAnOutcomeIsToldAsItIs(t *testing.T) {
 				}
 				return recordtest.Failed(n.Federation, 0, office, "flooded")
 			})
+			postNotices(n, time.Now(), map[string]int{"M0": 0, "M1": 0})
 			wantWords(t, read(t, n, c.at, results.Children), c.want...)
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
@@ -40,6 +41,7 @@ func TestPaperStandsBesideTheSealsInEveryForm(t *testing.T) {
 	n.File(rt.Returned(f, rt.Via(rt.PaperCount(f, "O-0-0", 30, 65, 5), n.Office("O-0"))))
 	wantWritten(t, results.WriteText, read(t, n, "TOP", results.Alone), "Without a return that counts: Office O-1-1")
 	n.File(rt.Returned(f, host))
+	postNotices(n, time.Now(), map[string]int{"O-0-1": 0, "O-1-0": 0, "O-1-1": 0})
 	r := read(t, n, "TOP", results.Descendants)
 	wantStates(t, read(t, n, "TOP", results.Alone), "TOP sealed[90 60 0]")
 	if o := r.Outcome; o.Binding || o.Certified || *o.Passed || o.CouldChange {

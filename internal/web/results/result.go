@@ -77,6 +77,7 @@ type Result struct {
 
 	m          *federation.Manifest
 	referendum int
+	notices    map[int]uint64 // by town, of those that have said
 	canvass    record.Canvass
 	at         time.Time // when it was read
 	l          *texts.Language
