@@ -10,7 +10,7 @@ An office that is back from [a late outage](bugs/own-outage-after-the-hearing.md
 - A town that fails after last call and stays down delays all counts until the hard stop, unless it is recorded as failed. So does one that failed earlier, if its parent restarts after last call.
 - A leader calls its neighbours once a second until the close, and not only until the hearing.
 
-**What is left.** A town that is down from before last call until after the closing time takes liars who have seen counts, as before. So does any town in trouble, if another's parent has been down since before last call: the towns beneath that parent do not wait for it. `TestAParentThatIsDownFromBeforeLastCallLetsNoCountOutEarly` is marked.
+**What is left.** A town that is down from before last call until after the closing time takes liars who have seen counts, as before. So does any town in trouble, if another's parent has been down since before last call: the towns beneath that parent do not wait for it. `TestAParentThatIsDownFromBeforeLastCallLetsNoCountOutEarly` is marked. The same happens to a town that is cut off from its parent alone. Both are regressions, since 0.9.0 closed at once on liars and punctual voters alike. Waiting for a silent parent would mend the first, but would let one dead office delay its towns' counts until the hard stop. An extended town that fails after the others' last call holds their counts back needlessly.
 
 **Tests that changed.** Each demanded the early close that lost the votes.
 

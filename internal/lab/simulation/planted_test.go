@@ -83,9 +83,13 @@ var plantedBugs = []struct {
 
 	{"a leader that owes no lost time", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
 		lineDir + "lost_time.go", "return max(g.backFrom(atDoors", "if BUG { return 0 }; @",
+	}, {
+		lineDir + "lost_time.go", "return back(ended)", "if BUG { return lastCall }; @",
 	}}},
 	{"a way back that does not grow with the outage", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
 		lineDir + "lost_time.go", "over, longest := ", "if BUG { trouble.Began = trouble.Ended }; @",
+	}, {
+		lineDir + "lost_time.go", "return door.Trouble{Began: lastCall", "if BUG { lastCall = ended }; @",
 	}}},
 	{"a new leader that misses nobody", "TestVotersOnAnotherNetworkEndNoBlackout", "have no receipt", []patch{{
 		lineDir + "blackout.go", "fell := l.Host.Now() - timing.MostBackOff", "if BUG { return }; @",
@@ -96,7 +100,7 @@ var plantedBugs = []struct {
 	{"a close that waits for nobody who is lodging", "TestALaneDoesNotCloseOnAPunctualVoter", "have no receipt", []patch{{
 		lineDir + "absences.go", "func (l *Line) hasPunctual(lane int) bool {", "@ if BUG { return false }",
 	}}},
-	{"a voter's word that is taken after everyone has been heard", "TestOutageLetsNoLatecomerIn", "was told of referendum 0: saved", []patch{{
+	{"a voter's word that is taken after everyone has been heard", "TestTheNextLeaderServesAVoterWhomTheLastHadMet", "a latecomer has voted", []patch{{
 		lineDir + "hearing.go", "return l.hours.overdue & l.heard()", "if BUG { return 0 }; @",
 	}}},
 	{"lost time that is made up for everybody", "TestLostTimeIsMadeUpForNoLatecomer", "a latecomer has voted", []patch{{

@@ -127,7 +127,11 @@ func TestAnOutageLetsNoLatecomerInWhoHasSeenACount(t *testing.T) {
 				t.Parallel()
 				s, _ := twoProvinces(t, uint64(seed))
 				voters, honest := addHonest(s, 5, sec, 2*sec), addHonest(s, 10, townCloses+time.Millisecond, townCloses+6*sec)
-				if failOffice(s, fault, townCloses-2*sec, townCloses+4*sec); restarts >= 0 {
+				for i, m := range s.Offices[leaf] {
+					// The leader goes first, so that old messages wait for it.
+					s.After(townCloses-2*sec+time.Duration(min(i, 1)*600)*time.Millisecond, func() { s.After(townCloses+4*sec-s.Now(), outages[fault](m)) })
+				}
+				if restarts >= 0 {
 					stopOffice(s, restarts, townCloses+2*sec, townCloses+3*sec)
 				}
 				expectBlind(t, s)
@@ -136,6 +140,9 @@ func TestAnOutageLetsNoLatecomerInWhoHasSeenACount(t *testing.T) {
 				}
 				for _, v := range honest {
 					expectRefusal(t, v, 0, protocol.Closed)
+				}
+				if seal := s.Seal(leaf, 0); seal.Tokens != 35 || seal.NotServed+seal.Uncounted+seal.CutShort != 0 {
+					t.Errorf("the seal says %+v", seal.Tally)
 				}
 			})
 		}
