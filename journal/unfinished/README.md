@@ -4,6 +4,7 @@ Each patch applies with `git am -3`. None has passed all of CI, and nobody but i
 
 | Patch | What it mends | What is left |
 | --- | --- | --- |
+| `slow-voters.patch` | Slow voters who are shut out, or pass for an outage, under a last call of some seconds | It passes the simulation and the random closes, and has met only a few scenarios. It lets three tests close 4 s later |
 
 ## New bugs without a fix or a test
 
