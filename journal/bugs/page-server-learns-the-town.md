@@ -6,6 +6,6 @@
 
 **Fix.** Every voter fetches the same files, unless the organiser gives `--no-whole-manifest`.
 
-**Cost.** With 1,953 offices a first visit fetches 1,432 kB in place of 846. At 0.4 Mbit/s those bytes alone take 29 s, so the default misses the target of 20 s.
+**Cost.** With 1,953 offices a first visit fetches 1,432 kB in place of 846. In one run on two busy cores the questions came after 32.1 s at 0.4 Mbit/s and 4.6 s at 4, so the default misses the targets of 20 s and 3 s.
 
 **Tests.** `page.TestEveryCodeHasThePartOfItsOffice`, and the check of requests that ends `TestBrowser`'s votes. The limit of 850 kB now holds for the page in parts, and the default has one of 1.5 MB.

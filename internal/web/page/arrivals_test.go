@@ -30,7 +30,7 @@ var arrivals = flag.Int("arrivals", 5000, "the new voters a second of BenchmarkA
 // every file that a browser needs before Cast, and stays connected.
 func BenchmarkArrivals(b *testing.B) {
 	const seconds = 10
-	site, certificate := must.Get(New(Config{Manifest: federationtest.New(lanvale()).Manifest, InParts: true})), ellipticCertificate()
+	site, certificate := must.Get(New(Config{Manifest: federationtest.New(lanvale()).Manifest, InParts: *benchParts})), ellipticCertificate()
 	paths := site.beforeCast("L3N0")
 	for _, path := range paths {
 		get(site, path, "br", "gzip") // its first visitor has a file compressed

@@ -43,7 +43,7 @@ const noteScreens = `window.shown = {};
 func BenchmarkLoad(b *testing.B) {
 	f := livetest.StartAmong(b, lanvale(), federation.DraftReferendum{ID: "rail"}, federation.DraftReferendum{ID: "park"})
 	f.Lodge(f.Manifest.Mixing.Floor)
-	site := httptest.NewUnstartedServer(must.Get(New(Config{Manifest: f.Manifest, InParts: true})))
+	site := httptest.NewUnstartedServer(must.Get(New(Config{Manifest: f.Manifest, InParts: *benchParts})))
 	site.EnableHTTP2 = true
 	site.StartTLS()
 	defer site.Close()

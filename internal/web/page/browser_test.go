@@ -32,8 +32,9 @@ import (
 )
 
 var (
-	committed = flag.Bool("committed", false, "test the client in generated/, not one built from source")
-	long      = flag.Bool("long", false, "run every shard, with every interruption, obstacle and mishap and not one in three")
+	committed  = flag.Bool("committed", false, "test the client in generated/, not one built from source")
+	long       = flag.Bool("long", false, "run every shard, with every interruption, obstacle and mishap and not one in three")
+	benchParts = flag.Bool("parts", false, "time the page in parts, not the default one")
 )
 
 // sample returns the cases to try.
