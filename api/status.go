@@ -126,7 +126,7 @@ type ReferendumStatus struct {
 	OnPaper *uint64 `json:"on_paper,omitempty"`
 	// OnPaperByTown divides OnPaper among the towns of a shared box, once the paper polls have closed too.
 	OnPaperByTown []uint64 `json:"on_paper_by_town,omitempty"`
-	// PaperWithdrawn says that a municipal office which has closed takes no return, since the vote was withdrawn there.
+	// PaperWithdrawn says that a municipal office which has closed takes no count, since the vote was withdrawn there.
 	PaperWithdrawn bool `json:"paper_withdrawn,omitempty"`
 	// Returns is set once the office's book has a filing.
 	Returns *ReturnsStatus `json:"returns,omitempty"`

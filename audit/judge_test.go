@@ -55,6 +55,22 @@ func TestTheAuditOfPaperFollowsAWaiverAndASmallCount(t *testing.T) {
 	}
 }
 
+func TestTheAuditOfPaperTakesAJointRecountBelowTheFloorOnlyIfItMatters(t *testing.T) {
+	t.Parallel()
+	for name, yes := range map[string]uint64{"honest, with a recount below the floor": 30, "forged, with a needless recount below the floor": 60} {
+		v := newPaperVote(t, paperSpec())
+		f := v.Federation
+		h, b := rt.Uncounted(f, "H", 4, "A"), rt.Uncounted(f, "B", 5, "C")
+		joint := func() record.Figures { return rt.Via(rt.Hosting(rt.PaperCount(f, "C", 16, 14, 0), b), top) }
+		again := rt.Revised(joint(), 2)
+		again.Count.Options[0], again.Count.Contested = 13, 3
+		v.file(h, rt.Hosting(rt.PaperCount(f, "A", yes, 60-yes, 0), h), b, joint(), again)
+		if _, report := v.audit(t, name); report.Wrong() != strings.HasPrefix(name, "forged") {
+			t.Errorf("%s: found %q", name, report.Findings)
+		}
+	}
+}
+
 // The seal does not say which of two villages has withdrawn.
 func TestTheAuditOfPaperExcusesOnlyTheWithdrawnTown(t *testing.T) {
 	t.Parallel()

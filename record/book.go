@@ -182,7 +182,7 @@ func (b *Book) CheckRegister(r *Return, log Register) error {
 	// Two towns can correct their parts only one after the other, so a later revision may fall short.
 	completes := sum.Settled == sum.Towns && (sum.Towns == 1 || b.Revision(r.Town) == 0)
 	switch {
-	case log.Withdrawn:
+	case log.Withdrawn && !r.isEmpty():
 		return ErrWithdrawn
 	case log.ByTown != nil && r.Registered != log.ByTown[r.Town.Place]:
 		return b.otherInTown(r, log)
@@ -197,7 +197,7 @@ func (b *Book) CheckRegister(r *Return, log Register) error {
 func (b *Book) CheckWithinRegister(r *Return, log Register) error {
 	o := &b.m.Offices[r.Town.Office]
 	switch sum, roll := b.boxWith(r), b.m.Electorate(r.Town.Office, b.Referendum)+o.Reserve; {
-	case log.Withdrawn && !r.Version1 && (r.Revision == 1 || r.Received > 0 || r.Guests != nil): // one that was made by mistake can be taken back
+	case log.Withdrawn && !r.Version1 && !r.isEmpty():
 		return ErrWithdrawn
 	case r.Logged > log.Paper && !log.Unfinished:
 		return cannotFile("%s has %d residents registered for paper, and not %d", o.ID, log.Paper, r.Logged)

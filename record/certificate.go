@@ -46,7 +46,10 @@ func (b *Book) certify(seal *SignedSeal, reason string, version1 bool) (*Certifi
 	m, canvass := b.m, b.ended()
 	d := canvass.Decide(m, seal.Seal)
 	if d.Withdrawn {
-		return nil, ErrWithdrawn
+		if _, mayHold := b.NextToCount(seal.Seal); version1 || !mayHold || seal.WithdrawnEverywhere() {
+			return nil, ErrWithdrawn
+		}
+		d.Withdrawn, d.PaperCouldChange = false, true
 	}
 	if err := b.checkUndisputed(); err != nil {
 		return nil, cannotFile("%v", err)
@@ -110,7 +113,7 @@ func (b *Book) checkComplete(s *Seal) error {
 	}
 	c := b.Canvass()
 	if s.Withdrawn > 0 && !c.Complete(b.m, s) && c.Decide(b.m, s).Withdrawn { // for the paper that a withdrawal leaves uncounted
-		return ErrWithdrawn
+		return cannotFile("towns in which the vote was withdrawn may have had enough voters on paper to matter. %s", b.nameOwing(b.Owing(s)))
 	}
 	unchecked := b.Unchecked(s)
 	for _, slot := range slices.Concat(s.Areas, s.Slots) {

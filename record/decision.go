@@ -111,7 +111,7 @@ func (s *Seal) WithdrawnEverywhere() bool {
 }
 
 // A supposition says which of the voters left out are taken to have voted, and how.
-type supposition struct{ gaps, notServed, paper, contested, inFavour bool }
+type supposition struct{ gaps, notServed, paper, contested, inFavour, unopenedAgainst bool }
 
 // count sorts the ballots of an area.
 func (x supposition) count(rule federation.Rule, t Turnout) (d Decision) {
@@ -128,6 +128,9 @@ func (x supposition) count(rule federation.Rule, t Turnout) (d Decision) {
 	}
 	if x.paper {
 		*side, d.Blank = *side+t.Awaited+t.Paper.Unopened, d.Blank-t.Paper.Unopened
+	}
+	if x.unopenedAgainst {
+		d.Against, d.Blank = d.Against+t.Paper.Unopened, d.Blank-t.Paper.Unopened
 	}
 	if x.contested {
 		*side, d.Blank = *side+t.Paper.Contested, d.Blank-t.Paper.Contested

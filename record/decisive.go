@@ -5,21 +5,26 @@ import (
 	"slices"
 )
 
-// CheckDecisive makes sure that a return below the floor is of ballots which were left unopened for being too
-// few, and that the outcome can depend on those very ballots. Only then does their secrecy yield.
+// CheckDecisive makes sure that a return below the floor is of ballots which were left unopened or counted
+// before, and that the outcome can depend on those very ballots. Only then does their secrecy yield.
 func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
 	if r.Version1 {
 		return b.checkDecisiveV1(r, seal)
 	}
 	earlier := b.Standing(r.Town)
 	switch {
-	case len(r.Guests) == 0 && slices.ContainsFunc(b.returns[r.Town], func(shown *Return) bool { return shown.BelowFloor(b.m) }):
+	case slices.ContainsFunc(b.returns[r.Town], func(shown *Return) bool { return shown.BelowFloor(b.m) && r.Recounts(shown) }):
 		return nil // a recount shows nothing new
-	case !opens(r, earlier):
+	case !opens(r, earlier) && !r.Recounts(earlier):
 		return errNotUnopened
 	}
 	if err := b.checkAllIn(seal); err != nil {
 		return cannotFile("%v, and %v", ErrBelowFloor, err)
+	}
+	if earlier.Count != nil { // the ballots are mixed, so they matter together or not at all
+		earlier = &Return{Figures: Figures{Town: r.Town, Revision: r.Revision, Received: r.Count.Ballots(), SetAside: r.Count.Contested}}
+		b = b.Prefix(b.Len())
+		b.returns[r.Town] = []*Return{earlier}
 	}
 	if !b.bundles(seal, false).decides(r.Town, min(r.Count.Opened(), earlier.Uncounted())) {
 		return errNotDecisive
@@ -35,12 +40,18 @@ func (b *Book) RulingMatters(town Town, ballots uint64, seal *Seal) bool {
 
 var (
 	errNotUnopened = cannotFile("%v: only a town's own ballots that it has returned as unopened can be counted below the floor", ErrBelowFloor)
-	errNotDecisive = cannotFile("%v, and they cannot change the outcome as it stands", ErrBelowFloor)
+	errNotDecisive = cannotFile("%v, and they cannot change the outcome as it stands. Return them as unopened", ErrBelowFloor)
 )
 
 // opens reports whether a count is of nothing but the ballots that an earlier return left unopened.
 func opens(r, earlier *Return) bool {
 	return earlier != nil && earlier.Count == nil && earlier.Host == nil && len(r.Guests) == 0
+}
+
+// Recounts reports whether the figures are of the same towns as an earlier count of some ballots, which may be nil.
+func (f *Figures) Recounts(earlier *Return) bool {
+	return earlier != nil && earlier.Count != nil && earlier.Count.Opened() > 0 &&
+		slices.EqualFunc(f.Guests, earlier.Guests, func(a, b Guest) bool { return a.Town == b.Town })
 }
 
 // A bundle is one town's unopened ballots.
@@ -54,6 +65,8 @@ type bundle struct {
 type bundles struct {
 	poll poll
 	all  []bundle
+	// cases are those in which the outcome must hold. After a withdrawal, it must whichever way those left out had voted.
+	cases []supposition
 }
 
 func (b *Book) bundles(seal *Seal, withContested bool) bundles {
@@ -64,6 +77,12 @@ func (b *Book) bundles(seal *Seal, withContested bool) bundles {
 		return s.Unopened
 	}
 	u := bundles{poll: b.ended().poll(b.m, seal)}
+	u.cases = []supposition{{unopenedAgainst: true}}
+	if seal.Withdrawn > 0 {
+		against := supposition{unopenedAgainst: true, gaps: true, notServed: true, contested: true}
+		u.cases = []supposition{against, against}
+		u.cases[1].inFavour = true
+	}
 	closed(&u.poll.whole.Paper)
 	for i := range u.poll.areas {
 		closed(&u.poll.areas[i].Paper)
@@ -96,8 +115,10 @@ func (u bundles) decides(town Town, ballots uint64) bool {
 		with := p
 		with.areas = slices.Clone(p.areas)
 		with.favour(own)
-		before, after := p.decide(supposition{paper: true}), with.decide(supposition{paper: true})
-		return before.Passed != after.Passed || p.tieBreak && before.Ground != after.Ground
+		return slices.ContainsFunc(u.cases, func(x supposition) bool {
+			before, after := p.decide(x), with.decide(x)
+			return before.Passed != after.Passed || p.tieBreak && before.Ground != after.Ground
+		})
 	}
 	for _, other := range u.all {
 		if other.town == town {
@@ -127,7 +148,7 @@ func (b *Book) MustCount(seal *Seal) (Town, bool) {
 	if b.Office != b.m.Referenda[b.Referendum].District || b.checkAllIn(seal) != nil {
 		return Town{}, false
 	}
-	if _, ground := b.ended().Decide(b.m, seal).Stated(); ground != AwaitsPaper {
+	if passed, _ := b.ended().Decide(b.m, seal).Stated(); passed != nil {
 		return Town{}, false
 	}
 	return b.NextToCount(seal)

@@ -137,6 +137,37 @@ func TestNoBallotIsOpenedWhileAFailedTownsReturnMayCome(t *testing.T) {
 	}
 }
 
+func TestAWithdrawnTownsEmptyReturnLeavesEachOfItsVotersOutOnce(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	f := c.Federation
+	sealWith := func(lead uint64) *record.SignedSeal {
+		return rt.RollUp(f, 0, func(office int) record.Filling {
+			switch c.Manifest.Offices[office].ID {
+			case "A":
+				return rt.Sealed(f, 0, office, lead, 0)
+			case "B", "D":
+				return rt.Sealed(f, 0, office, 0, 0)
+			case "C":
+				seal := *rt.SealedTally(f, 0, office, record.Tally{Counts: []uint64{0, 0}, Paper: 40, Uncounted: 60}).Seal.Seal
+				seal.Withdrawn = seal.Electorate
+				return record.Filling{Seal: rt.Sign(f, &seal)}
+			}
+			return record.Filling{}
+		})[0].Seal
+	}
+	empty := rt.PaperCount(f, "C", 0, 0)
+	empty.Registered = 40
+	expectRefusal(t, "at its office", record.NewBook(c.Manifest, f.Office("C"), 0).Judge(rt.Returned(f, empty), nil, &record.Register{Paper: 40, Withdrawn: true}), "")
+	expectRefusal(t, "a lead of 101", second(c.whole(empty).Certify(sealWith(101), "")), "")
+	expectRefusal(t, "a lead of 100", second(c.whole(empty).Certify(sealWith(100), "")), "was withdrawn")
+
+	b, seal, opened := c.whole(empty, rt.Uncounted(f, "B", 5, "")), sealWith(100), c.opened("B", 3, 2)
+	expectRefusal(t, "with unopened ballots", second(b.Certify(seal, "")), "those of B must be counted")
+	expectRefusal(t, "where they cannot save the vote", b.Judge(opened, sealWith(0), nil), "cannot change the outcome")
+	must.Do(errors.Join(b.Judge(opened, seal, nil), b.Add(opened), second(b.Certify(seal, ""))))
+}
+
 func TestSubtractionIsJudgedOnEveryTownsCounts(t *testing.T) {
 	t.Parallel()
 	c := newCanton(true, nil)

@@ -148,6 +148,9 @@ func (n *night) draft(p *parish, careless bool) *record.Return {
 		}
 		slices.SortFunc(f.Guests, func(a, b record.Guest) int { return a.Town.Compare(b.Town) })
 	}
+	if p.withdrawn && !careless {
+		f.Received, f.SetAside, f.Count = 0, 0, &record.PaperCount{Options: make([]uint64, 2)}
+	}
 	r, _ := record.NewReturn(n.Manifest, f)
 	return r
 }
@@ -170,7 +173,7 @@ func (n *night) hand(p *parish, r *record.Return) bool {
 	must.Do(book.Add(r.Filing()))
 	repeats := slices.ContainsFunc(n.published, r.Repeats) // which nobody can tell from the correction of a misnamed guest
 	n.published, p.spoken, p.misled = append(n.published, r), true, r.HandedTo != p.Office && !p.failed && (r.Logged == 0 || r.Registered != p.registered)
-	if pile := n.pileOf(p); r.Count != nil && !p.opened && !slices.ContainsFunc(n.piles, func(other []*parish) bool { return slices.Equal(pile, other) }) {
+	if pile := n.pileOf(p); r.Count != nil && !p.opened && !p.withdrawn && !slices.ContainsFunc(n.piles, func(other []*parish) bool { return slices.Equal(pile, other) }) {
 		sum := map[*parish]int{}
 		for _, part := range pile {
 			sum[part] = 1
@@ -180,7 +183,7 @@ func (n *night) hand(p *parish, r *record.Return) bool {
 		}
 		n.piles = append(n.piles, pile)
 	}
-	n.require(!p.withdrawn, "a withdrawn town has made a return")
+	n.require(!p.withdrawn || r.Received == 0, "a withdrawn town has given a count")
 	return true
 }
 
@@ -210,10 +213,10 @@ func (n *night) regroup(p, host *parish) {
 
 // open tries to have a small count published.
 func (n *night) open(p *parish) bool {
-	if !p.small() || p.opened || p.host != nil || len(n.pileOf(p)) > 1 {
+	if !p.small() || p.opened || p.withdrawn || p.host != nil || len(n.pileOf(p)) > 1 {
 		return false
 	}
-	matters := n.canMatter(p)
+	matters := n.canMatter(p) || n.books[0].Canvass().Decide(n.Manifest, n.sealed[0].Seal.Seal).Withdrawn // they may decide whether there is an outcome
 	p.opened = true
 	if p.opened = n.hand(p, n.draft(p, false)); p.opened {
 		n.require(matters, "a needless small count is published")

@@ -18,7 +18,8 @@ type PaperSum struct {
 	// PaperCount has a guest's ballots where they were counted, and Received where they were cast.
 	PaperCount
 
-	bound paperBound
+	bound   paperBound
+	inEmpty uint64 // those registered in towns that have received no ballot
 }
 
 // Turnout returns the ballots that were counted, or left unopened.
@@ -28,7 +29,7 @@ func (s *PaperSum) add(t PaperSum) {
 	s.Towns, s.Settled, s.Unsettled = s.Towns+t.Towns, s.Settled+t.Settled, s.Unsettled+t.Unsettled
 	s.Registered, s.Received, s.Accounted = s.Registered+t.Registered, s.Received+t.Received, s.Accounted+t.Accounted
 	s.Unregistered, s.Unopened = s.Unregistered+t.Unregistered, s.Unopened+t.Unopened
-	s.bound = s.bound.plus(t.bound)
+	s.bound, s.inEmpty = s.bound.plus(t.bound), s.inEmpty+t.inEmpty
 	s.PaperCount.add(t.PaperCount)
 }
 
@@ -68,6 +69,9 @@ func (b *Book) SumOf(town Town) PaperSum {
 		return s
 	}
 	s.Settled, s.Registered, s.Received, s.Unregistered = 1, r.Registered, r.Received, r.Unregistered()
+	if r.isEmpty() {
+		s.inEmpty = r.Registered
+	}
 	if s.Contested = r.SetAside; r.Count != nil {
 		s.PaperCount.add(*r.Count)
 	} else if r.Host == nil {
@@ -152,6 +156,9 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 	awaitedAbsent := min(t.Awaited, unsettled+t.Online.Roll.Added()) // the others came after the seal
 	notServed := t.Online.NotServed + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
 	t.NotServed, t.Missing = min(notServed, less(absent, awaitedAbsent)), less(t.Missing, failed.Received)
+	if s.Withdrawn > 0 {
+		t.NotServed += t.Paper.inEmpty - failed.inEmpty
+	}
 	if polls && !c.Certified {
 		t.Awaited, t.Missing = t.Awaited+failed.bound.open, less(t.Missing, failed.Unsettled)
 	}

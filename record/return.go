@@ -108,6 +108,9 @@ func (f *Figures) Unregistered() uint64 { return less(f.Received, f.Registered) 
 // Uncounted returns the ballots that a return without a Count leaves unopened, or to its host.
 func (f *Figures) Uncounted() uint64 { return less(f.Received, f.SetAside) }
 
+// isEmpty reports whether a town can make the return although the vote was withdrawn there. It then says how many were kept from voting on paper.
+func (f *Figures) isEmpty() bool { return !f.Version1 && f.Received == 0 && len(f.Guests) == 0 }
+
 // less subtracts, but never goes below zero.
 func less(a, b uint64) uint64 { return a - min(a, b) }
 
@@ -211,12 +214,17 @@ func (f *Figures) checkUncounted(m *federation.Manifest) error {
 	switch {
 	case len(f.Guests) > 0:
 		return inconsistent("%s counts no ballots, so it cannot count a neighbour's", f.Town.ID(m))
-	case !tooFew(m, f.Uncounted()):
+	case !tooFew(m, f.Uncounted()) && (f.Host == nil || !f.fitsGuest(m, f.Uncounted())):
 		return inconsistent("a town with %d uncontested ballots gives its own count. Only one with fewer than %d, and more than none, does not", f.Uncounted(), m.PaperFloor)
 	case f.Host != nil:
 		return f.checkNeighbour(m, *f.Host)
 	}
 	return nil
+}
+
+// fitsGuest lets a recount find that a guest had a floor of ballots after all. They are mixed by then.
+func (f *Figures) fitsGuest(m *federation.Manifest, ballots uint64) bool {
+	return tooFew(m, ballots) || !f.Version1 && f.Revision > 1 && ballots > 0 && ballots <= 2*federation.MaxRoll
 }
 
 func (f *Figures) checkCount(m *federation.Manifest) error {
@@ -228,7 +236,7 @@ func (f *Figures) checkCount(m *federation.Manifest) error {
 		if err := f.checkNeighbour(m, guest.Town); err != nil {
 			return err
 		}
-		if !tooFew(m, guest.Ballots) || i > 0 && f.Guests[i-1].Town.Compare(guest.Town) >= 0 {
+		if !f.fitsGuest(m, guest.Ballots) || i > 0 && f.Guests[i-1].Town.Compare(guest.Town) >= 0 {
 			return inconsistent("the neighbours must stand in order, each once and with 1 to %d ballots", m.PaperFloor-1)
 		}
 		ballots += guest.Ballots

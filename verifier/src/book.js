@@ -26,6 +26,12 @@ const countLines = ({ unopened, blank, invalid, contested, counts }) =>
 /** @type {(made: Return, others: Return[]) => boolean} */
 const supersedes = (made, others) => made.revision > others.length && others.every(({ revision }) => revision < made.revision);
 
+/** @param {Return} made */
+const isEmpty = (made) => made.version > 1 && made.received === 0 && made.guests.size === 0;
+
+/** @type {(made: Return, earlier: Return) => boolean} */
+const recounts = ({ guests }, earlier) => openedIn(earlier) > 0 && guests.size === earlier.guests.size && [...guests.keys()].every((town) => earlier.guests.has(town));
+
 export class Book {
   /** @type {Filing[]} */
   filings = [];
@@ -141,6 +147,7 @@ export class Book {
       reserves: sum([...openBoxes].map(({ reserve }) => reserve)),
       registered: total((made) => made.registered),
       accounted: total((made) => (listed(made.town.office).every((town) => this.settled(town)) ? made.registered : Math.min(made.registered, made.received))),
+      inEmpty: total((made) => (isEmpty(made) ? made.registered : 0)),
       received: total((made) => made.received),
       unopened: total((made) => (made.count || made.host ? 0 : uncountedIn(made))),
       blank: total((made) => made.count?.blank),
@@ -199,11 +206,16 @@ export class Book {
    */
   checkDecisive(made, seal) {
     const earlier = this.standing(made.town);
-    if (made.version === 1 ? this.rules.belowFloor(earlier) : made.guests.size === 0 && this.of(made.town).some((shown) => this.rules.belowFloor(shown))) return;
-    must(earlier && !earlier.count && !earlier.host && made.guests.size === 0, "a count below the floor is not of unopened ballots");
+    if (made.version === 1 ? this.rules.belowFloor(earlier) : this.of(made.town).some((shown) => this.rules.belowFloor(shown) && recounts(made, shown))) return;
+    const opens = earlier && !earlier.count && !earlier.host && made.guests.size === 0;
+    must(earlier && (opens || (made.version > 1 && recounts(made, earlier))), "a count below the floor is not of unopened ballots");
+    const setAside = made.count?.contested ?? 0;
+    const closed = opens ? earlier : { ...made, count: undefined, guests: new Map(), registered: 0, received: openedIn(made) + setAside, setAside };
+    const book = new Book(this.rules, this.office);
+    book.returns = new Map(this.returns).set(made.town, [closed]);
     const needed = made.version === 1
       ? this.complete(seal, 1) && decide(this.rules.referendum.rule, seal, this, true).ground === "awaits_paper"
-      : this.owing(seal).length === 0 && this.undisputed() && !this.awaitsFailed(seal) && decides(seal, this, made.town, Math.min(openedIn(made), uncountedIn(earlier)));
+      : this.owing(seal).length === 0 && this.undisputed() && !this.awaitsFailed(seal) && decides(seal, book, made.town, Math.min(openedIn(made), uncountedIn(closed)));
     must(needed, "a count below the floor was not needed");
   }
 
@@ -213,8 +225,7 @@ export class Book {
    * @param {boolean} [passedBy] Only the bounds on its ballots then hold.
    */
   checkRegister(made, { paper, tokens, withdrawn }, passedBy = false) {
-    const takesBack = made.revision > 1 && made.received === 0 && made.guests.size === 0;
-    must(!withdrawn || (passedBy && (made.version === 1 || takesBack)), "it took a return although the vote was withdrawn");
+    must(!withdrawn || isEmpty(made) || (passedBy && made.version === 1), "it took a return although the vote was withdrawn");
     must(made.logged <= paper, "a return misquotes its office's log");
     const towns = this.townsOf(made.town.office).filter(({ electorate }) => electorate > 0 || made.version > 1);
     const all = towns.flatMap((town) => (town === made.town ? made : (this.standing(town) ?? [])));
@@ -294,12 +305,13 @@ export class Book {
     if (!seal) return;
     const { carried, ground } = decide(this.rules.referendum.rule, seal, this, true);
     const version = certifies?.startsWith("referendum certificate v1") ? 1 : 2;
-    const waives = version > 1 && ground === "awaits_paper" && this.awaitsFailed(seal);
+    const matters = (/** @type {Return | undefined} */ made) => made !== undefined && !made.count && !made.host && decides(seal, this, made.town, uncountedIn(made));
+    const waives = version > 1 && carried === null && this.awaitsFailed(seal) && this.townsOf(this.office).some((town) => matters(this.settled(town)));
     must((carried !== null || waives) && this.complete(seal, version) && this.undisputed(), "a result was certified before it was whole");
     must(reason || !seal.gaps.some((gap) => this.unsettled(gap).some(({ electorate }) => electorate > 0 || version > 1)), "a certificate leaves out a failed town without a reason");
     const paper = this.sum(this.office);
     const together = countLines({ ...paper, counts: paper.counts.map((n, option) => n + seal.counts[option]) });
-    must(certifies === `${this.head("certificate", version)}seal ${seal.hash}\n${this.treeLines()}${together}outcome ${ground}\n`, "the certificate does not say what the seal and the returns give");
+    must(certifies === `${this.head("certificate", version)}seal ${seal.hash}\n${this.treeLines()}${together}outcome ${waives ? "awaits_paper" : ground}\n`, "the certificate does not say what the seal and the returns give");
     if (waives) return;
     const book = new Book(this.rules, this.office);
     for (const filing of this.filings) book.add(filing);

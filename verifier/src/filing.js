@@ -133,11 +133,12 @@ export class Filings {
     must(between(revision, 1, 100) && Math.max(registered, received) <= town.electorate + town.office.reserve, "a return is past its limits");
     const neighbours = [...guests.keys(), ...(host ? [host] : [])];
     must(neighbours.every((other) => other !== town && other.area === town.area), "a neighbour is not another town of the same area");
+    const fitsGuest = (/** @type {number} */ n) => this.tooFew(n) || (made.version > 1 && revision > 1 && n > 0);
     if (!count) {
-      must(guests.size === 0 && this.tooFew(uncountedIn(made)), "a return lacks its count");
+      must(guests.size === 0 && (host ? fitsGuest(uncountedIn(made)) : this.tooFew(uncountedIn(made))), "a return lacks its count");
       return;
     }
-    must(guests.size <= 64 && ascending(neighbours.map(({ rank }) => rank)) && [...guests.values()].every((n) => this.tooFew(n)), "the neighbours of a return are wrong");
+    must(guests.size <= 64 && ascending(neighbours.map(({ rank }) => rank)) && [...guests.values()].every(fitsGuest), "the neighbours of a return are wrong");
     must(setAside === 0 && ballotsIn(count) === received + sum([...guests.values()]), "a return does not add up");
     must(!this.belowFloor(made) || (handedTo === this.referendum.district && revision > 1), "a return is below the floor");
   }

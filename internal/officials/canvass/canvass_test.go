@@ -262,6 +262,26 @@ func TestNoLateEnvelopeIsShownByMistake(t *testing.T) {
 	}
 }
 
+func TestAMistypedCountBetweenTwoHidesNoLateEnvelope(t *testing.T) {
+	t.Parallel()
+	o := newVillages()
+	must.Do(o.enter(t, recountHeader+"M0,100,60,40,0,,,\n", false))
+	must.Do(o.enter(t, recountHeader+"M0,1000,600,400,0,,,Mistyped\n", true))
+	o.expectRefusal(t, recountHeader+"M0,101,61,40,0,,,Late\n", true, "would show how those were cast")
+}
+
+func TestAGuestThatTurnsOutToReachTheFloorKeepsItsHost(t *testing.T) {
+	t.Parallel()
+	const header = "town,received,yes,no,blank,counted_with,miscounted,reason\n"
+	o := newVillages()
+	o.registered["M2"] = 30
+	must.Do(o.enter(t, header+"M2,29,,,,M0,,\nM0,71,50,50,0,,,\n", false))
+	must.Do(o.enter(t, header+"M2,30,,,,M0,,Stuck together\nM0,71,51,50,0,,1,Stuck together\n", true))
+	if got := o.total(); got != "101 {[51 50 0] 0 0 0}" {
+		t.Errorf("the total is %s", got)
+	}
+}
+
 func TestNoRulingOnOneEnvelopeShowsItsChoice(t *testing.T) {
 	t.Parallel()
 	o := newVillages()

@@ -118,7 +118,7 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 	if f.Count != nil {
 		f.Guests = guests
 	}
-	if last != nil && f.BelowFloor(m) && (last.Count == nil || last.BelowFloor(m)) {
+	if last != nil && f.BelowFloor(m) && (last.Count == nil || f.Recounts(last)) {
 		f.HandedTo = m.Referenda[f.Referendum].District
 	}
 	if f.HandedTo != f.Town.Office {

@@ -70,9 +70,9 @@ func (k *Knowledge) checkSecrecy(r *record.Return, published []*record.Return, m
 // envelope from a ballot that was in the box and was overlooked, whose voter nobody knows.
 func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return, miscounted uint64) error {
 	m := k.m
-	var last *record.Return
+	var last *record.Return // of those that are too close to it
 	for _, earlier := range published {
-		if r.SharesBallots(earlier) {
+		if r.SharesBallots(earlier) && distance(earlier.Count.Opened(), r.Count.Opened()) < uint64(m.PaperFloor) {
 			last = earlier
 		}
 	}
@@ -81,7 +81,7 @@ func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return
 	}
 	before, now := *last.Count, *r.Count
 	difference := distance(before.Ballots(), now.Ballots())
-	if difference == 0 || difference >= uint64(m.PaperFloor) { // which contested envelopes can feign
+	if difference == 0 && admitsContested(last, r.Count) || difference >= uint64(m.PaperFloor) { // which contested envelopes can feign
 		difference = distance(before.Opened(), now.Opened())
 	}
 	now.Contested = before.Contested // which show no choice

@@ -51,7 +51,7 @@ func (s *Snapshot) owing(referendum int, o *Office, paperExpected bool) []record
 	m, said := s.Manifest, o.Says(s.Manifest.Referenda[referendum].ID)
 	polls, uncounted := record.HasPaperPolls(m, referendum), false
 	switch {
-	case !m.Offices[o.Index].Municipal(), said != nil && (said.OnPaper == nil || said.PaperWithdrawn):
+	case !m.Offices[o.Index].Municipal(), said != nil && (said.OnPaper == nil || said.PaperWithdrawn && len(s.counted) == 0): // a withdrawn town matters only to a count that goes on
 		return nil
 	case said != nil:
 		uncounted = *said.OnPaper > cmp.Or(said.Returns, &api.ReturnsStatus{}).Ballots
