@@ -304,7 +304,22 @@ func TestARulingIsPublishedOnlyIfTheOutcomeCanDependOnIt(t *testing.T) {
 		if err := o.enter(t, ruling, true); (err == nil) != matters {
 			t.Errorf("with a lead of %d in each town: %v", lead, err)
 		}
+		const header = "town,received,yes,no,blank,contested,counted_with,reason\n"
+		withGuest := newVillages()
+		withGuest.sealed = o.sealed
+		must.Do(withGuest.enter(t, header+"M1,7,,,,1,M0,\nM0,94,50,50,0,,,\n", false))
+		if err := withGuest.enter(t, header+"M1,7,,,,,M0,Admitted\nM0,94,51,50,0,,,Admitted\n", true); (err == nil) != matters {
+			t.Errorf("a guest's, with a lead of %d in each town: %v", lead, err)
+		}
 	}
+}
+
+func TestRejectedEnvelopesHideNoAdmittedOne(t *testing.T) {
+	t.Parallel()
+	const header = "town,received,yes,no,blank,invalid,contested,reason\n"
+	o := newVillages()
+	must.Do(o.enter(t, header+"M0,130,70,30,0,0,30,\n", false))
+	o.expectRefusal(t, header+"M0,130,70,31,0,29,0,The ruling\n", true, "would show how those were cast")
 }
 
 func TestAnOptionWithTheNameOfAFieldIsNotTakenForIt(t *testing.T) {

@@ -72,7 +72,7 @@ func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return
 	m := k.m
 	var last *record.Return // of those that are too close to it
 	for _, earlier := range published {
-		if r.SharesBallots(earlier) && distance(earlier.Count.Opened(), r.Count.Opened()) < uint64(m.PaperFloor) {
+		if r.SharesBallots(earlier) && choicesApart(earlier.Count, r.Count) < uint64(m.PaperFloor) {
 			last = earlier
 		}
 	}
@@ -82,14 +82,15 @@ func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return
 	before, now := *last.Count, *r.Count
 	difference := distance(before.Ballots(), now.Ballots())
 	if difference == 0 && admitsContested(last, r.Count) || difference >= uint64(m.PaperFloor) { // which contested envelopes can feign
-		difference = distance(before.Opened(), now.Opened())
+		difference = choicesApart(&before, &now)
 	}
 	now.Contested = before.Contested // which show no choice
 	if difference == 0 || difference >= uint64(m.PaperFloor) || difference == miscounted || reflect.DeepEqual(before, now) {
 		return nil
 	}
 	district := shelf{m.Referenda[r.Referendum].District, r.Referendum}
-	if book, seal := k.books[district], k.seals[district]; seal != nil && admitsContested(last, r.Count) && book.RulingMatters(r.Town, difference, seal.Seal) {
+	if book, seal := k.books[district], k.seals[district]; seal != nil &&
+		slices.ContainsFunc(ruledOn(r, last), func(town record.Town) bool { return book.RulingMatters(town, difference, seal.Seal) }) {
 		return nil
 	}
 	which := fmt.Sprint("return number ", last.Revision)
@@ -105,16 +106,36 @@ func admitsContested(last *record.Return, next *record.PaperCount) bool {
 	return last != nil && last.Count != nil && next != nil && next.Contested < last.Count.Contested
 }
 
+// ruledOn returns the towns whose contested envelopes a recount may admit.
+func ruledOn(r, last *record.Return) (towns []record.Town) {
+	if admitsContested(last, r.Count) {
+		towns = append(towns, r.Town)
+	}
+	for _, guest := range r.Guests {
+		if !slices.Contains(last.Guests, guest) {
+			towns = append(towns, guest.Town)
+		}
+	}
+	return towns
+}
+
 // askForRulings fetches the district's seal for each row that admits contested ballots. Without it, they are not known to matter.
 func (c Counter) askForRulings(ctx context.Context, k *Knowledge, rows []Row) {
 	ctx, cancel := context.WithTimeout(ctx, passedByWait)
 	defer cancel()
 	for _, row := range rows {
 		at := shelf{k.m.Referenda[row.Referendum].District, row.Referendum}
-		if k.books[at] != nil && k.seals[at] == nil && row.Miscounted == 0 && admitsContested(k.latest(row.Referendum, row.Town), row.Count) {
+		last := k.latest(row.Referendum, row.Town)
+		admits := admitsContested(last, row.Count) || last != nil && row.SetAside < last.SetAside
+		if k.books[at] != nil && k.seals[at] == nil && row.Miscounted == 0 && admits {
 			k.seals[at], _ = c.sealOf(ctx, at)
 		}
 	}
+}
+
+// choicesApart leaves out invalid ballots too, since an envelope can be rejected unopened.
+func choicesApart(a, b *record.PaperCount) uint64 {
+	return distance(a.Opened()-a.Invalid, b.Opened()-b.Invalid)
 }
 
 func distance(a, b uint64) uint64 { return max(a, b) - min(a, b) }
