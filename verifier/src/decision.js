@@ -9,7 +9,7 @@ import { addedOf } from "./seal.js";
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./rule.js").Rule} Rule */
 /** @typedef {import("./seal.js").Seal} Seal */
-/** @typedef {{ side: "pro" | "against", onlyPaper: boolean }} Supposed That side gets the voters whom the total leaves out, or those on paper. */
+/** @typedef {{ side: "pro" | "against", onlyPaper: boolean, unopened?: "against" }} Supposed That side gets the voters whom the total leaves out, or those on paper. */
 
 /**
  * @param {import("./rule.js").Share} share
@@ -66,10 +66,12 @@ export function decides(seal, book, town, ballots) {
   /** @type {(from: Office, n: number) => typeof counted} */
   const favoured = (from, n) => counted.map((one, i) =>
     (within(from, offices[i]) ? { ...one, unopened: one.unopened - n, counts: one.counts.map((c, option) => (option === rule.proposal ? c + n : c)) } : one));
-  const turns = () => {
-    const [before, after] = [counted, favoured(town.office, ballots)].map((all) => apply(rule, seal, all, { side: "against", onlyPaper: true }));
+  /** @type {Supposed[]} */
+  const cases = seal.withdrawn > 0 ? [{ side: "against", onlyPaper: false }, { side: "pro", onlyPaper: false, unopened: "against" }] : [{ side: "against", onlyPaper: true }];
+  const turns = () => cases.some((supposed) => {
+    const [before, after] = [counted, favoured(town.office, ballots)].map((all) => apply(rule, seal, all, supposed));
     return rule.tieBreak ? before.ground !== after.ground : before.carried !== after.carried;
-  };
+  });
   for (const made of book.townsOf(seal.office).flatMap((other) => book.settled(other) ?? [])) {
     if (made.town === town || made.count || made.host) continue;
     if (turns()) return true;
@@ -128,12 +130,13 @@ export function leftOut(seal, office, book, ended, notices = 0) {
   const [fromFailed, failedReserves] = polls && !ended ? [failed.unsettled, failed.reserves] : [0, 0];
   // A total does not say which of its offices cut their wait short, so they are taken to be the largest.
   const mostKeptOut = total?.cutShort ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, total.cutShort)) : 0;
+  const shutOut = seal.withdrawn > 0 ? paper.inEmpty - failed.inEmpty : 0;
   return {
     ...paper,
     counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),
     awaited: awaited + fromFailed + failedReserves,
     missing: less(lost, failed.received + fromFailed),
-    notServed: Math.min(total ? total.notServed + total.uncounted + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + added))),
+    notServed: Math.min(total ? total.notServed + total.uncounted + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + added))) + shutOut,
   };
 }
 
@@ -153,7 +156,8 @@ function votesIn(rule, { counts, blank, invalid, contested, unopened, awaited, m
   const votes = { pro, against: sum(counts) - pro - blanks, blanks: blanks + blank + invalid + contested + unopened };
   if (!supposed) return votes;
   const [cast, others] = supposed.onlyPaper ? [unopened, awaited] : [unopened + contested, awaited + missing + notServed];
-  votes[supposed.side] += cast + others;
+  votes[supposed.side] += cast - unopened + others;
+  votes[supposed.unopened ?? supposed.side] += unopened;
   votes.blanks -= cast;
   return votes;
 }
