@@ -104,6 +104,8 @@ const (
 	// SlowJoin is how long after that its door has its join, if it enquires first and tries the leader too.
 	// Long keys add to it.
 	SlowJoin = 2*SlowLine + time.Second + Resent
+	// SlowSecondDial is the time for two such dials, with a round trip to be dated and one to be refused between them.
+	SlowSecondDial = 2*SlowDialTime + 2*SlowLine
 	// Grace is the wait for voters on ordinary lines who were connecting at last call.
 	Grace = 2 * time.Second
 	// Regather is how long after a fault no short batch starts, so that those who

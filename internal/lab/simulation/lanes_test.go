@@ -103,7 +103,7 @@ func TestEachQuestionHasItsOwnClose(t *testing.T) {
 	first := addLastCrowd(s)
 	s.Pass(townLastCall)
 	s.Leader(leaf).Kill()
-	s.Pass(townCloses + time.Second - s.Now())
+	s.Pass(pastASilentReplica + time.Second - s.Now())
 	if s.Seal(leaf, 0) == nil || s.Seal(leaf, 1) != nil {
 		t.Error("the first question, and only that, should be sealed")
 	}

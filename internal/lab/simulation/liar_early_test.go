@@ -50,9 +50,9 @@ func TestAFollowerWithASlowClockHoldsUpNoClose(t *testing.T) {
 	s.Run(5 * time.Second)
 	s.Offices[leaf][1].Skew = -time.Hour
 	s.Offices[leaf][2].Kill()
-	s.Run(townCloses - s.Now() + 3*time.Second)
+	s.Run(pastASilentReplica - s.Now() + time.Second)
 	if alarm := simulation.NodeOn(s.Offices[leaf][1]).Status().Alarm; s.Seal(leaf, 0) == nil || alarm != "" {
-		t.Errorf("3 s after the close the seal is %v, and the alarm %q", s.Seal(leaf, 0), alarm)
+		t.Errorf("1 s after the close the seal is %v, and the alarm %q", s.Seal(leaf, 0), alarm)
 	}
 	expectSaved(t, s, voters)
 }

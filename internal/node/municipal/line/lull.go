@@ -30,7 +30,7 @@ func (l *Line) noteLull(lull door.Trouble) {
 // since they are those who still had a door to try. Whoever began earlier may have only dead dials left, and needs the whole way back.
 func (l *Line) noteNewcomer(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
-	waited := v.waited - v.pace.RoundTrip*5/2
+	waited := v.waited - v.pace.RoundTrip*7/2
 	if l.inTime(v) != v.lanes {
 		waited -= v.pace.RoundTrip * 3 / 2 // its door has had it join a second time
 	}

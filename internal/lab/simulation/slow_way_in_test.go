@@ -1,0 +1,70 @@
+package simulation_test
+
+// This file has voters on the slowest line who begin just before last call.
+
+import (
+	"testing"
+	"time"
+
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+// pastASilentReplica is when a town closes that has one.
+const pastASilentReplica = townLastCall + timing.SlowSecondDial + timing.SlowJoin
+
+func TestAShortLastCallShutsOutNoSlowLine(t *testing.T) {
+	t.Parallel()
+	for _, lastCall := range []time.Duration{sec, 2 * sec} {
+		mixing := townMixing
+		mixing.LastCall = lastCall
+		s := townMixedBy(t, 1, 200, mixing, hours{0, townLastCall + lastCall})
+		s.FillPool(leaf, 0, sec)
+		arriving(s, townLastCall-sec/20, slowLine)
+		expectSaved(t, s, s.Voters)
+	}
+}
+
+// She began before last call, and her first door failed as it sent her the keys. The visit here is her search for another.
+func TestOneFailingFollowerCostsNoSlowVoterHerVote(t *testing.T) {
+	t.Parallel()
+	const firstDial = timing.SlowDialTime + 2*slowLine
+	for name, fault := range outages {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 200, townCloses)
+			s.FillPool(leaf, 0, sec)
+			first := s.Offices[leaf][0] // which follows once it has restarted
+			s.After(2*sec, func() { s.After(2*sec, outages["kill"](first)) })
+			s.After(townLastCall+timing.SlowDialTime, func() { s.After(30*sec, fault(first)) })
+			s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+				return edited{session, func(e *voter.Effect) {
+					if kind, body := protocol.Split(e.Data); kind == protocol.KindJoin && e.Action != voter.Save {
+						join := must.Get(protocol.ParseJoin(body))
+						join.Waited += firstDial + sec
+						e.Data = join.Frame()
+					}
+				}}
+			}
+			arriving(s, townLastCall+firstDial+sec, slowLine)
+			s.Pass(townCloses + 30*sec)
+			expectSaved(t, s, s.Voters)
+		})
+	}
+}
+
+// A program that first asks for the keys joins one round trip later.
+func TestASlowVoterWhoAsksForTheKeysShowsNoOutage(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	s.FillPool(leaf, 0, sec)
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return boaster(session, slowLine)
+	}
+	arriving(s, townLastCall-sec, slowLine)
+	if expectSaved(t, s, s.Voters); closedAfter(s, townCloses) > 0 {
+		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
+	}
+}
