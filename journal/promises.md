@@ -700,7 +700,7 @@ A model that had not written them read both, and found them at least as strict.
 
 ## Tests replaced in 0.10.0
 
-A model that had not written the changes read every changed or deleted test. "By the rule" means that the test is looser only as far as an accepted rule demands. "Run" means that the old form was run against the new code. All else was only read.
+A model that had not written the changes read every changed or deleted test up to 93442d46, but for the first three rows, which another had read. "By the rule" means that the test is looser only as far as an accepted rule demands. "Run" means that the old form was run against the new code. All else was only read.
 
 ### From 5692c01c to e20c53a0
 
@@ -710,7 +710,7 @@ A model that had not written the changes read every changed or deleted test. "By
 | `TestOfAnExtensionAndADeclarationOnlyOneWinsUnderAnyCut`, `TestAnExtensionIsRefusedOnceTheHoldersHaveLetTheTownFail`, `TestWithoutHoldersADeclarationNeedsTheTownsOwnWordOrSevenDays`, `TestALeaderCannotExtendWithoutTheHolders`, `TestALeaderCannotRecordAFailureWithoutTheHolders` | They needed a running town to be declared at once, and now get past the parent's question | As strict |
 | `TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner`, `TestHoldersTakeAnOldKeysExtensionOnlyFromAMajority` | The notice comes from the town, under its new topic | As strict |
 | `TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension` | Holders no longer log a posted order, since anybody can post one | Looser, but a lying town gains nothing against `extend`. That told the holders only once the town had confirmed, so a town that did not could always have its one count at the old time. `extend` fails then as now, and its success still bars an early count. Officials can no longer bind the holders by a request of their own making |
-| `TestNoFormatChangesUnderOneManifestVersion`, now `…UnderOneVersion` | Layouts are pinned by the links' version too, and were pinned anew after e20c53a0 | **Looser without need.** A new version of links also excuses changes for clients and disks, and one voters' message has changed. Those layouts should be pinned by the manifest's version alone |
+| `TestNoFormatChangesUnderOneManifestVersion`, now `…UnderOneVersion` | Layouts are pinned by the links' version too, and were pinned anew after e20c53a0 | That let a new version of links excuse changes for clients and disks. `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` mends it for every layout of 0.9.0, with nine listed exceptions. Two of those are a voters' refusal |
 | `TestAVoteWithoutPaperStaysFinalOnceItsServersAreGone`, now `TestUnreadReturnsDoNotPassForNone`; `TestPaperStandsBesideTheSealsInEveryForm`, `TestDownloadMendsDamageAndFollowsGrowingLists`, `TestAnArchiveGivesTheSameResultsWithoutAServer` | Unread returns or notices passed for none | As strict. The old answers were the bug. Live results are no longer final once the servers are gone |
 | `TestATownsPageIsUpdatedUntilNoFailureAboveCanLeaveItOut`, the results' browser test | A settled page is updated every 30 s, where it stopped | As strict |
 
@@ -728,14 +728,18 @@ A model that had not written the changes read every changed or deleted test. "By
 | Users of `commitAtFirstKeeper`, `TestRestoreOfAColdBackupIsNoticed`, `TestOrderLetsNoWipedOffice…`, `TestLyingFollowerCannotFeignAFork`, `TestElectionThatNeedsEveryVote…`, `expectHonestService` | They reach their case under two copies | As strict |
 | `expectKept`, `TestReplacementLeadsOnly…`, `TestUnanimousVotesOfDeadProcesses…` | Two copies are demanded, and there are more cases | Stricter |
 | The marked *office-and-keeper-lost-together* and *returned-witness-office-is-not-counted* | Two keepers for three; other words | Both were marked before. The first is now the accepted exception |
+| `TestWitnessOfficeThatComesBackGivesTheSecondCopy`, `TestKeeperOnAThinLineHoldsUpNoEntry` | New, and marked under older bugs' names | **They mark regressions.** Both pass on e20c53a0. Waiting for a silent keeper is an accepted cost, but these keepers answer |
+| `TestNewOfficeStartsWithoutItsParentByOrder`, `TestOfficeThatIsWipedWithAKeeperGoesOnByOrder` | The first needs a second order after its loss. The second's order is carried out, and one for a sound keeper refused | By the rule |
 
 ### The close
 
 | Tests | Change | Verdict |
 | --- | --- | --- |
-| `TestOutageLetsNoLatecomerIn`, now `TestAnOutageLetsNoLatecomerInWhoHasSeenACount` | Liars may vote, blind | That is by the rule. **Looser without need:** it no longer checks the seal, or strikes the leader first |
+| `TestOutageLetsNoLatecomerIn`, now `TestAnOutageLetsNoLatecomerInWhoHasSeenACount` | Liars may vote, blind | By the rule. It had also lost its check of the seal and its order of faults, which are back |
 | `TestAParentThatIsDownFromBeforeLastCallLetsNoCountOutEarly` | New, and marked | **It marks a regression.** Run with its faults, e20c53a0 refuses every liar. Now a liar votes, and the town is open for 24 s after a count is out |
 | `TestAQuickFailoverAtTheCloseCosts…`, `TestANewLeaderJudgesASilence…`, `TestNoOutageOfAddedDoors…` | Limits follow from the way back | By the rule. Run: the first fails with 2 s less, and the others with their old limits. The second closes after 24 s, where 8 were allowed |
+| `TestAFollowerWithASlowClockHoldsUpNoClose`, `TestEachQuestionHasItsOwnClose`, `TestANewLeaderMissesNobody…` | With a silent replica the close is 12 s after last call, not 8 | By the rule. Run: each fails with its old limit |
+| Four planted bugs: two of lost time, the late word and the last return | They were no longer caught. The first two now break both rules for lost time, and the others have another test | All four are caught again. A fault in only the older rule for lost time passes `TestVotersWhoBeganInAnOutage…` |
 | `TestTheNextLeaderServesAVoterWhomTheLastHadMet`, three scripts of `close.txt` | The hearing ends one way back later | By the rule. A liar can vote until then |
 | `TestAnOutageAfterEveryoneHasBeenHeard…`, `TestAPauseOfTheOtherOffices…` | An outage that is not made up no longer has a clean seal | By the rule, and still exact |
 | `TestSealRacesDeclaration`, `TestEveryPlanHasTenMinutes…`, `TestFaultyPlansAreRefused` | More delays; the new default | As strict |
@@ -745,7 +749,10 @@ A model that had not written the changes read every changed or deleted test. "By
 | Tests | Change | Verdict |
 | --- | --- | --- |
 | `TestAllThatAVoterFetchesBeforeCastIsSmall` | The default page may take 1,500 kB, not 850. A page in parts keeps its limit | **Looser,** as the price of hiding the voter's town. The default misses the target of 20 s at 0.4 Mbit/s |
-| `BenchmarkLoad`, `BenchmarkArrivals` | They ask for the page in parts | **Looser without need.** Neither times the default |
+| `BenchmarkLoad`, `BenchmarkArrivals` | They asked for the page in parts | Mended: they time the default again, and parts with `-parts` |
+| `asksAgain`, for every simulated voter | She comes back when told that either of two held ballots may count | **Looser, and the need is not shown.** A needless "not known" of that kind can now pass. Run without it, 372 of the package's 444 tests passed and none failed before the run was cut off |
+| The model in `record/model_test.go` | A withdrawn town may return no ballots. A small count may be opened while a withdrawal bars the outcome | It follows the new rule, but then accepts any small count without working out whether it matters |
+| `TestNoticesAreAddedUpBesideTheTotal`, `TestAnOutcomeIsToldAsItIs`, the verifier's decisions, `TestALaterVisitIsDatedFromCast`, the fixtures of keepers and doors | Notices count in `could_change`, so the other cases state that there are none; set-up | As strict |
 | `TestPaperStandsBesideTheSealsInEveryForm`, `TestACantonDeliversItsPart…`, `TestARecordHasAllThatIsToBeCertified`, `TestPaper` | They expected a wrong figure, code or word | As strict |
 | `TestTheDistrictTakesOnlyWhatItsSealBearsOut`, `TestNobodyCountsTwiceAtARealDesk`, the verifier's earlier releases, the tests of parts, `withhold`, `heldVoter`, `livetest`, the registry's planted bug | Inputs or set-up only | As strict |
 | `TestDownloadResumesAfterACutAtAnyPoint`, `TestStatusCodes`, the page's `click` and `checkRequests`, `TestNoRulingOnOneEnvelopeShowsItsChoice` | More bounds, no second tap, and one mark less | Stricter |
