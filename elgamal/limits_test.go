@@ -11,7 +11,7 @@ import (
 // A buyer names the random number, and then reads the choice in the sealed log. Zero is
 // only one such number, and no check can tell the others from chance.
 func TestNoVoterCanShowItsChoiceInTheLog(t *testing.T) {
-	known.Bug(t, "voter-can-prove-choice", `(?s)the number 0,.*the number 20310302,`)
+	known.Bug(t, "voter-can-prove-choice", `(?s)the number 0,.*the number 20310302,`, "its buyer reads the choice")
 	q := newQuestion(t, testScope, 3)
 	for _, named := range []uint64{0, 1, 20310302} {
 		r := group.Small(named)

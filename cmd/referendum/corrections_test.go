@@ -33,7 +33,7 @@ func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 // The organiser and the town both say that it has no orders to keep. That is believed only if its old replicas cannot be found.
 func TestAFalseWithoutOrdersGivesTheDeadNoLetter(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "correction-misses-a-cancellation", "has a good letter")
+	known.Bug(t, "correction-misses-a-cancellation", "has a good letter", `^\$ `)
 	t.Cleanup(cores.Take())
 	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
 	v.prepare(12 * time.Hour)

@@ -24,3 +24,19 @@ func TestOnlyTheExpectedFailureIsExcused(t *testing.T) {
 		})
 	}
 }
+
+func TestNothingIsExcusedBesideTheExpectedFailure(t *testing.T) {
+	for name, more := range map[string]func(*testing.T){
+		"a panic":         func(*testing.T) { panic("no leader") },
+		"another failure": func(t *testing.T) { t.Error("no leader") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if os.Getenv(ShowVariable) != "" {
+				t.Error("the total is short")
+				more(t)
+			} else if failsWith(t, regexp.MustCompile("total is short")) == nil {
+				t.Error("it is excused")
+			}
+		})
+	}
+}
