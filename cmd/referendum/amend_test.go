@@ -49,7 +49,6 @@ func (a amending) awaitAllReady() {
 func (a amending) voteLate(turn int, flags string) {
 	a.code = a.codes("north")[votersPerTown+turn]
 	a.expectFailure("referendum vote rail=no --lodge --code "+a.code+flags, "rail=no: held")
-	a.expect(a.run("referendum vote --wallet unused --code "+a.code+flags+" || true"), "has cast a ballot that is held")
 }
 
 // Every key of NORTH is replaced in mid-vote, and so are two of its parent's.

@@ -5,7 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/livetest"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -17,5 +20,18 @@ func TestASecondDeviceIsNotToldThatAHeldBallotStands(t *testing.T) {
 	})
 	if strings.Contains(printed, "stands") || !strings.Contains(printed, "tell your office") {
 		t.Errorf("it is told: %s", printed)
+	}
+}
+
+// After the close an enquiry takes a majority, so no replica that lags can answer alone.
+func TestTheListOfQuestionsTellsOfAHeldBallot(t *testing.T) {
+	f := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
+	_, vote := commandsOf(t, f, t.TempDir())
+	ann := f.Resident()
+	vote(exitHeld, ann, "ann", "rail=yes")
+	f.CloseVote()
+	awaitTotals(t, f.Manifest)
+	if printed := printedBy(t, func() { printQuestions(t.Context(), must.Get(voter.NewConfig(f.Manifest, ann))) }); !strings.Contains(printed, "a ballot that is held") {
+		t.Errorf("she is told: %s", printed)
 	}
 }

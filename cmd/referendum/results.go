@@ -145,7 +145,7 @@ func (c *resultsCmd) printRecords(m *federation.Manifest, languages map[string]t
 			return exitError{fmt.Sprintf("the record of %s is incomplete: %s could not be read. Try again, or use an archive", r.Referendum.ID, unread[0].ID), exitNotKnown}
 		}
 		if r.Record().Early {
-			return exitError{fmt.Sprintf("the record of %s cannot be signed until the towns have made their returns", r.Referendum.ID), exitNotKnown}
+			fmt.Fprintf(os.Stderr, "The record of %s cannot be signed until the towns have made their returns.\n", r.Referendum.ID)
 		}
 	}
 	return nil
