@@ -5,10 +5,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 An entry describes the code of its time, and some of that is gone. [Lodging](../pool.md) replaced gatherings, final batches and the reserve of waiting voters. [One rule for lost time](../lost-time.md) replaced roll calls, [keepers](../keepers.md) replaced `vouch`, and [corrections](../corrections.md) now keep their cancellations.
 
 - [An added door that kept failing held its office open](added-door-holds-the-close.md)
+- [An address of two lines was taken for stray quotation marks](address-of-two-lines-was-refused.md)
+- [An amendment moved a server back, or to an address that cannot work](amendment-moves-a-server-wrongly.md)
 - [Another question's gathering held a final batch, or sent it home](another-questions-gathering.md)
 - [The wallet learnt of an answer after it had left](answer-before-wallet.md)
 - [`archive` called damage whole, and the verifiers exited differently](archive-statuses.md)
 - [A candidate and a follower each asked only once](asked-only-once.md)
+- [The audit did not call an uncertified result provisional](audit-omitted-provisional.md)
 - [An audit's downloads cut each other off](audit-starves-its-own-downloads.md)
 - [An overloaded leader spent its core on asking whom it awaits](awaited-line-takes-the-leader.md)
 - [A renewal that browsers refuse replaced a good certificate](bad-renewal-replaces-certificate.md)
@@ -17,32 +20,50 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A blackout went unseen if a door failed with it](blackout-with-a-dead-door.md)
 - [A browser that was ended, or discarded a tab, lost its waiting vote](browser-lost-waiting-vote.md)
 - [Voters who went home passed for an outage](called-off-gathering.md)
+- [A list of cancellations jammed a town on a thin line](cancel-list-jams-a-thin-office.md)
+- [An office recovered, and never elected a leader](candidate-never-asks-a-blank-keeper-again.md)
 - [`check` passed a town that had just lost its uplink](check-believes-old-pings.md)
 - [`check` passed what it had not checked](check-passes-what-it-did-not-check.md)
+- [A rebuilt parent waited for seals that were never sent to it](child-never-resends-its-seal.md)
 - [Clerks' commands did not pass an overloaded office's gate](clerks-held-at-the-gate.md)
+- [A client hung, hid what it knew, or gave wrong advice](client-hangs-or-misleads.md)
 - [A replica whose clock had fallen to 1970 never joined](clock-at-1970.md)
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
+- [An office that was restored from a cold backup went on without a reading](cold-backup-skips-the-reading.md)
+- [Contested envelopes filled the floor](contested-envelopes-filled-the-floor.md)
 - [A correction let a mover count on paper and online](correction-counts-a-mover-twice.md)
 - [The steps for a correction handed out a second paper ballot](correction-hands-out-second-paper.md)
 - [The steps for a correction lost a late paper ballot](correction-list-goes-stale.md)
+- [A correction put a mover on two rolls, or kept a dead one](correction-puts-a-mover-on-two-rolls.md)
+- [A correction refused a register that had a mover at her new town](correction-refuses-a-mover-of-one-register.md)
+- [A correction took all questions from a resident who had paper for one](correction-takes-the-other-questions.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
 - [Three ways for a correction to pass a roll's record](corrections-past-the-record.md)
+- [A result denied that voters who were kept out could have changed it](could-change-ignored-notices.md)
 - [A follower that was cut off in a late final run stranded its voters](cut-off-follower-in-the-rerun.md)
 - [A leader that is cut off holds a slow voter until the final batch has gone](cut-off-leader-holds-a-slow-voter.md)
+- [A province that was cut off held its towns' returns](cut-off-province-held-returns.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [`verify` skipped a receipt whose first line was damaged](damaged-receipt-is-skipped.md)
 - [Relays that turned slow and then died held a town to one run at a time](dead-relays-throttle-the-town.md)
 - [A dead replica made a slow voter miss the final batch](dead-replica-before-the-final-batch.md)
+- [At a deadline a whole line lodged, and the total waited for its mixes](deadline-lodges-the-line.md)
 - [A dropout's delay outlasted last call](delay-outlasts-last-call.md)
+- [A leader that was cut off called a withdrawn ballot held](deposed-leader-calls-a-ballot-held.md)
+- [`secrets destroy` took an archive from before the last certificate](destroy-took-a-stale-archive.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
 - [One leader could close a vote at any time](early-close.md)
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
 - [Voters who came back early used up a gathering](early-return-splits-the-gathering.md)
 - [A visit before the opening cost a later notice](early-visit-costs-a-notice.md)
+- [A try before the opening made a punctual voter late](early-visit-makes-a-voter-late.md)
 - [A town that had not reported was filed as having no ballots](empty-row-filed-as-zero.md)
 - [An empty wallet was taken for none](empty-wallet-taken-for-none.md)
+- [A follower stored an entry whose term went backwards](entry-whose-term-goes-back.md)
+- [A withdrawn ballot's statement could be copied over a later one](evidence-loses-a-later-statement.md)
+- [Exports broke their standards](exports-broke-their-standards.md)
 - [An extended town could be recorded as failed while it was open](extended-town-cut-off.md)
 - [An extension in overtime did not reach those in line](extension-in-overtime.md)
 - [An extension took the second chance from a final batch](extension-in-the-final-batch.md)
@@ -51,10 +72,12 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A town that failed in one question was left out of the archive in the others](failed-question-hides-sealed-one.md)
 - [A failover forgot voters who had left the line](failover-forgets-leavers.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
+- [False records and receipts passed a check](false-records-passed-a-check.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [A far keeper kept a rebuilt office without a leader](far-keeper-stops-each-election.md)
 - [A fast time source closed the vote while the witnesses were silent](fast-clock-without-witnesses.md)
 - [A leader whose time source ran fast closed the vote while a follower was down](fast-time-source.md)
+- [A faulty sheet was partly filed](faulty-sheet-was-partly-sent.md)
 - [Receipts and proofs were replaced unseen](files-replaced-unseen.md)
 - [A final run was given up with too little overtime left](final-run-staked-on-short-overtime.md)
 - [With little overtime a final run started too late, or with too few](final-run-starts-too-late.md)
@@ -64,7 +87,10 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
 - [Another town's registration made a handler panic](foreign-cards-panic-the-handler.md)
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
+- [An idle office sent 12 Mbit/s to a keeper without room](full-keeper-is-fed-without-end.md)
+- [Keepers without room made an office change leaders without end](full-keepers-unseat-every-leader.md)
 - [A correction that was given up moved the deadline for the next](given-up-correction.md)
+- [Good cards were refused for how they were typed or saved](good-cards-were-refused.md)
 - [Restarted replicas gave a head start to one that was away](head-start-after-a-failure.md)
 - [A restarted replica gave a head start to a peer that could not win](head-start-for-a-loser.md)
 - [A hidden tab dialled once a minute, and missed the close](hidden-tab-misses-the-close.md)
@@ -75,8 +101,10 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A household on a slow line lost votes when a replica died at last call](household-slow-failover.md)
 - [A housemate's Cast at last call cost those in line their votes](housemate-ends-my-join.md)
 - [After a full disk, `init` refused its own half-made directory](init-cannot-be-repeated.md)
+- [An extension that was never carried out held up a town's failure](intent-outlives-the-close.md)
 - [An interrupted `cancel` left residents with no ballot](interrupted-cancel.md)
 - [A name's IPv6 address hid that an office had hung up](ipv6-name-hides-a-hang-up.md)
+- [A keeper with too small a disk kept three offices from ever starting](keeper-short-of-room-is-silent.md)
 - [A join without keys was refused as malformed](keyless-join-was-malformed.md)
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
@@ -87,81 +115,130 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A town could not be extended while its leader was cut off from its holders](leader-cut-from-holders-blocks-extension.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
+- [Small faults of the readers](leads-of-the-readers.md)
 - [A leader whose time source leapt ahead closed its town's vote](leap-of-one-time-source.md)
 - [A leader whose clocks had just leapt said that voting had closed](leapt-leader-says-closed.md)
+- [`leave-out` of an empty keeper took effect, and exited with 1](leave-out-of-an-empty-keeper-fails.md)
 - [Only a town could be ordered to leave out a keeper](leave-out-only-at-towns.md)
 - [A line that leaves during a restart passes for an outage](leavers-pass-for-an-outage.md)
+- [A left-out keeper's old copy undid the ballots saved since the order](left-out-keeper-undoes-later-ballots.md)
 - [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
 - [Two limits before a join were not the documented ones](limits-before-the-join.md)
 - [A record of 0.7.0 beside a symbolic link was not read](linked-key-loses-old-record.md)
 - [`list paper` named nobody at an office of 0.7.0](list-paper-empty-at-old-office.md)
 - [Lists of results still disagreed with an office's own](lists-disagree-with-own-results.md)
+- [Lists were wrong about some who had died or moved](lists-miss-the-stranded-and-misplace-a-mover.md)
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [Long keys outlast a slow voter's dial](long-briefing-outlasts-the-dial.md)
 - [A desk on a slow uplink never learnt what became of a long list](long-list-on-a-thin-uplink.md)
 - [After a long search, a very slow line never connected](long-search-never-connects.md)
 - [A dealer could make saved ballots uncountable](lying-dealer.md)
+- [A mark excused any failure beside the one that it named](mark-excuses-any-failure.md)
+- [`may-stop` called a stop safe that took the office down](may-stop-trusts-whoever-answers.md)
+- [Mixed ballots could not be recounted across the floor](mixed-ballots-could-not-be-recounted.md)
 - [An office that was upgraded first called the others silent, and pointed to `vouch`](mixed-releases.md)
+- [Mixing flooded a thin uplink](mixing-floods-a-thin-uplink.md)
+- [The monitor and the alerts missed a stuck total, and raised false alarms](monitor-and-alerts-miss-a-stuck-total.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
+- [The monitor overlooked paper](monitor-overlooked-paper.md)
+- [A town was certified with more ballots than its roll](more-ballots-than-the-roll.md)
+- [A mover lost a question that she had never had](mover-loses-a-question-she-never-had.md)
+- [Small counts were published without need](needless-small-counts.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
 - [A neighbour behind the same line ended a silence](neighbour-ends-the-silence.md)
+- [Newcomers' paper ballots were left out](newcomers-paper-was-left-out.md)
+- [Under a prefix, the settings for nginx broke the page or cached it for ten years](nginx-under-a-prefix.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
+- [Behind a name server that ignores AAAA, sound offices were called silent](no-answer-to-aaaa.md)
 - [A line without a route passed for offices that had hung up](no-route-taken-for-hanging-up.md)
 - [The upgrade notes let an old vote be ended for good](no-way-back.md)
 - [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
 - [One backup of 0.7.0 said that it served its seals, and served none](old-backup-serves-nothing.md)
 - [One try long ago made a late voter punctual](old-cast-made-voter-punctual.md)
+- [An office with a long uncounted tail never finished its fetch](old-disks-never-catch-up.md)
+- [Old machines took a rebuilt office back](old-machines-take-the-office-back.md)
+- [A plan of version 1 to 3 got a last call of 8 s](old-plans-get-a-last-call-of-8-s.md)
 - [Pages and files gave an old result as the latest](old-result-given-as-latest.md)
+- [A vote of 0.5.0 began anew on two empty disks](old-vote-begins-anew-on-empty-disks.md)
 - [A wallet of 0.7.0 was told "not known yet" after the seal](old-wallet-never-known.md)
+- [Older late orders accused a town](older-late-orders-accused-a-town.md)
 - [One sealed backup, or a prompt one, served nothing](one-backup-cannot-serve.md)
 - [One broken link to the leader](one-broken-link-to-the-leader.md)
 - [`cancel --list` handed out two paper ballots for one credential](one-credential-two-paper-ballots.md)
+- [One keeper office had the only copy of an entry](one-keeper-has-the-only-copy.md)
+- [One old disk did not end the wait](one-old-disk-does-not-end-the-wait.md)
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
 - [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
+- [An option was taken for a field](option-was-taken-for-a-field.md)
 - [An order reached questions whose logs did not have it](order-reached-closed-questions.md)
 - [An office that was stopped while it wrote counted as crashed](orderly-stop-not-noted.md)
+- [An upgraded office called its keepers silent](other-release-is-called-silent.md)
+- [Other tables took the first of two columns](other-tables-took-the-first-of-two-columns.md)
 - [Commands succeeded though their output was lost](output-lost-with-status-0.md)
 - [The floor of `overload-32` was lowered, and the office wasted its time](overload-floor.md)
-- [At a deadline a whole line lodged, and the total waited for its mixes](deadline-lodges-the-line.md)
 - [Without CAP_NET_ADMIN, an overloaded office served little](overload-without-the-capability.md)
+- [An office that was down at its closing time closed at once](own-outage-after-the-hearing.md)
+- [The page called a withdrawn ballot held if it could not store the news](page-calls-a-withdrawn-ballot-held.md)
+- [The page turned a second device away, hid receipts and left things unsaid](page-misleads-or-turns-away.md)
+- [The page moved under a voter's finger](page-moves-under-a-finger.md)
 - [The page said what it did not know, and kept a choice on the screen](page-said-what-it-did-not-know.md)
 - [The page's server filled up with idle connections, and kept its old certificate](page-server-lacks-the-ports-care.md)
+- [By default the page's server learned each voter's town](page-server-learns-the-town.md)
 - [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
 - [An order for paper slipped in behind an extension](paper-behind-an-extension.md)
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
 - [A cancellation was refused, and then carried out](paper-refused-then-done.md)
+- [A serving town was still recorded as failed](parent-alone-judges-a-town.md)
 - [An audit of a part passed without its parent](part-audit-passes.md)
 - [Voters on another network hid a blackout](partial-blackout.md)
 - [A pasted id gave a resident a second letter](pasted-id-gets-a-second-letter.md)
 - [A path that carried less than 1,280 bytes stopped every run](path-below-1280-bytes.md)
+- [Paula D'Angelo passed for Paul A. D'Angelo](paula-passes-for-paul-a-dangelo.md)
 - [A clerk's list took Paula for Paul A.](paula-taken-for-paul-a.md)
+- [A rebuilt town began an empty log although a keeper had all of it](plain-init-of-a-parent-hides-the-log.md)
 - [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
+- [A punctual voter lost her notice](punctual-voter-loses-her-notice.md)
 - [Punctual voters were dated late, or given a false reason](punctual-voters-dated-late.md)
 - [A message could leave before its flush](raft-overtakes-a-backlog.md)
 - [About one random close in 500 stranded voters](rare-closes.md)
 - [`init` recorded nothing beside read-only keys](read-only-keys-record-nothing.md)
+- [Readers gave up on a moved office](readers-gave-up-on-a-moved-office.md)
 - [Readers of a seal shut voters out](readers-hold-the-close.md)
+- [Readers missed a withdrawal](readers-missed-a-withdrawal.md)
 - [Replicas answered before they had caught up](ready-before-catching-up.md)
 - [A city with many paper voters never got its record](record-never-finishes.md)
 - [On a slow line, `recover` denied that the office had taken its share](recover-denies-its-own-success.md)
 - [`recover` failed when the holders were off](recover-times-out.md)
+- [A refill stalled a replica that said it was well](refill-stalls-a-returning-replica.md)
+- [`cancel` said that nothing had changed, and the letter was cancelled](refused-cancellation-takes-effect.md)
 - [A refused candidate unseated winner after winner](refused-candidate-unseats-the-winner.md)
+- [What a wallet kept of a withdrawn ballot hindered its voter](reinstated-voter-is-hindered.md)
 - [Voters who kept rejoining held a final batch whose floor needed one of them](rejoins-hold-a-bare-floor.md)
 - [A reload just before last call cost the final batch](reload-at-last-call.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
+- [A repeated step of a deployment did nothing, and exited with 0](repeated-deploy-does-nothing.md)
+- [A repeated command denied what the first had done](repeated-orders-were-denied.md)
+- [Two replacements overwrote what the old majority had just saved](replacements-overwrite-a-running-majority.md)
 - [A replica had to be restarted by hand, or could not be stopped](replica-needs-an-operator.md)
 - [A poll book or `letters.csv` that was saved again meant something else](resaved-files.md)
 - [An office could make up a batch from its own reserve](reserve-as-company.md)
+- [A restored district briefly served a superseded certificate](restored-district-serves-old-total.md)
 - [A restored office went on without saved ballots](restored-office-goes-on.md)
 - [A `roll.served` from a backup allowed a correction that undid cancellations](restored-record-of-a-roll.md)
 - [On a slow line, `results` said that a sound office could not take votes](results-call-a-sound-office-stopped.md)
+- [The results said what was not so of paper ballots](results-misworded-paper.md)
+- [A resumed archive accused an honest district](resumed-archive-accused-the-district.md)
 - [A witness office that came back is not counted](returned-witness-office.md)
 - [A witness that came back was not counted](returned-witness.md)
 - [With `options rotate`, a silent name server made sound offices look down](rotated-name-servers.md)
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
+- [A ruling on one envelope showed its choice](ruling-showed-an-envelope.md)
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
+- [A restored town said that a paper voter had not voted](sealed-office-answers-from-old-disks.md)
+- [A sealed town that could save nothing said that it was well](sealed-office-hides-its-stall.md)
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
+- [A question could be put again while its paper polls were open](second-manifest-during-the-paper-polls.md)
 - [A town that was serving voters was recorded as failed](serving-town-declared-failed.md)
 - [`cancel --list` could not take a shared box's list](shared-box-list-fits-no-book.md)
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
@@ -178,12 +255,19 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A slow uplink was filled with repeats](slow-uplink.md)
 - [A voter on a slow line who began just before last call was stranded](slow-voter-at-last-call.md)
 - [A slow voter who cannot reach a sound replica misses the final batch](slow-voter-cannot-reach-first-replica.md)
+- [Slow voters were shut out, or passed for an outage, under a short last call](slow-voters-at-a-short-last-call.md)
+- [A town with all its disks never started once its last keeper was rebuilt](sound-town-stuck-behind-empty-keeper.md)
 - [A split vote after an outage left an office without a leader for two seconds](split-vote-after-an-outage.md)
+- [A replaced official's key still amended a server](stale-keeper-seats-a-replaced-official.md)
+- [An old list skipped the keeper that had the second copy](stale-list-skips-the-second-copy.md)
 - [One stale replica of a parent hid a recorded failure from `verify`](stale-replica-hides-failure.md)
+- [One stale answer made a wallet drop the ballot that counts](stale-word-wipes-a-wallet.md)
 - [After a standstill of a few seconds, everyone gave everyone up](standstill-sends-everyone-away.md)
 - [A replica called its sound disk old, or did not name the witnesses that it lacked](status-blames-the-wrong-thing.md)
 - [A run of 0.7.0 got another bundle after the upgrade](stored-bundle-judged-anew.md)
 - [A voter was blamed for a door that kept failing](strikes-for-a-failing-door.md)
+- [A stuck recount beat the officials' later word](stuck-recount-beat-a-later-word.md)
+- [A change of host showed a ballot, and a host could never recount](subtraction-across-hosts.md)
 - [An office that woke from a suspend closed at once](suspended-office.md)
 - [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
 - [Five tests failed now and then on a busy machine](tests-that-failed-under-load.md)
@@ -192,17 +276,23 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A voter on a thin line lost her extra time with her connection](thin-line-loses-its-time.md)
 - [A voter on a thin line never got long keys](thin-line-never-gets-long-keys.md)
 - [After a silence, a voter never dialled one of three replicas again](third-replica-never-dialled.md)
+- [A third rival was dropped](third-rival-was-dropped.md)
 - [Two replicas exchanged tickets without end](tickets-without-end.md)
 - ["Try again" dropped the receipts on the screen](try-again-dropped-receipts.md)
 - [A member of the final run was not awaited past a second dead replica](two-dead-doors-in-the-final-run.md)
+- [Two desks admitted two residents with one spare](two-desks-admit-with-one-spare.md)
+- [Two lost keepers could not be left out one after the other](two-keepers-cannot-be-left-out-in-turn.md)
 - [A sound address of two lines was refused as stray quotation marks](two-line-address-refused.md)
 - [An office had one state in a list, and another on its own page](two-states-of-one-office.md)
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
+- [A mistyped figure hid another town's ballots](typed-figure-hid-a-town.md)
 - [A unanimous election passed a fence, and the office hung while it said that it was ready](unanimous-election-passes-a-fence.md)
 - [An extension that a town never carried out locked its count](undone-extension-locks-the-count.md)
 - [Unfinished POSTs shut officials out](unfinished-posts-shut-out-officials.md)
 - [What could not be read passed for nothing](unread-passed-for-none.md)
 - [Correcting a correction that had never run forgot the paper ballots](unstarted-correction-forgets-paper.md)
+- [An upgrade ended an open vote of an older release](upgrade-ends-an-open-vote.md)
+- [An extension that failed under 0.9.0 still locked the count](upgrade-keeps-a-false-extension.md)
 - [The second verifier could not hold a large roll](verifier-and-large-rolls.md)
 - [`verify` believed one cut-off replica of the parent](verify-believes-cut-off-parent.md)
 - [`verify` passed half a file, missed a failure, and gave up on a narrow line](verify-gave-up-or-passed.md)
@@ -215,7 +305,10 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)
 - [A voter who stumbled in the run of a whole roll was stranded](whole-roll-has-no-second-chance.md)
 - [The run of a whole roll spent a question that some had yet to answer](whole-roll-spends-a-question-not-asked.md)
+- [A rebuilt keeper stayed empty](wiped-keeper-stays-empty.md)
+- [A withdrawal after the online close shut the desks, and left no trace](withdrawal-after-the-online-close.md)
 - [A reinstated voter chose no, and her withdrawn yes was counted](withdrawn-choice-cast-again.md)
+- [A withdrawn town blocked the certificate](withdrawn-town-blocked-the-certificate.md)
 - [A withdrawn vote told voters that their ballots were held](withdrawn-vote-still-said-held.md)
 - [An entry was lost with the one witness office that knew of it](witness-office-restored-too.md)
 - [A woken leader that was cut off had a slow voter join it again](woken-leader-recalls-a-slow-voter.md)

@@ -8,4 +8,4 @@
 
 **Fix.** A dial's word counts as a briefing's does. The list names a held ballot. A replica that was silent is asked again only while the voter wants to wait. Only the office tells a held voter that voting has closed.
 
-**Tests.** `voter.TestAVoterGivesUpOnServersWithTheKeysOfAnotherVote`, `TestACheckWaitsOnceForASilentOffice`, `TestAHeldVoterHearsOfAnExtensionFromTheOffice`.
+**Tests.** `voter.TestAVoterGivesUpOnServersWithTheKeysOfAnotherVote`, `TestACheckWaitsOnceForASilentOffice`, `TestTheListOfQuestionsTellsOfAHeldBallot`, `TestAHeldVoterHearsOfAnExtensionFromTheOffice`.

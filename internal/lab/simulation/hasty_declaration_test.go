@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
@@ -99,4 +100,18 @@ func TestAParentThatHasMissedAnExtensionAsksTheTown(t *testing.T) {
 	passUntil(s, closes+time.Second)
 	restartOffices(s, leaf, heldParent)
 	expectNoFailure(t, s)
+}
+
+// The holders log M's end, and their answers are lost.
+func TestADeclarationThatRecordsNoFailureBarsNoExtension(t *testing.T) {
+	known.Bug(t, "unrecorded-failure-bars-an-extension", "its holders have taken M for closed")
+	s := newVoteInOvertime(t)
+	s.Drop = func(e world.Event) bool { return e.Message == host.KindExtension && e.Peer.Office == heldParent }
+	passUntil(s, heldCloses+50*time.Millisecond)
+	declareUnheard(s, leaf)
+	s.Pass(time.Second)
+	order := extensionOfM(s).Order
+	if err := insist(t, s, leaf, func(n simulation.Node) (bool, error) { return n.Order(order) }); err != nil && !recordedAsFailed(s, heldParent) {
+		t.Error(err)
+	}
 }
