@@ -723,8 +723,8 @@ A model that had not written the changes read every changed or deleted test up t
 | `TestBusyOfficeCosts…`, `TestOfficeAsksNoMoreKeepers…`, `TestOnAThinLine…`, `TestUnhurriedEntriesShareOneNote`, `newGroupNear` | The same limits for two copies | By the rule. The thin line may take 132 s, not 78 |
 | `TestOfficeThatWasStoppedInGoodOrder…`, `TestNewOfficeIsReady…`, `TestWholeRestartWaits…`, `TestWholeOfficeNeedsOne…`, the tables of quorums and elections | They demand a wait where a shortcut was | By the rule: stricter on safety, and an office waits more often |
 | `TestStartAfterACleanShutdown`, `TestFoundingQuorums…`, three planted bugs of the orderly stop | Deleted with their code. Three other planted bugs follow their text or test | By the rule |
-| `TestOfficeThatWasStoppedWhileItWroteHasRestedToo` | Deleted | **Looser without need.** It stopped a replica during a sync. Run: it passes once it gives the order |
-| `TestHowFarEntriesAreWritten` | It wants the same entry at both depths | **Looser without need.** The package's tests pass if `LastWritten` ignores the depth |
+| `TestOfficeThatWasStoppedWhileItWroteHasRestedToo` | Now `…StartsAgain`, with the order | By the rule. It had been deleted, and is back in the form that the check asked for |
+| `TestHowFarEntriesAreWritten` | Other holdings, for two copies | As strict. It had wanted the same entry at both depths, and now has the values that the check asked for |
 | Users of `commitAtFirstKeeper`, `TestRestoreOfAColdBackupIsNoticed`, `TestOrderLetsNoWipedOffice…`, `TestLyingFollowerCannotFeignAFork`, `TestElectionThatNeedsEveryVote…`, `expectHonestService` | They reach their case under two copies | As strict |
 | `expectKept`, `TestReplacementLeadsOnly…`, `TestUnanimousVotesOfDeadProcesses…` | Two copies are demanded, and there are more cases | Stricter |
 | The marked *office-and-keeper-lost-together* and *returned-witness-office-is-not-counted* | Two keepers for three; other words | Both were marked before. The first is now the accepted exception |

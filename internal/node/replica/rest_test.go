@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 )
 
@@ -156,4 +157,25 @@ func restInAHeardOfTerm(_ *testing.T, g *group, near, far []*world.Machine) {
 	g.keepBusy(5 * time.Second)
 	start(near...)
 	g.expectRebuild(5 * time.Second)
+}
+
+// A server lets its work end before it closes the replica, but gives that no turn in which to hear of it.
+func TestOfficeThatWasStoppedWhileItWroteStartsAgain(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(time.Second)
+	g.machines[0].Disk.Mishap = func(name string, op world.Op) world.Mishap {
+		if name == disklog.LogFile && op == world.Sync {
+			g.machines[0].Disk.Mishap = nil
+			g.After(0, g.machines[0].Stop)
+		}
+		return world.None
+	}
+	g.propose(0, "b")
+	g.Run(100 * time.Millisecond)
+	g.stopInTurn()
+	cutPower(g.witnesses[:3]...)
+	start(g.machines...)
+	g.leaveOut(g.witnesses[0], g.machines...)
+	g.expectService(2 * time.Second)
 }
