@@ -750,7 +750,6 @@ A model that had not written the changes read every changed or deleted test up t
 | --- | --- | --- |
 | `TestAllThatAVoterFetchesBeforeCastIsSmall` | The default page may take 1,500 kB, not 850. A page in parts keeps its limit | **Looser,** as the price of hiding the voter's town. The default misses the target of 20 s at 0.4 Mbit/s |
 | `BenchmarkLoad`, `BenchmarkArrivals` | They asked for the page in parts | Mended: they time the default again, and parts with `-parts` |
-| `asksAgain`, for every simulated voter | She comes back when told that either of two held ballots may count | **Looser, and the need is not shown.** A needless "not known" of that kind can now pass. Run without it, 372 of the package's 444 tests passed and none failed before the run was cut off |
 | The model in `record/model_test.go` | A withdrawn town may return no ballots. A small count may be opened while a withdrawal bars the outcome | It follows the new rule, but then accepts any small count without working out whether it matters |
 | `TestNoticesAreAddedUpBesideTheTotal`, `TestAnOutcomeIsToldAsItIs`, the verifier's decisions, `TestALaterVisitIsDatedFromCast`, the fixtures of keepers and doors | Notices count in `could_change`, so the other cases state that there are none; set-up | As strict |
 | `TestPaperStandsBesideTheSealsInEveryForm`, `TestACantonDeliversItsPart…`, `TestARecordHasAllThatIsToBeCertified`, `TestPaper` | They expected a wrong figure, code or word | As strict |

@@ -214,10 +214,10 @@ func (v *Voter) carryOut(this *visit, effects []voter.Effect) {
 }
 
 // asksAgain reports whether the client has left it to its user whether to go on, because
-// voting is yet to open, or the office has said of two ballots that it holds them. The user then comes back.
+// voting is yet to open. The user then comes back.
 func asksAgain(result voter.Result) bool {
 	refusal, _ := errors.AsType[protocol.Refusal](result.Err)
-	return refusal.Code == protocol.NotOpen || result.State == voter.NotKnown && errors.Is(result.Err, voter.ErrHeldElsewhere)
+	return refusal.Code == protocol.NotOpen
 }
 
 func sendsBallots(e voter.Effect) bool {
