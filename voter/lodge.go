@@ -191,7 +191,9 @@ func (s *Session) yield(other *record.LodgedReceipt) {
 	}
 	// Of two ballots that the office has held, either may be the one that was withdrawn.
 	if g := s.wallet.lodgement(other.Referendum); other.Held() && g != nil && g.Receipt != nil {
-		s.doubtHeld(s.config.office().LanesOf(other.Referendum))
+		if s.doubtHeld(s.config.office().LanesOf(other.Referendum)); s.config.Stay {
+			return // the final answer says which
+		}
 	} else {
 		s.wallet.disown(other.Referendum)
 	}

@@ -185,9 +185,10 @@ func TestNoHeldBallotMakesAWalletDropAnother(t *testing.T) {
 	if got := h.visit(nil); !errors.Is(got.Err, voter.ErrHeldElsewhere) || got.State == voter.Held || got.Receipt == nil {
 		t.Errorf("while the other is held: %+v", got)
 	}
-	h.FillPool(home, 0, 0)
-	v := h.add(func(p *simulation.Plan) { p.Place, p.Choices = 0, nil })
+	v := h.add(func(p *simulation.Plan) { p.Place, p.Choices = 0, nil }) // she stays for the final answer
 	v.Wallet = h.wallet
+	h.Run(5 * time.Second)
+	h.FillPool(home, 0, 0)
 	if h.Run(10 * time.Second); resultOf(v, rail).State != voter.NotSaved {
 		t.Errorf("once the other is saved: %+v", v.Results)
 	}

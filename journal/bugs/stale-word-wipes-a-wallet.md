@@ -6,6 +6,8 @@
 
 **Cause.** The word that a ballot is held was taken for final.
 
-**Fix.** Only a saved ballot makes a wallet drop one for which it has a statement. A held one puts it in doubt, and the next visit asks again.
+**Fix.** Only a saved ballot makes a wallet drop one for which it has a statement. A held one puts it in doubt, and the next visit asks again. A voter who stays waits for the final answer.
+
+**What failed.** At first the doubt ended her visit too, and `TestStormAtTheDesk` failed on 4 of 2,000 new seeds.
 
 **Tests.** `voter.TestNoHeldBallotMakesAWalletDropAnother`.
