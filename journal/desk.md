@@ -38,7 +38,7 @@ A resident could vote on a province's question on paper, move out of the provinc
 
 ## What remains
 
-- A stolen desk key can register a whole roll within minutes, and that cannot be undone. An undo would let a ballot in the box count beside an online one. The remedy would be to put a hash of each card on the roll, so that the office can ask for the card itself.
+- A stolen desk key can register a whole roll within minutes, and that cannot be undone. An undo would let a ballot in the box count beside an online one. The office [now asks for the card](bugs/stolen-desk-key.md).
 - Two officials can admit a mover as a newcomer. Only the count shows it.
 - Who is listed as not served and then votes on paper is in both numbers, so "could have changed the outcome" errs toward yes.
 - While its desks are busy, no majority may show the same late record. An audit asks five times, and then says that it is not known. [An archive keeps a majority's signatures](paper-returns.md#four-of-those-again).

@@ -30,6 +30,8 @@ const (
 type Delegation struct {
 	Desk sig.PublicKey
 	Name string // it is published, and has the form of an id
+	// NeedsCards has the office take only registrations that come with their cards' waivers.
+	NeedsCards bool
 }
 
 // A Revocation ends a delegation for good. What the desk has registered stands.
@@ -82,12 +84,17 @@ func NewDelegation(m *federation.Manifest, office int, d Delegation) (*Order, er
 	if err := federation.CheckID(d.Name); err != nil {
 		return nil, malformed("the desk's name: %v", err)
 	}
-	return newOrder(m, &Order{Office: office, Delegate: &d}, fmt.Appendf(orderHeading(m, delegationLabel, office), "desk %x\nname %s\n", d.Desk[:], d.Name))
+	body := fmt.Appendf(orderHeading(m, delegationLabel, office), "desk %x\nname %s\n", d.Desk[:], d.Name)
+	if d.NeedsCards {
+		body = append(body, "needs cards\n"...)
+	}
+	return newOrder(m, &Order{Office: office, Delegate: &d}, body)
 }
 
 func readDelegation(p *textParser) (*Order, error) {
 	office := p.orderHeading(delegationLabel)
 	d := Delegation{Desk: p.publicKey("desk"), Name: p.key("name").word()}
+	d.NeedsCards = p.has("needs") && p.key("needs").word() == "cards"
 	if p.err != nil {
 		return nil, p.err
 	}

@@ -21,8 +21,11 @@ type Dispatch struct {
 	Open federation.Lanes
 }
 
-// Dispatched returns the order as it is sent: its text, after a line for its Dispatch if it has one.
+// Dispatched returns the order as it is sent: its text, after a line for its waivers or its Dispatch if it has any.
 func (o *Order) Dispatched() []byte {
+	if o.Waivers != nil {
+		return append(waiversLine(o.Waivers), o.Encode()...)
+	}
 	if o.Dispatch == (Dispatch{}) {
 		return o.Encode()
 	}
@@ -31,6 +34,9 @@ func (o *Order) Dispatched() []byte {
 
 // OpenDispatched is [OpenOrder] for what [Order.Dispatched] wrote.
 func OpenDispatched(m *federation.Manifest, text []byte) (*Order, error) {
+	if bytes.HasPrefix(text, []byte(waiversKey)) {
+		return openWaived(m, text)
+	}
 	if !bytes.HasPrefix(text, []byte(dispatchKey)) {
 		return OpenOrder(m, text)
 	}

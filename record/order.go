@@ -38,6 +38,7 @@ type Order struct {
 
 	// These are no part of the document.
 	Dispatch Dispatch
+	Waivers  []sig.Signature    // of each card of a registration, or nil
 	Took     []federation.Lanes // in which the office has registered each card
 
 	counted bool // the vote's seals count those who vote on paper

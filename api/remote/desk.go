@@ -19,7 +19,7 @@ import (
 
 // Register is [Client.Order] for a registration. It returns what a majority of the replicas say of each card.
 func (c *Client) Register(ctx context.Context, order *record.Order) ([]api.Card, error) {
-	body := order.Encode()
+	body := order.Dispatched()
 	return agreed(ctx, c, order.Office, func(ctx context.Context, id federation.ReplicaID) ([]api.Card, error) {
 		answer, err := c.post(ctx, id, api.OrdersName, body)
 		if err == nil && len(answer.Cards) != len(order.Register.Cards) {

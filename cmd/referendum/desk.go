@@ -10,6 +10,7 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/federation"
+	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 	"referendum/sig"
@@ -69,6 +70,8 @@ func (d *desk) give(ctx context.Context, by *signing, order *record.Order) (done
 type deskDelegateCmd struct {
 	deskOrder
 	Name string `help:"What to call the desk in public (default: the file's name)."`
+
+	WithoutCards bool `help:"For a poll book of 0.9.0, which has no waivers: take the desk's word. A thief of this key can end every resident's online vote."`
 }
 
 func (c *deskDelegateCmd) Run(ctx context.Context) error {
@@ -76,8 +79,11 @@ func (c *deskDelegateCmd) Run(ctx context.Context) error {
 		c.Name = strings.TrimSuffix(filepath.Base(c.Desk), ".pub")
 	}
 	done := fmt.Sprintf("The desk %q can now register the residents of %s for paper.", c.Name, c.Office)
+	if !c.WithoutCards {
+		done += fmt.Sprintf(" Give it %s, and not %s, which has every card's number.", residents.DeskbookName, residents.PollbookName)
+	}
 	return c.give(ctx, done, func(m *federation.Manifest, office int, key sig.PublicKey) (*record.Order, error) {
-		return record.NewDelegation(m, office, record.Delegation{Desk: key, Name: c.Name})
+		return record.NewDelegation(m, office, record.Delegation{Desk: key, Name: c.Name, NeedsCards: !c.WithoutCards})
 	})
 }
 

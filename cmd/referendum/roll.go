@@ -285,6 +285,7 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	fmt.Fprintf(stdout, "\n%s %s of the %d voters of %s, without names. Hand it in to the organiser, for one vote only.\n", filepath.Join(c.Out, residents.RollName), holds, voters, c.Office)
 	fmt.Fprintf(stdout, "%s is secret: their credentials, for `referendum letters print`.\n", filepath.Join(c.Out, residents.LettersName))
 	fmt.Fprintf(stdout, "%s is confidential: whose each key is, for the clerks.\n", filepath.Join(c.Out, residents.PollbookName))
+	fmt.Fprintf(stdout, "%s is confidential: the same without the cards' numbers, for the desks that scan them.\n", filepath.Join(c.Out, residents.DeskbookName))
 	if summary.Reserve > 0 {
 		fmt.Fprintf(stdout, "%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), summary.Reserve)
 	}

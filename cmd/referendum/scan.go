@@ -13,6 +13,7 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
 )
 
@@ -23,7 +24,7 @@ type deskScanCmd struct {
 	List       string   `placeholder:"FILE" help:"In place of a scanner: a file with a card's number on each line, or a table with a column card or id."`
 	Office     string   `required:"" placeholder:"ID" help:"The desk's office."`
 	Key        string   `required:"" placeholder:"FILE" help:"The desk's .key file."`
-	PollBook   []string `default:"pollbook.csv" placeholder:"FILE" sep:"none" help:"The office's poll book (default: ${default}). Repeat it for each place that shares its box."`
+	PollBook   []string `placeholder:"FILE" sep:"none" help:"The desk's book (default: deskbook.csv, unless there is a pollbook.csv). Repeat it for each place that shares its box."`
 	Tray       string   `placeholder:"NAME" help:"A name for this pile of cards, by which it can be read again (default: a list's content, or a new name)."`
 	Referendum []string `placeholder:"ID" help:"Each question that these cards are for (default: all of the office's)."`
 	errand
@@ -49,10 +50,21 @@ func (c *deskScanCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer r.Client.Close()
+	if len(c.PollBook) == 0 {
+		c.PollBook = []string{usualBook()}
+	}
 	if c.List != "" {
 		return r.finish(r.readList(ctx, c.List, c.PollBook))
 	}
 	return r.finish(r.readScanner(ctx, c.PollBook))
+}
+
+// usualBook prefers a poll book that is at hand anyway, since that has the newcomers, and serves a list of ids.
+func usualBook() string {
+	if _, err := os.Stat(residents.PollbookName); err == nil {
+		return residents.PollbookName
+	}
+	return residents.DeskbookName
 }
 
 func (c *deskScanCmd) begin() (*reading, error) {

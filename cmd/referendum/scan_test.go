@@ -24,10 +24,11 @@ import (
 
 // openDesk writes the manifest, a poll book whose ids are the places on the roll, and a delegated key. It returns the cards.
 func openDesk(tb testing.TB, f *livetest.Federation, dir string) (cards []string) {
-	book := []byte("id,name,key,card\n")
+	book := []byte("id,name,key,card,waiver\n")
 	for place, credential := range f.Credentials[livetest.Home] {
 		cards = append(cards, credential.Card())
-		book = fmt.Appendf(book, "%d,Ann,%x,%s\n", place, [32]byte(f.Rolls[livetest.Home].Key(place)), credential.Card())
+		key, waiver := credential.LockedWaiver()
+		book = fmt.Appendf(book, "%d,Ann,%x,%s,W%s\n", place, key[:], credential.Card(), must.Get(waiver.MarshalText()))
 	}
 	must.Do(os.WriteFile(filepath.Join(dir, "pollbook.csv"), book, 0o600))
 	must.Do(os.WriteFile(filepath.Join(dir, "manifest"), f.Frozen, 0o600))

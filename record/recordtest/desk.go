@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/merkle"
@@ -34,7 +35,7 @@ func (d *Desk) signed(order *record.Order, err error) *record.Order {
 
 // Delegation returns that of the desk's key.
 func (d *Desk) Delegation() *record.Order {
-	return d.signed(record.NewDelegation(d.f.Manifest, d.office, record.Delegation{Desk: d.Key.Public(), Name: "post"}))
+	return d.signed(record.NewDelegation(d.f.Manifest, d.office, record.Delegation{Desk: d.Key.Public(), Name: "post", NeedsCards: true}))
 }
 
 // Revocation returns that of the desk's key.
@@ -59,6 +60,11 @@ func (d *Desk) RegistrationFor(referenda []int, places ...int) *record.Order {
 	r.Cards = slices.Compact(r.Cards)
 	order := must.Get(record.NewRegistration(m, d.office, r))
 	must.Do(order.Sign(m, &d.Key))
+	for _, card := range r.Cards {
+		place, _ := d.f.Rolls[d.office].Index(card)
+		key := d.f.Credentials[d.office][place].Key()
+		order.Waivers = append(order.Waivers, key.Sign(federation.WaiverDigest()))
+	}
 	return order
 }
 

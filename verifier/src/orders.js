@@ -238,6 +238,7 @@ export class Orders {
   delegate(order) {
     const desk = this.takeSubject(order, "delegation", "desk");
     order.take("name [A-Za-z0-9][\\w-]{0,31}", "a name");
+    if (order.peek().startsWith("needs ")) order.take("needs cards", "what the desk needs");
     order.takeSignatures(this.m, "order", signersOf(this.office));
     must(!this.desks.has(desk) && this.desks.size < mostDesks, "the key was delegated before, or is one too many");
     this.desks.set(desk, true);

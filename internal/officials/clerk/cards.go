@@ -10,17 +10,19 @@ import (
 	"slices"
 	"strings"
 
+	"referendum/federation"
 	"referendum/internal/officials/residents"
 )
 
-// Cards says whose each card is.
+// Cards says whose each card is, by its number or its hash.
 type Cards map[string]*Row
 
 // ReadCards reads those of some poll books and their supplements. If cards are given, it keeps only those.
 func ReadCards(books []string, only ...string) (Cards, error) {
 	cards, wanted := Cards{}, map[string]bool{}
 	for _, text := range only {
-		wanted[plainCard(text)] = true
+		card := plainCard(text)
+		wanted[card], wanted[federation.CardHash(card)] = true, true
 	}
 	keep := func(line residents.Line) bool {
 		card, _ := line.Under(residents.CardColumn)
@@ -53,8 +55,10 @@ func (c Cards) add(path string, keep func(residents.Line) bool) error {
 // Scan finds the resident of what a scanner has read.
 func (c Cards) Scan(text string) Scan {
 	scan := Scan{Text: strings.TrimSpace(text)}
-	if row := c[plainCard(text)]; row != nil {
+	card := plainCard(text)
+	if row := cmp.Or(c[card], c[federation.CardHash(card)]); row != nil {
 		scan.Row = *row
+		scan.Row.Card = card
 	}
 	return scan
 }
@@ -159,12 +163,16 @@ func (p *Pile) addIDs(list *List, books []string) error {
 	if err != nil {
 		return err
 	}
+	spares, err := readSpares(books[0])
+	if err != nil {
+		return err
+	}
 	rows, notes, err := list.Rows(book)
 	if p.Notes = notes; others > 0 {
 		p.Notes = append(p.Notes, fmt.Sprintf("Passed over: %d of the residents in %s, who are in other poll books.", others, list.path))
 	}
 	for _, row := range rows {
-		p.Scans = append(p.Scans, Scan{Text: row.ID, Row: row, ByID: true})
+		p.Scans = append(p.Scans, Scan{Text: row.ID, Row: row, ByID: true, spares: spares})
 	}
 	return err
 }

@@ -33,7 +33,7 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 	if err != nil {
 		return Row{}, err
 	}
-	row := Row{ID: id, Name: name, Key: spare.Key, Card: spare.Card, Added: true}
+	row := Row{ID: id, Name: name, Key: spare.Key, Card: spare.Card, Waiver: spare.Waiver, Added: true}
 	for _, other := range b.Rows {
 		switch {
 		case other.Added && other.ID == row.ID && other.Key == row.Key:
@@ -48,7 +48,9 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 }
 
 // Sender stands for a newcomer in an admission, so that the office confirms a spare for the same resident at any desk, and for no other.
-func (r Row) Sender() merkle.Hash { return sha256.Sum256([]byte(r.Card + "\n" + r.ID)) }
+func (r Row) Sender() merkle.Hash {
+	return sha256.Sum256([]byte(federation.CardHash(r.Card) + "\n" + r.ID))
+}
 
 func unspaced(id string) string { return strings.Join(strings.Fields(id), "") }
 
@@ -60,11 +62,11 @@ func (b *PollBook) Add(newcomer Row) error {
 	b.byID[newcomer.ID], b.Rows = len(b.Rows), append(b.Rows, newcomer)
 	var text bytes.Buffer
 	out := spreadsheet.NewMarkedWriter(&text)
-	_ = out.Write("id", "name", "key", residents.RowCheckColumn, residents.CardColumn) // Flush reports every error
+	_ = out.Write("id", "name", "key", residents.RowCheckColumn, residents.CardColumn, residents.WaiverColumn) // Flush reports every error
 	for _, row := range b.Rows {
 		if row.Added {
 			key := hex.EncodeToString(row.Key[:])
-			_ = out.Write(row.ID, row.Name, key, residents.RowCheck(row.ID, row.Name, key, row.Card), row.Card)
+			_ = out.Write(row.ID, row.Name, key, residents.RowCheck(row.ID, row.Name, key, row.Card), row.Card, row.Waiver)
 		}
 	}
 	if err := out.Flush(); err != nil {

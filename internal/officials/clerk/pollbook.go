@@ -22,7 +22,8 @@ type Row struct {
 	ID, Name string
 	Key      sig.PublicKey // of the credential that was printed for it
 	Letter   string        // the check value of that letter's line, or empty
-	Card     string        // the number on that letter, or empty
+	Card     string        // the number on that letter, or in a desk's book its hash, or empty
+	Waiver   string        // under the lock of that card, or empty
 	Owed     string        // see [Row.OwedIDs]
 	Added    bool          // the resident was admitted after the freeze, with a letter of the reserve
 }
@@ -86,7 +87,7 @@ func PollBookRows(path string) iter.Seq2[Row, error] {
 
 func rowsOf(path string, keep func(residents.Line) bool) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		headings := []string{residents.CardColumn, residents.OwedColumn, residents.RowCheckColumn, residents.LetterCheckColumn}
+		headings := []string{residents.CardColumn, residents.WaiverColumn, residents.OwedColumn, residents.RowCheckColumn, residents.LetterCheckColumn}
 		for line, err := range residents.Lines(path, "id", "name", "key") {
 			for _, heading := range headings {
 				if twice := line.CheckHeading(heading); twice != nil {
@@ -123,6 +124,7 @@ func parseRow(line residents.Line) (Row, error) {
 	row.Key = sig.PublicKey(key)
 	row.Letter, _ = line.Under(residents.LetterCheckColumn)
 	row.Card, _ = line.Under(residents.CardColumn)
+	row.Waiver, _ = line.Under(residents.WaiverColumn)
 	row.Owed, _ = line.Under(residents.OwedColumn)
 	if check, has := line.Under(residents.RowCheckColumn); has && check != residents.RowCheck(line.Cells[0], line.Cells[1], line.Cells[2], row.Card+row.Owed) {
 		return row, fmt.Errorf("the id %q, its name and its key do not belong together, as after a spreadsheet has changed ids or sorted some columns alone: %w",

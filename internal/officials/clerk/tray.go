@@ -39,6 +39,7 @@ type Tray struct {
 	Timeout time.Duration // for each registration
 
 	accepted map[ballot]bool // in this reading
+	waivers  map[sig.PublicKey]sig.Signature
 }
 
 // NewTrayName returns a name that no other pile has.
@@ -68,6 +69,8 @@ type Scan struct {
 	Line int    // of a list of cards
 	Row  Row    // zero if no poll book has that card
 	ByID bool   // the row was named by its id, so it stands for the resident's latest letter
+	// spares has the rows of which that letter may be one.
+	spares map[sig.PublicKey]Row
 
 	Card api.Card
 	Err  error // if set, nothing is known of the card
@@ -77,10 +80,12 @@ type Scan struct {
 func (t *Tray) Register(ctx context.Context, scans []Scan) {
 	credentials := make([]sig.PublicKey, len(scans))
 	for i := range scans {
-		credentials[i] = scans[i].Row.Key
+		if scans[i].Err = t.unlock(scans[i].Row); scans[i].Err == nil {
+			credentials[i] = scans[i].Row.Key
+		}
 	}
 	for i, answer := range t.ask(ctx, credentials) {
-		scans[i].Card, scans[i].Err = answer.card, answer.err
+		scans[i].Card, scans[i].Err = answer.card, cmp.Or(scans[i].Err, answer.err)
 	}
 	t.followReplacements(ctx, scans)
 }
@@ -100,8 +105,10 @@ func (t *Tray) followReplacements(ctx context.Context, scans []Scan) {
 	for turn := range most {
 		next := make([]sig.PublicKey, len(scans))
 		for i := range scans {
-			if turn < len(later[i]) && scans[i].Err == nil {
-				next[i] = later[i][turn]
+			if s := &scans[i]; turn < len(later[i]) && s.Err == nil {
+				if s.Err = t.unlock(s.spares[later[i][turn]]); s.Err == nil {
+					next[i] = later[i][turn]
+				}
 			}
 		}
 		for i, answer := range t.ask(ctx, next) {
@@ -179,7 +186,9 @@ func (t *Tray) send(ctx context.Context, cards []sig.PublicKey) ([]api.Card, err
 	if err != nil {
 		return nil, err
 	}
-	onTheLine := 2 * len(m.Offices[t.Office].Replicas) * len(cards) * len(sig.PublicKey{}) // each replica is asked at least twice
+	order.Waivers = t.waiversOf(cards)
+	size := len(cards)*len(sig.PublicKey{}) + len(order.Waivers)*len(sig.Signature{})
+	onTheLine := 2 * len(m.Offices[t.Office].Replicas) * size // each replica is asked at least twice
 	ctx, cancel := context.WithTimeout(ctx, t.Timeout+time.Duration(onTheLine)*time.Second/timing.ThinnestLine)
 	defer cancel()
 	return t.Client.Register(ctx, order)

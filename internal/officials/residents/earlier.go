@@ -141,7 +141,7 @@ func (im *importer) enrolOnPaper(person resident) error {
 	key := federation.NewPaperKey(rand.Reader)
 	im.addVoter(person, key)
 	im.scan.summary.Paper++
-	return im.enterInPollbook(person, key, "", "")
+	return im.enterInPollbook(person, key, "", "", "")
 }
 
 func (c *carrier) writeLeftOut(dir string) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/base/spreadsheet"
+	"referendum/merkle"
 	"referendum/sig"
 )
 
@@ -23,6 +25,7 @@ const (
 	RollName     = "roll"         // public: the keys alone
 	LettersName  = "letters.csv"  // secret: the list's own columns, and each resident's credential
 	PollbookName = "pollbook.csv" // confidential: id, name and key, with which a clerk finds a resident on the roll
+	DeskbookName = "deskbook.csv" // confidential: the poll book with a hash in place of each card's number
 	ReserveName  = "reserve.csv"  // secret: id and credential of each spare, if there is a reserve
 )
 
@@ -31,6 +34,12 @@ const CredentialColumn = "credential"
 
 // CardColumn is the heading, in the poll book, of the numbers that the letters show as barcodes.
 const CardColumn = "card"
+
+// WaiverColumn is the heading, in the poll book, of [federation.Credential.LockedWaiver].
+const WaiverColumn = "waiver"
+
+// WaiverPrefix stands before a waiver's base64, which a spreadsheet could take for a formula.
+const WaiverPrefix = "W"
 
 // OwedColumn is the heading, in a correction's poll book, of [Earlier.Owed].
 const OwedColumn = "owed"
@@ -91,7 +100,7 @@ type importer struct {
 	reserve int
 	classes []string // of the roll's divisions; a list without classes has one, which is empty
 
-	pollbook *spreadsheet.Writer
+	pollbook, deskbook *spreadsheet.Writer
 	// The credentials whose keys are not derived yet, and whose they are.
 	drawn   []federation.Credential
 	holders []resident
@@ -105,21 +114,12 @@ type importer struct {
 }
 
 func (im *importer) write(ctx context.Context, dir string) error {
-	header := im.withOwed(OwedColumn, im.withClass(ClassColumn, "id", "name", "key", RowCheckColumn, LetterCheckColumn, CardColumn))
+	header := append(im.withOwed(OwedColumn, im.withClass(ClassColumn, "id", "name", "key", RowCheckColumn, LetterCheckColumn, CardColumn)), WaiverColumn)
 	err := writeTable(filepath.Join(dir, PollbookName), header, func(pollbook *spreadsheet.Writer) error {
-		im.pollbook = pollbook
-		enrolAll := func(letters *spreadsheet.Writer) error { return im.enrolAll(ctx, letters) }
-		if err := writeTable(filepath.Join(dir, LettersName), im.lettersHeader(), enrolAll); err != nil {
-			return err
-		}
-		im.sizeReserve()
-		if im.voters+im.spares > federation.MaxRoll {
-			return errRollFull
-		}
-		if im.spares == 0 {
-			return nil
-		}
-		return writeTable(filepath.Join(dir, ReserveName), append(im.withClass(ClassColumn, "id"), CredentialColumn), im.drawReserve)
+		return writeTable(filepath.Join(dir, DeskbookName), header, func(deskbook *spreadsheet.Writer) error {
+			im.pollbook, im.deskbook = pollbook, deskbook
+			return im.writeLetters(ctx, dir)
+		})
 	})
 	if err != nil {
 		return err
@@ -133,6 +133,21 @@ func (im *importer) write(ctx context.Context, dir string) error {
 		}
 	}
 	return durable.Create(filepath.Join(dir, RollName), durable.Public, func(w io.Writer) error { return im.writeRoll(ctx, w) })
+}
+
+func (im *importer) writeLetters(ctx context.Context, dir string) error {
+	enrolAll := func(letters *spreadsheet.Writer) error { return im.enrolAll(ctx, letters) }
+	if err := writeTable(filepath.Join(dir, LettersName), im.lettersHeader(), enrolAll); err != nil {
+		return err
+	}
+	im.sizeReserve()
+	if im.voters+im.spares > federation.MaxRoll {
+		return errRollFull
+	}
+	if im.spares == 0 {
+		return nil
+	}
+	return writeTable(filepath.Join(dir, ReserveName), append(im.withClass(ClassColumn, "id"), CredentialColumn), im.drawReserve)
 }
 
 func (im *importer) sizeReserve() {
@@ -233,9 +248,16 @@ func (im *importer) addVoter(holder resident, key sig.PublicKey) {
 
 // enterDrawn derives the keys of the credentials drawn since its last call, enters them in the poll book, and hands each on.
 func (im *importer) enterDrawn(keep func(resident, sig.PublicKey)) error {
-	for i, key := range federation.PublicKeys(im.drawn) {
+	keys, waivers := make([]sig.PublicKey, len(im.drawn)), make([]sig.Signature, len(im.drawn))
+	merkle.Spread(len(keys), func(from, to int) {
+		for i := from; i < to; i++ {
+			keys[i], waivers[i] = im.drawn[i].LockedWaiver()
+		}
+	})
+	for i, key := range keys {
 		keep(im.holders[i], key)
-		if err := im.enterInPollbook(im.holders[i], key, im.letters[i], im.drawn[i].Card()); err != nil {
+		waiver := WaiverPrefix + base64.StdEncoding.EncodeToString(waivers[i][:])
+		if err := im.enterInPollbook(im.holders[i], key, im.letters[i], im.drawn[i].Card(), waiver); err != nil {
 			return err
 		}
 	}
@@ -243,11 +265,14 @@ func (im *importer) enterDrawn(keep func(resident, sig.PublicKey)) error {
 	return nil
 }
 
-func (im *importer) enterInPollbook(holder resident, key sig.PublicKey, letterCheck, card string) error {
-	cells := []string{holder[columnID], holder[columnName], hex.EncodeToString(key[:])}
+func (im *importer) enterInPollbook(holder resident, key sig.PublicKey, letterCheck, card, waiver string) error {
 	owed := strings.Join(im.scan.carrier.Owed[personOf(holder)], " ")
-	cells = append(cells, RowCheck(cells[0], cells[1], cells[2], card+owed), letterCheck, card)
-	return im.pollbook.Write(im.withOwed(owed, im.withClass(holder[columnClass], cells...))...)
+	row := func(card string) []string {
+		cells := []string{holder[columnID], holder[columnName], hex.EncodeToString(key[:])}
+		cells = append(cells, RowCheck(cells[0], cells[1], cells[2], card+owed), letterCheck, card)
+		return append(im.withOwed(owed, im.withClass(holder[columnClass], cells...)), waiver)
+	}
+	return errors.Join(im.pollbook.Write(row(card)...), im.deskbook.Write(row(federation.CardHash(card))...))
 }
 
 // withOwed adds a cell for the ballots that are owed, in a correction.

@@ -177,7 +177,7 @@ func (h *Handler) route() {
 	get(api.HeldBatchDir+"{office}/{question}/{batch}", resource{bulk: true, cache: final, answer: h.heldBatch})
 	get(api.NoticeDir+"{office}/{question}", resource{contentType: plainText, answer: h.extension})
 	post(api.NoticeDir+"{office}", resource{contentType: jsonText, maxRequest: record.MaxDocumentSize, answer: h.notice})
-	post(api.OrdersName, resource{contentType: jsonText, maxRequest: record.MaxOrderSize, answer: h.order})
+	post(api.OrdersName, resource{contentType: jsonText, maxRequest: record.MaxPostedOrderSize, answer: h.order})
 	get(api.BoardsName, resource{answer: h.boards})
 	post(api.BoardsName, resource{contentType: jsonText, maxRequest: api.MaxLoggedBoardSize, answer: h.learnBoard})
 	post(api.SuccessionName, resource{contentType: jsonText, maxRequest: federation.MaxBoardBytes, answer: h.succeed})

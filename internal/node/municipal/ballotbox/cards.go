@@ -21,6 +21,11 @@ func (b *Box) noteCards(order *record.Order, lane int, taken []int) {
 	}
 }
 
+// lacksCards reports whether an order is a registration on the mere word of a desk whose word is not enough.
+func (b *Box) lacksCards(order *record.Order) bool {
+	return order.Register != nil && order.Waivers == nil && b.amendments.desks[order.Register.Desk].NeedsCards
+}
+
 // PaperIn returns the lanes in which a place votes on paper.
 func (b *Box) PaperIn(voter int) federation.Lanes {
 	return b.lanesWhere(voter, func(a *record.Amendments, voter int) bool { return a.Cause(voter) == record.Paper })
@@ -82,7 +87,7 @@ func (b *Box) passedOver(order *record.Order, credential sig.PublicKey, lane int
 		if first.Tray == order.Register.Tray {
 			return api.CardFate{Outcome: api.Repeated}
 		}
-		return api.CardFate{Outcome: api.SecondCard, Desk: b.amendments.desks[first.Desk]}
+		return api.CardFate{Outcome: api.SecondCard, Desk: b.amendments.desks[first.Desk].Name}
 	case b.Spent(voter).Has(lane):
 		return api.CardFate{Outcome: api.VotedOnline}
 	case l.Cause(voter) != "":

@@ -25,12 +25,12 @@ type amendments struct {
 	lanes []laneOrders
 	done  map[merkle.Hash]*record.Order // by sentHash
 
-	cancelled  map[int]*record.Order    // by place on the roll, until it is undone
-	issued     map[int]*record.Order    // by place in the reserve
-	arrived    map[sig.PublicKey]bool   // the former credentials of those who were admitted
-	served     map[int]bool             // the places with paper keys that have got the ballots which they lacked
-	desks      map[sig.PublicKey]string // their names
-	final      []*record.Order          // those that changed a right to vote, and last any withdrawal
+	cancelled  map[int]*record.Order  // by place on the roll, until it is undone
+	issued     map[int]*record.Order  // by place in the reserve
+	arrived    map[sig.PublicKey]bool // the former credentials of those who were admitted
+	served     map[int]bool           // the places with paper keys that have got the ballots which they lacked
+	desks      map[sig.PublicKey]record.Delegation
+	final      []*record.Order // those that changed a right to vote, and last any withdrawal
 	withdrawal *record.Order
 
 	lapsed  time.Time       // the last closing time that the log knows to have come
@@ -46,7 +46,7 @@ type laneOrders struct {
 
 func (b *Box) newAmendments() amendments {
 	o := amendments{
-		roll: b.roll, done: map[merkle.Hash]*record.Order{}, desks: map[sig.PublicKey]string{}, arrived: map[sig.PublicKey]bool{},
+		roll: b.roll, done: map[merkle.Hash]*record.Order{}, desks: map[sig.PublicKey]record.Delegation{}, arrived: map[sig.PublicKey]bool{},
 		cancelled: map[int]*record.Order{}, issued: map[int]*record.Order{}, served: map[int]bool{},
 	}
 	for lane, referendum := range b.own().Referenda {
@@ -96,6 +96,9 @@ func sentHash(order *record.Order) merkle.Hash {
 // CheckOrder says why an order cannot be carried out now, with record.ErrCannotAmend.
 func (b *Box) CheckOrder(order *record.Order) error {
 	_, err := b.lanesFor(order)
+	if err == nil && b.lacksCards(order) {
+		return refuse("this key must show each card, so scan the cards, with a book that has the column waiver")
+	}
 	return err
 }
 
@@ -204,7 +207,9 @@ func (b *Box) judgeOrder(f *finding) []byte {
 	if f.order == nil || b.CarriedOut(f.order) || b.CheckOrder(f.order) != nil {
 		return nil
 	}
-	return OrderEntry(f.order)
+	effect := *f.order
+	effect.Waivers = nil // they are checked once
+	return OrderEntry(&effect)
 }
 
 func (b *Box) applyOrder(r *wire.Reader) Event {
@@ -243,7 +248,7 @@ func (b *Box) remember(order *record.Order) {
 	case order.Extend != nil || order.Revoke != nil:
 		return
 	case order.Delegate != nil:
-		o.desks[order.Delegate.Desk] = order.Delegate.Name
+		o.desks[order.Delegate.Desk] = *order.Delegate
 		return
 	case order.Withdraw != nil:
 		o.withdrawal = order

@@ -1,0 +1,52 @@
+package clerk
+
+import (
+	"fmt"
+	"strings"
+
+	"referendum/federation"
+	"referendum/internal/officials/residents"
+	"referendum/sig"
+)
+
+// unlock keeps the waiver of a row that has one, and its card's number. One that is damaged would have the office refuse many cards.
+func (t *Tray) unlock(row Row) error {
+	if row.Waiver == "" || row.Card == federation.CardHash(row.Card) {
+		return nil
+	}
+	var locked sig.Signature
+	err := locked.UnmarshalText([]byte(strings.TrimPrefix(row.Waiver, residents.WaiverPrefix)))
+	waiver := federation.TurnLock(row.Card, row.Key, locked)
+	if err != nil || !row.Key.Verify(federation.WaiverDigest(), waiver) {
+		return fmt.Errorf("the waiver of the id %q is damaged: %w", row.ID, errChangedBook)
+	}
+	if t.waivers == nil {
+		t.waivers = map[sig.PublicKey]sig.Signature{}
+	}
+	t.waivers[row.Key] = waiver
+	return nil
+}
+
+// waiversOf returns nil unless each card has one.
+func (t *Tray) waiversOf(cards []sig.PublicKey) (waivers []sig.Signature) {
+	for _, card := range cards {
+		waiver, has := t.waivers[card]
+		if !has {
+			return nil
+		}
+		waivers = append(waivers, waiver)
+	}
+	return waivers
+}
+
+// readSpares returns the rows of a poll book's reserve.
+func readSpares(book string) (map[sig.PublicKey]Row, error) {
+	spares := map[sig.PublicKey]Row{}
+	for row, err := range rowsOf(book, func(line residents.Line) bool { return line.Cells[1] == "" }) {
+		if err != nil {
+			return nil, err
+		}
+		spares[row.Key] = row
+	}
+	return spares, nil
+}
