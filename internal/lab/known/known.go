@@ -18,7 +18,7 @@ const ShowVariable = "SHOW_KNOWN_BUGS"
 var messageStart = regexp.MustCompile(`(?m)^ +\w+\.go:\d+: `)
 
 // Bug is the first call in a test of the right behaviour that fails today. The name is that of a bug in
-// docs/known-issues.md, or of a trust assumption in docs/guarantees.md, and failure is a regular
+// docs/known-issues.md and in the README, and failure is a regular
 // expression for what the test then prints. Any other message must match one of besides.
 //
 // The test runs in a process of its own, with the default flags. It is skipped if it fails in that way.

@@ -20,11 +20,9 @@ var (
 )
 
 func TestEachMarkedTestHasOneEntryAndEachEntryATest(t *testing.T) {
-	_, assumptions, _ := strings.Cut(read("docs/guarantees.md"), "\n### Trust assumptions\n")
-	assumptions, _, _ = strings.Cut(assumptions, "\n#")
-	entries := names(tableRow, read("docs/known-issues.md")+assumptions)
+	entries := names(tableRow, read("docs/known-issues.md"))
 	if marked := markedNames(); !slices.Equal(entries, marked) {
-		t.Errorf("docs/known-issues.md and the trust assumptions of docs/guarantees.md have %q, and the tests %q", entries, marked)
+		t.Errorf("docs/known-issues.md has %q, and the tests %q", entries, marked)
 	}
 }
 
