@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"referendum/api/remote"
@@ -19,6 +20,7 @@ type secretsDestroyCmd struct {
 	Paths    []string `arg:"" name:"path" help:"Each copy at this machine: the directory of the office's keys, a stopped replica's directory, or a backup."`
 	Archive  string   `required:"" type:"existingdir" placeholder:"DIR" help:"The archive of the vote, which must show that every count is final."`
 	Manifest string   `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	Replaced []string `placeholder:"PATH" sep:"none" help:"After a correction: the manifest of each vote that it replaced, or that vote's archive if a question was not put again."`
 	Record   string   `and:"record" placeholder:"FILE" help:"With the last copies: the record to sign. A second official may add to it later."`
 	Key      []string `and:"record" placeholder:"FILE" sep:"none" help:"An official's .key file. The record takes two."`
 	// Abandon lets secrets go although a question has no total. It is empty by default, because that
@@ -71,7 +73,15 @@ func (c *secretsDestroyCmd) find(ctx context.Context) (_ *audit.Archive, office 
 		return nil, 0, nil, err
 	}
 	m := archive.Manifest()
-	abandoned, err := readEach(c.Abandon, func(id string) (int, error) { return findReferendum(m, id) })
+	earlier, err := readEach(c.Replaced, vault.OpenReplaced)
+	if err != nil {
+		return nil, 0, nil, err
+	}
+	ofThisVote := slices.DeleteFunc(slices.Clone(c.Abandon), func(id string) bool {
+		_, err := findReferendum(m, id)
+		return err != nil && len(earlier) > 0
+	})
+	abandoned, err := readEach(ofThisVote, func(id string) (int, error) { return findReferendum(m, id) })
 	if err != nil {
 		return nil, 0, nil, err
 	}
@@ -79,6 +89,9 @@ func (c *secretsDestroyCmd) find(ctx context.Context) (_ *audit.Archive, office 
 		return nil, 0, nil, err
 	}
 	if err := vault.CheckFinal(ctx, archive, office, abandoned, time.Now()); err != nil {
+		return nil, 0, nil, err
+	}
+	if err := vault.CheckReplaced(ctx, m, earlier, office, c.Abandon, time.Now()); err != nil {
 		return nil, 0, nil, err
 	}
 	if end := vault.NoticesEnd(ctx, archive, office); time.Now().Before(end) && !c.RefuseNotices {

@@ -18,6 +18,5 @@
 
 These have no test.
 
-- `secrets destroy` takes a correction's archive without looking at a question of the first vote whose count stands. It would need that vote's archive too.
 - A running `results --listen` can miss a district whose replicas have all moved, until a page makes it ask another office.
 - eCH-0252 has no `countOfVotesWithoutAnswer` for a group. The totals do not say who skipped one question and who all three.

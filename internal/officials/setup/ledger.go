@@ -120,8 +120,17 @@ func (l *ledger) serveRolls(m *federation.Manifest, rolls namedRolls) error {
 	return nil
 }
 
-// serveQuestions refuses a manifest that puts a question again before it has closed, unless it says that it is a
-// correction. What is corrected may be the id or the text, so either makes it the same question.
+// isSameAs goes by the id or the text, since a correction may change either.
+func (q question) isSameAs(other question) bool {
+	return q.id == other.id || q.wording == other.wording
+}
+
+// PutsAgain reports whether a manifest has one of the questions of an earlier one.
+func PutsAgain(m, earlier *federation.Manifest, referendum int) bool {
+	return slices.ContainsFunc(questionsOf(m), questionOf(earlier, &earlier.Referenda[referendum]).isSameAs)
+}
+
+// serveQuestions refuses a manifest that puts a question again before it has closed, unless it says that it is a correction.
 func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
 	if l.knows(m.Hash) {
 		return nil
@@ -134,7 +143,7 @@ func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
 		if earlier.closes <= now.Unix() || slices.Contains(l.replaced, earlier.manifest) {
 			continue
 		}
-		same := slices.IndexFunc(asked, func(q question) bool { return q.id == earlier.id || q.wording == earlier.wording })
+		same := slices.IndexFunc(asked, earlier.isSameAs)
 		if same >= 0 {
 			return fmt.Errorf("%s has the id or the text of a question that has not closed, in the manifest whose fingerprint starts with %.4s.\n"+
 				"A correction must keep that vote's cancellations. Its officials run `referendum withdraw`, every town and village "+
@@ -149,11 +158,15 @@ func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
 
 func questionsOf(m *federation.Manifest) (questions []question) {
 	for _, ref := range m.Questions() {
-		wording := sha256.Sum256([]byte(m.Offices[ref.District].ID + " " + ref.Question))
-		closes := max(ref.Closes.Unix(), ref.PaperCloses.Unix())
-		questions = append(questions, question{fmt.Sprintf("%x", m.Hash), federation.FoldID(ref.ID), fmt.Sprintf("%x", wording), closes})
+		questions = append(questions, questionOf(m, &ref))
 	}
 	return questions
+}
+
+func questionOf(m *federation.Manifest, ref *federation.Referendum) question {
+	wording := sha256.Sum256([]byte(m.Offices[ref.District].ID + " " + ref.Question))
+	closes := max(ref.Closes.Unix(), ref.PaperCloses.Unix())
+	return question{fmt.Sprintf("%x", m.Hash), federation.FoldID(ref.ID), fmt.Sprintf("%x", wording), closes}
 }
 
 func (l *ledger) encode() []byte {

@@ -23,42 +23,53 @@ func CheckFinal(ctx context.Context, archive audit.Source, office int, abandoned
 	if m.Version < federation.LodgingVersion {
 		return errors.New("this vote is of an earlier release, whose secrets may serve a later vote too: give the archive of the last vote that they served")
 	}
+	withdrawn, err := checkTotals(ctx, archive, office, concerning(m, office), abandoned, now)
+	if withdrawn != "" {
+		return fmt.Errorf("%s was withdrawn, and a correction has the same secrets: give the archive of the correction", withdrawn)
+	}
+	return err
+}
+
+// checkTotals returns an error unless each of some referenda is final, abandoned or withdrawn. It names one that is withdrawn.
+func checkTotals(ctx context.Context, archive audit.Source, office int, referenda, abandoned []int, now time.Time) (withdrawn string, _ error) {
+	m := archive.Manifest()
 	for _, referendum := range abandoned {
 		if ref := &m.Referenda[referendum]; now.Before(ref.Closes.Add(record.MaxExtension)) {
-			return fmt.Errorf("%s cannot be abandoned until seven days after its closing time, since voting may be going on", ref.ID)
+			return "", fmt.Errorf("%s cannot be abandoned until seven days after its closing time, since voting may be going on", ref.ID)
 		}
 	}
-	needed := slices.DeleteFunc(concerning(m, office), func(referendum int) bool { return slices.Contains(abandoned, referendum) })
+	needed := slices.DeleteFunc(referenda, func(referendum int) bool { return slices.Contains(abandoned, referendum) })
 	if len(needed) == 0 {
-		return nil
+		return "", nil
 	}
 	report, err := audit.Run(ctx, archive, audit.Options{Referenda: needed, Offices: func(other int) bool {
 		return other == office || slices.ContainsFunc(needed, func(referendum int) bool { return m.Referenda[referendum].District == other })
 	}})
 	if err != nil {
-		return err
+		return "", err
 	}
 	if len(report.Findings) > 0 {
-		return fmt.Errorf("the archive does not show that every count is final: %s", report.Findings[0])
+		return "", fmt.Errorf("the archive does not show that every count is final: %s", report.Findings[0])
 	}
 	for _, referendum := range needed {
 		ref := &m.Referenda[referendum]
 		at := slices.IndexFunc(report.Seals, func(s *record.SignedSeal) bool { return s.Referendum == referendum && s.Office == ref.District })
 		if at < 0 {
-			return fmt.Errorf("the archive has no total of %s", ref.ID)
+			return withdrawn, fmt.Errorf("the archive has no total of %s", ref.ID)
 		}
 		if report.Seals[at].Withdrawn > 0 {
-			return fmt.Errorf("%s was withdrawn, and a correction has the same secrets: give the archive of the correction", ref.ID)
+			withdrawn = ref.ID
+			continue
 		}
 		seal := report.Seals[at].Seal
 		paper, _ := report.Paper(seal)
 		hasPaper := seal.ExpectsPaper(m) || paper.Sums[ref.District].Received > 0
 		if hasPaper && paper.Certificate == nil {
-			return fmt.Errorf("the count of the paper ballots of %s is not final: once the officials of %s have run `referendum certify`, get the archive again",
+			return withdrawn, fmt.Errorf("the count of the paper ballots of %s is not final: once the officials of %s have run `referendum certify`, get the archive again",
 				ref.ID, m.Offices[ref.District].ID)
 		}
 	}
-	return nil
+	return withdrawn, nil
 }
 
 // NoticesEnd returns when the day of notices is over at an office, and at the towns whose keeper it is. A town without

@@ -1,0 +1,58 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"referendum/api"
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/internal/officials/setup"
+)
+
+// OpenReplaced opens the archive of a vote that was corrected, or its manifest alone.
+func OpenReplaced(path string) (audit.Source, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return audit.OpenArchive(path)
+	}
+	m, err := setup.ReadManifest(path)
+	return noArchive{m}, err
+}
+
+// noArchive is the record of a vote of which there is only the manifest.
+type noArchive struct{ m *federation.Manifest }
+
+func (a noArchive) Manifest() *federation.Manifest { return a.m }
+
+func (noArchive) Read(context.Context, int, func(api.Reader) error) error {
+	return errors.New("--replaced names its manifest, and must name its archive")
+}
+
+// CheckReplaced is [CheckFinal] for the votes that a correction has replaced, which have the same secrets.
+// A question of theirs may have closed before the withdrawal, and then its count stands. So each that
+// was not put again must be final, sealed as withdrawn, or among the abandoned ids.
+func CheckReplaced(ctx context.Context, m *federation.Manifest, earlier []audit.Source, office int, abandoned []string, now time.Time) error {
+	for later := []*federation.Manifest{m}; later[0].Replaces != [32]byte{}; {
+		at := slices.IndexFunc(earlier, func(a audit.Source) bool { return a.Manifest().Hash == later[0].Replaces })
+		if at < 0 {
+			return fmt.Errorf("this vote corrects the one with the fingerprint %s, which has the same secrets: "+
+				"give --replaced with its manifest or its archive", federation.Fingerprint(later[0].Replaces))
+		}
+		old := earlier[at].Manifest()
+		if then, existed := old.OfficeIndex(m.Offices[office].ID); existed {
+			standing := slices.DeleteFunc(concerning(old, then), func(referendum int) bool {
+				return slices.ContainsFunc(later, func(m *federation.Manifest) bool { return setup.PutsAgain(m, old, referendum) })
+			})
+			givenUp := slices.DeleteFunc(slices.Clone(standing), func(referendum int) bool { return !slices.Contains(abandoned, old.Referenda[referendum].ID) })
+			if _, err := checkTotals(ctx, earlier[at], then, standing, givenUp, now); err != nil {
+				return fmt.Errorf("the vote that was corrected has a question that was not put again: %w", err)
+			}
+		}
+		later = slices.Insert(later, 0, old)
+	}
+	return nil
+}
