@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"referendum/internal/base/spool"
-	"referendum/internal/officials/setup"
 	"referendum/internal/server"
 )
 
@@ -30,9 +29,6 @@ func (c *serveCmd) Help() string {
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
-	if err := setup.CheckMayServe(c.Dir, time.Now()); err != nil {
-		return err
-	}
 	hangups := outliveTerminal()
 	// Lines are logged in turns, which must never wait.
 	direct := slog.New(slog.NewJSONHandler(os.Stderr, nil))

@@ -48,12 +48,22 @@ type Options struct {
 	// the load saves CPU. Turn it on if the process does other work. See journal/transport.md.
 	SharedProcess bool
 
+	// EndsOldVote is for tests of stored data. It starts on an open vote of an older release, which then takes no more voters.
+	EndsOldVote bool
+
 	// The rest stand in for the machine's network and time of day.
 	Listener     net.Listener // in place of Listen; Run closes it
 	WrapListener func(net.Listener) net.Listener
 	Dial         transport.DialFunc
 	Wall         func() time.Time
 	window       func() int // in place of its part of the line
+}
+
+func (o *Options) wall() func() time.Time {
+	if o.Wall == nil {
+		return time.Now
+	}
+	return o.Wall
 }
 
 type server struct {
@@ -87,6 +97,11 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 	frozen, err := setup.Open(options.Dir)
 	if err != nil {
 		return err
+	}
+	if !options.EndsOldVote {
+		if err := checkMayServe(frozen, options.wall()()); err != nil {
+			return err
+		}
 	}
 	stopProfile, err := startProfile(options.CPUProfile)
 	if err != nil {
@@ -154,11 +169,8 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 	if options.Log == nil {
 		options.Log = slog.Default()
 	}
-	if options.Wall == nil {
-		options.Wall = time.Now
-	}
 	s.turns = &turns{
-		manifest: dir.Manifest, self: dir.ID, maxFrame: maxFrame(office), steady: newSteady(uptime), wall: options.Wall, stopped: make(chan struct{}),
+		manifest: dir.Manifest, self: dir.ID, maxFrame: maxFrame(office), steady: newSteady(uptime), wall: options.wall(), stopped: make(chan struct{}),
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{}, slowdown: slowdown{read: ownAccounts},
 	}

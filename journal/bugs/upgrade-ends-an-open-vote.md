@@ -8,6 +8,8 @@
 
 **Fix.** `serve` refuses such a vote until its last hard stop, before it opens the data. A vote of 0.9.0 goes on taking voters.
 
-**What remains.** It goes by the manifest, so it does not see an extension. Its message says so.
+**What failed.** The first fix went by the manifest alone, so an upgrade still ended an extended vote. It now reads the extensions in the replica's log too. Letting a sealed office start earlier was rejected, since it may be the keeper of a town in its overtime.
 
-**Test.** `TestNoServerStartsOnAnOpenVoteOfAnOlderRelease`.
+**Cost.** Such a vote's servers wait for the hard stop, and read their log once more at each start. An office that has logged no notice of another's extension does not know of it.
+
+**Test.** `server.TestNoServerStartsOnAnOpenVoteOfAnOlderRelease`, which fails without the fix.

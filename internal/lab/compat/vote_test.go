@@ -101,7 +101,7 @@ func (v *vote) start(at time.Time) {
 			v.listeners[replica.Address] = must.Get(net.Listen("tcp", "127.0.0.1:0"))
 			all = append(all, server.Options{
 				Dir: v.replicaDir(office, i), Listener: v.listeners[replica.Address], Dial: v.dial, SharedProcess: true,
-				Wall: func() time.Time { return time.Now().Add(time.Duration(v.ahead.Load())) },
+				EndsOldVote: true, Wall: func() time.Time { return time.Now().Add(time.Duration(v.ahead.Load())) },
 				Log:  slog.New(slog.NewTextHandler(v.t.Output(), nil)),
 			})
 		}
