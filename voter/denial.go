@@ -55,7 +55,7 @@ func (s *Session) conclude() {
 // who would have left the ballot as held. One who stays for a final answer, or has had none at all, goes on asking.
 func (s *Session) mayLeaveWithdrawn(referendum int) bool {
 	g := s.wallet.lodgement(referendum)
-	return !s.config.Stay && g != nil && g.Doubted
+	return !s.config.Stay && g != nil && g.Doubt != Undoubted
 }
 
 // giveUp acts on a refusal that two replicas have signed.
@@ -64,7 +64,7 @@ func (s *Session) giveUp(referendum int, why error) {
 	switch g := s.wallet.lodgement(referendum); {
 	case g == nil || g.Receipt == nil:
 		s.wallet.forget(referendum)
-	case refusal.Code != protocol.Served && refusal.Code != protocol.Blamed: // which are true of a lodgement that stands
+	case refusal.Code != protocol.Blamed: // the only one that a door seconds while a lodgement stands
 		g.Refused = refusal.Code // the voter keeps the word that it was held, to check against the sealed log
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -49,6 +50,18 @@ func oldWallet(owner voter.Config) *voter.Wallet {
 		{Ballot: saved, Issued: true, Choice: yes, Receipt: must.Get(record.ParseReceipt((&record.Receipt{Cast: record.Cast{Ballot: saved}}).Encode()))},
 		{Ballot: record.Ballot{Run: shuffle.RunID{2}, Referendum: park, Token: token}, Issued: true, Choice: voter.NoChoice},
 	}}
+}
+
+func TestAWalletFromBeforeEncryptedBallotsAsksForItsReceipt(t *testing.T) {
+	known.Bug(t, "old-wallet-gets-no-receipt", "it asks no office")
+	old := lanvaleUnder(federation.MixVersion - 1)
+	config := must.Get(voter.NewConfig(old.Manifest, old.Credentials[home][0]))
+	wallet := oldWallet(config)
+	wallet.Tokens[0].Receipt = nil
+	s := must.Get(voter.NewSession(config, olderVersion(4, wallet)))
+	if s.Start(0); s.Done() && s.Results()[0].State == voter.NotKnown {
+		t.Error("it asks no office")
+	}
 }
 
 var oldSeed = [32]byte{7}

@@ -113,8 +113,8 @@ func (s *Session) doubtHeld(lanes federation.Lanes) {
 	lanes &= s.wanted()
 	s.pooled &^= lanes
 	for _, referendum := range s.config.office().ReferendaOf(lanes) {
-		if g := s.wallet.lodgement(referendum); g != nil && (g.held() || g.Resent) {
-			g.Doubted, g.Resent, s.changed = true, false, true
+		if g := s.wallet.lodgement(referendum); g != nil && (g.held() || g.Doubt == Resent) {
+			g.Doubt, s.changed = Denied, true
 		}
 	}
 }

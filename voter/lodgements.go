@@ -25,35 +25,25 @@ type Lodgement struct {
 	Receipt *record.LodgedReceipt
 	// Refused is set once two replicas have signed that a held one will never count.
 	Refused protocol.Code
-	// Doubted is set once the office has answered as if it no longer held this one. Officials' orders can
-	// withdraw a held lodgement, and the receipt is kept in case none did.
-	Doubted bool
-	// Resent is set while a doubted one has been sent again, and has had no answer.
-	Resent bool
+	Doubt   Doubt
 }
 
-// UnderWay reports whether the lodgement has been sent, and the office has not answered since.
-func (g *Lodgement) UnderWay() bool { return g.Receipt == nil || g.Resent && g.Refused == 0 }
+// A Doubt says whether the office has answered as if it no longer held a lodgement. Officials'
+// orders can withdraw a held one, and the receipt is kept in case none did.
+type Doubt uint8
 
-// The values of a wallet's byte for Doubted and Resent.
+// The values are part of the wallet's format.
 const (
-	undoubted = iota
-	doubted
-	resent
+	Undoubted Doubt = iota
+	Denied          // that is the office's last word
+	Resent          // it has been sent again since, and has had no answer
 )
 
-func (g *Lodgement) doubt() int {
-	switch {
-	case g.Resent:
-		return resent
-	case g.Doubted:
-		return doubted
-	}
-	return undoubted
-}
+// UnderWay reports whether the lodgement has been sent, and the office has not answered since.
+func (g *Lodgement) UnderWay() bool { return g.Receipt == nil || g.Doubt == Resent && g.Refused == 0 }
 
 // held reports whether the office's last word on the lodgement is that it holds it.
-func (g *Lodgement) held() bool { return g.Receipt != nil && !g.final() && !g.Doubted }
+func (g *Lodgement) held() bool { return g.Receipt != nil && !g.final() && g.Doubt == Undoubted }
 
 // final reports whether the office can have no more to say of the lodgement.
 func (g *Lodgement) final() bool { return g.Receipt != nil && (!g.Receipt.Held() || g.Refused != 0) }
@@ -66,7 +56,7 @@ func (g *Lodgement) ballot() *record.Ballot {
 func appendLodgement(b []byte, g Lodgement) []byte {
 	b = g.Secret.Append(append(wire.AppendU32(b, g.Referendum), g.Stub[:]...))
 	if b = wire.AppendBool(b, g.Receipt != nil); g.Receipt != nil {
-		b = wire.AppendU8(wire.AppendU8(g.Receipt.Evidence().Append(b), int(g.Refused)), g.doubt())
+		b = wire.AppendU8(wire.AppendU8(g.Receipt.Evidence().Append(b), int(g.Refused)), int(g.Doubt))
 	}
 	return b
 }
@@ -77,9 +67,8 @@ func readLodgement(r *wire.Reader, version int) (g Lodgement) {
 	if g.Secret = record.ReadLodgedSecret(r); r.Bool() {
 		g.Receipt, g.Refused = record.ReadLodgedReceipt(r), protocol.Code(r.U8())
 		if g.Receipt.Secret = g.Secret; version > walletWithLodgements {
-			doubt := r.U8()
-			if g.Doubted, g.Resent = doubt != undoubted, doubt == resent; doubt > resent {
-				r.Fail("a lodgement has the unknown state %d", doubt)
+			if g.Doubt = Doubt(r.U8()); g.Doubt > Resent {
+				r.Fail("a lodgement has the unknown state %d", g.Doubt)
 			}
 		}
 	}
@@ -108,14 +97,16 @@ func (w *Wallet) seedOf(referendum, number int) (elgamal.Secret, bool) {
 
 // noteSent makes a lodgement the last that was sent in its referendum, and reports whether that changed the wallet.
 func (w *Wallet) noteSent(g Lodgement) bool {
-	if last := w.lodgement(g.Referendum); last != nil && last.Stub == g.Stub && last.Resent == last.Doubted {
+	if last := w.lodgement(g.Referendum); last != nil && last.Stub == g.Stub && last.Doubt != Denied {
 		return false
 	}
 	if i := slices.IndexFunc(w.Lodgements, func(other Lodgement) bool { return other.Stub == g.Stub }); i >= 0 {
 		g = w.Lodgements[i]
 		w.Lodgements = slices.Delete(w.Lodgements, i, i+1)
 	}
-	g.Resent = g.Doubted
+	if g.Doubt == Denied {
+		g.Doubt = Resent
+	}
 	w.Lodgements = append(w.Lodgements, g)
 	return true
 }

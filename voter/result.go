@@ -86,7 +86,7 @@ func (s *Session) Results() []Result {
 			result.State, result.Receipt, result.Err = Held, g.Receipt.Receipt(), nil
 		case g != nil && g.final():
 			result.State, result.Receipt, result.Err = Saved, g.Receipt.Receipt(), nil
-		case g != nil && g.Doubted:
+		case g != nil && g.Doubt != Undoubted:
 			if result.Receipt = g.Receipt.Receipt(); notRecast {
 				result.Err = cmp.Or(result.Err, ErrNoLongerHeld)
 			}

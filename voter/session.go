@@ -117,7 +117,7 @@ func (s *Session) settleChoices() {
 	}
 	for _, g := range s.wallet.Lodgements {
 		choice, chosen := s.config.Choices[g.Referendum]
-		if withdrawn := g.Doubted && !g.Resent; !chosen || !withdrawn {
+		if !chosen || g.Doubt != Denied {
 			choice = choiceOf(s.config.Manifest, g.Referendum, g.Secret.Choice)
 		}
 		s.choices[g.Referendum] = choice
@@ -127,7 +127,8 @@ func (s *Session) settleChoices() {
 // Start begins the visit. It is called once, before any other event.
 func (s *Session) Start(now time.Duration) []Effect {
 	s.started, s.now = now-s.started, now
-	if !s.config.Manifest.TakesVoters() {
+	asksOfRun := s.unsure && s.config.Manifest.Version >= federation.KeysVersion // whose receipts any office still gives
+	if !s.config.Manifest.TakesVoters() && !asksOfRun {
 		s.deny(s.wanted(), ErrOldVote)
 		s.done = true
 	} else if s.done = s.wanted() == 0; !s.done {

@@ -193,3 +193,25 @@ func TestNoHeldBallotMakesAWalletDropAnother(t *testing.T) {
 		t.Errorf("once the other is saved: %+v", v.Results)
 	}
 }
+
+func TestAWithdrawnBallotIsNotSavedOnceAnotherDeviceHasShuffled(t *testing.T) {
+	t.Parallel()
+	h := newHeldVoter(t)
+	h.cancel(record.Died)
+	h.order(h.desk.Reinstatement(0, 0))
+	h.FillPool(home, 0, 0)
+	h.Run(time.Second)
+	for range batch + batch/2 {
+		h.add(nil)
+	}
+	other := h.add(func(p *simulation.Plan) { p.Place = 0 })
+	for range batch {
+		h.add(nil)
+	}
+	if h.serve(other); resultOf(other, rail).State != voter.Saved || resultOf(other, rail).Receipt.Lodged != nil {
+		t.Fatalf("the other device did not shuffle: %+v", other.Results)
+	}
+	if got := h.visit(nil); got.State != voter.NotSaved || h.offline().State != voter.NotSaved {
+		t.Errorf("the first wallet gave %+v", got)
+	}
+}

@@ -225,6 +225,8 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 		switch {
 		case result.State == voter.NotKnown && result.Receipt != nil && result.Err != nil:
 			verdict = exitError{"your office says that it no longer has your ballot: vote again, or contact it if it refuses your code", exitNotKnown}
+		case result.State == voter.NotKnown && errors.Is(result.Err, voter.ErrOldVote):
+			verdict = exitError{"not known: only the release that ran this vote gives that receipt", exitNotKnown}
 		case result.State == voter.NotKnown:
 			verdict = exitError{"not known yet: run the same command again to find out, even after the close", exitNotKnown}
 		case result.State == voter.Saved || result.State == voter.Held || verdict != nil:

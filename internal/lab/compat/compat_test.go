@@ -264,12 +264,12 @@ func (v *vote) checkNoSecondToken() {
 	}
 }
 
-// resume returns the receipts that the unfinished voter can still get. Under an
-// earlier manifest there are none, and it must not be told that a ballot which
+// resume returns the receipts that the unfinished voter can still get. Under a
+// manifest from before 0.7.0 there are none, and it must not be told that a ballot which
 // counts was not saved.
 func (v *vote) resume() (receipts []*record.Receipt) {
 	want := voter.NotKnown
-	if v.takesVoters() {
+	if v.m.Version >= federation.KeysVersion {
 		want = voter.Saved
 	}
 	wallet := must.Get(native.OpenFile(v.path("unfinished.wallet")))
@@ -278,7 +278,7 @@ func (v *vote) resume() (receipts []*record.Receipt) {
 	if len(results) != 2 || results[rail].State != want || results[park].State != want {
 		v.t.Fatalf("the unfinished wallet gave %+v", results)
 	}
-	if v.takesVoters() {
+	if want == voter.Saved {
 		receipts = append(receipts, results[rail].Receipt, results[park].Receipt)
 	}
 	return receipts
