@@ -182,8 +182,10 @@ func (b *Book) CheckRegister(r *Return, log Register) error {
 	// Two towns can correct their parts only one after the other, so a later revision may fall short.
 	completes := sum.Settled == sum.Towns && (sum.Towns == 1 || b.Revision(r.Town) == 0)
 	switch {
-	case log.Withdrawn && !r.isEmpty():
+	case log.Withdrawn && !r.Withdrawn:
 		return ErrWithdrawn
+	case r.Withdrawn && !log.Withdrawn:
+		return cannotFile("the vote was not withdrawn in %s", r.Town.ID(b.m))
 	case log.ByTown != nil && r.Registered != log.ByTown[r.Town.Place]:
 		return b.otherInTown(r, log)
 	case completes && sum.Registered < log.Paper:
@@ -197,9 +199,9 @@ func (b *Book) CheckRegister(r *Return, log Register) error {
 func (b *Book) CheckWithinRegister(r *Return, log Register) error {
 	o := &b.m.Offices[r.Town.Office]
 	switch sum, roll := b.boxWith(r), b.m.Electorate(r.Town.Office, b.Referendum)+o.Reserve; {
-	case log.Withdrawn && !r.Version1 && !r.isEmpty():
+	case log.Withdrawn && !r.Version1 && !r.Withdrawn:
 		return ErrWithdrawn
-	case r.Logged > log.Paper && !log.Unfinished:
+	case r.Logged > log.Paper && !log.Unfinished, r.Logged < log.Paper && r.Withdrawn && r.HandedTo != r.Town.Office:
 		return cannotFile("%s has %d residents registered for paper, and not %d", o.ID, log.Paper, r.Logged)
 	case sum.Registered > log.Paper && !log.Unfinished:
 		return b.otherRegistered(r, sum, log)

@@ -38,6 +38,8 @@ type Decision struct {
 	// Withdrawn says that the vote was withdrawn at every office that has sealed, or at some while the
 	// voters left out could have changed it.
 	Withdrawn bool
+	// MayHold says that paper ballots which are still to be counted could give such a vote an outcome.
+	MayHold bool
 
 	For, Against, Blank uint64 // Blank has all that counts toward turnout only
 	ForNeeded           uint64 // the fewest of For and Against that are the rule's majority
@@ -65,13 +67,16 @@ const (
 	WasWithdrawn = "withdrawn"
 )
 
+// IsVoid reports whether a withdrawal has left the vote without an outcome, whatever is still to be counted.
+func (d Decision) IsVoid() bool { return d.Withdrawn && !d.MayHold }
+
 // Stated returns what may be published. Paper ballots will be counted, unlike the others that a total
 // leaves out. So if they could turn it around, there is no outcome yet, and passed is nil. Nor has a withdrawn vote one.
 func (d Decision) Stated() (passed *bool, ground string) {
-	if d.Withdrawn {
+	if d.IsVoid() {
 		return nil, WasWithdrawn
 	}
-	if d.PaperCouldChange {
+	if d.Withdrawn || d.PaperCouldChange {
 		return nil, AwaitsPaper
 	}
 	return &d.Passed, d.Ground.String()
@@ -102,7 +107,24 @@ func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
 	d.NotServedCouldChange = turns(supposition{notServed: true})
 	d.PaperCouldChange = turns(supposition{paper: true})
 	d.Withdrawn = s.WithdrawnEverywhere() || s.Withdrawn > 0 && d.CouldChange
+	d.MayHold = d.Withdrawn && !s.WithdrawnEverywhere() && p.mayHold()
 	return d
+}
+
+// mayHold reports whether paper is awaited, or the unopened ballots could make an outcome safe from all who are left out.
+func (p poll) mayHold() bool {
+	holds := func(x supposition) bool {
+		x.gaps, x.notServed, x.contested = true, true, true
+		against := p.decide(x)
+		x.inFavour = true
+		return !p.differ(against, p.decide(x))
+	}
+	return p.whole.Awaited > 0 || holds(supposition{unopenedAgainst: true}) || holds(supposition{unopenedFor: true})
+}
+
+// differ reports whether two decisions have different outcomes. A tie-break has three.
+func (p poll) differ(a, b Decision) bool {
+	return a.Passed != b.Passed || p.tieBreak && a.Ground != b.Ground
 }
 
 // WithdrawnEverywhere reports whether the vote was withdrawn at every office that the seal counts.
@@ -110,8 +132,13 @@ func (s *Seal) WithdrawnEverywhere() bool {
 	return s.Withdrawn > 0 && s.Withdrawn+s.Missing() == s.Electorate
 }
 
+// MayBeWithdrawnAt reports whether a municipal office can be among those at which the seal has the vote withdrawn.
+func (s *Seal) MayBeWithdrawnAt(m *federation.Manifest, office int) bool {
+	return s.Withdrawn > 0 && s.Withdrawn >= m.Electorate(office, s.Referendum) && !s.lost(m, office)
+}
+
 // A supposition says which of the voters left out are taken to have voted, and how.
-type supposition struct{ gaps, notServed, paper, contested, inFavour, unopenedAgainst bool }
+type supposition struct{ gaps, notServed, paper, contested, inFavour, unopenedAgainst, unopenedFor bool }
 
 // count sorts the ballots of an area.
 func (x supposition) count(rule federation.Rule, t Turnout) (d Decision) {
@@ -131,6 +158,9 @@ func (x supposition) count(rule federation.Rule, t Turnout) (d Decision) {
 	}
 	if x.unopenedAgainst {
 		d.Against, d.Blank = d.Against+t.Paper.Unopened, d.Blank-t.Paper.Unopened
+	}
+	if x.unopenedFor {
+		d.For, d.Blank = d.For+t.Paper.Unopened, d.Blank-t.Paper.Unopened
 	}
 	if x.contested {
 		*side, d.Blank = *side+t.Paper.Contested, d.Blank-t.Paper.Contested

@@ -18,18 +18,37 @@ func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
 	case !opens(r, earlier) && !r.Recounts(earlier):
 		return errNotUnopened
 	}
-	if err := b.checkAllIn(seal); err != nil {
+	if err := b.checkAllIn(seal); err != nil && b.supposing(r).checkAllIn(seal) != nil { // a guest's recount may await this one
 		return cannotFile("%v, and %v", ErrBelowFloor, err)
 	}
 	if earlier.Count != nil { // the ballots are mixed, so they matter together or not at all
 		earlier = &Return{Figures: Figures{Town: r.Town, Revision: r.Revision, Received: r.Count.Ballots(), SetAside: r.Count.Contested}}
-		b = b.Prefix(b.Len())
-		b.returns[r.Town] = []*Return{earlier}
+		b = b.supposing(earlier)
 	}
 	if !b.bundles(seal, false).decides(r.Town, min(r.Count.Opened(), earlier.Uncounted())) {
 		return errNotDecisive
 	}
 	return nil
+}
+
+// supposing returns a copy of the book in which a return stands.
+func (b *Book) supposing(r *Return) *Book {
+	b = b.Prefix(b.Len())
+	b.returns[r.Town] = []*Return{r}
+	return b
+}
+
+// AsCounted returns the book without those recounts of a host's guests that its standing count does not have yet.
+func (b *Book) AsCounted(count *Return) *Book {
+	counted := b
+	for _, guest := range count.Guests {
+		for _, r := range b.returns[guest.Town] {
+			if r.Host != nil && *r.Host == count.Town && r.Uncounted() == guest.Ballots {
+				counted = counted.supposing(r)
+			}
+		}
+	}
+	return counted
 }
 
 // RulingMatters reports whether all returns are in, and the outcome can depend on so many of a town's contested ballots.
@@ -115,10 +134,7 @@ func (u bundles) decides(town Town, ballots uint64) bool {
 		with := p
 		with.areas = slices.Clone(p.areas)
 		with.favour(own)
-		return slices.ContainsFunc(u.cases, func(x supposition) bool {
-			before, after := p.decide(x), with.decide(x)
-			return before.Passed != after.Passed || p.tieBreak && before.Ground != after.Ground
-		})
+		return slices.ContainsFunc(u.cases, func(x supposition) bool { return p.differ(p.decide(x), with.decide(x)) })
 	}
 	for _, other := range u.all {
 		if other.town == town {

@@ -32,9 +32,9 @@ func DecideGroup(d [federation.Roles]Decision) GroupDecision {
 	initiative, counter, tieBreak := d[federation.Initiative], d[federation.CounterProposal], d[federation.TieBreak]
 	g := GroupDecision{CouldChange: adoptionTurns(d, func(d Decision) bool { return d.CouldChange })}
 	switch {
-	case initiative.Withdrawn || counter.Withdrawn || tieBreak.Withdrawn:
+	case initiative.IsVoid() || counter.IsVoid() || tieBreak.IsVoid():
 		g.Adopted = WasWithdrawn
-	case adoptionTurns(d, func(d Decision) bool { return d.PaperCouldChange }):
+	case initiative.MayHold || counter.MayHold || tieBreak.MayHold, adoptionTurns(d, func(d Decision) bool { return d.PaperCouldChange }):
 		g.Adopted = AwaitsPaper
 	default:
 		g.Adopted, g.ByTieBreak = adopt(initiative.Passed, counter.Passed, tieBreak.Ground), initiative.Passed && counter.Passed

@@ -7,6 +7,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/record"
 	rt "referendum/record/recordtest"
 )
@@ -157,10 +158,24 @@ func TestAWithdrawnTownsEmptyReturnLeavesEachOfItsVotersOutOnce(t *testing.T) {
 		})[0].Seal
 	}
 	empty := rt.PaperCount(f, "C", 0, 0)
-	empty.Registered = 40
+	empty.Registered, empty.Withdrawn = 40, true
 	expectRefusal(t, "at its office", record.NewBook(c.Manifest, f.Office("C"), 0).Judge(rt.Returned(f, empty), nil, &record.Register{Paper: 40, Withdrawn: true}), "")
 	expectRefusal(t, "a lead of 101", second(c.whole(empty).Certify(sealWith(101), "")), "")
 	expectRefusal(t, "a lead of 100", second(c.whole(empty).Certify(sealWith(100), "")), "was withdrawn")
+
+	typed, unused := rt.Via(empty, 0), rt.PaperCount(f, "B", 0, 0)
+	typed.Registered, unused.Registered = 0, 6
+	expectRefusal(t, "without its log's figure", c.book().CheckWithinRegister(rt.Returned(f, typed).Return, record.Register{Paper: 40, Withdrawn: true}), "has 40 residents")
+	typed.Logged = 40
+	expectRefusal(t, "with a typed 0", second(c.whole(typed).Certify(sealWith(100), "")), "was withdrawn")
+	expectRefusal(t, "beside a town whose paper nobody cast", second(c.whole(empty, unused).Certify(sealWith(101), "")), "")
+	for b, want := range map[*record.Book]string{
+		c.book(empty): record.AwaitsPaper, c.whole(empty, rt.Uncounted(f, "B", 5, "")): record.AwaitsPaper, c.whole(empty): record.WasWithdrawn,
+	} {
+		if _, ground := b.Canvass().Decide(c.Manifest, sealWith(100).Seal).Stated(); ground != want {
+			t.Errorf("with %d returns it is %s, and not %s", b.Len(), ground, want)
+		}
+	}
 
 	b, seal, opened := c.whole(empty, rt.Uncounted(f, "B", 5, "")), sealWith(100), c.opened("B", 3, 2)
 	expectRefusal(t, "with unopened ballots", second(b.Certify(seal, "")), "those of B must be counted")
@@ -190,5 +205,25 @@ func TestSubtractionIsJudgedOnEveryTownsCounts(t *testing.T) {
 		"one of two rivals, again": {[]record.Figures{host("A", 40), host("A", 41, "H")}, rt.Revised(host("A", 41, "H"), 3), ""},
 	} {
 		expectRefusal(t, name, c.book(test.published...).CheckRevision(rt.Returned(f, test.next).Return), test.refusal)
+	}
+}
+
+func TestADecisiveRecountMayChangeItsGuestsNumber(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	f := c.Federation
+	guest, fewer := rt.Uncounted(f, "B", 15, "C"), rt.Revised(rt.Uncounted(f, "B", 14, "C"), 2)
+	b := c.whole(guest, rt.Hosting(rt.PaperCount(f, "C", 16, 14), guest), fewer)
+	recount := rt.Returned(f, rt.Via(rt.Revised(rt.Hosting(rt.PaperCount(f, "C", 15, 14), fewer), 2), 0))
+	expectRefusal(t, "where it decides", b.Judge(recount, c.seal(online(20, 20, 0)), nil), "")
+	expectRefusal(t, "where it does not", b.Judge(recount, c.seal(online(60, 0, 0)), nil), "cannot change the outcome")
+}
+
+func TestADecisiveCountShowsNoFormerGuest(t *testing.T) {
+	known.Bug(t, "decisive-count-shows-a-neighbour", "the count of B follows")
+	c := newCanton(true, nil)
+	joint := rt.Returned(c.Federation, rt.Hosting(rt.PaperCount(c.Federation, "C", 16, 14), rt.Uncounted(c.Federation, "B", 2, "C")))
+	if record.CheckSubtraction(c.Manifest, c.opened("C", 16, 12).Return, []*record.Return{joint.Return}) == nil {
+		t.Error("the count of B follows")
 	}
 }

@@ -150,6 +150,7 @@ func (n *night) draft(p *parish, careless bool) *record.Return {
 	}
 	if p.withdrawn && !careless {
 		f.Received, f.SetAside, f.Count = 0, 0, &record.PaperCount{Options: make([]uint64, 2)}
+		f.Withdrawn = true
 	}
 	r, _ := record.NewReturn(n.Manifest, f)
 	return r

@@ -13,15 +13,17 @@ type paperBound struct {
 	// vouched is how many of the residents on paper belong to towns whose returns count. It
 	// rests on offices' logs alone, so no figure that a town has typed can hide another's ballots.
 	vouched uint64
+	shutOut uint64 // those on paper in towns that have returned the vote as withdrawn
 }
 
 func (p paperBound) plus(q paperBound) paperBound {
-	return paperBound{p.roll + q.roll, p.open + q.open, p.vouched + q.vouched}
+	return paperBound{p.roll + q.roll, p.open + q.open, p.vouched + q.vouched, p.shutOut + q.shutOut}
 }
 
 // boundOf returns that of one box.
 func (b *Book) boundOf(office int) (p paperBound) {
 	var checked, cast, logged uint64
+	var withdrawn bool
 	reserve := b.m.Offices[office].Reserve
 	for _, town := range PossibleTowns(b.m, office, b.Referendum) {
 		electorate, r := town.Electorate(b.m, b.Referendum), b.Settled(town)
@@ -36,6 +38,10 @@ func (b *Book) boundOf(office int) (p paperBound) {
 			}
 		}
 		checked, cast, logged = checked+registered, cast+min(registered, r.Received), max(logged, r.Logged)
+		withdrawn = withdrawn || r.Withdrawn
+	}
+	if withdrawn {
+		p.shutOut = max(checked, logged)
 	}
 	// An office may be able to check the towns of a shared box only together.
 	if p.vouched = cast; p.open == 0 {

@@ -18,8 +18,7 @@ type PaperSum struct {
 	// PaperCount has a guest's ballots where they were counted, and Received where they were cast.
 	PaperCount
 
-	bound   paperBound
-	inEmpty uint64 // those registered in towns that have received no ballot
+	bound paperBound
 }
 
 // Turnout returns the ballots that were counted, or left unopened.
@@ -29,7 +28,7 @@ func (s *PaperSum) add(t PaperSum) {
 	s.Towns, s.Settled, s.Unsettled = s.Towns+t.Towns, s.Settled+t.Settled, s.Unsettled+t.Unsettled
 	s.Registered, s.Received, s.Accounted = s.Registered+t.Registered, s.Received+t.Received, s.Accounted+t.Accounted
 	s.Unregistered, s.Unopened = s.Unregistered+t.Unregistered, s.Unopened+t.Unopened
-	s.bound, s.inEmpty = s.bound.plus(t.bound), s.inEmpty+t.inEmpty
+	s.bound = s.bound.plus(t.bound)
 	s.PaperCount.add(t.PaperCount)
 }
 
@@ -69,9 +68,6 @@ func (b *Book) SumOf(town Town) PaperSum {
 		return s
 	}
 	s.Settled, s.Registered, s.Received, s.Unregistered = 1, r.Registered, r.Received, r.Unregistered()
-	if r.isEmpty() {
-		s.inEmpty = r.Registered
-	}
 	if s.Contested = r.SetAside; r.Count != nil {
 		s.PaperCount.add(*r.Count)
 	} else if r.Host == nil {
@@ -134,6 +130,8 @@ type Turnout struct {
 	Awaited   uint64 // the most paper ballots that towns have yet to return
 	Missing   uint64 // the other voters of failed offices
 	NotServed uint64 // with the uncounted, and all whom a wait that was cut short can have kept out
+	// ShutOut is the part of NotServed that was to vote on paper where the vote was withdrawn.
+	ShutOut uint64
 }
 
 // Turnout returns that of the seal's office, or of one of its slots or areas.
@@ -157,7 +155,8 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 	notServed := t.Online.NotServed + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
 	t.NotServed, t.Missing = min(notServed, less(absent, awaitedAbsent)), less(t.Missing, failed.Received)
 	if s.Withdrawn > 0 {
-		t.NotServed += t.Paper.inEmpty - failed.inEmpty
+		t.ShutOut = t.Paper.bound.shutOut - failed.bound.shutOut
+		t.NotServed += t.ShutOut
 	}
 	if polls && !c.Certified {
 		t.Awaited, t.Missing = t.Awaited+failed.bound.open, less(t.Missing, failed.Unsettled)

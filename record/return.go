@@ -42,8 +42,10 @@ type Figures struct {
 	Registered uint64 // the residents who are registered for paper
 	// Logged is that number for the whole box, as the log or the seal of its office has it. Nobody types it. It
 	// is 0 if neither could be read, and in a return that the office takes itself.
-	Logged   uint64
-	Received uint64 // the town's own ballots
+	Logged uint64
+	// Withdrawn says that the vote was withdrawn there, so that no ballot is opened. Nobody types that either.
+	Withdrawn bool
+	Received  uint64 // the town's own ballots
 	// SetAside are the contested ones among them, in a return without a Count. They stay closed, and go to no host.
 	SetAside uint64
 	Host     *Town
@@ -108,9 +110,6 @@ func (f *Figures) Unregistered() uint64 { return less(f.Received, f.Registered) 
 // Uncounted returns the ballots that a return without a Count leaves unopened, or to its host.
 func (f *Figures) Uncounted() uint64 { return less(f.Received, f.SetAside) }
 
-// isEmpty reports whether a town can make the return although the vote was withdrawn there. It then says how many were kept from voting on paper.
-func (f *Figures) isEmpty() bool { return !f.Version1 && f.Received == 0 && len(f.Guests) == 0 }
-
 // less subtracts, but never goes below zero.
 func less(a, b uint64) uint64 { return a - min(a, b) }
 
@@ -154,6 +153,9 @@ func NewReturn(m *federation.Manifest, f Figures) (*Return, error) {
 	if f.Logged > 0 {
 		body = fmt.Appendf(body, "logged %d\n", f.Logged)
 	}
+	if f.Withdrawn {
+		body = append(body, "withdrawn\n"...)
+	}
 	if f.SetAside > 0 {
 		body = fmt.Appendf(body, "set-aside %d\n", f.SetAside)
 	}
@@ -190,6 +192,8 @@ func (f *Figures) check(m *federation.Manifest) error {
 		return malformed("a return goes to the town's own office, or to one above it within the district")
 	case f.Logged > 0 && (f.Version1 || f.HandedTo == f.Town.Office || f.Logged > m.Electorate(f.Town.Office, f.Referendum)+reserve):
 		return malformed("only a return that passes by its office quotes that office's log, and with no more residents than its roll has")
+	case f.Withdrawn && (f.Version1 || f.Received > 0 || len(f.Guests) > 0):
+		return ErrWithdrawn
 	case f.SetAside > 0 && (f.Version1 || f.Count != nil):
 		return malformed("only a return without a count sets ballots aside")
 	case f.Received > electorate+reserve:
@@ -214,7 +218,7 @@ func (f *Figures) checkUncounted(m *federation.Manifest) error {
 	switch {
 	case len(f.Guests) > 0:
 		return inconsistent("%s counts no ballots, so it cannot count a neighbour's", f.Town.ID(m))
-	case !tooFew(m, f.Uncounted()) && (f.Host == nil || !f.fitsGuest(m, f.Uncounted())):
+	case !tooFew(m, f.Uncounted()) && (f.Host == nil || f.Revision == 1 || !f.fitsGuest(m, f.Uncounted())):
 		return inconsistent("a town with %d uncontested ballots gives its own count. Only one with fewer than %d, and more than none, does not", f.Uncounted(), m.PaperFloor)
 	case f.Host != nil:
 		return f.checkNeighbour(m, *f.Host)
@@ -222,9 +226,9 @@ func (f *Figures) checkUncounted(m *federation.Manifest) error {
 	return nil
 }
 
-// fitsGuest lets a recount find that a guest had a floor of ballots after all. They are mixed by then.
+// fitsGuest lets a count find that a guest had a floor of ballots after all. They are mixed by then.
 func (f *Figures) fitsGuest(m *federation.Manifest, ballots uint64) bool {
-	return tooFew(m, ballots) || !f.Version1 && f.Revision > 1 && ballots > 0 && ballots <= 2*federation.MaxRoll
+	return tooFew(m, ballots) || !f.Version1 && ballots > 0 && ballots <= 2*federation.MaxRoll
 }
 
 func (f *Figures) checkCount(m *federation.Manifest) error {
@@ -272,6 +276,7 @@ func readReturn(p *textParser) (*Return, error) {
 	if p.skips("logged ") {
 		f.Logged = p.number()
 	}
+	f.Withdrawn = p.skips("withdrawn\n")
 	if p.skips("set-aside ") {
 		f.SetAside = p.number()
 	}

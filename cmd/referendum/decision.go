@@ -18,9 +18,9 @@ func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal, paper
 	}
 	verdict := "CARRIED"
 	switch {
-	case d.Withdrawn:
+	case d.IsVoid():
 		verdict = "UNDECIDED, since the vote was withdrawn"
-	case d.PaperCouldChange:
+	case d.PaperCouldChange || d.MayHold:
 		verdict = "UNDECIDED until the paper ballots are counted"
 	case !d.Passed:
 		verdict = fmt.Sprintf("NOT CARRIED (%s)", strings.ReplaceAll(d.Ground.String(), "_", " "))

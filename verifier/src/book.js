@@ -1,11 +1,11 @@
 // An office's book of returns, and what it adds up to: "Paper" in docs/formats.md.
-import { decide, decides } from "./decision.js";
+import { decide, decides, standingOf } from "./decision.js";
 import { must } from "./fault.js";
 import { ballotsIn, openedIn, uncountedIn } from "./filing.js";
 import { between, sum } from "./lists.js";
 import { within } from "./manifest.js";
 import { rootOf } from "./merkle.js";
-import { stretchesOf } from "./owing.js";
+import { boxOf, stretchesOf } from "./owing.js";
 import { readStatement, signedBody } from "./statement.js";
 import { differences, showsTooFew } from "./subtraction.js";
 import { decode, hex } from "./wire.js";
@@ -25,9 +25,6 @@ const countLines = ({ unopened, blank, invalid, contested, counts }) =>
 
 /** @type {(made: Return, others: Return[]) => boolean} */
 const supersedes = (made, others) => made.revision > others.length && others.every(({ revision }) => revision < made.revision);
-
-/** @param {Return} made */
-const isEmpty = (made) => made.version > 1 && made.received === 0 && made.guests.size === 0;
 
 /** @type {(made: Return, earlier: Return) => boolean} */
 const recounts = ({ guests }, earlier) => openedIn(earlier) > 0 && guests.size === earlier.guests.size && [...guests.keys()].every((town) => earlier.guests.has(town));
@@ -147,7 +144,7 @@ export class Book {
       reserves: sum([...openBoxes].map(({ reserve }) => reserve)),
       registered: total((made) => made.registered),
       accounted: total((made) => (listed(made.town.office).every((town) => this.settled(town)) ? made.registered : Math.min(made.registered, made.received))),
-      inEmpty: total((made) => (isEmpty(made) ? made.registered : 0)),
+      shutOut: sum([...new Set(settled.filter((made) => made.withdrawn).map(({ town }) => town.office))].map((box) => boxOf(box, this).shutOut)),
       received: total((made) => made.received),
       unopened: total((made) => (made.count || made.host ? 0 : uncountedIn(made))),
       blank: total((made) => made.count?.blank),
@@ -211,11 +208,12 @@ export class Book {
     must(earlier && (opens || (made.version > 1 && recounts(made, earlier))), "a count below the floor is not of unopened ballots");
     const setAside = made.count?.contested ?? 0;
     const closed = opens ? earlier : { ...made, count: undefined, guests: new Map(), registered: 0, received: openedIn(made) + setAside, setAside };
-    const book = new Book(this.rules, this.office);
-    book.returns = new Map(this.returns).set(made.town, [closed]);
+    const [book, recounted] = [closed, made].map((standing) =>
+      Object.assign(new Book(this.rules, this.office), { filings: this.filings, returns: new Map(this.returns).set(made.town, [standing]) }));
+    const allIn = [this, recounted].some((one) => one.owing(seal).length === 0 && one.undisputed() && !one.awaitsFailed(seal));
     const needed = made.version === 1
       ? this.complete(seal, 1) && decide(this.rules.referendum.rule, seal, this, true).ground === "awaits_paper"
-      : this.owing(seal).length === 0 && this.undisputed() && !this.awaitsFailed(seal) && decides(seal, book, made.town, Math.min(openedIn(made), uncountedIn(closed)));
+      : allIn && decides(seal, book, made.town, Math.min(openedIn(made), uncountedIn(closed)));
     must(needed, "a count below the floor was not needed");
   }
 
@@ -225,8 +223,9 @@ export class Book {
    * @param {boolean} [passedBy] Only the bounds on its ballots then hold.
    */
   checkRegister(made, { paper, tokens, withdrawn }, passedBy = false) {
-    must(!withdrawn || isEmpty(made) || (passedBy && made.version === 1), "it took a return although the vote was withdrawn");
-    must(made.logged <= paper, "a return misquotes its office's log");
+    must(!withdrawn || made.withdrawn || (passedBy && made.version === 1), "it took a return although the vote was withdrawn");
+    const quotesWithdrawal = !made.withdrawn || (passedBy ? !withdrawn || made.logged === paper : withdrawn);
+    must(made.logged <= paper && quotesWithdrawal, "a return misquotes its office's log");
     const towns = this.townsOf(made.town.office).filter(({ electorate }) => electorate > 0 || made.version > 1);
     const all = towns.flatMap((town) => (town === made.town ? made : (this.standing(town) ?? [])));
     const completes = !passedBy && all.length === towns.length && (towns.length === 1 || this.of(made.town).length === 0);
@@ -291,7 +290,7 @@ export class Book {
     const [owing, quoted] = [this.owing(seal), [...seal.quoted.keys()]];
     const boxes = new Set(owing.filter(({ electorate, office }) => !polls || electorate > 0 || sealed(office) > registered(office)).map(({ office }) => office));
     if (boxes.size > 0 && (seal.withdrawn === 0 || sum([...boxes].map(seal.electorate)) > seal.withdrawn)) return false;
-    if (owing.length > 0 && decide(this.rules.referendum.rule, seal, this, false).ground === "withdrawn") return false;
+    if (owing.length > 0 && standingOf(this.rules.referendum.rule, seal, this, false).withdrawn) return false;
     const typed = (/** @type {Town} */ town) => (this.settled(town)?.handedTo ?? town.office) !== town.office && !seal.gaps.some((gap) => within(town.office, gap));
     return quoted.every((office) => (polls || !this.townsOf(office).some(typed) || registered(office) <= sealed(office)) && this.withinRolls(seal, office));
   }

@@ -9,7 +9,7 @@ import { addedOf } from "./seal.js";
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./rule.js").Rule} Rule */
 /** @typedef {import("./seal.js").Seal} Seal */
-/** @typedef {{ side: "pro" | "against", onlyPaper: boolean, unopened?: "against" }} Supposed That side gets the voters whom the total leaves out, or those on paper. */
+/** @typedef {{ side: "pro" | "against", onlyPaper: boolean, unopened?: "pro" | "against" }} Supposed That side gets the voters whom the total leaves out, or those on paper. */
 
 /**
  * @param {import("./rule.js").Share} share
@@ -42,13 +42,19 @@ export function standingOf(rule, seal, book, ended, noticesAt = () => 0) {
     return decision.carried ? !allAgainst.carried : allFor.carried;
   };
   const everywhere = seal.withdrawn + sum(seal.gaps.map(seal.electorate)) === seal.electorate(seal.office);
-  return { ...decision, byAll: turns(noticed, false), byPaper: turns(counted, true), withdrawn: seal.withdrawn > 0 && (turns(counted, false) || everywhere) };
+  /** @type {(unopened: "pro" | "against") => boolean} */
+  const holds = (unopened) => {
+    const [allFor, allAgainst] = [apply(rule, seal, counted, { side: "pro", onlyPaper: false, unopened }), apply(rule, seal, counted, { side: "against", onlyPaper: false, unopened })];
+    return rule.tieBreak ? allFor.ground === allAgainst.ground : allFor.carried === allAgainst.carried;
+  };
+  const mayHold = !everywhere && (counted[0].awaited > 0 || holds("pro") || holds("against"));
+  return { ...decision, mayHold, byAll: turns(noticed, false), byPaper: turns(counted, true), withdrawn: seal.withdrawn > 0 && (turns(counted, false) || everywhere) };
 }
 
 /** @param {Parameters<typeof standingOf>} vote It gives what may be published. */
 export function decide(...vote) {
-  const { byAll, byPaper, withdrawn, ...decision } = standingOf(...vote);
-  const stated = withdrawn || byPaper ? { ...decision, carried: null, ground: withdrawn ? "withdrawn" : "awaits_paper" } : decision;
+  const { byAll, byPaper, withdrawn, mayHold, ...decision } = standingOf(...vote);
+  const stated = withdrawn || byPaper ? { ...decision, carried: null, ground: withdrawn && !mayHold ? "withdrawn" : "awaits_paper" } : decision;
   return { ...stated, could_change: byAll };
 }
 
@@ -130,7 +136,7 @@ export function leftOut(seal, office, book, ended, notices = 0) {
   const [fromFailed, failedReserves] = polls && !ended ? [failed.unsettled, failed.reserves] : [0, 0];
   // A total does not say which of its offices cut their wait short, so they are taken to be the largest.
   const mostKeptOut = total?.cutShort ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, total.cutShort)) : 0;
-  const shutOut = seal.withdrawn > 0 ? paper.inEmpty - failed.inEmpty : 0;
+  const shutOut = seal.withdrawn > 0 ? paper.shutOut - failed.shutOut : 0;
   return {
     ...paper,
     counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),

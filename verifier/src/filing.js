@@ -23,6 +23,7 @@ import { hex } from "./wire.js";
  * @property {number} received
  * @property {number} setAside The contested ballots of a return without a count.
  * @property {number} logged
+ * @property {boolean} withdrawn
  * @property {Map<Town, number>} guests
  * @property {Town} [host]
  * @property {Count} [count]
@@ -101,12 +102,14 @@ export class Filings {
     const handedTo = this.m.byId.get(lines.take("handed-to (.+)", "an office")[1]);
     must(office === town.office.id && handedTo && within(town.office, handedTo) && within(handedTo, this.referendum.district), "a return names a wrong office");
     /** @type {Return} */
-    const made = { version, town, revision, handedTo, registered: figure("registered"), received: figure("received"), logged: 0, setAside: 0, guests: new Map() };
+    const made = { version, town, revision, handedTo, registered: figure("registered"), received: figure("received"), logged: 0, withdrawn: false, setAside: 0, guests: new Map() };
     if (lines.peek().startsWith("logged ")) {
       made.logged = figure("logged");
       const roll = town.office.reserve + sum([town.office, ...town.office.places].map(({ id }) => this.towns.get(id)?.electorate ?? 0));
       must(version > 1 && handedTo !== town.office && between(made.logged, 1, roll), "a return cannot quote this of its office's log");
     }
+    made.withdrawn = lines.peek() === "withdrawn";
+    if (made.withdrawn) lines.next++;
     if (lines.peek().startsWith("set-aside ")) {
       made.setAside = figure("set-aside");
       must(version > 1 && made.setAside > 0, "a return cannot set these ballots aside");
@@ -133,9 +136,10 @@ export class Filings {
     must(between(revision, 1, 100) && Math.max(registered, received) <= town.electorate + town.office.reserve, "a return is past its limits");
     const neighbours = [...guests.keys(), ...(host ? [host] : [])];
     must(neighbours.every((other) => other !== town && other.area === town.area), "a neighbour is not another town of the same area");
-    const fitsGuest = (/** @type {number} */ n) => this.tooFew(n) || (made.version > 1 && revision > 1 && n > 0);
+    const fitsGuest = (/** @type {number} */ n) => this.tooFew(n) || (made.version > 1 && n > 0);
+    must(!made.withdrawn || (made.version > 1 && received === 0 && guests.size === 0), "a return has ballots although the vote was withdrawn");
     if (!count) {
-      must(guests.size === 0 && (host ? fitsGuest(uncountedIn(made)) : this.tooFew(uncountedIn(made))), "a return lacks its count");
+      must(guests.size === 0 && (host && revision > 1 ? fitsGuest(uncountedIn(made)) : this.tooFew(uncountedIn(made))), "a return lacks its count");
       return;
     }
     must(guests.size <= 64 && ascending(neighbours.map(({ rank }) => rank)) && [...guests.values()].every(fitsGuest), "the neighbours of a return are wrong");

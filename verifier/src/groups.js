@@ -3,7 +3,7 @@ import { must } from "./fault.js";
 
 /** @typedef {import("./manifest.js").Referendum} Referendum */
 /** @typedef {{id: string, first: number}} Group */
-/** @typedef {{ground: string, byAll: boolean, byPaper: boolean, withdrawn: boolean}} Standing How the ballots so far decide, and who could change that. */
+/** @typedef {{ground: string, byAll: boolean, byPaper: boolean, withdrawn: boolean, mayHold: boolean}} Standing How the ballots so far decide, and who could change that. */
 
 /**
  * Checks the groups, and marks the rule of each tie-break.
@@ -40,6 +40,6 @@ export function decideGroup(three) {
     const grounds = three[2][by] ? ["carried", "outvoted"] : [three[2].ground];
     return first.some((a) => second.some((b) => grounds.some((ground) => adopt(a, b, ground) !== stands)));
   };
-  const unstated = three.some(({ withdrawn }) => withdrawn) ? "withdrawn" : turns("byPaper") && "awaits_paper";
+  const unstated = three.some(({ withdrawn, mayHold }) => withdrawn && !mayHold) ? "withdrawn" : (three.some(({ withdrawn }) => withdrawn) || turns("byPaper")) && "awaits_paper";
   return { adopted: unstated || stands, by_tie_break: !unstated && initiative && counter, could_change: turns("byAll") };
 }

@@ -34,11 +34,12 @@ export function stretchesOf(seal, office, book) {
  * @param {Office} office
  * @param {Book} book
  */
-function boxOf(office, book) {
+export function boxOf(office, book) {
   const towns = book.townsOf(office);
   const [settled, unsettled] = [towns.flatMap((town) => book.settled(town) ?? []), towns.filter((town) => !book.settled(town))];
   const [roll, open] = [towns, unsettled].map((some) => (some.length > 0 ? office.reserve + sum(some.map(({ electorate }) => electorate)) : 0));
   const checked = settled.map(({ town }) => book.of(town).find(({ handedTo }) => handedTo === office)?.registered ?? 0);
-  const vouched = open > 0 ? sum(settled.map(({ received }, i) => Math.min(received, checked[i]))) : Math.max(sum(checked), ...settled.map(({ logged }) => logged));
-  return { unsettled, roll, open, vouched };
+  const inLog = Math.max(sum(checked), ...settled.map(({ logged }) => logged));
+  const vouched = open > 0 ? sum(settled.map(({ received }, i) => Math.min(received, checked[i]))) : inLog;
+  return { unsettled, roll, open, vouched, shutOut: settled.some(({ withdrawn }) => withdrawn) ? inLog : 0 };
 }

@@ -121,8 +121,8 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 	if last != nil && f.BelowFloor(m) && (last.Count == nil || f.Recounts(last)) {
 		f.HandedTo = m.Referenda[f.Referendum].District
 	}
-	if f.HandedTo != f.Town.Office {
-		f.Logged = k.registers[shelf{f.Town.Office, f.Referendum}].Paper
+	if err := k.quoteOffice(&f); err != nil {
+		return Draft{}, err
 	}
 	stands := last != nil && f.Revision == last.Revision+1 && !hasRival(earlier, last)
 	switch same := stands && sameBallots(f, last.Figures); {
@@ -144,6 +144,18 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 		return Draft{}, explain(m, f, err)
 	}
 	return Draft{Return: r}, k.checkAgainstOffices(r)
+}
+
+// quoteOffice fills in what nobody may type. A seal above the town's parent does not say where the vote was withdrawn.
+func (k *Knowledge) quoteOffice(f *record.Figures) error {
+	register, answered := k.registers[shelf{f.Town.Office, f.Referendum}]
+	if seal := k.seals[shelf{f.HandedTo, f.Referendum}]; !answered && seal != nil && seal.MayBeWithdrawnAt(k.m, f.Town.Office) {
+		return errors.New("the vote was withdrawn in some towns, and neither this one's office nor the one above it says whether it is among them. Have either started")
+	}
+	if f.Withdrawn = register.Withdrawn; f.HandedTo != f.Town.Office {
+		f.Logged = register.Paper
+	}
+	return nil
 }
 
 // mustRestate reports whether a recount is filed although it gives the figures of the last known return. A book that was
@@ -211,7 +223,7 @@ func sameBallots(f, g record.Figures) bool {
 
 func (k *Knowledge) registeredFor(row Row, last *record.Return) (uint64, error) {
 	register, answered := k.registers[shelf{row.Town.Office, row.Referendum}]
-	logged, known := register.Paper, answered && !register.Unfinished && len(record.PossibleTowns(k.m, row.Town.Office, row.Referendum)) == 1
+	logged, known := register.Paper, answered && (!register.Unfinished || register.Withdrawn) && len(record.PossibleTowns(k.m, row.Town.Office, row.Referendum)) == 1
 	if register.ByTown != nil {
 		logged, known = register.ByTown[row.Town.Place], true
 	}

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 
+	"referendum/federation"
 	"referendum/internal/base/figure"
 	"referendum/merkle"
 	"referendum/record"
@@ -63,7 +64,7 @@ func (k *Knowledge) checkSecrecy(r *record.Return, published []*record.Return, m
 		return fmt.Errorf("some of its ballots were to be counted with those of %s, and %s cannot be asked which counts of them are public. Try again when it answers",
 			hosts[0].ID(k.m), k.m.Offices[district].ID)
 	}
-	return cmp.Or(record.CheckSubtraction(k.m, r, published), k.checkDifference(r, published, miscounted))
+	return cmp.Or(record.CheckSubtraction(k.m, r, published), checkRejected(k.m, r, published), k.checkDifference(r, published, miscounted))
 }
 
 // checkDifference keeps officials from showing a late envelope's choice by mistake. Only they can tell such an
@@ -81,7 +82,7 @@ func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return
 	}
 	before, now := *last.Count, *r.Count
 	difference := distance(before.Ballots(), now.Ballots())
-	if difference == 0 && admitsContested(last, r.Count) || difference >= uint64(m.PaperFloor) { // which contested envelopes can feign
+	if difference == 0 && (admitsContested(last, r.Count) || admitsRejected(r, last, published)) || difference >= uint64(m.PaperFloor) { // which contested envelopes can feign
 		difference = choicesApart(&before, &now)
 	}
 	now.Contested = before.Contested // which show no choice
@@ -90,7 +91,7 @@ func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return
 	}
 	district := shelf{m.Referenda[r.Referendum].District, r.Referendum}
 	if book, seal := k.books[district], k.seals[district]; seal != nil &&
-		slices.ContainsFunc(ruledOn(r, last), func(town record.Town) bool { return book.RulingMatters(town, difference, seal.Seal) }) {
+		slices.ContainsFunc(ruledOn(r, last), func(town record.Town) bool { return book.AsCounted(last).RulingMatters(town, difference, seal.Seal) }) {
 		return nil
 	}
 	which := fmt.Sprint("return number ", last.Revision)
@@ -104,6 +105,40 @@ func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return
 
 func admitsContested(last *record.Return, next *record.PaperCount) bool {
 	return last != nil && last.Count != nil && next != nil && next.Contested < last.Count.Contested
+}
+
+// admitsRejected reports whether a recount has fewer invalid ballots, of which some were once contested envelopes.
+func admitsRejected(r, last *record.Return, published []*record.Return) bool {
+	return r.Count.Invalid < last.Count.Invalid && rejectedIn(last, published) > 0
+}
+
+// rejectedIn returns how many of a count's invalid ballots can be envelopes that were contested, and never opened.
+func rejectedIn(r *record.Return, published []*record.Return) (rejected uint64) {
+	for _, part := range append([]record.Guest{{Town: r.Town, Ballots: r.Received - min(r.Received, r.Count.Contested)}}, r.Guests...) {
+		var most uint64
+		for _, earlier := range published {
+			if earlier.Town != part.Town {
+				continue
+			}
+			contested := earlier.SetAside
+			if earlier.Count != nil {
+				contested = min(earlier.Count.Contested, earlier.Received)
+			}
+			most = max(most, min(contested, part.Ballots-min(part.Ballots, earlier.Received-contested)))
+		}
+		rejected += most
+	}
+	return min(rejected, r.Count.Invalid)
+}
+
+// checkRejected keeps rejected envelopes from filling the floor of ballots that no count has shown yet.
+func checkRejected(m *federation.Manifest, r *record.Return, published []*record.Return) error {
+	opened := r.Count.Opened() - rejectedIn(r, published)
+	if opened == 0 || opened >= uint64(m.PaperFloor) || r.BelowFloor(m) || slices.ContainsFunc(published, r.SharesBallots) {
+		return nil
+	}
+	return fmt.Errorf("%w: without the rejected envelopes there are %d, and the floor is %d. Keep those envelopes among the contested ballots",
+		record.ErrBelowFloor, opened, m.PaperFloor)
 }
 
 // ruledOn returns the towns whose contested envelopes a recount may admit.
@@ -123,10 +158,11 @@ func ruledOn(r, last *record.Return) (towns []record.Town) {
 func (c Counter) askForRulings(ctx context.Context, k *Knowledge, rows []Row) {
 	ctx, cancel := context.WithTimeout(ctx, passedByWait)
 	defer cancel()
+	guests := k.guests(rows)
 	for _, row := range rows {
 		at := shelf{k.m.Referenda[row.Referendum].District, row.Referendum}
 		last := k.latest(row.Referendum, row.Town)
-		admits := admitsContested(last, row.Count) || last != nil && row.SetAside < last.SetAside
+		admits := admitsContested(last, row.Count) || last != nil && last.Count != nil && !slices.Equal(last.Guests, guests[subject{row.Referendum, row.Town}])
 		if k.books[at] != nil && k.seals[at] == nil && row.Miscounted == 0 && admits {
 			k.seals[at], _ = c.sealOf(ctx, at)
 		}

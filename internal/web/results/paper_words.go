@@ -153,6 +153,7 @@ func (r *Result) leftOutOfTotal() []string {
 		}
 	}
 	add(either(record.HasPaperPolls(r.m, r.referendum), "caveat.awaited", "caveat.paper"), t.Awaited)
+	add("caveat.shutOut", t.ShutOut)
 	add("caveat.unopened", t.Paper.Unopened)
 	add("caveat.contested", t.Paper.Contested)
 	return groups

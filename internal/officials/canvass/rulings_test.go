@@ -1,0 +1,92 @@
+package canvass_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+const rulingHeader = "town,received,yes,no,blank,invalid,contested,counted_with,unopened,reason\n"
+
+// sealedVillages have no online ballot.
+func sealedVillages(withdrawnAt ...int) *offices {
+	o := newVillages()
+	o.sealed = maps.Collect(slices.All(recordtest.RollUp(villages(), 0, func(office int) record.Filling {
+		if office == o.m.Top {
+			return record.Filling{}
+		}
+		seal := *recordtest.Sealed(villages(), 0, office, 0, 0, 0).Seal.Seal
+		if slices.Contains(withdrawnAt, office) {
+			seal.Uncounted, seal.Withdrawn = seal.Electorate, seal.Electorate
+		}
+		return record.Filling{Seal: recordtest.Sign(villages(), &seal)}
+	})))
+	return o
+}
+
+func TestAnAppealShowsNoRejectedEnvelope(t *testing.T) {
+	t.Parallel()
+	o := newVillages()
+	must.Do(o.enter(t, rulingHeader+"M0,60,49,10,0,0,1,,,\n", false))
+	must.Do(o.enter(t, rulingHeader+"M0,60,49,10,0,1,0,,,Rejected\n", true))
+	o.expectRefusal(t, rulingHeader+"M0,60,49,11,0,0,0,,,Admitted on appeal\n", true, "would show how those were cast")
+
+	fromTheBox := newVillages()
+	must.Do(fromTheBox.enter(t, rulingHeader+"M0,60,49,10,0,1,0,,,\n", false))
+	must.Do(fromTheBox.enter(t, rulingHeader+"M0,60,49,11,0,0,0,,,Its mark is clear\n", true))
+}
+
+func TestRejectedEnvelopesFillNoFloor(t *testing.T) {
+	t.Parallel()
+	o := newVillages()
+	o.registered["M2"] = 30
+	must.Do(o.enter(t, rulingHeader+"M2,30,,,,,28,,30,\n", false))
+	o.expectRefusal(t, rulingHeader+"M2,30,0,2,0,28,0,,,Rejected\n", true, "without the rejected envelopes there are 2")
+	must.Do(o.enter(t, rulingHeader+"M2,30,20,10,0,0,0,,,Admitted\n", true))
+}
+
+func TestAGuestsDecisiveEnvelopeNeedsNoJointSheet(t *testing.T) {
+	t.Parallel()
+	o := sealedVillages()
+	must.Do(o.enter(t, rulingHeader+"M1,7,,,,,1,M0,,\nM0,94,50,50,0,,,,,\n", false))
+	must.Do(o.enter(t, rulingHeader+"M1,7,,,,,,M0,,Admitted\n", true))
+	must.Do(o.enter(t, rulingHeader+"M0,94,51,50,0,,,,,Admitted\n", true))
+}
+
+func TestAHostsFirstCountAgreesWithItsGuestsRecount(t *testing.T) {
+	t.Parallel()
+	o := newVillages()
+	o.registered["M2"] = 30
+	must.Do(o.enter(t, rulingHeader+"M2,29,,,,,,M0,,\n", false))
+	must.Do(o.enter(t, rulingHeader+"M2,30,,,,,,M0,,Stuck together\n", true))
+	must.Do(o.enter(t, rulingHeader+"M0,71,51,50,0,,,,,\n", false))
+	if got := o.total(); got != "101 {[51 50 0] 0 0 0}" {
+		t.Errorf("the total is %s", got)
+	}
+}
+
+func TestNoReturnPassesByATownThatMayHaveWithdrawn(t *testing.T) {
+	t.Parallel()
+	const header = "town,registered,received,yes,no,blank,via,reason\n"
+	o := sealedVillages(2)
+	o.down[2] = true
+	o.expectRefusal(t, header+"M2,40,40,30,10,0,TOP,Off\n", false, "has 0 residents registered")
+	o.sealed[2] = record.Filling{} // as under a silent province
+	for _, row := range []string{"M2,40,40,30,10,0,TOP,Off\n", "M2,0,0,0,0,0,TOP,Off\n"} {
+		o.expectRefusal(t, header+row, false, "whether it is among them")
+	}
+}
+
+func TestAFalseMiscountedShowsNoLateEnvelope(t *testing.T) {
+	known.Bug(t, "recount-shows-a-ballot", "the recount was filed")
+	o := newVillages()
+	must.Do(o.enter(t, recountHeader+"M0,1101,600,500,0,1,,\n", false))
+	if o.enter(t, recountHeader+"M0,1101,601,500,0,0,1,The late envelope\n", true) == nil {
+		t.Error("the recount was filed")
+	}
+}
