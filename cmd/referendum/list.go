@@ -41,7 +41,11 @@ func (c *listCmd) Run(ctx context.Context) error {
 			residents, books = append(residents, resident), append(books, file)
 		}
 	}
-	parts, err := c.parts(ctx, residents)
+	source, err := c.source()
+	if err != nil {
+		return err
+	}
+	parts, err := c.parts(ctx, source, residents)
 	if err != nil {
 		return err
 	}
@@ -51,7 +55,7 @@ func (c *listCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("resident %v: %w", resident, err)
 		} else if on {
 			listed = append(listed, []string{resident.ID, resident.Name, books[i]})
-			if slices.Contains(resident.OwedIDs(), c.Referendum) {
+			if slices.Contains(resident.OwedIDs(source.Manifest()), c.Referendum) {
 				fmt.Fprintf(os.Stderr, "Resident %v got no ballot for %s in the withdrawn vote; `cancel --cause paper` hands it out, once.\n", resident, c.Referendum)
 			}
 		}
@@ -94,11 +98,11 @@ func (c *listCmd) countByBook(listed [][]string) {
 	}
 }
 
-func (c *listCmd) parts(ctx context.Context, residents []clerk.Row) ([]clerk.Part, error) {
-	source, err := (&auditCmd{Archive: c.Archive, Manifest: c.Manifest, auditScope: auditScope{Patience: c.Timeout, official: true}}).source()
-	if err != nil {
-		return nil, err
-	}
+func (c *listCmd) source() (api.Source, error) {
+	return (&auditCmd{Archive: c.Archive, Manifest: c.Manifest, auditScope: auditScope{Patience: c.Timeout, official: true}}).source()
+}
+
+func (c *listCmd) parts(ctx context.Context, source api.Source, residents []clerk.Row) ([]clerk.Part, error) {
 	m := source.Manifest()
 	office, err := setup.FindOffice(m, c.Office)
 	if err != nil {

@@ -66,7 +66,7 @@ func TestANoticeGoesFromTheVoterToThePublic(t *testing.T) {
 		residents = append(residents, clerk.Row{Key: new(who.Key()).Public()})
 	}
 	list := listCmd{Who: clerk.KeptOut, Office: f.Manifest.Offices[livetest.Home].ID, Referendum: "rail", Archive: archive}
-	for i, part := range must.Get(list.parts(t.Context(), residents)) {
+	for i, part := range must.Get(list.parts(t.Context(), must.Get(list.source()), residents)) {
 		isAnn := f.Credentials[livetest.Home][i].Code() == ann.Code()
 		if must.Get(part.On(clerk.KeptOut)) != isAnn || isAnn && !must.Get(part.On(clerk.NotVoted)) {
 			t.Errorf("resident %d is listed as %s", i, part)

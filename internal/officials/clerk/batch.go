@@ -67,7 +67,7 @@ func (c Canceller) prepare(ctx context.Context, row Row, ground Ground, ownQuest
 		return one, nil
 	}
 	if ownQuestions {
-		ground.Paper &= lanesOf(m, c.Office, row.OwedIDs())
+		ground.Paper &= lanesOf(m, c.Office, row.OwedIDs(m))
 	} else if row.Owed != "" {
 		ground.closed = m.Offices[c.Office].LanesOf(c.Closed(ctx)...)
 	}

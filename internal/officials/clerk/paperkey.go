@@ -4,10 +4,40 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"referendum/federation"
 	"referendum/record"
 )
+
+// HadMark precedes, in a poll book's column of owed ballots, the id of a question for which the resident has had one.
+const HadMark = "had:"
+
+// HadIDs returns, for a paper key, the questions for which the resident got a ballot in a vote that this one corrects.
+func (r Row) HadIDs() (ids []string) {
+	for _, word := range strings.Fields(r.Owed) {
+		if id, had := strings.CutPrefix(word, HadMark); had {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// OwedIDs returns the vote's other questions. If it lacks one that the resident has
+// had, any new id may stand for that, so only those that the row names are owed.
+func (r Row) OwedIDs(m *federation.Manifest) (ids []string) {
+	had, named := r.HadIDs(), strings.Fields(r.Owed)
+	allKnown := had != nil && !slices.ContainsFunc(had, func(id string) bool {
+		_, known := m.ReferendumIndex(id)
+		return !known
+	})
+	for _, q := range m.Questions() {
+		if slices.Contains(named, q.ID) || allKnown && !slices.Contains(had, q.ID) {
+			ids = append(ids, q.ID)
+		}
+	}
+	return ids
+}
 
 // forPaperKey is [Standing.Cancellation] for a resident who had paper in the vote that this one corrects. Only the poll book
 // knows for which questions, so it decides what the order may give them. The office only takes each kind of order once.
@@ -23,12 +53,13 @@ func (s *Standing) forPaperKey(m *federation.Manifest, office int, row Row, g Gr
 		return nil, cancelledEarlier(record.Paper)
 	}
 	for _, referendum := range gains {
-		if id := m.Referenda[referendum].ID; !slices.Contains(row.OwedIDs(), id) {
+		if id := m.Referenda[referendum].ID; !slices.Contains(row.OwedIDs(m), id) {
 			return nil, fmt.Errorf("%w, and the withdrawn vote left the resident no vote on %s", cancelledEarlier(record.Paper), id)
 		}
 	}
-	if owed := lanesOf(m, office, row.OwedIDs()) &^ lanesOf(m, office, s.NotAsked); g.Cause == record.Paper && owed&^(g.Paper|g.closed) != 0 {
-		return nil, fmt.Errorf("the resident can get ballots only once, so name each of these that is still open: %s", row.Owed)
+	if owed := lanesOf(m, office, row.OwedIDs(m)) &^ lanesOf(m, office, s.NotAsked); g.Cause == record.Paper && owed&^(g.Paper|g.closed) != 0 {
+		ids := slices.DeleteFunc(row.OwedIDs(m), func(id string) bool { return lanesOf(m, office, []string{id})&owed == 0 })
+		return nil, fmt.Errorf("the resident can get ballots only once, so name each of these that is still open: %s", strings.Join(ids, " "))
 	}
 	order, err := record.NewCancellation(m, office, record.Cancellation{Credential: row.Key, Cause: g.Cause, To: g.To})
 	if err != nil {

@@ -35,9 +35,6 @@ func (r Row) String() string {
 	return fmt.Sprintf("%s, %q", r.ID, r.Name)
 }
 
-// OwedIDs returns, for a paper key, the questions for which the resident got no ballot in the vote that this one corrects.
-func (r Row) OwedIDs() []string { return strings.Fields(r.Owed) }
-
 // A PollBook says whose each key on a roll is.
 type PollBook struct {
 	Rows []Row

@@ -12,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/officials/residents"
 	"referendum/merkle"
 	"referendum/record"
@@ -59,6 +60,8 @@ func TestAPaperKeyGetsOnlyWhatItIsOwed(t *testing.T) {
 		{"road", paper("road"), true}, {"road", paper("rail", "road"), false}, {"", paper(), false},
 		{"rail road", paper("road"), false}, {"rail road", Ground{Cause: record.Paper, Paper: 2, closed: 1}, true},
 		{"pool", move, true}, {"road", move, false}, {"road", Ground{Cause: record.Died}, false},
+		{"had:rail", paper("road"), true}, {"had:rail", paper("rail", "road"), false}, {"had:rail", move, true}, {"had:pool", move, false},
+		{"had:railway", paper("rail"), false}, {"road had:railway", paper("road"), true},
 	} {
 		s, row, sent := Standing{Credential: key}, Row{Key: key, Owed: c.owed}, newSent(t)
 		order, err := s.forPaperKey(m, 0, row, c.ground, sent)
@@ -70,6 +73,17 @@ func TestAPaperKeyGetsOnlyWhatItIsOwed(t *testing.T) {
 				t.Errorf("%+v is done twice", c)
 			}
 		}
+	}
+}
+
+func TestAMoverWithPaperInBothTownsGetsTheNewOnesOtherQuestion(t *testing.T) {
+	known.Bug(t, "correction-costs-a-mover-a-question", "no vote on pool")
+	spec := federationtest.Flat(30, 30)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "pool", District: "M1"}, {ID: "park", District: "M1"}}
+	key := federation.NewPaperKey(rand.Reader)
+	s, row := Standing{Credential: key}, Row{Key: key, Owed: "park had:pool had:rail"}
+	if _, err := s.forPaperKey(federationtest.New(spec).Manifest, 0, row, Ground{Cause: record.Moved, To: 1}, newSent(t)); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -81,7 +81,7 @@ func recall(ctx context.Context, offices *tracer, dir string, earlier *residents
 		if earlier.Fates[person], enrolled[person] = max(earlier.Fates[person], fate), true; err != nil {
 			earlier.Doubts[person] = err.Error()
 		}
-		offices.follow(ctx, office, row, earlier)
+		offices.follow(ctx, office, row, fate, earlier)
 	}
 	if len(roll.Label().Follows) == 0 {
 		return nil
@@ -96,12 +96,15 @@ func recall(ctx context.Context, offices *tracer, dir string, earlier *residents
 }
 
 // follow notes what a resident whose fate is known has done beyond their office, and what they still lack.
-func (t *tracer) follow(ctx context.Context, office int, row clerk.Row, earlier *residents.Earlier) {
+func (t *tracer) follow(ctx context.Context, office int, row clerk.Row, fate residents.Fate, earlier *residents.Earlier) {
 	m, l, person := t.Manifest(), t.lettersOf(ctx, office), residents.Person{ID: row.ID, Name: row.Name}
 	switch move, left := l.moves[row.Key]; {
-	case earlier.Fates[person] == residents.OnPaper:
-		earlier.Owed[person] = t.owed(ctx, row, t.journey(ctx, office, row.Key))
-	case left:
+	case fate == residents.OnPaper: // of one who has come back, only the row with the first ballot
+		var doubt error
+		if earlier.Owed[person], doubt = t.owed(ctx, row, t.journey(ctx, office, row.Key)); doubt != nil {
+			earlier.Doubts[person] = doubt.Error()
+		}
+	case left && earlier.Fates[person] != residents.OnPaper:
 		earlier.MovedTo[person] = homes(&m.Offices[move.To])
 	}
 	if earlier.Fates[person] == residents.PaperElsewhere {

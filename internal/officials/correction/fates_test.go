@@ -3,11 +3,13 @@ package correction
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/residents"
 	"referendum/record"
@@ -87,14 +89,36 @@ func TestAMoverWithPaperInTwoTownsIsOnOneRollAndIsOwedTheRest(t *testing.T) {
 	a, b := paper(0, old, "rail"), paper(1, spare, "road")
 	a.Cancellations = append(a.Cancellations, record.Cancellation{Credential: old, Cause: record.Moved, To: 1})
 	b.Admissions = []record.Admission{{Credential: spare, Departure: &record.Departure{To: 1, Credential: old, Used: []int{0}}}}
-	for want, answering := range map[string]towns{"[dam pool]": {0: a, 1: b}, "[]": {0: a}} {
+	for want, answering := range map[string]towns{"[dam pool had:rail had:road]": {0: a, 1: b}, "[had:dam had:pool had:rail had:road]": {0: a}} {
 		tracer := &tracer{under{answering, m}, map[int]*letters{}}
-		if owed := tracer.owed(t.Context(), clerk.Row{Key: old}, tracer.journey(t.Context(), 0, old)); fmt.Sprint(owed) != want {
-			t.Errorf("she is owed %v, want %s", owed, want)
+		owed, doubt := tracer.owed(t.Context(), clerk.Row{Key: old}, tracer.journey(t.Context(), 0, old))
+		if fmt.Sprint(owed) != want || (doubt != nil) != (answering[1] == nil) {
+			t.Errorf("she is owed %v, want %s: %v", owed, want, doubt)
 		}
 		if fate, err := tracer.fateOf(t.Context(), 1, spare); answering[1] != nil && fate != residents.PaperElsewhere {
 			t.Errorf("her fate at B is %v, %v", fate, err)
 		}
+	}
+}
+
+func TestAMoverWhoComesBackIsOwedNoSecondBallot(t *testing.T) {
+	first, away, back := sig.PublicKey{1}, sig.PublicKey{2}, sig.PublicKey{3}
+	arrival := func(key, formerly sig.PublicKey, from int) []record.Admission {
+		return []record.Admission{{Credential: key, Departure: &record.Departure{From: from, To: 1 - from, Credential: formerly, Used: []int{0}}}}
+	}
+	tracer := &tracer{towns{
+		0: {
+			Cancellations: []record.Cancellation{{Credential: first, Cause: record.Paper}, {Credential: first, Cause: record.Moved, To: 1}},
+			Admissions:    arrival(back, away, 1), Paper: map[sig.PublicKey]federation.Lanes{first: 1},
+		},
+		1: {Cancellations: []record.Cancellation{{Credential: away, Cause: record.Moved}}, Admissions: arrival(away, first, 0)},
+	}, map[int]*letters{}}
+	earlier := residents.Earlier{Fates: map[residents.Person]residents.Fate{{}: residents.OnPaper}, Owed: map[residents.Person][]string{}}
+	for _, key := range []sig.PublicKey{first, back} {
+		tracer.follow(t.Context(), 0, clerk.Row{Key: key}, must.Get(tracer.fateOf(t.Context(), 0, key)), &earlier)
+	}
+	if row := (clerk.Row{Owed: strings.Join(earlier.Owed[residents.Person{}], " ")}); row.OwedIDs(threeTowns.Manifest) != nil {
+		t.Errorf("her row says %q", row.Owed)
 	}
 }
 

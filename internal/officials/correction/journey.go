@@ -2,6 +2,7 @@ package correction
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"referendum/federation"
@@ -32,28 +33,35 @@ func (t *tracer) endsInLoss(ctx context.Context, stays []stay) bool {
 	return t.lettersOf(ctx, last.office).ended[last.letter].CanBeUndone()
 }
 
-// owed returns the ids of the questions along a journey for which its resident has had no paper ballot.
-// An office that does not answer may have given one for each of its own.
-func (t *tracer) owed(ctx context.Context, row clerk.Row, stays []stay) (ids []string) {
-	m := t.Manifest()
-	var questions, had []int
+// owed returns the ids of the questions along a journey for which its resident has had no paper ballot, and then
+// those with one, each after [clerk.HadMark]. An office that does not answer may have given one for each of its own.
+func (t *tracer) owed(ctx context.Context, row clerk.Row, stays []stay) (words []string, doubt error) {
+	m, had := t.Manifest(), row.HadIDs()
 	for _, s := range stays {
 		o, l := &m.Offices[s.office], t.lettersOf(ctx, s.office)
-		questions, had = append(questions, o.Questions()...), append(had, o.ReferendaOf(l.lanes[s.letter])...)
+		for _, referendum := range o.Questions() {
+			id := m.Referenda[referendum].ID
+			if words = append(words, id); l.err != nil || l.lanes[s.letter]&o.LanesOf(referendum) != 0 {
+				had = append(had, id)
+			}
+		}
 		if l.err != nil {
-			had = append(had, o.Questions()...)
+			doubt = fmt.Errorf("the resident has moved to %s, which does not say whether it gave them a paper ballot (%w)", o.ID, l.err)
 		}
 	}
-	for _, referendum := range questions {
-		ids = append(ids, m.Referenda[referendum].ID)
-	}
 	if federation.IsPaperKey(row.Key) {
-		ids = row.OwedIDs()
+		words = row.OwedIDs(m)
 	}
-	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool {
-		return slices.ContainsFunc(had, func(referendum int) bool { return m.Referenda[referendum].ID == id })
-	})
+	slices.Sort(words)
+	slices.Sort(had)
+	words = slices.DeleteFunc(slices.Compact(words), func(id string) bool { return slices.Contains(had, id) })
+	if federation.IsPaperKey(row.Key) && row.HadIDs() == nil { // release 0.9.0 did not note what they had
+		return words, doubt
+	}
+	for _, id := range slices.Compact(had) {
+		words = append(words, clerk.HadMark+id)
+	}
+	return words, doubt
 }
 
 // homes returns the ids under which a register may list somebody who has moved to an office.
