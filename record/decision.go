@@ -36,7 +36,7 @@ type Decision struct {
 	// paper and are not counted yet, and the contested ballots. The other three say that one of those groups would have been enough.
 	CouldChange, GapsCouldChange, NotServedCouldChange, PaperCouldChange bool
 	// Withdrawn says that the vote was withdrawn at every office that has sealed, or at some while the
-	// voters left out could have changed it.
+	// voters left out could have changed the district's outcome.
 	Withdrawn bool
 	// MayHold says that paper ballots which are still to be counted could give such a vote an outcome.
 	MayHold bool
@@ -106,7 +106,7 @@ func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
 	d.GapsCouldChange = turns(supposition{gaps: true})
 	d.NotServedCouldChange = turns(supposition{notServed: true})
 	d.PaperCouldChange = turns(supposition{paper: true})
-	d.Withdrawn = s.WithdrawnEverywhere() || s.Withdrawn > 0 && d.CouldChange
+	d.Withdrawn = s.WithdrawnEverywhere() || s.Withdrawn > 0 && d.CouldChange && d.Binding
 	d.MayHold = d.Withdrawn && !s.WithdrawnEverywhere() && p.mayHold()
 	return d
 }

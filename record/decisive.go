@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -23,6 +24,13 @@ func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
 	}
 	if earlier.Count != nil { // the ballots are mixed, so they matter together or not at all
 		earlier = &Return{Figures: Figures{Town: r.Town, Revision: r.Revision, Received: r.Count.Ballots(), SetAside: r.Count.Contested}}
+		for _, guest := range r.Guests { // which keeps its contested envelopes
+			if own := b.Standing(guest.Town); own != nil {
+				kept := own.Figures
+				kept.Host, kept.SetAside, kept.Count = nil, 0, &PaperCount{Contested: own.SetAside}
+				b = b.supposing(&Return{Figures: kept})
+			}
+		}
 		b = b.supposing(earlier)
 	}
 	if !b.bundles(seal, false).decides(r.Town, min(r.Count.Opened(), earlier.Uncounted())) {
@@ -31,11 +39,12 @@ func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
 	return nil
 }
 
-// supposing returns a copy of the book in which a return stands.
+// supposing returns the book as it would be if a return stood. Nothing may be added to it.
 func (b *Book) supposing(r *Return) *Book {
-	b = b.Prefix(b.Len())
-	b.returns[r.Town] = []*Return{r}
-	return b
+	supposed := *b
+	supposed.returns = maps.Clone(b.returns)
+	supposed.returns[r.Town] = []*Return{r}
+	return &supposed
 }
 
 // AsCounted returns the book without those recounts of a host's guests that its standing count does not have yet.

@@ -142,7 +142,7 @@ func TestAWithdrawnTownsEmptyReturnLeavesEachOfItsVotersOutOnce(t *testing.T) {
 	t.Parallel()
 	c := newCanton(true, nil)
 	f := c.Federation
-	sealWith := func(lead uint64) *record.SignedSeal {
+	sealsWith := func(lead uint64) []record.Filling {
 		return rt.RollUp(f, 0, func(office int) record.Filling {
 			switch c.Manifest.Offices[office].ID {
 			case "A":
@@ -155,7 +155,11 @@ func TestAWithdrawnTownsEmptyReturnLeavesEachOfItsVotersOutOnce(t *testing.T) {
 				return record.Filling{Seal: rt.Sign(f, &seal)}
 			}
 			return record.Filling{}
-		})[0].Seal
+		})
+	}
+	sealWith := func(lead uint64) *record.SignedSeal { return sealsWith(lead)[0].Seal }
+	if above := sealsWith(0)[c.Manifest.Offices[f.Office("C")].Parent].Seal; record.Decide(c.Manifest, above.Seal).Withdrawn {
+		t.Error("the vote is called withdrawn in an area, which has no outcome of its own")
 	}
 	empty := rt.PaperCount(f, "C", 0, 0)
 	empty.Registered, empty.Withdrawn = 40, true
@@ -226,4 +230,21 @@ func TestADecisiveCountShowsNoFormerGuest(t *testing.T) {
 	if record.CheckSubtraction(c.Manifest, c.opened("C", 16, 12).Return, []*record.Return{joint.Return}) == nil {
 		t.Error("the count of B follows")
 	}
+}
+
+func TestADecisiveRecountKeepsItsGuestsEnvelopesInTheQuorum(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	f := c.Federation
+	quorum := must.Get(federation.ParseShare("at least 40%"))
+	c.Manifest.Referenda[0].Rule.Quorum = quorum
+	guest := rt.Uncounted(f, "B", 15, "C")
+	hosting := func(yes uint64) record.Figures { return rt.Hosting(rt.PaperCount(f, "C", yes, 14), guest) }
+	blanks := rt.PaperCount(f, "D", 0, 0)
+	blanks.Count.Blank = quorum.Of(c.Manifest.Electorate(0, 0)) - 100 - 32
+	blanks.Registered, blanks.Received = blanks.Count.Blank, blanks.Count.Blank
+	seal := c.seal(online(50, 50, 0))
+	b := c.whole(contesting(guest, 2), hosting(16), blanks)
+	recount := rt.Returned(f, rt.Via(rt.Revised(contesting(hosting(13), 3), 2), 0))
+	expectRefusal(t, "the recount", b.Judge(recount, seal, nil), "")
 }

@@ -210,6 +210,9 @@ export class Book {
     const closed = opens ? earlier : { ...made, count: undefined, guests: new Map(), registered: 0, received: openedIn(made) + setAside, setAside };
     const [book, recounted] = [closed, made].map((standing) =>
       Object.assign(new Book(this.rules, this.office), { filings: this.filings, returns: new Map(this.returns).set(made.town, [standing]) }));
+    for (const own of [...made.guests.keys()].flatMap((guest) => this.standing(guest) ?? [])) {
+      book.returns.set(own.town, [{ ...own, host: undefined, count: { blank: 0, invalid: 0, contested: own.setAside, counts: [] } }]);
+    }
     const allIn = [this, recounted].some((one) => one.owing(seal).length === 0 && one.undisputed() && !one.awaitsFailed(seal));
     const needed = made.version === 1
       ? this.complete(seal, 1) && decide(this.rules.referendum.rule, seal, this, true).ground === "awaits_paper"

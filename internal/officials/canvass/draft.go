@@ -107,6 +107,9 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 	if own := (shelf{row.Town.Office, row.Referendum}); k.books[own] != nil && k.registers[own].Unfinished {
 		return Draft{}, fmt.Errorf("the polls are open until %s", m.Local(m.Referenda[row.Referendum].PaperCloses).Format(time.RFC3339))
 	}
+	if unread := last == nil && row.HandedTo == row.Town.Office && !k.knowsAll(row.Referendum, row.Town); unread && recount && row.Reason != "" && row.Count != nil {
+		return Draft{}, errors.New("no office that answers has the return that this is to supersede, so the two could show a choice. Try again when the others are back")
+	}
 	registered, err := k.registeredFor(row, last)
 	if err != nil {
 		return Draft{}, err

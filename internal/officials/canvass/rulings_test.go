@@ -90,3 +90,11 @@ func TestAFalseMiscountedShowsNoLateEnvelope(t *testing.T) {
 		t.Error("the recount was filed")
 	}
 }
+
+func TestNoRecountIsMadeOfAReturnThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	o := newVillages()
+	must.Do(o.enter(t, viaHeader+"M0,,1199,700,499,0,TOP,A power cut\n", false))
+	o.down[o.m.Top] = true
+	o.expectRefusal(t, viaHeader+"M0,,1200,700,500,0,,A late envelope\n", true, "could show a choice")
+}
