@@ -76,8 +76,14 @@ func readDeclaration(m *federation.Manifest, text []byte, signatures func(*Docum
 	return d, nil
 }
 
+// SealDue returns until when an office that is running cannot be recorded as failed. It may have to wait for voters or for
+// other towns until its hard stop, and has as long again to mix and count.
+func SealDue(m *federation.Manifest, closes time.Time) time.Time {
+	return closes.Add(2 * m.Mixing.Overtime)
+}
+
 // InOvertime says that the declaration's office is still at work.
 func (d *Declaration) InOvertime(m *federation.Manifest) error {
 	return fmt.Errorf("%s has not failed: it is running, and voters who began in time may be served there or beneath it "+
-		"for %v after the closing time. Nothing was recorded; wait for its seal", m.Offices[d.Office].ID, m.Mixing.Overtime)
+		"for %v after the closing time. It has as long again to count. Nothing was recorded; wait for its seal", m.Offices[d.Office].ID, m.Mixing.Overtime)
 }

@@ -220,7 +220,7 @@ func TestSealRacesDeclaration(t *testing.T) {
 	for delay := time.Duration(0); delay < 32*time.Millisecond; delay += time.Millisecond {
 		for _, killed := range []bool{false, true} {
 			s, _ := newVote(t)
-			s.After(closesAfter+delay, func() { declare(s, leaf) })
+			s.After(closesAfter+delay, func() { declareUnheard(s, leaf) })
 			if killed {
 				s.After(closesAfter+delay+2*time.Millisecond, s.Offices[parent][0].Kill)
 			}

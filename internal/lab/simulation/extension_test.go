@@ -174,7 +174,7 @@ func TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension(t *testing.T) {
 func TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner(t *testing.T) {
 	t.Parallel()
 	outcomes := map[[2]bool]bool{}
-	for lead := -4 * time.Millisecond; lead <= 4*time.Millisecond; lead += time.Millisecond {
+	for lead := -4 * time.Millisecond; lead <= 20*time.Millisecond; lead += time.Millisecond {
 		s := newHeldVote(t)
 		f := newForger(s)
 		s.Pass(5 * time.Second)
@@ -308,7 +308,7 @@ func TestWithoutHoldersADeclarationNeedsTheTownsOwnWordOrSevenDays(t *testing.T)
 		return s
 	}
 	s := newVote(1, 2)
-	declare(s, leaf)
+	declareUnheard(s, leaf)
 	if s.Pass(time.Second); !recordedAsFailed(s, heldParent) {
 		t.Error("a town that says that it has closed cannot be recorded as failed")
 	}

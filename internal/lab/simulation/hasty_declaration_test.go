@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/record"
 	"referendum/record/recordtest"
-	"referendum/wire"
 )
 
 func declareAt(s *simulation.Simulation, m *world.Machine, office int) (err error) {
@@ -22,17 +20,17 @@ func declareAt(s *simulation.Simulation, m *world.Machine, office int) (err erro
 	return err
 }
 
-// declareUnheard is declare at a parent that takes the office for idle at once, whatever it does.
+// declareUnheard is declare at a parent that takes the office for down at once, whatever it does.
 // Only the holders then stand in the way.
 func declareUnheard(s *simulation.Simulation, office int) {
 	drop := s.Drop
 	s.Drop = func(e world.Event) bool { return hasTopic(e, atWorkTopic) || drop != nil && drop(e) }
-	idle := wire.AppendU32(wire.AppendU32([]byte{hoursVersion, idleTopic}, office), 0)
 	for _, m := range s.Offices[s.Manifest.Offices[office].Parent] {
 		_ = declareAt(s, m, office) // it has yet to hear
 		for _, from := range s.Offices[office] {
-			m.Turn(func() { m.Program().Peer(from.ID, host.KindExtension, idle) })
+			m.Turn(func() { m.Program().LinkDown(from.ID); m.Program().LinkDown(from.ID) })
 		}
+		_ = declareAt(s, m, office) // what counts is the record
 	}
 }
 
@@ -102,16 +100,65 @@ func TestAParentThatHasMissedAnExtensionAsksTheTown(t *testing.T) {
 	expectNoFailure(t, s)
 }
 
-// The holders log M's end, and their answers are lost.
+// The holders log M's end, and their answers are lost until the extension has been carried out.
 func TestADeclarationThatRecordsNoFailureBarsNoExtension(t *testing.T) {
-	known.Bug(t, "unrecorded-failure-bars-an-extension", "its holders have taken M for closed")
-	s := newVoteInOvertime(t)
-	s.Drop = func(e world.Event) bool { return e.Message == host.KindExtension && e.Peer.Office == heldParent }
-	passUntil(s, heldCloses+50*time.Millisecond)
-	declareUnheard(s, leaf)
-	s.Pass(time.Second)
-	order := extensionOfM(s).Order
-	if err := insist(t, s, leaf, func(n simulation.Node) (bool, error) { return n.Order(order) }); err != nil && !recordedAsFailed(s, heldParent) {
-		t.Error(err)
+	t.Parallel()
+	for _, office := range []int{leaf, heldParent} {
+		s := newVoteInOvertime(t)
+		parent := s.Manifest.Offices[office].Parent
+		s.Drop = func(e world.Event) bool { return hasTopic(e, endedTopic) && e.Peer.Office == parent }
+		passUntil(s, heldCloses+50*time.Millisecond)
+		declareUnheard(s, office)
+		s.Pass(time.Second)
+		order := extensionOfM(s).Order
+		if err := insist(t, s, leaf, func(n simulation.Node) (bool, error) { return n.Order(order) }); err != nil {
+			t.Fatalf("office %d: %v", office, err)
+		}
+		// Only the appeal stands in the way now.
+		s.Drop = func(e world.Event) bool { return hasTopic(e, noticeTopic) }
+		declareUnheard(s, office)
+		if s.Pass(2 * time.Second); recordedAsFailed(s, parent) {
+			t.Errorf("office %d is recorded as failed while M is extended", office)
+		}
+		s.Drop = nil
+		for _, told := range append([]int{heldTop}, heldHolders...) {
+			if err := notify(t, s, told); err != nil {
+				t.Errorf("office %d says of the extension: %v", told, err)
+			}
+		}
+	}
+}
+
+// M has closed, and its count is held up until after the hard stop. Officials repeat their declaration all the while.
+func TestATownThatHasYetToCountIsNotRecordedAsFailed(t *testing.T) {
+	t.Parallel()
+	for _, office := range []int{leaf, heldParent} {
+		for _, lost := range []host.Kind{host.KindToHolder, host.KindEmbargo, host.KindToParent} {
+			s := newHeldVote(t)
+			parent, mended := s.Manifest.Offices[office].Parent, heldCloses+s.Manifest.Mixing.Overtime+time.Second
+			s.Drop = func(e world.Event) bool { return e.Message == lost && e.Machine.Office == leaf && heldCloses <= e.At && e.At < mended }
+			for passUntil(s, heldCloses); s.Now() < mended+10*time.Second; s.Pass(time.Second / 4) {
+				_ = declareAt(s, s.Leader(parent), office) // what counts is the record
+			}
+			if total := s.Seal(heldTop, 0); total == nil || total.Ballots() != uint64(len(s.Voters)) {
+				t.Errorf("office %d, without messages of kind %d: the total lacks M", office, lost)
+			}
+		}
+	}
+}
+
+func TestARunningTownThatCannotCountIsRecordedAsFailedOnceItsSealIsDue(t *testing.T) {
+	t.Parallel()
+	for heard, overtimes := range map[int]time.Duration{1: 1, 3: 2} { // one replica may be lying
+		s := newHeldVote(t)
+		passUntil(s, heldCloses-time.Second)
+		s.Drop = func(e world.Event) bool {
+			return e.Machine.Office == leaf && (e.Message == host.KindToHolder || e.Message == host.KindExtension && e.Machine.Replica >= heard)
+		}
+		passUntil(s, heldCloses+overtimes*s.Manifest.Mixing.Overtime)
+		declare(s, leaf)
+		if s.Pass(6 * time.Second); !recordedAsFailed(s, heldParent) {
+			t.Errorf("%d replicas keep the failure from being recorded", heard)
+		}
 	}
 }

@@ -11,10 +11,13 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/lab/known"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
 	"referendum/internal/timing"
 	"referendum/protocol"
+	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 // recovered returns when the way back ends at a town of three replicas, from trouble that has ended after last call.
@@ -149,10 +152,11 @@ func TestAnOutageLetsNoLatecomerInWhoHasSeenACount(t *testing.T) {
 	}
 }
 
-func TestATownThatIsDownFromBeforeLastCallHoldsNoCountBack(t *testing.T) {
+func TestATownThatIsRecordedAsFailedHoldsNoCountBack(t *testing.T) {
 	t.Parallel()
 	s, liars := twoProvinces(t, 1)
 	stopOffice(s, nextTown, townLastCall-sec, townCloses+10*sec)
+	s.After(townCloses+sec/10, func() { declare(s, nextTown) })
 	if s.Pass(townCloses + 2*sec); s.Seal(leaf, 0) == nil || s.Seal(farProvince, 0) == nil {
 		t.Error("the other towns have not sealed")
 	}
@@ -178,13 +182,57 @@ func TestTheHardStopEndsAnEmbargo(t *testing.T) {
 	expectNoneSaved(t, liars)
 }
 
-// The far town cannot know whether anybody else is open, and does not wait for its parent.
-func TestAParentThatIsDownFromBeforeLastCallLetsNoCountOutEarly(t *testing.T) {
-	known.Bug(t, "liars-after-outage-over-last-call", `took ballots for 2\d\.\d+s after a count was out`)
+func TestSilenceSinceBeforeLastCallLetsNoCountOutEarly(t *testing.T) {
+	t.Parallel()
+	from, to := townLastCall-sec, townCloses+20*sec
+	for _, silent := range []int{leaf, parent, farTown, farProvince, country} {
+		for _, fault := range []string{"down", "cut off from its parent"} {
+			t.Run(fmt.Sprint(silent, " is ", fault), func(t *testing.T) {
+				t.Parallel()
+				s, _ := twoProvinces(t, 1)
+				if above := s.Manifest.Offices[silent].Parent; fault == "down" {
+					stopOffice(s, silent, from, to)
+				} else {
+					s.Drop = func(e world.Event) bool {
+						link := [2]int{e.Machine.Office, e.Peer.Office}
+						return from <= e.At && e.At < to && (link == [2]int{silent, above} || link == [2]int{above, silent})
+					}
+				}
+				if silent != leaf || fault != "down" {
+					stopOffice(s, leaf, townCloses-2*sec, townCloses+4*sec)
+				}
+				expectBlind(t, s)
+			})
+		}
+	}
+}
+
+func extendTown(t *testing.T, s *simulation.Simulation, town int, by time.Duration) {
+	t.Helper()
+	extension := record.Extension{Closes: s.Manifest.Referenda[0].Closes.Add(by), Reason: "A flood"}
+	order := recordtest.Signed(s.Federation, must.Get(record.NewExtension(s.Manifest, town, extension)))
+	s.Pass(3 * sec)
+	must.Do(insist(t, s, town, func(n simulation.Node) (bool, error) { return n.Order(order) }))
+}
+
+func TestAnExtendedTownHoldsNoCountBackThoughItIsDown(t *testing.T) {
 	t.Parallel()
 	s, _ := twoProvinces(t, 1)
-	stopOffice(s, farProvince, townLastCall-sec, townCloses+20*sec)
+	stopOffice(s, nextTown, townCloses-sec, townCloses+10*sec)
+	extendTown(t, s, nextTown, time.Minute)
+	if passUntil(s, townCloses+2*sec); s.Seal(leaf, 0) == nil || s.Seal(farProvince, 0) == nil {
+		t.Error("the other towns have not sealed")
+	}
+	if passUntil(s, townCloses+time.Minute+2*sec); s.Seal(country, 0) == nil {
+		t.Error("the extended town has not sealed")
+	}
+}
+
+func TestAnExtendedTownWaitsForOneWithAnEarlierClosingTime(t *testing.T) {
+	t.Parallel()
+	s, _ := twoProvinces(t, 1)
 	stopOffice(s, leaf, townCloses-2*sec, townCloses+4*sec)
+	extendTown(t, s, farTown, 5*sec)
 	expectBlind(t, s)
 }
 

@@ -104,8 +104,12 @@ func TestWithAllRelaysDeadForGoodEveryVoterIsServed(t *testing.T) {
 	voters := addLastCrowd(s)
 	s.Pass(time.Second)
 	each(relaysOf(s), (*world.Machine).Kill)
-	if err := s.Await("the seal", townCloses+patience, func() bool { return s.Seal(leaf, 0) != nil }); err != nil {
+	isEmbargoed := func() bool { return s.Running(leaf)[0].Status().Referenda[0].Embargoed } // for the relays' own towns
+	if err := s.Await("a count that lacks nothing else", townCloses+patience, isEmbargoed); err != nil {
 		t.Fatal(err)
+	}
+	if passUntil(s, townCloses+townMixing.Overtime+time.Second); s.Seal(leaf, 0) == nil {
+		t.Fatal("there is no seal at the hard stop")
 	}
 	each(relaysOf(s), (*world.Machine).Start) // for their own offices' seals
 	expectSaved(t, s, voters)

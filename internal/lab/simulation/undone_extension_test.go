@@ -11,7 +11,7 @@ import (
 )
 
 // The version of the messages about extensions, and some topics, as docs/keys.md has them.
-const hoursVersion, noticeTopic, atWorkTopic, idleTopic = 3, 5, 8, 10
+const hoursVersion, endedTopic, noticeTopic, atWorkTopic = 3, 4, 5, 8
 
 func hasTopic(e world.Event, topic byte) bool {
 	return e.Message == host.KindExtension && e.Body[1] == topic

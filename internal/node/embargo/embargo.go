@@ -1,12 +1,11 @@
 // Package embargo keeps a town's count back while another town may still be taking ballots in that referendum.
 // An office that has had trouble takes voters' word after the closing time, and whoever gets in by a lie must vote blind.
 //
-// From last call on, each replica tells its parent's replicas that its office is open, and later that it has closed.
-// They answer "hold" until the district has heard that all have closed, and then "release". An office has said
-// what a majority of its replicas has. The hard stop ends every embargo, since no ballot is taken after it.
+// Each replica tells its parent's replicas the earliest closing time of any town at or beneath it that may be open.
+// The district's answer comes down the same way, and a town counts once that is later than its own closing time.
+// An office has said what a majority of its replicas has. The hard stop ends every embargo, since no ballot is taken after it.
 //
-// An office that has been away since before last call has said nothing, and so holds no count back. Nothing
-// is stored: a process that has started since last call takes every neighbour to have spoken.
+// An office that has said nothing may be open. So nothing is stored, and no restart or lost message lets a count out.
 package embargo
 
 import (
@@ -14,13 +13,9 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/base/smallset"
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
 )
-
-// maxRounds is how many rounds one replica of a child can have its parent keep.
-const maxRounds = 4 * federation.MaxLanes
 
 // Config ties an Embargo to its replica.
 type Config struct {
@@ -29,8 +24,10 @@ type Config struct {
 	Office   int
 	Clock    func() time.Time // the office's
 
-	// Closes returns a town's closing time in force, and whether its log has the close.
-	Closes func(referendum int) (at time.Time, closed bool)
+	// Closes returns the latest closing time that is known to be in force at or beneath this office, or a child.
+	Closes func(office, referendum int) time.Time
+	// Closed reports whether a town's log takes no more ballots.
+	Closed func(referendum int) bool
 	// Lifted tells a town that [Embargo.Holds] has ceased to hold a referendum.
 	Lifted func(referendum int)
 	// WaitsFor returns the ids of the children of which a parent has no seal, and which it has not recorded as failed.
@@ -40,37 +37,47 @@ type Config struct {
 // An Embargo is one replica's part in that. Its methods run in host turns.
 type Embargo struct {
 	Config
-	office  *federation.Office
-	started time.Time // by this machine's clock
-	lookAt  time.Duration
-	rounds  []*round // those whose hard stop has not come
+	office *federation.Office
+	lookAt time.Duration
+	rounds []*round
 }
 
-// A round is what a replica has heard and said of one closing.
+// A round is what a replica has heard and said of one referendum.
 type round struct {
-	closing
-	opener         federation.ReplicaID // the first of a child to name it
-	spoke, closed  map[int]smallset.Set // the replicas of each child
-	held, released smallset.Set         // those of the parent that have answered at all, and with a release
+	referendum int
+	isTop      bool            // all who can vote in it are at or beneath this office
+	heard      map[int][]bound // from the parent and each child, by replica
 
-	said   topic
-	saidAt time.Duration
-	lifted bool
+	reported, answered bound // the last that went up, and down
+	reportedAt         time.Duration
+	lifted             bool
 }
 
 // New returns the part of a process that has just started.
 func New(c Config) *Embargo {
-	return &Embargo{Config: c, office: &c.Manifest.Offices[c.Office], started: c.Host.Wall()}
+	e := &Embargo{Config: c, office: &c.Manifest.Offices[c.Office]}
+	for _, referendum := range e.office.Questions() {
+		r := &round{referendum: referendum, isTop: e.hasAllVoters(referendum), heard: map[int][]bound{}}
+		if r.answered = e.planned(r); !e.office.Municipal() || !r.isTop {
+			e.rounds = append(e.rounds, r)
+		}
+	}
+	return e
 }
 
 // Holds reports whether a town that has closed a referendum must not decrypt its count yet.
 func (e *Embargo) Holds(referendum int) bool {
-	at, _ := e.Closes(referendum)
-	r := e.townRound(closing{referendum, at.UnixMilli()})
-	return r != nil && e.parentHolds(r)
+	r := e.find(referendum)
+	return r != nil && e.holds(r)
 }
 
-// Look does what the time has made due. It is called in every turn, of which heartbeats make enough.
+// holds reports whether a town at or beneath this office may have to wait for others.
+func (e *Embargo) holds(r *round) bool {
+	closes := e.Closes(e.Office, r.referendum)
+	return e.said(r, e.office.Parent) <= boundAt(closes) && e.Clock().Before(closes.Add(e.Manifest.Mixing.Overtime))
+}
+
+// Look does what news or the time has made due. It is called in every turn, of which heartbeats make enough.
 func (e *Embargo) Look() {
 	if e.Host.Now() >= e.lookAt {
 		e.Advance()
@@ -80,171 +87,122 @@ func (e *Embargo) Look() {
 // Advance says at once what there is to say.
 func (e *Embargo) Advance() {
 	e.lookAt = e.Host.Now() + timing.Tick
-	if e.office.Municipal() {
-		e.beginRounds()
-	}
 	for _, r := range e.rounds {
-		e.advance(r)
-	}
-	e.rounds = slices.DeleteFunc(e.rounds, func(r *round) bool { return r.lifted && e.isOver(r.closing) })
-}
-
-// beginRounds begins a town's. One that has been extended must also say that the others need not wait for it.
-func (e *Embargo) beginRounds() {
-	now := e.Clock()
-	for _, referendum := range e.office.Questions() {
-		if planned := e.Manifest.Referenda[referendum].Closes; !now.Before(e.Manifest.Mixing.LastCallBefore(planned)) {
-			at, _ := e.Closes(referendum)
-			e.townRound(closing{referendum, planned.UnixMilli()})
-			e.townRound(closing{referendum, at.UnixMilli()})
+		if e.office.Municipal() {
+			e.advanceTown(r)
+		} else {
+			e.advanceParent(r)
 		}
 	}
 }
 
-// townRound returns a town's round, which it begins if need be, or nil if no other town can be concerned.
-func (e *Embargo) townRound(c closing) *round {
-	if !e.takesPart(c) || e.isDistrict(c) {
-		return nil
-	}
-	if e.find(c) == nil {
-		e.rounds = append(e.rounds, &round{closing: c})
-	}
-	return e.find(c)
-}
-
-func (e *Embargo) find(c closing) *round {
-	if i := slices.IndexFunc(e.rounds, func(r *round) bool { return r.closing == c }); i >= 0 {
-		return e.rounds[i]
-	}
-	return nil
-}
-
-func (e *Embargo) takesPart(c closing) bool {
-	return slices.Contains(e.office.Questions(), c.referendum) && !e.isOver(c)
-}
-
-func (e *Embargo) isOver(c closing) bool {
-	return !e.Clock().Before(c.time().Add(e.Manifest.Mixing.Overtime))
-}
-
-func (e *Embargo) isDistrict(c closing) bool {
-	return e.Manifest.Referenda[c.referendum].District == e.Office
-}
-
-// hasSpoken reports whether an office has, of which some replicas have been heard, or may have to an earlier process.
-func (e *Embargo) hasSpoken(r *round, office int, heard smallset.Set) bool {
-	return e.isMajority(office, heard) || e.started.After(e.Manifest.Mixing.LastCallBefore(r.time()))
-}
-
-func (e *Embargo) isMajority(office int, replicas smallset.Set) bool {
-	return replicas.Len() >= e.Manifest.Offices[office].Majority()
-}
-
-func (e *Embargo) parentHolds(r *round) bool {
-	return !e.isDistrict(r.closing) && e.hasSpoken(r, e.office.Parent, r.held) && !e.isMajority(e.office.Parent, r.released)
-}
-
-// allClosed reports whether the closing time has come, and no town at or beneath this office is in its overtime.
-func (e *Embargo) allClosed(r *round) bool {
-	if e.office.Municipal() {
-		at, closed := e.Closes(r.referendum)
-		return closed || at.UnixMilli() != r.at && !e.Clock().Before(r.time())
-	}
-	hasClosed := func(child int) bool { return e.isMajority(child, r.closed[child]) }
-	if !slices.ContainsFunc(e.office.Children, hasClosed) {
-		return false
-	}
-	unsealed := e.WaitsFor(r.referendum)
-	return !slices.ContainsFunc(e.office.Children, func(child int) bool {
-		return !hasClosed(child) && e.hasSpoken(r, child, r.spoke[child]) && slices.Contains(unsealed, e.Manifest.Offices[child].ID)
-	})
-}
-
-// advance passes on what has changed in a round, upwards and downwards.
-func (e *Embargo) advance(r *round) {
-	over, closed, was := e.isOver(r.closing), e.allClosed(r), r.lifted
-	if !over && !e.isDistrict(r.closing) {
-		e.report(r, closed)
-	}
-	r.lifted = over || closed && !e.parentHolds(r)
-	switch {
-	case was || !r.lifted:
-	case e.office.Municipal():
-		e.Lifted(r.referendum)
-	case !over: // each town goes by its own clock for that
-		for _, child := range e.office.Children {
-			e.tell(child, 0, message{topicRelease, r.closing})
-		}
-	}
-}
-
-// report tells the parent how a round stands, and repeats that to each replica until it has the answer.
-func (e *Embargo) report(r *round, closed bool) {
-	says, answered := topicOpen, r.held
-	if closed {
-		says, answered = topicClosed, r.released
-	}
-	if says != r.said {
-		answered = 0
-	} else if e.Host.Now()-r.saidAt < timing.Pulse || e.isMajority(e.office.Parent, r.released) {
+// advanceTown is silent about an extension, which the parent has in its log.
+func (e *Embargo) advanceTown(r *round) {
+	if r.lifted || !e.Closed(r.referendum) {
 		return
 	}
-	r.said, r.saidAt = says, e.Host.Now()
-	e.tell(e.office.Parent, answered, message{says, r.closing})
+	e.report(r, allClosed)
+	if r.lifted = !e.holds(r); r.lifted {
+		e.Lifted(r.referendum)
+	}
 }
 
-func (e *Embargo) tell(office int, except smallset.Set, m message) {
-	for replica := range e.Manifest.Offices[office].Replicas {
-		if !except.Has(replica) {
-			e.Host.Send(federation.ReplicaID{Office: office, Replica: replica}, host.KindEmbargo, m.encode())
+func (e *Embargo) advanceParent(r *round) {
+	if len(r.heard) == 0 && boundAt(e.Clock()) < e.planned(r) {
+		return
+	}
+	district := e.beneath(r)
+	if !r.isTop {
+		e.report(r, district)
+		district = e.said(r, e.office.Parent)
+	}
+	if district > r.answered {
+		r.answered = district
+		for _, child := range e.office.Children {
+			e.tell(child, message{r.referendum, district})
 		}
+	}
+}
+
+// beneath returns what a parent knows of the towns beneath it.
+func (e *Embargo) beneath(r *round) bound {
+	least := allClosed
+	for _, id := range e.WaitsFor(r.referendum) {
+		child, _ := e.Manifest.OfficeIndex(id)
+		if !e.hasVoters(child) {
+			continue
+		}
+		known := e.said(r, child)
+		if e.Manifest.Offices[child].Municipal() {
+			known = max(known, boundAt(e.Closes(child, r.referendum)))
+		}
+		least = min(least, known)
+	}
+	return least
+}
+
+// said returns the latest bound for which a majority of an office's replicas vouches. The planned closing time needs nobody's word.
+func (e *Embargo) said(r *round, office int) bound {
+	heard := slices.Sorted(slices.Values(r.heard[office]))
+	if beyond := len(heard) - e.Manifest.Offices[office].Majority(); beyond >= 0 {
+		return max(heard[beyond], e.planned(r))
+	}
+	return e.planned(r)
+}
+
+// report tells the parent what is news, and repeats it for as long as a town at or beneath this office may need the answer.
+func (e *Embargo) report(r *round, b bound) {
+	if b > e.planned(r) && (b > r.reported || e.Host.Now()-r.reportedAt >= timing.Pulse && e.holds(r)) {
+		r.reported, r.reportedAt = b, e.Host.Now()
+		e.tell(e.office.Parent, message{r.referendum, b})
+	}
+}
+
+func (e *Embargo) tell(office int, m message) {
+	for replica := range e.Manifest.Offices[office].Replicas {
+		e.Host.Send(federation.ReplicaID{Office: office, Replica: replica}, host.KindEmbargo, m.encode())
 	}
 }
 
 // Peer takes a message of host.KindEmbargo.
 func (e *Embargo) Peer(from federation.ReplicaID, body []byte) {
 	m, err := parse(body)
-	switch {
-	case err != nil || !e.takesPart(m.closing):
-	case m.topic >= topicHold && from.Office == e.office.Parent:
-		e.takeAnswer(from.Replica, m)
-	case m.topic < topicHold && e.Manifest.Offices[from.Office].Parent == e.Office:
-		e.takeReport(from, m)
+	r, sender := e.find(m.referendum), &e.Manifest.Offices[from.Office]
+	if err != nil || r == nil || from.Office != e.office.Parent && sender.Parent != e.Office {
+		return
+	}
+	if r.heard[from.Office] == nil {
+		r.heard[from.Office] = make([]bound, len(sender.Replicas))
+	}
+	if heard := &r.heard[from.Office][from.Replica]; m.bound > *heard {
+		*heard, e.lookAt = m.bound, 0
+	}
+	if sender.Parent == e.Office && r.answered > e.planned(r) {
+		e.Host.Send(from, host.KindEmbargo, message{r.referendum, r.answered}.encode())
 	}
 }
 
-func (e *Embargo) takeAnswer(from int, m message) {
-	if r := e.find(m.closing); r != nil {
-		r.held, r.released = r.held.With(from, true), r.released.With(from, m.topic == topicRelease)
-		e.advance(r)
+func (e *Embargo) find(referendum int) *round {
+	if i := slices.IndexFunc(e.rounds, func(r *round) bool { return r.referendum == referendum }); i >= 0 {
+		return e.rounds[i]
 	}
+	return nil
 }
 
-func (e *Embargo) takeReport(from federation.ReplicaID, m message) {
-	r := e.find(m.closing)
-	if r == nil {
-		if e.openedBy(from) >= maxRounds {
-			return
-		}
-		r = &round{closing: m.closing, opener: from, spoke: map[int]smallset.Set{}, closed: map[int]smallset.Set{}}
-		e.rounds = append(e.rounds, r)
-	}
-	r.spoke[from.Office] = r.spoke[from.Office].With(from.Replica, true)
-	r.closed[from.Office] = r.closed[from.Office].With(from.Replica, m.topic == topicClosed)
-	was := r.lifted
-	switch e.advance(r); {
-	case !r.lifted:
-		e.Host.Send(from, host.KindEmbargo, message{topicHold, m.closing}.encode())
-	case was:
-		e.Host.Send(from, host.KindEmbargo, message{topicRelease, m.closing}.encode())
-	}
+func (e *Embargo) planned(r *round) bound { return boundAt(e.Manifest.Referenda[r.referendum].Closes) }
+
+// hasVoters reports whether anybody can vote at or beneath an office.
+func (e *Embargo) hasVoters(office int) bool {
+	o := &e.Manifest.Offices[office]
+	return o.Electorate+o.Reserve > 0 || slices.ContainsFunc(o.Children, e.hasVoters)
 }
 
-func (e *Embargo) openedBy(id federation.ReplicaID) (n int) {
-	for _, r := range e.rounds {
-		if r.opener == id {
-			n++
+func (e *Embargo) hasAllVoters(referendum int) bool {
+	m := e.Manifest
+	for o := e.Office; o != m.Referenda[referendum].District; o = m.Offices[o].Parent {
+		if slices.ContainsFunc(m.Offices[m.Offices[o].Parent].Children, func(other int) bool { return other != o && e.hasVoters(other) }) {
+			return false
 		}
 	}
-	return n
+	return true
 }

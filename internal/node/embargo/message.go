@@ -1,46 +1,35 @@
 package embargo
 
 import (
+	"math"
 	"time"
 
 	"referendum/wire"
 )
 
-const version = 1
+const version = 2
 
-// A topic is what a message says of a close. The first two go to the parent, and the others are its answers.
-type topic int
+// A bound is a closing time in Unix milliseconds. It says of some towns that all with an earlier one have closed.
+// That stays true, since a closing time only moves on and a close is final.
+type bound int64
 
-const (
-	topicOpen    topic = 1 // a town at or beneath the sender is past last call, and has not closed
-	topicClosed  topic = 2 // all of those have closed
-	topicHold    topic = 3 // a town may still be open
-	topicRelease topic = 4 // none is
-)
+const allClosed bound = math.MaxInt64
 
-// A closing is one closing time of a referendum. Towns that have been extended have another than the rest.
-type closing struct {
-	referendum int
-	at         int64 // in Unix milliseconds
-}
+func boundAt(closes time.Time) bound { return bound(closes.UnixMilli()) }
 
-func (c closing) time() time.Time { return time.UnixMilli(c.at) }
-
+// A message to the parent speaks of the towns at or beneath its sender. One to a child speaks of the whole district.
 type message struct {
-	topic topic
-	closing
+	referendum int
+	bound      bound
 }
 
 func (m message) encode() []byte {
-	return wire.AppendU64(wire.AppendU32([]byte{version, byte(m.topic)}, m.referendum), uint64(m.at))
+	return wire.AppendU64(wire.AppendU32([]byte{version}, m.referendum), uint64(m.bound))
 }
 
 func parse(body []byte) (message, error) {
 	r := wire.NewReader(body)
 	r.Version(version)
-	m := message{topic(r.U8()), closing{r.U32(), int64(r.U64())}}
-	if m.topic < topicOpen || m.topic > topicRelease {
-		r.Fail("unknown topic %d", m.topic)
-	}
+	m := message{r.U32(), bound(r.U64())}
 	return m, r.Done()
 }

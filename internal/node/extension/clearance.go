@@ -34,9 +34,10 @@ func Detach(cleared []byte) (_ Clearance, entry []byte, _ error) {
 	return c, r.Rest(), r.Err()
 }
 
-// AllowsExtension reports whether most of a town's holders have logged the intent of an extension in time.
+// AllowsExtension reports whether enough offices have logged a town's intent or appeal in time.
 func (c Clearance) AllowsExtension(m *federation.Manifest, town int, e *record.Extension) bool {
-	return c.answers(m).haveMostHolders(town, loggedAnswer(subject{town, e.Referendum}, e.Closes, false))
+	a, s := c.answers(m), subject{town, e.Referendum}
+	return m.Offices[town].Holds(e.Referendum) && allows(m, s, func(office int, is standing) bool { return a.have(office, loggedAnswer(s, e.Closes, is)) })
 }
 
 // AllowsFailure reports whether no town at or beneath a declaration's office can be serving an extension.

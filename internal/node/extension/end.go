@@ -12,7 +12,7 @@ import (
 
 // An office above a town may have missed its extension, and cannot tell a dead town from one that is cut
 // off. So before it records a failure, it has most of the town's holders log an end: no extension
-// is running, and any later one comes too late. A town carries out an extension only once most of its
+// is running, and any later one needs an appeal. A town carries out an extension only once most of its
 // holders have logged the intent in time. The two majorities share a holder, whose log says which came first.
 
 // EndMark is the first byte of the entry that logs an end, which is its own effect. The body of topicEnd follows.
@@ -81,15 +81,6 @@ func (l *Ledger) applyEnd(effect []byte) {
 	}
 }
 
-// OpenUntil is [Ledger.Closes] for a parent. Once it has logged a town's end as its holder, it leaves
-// later notices to the other holders. Otherwise one that they all refuse would hold up the declaration too.
-func (l *Ledger) OpenUntil(child, referendum int) time.Time {
-	if l.ended[subject{child, referendum}] {
-		return l.Manifest.Referenda[referendum].Closes
-	}
-	return l.Closes(child, referendum)
-}
-
 // An enquiry is what an office above a town has heard of its end.
 type enquiry struct {
 	ended voices
@@ -103,7 +94,7 @@ func (l *Ledger) MayBeOpen(d *record.Declaration) (towns []int) {
 		return nil
 	}
 	for _, town := range townsOf(l.Manifest, d) {
-		if s := (subject{town, d.Referendum}); !l.hasEnded(s) {
+		if s := (subject{town, d.Referendum}); !l.hasEnded(s) || l.mayServeOnAppeal(s) {
 			towns = append(towns, town)
 			l.enquire(s, d)
 		}
@@ -157,12 +148,12 @@ func (l *Ledger) hasEnded(s subject) bool {
 	if q == nil {
 		return false
 	}
-	holders, _ := q.ended.split(l.Manifest, s.office)
+	holders := q.ended.holders(l.Manifest, s.office)
 	return l.Manifest.MostHolders(s.office, holders) || q.ended.majority(l.Manifest, s.office) != nil
 }
 
 func (l *Ledger) takeEnded(from federation.ReplicaID, signature sig.Signature, s subject) {
-	if _, intended := l.intents[s]; intended && from.Office == s.office {
+	if hasPleaded := !l.intents[s].closes.IsZero() || !l.appeals[s].closes.IsZero(); hasPleaded && from.Office == s.office {
 		if l.closedBy[s] == nil {
 			l.closedBy[s] = voices{}
 		}

@@ -19,9 +19,16 @@ const IntentMark = 0x87
 
 // An intention is an extension that this town has been ordered, and that waits for its holders.
 type intention struct {
-	timely, late voices
-	next         time.Duration // nobody is asked before it
-	agreed       func()
+	town    subject
+	answers [standings]voices
+	next    time.Duration // nobody is asked before it
+	agreed  func()
+}
+
+// A plea is the latest intent or appeal of a town in an office's log.
+type plea struct {
+	closes   time.Time
+	standing standing
 }
 
 type intentionKey struct {
@@ -35,7 +42,10 @@ type intentionKey struct {
 func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
 	m, town, key := l.Manifest, l.Self.Office, intentionKey{order.Extend.Referendum, order.Extend.Closes.Unix()}
 	if l.intentions[key] == nil {
-		l.intentions[key] = &intention{timely: voices{}, late: voices{}}
+		l.intentions[key] = &intention{town: subject{town, key.referendum}}
+		for is := range standings {
+			l.intentions[key].answers[is] = voices{}
+		}
 		l.disclaim(order.Extend, time.Second)
 	}
 	i := l.intentions[key]
@@ -45,46 +55,65 @@ func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
 		i.next = l.Host.Now() + tellEvery
 	}
 	if l.isAgreed(i) {
-		c := i.timely.statements(m, m.Holders(town), loggedAnswer(subject{town, key.referendum}, order.Extend.Closes, false))
+		var c Clearance
+		for _, is := range []standing{timely, declared} {
+			c = append(c, i.answers[is].statements(m, m.Holders(town), loggedAnswer(i.town, order.Extend.Closes, is))...)
+		}
+		c = append(c, i.answers[upheld].statements(m, above(m, i.town), loggedAnswer(i.town, order.Extend.Closes, upheld))...)
 		if speaks { // the leader may be cut off from the holders
 			l.sendToOffice(town, append([]byte{version, topicCleared}, c.Attach(nil)...))
 		}
 		return c, nil
 	}
-	if _, left := i.late.split(m, town); !m.MostHolders(town, left) {
+	if !l.mayBeAgreed(i) {
 		return nil, fmt.Errorf("%w: its holders have taken %s for closed, so that it can be recorded as failed or counted", record.ErrCannotAmend, m.Offices[town].ID)
 	}
 	if i.agreed = agreed; speaks {
-		l.ask(m.Holders(town), i.timely, record.Notice{Office: town, Order: order}.Append([]byte{version, topicIntent}))
+		n := record.Notice{Office: town, Order: order}
+		l.ask(m.Holders(town), i.answers[timely], n.Append([]byte{version, topicIntent}))
+		if l.appealsTo(i) != nil {
+			l.ask(l.appealsTo(i), i.answers[upheld], n.Append([]byte{version, topicAppeal}))
+		}
 	}
 	return nil, nil
 }
 
-// disclaim tells the holders, ever more seldom, once this town has closed without an extension that it intended.
+// appealsTo returns nobody until a holder has said that it has logged the town's end.
+func (l *Ledger) appealsTo(i *intention) []int {
+	if len(i.answers[declared].holders(l.Manifest, i.town.office)) == 0 {
+		return nil
+	}
+	return above(l.Manifest, i.town)
+}
+
+// disclaim tells those who were asked, ever more seldom, once this town has closed without an extension that it intended.
 func (l *Ledger) disclaim(e *record.Extension, pause time.Duration) {
 	if last := l.Latest(e.Referendum); last != nil && !last.Extend.Closes.Before(e.Closes) || l.Host.Wall().After(e.Closes) {
 		return
 	}
 	if town := l.Self.Office; l.ready && l.Closed(e.Referendum) {
-		l.ask(l.Manifest.Holders(town), nil, l.signed(endedAnswer(subject{town, e.Referendum})))
+		asked := slices.Concat(l.Manifest.Holders(town), l.appealsTo(l.intentions[intentionKey{e.Referendum, e.Closes.Unix()}]))
+		l.ask(asked, nil, l.signed(endedAnswer(subject{town, e.Referendum})))
 		pause *= 2
 	}
 	l.Host.After(pause, func() { l.disclaim(e, pause) })
 }
 
 func (l *Ledger) isAgreed(i *intention) bool {
-	holders, _ := i.timely.split(l.Manifest, l.Self.Office)
-	return l.Manifest.MostHolders(l.Self.Office, holders)
+	return allows(l.Manifest, i.town, func(office int, is standing) bool { return i.answers[is].majority(l.Manifest, office) != nil })
 }
 
-func (l *Ledger) takeLogged(from federation.ReplicaID, signature sig.Signature, s subject, closes time.Time, late bool) {
-	switch i := l.intentions[intentionKey{s.referendum, closes.Unix()}]; {
-	case i == nil || s.office != l.Self.Office || l.isAgreed(i):
-	case late:
-		i.late[from] = signature
-	default:
-		i.timely[from] = signature
-		if l.isAgreed(i) {
+// mayBeAgreed takes each office that has not answered to give the best answer.
+func (l *Ledger) mayBeAgreed(i *intention) bool {
+	excludedBy := [standings][]standing{timely: {tooLate, declared}, declared: {tooLate}, upheld: {failed}}
+	return allows(l.Manifest, i.town, func(office int, is standing) bool {
+		return !slices.ContainsFunc(excludedBy[is], func(other standing) bool { return i.answers[other].majority(l.Manifest, office) != nil })
+	})
+}
+
+func (l *Ledger) takeLogged(from federation.ReplicaID, signature sig.Signature, s subject, closes time.Time, is standing) {
+	if i := l.intentions[intentionKey{s.referendum, closes.Unix()}]; i != nil && s == i.town && is < standings && !l.isAgreed(i) {
+		if i.answers[is][from] = signature; l.isAgreed(i) {
 			i.agreed()
 		}
 	}
@@ -104,13 +133,13 @@ func (l *Ledger) takeCleared(c Clearance) {
 // takeIntent is for a holder.
 func (l *Ledger) takeIntent(from federation.ReplicaID, n record.Notice) {
 	if l.ready && from.Office == n.Office && l.Manifest.HoldsFor(l.Self.Office, n.Office) && !l.offerIntent(n) {
-		l.send(from, l.loggedMessage(n))
+		l.send(from, l.loggedMessage(n, l.intents))
 	}
 }
 
-func (l *Ledger) loggedMessage(n record.Notice) []byte {
+func (l *Ledger) loggedMessage(n record.Notice, pleas map[subject]plea) []byte {
 	s := townOf(n)
-	return l.signed(loggedAnswer(s, n.Order.Extend.Closes, l.intents[s].late != ""))
+	return l.signed(loggedAnswer(s, n.Order.Extend.Closes, pleas[s].standing))
 }
 
 func (l *Ledger) lacksIntent(n record.Notice) bool {
@@ -130,17 +159,25 @@ func (l *Ledger) offerIntent(n record.Notice) bool {
 }
 
 func (l *Ledger) applyIntent(n record.Notice) {
-	s := townOf(n)
-	l.intents[s] = hours{n.Order, n.Order.Extend.Closes, l.whyLate(s)}
+	s, is := townOf(n), timely
+	if l.Ended(s.office, s.referendum) != "" {
+		is = tooLate
+	} else if l.ended[s] {
+		is = declared
+	}
+	l.intents[s] = plea{n.Order.Extend.Closes, is}
 	l.intentBacklog.Settle(s)
 	l.endBacklog.Settle(s)
 	if l.ready { // the town is most likely waiting
-		l.sendToOffice(n.Office, l.loggedMessage(n))
+		l.sendToOffice(n.Office, l.loggedMessage(n, l.intents))
 	}
 }
 
 // mayServe reports whether a town may be open by an intent, also one that is still on its way into the log.
 func (l *Ledger) mayServe(s subject) bool {
-	hasClosed := l.Ended(s.office, s.referendum) != "" || l.closedBy[s].majority(l.Manifest, s.office) != nil
-	return !hasClosed && (l.intentBacklog.Has(s) || l.Clock().Before(l.intents[s].closes))
+	return !l.isKnownClosed(s) && (l.intentBacklog.Has(s) || l.Clock().Before(l.intents[s].closes))
+}
+
+func (l *Ledger) isKnownClosed(s subject) bool {
+	return l.Ended(s.office, s.referendum) != "" || l.closedBy[s].majority(l.Manifest, s.office) != nil
 }

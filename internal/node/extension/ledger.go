@@ -31,7 +31,7 @@ const earlierMark = 0x83
 
 // Owns reports whether an entry or effect with some first byte is a Ledger's.
 func Owns(mark byte) bool {
-	return mark == EntryMark || mark == earlierMark || mark == IntentMark || mark == EndMark
+	return mark == EntryMark || mark == earlierMark || mark == IntentMark || mark == appealMark || mark == EndMark
 }
 
 // Config is what a Ledger needs.
@@ -51,8 +51,6 @@ type Config struct {
 	Closed func(referendum int) bool
 	// Led reports whether this replica follows a leader, or leads a majority.
 	Led func() bool
-	// Unfinished reports whether this office still takes voters in a referendum, or waits for a child.
-	Unfinished func(referendum int) bool
 	// CheckSeated says whether those who signed an order hold their seats in the applied log.
 	CheckSeated func(*record.Document) error
 	// Cleared is called whenever [Ledger.MayBeOpen] has one town less, or [Ledger.AtWork] may know more.
@@ -66,10 +64,11 @@ type Ledger struct {
 
 	// The applied state.
 	known   map[subject]hours
-	intents map[subject]hours     // of the towns whose keys this office holds
+	intents map[subject]plea      // of the towns whose keys this office holds
+	appeals map[subject]plea      // of the towns beneath it
 	latest  map[int]record.Notice // of this office and those beneath it, by referendum
 	whole   map[int]time.Time     // the latest closing time of an order for all of this office, by referendum
-	ended   map[subject]bool      // the towns of which this holder takes no more extensions
+	ended   map[subject]bool      // the towns whose failure this holder has allowed
 
 	offered map[subject]time.Time // the latest that has been on its way into the log
 	backlog holder.Backlog[subject]
@@ -80,6 +79,7 @@ type Ledger struct {
 	fetchAt       map[subject]time.Duration // nobody is asked before it
 	intentions    map[intentionKey]*intention
 	intentBacklog holder.Backlog[subject]
+	appealBacklog holder.Backlog[subject]
 	endBacklog    holder.Backlog[subject]
 	hearings      map[subject]*hearing
 	enquiries     map[subject]*enquiry
@@ -100,8 +100,8 @@ func New(c Config) *Ledger {
 	backlog := holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}
 	return &Ledger{
 		Config: c, known: map[subject]hours{}, latest: map[int]record.Notice{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
-		backlog: backlog, intentBacklog: backlog, endBacklog: backlog, told: map[int]voices{},
-		passedOn: map[passer]merkle.Hash{}, fetchAt: map[subject]time.Duration{}, intents: map[subject]hours{}, hearings: map[subject]*hearing{},
+		backlog: backlog, intentBacklog: backlog, appealBacklog: backlog, endBacklog: backlog, told: map[int]voices{},
+		passedOn: map[passer]merkle.Hash{}, fetchAt: map[subject]time.Duration{}, intents: map[subject]plea{}, appeals: map[subject]plea{}, hearings: map[subject]*hearing{},
 		ended: map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{}, closedBy: map[subject]voices{},
 	}
 }
@@ -200,14 +200,6 @@ func (l *Ledger) moved(s subject) {
 	l.Moved(s.office, s.referendum)
 }
 
-// whyLate says what in the applied state has taken an office for closed. It is empty if nothing has.
-func (l *Ledger) whyLate(s subject) string {
-	if why := l.Ended(s.office, s.referendum); why != "" || !l.ended[s] {
-		return why
-	}
-	return "officials have declared " + l.Manifest.Offices[s.office].ID + ", or an office above it, as failed before"
-}
-
 // Offer takes an entry that begins with one of the marks, and tries to get it into the log.
 func (l *Ledger) Offer(entry []byte) {
 	if entry[0] == EndMark {
@@ -218,6 +210,8 @@ func (l *Ledger) Offer(entry []byte) {
 	case err != nil:
 	case entry[0] == IntentMark:
 		l.offerIntent(n)
+	case entry[0] == appealMark:
+		l.offerAppeal(n)
 	default:
 		l.offer(n)
 	}
@@ -229,10 +223,20 @@ func (l *Ledger) Judge(e replica.Entry) []byte {
 		return l.judgeEnd(e.Data)
 	}
 	n, err := record.OpenNotice(l.Manifest, e.Data[1:])
-	if err != nil || e.Data[0] == IntentMark && !l.lacksIntent(n) || e.Data[0] != IntentMark && len(l.news(n)) == 0 {
+	if err != nil || !l.lacks(e.Data[0], n) {
 		return nil
 	}
 	return e.Data
+}
+
+func (l *Ledger) lacks(mark byte, n record.Notice) bool {
+	switch mark {
+	case IntentMark:
+		return l.lacksIntent(n)
+	case appealMark:
+		return l.lacksAppeal(n)
+	}
+	return len(l.news(n)) > 0
 }
 
 // Apply implements replica.Machine.
@@ -249,6 +253,10 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 		l.applyIntent(n)
 		return
 	}
+	if effect[0] == appealMark {
+		l.applyAppeal(n)
+		return
+	}
 	for _, s := range l.news(n) {
 		if effect[0] == earlierMark && l.Manifest.HoldsFor(l.Self.Office, s.office) {
 			if l.lacksIntent(n) {
@@ -256,7 +264,7 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 			}
 			continue
 		}
-		l.known[s] = hours{n.Order, n.Order.Extend.Closes, l.whyLate(s)}
+		l.known[s] = hours{n.Order, n.Order.Extend.Closes, l.Ended(s.office, s.referendum)}
 		if !l.offered[s].After(l.known[s].closes) {
 			l.backlog.Settle(s)
 		}
@@ -283,6 +291,7 @@ func (l *Ledger) Extended(n record.Notice) {
 func (l *Ledger) Changed(status replica.Status) {
 	l.ready = status.Ready
 	l.intentBacklog.Changed(status)
+	l.appealBacklog.Changed(status)
 	l.backlog.Changed(status)
 	l.endBacklog.Changed(status)
 	l.tell()

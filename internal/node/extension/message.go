@@ -1,6 +1,7 @@
 package extension
 
 import (
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -15,24 +16,24 @@ const (
 	version = 3
 
 	topicIntent = 1 // a notice follows, of an order that the town has yet to carry out
-	topicLogged = 2 // the answer, once the log has it: a subject, u64 closing time in Unix seconds, u8 whether it came too late
+	topicLogged = 2 // the answer, once the log has it: a subject, u64 closing time in Unix seconds, u8 standing
 	topicEnd    = 3 // u32 town, and a declaration of its failure, or of that of an office above it
 	topicEnded  = 4 // the answer, once no extension can follow: a subject
 	topicNotice = 5 // a notice follows, of an order that the town has carried out
 	topicNoted  = 6 // the answer, once the log has it: a subject, u64 closing time in Unix seconds
 	topicFetch  = 7 // a subject, whose latest notice is wanted
 
-	topicAtWork  = 8  // a subject, whose office has been declared as failed
-	topicWorking = 9  // the answer, if it still takes voters or waits for a child: the subject
-	topicIdle    = 10 // the answer otherwise: the subject
+	topicAtWork  = 8 // a subject, whose office has been declared as failed
+	topicWorking = 9 // the answer, if it has a leader: the subject
 
 	topicCleared = 11 // within a town: the clearance of an extension
+	topicAppeal  = 12 // like topicIntent, to the offices above the town. They answer with topicLogged
 )
 
 const purposeAnswer sig.Purpose = "closing time"
 
-func loggedAnswer(s subject, closes time.Time, late bool) []byte {
-	return wire.AppendBool(wire.AppendU64(s.append([]byte{version, topicLogged}), uint64(closes.Unix())), late)
+func loggedAnswer(s subject, closes time.Time, is standing) []byte {
+	return wire.AppendU8(wire.AppendU64(s.append([]byte{version, topicLogged}), uint64(closes.Unix())), int(is))
 }
 
 func endedAnswer(s subject) []byte { return s.append([]byte{version, topicEnded}) }
@@ -97,13 +98,15 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 	switch r.U8() {
 	case topicIntent:
 		withNotice(l.takeIntent)
+	case topicAppeal:
+		withNotice(l.takeAppeal)
 	case topicLogged:
-		s, closes, late := readSubject(r), time.Unix(int64(r.U64()), 0), r.Bool()
+		s, closes, is := readSubject(r), time.Unix(int64(r.U64()), 0), standing(r.U8())
 		if signature, valid := l.readSignature(r, from, body); valid {
-			l.takeLogged(from, signature, s, closes, late)
+			l.takeLogged(from, signature, s, closes, is)
 		}
 	case topicCleared:
-		if c, _, err := Detach(r.Rest()); err == nil && from.Office == l.Self.Office && len(c) <= len(l.Manifest.Holders(from.Office)) {
+		if c, _, err := Detach(r.Rest()); err == nil && from.Office == l.Self.Office && len(c) <= len(l.Manifest.Holders(from.Office))+federation.MaxDepth {
 			l.takeCleared(c)
 		}
 	case topicEnd:
@@ -125,8 +128,6 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 		withSubject(l.askedIfAtWork)
 	case topicWorking:
 		withSubject(l.takeWorking)
-	case topicIdle:
-		withSubject(l.takeIdle)
 	}
 }
 
@@ -147,16 +148,9 @@ func (v voices) majority(m *federation.Manifest, office int) (signatures []feder
 	return nil
 }
 
-// split returns those of a town's holders whose majority has said it, and the others.
-func (v voices) split(m *federation.Manifest, town int) (saying, others []int) {
-	for _, holder := range m.Holders(town) {
-		if v.majority(m, holder) != nil {
-			saying = append(saying, holder)
-		} else {
-			others = append(others, holder)
-		}
-	}
-	return saying, others
+// holders returns those of a town's holders whose majority has said it.
+func (v voices) holders(m *federation.Manifest, town int) []int {
+	return slices.DeleteFunc(slices.Clone(m.Holders(town)), func(holder int) bool { return v.majority(m, holder) == nil })
 }
 
 // ask sends a message to whoever is missing in those of some offices that lack a majority, and reports whether anybody is.

@@ -1,6 +1,7 @@
 package extension
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,10 +9,12 @@ import (
 	"referendum/record"
 )
 
-// Between its closing time and the hard stop, an office that only serves the voters who began in time looks
-// like one that has failed. So its parent asks it before it acts on a declaration, and any one replica's word that
-// it is at work is enough. A liar gains no more by that than the overtime. A town's holders pass on both question and answer, in
-// case it is cut off from its parent. All show its latest notice, in case the parent has missed an extension.
+// An office that is still serving voters, mixing or waiting for others looks like one that has failed. So its parent asks it before
+// it acts on a declaration, and an office that has a leader objects. Until the hard stop any one replica's word is enough, and a liar
+// gains no more by that than the overtime. A count may only begin then, so a majority's word holds until [record.SealDue].
+//
+// A town's holders pass on both question and answer, in case it is cut off from its parent. All show its latest
+// notice, in case the parent has missed an extension.
 
 const (
 	// hearingTime is how long an office gets to answer. It allows for an election, and for a slow line.
@@ -22,17 +25,18 @@ const (
 
 // A hearing is what a parent has heard of an office that officials have declared as failed.
 type hearing struct {
-	since, asked time.Duration // the first and the last question, without a break between
-	doubts       []int         // by replica: how many more failed links show that it is not at work
-	atWorkUntil  time.Duration
+	since, asked time.Duration         // the first and the last question, without a break between
+	doubts       []int                 // by replica: how many more failed links show that it is not at work
+	atWorkUntil  time.Duration         // by anybody's word
+	answered     map[int]time.Duration // when each replica last did so itself
 }
 
-// AtWork reports whether a declaration's office says that it is in its overtime. While that is
+// AtWork reports whether a declaration's office objects in time. While that is
 // not known it asks the office, and must be called again and again.
 func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 	s, now := subject{d.Office, d.Referendum}, l.Host.Now()
-	beforeHardStop := func(closes time.Time) bool { return l.Clock().Before(closes.Add(l.Manifest.Mixing.Overtime)) }
-	if !beforeHardStop(NeedsClearanceUntil(l.Manifest, d)) {
+	lastHardStop := NeedsClearanceUntil(l.Manifest, d).Add(l.Manifest.Mixing.Overtime)
+	if !l.Manifest.TakesVoters() || !l.Clock().Before(lastHardStop) && l.isSealDue(s) {
 		return false, true
 	}
 	h := l.hearing(s)
@@ -46,13 +50,26 @@ func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 			l.sendToOffice(office, s.append([]byte{version, topicAtWork}))
 		}
 	}
-	atWork = now < h.atWorkUntil && beforeHardStop(l.OpenUntil(s.office, s.referendum))
+	atWork = l.objects(s, h)
 	return atWork, atWork || slices.Max(h.doubts) <= 0 || now >= h.since+hearingTime
+}
+
+func (l *Ledger) objects(s subject, h *hearing) bool {
+	closes, now := l.Closes(s.office, s.referendum), l.Host.Now()
+	if l.Clock().Before(closes.Add(l.Manifest.Mixing.Overtime)) {
+		return now < h.atWorkUntil
+	}
+	maps.DeleteFunc(h.answered, func(_ int, at time.Duration) bool { return now >= at+hearingTime })
+	return !l.isSealDue(s) && len(h.answered) >= l.Manifest.Offices[s.office].Majority()
+}
+
+func (l *Ledger) isSealDue(s subject) bool {
+	return !l.Clock().Before(record.SealDue(l.Manifest, l.Closes(s.office, s.referendum)))
 }
 
 func (l *Ledger) hearing(s subject) *hearing {
 	if l.hearings[s] == nil {
-		l.hearings[s] = new(hearing)
+		l.hearings[s] = &hearing{answered: map[int]time.Duration{}}
 	}
 	return l.hearings[s]
 }
@@ -72,14 +89,9 @@ func (l *Ledger) askedIfAtWork(from federation.ReplicaID, s subject) {
 	if l.Manifest.HoldsFor(l.Self.Office, s.office) && from.Office != l.Self.Office && from.Office == l.Manifest.Offices[s.office].Parent {
 		l.sendToOffice(s.office, s.append([]byte{version, topicAtWork}))
 	}
-	if !l.Led() || s.office != l.Self.Office {
-		return
+	if l.Led() && s.office == l.Self.Office {
+		l.send(from, s.append([]byte{version, topicWorking}))
 	}
-	topic := byte(topicIdle)
-	if l.Unfinished(s.referendum) {
-		topic = topicWorking
-	}
-	l.send(from, s.append([]byte{version, topic}))
 }
 
 // takeWorking passes a child's word on, so that no leader records what another replica has refused.
@@ -91,11 +103,10 @@ func (l *Ledger) takeWorking(from federation.ReplicaID, s subject) {
 	if from.Office == s.office && (parent == l.Self.Office || parent >= 0 && m.HoldsFor(l.Self.Office, s.office)) {
 		l.sendToOffice(parent, s.append([]byte{version, topicWorking}))
 	}
-}
-
-func (l *Ledger) takeIdle(from federation.ReplicaID, s subject) {
-	if h := l.hearings[s]; h != nil && from.Office == s.office && from.Replica < len(h.doubts) && h.doubts[from.Replica] > 0 {
-		h.doubts[from.Replica] = 0
-		l.Cleared()
+	if h := l.hearings[s]; h != nil && from.Office == s.office && from.Replica < len(h.doubts) {
+		if h.answered[from.Replica] = l.Host.Now(); h.doubts[from.Replica] > 0 {
+			h.doubts[from.Replica] = 0
+			l.Cleared()
+		}
 	}
 }

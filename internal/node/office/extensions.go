@@ -35,6 +35,14 @@ func (n *Node) closes(referendum int) time.Time {
 	return n.manifest.Referenda[referendum].Closes
 }
 
+// closesBeneath is closes for this office or a child.
+func (n *Node) closesBeneath(office, referendum int) time.Time {
+	if office == n.id.Office {
+		return n.closes(referendum)
+	}
+	return n.extensions.Closes(office, referendum)
+}
+
 func (n *Node) hasClosed(referendum int) bool {
 	return n.municipal != nil && n.municipal.box.Closed()&n.office().LanesOf(referendum) != 0
 }
@@ -44,13 +52,6 @@ func (n *Node) isLed() bool {
 	status := n.replica.Status()
 	_, hearsMost := n.replica.Clock()
 	return status.Ready && status.Leader != replica.NoLeader && (hearsMost || status.Leader != n.id.Replica)
-}
-
-func (n *Node) unfinished(referendum int) bool {
-	if n.parent != nil {
-		return len(n.parent.WaitsFor(referendum)) > 0
-	}
-	return !n.hasClosed(referendum) || n.keyring.IsEmbargoed(referendum)
 }
 
 // askHolders returns the clearance with which an extension may go into the log, or nil. If one comes later, the order is taken up again then.

@@ -26,7 +26,7 @@ func (n *Node) closesAt(office, referendum int) time.Time {
 	for n.manifest.Offices[office].Parent != n.id.Office {
 		office = n.manifest.Offices[office].Parent
 	}
-	return n.extensions.OpenUntil(office, referendum)
+	return n.extensions.Closes(office, referendum)
 }
 
 func (n *Node) register(referendum int) (_ record.Register, final bool) {

@@ -44,8 +44,8 @@ func checkNotExtended(ctx context.Context, client *remote.Client, d *record.Decl
 	return d.TooEarly(m, order.Extend.Closes)
 }
 
-// checkNotInOvertime refuses an office that only looks failed because its seal is late: until the hard stop, one of which a
-// majority says that it is still serving voters, or waiting for another office.
+// checkNotInOvertime refuses an office that only looks failed because its seal is late: until [record.SealDue], one of which a
+// majority is running and has no seal yet.
 func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.Declaration) error {
 	ctx, cancel := context.WithTimeout(ctx, leastLook)
 	defer cancel()
@@ -56,7 +56,7 @@ func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.De
 	for replica := range office.Replicas {
 		asking.Go(func() {
 			status, err := client.Status(ctx, federation.ReplicaID{Office: d.Office, Replica: replica})
-			if err == nil && status.Ready && inOvertime(status.Referendum(referendum.ID), referendum.Closes, m.Mixing.Overtime) {
+			if err == nil && status.Ready && inOvertime(m, status.Referendum(referendum.ID), referendum.Closes) {
 				atWork.Add(1)
 			}
 		})
@@ -68,12 +68,11 @@ func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.De
 	return d.InOvertime(m)
 }
 
-// inOvertime reports whether a referendum is unfinished at an office, between its closing time there and the hard stop.
-func inOvertime(r *api.ReferendumStatus, closes time.Time, overtime time.Duration) bool {
-	if r == nil || r.Phase != api.Open && len(r.WaitsFor) == 0 && !r.Embargoed {
+// inOvertime reports whether a referendum is unfinished at an office, between its closing time there and [record.SealDue].
+func inOvertime(m *federation.Manifest, r *api.ReferendumStatus, closes time.Time) bool {
+	if r == nil || r.Phase == api.Sealed {
 		return false
 	}
 	closes = slices.MaxFunc(slices.AppendSeq([]time.Time{closes, r.Closes}, maps.Values(r.Extended)), time.Time.Compare)
-	late := time.Since(closes)
-	return late >= 0 && late < overtime
+	return !time.Now().Before(closes) && time.Now().Before(record.SealDue(m, closes))
 }

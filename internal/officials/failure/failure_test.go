@@ -82,7 +82,10 @@ func TestATownInOvertimeIsNotDeclaredFailed(t *testing.T) {
 		phase   api.Phase
 		late    time.Duration
 		refused bool
-	}{"in overtime": {api.Open, time.Second, true}, "closed": {api.Closed, time.Second, false}, "open after its hard stop": {api.Open, time.Hour, false}} {
+	}{
+		"in overtime": {api.Open, time.Second, true}, "counting": {api.Closed, time.Second, true}, "sealed": {api.Sealed, time.Second, false},
+		"open after its hard stop": {api.Open, time.Hour, false}, "unable to count": {api.Closed, time.Hour, false},
+	} {
 		spec := federationtest.Flat(30, 30)
 		spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-2 * time.Hour), Closes: time.Now().Add(-c.late)}}
 		f := federationtest.New(spec)

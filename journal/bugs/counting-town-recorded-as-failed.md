@@ -1,0 +1,13 @@
+# A town that was counting could be recorded as failed
+
+**Found by** a model that had not written the code, by reading. The simulation then showed it.
+
+**How it showed.** Officials repeated a refused `declare-failed`. The moment that the town closed, the parent recorded it, and the total lost all of the town's ballots.
+
+**Cause.** A town objected only while it was open or under the embargo, and a parent only while it waited for a child. Neither did while it mixed, counted or sent its seal. No objection counted after the hard stop, which is just when an embargoed count begins.
+
+**Fix.** Every office that has a leader objects, and the answer "idle" is gone. After the hard stop a majority's objection holds for one more overtime. The command goes by the same time.
+
+**Tests.** `TestATownThatHasYetToCountIsNotRecordedAsFailed` fails without it. `TestARunningTownThatCannotCountIsRecordedAsFailedOnceItsSealIsDue` holds the limits. `TestSealRacesDeclaration` and one case of `TestWithoutHoldersADeclarationNeedsTheTownsOwnWordOrSevenDays` needed a running town to be recorded. Their parent now does not hear its objection.
+
+**Cost.** A running town that cannot count can be recorded as failed only 20 minutes after the closing time, or once it is switched off. One whose count takes longer than that can still be written off.
