@@ -258,8 +258,8 @@ func (v *vote) loseMachines() {
 func (v *vote) seal() {
 	// The officials of a parent can act only once its own clocks have passed the close.
 	time.Sleep(time.Until(v.manifest.Referenda[0].Closes))
-	v.await("the seal of NORTH", func() bool { return v.succeeds("referendum audit --office NORTH --patience 0s") })
 	v.expect(v.follow(v.results, "Record an office as failed"), "not sent yet", "LV has recorded ISLE as failed")
+	v.await("the seal of NORTH", func() bool { return v.succeeds("referendum audit --office NORTH --patience 0s") })
 	v.await("the total", func() bool { return v.succeeds("referendum audit --patience 0s") })
 	v.expectFailure("referendum declare-failed NORTH --referendum rail --reason Slow --key chair.key --key deputy.key", "seal of NORTH reached LV first")
 }

@@ -56,6 +56,8 @@ var changedUnderManifest5 = []string{
 	"# replica.readAnswer", "# extension.Peer", "# keeper.Decode", "messageVersion = 5\t# replica", "topicNotice = 1\t# extension",
 	// These entries are still read, under other names.
 	"EntryMark = 131\t# extension", "kindFiling = 1\t# returns",
+	// This is extension.loggedAnswer, whose two old values keep their bytes. Of equal layouts, the last is named.
+	"AppendBool AppendU64\t# witness.Append",
 	// A refusal that officials can undo has one byte more. CHANGELOG.md has the step for clients.
 	"# protocol.Sign", "# protocol.parseRefusal",
 }

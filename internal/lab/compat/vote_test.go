@@ -102,7 +102,7 @@ func (v *vote) start(at time.Time) {
 			all = append(all, server.Options{
 				Dir: v.replicaDir(office, i), Listener: v.listeners[replica.Address], Dial: v.dial, SharedProcess: true,
 				EndsOldVote: true, Wall: func() time.Time { return time.Now().Add(time.Duration(v.ahead.Load())) },
-				Log:  slog.New(slog.NewTextHandler(v.t.Output(), nil)),
+				Log: slog.New(slog.NewTextHandler(v.t.Output(), nil)),
 			})
 		}
 	}
@@ -161,14 +161,14 @@ func (v *vote) signIsleFailed(referendum int, file string, officials ...string) 
 // closeAndSeal moves the clocks past a close, and returns the total.
 func (v *vote) closeAndSeal(referendum int) *record.SignedSeal {
 	v.setClocks(v.m.Referenda[referendum].Closes.Add(time.Minute))
-	for _, town := range running[:2] {
-		must.Get(v.client.WaitSeal(v.ctx, v.office(town), referendum))
-	}
 	d := v.signIsleFailed(referendum, "", "chair", "clerk")
 	for {
 		// The parent refuses until it has seen its own clocks pass the close.
 		if filling, err := setup.SubmitDeclaration(v.ctx, v.m, v.client, d); !errors.Is(err, api.ErrRefused) {
 			must.Get(filling, err)
+			for _, town := range running[:2] {
+				must.Get(v.client.WaitSeal(v.ctx, v.office(town), referendum))
+			}
 			return must.Get(v.client.WaitSeal(v.ctx, v.m.Top, referendum))
 		}
 	}

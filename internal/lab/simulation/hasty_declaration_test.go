@@ -136,7 +136,9 @@ func TestATownThatHasYetToCountIsNotRecordedAsFailed(t *testing.T) {
 		for _, lost := range []host.Kind{host.KindToHolder, host.KindEmbargo, host.KindToParent} {
 			s := newHeldVote(t)
 			parent, mended := s.Manifest.Offices[office].Parent, heldCloses+s.Manifest.Mixing.Overtime+time.Second
-			s.Drop = func(e world.Event) bool { return e.Message == lost && e.Machine.Office == leaf && heldCloses <= e.At && e.At < mended }
+			s.Drop = func(e world.Event) bool {
+				return e.Message == lost && e.Machine.Office == leaf && heldCloses <= s.Now() && s.Now() < mended
+			}
 			for passUntil(s, heldCloses); s.Now() < mended+10*time.Second; s.Pass(time.Second / 4) {
 				_ = declareAt(s, s.Leader(parent), office) // what counts is the record
 			}
@@ -149,13 +151,13 @@ func TestATownThatHasYetToCountIsNotRecordedAsFailed(t *testing.T) {
 
 func TestARunningTownThatCannotCountIsRecordedAsFailedOnceItsSealIsDue(t *testing.T) {
 	t.Parallel()
-	for heard, overtimes := range map[int]time.Duration{1: 1, 3: 2} { // one replica may be lying
+	for heard, due := range map[int]time.Duration{1: overtime, 3: 2 * overtime} { // one replica may be lying
 		s := newHeldVote(t)
 		passUntil(s, heldCloses-time.Second)
 		s.Drop = func(e world.Event) bool {
 			return e.Machine.Office == leaf && (e.Message == host.KindToHolder || e.Message == host.KindExtension && e.Machine.Replica >= heard)
 		}
-		passUntil(s, heldCloses+overtimes*s.Manifest.Mixing.Overtime)
+		passUntil(s, heldCloses+due)
 		declare(s, leaf)
 		if s.Pass(6 * time.Second); !recordedAsFailed(s, heldParent) {
 			t.Errorf("%d replicas keep the failure from being recorded", heard)

@@ -195,7 +195,7 @@ func TestSilenceSinceBeforeLastCallLetsNoCountOutEarly(t *testing.T) {
 				} else {
 					s.Drop = func(e world.Event) bool {
 						link := [2]int{e.Machine.Office, e.Peer.Office}
-						return from <= e.At && e.At < to && (link == [2]int{silent, above} || link == [2]int{above, silent})
+						return from <= s.Now() && s.Now() < to && (link == [2]int{silent, above} || link == [2]int{above, silent})
 					}
 				}
 				if silent != leaf || fault != "down" {
