@@ -46,4 +46,15 @@ Each entry takes six keepers' syncs in place of three, and waits for the second 
 | --- | --- |
 | A start with one dark keeper (*restart-waits-for-witness-office*) | The office sees just what it would if it had been restored with one keeper, and the dark one had the second copy. To go on would lose that entry |
 | A keeper that was left out is back, and another has gone (*returned-witness-office-is-not-counted*) | A start from a disk with that list skips the one that is back, so its copy cannot be the second. 0.9.0 went on here with one copy. An order for the keeper that has gone ends the wait. Never skipping a keeper would end it too, but every start would then wait for one that has long been dead |
-| The second quickest keeper is on a thin line (*slow-keeper-delays-an-entry*) | To take it for silent would leave one copy during every rush, with no fault at all. Letting an order leave it out would be safe, and was not tried |
+| The second quickest of three or four keepers is on a [thin line](bugs/thin-keeper-stops-a-fast-town.md) (*slow-keeper-delays-an-entry*) | The second copy must cross that line. An order gives it up |
+
+### Overlapping outages
+
+An office A has keepers B, C and T, and has left B out. Two runs end alike:
+
+1. All lose their power at some moment. A, C and T start again, and B stays dead.
+2. At that moment C fails, and A and T are backed up. B comes back, and A saves a ballot at B and T. Then B fails, A and T are restored, and C starts.
+
+The machines that answer have the same bytes, and all are new processes. So A waits in the first run, or saves nothing in the second, or loses that ballot. 0.9.0 loses it.
+The first way was built: a left-out keeper gave the second copy, and a start skipped it only on the word of keepers that had not restarted. The stall was gone, also on real processes, and 300 joint losses lost nothing.
+But a federation with one dead town then needed orders after every power cut or upgrade. Two more simulations stalled, and so did the kept disks of earlier releases. That takes fewer faults than the overlap, and does not end by itself, so it was taken out again.

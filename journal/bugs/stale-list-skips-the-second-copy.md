@@ -6,12 +6,13 @@
 
 **Cause.** The best log at hand left that keeper out. The entry that took it back had counted at the parent alone, as it can with two keepers, or under an order. The town went on before the far keeper's first answer.
 
-**Fix.** A starting majority waits until each keeper that is left out has answered, has refused its link, or has been silent for 1.5 s. An office that knows of its loss, and whose list leaves only one keeper, waits for the others or for an order.
+**Fix.** A restore ends a keeper's process. So one that a leader has found current has lost nothing for as long as it runs, and it says so in each answer. A reading skips a left-out keeper only on such a word, if one keeper is listed or the office knows of its loss. Otherwise it waits for that keeper, or for an order. Any other starting majority waits 1.5 s for it.
 
-**What failed.** Demanding that order after every known loss stopped a restored office that lacks a replica, which can take none.
+**What failed.** The wait of 1.5 s alone lost the ballots if the keeper was down for longer. Demanding an order after every known loss stopped a restored office that lacks a replica, which can take none.
+Demanding the keepers' word at every start ended every such loss. But no federation with a dead town then came back from a power cut, and the kept disks of earlier releases did not open.
 
-**What remains.** The loss can still happen if the keeper that was taken back is down or cut off during that start, unless the second rule applies. That takes a time with only one keeper, and then faults in three offices at once.
+**What remains.** Of keepers B, C and T, B is left out. The office and T are backed up, and nothing more is written before C fails. Officials give C up by order, and B is taken back. Both backups are restored, C is back, and B is silent. Every machine that answers then has the bytes of a power cut at the time of the backups. See *office-and-keeper-lost-together*.
 
-**Cost.** A start with a dark keeper that is left out takes 1.5 s longer.
+**Cost.** An office that is down to one keeper, and restarts together with it, needs the other or an order. So does a rebuilt office beside a dark keeper, if another keeper has restarted meanwhile. An answer has 8 bytes more.
 
-**Tests.** `replica.TestOldListSkipsNoKeeperThatWasTakenBack`.
+**Tests.** `replica.TestStartWaitsForAKeeperThatMayHaveBeenTakenBack` and `TestRestoredKeeperIsNotAssuredBeforeItIsRefilled` each fail with a planted bug that takes the rule out. `TestOldListSkipsNoKeeperThatWasTakenBack` has the first finding.

@@ -54,6 +54,7 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 var changedUnderManifest5 = []string{
 	// These pass only between servers, which link only under one version.
 	"# replica.readAnswer", "# extension.Peer", "# keeper.Decode", "messageVersion = 5\t# replica", "topicNotice = 1\t# extension",
+	"# keeper.Encode", "# keeper.readAnswer",
 	// These entries are still read, under other names.
 	"EntryMark = 131\t# extension", "kindFiling = 1\t# returns",
 	// This is extension.loggedAnswer, whose two old values keep their bytes. Of equal layouts, the last is named.

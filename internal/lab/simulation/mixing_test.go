@@ -183,6 +183,7 @@ func TestALastMixWaitsForTwoHoldersThatAreAwayAndSaysSo(t *testing.T) {
 	killOffice(s, leaf)
 	killOffice(s, 1)
 	each(slices.Concat(s.Offices[leaf], s.Offices[1], s.Offices[3]), (*world.Machine).Start)
+	leaveOutEverywhere(t, s, 2) // the town and its last keeper could both be on old disks
 	expectPoolSealedWithin(t, s, 5*time.Second)
 	each(s.Offices[2], (*world.Machine).Start)
 	expectSaved(t, s, s.Voters)

@@ -34,6 +34,8 @@ type Config struct {
 	Signer *federation.Signer // names the manifest and the replica
 	Disk   disklog.Disk
 	Memo   *sig.Memo
+	// Incarnation is the random number of this process.
+	Incarnation uint64
 	// Unused says that the replica's own log is as init left it, and Whole that it is not known to have lost anything.
 	Unused, Whole bool
 	// Quota returns how many bytes the copy of an office may take.
@@ -67,6 +69,10 @@ type officeCopy struct {
 	working *batch // or nil
 	refill  refill
 
+	// No doubt is stored, so each process begins with one, as it must after a restore.
+	doubt   uint64
+	assured bool
+
 	retryAt  time.Duration // it could not be loaded, and is not tried again before
 	ledUntil time.Duration // the office counts as having a leader
 }
@@ -89,7 +95,7 @@ func Open(c Config) (*Keeper, error) {
 			checker: witness.Checker{Manifest: k.manifest, Office: office, Memo: c.Memo},
 		}
 		s.load()
-		k.copies = append(k.copies, &officeCopy{office: office, state: s.state(), shelf: s})
+		k.copies = append(k.copies, &officeCopy{office: office, state: s.state(), shelf: s, doubt: c.Incarnation | 1})
 		k.watchRefill(k.copies[i])
 		k.announceIfLost(k.copies[i])
 	}
@@ -165,6 +171,8 @@ func (k *Keeper) Receive(from federation.ReplicaID, message any) error {
 		c.next.tell(PassedOn{from, m})
 	case PassedOn:
 		c.next.tell(m)
+	case Assure:
+		c.assured = c.assured || m.Doubt == c.doubt
 	case Fetch:
 		others := slices.DeleteFunc(c.next.fetchers, func(f fetcher) bool { return f.id == from })
 		limit := fetchBytes
@@ -188,7 +196,7 @@ func (k *Keeper) Receive(from federation.ReplicaID, message any) error {
 func (k *Keeper) subjectOf(from federation.ReplicaID, message any) int {
 	isPeer := from.Office == k.id.Office
 	switch m := message.(type) {
-	case Ask, Tell:
+	case Ask, Tell, Assure:
 		return from.Office
 	case PassedOn:
 		if isPeer && k.manifest.HasReplica(m.From) {
@@ -310,6 +318,9 @@ func (k *Keeper) begin(c *officeCopy) {
 	}, func() {
 		before := c.state
 		c.state, c.working = after, nil
+		if after.kept.Compare(before.kept.Position) < 0 { // it was damaged
+			c.doubt, c.assured = c.doubt+2, false
+		}
 		if len(b.tells) > 0 && after.kept != before.kept {
 			c.ledUntil = k.host.Now() + timing.LeaderSilence
 		}
@@ -335,6 +346,9 @@ func (k *Keeper) answer(c *officeCopy, b *batch) {
 		a := Answer{
 			Ask: asked.Ask, Memory: c.memory, Kept: c.kept, Has: cmp.Or(asked.outcome.end, c.has),
 			Stuck: c.trouble != nil, Led: k.host.Now() < c.ledUntil, Missed: asked.missed, Wall: k.host.Wall(),
+		}
+		if !c.assured {
+			a.Doubt = c.doubt
 		}
 		if asked.wantsReport {
 			a.Report = new(witness.SignReport(k.signer, c.office, witness.Report{Term: c.memory.Claim.Term, Head: c.kept, Sample: asked.sample}))

@@ -27,6 +27,7 @@ const (
 	kindPassedOn = 7
 	kindPoll     = 8
 	kindPolled   = 9
+	kindAssure   = 10
 )
 
 // smallBytes is the size of the largest piece that travels among the urgent messages.
@@ -106,6 +107,8 @@ type Answer struct {
 	Stuck bool
 	// Led says that the keeper has just heard from a leader of the office that has its majority.
 	Led bool
+	// Doubt is 0 once the keeper has been sent an [Assure]. Until then its disk may be old, and this is the number to name.
+	Doubt uint64
 	// Missed says that the last piece was not taken. Only then does the answer have Landmarks.
 	Missed    bool
 	Landmarks Landmarks
@@ -135,8 +138,14 @@ func (a Answer) Encode() []byte {
 	if b = wire.AppendBool(b, a.Report != nil); a.Report != nil {
 		b = a.Report.Append(b)
 	}
-	return a.end(wire.AppendU64(b, uint64(a.Wall.UnixMicro())))
+	return a.end(wire.AppendU64(wire.AppendU64(b, a.Doubt), uint64(a.Wall.UnixMicro())))
 }
+
+// An Assure is a leader's word that a keeper has all that it can ever have acknowledged. It ends an [Answer]'s doubt.
+type Assure struct{ Doubt uint64 }
+
+// Encode returns the message.
+func (a Assure) Encode() []byte { return wire.AppendU64([]byte{Version, kindAssure}, a.Doubt) }
 
 // A Fetch asks a keeper for the entries of an office that a chain lacks.
 type Fetch struct {
@@ -186,7 +195,7 @@ type Polled struct {
 // Encode returns the message.
 func (p Polled) Encode() []byte { return wire.AppendBool(p.begin(kindPolled), p.IsLast) }
 
-// Decode returns an [Ask], [Tell], [PassedOn], [Answer], [Fetch], [Fetched], [Poll] or [Polled], which shares its entries with body.
+// Decode returns an [Ask], [Tell], [PassedOn], [Answer], [Assure], [Fetch], [Fetched], [Poll] or [Polled], which shares its entries with body.
 func Decode(body []byte) (message any, err error) {
 	in := wire.NewReader(body)
 	in.Version(Version)
@@ -199,6 +208,8 @@ func Decode(body []byte) (message any, err error) {
 		message = PassedOn{Tell: readTell(in, false), From: federation.ReplicaID{Office: in.U32(), Replica: in.U8()}}
 	case kindAnswer:
 		message = readAnswer(in)
+	case kindAssure:
+		message = Assure{in.U64()}
 	case kindFetch:
 		message = Fetch{Office: in.U32(), Landmarks: readLandmarks(in)}
 	case kindFetched:
@@ -228,6 +239,6 @@ func readAnswer(in *wire.Reader) (a Answer) {
 	if in.Bool() {
 		a.Report = new(witness.ReadReport(in))
 	}
-	a.Wall, a.SentAt = time.UnixMicro(int64(in.U64())), time.Duration(in.U64())
+	a.Doubt, a.Wall, a.SentAt = in.U64(), time.UnixMicro(int64(in.U64())), time.Duration(in.U64())
 	return a
 }

@@ -155,13 +155,13 @@ func (r *Replica) inReach(s *panelist) bool {
 	if r.recovery != nil {
 		return s.remembers()
 	}
-	return !s.owes || r.answersWithin(overdue)(s)
+	return r.answersWithin(overdue)(s) && !r.isLate(s)
 }
 
 func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNow()) }
 
 func (r *Replica) describeWitnesses() string {
-	var silent, blank, full, back []string
+	var silent, blank, full, slow, back []string
 	out, lost := r.log.lists.LeftOut().InEither, r.blankKeepers()
 	for _, s := range r.panel.panelists {
 		switch office := r.signer.Manifest().Offices[s.id.Office].ID; {
@@ -169,6 +169,8 @@ func (r *Replica) describeWitnesses() string {
 			blank = append(blank, office)
 		case !r.inReach(s) && s.stuck && r.hasAnsweredLately(s):
 			full = append(full, office)
+		case r.isLate(s) && r.answersWithin(overdue)(s):
+			slow = append(slow, office)
 		case !r.inReach(s):
 			silent = append(silent, office)
 		case r.hasAnsweredLately(s) && (out.Offices.Has(s.office) || out.Witnesses.Has(s.place)):
@@ -185,6 +187,9 @@ func (r *Replica) describeWitnesses() string {
 	}
 	if full != nil {
 		text += fmt.Sprintf(". The disks of keepers in %v are full or failing, and take no entries", slices.Compact(full))
+	}
+	if slow != nil {
+		text += fmt.Sprintf(". Keepers in %v take entries too slowly, as on a thin line", slices.Compact(slow))
 	}
 	if back != nil {
 		text += fmt.Sprintf(". Keepers in %v were left out while they were away, and count again only once the office can write", slices.Compact(back))

@@ -40,17 +40,17 @@ func (r *Replica) needsNoList() bool {
 		return false
 	}
 	punctual := r.panel.those(r.answersWithin(min(timing.LeaveOutWitness, timing.LeaveOutOffice)))
-	return punctual.Len() == len(r.panel.panelists)
+	return punctual&^r.panel.those(r.isLate) == r.panel.all()
 }
 
-// silentKeepers returns the witnesses that have owed an answer for so long that an office is left out.
+// silentKeepers returns the witnesses that have owed an answer or an entry for so long that an office is left out.
 func (r *Replica) silentKeepers() smallset.Set {
-	return r.panel.all() &^ r.panel.those(r.answersWithin(r.patience(timing.LeaveOutOffice)))
+	return r.panel.all()&^r.panel.those(r.answersWithin(r.patience(timing.LeaveOutOffice))) | r.panel.those(r.isLate)
 }
 
 // isUpToDate is false while a keeper is being refilled. If it were taken back then, entries might have to wait for that.
 func (r *Replica) isUpToDate(s *panelist) bool {
-	return !s.owes && r.holdsClaim(s) && s.holds.Index >= r.log.lists.Last().Index
+	return !s.owes && !r.isLate(s) && r.holdsClaim(s) && s.holds.Index >= r.log.lists.Last().Index
 }
 
 func (r *Replica) hasJustAnswered(s *panelist) bool {

@@ -105,11 +105,8 @@ func TestWitnessOfficeThatComesBackGivesTheSecondCopy(t *testing.T) {
 	newGroupWhoseKeepersFailInTurn(t).expectService(time.Minute)
 }
 
-// One of two keepers answers every call, and its entries hardly get through.
-func TestKeeperOnAThinLineHoldsUpNoEntry(t *testing.T) {
-	known.Bug(t, "slow-keeper-delays-an-entry", "for a commit")
-	g := newGroupIn(t, 1, twoWitnessOffices)
-	g.commit("a")
-	g.Drop = func(e world.Event) bool { return e.Message == host.KindCopy && isFor(e, g.witnesses[:3]) }
-	g.commit(string(bytes.Repeat([]byte("b"), 1<<20)))
+// The keeper that an order gave up is back, and has heard nothing since the backups. So all is as after a power cut.
+func TestRestoreIsNoticedBesideAKeeperThatAnOrderGaveUp(t *testing.T) {
+	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was")
+	restoreToBeforeAReturn(t, 3, "restored", false)
 }

@@ -91,8 +91,6 @@ func TestNewOfficeStartsWithoutItsParentByOrder(t *testing.T) {
 	g.leaveOut(g.witnesses[3], g.machines...)
 	g.commit("saved")
 	wipe(g.machines...)
-	g.expectStall(awaitsReading, 0, 1, 2) // one keeper cannot show that the parent never came back
-	g.leaveOut(g.witnesses[3], g.machines...)
 	g.expectRebuild(2 * time.Second)
 }
 

@@ -80,6 +80,7 @@ func (r *Replica) heartbeat() {
 	r.election.beatEarly = false
 	r.Clock() // so that the heartbeat passes on a fresh one
 	r.node.Tick()
+	r.timeArrears()
 	r.remindWitnesses()
 	if r.missesPeer() { // it then matters at once who is there
 		r.callWitnesses(timing.BriskBeat)

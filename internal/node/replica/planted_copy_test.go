@@ -19,6 +19,8 @@ func init() {
 		{"an order holds for any occasion", "order.go", "case occasion != r.Occasion():", "case false:", "TestCopyOfAnOrder"},
 		{"an order leaves later terms behind", "recovery.go", "\tr.passUnknownTerms()", "", "TestChainThatAnOrderAbandoned"},
 		{"an order outlasts its keeper's return", "consent.go", "r.endNeedlessOrders()", "", "TestOrderEndsOnceItsKeeperIsBack"},
+		{"a list excuses a keeper that may be back", "../witness/quorum.go", "case unheard == 0:", "case unheard >= 0:", "TestStartWaitsForAKeeperThatMay"},
+		{"a keeper is assured before it is refilled", "assure.go", "holds.Compare(s.doubt.sent) >= 0", "true", "TestRestoredKeeperIsNotAssured"},
 		{"a public key vouches for entries", "rebuild.go", "r.log.keys.Public &&", "false &&", "TestKeeperCannotForge"},
 	}...)
 }

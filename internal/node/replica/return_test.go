@@ -1,0 +1,119 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+)
+
+func TestStartWaitsForAKeeperThatMayHaveBeenTakenBack(t *testing.T) {
+	for keepers := 2; keepers <= 4; keepers++ {
+		for _, how := range []string{"restored", "wiped"} {
+			t.Run(fmt.Sprint(keepers, " keepers, ", how), func(t *testing.T) { restoreToBeforeAReturn(t, keepers, how, how == "restored") })
+		}
+	}
+}
+
+// restoreToBeforeAReturn backs up the office and its last keeper while the first is left out. Any others are cut off, and given up by
+// order. The first comes back, and has the only copy that outlives the loss. It is silent then, and the others answer again.
+func restoreToBeforeAReturn(t *testing.T, keepers int, how string, othersHearMore bool) {
+	g := newGroupIn(t, 1, withTwoToFourKeepers[keepers-2])
+	n := len(g.witnesses)
+	first, others, last := g.witnesses[:3], g.witnesses[3:n-3], g.witnesses[n-3:]
+	g.commit("a")
+	cutPower(first...)
+	g.keepBusy(5 * time.Second)
+	g.Run(15 * time.Second)
+	strike, restoreKeeper := losses[how](g, g.machines), backUp(last...)
+	if othersHearMore {
+		g.commit("b")
+		g.Run(15 * time.Second)
+	}
+	mend := g.sever(g.machines, others)
+	for office := range slices.Chunk(others, 3) {
+		_, _ = g.order(office[0], g.machines...)
+	}
+	start(first...)
+	g.keepBusy(5 * time.Second)
+	g.commit("saved")
+
+	cutPower(slices.Concat(g.machines, first)...)
+	restoreKeeper()
+	strike()
+	mend()
+	g.expectStall(awaitsReading, 0, 1, 2)
+	start(first...)
+	g.expectRebuild(5 * time.Second)
+}
+
+// The keeper that is left restarts while the office is idle, and is found current before the office loses its power.
+func TestStartSkipsALeftOutKeeperOnTheWordOfOneThatWasAssured(t *testing.T) {
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("a")
+	cutPower(g.witnesses[:3]...)
+	g.keepBusy(5 * time.Second)
+	for _, m := range g.witnesses[3:] {
+		m.Kill()
+		m.Start()
+	}
+	g.Run(2 * time.Second)
+	g.restart()
+	g.expectService(3 * time.Second)
+}
+
+// The restored keeper hears the leader, and none of the entries that it has lost get through.
+func TestRestoredKeeperIsNotAssuredBeforeItIsRefilled(t *testing.T) {
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("a")
+	first, last := g.witnesses[:3], g.witnesses[3:]
+	cutPower(first...)
+	g.keepBusy(5 * time.Second)
+	restore, restoreKeeper := backUp(g.machines...), backUp(last...)
+	g.commit(largeEntry)
+	g.thinLineTo(last)
+	restoreKeeper()
+	g.Run(time.Second)
+	restore()
+	g.expectStall(awaitsReading, 0, 1, 2)
+}
+
+var largeEntry = strings.Repeat("b", 1<<20)
+
+// thinLineTo lets some keepers answer every call, while no large entry gets through to them.
+func (g *group) thinLineTo(keepers []*world.Machine) {
+	g.Drop = func(e world.Event) bool { return e.Message == host.KindCopy && isFor(e, keepers) }
+}
+
+func TestKeeperOnAThinLineHoldsUpNoEntry(t *testing.T) {
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("a")
+	g.thinLineTo(g.witnesses[:3])
+	g.commit(largeEntry)
+	for range 20 {
+		if g.keepBusy(time.Second); len(g.node(0).LeftOut()) != 1 {
+			t.Fatalf("the log leaves out %v", g.node(0).LeftOut())
+		}
+	}
+	g.Drop = nil
+	if g.keepBusy(3 * time.Second); len(g.node(0).LeftOut()) != 0 {
+		t.Errorf("the log still leaves out %v", g.node(0).LeftOut())
+	}
+}
+
+// Of three keepers one is gone, so only the officials can give up the second copy.
+func TestKeeperOnAThinLineIsNamedAndCanBeLeftOutByOrder(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[3:6]...)
+	g.keepBusy(5 * time.Second)
+	g.thinLineTo(g.witnesses[:3])
+	g.propose(0, largeEntry)
+	g.expectStall("Keepers in [M1] take entries too slowly", 0)
+	g.leaveOut(g.witnesses[0], g.machines...)
+	g.expectService(time.Second)
+}

@@ -1,0 +1,13 @@
+# A keeper on a thin line throttled a fast town
+
+**Found by** a model that had not written the code, on real processes. It was a regression of [two copies](../two-copies.md).
+
+**How it showed.** One of a town's two keepers had 256 kbit/s. Receipts took up to 88 s, no status said why, and `leave-out` was refused.
+
+**Cause.** Only silence counted against a keeper, and this one answered every call.
+
+**Fix.** A keeper also counts as silent once it has lacked an entry for 3 s that another office has, and until it keeps up again. That holds for the lists, the status and orders. The limit grows with the quickest office's own time, since the thin line may be the town's.
+
+**Cost.** A town with two keepers has one copy while the other lags, as it has while that is down. With three or four keepers the second copy is never given up without an order, so a town whose only other keeper is thin still saves at its speed, and says so.
+
+**Tests.** `replica.TestKeeperOnAThinLineHoldsUpNoEntry`, which was expected to fail before, and `TestKeeperOnAThinLineIsNamedAndCanBeLeftOutByOrder`.
