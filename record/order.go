@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"referendum/federation"
@@ -53,6 +54,8 @@ type Cancellation struct {
 	Replacement sig.PublicKey
 	// To is the office that may admit the resident, if the cause is Moved.
 	To int
+	// Used has, for the move of a paper key, the ids of other offices' questions in which its resident has no vote left. Spaces part them.
+	Used string
 	// Reinstated is how often the credential has been reinstated before, if the cause can be undone.
 	// Orders are public, and this keeps one that has been undone from being sent again.
 	Reinstated int
@@ -106,6 +109,12 @@ func NewCancellation(m *federation.Manifest, office int, c Cancellation) (*Order
 			return nil, err
 		}
 		body = fmt.Appendf(body, "to %s\n", m.Offices[c.To].ID)
+	}
+	for _, id := range strings.Fields(c.Used) {
+		if _, known := m.ReferendumIndex(id); !known || c.Cause != Moved || !federation.IsPaperKey(c.Credential) {
+			return nil, malformed("only the move of a paper key names questions as used, and only those of its vote")
+		}
+		body = fmt.Appendf(body, "used %s\n", id)
 	}
 	if c.Reinstated > 0 {
 		body = fmt.Appendf(body, "reinstated %d\n", c.Reinstated)
@@ -198,6 +207,9 @@ func readCancellation(p *textParser) (*Order, error) {
 		c.Replacement = p.publicKey("replacement")
 	case c.Cause == Moved:
 		c.To = p.key("to").office()
+		for p.err == nil && p.has("used") {
+			c.Used = strings.TrimSpace(c.Used + " " + p.key("used").word())
+		}
 	case p.has("reinstated"):
 		c.Reinstated = int(p.key("reinstated").number())
 	}

@@ -231,9 +231,9 @@ func (c *rollImportCmd) recall(ctx context.Context) (residents.Earlier, error) {
 	}
 	client := remote.NewClient(m, remote.ClientConfig{Official: true})
 	defer client.Close()
+	earlier, err := correction.Recall(ctx, correction.EachWithin(c.Timeout, client), c.Earlier)
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	earlier, err := correction.Recall(ctx, client, c.Earlier)
 	if office, tookPart := m.OfficeOfPlace(c.Office); err == nil && tookPart {
 		err = succession.Remember(ctx, client, office, filepath.Dir(c.Corrects))
 	}

@@ -52,16 +52,22 @@ func (s *Standing) forPaperKey(m *federation.Manifest, office int, row Row, g Gr
 	if len(gains) == 0 {
 		return nil, cancelledEarlier(record.Paper)
 	}
-	for _, referendum := range gains {
-		if id := m.Referenda[referendum].ID; !slices.Contains(row.OwedIDs(m), id) {
-			return nil, fmt.Errorf("%w, and the withdrawn vote left the resident no vote on %s", cancelledEarlier(record.Paper), id)
-		}
+	owedIDs := row.OwedIDs(m)
+	lacks := slices.DeleteFunc(slices.Clone(gains), func(referendum int) bool { return slices.Contains(owedIDs, m.Referenda[referendum].ID) })
+	if len(lacks) == len(gains) || len(lacks) > 0 && g.Cause != record.Moved {
+		return nil, fmt.Errorf("%w, and the withdrawn vote left the resident no vote on %s", cancelledEarlier(record.Paper), m.Referenda[lacks[0]].ID)
 	}
-	if owed := lanesOf(m, office, row.OwedIDs(m)) &^ lanesOf(m, office, s.NotAsked); g.Cause == record.Paper && owed&^(g.Paper|g.closed) != 0 {
-		ids := slices.DeleteFunc(row.OwedIDs(m), func(id string) bool { return lanesOf(m, office, []string{id})&owed == 0 })
+	if owed := lanesOf(m, office, owedIDs) &^ lanesOf(m, office, s.NotAsked); g.Cause == record.Paper && owed&^(g.Paper|g.closed) != 0 {
+		ids := slices.DeleteFunc(owedIDs, func(id string) bool { return lanesOf(m, office, []string{id})&owed == 0 })
 		return nil, fmt.Errorf("the resident can get ballots only once, so name each of these that is still open: %s", strings.Join(ids, " "))
 	}
-	order, err := record.NewCancellation(m, office, record.Cancellation{Credential: row.Key, Cause: g.Cause, To: g.To})
+	var used []string // which her departure then carries through every later move
+	for referendum, q := range m.Referenda {
+		if g.Cause == record.Moved && !here.Holds(referendum) && !slices.Contains(owedIDs, q.ID) {
+			used = append(used, q.ID)
+		}
+	}
+	order, err := record.NewCancellation(m, office, record.Cancellation{Credential: row.Key, Cause: g.Cause, To: g.To, Used: strings.Join(used, " ")})
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/officials/residents"
 	"referendum/merkle"
 	"referendum/record"
@@ -77,13 +76,12 @@ func TestAPaperKeyGetsOnlyWhatItIsOwed(t *testing.T) {
 }
 
 func TestAMoverWithPaperInBothTownsGetsTheNewOnesOtherQuestion(t *testing.T) {
-	known.Bug(t, "correction-costs-a-mover-a-question", "no vote on pool")
 	spec := federationtest.Flat(30, 30)
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "pool", District: "M1"}, {ID: "park", District: "M1"}}
 	key := federation.NewPaperKey(rand.Reader)
 	s, row := Standing{Credential: key}, Row{Key: key, Owed: "park had:pool had:rail"}
-	if _, err := s.forPaperKey(federationtest.New(spec).Manifest, 0, row, Ground{Cause: record.Moved, To: 1}, newSent(t)); err != nil {
-		t.Error(err)
+	if order, err := s.forPaperKey(federationtest.New(spec).Manifest, 0, row, Ground{Cause: record.Moved, To: 1}, newSent(t)); err != nil || order.Cancel.Used != "pool" {
+		t.Error(order, err)
 	}
 }
 

@@ -37,6 +37,22 @@ type Offices interface {
 	FinalOrders(ctx context.Context, office int) (*api.FinalOrders, error)
 }
 
+// EachWithin gives every office its own time to answer, so that a lost one does not use up another's.
+func EachWithin(timeout time.Duration, offices Offices) Offices {
+	return timedOffices{offices, timeout}
+}
+
+type timedOffices struct {
+	Offices
+	timeout time.Duration
+}
+
+func (o timedOffices) FinalOrders(ctx context.Context, office int) (*api.FinalOrders, error) {
+	ctx, cancel := context.WithTimeout(ctx, o.timeout)
+	defer cancel()
+	return o.Offices.FinalOrders(ctx, office)
+}
+
 // Recall returns what a withdrawn vote has left the residents of some of its rolls, each
 // given by the directory that `roll import` made.
 func Recall(ctx context.Context, offices Offices, dirs []string) (residents.Earlier, error) {

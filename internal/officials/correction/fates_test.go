@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"referendum/api"
 	"referendum/federation"
@@ -128,3 +130,22 @@ type under struct {
 }
 
 func (u under) Manifest() *federation.Manifest { return u.manifest }
+
+// patient waits for a silent town for as long as it may.
+type patient struct{ towns }
+
+func (p patient) FinalOrders(ctx context.Context, office int) (*api.FinalOrders, error) {
+	if p.towns[office] == nil {
+		<-ctx.Done()
+	}
+	return p.towns[office], ctx.Err()
+}
+
+func TestALostTownUsesUpNoOtherTownsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracer := &tracer{EachWithin(time.Minute, patient{towns{1: {}}}), map[int]*letters{}}
+		if lost, sound := tracer.lettersOf(t.Context(), 0).err, tracer.lettersOf(t.Context(), 1).err; lost == nil || sound != nil {
+			t.Errorf("the lost town gave %v, and the sound one %v", lost, sound)
+		}
+	})
+}

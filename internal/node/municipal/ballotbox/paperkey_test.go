@@ -1,6 +1,7 @@
 package ballotbox
 
 import (
+	"slices"
 	"testing"
 
 	"referendum/federation"
@@ -31,5 +32,20 @@ func TestAPaperKeyTakesOneOrderForPaperAndOneMove(t *testing.T) {
 	}
 	if n, _ := a.RegisteredForPaper(1); n != 1 || len(a.Departure(place).Used) != 2 {
 		t.Errorf("%d are registered, and the departure is %+v", n, a.Departure(place))
+	}
+}
+
+func TestAPaperKeysDepartureCarriesWhatWasUsedElsewhere(t *testing.T) {
+	spec := federationtest.Flat(30, 30, 30)
+	spec.Replaces, spec.Offices[0].Paper = merkle.Hash{1}, 1
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "pool", District: "M1"}, {ID: "park", District: "M2"}}
+	f := federationtest.New(spec)
+	a, place := newTownHall(f, 0), 0
+	for !f.Rolls[0].OnPaper(place) {
+		place++
+	}
+	a.takes(a.desk.Cancellation(place, record.Cancellation{Cause: record.Moved, To: 1, Used: "park"}))
+	if d := a.Departure(place); d == nil || !slices.Equal(d.Used, []int{0, 2}) {
+		t.Errorf("the departure is %+v", d)
 	}
 }

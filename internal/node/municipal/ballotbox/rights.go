@@ -2,6 +2,7 @@ package ballotbox
 
 import (
 	"slices"
+	"strings"
 
 	"referendum/federation"
 	"referendum/record"
@@ -83,6 +84,10 @@ func (b *Box) Departure(voter int) *record.Departure {
 	}
 	unreached := b.own().QuestionLanes() & b.own().LanesAt(voter) &^ order.Dispatch.Open
 	used := slices.Concat(b.own().ReferendaOf(unreached), b.usedElsewhere(voter))
+	for _, id := range strings.Fields(order.Cancel.Used) {
+		referendum, _ := b.manifest.ReferendumIndex(id) // the order has been opened
+		used = append(used, referendum)
+	}
 	slices.Sort(used)
 	return &record.Departure{From: b.office, To: order.Cancel.To, Credential: order.Cancel.Credential, Used: slices.Compact(used)}
 }
