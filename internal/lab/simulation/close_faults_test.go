@@ -65,17 +65,16 @@ func (e *evening) strike(name string) {
 }
 
 // judgeTrace notes whether an outage that begins now shows the office nothing that a calm evening could not. That is so if
-// only the voters' network fails, and cuts hardly any off. Connections that a proxy closes look like programs that are
-// ended, for which an office waits only a while.
+// only the voters' network fails, and cuts hardly any off.
 func (e *evening) judgeTrace(name string, index int) {
-	const few, aWhile = 3, 15 * sec
+	const few = 3
 	if name != "packets-stop" && name != "voters-cut" {
 		return
 	}
 	connected := slices.DeleteFunc(slices.Clone(e.people), func(p *resident) bool { return !e.isConnected(p) })
 	e.After(sec, func() { // by when those have left whose answers were on their way
-		o, cutOff := &e.outages[index], slices.DeleteFunc(connected, func(p *resident) bool { return p.Done })
-		o.traceless = len(cutOff) < few || name == "voters-cut" && o.to-o.from > aWhile
+		o, cutOff := &e.outages[index], slices.DeleteFunc(connected, func(p *resident) bool { return p.IsAway() })
+		o.traceless = len(cutOff) < few
 	})
 }
 

@@ -83,7 +83,9 @@ func (e *evening) putOn(device *world.Device) {
 		p.Device = device
 	}
 	e.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
-		v.Arrives = e.Now()
+		if v.Wallet == nil {
+			v.Arrives = e.Now()
+		}
 		return session
 	}
 }
@@ -204,4 +206,16 @@ func expectLatecomer(t *testing.T, s *simulation.Simulation, late *simulation.Vo
 	finishVote(t, s)
 	expectRefusal(t, late, 0, protocol.Closed)
 	expectSeal(t, s, 0, townMixing.Floor, 0)
+}
+
+// Her line is so congested that its delay is more than a door gives anybody the benefit of.
+func TestAVoterWhomNoDoorCanDateLeavesANotice(t *testing.T) {
+	t.Parallel()
+	mixing := townMixing
+	mixing.LastCall = 2 * sec
+	s := townMixedBy(t, 1, 200, mixing, hours{0, townLastCall + mixing.LastCall})
+	v := arriving(s, townLastCall-sec/10, 4*sec)
+	s.Pass(time.Minute)
+	expectAccountedFor(t, s, s.Voters)
+	expectRefusal(t, v, 0, protocol.Unheard)
 }

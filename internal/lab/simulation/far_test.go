@@ -28,9 +28,18 @@ func farOffices(s *simulation.Simulation, roundTrip time.Duration) {
 // The election waits for witnesses, so the way back from it ends only just before the hard stop.
 func TestAnOfficeWithFarRelaysServesItsLastVotersInTime(t *testing.T) {
 	t.Parallel()
+	failFarFromRelays(t, 20*time.Second, expectCutShort) // a voter on the slowest line could still have been on the way
+}
+
+func TestAnOfficeWithFarRelaysAndTimeForAWayBackSealsClean(t *testing.T) {
+	t.Parallel()
+	failFarFromRelays(t, 35*time.Second, expectSeal)
+}
+
+func failFarFromRelays(t *testing.T, overtime time.Duration, expect func(*testing.T, *simulation.Simulation, int, int, int)) {
 	const closes = time.Minute
 	mixing := townMixing
-	mixing.LastCall, mixing.Overtime = 3*time.Second, 20*time.Second
+	mixing.LastCall, mixing.Overtime = 3*time.Second, overtime
 	for _, failover := range []time.Duration{closes - time.Second, closes + 300*time.Millisecond} {
 		s := townMixedBy(t, 1, 200, mixing, hours{0, closes})
 		s.Pass(5 * time.Second)
@@ -40,10 +49,10 @@ func TestAnOfficeWithFarRelaysServesItsLastVotersInTime(t *testing.T) {
 		s.Pass(failover - s.Now())
 		s.Leader(leaf).Kill()
 		counts := countStages(voters)
-		if s.Pass(mixing.Overtime); counts.most(voter.Invited) > 1 {
+		if s.Pass(mixing.Overtime); counts.most(voter.Invited) != 1 {
 			t.Errorf("the new leader took %d runs", counts.most(voter.Invited))
 		}
 		expectSaved(t, s, voters)
-		expectCutShort(t, s, 0, len(voters), 0) // a voter on the slowest line could still have been on the way
+		expect(t, s, 0, len(voters), 0)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/internal/lab/simulation"
+	"referendum/internal/timing"
 	"referendum/voter"
 )
 
@@ -30,6 +31,7 @@ func TestManyWhoLeaveCannotStrandThoseWhoWait(t *testing.T) {
 		p := pestAt(s, len(voters)+i)
 		s.After(8*time.Second, func() { s.After(20*time.Second, p.dial().Close) })
 	}
+	s.Pass(time.Minute + timing.Doubt) // a proxy that fails looks the same
 	expectSaved(t, s, voters)
 }
 

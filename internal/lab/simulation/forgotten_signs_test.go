@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/timing"
 	"referendum/voter"
 )
 
@@ -36,7 +37,7 @@ func TestAPowerCutDoesNotHideABlackout(t *testing.T) {
 	}
 }
 
-// Those who were connected lose their leader too, so the outage is never more than a doubt. The office gives that up before its closing time.
+// Those who were connected lose their leader too, so the outage is never more than a doubt. It outlasts the wait for that.
 func TestAFailoverDoesNotHideThatAWaitWasCutShort(t *testing.T) {
 	t.Parallel()
 	const fails, closes = townLastCall - 4*sec, townLastCall + 200*sec
@@ -46,11 +47,11 @@ func TestAFailoverDoesNotHideThatAWaitWasCutShort(t *testing.T) {
 			mixing.LastCall = closes - townLastCall
 			s := townMixedBy(t, 1, 200, mixing, hours{0, closes})
 			addHonest(s, 5, fails-3*sec, fails-sec)
-			cutVoters(s, fails, closes+10*sec)
+			cutVoters(s, fails, closes+timing.Doubt+10*sec)
 			for _, at := range []time.Duration{fails + sec, townLastCall + failover} {
 				s.After(at, func() { s.After(5*sec, outages["kill"](s.Leader(leaf))) })
 			}
-			s.Pass(closes + 10*sec)
+			s.Pass(closes + timing.Doubt + 10*sec)
 			finishVote(t, s)
 			expectCutShort(t, s, 0, 0, 5)
 		})

@@ -46,6 +46,9 @@ func (p *pest) dial() (link *world.Link) {
 		Frame: func(frame []byte) {
 			if kind, body := protocol.Split(frame); kind == protocol.KindAgain {
 				link.Send(p.join())
+			} else if kind == protocol.KindReceipts && !p.again {
+				p.open--
+				link.Goodbye()
 			} else if p.frame != nil {
 				if answer := p.frame(kind, body); answer != nil {
 					link.Send(answer)

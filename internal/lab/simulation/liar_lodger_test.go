@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
+	"referendum/internal/lab/simulation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/protocol"
@@ -51,11 +53,28 @@ func TestALeaderCannotCallALodgementThatCountsNotSaved(t *testing.T) {
 // Each voter leaves with a majority's word that its ballot is held. The leader's close names none of them.
 func TestALeaderCannotHideAVoterWhomAMajorityHasAnswered(t *testing.T) {
 	t.Parallel()
-	s, lies := newTown(t, 1, 200, townCloses), 0
+	s := newTown(t, 1, 200, townCloses)
 	for _, v := range addHonest(s, 10, time.Second, 2*time.Second) {
 		v.LeavesHeld = true
 	}
-	closes := s.Manifest.Referenda[0].Closes
+	hideVoters(t, s)
+}
+
+// They give up in line, before a majority has answered them.
+func TestALeaderCannotHideAVoterWhoLeftTheLine(t *testing.T) {
+	known.Bug(t, "leader-hides-unserved", "and 0 are listed")
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	s.FillPool(leaf, 0, sec)
+	for _, v := range addHonest(s, 10, sec, 2*sec) {
+		s.After(4*sec, func() { v.Reload(); v.Quit() })
+		v.Returns = time.Hour
+	}
+	hideVoters(t, s)
+}
+
+func hideVoters(t *testing.T, s *simulation.Simulation) {
+	closes, lies := s.Manifest.Referenda[0].Closes, 0
 	empty := (&ballotbox.Close{Closes: closes, At: closes}).Entry()
 	lyingLeader(s).onEntry(func(_ int, entry []byte) []byte {
 		if bytes.HasPrefix(entry, empty[:2]) {

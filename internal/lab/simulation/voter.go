@@ -41,6 +41,7 @@ type Plan struct {
 	Lodge      bool          // lodges at once
 	Tires      time.Duration // if set, stops waiting so long after a visit began
 	LeavesHeld bool          // does not stay for the receipt of a ballot that is held
+	AsksLater  bool          // leaves too, as the page's voters do, and asks for that receipt once the office has sealed
 
 	// Dropout is the chance that the device dies in place of its answer or its lodgements.
 	// As in a rehearsal it has three such chances in its first run, and two in a rerun.
@@ -124,7 +125,7 @@ func (v *Voter) begin() {
 	s := v.sim
 	session, err := voter.NewSession(voter.Config{
 		Manifest: s.Manifest, Office: v.Office, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo,
-		Keys: s.Keys(v.Office), Household: v.Household, Lodge: v.Lodge, Stay: !v.LeavesHeld, Began: s.Wall(),
+		Keys: s.Keys(v.Office), Household: v.Household, Lodge: v.Lodge, Stay: !v.LeavesHeld && !v.AsksLater, Began: s.Wall(),
 	}, v.Wallet)
 	if err != nil {
 		s.violate(ErrStuck, "voter %d cannot start: %v", v.Number, err)
@@ -147,6 +148,9 @@ func (v *Voter) begin() {
 	}
 	v.carryOut(this, this.Start(s.Now()))
 }
+
+// IsAway reports whether the voter is on no visit.
+func (v *Voter) IsAway() bool { return v.visit == nil }
 
 // Vanish kills the device, which returns as planned.
 func (v *Voter) Vanish() {
@@ -206,11 +210,29 @@ func (v *Voter) carryOut(this *visit, effects []voter.Effect) {
 		v.Choices = maps.Clone(v.Choices)
 		maps.Copy(v.Choices, v.Later)
 		v.Later = nil
+	case v.AsksLater && slices.ContainsFunc(results, isHeld):
+		v.awaitSeals(slices.DeleteFunc(results, func(r voter.Result) bool { return !isHeld(r) }))
+		return
 	default:
 		v.Done, v.Results = true, results
 		return
 	}
 	v.sim.After(time.Second+v.Returns, v.arrive)
+}
+
+func isHeld(result voter.Result) bool { return result.State == voter.Held }
+
+// awaitSeals has the voter come back when its visit can no longer bear on the close of those questions.
+func (v *Voter) awaitSeals(held []voter.Result) {
+	v.sim.After(time.Second, func() {
+		switch {
+		case v.Done:
+		case slices.ContainsFunc(held, func(r voter.Result) bool { return v.sim.Seal(v.Office, r.Referendum) == nil }):
+			v.awaitSeals(held)
+		default:
+			v.arrive()
+		}
+	})
 }
 
 // asksAgain reports whether the client has left it to its user whether to go on, because

@@ -575,11 +575,11 @@ func FuzzEntries(f *testing.F) {
 	r, other := newRun(0, 20, 0), newRun(20, 20, 0)
 	first := replica.Entry{Index: 1, Term: 1, Data: r.issue()}
 	effect := newBox().Judge(first)
-	pulse := Pulse{Heard: federationtest.Closes, Missed: []int{1, 2, 3}, CutShort: 1}
+	pulse := Pulse{Heard: federationtest.Closes, Missed: []int{1, 2, 3}, CutShort: 1, Expected: []int{4}}
 	for _, seed := range [][]byte{other.issue(), VoidEntry(r.id), CloseEntry(1, federationtest.Closes, other.Requests), {1, v1Close, 0}, head(kindHoldV2, other.id, 0), pulse.Entry()} {
 		f.Add(seed)
 	}
-	f.Add(WaitersEntry([]Waiter{{Lanes: 1, Request: other.Requests[0], Present: true}, {}}))
+	f.Add(WaitersEntry([]Waiter{{Lanes: 1, Request: other.Requests[0]}, {}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, e := newBox(), replica.Entry{Index: 2, Term: 1, Data: data}
 		b.Apply(first, effect)

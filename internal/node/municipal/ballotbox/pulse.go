@@ -23,6 +23,8 @@ type Pulse struct {
 	Missed []int
 	// CutShort has the lanes that count as heard although signs of an outage still stand.
 	CutShort federation.Lanes
+	// Expected are the line's names for some voters who would come to the next leader.
+	Expected []int
 }
 
 // MaxMissed is the most places in a pulse.
@@ -35,8 +37,11 @@ func (p *Pulse) Entry() []byte {
 		b = wire.AppendU64(b, uint64(max(t.UnixMilli(), 0)))
 	}
 	b = wire.AppendList(b, p.Missed, wire.AppendU32)
-	if p.CutShort != 0 {
+	if p.CutShort != 0 || len(p.Expected) > 0 {
 		b = wire.AppendU32(b, int(p.CutShort))
+	}
+	if len(p.Expected) > 0 {
+		b = wire.AppendList(b, p.Expected, wire.AppendU32)
 	}
 	return b
 }
@@ -52,6 +57,9 @@ func readPulse(r *wire.Reader) (p Pulse) {
 	}
 	if r.Len() > 0 {
 		p.CutShort = federation.Lanes(r.U32())
+	}
+	if r.Len() > 0 {
+		p.Expected = wire.ReadList(r, MaxMissed, (*wire.Reader).U32)
 	}
 	return p
 }

@@ -25,6 +25,7 @@ func (d *Door) date(g *guest, a *Arrival) bool {
 	// Whatever has stalled, and however often, no doubt takes a voter back from the closing time to last call.
 	most := max(d.Signer.Manifest().Mixing.LastCall*3/4, timing.SlowLine)
 	a.Began = min(max(began.earliest, now.Add(-a.Waited-most-timing.Linger).UnixMilli()), began.latest)
+	a.Doubt = time.Duration(max(a.Began-began.earliest, 0)) * time.Millisecond
 	if d.trouble.Ended <= g.asked {
 		way = min(way, most)
 	}

@@ -112,7 +112,8 @@ type Arrival struct {
 	protocol.Join
 	Voter     int // place on the roll
 	RoundTrip time.Duration
-	Began     int64 // when this visit did, in Unix milliseconds
+	Began     int64         // when this visit did, in Unix milliseconds
+	Doubt     time.Duration // how much earlier that may have been, beyond the benefit that a door gives
 }
 
 // Signed reports whether the join is its credential's.
@@ -123,13 +124,13 @@ func (a *Arrival) Signed(signer *federation.Signer) bool {
 // Encode encodes a.
 func (a *Arrival) Encode() []byte {
 	b := wire.AppendU64(wire.AppendU32(make([]byte, 0, 256), a.Voter), uint64(a.RoundTrip))
-	return a.Append(wire.AppendU64(b, uint64(a.Began)))
+	return a.Append(wire.AppendU64(wire.AppendU64(b, uint64(a.Began)), uint64(a.Doubt)))
 }
 
 // ParseArrival decodes what Encode made.
 func ParseArrival(b []byte) (a Arrival, err error) {
 	r := wire.NewReader(b)
-	a.Voter, a.RoundTrip, a.Began = r.U32(), time.Duration(r.U64()), int64(r.U64())
+	a.Voter, a.RoundTrip, a.Began, a.Doubt = r.U32(), time.Duration(r.U64()), int64(r.U64()), time.Duration(r.U64())
 	a.Join, err = protocol.ParseJoin(r.Rest())
 	return a, err
 }

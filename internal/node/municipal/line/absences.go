@@ -104,7 +104,7 @@ func (l *Line) hasPunctual(lane int) bool {
 	}
 	// Nobody's time runs out while the office may be keeping it out, or another vote of its page may be ahead of it.
 	now := l.Host.Now()
-	if now >= max(l.lost.due(l.steadyOf(l.lastCall(lane)), 0), l.housemateBy) {
+	if now >= max(l.due(lane, 0), l.housemateBy) {
 		maps.DeleteFunc(l.awaited, func(_ int, a absence) bool { return now >= a.until })
 	}
 	for index, a := range l.awaited {

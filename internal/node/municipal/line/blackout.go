@@ -1,13 +1,9 @@
 package line
 
 import (
-	"maps"
-	"slices"
 	"time"
 
-	"referendum/federation"
 	"referendum/internal/base/smallset"
-	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
 	"referendum/wire"
@@ -20,8 +16,9 @@ import (
 type blackout struct {
 	elected time.Duration
 	missing missing
-	named   []int // those whom the other replicas were last told to expect
+	named   []int // the names of those whom the other replicas were last told to expect
 	namedAt time.Duration
+	logged  []int        // those whom an earlier leader had named, as far as the log knows
 	forgot  smallset.Set // the replicas that have restarted since an earlier leader could name any
 
 	spoke   time.Duration // when a voter last did
@@ -70,7 +67,7 @@ func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
 	took, m := l.Host.Now()-v.answeredAt, &l.blackout.missing
 	// One who seems to have gone before the answer could arrive counts only beside another, since whose loss nobody has spoken.
 	tooSoon := took < v.pace.RoundTrip*3/4 && len(m.lost) > 0 && len(m.through) == 0
-	prompt := !tooSoon && took < v.pace.Allowed()+timing.Leeway
+	prompt := !tooSoon && took < v.leaving()
 	switch {
 	case v.heldIn != 0:
 		return !prompt
@@ -80,13 +77,16 @@ func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
 	return how == stopped
 }
 
+// leaving returns how long after its answer a voter has gone who does not stay.
+func (v *voter) leaving() time.Duration { return v.pace.Allowed() + timing.Leeway }
+
 // miss has a loss judged soon. Those who are unseen first get the time to come back by another door.
 func (l *Line) miss(index int, how loss, fell time.Duration) {
 	m, now := &l.blackout.missing, l.Host.Now()
 	if l.office.IsTestCode(index) {
 		return // its holder may have no vote, and must not be able to hold the office open
 	}
-	if how.ending == unseen && m.outUntil == never {
+	if how.ending == unseen && m.out {
 		return // their return would pass for that of the others
 	}
 	m.lose(index, how, fell, now)
@@ -134,7 +134,7 @@ func (l *Line) watchTheWay() {
 // noteOutage counts as lost time an outage that the missing still show.
 func (l *Line) noteOutage() {
 	m, now := &l.blackout.missing, l.Host.Now()
-	if now >= m.outUntil {
+	if !m.out {
 		return
 	}
 	l.unhear(m.fell)
@@ -150,87 +150,3 @@ func (l *Line) noteOutage() {
 
 // mayShowOutage reports whether enough are missing who have yet to be judged.
 func (m *missing) mayShowOutage() bool { return m.judgeAt != 0 && len(m.lost) >= fewestMissed }
-
-// sample returns a few of some places on the roll, or none if they are too few to show an outage.
-func sample(places []int) []int {
-	slices.Sort(places)
-	if places = slices.Compact(places); len(places) < fewestMissed {
-		return nil
-	}
-	return places[:min(len(places), ballotbox.MaxMissed)]
-}
-
-// nameLine tells the other replicas whom the next leader should expect. The voters' network may fail
-// together with this leader, and then only their staying away shows it. It is no entry, since a line changes all the time.
-func (l *Line) nameLine() {
-	b, now := &l.blackout, l.Host.Now()
-	if now-b.namedAt < timing.Pulse {
-		return
-	}
-	var places []int
-	switch {
-	case b.missing.outUntil == never:
-		places = slices.Collect(maps.Keys(b.missing.lost))
-	case l.nearsLastCall(l.office.Lanes() &^ (l.Box.Closed() | l.hearing.settled)):
-		for index, lost := range b.missing.lost {
-			if lost.ending != hungUp || now < b.missing.outUntil {
-				places = append(places, index)
-			}
-		}
-		for _, v := range l.stays {
-			if v.state.isPresent() || v.heldIn != 0 && now-v.answeredAt >= timing.Pulse {
-				places = append(places, v.index)
-			}
-		}
-	}
-	places, b.namedAt = sample(places), now
-	if !slices.Equal(places, b.named) {
-		b.named = places
-		for to := range l.office.Replicas {
-			l.Outbox.Add(to, door.Note{Kind: door.Expect, Body: wire.AppendList(nil, places, wire.AppendU32)})
-		}
-	}
-}
-
-// takeExpected takes from a door what the last leader told it.
-func (l *Line) takeExpected(from int, body []byte) {
-	if l.mayHandOn(from) {
-		l.inheritMissing(wire.ReadList(wire.NewReader(body), ballotbox.MaxMissed, (*wire.Reader).U32), loss{ending: unseen})
-	}
-}
-
-func (l *Line) mayHandOn(from int) bool {
-	return from < len(l.office.Replicas) && l.Host.Now()-l.blackout.elected < timing.Unheard
-}
-
-// takeForgotten takes a door's word that it has restarted. If a majority has, the names may be lost, and the log must stand in for them.
-func (l *Line) takeForgotten(from int) {
-	b := &l.blackout
-	if !l.mayHandOn(from) || b.forgot.Has(from) {
-		return
-	}
-	b.forgot = b.forgot.With(from, true)
-	for lane := range (l.office.Lanes() &^ (l.Box.Closed() | l.hearing.settled)).All() {
-		if b.forgot.Len() == l.office.Majority() && l.nearsLastCall(federation.Lane(lane)) {
-			l.inheritMissing(sample(l.Box.LastWaiting(lane)), loss{ending: unseen, guessed: true})
-		}
-	}
-}
-
-// inheritMissing misses those of an earlier leader's voters who have not come back. Of those who were only
-// connected, some have been served since and will not.
-func (l *Line) inheritMissing(places []int, how loss) {
-	how.door, how.company = l.Signer.ID().Replica, len(places)
-	fell := l.Host.Now() - timing.MostBackOff
-	if l.hearing.settled != 0 {
-		fell = max(fell, l.steadyOf(l.hearing.at)+timing.Tick) // that leader had missed nobody by then
-	}
-	for _, index := range places {
-		if index >= l.Roll.Len() || l.callers[index] != nil {
-			continue
-		}
-		if how.ending == stopped || l.Box.Held(index)&^l.Box.Closed() != 0 || l.Box.Spent(index) == 0 {
-			l.miss(index, how, fell)
-		}
-	}
-}

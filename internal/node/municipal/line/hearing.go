@@ -17,7 +17,7 @@ type hearing struct {
 	settled federation.Lanes // those of them in which nobody was owed a ballot at the last look
 	lookAt  time.Duration    // when the next look is due
 
-	cutShort federation.Lanes // an earlier leader still doubted these, and this one cannot see those signs end
+	cutShort federation.Lanes // a voter's word has been refused in these, or an earlier leader still doubted them
 
 	logged   ballotbox.Pulse // as last proposed
 	loggedAt time.Duration
@@ -26,6 +26,11 @@ type hearing struct {
 // heardBy returns when everyone in a lane can have been heard, at the earliest.
 func (l *Line) heardBy(lane int) time.Time {
 	return l.lastCall(lane).Add(min(timing.Hearing, l.manifest.Mixing.LastCall))
+}
+
+// due returns when a lane has made up its lost time for voters with some round trip.
+func (l *Line) due(lane int, roundTrip time.Duration) time.Duration {
+	return l.lost.due(l.steadyOf(l.lastCall(lane)), l.steadyOf(l.Box.Closes(lane)), roundTrip)
 }
 
 // heardAt returns the open lanes for which that is no later than some time.
@@ -66,7 +71,7 @@ func (l *Line) hear(now time.Time) {
 		if !pastDoors || !isDue {
 			continue
 		}
-		madeUp := l.Host.Now() >= l.lost.due(l.steadyOf(lastCall), timing.SlowLine)
+		madeUp := l.Host.Now() >= l.due(lane, timing.SlowLine)
 		// A silence that began after that time would take no hearing back, so it must be judged first.
 		if madeUp && l.troubles.silent.Before(by) {
 			h.at, h.lookAt = latest(h.at, by), 0

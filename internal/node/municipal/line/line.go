@@ -98,6 +98,7 @@ type Line struct {
 	doors       doors
 	troubles    troubles
 	blackout    blackout
+	stragglers  stragglers
 	housemateBy time.Duration // when the next vote of a shared page will have joined
 
 	offset   time.Time     // turns the host's steady clock into the office's time

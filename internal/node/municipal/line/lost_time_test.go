@@ -35,7 +35,7 @@ func TestAnOfficeIsCalmAWayBackAfterAMajorityOfItsDoors(t *testing.T) {
 
 // Whatever the order of troubles, each that is known gets its whole way back, and no doubt changes what is owed or outlasts its limit.
 func TestLostTimeIsMadeUpAndDoubtIsBounded(t *testing.T) {
-	const lastCall = 10 * time.Minute
+	const lastCall, closes = 10 * time.Minute, 11 * time.Minute
 	rng := rand.New(rand.NewPCG(1, 1))
 	upTo := func(d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d))) }
 	for range 10_000 {
@@ -53,7 +53,7 @@ func TestLostTimeIsMadeUpAndDoubtIsBounded(t *testing.T) {
 				t.Fatalf("a doubt has changed what is owed: %+v", g)
 			}
 		}
-		if due := g.due(lastCall, 0); due < back || due > max(lastCall, g.owedUntil(0))+timing.Doubt {
+		if due := g.due(lastCall, closes, 0); due < back || due > max(closes, g.owedUntil(0))+timing.Doubt {
 			t.Fatalf("voters are back at %v, and the close is due at %v: %+v", back, due, g)
 		}
 	}

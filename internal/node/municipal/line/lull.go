@@ -1,6 +1,8 @@
 package line
 
 import (
+	"time"
+
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
 )
@@ -29,11 +31,7 @@ func (l *Line) noteLull(lull door.Trouble) {
 // noteNewcomer takes a voter's word for how long it has tried to get in. The first after an outage have not waited long,
 // since they are those who still had a door to try. Whoever began earlier may have only dead dials left, and needs the whole way back.
 func (l *Line) noteNewcomer(v *voter) {
-	b, now := &l.blackout, l.Host.Now()
-	waited := v.waited - v.pace.RoundTrip*7/2
-	if l.inTime(v) != v.lanes {
-		waited -= v.pace.RoundTrip * 3 / 2 // its door has had it join a second time
-	}
+	b, now, waited := &l.blackout, l.Host.Now(), l.keptOutFor(v)
 	// One who began while others still got through has had trouble of its own.
 	beganInLull := now-waited >= b.lull.Began-shutOut && now-waited <= b.lull.Ended-timing.Stagger
 	if v.weighed || waited < shutOut || !beganInLull {
@@ -43,26 +41,29 @@ func (l *Line) noteNewcomer(v *voter) {
 	if !l.calm() || !l.lullIsRecent() || !l.lullMayBeOutage(v) {
 		return
 	}
-	b.keptOut++
-	// After a last call there is no time to wait for more of them.
-	if b.keptOut > b.against && (b.keptOut >= fewestMissed || l.hours.called != 0) {
+	if b.keptOut++; b.keptOut > b.against {
 		l.lost.doubt(b.lull.Began-timing.Stagger, now) // dials that were made just before it have died in it
 		l.unhear(b.lull.Began)
 	}
 }
 
-// lullMayBeOutage reports whether a newcomer's word about it can count. The lull must have begun before the last call
-// of each lane that was open then, and no such lane's closing time may have come, since counts can be out from then on.
+// lullMayBeOutage reports whether a newcomer's word about it can count. That takes a lane whose closing time has not
+// come, since a calm office takes nobody's word after that. The lull must have begun before the last call of each such lane.
 func (l *Line) lullMayBeOutage(v *voter) bool {
-	began, now := l.timeOf(l.blackout.lull.Began), l.now()
-	for lane := range l.office.Lanes().All() {
-		closes := l.Box.Closes(lane)
-		if began.Before(closes) && (began.After(l.lastCall(lane)) || !now.Before(closes)) {
-			return false
-		}
-		if v.lanes.Has(lane) && v.began.Before(l.opens(lane)) {
-			return false // it has waited for the opening
-		}
+	ahead := l.office.Lanes() &^ (l.Box.Closed() | l.hours.overdue)
+	return v.lanes&ahead != 0 && l.calledBy(l.timeOf(l.blackout.lull.Began), ahead) == ahead && !l.awaitedOpening(v)
+}
+
+// awaitedOpening reports whether that explains a voter's wait.
+func (l *Line) awaitedOpening(v *voter) bool {
+	return v.lanes&l.manifest.UnopenedAt(l.Signer.ID().Office, v.began) != 0
+}
+
+// keptOutFor returns for how much longer a newcomer has tried to get in, by its word, than its line explains.
+func (l *Line) keptOutFor(v *voter) time.Duration {
+	waited := v.waited - v.pace.RoundTrip*7/2
+	if l.inTime(v) != v.lanes {
+		waited -= v.pace.RoundTrip * 3 / 2 // its door has had it join a second time
 	}
-	return true
+	return waited
 }

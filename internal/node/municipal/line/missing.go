@@ -48,7 +48,7 @@ type missing struct {
 
 	fell, last time.Duration // when the way may have failed, and when the last was lost
 	judgeAt    time.Duration // when they are next to be judged, or zero
-	outUntil   time.Duration // until when they show an outage, or zero
+	out        bool          // they show an outage
 	certain    bool          // no one door can have made that up
 	mostSure   int           // the most who have been missing at once, of those on whom that rests
 	cutOff     int           // the same, without those for whom it has the word of one other door
@@ -56,7 +56,7 @@ type missing struct {
 }
 
 func (m *missing) lose(index int, how loss, fell, now time.Duration) {
-	showNothing := now >= m.outUntil && m.judgeAt == 0
+	showNothing := !m.out && m.judgeAt == 0
 	if m.weight == 0 || showNothing && now-m.last > together { // the earlier losses have nothing to do with this one
 		*m = missing{lost: map[int]loss{}, through: map[int]bool{}, fell: fell}
 	}
@@ -124,10 +124,10 @@ func (m *missing) judge(ownDoor int) {
 	m.mostSure = max(m.mostSure, sure)
 	switch {
 	case (cut >= fewestMissed || seen >= fewestStopped) && cutShare >= oneNetwork:
-		m.outUntil, m.cutOff = never, max(m.cutOff, sure-slices.Max(seenBy[:]))
+		m.out, m.cutOff = true, max(m.cutOff, sure-slices.Max(seenBy[:]))
 		m.certain = m.certain || m.cutOff >= fewestMissed
 	case len(m.lost) >= max(fewestMissed, outweighs*len(m.through)) && share >= nearlyHalf:
-		m.outUntil = max(m.outUntil, m.last+timing.DialLimit) // they may just be gone for good
+		m.out = true
 	}
 	if m.certain && 2*sure <= m.mostSure {
 		*m = missing{} // half of those are back who must come

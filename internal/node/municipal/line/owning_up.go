@@ -18,7 +18,7 @@ func (l *Line) ownUp(c *ballotbox.Close) {
 		c.Uncounted = true // no client even asks under an earlier release's manifest
 	case !heard && l.knowsOfLostTime():
 		c.Uncounted = true
-	case !heard || l.heardInDoubt().Has(c.Lane):
+	case !heard, l.heardInDoubt().Has(c.Lane), l.stragglers.count >= fewestMissed && l.straggling(l.Host.Now()):
 		c.CutShort = true
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // This file carries the hearing and the lost time over to the next leader, in pulses.
-// An office without trouble logs one for each last call.
+// An office without trouble logs one for each last call, and up to one a second while it has a line near that.
 
 // inherit goes on from the log's last pulse. No clock's leap can make that cost more than the longest way back.
 func (l *Line) inherit() {
@@ -19,7 +19,8 @@ func (l *Line) inherit() {
 	longest := l.Host.Now() + timing.WayBack(timing.MostBackOff, g.breadth)
 	until := func(t time.Time) time.Duration { return min(l.steadyOf(latest(t, l.now())), longest) }
 	g.owedBefore, g.knownBefore, g.doubtedBefore = until(p.Owed), until(p.Known), until(p.Doubted)
-	l.inheritMissing(p.Missed, loss{ending: stopped})
+	l.blackout.logged = p.Expected
+	l.inheritMissing(p.Missed, loss{ending: stopped, company: len(p.Missed)})
 	if l.Outside != nil {
 		l.troubles.silent, l.troubles.unjudged = p.Silent, !p.Silent.IsZero()
 	}
@@ -30,7 +31,7 @@ func (l *Line) pulse() ballotbox.Pulse {
 	h, g, m := &l.hearing, &l.lost, &l.blackout.missing
 	p := ballotbox.Pulse{
 		Heard: h.at, Silent: l.troubles.silent, Owed: h.logged.Owed, Known: h.logged.Known, Doubted: l.timeOf(g.doubtedUntil(0)),
-		CutShort: l.heardInDoubt(),
+		CutShort: l.heardInDoubt(), Expected: l.blackout.named,
 	}
 	for lane := range (l.heardAt(h.at) &^ h.settled).All() {
 		p.Heard = earliest(p.Heard, l.heardBy(lane).Add(-time.Millisecond))
@@ -62,10 +63,14 @@ func (l *Line) logPulse(now time.Time) {
 	heardOthers := !p.Heard.Equal(h.logged.Heard) && (l.heardAt(p.Heard)^l.heardAt(h.logged.Heard))&open != 0
 	signsChanged := !p.Silent.Equal(h.logged.Silent) || len(p.Missed) != len(h.logged.Missed) || (p.CutShort^h.logged.CutShort)&open != 0
 	lossIsDue := lostMore && l.Host.Now()-h.loggedAt >= timing.QueuedEvery
+	propose := l.Log.Propose
 	if !heardOthers && !signsChanged && !lossIsDue {
-		return
+		if slices.Equal(p.Expected, h.logged.Expected) {
+			return
+		}
+		propose = l.Log.ProposeUnhurried
 	}
-	if l.Log.Propose(p.Entry()) == nil {
+	if propose(p.Entry()) == nil {
 		h.logged, h.loggedAt = p, l.Host.Now()
 	}
 }

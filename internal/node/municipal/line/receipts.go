@@ -103,14 +103,15 @@ func (l *Line) serve(receipts *record.Receipts, voters []*voter) {
 		if v.member == receipts.Run {
 			v.lanes &^= lanes
 		}
-		if v.lanes|v.heldIn == 0 {
+		if v.lanes|v.heldIn == 0 && l.connected(v) {
 			served = append(served, v)
 		} else {
 			rest = append(rest, v)
 		}
 	}
-	frame := protocol.ReceiptsFrame(receipts)
-	l.endStay(door.Dismiss, frame, served...)
-	l.note(door.Tell, frame, rest...)
+	l.note(door.Tell, protocol.ReceiptsFrame(receipts), voters...)
+	for _, v := range served {
+		l.seeOut(v)
+	}
 	l.readmit(rest)
 }

@@ -12,7 +12,7 @@ const (
 	asked                  // it has been told to lodge
 	handedIn               // its lodgements are on their way into the log, even if it has hung up
 	following              // it is to hear how a run ended, or what the log says of its lodgements
-	answered               // it has heard of all its lodgements, and has yet to hang up
+	answered               // it has been sent all its answers, and has yet to hang up
 	gone
 )
 
@@ -27,7 +27,7 @@ var successors = [...][]state{
 	handedIn:  {joining, gone},
 	answered:  {joining, gone},
 	seated:    {joining, following, gone},
-	following: {joining, gone},
+	following: {joining, answered, gone},
 	gone:      {gone},
 }
 

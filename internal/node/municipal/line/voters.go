@@ -35,6 +35,7 @@ type voter struct {
 	pace     run.Pace
 	ticketed time.Time     // when it first asked, by its ticket
 	began    time.Time     // this visit
+	doubt    time.Duration // how much earlier it may have begun
 	waited   time.Duration // by its word, before the join
 	joined   time.Duration // when the leader got the join
 	since    time.Time     // from when it counts as waiting
@@ -156,6 +157,7 @@ func (l *Line) takeLeft(v *voter, how string) {
 		l.excuse(v, l.wayBack(v))
 	}
 	l.leave(v)
+	l.waiters.hungUp = l.waiters.hungUp || l.unlisted(v) != 0
 }
 
 // leave deals with a voter whose connection is gone.

@@ -9,21 +9,27 @@ import (
 )
 
 // This file logs the requests of punctual voters who have left without a ballot, or have waited a while. They may
-// never ask again, and the next leader must still list them. A voter who is served promptly costs no entry and no timer.
+// never ask again, and the next leader must still list them. A voter who is served promptly costs no entry.
 
 // waiters is what a leader needs for that.
 type waiters struct {
 	left      []int         // the places on the roll of those who have left since the last look
 	lookAt    time.Duration // when the next is due, or zero
+	hungUp    bool          // one of them has ended its connection in this turn
 	canFollow bool          // this turn has proposed an entry, whose sync and messages another would share
 }
 
-// logWaiters takes a look in every timing.WaitersEvery, while anybody is in line or in a run, or has left.
+// logWaiters takes a look in every timing.WaitersEvery, while anybody is present or has left.
+// One who has hung up is logged at once, since no other replica knows of it.
 func (l *Line) logWaiters() {
 	w, now := &l.waiters, l.Host.Now()
 	canFollow := w.canFollow
 	w.canFollow = false
-	if len(w.left) == 0 && l.queue.len() == 0 && len(l.batches) == 0 {
+	if w.hungUp {
+		w.hungUp = false
+		l.proposeWaiters(l.leftPlaces())
+	}
+	if len(w.left) == 0 && len(l.present) == 0 {
 		w.lookAt = 0
 		return
 	}
@@ -32,14 +38,18 @@ func (l *Line) logWaiters() {
 	}
 	if now >= w.lookAt || canFollow && now >= w.lookAt-timing.Tick {
 		w.lookAt = now + timing.WaitersEvery
-		l.proposeWaiters()
+		l.proposeWaiters(append(l.leftPlaces(), l.waitingPlaces()...))
 	}
 	l.wakeIn(w.lookAt - now)
 }
 
-// waitingPlaces returns the places on the roll of those who have left and are not back, or have waited a while, in order.
-func (l *Line) waitingPlaces() []int {
-	places := slices.DeleteFunc(slices.Clone(l.waiters.left), func(index int) bool { return l.present[index] != nil })
+// leftPlaces returns the places on the roll of those who have left and are not back.
+func (l *Line) leftPlaces() []int {
+	return slices.DeleteFunc(slices.Clone(l.waiters.left), func(index int) bool { return l.present[index] != nil })
+}
+
+// waitingPlaces returns the places of those who have waited a while.
+func (l *Line) waitingPlaces() (places []int) {
 	now := l.Host.Now()
 	for index, v := range l.present {
 		usual := timing.QueuedEvery // for a run or a lodgement
@@ -50,15 +60,15 @@ func (l *Line) waitingPlaces() []int {
 			places = append(places, index)
 		}
 	}
-	slices.Sort(places)
-	return slices.Compact(places)
+	return places
 }
 
 // proposeWaiters proposes those of their requests that the log lacks. If that fails, the next look finds them again.
-func (l *Line) proposeWaiters() {
+func (l *Line) proposeWaiters(places []int) {
 	var joins []*voter
 	var news []ballotbox.Waiter
-	for _, index := range l.waitingPlaces() {
+	slices.Sort(places)
+	for _, index := range slices.Compact(places) {
 		c := l.callers[index]
 		if c == nil {
 			continue
@@ -67,7 +77,7 @@ func (l *Line) proposeWaiters() {
 			// A waiter counts as met, so one whose word was not taken must not become one.
 			lanes := l.unlisted(v) & c.met & l.hours.opened &^ (l.hours.closing | v.logged | c.logged)
 			if lanes != 0 && len(news) < ballotbox.MaxRequests {
-				joins, news = append(joins, v), append(news, ballotbox.Waiter{Lanes: lanes, Request: v.request, Present: l.present[index] != nil})
+				joins, news = append(joins, v), append(news, ballotbox.Waiter{Lanes: lanes, Request: v.request})
 			}
 		}
 	}

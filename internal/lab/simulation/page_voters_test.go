@@ -1,0 +1,104 @@
+package simulation_test
+
+// This file has outages of the voters' network, with voters who leave once their ballots are held, as the page's do.
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/known"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+)
+
+func leaveWhenHeld(s *simulation.Simulation) {
+	for _, v := range s.Voters {
+		v.AsksLater = true
+	}
+}
+
+// cutOffAfterFive has five come just before the network fails, and 45 begin while it is down.
+func cutOffAfterFive(s *simulation.Simulation, mended time.Duration) {
+	const fails = townLastCall - 4*sec
+	addHonest(s, 5, fails-3*sec, fails-sec)
+	addHonest(s, 45, fails, townLastCall)
+	leaveWhenHeld(s)
+	cutVoters(s, fails, mended)
+}
+
+func TestVotersInLineShowABlackout(t *testing.T) {
+	t.Parallel()
+	const fails, mended = townLastCall - 4*sec, townCloses + 25*sec
+	for _, failover := range []time.Duration{0, fails + sec, townCloses, mended + 3*sec} {
+		s := newTown(t, 1, 200, townCloses)
+		s.FillPool(leaf, fails-4*sec, fails-3*sec)
+		if cutOffAfterFive(s, mended); failover != 0 {
+			s.After(failover, func() { s.Leader(leaf).Kill() })
+		}
+		s.Pass(mended)
+		expectSaved(t, s, s.Voters)
+		expectSeal(t, s, 0, len(s.Voters), 0)
+	}
+}
+
+func TestAnOfficeWhoseHeldVotersHaveLeftWaitsForTheirNetwork(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", "50 of 50 voters have no receipt")
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	cutOffAfterFive(s, townCloses+3*sec)
+	expectSaved(t, s, s.Voters)
+}
+
+// This is why the test above cannot pass at an office that closes on time, and refuses liars, when nothing is wrong.
+func TestAnUnseenOutageGivesAnOfficeTheBytesOfACalmEvening(t *testing.T) {
+	t.Parallel()
+	inputs := func(calm bool) (all []string) {
+		s := newTown(t, 1, 200, townCloses)
+		s.Tap(func(e world.Event) {
+			if e.Kind == world.Connected || e.Kind == world.FrameIn || e.Kind == world.Disconnected {
+				all = append(all, fmt.Sprint(e.At, e.Kind, e.Machine, e.Body))
+			}
+		})
+		addHonest(s, 5, townLastCall-7*sec, townLastCall-5*sec)
+		leaveWhenHeld(s)
+		if s.Pass(townLastCall - 3*sec); !calm {
+			cutVoters(s, 0, time.Minute)
+			addHonest(s, 45, sec, 3*sec)
+		}
+		s.Pass(townCloses - s.Now())
+		return all
+	}
+	if calm := inputs(true); len(calm) == 0 || !slices.Equal(calm, inputs(false)) {
+		t.Error("the office can tell the two apart")
+	}
+}
+
+func TestARestartMissesNoHeldVoterWhoHasLeft(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	addHonest(s, 5, sec, 2*sec)
+	leaveWhenHeld(s)
+	failOffice(s, "kill", 6*sec, 7*sec)
+	finishVote(t, s)
+	if expectSeal(t, s, 0, 0, 5); closedAfter(s, townCloses) > sec {
+		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
+	}
+}
+
+// Two are cut off, which is only a weak sign. The network is back shortly before the closing time.
+func TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan(t *testing.T) {
+	t.Parallel()
+	mixing := townMixing
+	mixing.LastCall = 10 * time.Minute
+	fails, closes := townLastCall-4*sec, townLastCall+mixing.LastCall
+	s := townMixedBy(t, 1, 200, mixing, hours{0, closes})
+	s.FillPool(leaf, fails-4*sec, fails-3*sec)
+	addHonest(s, 2, fails-3*sec, fails-sec)
+	addHonest(s, 15, fails, townLastCall)
+	leaveWhenHeld(s)
+	cutVoters(s, fails, closes-4*sec)
+	expectSaved(t, s, s.Voters)
+	expectSeal(t, s, 0, len(s.Voters), 0)
+}
