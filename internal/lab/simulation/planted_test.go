@@ -92,7 +92,7 @@ var plantedBugs = []struct {
 		lineDir + "lost_time.go", "return door.Trouble{Began: lastCall", "if BUG { lastCall = ended }; @",
 	}}},
 	{"a new leader that misses nobody", "TestVotersOnAnotherNetworkEndNoBlackout", "have no receipt", []patch{{
-		lineDir + "blackout.go", "fell := l.Host.Now() - timing.MostBackOff", "if BUG { return }; @",
+		lineDir + "names.go", "fell := l.Host.Now() - timing.MostBackOff", "if BUG { return }; @",
 	}}},
 	{"a silence of the other offices that costs no time", "TestALineInTheTownHall", "have no receipt", []patch{{
 		lineDir + "trouble.go", "if cut != t.cut", "@ && !BUG",
@@ -104,7 +104,7 @@ var plantedBugs = []struct {
 		lineDir + "hearing.go", "return l.hours.overdue & l.heard()", "if BUG { return 0 }; @",
 	}}},
 	{"lost time that is made up for everybody", "TestLostTimeIsMadeUpForNoLatecomer", "a latecomer has voted", []patch{{
-		lineDir + "refusals.go", "refuse((closed|l.hours.overdue&^v.kept)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})", "if !BUG { @ }",
+		lineDir + "refusals.go", "refuse(late, protocol.Refusal{Code: protocol.Closed})", "if !BUG { @ }",
 	}}},
 	{"a seal that never says that it could not count", "TestNothingIsLodgedAfterTheHardStop", "the seal does not say", []patch{{
 		lineDir + "closing.go", "l.ownUp(&c)", "if !BUG { @ }",
