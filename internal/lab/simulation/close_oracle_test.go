@@ -20,6 +20,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/protocol"
@@ -110,6 +111,12 @@ func (e *evening) mustCloseBy(q int) time.Duration {
 	for _, p := range e.people {
 		if p.quitAt > 0 && e.standingOf(p, q) != latecomer {
 			due = max(due, p.quitAt+10*sec+5*p.RoundTrip) // it has said no goodbye, and so may be dialling again
+		}
+	}
+	liars := slices.DeleteFunc(slices.Clone(e.people), func(p *resident) bool { return !p.lies || p.answeredAt == 0 && p.quitAt == 0 })
+	for _, p := range liars {
+		if len(liars) >= federation.MinFloor { // so many who have got in look like a crowd behind a narrow link
+			due = max(due, p.Arrives+longestWayBack)
 		}
 	}
 	return due + 2*sec
