@@ -59,6 +59,8 @@ var changedUnderManifest5 = []string{
 	"EntryMark = 131\t# extension", "kindFiling = 1\t# returns",
 	// This is extension.loggedAnswer, whose two old values keep their bytes. Of equal layouts, the last is named.
 	"AppendBool AppendU64\t# witness.Append",
+	// Arrivals too pass only between servers. A pulse has one more list, and waiters lack their flags: both ends are optional.
+	"# door.Encode", "# door.ParseArrival", "# ballotbox.Entry", "# ballotbox.readPulse", "# ballotbox.WaitersEntry",
 	// A refusal that officials can undo has one byte more. CHANGELOG.md has the step for clients.
 	"# protocol.Sign", "# protocol.parseRefusal",
 }

@@ -90,6 +90,8 @@ var plantedBugs = []struct {
 		lineDir + "lost_time.go", "over, longest := ", "if BUG { trouble.Began = trouble.Ended }; @",
 	}, {
 		lineDir + "lost_time.go", "return door.Trouble{Began: lastCall", "if BUG { lastCall = ended }; @",
+	}, {
+		lineDir + "stragglers.go", "s.count >= tooManyToFeign", "@ && !BUG",
 	}}},
 	{"a new leader that misses nobody", "TestVotersOnAnotherNetworkEndNoBlackout", "have no receipt", []patch{{
 		lineDir + "names.go", "fell := l.Host.Now() - timing.MostBackOff", "if BUG { return }; @",
