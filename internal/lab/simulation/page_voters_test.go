@@ -58,7 +58,7 @@ func TestAnUnseenOutageGivesAnOfficeTheBytesOfACalmEvening(t *testing.T) {
 		s := newTown(t, 1, 200, townCloses)
 		s.Tap(func(e world.Event) {
 			if e.Kind == world.Connected || e.Kind == world.FrameIn || e.Kind == world.Disconnected {
-				all = append(all, fmt.Sprint(e.At, e.Kind, e.Machine, e.Body))
+				all = append(all, fmt.Sprint(e.At, e.Kind, e.Machine, string(e.Body)))
 			}
 		})
 		addHonest(s, 5, townLastCall-7*sec, townLastCall-5*sec)
