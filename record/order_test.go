@@ -47,6 +47,7 @@ func FuzzOpenDispatched(f *testing.F) {
 	order.Dispatch = record.Dispatch{Sender: [32]byte{7}, Open: 5}
 	f.Add(order.Dispatched())
 	f.Add(bytes.Replace(order.Dispatched(), []byte(" 5\n"), []byte(" 4294967301\n"), 1))
+	f.Add(recordtest.NewDesk(amended, 0, 0).Registration(0, 1).Dispatched())
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if opened, err := record.OpenDispatched(amended.Manifest, text); err == nil && !bytes.Equal(opened.Dispatched(), text) {
 			t.Errorf("%q has a second spelling", text)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -54,25 +55,31 @@ func (r Row) Sender() merkle.Hash {
 
 func unspaced(id string) string { return strings.Join(strings.Fields(id), "") }
 
-// Add keeps a row of [PollBook.Newcomer] in the supplement.
+// Add keeps a row of [PollBook.Newcomer] in the supplement, and in that of the desks' book.
 func (b *PollBook) Add(newcomer Row) error {
-	if slices.Contains(b.Rows, newcomer) {
-		return nil
+	if !slices.Contains(b.Rows, newcomer) {
+		b.byID[newcomer.ID], b.Rows = len(b.Rows), append(b.Rows, newcomer)
 	}
-	b.byID[newcomer.ID], b.Rows = len(b.Rows), append(b.Rows, newcomer)
+	if err := b.writeAdded(b.path, func(card string) string { return card }); err != nil || filepath.Base(b.path) != residents.PollbookName {
+		return err
+	}
+	return b.writeAdded(filepath.Join(filepath.Dir(b.path), residents.DeskbookName), federation.CardHash)
+}
+
+func (b *PollBook) writeAdded(book string, shown func(card string) string) error {
 	var text bytes.Buffer
 	out := spreadsheet.NewMarkedWriter(&text)
 	_ = out.Write("id", "name", "key", residents.RowCheckColumn, residents.CardColumn, residents.WaiverColumn) // Flush reports every error
 	for _, row := range b.Rows {
 		if row.Added {
-			key := hex.EncodeToString(row.Key[:])
-			_ = out.Write(row.ID, row.Name, key, residents.RowCheck(row.ID, row.Name, key, row.Card), row.Card, row.Waiver)
+			key, card := hex.EncodeToString(row.Key[:]), shown(row.Card)
+			_ = out.Write(row.ID, row.Name, key, residents.RowCheck(row.ID, row.Name, key, card), card, row.Waiver)
 		}
 	}
 	if err := out.Flush(); err != nil {
 		return err
 	}
-	return durable.Replace(b.path+AddedSuffix, durable.Secret, text.Bytes())
+	return durable.Replace(book+AddedSuffix, durable.Secret, text.Bytes())
 }
 
 // LockSupplement waits until nobody else is adding to a poll book. Two who did so at once could give one resident two letters.
