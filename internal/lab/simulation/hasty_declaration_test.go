@@ -84,6 +84,20 @@ func TestItsHoldersSpeakForATownThatIsCutOffFromItsParent(t *testing.T) {
 	expectNoFailure(t, s)
 }
 
+func TestItsKeepersSpeakForAProvinceThatIsCutOffFromItsParent(t *testing.T) {
+	t.Parallel()
+	s := newVoteInOvertime(t)
+	s.Drop = func(e world.Event) bool {
+		return e.Message == host.KindExtension && (e.Machine.Office == heldTop && e.Peer.Office == heldParent || e.Machine.Office == heldParent && e.Peer.Office == heldTop)
+	}
+	for passUntil(s, heldCloses); s.Now() < heldCloses+7*time.Second; s.Pass(time.Second / 4) {
+		declare(s, heldParent)
+	}
+	if recordedAsFailed(s, heldTop) {
+		t.Error("a province that is at work is recorded as failed")
+	}
+}
+
 func TestAParentThatHasMissedAnExtensionAsksTheTown(t *testing.T) {
 	t.Parallel()
 	s := newHeldVote(t)

@@ -175,6 +175,9 @@ func TestTheHardStopEndsAnEmbargo(t *testing.T) {
 	if said := simulation.NodeOn(s.Leader(farTown)).Status().Referenda[0]; !said.Embargoed || said.Holders != nil {
 		t.Errorf("the far town says %+v", said)
 	}
+	if err := simulation.NodeOn(s.Leader(farTown)).Recover(0, nil); !strings.Contains(fmt.Sprint(err), "keeps its count back") {
+		t.Errorf("of a share from a backup it says: %v", err)
+	}
 	if s.Pass(2 * sec); s.Seal(nextTown, 0) == nil || s.Seal(farProvince, 0) == nil {
 		t.Error("the other towns have not sealed")
 	}

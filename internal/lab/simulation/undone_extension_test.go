@@ -99,6 +99,21 @@ func TestAnExtensionThatATownCannotCarryOutHoldsUpNoDeclaration(t *testing.T) {
 
 func TestAnIntentEndsOnceItsTownHasClosed(t *testing.T) {
 	t.Parallel()
+	expectIntentEnded(t, func(s *simulation.Simulation) { s.Pass(time.Second) })
+}
+
+func TestARestartRevivesNoIntent(t *testing.T) {
+	t.Parallel()
+	expectIntentEnded(t, func(s *simulation.Simulation) {
+		for _, m := range s.Offices[heldHolders[0]] {
+			m.Kill()
+			m.Start()
+			s.Pass(time.Second)
+		}
+	})
+}
+
+func expectIntentEnded(t *testing.T, meanwhile func(*simulation.Simulation)) {
 	s := newHeldVote(t)
 	s.Pass(5 * time.Second)
 	s.Drop = func(e world.Event) bool { // only one holder hears of the order, and none records a closing
@@ -108,7 +123,7 @@ func TestAnIntentEndsOnceItsTownHasClosed(t *testing.T) {
 	passUntil(s, heldCloses+8*time.Second)
 	killOffice(s, leaf)
 	killOffice(s, heldHolders[1])
-	s.Pass(time.Second)
+	meanwhile(s)
 	declare(s, leaf)
 	if passUntil(s, extendedCloses-time.Second); !recordedAsFailed(s, heldParent) {
 		t.Error("M cannot be recorded as failed")

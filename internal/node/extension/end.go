@@ -153,12 +153,7 @@ func (l *Ledger) hasEnded(s subject) bool {
 }
 
 func (l *Ledger) takeEnded(from federation.ReplicaID, signature sig.Signature, s subject) {
-	if hasPleaded := !l.intents[s].closes.IsZero() || !l.appeals[s].closes.IsZero(); hasPleaded && from.Office == s.office {
-		if l.closedBy[s] == nil {
-			l.closedBy[s] = voices{}
-		}
-		l.closedBy[s][from] = signature
-	}
+	l.takeDisclaimer(from, signature, s)
 	if l.enquiries[s] == nil || l.hasEnded(s) {
 		return
 	}

@@ -179,5 +179,5 @@ func (l *Ledger) mayServe(s subject) bool {
 }
 
 func (l *Ledger) isKnownClosed(s subject) bool {
-	return l.Ended(s.office, s.referendum) != "" || l.closedBy[s].majority(l.Manifest, s.office) != nil
+	return l.Ended(s.office, s.referendum) != "" || l.disclaimed[s]
 }

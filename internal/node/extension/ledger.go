@@ -31,7 +31,7 @@ const earlierMark = 0x83
 
 // Owns reports whether an entry or effect with some first byte is a Ledger's.
 func Owns(mark byte) bool {
-	return mark == EntryMark || mark == earlierMark || mark == IntentMark || mark == appealMark || mark == EndMark
+	return mark == EntryMark || mark == earlierMark || mark == IntentMark || mark == appealMark || mark == EndMark || mark == disclaimerMark
 }
 
 // Config is what a Ledger needs.
@@ -63,27 +63,29 @@ type Ledger struct {
 	ready bool
 
 	// The applied state.
-	known   map[subject]hours
-	intents map[subject]plea      // of the towns whose keys this office holds
-	appeals map[subject]plea      // of the towns beneath it
-	latest  map[int]record.Notice // of this office and those beneath it, by referendum
-	whole   map[int]time.Time     // the latest closing time of an order for all of this office, by referendum
-	ended   map[subject]bool      // the towns whose failure this holder has allowed
+	known      map[subject]hours
+	intents    map[subject]plea      // of the towns whose keys this office holds
+	appeals    map[subject]plea      // of the towns beneath it
+	latest     map[int]record.Notice // of this office and those beneath it, by referendum
+	whole      map[int]time.Time     // the latest closing time of an order for all of this office, by referendum
+	ended      map[subject]bool      // the towns whose failure this holder has allowed
+	disclaimed map[subject]bool      // the towns that have closed in spite of a plea
 
 	offered map[subject]time.Time // the latest that has been on its way into the log
 	backlog holder.Backlog[subject]
 	told    map[int]voices // by referendum: who has said that its log has the latest
 	telling bool
 
-	passedOn      map[passer]merkle.Hash    // the last order of each
-	fetchAt       map[subject]time.Duration // nobody is asked before it
-	intentions    map[intentionKey]*intention
-	intentBacklog holder.Backlog[subject]
-	appealBacklog holder.Backlog[subject]
-	endBacklog    holder.Backlog[subject]
-	hearings      map[subject]*hearing
-	enquiries     map[subject]*enquiry
-	closedBy      map[subject]voices // the replicas that say that their town has closed in spite of its intent
+	passedOn          map[passer]merkle.Hash    // the last order of each
+	fetchAt           map[subject]time.Duration // nobody is asked before it
+	intentions        map[intentionKey]*intention
+	intentBacklog     holder.Backlog[subject]
+	appealBacklog     holder.Backlog[subject]
+	disclaimerBacklog holder.Backlog[subject]
+	endBacklog        holder.Backlog[subject]
+	hearings          map[subject]*hearing
+	enquiries         map[subject]*enquiry
+	closedBy          map[subject]voices // the replicas that say that their town has closed in spite of its intent
 }
 
 // A subject's office is a child of this one, or one whose keys it holds.
@@ -103,6 +105,7 @@ func New(c Config) *Ledger {
 		backlog: backlog, intentBacklog: backlog, appealBacklog: backlog, endBacklog: backlog, told: map[int]voices{},
 		passedOn: map[passer]merkle.Hash{}, fetchAt: map[subject]time.Duration{}, intents: map[subject]plea{}, appeals: map[subject]plea{}, hearings: map[subject]*hearing{},
 		ended: map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{}, closedBy: map[subject]voices{},
+		disclaimed: map[subject]bool{}, disclaimerBacklog: backlog,
 	}
 }
 
@@ -202,6 +205,12 @@ func (l *Ledger) moved(s subject) {
 
 // Offer takes an entry that begins with one of the marks, and tries to get it into the log.
 func (l *Ledger) Offer(entry []byte) {
+	if entry[0] == disclaimerMark {
+		if s, isNews := l.openDisclaimer(entry); isNews {
+			l.disclaimerBacklog.Offer(s, entry)
+		}
+		return
+	}
 	if entry[0] == EndMark {
 		l.offerEnd(entry)
 		return
@@ -219,6 +228,12 @@ func (l *Ledger) Offer(entry []byte) {
 
 // Judge implements replica.Machine.
 func (l *Ledger) Judge(e replica.Entry) []byte {
+	if e.Data[0] == disclaimerMark {
+		if _, isNews := l.openDisclaimer(e.Data); !isNews {
+			return nil
+		}
+		return e.Data
+	}
 	if e.Data[0] == EndMark {
 		return l.judgeEnd(e.Data)
 	}
@@ -241,6 +256,10 @@ func (l *Ledger) lacks(mark byte, n record.Notice) bool {
 
 // Apply implements replica.Machine.
 func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
+	if effect[0] == disclaimerMark {
+		l.applyDisclaimer(effect)
+		return
+	}
 	if effect[0] == EndMark {
 		l.applyEnd(effect)
 		return
@@ -294,5 +313,6 @@ func (l *Ledger) Changed(status replica.Status) {
 	l.appealBacklog.Changed(status)
 	l.backlog.Changed(status)
 	l.endBacklog.Changed(status)
+	l.disclaimerBacklog.Changed(status)
 	l.tell()
 }

@@ -13,7 +13,7 @@ import (
 // it acts on a declaration, and an office that has a leader objects. Until the hard stop any one replica's word is enough, and a liar
 // gains no more by that than the overtime. A count may only begin then, so a majority's word holds until [record.SealDue].
 //
-// A town's holders pass on both question and answer, in case it is cut off from its parent. All show its latest
+// The office's keepers pass on both question and answer, in case it is cut off from its parent. All show a town's latest
 // notice, in case the parent has missed an extension.
 
 const (
@@ -46,7 +46,7 @@ func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 	}
 	if anew || now >= h.asked+tellEvery {
 		h.asked = now
-		for _, office := range askedAbout(l.Manifest, s.office) {
+		for _, office := range append(l.Manifest.WitnessOffices(s.office), s.office) {
 			l.sendToOffice(office, s.append([]byte{version, topicAtWork}))
 		}
 	}
@@ -83,10 +83,14 @@ func (l *Ledger) LinkDown(peer federation.ReplicaID) {
 	}
 }
 
+func (l *Ledger) keeps(keeper int, s subject) bool {
+	return slices.Contains(l.Manifest.Offices[s.office].Keepers, keeper)
+}
+
 // askedIfAtWork gives no answer while the office has no leader, since it may be about to elect one, or never will.
 func (l *Ledger) askedIfAtWork(from federation.ReplicaID, s subject) {
 	l.show(from, s)
-	if l.Manifest.HoldsFor(l.Self.Office, s.office) && from.Office != l.Self.Office && from.Office == l.Manifest.Offices[s.office].Parent {
+	if l.keeps(l.Self.Office, s) && from.Office != l.Self.Office && from.Office == l.Manifest.Offices[s.office].Parent {
 		l.sendToOffice(s.office, s.append([]byte{version, topicAtWork}))
 	}
 	if l.Led() && s.office == l.Self.Office {
@@ -96,11 +100,11 @@ func (l *Ledger) askedIfAtWork(from federation.ReplicaID, s subject) {
 
 // takeWorking passes a child's word on, so that no leader records what another replica has refused.
 func (l *Ledger) takeWorking(from federation.ReplicaID, s subject) {
-	m, parent := l.Manifest, l.Manifest.Offices[s.office].Parent
-	if parent == l.Self.Office && (from.Office == parent || slices.Contains(askedAbout(m, s.office), from.Office)) {
+	parent := l.Manifest.Offices[s.office].Parent
+	if parent == l.Self.Office && (from.Office == parent || from.Office == s.office || l.keeps(from.Office, s)) {
 		l.hearing(s).atWorkUntil = l.Host.Now() + hearingTime
 	}
-	if from.Office == s.office && (parent == l.Self.Office || parent >= 0 && m.HoldsFor(l.Self.Office, s.office)) {
+	if from.Office == s.office && (parent == l.Self.Office || parent >= 0 && l.keeps(l.Self.Office, s)) {
 		l.sendToOffice(parent, s.append([]byte{version, topicWorking}))
 	}
 	if h := l.hearings[s]; h != nil && from.Office == s.office && from.Replica < len(h.doubts) {
