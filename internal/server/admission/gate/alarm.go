@@ -28,12 +28,19 @@ func (c count) share() float64 {
 	if c.bad < leastBad {
 		return 0
 	}
-	return float64(c.bad) / float64(max(c.all, c.bad))
+	return c.exactShare()
 }
+
+func (c count) exactShare() float64 { return float64(c.bad) / float64(max(c.all, c.bad, 1)) }
 
 // above reports whether more are bad than the usual share, a margin and chance explain.
 func (c count) above(usual, margin float64) bool {
-	return c.share() > usual+margin+2*math.Sqrt(usual*(1-usual)/float64(max(c.all, 1)))
+	return c.share() > usual+margin+c.chance(usual)
+}
+
+// chance returns how far the share of so few cases may lie from the true one.
+func (c count) chance(share float64) float64 {
+	return 2 * math.Sqrt(share*(1-share)/float64(max(c.all, 1)))
 }
 
 // Symptoms show how full the network is. The office's busiest link meets any queue at
@@ -65,30 +72,32 @@ func (u *usual) learn(s symptoms) {
 // Alarms counts the verdicts that the network may be full, by their first symptom.
 type Alarms struct{ Queue, Loss, Dials int64 }
 
+// A verdict is what the ticks of one [verdictEvery] have shown.
+type verdict struct {
+	span time.Duration
+	load float64 // the mean
+	symptoms
+}
+
+func (v *verdict) add(seen observation) {
+	if v.span == 0 || seen.queue < v.queue { // only a queue that never empties counts
+		v.queue = seen.queue
+	}
+	v.packets.add(seen.packets)
+	v.dials.add(seen.dials)
+	v.span += seen.span
+	v.load += (float64(seen.Load) - v.load) * float64(seen.span) / float64(v.span)
+}
+
 // An alarm tells when the network may be full. It cannot tell that from others' traffic,
 // a bad link or voters on lossy lines, so by itself it keeps nobody out.
 type alarm struct {
 	usual  usual
 	raised Alarms
-
-	// Toward the next verdict.
-	span     time.Duration
-	symptoms symptoms
 }
 
-// sounds takes in a tick, and reports whether that ends in an alarming verdict.
-func (a *alarm) sounds(seen observation) bool {
-	if a.span == 0 || seen.queue < a.symptoms.queue { // only a queue that never empties counts
-		a.symptoms.queue = seen.queue
-	}
-	a.symptoms.packets.add(seen.packets)
-	a.symptoms.dials.add(seen.dials)
-	a.span += seen.span
-	if a.span < verdictEvery {
-		return false
-	}
-	s := a.symptoms
-	a.span, a.symptoms = 0, symptoms{}
+// sounds takes in the symptoms of a verdict, and reports whether they are alarming.
+func (a *alarm) sounds(s symptoms) bool {
 	switch {
 	case (s.queue - alarmingQueue).Seconds() > a.usual.queue:
 		a.raised.Queue++

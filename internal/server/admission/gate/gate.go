@@ -55,12 +55,10 @@ type Config struct {
 type Gate struct {
 	*port
 	config Config
-	room   atomic.Int64 // the window's size
+	most   atomic.Int64 // the governor's limit
 
-	mu       sync.Mutex
-	pace     pace
-	alarm    alarm
-	window   window
+	mu sync.Mutex
+	governor
 	share    float64 // of the dials, that pass
 	filtered bool    // the kernel drops the others; if not, Accept does
 	unable   bool    // the kernel has refused the filter
@@ -76,7 +74,7 @@ type Gate struct {
 // New puts an open gate before a server's sockets.
 func New(sockets []*net.TCPListener, config Config) *Gate {
 	g := &Gate{port: newPort(sockets, config.Grows), config: config, share: 1}
-	g.room.Store(math.MaxInt32)
+	g.most.Store(math.MaxInt32)
 	for _, socket := range sockets {
 		keepFirstPackets(socket)
 	}
@@ -91,7 +89,7 @@ func (g *Gate) Add(socket *net.TCPListener) {
 }
 
 // Window returns the most voters that the server should have in hand.
-func (g *Gate) Window() int { return int(g.room.Load()) }
+func (g *Gate) Window() int { return int(g.most.Load()) }
 
 // Left tells the gate of a voter who is no longer in hand.
 func (g *Gate) Left(v Visit) {
@@ -162,14 +160,14 @@ func (g *Gate) review() {
 	}
 	now := time.Now()
 	seen := g.observe(g.port, g.config, now, g.share)
-	g.window.take(seen, g.alarm.sounds(seen))
-	g.room.Store(int64(min(g.window.limit(), math.MaxInt32)))
+	share := g.take(seen)
+	g.most.Store(int64(min(g.limit(), math.MaxInt32)))
 	if seen.dropped > 0 {
 		g.countDrops(seen)
 		g.config.Dropping()
 	}
-	g.set(g.pace.next(seen))
-	if g.pace.limiting || g.window.inForce || seen.Wait > 0 || now.Sub(g.busy) < forgetAfter {
+	g.set(share)
+	if g.pace.limiting || g.limit() < unlimited || seen.Wait > 0 || now.Sub(g.busy) < forgetAfter {
 		g.ticker.Reset(tick)
 	} else {
 		g.ticker, g.watch = nil, watch{}

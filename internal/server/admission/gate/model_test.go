@@ -11,21 +11,20 @@ import (
 	"referendum/internal/lab/known"
 )
 
-// An office is a model, in which voters flow like water. One takes a second while the network
-// has room. Beyond that they wait, and once they stay for three seconds, work is done twice.
-// That is harsher than the real links of journal/full-links.md, which still serve two thirds at six seconds.
+// An office is a model, in which voters flow like water. One takes a second while the
+// network has room. Beyond that a queue grows, and once it overflows, work is done twice.
 type office struct {
 	network, processors float64 // the voters a second that each carries
 	deep                bool    // the network queues before it drops
-	brittle             bool    // work is done twice as soon as it drops a packet
+	patient             bool    // work is done twice only once voters stay for three seconds
+	silent              bool    // it loses packets only where the server does not see that
 	refusal             float64 // what a dial that is dropped takes of the network, as a share of what a voter does
 	noise               symptoms
-	slowness            float64 // the seconds that a voter takes while there is room, if not one
+	chance              func() count // if set, the packets of a tick, whatever the load
+	slowness            float64      // the seconds that a voter takes while there is room, if not one
 	leads               bool
 
-	alarm       alarm
-	window      window
-	pace        pace
+	governor
 	share       float64
 	lobby, load float64
 	wait, now   time.Duration
@@ -42,7 +41,7 @@ func (o *office) run(offered float64, span time.Duration) (served, dropped float
 	for range span / tick {
 		seen := observation{span: tick, symptoms: o.noise}
 		came := offered * tick.Seconds()
-		passed := max(min(o.lobby+came*o.share, o.window.limit()-o.load, o.processors*tick.Seconds()), 0)
+		passed := max(min(o.lobby+came*o.share, o.limit()-o.load, o.processors*tick.Seconds()), 0)
 		o.lobby, o.load = min(o.lobby+came*o.share-passed, 4*offered), o.load+passed
 		if o.wait += tick; passed > 0 || o.lobby == 0 {
 			o.wait = min(o.wait, time.Duration(float64(tick)*o.lobby/max(passed, 1)))
@@ -58,16 +57,20 @@ func (o *office) run(offered float64, span time.Duration) (served, dropped float
 			seen.queue += time.Duration(min(excess, room) * float64(time.Second))
 		}
 		loss := max(excess-room, 0) / (1 + excess)
-		seen.packets.add(count{200, int(200 * loss)})
-		useful := min(3/(1+excess), 1)
-		if o.brittle {
-			useful = 1 - loss
+		if !o.silent {
+			seen.packets.add(count{200, int(200 * loss)})
+		}
+		if o.chance != nil {
+			seen.packets = o.chance()
+		}
+		useful := 1 - loss
+		if o.patient {
+			useful = min(3/(1+excess), 1)
 		}
 		done := min(demand, network) * useful * useful * tick.Seconds()
 		o.serve(done)
 		served, dropped = served+done, dropped+came*(1-o.share)
-		o.window.take(seen, o.alarm.sounds(seen))
-		o.share = o.pace.next(seen)
+		o.share = o.take(seen)
 	}
 	return served / span.Seconds(), dropped / span.Seconds()
 }
@@ -90,11 +93,16 @@ func open(o office) *office {
 
 func TestThreeTimesCapacityIsServedNearCapacityAndTheGateOpensAgain(t *testing.T) {
 	for name, o := range map[string]*office{
-		"a network that queues":         open(office{network: 300, processors: 1e6, deep: true}),
-		"a network that only drops":     open(office{network: 300, processors: 1e6}),
-		"a large network":               open(office{network: 9000, processors: 1e6, deep: true}),
-		"the processors":                open(office{network: 1e6, processors: 3000}),
-		"a network, with lossy clients": open(office{network: 300, processors: 1e6, deep: true, noise: symptoms{dials: count{12, 2}}}),
+		"a network that queues":            open(office{network: 300, processors: 1e6, deep: true}),
+		"a network that only drops":        open(office{network: 300, processors: 1e6}),
+		"a large network":                  open(office{network: 9000, processors: 1e6, deep: true}),
+		"a patient one that queues":        open(office{network: 300, processors: 1e6, deep: true, patient: true}),
+		"a patient one that only drops":    open(office{network: 300, processors: 1e6, patient: true}),
+		"a patient and large one":          open(office{network: 9000, processors: 1e6, deep: true, patient: true}),
+		"a patient one, and lossy clients": open(office{network: 300, processors: 1e6, deep: true, patient: true, noise: symptoms{dials: count{12, 2}}}),
+		"one that shows no loss":           open(office{network: 300, processors: 1e6, deep: true, patient: true, silent: true}),
+		"the processors":                   open(office{network: 1e6, processors: 3000}),
+		"a network, with lossy clients":    open(office{network: 300, processors: 1e6, deep: true, noise: symptoms{dials: count{12, 2}}}),
 	} {
 		capacity := min(o.network, o.processors)
 		if _, dropped := o.run(0.6*capacity, 30*time.Second); dropped > 0 {
@@ -103,59 +111,69 @@ func TestThreeTimesCapacityIsServedNearCapacityAndTheGateOpensAgain(t *testing.T
 		if served, _ := o.run(3*capacity, 30*time.Second); served < 0.8*capacity {
 			t.Errorf("%s: %.0f a second were served in the surge, of %.0f", name, served, capacity)
 		}
-		if o.run(0.6*capacity, 20*time.Second); o.share != 1 || o.window.inForce || o.pace.limiting {
-			t.Errorf("%s: after the surge %.2f of the dials pass, into a window of %.0f", name, o.share, o.window.size)
+		if o.run(0.6*capacity, 20*time.Second); o.share != 1 || o.limit() != unlimited || o.pace.limiting {
+			t.Errorf("%s: after the surge %.2f of the dials pass, into a window of %.0f", name, o.share, o.limit())
 		}
 	}
 }
 
 // A dial has crossed the link before it is dropped. By journal/gate.md a refused voter sends 16 packets, and a served one takes 90.
-func TestAFloodOfDialsLeavesTheNetworkToThoseWhoAreServed(t *testing.T) {
-	known.Bug(t, "dials-fill-the-links", "were served in the flood")
+func servedInAFlood() (served, capacity float64) {
 	o := open(office{network: 400, processors: 1e6, deep: true, refusal: 16.0 / 90})
 	o.run(200, 30*time.Second)
-	if served, _ := o.run(3*o.network, 30*time.Second); served < 0.8*o.network {
-		t.Errorf("%.0f a second were served in the flood, of %.0f", served, o.network)
+	served, _ = o.run(3*o.network, 30*time.Second)
+	return served, o.network
+}
+
+func TestAFloodOfDialsLeavesTheNetworkToThoseWhoAreServed(t *testing.T) {
+	known.Bug(t, "dials-fill-the-links", "were served in the flood")
+	if served, capacity := servedInAFlood(); served < 0.8*capacity {
+		t.Errorf("%.0f a second were served in the flood, of %.0f", served, capacity)
 	}
 }
 
-// A window lets voters stay for longer than such a network carries without loss.
-func TestThreeTimesCapacityIsServedThoughEachLossWastesWork(t *testing.T) {
-	known.Bug(t, "window-overfills-a-lossy-link", "were served in the surge")
-	for name, o := range map[string]*office{
-		"a network that queues":     open(office{network: 300, processors: 1e6, brittle: true, deep: true}),
-		"a network that only drops": open(office{network: 300, processors: 1e6, brittle: true}),
-		"a large network":           open(office{network: 9000, processors: 1e6, brittle: true, deep: true}),
-	} {
-		o.run(0.6*o.network, 30*time.Second)
-		if served, _ := o.run(3*o.network, 30*time.Second); served < 0.8*o.network {
-			t.Errorf("%s: %.0f a second were served in the surge, of %.0f", name, served, o.network)
-		}
+// The dials leave room for 227 a second. Release 0.8.0 served 209.
+func TestWhatAFloodOfDialsLeavesOfTheNetworkIsUsed(t *testing.T) {
+	if served, _ := servedInAFlood(); served < 209 {
+		t.Errorf("%.0f a second were served", served)
 	}
 }
 
 func TestALongOverloadIsServedNearCapacityThroughItsTrials(t *testing.T) {
-	for _, rise := range []time.Duration{time.Second, 5 * time.Minute} {
-		o := open(office{network: 300, processors: 1e6, deep: true})
-		for at := time.Duration(0); at < rise; at += time.Second {
-			o.run(o.network*(0.6+float64(at)/float64(rise)), time.Second)
+	for name, link := range map[string]office{"a link": {}, "a patient one": {patient: true}, "one that shows no loss": {patient: true, silent: true}} {
+		link.network, link.processors, link.deep = 300, 1e6, true
+		for _, rise := range []time.Duration{time.Second, 5 * time.Minute} {
+			o := open(link)
+			for at := time.Duration(0); at < rise; at += time.Second {
+				o.run(o.network*(0.6+float64(at)/float64(rise)), time.Second)
+			}
+			// Where losses show, the brake holds the load below the window, which then has no trials.
+			if served, _ := o.run(2*o.network, 10*time.Minute); served < 0.8*o.network || o.silent && o.window.trials == 0 {
+				t.Errorf("%s: after a rise of %v, %.0f a second were served, of %.0f, through %d trials", name, rise, served, o.network, o.window.trials)
+			}
 		}
-		if served, _ := o.run(2*o.network, 10*time.Minute); served < 0.8*o.network || o.window.trials == 0 {
-			t.Errorf("after a rise of %v, %.0f a second were served, of %.0f, through %d trials", rise, served, o.network, o.window.trials)
-		}
+	}
+}
+
+func TestALinkThatLosesHalfItsCapacityInAnOverloadIsStillUsed(t *testing.T) {
+	o := open(office{network: 600, processors: 1e6})
+	o.run(1800, time.Minute)
+	o.network /= 2
+	if served, _ := o.run(1800, time.Minute); served < 0.8*o.network {
+		t.Errorf("%.0f a second were served, of %.0f", served, o.network)
 	}
 }
 
 // stayAt returns how long a voter stays in a window that is full.
 func stayAt(rate float64, leads bool) time.Duration {
-	o := open(office{network: rate, processors: 1e6, deep: true, leads: leads})
+	o := open(office{network: rate, processors: 1e6, deep: true, patient: true, silent: true, leads: leads})
 	o.run(3*rate, time.Minute)
 	return time.Duration(o.window.limit() / rate * float64(time.Second))
 }
 
 func TestAWindowStopsGrowingWhenMoreVotersWouldOnlyWait(t *testing.T) {
 	follower, leader := stayAt(200, false), stayAt(200, true)
-	if follower < goodStay*9/10 || follower > goodStay*11/10 || leader > follower*2/3 {
+	if follower < 1800*time.Millisecond || follower > 2200*time.Millisecond || leader > follower*2/3 {
 		t.Errorf("a voter stays for %v at a follower, and for %v at the leader", follower, leader)
 	}
 }
@@ -173,8 +191,8 @@ func TestNoWindowStaysSmallWhileTheNetworkHasRoom(t *testing.T) {
 }
 
 func TestAWindowGrowsOnlyWhileThatServesMore(t *testing.T) {
-	full := open(office{network: 200, processors: 1e6, window: window{size: 400, inForce: true}})
-	far := open(office{network: 1e6, processors: 1e6, window: window{size: 400, inForce: true}, slowness: 3})
+	full := open(office{network: 200, processors: 1e6, patient: true, silent: true, governor: governor{window: window{size: 400, inForce: true}}})
+	far := open(office{network: 1e6, processors: 1e6, governor: governor{window: window{size: 400, inForce: true}}, slowness: 3})
 	full.run(4000, 5*time.Minute)
 	far.run(4000, 5*time.Minute)
 	if math.Round(full.window.limit()) > 500 || far.window.limit() < 10_000 {
@@ -217,6 +235,30 @@ func TestSymptomsWithAnotherCauseKeepNobodyOut(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A real link sends so few packets in a verdict that a steady loss seems to come and go, and so to follow each cut.
+func TestLossesByChanceDoNotHoldBackARush(t *testing.T) {
+	for _, loss := range []float64{0.005, 0.01, 0.02, 0.04, 0.08, 0.2} {
+		for _, packets := range []int{5, 20, 200} {
+			for seed := range uint64(5) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				o := open(office{network: 1e6, processors: 1e6})
+				o.run(200, 30*time.Second)
+				o.chance = func() (c count) {
+					for ; c.all < packets; c.all++ {
+						if random.Float64() < loss {
+							c.bad++
+						}
+					}
+					return c
+				}
+				if served, _ := o.run(600, time.Minute); served < 0.9*600 {
+					t.Errorf("losing %v of %d packets a tick, with seed %d, %.0f a second were served", loss, packets, seed, served)
+				}
+			}
+		}
+	}
 }
 
 func TestAShortStallDropsNobody(t *testing.T) {

@@ -22,7 +22,8 @@ type pace struct {
 	empty           time.Duration // for how long the lobby has been
 }
 
-func (p *pace) next(seen observation) (share float64) {
+// next begins no dropping for a wait that is excused.
+func (p *pace) next(seen observation, excused bool) (share float64) {
 	follow := func(rate *float64, count int, memory time.Duration) {
 		*rate += weightOf(seen.span, memory) * (float64(count)/seen.span.Seconds() - *rate)
 	}
@@ -31,12 +32,13 @@ func (p *pace) next(seen observation) (share float64) {
 	if p.empty += seen.span; seen.Wait > 0 {
 		p.empty = 0
 	}
-	if p.limiting = seen.Wait >= longWait || seen.Full || p.limiting; !p.limiting {
+	if p.limiting = seen.Wait >= longWait && !excused || seen.Full || p.limiting; !p.limiting {
 		return 1
 	}
 	// The lobby is mended by its length. The wait of its first shows a change only seconds later, and so overshoots.
 	lacking := p.passed*(fullWait+p.empty).Seconds() - float64(seen.Waiting)
-	rate := max(p.passed+lacking/mendIn.Seconds(), leastRate)
+	// However long it is, half as many pass as leave it: a dial that is dropped comes again, and fills the link.
+	rate := max(p.passed+lacking/mendIn.Seconds(), p.passed/2, leastRate)
 	p.limiting = rate < p.offered || p.empty < time.Second
 	return min(1, rate/p.offered)
 }

@@ -9,16 +9,16 @@ import (
 
 const (
 	// goodStay is how long a voter may always be in hand. On a full link more voters would only wait, and void each other's runs.
-	goodStay = 2500 * time.Millisecond
+	goodStay = 2 * time.Second
 	// Where stays are long anyway, as with far relays or batches that fill slowly, they may be usualSlack times the usual.
 	usualSlack = 2
 	// toldStay is how long one may be in hand, with her handshakes, who only comes to be told that nothing is open.
 	toldStay = time.Second
 	// Every voter's answer and ballots cross the leader's link, so that fills first, and its own voters
 	// add as much again. It allows them only this part of a stay, and so gives way to its followers.
-	leaderPart = 0.6
+	leaderPart = 0.65
 	// One voter speaks for a window of between mostCut and mostRoom times the load that she met.
-	mostCut, mostRoom = 0.5, 4
+	mostCut, mostRoom = 0.55, 4
 
 	// No window applies until more than fewestToLimit are in hand, which is above the largest batch.
 	fewestToLimit = 256
