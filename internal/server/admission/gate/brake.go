@@ -38,7 +38,12 @@ func (b *brake) limit() float64 {
 	return b.size
 }
 
-func (b *brake) take(v verdict, crowded bool) {
+// take takes no loss for given while the network is jammed. TCP holds the losses of a full link
+// at some per cent over a wide range of loads, so there the first cuts do not show that they help.
+func (b *brake) take(v verdict, crowded, jammed bool) {
+	if jammed {
+		b.given, b.futile = 0, 0
+	}
 	loss := v.packets.exactShare()
 	switch {
 	case !v.packets.above(b.given, alarmingLoss), !b.isOn() && v.load <= fewestToLimit:

@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/known"
+	"referendum/internal/timing"
 )
 
 // An office is a model, in which voters flow like water. One takes a second while the
@@ -20,7 +21,7 @@ type office struct {
 	silent              bool    // it loses packets only where the server does not see that
 	refusal             float64 // what a dial that is dropped takes of the network, as a share of what a voter does
 	noise               symptoms
-	chance              func() count // if set, the packets of a tick, whatever the load
+	chance              func() count // if set, the packets of a tick
 	slowness            float64      // the seconds that a voter takes while there is room, if not one
 	leads               bool
 
@@ -151,6 +152,33 @@ func TestALongOverloadIsServedNearCapacityThroughItsTrials(t *testing.T) {
 			if served, _ := o.run(2*o.network, 10*time.Minute); served < 0.8*o.network || o.silent && o.window.trials == 0 {
 				t.Errorf("%s: after a rise of %v, %.0f a second were served, of %.0f, through %d trials", name, rise, served, o.network, o.window.trials)
 			}
+		}
+	}
+}
+
+// TCP holds the losses of a full link at some per cent, so they do not fall with the first cuts.
+func TestAnOfficeWithRoomRecoversFromThePileUpOfAFailover(t *testing.T) {
+	const offered = 700
+	for _, outage := range []time.Duration{2 * time.Second, 3 * time.Second} {
+		o := open(office{network: 1000, processors: 1e6, deep: true})
+		o.chance = func() count {
+			if o.slowness <= 1 && o.load > 1.2*o.network {
+				return count{25, 2}
+			}
+			return count{25, 0}
+		}
+		o.run(offered, 30*time.Second)
+		o.slowness = 1e6
+		o.run(offered, outage)
+		o.slowness = 1
+		outside := 0.0
+		for range 2 * time.Minute / time.Second {
+			back := 10 * outside / timing.Quiet.Seconds() // a round is two dials, which the kernel sends five times
+			_, dropped := o.run(offered+back, time.Second)
+			outside += dropped - back
+		}
+		if o.share < 1 || outside > 5*offered {
+			t.Errorf("two minutes after an outage of %v, %.2f of the dials pass, and %.0f voters are outside", outage, o.share, outside)
 		}
 	}
 }
