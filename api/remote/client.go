@@ -3,6 +3,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -24,7 +25,11 @@ const (
 	// retryPause is the wait between two rounds of an office's replicas.
 	retryPause = 200 * time.Millisecond
 	// shunFor is how long a replica that failed is asked only after its peers.
-	shunFor      = 10 * time.Second
+	shunFor = 10 * time.Second
+	// An answer is slow if it takes slowAnswer, and a second more for each quickRate bytes. Its replica is then asked
+	// after quicker ones for passOver times as long as it took. So one that stalls on purpose gains little.
+	slowAnswer, quickRate, passOver = 2 * time.Second, 1 << 20, 50
+
 	maxIdleConns = 1024
 )
 
@@ -57,12 +62,14 @@ type Client struct {
 
 	turn    atomic.Uint32                          // spreads requests over an office's replicas
 	shunned [][federation.MaxReplicas]atomic.Int64 // by office and replica: until when, in Unix nanoseconds
+	slow    [][federation.MaxReplicas]atomic.Int64 // the same
 	learned sync.Map                               // by server: the last api.AmendmentsHeader on which its amendments were fetched
 }
 
 // NewClient returns a Client of the manifest's offices.
 func NewClient(m *federation.Manifest, config ClientConfig) *Client {
 	c := &Client{manifest: m, config: config, shunned: make([][federation.MaxReplicas]atomic.Int64, len(m.Offices))}
+	c.slow = make([][federation.MaxReplicas]atomic.Int64, len(m.Offices))
 	if c.http = transport.HTTP(m, config.Dial); config.Official {
 		c.http = transport.OfficialHTTP(m, config.Dial)
 	}
@@ -169,8 +176,14 @@ func (c *Client) noteFailure(id federation.ReplicaID, err error) {
 	}
 }
 
-// order lists an office's replicas from a different one each time, with those
-// that failed lately at the end.
+func (c *Client) noteTime(id federation.ReplicaID, took time.Duration, size int) {
+	if took >= slowAnswer+time.Duration(size/quickRate)*time.Second && !c.manifest.IsDoor(id) {
+		c.slow[id.Office][id.Replica].Store(time.Now().Add(passOver * took).UnixNano())
+	}
+}
+
+// order lists an office's replicas from a different one each time. Those that
+// were slow lately come after the others, and those that failed at the end.
 func (c *Client) order(office int) []federation.ReplicaID {
 	n := len(c.manifest.Offices[office].Replicas)
 	first, now := int(c.turn.Add(1)%uint32(n)), time.Now().UnixNano()
@@ -183,5 +196,7 @@ func (c *Client) order(office int) []federation.ReplicaID {
 			sound = append(sound, id)
 		}
 	}
+	slowUntil := func(id federation.ReplicaID) int64 { return max(c.slow[office][id.Replica].Load(), now) }
+	slices.SortStableFunc(sound, func(a, b federation.ReplicaID) int { return cmp.Compare(slowUntil(a), slowUntil(b)) })
 	return slices.Concat(sound, shunned)
 }

@@ -31,8 +31,9 @@ type request struct {
 
 // exchange returns the body of a successful answer.
 func (c *Client) exchange(ctx context.Context, q request) ([]byte, error) {
-	server := c.manifest.Replica(q.to)
+	server, began := c.manifest.Replica(q.to), time.Now()
 	body, err := c.exchangeWith(ctx, server, q)
+	c.noteTime(q.to, time.Since(began)-q.wait, len(body))
 	if errors.Is(err, transport.ErrWrongKey) {
 		c.learnNewKey(ctx, q.to)
 	}
