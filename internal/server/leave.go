@@ -7,6 +7,8 @@ const (
 	// for most runs, and a leader's other voters wait meanwhile. See journal/upgrades.md.
 	leaveLimit = 1500 * time.Millisecond
 	leavePoll  = 20 * time.Millisecond
+	// drainLimit is how long its last messages may then take. A peer that is dead holds up the next election for so long.
+	drainLimit = 250 * time.Millisecond
 )
 
 // A leaver is a node that has work to finish before it stops.
@@ -21,7 +23,7 @@ func (t *turns) leave() {
 	for !t.tryToLeave(time.Now().After(deadline)) {
 		time.Sleep(leavePoll)
 	}
-	time.Sleep(leavePoll) // for its last messages to get out
+	t.peers.Drain(drainLimit)
 }
 
 func (t *turns) tryToLeave(overdue bool) (left bool) {
