@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+	"time"
 
 	"referendum/internal/transport"
 )
@@ -31,9 +32,10 @@ type port struct {
 
 	mu     sync.Mutex
 	eased  sync.Cond                  // a request has ended, or the port is closed
-	open   map[net.Conn]*list.Element // its place in one of the lists, or nil during a request
+	open   map[net.Conn]*list.Element // its place in one of the lists
 	served list.List                  // of net.Conn, the longest idle first
 	fresh  list.List                  // the same, of those that have yet to make a request
+	active list.List                  // of *request, the longest unexamined first
 	closed bool
 }
 
@@ -95,9 +97,14 @@ func (p *port) admit(conn net.Conn) (oldest net.Conn) {
 		if p.closed {
 			return conn
 		}
+		if oldest = p.takeLaggard(time.Now()); oldest != nil {
+			break
+		}
+		nextLook := time.AfterFunc(time.Second, p.eased.Signal)
 		p.eased.Wait()
+		nextLook.Stop()
 	}
-	if len(p.open) >= p.limit {
+	if oldest == nil && len(p.open) >= p.limit {
 		oldest = p.takeLongestIdle()
 	}
 	p.open[conn] = p.fresh.PushBack(conn)
@@ -117,17 +124,16 @@ func (p *port) noteState(conn net.Conn, state http.ConnState) {
 	if !open { // it was closed to make room
 		return
 	}
-	if place != nil {
-		p.served.Remove(place) // a list ignores an element of another
-		p.fresh.Remove(place)
-	}
+	p.served.Remove(place) // a list ignores an element of another
+	p.fresh.Remove(place)
+	p.active.Remove(place)
 	switch state {
 	case http.StateNew:
 		p.open[conn] = p.fresh.PushBack(conn)
 	case http.StateIdle:
 		p.open[conn] = p.served.PushBack(conn)
 	case http.StateActive:
-		p.open[conn] = nil
+		p.open[conn] = p.active.PushBack(beginRequest(conn, time.Now()))
 	case http.StateClosed, http.StateHijacked:
 		delete(p.open, conn)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"referendum/internal/base/must"
@@ -111,6 +112,22 @@ func TestNewcomerToABusyServerIsServedOnceRequestsEnd(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+func TestThoseWhoDoNotReadTheirAnswersGiveWayToNewcomers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := newPort(nil, fewConnections), time.Now()
+		var laggards []net.Conn
+		for !p.isBusy() {
+			conn := new(net.TCPConn)
+			p.admit(conn)
+			p.noteState(conn, http.StateActive)
+			laggards = append(laggards, conn)
+		}
+		if gone := p.admit(new(net.TCPConn)); gone != laggards[0] || time.Since(began) != 10*time.Second {
+			t.Errorf("a newcomer waited %v, and the first of them went: %t", time.Since(began), gone == laggards[0])
+		}
+	})
 }
 
 // A crampedListener is that of a process with files for only a few connections.
