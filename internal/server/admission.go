@@ -31,6 +31,9 @@ func (t *turns) newAdmission(roll *federation.Roll, options Options, cores int) 
 	}
 	return admission.New(admission.Config{
 		Limits: limits, Roll: roll, Now: t.Now, Part: part, Behind: t.behind, MayTrickle: t.mayTrickle,
+		IsSigned: func(j *protocol.Join) bool {
+			return j.Credential.Verify(new(j.Request(t.manifest)).Digest(t.manifest, t.self.Office), j.Signature)
+		},
 		TurnedAway: func() { t.trouble.note(t.Now()) },
 	}), nil
 }

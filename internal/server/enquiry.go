@@ -56,7 +56,6 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *admission.Client) ([]
 		if keyTrips > 0 {
 			_ = socket.Flush() // the HTTP answer goes ahead, so that the voter waits for the rest; the briefing meets the same error
 		}
-		s.admission.NoteCredential(c, enquiry.Credential)
 		if !s.brief(socket, enquiry) {
 			return nil, opening
 		}

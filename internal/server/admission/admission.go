@@ -21,13 +21,16 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/server/admission/gate"
+	"referendum/protocol"
 )
 
 // Config ties a Control to its server. The functions are called on any goroutine.
 type Config struct {
 	Limits *Limits
 	Roll   *federation.Roll // nil at a parent
-	Now    func() time.Duration
+	// IsSigned checks the signature of a join.
+	IsSigned func(*protocol.Join) bool
+	Now      func() time.Duration
 	// Part returns this server's part of the leader's line and runs. It takes no more, so an
 	// office whose leader is the limit holds voters back at its doors, where that is cheap.
 	Part func() int

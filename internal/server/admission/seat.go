@@ -26,7 +26,7 @@ func (a *Control) AwaitSeat(socket *transport.WebSocket, c *Client, frame []byte
 	}
 	_, body := protocol.Split(frame)
 	join, _ := protocol.ParseJoin(body) // the door refuses one that is not sound
-	a.NoteCredential(c, join.Credential)
+	a.noteJoin(c, &join)
 	voters := a.Limits.Voters
 	full := func() bool { return voters.Open.Load() >= int64(a.Window()) }
 	if len(a.firstForSeat) == 0 && !full() {

@@ -2,21 +2,26 @@ package admission
 
 import (
 	"hash/maphash"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
 
-	"referendum/sig"
+	"referendum/protocol"
 )
 
 const (
 	// sources is how many counts all addresses share.
 	sources = 4096
-	// A source is a stranger once mostInVain of its connections have ended without a credential.
+	// A source is a stranger once mostInVain of its connections have ended without a signed join.
 	// Each that shows one makes up for several, since a voter also reads the status and gives dials up.
 	mostInVain   = 32
 	makesUpFor   = 8
 	strangerHalf = 10 * time.Second // in which half of them are forgotten
+	// One credential counts for mostVouched connections in that time, or one resident's would pass a whole flood.
+	mostVouched = 8
+	// From a source with the best name, only one join in so many is checked. The others count neither way.
+	checkOneIn = 8
 )
 
 // A source stands for many addresses, of which it shows none: it is a few bits of a hash with a secret key.
@@ -27,12 +32,13 @@ type source uint16
 type strangers struct {
 	seed maphash.Seed
 
-	mu     sync.Mutex
-	inVain [sources]int16
-	aged   time.Duration // when the counts were last halved
+	mu      sync.Mutex
+	inVain  [sources]int16
+	vouched map[int]int   // by the place on the roll, since the last halving
+	aged    time.Duration // when the counts were last halved
 }
 
-func newStrangers() *strangers { return &strangers{seed: maphash.MakeSeed()} }
+func newStrangers() *strangers { return &strangers{seed: maphash.MakeSeed(), vouched: map[int]int{}} }
 
 // sourceOf goes by the first 48 bits of an IPv6 address, since one site may have all the rest.
 func (s *strangers) sourceOf(conn net.Conn) source {
@@ -49,11 +55,26 @@ func (s *strangers) count(from source, connections int16) {
 	s.inVain[from] = min(max(s.inVain[from]+connections, -8*mostInVain), 8*mostInVain)
 }
 
+func (s *strangers) isTrusted(from source) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.inVain[from] <= -4*mostInVain
+}
+
+// vouches reports whether a voter's join may still count for its source.
+func (s *strangers) vouches(voter int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.vouched[voter]++
+	return s.vouched[voter] <= mostVouched
+}
+
 func (s *strangers) has(from source, now time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if halvings := (now - s.aged) / strangerHalf; halvings > 0 {
 		s.aged = now
+		clear(s.vouched)
 		for i := range s.inVain {
 			s.inVain[i] >>= halvings
 		}
@@ -66,17 +87,24 @@ func (c *Client) IsStranger() bool {
 	return !c.Own && c.limits.takesVoters() && c.limits.strangers.has(c.source, c.Accepted)
 }
 
-// NoteCredential counts a connection for its source, if the credential that it has named is on the roll.
-func (a *Control) NoteCredential(c *Client, credential sig.PublicKey) {
-	if a.Roll == nil || c.judged.Load() {
+// noteJoin counts a connection for its source, if a credential on the roll has signed its join.
+// The roll is public, so to name one shows nothing.
+func (a *Control) noteJoin(c *Client, join *protocol.Join) {
+	if a.Roll == nil {
 		return
 	}
-	if _, onRoll := a.Roll.Index(credential); onRoll && !c.judged.Swap(true) {
-		c.limits.strangers.count(c.source, -makesUpFor)
+	s := c.limits.strangers
+	voter, onRoll := a.Roll.Index(join.Credential)
+	if !onRoll || s.isTrusted(c.source) && rand.IntN(checkOneIn) > 0 {
+		c.judged.Store(onRoll)
+		return
+	}
+	if a.IsSigned(join) && s.vouches(voter) && !c.judged.Swap(true) {
+		s.count(c.source, -makesUpFor)
 	}
 }
 
-// judge counts a connection that has had its turn against its source, unless it has shown a credential.
+// judge counts a connection that has had its turn against its source, unless it has shown a signed join.
 func (c *Client) judge() {
 	if c.passed.Load() && !c.Own && !c.judged.Swap(true) {
 		c.limits.strangers.count(c.source, 1)
