@@ -78,6 +78,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [gate](gate.md) | Dropping dials under overload | Superseded in part: [window](window.md) replaced the window's tuning |
 | [full-links](full-links.md) | Thrifty dials, lodging under overload, and floods without credentials | Superseded in part: [window](window.md) replaced the window's tuning |
 | [window](window.md) | Sizing the gate's window by how soon voters are served, so that noise cannot shut it | Current |
+| [brake](brake.md) | Cutting the load when links lose packets, so that an office recovers from a pile-up | Current |
 | [city](city.md) | How much one office carries | Current |
 | [full-size](full-size.md) | 2,004 replicas on one machine, and the whole federation on many | Current |
 | [doors](doors.md) | Doors as processes with no state | Current |

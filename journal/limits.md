@@ -25,7 +25,7 @@ The leader could keep back its "waiting for other voters" until the log has her.
 
 **Whom repeated outages have kept out** (*seal-misjudges-an-outage*) is not in anything that the office gets. A client may pause for longer than each gap between them. [owning-up.md](owning-up.md) has the options.
 
-**A link that wastes work at the first loss** (*window-overfills-a-lossy-link*) needs a window that is cut by losses, and noise shut that one. [window.md](window.md#in-the-earlier-model) has the figures.
+**A link that wastes work at the first loss** was *window-overfills-a-lossy-link*, which [the brake](brake.md) ended.
 
 **An entry that goes to a slow keeper** (*slow-keeper-delays-an-entry*). To ask every keeper at once takes nine messages and syncs for each entry, in place of three.
 

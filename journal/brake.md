@@ -1,0 +1,53 @@
+# A brake beside the window
+
+It goes on from [window](window.md), whose rule stays.
+
+## The problem
+
+The window goes by the stays of those who leave. That has two faults where a full link loses packets.
+
+- It learns of a pile-up seconds late. On the model of 0.8.0, where each loss wastes work, it served 27 to 38% of capacity.
+- A few quick voters speak for a wide window. In [a real collapse](bugs/gate-outlasts-a-failover.md) one door kept 2,000 in hand, at a mean stay of 1.2 s, while its whole office served 150 a second.
+
+The window of 0.8.0 was cut by losses, and noise shut it for minutes. So the task was a cut that noise cannot hold.
+
+## The rule
+
+If the office's busiest link loses more packets than usual while over 256 voters are in hand, the brake leaves the part of the load whose packets got through. It eases with each verdict without loss, ever faster, and then lets go.
+
+| Guard | Without it, in the model |
+| --- | --- |
+| If two cuts leave the losses as they were, it lets go and takes them for given | Not run: a steady loss would cut it to its floor |
+| It eases slowly only if half again as many come as were lately served well. Otherwise its first 2 s drop no dial | Bursts of noise cost 1 to 7 of 280 dials a second, and 40% if they all but stop the office |
+| It learns the mean loss of calm verdicts, and allows for chance | A verdict has about 100 packets, so a steady 8% seems to follow each cut. A rush lost up to 34% |
+| It takes nothing for given while there is such a crowd and stays are half again as long as they were | It lets go in a collapse, since TCP holds a full link's losses near 8% at any high load |
+
+A stay in the window is 2 s again, as before it was rebuilt. The leader's part went from 0.6 to 0.65 and the deepest cut from 0.5 to 0.55, which the tests of long stays and bad lines then need.
+The pace lets at least half as many pass as leave the lobby.
+
+## In the model
+
+These are shares of capacity, at three times that for 30 s.
+
+| | A link that queues | One that only drops | A flood of dials, which leaves 57% |
+| --- | --- | --- | --- |
+| 0.8.0 | Over 80% | Over 80% | 52% |
+| 0.9.0 | 38% | 27% | 4% |
+| Now | 97% | 97% | 53% |
+
+The constants were chosen against this model, so these figures flatter them. Over five minutes the flood leaves 49%.
+
+## What failed
+
+| Tried | Result |
+| --- | --- |
+| Never cutting below a load that was lately carried | A link that lost half its capacity served 15% of the rest |
+| Letting go at once when the losses end | The lobby rushed in, and the flood left 5% |
+| Taking losses that rise after a cut for another's | The same |
+| Learning nothing from calm verdicts | It did well in a real collapse, but braked before the fault, and then kept two doors near 50 |
+| All but the last guard | A real office served 120 to 180 of 200 a second after its failover, and never caught up |
+
+## The cost
+
+If a link begins to lose packets by chance just as the load triples, the model's office serves up to a tenth fewer in that minute. The window alone served all.
+A loss that the sender's own machine causes, as its traffic shaper does, is not counted by TCP. The brake does not see it, and the window works as before.

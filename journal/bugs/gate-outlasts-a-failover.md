@@ -1,0 +1,20 @@
+# After a failover an office dropped dials until its hard stop
+
+**Found by** a model that had not written the code, in [one of three runs at full size](../full-size.md). We cannot prove that that run had this cause.
+
+**On one machine.** An office of 200,000 gets 200 voters a second for 90 s, of whom 90% are browsers. At 25 s its leader is killed for 10 s, and a follower is paused for 5 s. The rehearsal has a network namespace with an MTU of 1500, and nftables drops what is over `17500/second burst 1500 packets`. The calm load takes about 70% of that.
+
+| Served a second, in each 10 s from 20 s on | | | | | | | |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 99 | 94 | 165 | 139 | 87 | 67 | 97 |
+| Now | 99 | 172 | 229 | 258 | 211 | 209 | 185 |
+
+A link that was limited in bytes, behind a long queue, recovered before too.
+
+**Cause.** The pile-up fills the link, and lost packets void runs and joins. Their voters come again, which keeps it full. The window did not end that, since the few who were served quickly kept it wide.
+
+**Fix.** [The brake](../brake.md), which has the cost. It also ends *window-overfills-a-lossy-link*.
+
+**Tests.** `TestAnOfficeWithRoomRecoversFromThePileUpOfAFailover`, `TestThreeTimesCapacityIsServedNearCapacityAndTheGateOpensAgain` on the model of 0.8.0, and `TestWhatAFloodOfDialsLeavesOfTheNetworkIsUsed`. Each fails without the brake.
+
+**What is left** is *dials-fill-the-links*. No gate can pass its test: the dials that it must drop leave room for 227 of 400 a second. For 80% a refused voter could send 8 packets in all. A browser's kernel repeats a dial each second, and one dial at each of two doors, with time for a slow line, takes 9.
