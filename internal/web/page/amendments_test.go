@@ -14,7 +14,20 @@ import (
 	"referendum/internal/lab/livetest"
 )
 
-const amendmentsFetched = `performance.getEntriesByType("resource").some(({name}) => name.endsWith("/amendments"))`
+// lookedOutOfTurn is true if a page has asked for amendments more often than every open page does.
+const lookedOutOfTurn = `performance.getEntriesByType("resource").filter(({name}) => name.endsWith("/amendments")).length > performance.now() / 15000`
+
+// hideOutage has a voter reach no replica of her office, which anybody can know to be down.
+func (s *polling) hideOutage(t *testing.T) {
+	p := s.otherDevice(t)
+	p.run(outOfReach)
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	p.until(`document.querySelector("[data-stage=retrying], [data-stage=blocked]")`)
+	if evaluate[bool](p, lookedOutOfTurn) {
+		t.Error("the page has shown its server that its office is out of reach")
+	}
+}
 
 // followAmendments moves the replicas of a village one by one, while pages are open.
 func (s *polling) followAmendments(t *testing.T) {
@@ -31,8 +44,8 @@ func (s *polling) followAmendments(t *testing.T) {
 	s.Move(federation.ReplicaID{Office: livetest.Home, Replica: 1})
 	s.Move(federation.ReplicaID{Office: livetest.Home, Replica: 2})
 	first.voteNo()
-	if s.saved(first, "Your vote is saved"); evaluate[bool](first, amendmentsFetched) {
-		t.Error("a page that reaches its office has asked its own server for amendments")
+	if s.saved(first, "Your vote is saved"); evaluate[bool](first, lookedOutOfTurn) {
+		t.Error("a page that reaches its office has asked its own server for amendments out of turn")
 	}
 
 	s.Move(federation.ReplicaID{Office: livetest.Home, Replica: 0})

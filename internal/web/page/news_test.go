@@ -29,9 +29,26 @@ func (s *polling) tellNews(t *testing.T) {
 		p.at("done")
 		p.hides(heldHeading, "need not come back")
 	})
+	s.step(t, "an outage is not shown to the page's server", s.hideOutage)
+	hers, code := s.holdAndWithdraw(t)
+	look := func(script string) func(*testing.T) {
+		return func(t *testing.T) {
+			p := hers.in(t)
+			p.reload()
+			p.run(script)
+			p.signIn(code)
+			p.at("done")
+			if p.hides("was stopped", "did not get it"); !t.Failed() {
+				p.says("Your ballot has been withdrawn")
+			}
+		}
+	}
+	t.Run("withdrawn", look(""))
+	t.Run("withdrawn, and then out of reach", look(outOfReach))
 	s.Lodge(s.Manifest.Mixing.Floor)
 	s.step(t, "a second device after last call", s.finishOnSecondDevice)
 	s.closeAndCount(t)
+	t.Run("withdrawn, and then closed", look(""))
 }
 
 // holdAndWithdraw has officials cancel and reinstate a voter whose yes is held. The tab has her wallet's name in window.wallet.

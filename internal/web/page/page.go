@@ -118,7 +118,7 @@ func newSite(config Config, client fs.FS) (*Site, error) {
 		s.add(folder+name, forGood, content)
 	}
 	s.index = strings.NewReplacer("PROGRAM/", folder, "CLIENT", config.client(), "POLICY", policyOf(config)).Replace(index)
-	if err := s.addManifest(config); err != nil {
+	if err := s.addManifest(); err != nil {
 		return nil, err
 	}
 
@@ -189,12 +189,13 @@ func (s *Site) add(file, lifetime string, content []byte) {
 func folderOf(m *federation.Manifest) string { return "vote/" + hex.EncodeToString(m.Hash[:8]) + "/" }
 
 // addManifest adds the whole, and a part under each id with which a code can start. They are mostly keys, so Brotli would gain little.
-func (s *Site) addManifest(config Config) error {
-	m := config.Manifest
+// The parts are there even if this page asks for none: one in parts may still be open, and takes a missing part for a foreign code.
+func (s *Site) addManifest() error {
+	m := s.manifest
 	whole := m.Encode()
 	s.files["manifest"] = static.New(headerOf("", forASecond), whole)
 	s.files[folderOf(m)+"manifest"] = static.New(headerOf("", forGood), whole)
-	if !config.inParts() {
+	if !m.TakesVoters() {
 		return nil
 	}
 	parts, err := m.Parts()

@@ -44,7 +44,7 @@ func TestAnotherProgramHasOtherPaths(t *testing.T) {
 // beforeCast returns the paths that a voter of some office fetches, the page itself first.
 func (s *Site) beforeCast(office string) []string {
 	paths := []string{"/", "/" + folderOf(s.manifest) + "manifest"}
-	if part := folderOf(s.manifest) + "parts/" + office; s.files[part] != nil {
+	if part := folderOf(s.manifest) + "parts/" + office; strings.Contains(s.index, "casting.client") {
 		paths[1] = "/" + part
 	}
 	for path := range s.files {
@@ -81,9 +81,12 @@ func TestEveryCodeHasThePartOfItsOffice(t *testing.T) {
 		if part, err := federation.ParsePart(get(site, path).Body.Bytes(), m.Hash); err != nil || part.Office != office {
 			t.Errorf("%s: %+v, %v", id, part, err)
 		}
-		if get(whole, path).Code != http.StatusNotFound {
-			t.Errorf("a page with the whole manifest serves %s", path)
+		if get(whole, path).Body.String() != get(site, path).Body.String() {
+			t.Errorf("a page that was open before a restart with the whole manifest does not get %s", path)
 		}
+	}
+	if !strings.Contains(get(whole, whole.pathOf("settings.js")).Body.String(), `"client":"whole.client"`) {
+		t.Error("a page with the whole manifest starts a client that asks for parts")
 	}
 }
 

@@ -109,7 +109,9 @@ interface Check {
   referendum: number;
   /** Only for a file that was unlocked with its code. */
   choice?: number;
-  standing: "held" | "pending" | "withdrawn" | "reinstated" | "voteWithdrawn" | "belowFloor" | "counted" | "uncounted" | "unreachable" | "otherVote" | "broken";
+  standing: "held" | "pending" | "withdrawn" | "reinstated" | "voteWithdrawn" | "belowFloor" | "counted" | "uncounted" | "unreachable" | "otherVote" | "heldOtherVote" | "broken";
+  /** Its total has offices whose vote was withdrawn. */
+  withdrawals: boolean;
   office: string;
   seals: { office: string; ballots: number; noAnswer: number }[];
 }

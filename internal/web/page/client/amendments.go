@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"syscall/js"
 	"time"
@@ -10,23 +11,23 @@ import (
 	"referendum/federation"
 )
 
-// lookPause is the least time between two looks at the page's server for new amendments.
-const lookPause = 30 * time.Second
+// lookEvery is how often an open page asks its server for new amendments. Nothing that befalls a voter
+// changes that pace: outages are public, so a look that followed one would show the voter's town.
+const lookEvery = 15 * time.Second
 
 // amendments gets those that the page's server has. Doors send them too, but an office could keep back
 // that of a relay whose old key it has, and one that has moved all its servers cannot be asked.
 // It needs no lock, because WebAssembly runs one goroutine at a time.
 type amendments struct {
 	download js.Value
-	failed   map[federation.ReplicaID]bool // since any server was last reached
-	looked   time.Time
+	taught   map[*federation.Manifest][]byte // the file that each has last learned
 }
 
-// teach has a manifest learn the amendments that the page came with, or else those that its server has now.
-func (a *amendments) teach(m *federation.Manifest, anew bool) error {
-	file, err := await(a.download.Invoke(anew))
-	if err == nil && file.Get("byteLength").Int() > 0 {
-		err = m.Amend(bytesFrom(file))
+// teach has a manifest learn the amendments that the page came with, and from then on those that watch finds.
+func (a *amendments) teach(m *federation.Manifest) error {
+	file, err := await(a.download.Invoke(false))
+	if err == nil {
+		err = a.amend(m, bytesFrom(file))
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errDownload, err)
@@ -34,20 +35,25 @@ func (a *amendments) teach(m *federation.Manifest, anew bool) error {
 	return nil
 }
 
-// noteCall takes the outcome of a call to a server. It looks for amendments once all of an office's replicas have failed.
-func (a *amendments) noteCall(m *federation.Manifest, to federation.ReplicaID, failure error) {
-	if failure == nil {
-		clear(a.failed)
-		return
-	}
-	a.failed[to] = true
-	for replica := range m.Offices[to.Office].Replicas {
-		if !a.failed[federation.ReplicaID{Office: to.Office, Replica: replica}] {
-			return
+func (a *amendments) amend(m *federation.Manifest, file []byte) error {
+	if len(file) > 0 && !bytes.Equal(file, a.taught[m]) {
+		if err := m.Amend(file); err != nil {
+			return err
 		}
 	}
-	if time.Since(a.looked) >= lookPause {
-		a.looked = time.Now()
-		go func() { _ = a.teach(m, true) }() // the voter goes on trying the addresses that it has
+	a.taught[m] = file
+	return nil
+}
+
+// watch runs for as long as the page is open. After a failure, voters go on with the addresses that they have.
+func (a *amendments) watch() {
+	for range time.Tick(lookEvery) {
+		go func() { // so that one request which hangs does not end the watch
+			if file, err := await(a.download.Invoke(true)); err == nil {
+				for m := range a.taught {
+					_ = a.amend(m, bytesFrom(file))
+				}
+			}
+		}()
 	}
 }

@@ -25,17 +25,18 @@ var (
 
 type client struct {
 	network
-	voteHash  [32]byte
-	files     js.Value
-	transport *voter.Browser
-	shelf     js.Value
-	booth     *visit // of the voter who is at the screen, from the code until Cast
-	left      int    // how often a voter has left it
-	voting    int    // how many votes are under way
-	engine    engine
-	work      time.Duration // what an answer takes this device, once a dry run has shown it
-	scratch   js.Value
-	dryRuns   int
+	amendments amendments
+	voteHash   [32]byte
+	files      js.Value
+	transport  *voter.Browser
+	shelf      js.Value
+	booth      *visit // of the voter who is at the screen, from the code until Cast
+	left       int    // how often a voter has left it
+	voting     int    // how many votes are under way
+	engine     engine
+	work       time.Duration // what an answer takes this device, once a dry run has shown it
+	scratch    js.Value
+	dryRuns    int
 }
 
 func main() {
@@ -66,7 +67,8 @@ func (c *client) open(args []js.Value) (any, error) {
 		return nil, err
 	}
 	c.files = args[1]
-	c.network = network{map[int]*federation.Manifest{}, args[2].String(), &amendments{download: args[6], failed: map[federation.ReplicaID]bool{}}}
+	c.network = network{map[int]*federation.Manifest{}, args[2].String()}
+	c.amendments = amendments{args[6], map[*federation.Manifest][]byte{}}
 	c.shelf, c.engine, c.scratch = args[3], engine{args[4]}, args[5]
 	firefox := strings.Contains(js.Global().Get("navigator").Get("userAgent").String(), "Gecko/")
 	c.transport = &voter.Browser{Sockets: c.network, Web: c.network, Queues: firefox}
@@ -74,6 +76,7 @@ func (c *client) open(args []js.Value) (any, error) {
 		return nil, err
 	}
 	go warmUp()
+	go c.amendments.watch()
 	return federation.Fingerprint(c.voteHash), nil
 }
 

@@ -17,9 +17,8 @@ import (
 // cannot pin a key, so it trusts certificate authorities for the connection;
 // what the client acts on is still checked against the manifest.
 type network struct {
-	manifests  map[int]*federation.Manifest // by the office whose voters can use it
-	prefix     string                       // of a replica's address, to make its URL
-	amendments *amendments
+	manifests map[int]*federation.Manifest // by the office whose voters can use it
+	prefix    string                       // of a replica's address, to make its URL
 }
 
 func (n network) url(id federation.ReplicaID, path string) string {
@@ -27,8 +26,7 @@ func (n network) url(id federation.ReplicaID, path string) string {
 }
 
 // Dial opens a WebSocket, whose request carries the first frame.
-func (n network) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (_ voter.Conn, err error) {
-	defer func() { n.amendments.noteCall(n.manifests[to.Office], to, err) }()
+func (n network) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (voter.Conn, error) {
 	s := openSocket(strings.Replace(n.url(to, protocol.Path), "http", "ws", 1), protocol.Offer(first))
 	select {
 	case <-s.opened:
@@ -53,7 +51,6 @@ func (n network) Fetch(ctx context.Context, from federation.ReplicaID, path stri
 		"signal": abort.Get("signal"),
 	}
 	response, err := await(js.Global().Call("fetch", n.url(from, path), options))
-	n.amendments.noteCall(n.manifests[from.Office], from, err)
 	if err != nil {
 		return 0, nil, err
 	}

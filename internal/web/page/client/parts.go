@@ -36,7 +36,7 @@ func (c *client) manifestFor(credential federation.Credential) (*federation.Mani
 	if office, err := part.Manifest.OfficeOf(credential); err == nil && office != part.Office {
 		return nil, fmt.Errorf("%w: it is the part of another office", errDownload) // which would lack this one's questions
 	}
-	if err := c.amendments.teach(part.Manifest, false); err != nil {
+	if err := c.amendments.teach(part.Manifest); err != nil {
 		return nil, err
 	}
 	c.use(part.Manifest, part.Office)

@@ -168,7 +168,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 			view.Unfinished = true
 		case !v.stopped(result) || closed || slices.Contains(taken, result.Referendum):
 			view.Unfinished = true
-		case result.Receipt != nil && unheard == nil:
+		case result.Receipt != nil && (unheard == nil || v.denied[result.Referendum]):
 			result.Err = voter.ErrNoLongerHeld
 		default: // the office has nothing to say of it yet
 			result.Err = voter.ErrNotRecast

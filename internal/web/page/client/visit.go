@@ -26,6 +26,7 @@ type visit struct {
 	// As last read or heard.
 	sent     sent             // ballots that have left the device and have no answer
 	refusals map[int]*problem // why the last vote gave a referendum no ballot
+	denied   map[int]bool     // the office's last word on the referendum's last lodgement is that it no longer holds it
 	skew     int64
 
 	ticked    voter.Choices // so far
@@ -107,9 +108,10 @@ func (v *visit) recall() ([]voter.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.sent = sent{}
+	v.sent, v.denied = sent{}, map[int]bool{}
 	_, v.sent.inRun = wallet.Unsettled()
 	for _, g := range wallet.Lodgements {
+		v.denied[g.Referendum] = g.Doubt == voter.Denied
 		if _, chosen := v.config.Choices[g.Referendum]; chosen && g.UnderWay() {
 			v.sent.lodged = append(v.sent.lodged, g.Referendum)
 		}

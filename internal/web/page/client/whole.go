@@ -33,7 +33,7 @@ func (c *client) readManifest() error {
 	for office := range m.Offices {
 		c.use(m, office)
 	}
-	return c.amendments.teach(m, false)
+	return c.amendments.teach(m)
 }
 
 func (c *client) manifest() *federation.Manifest { return c.manifests[0] }
@@ -81,11 +81,12 @@ func (c *client) unlock(file []byte, code string) ([]byte, error) {
 }
 
 type checkView struct {
-	Referendum int        `json:"referendum"`
-	Choice     *int       `json:"choice,omitempty"`
-	Standing   string     `json:"standing"`
-	Office     string     `json:"office"`
-	Seals      []sealView `json:"seals"`
+	Referendum  int        `json:"referendum"`
+	Choice      *int       `json:"choice,omitempty"`
+	Standing    string     `json:"standing"`
+	Office      string     `json:"office"`
+	Seals       []sealView `json:"seals"`
+	Withdrawals bool       `json:"withdrawals"` // its total has offices whose vote was withdrawn
 }
 
 type sealView struct {
@@ -105,7 +106,9 @@ func checkViewOf(m *federation.Manifest, receipt *record.Receipt, found voter.Ve
 	case errors.Is(err, voter.ErrBroken):
 		view.Standing = "broken"
 	case receipt.Held() && found.Standing == voter.Pending && len(found.Seals) == 0: // the other texts call the ballot saved
-		view.Standing = "held"
+		if view.Standing = "held"; errors.Is(err, api.ErrOtherVote) {
+			view.Standing = "heldOtherVote"
+		}
 	case errors.Is(err, api.ErrOtherVote):
 		view.Standing = "otherVote"
 	case err != nil:
@@ -113,6 +116,7 @@ func checkViewOf(m *federation.Manifest, receipt *record.Receipt, found voter.Ve
 	}
 	for _, seal := range found.Seals {
 		view.Seals = append(view.Seals, sealView{m.Offices[seal.Office].FullName(), seal.Ballots(), seal.NoAnswer})
+		view.Withdrawals = view.Withdrawals || seal.Withdrawn > 0
 	}
 	return view
 }

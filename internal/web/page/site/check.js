@@ -28,8 +28,9 @@ export function drawChecked() {
   const { receipts, checks } = /** @type {NonNullable<typeof booth.checked>} */ (booth.checked);
   const waiting = checks.some(({ standing }) => ["held", "pending", "unreachable"].includes(standing));
   return [text("check.title"),
-    ...checks.map(({ referendum, choice, standing, office, seals }) => questionCard(referendum, choice,
+    ...checks.map(({ referendum, choice, standing, office, seals, withdrawals }) => questionCard(referendum, choice,
       paragraph(text(standing === "counted" ? countedAs(choice) : `check.${standing}`, { office }), standing === "counted" ? "good" : notCounted.includes(standing) ? "bad" : ""),
+      standing === "counted" && withdrawals && paragraph(text("check.withdrawals")),
       seals.length > 0 && element("ol", { class: "quiet" }, ...seals.map((seal) =>
         element("li", {}, text(seal.noAnswer > 0 ? "check.sealApart" : "check.seal", seal)))))),
     actions(leaveButton(), waiting && button("check", text("check.again"), () => check(receipts)))];

@@ -15,6 +15,7 @@ function stateOf({ result, used, held, hours }) {
   if (problem ? problem === "served" : used) return "elsewhere";
   if (problem ? problem === "heldElsewhere" : held) return hours === "closed" ? "refused" : "heldElsewhere";
   if (result?.problem?.notice) return "keptOut";
+  if (result?.lodged && problem === "closed") return "withdrawn"; // its office did sign for it
   if (problem && problem !== "closed") return "refused";
   if (hours === "closed" || (problem && hours === "unknown")) return "missed";
   return problem ? "refused" : hours;
