@@ -1,6 +1,9 @@
 package keeper
 
 import (
+	"cmp"
+	"slices"
+
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/wire"
@@ -87,6 +90,16 @@ func landmarksOf(c Chain) (l Landmarks) {
 	for index, step := c.Len(), uint64(1); index > 0; index, step = index-min(index, step), 2*step {
 		l = append(l, c.Head(index))
 	}
+	return l
+}
+
+// With returns the landmarks with one more, unless that is the zero head.
+func (l Landmarks) With(head chain.Head) Landmarks {
+	if head.Index == 0 {
+		return l
+	}
+	l = append(slices.Clone(l), head)
+	slices.SortFunc(l, func(a, b chain.Head) int { return cmp.Compare(b.Index, a.Index) })
 	return l
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
 )
@@ -32,6 +33,8 @@ type refill struct {
 	moved   bool // the copy has grown since that was set
 	tries   int  // since it last grew
 	peer    int  // who was asked last
+	// shared is the end of the last piece that had nothing new. Landmarks alone would bring that piece again.
+	shared chain.Head
 
 	request           uint64 // counts them
 	askedAt, awaitsTo time.Duration
@@ -67,11 +70,18 @@ func (k *Keeper) watchRefill(c *officeCopy) {
 
 // goOnRefilling follows each batch.
 func (k *Keeper) goOnRefilling(c *officeCopy, b *batch, grew bool) {
-	if grew {
-		c.refill.moved, c.refill.tries = true, 0
+	r := &c.refill
+	passed := !grew && c.trouble == nil && b.refilledTo.Index > r.shared.Index
+	if passed {
+		r.shared = b.refilledTo
+	} else if len(b.refills) > 0 {
+		r.shared = chain.Head{}
 	}
-	if grew && len(b.refills) > 0 && c.lacksEntries() {
-		k.askPeer(c, laterSilence)
+	if grew || passed {
+		r.moved, r.tries = true, 0
+		if len(b.refills) > 0 && c.lacksEntries() {
+			k.askPeer(c, laterSilence)
+		}
 	}
 	k.watchRefill(c)
 }
@@ -84,7 +94,7 @@ func (k *Keeper) refiller(c *officeCopy) federation.ReplicaID {
 func (k *Keeper) askPeer(c *officeCopy, silence time.Duration) {
 	r, now := &c.refill, k.host.Now()
 	r.request, r.askedAt, r.awaitsTo = r.request+1, now, now+silence
-	k.host.Send(k.refiller(c), host.KindWitness, Fetch{c.office, c.landmarks}.Encode())
+	k.host.Send(k.refiller(c), host.KindWitness, Fetch{c.office, c.landmarks.With(r.shared)}.Encode())
 }
 
 func (k *Keeper) answerPoll(c *officeCopy, from federation.ReplicaID, p Poll) {

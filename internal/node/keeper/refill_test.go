@@ -24,7 +24,8 @@ func (l listener) Peer(from federation.ReplicaID, _ host.Kind, body []byte) {
 }
 
 // newRefill has an office's first replica learn of a log that only its peers have, and whose leader is away.
-func newRefill(l log) (w *world.World, machines []*world.Machine, isRefilled func() bool) {
+// It has been told other entries before, if any are given.
+func newRefill(l log, own ...keeper.Tell) (w *world.World, machines []*world.Machine, isRefilled func() bool) {
 	w, top := world.New(1, federationtest.Opens), town.Manifest.Top
 	w.Add(leader, nil)
 	for i := range 3 {
@@ -40,6 +41,9 @@ func newRefill(l log) (w *world.World, machines []*world.Machine, isRefilled fun
 	keeperOn := func(i int) *keeper.Keeper { return machines[i].Program().(listener).Keeper }
 	for _, i := range []int{1, 2} {
 		machines[i].Turn(func() { _ = keeperOn(i).Receive(leader, l.tell(0, len(l))) })
+	}
+	for _, tell := range own {
+		machines[0].Turn(func() { _ = keeperOn(0).Receive(leader, tell) })
 	}
 	w.Run(time.Second)
 	machines[0].Turn(func() { keeperOn(0).Merge(keeperOn(1).Memories()) })
@@ -73,5 +77,14 @@ func TestRefillGoesOnPastLostMessagesAndADarkPeer(t *testing.T) {
 		if w.Run(time.Minute); !isRefilled() {
 			t.Errorf("without replica %d it still lacks entries", dark)
 		}
+	}
+}
+
+// The landmarks of its own copy lie so far apart that a peer's first piece ends before the two chains part.
+func TestRefillGetsPastAPieceWithNothingNew(t *testing.T) {
+	abandoned := longLog.with(1, slices.Repeat([]string{"never counts"}, 130)...)
+	w, _, isRefilled := newRefill(longLog.with(2, strings.Repeat("y", 1<<20)), abandoned.tell(0, len(abandoned)))
+	if w.Run(time.Minute); !isRefilled() {
+		t.Error("it still lacks entries")
 	}
 }

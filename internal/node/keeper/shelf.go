@@ -19,8 +19,9 @@ type batch struct {
 	tells    []PassedOn
 	bytes    int // of the pieces among those
 
-	askers   []asker
-	fetchers []fetcher
+	refilledTo chain.Head // the end of the last of the refills that was taken
+	askers     []asker
+	fetchers   []fetcher
 }
 
 type asker struct {
@@ -128,8 +129,12 @@ func (s *shelf) take(b *batch) (refused, err error) {
 		}
 	}
 	for _, piece := range b.refills {
-		if _, err := s.reach(f.memory, piece); err != nil {
+		missed, err := s.reach(f.memory, piece)
+		if err != nil {
 			return refused, err
+		}
+		if !missed && len(piece.Entries) > 0 {
+			b.refilledTo = f.Head(min(piece.endIndex(), f.Len()))
 		}
 	}
 	for _, t := range b.tells {

@@ -115,6 +115,11 @@ func (r *Replica) tryFor(lacks smallset.Set) {
 	if lacks == 0 || r.node == nil || now-h.triedAt < timing.Heartbeat/2 {
 		return
 	}
+	if now-h.triedAt >= timing.LeaderSilence { // a keeper that has not been called since an earlier outage has not been silent all along
+		for _, s := range r.panel.panelists {
+			s.owes = s.owes && now-s.askedAt < timing.LeaderSilence
+		}
+	}
 	h.triedAt = now
 	heard := func(s *panelist) bool { return s.answered && !s.stuck && now-s.heardAt < timing.WitnessSilence }
 	h.reaches = smallset.Set(0).With(needWitnesses, r.written(heard, witness.Shallow)).With(needDepth, r.written(heard, witness.Deep)).

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,6 +43,8 @@ const (
 	fetchPatience = 400 * time.Millisecond
 	// giveUpAfter is how long a replica tries in vain to get the entries of a note, at first.
 	giveUpAfter = 5 * time.Second
+	// manyTerms without an entry show that something ends each election.
+	manyTerms = 8
 )
 
 // ErrBehind ends a process that cannot lead its office without entries that only the keepers have.
@@ -62,7 +63,11 @@ func (r *Replica) reopenIfBehind() {
 	}
 	// One that started by a reading, and has seen nothing count since, may be the replacement, and have lost the race for a term to the old machines.
 	if t.sureVoters.Len() < r.majority() || r.startedByReading && r.applied <= r.readyGoal.Index {
-		r.fail(ErrBehind)
+		if r.overlookLoneKeepers() {
+			r.goOnLater()
+		} else {
+			r.fail(ErrBehind)
+		}
 		return
 	}
 	if !r.replaced { // its peers then ask the keepers too, before their claims can depose anybody
@@ -70,6 +75,29 @@ func (r *Replica) reopenIfBehind() {
 		r.sendAll(kindTicket)
 		r.handover.lacks = 0
 	}
+}
+
+// overlookLoneKeepers ends a long row of fruitless starts, and reports whether it has. A lying keeper could otherwise name a
+// note to every candidate, and to no starting replica. Only a minority of an office is overlooked, and only beside a reading.
+func (r *Replica) overlookLoneKeepers() bool {
+	last := r.log.History().Last()
+	ahead := r.panel.those(func(s *panelist) bool { return s.named.IsBeyond(last) })
+	for office := range r.panel.members {
+		if r.panel.hasMajorityIn(office, ahead) {
+			return false
+		}
+	}
+	others := r.panel.those(r.hasAnsweredLately) &^ ahead
+	if r.log.State().Term-last.Term <= manyTerms || !r.rule().IsRead(others, r.depthNow()) {
+		return false
+	}
+	for _, s := range r.panel.panelists {
+		if ahead.Has(s.place) { // as if its answers had been lost
+			s.holds, s.report, s.ignoredUntil = disklog.Position{}, heardReport{}, r.host.Now()+giveUpAfter
+		}
+	}
+	r.panel.horizon.Floor = chain.Head{Position: last}
+	return true
 }
 
 // isLeftBehind reports whether a sure replica without a leader knows that its office has gone on. It cannot be elected, and
@@ -123,9 +151,8 @@ func (r *Replica) fetchFromKeeper(from int) {
 			continue
 		}
 		fetch := keeper.FetchFor(r.id.Office, sealedLog{r.log})
-		if r.log.has(b.shared) && b.shared.Index > 0 {
-			fetch.Landmarks = append(fetch.Landmarks, b.shared)
-			slices.SortFunc(fetch.Landmarks, func(a, b chain.Head) int { return cmp.Compare(b.Index, a.Index) })
+		if r.log.has(b.shared) {
+			fetch.Landmarks = fetch.Landmarks.With(b.shared)
 		}
 		if len(b.pending) > 0 {
 			fetch.Landmarks = slices.Insert(fetch.Landmarks, 0, b.end)

@@ -189,6 +189,41 @@ func TestRebuildWaitsForAFarKeeperThatStopsItsElections(t *testing.T) {
 	}
 }
 
+// That keeper lies: it names the entry to every candidate, and to no starting replica, which would try to fetch it.
+func TestKeeperThatTellsOnlyCandidatesOfANoteStopsNoRebuild(t *testing.T) {
+	g, only, mend := tellOnlyOneKeeper(t)
+	for _, m := range g.witnesses[1:] {
+		m.Lag = 20 * time.Millisecond
+	}
+	g.Drop = func(e world.Event) bool {
+		answer, _ := keeperMessage[keeper.Answer](e)
+		return e.Machine == only.ID && answer.Report == nil
+	}
+	wipe(g.machines...)
+	mend()
+	g.expectRebuild(time.Minute)
+}
+
+// A keeper office has missed an election. The first that it hears of the term is the note of an entry that reaches no keeper.
+func TestNoteWithoutItsEntriesHoldsUpNoRebuild(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	missed := g.witnesses[:3]
+	g.Drop = func(e world.Event) bool {
+		return isFor(e, missed) || isFor(e, g.witnesses) && len(e.Body) > len(largeEntry)
+	}
+	g.machines[0].Kill()
+	g.machines[0].Start()
+	g.commit("saved")
+	g.propose(g.leader(), largeEntry)
+	g.Run(200 * time.Millisecond)
+	missed = nil
+	g.Run(time.Second)
+	wipe(g.machines...)
+	g.Drop = nil
+	g.expectRebuild(time.Minute)
+}
+
 // That keeper is heard just after what seemed the last piece, while a round of recovery still waits for a peer.
 func TestRebuildGoesOnAfterALateNote(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -116,4 +117,63 @@ func TestKeeperOnAThinLineIsNamedAndCanBeLeftOutByOrder(t *testing.T) {
 	g.expectStall("Keepers in [M1] take entries too slowly", 0)
 	g.leaveOut(g.witnesses[0], g.machines...)
 	g.expectService(time.Second)
+}
+
+// TestKeepersComeAndGo has keepers fail or lag for long, so that they are left out, also by order, and taken back. The office and one keeper
+// are then put back to any of those times, while others are silent. The group checks that nothing which counted is lost.
+func TestKeepersComeAndGo(t *testing.T) {
+	seeds := seeds
+	if seeds == defaultSeeds {
+		seeds.To /= 5
+	}
+	seeds.Each(t, func(t *testing.T, seed uint64) {
+		g := newGroupIn(t, seed, withTwoToFourKeepers[seed%3])
+		keepers := slices.Collect(slices.Chunk(g.witnesses, 3))
+		g.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
+		g.commit("a")
+		how := world.Pick(g.World, slices.Sorted(maps.Keys(losses)))
+		var strikes, restores []func()
+		for range 2 {
+			away, mend := g.severSome(keepers[1:])
+			if g.Chance(0.3) {
+				g.thinLineTo(world.Pick(g.World, keepers[1:]))
+				g.propose(max(0, g.leader()), fmt.Sprint(g.Now(), largeEntry[:40<<10]))
+			}
+			g.keepBusy(300 * time.Millisecond)
+			g.Run(g.Between(0, 6*time.Second))
+			for _, office := range away {
+				if g.Chance(0.5) {
+					_, _ = g.order(office[0], g.machines...)
+				}
+			}
+			strikes, restores = append(strikes, losses[how](g, g.machines)), append(restores, backUp(keepers[0]...))
+			g.Drop = nil
+			mend()
+		}
+		g.Run(5 * time.Second)
+		g.commit("saved")
+		g.Run(15 * time.Second)
+
+		cutPower(g.machines...)
+		g.After(g.Between(0, 10*time.Second), g.sever(g.machines, slices.Concat(keepers[1+g.Rand.IntN(len(keepers)-1):]...)))
+		world.Pick(g.World, restores)()
+		world.Pick(g.World, strikes)()
+		g.Run(15 * time.Second)
+		g.expectRebuild(10 * time.Second)
+	})
+}
+
+// In the first outage the followers have called that keeper in vain, and never since.
+func TestSecondOutageOfAKeeperUnseatsNoLeader(t *testing.T) {
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("a")
+	for range 3 {
+		cutPower(g.witnesses[:3]...)
+		g.keepBusy(5 * time.Second)
+		start(g.witnesses[:3]...)
+		g.keepBusy(5 * time.Second)
+	}
+	if len(g.leaders) != 1 {
+		t.Errorf("the leaders by term were %v", g.leaders)
+	}
 }
