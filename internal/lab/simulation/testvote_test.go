@@ -97,3 +97,31 @@ func TestATestThatCannotBeCountedStopsNoVote(t *testing.T) {
 		t.Errorf("the total has %d ballots, or the test was sealed", total.Saved())
 	}
 }
+
+// The first visit of the codes that are to shuffle ends while they wait for a full batch.
+func TestTestCodesThatAreCastAgainStillShuffle(t *testing.T) {
+	t.Parallel()
+	const residents, codes, lasts, again = 30, 95, time.Minute, 20 * time.Second
+	spec := newSpec(1, 3, residents, []int{1, 1}, 1, hours{lasts + overtime, 2*lasts + overtime})
+	spec.Test = federationtest.Test{Codes: codes, Opens: federationtest.Opens, Closes: federationtest.Opens.Add(lasts)}
+	spec.Mixing.Batch, spec.Mixing.Floor, spec.Mixing.Patience = 100, 30, 10*time.Second
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+	test, _ := s.Manifest.Test()
+	for i, place := range placesFrom(residents, codes) {
+		plan := simulation.Plan{Place: place, Choices: voter.Choices{test: 0}, Arrives: 4 * time.Second, Returns: again}
+		if plan.Lodge = i < spec.Mixing.Floor; plan.Lodge {
+			plan.Arrives = 2 * time.Second
+		}
+		s.AddVoter(plan)
+	}
+	s.Pass(5 * time.Second)
+	if s.HadRun() {
+		t.Fatal("the first visit had a run")
+	}
+	for _, v := range s.Voters {
+		v.Vanish()
+	}
+	if s.Pass(2 * again); !s.HadRun() {
+		t.Error("no code has shuffled")
+	}
+}
