@@ -45,7 +45,7 @@ func (a Amendment) String() string {
 // AmendmentsUnder returns the manifest's amendments at and beneath an office, from the earliest.
 func AmendmentsUnder(m *federation.Manifest, office int) (shown []Amendment) {
 	for _, a := range slices.SortedFunc(slices.Values(m.Amendments()), federation.CompareAmendments) {
-		if m.Covers(office, a.Server.Office) {
+		if m.Covers(office, a.Server.Office) && !a.IsCutoff() && !m.IsVoid(a) {
 			shown = append(shown, ShowAmendment(m, a))
 		}
 	}

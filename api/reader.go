@@ -85,7 +85,7 @@ func (r Reader) Seal(referendum int) (*record.SignedSeal, error) {
 }
 
 func (r Reader) openSeal(signed federation.Statement, office, referendum int) (*record.SignedSeal, error) {
-	if err := r.Manifest.CheckMajority(record.PurposeSeal, signed, r.Memo); err != nil {
+	if err := r.Manifest.CheckSeal(record.PurposeSeal, signed, r.Memo); err != nil {
 		return nil, err
 	}
 	seal, err := record.TrustSeal(r.Manifest, signed)

@@ -12,7 +12,7 @@ import (
 
 // readAmendments has the archive's manifest learn its amendments. A vote without any has no such file.
 func (a *Archive) readAmendments() error {
-	list, err := readFile(filepath.Join(a.dir, api.AmendmentsName), federation.MaxAmendmentsBytes)
+	list, err := readFile(filepath.Join(a.dir, api.AmendmentsName), federation.MaxAmendmentsFileBytes)
 	if errors.Is(err, errNoFile) {
 		return nil
 	}
@@ -44,9 +44,14 @@ func (w *walker) checkAmendments() {
 		w.fail(place{m.Top, noReferendum}, archive.flaw)
 	}
 	for _, a := range m.Amendments() {
-		if w.selected(a.Server.Office) {
-			w.update(func(r *Report) { r.Notes = append(r.Notes, api.ShowAmendment(m, a).String()) })
+		if a.IsCutoff() || !w.selected(a.Server.Office) {
+			continue
 		}
+		note := api.ShowAmendment(m, a).String()
+		if m.IsVoid(a) {
+			note += ", which is void, since a replaced official signed it"
+		}
+		w.update(func(r *Report) { r.Notes = append(r.Notes, note) })
 	}
 	for _, seal := range w.report.Seals {
 		if m.CheckFresh(record.PurposeSeal, seal.Statement, nil) != nil {

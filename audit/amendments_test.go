@@ -1,11 +1,13 @@
 package audit_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"referendum/api"
@@ -17,7 +19,9 @@ import (
 	"referendum/internal/lab/known"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/transport"
+	"referendum/merkle"
 	"referendum/record"
+	"referendum/sig"
 )
 
 // flooder is a server whose office signs amendments without end.
@@ -41,6 +45,11 @@ func showAmendments(n *publictest.Network, office, count int) (shown []*federati
 		a, _ := n.Amendment(flooder, fmt.Sprintf("host-%d-%d.invalid:7100", office, i))
 		shown = append(shown, a)
 	}
+	show(n, office, shown)
+	return shown
+}
+
+func show(n *publictest.Network, office int, shown []*federation.Amendment) {
 	for replica := range n.Manifest.Offices[office].Replicas {
 		n.Wrap(federation.ReplicaID{Office: office, Replica: replica}, func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -53,7 +62,6 @@ func showAmendments(n *publictest.Network, office, count int) (shown []*federati
 			})
 		})
 	}
-	return shown
 }
 
 // archiveAsStranger downloads a vote with a manifest that the servers do not share.
@@ -89,32 +97,65 @@ func TestAnOfficeCannotFloodAServerThatAsksForItsNewKey(t *testing.T) {
 	}
 }
 
-// Each honest office keeps to the limit, so this takes hundreds of them to fill an archive.
-func TestAnArchiveDoesNotGrowWithEachOfficeThatALiarHasFlooded(t *testing.T) {
+// A liar has given each office other amendments, on any of which its records may rest. Together they are more than one list can be sent with.
+func TestAnArchivePassesWithAllThatALiarHasScattered(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "scattered-amendments", "the archive has 32 amendments of one server")
 	n := publishTwoTowns(t)
-	showAmendments(n, 1, federation.MaxServerAmendments)
-	showAmendments(n, n.Manifest.Top, federation.MaxServerAmendments)
-	if kept := must.Get(audit.OpenArchive(archiveAsStranger(t, n))).Manifest().Amendments(); len(kept) > federation.MaxServerAmendments {
-		t.Errorf("the archive has %d amendments of one server", len(kept))
+	m, officials := n.Manifest, n.Officials[n.Manifest.Top]
+	board, successor := m.FirstBoard(m.Top), officials[0]
+	for i := range federation.MaxSuccessions { // as padding
+		next := federationtest.Successor(i)
+		board, successor = federationtest.Succeed(board, 0, next, successor, officials[1], officials[2]), next
 	}
+	for _, office := range []int{1, m.Top} {
+		shown := make([]*federation.Amendment, federation.MaxAmendmentsBytes/2/len(board.Encode()))
+		merkle.Spread(len(shown), func(from, to int) {
+			for i := from; i < to; i++ {
+				a := must.Get(federation.NewAmendment(m, &n.Secrets[0][2].Key, &successor, fmt.Sprintf("host-%d-%d.invalid:7100", office, i), federationtest.Opens))
+				must.Do(errors.Join(a.Sign(m, &officials[1]), a.Sign(m, &successor, board)))
+				shown[i] = a
+			}
+		})
+		show(n, office, shown)
+	}
+	dir := archiveAsStranger(t, n)
+	if size := must.Get(os.Stat(filepath.Join(dir, api.AmendmentsName))).Size(); size <= federation.MaxAmendmentsBytes {
+		t.Errorf("the archive has only %d bytes of them", size)
+	}
+	wantFindings(t, must.Get(audit.Run(t.Context(), must.Get(audit.OpenArchive(dir)), audit.Options{})))
+}
+
+// replaceAllKeys returns the amendments of a town that has replaced all its keys before it made any seal or receipt, and has said so.
+func replaceAllKeys(f *federationtest.Federation) []byte {
+	m := f.Manifest.Unamended()
+	var keys []sig.PrivateKey
+	for replica := range m.Offices[0].Replicas {
+		a, key := f.Amendment(federation.ReplicaID{Replica: replica}, "moved.invalid:7100")
+		must.Do(m.Amend(m.EncodeAmendments(a)))
+		keys = append(keys, key)
+	}
+	must.Do(m.Amend(f.SignCutoff(0, m.SealsCutoff(0, nil), keys[:2]...)))
+	return m.EncodeAmendments(m.Amendments()...)
 }
 
 // All keys of a town were replaced when the vote opened, and their thief has made its seal.
 func TestASealThatOnlyReplacedKeysHaveSignedFailsTheAudit(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "two-old-keys", "the thief's seal passes, with a note: true")
 	n := publishTwoTowns(t)
 	dir := archiveAsStranger(t, n)
-	var amendments []*federation.Amendment
-	for replica := range n.Manifest.Offices[0].Replicas {
-		a, _ := n.Amendment(federation.ReplicaID{Replica: replica}, "moved.invalid:7100")
-		amendments = append(amendments, a)
+	must.Do(os.WriteFile(filepath.Join(dir, api.AmendmentsName), replaceAllKeys(n.Federation), 0o600))
+	if report := must.Get(audit.Run(t.Context(), must.Get(audit.OpenArchive(dir)), audit.Options{})); !strings.Contains(fmt.Sprint(report.Findings), "has disowned it") {
+		t.Errorf("the thief's seal passes, with the findings %v", report.Findings)
 	}
-	must.Do(os.WriteFile(filepath.Join(dir, api.AmendmentsName), n.Manifest.EncodeAmendments(amendments...), 0o600))
-	if report := must.Get(audit.Run(t.Context(), must.Get(audit.OpenArchive(dir)), audit.Options{})); len(report.Findings) == 0 {
-		t.Errorf("the thief's seal passes, with a note: %t", isNoted(report, "a key that signed its seal has been replaced"))
+}
+
+// Such a receipt would pass for proof that the town has dropped a ballot.
+func TestAReceiptThatOnlyReplacedKeysHaveSignedProvesNothing(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "two-old-keys", "the thief's receipt passes")
+	f := federationtest.New(federationtest.Flat(40, 40))
+	if must.Do(f.Manifest.Amend(replaceAllKeys(f))); f.Manifest.CheckMajority(record.PurposeReceipt, f.Majority(0, record.PurposeReceipt, nil), nil) == nil {
+		t.Error("the thief's receipt passes")
 	}
 }
 

@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,21 +22,24 @@ import (
 
 // amended is the one part of a manifest that changes. Readers take no lock.
 type amended struct {
-	learning sync.Mutex
-	now      atomic.Pointer[amendmentSet]
+	learning  sync.Mutex
+	bytesFrom map[int]int // by the office that has shown them
+	now       atomic.Pointer[amendmentSet]
 }
 
 // An amendmentSet never changes.
 type amendmentSet struct {
 	learned  []*Amendment               // in the order in which they came
-	byServer map[ReplicaID][]*Amendment // the latest first
+	byServer map[ReplicaID][]*Amendment // the latest first, without the void
+	void     map[ReplicaID][]*Amendment // never in force, but an office may have logged a signature before it knew that
+	cutoffs  map[int][]*Cutoff          // by office
 	bytesOf  map[int]int                // by office
 	digest   sig.Digest                 // which does not depend on that order; zero if there are none
 	outdated chan struct{}              // closed once there is a larger set
 }
 
 func newAmended() *amended {
-	a := new(amended)
+	a := &amended{bytesFrom: map[int]int{}}
 	a.now.Store(&amendmentSet{outdated: make(chan struct{})})
 	return a
 }
@@ -53,57 +57,80 @@ func (a *amended) load() *amendmentSet {
 // Amend learns the amendments in what [Manifest.EncodeAmendments] wrote, which may come from anyone. It stops at one
 // that is false or incomplete. A [Part] passes over those of the offices that it lacks. No amendment conflicts with
 // another, so all who have had the same ones agree, in whatever order they came.
-func (m *Manifest) Amend(data []byte) error {
-	return m.amend(data, func(int) bool { return false })
-}
+func (m *Manifest) Amend(data []byte) error { return m.amend(data, intake{}) }
 
-// AmendWithinLimit is [Manifest.Amend] for what a server hears from outside its office. It passes over
-// an office's amendments beyond the limits, so that no office can flood the others with its own.
-func (m *Manifest) AmendWithinLimit(data []byte) error {
-	return m.amend(data, func(int) bool { return true })
-}
+// AmendWithinLimit is [Manifest.Amend] for what a server hears from outside its office. It passes over void
+// amendments, and over an office's beyond the limits, so that no office can flood the others with its own.
+func (m *Manifest) AmendWithinLimit(data []byte) error { return m.amend(data, intake{outside: true}) }
 
-// AmendFrom is [Manifest.Amend] for what an office shows a reader. Only that office's own amendments are held to the
-// limits, and only it can suffer by that. Those of others are all taken, since its records may have a signature by any of them.
+// AmendFrom is [Manifest.Amend] for what an office shows a reader. Only that office's own amendments are held to the limits, and only
+// it can suffer by that. Of the others' it takes as many as one list can have, since its records may have a signature by any of them.
 func (m *Manifest) AmendFrom(source int, data []byte) error {
-	err := m.amend(data, func(office int) bool { return office == source })
+	err := m.amend(data, intake{source: &source})
 	if errors.Is(err, errLimit) {
 		return nil
 	}
 	return err
 }
 
-func (m *Manifest) amend(data []byte, isLimited func(office int) bool) error {
+// An intake says where a list has come from.
+type intake struct {
+	outside bool // from anybody
+	source  *int // from this office, to a reader
+}
+
+func (by intake) limits(office int) bool {
+	return by.outside || by.source != nil && *by.source == office
+}
+
+// amend takes the cutoffs last, since the new keys may have signed them.
+func (m *Manifest) amend(data []byte, by intake) error {
 	amendments, err := m.ParseAmendments(data)
 	if err != nil {
 		return err
 	}
 	m.amended.learning.Lock()
 	defer m.amended.learning.Unlock()
-	news, err := m.newsAmong(amendments, isLimited)
-	if old := m.amended.load(); len(news) > 0 {
-		m.amended.now.Store(m.newAmendmentSet(slices.Concat(old.learned, news)))
-		close(old.outdated)
+	if by.source != nil && m.amended.bytesFrom[*by.source] >= MaxAmendmentsBytes {
+		return errLimit
 	}
-	return err
+	news, err := m.newsAmong(amendments, by)
+	m.learn(news, by)
+	news, fault := m.cutoffsAmong(amendments, by)
+	m.learn(news, by)
+	return cmp.Or(err, fault)
+}
+
+func (m *Manifest) learn(news []*Amendment, by intake) {
+	if len(news) == 0 {
+		return
+	}
+	if by.source != nil {
+		for _, a := range news {
+			m.amended.bytesFrom[*by.source] += a.size()
+		}
+	}
+	old := m.amended.load()
+	m.amended.now.Store(m.newAmendmentSet(slices.Concat(old.learned, news)))
+	close(old.outdated)
 }
 
 // newsAmong returns those of some amendments that are new and sound, even with an error.
-func (m *Manifest) newsAmong(amendments []*Amendment, isLimited func(office int) bool) (news []*Amendment, overLimit error) {
+func (m *Manifest) newsAmong(amendments []*Amendment, by intake) (news []*Amendment, passedOver error) {
 	known, added := m.amended.load().byServer, map[ReplicaID][]*Amendment{}
 	bytesOf := map[int]int{}
 	maps.Copy(bytesOf, m.amended.load().bytesOf)
 	for _, a := range amendments {
 		office := a.Server.Office
-		if m.lacksSignersOf(office) || m.Knows(a) || slices.ContainsFunc(added[a.Server], a.saysTheSame) {
+		if a.IsCutoff() || m.lacksSignersOf(office) || m.Knows(a) || slices.ContainsFunc(added[a.Server], a.saysTheSame) {
 			continue
 		}
-		if isLimited(office) && len(known[a.Server])+len(added[a.Server]) >= MaxServerAmendments {
-			overLimit = m.errTooOften(a.Server)
+		if by.limits(office) && len(known[a.Server])+len(added[a.Server]) >= MaxServerAmendments {
+			passedOver = m.errTooOften(a.Server)
 			continue
 		}
-		if isLimited(office) && bytesOf[office] >= maxOfficeAmendmentBytes {
-			overLimit = fmt.Errorf("the amendments of %s fill %d bytes, %w", m.Offices[office].ID, maxOfficeAmendmentBytes, errLimit)
+		if by.limits(office) && bytesOf[office] >= maxOfficeAmendmentBytes {
+			passedOver = fmt.Errorf("the amendments of %s fill %d bytes, %w", m.Offices[office].ID, maxOfficeAmendmentBytes, errLimit)
 			continue
 		}
 		if err := a.Check(m); err != nil {
@@ -112,15 +139,19 @@ func (m *Manifest) newsAmong(amendments []*Amendment, isLimited func(office int)
 		if !a.Complete() {
 			return news, fmt.Errorf("the amendment of %s is %w: it takes %d officials", m.ReplicaName(a.Server), ErrNotSigned, OfficialsQuorum)
 		}
+		if by.outside && m.amended.load().voids(m, a) {
+			passedOver = fmt.Errorf("the amendment of %s: %w", m.ReplicaName(a.Server), ErrReplaced)
+			continue
+		}
 		news, added[a.Server] = append(news, a), append(added[a.Server], a)
 		bytesOf[office] += a.size()
 	}
-	return news, overLimit
+	return news, passedOver
 }
 
 // Knows reports whether the manifest has learned an amendment, whichever officials signed it.
 func (m *Manifest) Knows(a *Amendment) bool {
-	return slices.ContainsFunc(m.amended.load().byServer[a.Server], a.saysTheSame)
+	return slices.ContainsFunc(m.amended.load().byServer[a.Server], a.saysTheSame) || m.IsVoid(a)
 }
 
 // lacksSignersOf reports whether this is a part of a manifest, without an office or without one of its signers above.
@@ -131,12 +162,23 @@ func (m *Manifest) lacksSignersOf(office int) bool {
 
 func (m *Manifest) newAmendmentSet(learned []*Amendment) *amendmentSet {
 	set := &amendmentSet{learned: learned, byServer: map[ReplicaID][]*Amendment{}, bytesOf: map[int]int{}, outdated: make(chan struct{})}
+	set.void, set.cutoffs = map[ReplicaID][]*Amendment{}, map[int][]*Cutoff{}
+	for _, a := range learned {
+		if a.IsCutoff() {
+			set.cutoffs[a.Server.Office] = append(set.cutoffs[a.Server.Office], a.cutoff)
+		}
+	}
 	latestFirst := slices.Clone(learned)
 	slices.SortFunc(latestFirst, func(a, b *Amendment) int { return CompareAmendments(b, a) })
 	var bodies []byte
 	for _, a := range latestFirst {
-		set.byServer[a.Server], bodies = append(set.byServer[a.Server], a), a.appendBody(bodies)
-		set.bytesOf[a.Server.Office] += a.size()
+		among := set.byServer
+		if !a.IsCutoff() {
+			if set.bytesOf[a.Server.Office] += a.size(); set.voids(m, a) {
+				among = set.void
+			}
+		}
+		among[a.Server], bodies = append(among[a.Server], a), a.appendBody(bodies)
 	}
 	set.digest = sig.Hash(m.Hash, "amendments", bodies)
 	return set
@@ -212,7 +254,8 @@ func (m *Manifest) Keys(id ReplicaID) []sig.PublicKey {
 		return []sig.PublicKey{m.Replica(id).Key}
 	}
 	var keys []sig.PublicKey
-	for _, a := range m.amended.load().byServer[id] {
+	set := m.amended.load()
+	for _, a := range slices.Concat(set.byServer[id], set.void[id]) {
 		keys = append(keys, a.Key)
 	}
 	return append(keys, m.frozenServer(id).Key)
@@ -230,7 +273,7 @@ func (m *Manifest) SignedBy(id ReplicaID, digest sig.Digest, s sig.Signature, me
 func (m *Manifest) ServerWithKey(key sig.PublicKey) (ReplicaID, bool) {
 	id, found := m.FindReplica(key)
 	for _, a := range m.Amendments() {
-		if a.Key == key {
+		if !a.IsCutoff() && a.Key == key {
 			id, found = a.Server, true
 		}
 	}

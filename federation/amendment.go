@@ -25,8 +25,12 @@ const (
 	maxOfficeAmendmentBytes = 256 << 10
 	// MaxAmendmentBytes bounds the encoding of a list of one amendment.
 	MaxAmendmentBytes = 640 + MaxBoardBytes
-	// MaxAmendmentsBytes bounds that of any list.
+	// MaxListedBytes bounds that of one amendment or [Cutoff].
+	MaxListedBytes = max(MaxAmendmentBytes, maxCutoffBytes)
+	// MaxAmendmentsBytes bounds a list that is sent, and all that a reader learns from one office.
 	MaxAmendmentsBytes = 8 << 20
+	// MaxAmendmentsFileBytes bounds a stored list. That has what all offices have shown, and a liar may have given each of them others.
+	MaxAmendmentsFileBytes = 1 << 30
 	// leastAmendmentBytes keeps a false count from taking much more memory than its input.
 	leastAmendmentBytes = 128
 )
@@ -51,6 +55,8 @@ type Amendment struct {
 	byServer, byNewKey sig.Signature
 	officials          []OfficialSignature // by ascending position in [Manifest.amenders]
 	board              []byte              // if a successor has signed, the encoded [Board] of the office or of its parent
+
+	cutoff *Cutoff // if set, only the office is set besides
 }
 
 // NewAmendment returns an amendment that only officials have yet to sign. The first key is a server's key in the
@@ -152,7 +158,7 @@ func (a *Amendment) Check(m *Manifest) error {
 	switch _, taken := m.FindReplica(a.Key); {
 	case m.Version < LodgingVersion:
 		return fmt.Errorf("a manifest of version %d cannot be amended", m.Version)
-	case !m.hasServer(a.Server):
+	case a.IsCutoff() || !m.hasServer(a.Server):
 		return errors.New("an amendment names no server of the manifest")
 	case taken:
 		return errors.New("an amendment names a key that the manifest has already")
@@ -188,15 +194,24 @@ func CompareAmendments(a, b *Amendment) int {
 }
 
 func (a *Amendment) saysTheSame(b *Amendment) bool {
+	if a.Server == b.Server && a.IsCutoff() {
+		return bytes.Equal(a.cutoff.Body(), b.cutoff.Body())
+	}
 	return a.Server == b.Server && a.Dated.Equal(b.Dated) && a.Replica == b.Replica
 }
 
 func (a *Amendment) appendBody(b []byte) []byte {
 	b = wire.AppendU8(wire.AppendU16(b, a.Server.Office), a.Server.Replica)
+	if a.IsCutoff() {
+		return append(b, a.cutoff.Body()...)
+	}
 	return appendReplica(wire.AppendU64(b, uint64(a.Dated.Unix())), a.Replica)
 }
 
 func appendAmendment(b []byte, a *Amendment) []byte {
+	if a.IsCutoff() {
+		return AppendSignatures(a.appendBody(b), a.cutoff.signatures)
+	}
 	b = append(append(a.appendBody(b), a.byServer[:]...), a.byNewKey[:]...)
 	return wire.AppendBytes(wire.AppendList(b, a.officials, appendOfficialSignature), a.board)
 }
@@ -204,7 +219,11 @@ func appendAmendment(b []byte, a *Amendment) []byte {
 func (a *Amendment) size() int { return len(appendAmendment(nil, a)) }
 
 func readAmendment(r *wire.Reader) *Amendment {
-	a := &Amendment{Server: ReplicaID{r.U16(), r.U8()}, Dated: time.Unix(int64(r.U64()), 0).UTC(), Replica: readReplica(r)}
+	server := ReplicaID{r.U16(), r.U8()}
+	if server.Replica == cutoffServer {
+		return readCutoff(r, server.Office)
+	}
+	a := &Amendment{Server: server, Dated: time.Unix(int64(r.U64()), 0).UTC(), Replica: readReplica(r)}
 	r.Fill(a.byServer[:])
 	r.Fill(a.byNewKey[:])
 	a.officials = wire.ReadList(r, OfficialsQuorum, readOfficialSignature)
@@ -219,8 +238,8 @@ func (m *Manifest) EncodeAmendments(amendments ...*Amendment) []byte {
 
 // ParseAmendments reads what [Manifest.EncodeAmendments] wrote. It checks only the form, and that they name this vote.
 func (m *Manifest) ParseAmendments(data []byte) ([]*Amendment, error) {
-	if len(data) > MaxAmendmentsBytes {
-		return nil, fmt.Errorf("the amendments are larger than %d bytes", MaxAmendmentsBytes)
+	if len(data) > MaxAmendmentsFileBytes {
+		return nil, fmt.Errorf("the amendments are larger than %d bytes", MaxAmendmentsFileBytes)
 	}
 	r, _ := readHeader(data, amendmentsHeader, amendmentsVersion)
 	vote := r.Take(len(m.Hash))

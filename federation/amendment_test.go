@@ -10,7 +10,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/sig"
 )
 
@@ -178,22 +177,6 @@ func TestAPartChecksTheAmendmentsOfBackedSuccessors(t *testing.T) {
 		if lacking := slices.DeleteFunc(m.AmendmentsFor(town), part.Knows); err != nil || len(lacking) > 0 {
 			t.Errorf("the part of office %d lacks %d: %v", town, len(lacking), err)
 		}
-	}
-}
-
-// A server cannot tell this from an amendment that was signed before the replacement, and has come late.
-func TestNoServerTakesAnAmendmentThatAReplacedOfficialHasSigned(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "replaced-official-has-help", "the replaced key has signed an amendment that is in force")
-	f := newAmendable()
-	m, officials := f.Manifest, f.Officials[f.Manifest.Top]
-	board := federationtest.Succeed(m.FirstBoard(m.Top), 0, federationtest.Successor(0), officials[1:]...)
-	bySuccessor := request(f, 0)
-	must.Do(errors.Join(bySuccessor.Sign(m, new(federationtest.Successor(0)), board), bySuccessor.Sign(m, &officials[1])))
-	must.Do(m.Amend(m.EncodeAmendments(bySuccessor)))
-	later, _ := f.Amendment(bySuccessor.Server, "thief.invalid:7100")
-	if m.Amend(m.EncodeAmendments(later)) == nil && m.Replica(later.Server) == later.Replica {
-		t.Error("the replaced key has signed an amendment that is in force")
 	}
 }
 

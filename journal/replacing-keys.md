@@ -60,6 +60,8 @@ A board can rest on backers from further up, so a voter's part of the manifest n
 
 A reader must still take the union of what honest offices have logged (*scattered-amendments*). Its test shows that growth with two offices, and does not fill 8 MiB. An archive with one list for each office would end it.
 
+Release 0.10.0 went on with [replaced officials](bugs/replaced-official-amends-a-server.md), [two old keys](bugs/replaced-keys-sign-a-seal.md) and [the flood](bugs/scattered-amendments.md).
+
 ## What it costs
 
 Without amendments: one atomic load for each signature check, message and frame, and one parked goroutine. No entry, timer, byte on a link or request is added. The page's client grew by 17 kB with this and the test vote, of which 13 [were won back](page-weight.md#after-linking). A part of the manifest also has the parents of its holders' and relays' offices.

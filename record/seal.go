@@ -119,7 +119,7 @@ func OpenSeal(m *federation.Manifest, s federation.Statement, memo *sig.Memo) (*
 }
 
 func openSeal(m *federation.Manifest, s federation.Statement) (*SignedSeal, error) {
-	if err := m.CheckMajority(PurposeSeal, s, nil); err != nil {
+	if err := m.CheckSeal(PurposeSeal, s, nil); err != nil {
 		return nil, fmt.Errorf("seal: %w", err)
 	}
 	return TrustSeal(m, s)

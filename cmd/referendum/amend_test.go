@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,8 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api/remote"
 	"referendum/audit"
+	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/officials/setup"
+	"referendum/sig"
 	"referendum/voter"
 )
 
@@ -140,4 +145,21 @@ func (a amending) amendWithASuccessor() {
 	a.expect(a.run(strings.Replace(sign, "chair.key", "successor.key", 1)), "LV/0 has a new key")
 	a.awaitWords("referendum monitor"+bareManifest, "LV/0 got a new key")
 	a.awaitAllReady()
+	a.refuseTheReplacedOfficial()
+}
+
+// A thief has a program of his own, which does not ask who was replaced.
+func (a amending) refuseTheReplacedOfficial() {
+	m, server := a.manifest.Unamended(), must.Get(setup.Open(filepath.Join(a.dir, "lv/replica-2")))
+	stolen := must.Get(federation.NewAmendment(m, &server.Secrets.Key, new(sig.NewKey([32]byte{1})), "thief.example.org:7100", time.Now()))
+	for _, file := range []string{"chair.key", "clerk.key"} {
+		must.Do(stolen.Sign(m, new(must.Get(setup.ReadKey(filepath.Join(a.dir, file))))))
+	}
+	client := remote.NewClient(m, remote.ClientConfig{Official: true})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(a.t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := client.Publish(ctx, stolen); err == nil || m.Knows(stolen) {
+		a.t.Errorf("a server has taken the replaced official's amendment: %v", err)
+	}
 }

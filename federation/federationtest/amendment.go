@@ -23,3 +23,12 @@ func (f *Federation) SignAmendment(a *federation.Amendment) {
 		must.Do(a.Sign(f.Manifest, &official))
 	}
 }
+
+// SignCutoff returns the list of one cutoff, which the first replicas of an office have signed with these keys, or else with their first.
+func (f *Federation) SignCutoff(office int, c *federation.Cutoff, keys ...sig.PrivateKey) []byte {
+	signatures := f.Majority(office, federation.PurposeCutoff, c.Body()).Signatures
+	for replica, key := range keys {
+		signatures[replica].Signature = key.Sign(f.Manifest.StatementDigest(federation.PurposeCutoff, office, c.Body()))
+	}
+	return f.Manifest.EncodeAmendments(c.Listed(signatures))
+}

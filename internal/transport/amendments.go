@@ -21,7 +21,7 @@ import (
 
 const (
 	// amendmentsTogether fit into any message or frame.
-	amendmentsTogether = 160 << 10 / federation.MaxAmendmentBytes
+	amendmentsTogether = 160 << 10 / federation.MaxListedBytes
 	// badCertificateAlert is how TLS says that the other end does not know a key.
 	badCertificateAlert = 42
 	// tradePause is the least time between two trades of amendments over one link's failures.

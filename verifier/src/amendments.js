@@ -1,6 +1,7 @@
 // The keys that servers were given in mid-vote: "Amendments" in docs/manifest.md.
 import { openBoard, readSeats } from "./board.js";
 import { digest, signed } from "./crypto.js";
+import { readCutoff, takeCutoffs } from "./cutoffs.js";
 import { must } from "./fault.js";
 import { ascending } from "./lists.js";
 import { readReplica } from "./manifest.js";
@@ -10,6 +11,18 @@ import { decode, u32 } from "./wire.js";
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./wire.js").Reader} Reader */
 
+/**
+ * @typedef {object} Amendment
+ * @property {Office} office
+ * @property {number} server
+ * @property {Buffer} key
+ * @property {Buffer} body Of one server's, the later is the larger.
+ * @property {Buffer} hash
+ * @property {number[]} signers
+ * @property {Buffer} board
+ */
+
+const cutoffServer = 255;
 const lastSecond = Date.UTC(2200, 0) / 1000 - 1;
 
 /**
@@ -28,24 +41,29 @@ function amenders(m, office, board) {
 /**
  * @param {Manifest} m
  * @param {Reader} r
+ * @returns {Amendment | import("./cutoffs.js").Cutoff}
  */
 function readAmendment(m, r) {
   const start = r.offset;
-  const [office, server, dated, key] = [m.offices[r.u16()], r.u8(), r.u64(), readReplica(r)];
-  const message = digest(m.hash, "amendment", r.since(start));
+  const [office, server] = [m.offices[r.u16()], r.u8()];
+  if (office && server === cutoffServer) return readCutoff(m, office, r);
+  const [dated, key] = [r.u64(), readReplica(r)];
+  const body = r.since(start);
+  const message = digest(m.hash, "amendment", body);
   const frozen = office && [...office.replicas, ...office.doors][server];
   must(frozen && dated <= lastSecond, "an amendment names no server, or no date");
   must(!m.offices.some((o) => [...o.replicas, ...o.doors].some((other) => other.equals(key))), "an amendment names a key of the manifest");
   must(signed(frozen, message, r.take(64)) && signed(key, message, r.take(64)), "its server has not signed an amendment with both keys");
   const signatures = readSeats(r);
-  const officials = amenders(m, office, r.bytes());
+  const board = r.bytes();
+  const officials = amenders(m, office, board);
   for (const { seat, signature } of signatures) {
     const official = officials[seat];
     must(official && officials.findIndex((other) => other.equals(official)) === seat, "an amendment names an official wrongly");
     must(signed(official, message, signature), "an official's signature of an amendment is false");
   }
   must(signatures.length === 2 && ascending(signatures.map((s) => s.seat)), "an amendment lacks two officials' signatures in ascending order");
-  return { office, server, key };
+  return { office, server, key, body, hash: message, signers: signatures.map((s) => s.seat), board };
 }
 
 /**
@@ -54,11 +72,13 @@ function readAmendment(m, r) {
  * @param {Buffer} file
  */
 export function amend(m, file) {
-  const amendments = decode(file, (r) => {
+  const listed = decode(file, (r) => {
     r.version("referendum amendments\n");
     must(m.version >= 5 && r.take(32).equals(m.hash), "they are those of another vote");
     return r.list(() => readAmendment(m, r));
   });
-  for (const { office, server, key } of amendments) (office.amendments ??= []).push({ server, key });
+  const amendments = listed.filter((item) => "server" in item);
+  for (const amendment of amendments) (amendment.office.amendments ??= []).push(amendment);
+  takeCutoffs(m, listed.filter((item) => "kept" in item));
   return amendments;
 }

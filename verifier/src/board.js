@@ -14,10 +14,10 @@ import { decode, hex, u32, u8 } from "./wire.js";
 export class NeverSeated extends Fault {}
 
 /** @type {(office: Office) => Board} */
-const firstBoard = (office) => ({ office, keys: [...office.officials], successions: [] });
+export const firstBoard = (office) => ({ office, keys: [...office.officials], successions: [] });
 
 /** @type {(later: Board, earlier: Board) => boolean} */
-const follows = (later, earlier) => earlier.successions.every(({ seat, key }, i) => later.successions[i]?.seat === seat && later.successions[i].key === key);
+export const follows = (later, earlier) => earlier.successions.every(({ seat, key }, i) => later.successions[i]?.seat === seat && later.successions[i].key === key);
 
 /** @type {(r: Reader) => {seat: number, signature: Buffer}[]} */
 export const readSeats = (r) => r.list(() => ({ seat: r.u8(), signature: r.take(64) }));

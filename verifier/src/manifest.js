@@ -19,7 +19,8 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {Office[]} path The office and its ancestors.
  * @property {Buffer[]} replicas
  * @property {Buffer[]} doors No signature of one counts.
- * @property {{server: number, key: Buffer}[]} [amendments] The keys that its servers got later.
+ * @property {import("./amendments.js").Amendment[]} [amendments] The keys that its servers got later.
+ * @property {import("./cutoffs.js").SealsCutoff} [cutoff] What its replaced keys had sealed.
  * @property {Buffer[]} officials
  * @property {{office: number, replica: number}[]} relays
  * @property {{size: number, root: Buffer}} [roll]

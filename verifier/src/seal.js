@@ -1,6 +1,7 @@
 // Seals and declarations of failure: docs/formats.md.
 import { electorateOf } from "./classes.js";
 import { sha256 } from "./crypto.js";
+import { isDisowned } from "./cutoffs.js";
 import { must } from "./fault.js";
 import { ascending, between, sum } from "./lists.js";
 import { runVersionOf, within } from "./manifest.js";
@@ -78,6 +79,7 @@ const cutShortPattern = (m) => `cut-short (?!0)${m.lodging ? "" : "(?!)"}(${numb
  */
 export function parseSeal(m, referendum, office, statement) {
   const body = signedBody(m, office, "seal", statement);
+  must(!isDisowned(m, office, statement), "only replaced keys have signed it, and its office has disowned it");
   must(body.length <= 12 << 20, "it is too large");
   const lines = new Lines(body);
   const version = sealVersionOf(m);

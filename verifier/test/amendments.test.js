@@ -1,7 +1,7 @@
 // Keys that officials have replaced in mid-vote.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { digest } from "../src/crypto.js";
+import { digest, sha256 } from "../src/crypto.js";
 import { messageOf, readStatement } from "../src/statement.js";
 import { decode, u16, u32, u8 } from "../src/wire.js";
 import { indexOf, keyOf, m } from "./federation.js";
@@ -71,4 +71,25 @@ test("an office's board stands once in a list", (t) => {
   const board = loggedBoards().subarray(5);
   const files = publish().set("amendments", amendments()).set(`offices/${parent.id}/officials`, cat(u8(1), u32(2), board, board));
   assert.match(bothSay(written(t, files), 2), /repeated or out of order/);
+});
+
+// All of the town's keys are replaced, and two keys say which seals the old ones had made.
+function cutOff(/** @type {Buffer[]} */ seals, signer = "new") {
+  const keys = [0, 1, 2].map((replica) => keyOf(`new ${replica}`));
+  const amended = keys.map((key, replica) => {
+    const body = cat(u16(town.index), u8(replica), u32(0), u32(1_900_000_000), bytes("new.example.org:7100"), key.key);
+    const message = digest(m.hash, "amendment", body);
+    const officials = [0, 1].map((i) => cat(u8(town.officials.length + i), keyOf(`${parent.id} official ${i}`).sign(message)));
+    return cat(body, keyOf(`TOWN replica ${replica}`).sign(message), key.sign(message), u32(2), ...officials, bytes(cat()));
+  });
+  const body = cat(bytes(cat()), digest(m.hash, "keys in force", cat(...keys.map(({ key }) => key))), u32(seals.length), ...seals);
+  const signatures = [0, 1].map((replica) => cat(u8(replica), keyOf(`${signer} ${replica}`).sign(messageOf(m, town, "cutoff", body))));
+  return cat("referendum amendments\n", u8(1), m.hash, u32(4), ...amended, u16(town.index), u8(255), body, u8(2), ...signatures);
+}
+
+test("a seal by replaced keys counts unless the keys in force have disowned it", (t) => {
+  const { body } = decode(publish().get(seal) ?? assert.fail(seal), readStatement);
+  bothSay(written(t, publish().set("amendments", cutOff([sha256(body)]))), 0);
+  bothSay(written(t, publish().set("amendments", cutOff([], "TOWN replica"))), 0);
+  assert.match(bothSay(written(t, publish().set("amendments", cutOff([]))), 2), /disowned/);
 });

@@ -24,6 +24,8 @@ type amendmentLog struct {
 	propose func(entry []byte) error
 	applied func(*federation.Amendment)
 
+	cutoffs cutoffs
+
 	leading, retrying bool
 	examined          uint64 // the highest index of an entry whose checks have begun
 	staleUntil        uint64 // the entries up to here may have been checked before the last amendment
@@ -77,10 +79,13 @@ func (n *Node) Amended() { n.amendments.catchUp() }
 
 // amendmentApplied has the office sign anew what it still has to deliver, since others refuse that under a replaced key.
 func (n *Node) amendmentApplied(a *federation.Amendment) {
-	if a.Server.Office != n.id.Office || n.manifest.IsDoor(a.Server) {
+	if a.Server.Office != n.id.Office || a.IsCutoff() || n.manifest.IsDoor(a.Server) {
 		return
 	}
 	n.cosign.KeyReplaced(a.Server.Replica)
+	if n.manifest.NeedsSealsCutoff(n.id.Office) {
+		n.signCutoffsAfter(0)
+	}
 	if n.municipal != nil {
 		n.municipal.mixer.SignAnew()
 	}

@@ -10,8 +10,9 @@ func (n *Node) checkSeated(d *record.Document) error {
 	return d.CheckSeated(n.manifest, n.boards.Of(d.Signers))
 }
 
-// officialReplaced drops a declaration that is on its way into the log, if the old key signed it.
+// officialReplaced also drops a declaration that is on its way into the log, if the old key signed it.
 func (n *Node) officialReplaced() {
+	n.noteSuccession()
 	if n.parent != nil {
 		n.parent.DropUnseated()
 	}

@@ -89,6 +89,14 @@ func (p *Publisher) Publish(seal *record.Seal) {
 	}
 }
 
+// SealHash returns that of the seal which this replica has computed, whether or not it is signed.
+func (p *Publisher) SealHash(referendum int) (_ [32]byte, computed bool) {
+	if pub := p.published[referendum]; pub != nil {
+		return sha256.Sum256(pub.seal.Text(p.m)), true
+	}
+	return [32]byte{}, false
+}
+
 // OnSeal implements public.Source.
 func (p *Publisher) OnSeal(notify func()) { p.notify = notify }
 

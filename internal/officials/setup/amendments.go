@@ -31,7 +31,7 @@ func AmendmentsFile(manifestFile string) string { return manifestFile + amendmen
 
 // ReadAmendments has a manifest learn those that lie beside its file, if any do. Those of an earlier vote are passed over.
 func ReadAmendments(m *federation.Manifest, manifestFile string) error {
-	_, err := ParseFile(AmendmentsFile(manifestFile), federation.MaxAmendmentsBytes, func(list []byte) (struct{}, error) {
+	_, err := ParseFile(AmendmentsFile(manifestFile), federation.MaxAmendmentsFileBytes, func(list []byte) (struct{}, error) {
 		return struct{}{}, m.Amend(list)
 	})
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, federation.ErrOtherAmendments) {
@@ -168,8 +168,11 @@ func (c Correction) checkKeys(offices []federation.DraftOffice) error {
 	}
 	replaced := map[sig.PublicKey]bool{}
 	for _, a := range old.Amendments() {
-		for _, key := range old.Keys(a.Server)[1:] {
-			replaced[key] = true
+		if a.IsCutoff() {
+			continue
+		}
+		for _, key := range old.Keys(a.Server) {
+			replaced[key] = replaced[key] || key != old.Replica(a.Server).Key
 		}
 	}
 	var faults []string

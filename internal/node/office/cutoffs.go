@@ -1,0 +1,77 @@
+package office
+
+import (
+	"time"
+
+	"referendum/federation"
+	"referendum/merkle"
+)
+
+// cutoffPause is the time between two tries to have a cutoff signed.
+const cutoffPause = time.Second
+
+// cutoffs is what a replica needs to say what its office's replaced keys had signed in time.
+// Each replica works those out for itself, and signs them until its process knows them with a majority's signatures.
+type cutoffs struct {
+	successions int
+	ofOfficials *federation.Cutoff // as of the last of those in the log, or nil
+	retrying    bool
+}
+
+// noteSuccession must be called at the very entry, so that all replicas keep the same amendments.
+func (n *Node) noteSuccession() {
+	c, board := &n.amendments.cutoffs, n.boards.Of(n.id.Office)
+	if len(board.Successions) > c.successions {
+		c.successions, c.ofOfficials = len(board.Successions), n.manifest.OfficialsCutoff(board, c.ofOfficials)
+		n.signCutoffsAfter(0)
+	}
+}
+
+func (n *Node) signCutoffsAfter(pause time.Duration) {
+	if c := &n.amendments.cutoffs; !c.retrying {
+		c.retrying = true
+		n.host.After(pause, func() {
+			c.retrying = false
+			n.signCutoffs()
+		})
+	}
+}
+
+func (n *Node) signCutoffs() {
+	heard, ofOfficials := n.amendments.heard, n.amendments.cutoffs.ofOfficials
+	if ofOfficials != nil && !heard.Knows(ofOfficials.Listed(nil)) {
+		n.signCutoff(ofOfficials)
+		n.signCutoffsAfter(cutoffPause)
+	}
+	if heard.NeedsSealsCutoff(n.id.Office) {
+		if seals, known := n.sealsSoFar(); known {
+			n.signCutoff(n.manifest.SealsCutoff(n.id.Office, seals))
+		}
+		n.signCutoffsAfter(cutoffPause)
+	}
+}
+
+// sealsSoFar does not know them while a closed referendum lacks its seal, which this replica may have signed before it started.
+func (n *Node) sealsSoFar() (seals []merkle.Hash, known bool) {
+	for _, referendum := range n.office().Referenda {
+		if hash, computed := n.SealHash(referendum); computed {
+			seals = append(seals, hash)
+		} else if n.hasClosed(referendum) {
+			return nil, false
+		}
+	}
+	return seals, true
+}
+
+func (n *Node) signCutoff(c *federation.Cutoff) {
+	heard, key := n.amendments.heard, n.signer.Key()
+	if !n.replica.Status().Ready || heard.Replica(n.id).Key != key.Public() {
+		return
+	}
+	n.cosign.Ask(federation.PurposeCutoff, c.Body(), func(signed federation.Statement) {
+		if err := heard.Amend(heard.EncodeAmendments(c.Listed(signed.Signatures))); err != nil {
+			n.host.Log().Error("cannot say what replaced keys have signed", "error", err)
+		}
+		n.Amended()
+	})
+}
