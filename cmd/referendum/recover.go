@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Office, err)
 	}
+	found.Folders = []string{filepath.Dir(cmp.Or(c.Backup, c.Secrets)), filepath.Dir(c.Manifest)}
 	if found.List != nil {
 		return c.mix(ctx, client, found)
 	}

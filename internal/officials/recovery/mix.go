@@ -70,8 +70,10 @@ func (c *Case) newStandIn(client *remote.Client, backup federation.Secrets) (_ *
 	if s.pass, err = c.List.Pass(client.Manifest(), backup); err != nil {
 		return nil, err
 	}
-	s.secret, err = c.Keys.HoldersLodgingSecret(s.pass.Office, backup)
-	return s, err
+	if s.secret, err = c.Keys.HoldersLodgingSecret(s.pass.Office, backup); err != nil {
+		return nil, err
+	}
+	return s, c.pledge(client.Manifest(), c.List.Referendum, "batches", c.List.Hash(client.Manifest()))
 }
 
 // retry repeats a step until it succeeds, finds an overlap, or has had its time.

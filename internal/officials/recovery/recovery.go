@@ -4,7 +4,7 @@
 //
 // The holders' records are what keeps overlapping batches from being mixed, and two sums
 // from being decrypted and subtracted. Here that falls to the officials, so the package
-// looks for every record that is left first.
+// looks for every record that is left first, and keeps one of its own.
 package recovery
 
 import (
@@ -40,6 +40,8 @@ type Case struct {
 	Silent, Contradicting []int
 	// Extensions are the closing times that the holders and the parent have shown orders for.
 	Extensions []time.Time
+	// Folders are where the officials keep a record of what they have acted on. The caller sets them.
+	Folders []string
 
 	batches *knownBatches
 }
@@ -148,6 +150,9 @@ func (c *Case) Recover(ctx context.Context, client *remote.Client, backup federa
 	}
 	share, err := record.Recover(c.Keys, c.Closing, backup)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.pledge(client.Manifest(), c.Closing.Referendum, "closing", c.Closing.Hash(client.Manifest())); err != nil {
 		return nil, err
 	}
 	return handOver(ctx, client, c.Closing.Office, c.Closing.Referendum, share)
