@@ -149,17 +149,47 @@ func TestAReplacedOfficialSignsNothingMore(t *testing.T) {
 
 func TestAnOfficeThatHasNotHeardOfAReplacementTakesNoOrderOfTheOldKey(t *testing.T) {
 	t.Parallel()
+	r := replaceUnheard(t, func(office int) bool { return office == leaf })
+	_ = r.refuseTheOldKey()
+}
+
+func TestATownHearsOfAReplacementFromItsKeepersWhileItsParentIsDown(t *testing.T) {
+	t.Parallel()
+	r := replaceUnheard(t, func(office int) bool { return office == leaf })
+	killOffice(r.Simulation, r.province)
+	r.Pass(20 * time.Second) // after which its neighbours tell it only now and then
+	r.Drop = nil
+	if err := r.refuseTheOldKey(); !errors.Is(err, federation.ErrReplaced) {
+		t.Errorf("the town says %v", err)
+	}
+}
+
+func TestATownTakesNoOrderOfTheOldKeyIfItsParentFailsBeforeAnybodyHasHeard(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "replaced-official-has-help", "the town has carried out the old key's order")
+	r := replaceUnheard(t, func(int) bool { return true })
+	killOffice(r.Simulation, r.province)
+	r.Drop = nil
+	_ = r.refuseTheOldKey()
+}
+
+// replaceUnheard has P1 replace its official, while some offices get no message about officials.
+func replaceUnheard(t *testing.T, isDeaf func(office int) bool) *reshuffle {
 	r := newReshuffle(t, newSpec(1, 3, 40, []int{3, 3}, 1, hours{0, time.Hour}))
 	r.Drop = func(e world.Event) bool {
-		return e.Peer.Office == leaf && bytes.HasPrefix(e.Body, []byte{boards.EntryMark})
+		return isDeaf(e.Peer.Office) && bytes.HasPrefix(e.Body, []byte{boards.EntryMark})
 	}
 	must.Do(r.ask(r.province, succeedTo(r.board)))
 	r.Pass(time.Second)
-	order := recordtest.NewDesk(r.Federation, leaf, 0).Cancellation(0, record.Cancellation{Cause: record.Died})
-	if r.ask(leaf, ordering(order)) == nil {
-		t.Error("the town has carried out the old key's order")
+	return r
+}
+
+func (r *reshuffle) refuseTheOldKey() error {
+	err := r.ask(leaf, ordering(recordtest.NewDesk(r.Federation, leaf, 0).Cancellation(0, record.Cancellation{Cause: record.Died})))
+	if err == nil {
+		r.t.Error("the town has carried out the old key's order")
 	}
+	return err
 }
 
 func (r *reshuffle) declaring(d *record.Declaration) errand {

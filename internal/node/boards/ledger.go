@@ -5,7 +5,7 @@
 // of its replicas then sign the board, and with that proof it goes from neighbour to neighbour. At each office
 // the old key counts up to that entry and never behind it. Keepers store the entry, so no restore undoes it.
 //
-// It runs in host turns. Until an official is replaced it sets no timer, and signs and logs nothing.
+// It runs in host turns. Until an official is replaced it signs and logs nothing.
 package boards
 
 import (
@@ -33,6 +33,8 @@ const (
 	kindAck
 	kindEnquiry
 	kindReply
+	kindPoll
+	kindAnswer
 )
 
 // proposeAgain is how long a leader waits for its entry before it makes another of the same board.
@@ -59,6 +61,7 @@ type Ledger struct {
 	proposed map[string]time.Duration // by encoded board: until when this leader waits for its entry
 	stop     func()                   // of the timer of the next round of telling, or nil
 	enquiry  enquiry
+	polls    polls
 }
 
 // known is a board of the applied log, and what this process has done with it.

@@ -91,6 +91,10 @@ func (l *Ledger) Peer(from federation.ReplicaID, message []byte) {
 		l.takeAck(from, wire.NewReader(body))
 	case kindEnquiry:
 		l.takeEnquiry(from, wire.NewReader(body))
+	case kindPoll:
+		l.takePoll(from, wire.NewReader(body))
+	case kindAnswer:
+		l.takeAnswer(from, wire.NewReader(body))
 	case kindReply:
 		l.takeReply(from, wire.NewReader(body))
 	}

@@ -1,6 +1,7 @@
 package office
 
 import (
+	"crypto/sha256"
 	"fmt"
 
 	"referendum/api"
@@ -17,6 +18,11 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if order.LeaveOut != nil {
 		return n.leaveOut(order)
 	}
+	return n.order(order, order.Signers == n.id.Office || n.manifest.Version < federation.LodgingVersion)
+}
+
+// order proposes nothing unless this replica knows who the signers' officials now are.
+func (n *Node) order(order *record.Order, knowsSigners bool) (done bool, _ error) {
 	box, err := n.currentBox()
 	if err != nil {
 		return false, err
@@ -41,6 +47,10 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 		return false, err
 	}
 	if entry == nil || n.municipal.leading == nil || n.municipal.awaitsExtension(order) {
+		return false, nil
+	}
+	if !knowsSigners {
+		n.boards.Poll(sha256.Sum256(entry), func() { _, _ = n.order(order, true) }) // the officials learn how it went when they ask again
 		return false, nil
 	}
 	if clearance != nil {

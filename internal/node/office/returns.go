@@ -12,6 +12,7 @@ import (
 
 func (n *Node) newRegistry(memo *sig.Memo, propose func(entry []byte) error) *returns.Registry {
 	c := returns.Config{Host: n.cosign.Host, Cosign: n.cosign, Memo: memo, Propose: propose, Clock: n.clock, Closes: n.closesAt, Seal: n.Seal, CheckSeated: n.checkSeated}
+	c.Poll = n.boards.Poll
 	if n.office().Municipal() {
 		c.Register, c.EndRegister = n.register, n.endRegister
 	}

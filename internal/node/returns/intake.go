@@ -16,6 +16,11 @@ var errRegisterOpen = fmt.Errorf("%w: the office has not closed its polls yet", 
 // File reports whether the office's signed total covers a filing, and otherwise tries to get it there. Its sender
 // asks every replica until a majority say so. Hence a follower has nothing to do, and a lost proposal is made again.
 func (r *Registry) File(f record.Filing) (done bool, _ error) {
+	signers := f.Document().Signers
+	return r.file(f, signers == r.self.Office || signers != r.m.OrderSigners(r.self.Office))
+}
+
+func (r *Registry) file(f record.Filing, knowsSigners bool) (done bool, _ error) {
 	office, referendum := f.Address()
 	switch {
 	case office != r.self.Office:
@@ -40,8 +45,12 @@ func (r *Registry) File(f record.Filing) (done bool, _ error) {
 	if err := cmp.Or(r.checkLogged(f, seal), unsealed); err != nil {
 		return false, err
 	}
-	if r.mayPropose(f) {
+	switch {
+	case !r.mayPropose(f):
+	case knowsSigners:
 		r.propose(encodeFiling(f, seal), f)
+	default:
+		r.Poll(f.Document().Hash(), func() { _, _ = r.file(f, true) }) // the sender learns how it went when it asks again
 	}
 	return false, nil
 }

@@ -36,6 +36,8 @@ type Config struct {
 	Register func(referendum int) (_ record.Register, final bool)
 	// CheckSeated says whether those who signed a filing hold their seats in the applied log.
 	CheckSeated func(*record.Document) error
+	// Poll is that of package boards.
+	Poll func(subject merkle.Hash, then func())
 	// EndRegister has a municipal leader log that the paper polls have closed.
 	EndRegister func()
 }
