@@ -114,8 +114,8 @@ func (c *client) wording(args []js.Value) any {
 // servedBy reports whether the page came from a host of the office, which could
 // then have changed it to read the choices. A trial on one machine is let through.
 func (c *client) servedBy(office int) bool {
-	host := federation.Replica{Address: js.Global().Get("location").Get("hostname").String() + ":443"}.Host()
-	if host == "127.0.0.1" || host == "localhost" || host == "::1" {
+	host := hostOf(js.Global().Get("location").Get("hostname").String())
+	if host == hostOf("127.0.0.1") || host == "localhost" || host == "[::1]" {
 		return false
 	}
 	servers := c.manifests[office].Offices[office].Servers()
@@ -124,5 +124,5 @@ func (c *client) servedBy(office int) bool {
 			servers = append(servers, a.Replica)
 		}
 	}
-	return slices.ContainsFunc(servers, func(r federation.Replica) bool { return r.Host() == host })
+	return slices.ContainsFunc(servers, func(r federation.Replica) bool { return hostOf(r.Address) == host })
 }
