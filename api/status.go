@@ -138,6 +138,8 @@ type ReferendumStatus struct {
 type KeptOutStatus struct {
 	Notices int       `json:"notices"`
 	Until   time.Time `json:"until"` // when the office takes the last
+	// Marked says that the seal covers all who can leave one, as uncounted or by a wait that was cut short.
+	Marked bool `json:"marked,omitempty"`
 }
 
 // PoolStatus counts the lodgements of one referendum at one office.

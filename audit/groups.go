@@ -16,7 +16,7 @@ func (r *Report) Groups(m *federation.Manifest) map[string]GroupOutcome {
 	decisions, certified := map[int]record.Decision{}, map[int]bool{}
 	for _, seal := range r.Proven() {
 		if paper, known := r.Paper(seal.Seal); known && seal.Office == m.Referenda[seal.Referendum].District {
-			decisions[seal.Referendum], certified[seal.Referendum] = paper.DecideWithNotices(m, seal.Seal, r.KeptOut[seal.Referendum]), paper.Certified
+			decisions[seal.Referendum], certified[seal.Referendum] = paper.DecideWithNotices(m, seal.Seal, r.KeptOut[seal.Referendum], r.Marked(seal.Referendum)...), paper.Certified
 		}
 	}
 	outcomes := map[string]GroupOutcome{}

@@ -53,7 +53,32 @@ func (w *walker) checkKeptOut(ctx context.Context, seal *record.Seal, roll *fede
 	}
 }
 
-// absent reports whether a finished recount has a place on the roll as an eligible voter who is in none of the seal's counts.
+// Marked returns the municipal offices whose seals in a referendum say that any of their non-voters may have been kept out.
+func (r *Report) Marked(referendum int) (towns []int) {
+	for _, seal := range r.Seals {
+		if seal.Referendum == referendum && len(seal.Slots) == 0 && seal.IsMarked() {
+			towns = append(towns, seal.Office)
+		}
+	}
+	return towns
+}
+
+// checkMarks takes the office's word that it has a mark, and holds the mark's number against the log.
+func (c *recount) checkMarks() error {
+	s := c.seal
+	c.tally.Uncounted, c.tally.CutShort, c.tally.Weighed, c.tally.NonVoters = s.Uncounted, s.CutShort, s.Weighed, s.NonVoters
+	absent := s.Absent(uint64(c.amendments.Electorate()))
+	withCancelled := s.Absent(s.Electorate + s.Roll.Added() - s.Paper) // as up to 0.9.0
+	switch coversAll := s.Uncounted == absent || s.Uncounted == withCancelled; {
+	case c.changes.Withdrawn != "" && !coversAll:
+		return invalid("the vote was withdrawn, but the seal does not take all who have not voted as uncounted")
+	case s.Uncounted > 0 && !coversAll, s.Weighed > 0 && s.NonVoters != absent:
+		return invalid("the seal's mark is of %d non-voters, but the log leaves %d", s.Uncounted+s.NonVoters, absent)
+	}
+	return nil
+}
+
+// absent reports whether a finished recount has a place on the roll as an eligible voter who has neither a token nor a request in the log.
 func (c *recount) absent(place int) bool {
-	return c.amendments.Entitled(place) && !c.served[place] && !c.listed[place] && c.seal.Uncounted == 0
+	return c.amendments.Entitled(place) && !c.served[place] && !c.listed[place]
 }

@@ -83,13 +83,12 @@ func (c *recount) finish() error {
 	if c.changes.Roll = c.tally.Roll; c.tally.Roll != c.seal.Roll {
 		return invalid("the seal says that the roll was changed by %+v, but the log holds orders for %+v", c.seal.Roll, c.tally.Roll)
 	}
-	if s := c.seal; c.changes.Withdrawn != "" && s.Tokens+s.NotServed+s.Paper+s.Uncounted != s.Electorate+s.Roll.Added() {
-		return invalid("the vote was withdrawn, but the seal does not take all who have not voted as uncounted")
+	if err := c.checkMarks(); err != nil {
+		return err
 	}
 	if (c.changes.Withdrawn != "" && c.seal.Electorate > 0) != (c.seal.Withdrawn > 0) { // which is a number of voters
 		return invalid("the seal and the log differ on whether the vote was withdrawn")
 	}
-	c.tally.Uncounted, c.tally.CutShort = c.seal.Uncounted, c.seal.CutShort // the office's word, whose arithmetic was checked with the seal
 	if got, want := c.tally, c.seal.Tally; !got.Equal(want) {
 		return invalid("the seal says %d tokens, the counts %v, %d without an answer and %d not served, but the log holds %d, %v, %d and %d",
 			want.Tokens, want.Counts, want.NoAnswer, want.NotServed, got.Tokens, got.Counts, got.NoAnswer, got.NotServed)

@@ -24,7 +24,7 @@ func ParseNotice(body []byte) (record.KeptOut, error) {
 type Noted struct {
 	Credential sig.PublicKey
 	Recorded   federation.Lanes // the log has a notice of the credential
-	InSeal     federation.Lanes // the seal counts the voter as not served or as uncounted, so none is needed
+	InSeal     federation.Lanes // the seal counts the voter as not served, so none is needed
 	Closing    federation.Lanes // are past their closing time and not closed yet, so the voter must ask again
 
 	// These let a voter see whether it began by last call. It asks for them with a notice that has no lanes.

@@ -129,6 +129,16 @@ func (a *Amendments) Reinstated(place int) int { return a.reinstated[place] }
 // Electorate returns the number of entitled credentials.
 func (a *Amendments) Electorate() int { return a.entitled }
 
+// ElectorateOnline is Electorate without the orders that came after the close. It goes through the whole roll.
+func (a *Amendments) ElectorateOnline() (entitled uint64) {
+	for place := range a.roll.Len() {
+		if a.EntitledOnline(place) {
+			entitled++
+		}
+	}
+	return entitled
+}
+
 // Counts returns what all orders have done, and what those after the close have.
 func (a *Amendments) Counts() (total, late Amended) { return a.total, a.late }
 

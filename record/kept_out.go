@@ -96,9 +96,9 @@ func (s *Seal) Towns(m *federation.Manifest) (towns []int) {
 	return towns
 }
 
-// SumKeptOut takes the number of notices by municipal office. An office takes none from a voter whom
-// its seal counts in any way, so they can be added to those who were not served.
-func (c Canvass) SumKeptOut(m *federation.Manifest, s *Seal, notices map[int]uint64) (sum KeptOutSum) {
+// SumKeptOut takes the number of notices by municipal office, and the offices whose seals are marked. A mark covers all
+// who can leave a notice. The other offices take none from a voter whom the seal counts in any way.
+func (c Canvass) SumKeptOut(m *federation.Manifest, s *Seal, notices map[int]uint64, marked ...int) (sum KeptOutSum) {
 	known := map[int]uint64{}
 	for _, town := range s.Towns(m) {
 		n, asked := notices[town]
@@ -107,19 +107,22 @@ func (c Canvass) SumKeptOut(m *federation.Manifest, s *Seal, notices map[int]uin
 		}
 		known[town], sum.Notices = n, sum.Notices+n
 	}
-	sum.CouldChange = sum.Notices > 0 && c.DecideWithNotices(m, s, known).CouldChange
+	sum.CouldChange = sum.Notices > 0 && c.DecideWithNotices(m, s, known, marked...).CouldChange
 	return sum
 }
 
 // DecideWithNotices is [Canvass.Decide] as a reader states it. CouldChange also counts those who have left a notice, and
 // all voters of an office whose notices are not known. Nothing else rests on notices, since nobody can check them.
-func (c Canvass) DecideWithNotices(m *federation.Manifest, s *Seal, notices map[int]uint64) Decision {
+func (c Canvass) DecideWithNotices(m *federation.Manifest, s *Seal, notices map[int]uint64, marked ...int) Decision {
 	d := c.Decide(m, s)
 	if !m.TakesVoters() {
 		return d
 	}
 	beneath := map[int]uint64{}
 	for _, town := range s.Towns(m) {
+		if slices.Contains(marked, town) {
+			continue
+		}
 		n, known := notices[town]
 		if !known {
 			n = m.Electorate(town, s.Referendum) + s.Roll.Added()

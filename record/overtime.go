@@ -25,11 +25,30 @@ func (b *Box) CutShort() {
 	}
 }
 
+// Weigh gives either mark the number of voters who were entitled at the close. A seal of 0.9.0 is made without it.
+// It is called after Close and CutShort, and under a manifest of version 5 or later.
+func (b *Box) Weigh(entitled uint64) {
+	switch s := &b.seal; {
+	case s.Uncounted > 0:
+		s.Uncounted = s.Absent(entitled)
+	case s.CutShort > 0:
+		s.NonVoters = s.Absent(entitled)
+		s.CutShort = min(s.NonVoters, 1)
+		s.Weighed = s.CutShort
+	}
+}
+
+// Absent returns how many of an office's entitled voters have no token, and are not listed as not served.
+func (t Tally) Absent(entitled uint64) uint64 { return less(entitled, t.Tokens+t.NotServed) }
+
+// IsMarked reports whether an office in the tally says that any of its non-voters may have been kept out.
+func (t Tally) IsMarked() bool { return t.Uncounted > 0 || t.CutShort > 0 }
+
 // mostKeptOut returns the most voters whom the offices in a tally can have kept out by cutting their wait short.
-// A tally does not say which offices those are, so they are taken to be the largest at or beneath its own.
+// Those that do not say are taken to be the largest at or beneath its own.
 func (t Tally) mostKeptOut(m *federation.Manifest, office, referendum int) uint64 {
-	if t.CutShort == 0 {
-		return 0
+	if t.CutShort == t.Weighed {
+		return t.NonVoters
 	}
 	var electorates []uint64
 	for town := range m.Offices {
@@ -39,8 +58,8 @@ func (t Tally) mostKeptOut(m *federation.Manifest, office, referendum int) uint6
 	}
 	slices.Sort(electorates)
 	slices.Reverse(electorates)
-	most := t.Roll.Added()
-	for _, electorate := range electorates[:min(t.CutShort, uint64(len(electorates)))] {
+	most := t.NonVoters + t.Roll.Added()
+	for _, electorate := range electorates[:min(t.CutShort-t.Weighed, uint64(len(electorates)))] {
 		most += electorate
 	}
 	return most
@@ -51,14 +70,13 @@ func (t Tally) unaccounted(electorate uint64) uint64 {
 	return electorate + t.Roll.Added() - t.Tokens - t.NotServed - t.Paper
 }
 
-// checkClose makes sure that only a municipal office says when it closed, and that one
-// which could not count its line gives up on all who have not voted. The tally is checked.
+// checkClose makes sure that only a municipal office says when it closed, and that it has one mark at most.
 func (s *Seal) checkClose(municipal, says bool) error {
-	switch rest := s.unaccounted(s.Electorate); {
+	switch {
 	case !s.Closed.IsZero() && (!municipal || !says):
 		return inconsistent("a time of closing, where there is no line to close")
-	case municipal && s.Uncounted != 0 && s.Uncounted != rest:
-		return inconsistent("%d voters are uncounted, where %d have not voted", s.Uncounted, rest)
+	case municipal && s.Uncounted > 0 && s.Weighed > 0:
+		return inconsistent("one office gives its non-voters twice")
 	case municipal && s.CutShort > 1:
 		return inconsistent("one office says that %d were cut short", s.CutShort)
 	}
@@ -73,19 +91,24 @@ func (p *textParser) time() time.Time {
 	return at
 }
 
-const cutShortKey = "cut-short"
+const cutShortKey, nonVotersKey = "cut-short", "non-voters"
 
-// appendCutShort appends that count between two separators, unless it is zero.
+// appendCutShort appends that count and its non-voters, each between two separators, unless it is zero.
 func (t Tally) appendCutShort(text []byte, before, after string) []byte {
-	if t.CutShort == 0 {
-		return text
+	if t.CutShort > 0 {
+		text = fmt.Appendf(text, "%s%s %d%s", before, cutShortKey, t.CutShort, after)
 	}
-	return fmt.Appendf(text, "%s%s %d%s", before, cutShortKey, t.CutShort, after)
+	if t.Weighed > 0 {
+		text = fmt.Appendf(text, "%s%s %d %d%s", before, nonVotersKey, t.Weighed, t.NonVoters, after)
+	}
+	return text
 }
 
-func (p *textParser) cutShort() uint64 {
-	if !p.m.HasPools() || !p.has(cutShortKey) {
-		return 0
+func (p *textParser) cutShort(t *Tally) {
+	if p.m.HasPools() && p.has(cutShortKey) {
+		t.CutShort = p.key(cutShortKey).number()
 	}
-	return p.key(cutShortKey).number()
+	if t.CutShort > 0 && p.has(nonVotersKey) {
+		t.Weighed, t.NonVoters = p.key(nonVotersKey).number(), p.number()
+	}
 }

@@ -26,9 +26,6 @@ func TestASealOwnsUpToALineThatItCouldNotCount(t *testing.T) {
 		if d := record.Decide(m, seal); d.NotServedCouldChange == counted {
 			t.Errorf("counted %v: those not served could change the outcome: %v", counted, d.NotServedCouldChange)
 		}
-		if _, err := record.ParseSeal(m, bytes.Replace(text, []byte("uncounted 50"), []byte("uncounted 49"), 1)); (err == nil) != counted {
-			t.Errorf("counted %v: a seal that leaves one voter out gives %v", counted, err)
-		}
 	}
 }
 
@@ -44,6 +41,32 @@ func TestASealSaysThatItsWaitWasCutShort(t *testing.T) {
 	for _, wrong := range []string{"cut-short 0", "cut-short 2"} {
 		if _, err := record.ParseSeal(m, bytes.Replace(text, []byte("cut-short 1"), []byte(wrong), 1)); err == nil {
 			t.Errorf("a town's seal may say %q", wrong)
+		}
+	}
+}
+
+func TestAMarkWeighsAsItsOwnOfficesEntitledNonVoters(t *testing.T) {
+	f := federationtest.New(federationtest.Flat(30, 2000))
+	m := f.Manifest
+	for _, counted := range []bool{true, false} {
+		box := record.NewBox(m, 0, 0)
+		if box.Close(federationtest.Closes, counted); counted {
+			box.CutShort()
+		}
+		box.Weigh(28)
+		hamlet, err := record.ParseSeal(m, box.Seal().Seal().Text(m))
+		if err != nil {
+			t.Fatal(err)
+		}
+		total := &record.Seal{Office: m.Top, Electorate: 2030, Tally: record.Tally{Tokens: 29, Counts: []uint64{29, 0, 0}}}
+		if err := total.Add(hamlet.Tally); err != nil {
+			t.Fatal(err)
+		}
+		if leftOut := record.NewBook(m, m.Top, 0).Canvass().Turnout(m, total, m.Top).NotServed; leftOut != 28 {
+			t.Errorf("counted %v: the mark weighs as %d voters", counted, leftOut)
+		}
+		if sum := (record.Canvass{}).SumKeptOut(m, total, map[int]uint64{0: 5, 1: 0}, 0); sum.Notices != 5 || sum.CouldChange {
+			t.Errorf("counted %v: notices under the mark give %+v", counted, sum)
 		}
 	}
 }

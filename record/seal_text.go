@@ -143,7 +143,7 @@ func readSeal(p *textParser) *Seal {
 		s.Lodged, s.Spoilt = p.key("lodged").number(), p.key("spoilt").number()
 	}
 	s.Roll = p.rollChanges()
-	s.CutShort = p.cutShort()
+	p.cutShort(&s.Tally)
 	for p.more() {
 		switch p.word() {
 		case "withdrawn":
@@ -179,6 +179,6 @@ func readSealedSlot(p *textParser, options int) Slot {
 		slot.Lodged, slot.Spoilt = p.number(), p.number()
 	}
 	slot.Roll = p.rollChanges()
-	slot.CutShort = p.cutShort()
+	p.cutShort(&slot.Tally)
 	return slot
 }

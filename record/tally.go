@@ -18,12 +18,16 @@ type Tally struct {
 	// Paper counts the residents whose credential was cancelled for a vote on paper.
 	// No total has their ballots.
 	Paper uint64
-	// Uncounted is all the other voters without a token, in the offices that came to their
-	// hard stop before they could count who was waiting. Any of them may have asked in time.
+	// Uncounted is all the other entitled voters without a token, in the offices that came to their hard stop before they
+	// could count who was waiting. Any of them may have asked in time. Up to 0.9.0 it had the cancelled too.
 	Uncounted uint64
 	// CutShort counts the other offices that stopped waiting while they had signs that voters were being kept out.
 	// A few voters can feign those, so it says nothing of how many.
 	CutShort uint64
+	// Weighed counts those of them that give their NonVoters, as all do since 0.10.0.
+	Weighed uint64
+	// NonVoters is the entitled voters of those offices who are in no other count.
+	NonVoters uint64
 	// Lodged is those of the saved ballots that came through a pool. All others were shuffled jointly.
 	Lodged uint64
 	// Spoilt is the lodgements that gave no ballot: badly wrapped, false, or a copy of
@@ -69,7 +73,8 @@ func (t Tally) Joint() uint64 { return t.Saved() - t.Lodged }
 // Equal reports whether both tallies hold the same numbers.
 func (t Tally) Equal(u Tally) bool {
 	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && t.Paper == u.Paper &&
-		t.Uncounted == u.Uncounted && t.CutShort == u.CutShort && t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && t.Roll == u.Roll && slices.Equal(t.Counts, u.Counts)
+		t.Uncounted == u.Uncounted && t.CutShort == u.CutShort && t.Weighed == u.Weighed && t.NonVoters == u.NonVoters &&
+		t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && t.Roll == u.Roll && slices.Equal(t.Counts, u.Counts)
 }
 
 // Add adds a tally of the same referendum. After an error, t is of no use.
@@ -86,6 +91,8 @@ func (t *Tally) Add(u Tally) error {
 	add(&t.Paper, u.Paper)
 	add(&t.Uncounted, u.Uncounted)
 	add(&t.CutShort, u.CutShort)
+	add(&t.Weighed, u.Weighed)
+	add(&t.NonVoters, u.NonVoters)
 	add(&t.Lodged, u.Lodged)
 	add(&t.Spoilt, u.Spoilt)
 	t.Roll = t.Roll.Plus(u.Roll)
@@ -113,6 +120,9 @@ func (t Tally) check(electorate uint64) error {
 	}
 	if t.Uncounted > t.unaccounted(electorate) {
 		return inconsistent("%d voters uncounted, where %d are left", t.Uncounted, t.unaccounted(electorate))
+	}
+	if t.Weighed > t.CutShort || t.NonVoters < t.Weighed || t.NonVoters > t.unaccounted(electorate)-t.Uncounted {
+		return inconsistent("%d of %d offices that were cut short have %d non-voters", t.Weighed, t.CutShort, t.NonVoters)
 	}
 	left := t.Tokens
 	for _, count := range append(slices.Clip(t.Counts), t.NoAnswer) {

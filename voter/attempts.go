@@ -20,7 +20,7 @@ const (
 	NoticeUnconfirmed
 	// NoticeRecorded means that a majority of the office's replicas have signed that its log has the notice.
 	NoticeRecorded
-	// NoticeInSeal means that they have signed that the seal counts the voter as not served, or as uncounted.
+	// NoticeInSeal means that they have signed that the seal counts the voter as not served.
 	NoticeInSeal
 	// NoticeDeclined means that they take none: it is too late, the credential has voted or is cancelled, or voting was extended.
 	NoticeDeclined

@@ -199,6 +199,9 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 	if seal.CutShort > 0 {
 		fmt.Fprintf(w, "  %10d  offices stopped waiting while there were signs that voters were being kept out\n", seal.CutShort)
 	}
+	if seal.Weighed > 0 {
+		fmt.Fprintf(w, "  %10d  did not vote in %d of those offices; all are taken as not served\n", seal.NonVoters, seal.Weighed)
+	}
 	if missing := seal.Missing(); missing > 0 {
 		fmt.Fprintf(w, "  %10d  voters are in offices recorded as failed\n", missing)
 	}
@@ -254,10 +257,11 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 			totals[referendum.ID], apart[referendum.ID] = map[string]map[string]uint64{}, map[string]map[string]any{}
 		}
 		paper, _ := report.Paper(seal.Seal)
-		d := paper.DecideWithNotices(m, seal.Seal, report.KeptOut[seal.Referendum])
+		d := paper.DecideWithNotices(m, seal.Seal, report.KeptOut[seal.Referendum], report.Marked(seal.Referendum)...)
 		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
 			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
-			"lodged": seal.Lodged, "spoilt": seal.Spoilt, "cut_short": seal.CutShort, "kept_out": keptOutOf(m, seal, report), "returns": paperJSON(paper.Sums[seal.Office]),
+			"lodged": seal.Lodged, "spoilt": seal.Spoilt, "cut_short": seal.CutShort, "cut_short_non_voters": seal.NonVoters,
+			"kept_out": keptOutOf(m, seal, report), "returns": paperJSON(paper.Sums[seal.Office]),
 		}
 		totals[referendum.ID][m.Offices[seal.Office].ID] = counts
 	}

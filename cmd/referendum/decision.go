@@ -86,7 +86,7 @@ func keptOutOf(m *federation.Manifest, seal *record.SignedSeal, report *audit.Re
 		return nil
 	}
 	paper, _ := report.Paper(seal.Seal)
-	return new(paper.SumKeptOut(m, seal.Seal, report.KeptOut[seal.Referendum]))
+	return new(paper.SumKeptOut(m, seal.Seal, report.KeptOut[seal.Referendum], report.Marked(seal.Referendum)...))
 }
 
 func printKeptOut(w io.Writer, sum *record.KeptOutSum) {
@@ -125,7 +125,7 @@ func decisionsJSON(m *federation.Manifest, report *audit.Report) map[string]any 
 	decisions := map[string]any{}
 	for _, seal := range report.Proven() {
 		paper, known := report.Paper(seal.Seal)
-		if d := paper.DecideWithNotices(m, seal.Seal, report.KeptOut[seal.Referendum]); d.Binding && known {
+		if d := paper.DecideWithNotices(m, seal.Seal, report.KeptOut[seal.Referendum], report.Marked(seal.Referendum)...); d.Binding && known {
 			carried, ground := d.Stated()
 			decisions[m.Referenda[seal.Referendum].ID] = map[string]any{
 				"carried": carried, "ground": ground, "could_change": d.CouldChange,

@@ -74,7 +74,7 @@ func printResult(config voter.Config, result voter.Result) {
 var noticeWords = map[voter.Notice]string{
 	voter.NoticeRecorded: "You began in time. A majority of your office's servers have recorded your notice that you were kept out. " +
 		"It holds no choice and is no vote. The results show how many left one.",
-	voter.NoticeInSeal:      "You began in time, and your office's result counts you among those whom it did not serve, or could not count.",
+	voter.NoticeInSeal:      "You began in time, and your office's result counts you among those whom it did not serve.",
 	voter.NoticeUnconfirmed: "Your office has not confirmed your notice that you were kept out. Run this command again within a day of the close.",
 	voter.NoticeDeclined:    "You began in time, but your office did not record your notice that you were kept out. It takes them only for a day after it closes. You can still tell its officials.",
 }

@@ -134,15 +134,16 @@ export function leftOut(seal, office, book, ended, notices = 0) {
   const absent = less(seal.electorate(office) + added, lost + (total?.tokens ?? 0) + registered);
   const awaited = ended ? 0 : sum(stretchesOf(seal, office, book).map((stretch) => stretch.awaited));
   const [fromFailed, failedReserves] = polls && !ended ? [failed.unsettled, failed.reserves] : [0, 0];
-  // A total does not say which of its offices cut their wait short, so they are taken to be the largest.
-  const mostKeptOut = total?.cutShort ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, total.cutShort)) : 0;
+  // Offices that were cut short and do not give their non-voters are taken to be the largest.
+  const unweighed = total ? total.cutShort - total.weighed : 0;
+  const mostKeptOut = unweighed ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, unweighed)) : 0;
   const shutOut = seal.withdrawn > 0 ? paper.shutOut - failed.shutOut : 0;
   return {
     ...paper,
     counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),
     awaited: awaited + fromFailed + failedReserves,
     missing: less(lost, failed.received + fromFailed),
-    notServed: Math.min(total ? total.notServed + total.uncounted + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + added))) + shutOut,
+    notServed: Math.min(total ? total.notServed + total.uncounted + total.nonVoters + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + added))) + shutOut,
   };
 }
 

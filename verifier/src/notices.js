@@ -13,7 +13,7 @@ const readNotice = (r) => ({ credential: r.take(32), lanes: r.u32(), signature: 
  * @param {import("./manifest.js").Referendum} referendum
  * @param {import("./manifest.js").Office} office
  * @param {Buffer} file
- * @param {(credential: string) => boolean} absent Whether an eligible voter has this credential, and is in none of the seal's counts.
+ * @param {(credential: string) => boolean} absent Whether an eligible voter has this credential, and has neither a token nor a request in the log.
  */
 export function countNotices(m, referendum, office, file, absent) {
   const lane = lanesOf(m, office).indexOf(referendum);

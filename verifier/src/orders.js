@@ -86,6 +86,14 @@ export class Orders {
     return index < this.office.electorate && mayVote(this.referendum, this.office, index) && !this.roll.onPaper(index);
   }
 
+  /** It goes through the whole roll. */
+  countEntitled() {
+    const { electorate, reserve, testCodes } = this.office;
+    let count = 0;
+    for (let index = 0; index < electorate + reserve + testCodes; index++) count += Number(this.entitled(index));
+    return count;
+  }
+
   /** @param {number} index on the roll */
   isTestCode(index) {
     return index >= this.office.electorate + this.office.reserve;

@@ -11,10 +11,11 @@ import { decideGroup } from "./groups.js";
 import { distinct, sum } from "./lists.js";
 import { countLog } from "./log.js";
 import { holdersOf } from "./manifest.js";
+import { checkMarks } from "./marks.js";
 import { countNotices } from "./notices.js";
 import { parseClosing, parseOpening } from "./opening.js";
 import { Pool } from "./pool.js";
-import { addedOf, checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
+import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
 import { parseRoll } from "./roll.js";
 import { checkSigned } from "./signed.js";
 import { parseSignedList, readStatement } from "./statement.js";
@@ -62,7 +63,7 @@ export function recount({ m, root, offices }) {
   const totals = walk.parts.filter(({ referendum }) => !referendum.isTest).flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal, keptOut: keptOut(part), book: part.falseReturns ? undefined : part.book }] : []));
   /** @type {(referendum: Part["referendum"]) => (town: Part["office"]) => number | undefined} */
   const noticesIn = (referendum) => {
-    const notices = new Map(walk.parts.filter((part) => part.referendum === referendum).map((part) => [part.office, part.notices]));
+    const notices = new Map(walk.parts.filter((part) => part.referendum === referendum).map((part) => [part.office, part.seal?.uncounted || part.seal?.cutShort ? 0 : part.notices]));
     return (town) => (m.lodging ? notices.get(town) : 0);
   };
   const districts = totals.filter(({ referendum, seal }) => seal.office === referendum.district);
@@ -354,16 +355,15 @@ class Walk {
     const pool = new Pool(this.m, referendum, seal, this.offices.folder(part.office.id), opening);
     const { total, orders, runs, absent, voters } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
     const { changes } = orders;
-    // No entry shows who was uncounted, or that a wait was cut short. Their arithmetic was checked with the seal.
-    must(sameTotal({ ...total, uncounted: seal.uncounted, cutShort: seal.cutShort }, seal), "the seal's total is not that of the entries");
+    // No entry shows that voters were uncounted, or that a wait was cut short.
+    must(sameTotal({ ...total, uncounted: seal.uncounted, cutShort: seal.cutShort, weighed: seal.weighed, nonVoters: seal.nonVoters }, seal), "the seal's total is not that of the entries");
     this.checkCuts(part, pool.ids);
     this.checkSigned(part, seal, runs);
-    const accounted = seal.tokens + seal.notServed + seal.paper + seal.uncounted;
-    must(!changes.withdrawn || accounted === seal.electorate(part.office) + addedOf(seal), "the vote was withdrawn, but not all who have not voted are uncounted");
+    checkMarks(seal, orders, Boolean(changes.withdrawn));
     must(seal.withdrawn === (changes.withdrawn ? seal.electorate(part.office) : 0), "the seal and the log differ on whether the vote was withdrawn");
     part.sound = true;
     if (referendum.isTest) this.compareAnswers(part, seal, [...voters].map(roll.at));
-    this.attempt(part, () => this.checkNotices(part, (credential) => seal.uncounted === 0 && absent(credential)));
+    this.attempt(part, () => this.checkNotices(part, absent));
     this.attempt(part, () => this.checkLateOrders(part, orders));
     if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn || changes.cards || changes.roll || changes.late) {
       this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });

@@ -13,7 +13,7 @@ import { hex } from "./wire.js";
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
-/** @typedef {Record<"tokens" | "noAnswer" | "notServed" | "paper" | "uncounted" | "lodged" | "spoilt" | "cutShort", number> & {counts: number[], roll: import("./orders.js").RollChanges}} Total */
+/** @typedef {Record<"tokens" | "noAnswer" | "notServed" | "paper" | "uncounted" | "lodged" | "spoilt" | "cutShort" | "weighed" | "nonVoters", number> & {counts: number[], roll: import("./orders.js").RollChanges}} Total */
 /** @typedef {{child: Office, line: string, hash: string, total?: Total}} Slot A failed slot has no total. */
 /**
  * @typedef {object} Tree
@@ -43,21 +43,23 @@ const apartKeys = [0, 2, 4, 6].map((count) => ["no-answer", "not-served", "paper
 const sealVersionOf = (m) => (m.lodging ? 4 : runVersionOf(m));
 
 /** @param {Total} total It gives its numbers in the order of a seal. */
-const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll, cutShort }) =>
-  [tokens, ...counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll.reinstated, roll.newcomers, roll.moved_in, roll.moved_out, cutShort];
+const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll, cutShort, weighed, nonVoters }) =>
+  [tokens, ...counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll.reinstated, roll.newcomers, roll.moved_in, roll.moved_out, cutShort, weighed, nonVoters];
 
 /**
  * @param {Referendum} referendum
  * @param {string} text Numbers in the order of a seal, each after a space. Those that its version lacks are zero.
  * @param {string} cutShort
+ * @param {string} weight The numbers of the line `non-voters`, likewise.
  * @returns {Total}
  */
-function totalOf({ options }, text, cutShort) {
+function totalOf({ options }, text, cutShort, weight) {
+  const [weighed = 0, nonVoters = 0] = weight.split(" ").slice(1).map(Number);
   const [tokens, ...rest] = text.split(" ").slice(1).map(Number);
   const [noAnswer = 0, notServed = 0, paper = 0, uncounted = 0, lodged = 0, spoilt = 0] = rest.slice(options.length);
   const [reinstated = 0, newcomers = 0, moved_in = 0, moved_out = 0] = rest.slice(options.length + 6);
   const roll = { reinstated, newcomers, moved_in, moved_out };
-  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted, lodged, spoilt, roll, cutShort: Number(cutShort) };
+  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted, lodged, spoilt, roll, cutShort: Number(cutShort), weighed, nonVoters };
 }
 
 /** @param {number} count */
@@ -68,6 +70,8 @@ const amendedPattern = (m) => `amended(?! 0 0 0 0(?: |$))${m.lodging ? "" : "(?!
 
 /** @param {Manifest} m The same holds for the offices whose wait was cut short. */
 const cutShortPattern = (m) => `cut-short (?!0)${m.lodging ? "" : "(?!)"}(${number})`;
+
+const weightPattern = `non-voters(?! 0)${numbersPattern(2)}`;
 
 /**
  * Makes the checks on one seal, which must be this office's in this referendum.
@@ -95,7 +99,8 @@ export function parseSeal(m, referendum, office, statement) {
     ...(lines.peek().startsWith("amended ") ? [lines.take(amendedPattern(m), "the changes of the roll")] : []),
   ];
   const cutShort = lines.peek().startsWith("cut-short ") ? lines.take(cutShortPattern(m), "a number of offices")[1] : "0";
-  const total = totalOf(referendum, numbers.map((match) => match[1]).join(""), cutShort);
+  const weight = lines.peek().startsWith("non-voters ") ? lines.take(weightPattern, "offices and their non-voters")[1] : "";
+  const total = totalOf(referendum, numbers.map((match) => match[1]).join(""), cutShort, weight);
   const saved = sum(total.counts) + total.noAnswer;
   const withdrawn = m.version >= 5 && lines.peek().startsWith("withdrawn ") ? Number(lines.take(`withdrawn (?!0)(${number})`, "an electorate")[1]) : 0;
   const closing = version >= 3 && office.children.length === 0 ? takeClose(lines, saved) : undefined;
@@ -108,13 +113,13 @@ export function parseSeal(m, referendum, office, statement) {
   const seal = { office, electorate, hash: hex(sha256(body)), size, root, ...total, withdrawn, closing, slots, quoted, gaps };
   const voters = electorate(office) - sum(gaps.map(electorate));
   must(withdrawn <= voters, "it was withdrawn for more voters than it has");
-  const spare = checkTotal(seal, voters + addedOf(seal));
+  checkTotal(seal, voters + addedOf(seal));
   if (slots.length > 0) {
     checkSlots(seal);
   } else {
     must(between(size - saved - total.notServed, 0, total.tokens + mostOrders[version - 1]), "its size does not fit its ballots and tokens");
     must(addedOf(total) <= office.reserve, "it has added more residents than its reserve has letters");
-    must(total.uncounted === 0 || spare === 0, "its uncounted voters are not all the rest");
+    must(total.uncounted === 0 || total.weighed === 0, "it gives its non-voters twice");
     must(total.cutShort <= 1, "it is one office, and says that several were cut short");
   }
   return seal;
@@ -144,11 +149,11 @@ function takeClose(lines, saved) {
  */
 function takeSlot(lines, m, referendum, child, prefix = "") {
   const count = 1 + referendum.options.length + apartKeys[sealVersionOf(m) - 1].length;
-  const [, line, failed, sealed, numbers, amended = "", cutShort = "0"] = lines.take(
-    `${prefix}(failed ${child.id} (${hash})|sealed ${child.id} (${hash})${numbersPattern(count)}(?: ${amendedPattern(m)})?(?: ${cutShortPattern(m)})?)`,
+  const [, line, failed, sealed, numbers, amended = "", cutShort = "0", weight = ""] = lines.take(
+    `${prefix}(failed ${child.id} (${hash})|sealed ${child.id} (${hash})${numbersPattern(count)}(?: ${amendedPattern(m)})?(?: ${cutShortPattern(m)})?(?: ${weightPattern})?)`,
     `the slot of ${child.id}`,
   );
-  return failed ? { child, line, hash: failed } : { child, line, hash: sealed, total: totalOf(referendum, numbers + amended, cutShort) };
+  return failed ? { child, line, hash: failed } : { child, line, hash: sealed, total: totalOf(referendum, numbers + amended, cutShort, weight) };
 }
 
 /**
@@ -186,17 +191,16 @@ function takeGaps(lines, m, referendum, office) {
 }
 
 /**
- * Gives how many of the voters it does not account for.
  * @param {Total} total
  * @param {number} voters
  */
-function checkTotal({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt }, voters) {
+function checkTotal({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, cutShort, weighed, nonVoters }, voters) {
   must(sum(counts) + noAnswer <= tokens, "it counts more ballots than tokens");
   must(lodged <= sum(counts) + noAnswer && sum(counts) + noAnswer + spoilt <= tokens, "it counts more lodged or spoilt than its ballots and tokens allow");
   must(tokens <= voters, "it counts more tokens than voters");
   const spare = voters - tokens - notServed - paper - uncounted;
   must(spare >= 0, "it counts more voters not served, on paper or uncounted than have no token");
-  return spare;
+  must(weighed <= cutShort && between(nonVoters, weighed, weighed > 0 ? spare : 0), "its non-voters do not fit the offices that were cut short");
 }
 
 /**

@@ -15,6 +15,8 @@ const voting = (...counts) => {
 const uncounted = { TOWN: change("uncounted 0", "uncounted 44") };
 /** @param {number} offices */
 const cutShort = (offices) => ({ TOWN: change("closed ", `cut-short ${offices}\nclosed `) });
+/** @param {number} nonVoters */
+const weighed = (nonVoters) => ({ TOWN: change("closed ", `cut-short 1\nnon-voters 1 ${nonVoters}\nclosed `) });
 /** @param {Map<string, Buffer>} files Its towns say that nobody has left a notice. */
 function withoutNotices(files) {
   const name = "referenda/rail/kept-out";
@@ -36,6 +38,7 @@ for (const [name, story, ground, couldChange] of /** @type {[string, import("./p
   ["one ballot short of the share", voting(23, 22), "share_missed", true],
   ["just the share", voting(24, 21), won, true],
   ["all for", voting(46), won, townWeight <= 2],
+  ...(version >= 5 ? [["all for, and the non-voters of a wait that was cut short", { ...voting(46), seal: weighed(44) }, won, true]] : []),
   ["all for, and uncounted voters", { ...voting(46), seal: uncounted }, won, true],
 ])) {
   test(`${name}: ${ground}`, (t) => {
@@ -51,9 +54,11 @@ lie("a misquoted area", /TOP.*area TOWN is misquoted/, { seal: { TOP: change(/(a
 lie("an area left out", /TOP.*its areas are not/, { seal: { TOP: change(/area .*\n/, "") } });
 lie("an area within a gap", /TOP.*its areas are not/, { seal: { TOP: change("gap ", `area sealed ISLE ${"1".repeat(64)}${" 0".repeat(version >= 5 ? 10 : 8)}\ngap `) } });
 lie("paper without an order", /TOWN.*not that of the entries/, { seal: { TOWN: change("paper 0", "paper 1") } });
-lie("some uncounted voters", /TOWN.*not all the rest/, { seal: { TOWN: change("uncounted 0", "uncounted 43") } });
+lie("some uncounted voters", /TOWN.*not of all its non-voters/, { seal: { TOWN: change("uncounted 0", "uncounted 43") } });
 lie("too many uncounted voters", /TOWN.*than have no token/, { seal: { TOWN: change("uncounted 0", "uncounted 45") } });
 lie("a parent hides the uncounted", /TOP.*not the sum/, { seal: { ...uncounted, TOP: change("uncounted 44", "uncounted 0") } });
+if (version >= 5) lie("too few non-voters", /TOWN.*not of all its non-voters/, { seal: weighed(43) });
+if (version >= 5) lie("a parent hides non-voters", /TOP.*not the sum/, { seal: { ...weighed(44), TOP: change("non-voters 1 44", "non-voters 1 4") } });
 if (version >= 5) lie("a town that is cut short twice", /TOWN.*several were cut short/, { seal: cutShort(2) });
 lie("a close at no time", /TOWN.*time does not exist/, { seal: { TOWN: change("1970-01-01", "1970-02-30") } });
 lie("a parent's close", /MID.*slot of TOWN/, { seal: { MID: change("sealed ", "closed 1970-01-01T00:00:02Z\nsealed ") } });

@@ -145,7 +145,7 @@ class Publisher {
     this.put(id, "referenda/rail/seal", seal);
     if (version >= 5) this.put(id, "referenda/rail/paper", Buffer.from(`referendum paper v1\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nfilings 0\n`));
     const total = [...text.matchAll(/^(?:tokens|counts|no-answer|not-served|paper|uncounted|lodged|spoilt) (.*)/gm)].map((match) => match[1]);
-    total.push(...(text.match(/^cut-short .*/m) ?? []));
+    total.push(...(text.match(/^(?:cut-short|non-voters) .*/gm) ?? []));
     return { line: `sealed ${id} ${hex(sha256(text))} ${total.join(" ")}\n`, filling: cat(u8(1), seal) };
   }
 
@@ -172,6 +172,8 @@ class Publisher {
     const lines = this.story.slots?.[id]?.(honest) ?? honest;
     const total = times(7 + optionCount, (i) => sum(lines.map((line) => Number(line.split(" ")[3 + i] ?? 0))));
     const cutShort = sum(lines.map((line) => Number(line.match(/cut-short (\d+)/)?.[1] ?? 0)));
-    return this.seal(id, `${sealText(id, lines, total)}${cutShort ? `cut-short ${cutShort}\n` : ""}${lines.join("")}${areas}gap ISLE ${electorates.ISLE}\n`);
+    const [weighed, nonVoters] = [1, 2].map((i) => sum(lines.map((line) => Number(line.match(/non-voters (\d+) (\d+)/)?.[i] ?? 0))));
+    const marks = (cutShort ? `cut-short ${cutShort}\n` : "") + (weighed ? `non-voters ${weighed} ${nonVoters}\n` : "");
+    return this.seal(id, `${sealText(id, lines, total)}${marks}${lines.join("")}${areas}gap ISLE ${electorates.ISLE}\n`);
   }
 }

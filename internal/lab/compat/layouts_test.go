@@ -61,6 +61,8 @@ var changedUnderManifest5 = []string{
 	"AppendBool AppendU64\t# witness.Append",
 	// Arrivals too pass only between servers. A pulse has one more list, and waiters lack their flags: both ends are optional.
 	"# door.Encode", "# door.ParseArrival", "# ballotbox.Entry", "# ballotbox.readPulse", "# ballotbox.WaitersEntry",
+	// A close has one more byte, which is optional too.
+	"# ballotbox.Entry", "# ballotbox.readClose",
 	// A refusal that officials can undo has one byte more. CHANGELOG.md has the step for clients.
 	"# protocol.Sign", "# protocol.parseRefusal",
 }

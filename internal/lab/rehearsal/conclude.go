@@ -43,7 +43,7 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 		Failed:  func(at check.Place) bool { return r.failed(at.Office, at.Referendum) },
 	})
 	p.Tally.Counts[figures.Lost] = judgement.Lost
-	p.Claims, p.TurnedAway = judgement.Claims, judgement.TurnedAway
+	p.Claims, p.TurnedAway, p.Troubled = judgement.Claims, judgement.TurnedAway, judgement.Troubled
 	serverLogs, err := r.Fleet.Logs()
 	if err != nil {
 		r.problem(fmt.Errorf("reading the replicas' logs: %w", err))

@@ -100,7 +100,8 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 	s.checkResidents() // before what would only follow from it
 	s.recountOrders(at, entries, &tally)
 	s.checkPool(at, tally, entries)
-	tally.Uncounted, tally.CutShort = s.promises.seals[at].Uncounted, s.promises.seals[at].CutShort // no log shows them
+	said := s.promises.seals[at] // no log shows a mark
+	tally.Uncounted, tally.CutShort, tally.Weighed, tally.NonVoters = said.Uncounted, said.CutShort, said.Weighed, said.NonVoters
 	s.checkTally(at, tally)
 	s.checkMembers(at, counted)
 	for _, v := range s.everyone() {

@@ -33,6 +33,8 @@ const (
 	// NoVote is on no list: the referendum is not put to the resident at this office.
 	NoVote Part = "no-vote"
 
+	// keptOutUncounted is KeptOut, at an office that takes all its non-voters as not served.
+	keptOutUncounted Part = "kept-out-uncounted"
 	// somePaper is a vote on paper, at an office that does not say for which referenda.
 	somePaper Part = "some-paper"
 )
@@ -42,6 +44,9 @@ func (p Part) On(list Part) (bool, error) {
 	if p == somePaper && (list == OnPaper || list == NotVoted) {
 		return false, errors.New("the office has cancelled the credential for paper, but does not say for which questions: " +
 			"upgrade its replicas if they run an earlier release, and ask again")
+	}
+	if p == keptOutUncounted {
+		return list == KeptOut || list == NotServed, nil
 	}
 	return p == list || list == NotVoted && (p == Died || p == Other || p == Moved || p == KeptOut), nil
 }
@@ -129,6 +134,9 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 			if part := known[credential]; part != "" {
 				parts[i] = part
 			}
+		}
+		if parts[i] == KeptOut && others == NotServed {
+			parts[i] = keptOutUncounted
 		}
 		if resident.Added && !admitted[resident.Key] {
 			parts[i] = NoVote

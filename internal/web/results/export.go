@@ -30,7 +30,7 @@ var columns = []string{
 	"option", "count", "ballots", "tokens", "missing", "seal",
 	"no_answer", "not_served", "outcome", "could_change", "uncounted", "paper", "kept_out",
 	"paper_count", "total_count", "total_ballots", "paper_received", "paper_blank", "paper_invalid", "paper_contested", "paper_unopened", "certified",
-	"group", "adopted", "newcomers", "moved_in", "moved_out", "reinstated", "cut_short",
+	"group", "adopted", "newcomers", "moved_in", "moved_out", "reinstated", "cut_short", "cut_short_non_voters", "beyond_doubt",
 }
 
 // WriteCSV writes a row for each option at each office, so that referenda with
@@ -67,6 +67,7 @@ func (r *Result) decided() map[string]string {
 	cells := map[string]string{}
 	if o := r.Outcome; o != nil {
 		cells["outcome"], cells["could_change"], cells["certified"] = o.Ground, strconv.FormatBool(o.CouldChange), strconv.FormatBool(o.Certified)
+		cells["beyond_doubt"] = strconv.FormatBool(o.BeyondDoubt)
 	} else if r.ReturnsUnread() {
 		cells["outcome"] = returnsUnread
 	}
@@ -103,7 +104,7 @@ func (a Area) numbers(q *Referendum, option int) map[string]*uint64 {
 	if c := a.Count; c != nil {
 		maps.Copy(all, map[string]*uint64{
 			"count": &c.Options[option], "ballots": &c.Ballots, "tokens": &c.Tokens, "missing": &c.Missing,
-			"no_answer": c.NoAnswer, "not_served": c.NotServed, "uncounted": c.Uncounted, "paper": c.Paper, "cut_short": c.CutShort,
+			"no_answer": c.NoAnswer, "not_served": c.NotServed, "uncounted": c.Uncounted, "paper": c.Paper, "cut_short": c.CutShort, "cut_short_non_voters": c.NonVoters,
 		})
 	}
 	if c := a.Roll; c != nil {

@@ -59,7 +59,7 @@ func (r *Reader) readTotal(ctx context.Context, district key) *Result {
 	if result.Seal, _ = r.seals.get(ctx, district); result.Seal != nil { // that question's own result says why there is none
 		r.findPaper(ctx, district, result)
 		if r.m.TakesVoters() {
-			result.notices, _, _ = r.notices.of(ctx, district.referendum, result.Seal.Towns(r.m))
+			result.notices = r.notices.of(ctx, district.referendum, result.Seal.Towns(r.m))
 		}
 	}
 	return result

@@ -21,13 +21,13 @@ type KeptOut struct {
 // findKeptOut adds the notices to a sealed result, and to each area that its seal counts.
 func (r *Reader) findKeptOut(ctx context.Context, result *Result) {
 	towns := result.Seal.Towns(r.m)
-	counts, final, asking := r.notices.of(ctx, result.referendum, towns)
-	result.KeptOut = &KeptOut{KeptOutSum: result.canvass.SumKeptOut(r.m, result.Seal.Seal, counts), Final: final, Asking: asking}
-	result.notices = counts
+	said := r.notices.of(ctx, result.referendum, towns)
+	sum := result.canvass.SumKeptOut(r.m, result.Seal.Seal, said.counts, said.marked...)
+	result.KeptOut, result.notices = &KeptOut{KeptOutSum: sum, Final: len(said.final) == len(towns), Asking: said.asking}, said
 	r.findRoll(result, towns)
 	sums, unasked := map[string]uint64{}, map[string]bool{}
 	for _, town := range towns {
-		n, known := counts[town]
+		n, known := said.counts[town]
 		for office := town; office >= 0; office = r.m.Offices[office].Parent {
 			id := r.m.Offices[office].ID
 			sums[id], unasked[id] = sums[id]+n, unasked[id] || !known
@@ -41,7 +41,12 @@ func (r *Reader) findKeptOut(ctx context.Context, result *Result) {
 }
 
 func (r *Result) withNotices() record.Decision {
-	return r.canvass.DecideWithNotices(r.m, r.Seal.Seal, r.notices)
+	return r.canvass.DecideWithNotices(r.m, r.Seal.Seal, r.notices.counts, r.notices.marked...)
+}
+
+// mayYetChange reports whether the voters who can still leave a notice are enough, with all others who are left out.
+func (r *Result) mayYetChange() bool {
+	return r.canvass.DecideWithNotices(r.m, r.Seal.Seal, r.notices.final, r.notices.marked...).CouldChange
 }
 
 // keptOutWords never says that nobody was kept out, since a voter who gave up has left no notice.
@@ -49,7 +54,7 @@ func (r *Result) keptOutWords() string {
 	k, what := r.KeptOut, r.l.Say(either(r.Office.ID == r.Referendum.District, "caveat.outcome", "caveat.majority"))
 	var sentences []string
 	switch {
-	case k.Notices > 0 && !k.CouldChange && r.Seal.CutShort > 0: // see caveat
+	case k.Notices > 0 && !k.CouldChange && r.Seal.CutShort > r.Seal.Weighed: // see caveat
 		sentences = []string{r.l.Say("keptOut.some", "count", k.Notices)}
 	case k.Notices > 0:
 		sentences = []string{r.l.Say("keptOut.some", "count", k.Notices), r.l.Say(either(k.CouldChange, "keptOut.could", "keptOut.couldNot"), "what", what)}

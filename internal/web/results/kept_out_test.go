@@ -47,6 +47,16 @@ func TestNoticesAreAddedUpBesideTheTotal(t *testing.T) {
 	}
 }
 
+func TestAnOutcomeIsBeyondDoubtOnlyOnceTheNoticesAreIn(t *testing.T) {
+	for left, want := range map[time.Duration]bool{time.Hour: false, -time.Hour: true} {
+		n := start(t, "", "")
+		postNotices(n, time.Now().Add(left), map[string]int{"O-0-0": 3, "O-0-1": 0, "O-1-0": 0, "O-1-1": 0})
+		if o := read(t, n, "TOP", results.Alone).Outcome; o.BeyondDoubt != want {
+			t.Errorf("with %v left for notices, the outcome is %+v", left, o)
+		}
+	}
+}
+
 type countingSource struct {
 	results.Source
 	asked atomic.Int64

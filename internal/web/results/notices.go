@@ -21,9 +21,10 @@ const (
 
 // Notices is how many voters say that they were kept out of one referendum at one municipal office.
 type Notices struct {
-	Count uint64
-	Late  Late // its orders since the close, which come with the same answer
-	Final bool // neither can change
+	Count  uint64
+	Marked bool // its seal covers them all
+	Late   Late // its orders since the close, which come with the same answer
+	Final  bool // neither can change
 }
 
 // noticeBoard remembers the notices of the municipal offices. No seal carries them upward, so each office is asked, but only
@@ -44,8 +45,14 @@ type posting struct {
 	round   chan struct{} // is closed when the round that is asking it ends; nil if none is
 }
 
-// of returns the known counts by office, whether all are final, and whether some are still being waited for.
-func (b *noticeBoard) of(ctx context.Context, referendum int, towns []int) (counts map[int]uint64, final, asking bool) {
+// noticed is what is known of some offices' notices.
+type noticed struct {
+	counts, final map[int]uint64 // by office; the second only of those that take no more
+	marked        []int
+	asking        bool // some are still being waited for
+}
+
+func (b *noticeBoard) of(ctx context.Context, referendum int, towns []int) noticed {
 	ctx, cancel := context.WithTimeout(ctx, b.wait)
 	defer cancel()
 	b.forgetOld(towns)
@@ -57,15 +64,21 @@ func (b *noticeBoard) of(ctx context.Context, referendum int, towns []int) (coun
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	counts, final = map[int]uint64{}, true
+	n := noticed{counts: map[int]uint64{}, final: map[int]uint64{}}
 	for _, town := range towns {
 		notices, known := b.towns[town].notices[referendum]
 		if known {
-			counts[town] = notices.Count
+			n.counts[town] = notices.Count
 		}
-		final, asking = final && notices.Final, asking || !b.towns[town].asked[referendum]
+		if notices.Final {
+			n.final[town] = notices.Count
+		}
+		if notices.Marked {
+			n.marked = append(n.marked, town)
+		}
+		n.asking = n.asking || !b.towns[town].asked[referendum]
 	}
-	return counts, final, asking
+	return n
 }
 
 // fresh returns how long an answer is not renewed. The offices of all pages count,

@@ -60,7 +60,7 @@ func TestAReaderDoesNotGetTheNoticesOfAnEarlierVisit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		board := noticeBoard{source: &slowTowns{take: noticesWait / 2}, wait: noticesWait, grace: noticesGrace, towns: map[int]*posting{}}
 		for visit := uint64(1); visit < 4; visit++ {
-			if counts, _, _ := board.of(t.Context(), 0, []int{0}); counts[0] != visit {
+			if counts := board.of(t.Context(), 0, []int{0}).counts; counts[0] != visit {
 				t.Errorf("visit %d gets answer %d", visit, counts[0])
 			}
 			time.Sleep(2 * noticesGrace)
@@ -74,7 +74,7 @@ func TestAReaderOfAnArchiveWaitsForItsNotices(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		board := &NewReader(Archived(must.Get(audit.OpenArchive(dir)))).notices
 		board.source = &slowTowns{take: time.Minute}
-		if counts, _, _ := board.of(t.Context(), 0, []int{0}); counts[0] != 1 {
+		if counts := board.of(t.Context(), 0, []int{0}).counts; counts[0] != 1 {
 			t.Errorf("the notices are %v", counts)
 		}
 		time.Sleep(time.Hour) // so that nothing is being read any more

@@ -23,6 +23,8 @@ type Outcome struct {
 	GapsCouldChange      bool `json:"gaps_could_change"`
 	NotServedCouldChange bool `json:"not_served_could_change"`
 	PaperCouldChange     bool `json:"paper_could_change"`
+	// BeyondDoubt says that nobody who was left out could have changed it, whatever notices are still to come.
+	BeyondDoubt bool `json:"beyond_doubt"`
 
 	// Headline, Detail and Caveat say the same in words. Caveat is about the
 	// voters whom the count leaves out.
@@ -59,6 +61,7 @@ func (r *Result) outcome() *Outcome {
 		PaperCouldChange: d.PaperCouldChange,
 		Headline:         r.headline(d, ground), Detail: r.detail(d),
 	}
+	o.BeyondDoubt = passed != nil && !o.CouldChange && !r.mayYetChange()
 	if !r.outcomeUnread() { // the returns say who is left out
 		o.Caveat = r.caveat(d)
 	}
@@ -116,12 +119,18 @@ func (r *Result) caveat(d record.Decision) string {
 	if n := r.Seal.CutShort; n > 0 {
 		sentences = append(sentences, r.l.Say("caveat.cutShort", "count", n))
 	}
+	if s := r.Seal; s.CutShort > 0 && s.CutShort == s.Weighed {
+		sentences = append(sentences, r.l.Say("caveat.nonVoters", "count", s.NonVoters))
+	}
 	could := "caveat.couldNot"
 	if d.CouldChange {
 		could = either(d.GapsCouldChange || d.NotServedCouldChange || d.PaperCouldChange, "caveat.could", "caveat.together")
 	}
-	if len(sentences) > 0 && (d.CouldChange || r.Seal.CutShort == 0 && !r.withNotices().CouldChange) {
+	if len(sentences) > 0 && (d.CouldChange || r.Seal.CutShort == r.Seal.Weighed && !r.withNotices().CouldChange) {
 		sentences = append(sentences, r.l.Say(could, "what", r.l.Say(either(d.Binding, "caveat.outcome", "caveat.majority"))))
+		if !d.CouldChange && r.mayYetChange() {
+			sentences = append(sentences, r.l.Say("caveat.others"))
+		}
 	}
 	if r.Seal.Withdrawn > 0 && !r.Seal.WithdrawnEverywhere() {
 		sentences = append(sentences, r.l.Say("caveat.withdrawn", "count", r.Seal.Withdrawn))

@@ -77,7 +77,7 @@ type Result struct {
 
 	m          *federation.Manifest
 	referendum int
-	notices    map[int]uint64 // by town, of those that have said
+	notices    noticed
 	canvass    record.Canvass
 	at         time.Time // when it was read
 	l          *texts.Language
@@ -194,6 +194,8 @@ type Count struct {
 	Spoilt *uint64 `json:"spoilt"`           // lodgements that held no valid ballot
 	// CutShort counts the offices that stopped waiting while they had signs that voters were being kept out. It is nil where those three are.
 	CutShort *uint64 `json:"cut_short"`
+	// NonVoters is the other entitled non-voters of those offices. It is also nil if one of them does not say.
+	NonVoters *uint64 `json:"cut_short_non_voters"`
 
 	// Withdrawn is the electorate of the offices at which officials withdrew the vote. In a list it is known only with the office's own seal.
 	Withdrawn uint64 `json:"withdrawn,omitempty"`
@@ -262,6 +264,9 @@ func newCount(m *federation.Manifest, t record.Tally, missing uint64, seal [32]b
 	if m.HasPools() {
 		c.Joint, c.Lodged, c.Spoilt = new(t.Joint()), &t.Lodged, &t.Spoilt
 		c.CutShort = &t.CutShort
+	}
+	if m.HasPools() && t.Weighed == t.CutShort {
+		c.NonVoters = &t.NonVoters
 	}
 	return c
 }

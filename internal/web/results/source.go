@@ -38,6 +38,7 @@ func (l live) Notices(ctx context.Context, office int) map[int]Notices {
 	type word struct {
 		referendum, count int
 		late              record.Amended
+		marked            bool
 	}
 	m := l.Manifest()
 	o, agreed := &m.Offices[office], map[int]Notices{}
@@ -50,7 +51,7 @@ func (l live) Notices(ctx context.Context, office int) map[int]Notices {
 			if r == nil || r.KeptOut == nil || r.KeptOut.Notices < 0 {
 				continue
 			}
-			w := word{referendum: referendum, count: r.KeptOut.Notices}
+			w := word{referendum: referendum, count: r.KeptOut.Notices, marked: r.KeptOut.Marked}
 			if r.Desk != nil {
 				w.late = r.Desk.Late
 			}
@@ -60,7 +61,7 @@ func (l live) Notices(ctx context.Context, office int) map[int]Notices {
 			}
 			if said[w] >= o.Majority() {
 				late := Late{Amended: w.late, Known: true}
-				agreed[referendum] = Notices{Count: min(uint64(w.count), m.Electorate(office, referendum)), Late: late, Final: saidLast[w] >= o.Majority()}
+				agreed[referendum] = Notices{Count: min(uint64(w.count), m.Electorate(office, referendum)), Marked: w.marked, Late: late, Final: saidLast[w] >= o.Majority()}
 			}
 		}
 		if len(agreed) == len(o.Questions()) {
@@ -119,12 +120,18 @@ func (a archived) Notices(ctx context.Context, office int) map[int]Notices {
 				roll, err = r.Roll()
 			}
 			if err == nil {
-				found[referendum] = Notices{Count: uint64(len(record.ValidKeptOut(m, office, referendum, notices, onRoll))), Late: archivedLate(r, referendum)}
+				found[referendum] = Notices{Count: uint64(len(record.ValidKeptOut(m, office, referendum, notices, onRoll))), Marked: isMarked(r, referendum), Late: archivedLate(r, referendum)}
 			}
 			return err
 		})
 	}
 	return found
+}
+
+// isMarked reports false for a seal that cannot be read, which only lets its notices weigh more.
+func isMarked(r api.Reader, referendum int) bool {
+	seal, err := r.Seal(referendum)
+	return err == nil && seal.IsMarked()
 }
 
 func (archived) Status(context.Context, federation.ReplicaID) (api.Status, error) {

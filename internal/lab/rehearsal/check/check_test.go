@@ -62,6 +62,8 @@ func TestWhatBreaksNoPromiseIsNoViolation(t *testing.T) {
 		"a lost ballot of a failed town":     {1, func(v *vote) { v.loseBallot(); v.failed = true }},
 		"a floor that an outage stranded":    {0, func(v *vote) { v.strandFloor(); v.Faults = down }},
 		"no count after an outage, owned up": {0, func(v *vote) { v.unlist(); v.uncounted, v.Faults = 79, down }},
+		"a wait cut short by an outage":      {0, func(v *vote) { v.cutShort, v.Faults = 1, down }},
+		"a wait cut short by overload":       {0, func(v *vote) { v.retryLast(nil); v.cutShort = 1 }},
 		"a seal that could not count, after overload": {0, func(v *vote) {
 			v.retryLast(nil)
 			v.uncounted = 78
@@ -167,6 +169,7 @@ var refusalBreaches = []breach{
 		v.voters[members].Began = lastCall + 1
 		v.uncounted, v.Faults = 78, []history.Fault{{Do: scenario.Kill, Office: town, Replicas: []int{0}, From: -20, To: history.Never}}
 	}},
+	{punctual, "its wait was cut short", func(v *vote) { v.cutShort = 1 }},
 	{punctual, "left them behind", (*vote).joinFirst},
 	{punctual, "in no count", func(v *vote) { v.notServed, v.Faults = nil, down }},
 	{punctual, "in no count", func(v *vote) { v.notServed, v.uncounted, v.Faults = nil, 79, killed }},

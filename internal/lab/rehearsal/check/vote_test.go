@@ -43,6 +43,7 @@ type vote struct {
 	notices    []record.KeptOut
 	failed     bool   // the total leaves both out
 	uncounted  uint64 // in the village
+	cutShort   uint64 // the same
 	answers    []history.Answer
 	serverLog  string
 	moreFields string // of the scenario
@@ -210,9 +211,10 @@ func (v *vote) judge(t *testing.T) (violations []string, lost int64) {
 	sealed := map[Place]*record.SignedSeal{{town, 0}: sealOf(19, 1).Seal}
 	totals := map[Place]Total{
 		{town, 0}:    {Listed: logs.NotServed(Place{town, 0})},
-		{village, 0}: {Listed: logs.NotServed(Place{village, 0}), Tally: record.Tally{Uncounted: v.uncounted}},
+		{village, 0}: {Listed: logs.NotServed(Place{village, 0}), Tally: record.Tally{Uncounted: v.uncounted, CutShort: v.cutShort}},
 	}
 	_, unkept := Claims(s, j.Claims, j.TurnedAway, totals, slices.Concat(v.Faults, inVillage))
+	unkept = append(unkept, CutShort(s, j.Troubled, totals, slices.Concat(v.Faults, inVillage))...)
 	return slices.Concat(
 		j.Violations, unkept, c.Batches(logs, Place{town, 0}), Totals(s, v.Published),
 		c.Answers(v.answers, sealed), c.ServerLogs(map[int][]string{town: {v.serverLog}}, witnesses),

@@ -31,6 +31,8 @@ type Judgement struct {
 	Claims []Claim
 	// TurnedAway has the places where a voter could not get in shortly before the hard stop.
 	TurnedAway []Place
+	// Troubled has the places whose voters may have looked as if some were being kept out.
+	Troubled []Place
 }
 
 // A trial holds witnesses against the evidence.
@@ -80,7 +82,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 			t.add(fair, Place{w.Office, anyReferendum}, "%s is named by a verdict", w)
 		}
 	}
-	return Judgement{t.lines, t.recount, lost, claims, slices.Collect(maps.Keys(turnedAway))}
+	return Judgement{t.lines, t.recount, lost, claims, slices.Collect(maps.Keys(turnedAway)), t.signsOfTrouble(witnesses)}
 }
 
 // runStarts dates each run by the first invitation that anyone saw. On a busy machine

@@ -56,7 +56,8 @@ type Witness struct {
 	settled      float64 // when they began or last came back, if they then stayed
 	joined       float64 // when a door first took their join, or 0
 	retries      []retry
-	setBack      float64 // when they last lost a connection or a run, or were turned away, or 0
+	vanished     []float64 // when they left without a goodbye
+	setBack      float64   // when they last lost a connection or a run, or were turned away, or 0
 
 	runs       []attempt
 	tokens     []token
@@ -151,6 +152,8 @@ func (h *hearing) hear(e *history.Event) {
 	case history.Retrying:
 		this := retry{*cmp.Or(e.Server, &history.Server{h.Office, -1}), e.At}
 		h.retries = append(slices.DeleteFunc(h.retries, func(r retry) bool { return r.server == this.server }), this)
+	case history.Vanished:
+		h.vanished = append(h.vanished, e.At)
 	case history.Joined:
 		h.joined = cmp.Or(h.joined, e.At)
 	case history.Invited, history.Mixing, history.LeftOut, history.Voided:

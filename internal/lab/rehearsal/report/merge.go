@@ -31,6 +31,7 @@ func Merge(partials []*Partial) (*Report, error) {
 		Totals: all.Totals, Seen: all.Seen, Faults: all.Faults, Recount: all.Recount, Complete: all.Whole,
 	})
 	uncounted, unkept := check.Claims(s, all.Claims, all.TurnedAway, all.Totals, all.Faults)
+	unkept = append(check.CutShort(s, all.Troubled, all.Totals, all.Faults), unkept...)
 	r := &Report{
 		Version: Version, Seed: s.Seed, Machines: all.Machines,
 		Problems: distinct(all.Problems), Notes: distinct(all.Notes), Violations: distinct(slices.Concat(all.Violations, Shorten(broken), Shorten(unkept))),
@@ -85,6 +86,7 @@ func (p *Partial) add(other *Partial) {
 	p.Notes, p.Replicas = append(p.Notes, other.Notes...), append(p.Replicas, other.Replicas...)
 	p.Faults, p.Seen = append(p.Faults, other.Faults...), append(p.Seen, other.Seen...)
 	p.Claims, p.TurnedAway = append(p.Claims, other.Claims...), append(p.TurnedAway, other.TurnedAway...)
+	p.Troubled = append(p.Troubled, other.Troubled...)
 	p.Whole = p.Whole && other.Whole
 	p.Tally.Merge(other.Tally)
 	p.Recount.Merge(other.Recount)

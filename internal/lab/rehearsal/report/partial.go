@@ -43,6 +43,7 @@ type Partial struct {
 	Recount    check.Recount
 	Claims     []check.Claim
 	TurnedAway []check.Place
+	Troubled   []check.Place
 	Seen       []history.Seal
 	// Whole says that every voter of this machine was recorded and checked.
 	Whole bool

@@ -21,6 +21,8 @@ type Close struct {
 	Uncounted bool
 	// CutShort says that there were only signs of that. Uncounted comes before it.
 	CutShort bool
+
+	unweighed bool // it is of a release up to 0.9.0
 }
 
 // Entry returns the entry that carries c out.
@@ -28,8 +30,11 @@ func (c *Close) Entry() []byte {
 	b := wire.AppendU8(head(kindClose, shuffle.RunID{}, len(c.Requests)*federation.RequestSize), c.Lane)
 	b = wire.AppendList(wire.AppendU64(b, uint64(c.Closes.UnixMilli())), c.Requests, appendRequest)
 	b = wire.AppendBool(wire.AppendU64(b, uint64(c.At.UnixMilli())), c.Uncounted)
-	if c.CutShort {
-		b = wire.AppendBool(wire.AppendBool(b, false), true)
+	if c.CutShort || !c.unweighed {
+		b = wire.AppendBool(wire.AppendBool(b, false), c.CutShort)
+	}
+	if !c.unweighed {
+		b = wire.AppendBool(b, true)
 	}
 	return b
 }
@@ -45,6 +50,7 @@ func readClose(r *wire.Reader) *Close {
 	if r.Len() > 0 {
 		c.CutShort = r.Bool()
 	}
+	c.unweighed = r.Len() == 0 || !r.Bool()
 	return c
 }
 
@@ -53,6 +59,7 @@ type End struct {
 	At        time.Time
 	Uncounted bool
 	CutShort  bool
+	Weighed   bool // its mark is only of the entitled; see [record.Box.Weigh]
 }
 
 // End returns how a closed lane closed.
@@ -87,7 +94,10 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	c := readClose(r)
 	c.Uncounted = c.Uncounted || b.withdrawn() // anybody may have been turned away since
 	lane, requests := c.Lane, c.Requests
-	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted, CutShort: c.CutShort && !c.Uncounted && b.manifest.HasPools()}
+	b.ends[lane] = End{
+		At: c.At, Uncounted: c.Uncounted, CutShort: c.CutShort && !c.Uncounted && b.manifest.HasPools(),
+		Weighed: (c.Uncounted || c.CutShort) && !c.unweighed && b.manifest.HasPools(),
+	}
 	b.closed |= federation.Lane(lane)
 	b.amendments.lanes[lane].Close()
 	requests = append(requests, b.closeV2(lane)...)

@@ -110,6 +110,9 @@ func (b *Box) complete(lane int) *record.Box {
 	if b.ends[lane].CutShort {
 		b.lanes[lane].CutShort()
 	}
+	if b.ends[lane].Weighed {
+		b.lanes[lane].Weigh(b.amendments.lanes[lane].ElectorateOnline())
+	}
 	return b.lanes[lane]
 }
 

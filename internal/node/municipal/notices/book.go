@@ -5,7 +5,7 @@
 //
 //   - A lane has at most one notice of each credential, and none until it has closed.
 //   - It has none of a credential that voted, was cancelled before its close or issued after it, or that its seal
-//     counts as not served or as uncounted. So the notices can be added to those two counts.
+//     counts as not served. So the notices can be added to that count.
 //   - An office that gets no notice sets no timer and logs nothing.
 package notices
 
@@ -76,18 +76,7 @@ func (b *book) lacks(k record.KeptOut) (voter int, lanes federation.Lanes) {
 	if !onRoll || !b.manifest.TakesVoters() {
 		return voter, 0
 	}
-	return voter, k.Lanes & b.box.Closed() & b.box.EntitledIn(voter) &^ (b.box.Spent(voter) | b.inSeal(voter) | b.recorded[voter])
-}
-
-// inSeal returns the lanes whose seals count a voter as not served or as uncounted.
-func (b *book) inSeal(voter int) federation.Lanes {
-	lanes := b.box.Listed(voter)
-	for lane := range (b.box.Closed() &^ b.box.Spent(voter)).All() {
-		if b.box.End(lane).Uncounted && b.box.EntitledIn(voter).Has(lane) {
-			lanes |= federation.Lane(lane)
-		}
-	}
-	return lanes
+	return voter, k.Lanes & b.box.Closed() & b.box.EntitledIn(voter) &^ (b.box.Spent(voter) | b.box.Listed(voter) | b.recorded[voter])
 }
 
 // Of returns the notices of a lane, in the order of the log. The slice is only ever appended to.

@@ -61,7 +61,7 @@ func TestALeaderCanLogOnlyTheNoticesThatCount(t *testing.T) {
 		"a voter who is in no count": {[][]byte{closing(false), encode(1, []record.KeptOut{forged, good, good}), encode(1, []record.KeptOut{good})}, 1},
 		"a forgery":                  {[][]byte{closing(false), encode(1, []record.KeptOut{forged})}, 0},
 		"listed, or on paper":        {[][]byte{closing(false), encode(1, []record.KeptOut{noticeOf(listed), noticeOf(onPaper)})}, 0},
-		"uncounted":                  {[][]byte{closing(true), encode(1, []record.KeptOut{good})}, 0},
+		"uncounted":                  {[][]byte{closing(true), encode(1, []record.KeptOut{good})}, 1},
 		"before the close":           {[][]byte{encode(1, []record.KeptOut{good}), closing(false)}, 0},
 		"after the lane's day":       {[][]byte{closing(false), encode(2, []record.KeptOut{good})}, 0},
 	} {

@@ -144,7 +144,7 @@ func (d *Desk) collect(k record.KeptOut) {
 func (d *Desk) answer(conn host.Conn, k record.KeptOut) {
 	noted := protocol.Noted{Credential: k.Credential, Clock: d.Clock()}
 	if voter, onRoll := d.roll.Index(k.Credential); onRoll {
-		noted.Recorded, noted.InSeal = k.Lanes&d.recorded[voter], k.Lanes&d.inSeal(voter)
+		noted.Recorded, noted.InSeal = k.Lanes&d.recorded[voter], k.Lanes&d.box.Listed(voter)
 	}
 	for lane := range d.manifest.Offices[d.office].Lanes().All() {
 		noted.Closes = append(noted.Closes, d.box.Closes(lane))
