@@ -19,6 +19,7 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/federation"
+	"referendum/internal/base/fan"
 	"referendum/internal/base/pause"
 	"referendum/record"
 )
@@ -51,6 +52,9 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 	if _, err := (remote.AtOnce{Client: client}).Seal(ctx, office, referendum); err == nil {
 		return nil, ErrSealed
 	}
+	if isEmbargoed(ctx, client, office, referendum) {
+		return nil, errors.New("it cannot be recovered yet: it keeps its count back until all towns have closed, or the hard stop has come")
+	}
 	c := &Case{batches: newKnownBatches()}
 	err := client.Read(ctx, office, func(r api.Reader) error { return c.readOffice(r, referendum) })
 	if errors.Is(err, api.ErrNotSealed) {
@@ -60,6 +64,21 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 	}
 	c.askHolders(ctx, client, office, referendum)
 	return c, ctx.Err()
+}
+
+// isEmbargoed goes by the first majority that answers alike.
+func isEmbargoed(ctx context.Context, client *remote.Client, office, referendum int) bool {
+	m, said := client.Manifest(), map[bool]int{}
+	for a := range fan.Once(ctx, len(m.Offices[office].Replicas), func(ctx context.Context, replica int) (api.Status, error) {
+		return client.Status(ctx, federation.ReplicaID{Office: office, Replica: replica})
+	}) {
+		r := a.Value.Referendum(m.Referenda[referendum].ID)
+		embargoed := r != nil && r.Embargoed
+		if said[embargoed]++; said[embargoed] == m.Offices[office].Majority() {
+			return embargoed
+		}
+	}
+	return false
 }
 
 func (c *Case) readOffice(r api.Reader, referendum int) (err error) {
