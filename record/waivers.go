@@ -41,7 +41,9 @@ func openWaived(m *federation.Manifest, text []byte) (*Order, error) {
 	var claims sig.Batch
 	for i, card := range o.Register.Cards {
 		o.Waivers = append(o.Waivers, sig.Signature(joined[i*waiverSize:]))
-		claims.Add(card, federation.WaiverDigest(), o.Waivers[i])
+		if !federation.IsPaperKey(card) { // which can sign nothing, and has no online vote to lose
+			claims.Add(card, federation.WaiverDigest(), o.Waivers[i])
+		}
 	}
 	if !bytes.Equal(o.Dispatched(), text) {
 		return nil, malformed("the order's waivers are not in canonical form")

@@ -153,7 +153,7 @@ func (t *Tray) ask(ctx context.Context, credentials []sig.PublicKey) []answer {
 		}
 	})
 	byCard := map[sig.PublicKey]answer{}
-	for some := range slices.Chunk(slices.Compact(cards), record.MaxCards) {
+	for _, some := range t.registrations(slices.Compact(cards)) {
 		senders.Go(func() error {
 			fates, err := t.send(ctx, some)
 			mu.Lock()

@@ -2,10 +2,12 @@ package clerk
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"referendum/federation"
 	"referendum/internal/officials/residents"
+	"referendum/record"
 	"referendum/sig"
 )
 
@@ -27,14 +29,27 @@ func (t *Tray) unlock(row Row) error {
 	return nil
 }
 
-// waiversOf returns nil unless each card has one.
-func (t *Tray) waiversOf(cards []sig.PublicKey) (waivers []sig.Signature) {
+func (t *Tray) lacksWaiver(card sig.PublicKey) bool {
+	_, has := t.waivers[card]
+	return !has && !federation.IsPaperKey(card)
+}
+
+// registrations keeps the cards that lack a waiver apart, since the office may refuse all that come with them.
+func (t *Tray) registrations(cards []sig.PublicKey) [][]sig.PublicKey {
+	byLack := map[bool][]sig.PublicKey{}
 	for _, card := range cards {
-		waiver, has := t.waivers[card]
-		if !has {
-			return nil
-		}
-		waivers = append(waivers, waiver)
+		byLack[t.lacksWaiver(card)] = append(byLack[t.lacksWaiver(card)], card)
+	}
+	return slices.AppendSeq(slices.Collect(slices.Chunk(byLack[false], record.MaxCards)), slices.Chunk(byLack[true], record.MaxCards))
+}
+
+// waiversOf returns nil if any card lacks one.
+func (t *Tray) waiversOf(cards []sig.PublicKey) (waivers []sig.Signature) {
+	if slices.ContainsFunc(cards, t.lacksWaiver) {
+		return nil
+	}
+	for _, card := range cards {
+		waivers = append(waivers, t.waivers[card])
 	}
 	return waivers
 }
