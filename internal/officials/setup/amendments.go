@@ -106,7 +106,29 @@ func checkMove(m *federation.Manifest, a *federation.Amendment) error {
 			}
 		}
 	}
-	return checkPorts([]string{a.Address})
+	return errors.Join(checkNeighbours(m, a), checkPorts([]string{a.Address}))
+}
+
+// checkNeighbours lets no move put a town on one host with its relay or holder, unless the manifest has that already.
+func checkNeighbours(m *federation.Manifest, a *federation.Amendment) error {
+	helps := func(helper, town int) bool {
+		isHelpers := func(relay federation.ReplicaID) bool { return relay.Office == helper }
+		return slices.Contains(m.Offices[town].Holders, helper) || slices.ContainsFunc(m.Offices[town].Relays, isHelpers)
+	}
+	own := &m.Offices[a.Server.Office]
+	sharedAtFirst := func(r federation.Replica) bool { return own.RunsOn(r.Host()) }
+	for office := range m.Offices {
+		servers := m.Offices[office].Servers()
+		if !helps(office, a.Server.Office) && !helps(a.Server.Office, office) || slices.ContainsFunc(servers, sharedAtFirst) {
+			continue
+		}
+		for server := range servers {
+			if id := (federation.ReplicaID{Office: office, Replica: server}); m.Replica(id).Host() == a.Host() {
+				return fmt.Errorf("%s runs on %s, and with %s on the same host its operator could read ballots, so choose another", m.ReplicaName(id), a.Host(), own.ID)
+			}
+		}
+	}
+	return nil
 }
 
 func amendedKeyName(key sig.PublicKey) string {
