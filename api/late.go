@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strconv"
 
 	"referendum/federation"
 	"referendum/merkle"
@@ -44,6 +45,13 @@ func (r Reader) LateOrders(referendum int) (*LateRecord, error) {
 		}
 	}
 	return nil, errors.New("the list of late orders is over its limit")
+}
+
+// FirstLateOrders returns the record as it was with so many orders. A replica signs that only while the paper polls are open.
+func (r Reader) FirstLateOrders(referendum, orders int) (*LateRecord, error) {
+	get := r.Get
+	r.Get = func(name string, limit int) ([]byte, error) { return get(name+"/"+strconv.Itoa(orders), limit) }
+	return r.LateOrders(referendum)
 }
 
 // HasMajority reports whether a majority of the office's replicas have signed every page.

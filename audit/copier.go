@@ -22,6 +22,12 @@ func anySeal(*record.SignedSeal) error { return nil }
 // visitTop asks for the parent's seal itself, since an archive keeps no slots that may still change.
 func (c copier) visitTop(_ context.Context, at place) { c.checkAbove(at, nil) }
 
+func (c copier) finish(ctx context.Context, _ map[place]*record.Book) {
+	if !c.ofTest {
+		c.source.(*mirror).renewSetAside(ctx, c.walker)
+	}
+}
+
 func (c copier) visitParent(ctx context.Context, office int) {
 	for _, seal := range c.soundSeals(office, anySeal) {
 		_, slots := read(ctx, c.walker, office, func(r api.Reader) ([]record.Filling, error) { return r.SealedFillings(seal.Seal) })

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -34,10 +33,10 @@ func Download(ctx context.Context, from Source, dir string, options Options) (*R
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	copies := newMirror(archive, from, abort)
-	open := copies.openLateOrders(ctx)
+	copies.open = copies.openLateOrders(ctx)
 	w := &walker{source: copies, manifest: from.Manifest(), options: options}
 	report, err := w.run(ctx, copier{w})
-	if err := cmp.Or(err, copies.setAsideOutrun(w, open)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return report, w.addTest(ctx, func(ctx context.Context) (*Report, error) {
@@ -90,10 +89,9 @@ type mirror struct {
 	from  Source
 	abort context.CancelCauseFunc // a failed write is no office's fault, and ends the download
 
-	writing     sync.Mutex // two reads may bring the same file
-	amendments  int        // how many the archive has, or -1 if its file is damaged
-	grown       bool       // the archive has a file that it had not
-	lateRenewed sync.Map   // the places whose late orders a majority has shown
+	writing    sync.Mutex     // two reads may bring the same file
+	amendments int            // how many the archive has, or -1 if its file is damaged
+	open       map[place]bool // whose late orders a new file may outrun
 }
 
 // newMirror gives the archive the source's manifest, which from then on has the amendments of both.
@@ -147,7 +145,9 @@ func (m *mirror) write(office int, files []file) error {
 	}
 	for _, f := range files {
 		if _, err := os.Stat(m.path(office, f.name)); err != nil {
-			m.grown = true
+			if err := m.setAsideOpen(); err != nil {
+				return err
+			}
 		}
 		if err := replaceFile(m.path(office, f.name), f.body); err != nil {
 			return err

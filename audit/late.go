@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"referendum/api"
@@ -13,9 +14,11 @@ import (
 // their desk. The record counts only with the signatures of a majority of the office's replicas, so that one
 // liar can neither hide an order nor add one that was refused. No total of online ballots rests on it.
 
-// gatherLateRecords returns the different records that the source has, each with the signatures of all who show it.
-func (w *walker) gatherLateRecords(ctx context.Context, at place) (map[merkle.Hash]*api.LateRecord, error) {
+// gatherLateRecords returns the different records that the source has, each with the signatures of all who show it,
+// and the number of orders that a majority of them did not exceed.
+func (w *walker) gatherLateRecords(ctx context.Context, at place) (_ map[merkle.Hash]*api.LateRecord, reached int, _ error) {
 	var mu sync.Mutex
+	var lengths []int
 	shown := map[merkle.Hash]*api.LateRecord{}
 	get := func(r api.Reader) (*api.LateRecord, error) { return r.LateOrders(at.referendum) }
 	gather := func(l *api.LateRecord) (size int) {
@@ -26,17 +29,27 @@ func (w *walker) gatherLateRecords(ctx context.Context, at place) (map[merkle.Ha
 		} else {
 			shown[l.Hash] = l
 		}
+		lengths = append(lengths, len(l.Orders))
 		return 0
 	}
 	source := w.source
 	if m, copying := source.(*mirror); copying {
 		source = m.from // or the archive's own copy would pass for the word of a majority
 	}
-	if _, running := source.(replicated); running {
-		_, err := surveyLatest(ctx, w, source, at.office, get, gather)
-		return shown, err
+	replicas, running := source.(replicated)
+	if !running {
+		return shown, 0, source.Read(ctx, at.office, (&measures[*api.LateRecord]{get: get, size: gather}).take)
 	}
-	return shown, source.Read(ctx, at.office, (&measures[*api.LateRecord]{get: get, size: gather}).take)
+	if _, err := surveyLatest(ctx, w, source, at.office, get, gather); err != nil || len(shown) == 0 {
+		return shown, 0, err
+	}
+	slices.Sort(lengths)
+	reached = lengths[min(len(lengths), w.manifest.Offices[at.office].Majority())-1]
+	if longestOfAMajority(shown, reached) == nil { // while desks are busy, orders come between the answers
+		get = func(r api.Reader) (*api.LateRecord, error) { return r.FirstLateOrders(at.referendum, reached) }
+		replicas.ReadEach(ctx, at.office, (&measures[*api.LateRecord]{get: get, size: gather}).take)
+	}
+	return shown, reached, nil
 }
 
 // readLateOrders takes the longest record that a majority have signed, and has a download keep their signatures.
@@ -44,13 +57,13 @@ func (w *walker) readLateOrders(ctx context.Context, at place) (_ []api.LateOrde
 	if ref := &w.manifest.Referenda[at.referendum]; !ref.PaperCloses.After(ref.Closes) {
 		return nil, true
 	}
-	shown, err := w.gatherLateRecords(ctx, at)
-	// While desks are busy, an order can come between the answers of two replicas.
+	shown, reached, err := w.gatherLateRecords(ctx, at)
+	// A replica may be a moment behind another.
 	const furtherTries = 4
-	for try := 0; try < furtherTries && len(shown) > 1 && longestOfAMajority(shown) == nil; try++ {
-		shown, err = w.gatherLateRecords(ctx, at)
+	for try := 0; try < furtherTries && len(shown) > 1 && longestOfAMajority(shown, reached) == nil; try++ {
+		shown, reached, err = w.gatherLateRecords(ctx, at)
 	}
-	agreed := longestOfAMajority(shown)
+	agreed := longestOfAMajority(shown, reached)
 	switch {
 	case len(shown) == 0 && (err == nil || api.Absent(err)):
 		w.note(at, "it shows no record of its orders after the close, so it is not known who was registered for paper since")
@@ -71,24 +84,9 @@ func (w *walker) readLateOrders(ctx context.Context, at place) (_ []api.LateOrde
 	return agreed.Orders, true
 }
 
-// keepLateOrders lets no record of a majority give way to a shorter one.
-func (m *mirror) keepLateOrders(ctx context.Context, at place, agreed *api.LateRecord) {
-	m.lateRenewed.Store(at, nil)
-	var own *api.LateRecord
-	if m.Archive.Read(ctx, at.office, func(r api.Reader) (err error) {
-		own, err = r.LateOrders(at.referendum)
-		return err
-	}) == nil && own.HasMajority() && len(own.Orders) > len(agreed.Orders) {
-		return
-	}
-	for name, body := range agreed.Pages() {
-		_ = m.keep(at.office, file{name, body}) // a failed write ends the download
-	}
-}
-
-func longestOfAMajority(shown map[merkle.Hash]*api.LateRecord) (longest *api.LateRecord) {
+func longestOfAMajority(shown map[merkle.Hash]*api.LateRecord, least int) (longest *api.LateRecord) {
 	for _, l := range shown {
-		if l.HasMajority() && (longest == nil || len(l.Orders) > len(longest.Orders)) {
+		if l.HasMajority() && len(l.Orders) >= least && (longest == nil || len(l.Orders) > len(longest.Orders)) {
 			longest = l
 		}
 	}

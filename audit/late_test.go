@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"referendum/api"
@@ -104,5 +105,33 @@ func TestAnArchiveCountsOnlyTheLateOrdersOfAMajority(t *testing.T) {
 	must.Do(os.WriteFile(page, must.Get(api.SignLateOrders(f.Signer(0, 0), 0, 0, honest[:1])), 0o600))
 	if cards, known := lateCards(); known {
 		t.Errorf("one replica's word gives %d late cards", cards)
+	}
+}
+
+// An order comes before each answer, so no two replicas ever show the same list.
+func TestBusyDesksLeaveTheLateOrdersKnown(t *testing.T) {
+	t.Parallel()
+	a := recordtest.NewDesk(deskFederation(), 0, 0)
+	n, again := deskDay{late: [2][]*record.Order{{a.Delegation(), a.Registration(34)}}}.publish(t), a.Registration(34)
+	var oneAnswer sync.Mutex
+	for replica := range 3 {
+		n.Wrap(federation.ReplicaID{Replica: replica}, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.Contains(r.URL.Path, api.LateOrdersDir) {
+					oneAnswer.Lock()
+					defer oneAnswer.Unlock()
+					published := n.Offices[0].Referenda[0]
+					n.Offices[0].Change(func() { published.LateOrders = append(published.LateOrders, again) })
+				}
+				next.ServeHTTP(w, r)
+			})
+		})
+	}
+	dir := t.TempDir()
+	wantFindings(t, must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{})))
+	for from, source := range map[string]audit.Source{"the office": n.Client(), "the archive": must.Get(audit.OpenArchive(dir))} {
+		if late, known := recount(t, source).Late[0][0]; !known || late.Paper != 1 {
+			t.Errorf("%s gives %d late cards, want 1", from, late.Paper)
+		}
 	}
 }

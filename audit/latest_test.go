@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -86,6 +87,35 @@ func TestOlderLateOrdersInAResumedArchiveAccuseNobody(t *testing.T) {
 	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
 	if report := recount(t, must.Get(audit.OpenArchive(dir))); report.Wrong() {
 		t.Errorf("found %q", report.Findings)
+	}
+}
+
+func TestNoLaterDownloadLetsOlderLateOrdersAccuse(t *testing.T) {
+	t.Parallel()
+	f := deskFederation()
+	moved := rt.NewDesk(f, 1, 0).Cancellation(38, record.Cancellation{Cause: record.Moved})
+	arrival := rt.NewDesk(f, 0, 0).Admission(firstSpare, &record.Departure{From: 1, Credential: f.Rolls[1].Key(38)})
+	for _, cut := range []bool{true, false} {
+		n, dir := deskDay{sealed: [2][]*record.Order{{arrival}}}.publish(t), t.TempDir()
+		must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{Offices: func(office int) bool { return office == 1 }}))
+		n.Offices[1].Change(func() { n.Offices[1].Referenda[0].LateOrders = []*record.Order{moved} })
+		ctx, stop := context.WithCancel(t.Context())
+		for replica := 0; cut && replica < 3; replica++ {
+			n.Wrap(federation.ReplicaID{Replica: replica}, func(next http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if strings.HasSuffix(r.URL.Path, api.VerdictsName) { // the last that is asked of a town
+						stop()
+					}
+					next.ServeHTTP(w, r)
+				})
+			})
+		}
+		_, err := audit.Download(ctx, n.Client(), dir, audit.Options{Offices: func(office int) bool { return office != 1 }})
+		stop()
+		report := recount(t, must.Get(audit.OpenArchive(dir)))
+		if _, known := report.Late[0][1]; report.Wrong() || (err != nil) != cut || known == cut {
+			t.Errorf("after a download that ended with %v, the late orders are known: %v, and the audit finds %q", err, known, report.Findings)
+		}
 	}
 }
 

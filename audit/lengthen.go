@@ -12,7 +12,7 @@ import (
 // A district whose keepers have destroyed their secrets can never say more. An archive without a book gets
 // none this way, since its audit would then pass.
 func (m *mirror) lengthenBook(ctx context.Context, at place) {
-	own, err := m.Book(ctx, at.office, at.referendum, nil)
+	own, err := m.signedBook(ctx, at)
 	if err != nil {
 		return
 	}

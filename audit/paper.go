@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,9 +29,29 @@ func (a *Archive) Book(ctx context.Context, office, referendum int, earlier *rec
 	w := &walker{source: a, manifest: a.manifest}
 	total, err := read(ctx, w, office, func(r api.Reader) (*record.PaperTotal, error) { return r.PaperTotal(referendum) })
 	if err == nil && total != nil && earlier != nil && earlier.CheckTotal(total) == nil {
-		return earlier, nil
+		return earlier, a.checkLatest(earlier)
 	}
-	return w.readBook(ctx, place{office, referendum})
+	book, err := a.signedBook(ctx, place{office, referendum})
+	if err != nil {
+		return nil, err
+	}
+	return book, a.checkLatest(book)
+}
+
+func (a *Archive) signedBook(ctx context.Context, at place) (*record.Book, error) {
+	return (&walker{source: a, manifest: a.manifest}).readBook(ctx, at)
+}
+
+// checkLatest fails if the archive has a page of a book that reaches beyond its total.
+func (a *Archive) checkLatest(book *record.Book) error {
+	pages, _ := os.ReadDir(a.path(book.Office, api.ReferendumName(a.manifest, book.Referendum, api.BookDir))) // an empty book has none
+	for _, page := range pages {
+		_, last, _ := strings.Cut(page.Name(), "-")
+		if end, err := strconv.ParseUint(last, 10, 31); err == nil && int(end) > book.Len() {
+			return fmt.Errorf("%w: the archive has later filings than its paper total covers, in %s%s", api.ErrUnreachable, api.BookDir, page.Name())
+		}
+	}
+	return nil
 }
 
 // readBook takes the fullest copy, and no other, since a majority has signed for it.
@@ -87,6 +110,9 @@ func (w *walker) readBooks(ctx context.Context, places map[place]bool) map[place
 // bookOf returns nil for a book that is wrong, or cannot be had. Only the top's is owed, since that has all that counts.
 func (w *walker) bookOf(ctx context.Context, at place) *record.Book {
 	book, err := w.readBook(ctx, at)
+	if archive, archived := w.source.(*Archive); archived && err == nil {
+		err = archive.checkLatest(book)
+	}
 	switch {
 	case err == nil:
 		return book
@@ -107,9 +133,7 @@ func (w *walker) isTop(at place) bool {
 	return at.office == w.manifest.Referenda[at.referendum].District || !w.selected(w.manifest.Offices[at.office].Parent)
 }
 
-func (c copier) visitBooks(map[place]*record.Book) {}
-
-func (a auditor) visitBooks(books map[place]*record.Book) {
+func (a auditor) finish(_ context.Context, books map[place]*record.Book) {
 	var wrong []place
 	for at, book := range books {
 		if err := a.checkFilings(at, book, books); err != nil {

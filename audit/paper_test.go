@@ -172,6 +172,25 @@ func TestTheAuditOfPaperMissesALostFile(t *testing.T) {
 	}
 }
 
+// withOlderTotal returns an archive with a recount that turns the outcome, and the district's total from before that.
+func withOlderTotal(t *testing.T, name string) (dir string) {
+	v := newPaperVote(t, paperSpec())
+	v.file(v.returns(40, 10)...)
+	dir, _ = v.audit(t, name)
+	total := filepath.Join(dir, "offices/TOP/referenda/federal/paper")
+	older := must.Get(os.ReadFile(total))
+	v.file(rt.Revised(v.returns(30, 10)[2], 2))
+	must.Get(audit.Download(t.Context(), v.Client(), dir, audit.Options{}))
+	must.Do(os.WriteFile(total, older, 0o600))
+	return dir
+}
+
+func TestTheAuditOfPaperMissesTheTotalOfLaterFilings(t *testing.T) {
+	t.Parallel()
+	dir := withOlderTotal(t, "incomplete, an older total")
+	wantFindings(t, recount(t, must.Get(audit.OpenArchive(dir))), "unreachable: office TOP, referendum federal*later filings")
+}
+
 // The second verifier must decide each of these alike.
 func TestTheAuditOfPaperPassesRandomCounts(t *testing.T) {
 	t.Parallel()

@@ -48,8 +48,8 @@ type visitor interface {
 	visitParent(ctx context.Context, office int)
 	// visitTop is for a seal whose parent is not visited.
 	visitTop(ctx context.Context, at place)
-	// visitBooks comes last, with the books of returns that could be read.
-	visitBooks(map[place]*record.Book)
+	// finish comes last, with the books of returns that could be read.
+	finish(context.Context, map[place]*record.Book)
 }
 
 // A place is one referendum at one office.
@@ -79,7 +79,7 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 	books := w.readBooks(ctx, w.withBooks(offices))
 	w.readBoards(ctx, offices)
 	w.visitOffices(ctx, offices, v)
-	v.visitBooks(books)
+	v.finish(ctx, books)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

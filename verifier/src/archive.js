@@ -1,5 +1,5 @@
 // The files of an archive: "The archive" in docs/auditors.md.
-import { existsSync, readFileSync, statSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { about, Missing, must } from "./fault.js";
 import { parseManifest } from "./manifest.js";
@@ -36,6 +36,14 @@ export class Folder {
    */
   has(path) {
     return existsSync(join(this.dir, path));
+  }
+
+  /**
+   * What stands in a directory, if that is one.
+   * @param {string} path
+   */
+  names(path) {
+    return this.has(path) && statSync(join(this.dir, path)).isDirectory() ? readdirSync(join(this.dir, path)) : [];
   }
 
   /**

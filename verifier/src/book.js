@@ -1,6 +1,6 @@
 // An office's book of returns, and what it adds up to: "Paper" in docs/formats.md.
 import { decide, decides, standingOf } from "./decision.js";
-import { must } from "./fault.js";
+import { Missing, must } from "./fault.js";
 import { ballotsIn, openedIn, uncountedIn } from "./filing.js";
 import { between, sum } from "./lists.js";
 import { within } from "./manifest.js";
@@ -53,7 +53,7 @@ export class Book {
    * @param {Register} [register]
    */
   read(folder, seal, register) {
-    if (folder.parse("paper", (file) => file.equals(Buffer.from(`${this.head("paper")}filings 0\n`)))) return this;
+    if (folder.parse("paper", (file) => file.equals(Buffer.from(`${this.head("paper")}filings 0\n`)))) return this.checkLatest(folder);
     const total = folder.parse("paper", (file) => signedBody(this.rules.m, this.office, "paper total", decode(file, readStatement)).toString("latin1"));
     const [size, seen] = [Number(/^filings (\d+)$/m.exec(total)?.[1]), new Set()];
     for (let first = 0; first < size; first += page) {
@@ -76,6 +76,13 @@ export class Book {
     const all = this.sum(this.office);
     const figures = `towns ${all.returned} of ${all.towns}\nregistered ${all.registered}\nreceived ${all.received}\n${countLines(all)}`;
     must(total === this.head("paper") + this.treeLines() + figures, "the paper total is not what its returns add up to");
+    return this.checkLatest(folder);
+  }
+
+  /** @param {import("./archive.js").Folder} folder */
+  checkLatest(folder) {
+    const later = folder.names("book").find((name) => Number(/^\d+-(\d+)$/.exec(name)?.[1]) > this.filings.length);
+    if (later) throw new Missing(`the archive has later filings than its paper total covers, in book/${later}`);
     return this;
   }
 

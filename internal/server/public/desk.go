@@ -2,6 +2,7 @@ package public
 
 import (
 	"strconv"
+	"time"
 
 	"referendum/api"
 	"referendum/record"
@@ -44,6 +45,14 @@ func (h *Handler) lateOrders(q query) ([]byte, error) {
 	orders, err := locked(h, func(s Source) ([]*record.Order, error) { return s.LateOrders(q.referendum) })
 	if err != nil {
 		return nil, err
+	}
+	if first := q.PathValue("orders"); first != "" {
+		// Once the list has stopped growing nobody needs a part of it, and a part could pass for the whole.
+		n, err := strconv.Atoi(first)
+		if err != nil || n < 0 || n > len(orders) || !time.Now().Before(h.manifest.Referenda[q.referendum].PaperCloses) {
+			return nil, api.ErrNotFound
+		}
+		orders = orders[:n]
 	}
 	return api.SignLateOrders(h.config.Signer, q.referendum, page, orders)
 }

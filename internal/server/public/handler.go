@@ -198,6 +198,7 @@ func (h *Handler) route() {
 	get(api.WithdrawalDir+"{page}", resource{bulk: true, contentType: plainText, answer: h.finalOrders})
 	get(api.DepartureDir+"{credential}", resource{answer: h.departure})
 	get(referendum+api.LateOrdersDir+"{page}", resource{bulk: true, answer: h.lateOrders})
+	get(referendum+api.LateOrdersDir+"{page}/{orders}", resource{bulk: true, answer: h.lateOrders})
 	get(api.KeysName, resource{answer: h.keys})
 	get(referendum+api.ClosingName, resource{answer: h.closing})
 	get(referendum+api.ClosedDir+"{run}", resource{bulk: true, answer: h.closedBatch})
