@@ -38,22 +38,20 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.office }} reaches no relay, so no ballot is saved there."
+          summary: "{{ $labels.office }} reaches no relay, so its voters can only lodge their ballots."
           action: See that it can reach the replicas of other offices.
 
       - alert: AboutToStrandVoters
-        # At the rate since the first in line came, the line will not reach the floor by the close.
+        # Half of the voting time has passed, and at the rate so far the held ballots will not reach the floor.
         expr: |
-          max by (office) (
-            0 < referendum_queue_length
-              and referendum_queue_oldest_seconds > 30
-              and referendum_queue_length * (1 + (
-                min without (referendum) (referendum_closes_timestamp_seconds > time()) - time()
-              ) / referendum_queue_oldest_seconds) < referendum_batch_floor
-          )
+          max by (office, referendum) (referendum_ballots_held > 0)
+            < max by (office, referendum) (
+              0.5 <= (time() - referendum_opens_timestamp_seconds)
+                / (referendum_closes_timestamp_seconds - referendum_opens_timestamp_seconds) < 1
+            ) * on (office) group_left max by (office) (referendum_batch_floor)
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} voters at {{ $labels.office }} are too few for a batch, and the close is near."
+          summary: "{{ $labels.office }} holds {{ $value }} ballots in {{ $labels.referendum }}, which may miss the floor."
           action: Ask more residents to vote, or run "referendum extend".
 
       - alert: RunsDoNotFinish

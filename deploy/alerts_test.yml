@@ -26,10 +26,10 @@ tests:
     input_series:
       - {series: 'referendum_closes_timestamp_seconds{office="A",referendum="rail"}', values: 600x25}
       - {series: 'referendum_closes_timestamp_seconds{office="B",referendum="rail"}', values: 36000x25}
-      - {series: 'referendum_queue_length{office="A"}', values: 4x25}
-      - {series: 'referendum_queue_length{office="B"}', values: 4x25}
-      - {series: 'referendum_queue_oldest_seconds{office="A"}', values: 0+60x25}
-      - {series: 'referendum_queue_oldest_seconds{office="B"}', values: 0+60x25}
+      - {series: 'referendum_opens_timestamp_seconds{office="A",referendum="rail"}', values: 0x25}
+      - {series: 'referendum_opens_timestamp_seconds{office="B",referendum="rail"}', values: 0x25}
+      - {series: 'referendum_ballots_held{office="A",referendum="rail"}', values: 4x25}
+      - {series: 'referendum_ballots_held{office="B",referendum="rail"}', values: 4x25}
       - {series: 'referendum_batch_floor{office="A"}', values: 30x25}
       - {series: 'referendum_batch_floor{office="B"}', values: 30x25}
       - {series: 'referendum_alarm{office="A"}', values: 1x10 0x15}

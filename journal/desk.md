@@ -41,5 +41,5 @@ A resident could vote on a province's question on paper, move out of the provinc
 - A stolen desk key can register a whole roll within minutes, and that cannot be undone. An undo would let a ballot in the box count beside an online one. The office [now asks for the card](bugs/stolen-desk-key.md).
 - Two officials can admit a mover as a newcomer. Only the count shows it.
 - Who is listed as not served and then votes on paper is in both numbers, so "could have changed the outcome" errs toward yes.
-- While its desks are busy, no majority may show the same late record. An audit asks five times, and then says that it is not known. [An archive keeps a majority's signatures](paper-returns.md#four-of-those-again).
+- While its desks are busy, no majority may show the same late record. An audit [then has each sign the same part of it](bugs/busy-desks-left-late-orders-unknown.md). [An archive keeps a majority's signatures](paper-returns.md#four-of-those-again).
 - A lying majority can drop a ballot that is held after a reinstatement. `verify` tells the voter of both orders, but only she knows that hers came later. A count of reinstatements in the receipt would not help, since the liars sign it and her device does not know it.

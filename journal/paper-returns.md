@@ -70,7 +70,7 @@ The office still cannot check the split (*shared-box-checked-as-a-sum*). That wo
 **A late envelope.** Refusing every recount that differs by less than a floor would make a miscount of one ballot incorrigible, and most recounts are such. Only officials know whether a ballot has a name. So the command makes them say that it has none, and a late envelope goes among the contested ballots.
 If a board then admits it, two exact counts differ by its choice (*recount-shows-a-ballot*). Withdrawing the first would not help, since anybody may have read it.
 
-**An archive that had lost `paper`** passed as one without returns. An empty book now has a file too. Nobody signs it: that would cost every idle office a signature for each reader, and a forger could keep one from before the first return. An old copy of `paper` still passes, as the earlier result that it was.
+**An archive that had lost `paper`** passed as one without returns. An empty book now has a file too. Nobody signs it: that would cost every idle office a signature for each reader, and a forger could keep one from before the first return. An old copy of `paper` [passes only without the later pages](bugs/archive-passed-with-an-older-total.md), as the earlier result that it was.
 
 **A withdrawn vote took returns**, although its paper ballots stay good for the correction. A town now refuses them by its log. An office above hears of a withdrawal only through seals, so it takes no return before its own total.
 

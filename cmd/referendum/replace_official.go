@@ -23,7 +23,7 @@ type replaceOfficialCmd struct {
 
 func (*replaceOfficialCmd) Help() string {
 	return "Two of the office's officials sign. If it has only two, the one who stays can sign with two officials of its parent, " +
-		"or at the top office with the organiser. This is final: the old key can never come back."
+		"or at the top office with the organiser. This is final: the old key cannot get its seat back in this vote."
 }
 
 func (c *replaceOfficialCmd) Run(ctx context.Context) error {

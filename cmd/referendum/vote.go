@@ -41,7 +41,7 @@ const (
 )
 
 func (*voteCmd) Help() string {
-	return `Casts ballots that nobody can trace to you. They are shuffled with those of other voters who are there, or else lodged with your office and mixed later. You may stop it at any moment: run it again and it carries on.
+	return `Casts ballots that no single office can trace to you. They are shuffled with those of other voters who are there, or else lodged with your office and mixed later. You may stop it at any moment: run it again and it carries on.
 
 Exits with 0 if every ballot is saved, 2 if one is not saved, and 3 if one may count and its fate is not known yet. It exits with 4 if one is held: the office has it, and it is saved without you once enough others have voted.`
 }

@@ -111,12 +111,19 @@ func (s sink) status(m *federation.Manifest, st api.Status, own int) {
 		s.put(gauge, "empty_slots", "Children that a total waits for.", float64(len(r.WaitsFor)), labels)
 		s.put(gauge, "closes_timestamp_seconds", "The latest closing time at or beneath the office.", float64(latestClose(m, r).Unix()), labels)
 		s.put(gauge, "holders_awaited", "Holders that a closed office waits for.", float64(len(r.Holders)), labels)
+		if r.Pool != nil {
+			s.put(gauge, "ballots_held", "Lodged ballots that count only if the floor is reached.", float64(r.Pool.Held), labels)
+			s.put(gauge, "opens_timestamp_seconds", "The opening time.", float64(frozen(m, r).Opens.Unix()), labels)
+		}
 	}
 }
 
+func frozen(m *federation.Manifest, r api.ReferendumStatus) *federation.Referendum {
+	return &m.Referenda[slices.IndexFunc(m.Referenda, func(q federation.Referendum) bool { return q.ID == r.ID })]
+}
+
 func latestClose(m *federation.Manifest, r api.ReferendumStatus) time.Time {
-	frozen := m.Referenda[slices.IndexFunc(m.Referenda, func(q federation.Referendum) bool { return q.ID == r.ID })].Closes
-	return slices.MaxFunc(slices.AppendSeq([]time.Time{frozen, r.Closes}, maps.Values(r.Extended)), time.Time.Compare)
+	return slices.MaxFunc(slices.AppendSeq([]time.Time{frozen(m, r).Closes, r.Closes}, maps.Values(r.Extended)), time.Time.Compare)
 }
 
 func (s sink) gate(r gate.Report) {

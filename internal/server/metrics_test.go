@@ -33,3 +33,18 @@ func TestAnOfficeAboveTheTownsHasAClosingTimeAndNoRelays(t *testing.T) {
 		}
 	}
 }
+
+// The alert for stranded voters goes by these.
+func TestATownShowsItsHeldBallotsAndItsOpeningTime(t *testing.T) {
+	m, registry := federationtest.New(federationtest.Flat(5, 5)).Manifest, prometheus.NewRegistry()
+	registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		sink(out).status(m, api.Status{Referenda: []api.ReferendumStatus{{ID: m.Referenda[0].ID, Pool: &api.PoolStatus{Held: 4}}}}, 0)
+	}))
+	got := map[string]float64{}
+	for _, family := range must.Get(registry.Gather()) {
+		got[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
+	}
+	if got["referendum_ballots_held"] != 4 || got["referendum_opens_timestamp_seconds"] != float64(m.Referenda[0].Opens.Unix()) {
+		t.Errorf("the metrics are %v", got)
+	}
+}

@@ -57,6 +57,17 @@ func TestPagesSayWhatIsTrueOfPaperAtEachStep(t *testing.T) {
 	wantText(t, bodies, "/federal/O-0", "A majority against, here")
 }
 
+func TestAGuestsContestedEnvelopesCrossNoBorder(t *testing.T) {
+	t.Parallel()
+	n := awaitingPaper(t)
+	guest := rt.Uncounted(n.Federation, "O-1", 1, "O-0")
+	host := rt.Hosting(rt.PaperCount(n.Federation, "O-0", 5, 36, 0), guest)
+	guest.Registered, guest.Received, guest.SetAside = 7, 7, 6
+	n.File(rt.Returned(n.Federation, guest))
+	n.File(rt.Returned(n.Federation, host))
+	wantText(t, crawl(t, resultsOf(n)), "/federal/O-1", "A majority in favour, here")
+}
+
 func TestLongOptionsFitAPhone(t *testing.T) {
 	t.Parallel()
 	n := awaitingPaper(t, "Volksinitiative", "Gegenvorschlag", "leer")

@@ -11,12 +11,22 @@
 | `check` called a box empty that holds a lodged ballot | It looked only at tokens | `preflight.TestEachFaultIsReportedUnderItsTopic` |
 | A name such as `x;=2+2` is a formula where spreadsheets split at semicolons | Only a cell's start was guarded | `spreadsheet.TestNoSemicolonStartsAFormula` |
 | Pages of other origins could not read `Referendum-Amendments` or `Retry-After` | They were not exposed | The table of requests in `public/handler_test.go` |
+| A running `results --listen` missed a district whose replicas had all moved | It asked nobody who knew. It now calls a silent office's keepers, whose answers bring the amendments | `results.TestARunningReaderLearnsWhereASilentDistrictHasMoved` |
+| A town's majority was called unknown for contested envelopes that had never left it | They were counted among the ballots that went to its host | `web.TestAGuestsContestedEnvelopesCrossNoBorder` |
+| nginx sent Brotli for `br;q=0` | Its rule ignored the weight | "behind nginx" in `page.TestBrowser` |
 
 `results.TestRandomCounts` plays returns, recounts and certificates while each office's book is sound, refused, silent or old. It holds the results against a plain model. It has no shared counts, movers or withdrawals.
 
-## Still open
+## Not changed
 
-These have no test.
+These were judged by reading, and have no test.
 
-- A running `results --listen` can miss a district whose replicas have all moved, until a page makes it ask another office.
-- eCH-0252 has no `countOfVotesWithoutAnswer` for a group. The totals do not say who skipped one question and who all three.
+| Lead | Why it stays |
+| --- | --- |
+| eCH-0252 has no `countOfVotesWithoutAnswer` for a group | That is the number who answered another question of the group, and not this one. Each question has its own tokens and its own sum, so nobody can know it. The other figures are true without it |
+| The page offers the questions to a voter who is still cancelled | The office refuses her ballot, and the page then says why |
+| A browser that is killed just after "saved" can list the vote as having no receipt | The receipt is in the wallet, and her next visit shows it |
+| After Stop with a silent office, "not saved yet" stays until the enquiry ends | The vote is stopped all the same |
+| A page in parts cannot load its checking client after a restart with other settings, or once another vote is in its folder | It says that a download failed, and a reload mends the first case. The default page has that client from the start |
+| At 32 kbit/s the client's download outlasts the two idle minutes | The screen is cleared and the download goes on, so the voter types her code again |
+| Behind cache.conf, nginx's error log has addresses while the page's server is down | Its paths name a town only with `--no-whole-manifest`, which is for where nobody can log requests |

@@ -146,6 +146,30 @@ func (s *polling) voteOnSome(t *testing.T) {
 		p.click("#check")
 		p.says("Whether it counts is not known yet")
 	})
+	t.Run("late news of a held ballot ends no other vote", func(t *testing.T) {
+		p := s.otherDevice(t)
+		p.signIn(s.Resident().Code())
+		p.voteNo()
+		p.says(heldHeading)
+		// The last question opens, and the office is slow with its news of the held ballot.
+		p.run(`const {signIn, enquire} = referendumClient;
+			referendumClient.enquire = (code) => enquire(code).then((visit) => (visit.questions.forEach((q) => q.held &&= Boolean(window.release)), visit));
+			referendumClient.signIn = async (code) => {
+				if (!window.release) await new Promise((resolve) => window.release = resolve);
+				const visit = await signIn(code);
+				visit.questions[2].hours = "open";
+				setTimeout(() => window.answers++);
+				return visit;
+			}`)
+		p.until("Boolean(window.release)")
+		p.click("#again")
+		p.click("#more")
+		p.at("choose")
+		p.run("window.answers = 0; release()")
+		if p.until("answers == 2"); !evaluate[bool](p, `Boolean(document.querySelector("#review"))`) {
+			t.Error("the voter is taken away from her other question")
+		}
+	})
 	t.Run("a card outlasts the close", func(t *testing.T) {
 		p := s.otherDevice(t)
 		p.run(cutAfterLodging)

@@ -3,6 +3,7 @@ package page
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"referendum/internal/base/must"
@@ -41,13 +42,14 @@ func checkHeadersUnderAPrefix(t *testing.T, dir, client string) {
 		{"", "gzip", "max-age=1"},
 		{client, "gzip", "max-age=315360000"},
 		{client, "br", "max-age=315360000"},
+		{client, "gzip, br;q=0", "max-age=315360000"},
 	} {
 		request := must.Get(http.NewRequest(http.MethodHead, url+c.path, nil))
 		request.Header = http.Header{"Accept-Encoding": {c.encoding}, "Via": {"1.1 cache"}}
 		response, err := http.DefaultClient.Do(request)
 		must.Do(err)
 		response.Body.Close()
-		if h := response.Header; response.StatusCode != http.StatusOK || h.Get("Content-Encoding") != c.encoding || h.Get("Cache-Control") != c.keep {
+		if h := response.Header; response.StatusCode != http.StatusOK || h.Get("Content-Encoding") != strings.Split(c.encoding, ",")[0] || h.Get("Cache-Control") != c.keep {
 			t.Errorf("%+v gets %s with %v", c, response.Status, h)
 		}
 	}

@@ -17,3 +17,10 @@ func (r *Result) AmendedWords() string {
 	slices.Sort(servers)
 	return r.l.Say("amended", "servers", strings.Join(slices.Compact(servers), ", "))
 }
+
+// askWhereItIs calls the keepers of a silent office. Their answers bring its amendments, in case all its servers have moved.
+func (r *Reader) askWhereItIs(office int) {
+	for _, keeper := range r.m.WitnessOffices(office) {
+		r.glances.start(key{office: keeper})
+	}
+}

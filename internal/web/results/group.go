@@ -20,6 +20,8 @@ type Group struct {
 	Certified bool   `json:"certified"`
 	Binding   bool   `json:"binding"`
 	Headline  string `json:"headline"`
+
+	provisional bool // one of its questions is
 }
 
 // findGroup reads the three questions, if the result is a district's count of one that is in a group.
@@ -39,7 +41,8 @@ func (r *Reader) findGroup(ctx context.Context, result *Result) {
 		if counted = counted && other.Seal != nil; counted {
 			decisions[role], unread = other.withNotices(), unread || other.outcomeUnread()
 		}
-		g.Certified, g.Binding = g.Certified && other.Certified(), g.Binding && !other.Provisional()
+		g.Certified, g.Binding = g.Certified && other.Certified(), g.Binding && other.final()
+		g.provisional = g.provisional || other.Provisional()
 	}
 	switch {
 	case !counted:
@@ -50,7 +53,7 @@ func (r *Reader) findGroup(ctx context.Context, result *Result) {
 		g.GroupDecision = record.DecideGroup(decisions)
 	}
 	g.Binding = g.Binding && g.stated()
-	result.Group, result.Awaited = g, !g.Binding && g.Adopted != record.WasWithdrawn
+	result.Group, result.Awaited = g, (g.provisional || !g.stated()) && g.Adopted != record.WasWithdrawn
 }
 
 // readTotal returns a result with no more than its decision needs.
@@ -71,7 +74,7 @@ func (g *Group) stated() bool {
 
 func (r *Result) groupHeadline() string {
 	words := r.l.Say("group." + string(r.Group.Adopted))
-	if r.Group.stated() && !r.Group.Binding {
+	if r.Group.stated() && r.Group.provisional {
 		return r.l.Say("outcome.provisional", "outcome", words)
 	}
 	return words

@@ -53,6 +53,9 @@ func (r *Result) news() *News {
 		return r.newNews("cause.not_archived", say("news.notArchived"))
 	}
 	news := r.timetable()
+	if r.WithdrawnAt != nil {
+		news.Lines = append(news.Lines, figure.Sentence{Words: r.l.Say("caveat.withdrawn", "count", r.withdrawnFor)})
+	}
 	switch {
 	case o.Cause == Invalid:
 		news.Lines = append(news.Lines, say("news.invalid"))

@@ -162,3 +162,31 @@ func TestAVoteOfAnEarlierReleaseIsNotCalledOpen(t *testing.T) {
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now().Add(time.Hour)}}
 	wantWords(t, read(t, publictest.Start(t, federationtest.New(spec)), "TOP", results.Alone), "cannot take votes", "!Voting is open")
 }
+
+func TestThePagesAboveATownShowItsWithdrawalBeforeTheyHaveACount(t *testing.T) {
+	t.Parallel()
+	n := closingIn(t, time.Minute)
+	say(n, "O-0-1", api.ReferendumStatus{Withdrawn: true})
+	wantWords(t, read(t, n, "TOP", results.Alone), "Voting is open", "officials withdrew the vote: 100", `"withdrawn_at"`)
+	wantWords(t, read(t, n, "O-1", results.Alone), "!withdr")
+	say(n, "O-0-0", api.ReferendumStatus{PaperWithdrawn: true})
+	wantWords(t, read(t, n, "O-0", results.Alone), "The vote was withdrawn", "!Voting is open", `"voting": "closed"`)
+}
+
+// Only the district's page is read, after the close, so nothing else makes the reader ask another office.
+func TestARunningReaderLearnsWhereASilentDistrictHasMoved(t *testing.T) {
+	t.Parallel()
+	n := closingIn(t, -30*24*time.Hour)
+	own, top := n.Manifest.Unamended(), n.Office("TOP")
+	client := remote.NewClient(own, remote.ClientConfig{Dial: n.Dial})
+	defer client.Close()
+	reader := results.NewReader(results.Live(client))
+	n.StopOffice(top)
+	moved, _ := n.Amendment(federation.ReplicaID{Office: top}, own.Offices[top].Replicas[0].Address)
+	must.Do(n.Manifest.Amend(n.Manifest.EncodeAmendments(moved)))
+	for deadline := time.Now().Add(time.Minute); !own.Knows(moved); time.Sleep(50 * time.Millisecond) {
+		if must.Get(reader.Read(t.Context(), 0, top, results.Alone)); time.Now().After(deadline) {
+			t.Fatal("the reader has not learned of the move")
+		}
+	}
+}

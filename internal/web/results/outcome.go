@@ -55,7 +55,7 @@ func (r *Result) outcome() *Outcome {
 		passed, ground = nil, countedTogether
 	}
 	o := &Outcome{
-		Binding: d.Binding && passed != nil && !r.Provisional(), Certified: r.Certified(),
+		Binding: d.Binding && passed != nil && r.final(), Certified: r.Certified(),
 		Passed: passed, Ground: ground, QuorumBallots: d.QuorumBallots,
 		CouldChange: d.CouldChange || r.withNotices().CouldChange, GapsCouldChange: d.GapsCouldChange, NotServedCouldChange: d.NotServedCouldChange,
 		PaperCouldChange: d.PaperCouldChange,
@@ -67,6 +67,8 @@ func (r *Result) outcome() *Outcome {
 	}
 	if passed != nil && r.Provisional() {
 		o.Headline = r.l.Say("outcome.provisional", "outcome", o.Headline)
+	} else if passed != nil && d.Binding && !r.final() {
+		o.Detail += " " + r.l.Say("paper.provisional")
 	}
 	if share, found := d.Share(); found {
 		o.Share = &share

@@ -75,6 +75,8 @@ type Return struct {
 	Includes    []Town      `json:"includes,omitempty"`
 	Count       *PaperCount `json:"count"`
 	Reason      string      `json:"reason,omitempty"`
+
+	uncounted uint64 // the ballots that go to a host, which the contested ones do not
 }
 
 // A ledger is an office's book, with the part of it that the result rests on.
@@ -235,7 +237,7 @@ func newTown(m *federation.Manifest, town record.Town) Town { return Town{town.I
 func newReturn(m *federation.Manifest, r *record.Return, counts bool) Return {
 	shown := Return{
 		Town: newTown(m, r.Town), Revision: r.Revision, Counts: counts, HandedTo: m.Offices[r.HandedTo].ID,
-		Registered: r.Registered, Received: r.Received, Count: (*PaperCount)(r.Count), Reason: r.Reason,
+		Registered: r.Registered, Received: r.Received, Count: (*PaperCount)(r.Count), Reason: r.Reason, uncounted: r.Uncounted(),
 	}
 	if r.Host != nil {
 		shown.CountedWith = new(newTown(m, *r.Host))
@@ -248,3 +250,6 @@ func newReturn(m *federation.Manifest, r *record.Return, counts bool) Return {
 
 // Provisional reports whether paper ballots may have a part in the result, and it is not known to be certified.
 func (r *Result) Provisional() bool { return r.Returns != nil && !r.Certified() }
+
+// final reports whether no town's return can change the result. One can come although nobody was registered for paper.
+func (r *Result) final() bool { return !record.TakesReturns(r.m) || r.Certified() }

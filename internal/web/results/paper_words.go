@@ -91,7 +91,7 @@ func (r *Result) crossings() (away, hosted uint64) {
 			continue
 		}
 		if host, _ := record.FindTown(r.m, made.CountedWith.ID); !r.m.Covers(r.Seal.Office, host.Office) {
-			away += made.Received
+			away += made.uncounted
 		}
 	}
 	return away, max(p.inFigures()+away, p.Received) - p.Received

@@ -39,15 +39,16 @@ const (
 // A parent's slots hold its children's signed seals, so it asks parents where it
 // can. That spares the municipal offices, and works when one of them is down.
 type Reader struct {
-	m          *federation.Manifest
-	seals      cache[*record.SignedSeal]
-	fillings   cache[[]record.Filling]
-	glances    cache[*monitor.Office] // the key has no referendum
-	extensions cache[[]record.Extension]
-	ledgers    cache[*ledger]
-	boards     cache[map[int]federation.LoggedBoard] // the key has no referendum
-	ledgerWait time.Duration                         // of one reader. A large book goes on being fetched after it
-	notices    noticeBoard
+	m           *federation.Manifest
+	seals       cache[*record.SignedSeal]
+	fillings    cache[[]record.Filling]
+	glances     cache[*monitor.Office] // the key has no referendum
+	extensions  cache[[]record.Extension]
+	ledgers     cache[*ledger]
+	boards      cache[map[int]federation.LoggedBoard] // the key has no referendum
+	ledgerWait  time.Duration                         // of one reader. A large book goes on being fetched after it
+	notices     noticeBoard
+	withdrawals withdrawals
 	// sealsOfLogs has, by key, the *record.Seal against which the extensions are checked.
 	sealsOfLogs sync.Map
 }
@@ -55,6 +56,7 @@ type Reader struct {
 // NewReader returns a Reader of the source's federation.
 func NewReader(source Source) *Reader {
 	r := &Reader{m: source.Manifest(), notices: noticeBoard{source: source, wait: noticesWait, grace: noticesGrace, towns: map[int]*posting{}}}
+	r.withdrawals = withdrawals{wait: withdrawalsWait, room: make(chan struct{}, askAtOnce), asked: map[int]*question{}, found: map[key]bool{}}
 	r.seals.fetch = func(ctx context.Context, k key, _ *record.SignedSeal) (*record.SignedSeal, bool, error) {
 		seal, err := source.Seal(ctx, k.office, k.referendum)
 		return seal, err == nil, err
@@ -89,6 +91,7 @@ func NewReader(source Source) *Reader {
 func (r *Reader) Patient() *Reader {
 	r.seals.limit, r.fillings.limit, r.glances.limit = logTimeout, logTimeout, logTimeout
 	r.notices.wait, r.ledgerWait = logTimeout, logTimeout
+	r.withdrawals.wait = fetchTimeout // no figure depends on those
 	return r
 }
 
@@ -158,6 +161,12 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	if seal != nil && r.m.TakesVoters() {
 		r.findKeptOut(ctx, result)
 	}
+	if result.Office.Cause == NoReply {
+		r.askWhereItIs(office)
+	}
+	if result.ReturnsUnread() {
+		r.askWhereItIs(result.question().District)
+	}
 	r.findGroup(ctx, result)
 	result.Amendments = api.AmendmentsUnder(r.m, office)
 	result.word(english(), result.question().Wording())
@@ -178,6 +187,9 @@ func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 	r.askParentsForHours(ctx, result, append(pointers(result.WaitsFor), o))
 	if result.at.Before(o.ExtendedUntil) {
 		result.Voting, result.WaitsFor = Open, nil
+	}
+	if !o.municipal {
+		r.findWithdrawals(ctx, here, result)
 	}
 	if o.withdrawn {
 		result.Voting = Closed

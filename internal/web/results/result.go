@@ -63,6 +63,8 @@ type Result struct {
 	Gaps []Area `json:"gaps,omitempty"`
 	// WaitsFor are the offices at any depth that hold up the count after the close.
 	WaitsFor []Area `json:"waits_for,omitempty"`
+	// WithdrawnAt has the ids of the towns that say that their vote is withdrawn, beneath an office without a count.
+	WithdrawnAt []string `json:"withdrawn_at,omitempty"`
 	// Beneath has the office's children, or all its descendants, each before its own.
 	Beneath []Area `json:"beneath,omitempty"`
 
@@ -75,12 +77,13 @@ type Result struct {
 	// At the district it says that the outcome of the Group is not final.
 	Awaited bool `json:"-"`
 
-	m          *federation.Manifest
-	referendum int
-	notices    noticed
-	canvass    record.Canvass
-	at         time.Time // when it was read
-	l          *texts.Language
+	m            *federation.Manifest
+	referendum   int
+	notices      noticed
+	canvass      record.Canvass
+	at           time.Time // when it was read
+	l            *texts.Language
+	withdrawnFor uint64 // the electorate of WithdrawnAt
 }
 
 // A Referendum is the question, as the manifest has it.

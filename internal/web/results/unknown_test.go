@@ -31,7 +31,7 @@ func (u unreadBook) Book(ctx context.Context, office, referendum int, earlier *r
 func TestUnreadReturnsDoNotPassForNone(t *testing.T) {
 	t.Parallel()
 	n := start(t, "", "")
-	if r := read(t, n, "TOP", results.Alone); !r.Outcome.Binding || r.Returns != nil || results.CheckKnown(r) != nil {
+	if r := read(t, n, "TOP", results.Alone); r.Outcome.Passed == nil || r.Provisional() || r.Returns != nil || results.CheckKnown(r) != nil {
 		t.Errorf("with a book that is known to be empty, the outcome is %+v", r.Outcome)
 	}
 	for _, office := range []string{"TOP", "O-1-0"} {
@@ -111,4 +111,13 @@ func TestTheArchiveOfAPartHasTheReturnsThatItsResultNeeds(t *testing.T) {
 	if err := results.CheckKnown(r); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAResultWithoutPaperIsBindingOnlyOnceItIsCertified(t *testing.T) {
+	t.Parallel()
+	n := start(t, "", "")
+	r := read(t, n, "TOP", results.Alone)
+	wantWords(t, r, "provisional until officials certify it", `"binding": false`)
+	n.File(rt.Certified(n.Federation, must.Get(record.NewBook(n.Manifest, n.Manifest.Top, 0).Certify(r.Seal, ""))))
+	wantWords(t, read(t, n, "TOP", results.Alone), "!provisional", `"binding": true`)
 }

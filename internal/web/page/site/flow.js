@@ -32,8 +32,9 @@ export function mayBegin(visit) {
 /**
  * Finds out where the vote of the booth's code stands, and shows that.
  * @param {"look" | "choose" | "stopped" | "tooLate"} wish what the voter has just asked for, or what became of Stop
+ * @param {() => boolean} wanted whether the answer may still replace the screen, and end the vote that is under way
  */
-export async function signIn(wish = "look") {
+export async function signIn(wish = "look", wanted = () => true) {
   const [voter, { code }] = [booth, booth];
   // The wallet is about to replace what the screen knows, so it must first have the screen's receipts.
   if (shown() === "done" && voter.visit?.unkept && voter.visit.receipts) await restore(code, voter.visit);
@@ -44,7 +45,7 @@ export async function signIn(wish = "look") {
     const news = voter === booth ? await (await client()).signIn(code) : visit;
     visit = heard ? news : doubted(news, news.unheard ? visit : news);
   }
-  if (voter !== booth || code !== booth.code) return;
+  if (voter !== booth || code !== booth.code || !wanted()) return;
   admit(visit);
   if (visit.unfinished) return await wait([], wish === "stopped" || wish === "tooLate" ? "wait.tooLate" : "");
   dismiss(visit.wallet);
@@ -149,7 +150,7 @@ export async function watchHeld() {
   voter.askAt ??= Date.now() + askEveryMs;
   const news = await askAgain(voter);
   const settled = news?.questions.some(({ result, held, hours }) => result?.state === "held" && (!held || hours === "closed"));
-  if (settled && showing()) await signIn().catch(() => {}); // the screen stays, and the office is asked again
+  if (settled && showing()) await signIn("look", showing).catch(() => {}); // the screen stays, and the office is asked again
 }
 
 /**

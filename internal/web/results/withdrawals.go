@@ -1,0 +1,91 @@
+package results
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// withdrawalsWait is how long a result waits for the towns. A later answer is in the next one.
+	withdrawalsWait = time.Second
+	// pauseByOffice, times the number of offices, is how long a town is left alone. That is 30 s among 2,000.
+	pauseByOffice = 15 * time.Millisecond
+)
+
+// withdrawals has what the towns say of their own. No office above hears of one before it gets the town's seal.
+type withdrawals struct {
+	wait time.Duration
+	room chan struct{}
+
+	mu    sync.Mutex
+	asked map[int]*question // by town
+	found map[key]bool      // the last word of each town, which may since have been switched off
+}
+
+// A question to a town is over once done is closed.
+type question struct {
+	done  chan struct{}
+	began time.Time
+	ended time.Time
+	wait  time.Duration // of a result, from when it began
+}
+
+// findWithdrawals lists the towns beneath an office whose vote is withdrawn.
+func (r *Reader) findWithdrawals(ctx context.Context, here key, result *Result) {
+	var towns []int
+	var questions []*question
+	for town := range r.m.Offices {
+		if o := &r.m.Offices[town]; o.Municipal() && o.Holds(here.referendum) && r.m.Covers(here.office, town) {
+			towns, questions = append(towns, town), append(questions, r.askAboutWithdrawal(town))
+		}
+	}
+	for _, q := range questions {
+		select {
+		case <-q.done:
+		case <-time.After(time.Until(q.began.Add(q.wait))):
+		case <-ctx.Done():
+		}
+	}
+	r.withdrawals.mu.Lock()
+	defer r.withdrawals.mu.Unlock()
+	for _, town := range towns {
+		if r.withdrawals.found[key{here.referendum, town}] {
+			a := newArea(r.m, here.referendum, town, NotSealed)
+			result.WithdrawnAt, result.withdrawnFor = append(result.WithdrawnAt, a.ID), result.withdrawnFor+a.Electorate
+		}
+	}
+	result.Office.withdrawn = len(towns) > 0 && len(result.WithdrawnAt) == len(towns)
+}
+
+// askAboutWithdrawal returns the latest question to a town, which is a new one if that is due.
+func (r *Reader) askAboutWithdrawal(town int) *question {
+	w := &r.withdrawals
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if q := w.asked[town]; q != nil && (q.ended.IsZero() || time.Since(q.ended) < max(freshFor, time.Duration(len(r.m.Offices))*pauseByOffice)) {
+		return q
+	}
+	q := &question{done: make(chan struct{}), began: time.Now(), wait: w.wait}
+	if last := w.asked[town]; last != nil && last.ended.Sub(last.began) > w.wait {
+		q.wait = 0 // nobody waits twice for a slow town
+	}
+	w.asked[town] = q
+	go func() {
+		defer close(q.done)
+		w.room <- struct{}{}
+		o, err := r.glances.get(context.Background(), key{office: town})
+		<-w.room
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if q.ended = time.Now(); err != nil {
+			return
+		}
+		for _, referendum := range r.m.Offices[town].Questions() {
+			if said := o.Says(r.m.Referenda[referendum].ID); said != nil {
+				w.found[key{referendum, town}] = said.Withdrawn || said.PaperWithdrawn
+			}
+		}
+	}()
+	return q
+}
