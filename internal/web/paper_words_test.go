@@ -65,7 +65,7 @@ func TestAGuestsContestedEnvelopesCrossNoBorder(t *testing.T) {
 	guest.Registered, guest.Received, guest.SetAside = 7, 7, 6
 	n.File(rt.Returned(n.Federation, guest))
 	n.File(rt.Returned(n.Federation, host))
-	wantText(t, crawl(t, resultsOf(n)), "/federal/O-1", "A majority in favour, here")
+	wantText(t, crawl(t, resultsOf(n)), "/federal/O-1", "A majority for, here")
 }
 
 func TestLongOptionsFitAPhone(t *testing.T) {
