@@ -8,4 +8,6 @@
 
 **Fix.** If all other rows at the start of the file have every column, a shorter line is no row. The cell is still named to the reader.
 
+**Cost.** None that is known.
+
 **Tests.** `TestALineThatIsShorterThanEveryRowIsNoRow`.

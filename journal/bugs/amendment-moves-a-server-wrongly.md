@@ -8,4 +8,6 @@
 
 **Fix.** A directory is written with the amendments. Both `amend` commands hold a new address to the set-up's rules. `deploy hosts` goes by the address in force, and fails if it has nothing for the host.
 
+**Cost.** None that is known.
+
 **Tests.** `setup.TestANewDirectoryKeepsAMovedServerWhereItIsAndTakesNoUnusableAddress`, `inventory.TestAReplacementHasTheServersThatMovedToItsHost`.

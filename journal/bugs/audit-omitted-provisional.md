@@ -8,4 +8,6 @@
 
 **Fix.** They also say it if the seal expects paper.
 
+**Cost.** None that is known.
+
 **Test.** `referendum.TestTheAuditCallsAResultProvisionalBeforeItsFirstReturn`.

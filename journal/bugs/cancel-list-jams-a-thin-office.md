@@ -8,4 +8,6 @@
 
 **Fix.** No entry that a request from outside asks for is proposed while the same one is under way. That holds for all orders, and for the end of the paper polls.
 
+**Cost.** None that is known.
+
 **Tests.** `TestOnTheSlowestLineARepeatedOrderIsProposedOnce`.

@@ -8,4 +8,6 @@
 
 **Fix.** A keeper that is blank is asked again at each heartbeat.
 
+**Cost.** One small message a heartbeat to each blank keeper.
+
 **Tests.** `replica.TestCandidateAsksABlankKeeperAgain`.

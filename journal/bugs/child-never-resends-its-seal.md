@@ -8,4 +8,6 @@
 
 **Fix.** From 5 s after the close, each replica of a parent reminds the children whose slots are empty, every 5 s. The child then pushes again, and the new connection replaces the old.
 
+**Cost.** One small message every 5 s for each empty slot.
+
 **Tests.** `rollup.TestParentAsksForASealThatItsChildTakesForDelivered`.

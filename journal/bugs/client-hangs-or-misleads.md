@@ -8,4 +8,6 @@
 
 **Fix.** A dial's word counts as a briefing's does. The list names a held ballot. A replica that was silent is asked again only while the voter wants to wait. Only the office tells a held voter that voting has closed.
 
+**Cost.** None that is known.
+
 **Tests.** `voter.TestAVoterGivesUpOnServersWithTheKeysOfAnotherVote`, `TestACheckWaitsOnceForASilentOffice`, `TestTheListOfQuestionsTellsOfAHeldBallot`, `TestAHeldVoterHearsOfAnExtensionFromTheOffice`.

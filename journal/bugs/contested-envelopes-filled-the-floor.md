@@ -8,4 +8,6 @@
 
 **Fix.** It goes by the opened ones. Such a town must still be able to make a true return, so one without a count can set contested ballots aside. A guest can thus add a late envelope too.
 
+**Cost.** More towns need a neighbour to count with.
+
 **Test.** `record.TestContestedEnvelopesHideNoChoice` and `canvass.TestContestedEnvelopesFillNoFloor`.

@@ -8,6 +8,8 @@
 
 **Fix.** The register may have her at the office that her cancellation names. She is then not among those to take off the list.
 
+**Cost.** None that is known.
+
 **Tests.** `TestOneRegisterMayListAMoverOnlyWhereSheWent`.
 
 A second correction refused a mover with paper at either town, since `left-out.csv` did not say why she was left out. It now has a column `why` (`TestTheNextCorrectionKnowsWhoIsOnPaperElsewhere`).

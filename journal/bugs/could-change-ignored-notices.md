@@ -8,6 +8,8 @@
 
 **Fix.** `Canvass.DecideWithNotices` adds the notices, and all non-voters of an office whose notices are not known. The results, the audit and the second verifier state that. Outcomes and certificates still rest on no notice.
 
+**Cost.** An office that cannot be asked can put a narrow result in doubt.
+
 **Tests.** `results.TestNoticesAreAddedUpBesideTheTotal`, which had demanded the false answer, and `verifier/test/notices.test.js`. The stand-in towns of three other tests now say that they have no notices.
 
 **The lost votes are not mended.** Until its closing time the office gets the same bytes in two runs. In one, 45 voters wait behind a dead network on which nobody was connected. In the other, nobody else wants to vote. An office that closes on time with a clean seal in the second does so in the first. Waiting longer only makes a longer last call, which is [now the default](old-plans-get-a-last-call-of-8-s.md). `TestAQuietOfficeSeesItsVotersNetworkFail` stays marked.

@@ -8,4 +8,6 @@
 
 **Fix.** Only word that the district has more does. A slow district gets some returns twice.
 
+**Cost.** Some returns travel twice.
+
 **Test.** `simulation.TestReturnsPassByAnOfficeThatAnswersAndPassesNothingOn`.

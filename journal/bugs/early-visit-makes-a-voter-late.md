@@ -8,4 +8,6 @@
 
 **Fix.** Both go by `Manifest.UnopenedAt`.
 
+**Cost.** None that is known.
+
 **Test.** `voter.TestALaterVisitIsDatedFromCast`. Its other tickets were dated 1970, and now have the date of the opening.

@@ -6,4 +6,6 @@
 
 **Fix.** Only a vote, whose wallet knows which is the later, replaces one held statement with another. Any other copy is refused.
 
+**Cost.** None that is known.
+
 **Test.** `voter.TestAWithdrawnStatementIsNotCopiedOverALaterOne`.

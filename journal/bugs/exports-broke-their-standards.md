@@ -9,3 +9,5 @@
 | One delivery had the questions of two days | It took the latest day | Each day has its own, and the command asks which is meant | `ech.TestEachPollingDayHasItsOwnDelivery` |
 | A NIST report ended before the paper polls did, as reading showed | It took the online close | Both formats take the day from one function | The same |
 | The heading `Official number` was ignored, and two towns could have one number | One spelling, and no comparison | Every optional heading may have a space or a hyphen for its underscore. A repeated number is refused before the freeze | `setup.TestOfficialNumbersAreReadUnderAnySpellingAndNameOneTown` |
+
+**Cost.** None that is known.

@@ -10,3 +10,5 @@
 | An archive without `amendments` hid that replaced keys had signed a seal | The auditor's own file was read and dropped | Every reader of an archive goes by both | `TestAnArchiveIsReadWithTheAuditorsOwnAmendments` |
 | `verify` blamed an office for a damaged secret, and passed a false choice | No signature covers the secret, and the error of its check was dropped | Such a receipt is invalid, in the command and on the page. It is checked after the last request, so no pause depends on it | `voter.TestAReceiptWithAFalseSecretNeitherPassesNorAccuses` |
 | `audit --office` passed a town that has no question | It checked nothing | It is refused | `TestAnAuditOfNothingIsRefused` |
+
+**Cost.** None that is known.

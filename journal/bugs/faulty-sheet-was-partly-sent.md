@@ -8,4 +8,6 @@
 
 **Fix.** It runs `Book.Judge` on a copy of each office's book first. A count below the floor can still be refused alone, since the other rows decide whether it is needed.
 
+**Cost.** One faulty row holds back the whole sheet.
+
 **Test.** `canvass.TestASheetIsJudgedAsItsOfficesWillBeforeAnyIsSent`.

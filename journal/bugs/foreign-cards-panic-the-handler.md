@@ -8,4 +8,6 @@
 
 **Fix.** It looks at the office too, so the order is refused as any other of that town.
 
+**Cost.** None that is known.
+
 **Tests.** `ballotbox.TestAnotherTownsRegistrationIsRefused`.

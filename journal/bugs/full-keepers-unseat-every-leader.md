@@ -8,4 +8,6 @@
 
 **Fix.** Neither counts it. The status says that those disks are full or failing.
 
+**Cost.** None that is known.
+
 **Tests.** `replica.TestLeaderStaysAndSaysThatItsKeepersAreFull`.

@@ -10,4 +10,6 @@
 
 **What remains.** Neither side logs that, so after a restart the third holder is needed, as before.
 
+**Cost.** A few messages from such a town to its holders.
+
 **Tests.** `simulation.TestAnIntentEndsOnceItsTownHasClosed`.

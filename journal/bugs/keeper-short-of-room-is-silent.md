@@ -10,4 +10,6 @@
 
 **Wrong guesses.** A deadlock in the mixer's window, and the blank keeper that was not asked again.
 
+**Cost.** Up to 64 KiB for each copy on a disk that is nearly full.
+
 **Test.** `keeper.TestAKeeperThatIsShortOfItsOwnRoomStillAnswersAClaim`.

@@ -8,4 +8,6 @@
 
 **Fix.** A replica remembers which orders came while it had no leader, and confirms those.
 
+**Cost.** None that is known.
+
 **Tests.** `replica.TestOfficeThatIsWipedWithAKeeperGoesOnByOrder`, which used to demand the refusal.

@@ -8,4 +8,6 @@
 
 **Fix.** Every cancellation but that of a lost letter replaces it. The questions that a departure lists count as not asked.
 
+**Cost.** None that is known.
+
 **Tests.** `TestAMoverIsNotAskedWhatSheHasUsed`, `TestTheDeadAreNotListedAsNotServed`.

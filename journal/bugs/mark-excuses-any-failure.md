@@ -6,4 +6,6 @@
 
 **Fix.** Every message must match, and a panic is never excused.
 
+**Cost.** None that is known.
+
 **Test.** `known.TestNothingIsExcusedBesideTheExpectedFailure`.

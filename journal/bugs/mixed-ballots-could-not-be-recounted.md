@@ -8,4 +8,6 @@
 
 **Fix.** The district takes a recount of the same towns below the floor if those ballots can matter. A guest of any size can keep its host in a recount. The check takes the last count that is too close.
 
+**Cost.** None that is known.
+
 **Test.** `audit.TestTheAuditOfPaperTakesAJointRecountBelowTheFloorOnlyIfItMatters`, `canvass.TestAGuestThatTurnsOutToReachTheFloorKeepsItsHost` and `TestAMistypedCountBetweenTwoHidesNoLateEnvelope`.

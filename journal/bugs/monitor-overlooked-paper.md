@@ -8,4 +8,6 @@
 
 **Fix.** It says which, with their ballots, and what the district needs next. That is a bit for each town.
 
+**Cost.** None that is known.
+
 **Test.** `monitor.TestItLeadsFromThePaperBallotsToTheCertificate`.

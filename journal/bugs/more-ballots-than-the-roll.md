@@ -8,4 +8,6 @@
 
 **Fix.** The office above holds a return and a certificate against each tally in its seal, and the commands read the town's seal from its parent. If the town and its parent are both silent, only the province's sum is left to check. Refusing then would leave a true count without a certificate.
 
+**Cost.** One more request to the town's parent.
+
 **Test.** `record.TestNoReturnPassesByTheSealOfItsOffice` and `canvass.TestASilentOfficeIsHeldToTheSealThatItsParentHas`.

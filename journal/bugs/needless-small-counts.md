@@ -8,4 +8,6 @@
 
 **Fix.** `Book.Judge` decides in the order of the log, whose entry now carries the seal. It asks whether those very ballots can turn the outcome. Trying every case would be exponential, so it tries a chain of them, in which some town always decides if all together do. A failed town's paper is first given up by a waiver. Filings have version 2, so that old books keep their rules.
 
+**Cost.** Small counts are opened one town at a time, and only once all other returns are in.
+
 **Test.** `record.TestOnlyTheBallotsThatCanMatterAreOpened`, `TestNoBallotIsOpenedWhileAFailedTownsReturnMayCome`, and `simulation.TestTwoSmallCountsThatCrossAreJudgedInTheOrderOfTheLog`.

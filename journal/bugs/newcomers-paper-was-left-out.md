@@ -8,4 +8,6 @@
 
 **Fix.** A town is any place where a spare can give a vote. While paper polls outlast the seal, the whole reserve is awaited. A certificate goes without a town that had no voter only if its log bears that out, which `certify` and both recounts check. An outcome can be stated later than before.
 
+**Cost.** An outcome can be stated later.
+
 **Test.** `record.TestATownWhoseOnlyVotersAreNewcomersOwesAReturn` and `TestNewcomersAfterTheSealAreAwaited`.

@@ -8,4 +8,6 @@
 
 **Fix.** The pattern wants the sixteen digits of a hash, the rewrite ends with `last`, and proxies get compressed files.
 
+**Cost.** None that is known.
+
 **Tests.** `checkHeadersUnderAPrefix`, in the page's test behind nginx.

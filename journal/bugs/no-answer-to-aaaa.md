@@ -8,4 +8,6 @@
 
 **Fix.** After a second, a look-up also asks for IPv4 alone. That answer serves only until the whole one has come, so a machine with nothing but IPv6 still gets through.
 
+**Cost.** A slow look-up makes a second query.
+
 **Tests.** `transport.TestIPv4ServesUntilANameServerHasAnsweredForIPv6Too`.

@@ -8,4 +8,6 @@
 
 **Fix.** The end of such a piece becomes a landmark.
 
+**Cost.** None that is known.
+
 **Tests.** `replica.TestFetchGetsPastAPieceWithNothingNew`.

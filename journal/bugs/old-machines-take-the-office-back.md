@@ -8,4 +8,6 @@
 
 **Fix.** It does so only if it also started by a reading, as a new majority does.
 
+**Cost.** None that is known.
+
 **Tests.** `replica.TestReplacedMachinesStayStoppedAfterARollingRestart`. `TestReplacementOfRunningMachines` tries replacements at random.

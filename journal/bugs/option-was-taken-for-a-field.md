@@ -8,4 +8,6 @@
 
 **Fix.** Such an option's column is `count` and its name.
 
+**Cost.** None that is known.
+
 **Test.** `canvass.TestAnOptionWithTheNameOfAFieldIsNotTakenForIt`.

@@ -8,4 +8,6 @@
 
 **Fix.** The server tells the replica of such a refusal. Another manifest gives the same, so the text names both.
 
+**Cost.** None that is known.
+
 **Tests.** `replica.TestKeeperThatRefusesTheLinkIsNotCalledGone`.

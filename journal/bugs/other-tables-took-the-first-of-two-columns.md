@@ -8,4 +8,6 @@
 
 **Fix.** Each checks the optional ones that it reads, in all their spellings.
 
+**Cost.** None that is known.
+
 **Tests.** `TestTwoColumnsOfOneMeaningAreRefused`, `TestAListWithTwoColumnsOfOneNameIsRefused`. The other three have none.

@@ -10,4 +10,6 @@
 
 **Not taken.** Calling the ballot withdrawn on the enquiry alone, which one replica that lags can answer.
 
+**Cost.** None that is known.
+
 **Tests.** `page.TestBrowser`, "a village's news", with `-long`.

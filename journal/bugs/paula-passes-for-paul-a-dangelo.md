@@ -8,4 +8,6 @@
 
 **Fix.** The initial itself must stand there.
 
+**Cost.** None that is known.
+
 **Tests.** `TestAnInitialMakesNoOtherName`.

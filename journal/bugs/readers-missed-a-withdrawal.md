@@ -8,4 +8,6 @@
 
 **Fix.** A withdrawn circle has no figures. `verify` and the page have the standing `VoteWithdrawn`. `check` reports the box. A total and its rows say for how many the vote was withdrawn. The audit expects the electorate, as the second verifier does.
 
+**Cost.** None that is known.
+
 **Test.** `ech.TestACircleWhoseVoteWasWithdrawnHasNoFigures`, `voter.TestABallotOfAWithdrawnVoteIsNotCalledCounted`, `preflight.TestEachFaultIsReportedUnderItsTopic` and `audit.TestAWithdrawnTownWithoutVotersInAQuestionPassesTheAudit`.

@@ -8,4 +8,6 @@
 
 **Fix.** The wallet notes whether a doubted lodgement has been sent again, and only then does it bind her. An old statement stays in the file beside the new receipts.
 
+**Cost.** None that is known.
+
 **Tests.** `voter.TestAReinstatedVotersUnansweredChoiceIsKept`, `TestAWithdrawnStatementKeepsNoReceiptOutOfItsFile`.

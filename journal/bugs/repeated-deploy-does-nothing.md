@@ -8,4 +8,6 @@
 
 **Fix.** `deploy keys` refuses, and names the office. The installer fills an empty directory.
 
+**Cost.** None that is known.
+
 **Tests.** `inventory.TestKeysAreNotMadeAgainForOtherOfficials`, `TestTheInstallerFillsAnEmptyDirectory`.

@@ -8,6 +8,8 @@
 
 **Fix.** They look at all of her cancellations and letters.
 
+**Cost.** A few more requests for each order.
+
 **Tests.** `TestARepeatedReinstatementIsTheFirstEvenWithSomePaper`, `TestAnInterruptedReplacementIsFoundBehindAnotherDesksOrder`. The third letter has none.
 
 **Still open,** and not tried: a resident who moves away and back cannot be admitted under her own id, and the card of a replacement letter is shown under the id of the spare.

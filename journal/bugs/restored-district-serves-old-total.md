@@ -8,4 +8,6 @@
 
 **Fix.** After such a recovery it serves no total that is smaller than the book which it recovered.
 
+**Cost.** A restored district serves no paper total until it has signed anew.
+
 **Tests.** `simulation.TestRestoredDistrictServesNoOldTotalAsItCatchesUp`.

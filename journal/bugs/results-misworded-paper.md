@@ -19,4 +19,6 @@
 | A lost town's own question kept its canton's delivery at 503 | A failure in any of its questions excuses the town |
 | In German at 360 px, columns were hidden and labels lost their last letter | Headings wrap, and labels are smaller |
 
+**Cost.** None that is known.
+
 **Tests.** `internal/web/paper_words_test.go`, `results/paper_test.go`, and the three `unknown_test.go` under `internal/web`.

@@ -8,6 +8,8 @@
 
 **Fix.** The download exits with 3. In an archive, a book contradicts a return that it lacks only if it has that town's return of the same or a later number. A forger gains nothing, since only the top's book is owed at all.
 
+**Cost.** Such a download must be run again.
+
 **Test.** `audit.TestATownsOlderBookInAResumedArchiveAccusesNobody`.
 
 [Older late orders](older-late-orders-accused-a-town.md) did the same.

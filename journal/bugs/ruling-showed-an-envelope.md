@@ -8,6 +8,8 @@
 
 **Fix.** It compares the opened ones too. A few are admitted only if the outcome can depend on them, or if officials state that they were mixed in the box. No program can check that statement: a late envelope and an overlooked ballot give the same figures, and refusing both would make a miscount incorrigible. The guide's recount now needs `--miscounted 1`.
 
+**Cost.** An envelope that cannot matter stays contested.
+
 **Test.** `canvass.TestNoRulingOnOneEnvelopeShowsItsChoice` and `TestARulingIsPublishedOnlyIfTheOutcomeCanDependOnIt`.
 
 **What that missed.** A second model found that envelopes which were ruled invalid passed for cover, and that a guest's decisive envelope was refused. `canvass.TestRejectedEnvelopesHideNoAdmittedOne` shows the first.

@@ -8,4 +8,6 @@
 
 **Fix.** They have the later of the two. Lines that 0.9.0 wrote stay as they are.
 
+**Cost.** None that is known.
+
 **Tests.** `TestAQuestionHasNotClosedWhileItsPaperPollsAreOpen`.

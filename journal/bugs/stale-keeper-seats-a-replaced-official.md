@@ -8,4 +8,6 @@
 
 **Fix.** Only the office's own answer ends the wait. Otherwise the latest board of all that answer in time counts.
 
+**Cost.** The command waits its full time if the office itself is down.
+
 **Tests.** `succession.TestAKeeperThatHasNotHeardSeatsNoReplacedOfficial`.

@@ -10,4 +10,6 @@
 
 **What failed.** At first the doubt ended her visit too, and `TestStormAtTheDesk` failed on 4 of 2,000 new seeds.
 
+**Cost.** Such a voter gets her final answer later.
+
 **Tests.** `voter.TestNoHeldBallotMakesAWalletDropAnother`.

@@ -8,4 +8,6 @@
 
 **Fix.** A recount is filed anew unless every book on the town's way was read.
 
+**Cost.** A town can use up one more of its 100 returns.
+
 **Test.** `canvass.TestARecountThatWasStuckDoesNotBeatTheWordThatTookItBack`.

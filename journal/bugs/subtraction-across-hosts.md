@@ -8,4 +8,6 @@
 
 **Fix.** A count is refused if any sum or difference with published ones newly leaves too few ballots. The command checks that before it sends, since a town's office knows only its own. Identical figures always pass, as the correction of a misnamed guest. If they are equal by chance, that shows that two guests voted alike. The random test found that such a pair must both stay in the search.
 
+**Cost.** Some changes of host are refused.
+
 **Test.** `record.TestSubtractionIsJudgedOnEveryTownsCounts` and `TestRandomCountsAgreeWithAPlainModel`.

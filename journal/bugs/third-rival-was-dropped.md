@@ -8,4 +8,6 @@
 
 **Fix.** It is for each office that takes returns.
 
+**Cost.** None that is known.
+
 **Test.** `record.TestNoRivalFromAThirdOfficeIsDropped`.

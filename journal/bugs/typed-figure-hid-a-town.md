@@ -8,4 +8,6 @@
 
 **Fix.** Only figures that come from a log or a seal vouch for residents, and each tally of the seal is reckoned by itself (`record/owing.go`). If a town's office and its parent are both silent, its neighbours must make returns even of no ballots.
 
+**Cost.** More towns may have to make a return of no ballots.
+
 **Test.** `record.TestATypedFigureHidesNoOtherTownsBallots`.

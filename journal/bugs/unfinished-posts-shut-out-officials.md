@@ -8,4 +8,6 @@
 
 **Fix.** When all places are taken, a request takes that of the one whose body has been awaited longest. An official's may also take that of a slow reader. A place for bulk is taken only once the body is whole.
 
+**Cost.** At a full office, a slow honest request can lose its place.
+
 **Tests.** `server.TestUnfinishedPostsKeepNobodyOut`, `admission.TestOnlyAnOfficialTakesThePlaceOfASlowReader`.

@@ -8,4 +8,6 @@
 
 **Fix.** A notice has a new mark, and a holder reads the old one as an intent. A town that did carry the order out tells its holders again when it starts.
 
+**Cost.** None that is known.
+
 **Tests.** `extension.TestAnOrderThatAHolderLoggedUnderAnEarlierReleaseIsAnIntent`.

@@ -8,4 +8,6 @@
 
 **Fix.** A keeper that starts without its memory answers that office unasked, and the leader then refills it.
 
+**Cost.** The refill loads the line at once.
+
 **Tests.** `replica.TestKeeperThatStartsEmptyIsRefilledAtOnce`.
