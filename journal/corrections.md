@@ -40,6 +40,6 @@ A cancelled resident whose id and name had both changed was taken for a new one,
 
 ## What is left
 
-- A false `--without-orders` passes if the old replicas ran elsewhere than where `init` made them.
+- A false `--without-orders` passes if the old replicas are [switched off](bugs/without-orders-for-a-running-office.md), and ran elsewhere than where `init` made them.
 - A question whose id and text have both changed, or that is open only by an extension, is not recognised, so nothing insists on `--replaces`.
 - The results and the monitor do not name a withdrawal.

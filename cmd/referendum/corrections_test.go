@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -39,8 +41,9 @@ func TestAFalseWithoutOrdersGivesTheDeadNoLetter(t *testing.T) {
 	v.prepare(12 * time.Hour)
 	v.open()
 	v.run("referendum cancel " + dead + " --cause died" + northDesk + twoKeys)
-	v.stop("", syscall.SIGTERM)
 	v.handInRolls("/voters", "/plain-voters")
+	v.expectFailure(freezeAnew+"--key organiser.key --replaces manifest --without-orders LV", "is running the vote")
+	v.stop("", syscall.SIGTERM)
 	v.fingerprint = exampleFingerprint.FindString(v.run(freezeAnew + "--key organiser.key --replaces manifest --without-orders LV"))
 	skip := "referendum init north/skipped --without-orders --keys north/keys --roll north/plain-voters/roll --manifest skipped --fingerprint '" + v.fingerprint + "'"
 	v.expectFailure(skip, "has run")
@@ -88,7 +91,10 @@ func (c correcting) skipSteps() {
 	c.handInRolls("/voters", "/plain-voters")
 	c.expectFailure(freezeAnew+"--key organiser.key", "a question that has not closed")
 	c.expectFailure(freezeAnew+"--key organiser.key --replaces manifest", "no roll keeps the cancellations of HAMLET")
-	// An organiser with another key has no record, and one may say that no office ran. The town knows better.
+	// An organiser with another key has no record, and one may say that no office ran while none answers. The town knows better.
+	lines := slices.Collect(maps.Keys(c.servers))
+	c.stop("", syscall.SIGTERM)
+	defer c.run(strings.Join(lines, ""))
 	for flags, refusal := range map[string]string{
 		"--key deputy.key": "a question that has not closed",
 		"--key clerk.key --replaces manifest --without-orders LV": "this office set up the vote",
@@ -103,6 +109,8 @@ func (c correcting) correct() {
 	for _, place := range []string{"south", "hamlet", "isle"} {
 		c.follow(c.guide, "Hand in new rolls", as(place)...)
 	}
+	c.expectFailure(`sed -E 's/^(opens|closes|paper_closes) = 2.../\1 = 2020/' plan.toml >past.toml && rm -f skipped && `+
+		strings.Replace(freezeAnew, "plan.toml", "past.toml", 1)+"--key organiser.key --replaces manifest", "has closed already")
 	c.fingerprint = exampleFingerprint.FindString(c.follow(c.guide, "Freeze the correction"))
 	c.stop("", syscall.SIGTERM)
 	corrected := strings.NewReplacer("/voters", "/corrected-voters").Replace

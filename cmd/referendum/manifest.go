@@ -2,15 +2,18 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/base/figure"
+	"referendum/internal/officials/correction"
 	"referendum/internal/officials/preflight"
 	"referendum/internal/officials/setup"
 	"referendum/record"
@@ -38,7 +41,21 @@ type manifestFreezeCmd struct {
 	WithoutOrders []string `placeholder:"ID" help:"With --replaces: a place or an office, with all beneath it, that never ran that vote, has lost it for good, or takes no part in this one."`
 }
 
-func (c *manifestFreezeCmd) Run() error {
+// checkLost holds the organiser's word against the offices themselves.
+func (c *manifestFreezeCmd) checkLost(ctx context.Context, offices []int) error {
+	if len(offices) == 0 {
+		return nil
+	}
+	old, err := setup.ReadReplaced(c.Replaces)
+	if err != nil {
+		return err
+	}
+	client := remote.NewClient(old, remote.ClientConfig{Official: true})
+	defer client.Close()
+	return correction.CheckLost(ctx, client, offices)
+}
+
+func (c *manifestFreezeCmd) Run(ctx context.Context) error {
 	key, err := setup.ReadKey(c.Key)
 	if err != nil {
 		return err
@@ -57,6 +74,14 @@ func (c *manifestFreezeCmd) Run() error {
 		return err
 	}
 	if err := setup.CheckNoneReplaced(frozen.Manifest, filepath.Dir(c.Key), filepath.Dir(c.Replaces), filepath.Dir(c.Out)); err != nil {
+		return err
+	}
+	for _, q := range frozen.Questions() {
+		if c.Replaces != "" && q.Closes.Before(time.Now()) {
+			return fmt.Errorf("%s has closed already, and would get a second total: take it out of the plan if its count stands, or else give it new times", q.ID)
+		}
+	}
+	if err := c.checkLost(ctx, frozen.WithoutOrders); err != nil {
 		return err
 	}
 	if c.Preview {

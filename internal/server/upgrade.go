@@ -28,14 +28,12 @@ func checkMayServe(dir *setup.Directory, now time.Time) error {
 		closings = append(closings, r.Closes)
 	}
 	if _, err := os.Stat(filepath.Join(dir.DataDir(), disklog.LogFile)); !os.IsNotExist(err) { // reading would make one
-		err := replica.ReadSaved(disklog.Dir(dir.DataDir()), m, dir.ID, func(saved []byte) {
+		// The start itself reports or mends what cannot be read.
+		_ = replica.ReadSaved(disklog.Dir(dir.DataDir()), m, dir.ID, func(saved []byte) {
 			if order := cmp.Or(ballotbox.OrderIn(m, saved), extension.EarlierOrderIn(m, saved)); order != nil && order.Extend != nil {
 				closings = append(closings, order.Extend.Closes)
 			}
 		})
-		if err != nil {
-			return fmt.Errorf("replica %s: %w", m.ReplicaName(dir.ID), err)
-		}
 	}
 	if ends := slices.MaxFunc(closings, time.Time.Compare).Add(m.Mixing.Overtime); now.Before(ends) {
 		return fmt.Errorf("this vote can take voters until %s, but only under the release that made its manifest of version %d. "+

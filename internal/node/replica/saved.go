@@ -33,6 +33,9 @@ func ReadSaved(disk disklog.Disk, m *federation.Manifest, id federation.ReplicaI
 	if err := log.Load(); err != nil {
 		return err
 	}
+	if log.IsDamaged() {
+		return errors.New("its log is damaged: start the replica beside its peers, which mends it")
+	}
 	for index := applied + 1; index <= log.History().Last().Index; index++ {
 		e, err := log.Entry(index)
 		if err != nil {

@@ -152,7 +152,7 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 // quoteOffice fills in what nobody may type. A seal above the town's parent does not say where the vote was withdrawn.
 func (k *Knowledge) quoteOffice(f *record.Figures) error {
 	register, answered := k.registers[shelf{f.Town.Office, f.Referendum}]
-	if seal := k.seals[shelf{f.HandedTo, f.Referendum}]; !answered && seal != nil && seal.MayBeWithdrawnAt(k.m, f.Town.Office) {
+	if !answered && k.mayBeWithdrawn(shelf{f.HandedTo, f.Referendum}, f.Town.Office) {
 		return errors.New("the vote was withdrawn in some towns, and neither this one's office nor the one above it says whether it is among them. Have either started")
 	}
 	if f.Withdrawn = register.Withdrawn; f.HandedTo != f.Town.Office {

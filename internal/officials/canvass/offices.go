@@ -52,6 +52,7 @@ type Knowledge struct {
 	books     map[shelf]*record.Book
 	seals     map[shelf]*record.SignedSeal // of the offices above the towns that are to take returns
 	registers map[shelf]record.Register
+	beneath   map[shelf][]record.Filling // of those seals that have a withdrawal
 }
 
 // A role is what an office is to some rows. It has the highest that any row gives it.
@@ -76,7 +77,9 @@ func (c Counter) Ask(ctx context.Context, rows []Row) (*Knowledge, error) {
 			addPath(m, roles, row.Referendum, row.Town)
 		}
 	}
-	k := &Knowledge{m: m, books: map[shelf]*record.Book{}, registers: map[shelf]record.Register{}, seals: map[shelf]*record.SignedSeal{}}
+	k := &Knowledge{
+		m: m, books: map[shelf]*record.Book{}, registers: map[shelf]record.Register{}, seals: map[shelf]*record.SignedSeal{}, beneath: map[shelf][]record.Filling{},
+	}
 	if err := c.askAll(ctx, k, roles); err != nil {
 		return k, err
 	}
@@ -121,10 +124,11 @@ func (c Counter) askAll(ctx context.Context, k *Knowledge, roles map[shelf]role)
 			if err == nil && as == taker && !k.m.Offices[s.office].Municipal() {
 				seal, err = c.sealOf(ctx, s)
 			}
+			beneath := c.beneathWithdrawal(ctx, seal)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				k.books[s], k.seals[s] = book, seal
+				k.books[s], k.seals[s], k.beneath[s] = book, seal, beneath
 			} else if as == taker {
 				faults = append(faults, cannotAsk(k.m.Offices[s.office].ID, err))
 			}
@@ -176,6 +180,28 @@ func (c Counter) sealOf(ctx context.Context, s shelf) (*record.SignedSeal, error
 		return nil, fmt.Errorf("%w: %w", errNoTotal, err)
 	}
 	return seal, nil
+}
+
+// beneathWithdrawal returns what an office has of its children, if its seal has a withdrawal.
+func (c Counter) beneathWithdrawal(ctx context.Context, seal *record.SignedSeal) []record.Filling {
+	if seal == nil || seal.Withdrawn == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	fillings, _ := c.Offices.Fillings(ctx, seal.Office, seal.Referendum) // without them, the withdrawal may be anywhere
+	return fillings
+}
+
+// mayBeWithdrawn reports whether the seals at an office leave it open that the vote was withdrawn in a town's.
+func (k *Knowledge) mayBeWithdrawn(at shelf, town int) bool {
+	seal := k.seals[at]
+	for _, f := range k.beneath[at] {
+		if f.Seal != nil && k.m.Covers(f.Seal.Office, town) {
+			seal = f.Seal
+		}
+	}
+	return seal != nil && seal.MayBeWithdrawnAt(k.m, town)
 }
 
 // sealedRegister returns what a municipal office's seal tells of it, or nil. Its parent has that seal too.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/known"
 	"referendum/record"
@@ -13,20 +14,24 @@ import (
 
 const rulingHeader = "town,received,yes,no,blank,invalid,contested,counted_with,unopened,reason\n"
 
-// sealedVillages have no online ballot.
 func sealedVillages(withdrawnAt ...int) *offices {
 	o := newVillages()
-	o.sealed = maps.Collect(slices.All(recordtest.RollUp(villages(), 0, func(office int) record.Filling {
-		if office == o.m.Top {
+	o.seal(villages(), withdrawnAt...)
+	return o
+}
+
+// seal gives every office a seal without ballots.
+func (o *offices) seal(f *federationtest.Federation, withdrawnAt ...int) {
+	o.sealed = maps.Collect(slices.All(recordtest.RollUp(f, 0, func(office int) record.Filling {
+		if !o.m.Offices[office].Municipal() {
 			return record.Filling{}
 		}
-		seal := *recordtest.Sealed(villages(), 0, office, 0, 0, 0).Seal.Seal
+		seal := *recordtest.Sealed(f, 0, office, 0, 0, 0).Seal.Seal
 		if slices.Contains(withdrawnAt, office) {
 			seal.Uncounted, seal.Withdrawn = seal.Electorate, seal.Electorate
 		}
-		return record.Filling{Seal: recordtest.Sign(villages(), &seal)}
+		return record.Filling{Seal: recordtest.Sign(f, &seal)}
 	})))
-	return o
 }
 
 func TestAnAppealShowsNoRejectedEnvelope(t *testing.T) {
@@ -97,4 +102,13 @@ func TestNoRecountIsMadeOfAReturnThatCannotBeRead(t *testing.T) {
 	must.Do(o.enter(t, viaHeader+"M0,,1199,700,499,0,TOP,A power cut\n", false))
 	o.down[o.m.Top] = true
 	o.expectRefusal(t, viaHeader+"M0,,1200,700,500,0,,A late envelope\n", true, "could show a choice")
+}
+
+func TestAWithdrawalInAnotherProvinceBarsNoReturn(t *testing.T) {
+	t.Parallel()
+	f := federationtest.New(federationtest.Tree(100, 2, 1))
+	o := newOffices(f.Manifest, f.Officials[f.Manifest.OrderSigners(f.Office("O-1-0"))], nil)
+	o.seal(f, f.Office("O-0-0"))
+	o.down[f.Office("O-1")], o.down[f.Office("O-1-0")] = true, true
+	must.Do(o.enter(t, "town,registered,received,yes,no,blank,via,reason\nO-1-0,40,40,30,10,0,TOP,Off\n", false))
 }

@@ -10,44 +10,51 @@ import (
 	"referendum/record"
 )
 
-// HadMark precedes, in a poll book's column of owed ballots, the id of a question for which the resident has had one.
-const HadMark = "had:"
+const hadMark = "had:"
 
-// HadIDs returns, for a paper key, the questions for which the resident got a ballot in a vote that this one corrects.
-func (r Row) HadIDs() (ids []string) {
-	for _, word := range strings.Fields(r.Owed) {
-		if id, had := strings.CutPrefix(word, HadMark); had {
-			ids = append(ids, id)
-		}
-	}
-	return ids
+// HadWord returns what stands, in a poll book's column of owed ballots, for a question on which the resident has had one.
+func HadWord(m *federation.Manifest, referendum int) string {
+	q := &m.Referenda[referendum]
+	return hadMark + q.ID + "@" + m.Offices[q.District].ID
 }
 
-// OwedIDs returns the vote's other questions. If it lacks one that the resident has
-// had, any new id may stand for that, so only those that the row names are owed.
+// HadWords returns those of a paper key.
+func (r Row) HadWords() []string {
+	return slices.DeleteFunc(strings.Fields(r.Owed), func(word string) bool { return !strings.HasPrefix(word, hadMark) })
+}
+
+// OwedIDs returns, for a paper key, the questions for which the resident got no ballot in a vote that this one corrects.
+// The row names some. Any other is owed unless it may be one that they have had.
 func (r Row) OwedIDs(m *federation.Manifest) (ids []string) {
-	had, named := r.HadIDs(), strings.Fields(r.Owed)
-	allKnown := had != nil && !slices.ContainsFunc(had, func(id string) bool {
-		_, known := m.ReferendumIndex(id)
-		return !known
-	})
+	had, named := r.HadWords(), strings.Fields(r.Owed)
 	for _, q := range m.Questions() {
-		if slices.Contains(named, q.ID) || allKnown && !slices.Contains(had, q.ID) {
+		if slices.Contains(named, q.ID) || len(had) > 0 && !slices.ContainsFunc(had, func(word string) bool { return mayBe(m, &q, word) }) {
 			ids = append(ids, q.ID)
 		}
 	}
 	return ids
 }
 
+// mayBe reports whether a question can be that of a [HadWord]. If the vote lacks that id, any that was put to some of the same voters can.
+func mayBe(m *federation.Manifest, q *federation.Referendum, word string) bool {
+	id, districtID, _ := strings.Cut(strings.TrimPrefix(word, hadMark), "@")
+	if _, kept := m.ReferendumIndex(id); kept {
+		return q.ID == id
+	}
+	district, exists := m.OfficeIndex(districtID)
+	return !exists || m.Covers(district, q.District) || m.Covers(q.District, district)
+}
+
 // forPaperKey is [Standing.Cancellation] for a resident who had paper in the vote that this one corrects. Only the poll book
 // knows for which questions, so it decides what the order may give them. The office only takes each kind of order once.
 func (s *Standing) forPaperKey(m *federation.Manifest, office int, row Row, g Ground, sent *Sent) (*record.Order, error) {
 	here := &m.Offices[office]
+	isAskedHere := func(referendum int) bool {
+		return here.Holds(referendum) && !slices.Contains(s.NotAsked, m.Referenda[referendum].ID)
+	}
 	gains := here.ReferendaOf(g.Paper)
 	if g.Cause == record.Moved {
-		gains = slices.DeleteFunc(slices.Clone(m.Offices[g.To].Questions()), func(referendum int) bool {
-			return here.Holds(referendum) && !slices.Contains(s.NotAsked, m.Referenda[referendum].ID)
-		})
+		gains = slices.DeleteFunc(slices.Clone(m.Offices[g.To].Questions()), isAskedHere)
 	}
 	if len(gains) == 0 {
 		return nil, cancelledEarlier(record.Paper)
@@ -63,7 +70,7 @@ func (s *Standing) forPaperKey(m *federation.Manifest, office int, row Row, g Gr
 	}
 	var used []string // which her departure then carries through every later move
 	for referendum, q := range m.Referenda {
-		if g.Cause == record.Moved && !here.Holds(referendum) && !slices.Contains(owedIDs, q.ID) {
+		if g.Cause == record.Moved && !isAskedHere(referendum) && !slices.Contains(owedIDs, q.ID) {
 			used = append(used, q.ID)
 		}
 	}

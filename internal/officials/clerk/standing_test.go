@@ -61,6 +61,7 @@ func TestAPaperKeyGetsOnlyWhatItIsOwed(t *testing.T) {
 		{"pool", move, true}, {"road", move, false}, {"road", Ground{Cause: record.Died}, false},
 		{"had:rail", paper("road"), true}, {"had:rail", paper("rail", "road"), false}, {"had:rail", move, true}, {"had:pool", move, false},
 		{"had:railway", paper("rail"), false}, {"road had:railway", paper("road"), true},
+		{"had:school@" + m.Offices[0].ID, move, true}, {"had:baths@" + m.Offices[1].ID, move, false},
 	} {
 		s, row, sent := Standing{Credential: key}, Row{Key: key, Owed: c.owed}, newSent(t)
 		order, err := s.forPaperKey(m, 0, row, c.ground, sent)
@@ -82,6 +83,11 @@ func TestAMoverWithPaperInBothTownsGetsTheNewOnesOtherQuestion(t *testing.T) {
 	s, row := Standing{Credential: key}, Row{Key: key, Owed: "park had:pool had:rail"}
 	if order, err := s.forPaperKey(federationtest.New(spec).Manifest, 0, row, Ground{Cause: record.Moved, To: 1}, newSent(t)); err != nil || order.Cancel.Used != "pool" {
 		t.Error(order, err)
+	}
+	s.NotAsked = []string{"pool", "park"} // as in a village that shares the box
+	spec.Offices[1].Places = []federation.Place{{ID: "V", Name: "Village", Voters: 5}}
+	if order, err := s.forPaperKey(federationtest.New(spec).Manifest, 1, row, Ground{Cause: record.Moved, To: 1}, newSent(t)); err != nil || order.Cancel.Used != "pool" {
+		t.Error("within one box:", order, err)
 	}
 }
 

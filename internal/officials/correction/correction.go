@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"referendum/api"
@@ -69,6 +70,11 @@ func Recall(ctx context.Context, offices Offices, dirs []string) (residents.Earl
 			return earlier, fmt.Errorf("%s: %w", dir, err)
 		}
 	}
+	for person := range earlier.MovedTo {
+		if _, admitted := earlier.Fates[person]; !admitted { // on another of these rolls, which are being merged
+			earlier.Fates[person] = residents.LeftOut
+		}
+	}
 	return earlier, nil
 }
 
@@ -94,7 +100,10 @@ func recall(ctx context.Context, offices *tracer, dir string, earlier *residents
 	for _, row := range book {
 		person := residents.Person{ID: row.ID, Name: row.Name}
 		fate, err := offices.fateOf(ctx, office, row.Key)
-		if earlier.Fates[person], enrolled[person] = max(earlier.Fates[person], fate), true; err != nil {
+		if _, left := offices.lettersOf(ctx, office).moves[row.Key]; !left || fate != residents.LeftOut {
+			earlier.Fates[person] = max(earlier.Fates[person], fate)
+		}
+		if enrolled[person] = true; err != nil {
 			earlier.Doubts[person] = err.Error()
 		}
 		offices.follow(ctx, office, row, fate, earlier)
@@ -119,6 +128,7 @@ func (t *tracer) follow(ctx context.Context, office int, row clerk.Row, fate res
 		var doubt error
 		if earlier.Owed[person], doubt = t.owed(ctx, row, t.journey(ctx, office, row.Key)); doubt != nil {
 			earlier.Doubts[person] = doubt.Error()
+			earlier.Notes = append(earlier.Notes, fmt.Sprintf("Resident %v gets no ballot that the silent office can have given. The poll book says: %s", person, strings.Join(earlier.Owed[person], " ")))
 		}
 	case left && earlier.Fates[person] != residents.OnPaper:
 		earlier.MovedTo[person] = homes(&m.Offices[move.To])

@@ -3,6 +3,8 @@ package correction
 import (
 	"context"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -91,7 +93,7 @@ func TestAMoverWithPaperInTwoTownsIsOnOneRollAndIsOwedTheRest(t *testing.T) {
 	a, b := paper(0, old, "rail"), paper(1, spare, "road")
 	a.Cancellations = append(a.Cancellations, record.Cancellation{Credential: old, Cause: record.Moved, To: 1})
 	b.Admissions = []record.Admission{{Credential: spare, Departure: &record.Departure{To: 1, Credential: old, Used: []int{0}}}}
-	for want, answering := range map[string]towns{"[dam pool had:rail had:road]": {0: a, 1: b}, "[had:dam had:pool had:rail had:road]": {0: a}} {
+	for want, answering := range map[string]towns{"[dam pool had:rail@TOP had:road@TOP]": {0: a, 1: b}, "[had:dam@TOP had:pool@B had:rail@TOP had:road@TOP]": {0: a}} {
 		tracer := &tracer{under{answering, m}, map[int]*letters{}}
 		owed, doubt := tracer.owed(t.Context(), clerk.Row{Key: old}, tracer.journey(t.Context(), 0, old))
 		if fmt.Sprint(owed) != want || (doubt != nil) != (answering[1] == nil) {
@@ -148,4 +150,22 @@ func TestALostTownUsesUpNoOtherTownsTime(t *testing.T) {
 			t.Errorf("the lost town gave %v, and the sound one %v", lost, sound)
 		}
 	})
+}
+
+func TestAMergerKeepsAMoverBetweenItsTowns(t *testing.T) {
+	m, dirs, keys := *threeTowns.Manifest, []string{}, []sig.PublicKey{}
+	m.Offices = slices.Clone(m.Offices)
+	for town := range 2 { // the second row stands in for that of her admission
+		dirs = append(dirs, filepath.Join(t.TempDir(), "voters"))
+		must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n02,Ben\n"), Office: m.Offices[town].ID}, 0, dirs[town]))
+		roll, rows, err := readVoters(dirs[town])
+		must.Do(err)
+		m.Offices[town].RollRoot, keys = roll.Root(), append(keys, rows[0].Key)
+	}
+	offices := under{towns{0: {Cancellations: []record.Cancellation{{Credential: keys[0], Cause: record.Moved, To: 1}}}, 1: {}}, &m}
+	for rolls, want := range map[int]residents.Fate{1: residents.LeftOut, 2: residents.KeepsLetter} {
+		if got := must.Get(Recall(t.Context(), offices, dirs[:rolls])).Fates[residents.Person{ID: "02", Name: "Ben"}]; got != want {
+			t.Errorf("with %d rolls the fate is %v", rolls, got)
+		}
+	}
 }

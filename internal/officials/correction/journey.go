@@ -34,15 +34,16 @@ func (t *tracer) endsInLoss(ctx context.Context, stays []stay) bool {
 }
 
 // owed returns the ids of the questions along a journey for which its resident has had no paper ballot, and then
-// those with one, each after [clerk.HadMark]. An office that does not answer may have given one for each of its own.
+// those with one, each as a [clerk.HadWord]. An office that does not answer may have given one for each of its own.
 func (t *tracer) owed(ctx context.Context, row clerk.Row, stays []stay) (words []string, doubt error) {
-	m, had := t.Manifest(), row.HadIDs()
+	m, had := t.Manifest(), row.HadWords()
+	var hadIDs []string
 	for _, s := range stays {
 		o, l := &m.Offices[s.office], t.lettersOf(ctx, s.office)
 		for _, referendum := range o.Questions() {
 			id := m.Referenda[referendum].ID
 			if words = append(words, id); l.err != nil || l.lanes[s.letter]&o.LanesOf(referendum) != 0 {
-				had = append(had, id)
+				had, hadIDs = append(had, clerk.HadWord(m, referendum)), append(hadIDs, id)
 			}
 		}
 		if l.err != nil {
@@ -54,14 +55,11 @@ func (t *tracer) owed(ctx context.Context, row clerk.Row, stays []stay) (words [
 	}
 	slices.Sort(words)
 	slices.Sort(had)
-	words = slices.DeleteFunc(slices.Compact(words), func(id string) bool { return slices.Contains(had, id) })
-	if federation.IsPaperKey(row.Key) && row.HadIDs() == nil { // release 0.9.0 did not note what they had
+	words = slices.DeleteFunc(slices.Compact(words), func(id string) bool { return slices.Contains(hadIDs, id) })
+	if federation.IsPaperKey(row.Key) && len(row.HadWords()) == 0 { // release 0.9.0 did not note what they had
 		return words, doubt
 	}
-	for _, id := range slices.Compact(had) {
-		words = append(words, clerk.HadMark+id)
-	}
-	return words, doubt
+	return append(words, slices.Compact(had)...), doubt
 }
 
 // homes returns the ids under which a register may list somebody who has moved to an office.

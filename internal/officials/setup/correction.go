@@ -73,6 +73,24 @@ func (c Correction) excused(old *federation.Manifest) (map[string]bool, error) {
 	return excused, nil
 }
 
+// goesWithout returns the replaced manifest's offices that have a place whose new roll follows none. The correction has passed its check.
+func (c Correction) goesWithout(follows map[string][]merkle.Hash) (offices []int, _ error) {
+	if len(c.WithoutOrders) == 0 {
+		return nil, nil
+	}
+	old, err := ReadReplaced(c.Replaces)
+	if err != nil {
+		return nil, err
+	}
+	for id, roots := range follows {
+		if office, tookPart := old.OfficeOfPlace(id); tookPart && len(roots) == 0 {
+			offices = append(offices, office)
+		}
+	}
+	slices.Sort(offices)
+	return slices.Compact(offices), nil
+}
+
 // ReadReplaced reads a manifest that is to be corrected.
 func ReadReplaced(path string) (*federation.Manifest, error) {
 	m, err := ReadManifest(path)

@@ -28,6 +28,8 @@ type Assembly struct {
 
 	// OnlinePercent is the share of a roll that the plan expects to vote online.
 	OnlinePercent float64
+	// WithoutOrders has the offices of the replaced manifest whose cancellations some new roll does not keep.
+	WithoutOrders []int
 }
 
 // Freeze checks the papers against each other, and signs the manifest that they give.
@@ -66,6 +68,9 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 		if hasRoll(o) {
 			a.rolls[o.RollRoot] = o.ID
 		}
+	}
+	if a.WithoutOrders, err = papers.Correction.goesWithout(rolls.follows()); err != nil {
+		return nil, err
 	}
 	a.Manifest, err = p.freeze(offices, rolls, organiser)
 	return a, err

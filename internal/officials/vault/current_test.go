@@ -1,6 +1,8 @@
 package vault
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -73,4 +75,20 @@ func TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave(t *testing.T) {
 	expect("return number 2", stoppedWith(t, m, town, disklog.LogFile, slices.Concat([]byte{returns.EntryMark, 5}, recount.Text)))
 	expect("a certificate", stoppedWith(t, m, top, disklog.LogFile, record.AppendFiling(seal.Statement.Append([]byte{returns.EntryMark, 6}), certificate)))
 	expect("the notice", stoppedWith(t, m, town, disklog.EffectsFile, wire.AppendList(wire.AppendU32([]byte{notices.EntryMark}, 1), notice, record.AppendKeptOut)))
+}
+
+func TestADamagedLogShowsNoArchiveToBeCurrent(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must.Do(os.CopyFS(dir, os.DirFS("../../lab/compat/testdata/0.9.0")))
+	archive := must.Get(audit.OpenArchive(filepath.Join(dir, "archive")))
+	_, copies, err := FindCopies(archive.Manifest(), []string{filepath.Join(dir, "NORTH", "replica-0")})
+	must.Do(err)
+	path := filepath.Join(copies[0].data, disklog.LogFile)
+	log := must.Get(os.ReadFile(path))
+	log[len(log)/4] ^= 1
+	must.Do(os.WriteFile(path, log, 0o600))
+	if err := CheckCurrent(t.Context(), archive, nil, copies, []int{0, 1}); err == nil || !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("got %v", err)
+	}
 }
