@@ -40,6 +40,8 @@ func (c *amendRequestCmd) Run() error {
 	if err := durable.WriteFile(c.Out, durable.Public, m.EncodeAmendments(a)); err != nil {
 		return err
 	}
+	// Dates are in whole seconds, and the next request may come from a directory that does not know of this one.
+	time.Sleep(min(time.Until(a.Dated.Add(time.Second)), time.Second))
 	fmt.Fprintf(stdout, "%s asks that %s have a new key, at %s. Nothing changes until two officials sign it.\n", c.Out, m.ReplicaName(a.Server), a.Address)
 	fmt.Fprintf(stdout, "Tell them its fingerprint yourself: %s\n", federation.Fingerprint(a.Hash(m)))
 	return nil

@@ -110,7 +110,7 @@ func (c correcting) correct() {
 		c.follow(c.guide, "Hand in new rolls", as(place)...)
 	}
 	c.expectFailure(`sed -E 's/^(opens|closes|paper_closes) = 2.../\1 = 2020/' plan.toml >past.toml && rm -f skipped && `+
-		strings.Replace(freezeAnew, "plan.toml", "past.toml", 1)+"--key organiser.key --replaces manifest", "has closed already")
+		strings.NewReplacer("plan.toml", "past.toml", "--rolls rolls", "--rolls corrected-rolls").Replace(freezeAnew)+"--key organiser.key --replaces manifest", "has closed already")
 	c.fingerprint = exampleFingerprint.FindString(c.follow(c.guide, "Freeze the correction"))
 	c.stop("", syscall.SIGTERM)
 	corrected := strings.NewReplacer("/voters", "/corrected-voters").Replace
