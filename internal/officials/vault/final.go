@@ -30,7 +30,7 @@ func CheckFinal(ctx context.Context, archive audit.Source, office int, abandoned
 	return err
 }
 
-// checkTotals returns an error unless each of some referenda is final, abandoned or withdrawn. It names one that is withdrawn.
+// checkTotals returns an error unless each of some referenda is final, abandoned or void. It names one that was withdrawn anywhere.
 func checkTotals(ctx context.Context, archive audit.Source, office int, referenda, abandoned []int, now time.Time) (withdrawn string, _ error) {
 	m := archive.Manifest()
 	for _, referendum := range abandoned {
@@ -57,14 +57,13 @@ func checkTotals(ctx context.Context, archive audit.Source, office int, referend
 		if at < 0 {
 			return withdrawn, fmt.Errorf("the archive has no total of %s", ref.ID)
 		}
-		if report.Seals[at].Withdrawn > 0 {
-			withdrawn = ref.ID
-			continue
-		}
 		seal := report.Seals[at].Seal
 		paper, _ := report.Paper(seal)
+		if seal.Withdrawn > 0 {
+			withdrawn = ref.ID
+		}
 		hasPaper := seal.ExpectsPaper(m) || paper.Sums[ref.District].Received > 0
-		if hasPaper && paper.Certificate == nil {
+		if hasPaper && paper.Certificate == nil && !paper.Decide(m, seal).IsVoid() {
 			return withdrawn, fmt.Errorf("the count of the paper ballots of %s is not final: once the officials of %s have run `referendum certify`, get the archive again",
 				ref.ID, m.Offices[ref.District].ID)
 		}

@@ -34,7 +34,7 @@ func (noArchive) Read(context.Context, int, func(api.Reader) error) error {
 
 // CheckReplaced is [CheckFinal] for the votes that a correction has replaced, which have the same secrets.
 // A question of theirs may have closed before the withdrawal, and then its count stands. So each that
-// was not put again must be final, sealed as withdrawn, or among the abandoned ids.
+// was not put again must be final, void, or among the abandoned ids.
 func CheckReplaced(ctx context.Context, m *federation.Manifest, earlier []audit.Source, office int, abandoned []string, now time.Time) error {
 	for later := []*federation.Manifest{m}; later[0].Replaces != [32]byte{}; {
 		at := slices.IndexFunc(earlier, func(a audit.Source) bool { return a.Manifest().Hash == later[0].Replaces })
@@ -43,13 +43,14 @@ func CheckReplaced(ctx context.Context, m *federation.Manifest, earlier []audit.
 				"give --replaced with its manifest or its archive", federation.Fingerprint(later[0].Replaces))
 		}
 		old := earlier[at].Manifest()
-		if then, existed := old.OfficeIndex(m.Offices[office].ID); existed {
+		if then := slices.IndexFunc(old.Offices, func(o federation.Office) bool { return o.Exchange == m.Offices[office].Exchange }); then >= 0 {
 			standing := slices.DeleteFunc(concerning(old, then), func(referendum int) bool {
 				return slices.ContainsFunc(later, func(m *federation.Manifest) bool { return setup.PutsAgain(m, old, referendum) })
 			})
 			givenUp := slices.DeleteFunc(slices.Clone(standing), func(referendum int) bool { return !slices.Contains(abandoned, old.Referenda[referendum].ID) })
 			if _, err := checkTotals(ctx, earlier[at], then, standing, givenUp, now); err != nil {
-				return fmt.Errorf("the vote that was corrected has a question that was not put again: %w", err)
+				return fmt.Errorf("the vote that was corrected has a question that was not put again: %w\n"+
+					"If it was withdrawn and never sealed, give it as --abandon", err)
 			}
 		}
 		later = slices.Insert(later, 0, old)

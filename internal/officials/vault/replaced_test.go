@@ -22,6 +22,7 @@ func TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal(t *testing.T) {
 	second := federationtest.New(spec).Manifest
 	spec.Replaces = second.Hash
 	third, n := federationtest.New(spec).Manifest, publictest.Start(t, first)
+	third.Offices[0].ID, third.Offices[0].Exchange = "RENAMED", first.Manifest.Offices[0].Exchange
 	expect := func(want string, afterClose time.Duration, abandoned []string, earlier ...audit.Source) {
 		t.Helper()
 		err := CheckReplaced(t.Context(), third, earlier, 0, abandoned, federationtest.Closes.Add(afterClose))
