@@ -8,7 +8,7 @@
 
 **Fix.** Before each order or return of its parent's officials, a town's leader asks its keepers, of which the parent is one. It waits for the parent's majority, or after half a second goes by whoever has answered. A board that any of them shows enters the log first.
 
-**Tests.** `TestAnOfficeThatHasNotHeardOfAReplacementTakesNoOrderOfTheOldKey` and `TestATownHearsOfAReplacementFromItsKeepersWhileItsParentIsDown` fail without the question.
+**Tests.** `TestAnOfficeThatHasNotHeardOfAReplacementTakesNoOrderOfTheOldKey`, its twin for a return, and `TestATownHearsOfAReplacementFromItsKeepersWhileItsParentIsDown` fail without the question.
 
 **What failed.** To wait for the parent itself was built, and ends the bug wholly. But then a town cannot be extended while its parent is down, which costs votes with no thief at all. `TestAParentThatHasMissedAnExtensionAsksTheTown` and one more test of extensions failed.
 

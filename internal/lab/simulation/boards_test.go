@@ -173,6 +173,19 @@ func TestATownTakesNoOrderOfTheOldKeyIfItsParentFailsBeforeAnybodyHasHeard(t *te
 	_ = r.refuseTheOldKey()
 }
 
+func TestATownThatHasNotHeardOfAReplacementTakesNoReturnOfTheOldKey(t *testing.T) {
+	t.Parallel()
+	r := replaceUnheard(t, func(office int) bool { return office == leaf })
+	passUntil(r.Simulation, time.Hour+time.Minute)
+	made := recordtest.Returned(r.Federation, recordtest.PaperCount(r.Federation, "M", 0, 0, 0)).Return
+	filing := func(n simulation.Node) (bool, error) { return n.File(made.Filing()) }
+	if r.ask(leaf, filing) == nil {
+		t.Fatal("the town has taken the old key's return")
+	}
+	r.Drop = nil
+	r.takesOnlyAnew("a return", leaf, &made.Document, filing)
+}
+
 // replaceUnheard has P1 replace its official, while some offices get no message about officials.
 func replaceUnheard(t *testing.T, isDeaf func(office int) bool) *reshuffle {
 	r := newReshuffle(t, newSpec(1, 3, 40, []int{3, 3}, 1, hours{0, time.Hour}))
