@@ -14,8 +14,8 @@ Up to 0.9.0 these were filed as trust assumptions. They are now [known issues](.
 | *withheld-amendment* | A voter talks only to her office and the page's server. If neither tells her, she gets the very bytes of a vote without that amendment |
 | *two-stand-ins* | [Any one backup must give the count](bugs/recover-acts-twice.md) |
 | *leaked-secrets-stay*, for ballots that are cast | They are encrypted for good under a key of which the thief has one part |
-| A replaced key comes back in a later vote | With its records gone, `freeze` has the very files of a federation that replaced nobody |
-| One matter asked twice | Both totals must be exact and public, and no program can tell that two texts mean the same. To refuse all questions for overlapping classes would refuse an ordinary voting day |
+| *replaced-key-comes-back* | With its records gone, `freeze` has the very files of a federation that replaced nobody |
+| *one-matter-asked-twice* | Both totals must be exact and public, and no program can tell that two texts mean the same. To refuse all questions for overlapping classes would refuse an ordinary voting day |
 | A ballot that is held after a reinstatement is dropped | Only the office's log orders a ballot and a cancellation. A lying majority can publish the log of an honest office at which the ballot came first |
 | A leader counts a run that it called off, or a relay spoils one unblamed | A message that one of two parties denies looks like one that was lost. The voter is told that the outcome is not known, which is true |
 
@@ -26,6 +26,6 @@ Up to 0.9.0 these were filed as trust assumptions. They are now [known issues](.
 | *false-closing* | Each holder would recount the town's whole sealed log, with every run and mix, before it records the closing. That is a new exchange, and puts three audits of the largest city before the total. There was no time to build it |
 | *withheld-amendment*, for more than a few minutes | A majority of the relay's office could countersign its key with a short expiry. That changes rosters and both recounts, and a device with a wrong clock could join no run |
 | *leaked-secrets-stay*, for later ballots | A second key set in mid-vote, with a second sum. Each sum would need its own floor |
-| A leader cancels a credential, and the desk gets no confirmation | The officials would sign an order's dispatch too, which changes its format |
+| *leader-changes-a-dispatch* | The officials would sign an order's dispatch too, which changes its format |
 | A copy of a stranger's ballot | To bind a ballot to its run takes a second round with every voter |
 | *two-old-keys*, *replaced-official-has-help*, and a move to the wrong operator | Each is mended in part: [seals](bugs/replaced-keys-sign-a-seal.md), [amendments](bugs/replaced-official-amends-a-server.md), [orders](bugs/town-takes-a-replaced-officials-order.md), [hosts](bugs/move-to-a-holders-host.md) |
