@@ -3,9 +3,12 @@ package server
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"referendum/internal/server/admission"
@@ -115,7 +118,7 @@ func (g *greeters) greet(c *admission.Client) bool {
 		return err == nil
 	}
 	select {
-	case g.requests <- &request{conn, c, io.MultiReader(bytes.NewReader(bytes.Clone(start)), conn)}:
+	case g.requests <- &request{Conn: conn, client: c, source: io.MultiReader(bytes.NewReader(bytes.Clone(start)), conn)}:
 		return true
 	case <-g.closed:
 		return false
@@ -127,9 +130,35 @@ type request struct {
 	net.Conn
 	client *admission.Client
 	source io.Reader
+
+	hasHead atomic.Bool
+	lines   atomic.Int32 // that have come while it had none
 }
 
-func (r *request) Read(p []byte) (int, error) { return r.source.Read(p) }
+// maxHeadLines is the most after which net/http may read on in a head. It limits only
+// the bytes, and a short line takes many times its size in memory.
+const maxHeadLines = 200
+
+var errLongHead = errors.New("the request has too many header lines")
+
+func (r *request) Read(p []byte) (int, error) {
+	if r.hasHead.Load() {
+		return r.source.Read(p)
+	}
+	if r.lines.Load() > maxHeadLines {
+		return 0, errLongHead
+	}
+	n, err := r.source.Read(p)
+	r.lines.Add(int32(bytes.Count(p[:n], []byte("\n"))))
+	return n, err
+}
+
+// noteState is the ConnState of net/http, which calls a connection active once it has read a head.
+func noteState(conn net.Conn, state http.ConnState) {
+	r := conn.(*request)
+	r.lines.Store(0)
+	r.hasHead.Store(state == http.StateActive)
+}
 
 // serveLink serves another replica, which has proved its key.
 func (s *server) serveLink(conn *tls.Conn, c *admission.Client) {

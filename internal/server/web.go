@@ -30,6 +30,7 @@ func (s *server) newWeb(publicAPI http.Handler) *http.Server {
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, clientKey{}, conn.(*request).client)
 		},
+		ConnState:         noteState,
 		ReadHeaderTimeout: transport.GreetingTimeout,
 		ReadTimeout:       requestTimeout,
 		WriteTimeout:      requestTimeout,
