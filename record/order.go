@@ -97,7 +97,7 @@ func NewCancellation(m *federation.Manifest, office int, c Cancellation) (*Order
 	case !m.HasOffice(office) || !m.Offices[office].Municipal():
 		return nil, malformed("only an office that takes votes has credentials to cancel")
 	case !slices.Contains(Causes, c.Cause):
-		return nil, malformed("the cause %q is not one of %v", c.Cause, Causes)
+		return nil, malformed("the cause %.40q is not one of %v", c.Cause, Causes)
 	case (c.Cause == Lost) != (c.Replacement != sig.PublicKey{}):
 		return nil, malformed("a lost credential needs a replacement, and no other gets one")
 	case c.Reinstated < 0 || c.Reinstated > MaxReinstatements || c.Reinstated > 0 && !c.Cause.CanBeUndone():

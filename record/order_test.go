@@ -32,6 +32,13 @@ func extend(office int, by time.Duration) *record.Order {
 	return recordtest.Signed(amended, must.Get(record.NewExtension(amended.Manifest, office, e)))
 }
 
+func TestARefusalDoesNotRepeatALongCause(t *testing.T) {
+	_, err := record.NewCancellation(amended.Manifest, 0, record.Cancellation{Cause: record.Cause(bytes.Repeat([]byte("x"), 2500))})
+	if err == nil || len(err.Error()) > 200 {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAnOrderCannotBeChanged(t *testing.T) {
 	for _, order := range []*record.Order{cancel(1, record.Lost, 30), cancel(1, record.Paper, none), extend(2, time.Hour)} {
 		refusesEveryChange(t, order.Encode(), func(text []byte) error {
