@@ -25,7 +25,7 @@ func (r *run) startVoters() error {
 		if i == 0 && slices.Contains(r.options.Profiled, ProfileVoters) {
 			orders.CPUProfile = filepath.Join(string(r.Dir), "voters.pprof")
 		}
-		process, err := crowd.Start(r.options.Program, r.SpareCores, len(processes) == 1, orders, r.hear)
+		process, err := crowd.Start(r.options.Program, r.SpareCores, len(processes) == 1 && !r.Scenario.Contended, orders, r.hear)
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,7 @@ type Scenario struct {
 	Voters      Behaviour      `json:"voters"`
 	Faults      []Fault        `json:"faults"`
 	Standstill  []float64      `json:"standstill_s"` // from and until when everything stops, or nil
+	Contended   bool           `json:"contended"`    // the voters get no share of the cores to themselves
 	Auditors    Auditors       `json:"auditors"`
 
 	Offices []Office `json:"-"` // in the order of the CSV
