@@ -156,31 +156,41 @@ func TestALongOverloadIsServedNearCapacityThroughItsTrials(t *testing.T) {
 	}
 }
 
+// failOver has an office serve nobody for a while. Two minutes later it must have let in all whom it kept out.
 // TCP holds the losses of a full link at some per cent, so they do not fall with the first cuts.
-func TestAnOfficeWithRoomRecoversFromThePileUpOfAFailover(t *testing.T) {
-	const offered = 700
-	for _, outage := range []time.Duration{2 * time.Second, 3 * time.Second} {
-		o := open(office{network: 1000, processors: 1e6, deep: true})
-		o.chance = func() count {
-			if o.slowness <= 1 && o.load > 1.2*o.network {
-				return count{25, 2}
-			}
-			return count{25, 0}
+func failOver(t *testing.T, offered, refusal float64, outage time.Duration) {
+	t.Helper()
+	o := open(office{network: 1000, processors: 1e6, deep: true, refusal: refusal})
+	o.chance = func() count {
+		if o.slowness <= 1 && o.load > 1.2*(o.network-refusal*o.pace.offered*(1-o.share)) {
+			return count{25, 2}
 		}
-		o.run(offered, 30*time.Second)
-		o.slowness = 1e6
-		o.run(offered, outage)
-		o.slowness = 1
-		outside := 0.0
-		for range 2 * time.Minute / time.Second {
-			back := 10 * outside / timing.Quiet.Seconds() // a round is two dials, which the kernel sends five times
-			_, dropped := o.run(offered+back, time.Second)
-			outside += dropped - back
-		}
-		if o.share < 1 || outside > 5*offered {
-			t.Errorf("two minutes after an outage of %v, %.2f of the dials pass, and %.0f voters are outside", outage, o.share, outside)
-		}
+		return count{25, 0}
 	}
+	o.run(offered, 30*time.Second)
+	o.slowness = 1e6
+	o.run(offered, outage)
+	o.slowness = 1
+	outside := 0.0
+	for range 2 * time.Minute / time.Second {
+		back := 10 * outside / timing.Quiet.Seconds() // a round is two dials, which the kernel sends five times
+		_, dropped := o.run(offered+back, time.Second)
+		outside += dropped - back
+	}
+	if o.share < 1 || outside > 5*offered {
+		t.Errorf("two minutes after an outage of %v, %.2f of the dials pass, and %.0f voters are outside", outage, o.share, outside)
+	}
+}
+
+func TestAnOfficeWithRoomRecoversFromThePileUpOfAFailover(t *testing.T) {
+	failOver(t, 700, 0, 2*time.Second)
+	failOver(t, 700, 0, 3*time.Second)
+}
+
+// A dial's packet is a sixtieth of those that a voter takes.
+func TestAnOfficeWhoseNetworkWasNearlyFullRecoversFromAFailover(t *testing.T) {
+	known.Bug(t, "nearly-full-network-stays-jammed", "voters are outside")
+	failOver(t, 830, 1.0/60, 5*time.Second)
 }
 
 func TestALinkThatLosesHalfItsCapacityInAnOverloadIsStillUsed(t *testing.T) {
