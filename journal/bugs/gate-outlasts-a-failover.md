@@ -17,4 +17,6 @@ A link that was limited in bytes, behind a long queue, recovered before too.
 
 **Tests.** `TestAnOfficeWithRoomRecoversFromThePileUpOfAFailover`, `TestThreeTimesCapacityIsServedNearCapacityAndTheGateOpensAgain` on the model of 0.8.0, and `TestWhatAFloodOfDialsLeavesOfTheNetworkIsUsed`. Each fails without the brake.
 
-**What is left** is *dials-fill-the-links*. No gate can pass its test: the dials that it must drop leave room for 227 of 400 a second. For 80% a refused voter could send 8 packets in all. A browser's kernel repeats a dial each second, and one dial at each of two doors, with time for a slow line, takes 9.
+**What is left.** With 240 voters a second, which is 83% of the packets, and a burst of 600, the office served about 90 a second before, and 140 now on a busier machine. So it still did not recover (*nearly-full-network-stays-jammed*). The dropped dials alone then take a quarter of the network.
+
+That is *dials-fill-the-links* at work. No gate can pass its test: the dials that it must drop leave room for 227 of 400 a second. For 80% a refused voter could send 8 packets in all. A browser's kernel repeats a dial each second, and one dial at each of two doors, with time for a slow line, takes 9.
