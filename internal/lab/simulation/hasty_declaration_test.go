@@ -165,16 +165,46 @@ func TestATownThatHasYetToCountIsNotRecordedAsFailed(t *testing.T) {
 
 func TestARunningTownThatCannotCountIsRecordedAsFailedOnceItsSealIsDue(t *testing.T) {
 	t.Parallel()
-	for heard, due := range map[int]time.Duration{1: overtime, 3: 2 * overtime} { // one replica may be lying
-		s := newHeldVote(t)
-		passUntil(s, heldCloses-time.Second)
-		s.Drop = func(e world.Event) bool {
-			return e.Machine.Office == leaf && (e.Message == host.KindToHolder || e.Message == host.KindExtension && e.Machine.Replica >= heard)
-		}
-		passUntil(s, heldCloses+due)
-		declare(s, leaf)
-		if s.Pass(6 * time.Second); !recordedAsFailed(s, heldParent) {
-			t.Errorf("%d replicas keep the failure from being recorded", heard)
-		}
+	s := newHeldVote(t)
+	passUntil(s, heldCloses-time.Second)
+	s.Drop = func(e world.Event) bool { return e.Machine.Office == leaf && e.Message == host.KindToHolder }
+	passUntil(s, heldCloses+2*overtime)
+	declare(s, leaf)
+	if s.Pass(time.Second); !recordedAsFailed(s, heldParent) {
+		t.Error("the failure is not recorded")
+	}
+}
+
+func TestATownThatIsCutOffFromItsParentIsHeardAfterItsHardStop(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	passUntil(s, heldCloses-time.Second)
+	s.Drop = func(e world.Event) bool { return e.Machine.Office == leaf && e.Peer.Office == heldParent }
+	passUntil(s, heldCloses+overtime+time.Second)
+	expectNoFailure(t, s)
+}
+
+// P has recorded M as failed, and then fails itself.
+func TestTheAppealOfAFailedTownHoldsUpNoDeclaration(t *testing.T) {
+	t.Parallel()
+	s := newVoteInOvertime(t)
+	s.Drop = func(e world.Event) bool {
+		return e.Message == host.KindToParent && e.Peer.Office == heldTop && e.Machine.Office == heldParent
+	}
+	passUntil(s, heldCloses+50*time.Millisecond)
+	declareUnheard(s, leaf)
+	s.Pass(time.Second)
+	killOffice(s, heldParent)
+	for range 4 {
+		askToExtend(s)
+		s.Pass(time.Second / 2)
+	}
+	killOffice(s, leaf)
+	var err error
+	for ; s.Now() < extendedCloses-time.Second; s.Pass(time.Second / 2) {
+		err = declareAt(s, s.Leader(heldTop), heldParent)
+	}
+	if !recordedAsFailed(s, heldTop) {
+		t.Errorf("P cannot be recorded as failed: %v", err)
 	}
 }

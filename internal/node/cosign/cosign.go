@@ -182,7 +182,7 @@ func (c *Collector) sign(purpose sig.Purpose, body []byte) *paper {
 func (c *Collector) believes(p *paper, peer int) bool {
 	if p.has[peer] && !p.verified[peer] {
 		if p.verified[peer] = c.verify(p, peer); !p.verified[peer] {
-			c.Host.Log().Warn("a peer sent a false signature", "replica", peer, "purpose", p.purpose)
+			c.Host.Log().Warn("a peer's signature is false, or of a key that this replica has yet to log", "replica", peer, "purpose", p.purpose)
 			p.has[peer] = false
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // An end that the holders have logged only allows a failure, and the office that asked for it may never record one. So a town
-// that finds nothing else in its way appeals to all offices above it. Each logs the appeal, and records no failure while the
+// that finds nothing else in its way appeals to the offices above it, in turn. Each logs the appeal, and records no failure while the
 // town may be serving by it. Its log says which came first.
 
 // appealMark is the first byte of the entry that logs an appeal, which is its own effect. A notice follows.

@@ -78,12 +78,19 @@ func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
 	return nil, nil
 }
 
-// appealsTo returns nobody until a holder has said that it has logged the town's end.
+// appealsTo returns the offices above the town, up to the first that has not upheld its appeal. An appeal holds
+// up a declaration, so none is made while the holders or an office further down may yet stand in the way.
 func (l *Ledger) appealsTo(i *intention) []int {
-	if len(i.answers[declared].holders(l.Manifest, i.town.office)) == 0 {
+	m, town := l.Manifest, i.town.office
+	ended := i.answers[declared].holders(m, town)
+	if len(ended) == 0 || !m.MostHolders(town, append(ended, i.answers[timely].holders(m, town)...)) {
 		return nil
 	}
-	return above(l.Manifest, i.town)
+	offices := above(m, i.town)
+	if next := slices.IndexFunc(offices, func(office int) bool { return i.answers[upheld].majority(m, office) == nil }); next >= 0 {
+		return offices[:next+1]
+	}
+	return offices
 }
 
 // disclaim tells those who were asked, ever more seldom, once this town has closed without an extension that it intended.

@@ -1,7 +1,6 @@
 package extension
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -10,8 +9,8 @@ import (
 )
 
 // An office that is still serving voters, mixing or waiting for others looks like one that has failed. So its parent asks it before
-// it acts on a declaration, and an office that has a leader objects. Until the hard stop any one replica's word is enough, and a liar
-// gains no more by that than the overtime. A count may only begin then, so a majority's word holds until [record.SealDue].
+// it acts on a declaration, and an office that has a leader objects. Any one replica's word is enough until [record.SealDue],
+// so a liar gains no more than that time.
 //
 // The office's keepers pass on both question and answer, in case it is cut off from its parent. All show a town's latest
 // notice, in case the parent has missed an extension.
@@ -25,10 +24,9 @@ const (
 
 // A hearing is what a parent has heard of an office that officials have declared as failed.
 type hearing struct {
-	since, asked time.Duration         // the first and the last question, without a break between
-	doubts       []int                 // by replica: how many more failed links show that it is not at work
-	atWorkUntil  time.Duration         // by anybody's word
-	answered     map[int]time.Duration // when each replica last did so itself
+	since, asked time.Duration // the first and the last question, without a break between
+	doubts       []int         // by replica: how many more failed links show that it is not at work
+	atWorkUntil  time.Duration
 }
 
 // AtWork reports whether a declaration's office objects in time. While that is
@@ -50,17 +48,8 @@ func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 			l.sendToOffice(office, s.append([]byte{version, topicAtWork}))
 		}
 	}
-	atWork = l.objects(s, h)
+	atWork = now < h.atWorkUntil && !l.isSealDue(s)
 	return atWork, atWork || slices.Max(h.doubts) <= 0 || now >= h.since+hearingTime
-}
-
-func (l *Ledger) objects(s subject, h *hearing) bool {
-	closes, now := l.Closes(s.office, s.referendum), l.Host.Now()
-	if l.Clock().Before(closes.Add(l.Manifest.Mixing.Overtime)) {
-		return now < h.atWorkUntil
-	}
-	maps.DeleteFunc(h.answered, func(_ int, at time.Duration) bool { return now >= at+hearingTime })
-	return !l.isSealDue(s) && len(h.answered) >= l.Manifest.Offices[s.office].Majority()
 }
 
 func (l *Ledger) isSealDue(s subject) bool {
@@ -69,7 +58,7 @@ func (l *Ledger) isSealDue(s subject) bool {
 
 func (l *Ledger) hearing(s subject) *hearing {
 	if l.hearings[s] == nil {
-		l.hearings[s] = &hearing{answered: map[int]time.Duration{}}
+		l.hearings[s] = new(hearing)
 	}
 	return l.hearings[s]
 }
@@ -107,10 +96,8 @@ func (l *Ledger) takeWorking(from federation.ReplicaID, s subject) {
 	if from.Office == s.office && (parent == l.Self.Office || parent >= 0 && l.keeps(l.Self.Office, s)) {
 		l.sendToOffice(parent, s.append([]byte{version, topicWorking}))
 	}
-	if h := l.hearings[s]; h != nil && from.Office == s.office && from.Replica < len(h.doubts) {
-		if h.answered[from.Replica] = l.Host.Now(); h.doubts[from.Replica] > 0 {
-			h.doubts[from.Replica] = 0
-			l.Cleared()
-		}
+	if h := l.hearings[s]; h != nil && from.Office == s.office && from.Replica < len(h.doubts) && h.doubts[from.Replica] > 0 {
+		h.doubts[from.Replica] = 0
+		l.Cleared()
 	}
 }

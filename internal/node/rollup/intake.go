@@ -115,7 +115,8 @@ func (p *Parent) errMayBeOpen(d *record.Declaration, towns []int) error {
 	if len(towns) > 1 {
 		town = fmt.Sprintf("%s (the first of %d such towns)", town, len(towns))
 	}
-	return fmt.Errorf("%w: %s may be open by an extension, and too few of its holders (%s) say that it is not. Have them started, or wait until %s",
+	return fmt.Errorf("%w: %s may be open by an extension, and too few of its holders (%s) say that it is not. Have them started, or wait until %s. "+
+		"If it was ordered to stay open, that can hold this up until the order's time",
 		api.ErrNotReady, town, strings.Join(holders, ", "), p.m.Referenda[d.Referendum].Closes.Add(record.MaxExtension).Format(time.RFC3339))
 }
 

@@ -20,10 +20,22 @@ const leastLook = 10 * time.Second
 
 // CheckDue refuses a declaration whose office is open by an extension, or is still serving voters who began in time.
 func CheckDue(ctx context.Context, client *remote.Client, d *record.Declaration, wait time.Duration) error {
-	if err := checkNotExtended(ctx, client, d, max(wait, leastLook)); err != nil {
-		return err
+	err := checkNotExtended(ctx, client, d, max(wait, leastLook))
+	if err == nil {
+		err = checkNotInOvertime(ctx, client, d)
 	}
-	return checkNotInOvertime(ctx, client, d)
+	if err != nil && isSettled(ctx, client, d) {
+		return nil // it is too late to object, and the official must learn what is on record
+	}
+	return err
+}
+
+func isSettled(ctx context.Context, client *remote.Client, d *record.Declaration) bool {
+	m := client.Manifest()
+	parent := m.Offices[d.Office].Parent
+	slot, _ := m.Offices[parent].Slot(d.Office)
+	fillings, err := client.Fillings(ctx, parent, d.Referendum)
+	return err == nil && !fillings[slot].Empty()
 }
 
 // checkNotExtended asks the office, its holders and those beneath it, in case its parent has not heard of an extension.
@@ -35,17 +47,11 @@ func checkNotExtended(ctx context.Context, client *remote.Client, d *record.Decl
 	if order == nil || !time.Now().Before(order.Extend.Closes) {
 		return nil
 	}
-	m := client.Manifest()
-	parent := m.Offices[d.Office].Parent
-	slot, _ := m.Offices[parent].Slot(d.Office)
-	if fillings, err := client.Fillings(ctx, parent, d.Referendum); err == nil && !fillings[slot].Empty() {
-		return nil // it is too late to object, and the official must learn what is on record
-	}
-	return d.TooEarly(m, order.Extend.Closes)
+	return d.TooEarly(client.Manifest(), order.Extend.Closes)
 }
 
 // checkNotInOvertime refuses an office that only looks failed because its seal is late: until [record.SealDue], one of which a
-// majority is running and has no seal yet.
+// majority is running. Even a seal that it has may be on its way.
 func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.Declaration) error {
 	ctx, cancel := context.WithTimeout(ctx, leastLook)
 	defer cancel()
@@ -68,9 +74,9 @@ func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.De
 	return d.InOvertime(m)
 }
 
-// inOvertime reports whether a referendum is unfinished at an office, between its closing time there and [record.SealDue].
+// inOvertime reports whether it is between a referendum's closing time at an office and [record.SealDue].
 func inOvertime(m *federation.Manifest, r *api.ReferendumStatus, closes time.Time) bool {
-	if r == nil || r.Phase == api.Sealed {
+	if r == nil {
 		return false
 	}
 	closes = slices.MaxFunc(slices.AppendSeq([]time.Time{closes, r.Closes}, maps.Values(r.Extended)), time.Time.Compare)

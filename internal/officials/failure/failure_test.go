@@ -42,7 +42,7 @@ func TestOnlyAnOfficesOwnSignedExtensionHoldsUpItsDeclaration(t *testing.T) {
 	top := n.Offices[f.Manifest.Top]
 	top.Change(func() { top.Referenda[0].Fillings[0] = record.Filling{Declaration: d} })
 	n.Offices[0].Change(func() { n.Offices[0].Extended = recordtest.Signed(f, extension(0)) })
-	if err := checkNotExtended(t.Context(), n.Client(), d, time.Minute); err != nil {
+	if err := CheckDue(t.Context(), n.Client(), d, time.Minute); err != nil {
 		t.Errorf("a failure that is on record was denied: %v", err)
 	}
 }
@@ -83,14 +83,15 @@ func TestATownInOvertimeIsNotDeclaredFailed(t *testing.T) {
 		late    time.Duration
 		refused bool
 	}{
-		"in overtime": {api.Open, time.Second, true}, "counting": {api.Closed, time.Second, true}, "sealed": {api.Sealed, time.Second, false},
+		"in overtime": {api.Open, time.Second, true}, "counting": {api.Closed, time.Second, true}, "sealed and unheard": {api.Sealed, time.Second, true},
 		"open after its hard stop": {api.Open, time.Hour, false}, "unable to count": {api.Closed, time.Hour, false},
 	} {
 		spec := federationtest.Flat(30, 30)
 		spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-2 * time.Hour), Closes: time.Now().Add(-c.late)}}
 		f := federationtest.New(spec)
 		n := publictest.Start(t, f)
-		town := n.Offices[0]
+		town, parent := n.Offices[0], n.Offices[f.Manifest.Top]
+		parent.Change(func() { clear(parent.Referenda[0].Fillings) })
 		town.Change(func() { town.Standing = []api.ReferendumStatus{{ID: "rail", Phase: c.phase}} })
 		err := CheckDue(t.Context(), n.Client(), recordtest.Failed(f, 0, 0, "No word").Declaration, time.Minute)
 		if strings.Contains(fmt.Sprint(err), "has not failed") != c.refused {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/api/remote"
 	"referendum/elgamal"
 	"referendum/federation"
@@ -56,6 +57,17 @@ func TestHoldersThatAreOffAreAskedSideBySide(t *testing.T) {
 	found := must.Get(recovery.Examine(t.Context(), client, 0, 0))
 	if !slices.Equal(found.Silent, f.Manifest.Holders(0)) || early.Load() {
 		t.Errorf("silent are %v; one was waited for before the others were dialled: %v", found.Silent, early.Load())
+	}
+}
+
+func TestAnEmbargoIsNamed(t *testing.T) {
+	f := federationtest.New(federationtest.Flat(30, 30, 30, 30))
+	n := publictest.Start(t, f)
+	n.Offices[0].Change(func() {
+		n.Offices[0].Standing = []api.ReferendumStatus{{ID: f.Manifest.Referenda[0].ID, Embargoed: true}}
+	})
+	if _, err := recovery.Examine(t.Context(), n.Client(), 0, 0); !strings.Contains(fmt.Sprint(err), "keeps its count back") {
+		t.Errorf("got %v", err)
 	}
 }
 
