@@ -81,6 +81,7 @@ func (c *deskDelegateCmd) Run(ctx context.Context) error {
 	done := fmt.Sprintf("The desk %q can now register the residents of %s for paper.", c.Name, c.Office)
 	if !c.WithoutCards {
 		done += fmt.Sprintf(" Give it %s, and not %s, which has every card's number.", residents.DeskbookName, residents.PollbookName)
+		done += " If 0.9.0 has imported the roll, this key can scan nothing: delegate another one --without-cards."
 	}
 	return c.give(ctx, done, func(m *federation.Manifest, office int, key sig.PublicKey) (*record.Order, error) {
 		return record.NewDelegation(m, office, record.Delegation{Desk: key, Name: c.Name, NeedsCards: !c.WithoutCards})

@@ -97,7 +97,8 @@ func sentHash(order *record.Order) merkle.Hash {
 func (b *Box) CheckOrder(order *record.Order) error {
 	_, err := b.lanesFor(order)
 	if err == nil && b.lacksCards(order) {
-		return refuse("this key must show each card, so scan the cards, with a book that has the column waiver")
+		return refuse("this key must show each card. A list of ids needs pollbook.csv. " +
+			"A poll book of 0.9.0 has no column waiver: make a new key, and have officials delegate it --without-cards")
 	}
 	return err
 }

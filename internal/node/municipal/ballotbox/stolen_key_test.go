@@ -1,6 +1,8 @@
 package ballotbox
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"referendum/internal/base/must"
@@ -36,5 +38,10 @@ func TestAKeyThatNeedsNoCardsRegistersWithoutWaivers(t *testing.T) {
 	order.Waivers = nil
 	if !a.takes(order) {
 		t.Error("it is refused")
+	}
+	order = a.desk.Registration(1)
+	order.Waivers = nil
+	if err := a.CheckOrder(order); !strings.Contains(fmt.Sprint(err), "--without-cards") {
+		t.Errorf("the usual key's refusal names no way out: %v", err)
 	}
 }
