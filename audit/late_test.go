@@ -8,10 +8,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"referendum/api"
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
@@ -132,6 +134,21 @@ func TestBusyDesksLeaveTheLateOrdersKnown(t *testing.T) {
 	for from, source := range map[string]audit.Source{"the office": n.Client(), "the archive": must.Get(audit.OpenArchive(dir))} {
 		if late, known := recount(t, source).Late[0][0]; !known || late.Paper != 1 {
 			t.Errorf("%s gives %d late cards, want 1", from, late.Paper)
+		}
+	}
+}
+
+func TestNoPartOfTheLateOrdersIsSignedOnceThePaperPollsHaveClosed(t *testing.T) {
+	t.Parallel()
+	for _, left := range []time.Duration{time.Hour, -time.Hour} {
+		spec, now := federationtest.Flat(40), time.Now()
+		spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: now.Add(-3 * time.Hour), Closes: now.Add(-2 * time.Hour), PaperCloses: now.Add(left)}}
+		err := publictest.Start(t, federationtest.New(spec)).Client().Read(t.Context(), 0, func(r api.Reader) error {
+			_, err := r.FirstLateOrders(0, 0)
+			return err
+		})
+		if (err == nil) != (left > 0) {
+			t.Errorf("with %v left, the answer is %v", left, err)
 		}
 	}
 }

@@ -19,10 +19,11 @@
 
 ## Not changed
 
-These were judged by reading, and have no test.
+These have no test. The first was run on real processes, and the others were judged by reading.
 
 | Lead | Why it stays |
 | --- | --- |
+| A reinstated voter who only looks at her withdrawn ballot is sealed as not served | Her question for a receipt is a join like any other. She did ask in time, may vote, and has no ballot in the count, which is what that number says |
 | eCH-0252 has no `countOfVotesWithoutAnswer` for a group | That is the number who answered another question of the group, and not this one. Each question has its own tokens and its own sum, so nobody can know it. The other figures are true without it |
 | The page offers the questions to a voter who is still cancelled | The office refuses her ballot, and the page then says why |
 | A browser that is killed just after "saved" can list the vote as having no receipt | The receipt is in the wallet, and her next visit shows it |

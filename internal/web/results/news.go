@@ -2,6 +2,7 @@ package results
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"referendum/federation"
@@ -54,7 +55,7 @@ func (r *Result) news() *News {
 	}
 	news := r.timetable()
 	if r.WithdrawnAt != nil {
-		news.Lines = append(news.Lines, figure.Sentence{Words: r.l.Say("caveat.withdrawn", "count", r.withdrawnFor)})
+		news.Lines = append(news.Lines, figure.Sentence{Words: strings.TrimSuffix(r.l.Say("caveat.withdrawn", "count", r.withdrawnFor), ".")})
 	}
 	switch {
 	case o.Cause == Invalid:

@@ -120,6 +120,8 @@ func (r *Result) onlineNote(a Area) string {
 		return r.l.Say("cause." + string(a.Cause))
 	case a.awaited && a.Count != nil:
 		return r.l.Say("note.undelivered")
+	case a.State == NotSealed && slices.Contains(r.WithdrawnAt, a.ID):
+		return r.l.Say("news.withdrawn")
 	case a.Holders != nil:
 		return r.l.Say("note.holders", "names", a.holderNames())
 	case a.Stopped:
