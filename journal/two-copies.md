@@ -58,3 +58,29 @@ An office A has keepers B, C and T, and has left B out. Two runs end alike:
 The machines that answer have the same bytes, and all are new processes. So A waits in the first run, or saves nothing in the second, or loses that ballot. 0.9.0 loses it.
 The first way was built: a left-out keeper gave the second copy, and a start skipped it only on the word of keepers that had not restarted. The stall was gone, also on real processes, and 300 joint losses lost nothing.
 But a federation with one dead town then needed orders after every power cut or upgrade. Two more simulations stalled, and so did the kept disks of earlier releases. That takes fewer faults than the overlap, and does not end by itself, so it was taken out again.
+
+## Other bugs that stay
+
+| Bug | What was tried, or why nothing can work |
+| --- | --- |
+| *restart-waits-for-witness-office* | The power fails everywhere, and B stays dark. Or C fails, A saves a ballot at B and T, A and T are restored, and B is dark. The same bytes answer. Some storms end in this wait with single keepers dead: without their excuse, seed 17 of the first 300 fails |
+| *returned-witness-is-not-counted* | The overlap above, with a keeper office's replicas for B, C and T. Waiting in the first run would stop every federation that has a dead replica in each office, after each power cut |
+| *slow-keeper-delays-an-entry*, its 9 ms | Before an entry is sent, a keeper that has just become slow looks like any other. So the limit needs every entry to go to all keepers, which `TestBusyOfficeCostsItsKeepersLittleMoreThanTwoOfficesSyncs` and thin lines forbid |
+| *lone-office-serves-no-returns* | [limits.md](limits.md#ruled-out-by-the-design) has the two runs. No keeper answers in either, so a keeper's assurance adds nothing |
+| *liar-beside-an-old-disk* | Followers were made to demand the keepers' signed reports for every entry. 29 tests of the replica then failed before the run was cut off, most because an office with one keeper away saved nothing. A follower cannot check that a keeper is silent. Reports that may be spared only where the lists say so were not tried |
+| *peer-can-stop-a-replica* | A replica was made to doubt a twin while another peer still heard it. The marked test then passed. By our reading the false tenure still spreads, and a repeated lie or a higher term stops the office as before, so that was not kept. Signed tenures and signed terms were not built |
+
+## Leads of loss
+
+| Lead | How it was tried |
+| --- | --- |
+| Old machines take an office back under load | `TestReplacementOfRunningMachines`, and the earlier scripts on real processes, lose nothing. Old machines that restart under load were not run |
+| A cold backup beside an empty keeper, or an abandoned chain that returns | `TestJointLoss` and `TestChainThatAnOrderAbandonedReplacesNoLaterEntry` lose nothing |
+| A refill never gets past a piece | It was a [bug](bugs/refill-never-gets-past-a-known-piece.md) |
+| A keeper names a note whose entries nobody has | `TestNoteWithoutItsEntriesHoldsUpNoRebuild`: it costs 5 s |
+| A wiped keeper's refill holds up receipts | It now counts as [late](bugs/thin-keeper-stops-a-fast-town.md). That was not run |
+| A waiting office takes orders for all its keepers | That is meant (`TestOrderSkipsNoKeeperThatIsBack`). It loses only what the officials have given up |
+| Effects beyond the log, or returns that a parent has lost | Only read. Each needs a loss first. Deleting the effects, or restarting the child, should end it |
+| One of two keepers is gone, and the other lacks a replica | Only read. The office waits, as 0.9.0 did: a reading can meet that majority in one old disk |
+
+20,000 new seeds lost nothing, and each recovered. They were 11,000 of `TestJointLoss`, 3,000 each of `TestKeepersComeAndGo` and `TestReplacementOfRunningMachines`, 1,500 of `TestStorm`, 1,000 with a lying leader and 500 in every office. They ran before late keepers stayed listed, and before the allowance for slow links.

@@ -16,6 +16,6 @@
 | A witness that is always busy with a slow disk answers once a sync, so enough of them had never answered within the same 3 s | Each has twice its last round trip more |
 | After an orderly stop, and without one witness office, an election needs every vote. The two quick replicas gave up on the slow one | A candidate that lacks only votes that are being synced has its voters wait with it |
 
-**What is left.** A leader still steps down if it hears no majority for 2.5 s, so an office's own links must be quicker than that.
+**What is left.** A leader stepped down if it heard no majority for 2.5 s. That has since been [mended](slow-links-depose-leaders.md).
 
 **Tests.** All in `internal/node/replica/slow_test.go`.

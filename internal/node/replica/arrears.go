@@ -39,7 +39,10 @@ func (r *Replica) timeArrears() {
 		case s.holds.Compare(owed) >= 0:
 			*a = arrears{}
 		case isTimed && s.holds.Compare(a.upTo) < 0:
-			a.late = a.late || now >= a.due
+			if !a.late && now >= a.due {
+				a.late = true
+				r.host.Log().Warn("a keeper does not keep up", "keeper", r.signer.Manifest().ReplicaName(s.id))
+			}
 		default:
 			*a = arrears{upTo: owed, due: now + limit, late: isTimed && a.late && now >= a.due}
 		}

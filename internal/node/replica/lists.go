@@ -17,7 +17,7 @@ func (r *Replica) settleLists() {
 		Answered:         r.panel.those(r.holdsClaim),
 		Current:          r.panel.those(r.isUpToDate),
 		Present:          r.panel.those(r.answersWithin(r.patience(timing.LeaveOutWitness))),
-		PresentForOffice: r.panel.all() &^ r.silentKeepers(),
+		PresentForOffice: r.panel.those(r.keepsItsOfficeListed),
 		Ordered:          r.orders.offices,
 	})
 	if step == witness.KeepList {
@@ -43,7 +43,12 @@ func (r *Replica) needsNoList() bool {
 	return punctual&^r.panel.those(r.isLate) == r.panel.all()
 }
 
-// silentKeepers returns the witnesses that have owed an answer or an entry for so long that an office is left out.
+// keepsItsOfficeListed holds for a late keeper too, unless there is an order. Its office may be needed as soon as another fails.
+func (r *Replica) keepsItsOfficeListed(s *panelist) bool {
+	return r.answersWithin(r.patience(timing.LeaveOutOffice))(s) && (!r.isLate(s) || !r.orders.offices.Has(s.office))
+}
+
+// silentKeepers returns the witnesses that have owed an answer or an entry for so long that their office may be spared.
 func (r *Replica) silentKeepers() smallset.Set {
 	return r.panel.all()&^r.panel.those(r.answersWithin(r.patience(timing.LeaveOutOffice))) | r.panel.those(r.isLate)
 }

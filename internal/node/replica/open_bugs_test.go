@@ -110,3 +110,17 @@ func TestRestoreIsNoticedBesideAKeeperThatAnOrderGaveUp(t *testing.T) {
 	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was")
 	restoreToBeforeAReturn(t, 3, "restored", false)
 }
+
+// The leader says that keepers hold an entry which they never got. Then one follower is away, and the other is put back to before it.
+func TestLyingLeaderForksNothingBesideAnOldDisk(t *testing.T) {
+	known.Bug(t, "liar-beside-an-old-disk", "which was \"x\"")
+	l := newForger(t, 1, federations[3])
+	rewind, base := backUp(l.machines[2]), l.turn()
+	x := l.write(base, "x")
+	l.show(x, 2)
+	l.press(x, 1, nil)
+	l.machines[1].Isolate()
+	rewind()
+	l.Run(2 * time.Second)
+	l.press(l.write(l.usurp(base, l.witnesses, 2), "y"), 2, l.witnesses)
+}

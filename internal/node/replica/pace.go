@@ -79,6 +79,7 @@ func (r *Replica) heartbeat() {
 	}
 	r.election.beatEarly = false
 	r.Clock() // so that the heartbeat passes on a fresh one
+	r.allowForSlowFollowers()
 	r.node.Tick()
 	r.timeArrears()
 	r.remindWitnesses()
@@ -110,10 +111,11 @@ func (r *Replica) notePace(p *peer) {
 
 // silence returns how long a follower waits to hear its leader.
 func (r *Replica) silence(leader int) time.Duration {
-	if r.peers[leader].brisk {
-		return timing.BriskSilence(r.lateness.left(r.host.Now()))
+	p := &r.peers[leader]
+	if p.brisk {
+		return max(timing.BriskSilence(r.lateness.left(r.host.Now())), p.trip.allowance())
 	}
-	return timing.LeaderSilence
+	return max(timing.LeaderSilence, p.trip.allowance())
 }
 
 // hearLeader notes that the leader lives.

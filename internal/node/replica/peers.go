@@ -67,6 +67,7 @@ type peer struct {
 	heard      bool
 	heardAt    time.Duration
 	clock      reading
+	trip       trip
 	condition                // by the message heard then
 	hears      smallset.Set  // the replicas that it had heard lately
 	claims     bool          // that message was a waiting candidate's sign of life
@@ -190,6 +191,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	p.heard, p.heardAt, p.condition, p.hears = true, r.host.Now(), says, running
 	p.claims = kind == kindBeat && r.node != nil && r.role().leader == NoLeader
 	p.clock.take(stamps)
+	p.trip.take(r.host.Now(), stamps.echo)
 	r.tryFor(says.lacks)
 	if from == r.status.Leader && (r.applied >= r.chase.index || says.applied < r.chase.index) {
 		r.chase = chase{index: says.applied, since: r.host.Now()}

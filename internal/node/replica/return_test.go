@@ -10,6 +10,7 @@ import (
 
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
+	"referendum/internal/node/keeper"
 )
 
 func TestStartWaitsForAKeeperThatMayHaveBeenTakenBack(t *testing.T) {
@@ -96,14 +97,47 @@ func TestKeeperOnAThinLineHoldsUpNoEntry(t *testing.T) {
 	g.thinLineTo(g.witnesses[:3])
 	g.commit(largeEntry)
 	for range 20 {
-		if g.keepBusy(time.Second); len(g.node(0).LeftOut()) != 1 {
-			t.Fatalf("the log leaves out %v", g.node(0).LeftOut())
+		before := len(g.committed)
+		if g.keepBusy(time.Second); len(g.committed) < before+10 {
+			t.Fatalf("only %d of 10 entries have counted", len(g.committed)-before)
 		}
 	}
-	g.Drop = nil
-	if g.keepBusy(3 * time.Second); len(g.node(0).LeftOut()) != 0 {
-		t.Errorf("the log still leaves out %v", g.node(0).LeftOut())
+}
+
+// Had it been left out, it could be taken back only with the help of the one that has failed.
+func TestKeeperThatHasLaggedCountsWhenAnotherFails(t *testing.T) {
+	for _, f := range withTwoToFourKeepers[:2] {
+		g := newGroupIn(t, 1, f)
+		g.commit("a")
+		g.thinLineTo(g.witnesses[:3])
+		g.commit(largeEntry)
+		g.keepBusy(15 * time.Second)
+		cutPower(g.witnesses[3:6]...)
+		g.Drop = nil
+		g.expectService(time.Second)
 	}
+}
+
+// The order's leap of terms is no row of fruitless elections. One replica of that keeper answers only once the first has begun.
+func TestOrderOverlooksNoKeeperThatAnswersInTheElection(t *testing.T) {
+	g, restore := onlyOneOfficeHears(t, false, 0)
+	cutPower(g.witnesses[1:3]...)
+	for _, m := range g.witnesses[3:] {
+		m.Lag = 20 * time.Millisecond
+	}
+	answers := false
+	g.Drop = func(e world.Event) bool {
+		answer, _ := keeperMessage[keeper.Answer](e)
+		answers = answers || answer.Report != nil
+		return e.Machine == g.witnesses[0].ID && !answers
+	}
+	restore()
+	for i := range g.machines {
+		g.node(i).due = 0 // the order lets it be ready without the entry
+	}
+	_, _ = g.order(g.witnesses[0], g.machines...)
+	start(g.witnesses...)
+	g.expectRebuild(10 * time.Second)
 }
 
 // Of three keepers one is gone, so only the officials can give up the second copy.

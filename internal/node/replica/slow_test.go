@@ -124,3 +124,14 @@ func TestElectionThatNeedsEveryVoteWaitsForASlowOne(t *testing.T) {
 	start(g.machines...)
 	g.await("a leader", time.Minute, func() bool { return g.leader() != replica.NoLeader })
 }
+
+// Two of five replicas are dead, so the leader needs both others in time.
+func TestOfficeKeepsALeaderOverLinksThatTakeSeconds(t *testing.T) {
+	g := newGroup(t, 1, 5)
+	g.commit("a")
+	cutPower(g.machines[:2]...)
+	g.Weather.Message = world.Delay{Min: 400 * time.Millisecond, Max: 4 * time.Second}
+	g.await("a leader", 2*time.Minute, func() bool { return g.leader() >= 0 })
+	g.propose(g.leader(), "b")
+	g.await("a commit", 2*time.Minute, func() bool { return g.isCommitted("b") })
+}

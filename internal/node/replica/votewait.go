@@ -16,7 +16,7 @@ import (
 // beginVoteWait gives the election of this term its time, at the candidate and at a voter alike.
 func (r *Replica) beginVoteWait() {
 	e := &r.election
-	e.waitEnds = r.host.Now() + r.jitter(timing.VoteWait+backOff(2*timing.CampaignRetry, e.tries, 5))
+	e.waitEnds = r.host.Now() + 2*r.longestAllowance() + r.jitter(timing.VoteWait+backOff(2*timing.CampaignRetry, e.tries, 5))
 	r.setAlarm(timing.VoteWait, r.awaitVotes)
 }
 
