@@ -149,7 +149,7 @@ func (m *Manifest) newsAmong(amendments []*Amendment, by intake) (news []*Amendm
 	return news, passedOver
 }
 
-// Knows reports whether the manifest has learned an amendment, whichever officials signed it.
+// Knows reports whether the manifest has learned an amendment, whichever officials signed it, or has this copy as void.
 func (m *Manifest) Knows(a *Amendment) bool {
 	return slices.ContainsFunc(m.amended.load().byServer[a.Server], a.saysTheSame) || m.IsVoid(a)
 }

@@ -39,13 +39,15 @@ type Cutoff struct {
 }
 
 // OfficialsCutoff returns the cutoff of a board, by a manifest that has the amendments which its office
-// had logged before it. The office's last such cutoff may be nil.
+// had logged before it. It keeps them whoever signed, since others may have a copy with other signers.
+// The office's last such cutoff may be nil.
 func (m *Manifest) OfficialsCutoff(board *Board, last *Cutoff) *Cutoff {
 	c := &Cutoff{office: board.Office, board: board.Encode(), seated: board}
 	var superseded []merkle.Hash
 	for _, a := range m.Amendments() {
-		switch {
-		case a.IsCutoff() || !c.unseats(m, a) || last != nil && m.isVoidBy([]*Cutoff{last}, a):
+		switch office := a.Server.Office; {
+		case office != c.office && m.Offices[office].Parent != c.office:
+		case a.IsCutoff() || last != nil && m.isVoidBy([]*Cutoff{last}, a):
 		case m.Replica(a.Server) == a.Replica:
 			c.kept = append(c.kept, merkle.Hash(a.Hash(m)))
 		default:
@@ -189,7 +191,9 @@ func (s *amendmentSet) voids(m *Manifest, a *Amendment) bool {
 
 // IsVoid reports whether a cutoff keeps a learned amendment out of force.
 func (m *Manifest) IsVoid(a *Amendment) bool {
-	return slices.ContainsFunc(m.amended.load().void[a.Server], a.saysTheSame)
+	return slices.ContainsFunc(m.amended.load().void[a.Server], func(void *Amendment) bool {
+		return a.saysTheSame(void) && slices.Equal(a.officials, void.officials) // a copy with other signers may be good
+	})
 }
 
 // cutoffsAmong is [Manifest.newsAmong] for cutoffs. One that fails stops no other, since its key may only be beyond a limit.

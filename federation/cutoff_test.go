@@ -88,6 +88,28 @@ func TestASecondReplacementKeepsNothingThatTheFirstCutOff(t *testing.T) {
 	}
 }
 
+// One request is signed twice, and only one copy by the official who is replaced.
+func TestAnAmendmentStaysInForceIfAnyOfItsCopiesDoes(t *testing.T) {
+	t.Parallel()
+	r := newReshuffle()
+	m, officials := r.Manifest, r.Officials[r.Manifest.Top]
+	byReplaced, bySeated := request(r.Federation, 0), request(r.Federation, 0)
+	r.SignAmendment(byReplaced)
+	must.Do(errors.Join(bySeated.Sign(m, &officials[1]), bySeated.Sign(m, &officials[2]), m.Amend(m.EncodeAmendments(bySeated))))
+	for name, lists := range map[string][][]byte{
+		"before": {r.SignCutoff(m.Top, m.OfficialsCutoff(r.board, nil))},
+		"after":  {r.cutoff, m.EncodeAmendments(bySeated)},
+	} {
+		server := m.Unamended()
+		for _, list := range append([][]byte{m.EncodeAmendments(byReplaced)}, lists...) {
+			must.Do(server.AmendWithinLimit(list))
+		}
+		if server.Replica(bySeated.Server) != bySeated.Replica {
+			t.Errorf("with the good copy %s the replacement, the old key is back", name)
+		}
+	}
+}
+
 func TestReplacedKeysSealNothingMore(t *testing.T) {
 	t.Parallel()
 	f := newAmendable()

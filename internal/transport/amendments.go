@@ -147,6 +147,9 @@ func (dial DialFunc) tradeAmendments(ctx context.Context, m *federation.Manifest
 	if err != nil {
 		return err
 	}
+	if response.StatusCode != http.StatusOK && len(give) > 0 { // its list may say why, as with a cutoff
+		return dial.tradeAmendments(ctx, m, with, nil, protocols)
+	}
 	if response.StatusCode != http.StatusOK {
 		return api.ErrorOf(response.StatusCode, string(list[:min(len(list), api.MaxErrorText)]))
 	}
