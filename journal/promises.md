@@ -755,3 +755,96 @@ A model that had not written the changes read every changed or deleted test up t
 | `TestPaperStandsBesideTheSealsInEveryForm`, `TestACantonDeliversItsPart…`, `TestARecordHasAllThatIsToBeCertified`, `TestPaper` | They expected a wrong figure, code or word | As strict |
 | `TestTheDistrictTakesOnlyWhatItsSealBearsOut`, `TestNobodyCountsTwiceAtARealDesk`, the verifier's earlier releases, the tests of parts, `withhold`, `heldVoter`, `livetest`, the registry's planted bug | Inputs or set-up only | As strict |
 | `TestDownloadResumesAfterACutAtAnyPoint`, `TestStatusCodes`, the page's `click` and `checkRequests`, `TestNoRulingOnOneEnvelopeShowsItsChoice` | More bounds, no second tap, and one mark less | Stricter |
+
+## The second check of 0.10.0
+
+A model that had not written the code read every changed or deleted test, oracle, scenario, planted bug and pinned exception from fbaf06ef to 0688cfae. "By the rule" and "Run" mean what they do above. It ran no scenario, browser test or planted bug.
+
+### Looser
+
+**Several fault tests got a longer limit, an order or an excuse, where they had passed before.** Each follows a change that prefers a late total to a lost vote or an early count.
+
+| Tests | Change | What can now pass |
+| --- | --- | --- |
+| The close's oracle: feigned outages | A lull of 1.5 s before a liar's join counts as an outage | Run: seed 142 had passed, and now **serves 30 lying latecomers with no fault**. Only it needs the excuse, which covers 15 of the 17 seeds up to 200 that have liars and no outage |
+| The same: marks and lateness | A liar excuses `cut-short`, and twenty a close 60 s later. Lost goodbyes excuse 100 s | Run: seeds 105 and 499 now say `cut-short` without an outage |
+| `TestRandomClose`, `TestRandomVillageClose` | Held voters leave | Only ten pinned seeds have voters who stay. Run: seeds 1 to 500 pass with them too |
+| `TestManyWhoLeave…`, `TestAFewVotersCannotStrand…`, `TestAnOfficeWaitsAWhile…`, `TestLostTimeIsMadeUp…`, `TestWhatTheMissingShow`, three scripts of the line | A doubt lasts until 100 s after the closing time, and more seals say `cut-short` | Run: the first three fail. Six voters who hang up 24 s before the closing time hold up the totals |
+| `TestWithAllRelaysDeadForGood…`, `TestATownThatIsDown…HoldsNoCountBack`, the votes of the guides and of `compat` | The seal comes at the hard stop, or after a declaration | One silent office holds every count. Run: the first fails |
+| `TestALastMixWaitsForTwoHolders…` | One more order to leave out | Run: the town stalls without it, after a mere restart |
+| `TestASealOwnsUpToALine…` | A seal with too few uncounted now parses | A reader of the seal alone takes it. Both recounts refuse it, which only the second verifier's tests show: `audit`'s pass without that rule |
+| `TestARunningTownThatCannotCount…` | It lost its case of one replica | One lying replica can put off a declaration for a second overtime |
+| `record/model_test.go`, from before | Any small count may be opened under a withdrawal | A needless one. Run: seeds 0 to 5099 pass without that excuse |
+
+Seed 5100 of that model fails as it stands, also on fbaf06ef: a town changes its host, and the true count cannot be certified. CI runs 200. The check did not find out whether the model or the rule is wrong.
+
+### As strict, or stricter
+
+| Tests | Verdict |
+| --- | --- |
+| `TestSealRacesDeclaration`, `TestANoticeThatCrosses…`, `TestWithoutHolders…`, `declareUnheard` | As strict. Run: the old forms no longer reach their cases, since a counting town objects |
+| `TestAFailoverDoesNotHideThatAWaitWasCutShort` | As strict for the mark. The old outage is now made up, and has no case |
+| The tests of replaced keys and of the stolen desk key | The same demands, but only after a cutoff, or for a key that needs cards |
+| `TestAnArchivePassesWithAllThatALiarHasScattered` | It replaces the marked *scattered-amendments* by another demand. The audit passes, and the archive still grows |
+| `followAmendments`, `TestEveryCodeHasThePart…`, `TestUnreadReturns…`, the notices' book, `followDeskGuide`, the corrections, rows of CSV, the alerts | By the rule, or set-up only |
+| Ten more exceptions among the pinned layouts | Each names a change between servers, or an optional end. They go by name, and so also excuse a later change of those layouts |
+| Three planted bugs of the line | They follow their text. One now breaks the rule for stragglers too |
+| `compat`'s unfinished wallet, the refused upgrade, `TestATownInOvertime…`, `TestNewOfficeStartsWithoutItsParent…`, `TestKeeperOnAThinLine…`, strangers, the list of marks | Stricter |
+| The rehearsal's checker | Stricter: it reads `cut-short`, though a fault at any office excuses that. An order to leave out excuses nothing in `check/outage.go` |
+| `known.Bug` | Stricter: a panic or another message fails. A pattern still matches any part of a message |
+| 42c1e8ab, 6823af3c, fbaf06ef | Stricter |
+| 49cdcf43 | The list's word of a held ballot is now tested only after the close. Before it, a lagging replica can answer alone, and that check was removed |
+
+### New marks
+
+None marks a case that passed before. Run: all but two fail alike on fbaf06ef, and so do those that were tried on 5692c01c. The receipt of *two-old-keys* and *two-stand-ins* were only read: fbaf06ef had no defence against either.
+
+### What 0.9.0 had eased
+
+| Test | Is it put back? |
+| --- | --- |
+| Held voters stay connected | In part. They leave in the random closes and `page_voters_test.go`, and stay in the scripted blackouts. The loss of 50 of 50 is marked |
+| The gate's model | Yes, unmarked |
+| What a mark accepts | In part. The flood has its floor of 209. "have no receipt" and "the commit" still accept any figure |
+| Twenty voters, and seed 309 | Seed 309 is. The twenty are still marked |
+| The oracle's minute | In part. It is 100 s, and only after lost goodbyes, which are not mended |
+| Three marks that ended by asking less | They are marked again, but for the case with a full pool, which lists 7 of 12 |
+| Traceless outages | The 15 s are gone. A village is still excused if its voters waited under 1.5 s and four round trips |
+| Far relays | One run is. The old overtime still demands `cut-short`, and a clean seal takes 35 s of it |
+| The second tap | Yes |
+| `checks/shared`, and `maintenance` at 150 | Yes, the first as `shared-contended` |
+| The storm's excuse with one whole keeper office | No |
+| 9 ms for the first entry | No. It is marked, and the other test allows 45 |
+| A stay of 2 s, and the bounds on a download | Yes |
+
+### Adapted scripts
+
+These show bugs on real processes, and were changed along with the fixes. They were compared by reading.
+
+| Script | Verdict |
+| --- | --- |
+| The three `stale-list-silent-*` | Stricter: a keeper is also silent |
+| `known-K3-leave-out-after-a-rebuild` | By the rule. One keeper no longer gives receipts, so the loss has a second copy |
+| `left-out-keeper-undoes-later-ballots`, `returning-keeper-stops-its-office` | As strict, with two keepers for three |
+| `old-wallet-never-gets-its-receipt` | The same demand. The upgrade waits for the hard stop |
+| The storms' checker | Stricter on a mark's number. By the rule it allows notices beside `uncounted` |
+| `correction-drops-a-mover-from-her-new-town` | **Looser:** officials repeat the move. It then checks more |
+| `lost-town-blocks-a-sound-towns-correction` | **Looser:** her old town too must list the mover under `--newcomers`. Run: she gets no letter |
+| `sound-town-stuck-behind-empty-keeper` | **Looser:** the rebuilt parent gets one more order |
+| `two-towns-one-down-no-relay` | **Looser:** 60 s for the seal, not 30. Its demand on service is the same |
+
+### Promises that are weaker
+
+| Than in | What | Reason |
+| --- | --- | --- |
+| 0.9.0 | A silent or late office holds every count of its district, at most until the hard stop | Liars could vote after seeing a count |
+| 0.9.0 | A failover near the closing time costs 24 s, and was 2 s. A door or a weak sign holds an office until 100 s after the closing time, and not after last call | Voters on their way back were lost |
+| 0.9.0 | Liars get in after any outage from last call on, and not only in the 5 s after it | Late outages are made up |
+| 0.9.0 | An orderly restart can wait for keepers too, and an entry for a second keeper. Other keepers' lag has no bound while they are out of reach | Ballots were lost, and the bound was untrue |
+| 0.9.0 | An amendment that crosses with its signer's replacement is void | The cutoff |
+| 0.9.0 | Overload, small counts, one visit and published orders each have a new exception. An office takes notices beside `uncounted` | The first four were untrue as written. The last names who was kept out |
+| 0.8.0 | Last call is ten minutes before the close by default, quiet offices miss outages, and lodged ballots are less secret | Lodging |
+| 0.8.0 | `uncounted` takes twenty voters who were cut off, and not three | Three could feign it |
+| 0.8.0 | A failover forgets two or three seconds of joins, and not one. An unheard voter is only in a notice, and a signed refusal for each voter without a token is not promised | Not mended |
+| 0.8.0 | Keys, extensions and declarations need two holders. A slow clock can admit a latecomer | Each ended a worse bug |
+| 0.8.0 | Every promise is subject to all open bugs, and not only to those named beside it | None is given |
