@@ -200,7 +200,11 @@ func (n *night) regroup(p, host *parish) {
 	p.host = host
 	for _, row := range rows {
 		r := n.draft(row, false)
-		if r == nil || r.BelowFloor(n.Manifest) || record.CheckSubtraction(n.Manifest, r, published) != nil {
+		// The command also tries each row on the book of the office that is to take it.
+		refuses := func(office int) bool {
+			return record.CheckSubtraction(n.Manifest, r, n.books[office].AllReturns()) != nil
+		}
+		if r == nil || r.BelowFloor(n.Manifest) || record.CheckSubtraction(n.Manifest, r, published) != nil || slices.ContainsFunc([]int{row.Office, row.area, 0}, refuses) {
 			p.host = former
 			return
 		}
@@ -217,7 +221,7 @@ func (n *night) open(p *parish) bool {
 	if !p.small() || p.opened || p.withdrawn || p.host != nil || len(n.pileOf(p)) > 1 {
 		return false
 	}
-	matters := n.canMatter(p) || n.books[0].Canvass().Decide(n.Manifest, n.sealed[0].Seal.Seal).Withdrawn // they may decide whether there is an outcome
+	matters := n.canMatter(p)
 	p.opened = true
 	if p.opened = n.hand(p, n.draft(p, false)); p.opened {
 		n.require(matters, "a needless small count is published")

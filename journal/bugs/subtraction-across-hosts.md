@@ -11,3 +11,5 @@
 **Cost.** Some changes of host are refused.
 
 **Test.** `record.TestSubtractionIsJudgedOnEveryTownsCounts` and `TestRandomCountsAgreeWithAPlainModel`.
+
+**Still open.** The random model passes seeds up to 6,988. In the next, two joint counts with one guest are equal by chance, and a third count then leaves a small one by subtraction. That was not traced further.
