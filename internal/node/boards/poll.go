@@ -1,7 +1,6 @@
 package boards
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -17,53 +16,80 @@ import (
 const (
 	// signersDue is how long the signers' office is waited for, if another keeper has answered. An order must work while that office is down.
 	signersDue = 500 * time.Millisecond
-	// pollAgain is how long a poll stands for the copies of its order that come meanwhile.
+	// pollAgain is the least time before a poll that nobody has answered is sent again.
 	pollAgain = time.Second
-	// pollLasts is how long answers are taken.
-	pollLasts = 30 * time.Second
+	// askLasts is how long an order waits for a poll, once its sender has stopped asking.
+	askLasts = 30 * time.Second
 )
 
+// polls go one at a time, so that no number of orders fills a thin line with them.
 type polls struct {
-	nonce   uint64
-	open    map[uint64]*poll
-	askedAt map[merkle.Hash]time.Duration // of the latest open poll for each order
+	nonce   uint64 // of the latest
+	open    *poll
+	waiting []asker
 }
 
 type poll struct {
-	subject  merkle.Hash
-	began    time.Duration
-	answered bool
-	signers  []int // the replicas of the signers' office that have answered from a whole log
-	then     func()
+	began, sent time.Duration
+	answered    bool
+	signers     []int // the replicas of the signers' office that have answered from a whole log
+}
+
+type asker struct {
+	subject merkle.Hash
+	nonce   uint64 // of the first poll that began after it came
+	asked   time.Duration
+	then    func()
 }
 
 // Poll calls a function once the latest board of those who sign this office's orders is in its log, or proposed.
 // It never does if no keeper answers, and then the office could log nothing anyway.
 func (l *Ledger) Poll(subject merkle.Hash, then func()) {
 	all, now := &l.polls, l.Host.Now()
-	if at, found := all.askedAt[subject]; found && now < at+pollAgain {
-		return
+	if all.nonce == 0 { // no answer to an earlier process may fit
+		all.nonce = uint64(l.Host.Wall().UnixNano())
 	}
-	if all.open == nil { // no answer to an earlier process may fit
-		*all = polls{uint64(l.Host.Wall().UnixNano()), map[uint64]*poll{}, map[merkle.Hash]time.Duration{}}
+	all.waiting = slices.DeleteFunc(all.waiting, func(a asker) bool { return now >= a.asked+askLasts })
+	if i := slices.IndexFunc(all.waiting, func(a asker) bool { return a.subject == subject }); i >= 0 {
+		all.waiting[i].asked, all.waiting[i].then = now, then
+	} else {
+		all.waiting = append(all.waiting, asker{subject, all.nonce + 1, now, then})
 	}
-	maps.DeleteFunc(all.open, func(_ uint64, p *poll) bool { return now >= p.began+pollLasts })
-	maps.DeleteFunc(all.askedAt, func(_ merkle.Hash, at time.Duration) bool { return now >= at+pollAgain })
-	all.nonce++
-	nonce := all.nonce
-	all.open[nonce], all.askedAt[subject] = &poll{subject: subject, began: now, then: then}, now
-	for _, id := range l.m.Witnesses(l.self.Office) {
-		l.Host.Send(id, host.KindBoards, wire.AppendU64(head(kindPoll), nonce))
+	if all.open == nil {
+		l.beginPoll()
+	} else if !all.open.answered && now >= all.open.sent+pollAgain {
+		l.sendPoll()
 	}
-	l.Host.After(signersDue, func() { l.endPoll(nonce) })
 }
 
-func (l *Ledger) endPoll(nonce uint64) {
-	p, signers := l.polls.open[nonce], &l.m.Offices[l.m.OrderSigners(l.self.Office)]
-	if p != nil && (len(p.signers) >= signers.Majority() || p.answered && l.Host.Now() >= p.began+signersDue) {
-		delete(l.polls.open, nonce)
-		delete(l.polls.askedAt, p.subject)
-		p.then()
+func (l *Ledger) beginPoll() {
+	l.polls.nonce++
+	l.polls.open = &poll{began: l.Host.Now()}
+	l.sendPoll()
+	l.Host.After(signersDue, l.endPoll)
+}
+
+func (l *Ledger) sendPoll() {
+	l.polls.open.sent = l.Host.Now()
+	for _, id := range l.m.Witnesses(l.self.Office) {
+		l.Host.Send(id, host.KindBoards, wire.AppendU64(head(kindPoll), l.polls.nonce))
+	}
+}
+
+func (l *Ledger) endPoll() {
+	all, now, signers := &l.polls, l.Host.Now(), &l.m.Offices[l.m.OrderSigners(l.self.Office)]
+	if p := all.open; p == nil || len(p.signers) < signers.Majority() && (!p.answered || now < p.began+signersDue) {
+		return
+	}
+	ended, askers := all.nonce, all.waiting
+	all.open, all.waiting = nil, slices.DeleteFunc(slices.Clone(askers), func(a asker) bool { return a.nonce == ended })
+	if len(all.waiting) > 0 {
+		l.beginPoll()
+	}
+	for _, a := range askers {
+		if a.nonce == ended && now < a.asked+askLasts {
+			a.then()
+		}
 	}
 }
 
@@ -81,8 +107,8 @@ func (l *Ledger) takePoll(from federation.ReplicaID, r *wire.Reader) {
 
 func (l *Ledger) takeAnswer(from federation.ReplicaID, r *wire.Reader) {
 	nonce, isWhole, board := r.U64(), r.Bool(), r.Rest()
-	p := l.polls.open[nonce]
-	if r.Err() != nil || p == nil || !slices.Contains(l.m.Offices[l.self.Office].Keepers, from.Office) {
+	p := l.polls.open
+	if r.Err() != nil || p == nil || nonce != l.polls.nonce || !slices.Contains(l.m.Offices[l.self.Office].Keepers, from.Office) {
 		return
 	}
 	if len(board) > 0 {
@@ -91,5 +117,5 @@ func (l *Ledger) takeAnswer(from federation.ReplicaID, r *wire.Reader) {
 	if p.answered = true; isWhole && from.Office == l.m.OrderSigners(l.self.Office) && !slices.Contains(p.signers, from.Replica) {
 		p.signers = append(p.signers, from.Replica)
 	}
-	l.endPoll(nonce)
+	l.endPoll()
 }

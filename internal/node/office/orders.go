@@ -49,12 +49,12 @@ func (n *Node) order(order *record.Order, knowsSigners bool) (done bool, _ error
 	if entry == nil || n.municipal.leading == nil || n.municipal.awaitsExtension(order) {
 		return false, nil
 	}
-	if !knowsSigners {
-		n.boards.Poll(sha256.Sum256(entry), func() { _, _ = n.order(order, true) }) // the officials learn how it went when they ask again
-		return false, nil
-	}
 	if clearance != nil {
 		entry = clearance.Attach(entry)
+	}
+	if !knowsSigners && !n.proposals.underWay[string(entry)] {
+		n.boards.Poll(sha256.Sum256(entry), func() { _, _ = n.order(order, true) }) // the officials learn how it went when they ask again
+		return false, nil
 	}
 	if n.proposals.once(entry) != nil {
 		return false, api.ErrNotReady
