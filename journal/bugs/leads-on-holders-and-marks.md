@@ -9,4 +9,4 @@ These were listed by models that had not written the code. They were judged by r
 | With a town and two of its holders silent, totals wait seven days | Left, since no fix is safe. In one run the three are dead. In another they are cut off together, and the town serves an extension that those two have logged. The parent gets the same bytes in both, and a failure in the second loses saved ballots. With one holder's word enough, a lying town could have two counts opened |
 | The relays' line turns slow as many runs start, and they are repeated singly | Open, and not tried |
 | A voter who was refused as `closed` and left is punctual under a later extension, and is in no count | No bug. The refusal was true, and the extension is public |
-| Three storms' results and their checker disagreed on `could_change` | Each had a `cut-short`, of which that checker does not know. [Its weight](marks-weigh-wrongly.md) was wrong too. Those seeds were not run again |
+| Three storms' results and their checker disagreed on `could_change` | Each had a `cut-short`, of which that checker does not know. [Its weight](marks-weigh-wrongly.md) was wrong too. With the new rule in the checker, those three seeds agree, though none had a `cut-short` this time. In 523, four visits took over 60 s where 40 are allowed. That was not traced |
