@@ -14,6 +14,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/web/results"
 	"referendum/record"
@@ -189,5 +190,15 @@ func TestARunningReaderLearnsWhereASilentDistrictHasMoved(t *testing.T) {
 		if must.Get(reader.Read(t.Context(), 0, top, results.Alone)); time.Now().After(deadline) {
 			t.Fatal("the reader has not learned of the move")
 		}
+	}
+}
+
+func TestThePagesAboveATownShowItsWithdrawalOnceItIsOff(t *testing.T) {
+	known.Bug(t, "silent-town-hides-its-withdrawal", "the withdrawal is not shown")
+	n := closingIn(t, time.Minute)
+	say(n, "O-0-1", api.ReferendumStatus{Withdrawn: true})
+	n.StopOffice(n.Office("O-0-1"))
+	if read(t, n, "TOP", results.Alone).WithdrawnAt == nil {
+		t.Error("the withdrawal is not shown")
 	}
 }
