@@ -37,6 +37,20 @@ These are shares of capacity, at three times that for 30 s.
 
 The constants were chosen against this model, so these figures flatter them. Over five minutes the flood leaves 49%.
 
+## On real processes
+
+Each figure is of one run, on four cores of a busy machine. [The failover](bugs/gate-outlasts-a-failover.md) has its own entry.
+
+| | Before | After |
+| --- | --- | --- |
+| 450 a second into 45 Mbit/s that drops the rest: served a second, from 20 to 80 s | 137 | 152, without the last guard |
+| The same behind a shaper with a short queue, side by side | 136 | 137 |
+| `checks/recovery`, on a third of its cores | 100% | 100% |
+| `checks/overload`, likewise | 99.9% | 93, 86 and 97% |
+| The same at half its load, side by side on those cores | 49% | 50% |
+
+Other work on the cores decided much of `checks/overload`: with stays of 2.5 s a further run served 75%. In the run that we traced the brake was never on. A loss from the shorter stay is neither shown nor ruled out.
+
 ## What failed
 
 | Tried | Result |

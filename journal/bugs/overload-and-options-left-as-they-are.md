@@ -15,4 +15,4 @@
 
 `checks/shared` had been given the machine to itself, and its voters a share of the cores. `checks/shared-contended` has neither, as in 0.8.0. It served everybody on four cores of a machine that was running all other tests too. `maintenance.json` passed there at its first 150 voters a second.
 
-We did not trace the runs in which `stale-line-note` served half, or in which starved voters got no receipts.
+We did not trace the runs in which `stale-line-note` served half, or in which starved voters got no receipts. With two overloads on four shared cores, whose voters lagged by 13 s, small towns left punctual voters unserved although there was time to lodge: six before the brake, and one with it.

@@ -189,7 +189,7 @@ func TestAnOfficeWithRoomRecoversFromThePileUpOfAFailover(t *testing.T) {
 
 // A dial's packet is a sixtieth of those that a voter takes.
 func TestAnOfficeWhoseNetworkWasNearlyFullRecoversFromAFailover(t *testing.T) {
-	known.Bug(t, "nearly-full-network-stays-jammed", "voters are outside")
+	known.Bug(t, "nearly-full-network-stays-jammed", `and ([1-8]?\d{1,4}|9[0-3]\d{3}) voters are outside`) // under 94,000
 	failOver(t, 830, 1.0/60, 5*time.Second)
 }
 
