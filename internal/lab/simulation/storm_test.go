@@ -134,7 +134,12 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	for office := range s.Offices {
 		addCrowd(s, office, s.Between(second, 8*second))
 		if office != s.Manifest.Top && s.Chance(0.15) {
-			s.After(closes+s.Between(-second/10, second/10), func() { declare(s, office) })
+			// Only a declaration that the office gets no chance to object to can race with its seal.
+			s.After(closes+s.Between(-second/10, second/10), func() {
+				if declare(s, office); seed%3 == 0 {
+					declareUnheard(s, office)
+				}
+			})
 		}
 	}
 	storm := s.StartStorm(world.Pick(s.World, []time.Duration{second / 10, second / 3, second}))
