@@ -143,6 +143,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [lodging-rehearsal](lodging-rehearsal.md) | Checking lodged ballots, and what the scenarios found | Current |
 | [two-copies](two-copies.md) | Two keeper offices for each entry, and a reading at every start | Current |
 | [embargo](embargo.md) | Keeping counts back while a town makes up its outage | Current |
+| [two-runs](two-runs.md) | What an office cannot tell apart at its close | Current |
 | [measurement](measurement.md) | Measuring a vote | Current, with [honest-rehearsal](honest-rehearsal.md) |
 | [honest-rehearsal](honest-rehearsal.md) | A rehearsal that can fail | Current |
 | [earlier-figures](earlier-figures.md) | What the first version, 0.7.0 and an early 0.9.0 measured | Superseded by [performance.md](../docs/performance.md) |

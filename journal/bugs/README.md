@@ -6,19 +6,25 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 
 - [An added door that kept failing held its office open](added-door-holds-the-close.md)
 - [An address of two lines was taken for stray quotation marks](address-of-two-lines-was-refused.md)
+- [The alert for stranded voters could not fire](alert-missed-held-ballots.md)
 - [An amendment moved a server back, or to an address that cannot work](amendment-moves-a-server-wrongly.md)
+- [An area of a valid vote was called withdrawn](an-area-of-a-valid-vote-was-called-withdrawn.md)
 - [Another question's gathering held a final batch, or sent it home](another-questions-gathering.md)
 - [The wallet learnt of an answer after it had left](answer-before-wallet.md)
+- [An archive passed with an older paper total](archive-passed-with-an-older-total.md)
 - [`archive` called damage whole, and the verifiers exited differently](archive-statuses.md)
 - [A candidate and a follower each asked only once](asked-only-once.md)
 - [The audit did not call an uncertified result provisional](audit-omitted-provisional.md)
 - [An audit's downloads cut each other off](audit-starves-its-own-downloads.md)
 - [An overloaded leader spent its core on asking whom it awaits](awaited-line-takes-the-leader.md)
+- [A vote was called void while its paper was awaited](awaited-paper-was-called-withdrawn.md)
 - [A renewal that browsers refuse replaced a good certificate](bad-renewal-replaces-certificate.md)
 - [A run was let go while a bare floor still needed it](bare-floor-left-alone.md)
 - [A batch was chosen for one question, and spent all](batch-chosen-for-one-question.md)
+- [A result was binding while towns could still change it](binding-before-its-certificate.md)
 - [A blackout went unseen if a door failed with it](blackout-with-a-dead-door.md)
 - [A browser that was ended, or discarded a tab, lost its waiting vote](browser-lost-waiting-vote.md)
+- [Busy desks left the late orders unknown](busy-desks-left-late-orders-unknown.md)
 - [Voters who went home passed for an outage](called-off-gathering.md)
 - [A list of cancellations jammed a town on a thin line](cancel-list-jams-a-thin-office.md)
 - [An office recovered, and never elected a leader](candidate-never-asks-a-blank-keeper-again.md)
@@ -35,22 +41,30 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A correction let a mover count on paper and online](correction-counts-a-mover-twice.md)
 - [The steps for a correction handed out a second paper ballot](correction-hands-out-second-paper.md)
 - [The steps for a correction lost a late paper ballot](correction-list-goes-stale.md)
+- [A correction gave a second ballot, or took questions from paper voters](correction-misjudges-what-is-owed.md)
 - [A correction put a mover on two rolls, or kept a dead one](correction-puts-a-mover-on-two-rolls.md)
 - [A correction refused a register that had a mover at her new town](correction-refuses-a-mover-of-one-register.md)
 - [A correction took all questions from a resident who had paper for one](correction-takes-the-other-questions.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
+- [Five more faults of corrections, and one of returns](corrections-met-mergers-and-shared-boxes.md)
 - [Three ways for a correction to pass a roll's record](corrections-past-the-record.md)
 - [A result denied that voters who were kept out could have changed it](could-change-ignored-notices.md)
+- [A town that was counting could be recorded as failed](counting-town-recorded-as-failed.md)
 - [A follower that was cut off in a late final run stranded its voters](cut-off-follower-in-the-rerun.md)
 - [A leader that is cut off holds a slow voter until the final batch has gone](cut-off-leader-holds-a-slow-voter.md)
 - [A province that was cut off held its towns' returns](cut-off-province-held-returns.md)
+- [A province that was only cut off from its parent was recorded as failed](cut-off-province-recorded-as-failed.md)
+- [A cutoff could cut a town off from all other offices](cutoffs-split-the-keys.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [`verify` skipped a receipt whose first line was damaged](damaged-receipt-is-skipped.md)
 - [Relays that turned slow and then died held a town to one run at a time](dead-relays-throttle-the-town.md)
 - [A dead replica made a slow voter miss the final batch](dead-replica-before-the-final-batch.md)
 - [At a deadline a whole line lodged, and the total waited for its mixes](deadline-lodges-the-line.md)
+- [A decisive small count can show a former guest's](decisive-count-shows-a-neighbour.md)
 - [A dropout's delay outlasted last call](delay-outlasts-last-call.md)
 - [A leader that was cut off called a withdrawn ballot held](deposed-leader-calls-a-ballot-held.md)
+- [`secrets destroy` overlooked the vote that a correction replaced](destroy-overlooks-a-corrected-vote.md)
+- [`secrets destroy` took a damaged log for a short one](destroy-reads-past-a-damaged-log.md)
 - [`secrets destroy` took an archive from before the last certificate](destroy-took-a-stale-archive.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
@@ -70,7 +84,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
 - [A relay and one voter could find out whose a token is](failed-ballot-recast.md)
 - [A town that failed in one question was left out of the archive in the others](failed-question-hides-sealed-one.md)
-- [A failover forgot voters who had left the line](failover-forgets-leavers.md)
+- [A failover forgot voters who had just given up](failover-forgets-leavers.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [False records and receipts passed a check](false-records-passed-a-check.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
@@ -83,12 +97,14 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [With little overtime a final run started too late, or with too few](final-run-starts-too-late.md)
 - [An added door that kept failing let lying latecomers in](flapping-door-lets-liars-in.md)
 - [A line that was back for a moment hid the rest of its outage](flapping-line.md)
+- [A flood passed by naming credentials, or by not reading](flood-copies-the-roll.md)
 - [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
 - [Another town's registration made a handler panic](foreign-cards-panic-the-handler.md)
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
 - [An idle office sent 12 Mbit/s to a keeper without room](full-keeper-is-fed-without-end.md)
 - [Keepers without room made an office change leaders without end](full-keepers-unseat-every-leader.md)
+- [After a failover an office dropped dials until its hard stop](gate-outlasts-a-failover.md)
 - [A correction that was given up moved the deadline for the next](given-up-correction.md)
 - [Good cards were refused for how they were typed or saved](good-cards-were-refused.md)
 - [Restarted replicas gave a head start to one that was away](head-start-after-a-failure.md)
@@ -97,25 +113,30 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A holder that was not ready hid its record](holder-hides-its-record.md)
 - [Honest voters were cut from run after run](honest-voters-cut.md)
 - [A silent name server, or a name's second address, stopped an office](host-names.md)
+- [A host could not follow its guest's recount](hosts-could-not-follow-their-guests.md)
 - [A household on a slow line did not get in while one replica hung](household-never-gets-in.md)
 - [A household on a slow line lost votes when a replica died at last call](household-slow-failover.md)
 - [A housemate's Cast at last call cost those in line their votes](housemate-ends-my-join.md)
 - [After a full disk, `init` refused its own half-made directory](init-cannot-be-repeated.md)
 - [An extension that was never carried out held up a town's failure](intent-outlives-the-close.md)
 - [An interrupted `cancel` left residents with no ballot](interrupted-cancel.md)
+- [An interrupted `test cast` made a sound office fail its test](interrupted-test-cast.md)
 - [A name's IPv6 address hid that an office had hung up](ipv6-name-hides-a-hang-up.md)
 - [A keeper with too small a disk kept three offices from ever starting](keeper-short-of-room-is-silent.md)
 - [A join without keys was refused as malformed](keyless-join-was-malformed.md)
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
 - [`roll confirm` took a correction after the opening](late-correction.md)
+- [Late news of a held ballot ended another vote](late-news-ended-another-vote.md)
 - [Late answers of the witnesses set an office's time back for good](late-witnesses-set-the-time-back.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
 - [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
 - [A town could not be extended while its leader was cut off from its holders](leader-cut-from-holders-blocks-extension.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
+- [Leads about bad input and sizes](leads-of-guards-and-stress.md)
 - [Small faults of the readers](leads-of-the-readers.md)
+- [Older leads on holders, amendments and marks](leads-on-holders-and-marks.md)
 - [A leader whose time source leapt ahead closed its town's vote](leap-of-one-time-source.md)
 - [A leader whose clocks had just leapt said that voting had closed](leapt-leader-says-closed.md)
 - [`leave-out` of an empty keeper took effect, and exited with 1](leave-out-of-an-empty-keeper-fails.md)
@@ -132,8 +153,12 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Long keys outlast a slow voter's dial](long-briefing-outlasts-the-dial.md)
 - [A desk on a slow uplink never learnt what became of a long list](long-list-on-a-thin-uplink.md)
 - [After a long search, a very slow line never connected](long-search-never-connects.md)
+- [An outage that swallowed a run's receipts left no trace](lost-receipts-leave-no-trace.md)
+- [A lost town blocked a sound town's correction](lost-town-blocked-a-correction.md)
 - [A dealer could make saved ballots uncountable](lying-dealer.md)
+- [A lying keeper ended each election of a restored office](lying-keeper-ends-each-election.md)
 - [A mark excused any failure beside the one that it named](mark-excuses-any-failure.md)
+- [A mark weighed as other people than the office's own non-voters](marks-weigh-wrongly.md)
 - [`may-stop` called a stop safe that took the office down](may-stop-trusts-whoever-answers.md)
 - [Mixed ballots could not be recounted across the floor](mixed-ballots-could-not-be-recounted.md)
 - [An office that was upgraded first called the others silent, and pointed to `vouch`](mixed-releases.md)
@@ -142,7 +167,9 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
 - [The monitor overlooked paper](monitor-overlooked-paper.md)
 - [A town was certified with more ballots than its roll](more-ballots-than-the-roll.md)
+- [A replica could move to the host of its town's holder](move-to-a-holders-host.md)
 - [A mover lost a question that she had never had](mover-loses-a-question-she-never-had.md)
+- [An office closed on a crowd behind a narrow link](narrow-link-leaves-voters-in-no-count.md)
 - [Small counts were published without need](needless-small-counts.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
 - [A neighbour behind the same line ended a silence](neighbour-ends-the-silence.md)
@@ -150,6 +177,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Under a prefix, the settings for nginx broke the page or cached it for ten years](nginx-under-a-prefix.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
 - [Behind a name server that ignores AAAA, sound offices were called silent](no-answer-to-aaaa.md)
+- [A result did not say that its `could_change` was not final](no-doubt-before-the-notices.md)
 - [A line without a route passed for offices that had hung up](no-route-taken-for-hanging-up.md)
 - [The upgrade notes let an old vote be ended for good](no-way-back.md)
 - [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
@@ -160,6 +188,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A plan of version 1 to 3 got a last call of 8 s](old-plans-get-a-last-call-of-8-s.md)
 - [Pages and files gave an old result as the latest](old-result-given-as-latest.md)
 - [A vote of 0.5.0 began anew on two empty disks](old-vote-begins-anew-on-empty-disks.md)
+- [After an upgrade, an interrupted voter never got her receipt](old-wallet-gets-no-receipt.md)
 - [A wallet of 0.7.0 was told "not known yet" after the seal](old-wallet-never-known.md)
 - [Older late orders accused a town](older-late-orders-accused-a-town.md)
 - [One sealed backup, or a prompt one, served nothing](one-backup-cannot-serve.md)
@@ -170,12 +199,15 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
 - [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
+- [After an upgrade, an open page called a good code foreign](open-page-refused-a-good-code.md)
 - [An option was taken for a field](option-was-taken-for-a-field.md)
 - [An order reached questions whose logs did not have it](order-reached-closed-questions.md)
 - [An office that was stopped while it wrote counted as crashed](orderly-stop-not-noted.md)
 - [An upgraded office called its keepers silent](other-release-is-called-silent.md)
 - [Other tables took the first of two columns](other-tables-took-the-first-of-two-columns.md)
+- [An outage showed a voter's town to the page's server](outage-showed-the-town.md)
 - [Commands succeeded though their output was lost](output-lost-with-status-0.md)
+- [Known faults that were read again, and left](overload-and-options-left-as-they-are.md)
 - [The floor of `overload-32` was lowered, and the office wasted its time](overload-floor.md)
 - [Without CAP_NET_ADMIN, an overloaded office served little](overload-without-the-capability.md)
 - [An office that was down at its closing time closed at once](own-outage-after-the-hearing.md)
@@ -189,6 +221,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An order for paper slipped in behind an extension](paper-behind-an-extension.md)
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
 - [A cancellation was refused, and then carried out](paper-refused-then-done.md)
+- [One paper voter had a whole list of ids refused](paper-voter-spoils-a-list-of-ids.md)
 - [A serving town was still recorded as failed](parent-alone-judges-a-town.md)
 - [An audit of a part passed without its parent](part-audit-passes.md)
 - [Voters on another network hid a blackout](partial-blackout.md)
@@ -197,6 +230,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Paula D'Angelo passed for Paul A. D'Angelo](paula-passes-for-paul-a-dangelo.md)
 - [A clerk's list took Paula for Paul A.](paula-taken-for-paul-a.md)
 - [A rebuilt town began an empty log although a keeper had all of it](plain-init-of-a-parent-hides-the-log.md)
+- [Asking who was replaced filled a thin line](polls-jam-a-thin-office.md)
 - [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
 - [A punctual voter lost her notice](punctual-voter-loses-her-notice.md)
 - [Punctual voters were dated late, or given a false reason](punctual-voters-dated-late.md)
@@ -208,21 +242,30 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Readers missed a withdrawal](readers-missed-a-withdrawal.md)
 - [Replicas answered before they had caught up](ready-before-catching-up.md)
 - [A city with many paper voters never got its record](record-never-finishes.md)
+- [A decisive recount under the floor was refused near the quorum](recount-under-the-floor-forgot-the-quorum.md)
+- [`recover` mixed a second list, and decrypted a second sum](recover-acts-twice.md)
 - [On a slow line, `recover` denied that the office had taken its share](recover-denies-its-own-success.md)
 - [`recover` failed when the holders were off](recover-times-out.md)
+- [A keeper with a long uncounted tail was never refilled by its peers](refill-never-gets-past-a-known-piece.md)
 - [A refill stalled a replica that said it was well](refill-stalls-a-returning-replica.md)
 - [`cancel` said that nothing had changed, and the letter was cancelled](refused-cancellation-takes-effect.md)
 - [A refused candidate unseated winner after winner](refused-candidate-unseats-the-winner.md)
 - [What a wallet kept of a withdrawn ballot hindered its voter](reinstated-voter-is-hindered.md)
+- [Rejected envelopes showed voters' choices](rejected-envelopes-showed-choices.md)
 - [Voters who kept rejoining held a final batch whose floor needed one of them](rejoins-hold-a-bare-floor.md)
 - [A reload just before last call cost the final batch](reload-at-last-call.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
 - [A repeated step of a deployment did nothing, and exited with 0](repeated-deploy-does-nothing.md)
+- [Repeated moves after a correction gave a second vote](repeated-moves-gave-a-second-vote.md)
 - [A repeated command denied what the first had done](repeated-orders-were-denied.md)
+- [Two replaced keys could still sign a seal](replaced-keys-sign-a-seal.md)
+- [A replaced official's key could still amend a server](replaced-official-amends-a-server.md)
 - [Two replacements overwrote what the old majority had just saved](replacements-overwrite-a-running-majority.md)
 - [A replica had to be restarted by hand, or could not be stopped](replica-needs-an-operator.md)
 - [A poll book or `letters.csv` that was saved again meant something else](resaved-files.md)
 - [An office could make up a batch from its own reserve](reserve-as-company.md)
+- [A holder's restart revived an extension that was never carried out](restart-revives-an-intent.md)
+- [A restart missed voters who had said goodbye](restart-says-cut-short.md)
 - [A restored district briefly served a superseded certificate](restored-district-serves-old-total.md)
 - [A restored office went on without saved ballots](restored-office-goes-on.md)
 - [A `roll.served` from a backup allowed a correction that undid cancellations](restored-record-of-a-roll.md)
@@ -234,11 +277,14 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [With `options rotate`, a silent name server made sound offices look down](rotated-name-servers.md)
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
 - [A ruling on one envelope showed its choice](ruling-showed-an-envelope.md)
+- [Scattered amendments made archives fail the audit](scattered-amendments.md)
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
 - [A restored town said that a paper voter had not voted](sealed-office-answers-from-old-disks.md)
 - [A sealed town that could save nothing said that it was well](sealed-office-hides-its-stall.md)
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
 - [A question could be put again while its paper polls were open](second-manifest-during-the-paper-polls.md)
+- [A keeper's second outage unseated a sound leader](second-outage-unseats-the-leader.md)
+- [An office saw an outage, and closed all the same](seen-outage-is-not-made-up.md)
 - [A town that was serving voters was recorded as failed](serving-town-declared-failed.md)
 - [`cancel --list` could not take a shared box's list](shared-box-list-fits-no-book.md)
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
@@ -246,12 +292,16 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A counter-proposal was filed with the initiative's figures](sheet-files-another-questions-figures.md)
 - [With a short last call, the close came before a cut uplink was noticed](short-last-call.md)
 - [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
+- [A silent office passed for closed](silence-passed-for-closed.md)
+- [A recount showed a late envelope while the district was down](silent-district-showed-a-late-envelope.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [An office with a slow disk never elected a leader](slow-disks-elect-no-leader.md)
 - [On a slow line the page never fetched a held ballot's receipt](slow-line-never-gets-receipt.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
+- [An office with slow links and no replica to spare kept no leader](slow-links-depose-leaders.md)
 - [On a slow line, `declare-failed` recorded an open town as failed](slow-official-fails-an-open-town.md)
+- [One replica held an auditor for a minute with each answer](slow-replica-holds-an-auditor.md)
 - [A slow uplink was filled with repeats](slow-uplink.md)
 - [A voter on a slow line who began just before last call was stranded](slow-voter-at-last-call.md)
 - [A slow voter who cannot reach a sound replica misses the final batch](slow-voter-cannot-reach-first-replica.md)
@@ -264,6 +314,8 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [One stale answer made a wallet drop the ballot that counts](stale-word-wipes-a-wallet.md)
 - [After a standstill of a few seconds, everyone gave everyone up](standstill-sends-everyone-away.md)
 - [A replica called its sound disk old, or did not name the witnesses that it lacked](status-blames-the-wrong-thing.md)
+- [A stolen desk key ended a whole roll's online vote](stolen-desk-key.md)
+- [A replica that stopped could drop its last messages](stop-drops-its-last-messages.md)
 - [A run of 0.7.0 got another bundle after the upgrade](stored-bundle-judged-anew.md)
 - [A voter was blamed for a door that kept failing](strikes-for-a-failing-door.md)
 - [A stuck recount beat the officials' later word](stuck-recount-beat-a-later-word.md)
@@ -272,27 +324,34 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
 - [Five tests failed now and then on a busy machine](tests-that-failed-under-load.md)
 - [The wrong one of two twins gave way, or both did](the-wrong-twin-gives-way.md)
+- [A keeper on a thin line throttled a fast town](thin-keeper-stops-a-fast-town.md)
 - [A voter on a thin line could not verify her ballot](thin-line-cannot-verify.md)
 - [A voter on a thin line lost her extra time with her connection](thin-line-loses-its-time.md)
 - [A voter on a thin line never got long keys](thin-line-never-gets-long-keys.md)
 - [After a silence, a voter never dialled one of three replicas again](third-replica-never-dialled.md)
 - [A third rival was dropped](third-rival-was-dropped.md)
 - [Two replicas exchanged tickets without end](tickets-without-end.md)
+- [A town that had not heard of a replacement took the old key's orders](town-takes-a-replaced-officials-order.md)
 - ["Try again" dropped the receipts on the screen](try-again-dropped-receipts.md)
 - [A member of the final run was not awaited past a second dead replica](two-dead-doors-in-the-final-run.md)
 - [Two desks admitted two residents with one spare](two-desks-admit-with-one-spare.md)
 - [Two lost keepers could not be left out one after the other](two-keepers-cannot-be-left-out-in-turn.md)
 - [A sound address of two lines was refused as stray quotation marks](two-line-address-refused.md)
+- [Two requests for a new key had the same date](two-requests-in-one-second.md)
 - [An office had one state in a list, and another on its own page](two-states-of-one-office.md)
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
 - [A mistyped figure hid another town's ballots](typed-figure-hid-a-town.md)
 - [A unanimous election passed a fence, and the office hung while it said that it was ready](unanimous-election-passes-a-fence.md)
+- [A voter whom no door could date was called a latecomer](undatable-voter-is-called-late.md)
 - [An extension that a town never carried out locked its count](undone-extension-locks-the-count.md)
 - [Unfinished POSTs shut officials out](unfinished-posts-shut-out-officials.md)
+- [An open office refused punctual voters, and sealed clean](unheard-at-an-open-office.md)
 - [What could not be read passed for nothing](unread-passed-for-none.md)
+- [A declaration that recorded no failure barred an extension](unrecorded-failure-bars-an-extension.md)
 - [Correcting a correction that had never run forgot the paper ballots](unstarted-correction-forgets-paper.md)
 - [An upgrade ended an open vote of an older release](upgrade-ends-an-open-vote.md)
 - [An extension that failed under 0.9.0 still locked the count](upgrade-keeps-a-false-extension.md)
+- [The results above a town hid its withdrawal until the close](upper-results-hid-a-withdrawal.md)
 - [The second verifier could not hold a large roll](verifier-and-large-rolls.md)
 - [`verify` believed one cut-off replica of the parent](verify-believes-cut-off-parent.md)
 - [`verify` passed half a file, missed a failure, and gave up on a narrow line](verify-gave-up-or-passed.md)
@@ -307,9 +366,13 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The run of a whole roll spent a question that some had yet to answer](whole-roll-spends-a-question-not-asked.md)
 - [A rebuilt keeper stayed empty](wiped-keeper-stays-empty.md)
 - [A withdrawal after the online close shut the desks, and left no trace](withdrawal-after-the-online-close.md)
+- [The page gave false reasons for a ballot that officials had withdrawn](withdrawn-ballot-got-false-words.md)
+- [A withdrawn ballot stayed "not known yet" for ever](withdrawn-ballot-never-known.md)
 - [A reinstated voter chose no, and her withdrawn yes was counted](withdrawn-choice-cast-again.md)
 - [A withdrawn town blocked the certificate](withdrawn-town-blocked-the-certificate.md)
+- [A typed 0 hid a withdrawn town, and an empty box passed for one](withdrawn-towns-were-guessed.md)
 - [A withdrawn vote told voters that their ballots were held](withdrawn-vote-still-said-held.md)
+- [`--without-orders` was believed of an office that ran](without-orders-for-a-running-office.md)
 - [An entry was lost with the one witness office that knew of it](witness-office-restored-too.md)
 - [A woken leader that was cut off had a slow voter join it again](woken-leader-recalls-a-slow-voter.md)
 - [The office believed the wrong voters about an outage](word-of-a-lull.md)
