@@ -758,7 +758,7 @@ A model that had not written the changes read every changed or deleted test up t
 
 ## The second check of 0.10.0
 
-A model that had not written the code read every changed or deleted test, oracle, scenario, planted bug and pinned exception from fbaf06ef to 0688cfae. "By the rule" and "Run" mean what they do above. It ran no scenario, browser test or planted bug.
+A model that had not written the code read every changed or deleted test, oracle, scenario, planted bug and pinned exception from fbaf06ef to 0d434a02. "By the rule" and "Run" mean what they do above. It ran no scenario, browser test or planted bug.
 
 ### Looser
 
@@ -774,9 +774,9 @@ A model that had not written the code read every changed or deleted test, oracle
 | `TestALastMixWaitsForTwoHolders…` | One more order to leave out | Run: the town stalls without it, after a mere restart |
 | `TestASealOwnsUpToALine…` | A seal with too few uncounted now parses | A reader of the seal alone takes it. Both recounts refuse it, which only the second verifier's tests show: `audit`'s pass without that rule |
 | `TestARunningTownThatCannotCount…` | It lost its case of one replica | One lying replica can put off a declaration for a second overtime |
-| `record/model_test.go`, from before | Any small count may be opened under a withdrawal | A needless one. Run: seeds 0 to 5099 pass without that excuse |
+| The planted *slot overwritten* | `TestSealRacesDeclaration` must catch it, and not `TestStorm` | The storms seldom reach a late seal now, although every third has one more declaration |
 
-Seed 5100 of that model fails as it stands, also on fbaf06ef: a town changes its host, and the true count cannot be certified. CI runs 200. The check did not find out whether the model or the rule is wrong.
+**Seed 6989 of `record/model_test.go` fails,** also on fbaf06ef: a small count follows by subtraction. CI runs 200 seeds. The check did not find out whether the model or the rule is wrong.
 
 ### As strict, or stricter
 
@@ -792,12 +792,13 @@ Seed 5100 of that model fails as it stands, also on fbaf06ef: a town changes its
 | `compat`'s unfinished wallet, the refused upgrade, `TestATownInOvertime…`, `TestNewOfficeStartsWithoutItsParent…`, `TestKeeperOnAThinLine…`, strangers, the list of marks | Stricter |
 | The rehearsal's checker | Stricter: it reads `cut-short`, though a fault at any office excuses that. An order to leave out excuses nothing in `check/outage.go` |
 | `known.Bug` | Stricter: a panic or another message fails. A pattern still matches any part of a message |
+| `record/model_test.go` | Stricter: it no longer excuses every small count under a withdrawal. It tries a change of host on the offices' books, which ended a false failure of seed 5100. It tries three books, and the command one |
 | 42c1e8ab, 6823af3c, fbaf06ef | Stricter |
 | 49cdcf43 | The list's word of a held ballot is now tested only after the close. Before it, a lagging replica can answer alone, and that check was removed |
 
 ### New marks
 
-None marks a case that passed before. Run: all but two fail alike on fbaf06ef, and so do those that were tried on 5692c01c. The receipt of *two-old-keys* and *two-stand-ins* were only read: fbaf06ef had no defence against either.
+None marks a case that passed before. Run: all but three fail alike on fbaf06ef, and so do those that could be run on 5692c01c. The receipt of *two-old-keys*, *two-stand-ins* and *silent-town-hides-its-withdrawal* were only read: fbaf06ef had no defence against them.
 
 ### What 0.9.0 had eased
 
@@ -827,7 +828,7 @@ These show bugs on real processes, and were changed along with the fixes. They w
 | `known-K3-leave-out-after-a-rebuild` | By the rule. One keeper no longer gives receipts, so the loss has a second copy |
 | `left-out-keeper-undoes-later-ballots`, `returning-keeper-stops-its-office` | As strict, with two keepers for three |
 | `old-wallet-never-gets-its-receipt` | The same demand. The upgrade waits for the hard stop |
-| The storms' checker | Stricter on a mark's number. By the rule it allows notices beside `uncounted` |
+| The storms' checker | Stricter on a mark's number. By the rule it allows notices beside `uncounted`. It does not check cutoffs |
 | `correction-drops-a-mover-from-her-new-town` | **Looser:** officials repeat the move. It then checks more |
 | `lost-town-blocks-a-sound-towns-correction` | **Looser:** her old town too must list the mover under `--newcomers`. Run: she gets no letter |
 | `sound-town-stuck-behind-empty-keeper` | **Looser:** the rebuilt parent gets one more order |
