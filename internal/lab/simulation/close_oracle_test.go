@@ -50,7 +50,9 @@ const twoDials = 3 * sec / 2
 
 // judge returns the breaches of all questions, each with its number of voters and the first of them.
 func (e *evening) judge() (breaches []string) {
-	e.outages = append(e.outages, e.feignedOutages()...)
+	if e.Feigned {
+		e.outages = append(e.outages, e.feignedOutages()...)
+	}
 	for q := range e.Questions {
 		found := e.breachesOf(q)
 		for _, kind := range slices.Sorted(maps.Keys(found)) {
