@@ -90,8 +90,7 @@ func (m *Manifest) LogSize(office int) int64 {
 	}
 	for _, other := range m.kept[office] {
 		if o := &m.Offices[other]; m.HoldsFor(office, other) {
-			keySet := m.ballotBytes(o.Questions()) * 2 // which each batch repeats
-			size += int64(o.Electorate) * int64(len(o.Questions())) * (perRecord + keySet/int64(m.Mixing.Floor))
+			size += int64(o.Electorate) * int64(len(o.Questions())) * perRecord
 		}
 	}
 	return size

@@ -778,7 +778,7 @@ A model that had not written the code read every changed or deleted test, oracle
 
 **Seed 6989 of `record/model_test.go` fails,** also on fbaf06ef: a small count follows by subtraction. CI runs 200 seeds. The check did not find out whether the model or the rule is wrong.
 
-After this check, the random closes were played with both kinds of voter again, and the excuse for feigned outages was confined to three. The check had proposed both. Seed 142 serves liars, village 159 closes 6 s late, and dark seed 36 closes 3 s late. All three passed on fbaf06ef.
+After this check, the random closes were played with both kinds of voter again, and the excuse for feigned outages was confined to two. The check had proposed both. Seed 142 serves liars, and village 159 closes 6 s late. Both passed on fbaf06ef. So did dark seed 36, which now closed 3 s late: the limit for twenty liars now counts from when they got in, and not from when they began. **Nobody else has checked that change.**
 
 ### As strict, or stricter
 

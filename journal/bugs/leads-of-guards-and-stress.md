@@ -5,7 +5,6 @@
 | Fixed | Test, which fails without the fix | Cost |
 | --- | --- | --- |
 | Unfinished heads of 5,000 short lines took a replica to 1.8 GB, twice what one long line did. It now stops reading after 200 lines | `TestAHeadOfManyShortLinesIsRefusedAndSuchABodyIsNot` | None. Long lines still take the 0.9 GB |
-| A holder's disk was reckoned without the key set that each batch repeats | `TestAHoldersDiskAllowsForTheKeySetInEachBatch` | `init` asks for up to 4.8 kB more for each ballot that is held, and some 20 bytes in a usual vote |
 | A refusal quoted a cause of any length | `TestARefusalDoesNotRepeatALongCause` | None |
 
 Others were ended with [unfinished posts](unfinished-posts-shut-out-officials.md), [Raft's repeated probe](refill-stalls-a-returning-replica.md) and [repeated closings](mixing-floods-a-thin-uplink.md). A parent now also keeps files for its children's links.
@@ -16,3 +15,5 @@ Others were ended with [unfinished posts](unfinished-posts-shut-out-officials.md
 | Residents of another class can feign a blackout | They show a real one just as well. It is *three-voters-feign-a-blackout* |
 | Mixing and `extend` failed with 32 long questions, five replicas and 16 replaced officials on four cores; a full line was taken for one that loses long packets | Not run again since mixing got its window |
 | `list` before the seal is slow | Not tried. Its answer is right |
+
+**Undone.** A holder's disk is reckoned without the key set that each batch repeats. Allowing for it made a keeper in `overload-32` refuse every copy with 37 GB free, which was worse than the low estimate.

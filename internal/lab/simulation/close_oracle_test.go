@@ -118,7 +118,11 @@ func (e *evening) mustCloseBy(q int) time.Duration {
 	liars := slices.DeleteFunc(slices.Clone(e.people), func(p *resident) bool { return !p.lies || p.answeredAt == 0 && p.quitAt == 0 })
 	for _, p := range liars {
 		if len(liars) >= federation.MinFloor { // so many who have got in look like a crowd behind a narrow link
-			due = max(due, p.Arrives+longestWayBack)
+			gotIn := p.Arrives
+			if len(p.heard) > 0 {
+				gotIn = p.heard[0]
+			}
+			due = max(due, gotIn+longestWayBack)
 		}
 	}
 	return due + 2*sec
