@@ -10,6 +10,7 @@ import (
 
 	"referendum/api/remote"
 	"referendum/audit"
+	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/officials/setup"
 	"referendum/internal/officials/vault"
@@ -25,7 +26,7 @@ type secretsDestroyCmd struct {
 	Key      []string `and:"record" placeholder:"FILE" sep:"none" help:"An official's .key file. The record takes two."`
 	// Abandon lets secrets go although a question has no total. It is empty by default, because that
 	// question can then never be counted. Use it for an office that is lost with its backup. See journal/vote-secrets.md.
-	Abandon []string `placeholder:"ID" help:"A referendum that will never have a total, a week or more after its close."`
+	Abandon []string `placeholder:"ID" help:"A referendum that will never have a total, a week or more after its hard stop."`
 	// RefuseNotices lets secrets go on the day of the close. It is off by default, because voters who were kept out
 	// can then no longer say so. Use it after a break-in, or for a trial. See journal/vote-secrets.md.
 	RefuseNotices bool `help:"Do not wait for the day after the close, in which voters who were kept out can leave a notice."`
@@ -77,15 +78,24 @@ func (c *secretsDestroyCmd) find(ctx context.Context) (_ *audit.Archive, office 
 	if err != nil {
 		return nil, 0, nil, err
 	}
-	ofThisVote := slices.DeleteFunc(slices.Clone(c.Abandon), func(id string) bool {
-		_, err := findReferendum(m, id)
-		return err != nil && len(earlier) > 0
-	})
+	if earlier, err = vault.Corrected(m, earlier); err != nil {
+		return nil, 0, nil, err
+	}
+	ofThisVote := slices.Clone(c.Abandon)
+	var corrected []*federation.Manifest
+	for _, vote := range earlier {
+		corrected = append(corrected, vote.Manifest())
+		ofThisVote = slices.DeleteFunc(ofThisVote, func(id string) bool {
+			_, notNow := findReferendum(m, id)
+			_, notThen := findReferendum(vote.Manifest(), id)
+			return notNow != nil && notThen == nil
+		})
+	}
 	abandoned, err := readEach(ofThisVote, func(id string) (int, error) { return findReferendum(m, id) })
 	if err != nil {
 		return nil, 0, nil, err
 	}
-	if office, copies, err = vault.FindCopies(m, c.Paths); err != nil {
+	if office, copies, err = vault.FindCopies(m, c.Paths, corrected...); err != nil {
 		return nil, 0, nil, err
 	}
 	if err := vault.CheckFinal(ctx, archive, office, abandoned, time.Now()); err != nil {

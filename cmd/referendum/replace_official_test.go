@@ -2,7 +2,10 @@ package main
 
 import (
 	"encoding/base64"
+	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"referendum/federation"
@@ -52,6 +55,10 @@ func TestReplaceAnOfficial(t *testing.T) {
 		t.Error("the old key opens the backup that was locked anew")
 	}
 
+	appointment := must.Get(os.ReadFile(filepath.Join(v.dir, "successor.appointment")))
+	v.write("other.appointment", strings.Replace(string(appointment), fmt.Sprintf("%x", f.Manifest.Hash), "00", 1))
+	v.expectFailure("referendum secrets relock old.backup --appointment other.appointment --key clerk.key --key deputy.key", "is of another manifest")
+
 	v.run("referendum keygen acting\nreferendum replace-official LV --old president.pub --new acting.pub --key president.key --key judge.key")
 	const atIsle = "referendum replace-official ISLE --old ill.pub --new nurse.pub"
 	v.run("referendum keygen nurse")
@@ -59,6 +66,12 @@ func TestReplaceAnOfficial(t *testing.T) {
 	v.expectFailure(atIsle+" --key warden.key --key president.key --key judge.key", "has been replaced at LV")
 	v.expect(v.run(atIsle+" --key acting.key --key judge.key --file backed"), "not sent yet")
 	v.expect(v.run(atIsle+" --key warden.key --file backed"), "ISLE has replaced")
+
+	backup = vault.Backup{Manifest: f.Manifest, Office: isle, Roll: f.Rolls[isle], Secrets: f.Secrets[isle]}
+	v.write("isle.backup", string(must.Get(backup.Lock(append(f.Manifest.Offices[isle].Officials[:2:2], f.Officials[top][2].Public())))))
+	v.run("referendum keygen doctor\nreferendum replace-official ISLE --old nurse.pub --new doctor.pub --key nurse.key --key warden.key")
+	v.run("referendum secrets relock isle.backup --appointment nurse.appointment --key warden.key --key notary.key")
+	v.run("referendum rebuild isle --backup isle.backup --fingerprint '" + v.fingerprint + "' --key warden.key --key doctor.key")
 
 	f.CloseVote()
 	v.await("the total", func() bool { return v.succeeds("referendum audit --patience 0s") })
@@ -72,6 +85,7 @@ func TestReplaceAnOfficial(t *testing.T) {
 		v.expect(v.run("referendum results"+from), "replaced an official during the vote: Office NORTH, Office ISLE, Office LV")
 	}
 	const destroy = "referendum secrets destroy rebuilt/replica-0 --refuse-notices --archive archive --record destroyed --key clerk.key"
+	v.expectFailure(destroy+" --key successor.key --replaced manifest --abandon rial", "rial")
 	v.expectFailure(destroy+" --key chair.key", "has been replaced at NORTH")
 	v.expect(v.run(destroy+" --key successor.key\nreferendum secrets records destroyed --archive archive"), "NORTH destroyed its secrets")
 	guide.checkAllRan(t)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"referendum/federation"
@@ -68,6 +69,9 @@ func (c *secretsBackupCmd) Run(ctx context.Context) (err error) {
 		officials = b.Manifest.Offices[b.Office].Officials
 	}
 	officials = vault.Successors(officials, lastBoard(ctx, &b))
+	if err := setup.CheckLockers(b.Manifest, b.Office, officials, filepath.Dir(c.Manifest)); err != nil {
+		return err
+	}
 	file, err := b.Lock(officials)
 	if err != nil {
 		return err
@@ -109,7 +113,7 @@ type secretsRelockCmd struct {
 	Official    []string `placeholder:"FILE" sep:"none" help:"The .pub file of one more person who is to open it, if the successor already could."`
 }
 
-func (c *secretsRelockCmd) Run() error {
+func (c *secretsRelockCmd) Run(ctx context.Context) error {
 	locked, err := vault.ReadLocked(c.Backup)
 	if err != nil {
 		return err
@@ -127,7 +131,11 @@ func (c *secretsRelockCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	officials := vault.Successors(slices.Concat(locked.Officials, added), boards...)
+	if len(boards) == 0 {
+		return fmt.Errorf("%s is of another manifest than %s: make a backup under that one, and delete this", c.Appointment, c.Backup)
+	}
+	// The successor may have been replaced in turn.
+	officials := vault.Successors(slices.Concat(locked.Officials, added), append(boards, lastBoard(ctx, b))...)
 	if slices.Equal(officials, locked.Officials) {
 		return fmt.Errorf("%s is locked for no key that this appointment replaces, so nothing was changed", c.Backup)
 	}

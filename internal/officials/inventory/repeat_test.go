@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,6 +39,23 @@ func TestAReplacementHasTheServersThatMovedToItsHost(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(must.Get(s.hosts("alp", host))[0].Path, state)); (err == nil) != wanted {
 			t.Errorf("%s is to have the server: %v, and: %v", host, wanted, err)
 		}
+	}
+}
+
+func TestAHostThatAllServersHaveLeftCanBeDropped(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.freeze(t)
+	for _, path := range must.Get(filepath.Glob(filepath.Join(must.Get(s.hosts("alp", ""))[0].Path, stateDir, VoteName(s.m), "*"))) {
+		a := must.Get(must.Get(setup.Open(path)).RequestAmendment(fmt.Sprint("a2.example:", 9000+len(s.m.Amendments())), time.Now()))
+		for _, official := range []string{"-chair", "-clerk"} {
+			key := must.Get(setup.ReadKey(s.path(s.m.Offices[s.m.OrderSigners(a.Server.Office)].ID + official + ".key")))
+			must.Do(a.Sign(s.m, &key))
+		}
+		must.Do(s.m.Amend(s.m.EncodeAmendments(a)))
+	}
+	if _, err := must.Get(read(strings.Replace(hosts, "a1.example", "a4.example", 1))).checkManifest(s.m); err != nil {
+		t.Error(err)
 	}
 }
 

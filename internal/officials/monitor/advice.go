@@ -27,6 +27,7 @@ const (
 	setClock     = "Set the clock of that machine, or of this one, from a time server."
 	openToRelays = "See that the office can reach its relays, which are replicas of other offices, and that those are running."
 	joinPeers    = "See that the office's replicas can reach each other. They then elect a leader within seconds."
+	mendPeers    = "See that each of the office's replicas can reach every other. Until then it may stop if its leader does."
 	lookAtLine   = "No run is under way, and voters without company should have lodged by now. Read the leader's log for the cause, and look at its load and its disk."
 	lookAtRuns   = "Enough voters are in line, but their runs do not finish. Read the leader's log for the cause."
 	waitOrFail   = "Its count is added by itself once it is back or rebuilt. Only if it will never come back should two officials of the office above run " +

@@ -103,6 +103,8 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 			continue
 		}
 		a.noRelayBefore = before != nil && before.answers[i].noRelay()
+		a.lacksPeer = a.Peers.Reachable < min(a.Peers.Total, countAnswering(answers[:len(listed.Replicas)])-1)
+		a.lackedPeer = before != nil && before.answers[i].lacksPeer
 		if problem, advice := a.problem(); problem != "" {
 			problems = append(problems, fmt.Sprintf("replica %d %s", i, problem))
 			o.advise(advice)
@@ -211,8 +213,19 @@ func (a *answer) problem() (problem, advice string) {
 		return fmt.Sprintf("has a clock %v behind", behind.Round(time.Second)), setClock
 	case a.cutOffFromRelays():
 		return "reaches no relay", openToRelays
+	case a.lacksPeer && a.lackedPeer:
+		return "cannot reach a peer that is running", mendPeers
 	}
 	return "", ""
+}
+
+func countAnswering(answers []answer) (n int) {
+	for i := range answers {
+		if answers[i].Err == nil {
+			n++
+		}
+	}
+	return n
 }
 
 // busy reports whether the replica, or a proxy before it, answered with 429 or 503. That is not silence.

@@ -27,6 +27,18 @@ func TestOneLookShowsTheLinksAsTheyAreNow(t *testing.T) {
 	})
 }
 
+func TestTwoFollowersThatCannotReachEachOtherAreAWarning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := closingIn(30*time.Minute, func(name string, s *api.Status) bool {
+			if s.Referenda[0].Phase, s.Peers = api.Open, (api.Reach{Total: 2, Reachable: 2}); name == "O-0/1" || name == "O-0/2" {
+				s.Peers.Reachable = 1
+			}
+			return true
+		}, 2)
+		wantText(t, must.Get(monitor.Once(t.Context(), r, 0)).View(0), "replica 1 cannot reach a peer", "!Nothing needs to be done")
+	})
+}
+
 func TestATownsOwnMonitorSeesThatItsSealIsNotDelivered(t *testing.T) {
 	r := newReplicas(func(string, *api.Status) bool { return true }, 2)
 	r.recorded = make([]record.Filling, len(r.Manifest().Offices))

@@ -56,6 +56,8 @@ type answer struct {
 	// A replica tries its relays when it is asked how it is, and knows by the
 	// next time. So it is cut off from them only if it says so twice.
 	noRelayBefore bool
+	// It reaches fewer of its peers than answer the monitor, now and in the round before.
+	lacksPeer, lackedPeer bool
 }
 
 // Poll asks every replica at or beneath an office once. The round before, which
@@ -137,7 +139,7 @@ func glance(ctx context.Context, source Source, m *federation.Manifest, office i
 }
 
 // Once is Poll for whoever looks only once. Its first round counts for little: a status tells of links as the one
-// before had them tried, and a server that has moved is called at its old address. A lack of relays is asked about twice.
+// before had them tried, and a server that has moved is called at its old address. A lack of relays or peers is asked about twice.
 func Once(ctx context.Context, source Source, root int) (*Snapshot, error) {
 	s, err := Poll(ctx, source, root, nil)
 	again := func() {
@@ -149,7 +151,7 @@ func Once(ctx context.Context, source Source, root int) (*Snapshot, error) {
 		again()
 	}
 	if err == nil && slices.ContainsFunc(s.offices, func(o Office) bool {
-		return slices.ContainsFunc(o.answers, func(a answer) bool { return a.noRelay() && !a.noRelayBefore })
+		return slices.ContainsFunc(o.answers, func(a answer) bool { return a.noRelay() && !a.noRelayBefore || a.lacksPeer && !a.lackedPeer })
 	}) {
 		again()
 	}

@@ -84,3 +84,15 @@ func CheckNoneReplaced(m *federation.Manifest, folders ...string) error {
 	}
 	return listFaults(faults)
 }
+
+// CheckLockers refuses to have an office's backup locked for a key that the record in a folder has as replaced.
+func CheckLockers(m *federation.Manifest, office int, keys []sig.PublicKey, folder string) error {
+	lines, err := readReplacedOfficials(folder)
+	for i, key := range keys {
+		official := officialOf(&m.Offices[m.OrderSigners(office)], key)
+		if slices.ContainsFunc(lines, func(line string) bool { return strings.HasSuffix(line, " "+official) }) {
+			return fmt.Errorf("official %d of %d has been replaced: name each present one with --official", i+1, len(keys))
+		}
+	}
+	return err
+}

@@ -21,6 +21,10 @@ func TestAReplacedKeyServesNoLaterVote(t *testing.T) {
 		return Service{Manifest: m, SecretsDir: t.TempDir(), ManifestDir: folder}.Begin()
 	}
 	must.Do(begin())
+	if CheckLockers(f.Manifest, top, f.Manifest.Offices[top].Officials, folder) == nil {
+		t.Error("a backup may be locked for the old key")
+	}
+	must.Do(CheckLockers(f.Manifest, top, board.Keys, folder))
 	f.Draft.Name = "The next vote"
 	if err := begin(); !strings.Contains(fmt.Sprint(err), "was replaced in an earlier vote") {
 		t.Errorf("the old key gives %v", err)

@@ -26,12 +26,15 @@ type Copy struct {
 }
 
 // FindCopies returns the files with one office's secrets for a vote. Each path is a backup, a replica's
-// directory or the directory of the office's keys. Anything of another office or vote is refused.
-func FindCopies(m *federation.Manifest, paths []string) (office int, copies []Copy, _ error) {
+// directory or the directory of the office's keys. It may also be of a vote that this one has corrected.
+// Anything of another office or vote is refused.
+func FindCopies(m *federation.Manifest, paths []string, corrected ...*federation.Manifest) (office int, copies []Copy, _ error) {
 	for _, path := range paths {
 		found, err := copiesAt(m, path)
 		if err != nil {
-			return 0, nil, err
+			if found = earlierCopiesAt(m, corrected, path); found == nil {
+				return 0, nil, err
+			}
 		}
 		for _, c := range found {
 			// The file behind a link is what must go, and only once.
@@ -47,6 +50,25 @@ func FindCopies(m *federation.Manifest, paths []string) (office int, copies []Co
 		return 0, nil, errors.New("name the files of exactly one office")
 	}
 	return copies[0].server.Office, copies, nil
+}
+
+// earlierCopiesAt returns the copies at a path that only a corrected vote has used, as those of their office in the last.
+func earlierCopiesAt(last *federation.Manifest, corrected []*federation.Manifest, path string) []Copy {
+	for _, old := range corrected {
+		copies, err := copiesAt(old, path)
+		if err != nil {
+			continue
+		}
+		office := counterpart(last, &old.Offices[copies[0].server.Office])
+		if office < 0 {
+			return nil
+		}
+		for i := range copies {
+			copies[i].server.Office, copies[i].data = office, ""
+		}
+		return copies
+	}
+	return nil
 }
 
 func copiesAt(m *federation.Manifest, path string) (copies []Copy, _ error) {

@@ -14,7 +14,7 @@ import (
 )
 
 // CheckFinal returns an error while an office's secrets could still be needed. The archive must have
-// the total of every question in which the office, or one whose keeper it is, takes part. A total never
+// the total of every question whose count rests on the office, as [concerning] has them. A total never
 // changes, so no key can add to it. The office's own log is recounted too, since it will serve that no more.
 // An office without secrets takes no return either, so a count with paper ballots must be certified.
 // The abandoned referenda are those that officials know will never have a total.
@@ -34,8 +34,8 @@ func CheckFinal(ctx context.Context, archive audit.Source, office int, abandoned
 func checkTotals(ctx context.Context, archive audit.Source, office int, referenda, abandoned []int, now time.Time) (withdrawn string, _ error) {
 	m := archive.Manifest()
 	for _, referendum := range abandoned {
-		if ref := &m.Referenda[referendum]; now.Before(ref.Closes.Add(record.MaxExtension)) {
-			return "", fmt.Errorf("%s cannot be abandoned until seven days after its closing time, since voting may be going on", ref.ID)
+		if ref := &m.Referenda[referendum]; now.Before(ref.Closes.Add(record.MaxExtension + m.Mixing.Overtime)) {
+			return "", fmt.Errorf("%s cannot be abandoned until seven days after its hard stop, since voting may be going on", ref.ID)
 		}
 	}
 	needed := slices.DeleteFunc(referenda, func(referendum int) bool { return slices.Contains(abandoned, referendum) })
@@ -94,10 +94,15 @@ func NoticesEnd(ctx context.Context, archive audit.Source, office int) time.Time
 	return slices.MaxFunc(closings, time.Time.Compare).Add(record.NoticeTime)
 }
 
-// concerning returns the referenda of an office, and of those whose keeper it is.
+// concerning returns the referenda of an office, of those whose keeper it is, and of the towns whose holders
+// those are: a holder gives its share of a count only once its keepers have the closing.
 func concerning(m *federation.Manifest, office int) (referenda []int) {
 	for _, other := range append(m.Witnessed(federation.ReplicaID{Office: office}), office) {
-		referenda = append(referenda, m.Offices[other].Questions()...)
+		for served := range m.Offices {
+			if served == other || m.HoldsFor(other, served) {
+				referenda = append(referenda, m.Offices[served].Questions()...)
+			}
+		}
 	}
 	slices.Sort(referenda)
 	return slices.Compact(referenda)

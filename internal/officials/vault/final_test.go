@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,9 +29,9 @@ func TestSecretsStayWhileAnyCountCouldNeedThem(t *testing.T) {
 		box.Close(federationtest.Closes, orders == nil)
 		n.SealLog(box.Seal())
 	}
-	expect := func(want string, afterClose time.Duration, abandoned ...int) {
+	expect := func(want string, afterStop time.Duration, abandoned ...int) {
 		t.Helper()
-		err := CheckFinal(t.Context(), n.Client(), 0, abandoned, federationtest.Closes.Add(afterClose))
+		err := CheckFinal(t.Context(), n.Client(), 0, abandoned, federationtest.Closes.Add(f.Manifest.Mixing.Overtime+afterStop))
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
@@ -44,6 +45,20 @@ func TestSecretsStayWhileAnyCountCouldNeedThem(t *testing.T) {
 	expect("", record.MaxExtension, local)
 	seal(1, local, must.Get(record.NewWithdrawal(f.Manifest, top, record.Withdrawal{Reason: "A misprint"})))
 	expect("local was withdrawn", 0)
+}
+
+func TestTheKeepersOfATownsHoldersKeepTheirSecretsForItsCount(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Flat(slices.Repeat([]int{40}, 12)...)
+	spec.Referenda = []federation.DraftReferendum{{ID: "local", District: "M0"}}
+	m := federationtest.New(spec).Manifest
+	for _, holder := range m.Holders(0) {
+		for _, keeper := range m.WitnessOffices(holder) {
+			if CheckFinal(t.Context(), noArchive{m}, keeper, nil, federationtest.Closes) == nil {
+				t.Errorf("%s may destroy its secrets, though %s needs it to record the closing", m.Offices[keeper].ID, m.Offices[holder].ID)
+			}
+		}
+	}
 }
 
 // An office without secrets never starts again, so it could take no return and no certificate.

@@ -32,28 +32,45 @@ func (noArchive) Read(context.Context, int, func(api.Reader) error) error {
 	return errors.New("--replaced names its manifest, and must name its archive")
 }
 
+// Corrected returns those of some votes that a vote has replaced, the latest first. It fails if one is missing.
+func Corrected(m *federation.Manifest, earlier []audit.Source) (chain []audit.Source, _ error) {
+	for m.Replaces != [32]byte{} {
+		at := slices.IndexFunc(earlier, func(a audit.Source) bool { return a.Manifest().Hash == m.Replaces })
+		if at < 0 {
+			return nil, fmt.Errorf("this vote corrects the one with the fingerprint %s, which has the same secrets: "+
+				"give --replaced with its manifest or its archive", federation.Fingerprint(m.Replaces))
+		}
+		chain, m = append(chain, earlier[at]), earlier[at].Manifest()
+	}
+	return chain, nil
+}
+
 // CheckReplaced is [CheckFinal] for the votes that a correction has replaced, which have the same secrets.
 // A question of theirs may have closed before the withdrawal, and then its count stands. So each that
 // was not put again must be final, void, or among the abandoned ids.
-func CheckReplaced(ctx context.Context, m *federation.Manifest, earlier []audit.Source, office int, abandoned []string, now time.Time) error {
-	for later := []*federation.Manifest{m}; later[0].Replaces != [32]byte{}; {
-		at := slices.IndexFunc(earlier, func(a audit.Source) bool { return a.Manifest().Hash == later[0].Replaces })
-		if at < 0 {
-			return fmt.Errorf("this vote corrects the one with the fingerprint %s, which has the same secrets: "+
-				"give --replaced with its manifest or its archive", federation.Fingerprint(later[0].Replaces))
-		}
-		old := earlier[at].Manifest()
-		if then := slices.IndexFunc(old.Offices, func(o federation.Office) bool { return o.Exchange == m.Offices[office].Exchange }); then >= 0 {
+func CheckReplaced(ctx context.Context, m *federation.Manifest, corrected []audit.Source, office int, abandoned []string, now time.Time) error {
+	later := []*federation.Manifest{m}
+	for _, vote := range corrected {
+		old := vote.Manifest()
+		if then := counterpart(old, &m.Offices[office]); then >= 0 {
 			standing := slices.DeleteFunc(concerning(old, then), func(referendum int) bool {
 				return slices.ContainsFunc(later, func(m *federation.Manifest) bool { return setup.PutsAgain(m, old, referendum) })
 			})
 			givenUp := slices.DeleteFunc(slices.Clone(standing), func(referendum int) bool { return !slices.Contains(abandoned, old.Referenda[referendum].ID) })
-			if _, err := checkTotals(ctx, earlier[at], then, standing, givenUp, now); err != nil {
+			if _, err := checkTotals(ctx, vote, then, standing, givenUp, now); err != nil {
 				return fmt.Errorf("the vote that was corrected has a question that was not put again: %w\n"+
 					"If it was withdrawn and never sealed, give it as --abandon", err)
 			}
 		}
-		later = slices.Insert(later, 0, old)
+		later = append(later, old)
 	}
 	return nil
+}
+
+// counterpart finds an office in another manifest of a corrected vote, or returns -1. It may have a new id, or new keys.
+func counterpart(m *federation.Manifest, office *federation.Office) int {
+	if at := slices.IndexFunc(m.Offices, func(o federation.Office) bool { return o.Exchange == office.Exchange }); at >= 0 {
+		return at
+	}
+	return slices.IndexFunc(m.Offices, func(o federation.Office) bool { return o.ID == office.ID })
 }

@@ -23,9 +23,12 @@ func TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal(t *testing.T) {
 	spec.Replaces = second.Hash
 	third, n := federationtest.New(spec).Manifest, publictest.Start(t, first)
 	third.Offices[0].ID, third.Offices[0].Exchange = "RENAMED", first.Manifest.Offices[0].Exchange
-	expect := func(want string, afterClose time.Duration, abandoned []string, earlier ...audit.Source) {
+	expect := func(want string, afterStop time.Duration, abandoned []string, earlier ...audit.Source) {
 		t.Helper()
-		err := CheckReplaced(t.Context(), third, earlier, 0, abandoned, federationtest.Closes.Add(afterClose))
+		corrected, err := Corrected(third, earlier)
+		if err == nil {
+			err = CheckReplaced(t.Context(), third, corrected, 0, abandoned, federationtest.Closes.Add(third.Mixing.Overtime+afterStop))
+		}
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}

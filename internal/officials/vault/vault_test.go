@@ -151,3 +151,19 @@ func TestDestroyingLeavesOnlyTheSigningKeyEvenBehindLinks(t *testing.T) {
 		t.Error("the backup is still there")
 	}
 }
+
+func TestKeysThatACorrectionHasRetiredCanBeDestroyed(t *testing.T) {
+	b, file := townsBackup(3)
+	replica, backup := filepath.Join(t.TempDir(), "replica"), filepath.Join(t.TempDir(), "backup")
+	must.Get(setup.Write(replica, b.Contents(1)))
+	must.Do(os.WriteFile(backup, file, 0o600))
+	spec := federationtest.Flat(3, 1)
+	spec.Seed, spec.Replaces = 7, b.Manifest.Hash
+	spec.Offices[0], spec.Offices[1] = spec.Offices[1], spec.Offices[0]
+	correction := federationtest.New(spec).Manifest
+
+	office, copies, err := FindCopies(correction, []string{replica, backup}, b.Manifest)
+	if err != nil || len(copies) != 2 || correction.Offices[office].ID != b.Manifest.Offices[0].ID {
+		t.Errorf("%d copies of office %d: %v", len(copies), office, err)
+	}
+}
