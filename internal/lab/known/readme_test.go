@@ -16,6 +16,7 @@ var (
 
 	mark     = regexp.MustCompile(`known\.Bug\(t, "([^"]+)"`)
 	tableRow = regexp.MustCompile("(?m)^\\| `([a-z-]+)` \\|")
+	italics  = regexp.MustCompile(`\*([a-z]+(?:-[a-z]+)+)\*`)
 	listItem = regexp.MustCompile("(?m)^- `([a-z-]+)`: ")
 )
 
@@ -30,6 +31,13 @@ func TestTheReadmeHasOneLineForEachBug(t *testing.T) {
 	lines, bugs := names(listItem, read("README.md")), names(tableRow, read("docs/known-issues.md"))
 	if !slices.Equal(lines, bugs) {
 		t.Errorf("the README has %q, and docs/known-issues.md %q", lines, bugs)
+	}
+}
+
+func TestThePromisesNameEachBugAndNoOther(t *testing.T) {
+	named, bugs := slices.Compact(names(italics, read("docs/guarantees.md"))), names(tableRow, read("docs/known-issues.md"))
+	if !slices.Equal(named, bugs) {
+		t.Errorf("docs/guarantees.md has %q, and docs/known-issues.md %q", named, bugs)
 	}
 }
 
