@@ -106,6 +106,9 @@ const (
 	SlowJoin = 2*SlowLine + time.Second + Resent
 	// SlowSecondDial is the time for two such dials, with a round trip to be dated and one to be refused between them.
 	SlowSecondDial = 2*SlowDialTime + 2*SlowLine
+	// SlowNewKey is how long such a voter takes to dial with a server's new key. It finds that out in two round trips and
+	// fetches the amendment in three. A dial that it has begun meanwhile may have to run out.
+	SlowNewKey = 5*SlowLine + LeastDial
 	// Grace is the wait for voters on ordinary lines who were connecting at last call.
 	Grace = 2 * time.Second
 	// Regather is how long after a fault no short batch starts, so that those who

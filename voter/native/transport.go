@@ -42,7 +42,10 @@ func (t Transport) Dial(ctx context.Context, to federation.ReplicaID, first []by
 
 // explainKey asks a server that has shown another key than was tried for its amendments. It returns nil if they give it a new one.
 func (t Transport) explainKey(ctx context.Context, id federation.ReplicaID, tried federation.Replica, wrongKey error) error {
-	err := t.learnAmendments(ctx, id)
+	var err error
+	if t.Manifest.Replica(id) == tried { // an earlier dial's question may have been answered meanwhile
+		err = t.learnAmendments(ctx, id)
+	}
 	switch {
 	case t.Manifest.Replica(id) != tried:
 		return nil

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/timing"
@@ -28,6 +30,17 @@ func TestAShortLastCallShutsOutNoSlowLine(t *testing.T) {
 	}
 }
 
+// afterSearching is the rest of a visit that began some time before.
+func afterSearching(session simulation.Session, search time.Duration) simulation.Session {
+	return edited{session, func(e *voter.Effect) {
+		if kind, body := protocol.Split(e.Data); kind == protocol.KindJoin && e.Action != voter.Save {
+			join := must.Get(protocol.ParseJoin(body))
+			join.Waited += search
+			e.Data = join.Frame()
+		}
+	}}
+}
+
 // She began before last call, and her first door failed as it sent her the keys. The visit here is her search for another.
 func TestOneFailingFollowerCostsNoSlowVoterHerVote(t *testing.T) {
 	t.Parallel()
@@ -40,13 +53,7 @@ func TestOneFailingFollowerCostsNoSlowVoterHerVote(t *testing.T) {
 			s.After(2*sec, func() { s.After(2*sec, outages["kill"](first)) })
 			s.After(townLastCall+timing.SlowDialTime, func() { s.After(30*sec, fault(first)) })
 			s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
-				return edited{session, func(e *voter.Effect) {
-					if kind, body := protocol.Split(e.Data); kind == protocol.KindJoin && e.Action != voter.Save {
-						join := must.Get(protocol.ParseJoin(body))
-						join.Waited += firstDial + sec
-						e.Data = join.Frame()
-					}
-				}}
+				return afterSearching(session, firstDial+sec)
 			}
 			arriving(s, townLastCall+firstDial+sec, slowLine)
 			s.Pass(townCloses + 30*sec)
@@ -67,4 +74,21 @@ func TestASlowVoterWhoAsksForTheKeysShowsNoOutage(t *testing.T) {
 	if expectSaved(t, s, s.Voters); closedAfter(s, townCloses) > 0 {
 		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
 	}
+}
+
+// She began before last call, with the frozen manifest. The visit here is what follows once she has learnt a server's new key.
+func TestAnAmendmentCostsNoSlowVoterHerVote(t *testing.T) {
+	t.Parallel()
+	const learning = 12 * sec
+	v := newAmendedVote(t, 1, federationtest.New(federationtest.Spec{
+		Seed: 1, Mixing: townMixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
+		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
+	}))
+	v.FillPool(leaf, 0, sec)
+	v.After(3*sec, func() { v.amend(v.Offices[leaf][1]) })
+	v.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return afterSearching(session, learning)
+	}
+	arriving(v.Simulation, townLastCall-sec/10+learning, slowLine)
+	expectSaved(t, v.Simulation, v.Voters)
 }

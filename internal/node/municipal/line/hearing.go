@@ -67,7 +67,7 @@ func (l *Line) hear(now time.Time) {
 	h := &l.hearing
 	for lane := range (l.hours.called &^ l.heardAt(h.at)).All() {
 		lastCall, by := l.lastCall(lane), l.heardBy(lane)
-		pastDoors, isDue := l.pastDoors(lastCall, now), l.reached(by, now)
+		pastDoors, isDue := l.pastDoors(l.lastDial(lastCall), now), l.reached(by, now)
 		if !pastDoors || !isDue {
 			continue
 		}
