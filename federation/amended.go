@@ -139,8 +139,8 @@ func (m *Manifest) newsAmong(amendments []*Amendment, by intake) (news []*Amendm
 		if !a.Complete() {
 			return news, fmt.Errorf("the amendment of %s is %w: it takes %d officials", m.ReplicaName(a.Server), ErrNotSigned, OfficialsQuorum)
 		}
-		if by.outside && m.amended.load().voids(m, a) {
-			passedOver = fmt.Errorf("the amendment of %s: %w", m.ReplicaName(a.Server), ErrReplaced)
+		if err := m.CheckTimely(a); err != nil && by.outside {
+			passedOver = err
 			continue
 		}
 		news, added[a.Server] = append(news, a), append(added[a.Server], a)

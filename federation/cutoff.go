@@ -60,14 +60,17 @@ func (m *Manifest) OfficialsCutoff(board *Board, last *Cutoff) *Cutoff {
 }
 
 // NeedsSealsCutoff reports whether an office's replaced keys are a majority, and its keys in force have yet to say what those have sealed.
-func (m *Manifest) NeedsSealsCutoff(office int) bool {
+// They must say it again if they have left out one of the given seals, which keys that are now void have made since.
+func (m *Manifest) NeedsSealsCutoff(office int, seals ...merkle.Hash) bool {
 	amended := 0
 	for replica := range m.Offices[office].Replicas {
 		if len(m.Keys(ReplicaID{office, replica})) > 1 {
 			amended++
 		}
 	}
-	return amended >= m.Offices[office].Majority() && m.sealsCutoffOf(office) == nil
+	kept, said := m.keptSeals(m.amended.load().cutoffs[office])
+	isLeftOut := func(seal merkle.Hash) bool { return !slices.Contains(kept, seal) }
+	return amended >= m.Offices[office].Majority() && (!said || slices.ContainsFunc(seals, isLeftOut))
 }
 
 // SealsCutoff returns the cutoff of an office that has made just the seals with these hashes.
@@ -123,19 +126,20 @@ func (c *Cutoff) speaksForSeals(m *Manifest) bool {
 	return len(c.board) == 0 && c.keys == m.keysDigest(c.office) && m.CheckFresh(PurposeCutoff, c.statement(), nil) == nil
 }
 
-func (m *Manifest) sealsCutoffOf(office int) *Cutoff {
-	for _, c := range m.amended.load().cutoffs[office] {
+// keptSeals returns all that the keys in force have kept in one office's cutoffs, and whether they have made any.
+func (m *Manifest) keptSeals(cutoffs []*Cutoff) (kept []merkle.Hash, said bool) {
+	for _, c := range cutoffs {
 		if c.speaksForSeals(m) {
-			return c
+			kept, said = append(kept, c.kept...), true
 		}
 	}
-	return nil
+	return kept, said
 }
 
 // CheckSeal is [Manifest.CheckMajority], and also refuses a seal that its office's cutoff disowns.
 //
 // No true seal is refused, since some replica has signed both. If it signed the seal first, the cutoff lists that.
-// If not, it signed the seal with the key that is in force.
+// If not, it signed the seal with the key that is in force, or with one that is void now. Then it signs another cutoff.
 func (m *Manifest) CheckSeal(purpose sig.Purpose, s Statement, memo *sig.Memo) error {
 	if err := m.CheckMajority(purpose, s, memo); err != nil || m.amended.load().cutoffs[s.Office] == nil {
 		return err
@@ -146,7 +150,7 @@ func (m *Manifest) CheckSeal(purpose sig.Purpose, s Statement, memo *sig.Memo) e
 	}) {
 		return nil
 	}
-	if c := m.sealsCutoffOf(s.Office); c != nil && !slices.Contains(c.kept, sha256.Sum256(s.Body)) {
+	if kept, said := m.keptSeals(m.amended.load().cutoffs[s.Office]); said && !slices.Contains(kept, sha256.Sum256(s.Body)) {
 		return fmt.Errorf("%s %w: only replaced keys have signed it, and %s has disowned it", purpose, ErrNotSigned, m.Offices[s.Office].ID)
 	}
 	return nil
@@ -189,6 +193,14 @@ func (s *amendmentSet) voids(m *Manifest, a *Amendment) bool {
 	return m.isVoidBy(s.cutoffs[office], a) || m.isVoidBy(s.cutoffs[m.Offices[office].Parent], a)
 }
 
+// CheckTimely refuses a checked amendment that a cutoff keeps out of force, whether or not the manifest has learned it.
+func (m *Manifest) CheckTimely(a *Amendment) error {
+	if set := m.amended.load(); set.voids(m, a) && !slices.ContainsFunc(set.byServer[a.Server], a.saysTheSame) {
+		return fmt.Errorf("the amendment of %s is void: %w", m.ReplicaName(a.Server), ErrReplaced)
+	}
+	return nil
+}
+
 // IsVoid reports whether a cutoff keeps a learned amendment out of force.
 func (m *Manifest) IsVoid(a *Amendment) bool {
 	return slices.ContainsFunc(m.amended.load().void[a.Server], func(void *Amendment) bool {
@@ -216,7 +228,8 @@ func (m *Manifest) cutoffsAmong(amendments []*Amendment, by intake) (news []*Ame
 // hasRoomFor gives cutoffs their own limits, so that a thief of most replicas' keys cannot crowd out the amendments against him.
 func (m *Manifest) hasRoomFor(c *Cutoff, others []*Cutoff) bool {
 	if c.seated == nil {
-		return c.speaksForSeals(m) && !slices.ContainsFunc(others, func(other *Cutoff) bool { return other.speaksForSeals(m) })
+		keepsAsMany := func(other *Cutoff) bool { return len(other.kept) >= len(c.kept) && other.speaksForSeals(m) }
+		return c.speaksForSeals(m) && !slices.ContainsFunc(others, keepsAsMany)
 	}
 	size := 0
 	for _, other := range others {

@@ -137,6 +137,18 @@ func TestReplacedKeysSealNothingMore(t *testing.T) {
 	}
 }
 
+func TestAServerTakesASecondCutoffThatKeepsMoreSeals(t *testing.T) {
+	t.Parallel()
+	f := newAmendable()
+	m := f.Manifest
+	for _, seals := range [][]merkle.Hash{nil, {{1}}} {
+		must.Do(m.AmendWithinLimit(f.SignCutoff(0, m.SealsCutoff(0, seals))))
+	}
+	if len(m.Amendments()) != 2 {
+		t.Errorf("it has learned %d", len(m.Amendments()))
+	}
+}
+
 func TestCutoffsFloodNobodyAndCrowdOutNoAmendment(t *testing.T) {
 	t.Parallel()
 	f := newAmendable()

@@ -60,6 +60,7 @@ func (c *Client) LearnAmendments(ctx context.Context, offices ...int) (answered 
 // Publish hands a complete amendment to the servers of its office and of that office's keepers, which pass it on.
 // It returns once most keeper offices have it on a majority of their disks, so that the office hears of it whatever
 // becomes of its own. The office itself may be down. It also returns the servers that have not confirmed it.
+// One that is known to be void is sent to nobody, and gives [federation.ErrReplaced].
 func (c *Client) Publish(ctx context.Context, a *federation.Amendment) (unconfirmed []federation.ReplicaID, _ error) {
 	m, office := c.manifest, a.Server.Office
 	for server := range m.Offices[office].Servers() {
@@ -67,9 +68,12 @@ func (c *Client) Publish(ctx context.Context, a *federation.Amendment) (unconfir
 	}
 	unconfirmed = append(unconfirmed, m.Witnesses(office)...)
 	for {
+		if err := m.CheckTimely(a); err != nil {
+			return unconfirmed, err
+		}
 		var failure error
 		if unconfirmed, failure = c.postAmendment(ctx, a, unconfirmed); isKept(m, office, unconfirmed) {
-			return unconfirmed, nil
+			return unconfirmed, m.CheckTimely(a) // the answers may have had a cutoff
 		}
 		if err := pause.For(ctx, retryPause); err != nil {
 			return unconfirmed, fmt.Errorf("too few of the keepers of %s have confirmed it: %w", m.Offices[office].ID, failure)

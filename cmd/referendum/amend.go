@@ -73,6 +73,9 @@ func (c *amendSignCmd) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	unconfirmed, err := client.Publish(ctx, a)
+	if errors.Is(err, federation.ErrReplaced) {
+		return errors.Join(fmt.Errorf("%w. Make a new request, for officials who have their seats", err), keepAmendments(m, c.Manifest))
+	}
 	if err != nil {
 		return fmt.Errorf("the amendment may be in force already, so start the new server if the old one has stopped. "+
 			"A restore could still undo it, so run this again once more keepers are back: %w", err)

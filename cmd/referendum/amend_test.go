@@ -162,4 +162,15 @@ func (a amending) refuseTheReplacedOfficial() {
 	if _, err := client.Publish(ctx, stolen); err == nil || m.Knows(stolen) {
 		a.t.Errorf("a server has taken the replaced official's amendment: %v", err)
 	}
+	a.signAgain(stolen)
+}
+
+// The officials had published the amendment just before it became void, so their file has it.
+func (a amending) signAgain(void *federation.Amendment) {
+	m := must.Get(setup.ReadManifest(filepath.Join(a.dir, "manifest")))
+	must.Do(m.Amend(m.EncodeAmendments(void)))
+	must.Do(setup.WriteAmendments(m, filepath.Join(a.dir, "manifest")))
+	must.Do(os.WriteFile(filepath.Join(a.dir, "void.request"), m.EncodeAmendments(void), 0o600))
+	fingerprint := strings.ReplaceAll(federation.Fingerprint(void.Hash(m)), " ", "")
+	a.expectFailure("referendum amend sign void.request --key clerk.key --timeout 5s --fingerprint "+fingerprint, "LV/2 is void.*Make a new request")
 }

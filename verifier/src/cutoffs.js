@@ -39,7 +39,7 @@ function unseats(m, { office, seated }, amendment) {
 const areBy = (m, office, keys, statement, purpose) => statement.signatures.map((s) => signed(keys[s.replica], messageOf(m, office, purpose, statement.body), s.signature));
 
 /**
- * Checks cutoffs once the offices have their amendments, and gives each office the one that speaks for its seals.
+ * Checks cutoffs once the offices have their amendments, and gives each office the seals that its keys in force have kept.
  * @param {Manifest} m
  * @param {Cutoff[]} cutoffs
  */
@@ -54,7 +54,7 @@ export function takeCutoffs(m, cutoffs) {
     const latestFirst = (office.amendments ?? []).filter((a) => !isVoid(a)).sort((a, b) => Buffer.compare(b.body, a.body));
     const inForce = office.replicas.map((frozen, replica) => latestFirst.find((a) => a.server === replica)?.key ?? frozen);
     const speaks = keys.equals(digest(m.hash, "keys in force", Buffer.concat(inForce))) && areBy(m, office, inForce, statement, "cutoff").every(Boolean);
-    if (speaks) office.cutoff ??= { inForce, seals: kept };
+    if (speaks) (office.cutoff ??= { inForce, seals: [] }).seals.push(...kept);
   }
 }
 

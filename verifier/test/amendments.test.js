@@ -74,7 +74,7 @@ test("an office's board stands once in a list", (t) => {
 });
 
 // All of the town's keys are replaced, and two keys say which seals the old ones had made.
-function cutOff(/** @type {Buffer[]} */ seals, signer = "new") {
+function cutOff(/** @type {Buffer[]} */ seals, signer = "new", /** @type {Buffer[][]} */ earlier = []) {
   const keys = [0, 1, 2].map((replica) => keyOf(`new ${replica}`));
   const amended = keys.map((key, replica) => {
     const body = cat(u16(town.index), u8(replica), u32(0), u32(1_900_000_000), bytes("new.example.org:7100"), key.key);
@@ -82,14 +82,18 @@ function cutOff(/** @type {Buffer[]} */ seals, signer = "new") {
     const officials = [0, 1].map((i) => cat(u8(town.officials.length + i), keyOf(`${parent.id} official ${i}`).sign(message)));
     return cat(body, keyOf(`TOWN replica ${replica}`).sign(message), key.sign(message), u32(2), ...officials, bytes(cat()));
   });
-  const body = cat(bytes(cat()), digest(m.hash, "keys in force", cat(...keys.map(({ key }) => key))), u32(seals.length), ...seals);
-  const signatures = [0, 1].map((replica) => cat(u8(replica), keyOf(`${signer} ${replica}`).sign(messageOf(m, town, "cutoff", body))));
-  return cat("referendum amendments\n", u8(1), m.hash, u32(4), ...amended, u16(town.index), u8(255), body, u8(2), ...signatures);
+  const cutoffs = [...earlier, seals].map((kept) => {
+    const body = cat(bytes(cat()), digest(m.hash, "keys in force", cat(...keys.map(({ key }) => key))), u32(kept.length), ...kept);
+    const signatures = [0, 1].map((replica) => cat(u8(replica), keyOf(`${signer} ${replica}`).sign(messageOf(m, town, "cutoff", body))));
+    return cat(u16(town.index), u8(255), body, u8(2), ...signatures);
+  });
+  return cat("referendum amendments\n", u8(1), m.hash, u32(3 + cutoffs.length), ...amended, ...cutoffs);
 }
 
 test("a seal by replaced keys counts unless the keys in force have disowned it", (t) => {
   const { body } = decode(publish().get(seal) ?? assert.fail(seal), readStatement);
   bothSay(written(t, publish().set("amendments", cutOff([sha256(body)]))), 0);
+  bothSay(written(t, publish().set("amendments", cutOff([sha256(body)], "new", [[]]))), 0);
   bothSay(written(t, publish().set("amendments", cutOff([], "TOWN replica"))), 0);
   assert.match(bothSay(written(t, publish().set("amendments", cutOff([]))), 2), /disowned/);
 });

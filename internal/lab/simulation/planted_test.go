@@ -341,7 +341,7 @@ var plantedBugs = []struct {
 		"federation/amended.go", "m.InForce().CheckSigned(purpose, s, memo) != nil", "@ && !BUG",
 	}}},
 	{"a seal that is not signed anew", "TestAnOfficeSignsAnew/seal", simulation.ErrStuck.Error(), []patch{{
-		"internal/node/office/amendments.go", "n.cosign.KeyReplaced(a.Server.Replica)", "if !BUG { @ }",
+		"internal/node/office/amendments.go", "n.cosign.KeyReplaced(server)", "if !BUG { @ }",
 	}}},
 	{"a batch that is not signed anew", "TestAnOfficeSignsAnew/batch", simulation.ErrStuck.Error(), []patch{{
 		"internal/node/office/amendments.go", "n.municipal.mixer.SignAnew()", "if !BUG { @ }",

@@ -22,9 +22,10 @@ type amendmentLog struct {
 	heard   *federation.Manifest
 	logged  *federation.Manifest
 	propose func(entry []byte) error
-	applied func(*federation.Amendment)
+	applied func()
 
 	cutoffs cutoffs
+	inForce []federation.Replica // of this office, as of the last entry; nil before the first
 
 	leading, retrying bool
 	examined          uint64 // the highest index of an entry whose checks have begun
@@ -39,9 +40,9 @@ func (l *amendmentLog) Apply(_ replica.Entry, effect []byte) {
 	before := len(l.logged.Amendments())
 	// What is false in the list changes nothing, at every replica alike.
 	_, _ = l.heard.Amend(effect[1:]), l.logged.Amend(effect[1:])
-	for _, a := range l.logged.Amendments()[before:] {
+	if len(l.logged.Amendments()) > before {
 		l.staleUntil = l.examined
-		l.applied(a)
+		l.applied()
 	}
 }
 
@@ -78,14 +79,25 @@ func (l *amendmentLog) catchUp() {
 func (n *Node) Amended() { n.amendments.catchUp() }
 
 // amendmentApplied has the office sign anew what it still has to deliver, since others refuse that under a replaced key.
-func (n *Node) amendmentApplied(a *federation.Amendment) {
-	if a.Server.Office != n.id.Office || a.IsCutoff() || n.manifest.IsDoor(a.Server) {
-		return
+// It goes by the keys in force, which a cutoff can change as well as an amendment.
+func (n *Node) amendmentApplied() {
+	l := n.amendments
+	if l.inForce == nil {
+		l.inForce = slices.Clone(n.office().Replicas)
 	}
-	n.cosign.KeyReplaced(a.Server.Replica)
-	if n.manifest.NeedsSealsCutoff(n.id.Office) {
+	for i, was := range l.inForce {
+		if l.inForce[i] = n.manifest.Replica(federation.ReplicaID{Office: n.id.Office, Replica: i}); l.inForce[i] != was {
+			n.keyReplaced(i)
+		}
+	}
+	if n.lacksSealsCutoff(n.manifest) {
 		n.signCutoffsAfter(0)
 	}
+}
+
+func (n *Node) keyReplaced(server int) {
+	n.cosign.KeyReplaced(server)
+	n.noteSealsOfOldKeys()
 	if n.municipal != nil {
 		n.municipal.mixer.SignAnew()
 	}

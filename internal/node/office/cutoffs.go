@@ -1,6 +1,7 @@
 package office
 
 import (
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -15,6 +16,7 @@ const cutoffPause = time.Second
 type cutoffs struct {
 	successions int
 	ofOfficials *federation.Cutoff // as of the last of those in the log, or nil
+	ended       []int              // the referenda that a key may have sealed before it went out of force
 	retrying    bool
 }
 
@@ -25,6 +27,24 @@ func (n *Node) noteSuccession() {
 		c.successions, c.ofOfficials = len(board.Successions), n.manifest.OfficialsCutoff(board, c.ofOfficials)
 		n.signCutoffsAfter(0)
 	}
+}
+
+// noteSealsOfOldKeys is called at each entry that changes one of the office's keys.
+func (n *Node) noteSealsOfOldKeys() {
+	n.amendments.cutoffs.ended = slices.DeleteFunc(slices.Clone(n.office().Referenda), func(referendum int) bool {
+		_, computed := n.SealHash(referendum)
+		return !computed && !n.hasClosed(referendum)
+	})
+}
+
+// lacksSealsCutoff takes a seal that this replica has yet to compute for one that no cutoff keeps.
+func (n *Node) lacksSealsCutoff(m *federation.Manifest) bool {
+	var seals []merkle.Hash
+	for _, referendum := range n.amendments.cutoffs.ended {
+		hash, _ := n.SealHash(referendum)
+		seals = append(seals, hash)
+	}
+	return m.NeedsSealsCutoff(n.id.Office, seals...)
 }
 
 func (n *Node) signCutoffsAfter(pause time.Duration) {
@@ -43,7 +63,7 @@ func (n *Node) signCutoffs() {
 		n.signCutoff(ofOfficials)
 		n.signCutoffsAfter(cutoffPause)
 	}
-	if heard.NeedsSealsCutoff(n.id.Office) {
+	if n.lacksSealsCutoff(heard) {
 		if seals, known := n.sealsSoFar(); known {
 			n.signCutoff(n.manifest.SealsCutoff(n.id.Office, seals))
 		}
