@@ -47,6 +47,8 @@ type Status struct {
 
 	// LeftOut names the keepers that the office does without for now: offices by their ids, and replicas as in "NORTH/0".
 	LeftOut []string `json:"left_out,omitempty"`
+	// Unstarted has the ids of the offices that this replica is a keeper of, and that it knows to have told it of no entry.
+	Unstarted []string `json:"unstarted,omitempty"`
 
 	FreeBytes *int64 `json:"free_bytes,omitempty"` // the room left on its disk; a door has none
 

@@ -40,6 +40,4 @@ A cancelled resident whose id and name had both changed was taken for a new one,
 
 ## What is left
 
-- A false `--without-orders` passes if the old replicas are [switched off](bugs/without-orders-for-a-running-office.md), and ran elsewhere than where `init` made them.
-- A question whose id and text have both changed, or that is open only by an extension, is not recognised, so nothing insists on `--replaces`.
-- The results and the monitor do not name a withdrawal.
+That was since mended or proven: see [the option](bugs/without-orders-was-believed.md), [the other ways past a correction](bugs/corrections-that-nothing-insisted-on.md) and [the results](bugs/upper-results-hid-a-withdrawal.md).

@@ -16,7 +16,10 @@ import (
 	rt "referendum/record/recordtest"
 )
 
-var nights = flag.Uint64("nights", 200, "how many random counts of paper to play")
+var (
+	nights     = flag.Uint64("nights", 200, "how many random counts of paper to play")
+	firstNight = flag.Uint64("first-night", 0, "the seed of the first")
+)
 
 const (
 	nightFloor   = 6
@@ -399,7 +402,7 @@ func TestRandomCountsAgreeWithAPlainModel(t *testing.T) {
 	t.Parallel()
 	federations := []*federationtest.Federation{nightFederation(false, false), nightFederation(true, false), nightFederation(false, true), nightFederation(true, true)}
 	met := map[string]int{}
-	for seed := range *nights {
+	for seed := *firstNight; seed < *firstNight+*nights; seed++ {
 		n := &night{Federation: federations[seed%4], Rand: rand.New(rand.NewPCG(seed, 0)), t: t, seed: seed, logs: map[int]record.Register{}, met: met}
 		n.vote()
 		for range n.IntN(80) {

@@ -67,10 +67,13 @@ func (c *admitCmd) Run(ctx context.Context) error {
 		return err
 	}
 	m, admission := d.client.Manifest(), record.Admission{Credential: row.Key}
-	if !c.New {
-		if admission.Departure, err = d.departure(ctx, c.Moved); err != nil {
-			return err
-		}
+	if c.New {
+		err = d.book.CheckOnNoRoll(m, row.ID)
+	} else {
+		admission.Departure, err = d.departure(ctx, c.Moved)
+	}
+	if err != nil {
+		return err
 	}
 	order, err := record.NewAdmission(m, d.office, admission)
 	if err != nil {

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api/remote"
 	"referendum/internal/lab/cores"
-	"referendum/internal/lab/known"
 )
 
 // TestACorrectionGivesTheDeadNoLetter follows corrections.md on real processes, and tries to leave out each step.
@@ -23,6 +23,7 @@ func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 	v.morePlan = "[test]\nopens = 2020-01-01T08:00:00\ncloses = 2020-01-01T16:00:00\n" // which both votes have skipped
 	v.prepare(12 * time.Hour)
 	v.open()
+	v.expectFailure("referendum admit reserve-4 --new --id 31 --name Anna"+northDesk+twoKeys, "had the id 31 at SOUTH")
 	v.followDeskGuide()
 	v.run("echo 9000001,Lea Caduff,ISLE,1 Quay Street >>residents.csv")
 	c.cancelAndWithdraw()
@@ -32,26 +33,65 @@ func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 	c.guide.checkAllRan(t)
 }
 
-// The organiser and the town both say that it has no orders to keep. That is believed only if its old replicas cannot be found.
+// The organiser and the town both say that it has no orders to keep. Only its keepers can bear that out.
 func TestAFalseWithoutOrdersGivesTheDeadNoLetter(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "correction-misses-a-cancellation", "has a good letter", `^\$ `)
 	t.Cleanup(cores.Take())
 	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
 	v.prepare(12 * time.Hour)
+	v.run("mkdir unused && cp -a lv south isle unused")
 	v.open()
 	v.run("referendum cancel " + dead + " --cause died" + northDesk + twoKeys)
 	v.handInRolls("/voters", "/plain-voters")
 	v.expectFailure(freezeAnew+"--key organiser.key --replaces manifest --without-orders LV", "is running the vote")
+	servers := slices.Collect(maps.Keys(v.servers))
 	v.stop("", syscall.SIGTERM)
-	v.fingerprint = exampleFingerprint.FindString(v.run(freezeAnew + "--key organiser.key --replaces manifest --without-orders LV"))
-	skip := "referendum init north/skipped --without-orders --keys north/keys --roll north/plain-voters/roll --manifest skipped --fingerprint '" + v.fingerprint + "'"
-	v.expectFailure(skip, "has run")
+	skip := v.freezeWithoutOrders()
+	v.expectFailure(skip, "may have cancelled letters")
 	v.run("mkdir other-hosts && mv north/replica-? other-hosts")
-	v.run(skip)
-	if strings.Contains(v.run("cat north/plain-voters/letters.csv"), dead+",Anna") {
-		t.Error("the dead resident has a good letter")
+	v.expectFailure(skip, "may have cancelled letters")
+	keepers := strings.Join(slices.DeleteFunc(servers, func(line string) bool { return strings.Contains(line, "north/") }), "")
+	v.run(keepers)
+	client := remote.NewClient(v.manifest, remote.ClientConfig{})
+	defer client.Close()
+	north, _ := v.manifest.OfficeIndex("NORTH")
+	for _, keeper := range v.manifest.Witnesses(north) {
+		v.await("a keeper", func() bool {
+			_, err := client.Status(t.Context(), keeper)
+			return err == nil
+		})
 	}
+	v.expectFailure(skip, "may have cancelled letters")
+
+	// Keepers that begin anew know of nothing, but the town's own disks do.
+	v.stop("", syscall.SIGKILL)
+	v.run("mv other-hosts/* north\n" + strings.ReplaceAll(keepers, "serve ", "serve unused/"))
+	v.await("the refusal", func() bool {
+		printed, _ := v.try(skip)
+		return strings.Contains(printed, "has run")
+	})
+}
+
+func TestKeepersBearOutThatATownNeverRan(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
+	v.prepare(12 * time.Hour)
+	v.handInRolls("/voters", "/plain-voters")
+	skip := v.freezeWithoutOrders()
+	v.expectFailure(skip, "have its keepers run")
+	for _, office := range []string{"lv", "south", "isle"} {
+		for i := range 3 {
+			v.run(fmt.Sprintf("referendum serve %s/replica-%d\n", office, i))
+		}
+	}
+	v.await("the keepers' word", func() bool { return v.succeeds(skip) })
+}
+
+// freezeWithoutOrders returns the command by which NORTH would go along with that.
+func (v *vote) freezeWithoutOrders() string {
+	v.fingerprint = exampleFingerprint.FindString(v.run(freezeAnew + "--key organiser.key --replaces manifest --without-orders LV"))
+	return "referendum init north/skipped --without-orders --keys north/keys --roll north/plain-voters/roll --manifest skipped --fingerprint '" + v.fingerprint + "'"
 }
 
 type correcting struct {
@@ -105,6 +145,12 @@ func (c correcting) skipSteps() {
 }
 
 func (c correcting) correct() {
+	c.run("mv isle/voters/pollbook.csv.added lost")
+	const early = "referendum roll import residents.csv --office ISLE --corrects manifest --earlier isle/voters --out early"
+	c.expectFailure(early, "names nobody for")
+	c.run("referendum admit reserve-4 --new --id 9000001 --name 'Lea Caduff' --office ISLE --poll-book isle/voters/pollbook.csv" + twoKeys)
+	c.expect(c.run(early), "On paper: +2 residents")
+	c.run("mv lost isle/voters/pollbook.csv.added")
 	c.expect(c.follow(c.guide, "Hand in new rolls"), "On paper: +2 residents", "Left out: +1 resident whom", "59 voters of NORTH")
 	for _, place := range []string{"south", "hamlet", "isle"} {
 		c.follow(c.guide, "Hand in new rolls", as(place)...)
@@ -152,4 +198,25 @@ func (c correcting) checkTheNewVote() {
 	c.write("newcomers.csv", "id\n9000007\n")
 	c.expectFailure(withNewcomer, "had no such resident")
 	c.expect(c.run(withNewcomer+" --newcomers newcomers.csv"), "60 voters of NORTH")
+}
+
+// The organiser makes all anew, with other secrets, and never says that this corrects anything.
+func TestACorrectionDoesNotPassForANewVote(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
+	v.prepare(12 * time.Hour)
+	v.open()
+	v.handInRolls("/voters", "/plain-voters")
+	results := readGuide(t, "results.md")
+	for _, office := range append([]string{"lv"}, towns...) {
+		v.follow(results, "Hold the next vote", as(office)...)
+	}
+	const preview = freezeAnew + "--key organiser.key --preview"
+	v.run(`sed -i 's/coastal/mountain/; s/"rail"/"train"/' plan.toml`)
+	v.expectFailure(preview, "needs the server at")
+	v.run(`sed -i -E 's/^(opens|closes|paper_closes) = 20/\1 = 21/' plan.toml`)
+	v.run(preview)
+	v.follow(readGuide(t, "corrections.md"), "Withdraw the vote")
+	v.expectFailure(preview, "was withdrawn")
 }

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strings"
 
+	"referendum/federation"
 	"referendum/internal/officials/inventory"
 	"referendum/internal/officials/preflight"
 	"referendum/internal/officials/setup"
@@ -63,16 +66,42 @@ type deployHostsCmd struct {
 	Out   string `required:"" placeholder:"DIR" help:"The directory for your hosts' folders."`
 	// Replace and WithoutOrders are off for the reasons that initCmd gives.
 	Replace       string   `placeholder:"HOST" help:"Make only a folder for a machine that stands in for this lost one."`
-	WithoutOrders []string `placeholder:"ID" help:"For a corrected manifest: an office that never ran the vote that it replaces, or has lost that vote for good."`
+	WithoutOrders []string `placeholder:"ID" help:"For a corrected manifest: an office that set up the vote that it replaces, and never ran it."`
+	replacedFlag
 }
 
-func (c *deployHostsCmd) Run() error {
+func (c *deployHostsCmd) checkWithoutOrders(ctx context.Context, m *federation.Manifest) error {
+	if len(c.WithoutOrders) == 0 || c.Replace != "" {
+		return nil
+	}
+	files, err := setup.ListFiles(c.Rolls)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		roll, err := setup.ReadRoll(file)
+		if err != nil {
+			return err
+		}
+		if office, found := m.OfficeOfPlace(roll.Label().Office); found && slices.Contains(c.WithoutOrders, m.Offices[office].ID) {
+			if err := c.checkUnstarted(ctx, m, roll); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *deployHostsCmd) Run(ctx context.Context) error {
 	inv, err := inventory.Read(c.Inventory)
 	if err != nil {
 		return err
 	}
 	m, err := c.read()
 	if err != nil {
+		return err
+	}
+	if err := c.checkWithoutOrders(ctx, m); err != nil {
 		return err
 	}
 	folders, err := inv.WriteHosts(inventory.HostsConfig{

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -35,10 +36,11 @@ type initCmd struct {
 	Replace bool `help:"Stand in for a replica that has run before: take the log from its peers or its keepers."`
 	// WithoutOrders takes a corrected manifest although the office's roll has kept no cancellation. It is off
 	// because the dead and paper voters then have good letters. See journal/corrections.md.
-	WithoutOrders bool `help:"For a corrected manifest: this office never ran the vote that it replaces, or has lost that vote for good."`
+	WithoutOrders bool `help:"For a corrected manifest: this office set up the vote that it replaces, and never ran it."`
+	replacedFlag
 }
 
-func (c *initCmd) Run() (err error) {
+func (c *initCmd) Run(ctx context.Context) (err error) {
 	contents := setup.Contents{Replacement: c.Replace}
 	if contents.Manifest, err = c.read(); err != nil {
 		return err
@@ -56,7 +58,7 @@ func (c *initCmd) Run() (err error) {
 			return err
 		}
 	}
-	if err := c.noteServing(contents.Manifest, rolls); err != nil {
+	if err := c.noteServing(ctx, contents.Manifest, rolls); err != nil {
 		return err
 	}
 	return writeServers(c.Dir, contents, secrets)
@@ -101,9 +103,14 @@ func (c *initCmd) secrets(m *federation.Manifest, rolls []*federation.Roll) ([]f
 	return secrets, acceptEntry(m, sent, rolls)
 }
 
-func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll) error {
+func (c *initCmd) noteServing(ctx context.Context, m *federation.Manifest, rolls []*federation.Roll) error {
 	if c.Replace {
 		return nil
+	}
+	if c.WithoutOrders {
+		if err := c.checkUnstarted(ctx, m, rolls...); err != nil {
+			return err
+		}
 	}
 	service := setup.Service{
 		Manifest: m, Rolls: rolls, RollFiles: c.Roll, WithoutOrders: c.WithoutOrders,

@@ -38,21 +38,31 @@ type manifestFreezeCmd struct {
 	Replaces string `placeholder:"FILE" help:"The manifest that this one corrects."`
 	// WithoutOrders lets a correction go ahead without an office's cancellations. It is empty by default,
 	// because the dead and paper voters there get new letters. See journal/corrections.md.
-	WithoutOrders []string `placeholder:"ID" help:"With --replaces: a place or an office, with all beneath it, that never ran that vote, has lost it for good, or takes no part in this one."`
+	WithoutOrders []string `placeholder:"ID" help:"With --replaces: a place or an office, with all beneath it, that never ran that vote, has lost its secrets, or takes no part in this one."`
 }
 
 // checkLost holds the organiser's word against the offices themselves.
-func (c *manifestFreezeCmd) checkLost(ctx context.Context, offices []int) error {
+func checkLost(ctx context.Context, old *federation.Manifest, offices []int) error {
 	if len(offices) == 0 {
 		return nil
-	}
-	old, err := setup.ReadReplaced(c.Replaces)
-	if err != nil {
-		return err
 	}
 	client := remote.NewClient(old, remote.ClientConfig{Official: true})
 	defer client.Close()
 	return correction.CheckLost(ctx, client, offices)
+}
+
+// checkEarlierVotes holds a manifest against the others that this organiser has frozen.
+func (c *manifestFreezeCmd) checkEarlierVotes(ctx context.Context, frozen *setup.Assembly) error {
+	if err := frozen.CheckUnserved(c.Key); err != nil {
+		return err
+	}
+	votes, err := frozen.Unreplaced(c.Key, time.Now())
+	for i := 0; i < len(votes) && err == nil; i++ {
+		client := remote.NewClient(votes[i], remote.ClientConfig{Official: true})
+		err = correction.CheckSeparate(ctx, frozen.Manifest, votes[i], client.Status, time.Now())
+		client.Close()
+	}
+	return err
 }
 
 func (c *manifestFreezeCmd) Run(ctx context.Context) error {
@@ -61,7 +71,12 @@ func (c *manifestFreezeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	papers := setup.Papers{Plan: c.Plan, Tree: c.Tree, Entries: c.Entries, Rolls: c.Roll}
-	papers.Correction = setup.Correction{Replaces: c.Replaces, WithoutOrders: c.WithoutOrders}
+	papers.Correction = setup.Correction{WithoutOrders: c.WithoutOrders}
+	if c.Replaces != "" {
+		if papers.Correction.Replaces, err = setup.ReadReplaced(c.Replaces); err != nil {
+			return err
+		}
+	}
 	if c.Rolls != "" {
 		more, err := setup.ListFiles(c.Rolls)
 		if err != nil {
@@ -81,12 +96,10 @@ func (c *manifestFreezeCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("%s has closed already, and would get a second total: take it out of the plan if its count stands, or else give it new times", q.ID)
 		}
 	}
-	if err := c.checkLost(ctx, frozen.WithoutOrders); err != nil {
+	if err := checkLost(ctx, papers.Correction.Replaces, frozen.WithoutOrders); err != nil {
 		return err
 	}
-	if c.Preview {
-		err = frozen.CheckUnserved(c.Key)
-	} else {
+	if err = c.checkEarlierVotes(ctx, frozen); err == nil && !c.Preview {
 		// The file is claimed first, so that no roll is noted for a manifest that could not be written.
 		err = durable.Create(c.Out, durable.Public, func(w io.Writer) error {
 			if err := frozen.NoteFrozen(c.Key); err != nil {

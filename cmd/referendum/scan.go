@@ -42,6 +42,8 @@ func (cardsRefusedError) ExitCode() int { return 2 }
 type reading struct {
 	clerk.Tray
 	verdicts map[clerk.Verdict]int
+	keyFile  string
+	note     *clerk.TrayNote // nil until the tray has its name
 }
 
 func (c *deskScanCmd) Run(ctx context.Context) error {
@@ -72,7 +74,7 @@ func (c *deskScanCmd) begin() (*reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &reading{clerk.Tray{Office: office, Name: c.Tray, Timeout: c.Timeout}, map[clerk.Verdict]int{}}
+	r := &reading{Tray: clerk.Tray{Office: office, Name: c.Tray, Timeout: c.Timeout}, verdicts: map[clerk.Verdict]int{}, keyFile: c.Key}
 	if r.Key, err = setup.ReadKey(c.Key); err != nil {
 		return nil, err
 	}
@@ -92,6 +94,11 @@ func (r *reading) readList(ctx context.Context, path string, books []string) err
 		fmt.Fprintln(os.Stderr, note)
 	}
 	r.Name = cmp.Or(r.Name, pile.Name)
+	r.note = r.Note(r.keyFile)
+	if err := r.note.Add(pile.Scans); err != nil {
+		return err
+	}
+	r.saveNote(false)
 	for some := range slices.Chunk(pile.Scans, scansAtOnce) {
 		if err := r.register(ctx, some); err != nil {
 			return fmt.Errorf("the list is not done, and is safe to read again: %w", err)
@@ -112,6 +119,7 @@ func (r *reading) readScanner(ctx context.Context, books []string) error {
 	if r.Name == "" {
 		r.Name = clerk.NewTrayName()
 	}
+	r.note = r.Note(r.keyFile)
 	fmt.Fprintf(os.Stderr, "Scan the cards, and end with Ctrl-D. To read these same cards again, give --tray %s.\n", r.Name)
 	lines, waiting := bufio.NewScanner(os.Stdin), make(chan clerk.Scan, scansAtOnce)
 	go func() {
@@ -136,6 +144,9 @@ func (r *reading) readScanner(ctx context.Context, books []string) error {
 		for range len(waiting) {
 			scans = append(scans, <-waiting)
 		}
+		if err := r.note.Add(scans); err != nil {
+			return err
+		}
 		// An office that was silent may be back for the next card.
 		if err := r.register(ctx, scans); errors.Is(err, api.ErrRefused) || stdout.err.Load() != nil {
 			return err
@@ -158,7 +169,16 @@ func (r *reading) register(ctx context.Context, scans []clerk.Scan) (trouble err
 	return cmp.Or(err, trouble)
 }
 
+func (r *reading) saveNote(finished bool) {
+	if err := r.note.Save(finished); err != nil {
+		warn([]string{fmt.Sprintf("this desk cannot note its trays, so it will not notice a name that is used again: %v", err)})
+	}
+}
+
 func (r *reading) finish(err error) error {
+	if r.note != nil {
+		r.saveNote(err == nil && r.verdicts[clerk.Unknown] == 0)
+	}
 	var counts []string
 	for _, verdict := range clerk.Verdicts {
 		if n := r.verdicts[verdict]; n > 0 {

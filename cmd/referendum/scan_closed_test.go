@@ -28,3 +28,19 @@ func TestATrayCanBeReadAgainAfterThePollsHaveClosed(t *testing.T) {
 		t.Errorf("a pile that came too late exits with %d", status)
 	}
 }
+
+func TestATraysNameServesNoOtherPile(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	f, v := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}), &vote{shell: newShell(t)}
+	cards := openDesk(t, f, v.dir)
+	const scan = "referendum desk scan --office M0 --key desk.key --tray post "
+	v.write("monday", cards[1]+"\n"+cards[2]+"\n")
+	v.write("tuesday", cards[3]+"\n"+cards[1]+"\n")
+	v.write("grown", cards[1]+"\n"+cards[2]+"\n"+cards[3]+"\n")
+	v.run(scan + "<monday")
+	v.expectFailure(scan+"--list tuesday", "^[^\n]*this is another pile")
+	v.expectFailure(scan+"<tuesday", "this is another pile")
+	v.expect(v.run(scan+"<monday"), "REPEAT  1", "REPEAT  2")
+	v.expect(v.run(scan+"--list grown"), "REPEAT  1", "ACCEPT  3")
+}

@@ -49,5 +49,6 @@ referendum manifest freeze plan.toml --entries entries --key chair.key` + rolls)
 referendum roll import residents.csv --office HAMLET --out hamlet-2 >/dev/null
 rm manifest chair.key.served && referendum manifest freeze plan.toml --entries entries --key chair.key --replaces first --without-orders LV` + newRolls))
 	v.expect(v.run(fmt.Sprintf("referendum init lv/run-2 --keys lv/keys --fingerprint '%s'", v.fingerprint)), "is replica LV/0")
-	v.expect(v.run(fmt.Sprintf("referendum init isle/run-2 --keys isle/keys --without-orders --fingerprint '%s'%s", v.fingerprint, newRolls)), "is replica ISLE/0")
+	// A town that was set up needs its keepers' word for that, which TestKeepersBearOutThatATownNeverRan gets.
+	v.expectFailure(fmt.Sprintf("referendum init isle/run-2 --keys isle/keys --without-orders --fingerprint '%s'%s", v.fingerprint, newRolls), "needs the replaced manifest")
 }

@@ -35,17 +35,29 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 		return Row{}, err
 	}
 	row := Row{ID: id, Name: name, Key: spare.Key, Card: spare.Card, Waiver: spare.Waiver, Added: true}
+	loose := residents.Loosely(id)
 	for _, other := range b.Rows {
 		switch {
 		case other.Added && other.ID == row.ID && other.Key == row.Key:
 			return other, nil
-		case unspaced(other.ID) == unspaced(row.ID), asNumber(other.ID) == asNumber(row.ID) && compareNames(name, other.Name) != otherName:
+		case unspaced(other.ID) == unspaced(row.ID), residents.Loosely(other.ID) == loose && compareNames(name, other.Name) != otherName:
 			return Row{}, fmt.Errorf("resident %v has a letter already", other)
 		case other.Key == row.Key && other.Name != "":
 			return Row{}, fmt.Errorf("the letter %s is that of resident %v", spareID, other)
 		}
 	}
 	return row, nil
+}
+
+// CheckOnNoRoll refuses the id of a resident whom this place's list had at another place of the vote.
+func (b *PollBook) CheckOnNoRoll(m *federation.Manifest, id string) error {
+	places, err := residents.ListedElsewhere(filepath.Dir(b.path), id)
+	for _, place := range places {
+		if _, takesPart := m.OfficeOfPlace(place); takesPart {
+			return fmt.Errorf("the list of residents had the id %s at %s, which has sent a letter: have it give `cancel --cause moved`, and admit the resident with --moved", id, place)
+		}
+	}
+	return err
 }
 
 // Sender stands for a newcomer in an admission, so that the office confirms a spare for the same resident at any desk, and for no other.

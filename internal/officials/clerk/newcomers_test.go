@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
+	"referendum/internal/officials/residents"
 )
 
 func TestAPastedIDGetsNoSecondLetter(t *testing.T) {
@@ -15,6 +17,7 @@ func TestAPastedIDGetsNoSecondLetter(t *testing.T) {
 	book := must.Get(ReadPollBook(path))
 	for _, id := range []string{
 		"\u00e956 07", "\u00e956\u00a007", "\u00e956\u202f07", "\u00e956  07", "e\u030156 07", "\ufeff\u00e956 07\u00a0", "\u00e956 \u200b07", "\u00e956\t07", "\u00e95607", "reserve-2",
+		"\u00c956 07", "\u00e956\u201107",
 	} {
 		if row, err := book.Newcomer("reserve-1", id, "Anna"); err == nil {
 			t.Errorf("%+q is admitted as %+q", id, row.ID)
@@ -24,5 +27,15 @@ func TestAPastedIDGetsNoSecondLetter(t *testing.T) {
 	must.Do(book.Add(row))
 	if read, err := must.Get(ReadPollBook(path)).Find("756\u00a008"); err != nil || read != row {
 		t.Errorf("%+v is read back as %+v, %v", row, read, err)
+	}
+}
+
+func TestNoMoverFromAnotherRegisterIsAdmittedAsANewcomer(t *testing.T) {
+	known.Bug(t, "newcomer-has-another-letter", "gets a second letter")
+	dir := filepath.Join(t.TempDir(), "voters")
+	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n1,Ada\n"), Office: "M0"}, 1, dir))
+	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n2,Ben\n"), Office: "M1"}, 1, dir+"-of-M1"))
+	if must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, "2") == nil {
+		t.Error("a resident of M1 gets a second letter")
 	}
 }

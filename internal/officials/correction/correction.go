@@ -18,6 +18,7 @@ import (
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
 	"referendum/record"
+	"referendum/sig"
 )
 
 // Withdraw hands a withdrawal to every municipal office that it binds, and gives each so long to confirm it.
@@ -95,6 +96,9 @@ func recall(ctx context.Context, offices *tracer, dir string, earlier *residents
 	} else if err != nil {
 		return fmt.Errorf("the replicas of that vote must run, since only they know whose letters were cancelled: %w", err)
 	}
+	if err := offices.checkSupplement(ctx, office, roll, book); err != nil {
+		return err
+	}
 	earlier.Rolls = append(earlier.Rolls, roll.Root())
 	enrolled := map[residents.Person]bool{}
 	for _, row := range book {
@@ -118,6 +122,31 @@ func recall(ctx context.Context, offices *tracer, dir string, earlier *residents
 		}
 	}
 	return err
+}
+
+// checkSupplement makes sure that a poll book names each admitted resident who must get no new letter, and nobody of another roll.
+func (t *tracer) checkSupplement(ctx context.Context, office int, roll *federation.Roll, book []clerk.Row) error {
+	const file = residents.PollbookName + clerk.AddedSuffix
+	named := map[sig.PublicKey]bool{}
+	for _, row := range book {
+		if !row.Added {
+			continue
+		}
+		if _, onRoll := roll.Index(row.Key); !onRoll {
+			return fmt.Errorf("resident %v has no letter of this roll, so %s is that of another place or vote", row, file)
+		}
+		named[row.Key] = true
+	}
+	for spare := range t.lettersOf(ctx, office).arrivals {
+		if _, onRoll := roll.Index(spare); !onRoll || named[spare] {
+			continue
+		}
+		if fate, doubt := t.fateOf(ctx, office, spare); fate != residents.KeepsLetter || doubt != nil {
+			return fmt.Errorf("%s names nobody for the spare with the key %x, whose holder must get no new letter: "+
+				"put that row back, or repeat its `referendum admit` with this poll book", file, spare[:])
+		}
+	}
+	return nil
 }
 
 // follow notes what a resident whose fate is known has done beyond their office, and what they still lack.

@@ -169,3 +169,18 @@ func TestAMergerKeepsAMoverBetweenItsTowns(t *testing.T) {
 		}
 	}
 }
+
+func TestACorrectionNeedsItsOwnSupplement(t *testing.T) {
+	roll, spare := threeTowns.Rolls[0], threeTowns.Rolls[0].Key(0)
+	for cause, taken := range map[record.Cause]bool{"": true, record.Died: false, record.Paper: false} {
+		orders := &api.FinalOrders{Admissions: []record.Admission{{Credential: spare}}, Cancellations: []record.Cancellation{{Credential: spare, Cause: cause}}}
+		tracer, own := &tracer{towns{0: orders}, map[int]*letters{}}, clerk.Row{Key: spare, Added: true}
+		must.Do(tracer.checkSupplement(t.Context(), 0, roll, []clerk.Row{own}))
+		if err := tracer.checkSupplement(t.Context(), 0, roll, nil); (err == nil) != taken {
+			t.Errorf("without the row of one who was cancelled as %q: %v", cause, err)
+		}
+		if tracer.checkSupplement(t.Context(), 0, roll, []clerk.Row{own, {Key: sig.PublicKey{1}, Added: true}}) == nil {
+			t.Error("the row of an earlier vote is taken")
+		}
+	}
+}

@@ -67,6 +67,7 @@ type carrier struct {
 	ended      []Person // sorted
 	endedIDs   map[string]Person
 	endedNames map[string]bool
+	retyped    map[Person]Person // by [Person.loosely]
 	found      map[Person]bool
 	movedOn    map[Person]bool // the list has them at their new place
 	namesakes  map[string]int  // the line of a new resident who has one of endedNames
@@ -76,12 +77,12 @@ func newCarrier(earlier Earlier, office string) *carrier {
 	c := &carrier{
 		Earlier: earlier, office: federation.FoldID(office),
 		endedIDs: map[string]Person{}, endedNames: map[string]bool{}, found: map[Person]bool{}, namesakes: map[string]int{},
-		movedOn: map[Person]bool{},
+		movedOn: map[Person]bool{}, retyped: map[Person]Person{},
 	}
 	c.ended = slices.DeleteFunc(slices.Collect(maps.Keys(c.Fates)), func(p Person) bool { return c.Fates[p] == KeepsLetter })
 	slices.SortFunc(c.ended, func(a, b Person) int { return cmp.Or(strings.Compare(a.ID, b.ID), strings.Compare(a.Name, b.Name)) })
 	for _, person := range c.ended {
-		c.endedIDs[person.ID], c.endedNames[person.Name] = person, true
+		c.endedIDs[person.ID], c.endedNames[Loosely(person.Name)], c.retyped[person.loosely()] = person, true, person
 	}
 	return c
 }
@@ -112,8 +113,10 @@ func (c *carrier) meet(r resident, line int) (problem string) {
 	case !c.Newcomers[person.ID]:
 		return "this place had no such resident in the withdrawn vote. Make sure that no office cancelled their letter there, " +
 			"even if they are now under a new id or name, and then list the id with --newcomers"
-	case c.endedNames[person.Name]:
-		c.namesakes[person.Name] = line
+	case c.retyped[person.loosely()] != Person{}:
+		return fmt.Sprintf("this is resident %v under a new id, whose letter was cancelled in the withdrawn vote", c.retyped[person.loosely()])
+	case c.endedNames[Loosely(person.Name)]:
+		c.namesakes[Loosely(person.Name)] = line
 	}
 	return ""
 }
@@ -122,7 +125,7 @@ func (c *carrier) meet(r resident, line int) (problem string) {
 func (c *carrier) checkFound() error {
 	var faults []string
 	for _, person := range c.ended {
-		switch line := c.namesakes[person.Name]; {
+		switch line := c.namesakes[Loosely(person.Name)]; {
 		case c.found[person]:
 		case line > 0:
 			faults = append(faults, fmt.Sprintf("resident %v is gone, and line %d has that name under a new id", person, line))

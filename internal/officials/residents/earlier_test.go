@@ -20,6 +20,8 @@ func TestACancelledResidentIsNeverTakenForANewOne(t *testing.T) {
 		{"03,Cy,A\n", "", "3 voters, 1 on paper"},
 		{"01,Ada", "05,Cy", "3 voters, 1 on paper"},
 		{"03,Cy", "3,Cy", "under a new id"},
+		{"03,Cy", "05,CY", "under a new id"},
+		{"03,Cy,A\n", "03,Cy,A\n3,Cy,A\n", "under a new id"},
 		{"03,Cy", "03,Cyrus", "keep that name"},
 		{"01,Ada,A\n", "01,Ada,A\n06,Dora,A\n", "no such resident"}, // another office may have cancelled her
 		{"02,Ben,A", "02,Ben,B", "keep the resident at this office"},

@@ -100,7 +100,7 @@ type importer struct {
 	reserve int
 	classes []string // of the roll's divisions; a list without classes has one, which is empty
 
-	pollbook, deskbook *spreadsheet.Writer
+	pollbook, deskbook, elsewhere *spreadsheet.Writer
 	// The credentials whose keys are not derived yet, and whose they are.
 	drawn   []federation.Credential
 	holders []resident
@@ -117,8 +117,10 @@ func (im *importer) write(ctx context.Context, dir string) error {
 	header := append(im.withOwed(OwedColumn, im.withClass(ClassColumn, "id", "name", "key", RowCheckColumn, LetterCheckColumn, CardColumn)), WaiverColumn)
 	err := writeTable(filepath.Join(dir, PollbookName), header, func(pollbook *spreadsheet.Writer) error {
 		return writeTable(filepath.Join(dir, DeskbookName), header, func(deskbook *spreadsheet.Writer) error {
-			im.pollbook, im.deskbook = pollbook, deskbook
-			return im.writeLetters(ctx, dir)
+			return writeTable(filepath.Join(dir, ElsewhereName), elsewhereHeader, func(elsewhere *spreadsheet.Writer) error {
+				im.pollbook, im.deskbook, im.elsewhere = pollbook, deskbook, elsewhere
+				return im.writeLetters(ctx, dir)
+			})
 		})
 	})
 	if err != nil {
@@ -207,7 +209,7 @@ func (im *importer) enrolAll(ctx context.Context, letters *spreadsheet.Writer) e
 
 func (im *importer) enrol(letters *spreadsheet.Writer, person resident, r row) error {
 	if federation.FoldID(person[columnOffice]) != im.office {
-		return nil
+		return im.elsewhere.Write(CheckValue(Loosely(person[columnID])), person[columnOffice])
 	}
 	if im.voters++; im.voters > federation.MaxRoll {
 		return errRollFull

@@ -181,12 +181,9 @@ func FirstInForce(m *federation.Manifest, folder string, replicas ...federation.
 
 // checkKeys keeps a key that an amendment has replaced out of the manifest that corrects its vote.
 func (c Correction) checkKeys(offices []federation.DraftOffice) error {
-	if c.Replaces == "" {
+	old := c.Replaces
+	if old == nil {
 		return nil
-	}
-	old, err := ReadReplaced(c.Replaces)
-	if err != nil {
-		return err
 	}
 	replaced := map[sig.PublicKey]bool{}
 	for _, a := range old.Amendments() {

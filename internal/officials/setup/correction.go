@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -12,7 +13,7 @@ import (
 
 // A Correction is what the organiser says of the manifest that a new one replaces.
 type Correction struct {
-	Replaces string // its file, or empty
+	Replaces *federation.Manifest // from [ReadReplaced], or nil
 	// WithoutOrders names places, and offices of any level, whose rolls in that manifest need no successor.
 	WithoutOrders []string
 }
@@ -20,12 +21,7 @@ type Correction struct {
 // check makes sure that every roll of the replaced manifest is followed by a new one, which has thus kept its
 // cancellations. It takes what each new roll follows, by its owner's id, and returns the replaced manifest's hash.
 func (c Correction) check(follows map[string][]merkle.Hash) (replaced [32]byte, err error) {
-	old := new(federation.Manifest) // with nothing replaced, there is no roll to follow
-	if c.Replaces != "" {
-		if old, err = ReadReplaced(c.Replaces); err != nil {
-			return replaced, err
-		}
-	}
+	old := cmp.Or(c.Replaces, new(federation.Manifest)) // with nothing replaced, there is no roll to follow
 	excused, err := c.excused(old)
 	if err != nil {
 		return replaced, err
@@ -74,21 +70,17 @@ func (c Correction) excused(old *federation.Manifest) (map[string]bool, error) {
 }
 
 // goesWithout returns the replaced manifest's offices that have a place whose new roll follows none. The correction has passed its check.
-func (c Correction) goesWithout(follows map[string][]merkle.Hash) (offices []int, _ error) {
+func (c Correction) goesWithout(follows map[string][]merkle.Hash) (offices []int) {
 	if len(c.WithoutOrders) == 0 {
-		return nil, nil
-	}
-	old, err := ReadReplaced(c.Replaces)
-	if err != nil {
-		return nil, err
+		return nil
 	}
 	for id, roots := range follows {
-		if office, tookPart := old.OfficeOfPlace(id); tookPart && len(roots) == 0 {
+		if office, tookPart := c.Replaces.OfficeOfPlace(id); tookPart && len(roots) == 0 {
 			offices = append(offices, office)
 		}
 	}
 	slices.Sort(offices)
-	return slices.Compact(offices), nil
+	return slices.Compact(offices)
 }
 
 // ReadReplaced reads a manifest that is to be corrected.
@@ -115,7 +107,7 @@ func CheckOrdersKept(m *federation.Manifest, rolls []*federation.Roll, dirs ...s
 		if l.knows(m.Replaces) {
 			return fmt.Errorf("this office set up the vote that the manifest replaces, but the roll of %s was not made with `referendum roll import --corrects`, "+
 				"so the dead and those with a paper ballot have new letters. "+
-				"Give --without-orders only if that place is new or cancelled nobody, or its replicas are lost for good", rolls[anew].Label().Office)
+				"Give --without-orders only if that place is new, or its replicas never ran", rolls[anew].Label().Office)
 		}
 	}
 	return nil

@@ -57,7 +57,7 @@ func TestACorrectionFollowsEveryRollOfTheManifestThatItReplaces(t *testing.T) {
 		"another vote's roll":    {follows{"M0": {{1}}}, []string{"TOP"}, false},
 		"a stranger is excused":  {nil, []string{"TOP", "X"}, false},
 	} {
-		replaced, err := Correction{file, c.without}.check(c.follows)
+		replaced, err := Correction{must.Get(ReadReplaced(file)), c.without}.check(c.follows)
 		if taken := err == nil && replaced == f.Manifest.Hash; taken != c.taken {
 			t.Errorf("%s: %v", name, err)
 		}

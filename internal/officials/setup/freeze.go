@@ -69,9 +69,7 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 			a.rolls[o.RollRoot] = o.ID
 		}
 	}
-	if a.WithoutOrders, err = papers.Correction.goesWithout(rolls.follows()); err != nil {
-		return nil, err
-	}
+	a.WithoutOrders = papers.Correction.goesWithout(rolls.follows())
 	a.Manifest, err = p.freeze(offices, rolls, organiser)
 	return a, err
 }

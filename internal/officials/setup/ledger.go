@@ -130,6 +130,10 @@ func PutsAgain(m, earlier *federation.Manifest, referendum int) bool {
 	return slices.ContainsFunc(questionsOf(m), questionOf(earlier, &earlier.Referenda[referendum]).isSameAs)
 }
 
+// HowToCorrect ends the refusal of a manifest that should have replaced another.
+const HowToCorrect = "A correction must keep that vote's cancellations. Its officials run `referendum withdraw`, every town and village " +
+	"`referendum roll import --corrects`, and the organiser `referendum manifest freeze --replaces`"
+
 // serveQuestions refuses a manifest that puts a question again before it has closed, unless it says that it is a correction.
 func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
 	if l.knows(m.Hash) {
@@ -145,9 +149,8 @@ func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
 		}
 		same := slices.IndexFunc(asked, earlier.isSameAs)
 		if same >= 0 {
-			return fmt.Errorf("%s has the id or the text of a question that has not closed, in the manifest whose fingerprint starts with %.4s.\n"+
-				"A correction must keep that vote's cancellations. Its officials run `referendum withdraw`, every town and village "+
-				"`referendum roll import --corrects`, and the organiser `referendum manifest freeze --replaces`", m.Referenda[same].ID, earlier.manifest)
+			return fmt.Errorf("%s has the id or the text of a question that has not closed, in the manifest whose fingerprint starts with %.4s.\n%s",
+				m.Referenda[same].ID, earlier.manifest, HowToCorrect)
 		}
 	}
 	if m.Version >= federation.LodgingVersion { // an older one cannot be withdrawn

@@ -33,7 +33,13 @@ type namedRolls = map[merkle.Hash]string
 
 // NoteFrozen refuses a manifest with a roll that this organiser has frozen in another, and otherwise records its rolls.
 func (a *Assembly) NoteFrozen(organiserKeyFile string) error {
-	return noteServed(organiserKeyFile, a.Manifest, a.rolls)
+	if err := noteServed(organiserKeyFile, a.Manifest, a.rolls); err != nil {
+		return err
+	}
+	if err := a.keepCopy(organiserKeyFile); !unwritable(err) { // the same manifest can be frozen again from a read-only medium
+		return err
+	}
+	return nil
 }
 
 // CheckUnserved is NoteFrozen that records nothing.
