@@ -10,6 +10,8 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/protocol"
+	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 // One replica is gone, and the other two restart. One of their two clocks is slow.
@@ -124,5 +126,39 @@ func TestALeaderWhoseClocksHaveJustLeaptSaysNothingIsClosed(t *testing.T) {
 	s.Leader(leaf).Leap(time.Hour)
 	if s.Pass(10 * time.Second); closed > 0 {
 		t.Errorf("%d voters were told that the vote has closed", closed)
+	}
+}
+
+func TestALeapOfOneTimeSourceLiftsNoEmbargo(t *testing.T) {
+	t.Parallel()
+	s, _ := twoProvinces(t, 1)
+	stopOffice(s, leaf, townCloses-sec, townCloses+10*sec)
+	for _, m := range s.Offices[farTown] {
+		m.Lag = 20 * time.Millisecond
+	}
+	s.Pass(townCloses + 2*sec)
+	s.Leader(farTown).Leap(time.Hour)
+	if s.Pass(5 * sec); s.Seal(farTown, 0) != nil {
+		t.Error("a town has published its count while another may be open")
+	}
+}
+
+func TestAnOrderJustAfterALeapStopsNoOffice(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, 70*sec)
+	for _, m := range s.Offices[leaf] {
+		m.Lag = 20 * time.Millisecond
+	}
+	s.Pass(3 * sec)
+	order := must.Get(record.NewCancellation(s.Manifest, leaf, record.Cancellation{Credential: s.Federation.Rolls[leaf].Key(199), Cause: record.Paper}))
+	order = recordtest.Signed(s.Federation, order)
+	order.Dispatch.Open = s.Manifest.Offices[leaf].Lanes()
+	leader := s.Leader(leaf)
+	leader.Leap(time.Hour)
+	leader.Turn(func() { _, _ = simulation.NodeOn(leader).Order(order) }) // the officials would ask again
+	voters := addHonest(s, 40, s.Now()+sec, s.Now()+2*sec)
+	s.Pass(30 * sec)
+	if issued := simulation.NodeOn(s.Leader(leaf)).Status().Referenda[0].TokensIssued; issued != uint64(len(voters)) {
+		t.Errorf("%d of %d ballots are saved", issued, len(voters))
 	}
 }

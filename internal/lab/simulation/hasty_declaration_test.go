@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"referendum/internal/node/host"
 	"referendum/record"
 	"referendum/record/recordtest"
+	"referendum/wire"
 )
 
 func declareAt(s *simulation.Simulation, m *world.Machine, office int) (err error) {
@@ -20,15 +22,24 @@ func declareAt(s *simulation.Simulation, m *world.Machine, office int) (err erro
 	return err
 }
 
+const downTopic = 13
+
 // declareUnheard is declare at a parent that takes the office for down at once, whatever it does.
 // Only the holders then stand in the way.
 func declareUnheard(s *simulation.Simulation, office int) {
 	drop := s.Drop
-	s.Drop = func(e world.Event) bool { return hasTopic(e, atWorkTopic) || drop != nil && drop(e) }
+	subject := wire.AppendU32(wire.AppendU32(nil, office), 0)
+	s.Drop = func(e world.Event) bool {
+		return hasTopic(e, atWorkTopic) && bytes.HasSuffix(e.Body, subject) || drop != nil && drop(e)
+	}
 	for _, m := range s.Offices[s.Manifest.Offices[office].Parent] {
 		_ = declareAt(s, m, office) // it has yet to hear
 		for _, from := range s.Offices[office] {
 			m.Turn(func() { m.Program().LinkDown(from.ID); m.Program().LinkDown(from.ID) })
+		}
+		down := append([]byte{hoursVersion, downTopic}, subject...)
+		for _, keeper := range s.Manifest.WitnessOffices(office) {
+			m.Turn(func() { m.Program().Peer(s.Offices[keeper][0].ID, host.KindExtension, down) })
 		}
 		_ = declareAt(s, m, office) // what counts is the record
 	}
@@ -79,6 +90,40 @@ func TestItsHoldersSpeakForATownThatIsCutOffFromItsParent(t *testing.T) {
 	s := newVoteInOvertime(t)
 	s.Drop = func(e world.Event) bool {
 		return e.Message == host.KindExtension && (e.Machine.Office == leaf && e.Peer.Office == heldParent || e.Machine.Office == heldParent && e.Peer.Office == leaf)
+	}
+	passUntil(s, heldCloses)
+	expectNoFailure(t, s)
+}
+
+// A firewall refuses the parent's dials, so the town seems down at once.
+func TestAParentsRefusedLinksFailNoTownThatItsKeepersReach(t *testing.T) {
+	t.Parallel()
+	s := newVoteInOvertime(t)
+	s.Drop = func(e world.Event) bool {
+		isDirect := e.Machine.Office == leaf && e.Peer.Office == heldParent || e.Machine.Office == heldParent && e.Peer.Office == leaf
+		return e.Message == host.KindExtension && (isDirect || e.Machine.Office == leaf && s.Now() < heldCloses+2*time.Second)
+	}
+	for step := range time.Duration(50) {
+		s.After(heldCloses+step*time.Second/10-s.Now(), func() {
+			for _, m := range s.Offices[heldParent] {
+				for _, from := range s.Offices[leaf] {
+					m.Turn(func() { m.Program().LinkDown(from.ID) })
+				}
+			}
+		})
+	}
+	passUntil(s, heldCloses)
+	expectNoFailure(t, s)
+}
+
+// The parent is cut off for longer than a hearing. Once it is back, the town answers later than the holders.
+func TestAParentsOwnOutageFailsNoTown(t *testing.T) {
+	t.Parallel()
+	const back = heldCloses + 5500*time.Millisecond
+	s := newVoteInOvertime(t)
+	s.Drop = func(e world.Event) bool {
+		isCut := (e.Machine.Office == heldParent) != (e.Peer.Office == heldParent) && s.Now() < back
+		return e.Message == host.KindExtension && (isCut || e.Machine.Office == leaf && s.Now() < back+time.Second)
 	}
 	passUntil(s, heldCloses)
 	expectNoFailure(t, s)

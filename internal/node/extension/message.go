@@ -23,8 +23,10 @@ const (
 	topicNoted  = 6 // the answer, once the log has it: a subject, u64 closing time in Unix seconds
 	topicFetch  = 7 // a subject, whose latest notice is wanted
 
-	topicAtWork  = 8 // a subject, whose office has been declared as failed
-	topicWorking = 9 // the answer, if it has a leader: the subject
+	topicAtWork  = 8  // a subject, whose office has been declared as failed
+	topicWorking = 9  // the answer, if it has a leader: the subject
+	topicAsking  = 10 // another office's answer, that it has the question: the subject
+	topicDown    = 13 // a keeper's, if each of the office's replicas has refused it: the subject
 
 	topicCleared = 11 // within a town: the clearance of an extension
 	topicAppeal  = 12 // like topicIntent, to the offices above the town. They answer with topicLogged
@@ -128,6 +130,10 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 		withSubject(l.askedIfAtWork)
 	case topicWorking:
 		withSubject(l.takeWorking)
+	case topicAsking:
+		withSubject(l.takeAsking)
+	case topicDown:
+		withSubject(l.takeDown)
 	}
 }
 

@@ -2,7 +2,6 @@ package extension
 
 import (
 	"slices"
-	"time"
 
 	"referendum/federation"
 	"referendum/record"
@@ -13,21 +12,8 @@ import (
 // so a liar gains no more than that time.
 //
 // The office's keepers pass on both question and answer, in case it is cut off from its parent. All show a town's latest
-// notice, in case the parent has missed an extension.
-
-const (
-	// hearingTime is how long an office gets to answer. It allows for an election, and for a slow line.
-	hearingTime = 5 * time.Second
-	// refusalsForDown is how often a replica's link must fail, since the first may be one from before its restart.
-	refusalsForDown = 2
-)
-
-// A hearing is what a parent has heard of an office that officials have declared as failed.
-type hearing struct {
-	since, asked time.Duration // the first and the last question, without a break between
-	doubts       []int         // by replica: how many more failed links show that it is not at work
-	atWorkUntil  time.Duration
-}
+// notice, in case the parent has missed an extension. The fault may be the parent's own, so it never goes by its own
+// links alone. The office is down if its keepers find so too, or after a whole hearing in which those or the parent's own have answered.
 
 // AtWork reports whether a declaration's office objects in time. While that is
 // not known it asks the office, and must be called again and again.
@@ -38,18 +24,20 @@ func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 		return false, true
 	}
 	h := l.hearing(s)
-	anew := h.doubts == nil || now > h.asked+4*tellEvery
-	if anew {
-		h.since, h.doubts = now, slices.Repeat([]int{refusalsForDown}, len(l.Manifest.Offices[s.office].Replicas))
-	}
-	if anew || now >= h.asked+tellEvery {
-		h.asked = now
-		for _, office := range append(l.Manifest.WitnessOffices(s.office), s.office) {
+	if h.asked.isBroken(now) || now >= h.asked.last+tellEvery {
+		h.noteQuestion(now)
+		for _, office := range l.askedOf(s) {
 			l.sendToOffice(office, s.append([]byte{version, topicAtWork}))
 		}
 	}
 	atWork = now < h.atWorkUntil && !l.isSealDue(s)
-	return atWork, atWork || slices.Max(h.doubts) <= 0 || now >= h.since+hearingTime
+	return atWork, atWork || h.isOver(now, l.isSealDue(s))
+}
+
+// askedOf returns the offices that a parent asks in a hearing.
+func (l *Ledger) askedOf(s subject) []int {
+	offices := slices.Concat([]int{s.office}, l.Manifest.WitnessOffices(s.office), l.Manifest.WitnessOffices(l.Self.Office))
+	return slices.Compact(slices.Sorted(slices.Values(offices)))
 }
 
 func (l *Ledger) isSealDue(s subject) bool {
@@ -58,16 +46,16 @@ func (l *Ledger) isSealDue(s subject) bool {
 
 func (l *Ledger) hearing(s subject) *hearing {
 	if l.hearings[s] == nil {
-		l.hearings[s] = new(hearing)
+		l.hearings[s] = &hearing{manifest: l.Manifest, office: s.office}
 	}
 	return l.hearings[s]
 }
 
 // LinkDown says that the link to a replica broke, or could not be made.
 func (l *Ledger) LinkDown(peer federation.ReplicaID) {
-	for s, h := range l.hearings {
-		if s.office == peer.Office && peer.Replica < len(h.doubts) {
-			h.doubts[peer.Replica]--
+	for _, h := range l.hearings {
+		if h.doubts[peer] > 0 {
+			h.doubts[peer]--
 		}
 	}
 }
@@ -79,25 +67,63 @@ func (l *Ledger) keeps(keeper int, s subject) bool {
 // askedIfAtWork gives no answer while the office has no leader, since it may be about to elect one, or never will.
 func (l *Ledger) askedIfAtWork(from federation.ReplicaID, s subject) {
 	l.show(from, s)
-	if l.keeps(l.Self.Office, s) && from.Office != l.Self.Office && from.Office == l.Manifest.Offices[s.office].Parent {
-		l.sendToOffice(s.office, s.append([]byte{version, topicAtWork}))
+	if from.Office != l.Self.Office && from.Office == l.Manifest.Offices[s.office].Parent {
+		answer := byte(topicAsking)
+		if l.keeps(l.Self.Office, s) && l.passQuestionOn(s) {
+			answer = topicDown
+		}
+		l.send(from, s.append([]byte{version, answer}))
 	}
 	if l.Led() && s.office == l.Self.Office {
 		l.send(from, s.append([]byte{version, topicWorking}))
 	}
 }
 
+// passQuestionOn reports whether this keeper has found the office down.
+func (l *Ledger) passQuestionOn(s subject) (down bool) {
+	h, now := l.hearing(s), l.Host.Now()
+	h.noteQuestion(now)
+	l.sendToOffice(s.office, s.append([]byte{version, topicAtWork}))
+	return h.expectsNoMoreOf(s.office) && now >= h.atWorkUntil
+}
+
+// wordOf returns nil unless this replica is the parent, and has asked that keeper.
+func (l *Ledger) wordOf(keeper int, s subject) *keepersWord {
+	if h := l.hearings[s]; h != nil && l.Manifest.Offices[s.office].Parent == l.Self.Office {
+		return h.keepers[keeper]
+	}
+	return nil
+}
+
+func (l *Ledger) takeAsking(from federation.ReplicaID, s subject) {
+	if h := l.hearings[s]; h != nil {
+		h.inTouch.note(l.Host.Now())
+	}
+	if k := l.wordOf(from.Office, s); k != nil {
+		k.asking.note(l.Host.Now())
+	}
+}
+
+func (l *Ledger) takeDown(from federation.ReplicaID, s subject) {
+	l.takeAsking(from, s)
+	if k := l.wordOf(from.Office, s); k != nil && !k.down {
+		k.down = true
+		l.Cleared()
+	}
+}
+
 // takeWorking passes a child's word on, so that no leader records what another replica has refused.
 func (l *Ledger) takeWorking(from federation.ReplicaID, s subject) {
 	parent := l.Manifest.Offices[s.office].Parent
-	if parent == l.Self.Office && (from.Office == parent || from.Office == s.office || l.keeps(from.Office, s)) {
+	isItsOwn := from.Office == s.office && (parent == l.Self.Office || parent >= 0 && l.keeps(l.Self.Office, s))
+	if isItsOwn || parent == l.Self.Office && (from.Office == parent || l.keeps(from.Office, s)) {
 		l.hearing(s).atWorkUntil = l.Host.Now() + hearingTime
 	}
-	if from.Office == s.office && (parent == l.Self.Office || parent >= 0 && l.keeps(l.Self.Office, s)) {
+	if isItsOwn {
 		l.sendToOffice(parent, s.append([]byte{version, topicWorking}))
 	}
-	if h := l.hearings[s]; h != nil && from.Office == s.office && from.Replica < len(h.doubts) && h.doubts[from.Replica] > 0 {
-		h.doubts[from.Replica] = 0
+	if h := l.hearings[s]; h != nil && parent == l.Self.Office && isItsOwn && h.doubts[from] > 0 {
+		h.doubts[from] = 0
 		l.Cleared()
 	}
 }

@@ -42,7 +42,11 @@ func (n *Node) order(order *record.Order, knowsSigners bool) (done bool, _ error
 			return false, err
 		}
 	}
-	entry, err := box.EntryFor(order, n.clock())
+	now := n.clock()
+	if _, sure := n.replica.Time(); !sure { // after a pause that may be slow
+		return false, api.ErrNotReady
+	}
+	entry, err := box.EntryFor(order, now)
 	if err != nil {
 		return false, err
 	}

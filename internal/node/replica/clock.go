@@ -38,13 +38,15 @@ type gap struct {
 	seen time.Duration // the steady clock, when last looked at
 	end  time.Duration // of the last gap
 	open bool          // the time has not been agreed since
+	// lost is how long all gaps since then have been.
+	lost time.Duration
 }
 
 // steadyNow reads the steady clock, and takes note of a gap.
 func (r *Replica) steadyNow() time.Duration {
 	now := r.host.Now()
 	if now-r.gap.seen > lately {
-		r.gap.end, r.gap.open = now, r.HasAgreed()
+		r.gap.end, r.gap.open, r.gap.lost = now, r.HasAgreed(), r.gap.lost+now-r.gap.seen
 	}
 	r.gap.seen = now
 	return now
@@ -218,7 +220,7 @@ func (r *Replica) witnessedOrigins() (w witnessed) {
 }
 
 // agree takes an origin for the majority's.
-func (r *Replica) agree(origin time.Time) { r.origin, r.gap.open = origin, false }
+func (r *Replica) agree(origin time.Time) { r.origin, r.gap.open, r.gap.lost = origin, false, 0 }
 
 // followLeader takes the majority's time from a leader's message, for when this replica leads and that one is gone.
 func (r *Replica) followLeader(c reading, agreed time.Time) {
@@ -230,8 +232,17 @@ func (r *Replica) followLeader(c reading, agreed time.Time) {
 }
 
 // LastAgreed goes on from the majority's time as it was last known here, which for
-// a follower is its leader's word. Before that it is long past.
-func (r *Replica) LastAgreed() time.Time { return r.origin.Add(r.host.Now()) }
+// a follower is its leader's word. Before that it is long past. It leaves out any gap, so it may be slow and is never fast.
+func (r *Replica) LastAgreed() time.Time {
+	now := r.steadyNow()
+	return r.origin.Add(now - r.gap.lost)
+}
+
+// Time is [Replica.LastAgreed] as it is if any gap was a pause, which is likelier. It is sure if there was none.
+func (r *Replica) Time() (_ time.Time, sure bool) {
+	least := r.LastAgreed()
+	return least.Add(r.gap.lost), !r.gap.open
+}
 
 // HasAgreed reports whether the majority's time has ever been known here.
 func (r *Replica) HasAgreed() bool { return !r.origin.IsZero() }
