@@ -103,8 +103,8 @@ func TestAParentsRefusedLinksFailNoTownThatItsKeepersReach(t *testing.T) {
 		isDirect := e.Machine.Office == leaf && e.Peer.Office == heldParent || e.Machine.Office == heldParent && e.Peer.Office == leaf
 		return e.Message == host.KindExtension && (isDirect || e.Machine.Office == leaf && s.Now() < heldCloses+2*time.Second)
 	}
-	for step := range time.Duration(50) {
-		s.After(heldCloses+step*time.Second/10-s.Now(), func() {
+	for step := range 50 {
+		s.After(heldCloses+time.Duration(step)*time.Second/10-s.Now(), func() {
 			for _, m := range s.Offices[heldParent] {
 				for _, from := range s.Offices[leaf] {
 					m.Turn(func() { m.Program().LinkDown(from.ID) })
