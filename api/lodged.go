@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -123,7 +124,32 @@ func (f *follower) settle() error {
 	if !f.standing.Held() {
 		return broken("its sealed log does not have the lodgement at position %d", position)
 	}
-	return f.searchTail()
+	if err := f.searchTail(); err != nil || f.found.Fate != Reinstated {
+		return err
+	}
+	return f.searchPool(total)
+}
+
+// searchPool looks for a lodgement that its voter has sent again after a reinstatement, and that can be in any batch.
+func (f *follower) searchPool(total int) error {
+	for first := 0; first < total; first += lodging.NextCut(f.Manifest.Mixing, total-first, true) {
+		batch, err := f.fetch(record.PoolRun(f.seal.Referendum, first))
+		if err != nil {
+			return err
+		}
+		transcript, err := f.Transcript(batch)
+		if err != nil {
+			return err
+		}
+		if !bytes.Contains(transcript, f.standing.Credential[:]) { // which spares the proofs of all other batches
+			continue
+		}
+		if member, err := f.checkBatch(first); member || err != nil {
+			f.found.Fate, f.found.Order = Mixed, nil
+			return err
+		}
+	}
+	return nil
 }
 
 // checkBatch reports whether the lodgement is in the batch that begins at a position.

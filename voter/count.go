@@ -182,10 +182,23 @@ type onWeb struct {
 
 func (w onWeb) Manifest() *federation.Manifest { return w.manifest }
 
-// Read starts at a random replica. That spreads the load, and a replica that
+// Read asks the offices above one that it cannot reach whether that has moved.
+func (w onWeb) Read(ctx context.Context, office int, read func(api.Reader) error) error {
+	err := w.readKnown(ctx, office, read)
+	if parent := w.manifest.Offices[office].Parent; parent >= 0 && errors.Is(err, ErrUnreachable) {
+		known := w.manifest.AmendmentsDigest()
+		if w.Read(ctx, parent, api.Reader.LearnAmendments) == nil && w.manifest.AmendmentsDigest() != known {
+			w.silent.Clear()
+			return w.readKnown(ctx, office, read)
+		}
+	}
+	return err
+}
+
+// readKnown starts at a random replica. That spreads the load, and a replica that
 // holds back the seals from above is not always the one to answer. One that has
 // no seal may only be behind the others, so it does not end the search.
-func (w onWeb) Read(ctx context.Context, office int, read func(api.Reader) error) error {
+func (w onWeb) readKnown(ctx context.Context, office int, read func(api.Reader) error) error {
 	failures := api.NewFailures(w.manifest, office)
 	replicas := replicasOf(w.manifest, office)
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"referendum/api"
 	"referendum/protocol"
 	"referendum/record"
 )
@@ -62,10 +63,16 @@ type Result struct {
 	Receipt *record.Receipt
 	Err     error  // why it is not Saved; nil if it is Held, or the visit was cut short
 	Notice  Notice // of a voter who began in time, and was kept out
+	// Unconfirmed says that the voter has chosen again, and that only the wallet calls the ballot Held. An order may have withdrawn it.
+	Unconfirmed bool
 }
 
 func (s *Session) whyNot(referendum int) error {
-	return cmp.Or(s.taken[referendum], s.denied[referendum], s.doubted[referendum])
+	why := cmp.Or(s.taken[referendum], s.denied[referendum], s.doubted[referendum])
+	if g := s.wallet.lodgement(referendum); why == nil && g != nil && g.Refused != 0 {
+		return protocol.Refusal{Code: g.Refused}
+	}
+	return why
 }
 
 // Results says what has become of each ballot so far, in manifest order: those of the config's choices, and
@@ -81,9 +88,12 @@ func (s *Session) Results() []Result {
 		notRecast := s.asked&s.config.office().LanesOf(referendum) != 0 && !chosen
 		switch t, g := s.wallet.token(referendum), s.wallet.lodgement(referendum); {
 		case g != nil && g.Refused != 0:
-			result.Receipt, result.Err = g.Receipt.Receipt(), cmp.Or[error](result.Err, protocol.Refusal{Code: g.Refused})
+			result.Receipt = g.Receipt.Receipt()
+		case g != nil && g.held() && errors.Is(result.Err, api.ErrOtherVote): // which may correct this one
+			result.Receipt = g.Receipt.Receipt()
 		case g != nil && g.held():
 			result.State, result.Receipt, result.Err = Held, g.Receipt.Receipt(), nil
+			result.Unconfirmed = chosen && s.pooled&s.config.office().LanesOf(referendum) == 0
 		case g != nil && g.final():
 			result.State, result.Receipt, result.Err = Saved, g.Receipt.Receipt(), nil
 		case g != nil && g.Doubt != Undoubted:

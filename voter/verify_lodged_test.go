@@ -82,6 +82,7 @@ func TestVerifyALodgement(t *testing.T) {
 		{"below the floor", record.Held, func(c pooledCount) { c.list(0); c.seal() }, voter.BelowFloor, nil},
 		{"withdrawn", record.Held, func(c pooledCount) { c.handOutPaper(0); c.mix(1); c.seal() }, voter.Withdrawn, nil},
 		{"reinstated", record.Held, func(c pooledCount) { c.cancelByMistake(0); c.mix(1); c.seal() }, voter.Reinstated, nil},
+		{"reinstated, and cast again", record.Held, func(c pooledCount) { c.cancelByMistake(0); c.mix(floor); c.mix(0); c.seal() }, voter.Counted, nil},
 		{"reinstated, and not served again", record.Held, func(c pooledCount) { c.cancelByMistake(0); c.mix(1); c.list(0); c.seal() }, voter.Reinstated, nil},
 		{"reinstated, and withdrawn", record.Held, func(c pooledCount) { c.cancelByMistake(0); c.handOutPaper(0); c.seal() }, voter.Withdrawn, nil},
 		{"saved, and dropped", 0, func(c pooledCount) { c.mix(1); c.seal() }, voter.Pending, voter.ErrBroken},

@@ -116,6 +116,36 @@ func (w *tap) Fetch(ctx context.Context, from federation.ReplicaID, path string)
 	return w.Web.Fetch(ctx, from, path)
 }
 
+// A movedTown cannot be reached by whoever lacks its amendments, which the offices above have.
+type movedTown struct {
+	voter.Web
+	known      *federation.Manifest
+	town       int
+	amendments []byte
+}
+
+func (w movedTown) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
+	switch {
+	case from.Office == w.town && len(w.known.Amendments()) == 0:
+		return 0, nil, errors.New("connection refused")
+	case strings.Contains(path, "amendments"):
+		return http.StatusOK, w.amendments, nil
+	}
+	return w.Web.Fetch(ctx, from, path)
+}
+
+func TestVerifyFindsAnOfficeThatHasMoved(t *testing.T) {
+	c := newPooledCount(t)
+	c.mix(0)
+	c.seal()
+	bare := must.Get(federation.ParseManifest(c.count.Frozen))
+	moved, _ := c.count.Amendment(federation.ReplicaID{Office: c.town}, "moved.example:7100")
+	web := movedTown{c.web(), bare, c.town, bare.EncodeAmendments(moved)}
+	if found := voter.VerifyAll(t.Context(), bare, []*record.Receipt{c.pool.Receipt(0, 0).Receipt()}, web, nil, 0)[0]; found.Standing != voter.Counted {
+		t.Errorf("got %+v", found)
+	}
+}
+
 func TestVerify(t *testing.T) {
 	for _, test := range []struct {
 		name     string

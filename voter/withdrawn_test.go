@@ -5,9 +5,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/protocol"
@@ -123,6 +125,48 @@ func TestAReinstatedVoterCastsHerLastChoice(t *testing.T) {
 		if got := h.visit(voter.Choices{rail: choice}); got.State != want || got.Choice != choice || must.Get(got.Receipt.Choice(h.Manifest)) != choice {
 			t.Errorf("variant %d: the choice %d gave %+v", variant, choice, got)
 		}
+	}
+}
+
+func TestAHeldVotersUnansweredChoiceIsKept(t *testing.T) {
+	t.Parallel()
+	config := must.Get(voter.NewConfig(lanvale.Manifest, lanvale.Credentials[home][0]))
+	config.Choices = voter.Choices{rail: yes}
+	h, wallet := newHeldVoter(t), filepath.Join(t.TempDir(), "wallet")
+	must.Do(os.WriteFile(wallet+".choices", config.EncodeChoices(), 0o600))
+	for answered, results := range [][]voter.Result{must.Get(voter.NewSession(config, h.wallet)).Results(), {h.visit(config.Choices)}} {
+		native.DropChoices(wallet, results)
+		if _, err := os.Stat(wallet + ".choices"); (err != nil) != (answered == 1) {
+			t.Errorf("a visit gave %+v, and of her choices: %v", results[0], err)
+		}
+	}
+}
+
+func TestNoBallotIsCalledHeldAtAnOfficeThatRunsAnotherVote(t *testing.T) {
+	t.Parallel()
+	s := must.Get(voter.NewSession(must.Get(voter.NewConfig(lanvale.Manifest, lanvale.Credentials[home][0])), newHeldVoter(t).wallet))
+	for effects := s.Start(0); len(effects) > 0; effects = effects[1:] {
+		if effects[0].Action == voter.Dial {
+			effects = slices.Concat(effects, s.Closed(time.Millisecond, effects[0].Link, api.ErrOtherVote))
+		}
+	}
+	if got := s.Results()[0]; !s.Done() || got.State != voter.NotKnown || !errors.Is(got.Err, api.ErrOtherVote) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestANoticeIsSentAgainThoughTheWalletHasTheRefusal(t *testing.T) {
+	t.Parallel()
+	wallet := must.Get(voter.ParseWallet(newHeldVoter(t).wallet))
+	wallet.Lodgements[0].Refused = protocol.Unheard
+	wallet.Attempts = []voter.Attempt{{Referendum: rail, Notice: voter.NoticeUnconfirmed}}
+	config := must.Get(voter.NewConfig(lanvale.Manifest, lanvale.Credentials[home][0]))
+	config.Choices = voter.Choices{rail: yes}
+	if !slices.ContainsFunc(must.Get(voter.NewSession(config, wallet.Encode())).Start(0), func(e voter.Effect) bool {
+		kind, _ := protocol.Split(e.Data)
+		return e.Action == voter.Dial && kind == protocol.KindNotice
+	}) {
+		t.Error("no notice is sent")
 	}
 }
 

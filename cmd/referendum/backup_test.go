@@ -39,6 +39,8 @@ func TestBackupGuide(t *testing.T) {
 
 	time.Sleep(time.Until(k.manifest.Referenda[0].Closes))
 	k.await("the total", func() bool { return k.succeeds("referendum archive archive --patience 0s") })
+	k.expectFailure("referendum secrets destroy north.backup --archive archive", "could never be binding")
+	k.run("referendum certify rail --count yes=90 --count no=46 --count blank=15 --key chair.key --key clerk.key\nreferendum archive archive")
 	k.destroy()
 	k.expect(k.run("referendum audit archive"), `90 +yes\s+46 +no\s+15 +blank`, "PASSED")
 	k.expect(k.run("referendum verify my.receipts --archive archive"), "counted in the total of Lanvale")

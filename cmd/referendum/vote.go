@@ -15,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/term"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/officials/setup"
 	"referendum/voter"
@@ -223,10 +224,14 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 	for _, result := range results {
 		printResult(config, result)
 		switch {
+		case result.State == voter.NotKnown && errors.Is(result.Err, api.ErrOtherVote):
+			verdict = exitError{"your office has gone on to another vote: if that corrects this one, vote again with your new letter", exitNotKnown}
 		case result.State == voter.NotKnown && result.Receipt != nil && result.Err != nil:
 			verdict = exitError{"your office says that it no longer has your ballot: vote again, or contact it if it refuses your code", exitNotKnown}
 		case result.State == voter.NotKnown && errors.Is(result.Err, voter.ErrOldVote):
 			verdict = exitError{"not known: only the release that ran this vote gives that receipt", exitNotKnown}
+		case result.Unconfirmed:
+			verdict = exitError{"your office has not said that it still holds your ballot: your choices are kept, so run the command again", exitNotKnown}
 		case result.State == voter.NotKnown:
 			verdict = exitError{"not known yet: run the same command again to find out, even after the close", exitNotKnown}
 		case result.State == voter.Saved || result.State == voter.Held || verdict != nil:
@@ -236,7 +241,7 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 			verdict = exitError{"not saved", exitNo}
 		}
 	}
-	if slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.Held }) {
+	if slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.Held && !r.Unconfirmed }) {
 		printHeld(config.Manifest)
 		verdict = cmp.Or[error](verdict, exitError{"held: not saved until enough others have voted", exitHeld})
 	}

@@ -13,6 +13,7 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/audit"
+	"referendum/federation"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/municipal/notices"
 	"referendum/internal/node/replica"
@@ -55,12 +56,12 @@ type holdings struct {
 
 	districts map[int]*record.Book // by referendum
 	own       map[int]*record.Book // only of those in which it has the office's seal
-	notices   map[sig.PublicKey]bool
+	notices   map[sig.PublicKey]federation.Lanes
 }
 
 func readHoldings(ctx context.Context, archive *audit.Archive, office int, abandoned []int) (h holdings, err error) {
 	m := archive.Manifest()
-	h = holdings{archive, office, map[int]*record.Book{}, map[int]*record.Book{}, map[sig.PublicKey]bool{}}
+	h = holdings{archive, office, map[int]*record.Book{}, map[int]*record.Book{}, map[sig.PublicKey]federation.Lanes{}}
 	for _, referendum := range concerning(m, office) {
 		if slices.Contains(abandoned, referendum) {
 			continue
@@ -75,10 +76,10 @@ func readHoldings(ctx context.Context, archive *audit.Archive, office int, aband
 	}
 	// What cannot be read here counts as lacking.
 	return h, archive.Read(ctx, office, func(r api.Reader) error {
-		for _, referendum := range m.Offices[office].Referenda {
+		for lane, referendum := range m.Offices[office].Referenda {
 			list, _ := r.KeptOut(referendum)
 			for _, notice := range list {
-				h.notices[notice.Credential] = true
+				h.notices[notice.Credential] |= federation.Lane(lane)
 			}
 			if _, err := r.Seal(referendum); err == nil && h.districts[referendum] != nil {
 				book, _ := archive.Book(ctx, office, referendum, nil)
@@ -107,8 +108,8 @@ func (h holdings) lacks(saved []byte) string {
 		}
 	}
 	for _, notice := range notices.In(saved) {
-		owed := slices.ContainsFunc(m.Offices[h.office].ReferendaOf(notice.Lanes), func(referendum int) bool { return h.own[referendum] != nil })
-		if owed && !h.notices[notice.Credential] {
+		lacking := m.Offices[h.office].ReferendaOf(notice.Lanes &^ h.notices[notice.Credential])
+		if slices.ContainsFunc(lacking, func(referendum int) bool { return h.districts[referendum] != nil }) {
 			return "the notice of a voter who was kept out"
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	rt "referendum/record/recordtest"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -75,6 +76,24 @@ func TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave(t *testing.T) {
 	expect("return number 2", stoppedWith(t, m, town, disklog.LogFile, slices.Concat([]byte{returns.EntryMark, 5}, recount.Text)))
 	expect("a certificate", stoppedWith(t, m, top, disklog.LogFile, record.AppendFiling(seal.Statement.Append([]byte{returns.EntryMark, 6}), certificate)))
 	expect("the notice", stoppedWith(t, m, town, disklog.EffectsFile, wire.AppendList(wire.AppendU32([]byte{notices.EntryMark}, 1), notice, record.AppendKeptOut)))
+}
+
+// The archive has no seal of the town, or only the same voter's notice in the other question.
+func TestEachNoticeInAReplicaMustBeInTheArchive(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Flat(40)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "road"}}
+	f := federationtest.New(spec)
+	dir, key := t.TempDir(), f.Credentials[0][0].Key()
+	must.Get(audit.Download(t.Context(), publictest.Start(t, f).Client(), dir, audit.Options{}))
+	books := map[int]*record.Book{0: {}, 1: {}}
+	both := []record.KeptOut{record.SignKeptOut(f.Manifest, 0, &key, 3)}
+	for _, h := range []holdings{{}, {own: books, notices: map[sig.PublicKey]federation.Lanes{key.Public(): 1}}} {
+		h.Archive, h.districts = must.Get(audit.OpenArchive(dir)), books
+		if h.lacks(wire.AppendList(wire.AppendU32([]byte{notices.EntryMark}, 3), both, record.AppendKeptOut)) == "" {
+			t.Errorf("an archive with %d of the town's seals passes", len(h.own))
+		}
+	}
 }
 
 func TestADamagedLogShowsNoArchiveToBeCurrent(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 // the total of every question whose count rests on the office, as [concerning] has them. A total never
 // changes, so no key can add to it. The office's own log is recounted too, since it will serve that no more.
 // An office without secrets takes no return either, so a count with paper ballots must be certified.
+// So must any other whose district would then be unable to log a certificate.
 // The abandoned referenda are those that officials know will never have a total.
 func CheckFinal(ctx context.Context, archive audit.Source, office int, abandoned []int, now time.Time) error {
 	m := archive.Manifest()
@@ -63,9 +64,15 @@ func checkTotals(ctx context.Context, archive audit.Source, office int, referend
 			withdrawn = ref.ID
 		}
 		hasPaper := seal.ExpectsPaper(m) || paper.Sums[ref.District].Received > 0
-		if hasPaper && paper.Certificate == nil && !paper.Decide(m, seal).IsVoid() {
-			return withdrawn, fmt.Errorf("the count of the paper ballots of %s is not final: once the officials of %s have run `referendum certify`, get the archive again",
-				ref.ID, m.Offices[ref.District].ID)
+		if paper.Certificate != nil || paper.Decide(m, seal).IsVoid() {
+			continue
+		}
+		advice := fmt.Sprintf("once the officials of %s have run `referendum certify`, get the archive again", m.Offices[ref.District].ID)
+		if hasPaper {
+			return withdrawn, fmt.Errorf("the count of the paper ballots of %s is not final: %s", ref.ID, advice)
+		}
+		if office == ref.District || slices.Contains(m.WitnessOffices(ref.District), office) {
+			return withdrawn, fmt.Errorf("the result of %s could never be binding: %s", ref.ID, advice)
 		}
 	}
 	return withdrawn, nil

@@ -8,8 +8,10 @@ import (
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 // The question "local" had closed when the first vote was withdrawn, so no correction has it.
@@ -42,5 +44,6 @@ func TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal(t *testing.T) {
 	box := record.NewBox(first.Manifest, 1, 1)
 	box.Close(federationtest.Closes, true)
 	n.SealLog(box.Seal())
+	n.File(recordtest.Certified(first, must.Get(record.NewBook(first.Manifest, 1, 1).Certify(n.Offices[1].Referenda[1].Seal, ""))))
 	expect("", 0, nil, noArchive{second}, n.Client())
 }

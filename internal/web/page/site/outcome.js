@@ -63,7 +63,8 @@ function isHeld(state) {
  * @param {Question[]} held
  * @param {boolean} finished no other question needs the voter
  */
-function heldHelp({ office, floor }, held, finished) {
+function heldHelp({ office, floor, unheard }, held, finished) {
+  if (unheard?.key === "otherVote") return paragraph(text("check.heldOtherVote", { office }), "card notice");
   const open = held.some(({ hours, closes }) => hours === "unknown" ? Date.now() < closes : hours !== "closed");
   const keys = open ? [...finished ? ["done.heldLeave"] : [], "done.heldHelp", "done.heldPaper"] : ["done.heldHelp", "done.heldUnheard"];
   return element("div", { class: "card notice" }, ...keys.map((key) => paragraph(text(key, { office, floor }))));
