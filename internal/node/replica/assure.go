@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"referendum/federation"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/keeper"
@@ -28,7 +29,16 @@ func (r *Replica) takeDoubt(s *panelist, a keeper.Answer) {
 	}
 }
 
-// owesAssurance is false while no office is left out, since a reading then hears them all anyway.
-func (r *Replica) owesAssurance(s *panelist) bool {
-	return s.isUnsure() && r.log.lists.LeftOut().InEither.Offices != 0 && r.leadsMajority()
+// callIfBack asks a keeper that has been away, and now calls about its own office. So it is assured before that office is ready.
+func (r *Replica) callIfBack(from federation.ReplicaID) {
+	if s := r.panel.panelist(from); s != nil && s.broken && r.givesAssurances() {
+		r.ask(s)
+	}
+}
+
+func (r *Replica) owesAssurance(s *panelist) bool { return s.isUnsure() && r.givesAssurances() }
+
+// givesAssurances is false while no office is left out, since a reading then hears them all anyway.
+func (r *Replica) givesAssurances() bool {
+	return r.log.lists.LeftOut().InEither.Offices != 0 && r.leadsMajority()
 }

@@ -160,6 +160,9 @@ func (r *Replica) inReach(s *panelist) bool {
 
 func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNow()) }
 
+// lineIsFull reports whether keepers' answers may be waiting behind a long message.
+func (r *Replica) lineIsFull() bool { return r.host.Now() < r.handover.busyUntil }
+
 func (r *Replica) describeWitnesses() string {
 	var silent, blank, full, slow, back []string
 	out, lost := r.log.lists.LeftOut().InEither, r.blankKeepers()
@@ -181,6 +184,9 @@ func (r *Replica) describeWitnesses() string {
 	text := fmt.Sprintf("only %d of the office's %d keepers answer, and the silent ones are in the offices %v", all-len(silent), all, slices.Compact(silent))
 	if silent == nil {
 		text = fmt.Sprintf("all of the office's %d keepers answer, and they are too few by themselves", all)
+	} else if r.lineIsFull() {
+		text = fmt.Sprintf("a line to other offices is full, and only %d of the office's %d keepers answer in time. Those in %v may well be running",
+			all-len(silent), all, slices.Compact(silent))
 	}
 	if blank != nil {
 		text += fmt.Sprintf(". Keepers in %v have lost their copies", slices.Compact(blank))

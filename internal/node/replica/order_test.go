@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -217,21 +218,6 @@ func TestOfficeThatCannotStartKeepsOneOrderUntilTheNextComes(t *testing.T) {
 	g.expectRebuild(time.Second)
 }
 
-// The officials have given up all keepers, and one comes back.
-func TestOrderSkipsNoKeeperThatIsBack(t *testing.T) {
-	g := newGroupIn(t, 1, twoWitnessOffices)
-	g.commit("a")
-	cutPower(g.witnesses...)
-	g.restart()
-	for _, gone := range []int{0, 3} {
-		if done, err := g.order(g.witnesses[gone], g.machines...); done || err != nil {
-			t.Fatalf("an order has had an effect; error: %v", err)
-		}
-	}
-	start(g.witnesses[:3]...)
-	g.expectRebuild(3 * time.Second)
-}
-
 // The same leader goes on, and the keeper fails again together with another.
 func TestOrderEndsOnceItsKeeperIsBack(t *testing.T) {
 	g := newGroup(t, 1, 3)
@@ -311,4 +297,145 @@ func TestOrderLetsAKeeperThatIsBackStandInForAnother(t *testing.T) {
 	if g.expectService(0); len(g.node(0).LeftOut()) != 1 {
 		t.Errorf("the log leaves out %v", g.node(0).LeftOut())
 	}
+}
+
+// The officials try to give up both keepers. The first is back long before the one that has the entry.
+func TestOfficeThatCannotStartTakesNoOrderForItsLastKeeper(t *testing.T) {
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("a")
+	cutPower(g.witnesses[:3]...)
+	g.commit("saved")
+	cutPower(g.witnesses...)
+	wipe(g.machines...)
+	if done, err := g.order(g.witnesses[0], g.machines...); done || err != nil {
+		t.Fatalf("the first order has had an effect; error: %v", err)
+	}
+	if _, err := g.order(g.witnesses[3], g.machines...); !errors.Is(err, replica.ErrLastKeeper) {
+		t.Errorf("the order for the last keeper gives %v", err)
+	}
+	start(g.witnesses[:3]...)
+	g.expectStall(awaitsReading, 0, 1, 2)
+	start(g.witnesses...)
+	g.expectRebuild(3 * time.Second)
+}
+
+// The officials have named the wrong one of two dark keepers.
+func TestOrderSkipsNoKeeperThatIsBack(t *testing.T) {
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("a")
+	cutPower(g.witnesses...)
+	g.restart()
+	if done, err := g.order(g.witnesses[0], g.machines...); done || err != nil {
+		t.Fatalf("the order has had an effect; error: %v", err)
+	}
+	start(g.witnesses[:3]...)
+	g.expectStall(awaitsReading, 0, 1, 2)
+	orderedAt := g.Now()
+	if g.leaveOut(g.witnesses[3], g.machines...); g.Now()-orderedAt > 4*time.Second {
+		t.Errorf("the second order took %v", g.Now()-orderedAt)
+	}
+	g.expectRebuild(0)
+}
+
+// No keeper is gone: the restored office's own network is down. Its links come up one after another.
+func TestOrderSkipsNoKeeperThatOnlyTheOfficesOwnOutageHasSilenced(t *testing.T) {
+	g, restore := onlyOneOfficeHears(t, false, 0)
+	mendFirst, mendOthers := g.sever(g.machines, g.witnesses[:3]), g.sever(g.machines, g.witnesses[3:])
+	restore()
+	if done, err := g.order(g.witnesses[0], g.machines...); done || err != nil {
+		t.Fatalf("the order has had an effect; error: %v", err)
+	}
+	mendOthers()
+	g.After(2*time.Second, mendFirst)
+	g.expectRebuild(5 * time.Second)
+}
+
+func TestOfficeThatHearsNoKeeperAdvisesNoOrder(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		g := newGroup(t, 1, 3)
+		g.commit("a")
+		if g.sever(g.machines, g.witnesses); restarts {
+			g.restart()
+		}
+		g.propose(0, "b")
+		if g.expectStall("this office's own network", 0); g.says("leave-out") {
+			t.Errorf("it says %+v", g.node(0).Status())
+		}
+	}
+}
+
+func TestKeepersWhoseAnswersQueueOnTheOfficesOwnLineAreNotCalledSilent(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	for _, m := range g.witnesses {
+		m.Lag = time.Minute
+	}
+	for range 10 {
+		g.machines[0].Turn(g.node(0).LineIsBusy)
+		g.keepBusy(time.Second)
+	}
+	s := g.node(0).Status()
+	for _, text := range []string{s.Waiting, s.Alarm} {
+		if !strings.Contains(text, "is full") || strings.Contains(text, "silent") || strings.Contains(text, "leave-out") {
+			t.Errorf("it says %q", text)
+		}
+	}
+}
+
+// The office waits for two keepers. The one that was given up is back with the last entry, and fails again before it has sent that.
+func TestOrderEndsOnceItsKeeperHasShownThatItHasMore(t *testing.T) {
+	g, restore := onlyOneOfficeHears(t, false, 0)
+	cutPower(g.witnesses[:6]...)
+	restore()
+	_, _ = g.order(g.witnesses[0], g.machines...)
+	g.Drop = isFetch
+	start(g.witnesses...)
+	g.Run(time.Second)
+	for _, m := range g.witnesses[:3] {
+		m.Kill()
+	}
+	g.Drop = nil
+	_, _ = g.order(g.witnesses[0], g.machines...) // its sender may still be repeating it
+	g.expectStall("fetching its log", 0, 1, 2)
+	start(g.witnesses...)
+	g.expectRebuild(5 * time.Second)
+}
+
+// TestOrdersGiveUpOnlyWhomTheyName puts an office and one keeper back to a time when others were left out. All but one of the rest
+// are dark, and given up by order. That one has every entry, and is late. The group checks that nothing which counted is lost.
+func TestOrdersGiveUpOnlyWhomTheyName(t *testing.T) {
+	seeds := seeds
+	if seeds == defaultSeeds {
+		seeds.To /= 5
+	}
+	seeds.Each(t, func(t *testing.T, seed uint64) {
+		g := newGroupIn(t, seed, withTwoToFourKeepers[1+seed%2])
+		keepers := slices.Collect(slices.Chunk(g.witnesses, 3))
+		g.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
+		struck, late, dark := keepers[0], keepers[1], keepers[2:]
+		g.commit("a")
+		_, mend := g.severSome(keepers)
+		g.keepBusy(300 * time.Millisecond)
+		g.Run(g.Between(0, 15*time.Second))
+		kinds := append(slices.Sorted(maps.Keys(losses)), "restored", "restored")
+		strikeOffice, strikeKeeper := losses[world.Pick(g.World, kinds)](g, g.machines), losses[world.Pick(g.World, kinds)](g, struck)
+		mend()
+		g.Run(5 * time.Second)
+		g.commit("saved")
+		g.Run(15 * time.Second)
+
+		cutPower(slices.Concat(dark...)...)
+		mend = g.sever(g.machines, late)
+		strikeKeeper()
+		strikeOffice()
+		for _, office := range dark {
+			_, _ = g.order(office[0], g.machines...)
+		}
+		mend()
+		start(g.witnesses...)
+		if g.Run(5 * time.Second); g.leader() == replica.NoLeader {
+			_, _ = g.order(struck[0], g.machines...) // it is empty
+		}
+		g.expectRebuild(5 * time.Second)
+	})
 }

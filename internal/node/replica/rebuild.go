@@ -88,7 +88,7 @@ func (r *Replica) overlookLoneKeepers() bool {
 		}
 	}
 	others := r.panel.those(r.hasAnsweredLately) &^ ahead
-	if r.log.State().Term-last.Term <= manyTerms || !r.rule().IsRead(others, r.depthNow()) {
+	if r.electionsSince(last) <= manyTerms || !r.rule().IsRead(others, r.depthNow()) {
 		return false
 	}
 	for _, s := range r.panel.panelists {

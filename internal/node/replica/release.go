@@ -33,13 +33,20 @@ func (r *Replica) withOtherReleases(trouble string) string {
 		trouble, slices.Compact(offices))
 }
 
-// orderAdvice ends a text about keepers that are in the way of a start. One that runs another release is not gone.
+// orderAdvice ends a text about keepers that are in the way of a start. One that runs another release is not gone,
+// and nothing shows that one is while the trouble may be this office's own.
 func (r *Replica) orderAdvice() string {
 	runsOtherRelease := slices.ContainsFunc(r.panel.panelists, func(s *panelist) bool { return r.otherRelease[s.id] })
-	if runsOtherRelease || len(r.panel.offices) == 1 {
+	switch {
+	case runsOtherRelease || len(r.panel.offices) == 1:
 		return ""
+	case r.lineIsFull() && r.panel.those(r.isLate) == 0:
+		return ""
+	case r.panel.those(r.hasAnsweredLately) == 0:
+		return ". No keeper answers, so check this office's own network first"
+	default:
+		return ". If such an office's copy is gone for good, see \"referendum leave-out\""
 	}
-	return ". If such an office's copy is gone for good, see \"referendum leave-out\""
 }
 
 // LinkFailed says whether a link has failed because the other end speaks another version. No message then shows that.

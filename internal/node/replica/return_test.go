@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/internal/node/keeper"
@@ -68,6 +69,27 @@ func TestStartSkipsALeftOutKeeperOnTheWordOfOneThatWasAssured(t *testing.T) {
 	g.expectService(3 * time.Second)
 }
 
+// One of three offices is dead. The second restarts, and so does the third as soon as the second is ready.
+func TestKeeperIsAssuredByTheTimeThatItIsReady(t *testing.T) {
+	for seed := range uint64(10) {
+		groups, offices := startEveryOffice(t, world.New(seed, federationtest.Opens), twoWitnessOffices)
+		g, last := groups[0], groups[2]
+		g.Run(5 * time.Second)
+		for _, m := range offices[1] {
+			m.Kill()
+		}
+		g.Run(time.Minute)
+		for _, m := range last.machines {
+			m.Kill()
+		}
+		g.Run(g.Between(time.Second, 2*time.Second))
+		start(last.machines...)
+		last.settle()
+		g.restart()
+		g.expectService(3 * time.Second)
+	}
+}
+
 // The restored keeper hears the leader, and none of the entries that it has lost get through.
 func TestRestoredKeeperIsNotAssuredBeforeItIsRefilled(t *testing.T) {
 	g := newGroupIn(t, 1, twoWitnessOffices)
@@ -122,6 +144,24 @@ func TestKeeperThatHasLaggedCountsWhenAnotherFails(t *testing.T) {
 func TestOrderOverlooksNoKeeperThatAnswersInTheElection(t *testing.T) {
 	g, restore := onlyOneOfficeHears(t, false, 0)
 	cutPower(g.witnesses[1:3]...)
+	g.restoreByOrderWhileTheFirstKeeperIsLate(restore, g.witnesses[0])
+}
+
+// The entry's one keeper is dark, and two replicas of the other are restored.
+func TestOrderOverlooksNoReplicaOfAnotherKeeper(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(15 * time.Second)
+	restore, mend := backUp(slices.Concat(g.machines, g.witnesses[1:3])...), g.sever(g.machines, g.witnesses[6:])
+	g.commit("saved")
+	cutPower(g.machines...)
+	mend()
+	cutPower(g.witnesses[3:6]...)
+	g.sever(g.witnesses[:1], g.witnesses[1:3])
+	g.restoreByOrderWhileTheFirstKeeperIsLate(restore, g.witnesses[3])
+}
+
+func (g *group) restoreByOrderWhileTheFirstKeeperIsLate(restore func(), skipped *world.Machine) {
 	for _, m := range g.witnesses[3:] {
 		m.Lag = 20 * time.Millisecond
 	}
@@ -135,7 +175,7 @@ func TestOrderOverlooksNoKeeperThatAnswersInTheElection(t *testing.T) {
 	for i := range g.machines {
 		g.node(i).due = 0 // the order lets it be ready without the entry
 	}
-	_, _ = g.order(g.witnesses[0], g.machines...)
+	_, _ = g.order(skipped, g.machines...)
 	start(g.witnesses...)
 	g.expectRebuild(10 * time.Second)
 }
