@@ -59,6 +59,24 @@ The machines that answer have the same bytes, and all are new processes. So A wa
 The first way was built: a left-out keeper gave the second copy, and a start skipped it only on the word of keepers that had not restarted. The stall was gone, also on real processes, and 300 joint losses lost nothing.
 But a federation with one dead town then needed orders after every power cut or upgrade. Two more simulations stalled, and so did the kept disks of earlier releases. That takes fewer faults than the overlap, and does not end by itself, so it was taken out again.
 
+### The proofs, as tests
+
+`replica/lookalike_test.go` plays the second run of each pair. Every machine that answers at its end is a new process on the disk of one moment, so no program can tell it from a power cut at that moment.
+Each way out was built as a planted bug, and loses an entry that had counted.
+
+| Stall | Way out | Test that then loses an entry |
+| --- | --- | --- |
+| *returned-witness-office-is-not-counted* | Any two keeper offices give the copies | `TestNoEntryRestsOnAKeeperOfficeThatAStartSkips`. Unchanged 0.9.0 loses it too |
+| *returned-witness-is-not-counted* | A keeper that is back makes a majority | `TestNoEntryRestsOnAKeeperThatAStartSkips` |
+| *restart-waits-for-witness-office* | A start skips one dark keeper | `TestStartWaitsForADarkKeeperThatWasNeverLeftOut` |
+
+The first replaces `TestWitnessOfficeThatComesBackGivesTheSecondCopy`, which demanded just the step by which 0.9.0 loses that entry. The stall is still a regression, and keeps its row and its older marked test.
+
+The last loss under *office-and-keeper-lost-together* is the second run of the overlap, with an order for C in it. So it ends only if the first run waits.
+That was built once more, by itself: no start skips a left-out keeper unless the others have run without a break. The marked test of the loss then passed.
+But `TestWaitingTotalSaysForWhom`, `TestRivalSealsFillOneSlotOnceTheDeadOfficeIsNoWitness` and `TestEntryDoesNotCountOnAWitnessOfficeThatARestartDoesWithout` stalled for good.
+In the first, one town has failed and the power is cut once, and no office is ready again. Those tests and the marked one cannot all pass, and the change was not kept.
+
 ## Other bugs that stay
 
 | Bug | What was tried, or why nothing can work |
@@ -79,7 +97,7 @@ But a federation with one dead town then needed orders after every power cut or 
 | A refill never gets past a piece | It was a [bug](bugs/refill-never-gets-past-a-known-piece.md) |
 | A keeper names a note whose entries nobody has | `TestNoteWithoutItsEntriesHoldsUpNoRebuild`: it costs 5 s |
 | A wiped keeper's refill holds up receipts | It now counts as [late](bugs/thin-keeper-stops-a-fast-town.md). That was not run |
-| A waiting office takes orders for all its keepers | That is meant (`TestOrderSkipsNoKeeperThatIsBack`). It loses only what the officials have given up |
+| A waiting office takes orders for all its keepers | It was a [bug](bugs/orders-give-up-every-keeper.md) |
 | Effects beyond the log, or returns that a parent has lost | Only read. Each needs a loss first. Deleting the effects, or restarting the child, should end it |
 | One of two keepers is gone, and the other lacks a replica | Only read. The office waits, as 0.9.0 did: a reading can meet that majority in one old disk |
 

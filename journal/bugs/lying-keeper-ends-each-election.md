@@ -8,7 +8,7 @@
 
 **Fix.** After eight terms without an entry, a candidate takes such answers for lost, if they come from a minority of their office and the other keepers make a reading. That is as safe as any lost message.
 
-A start by order leaps over terms, so this holds from its first election. It overlooks no replica of the skipped keeper, since one that has more ends the skipping (`TestOrderOverlooksNoKeeperThatAnswersInTheElection`).
+The terms that a start by order leaps over [do not count](order-passes-for-fruitless-elections.md).
 
 **Cost.** The office still loses those eight starts, which take up to about 20 s.
 

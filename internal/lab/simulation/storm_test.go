@@ -12,6 +12,7 @@ import (
 	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
 	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/voter"
@@ -121,6 +122,19 @@ func declare(s *simulation.Simulation, office int) {
 	m.Turn(func() { m.Note("is told that office %d failed: %v", office, simulation.NodeOn(m).Declare(text)) })
 }
 
+// overtakeSeal declares an office failed once more when it first sends a seal, and loses that seal for a second.
+func overtakeSeal(s *simulation.Simulation, office int) {
+	drop, lostUntil := s.Drop, time.Duration(0)
+	s.Drop = func(e world.Event) bool {
+		isSeal := e.Message == host.KindToParent && e.Machine.Office == office && e.Peer.Office != office
+		if isSeal && lostUntil == 0 {
+			lostUntil = s.Now() + time.Second
+			s.After(0, func() { declareUnheard(s, office) })
+		}
+		return isSeal && s.Now() < lostUntil || drop != nil && drop(e)
+	}
+}
+
 // storm runs one seed. The seed picks the federation, the crowd, the faults and
 // when they end.
 func storm(t *testing.T, seed uint64) *simulation.Simulation {
@@ -138,6 +152,7 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 			s.After(closes+s.Between(-second/10, second/10), func() {
 				if declare(s, office); seed%3 == 0 {
 					declareUnheard(s, office)
+					overtakeSeal(s, office)
 				}
 			})
 		}
@@ -156,7 +171,12 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 		storm.Revive()
 		expectNobodyLeft(t, s)
 	}
-	if err := s.Finish(patience); err != nil {
+	err := s.Finish(patience)
+	if err == nil && seed%3 == 0 { // a seal that was overtaken may come after the total
+		s.Pass(2 * second)
+		err = s.Finish(patience)
+	}
+	if err != nil {
 		t.Errorf("seed %d: %v", seed, err)
 	}
 	return s
