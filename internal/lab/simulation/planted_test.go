@@ -68,7 +68,7 @@ var plantedBugs = []struct {
 			@`,
 		},
 	}},
-	{"a slot overwritten", "TestSealRacesDeclaration", simulation.ErrSlotChanged.Error(), []patch{{
+	{"a slot overwritten", "TestStorm$", simulation.ErrSlotChanged.Error(), []patch{{
 		"internal/node/rollup/slots.go", "s.conflicts = append(s.conflicts, f.Seal)", "@; if BUG { s.filling = f }",
 	}}},
 	{"an entitlement spent twice", "TestStorm$", simulation.ErrTwoTokens.Error(), []patch{{
