@@ -49,7 +49,6 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 	}
 }
 
-// without disregards each line's comment, so that a function may be renamed or moved.
 // changedUnderManifest5 are the layouts of 0.9.0 that are gone, and why each may be.
 var changedUnderManifest5 = []string{
 	// These pass only between servers, which link only under one version.
@@ -59,6 +58,8 @@ var changedUnderManifest5 = []string{
 	"EntryMark = 131\t# extension", "kindFiling = 1\t# returns",
 	// This is extension.loggedAnswer, whose two old values keep their bytes. Of equal layouts, the last is named.
 	"AppendBool AppendU64\t# witness.Append",
+	// And this is extension.enquire, a question between servers.
+	"AppendU32\t# wire.AppendList",
 	// Arrivals too pass only between servers. A pulse has one more list, and waiters lack their flags: both ends are optional.
 	"# door.Encode", "# door.ParseArrival", "# ballotbox.Entry", "# ballotbox.readPulse", "# ballotbox.WaitersEntry",
 	// A close has one more byte, which is optional too.
@@ -81,6 +82,7 @@ func TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor(t *testing.T) {
 	}
 }
 
+// without disregards each line's comment, so that a function may be renamed or moved.
 func without(lines, others []string) (rest string) {
 	count := map[string]int{}
 	for _, line := range others {

@@ -159,6 +159,28 @@ func TestAParentThatHasMissedAnExtensionAsksTheTown(t *testing.T) {
 	expectNoFailure(t, s)
 }
 
+func TestAParentThatHasMissedAnExtensionHearsItsProvince(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	s.Drop = func(e world.Event) bool {
+		return e.Message == host.KindExtension && e.Peer.Office == heldTop && (e.Machine.Office == heldParent || e.Machine.Office == leaf)
+	}
+	by := 2*s.Manifest.Mixing.Overtime + time.Minute
+	order := recordtest.Signed(s.Federation, must.Get(record.NewExtension(s.Manifest, leaf, record.Extension{Closes: s.Manifest.Referenda[0].Closes.Add(by), Reason: "A flood"})))
+	s.Pass(5 * time.Second)
+	must.Do(insist(t, s, leaf, func(n simulation.Node) (bool, error) { return n.Order(order) }))
+	passUntil(s, heldCloses+by-lastCall-time.Second)
+	killOffice(s, leaf)
+	passUntil(s, heldCloses+by-time.Second)
+	restartOffices(s, leaf)
+	for passUntil(s, heldCloses+by); s.Now() < heldCloses+by+7*time.Second; s.Pass(time.Second / 4) {
+		declare(s, heldParent)
+	}
+	if recordedAsFailed(s, heldTop) {
+		t.Error("a province that is at work is recorded as failed")
+	}
+}
+
 // The holders log M's end, and their answers are lost until the extension has been carried out.
 func TestADeclarationThatRecordsNoFailureBarsNoExtension(t *testing.T) {
 	t.Parallel()

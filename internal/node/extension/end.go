@@ -15,7 +15,7 @@ import (
 // is running, and any later one needs an appeal. A town carries out an extension only once most of its
 // holders have logged the intent in time. The two majorities share a holder, whose log says which came first.
 
-// EndMark is the first byte of the entry that logs an end, which is its own effect. The body of topicEnd follows.
+// EndMark is the first byte of the entry that logs an end, which is its own effect. The town and the declaration of topicEnd follow.
 const EndMark = 0x86
 
 // openEnd checks that an entry has the officials' signatures, so that no parent can forestall an extension by itself.
@@ -30,9 +30,11 @@ func (l *Ledger) openEnd(entry []byte) (_ subject, _ *record.Declaration, valid 
 }
 
 // askedToEnd is for a holder, and for the town itself, which can say that it has closed.
-func (l *Ledger) askedToEnd(from federation.ReplicaID, entry []byte) {
+func (l *Ledger) askedToEnd(from federation.ReplicaID, known time.Time, entry []byte) {
 	switch s, d, valid := l.openEnd(entry); {
 	case !valid || !l.ready:
+	case l.Of(s.office, s.referendum) != nil && l.Of(s.office, s.referendum).Extend.Closes.Unix() > known.Unix():
+		l.show(from, s) // or the asker would take the seal for overdue, and pass over an objection
 	case l.ended[s], s.office == l.Self.Office && l.Closed(s.referendum):
 		l.send(from, l.signed(endedAnswer(s)))
 	case l.isByReplaced(d):
@@ -137,7 +139,8 @@ func (l *Ledger) enquire(s subject, d *record.Declaration) {
 	}
 	if q, now := l.enquiries[s], l.Host.Now(); now >= q.next {
 		q.next = now + tellEvery
-		question := append(wire.AppendU32([]byte{version, topicEnd}, s.office), d.Encode()...)
+		question := wire.AppendU64([]byte{version, topicEnd}, uint64(l.Closes(d.Office, d.Referendum).Unix()))
+		question = append(wire.AppendU32(question, s.office), d.Encode()...)
 		l.ask(askedAbout(l.Manifest, s.office), q.ended, question)
 	}
 }

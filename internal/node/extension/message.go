@@ -17,7 +17,7 @@ const (
 
 	topicIntent = 1 // a notice follows, of an order that the town has yet to carry out
 	topicLogged = 2 // the answer, once the log has it: a subject, u64 closing time in Unix seconds, u8 standing
-	topicEnd    = 3 // u32 town, and a declaration of its failure, or of that of an office above it
+	topicEnd    = 3 // u64 the closing time that the asker knows, u32 town, and a declaration of its failure, or of that of an office above it
 	topicEnded  = 4 // the answer, once no extension can follow: a subject
 	topicNotice = 5 // a notice follows, of an order that the town has carried out
 	topicNoted  = 6 // the answer, once the log has it: a subject, u64 closing time in Unix seconds
@@ -112,7 +112,8 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 			l.takeCleared(c)
 		}
 	case topicEnd:
-		l.askedToEnd(from, append([]byte{EndMark}, r.Rest()...))
+		known := time.Unix(int64(r.U64()), 0)
+		l.askedToEnd(from, known, append([]byte{EndMark}, r.Rest()...))
 	case topicEnded:
 		s := readSubject(r)
 		if signature, valid := l.readSignature(r, from, body); valid {
