@@ -47,7 +47,7 @@ func (b *Book) certify(seal *SignedSeal, reason string, version1 bool) (*Certifi
 	d := canvass.Decide(m, seal.Seal)
 	if d.Withdrawn {
 		if _, mayHold := b.NextToCount(seal.Seal); version1 || !mayHold || seal.WithdrawnEverywhere() {
-			return nil, ErrWithdrawn
+			return nil, b.whyVoid(seal.Seal)
 		}
 		d.Withdrawn, d.PaperCouldChange = false, true
 	}
@@ -76,6 +76,14 @@ func (b *Book) certify(seal *SignedSeal, reason string, version1 bool) (*Certifi
 	})
 }
 
+// whyVoid is for a count that a withdrawal leaves without an outcome, unless more returns come.
+func (b *Book) whyVoid(seal *Seal) error {
+	if owing := slices.Concat(b.Owing(seal), b.unreturnedInGaps(seal)); len(owing) > 0 && !b.Canvass().Decide(b.m, seal).IsVoid() {
+		return cannotFile("paper ballots have yet to be returned. %s", b.nameOwing(owing))
+	}
+	return ErrWithdrawn
+}
+
 // WhatIsUnopened says what officials must do about unopened ballots that could change the outcome.
 func (b *Book) WhatIsUnopened(seal *Seal) string {
 	const because = "the unopened ballots could change the outcome"
@@ -83,6 +91,9 @@ func (b *Book) WhatIsUnopened(seal *Seal) string {
 		return fmt.Sprintf("%s. Open none yet, since %v", because, err)
 	}
 	town, _ := b.NextToCount(seal)
+	if joint := jointCountOf(town, b.AllReturns()); joint != nil {
+		return fmt.Sprintf("%s, so those of %s must be counted. But %s", because, town.ID(b.m), countTogether(b.m, joint))
+	}
 	return fmt.Sprintf("%s, so those of %s must be counted. Open no others, and then certify again", because, town.ID(b.m))
 }
 

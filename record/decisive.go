@@ -16,13 +16,13 @@ func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
 	switch {
 	case slices.ContainsFunc(b.returns[r.Town], func(shown *Return) bool { return shown.BelowFloor(b.m) && r.Recounts(shown) }):
 		return nil // a recount shows nothing new
-	case !opens(r, earlier) && !r.Recounts(earlier):
+	case !opens(r, earlier) && !b.recountsMixed(r, earlier):
 		return errNotUnopened
 	}
 	if err := b.checkAllIn(seal); err != nil && b.supposing(r).checkAllIn(seal) != nil { // a guest's recount may await this one
 		return cannotFile("%v, and %v", ErrBelowFloor, err)
 	}
-	if earlier.Count != nil { // the ballots are mixed, so they matter together or not at all
+	if !opens(r, earlier) { // the ballots are mixed, so they matter together or not at all
 		earlier = &Return{Figures: Figures{Town: r.Town, Revision: r.Revision, Received: r.Count.Ballots(), SetAside: r.Count.Contested}}
 		for _, guest := range r.Guests { // which keeps its contested envelopes
 			if own := b.Standing(guest.Town); own != nil {
@@ -37,6 +37,11 @@ func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
 		return errNotDecisive
 	}
 	return nil
+}
+
+// recountsMixed reports whether a count is of the same towns as the standing one, or as an earlier one whose ballots were then returned as unopened.
+func (b *Book) recountsMixed(r, standing *Return) bool {
+	return r.Recounts(standing) || standing.isUnopened() && slices.ContainsFunc(b.returns[r.Town], r.Recounts)
 }
 
 // supposing returns the book as it would be if a return stood. Nothing may be added to it.
@@ -72,9 +77,9 @@ var (
 )
 
 // opens reports whether a count is of nothing but the ballots that an earlier return left unopened.
-func opens(r, earlier *Return) bool {
-	return earlier != nil && earlier.Count == nil && earlier.Host == nil && len(r.Guests) == 0
-}
+func opens(r, earlier *Return) bool { return earlier.isUnopened() && len(r.Guests) == 0 }
+
+func (r *Return) isUnopened() bool { return r != nil && r.Count == nil && r.Host == nil }
 
 // Recounts reports whether the figures are of the same towns as an earlier count of some ballots, which may be nil.
 func (f *Figures) Recounts(earlier *Return) bool {
@@ -114,6 +119,9 @@ func (b *Book) bundles(seal *Seal, withContested bool) bundles {
 	closed(&u.poll.whole.Paper)
 	for i := range u.poll.areas {
 		closed(&u.poll.areas[i].Paper)
+	}
+	if seal.Withdrawn > 0 && !u.poll.mayHold() { // there is no outcome, whatever they hold
+		u.cases = nil
 	}
 	for _, town := range b.Towns(b.Office) {
 		one := bundle{town: town, ballots: closed(new(b.SumOf(town)))}

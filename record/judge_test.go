@@ -7,7 +7,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/record"
 	rt "referendum/record/recordtest"
 )
@@ -224,12 +223,22 @@ func TestADecisiveRecountMayChangeItsGuestsNumber(t *testing.T) {
 }
 
 func TestADecisiveCountShowsNoFormerGuest(t *testing.T) {
-	known.Bug(t, "decisive-count-shows-a-neighbour", "the count of B follows")
+	t.Parallel()
 	c := newCanton(true, nil)
-	joint := rt.Returned(c.Federation, rt.Hosting(rt.PaperCount(c.Federation, "C", 16, 14), rt.Uncounted(c.Federation, "B", 2, "C")))
-	if record.CheckSubtraction(c.Manifest, c.opened("C", 16, 12).Return, []*record.Return{joint.Return}) == nil {
-		t.Error("the count of B follows")
-	}
+	f, seal := c.Federation, c.seal(online(20, 20, 0))
+	guest := rt.Uncounted(f, "B", 2, "C")
+	takenBack := []record.Figures{guest, rt.Hosting(rt.PaperCount(f, "C", 16, 14), guest), rt.Revised(rt.Uncounted(f, "B", 2, ""), 2), rt.Revised(rt.Uncounted(f, "C", 28, ""), 3)}
+	next := func(figures record.Figures) record.Filing { return rt.Returned(f, rt.Via(rt.Revised(figures, 4), 0)) }
+	alone := next(rt.PaperCount(f, "C", 16, 12))
+	expectRefusal(t, "alone", c.whole(takenBack...).Judge(alone, seal, nil), "only with those again")
+	expectRefusal(t, "certifying", second(c.whole(takenBack...).Certify(seal, "")), "only with those again")
+
+	back := c.whole(append(takenBack, rt.Revised(guest, 3))...)
+	expectRefusal(t, "together, below the floor", back.Judge(next(contesting(rt.Hosting(rt.PaperCount(f, "C", 15, 12), guest), 3)), seal, nil), "")
+
+	other := rt.Uncounted(f, "D", 2, "C")
+	misnamed := c.whole(append(takenBack, rt.Uncounted(f, "D", 2, ""), rt.Revised(rt.Hosting(rt.PaperCount(f, "C", 16, 14), other), 2))...)
+	expectRefusal(t, "a guest that was misnamed", misnamed.Judge(next(rt.PaperCount(f, "B", 2, 0)), c.seal(online(48, 20, 0)), nil), "")
 }
 
 func TestADecisiveRecountKeepsItsGuestsEnvelopesInTheQuorum(t *testing.T) {

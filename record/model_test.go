@@ -161,7 +161,7 @@ func (n *night) draft(p *parish, careless bool) *record.Return {
 
 // hand gives an office a return, and reports whether it was taken.
 func (n *night) hand(p *parish, r *record.Return) bool {
-	if r == nil || record.CheckSubtraction(n.Manifest, r, n.published) != nil {
+	if r == nil || record.CheckNewCount(n.Manifest, r, n.published) != nil {
 		return false
 	}
 	book, log := n.books[r.HandedTo], new(n.logs[p.Office])
@@ -175,16 +175,13 @@ func (n *night) hand(p *parish, r *record.Return) bool {
 		return false
 	}
 	must.Do(book.Add(r.Filing()))
-	repeats := slices.ContainsFunc(n.published, r.Repeats) // which nobody can tell from the correction of a misnamed guest
 	n.published, p.spoken, p.misled = append(n.published, r), true, r.HandedTo != p.Office && !p.failed && (r.Logged == 0 || r.Registered != p.registered)
 	if pile := n.pileOf(p); r.Count != nil && !p.opened && !p.withdrawn && !slices.ContainsFunc(n.piles, func(other []*parish) bool { return slices.Equal(pile, other) }) {
 		sum := map[*parish]int{}
 		for _, part := range pile {
 			sum[part] = 1
 		}
-		if !repeats {
-			n.checkSecrecy(n.piles, sum)
-		}
+		n.checkSecrecy(n.piles, sum)
 		n.piles = append(n.piles, pile)
 	}
 	n.require(!p.withdrawn || r.Received == 0, "a withdrawn town has given a count")
@@ -207,7 +204,7 @@ func (n *night) regroup(p, host *parish) {
 		refuses := func(office int) bool {
 			return record.CheckSubtraction(n.Manifest, r, n.books[office].AllReturns()) != nil
 		}
-		if r == nil || r.BelowFloor(n.Manifest) || record.CheckSubtraction(n.Manifest, r, published) != nil || slices.ContainsFunc([]int{row.Office, row.area, 0}, refuses) {
+		if r == nil || r.BelowFloor(n.Manifest) || record.CheckNewCount(n.Manifest, r, published) != nil || slices.ContainsFunc([]int{row.Office, row.area, 0}, refuses) {
 			p.host = former
 			return
 		}
@@ -224,13 +221,47 @@ func (n *night) open(p *parish) bool {
 	if !p.small() || p.opened || p.withdrawn || p.host != nil || len(n.pileOf(p)) > 1 {
 		return false
 	}
-	matters := n.canMatter(p)
+	matters, wasVoid := n.canMatter(p), n.isVoid()
 	p.opened = true
 	if p.opened = n.hand(p, n.draft(p, false)); p.opened {
 		n.require(matters, "a needless small count is published")
+		n.require(!slices.ContainsFunc(n.piles, p.isMixedIn), "a small count shows a neighbour's")
+		n.require(!wasVoid, "a small count is published for a vote that has no outcome")
 		n.met["a small count"]++
 	}
 	return p.opened
+}
+
+func (p *parish) isMixedIn(pile []*parish) bool {
+	return slices.Contains(pile, p) && slices.ContainsFunc(pile, func(other *parish) bool { return other != p && other.ballots() > 0 })
+}
+
+// rejoin has unopened ballots counted with all that they were ever mixed with, and with those that these have been mixed with.
+func (n *night) rejoin(p *parish) {
+	all := []*parish{p}
+	for i := 0; i < len(all); i++ {
+		for _, pile := range n.piles {
+			for _, other := range pile {
+				if slices.Contains(pile, all[i]) && !slices.Contains(all, other) {
+					all = append(all, other)
+				}
+			}
+		}
+	}
+	for _, other := range all[1:] {
+		if other.host = p; other.ballots() == 0 {
+			other.host = nil
+		}
+	}
+	for _, row := range all {
+		n.hand(row, n.draft(row, false))
+		n.deliver(row.Office, 0)
+	}
+	n.met["a joint count that came back"]++
+}
+
+func (n *night) isVoid() bool {
+	return n.books[0].Canvass().Decide(n.Manifest, n.sealed[0].Seal.Seal).IsVoid()
 }
 
 func (n *night) deliver(from, to int) {
@@ -311,6 +342,7 @@ func (n *night) checkSecrecy(piles [][]*parish, sum map[*parish]int) {
 func (n *night) certify() error {
 	book, seal := n.books[0], n.sealed[0].Seal
 	c, err := book.Certify(seal, "No more will come")
+	n.require(errors.Is(err, record.ErrWithdrawn) == n.isVoid(), "the certificate and the results differ on whether the vote is void")
 	if err != nil {
 		return err
 	}
@@ -379,7 +411,10 @@ func (n *night) finish() {
 		}
 		n.open(n.parishes[n.IntN(len(n.parishes))])
 		if town, found := book.NextToCount(seal); found {
-			n.open(n.parishes[slices.IndexFunc(n.parishes, func(p *parish) bool { return p.Town == town })])
+			p := n.parishes[slices.IndexFunc(n.parishes, func(p *parish) bool { return p.Town == town })]
+			if !n.open(p) && slices.ContainsFunc(n.piles, p.isMixedIn) {
+				n.rejoin(p)
+			}
 		}
 	}
 	n.require(false, "the true count cannot be certified: "+err.Error())

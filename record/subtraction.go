@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -54,11 +55,31 @@ func (r *Return) Repeats(earlier *Return) bool {
 	return reflect.DeepEqual(r.Count, earlier.Count) && r.SharesBallots(earlier)
 }
 
-// CheckSubtraction makes sure that no count of too few ballots follows from a return and those published before it, unless it did without it.
+// Exchanges returns how many ballots a return has in place of another town's in an earlier count, while it repeats that count's figures.
+// Either the town was misnamed there, or the two have voted alike. Only officials know which.
+func (r *Return) Exchanges(earlier *Return) uint64 {
+	if own, other := pileOf(r), pileOf(earlier); r.Repeats(earlier) && other.without(own) > 0 {
+		return own.without(other)
+	}
+	return 0
+}
+
+// CheckSubtraction is [CheckNewCount], unless a return can be a correction of whose ballots an earlier count had.
 func CheckSubtraction(m *federation.Manifest, r *Return, published []*Return) error {
+	if slices.ContainsFunc(published, r.Repeats) {
+		return nil
+	}
+	return CheckNewCount(m, r, published)
+}
+
+// CheckNewCount makes sure that no count of too few ballots follows from a return and those published before it, unless it did without it.
+func CheckNewCount(m *federation.Manifest, r *Return, published []*Return) error {
+	if r.BelowFloor(m) { // see also [Book.CheckDecisive]
+		return checkNeverMixed(m, r, published)
+	}
 	own := pileOf(r)
 	linked, ballots := linkedTo(own, published)
-	if len(linked) == 0 || r.BelowFloor(m) || slices.ContainsFunc(linked, r.Repeats) { // see [Book.CheckDecisive] for the second
+	if len(linked) == 0 {
 		return nil
 	}
 	search := subtraction{steps: maxSubtractionSteps}
@@ -86,6 +107,43 @@ func CheckSubtraction(m *federation.Manifest, r *Return, published []*Return) er
 			linked[0].Revision, linked[0].Town.ID(m), m.PaperFloor)
 	}
 	return nil
+}
+
+// checkNeverMixed refuses to count a few ballots alone that a count has had together with others, since it would show those too.
+func checkNeverMixed(m *federation.Manifest, r *Return, published []*Return) error {
+	shown := func(earlier *Return) bool { return earlier.Town == r.Town && r.Recounts(earlier) }
+	if joint := jointCountOf(r.Town, published); joint != nil && len(r.Guests) == 0 && !slices.ContainsFunc(published, shown) {
+		return cannotFile("%v, and %s", ErrBelowFloor, countTogether(m, joint))
+	}
+	return nil
+}
+
+// jointCountOf returns the last count that had a town's ballots together with others, or nil.
+// It leaves out one that was corrected, and any other town that has turned out to have none.
+func jointCountOf(town Town, published []*Return) *Return {
+	last := map[Town]*Return{}
+	for _, r := range published {
+		if last[r.Town] == nil || r.Revision >= last[r.Town].Revision {
+			last[r.Town] = r
+		}
+	}
+	for i, r := range slices.Backward(published) {
+		p := pileOf(r)
+		if p[town] == 0 || slices.ContainsFunc(published[i+1:], r.Repeats) {
+			continue
+		}
+		for other := range p {
+			if now := last[other]; other != town && (now == nil || now.Count == nil || now.ownOpened() > 0) {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+func countTogether(m *federation.Manifest, joint *Return) string {
+	return fmt.Sprintf("they were counted with others in return number %d of %s, so they can be counted only with those again. "+
+		"If they were never in it, that town first gives the same figures with its true neighbours", joint.Revision, joint.Town.ID(m))
 }
 
 func showsNeighbour(m *federation.Manifest, earlier *Return) error {

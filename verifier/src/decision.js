@@ -67,6 +67,7 @@ export function decide(...vote) {
  */
 export function decides(seal, book, town, ballots) {
   const { rule } = book.rules.referendum;
+  if (seal.withdrawn > 0 && !standingOf(rule, seal, book, true).mayHold) return false;
   const offices = [seal.office, ...rule.areas.map(({ office }) => office)];
   let counted = offices.map((office) => leftOut(seal, office, book, true));
   /** @type {(from: Office, n: number) => typeof counted} */

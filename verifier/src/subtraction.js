@@ -34,13 +34,27 @@ export function showsTooFew(made, published, rules) {
     linked = published.filter((other) => meets(ballots, other));
     ballots = new Map([...linked, made].flatMap((one) => [...pileOf(one)]));
   }
-  if (linked.length === 0 || rules.belowFloor(made) || linked.some((other) => repeats(made, other))) return false;
+  if (linked.length === 0 || linked.some((other) => repeats(made, other))) return false;
+  if (rules.belowFloor(made)) return made.guests.size === 0 && wasOnlyMixed(made.town, published);
   const towns = [...ballots].sort(([, a], [, b]) => b - a);
   const [first, ...others] = [made, ...linked].map(pileOf).map((pile) => towns.map(([town]) => Number(pile.has(town))));
   const sizes = towns.map(([, n]) => n);
   const uncorrected = others.filter((_, i) => !linked.slice(i + 1).some((later) => repeats(linked[i], later)));
   if (leaves(sizes, 0, first, uncorrected)) return false;
   return linked.some((other) => meets(own, other) && differences(own, pileOf(other)).some((n) => rules.tooFew(n))) || leaves(sizes, rules.m.paperFloor - 1, first, others);
+}
+
+/**
+ * Whether a town's ballots were counted with others, and never alone.
+ * @param {import("./filing.js").Town} town
+ * @param {Return[]} published
+ */
+function wasOnlyMixed(town, published) {
+  const last = new Map(published.toSorted((a, b) => a.revision - b.revision).map((made) => [made.town, made]));
+  const hasBallots = (/** @type {Return | undefined} */ now) => !now?.count || now.received > now.count.contested;
+  if (published.some((made) => made.guests.size === 0 && pileOf(made).has(town))) return false;
+  return published.some((made, i) => pileOf(made).has(town) && !published.slice(i + 1).some((later) => repeats(made, later)) &&
+    [...pileOf(made).keys()].some((other) => other !== town && hasBallots(last.get(other))));
 }
 
 /**

@@ -32,7 +32,7 @@ func (k *Knowledge) Drafts(rows []Row, recount bool) (drafts []Draft, _ error) {
 	for _, row := range rows {
 		draft, err := k.draft(row, guests[subject{row.Referendum, row.Town}], recount)
 		if err == nil && !draft.Filed {
-			err = cmp.Or(k.checkSecrecy(draft.Return, published[row.Referendum], row.Miscounted), k.tryOut(draft.Return, trials))
+			err = cmp.Or(k.checkSecrecy(draft.Return, published[row.Referendum], row.Miscounted, recount), k.tryOut(draft.Return, trials))
 			published[row.Referendum] = append(published[row.Referendum], draft.Return)
 		}
 		if err != nil {
@@ -106,9 +106,6 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 	m, earlier, last := k.m, k.returns(row.Referendum, row.Town), k.latest(row.Referendum, row.Town)
 	if own := (shelf{row.Town.Office, row.Referendum}); k.books[own] != nil && k.registers[own].Unfinished {
 		return Draft{}, fmt.Errorf("the polls are open until %s", m.Local(m.Referenda[row.Referendum].PaperCloses).Format(time.RFC3339))
-	}
-	if unread := last == nil && row.HandedTo == row.Town.Office && !k.knowsAll(row.Referendum, row.Town); unread && recount && row.Reason != "" && row.Count != nil {
-		return Draft{}, errors.New("no office that answers has the return that this is to supersede, so the two could show a choice. Try again when the others are back")
 	}
 	registered, err := k.registeredFor(row, last)
 	if err != nil {

@@ -112,3 +112,14 @@ func TestAWithdrawalInAnotherProvinceBarsNoReturn(t *testing.T) {
 	o.down[f.Office("O-1")], o.down[f.Office("O-1-0")] = true, true
 	must.Do(o.enter(t, "town,registered,received,yes,no,blank,via,reason\nO-1-0,40,40,30,10,0,TOP,Off\n", false))
 }
+
+func TestEqualFiguresCorrectAGuestOnlyIfOfficialsSaySo(t *testing.T) {
+	t.Parallel()
+	const header = "town,received,yes,no,blank,counted_with,unopened,miscounted,reason\n"
+	o := newVillages()
+	o.registered["M2"] = 7
+	must.Do(o.enter(t, header+"M0,60,41,20,0,,,,\nM1,1,,,,M0,,,\n", false))
+	const exchange = header + "M1,1,,,,,1,,Wrong\nM2,1,,,,M0,,,\nM0,60,41,20,0,,,"
+	o.expectRefusal(t, exchange+",Wrong\n", true, "give 1 as miscounted")
+	must.Do(o.enter(t, exchange+"1,Wrong\n", true))
+}

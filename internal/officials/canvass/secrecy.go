@@ -3,6 +3,7 @@ package canvass
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -55,16 +56,33 @@ func (k *Knowledge) unheardHosts(rows []Row) (hosts []subject) {
 	return hosts
 }
 
-func (k *Knowledge) checkSecrecy(r *record.Return, published []*record.Return, miscounted uint64) error {
+func (k *Knowledge) checkSecrecy(r *record.Return, published []*record.Return, miscounted uint64, recount bool) error {
 	if r.Count == nil {
 		return nil
+	}
+	if unread := r.Revision == 1 && r.HandedTo == r.Town.Office && !k.knowsAll(r.Referendum, r.Town); unread && recount && r.Reason != "" {
+		return errors.New("no office that answers has the return that this is to supersede, so the two could show a choice. Try again when the others are back")
 	}
 	district := k.m.Referenda[r.Referendum].District
 	if hosts := k.formerHosts(r.Referendum, r.Town, r.Guests); len(hosts) > 0 && k.books[shelf{district, r.Referendum}] == nil {
 		return fmt.Errorf("some of its ballots were to be counted with those of %s, and %s cannot be asked which counts of them are public. Try again when it answers",
 			hosts[0].ID(k.m), k.m.Offices[district].ID)
 	}
-	return cmp.Or(record.CheckSubtraction(k.m, r, published), checkRejected(k.m, r, published), k.checkDifference(r, published, miscounted))
+	return cmp.Or(record.CheckSubtraction(k.m, r, published), checkExchange(k.m, r, published, miscounted),
+		checkRejected(k.m, r, published), k.checkDifference(r, published, miscounted))
+}
+
+// checkExchange takes equal figures for the correction of a misnamed town only if officials say so. Two true counts can be equal too.
+func checkExchange(m *federation.Manifest, r *record.Return, published []*record.Return, miscounted uint64) error {
+	for _, earlier := range slices.Backward(published) {
+		if ballots := r.Exchanges(earlier); ballots > 0 {
+			if err := record.CheckNewCount(m, r, published); err != nil && ballots != miscounted {
+				return fmt.Errorf("%w. If these are the very same ballots, and a town was misnamed, give %d as miscounted", err, ballots)
+			}
+			break
+		}
+	}
+	return nil
 }
 
 // checkDifference keeps officials from showing a late envelope's choice by mistake. Only they can tell such an

@@ -58,7 +58,7 @@ func CheckKnownBeneath(all ...*Result) error {
 // isLostDistrict reports whether a result is that of a silent district which another result has as failed.
 // Nobody can record that in its own question.
 func (r *Result) isLostDistrict(others []*Result) bool {
-	return r.Office.ID == r.Referendum.District && r.Office.Cause == NoReply && slices.ContainsFunc(others, func(other *Result) bool {
+	return r.Office.ID == r.Referendum.District && (r.Office.Cause == NoReply || r.Office.Cause == NotArchived) && slices.ContainsFunc(others, func(other *Result) bool {
 		return slices.ContainsFunc(other.Beneath, func(a Area) bool { return a.ID == r.Office.ID && (a.declared || a.lost) })
 	})
 }
