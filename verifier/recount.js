@@ -1,6 +1,6 @@
 #!/usr/bin/env node
 // The command: flags and printing only.
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { openArchive, OtherVote } from "./src/archive.js";
 import { recount } from "./src/recount.js";
@@ -11,6 +11,7 @@ const usage = `Usage: node recount.js ARCHIVE [--manifest FILE] [--json]
 Recounts every total of a whole archive, offline.
 
   --manifest FILE  The manifest that you trust. The archive must hold the same one.
+                   The amendments in FILE.amendments count too.
   --json           Print the total of every office, and every finding, as JSON.
 
 Exits with 0 if all is right, 1 if it could not start or print, 2 if data is wrong, and 3 if files are missing.`;
@@ -26,7 +27,8 @@ function main() {
   }
   if (positionals.length !== 1) throw new Error(`name one archive\n\n${usage}`);
   const trusted = values.manifest === undefined ? undefined : readFileSync(values.manifest);
-  const report = recount(openArchive(positionals[0], trusted));
+  const beside = `${values.manifest}.amendments`;
+  const report = recount(openArchive(positionals[0], trusted, trusted && existsSync(beside) ? readFileSync(beside) : undefined));
   process.stdout.write(`${values.json ? JSON.stringify(asJson(report), null, 2) : asText(report)}\n`);
   return statusOf(report);
 }

@@ -35,7 +35,7 @@ type returnCmd struct {
 
 	Via        string `placeholder:"OFFICE" help:"Hand the return to this office above, since the town's own has failed."`
 	Recount    bool   `help:"Supersede the town's earlier return."`
-	Miscounted string `placeholder:"N" help:"By how many ballots the earlier return was off, if all of them were mixed in the box."`
+	Miscounted string `placeholder:"N" help:"By how many ballots the earlier return was off, if all of them were mixed in the box, or it gave them to the wrong town."`
 	Reason     string `placeholder:"TEXT" help:"Why, for --recount, --via and --unregistered. It is published."`
 	signing
 	errand

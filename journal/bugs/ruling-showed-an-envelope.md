@@ -13,3 +13,5 @@
 **Test.** `canvass.TestNoRulingOnOneEnvelopeShowsItsChoice` and `TestARulingIsPublishedOnlyIfTheOutcomeCanDependOnIt`.
 
 **What that missed.** A second model found that envelopes which were ruled invalid passed for cover, and that a guest's decisive envelope was refused. `canvass.TestRejectedEnvelopesHideNoAdmittedOne` shows the first.
+
+**Why *recount-shows-a-ballot* stays.** Take a box with 1,101 ballots and a return of 1,100. In one town the last ballot stuck to another in the box, and in the other it came late in an envelope. Both towns have the same log, the same first return and the same second command. So a program takes both or neither, and refusing the first would leave a false count that nobody can correct.

@@ -12,4 +12,4 @@
 
 **Test.** `record.TestSubtractionIsJudgedOnEveryTownsCounts` and `TestRandomCountsAgreeWithAPlainModel`.
 
-**Still open.** The random model passes seeds up to 6,988. In the next, two joint counts with one guest are equal by chance, and a third count then leaves a small one by subtraction. That was not traced further.
+**Seed 6989** of the random test. Two hosts with two ballots each counted the same guest in turn, and got the same figures. The second count passed as a correction, and showed that both hosts had voted alike. The third count, at which the test noticed, was an empty one. The command now takes equal figures for a correction only if officials give `--miscounted`, and otherwise refuses them like any others. The test no longer excuses them. `canvass.TestEqualFiguresCorrectAGuestOnlyIfOfficialsSaySo` fails without that.

@@ -66,17 +66,31 @@ function readAmendment(m, r) {
   return { office, server, key, body, hash: message, signers: signatures.map((s) => s.seat), board };
 }
 
+/** @type {(m: Manifest, file: Buffer) => boolean} Whether a file of amendments has a sound beginning, with another manifest's hash. */
+export function isOfAnotherVote(m, file) {
+  const head = Buffer.from("referendum amendments\n\x01");
+  return file.subarray(0, head.length).equals(head) && !file.subarray(head.length, head.length + 32).equals(m.hash);
+}
+
 /**
- * Checks a file of amendments, and gives each office its own.
+ * Checks a file of amendments.
  * @param {Manifest} m
  * @param {Buffer} file
  */
-export function amend(m, file) {
-  const listed = decode(file, (r) => {
+export function readAmendments(m, file) {
+  return decode(file, (r) => {
     r.version("referendum amendments\n");
     must(m.version >= 5 && r.take(32).equals(m.hash), "they are those of another vote");
     return r.list(() => readAmendment(m, r));
   });
+}
+
+/**
+ * Gives each office its own amendments.
+ * @param {Manifest} m
+ * @param {ReturnType<typeof readAmendments>} listed
+ */
+export function amend(m, listed) {
   const amendments = listed.filter((item) => "server" in item);
   for (const amendment of amendments) (amendment.office.amendments ??= []).push(amendment);
   takeCutoffs(m, listed.filter((item) => "kept" in item));

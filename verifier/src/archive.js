@@ -1,6 +1,7 @@
 // The files of an archive: "The archive" in docs/auditors.md.
 import { existsSync, readdirSync, readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
+import { isOfAnotherVote, readAmendments } from "./amendments.js";
 import { about, Missing, must } from "./fault.js";
 import { parseManifest } from "./manifest.js";
 
@@ -65,11 +66,12 @@ export class Folder {
 /**
  * @param {string} dir
  * @param {Buffer} [trusted] The manifest that the archive must hold.
+ * @param {Buffer} [amendments] Those that go with it.
  */
-export function openArchive(dir, trusted) {
+export function openArchive(dir, trusted, amendments) {
   const root = new Folder(dir);
   root.parse("format", (file) => must(file.toString() === "referendum archive 1\n", "it is unknown"));
   const m = root.parse("manifest", parseManifest);
   if (trusted && !parseManifest(trusted).hash.equals(m.hash)) throw new OtherVote("the archive's manifest is not the one that you trust");
-  return { m, root, offices: root.folder("offices") };
+  return { m, root, offices: root.folder("offices"), own: amendments && !isOfAnotherVote(m, amendments) ? readAmendments(m, amendments) : [] };
 }

@@ -1,6 +1,6 @@
 // Walks the tree of offices: "What is checked" in docs/auditors.md.
 import { learnBoards } from "./board.js";
-import { amend } from "./amendments.js";
+import { amend, readAmendments } from "./amendments.js";
 import { Book } from "./book.js";
 import { strayCut } from "./cuts.js";
 import { decide, standingOf } from "./decision.js";
@@ -53,9 +53,9 @@ import { decode, hex } from "./wire.js";
  * Recounts every referendum. It gives a seal as a total only if all that it counts was recounted.
  * @param {ReturnType<typeof import("./archive.js").openArchive>} archive
  */
-export function recount({ m, root, offices }) {
+export function recount({ m, root, offices, own }) {
   const walk = new Walk(m, offices);
-  if (root.has("amendments")) walk.takeAmendments(root); // before any signature of a server is checked
+  walk.takeAmendments(root, own); // before any signature of a server is checked
   walk.readBoards();
   walk.visit(m.top, []);
   walk.checkMoves();
@@ -180,10 +180,14 @@ class Walk {
     }
   }
 
-  /** @param {Folder} root */
-  takeAmendments(root) {
-    const amendments = this.attempt({ office: this.m.top, owed: true }, () => root.parse("amendments", (file) => amend(this.m, file)));
-    for (const { office, server } of amendments ?? []) this.findings.push({ kind: "note", office: office.id, text: `its server ${server} got a new key by an amendment` });
+  /**
+   * @param {Folder} root
+   * @param {ReturnType<typeof readAmendments>} own The auditor's, since an archive's maker can leave some out.
+   */
+  takeAmendments(root, own) {
+    const amendments = this.attempt({ office: this.m.top, owed: true }, () =>
+      (root.has("amendments") ? root.parse("amendments", (file) => amend(this.m, [...readAmendments(this.m, file), ...own])) : amend(this.m, own)));
+    for (const { office, server } of new Map(amendments?.map((one) => [one.hash.toString("hex"), one])).values()) this.findings.push({ kind: "note", office: office.id, text: `its server ${server} got a new key by an amendment` });
   }
 
   /** @param {Part} part */

@@ -5,7 +5,7 @@ import { digest, sha256 } from "../src/crypto.js";
 import { messageOf, readStatement } from "../src/statement.js";
 import { decode, u16, u32, u8 } from "../src/wire.js";
 import { indexOf, keyOf, m } from "./federation.js";
-import { bothSay, flipped, written } from "./programs.js";
+import { bothSay, flipped, referendum, verifier, written } from "./programs.js";
 import { publish } from "./publish.js";
 import { bytes, cat } from "./wire.js";
 
@@ -32,6 +32,13 @@ test("a new key counts only with its amendment, and gives its replica no second 
   assert.match(bothSay(written(t, filesWith(0).set("amendments", amendments())), 0), /server 1 got a new key/);
   bothSay(written(t, filesWith(0)), 2);
   bothSay(written(t, filesWith(1).set("amendments", amendments())), 2);
+});
+
+test("an auditor's own amendments count", (t) => {
+  const files = filesWith(0);
+  const own = written(t, new Map([["manifest", files.get("manifest") ?? assert.fail()], ["manifest.amendments", amendments()]]));
+  const args = [written(t, files), "--manifest", `${own}/manifest`];
+  assert.deepEqual([verifier(...args).status, referendum("audit", ...args).status], [0, 0]);
 });
 
 // The parent has replaced its official 0.

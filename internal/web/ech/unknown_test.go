@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/audit"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
@@ -97,10 +98,14 @@ func TestALostTownsOwnQuestionHoldsUpNoDelivery(t *testing.T) {
 			return rt.Sealed(f, federal, office, 30, 20, 1)
 		})
 		n.StopOffice(town)
-		answer := httptest.NewRecorder()
-		web.Results(results.Live(n.Client()), must.Get(results.ReadTexts(nil))).ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/TOP.ech-0252.xml", nil))
-		if answer.Code != want {
-			t.Errorf("the town is recorded as failed: %v; the status is %d", failed, answer.Code)
+		dir := t.TempDir()
+		must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+		for _, source := range []results.Source{results.Live(n.Client()), results.Archived(must.Get(audit.OpenArchive(dir)))} {
+			answer := httptest.NewRecorder()
+			web.Results(source, must.Get(results.ReadTexts(nil))).ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/TOP.ech-0252.xml", nil))
+			if answer.Code != want {
+				t.Errorf("the town is recorded as failed: %v; the status from %T is %d: %.200s", failed, source, answer.Code, answer.Body)
+			}
 		}
 	}
 }
