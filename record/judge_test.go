@@ -238,7 +238,7 @@ func TestADecisiveCountShowsNoFormerGuest(t *testing.T) {
 
 	other := rt.Uncounted(f, "D", 2, "C")
 	misnamed := c.whole(append(takenBack, rt.Uncounted(f, "D", 2, ""), rt.Revised(rt.Hosting(rt.PaperCount(f, "C", 16, 14), other), 2))...)
-	expectRefusal(t, "a guest that was misnamed", misnamed.Judge(next(rt.PaperCount(f, "B", 2, 0)), c.seal(online(48, 20, 0)), nil), "")
+	expectRefusal(t, "a guest that was misnamed", misnamed.Judge(next(rt.PaperCount(f, "B", 2, 0)), c.seal(online(50, 20, 0)), nil), "")
 }
 
 func TestADecisiveRecountKeepsItsGuestsEnvelopesInTheQuorum(t *testing.T) {

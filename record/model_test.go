@@ -291,12 +291,32 @@ func (n *night) due(p *parish) [2]uint64 {
 	return p.paper
 }
 
-// canMatter tries every way in which the unopened ballots can have been cast.
+// canMatter also asks, after a withdrawal, whether the ballots decide if the outcome holds against all who are left out.
 func (n *night) canMatter(own *parish) bool {
+	if !slices.ContainsFunc(n.parishes, func(p *parish) bool { return p.withdrawn }) {
+		return n.turns(own, [2]uint64{})
+	}
+	return n.turns(own, [2]uint64{1, 0}) || n.turns(own, [2]uint64{0, 1})
+}
+
+func (n *night) leftOut(p *parish) uint64 {
+	switch sum := n.books[0].SumOf(p.Town); {
+	case p.withdrawn:
+		return p.registered
+	case p.failed:
+		return max(p.Electorate(n.Manifest, 0), sum.Received) - sum.Received + sum.Contested
+	}
+	return p.contested
+}
+
+// turns tries every way in which the unopened ballots can have been cast. Each voter who is left out casts a given ballot.
+func (n *night) turns(own *parish, leftOut [2]uint64) bool {
 	supposed := map[*parish][2]uint64{}
 	with := func(yes uint64) bool {
 		supposed[own] = [2]uint64{yes, own.ballots() - yes}
-		return n.passes(func(p *parish) [2]uint64 { return supposed[p] })
+		return n.passes(func(p *parish) [2]uint64 {
+			return [2]uint64{supposed[p][0] + leftOut[0]*n.leftOut(p), supposed[p][1] + leftOut[1]*n.leftOut(p)}
+		})
 	}
 	var try func(rest []*parish) bool
 	try = func(rest []*parish) bool {

@@ -14,6 +14,7 @@
 | A running `results --listen` missed a district whose replicas had all moved | It asked nobody who knew. It now calls a silent office's keepers, whose answers bring the amendments | `results.TestARunningReaderLearnsWhereASilentDistrictHasMoved` |
 | A town's majority was called unknown for contested envelopes that had never left it | They were counted among the ballots that went to its host | `web.TestAGuestsContestedEnvelopesCrossNoBorder` |
 | nginx sent Brotli for `br;q=0` | Its rule ignored the weight | "behind nginx" in `page.TestBrowser` |
+| A failed province's own list had its towns' online ballots in their totals | Only a failure beneath the result's office left them out | `results.TestAFailedProvincesOwnListHasOnlyPaper` |
 | From an archive, a lost town's own question blocked the canton's delivery | Only a live office could be silent | `ech.TestALostTownsOwnQuestionHoldsUpNoDelivery` |
 | The second verifier failed an archive that the audit passed with the auditor's own amendments | It did not read those beside `--manifest` | "an auditor's own amendments count" in verifier/test/amendments.test.js |
 

@@ -132,3 +132,12 @@ func TestASilentDistrictLeavesTimeForAnOfficesOwnBook(t *testing.T) {
 	r := must.Get(results.NewReader(silentDistrict{results.Live(n.Client()), t.Context().Done()}).Read(t.Context(), 0, n.Office("O-1"), results.Alone))
 	wantWritten(t, results.WriteText, r, "Received: 40", "There may be more of them")
 }
+
+func TestAFailedProvincesOwnListHasOnlyPaper(t *testing.T) {
+	t.Parallel()
+	for _, a := range read(t, start(t, "O-0", ""), "O-0", results.Children).Beneath {
+		if a.Count == nil || a.Shown().Ballots != 0 {
+			t.Errorf("%s has sealed %v, and shows %v", a.ID, a.Count, a.Shown())
+		}
+	}
+}

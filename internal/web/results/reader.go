@@ -143,7 +143,8 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		r.explain(ctx, here, result)
 	}
 	if depth != Alone {
-		result.Beneath = r.beneath(ctx, branch{key: here, seal: seal, nearest: cmp.Or(seal, nearest), failure: result.Failure, depth: depth})
+		lost := result.Failure != nil && seal == nil // its own total then has only paper
+		result.Beneath = r.beneath(ctx, branch{key: here, seal: seal, nearest: cmp.Or(seal, nearest), failure: result.Failure, lost: lost, depth: depth})
 	}
 	if !result.Office.ExtendedBeneath.IsZero() {
 		r.askParentsForHours(ctx, result, pointers(result.Beneath))
