@@ -158,6 +158,11 @@ func (r *Replica) inReach(s *panelist) bool {
 	return r.answersWithin(overdue)(s) && !r.isLate(s)
 }
 
+// isRunning also holds for a keeper that is blank or full, or has not been asked lately.
+func (r *Replica) isRunning(s *panelist) bool {
+	return s.answered && r.answersWithin(overdue)(s) || r.hasAnsweredLately(s)
+}
+
 func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNow()) }
 
 // lineIsFull reports whether keepers' answers may be waiting behind a long message.

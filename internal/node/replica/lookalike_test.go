@@ -49,14 +49,35 @@ func TestNoEntryRestsOnAKeeperThatAStartSkips(t *testing.T) {
 	g.expectRebuild(10 * time.Second)
 }
 
-// One keeper's failure stops no office. So the dark one may have the last copy of an entry.
+// The last keeper is only cut off, and runs on. All that it sees is what it sees of a power cut at the office.
+func TestNoEntryRestsOnAKeeperInPlaceOfTheLast(t *testing.T) {
+	g := newGroupWithOneKeeperLeft(t)
+	restore, mend := backUp(g.machines...), g.sever(g.machines, g.witnesses[3:])
+	start(g.witnesses[:3]...)
+	g.propose(0, "offered")
+	g.Run(2 * time.Second)
+	_, _ = g.order(g.witnesses[3], g.machines...)
+	cutPower(slices.Concat(g.machines, g.witnesses[:3])...)
+	mend()
+	restore()
+	g.expectRebuild(10 * time.Second)
+}
+
+// An office goes on without one keeper office, or a minority of each. So the dark ones may have the last copy of an entry.
 func TestStartWaitsForADarkKeeperThatWasNeverLeftOut(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.commit("a")
-	if !g.offerBehindAPowerCut(g.witnesses[3:6], g.witnesses[:3]) {
-		t.Fatal("the entry has not counted")
+	for _, isOffice := range []bool{true, false} {
+		g := newGroup(t, 1, 3)
+		g.commit("a")
+		k := g.witnesses
+		failing, dark := k[3:6], k[:3]
+		if !isOffice {
+			failing, dark = []*world.Machine{k[1], k[4], k[7]}, []*world.Machine{k[0], k[3], k[6]}
+		}
+		if !g.offerBehindAPowerCut(failing, dark) {
+			t.Fatal("the entry has not counted")
+		}
+		g.expectStall(awaitsReading, 0, 1, 2)
+		start(dark...)
+		g.expectRebuild(3 * time.Second)
 	}
-	g.expectStall(awaitsReading, 0, 1, 2)
-	start(g.witnesses...)
-	g.expectRebuild(3 * time.Second)
 }

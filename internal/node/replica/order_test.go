@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/keeper"
 	"referendum/internal/node/replica"
@@ -438,4 +439,38 @@ func TestOrdersGiveUpOnlyWhomTheyName(t *testing.T) {
 		}
 		g.expectRebuild(5 * time.Second)
 	})
+}
+
+func newGroupWithOneKeeperLeft(t *testing.T) *group {
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("a")
+	cutPower(g.witnesses[:3]...)
+	g.keepBusy(5 * time.Second)
+	return g
+}
+
+func TestOfficeWhoseLastKeeperIsGoneAdvisesWhatWorks(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		g := newGroupWithOneKeeperLeft(t)
+		cutPower(g.witnesses[3:]...)
+		if start(g.witnesses[:3]...); restarts {
+			g.restart()
+		}
+		g.propose(0, "b")
+		if g.expectStall("have it rebuilt", 0); g.says("leave-out") {
+			t.Errorf("it says %+v", g.node(0).Status())
+		}
+		wipe(g.witnesses[3:]...)
+		g.expectRebuild(5 * time.Second)
+	}
+}
+
+func TestOrderLetsAKeeperThatIsBackReplaceTheLast(t *testing.T) {
+	known.Bug(t, "returned-witness-office-is-not-counted", "that is the last keeper")
+	g := newGroupWithOneKeeperLeft(t)
+	cutPower(g.witnesses[3:]...)
+	start(g.witnesses[:3]...)
+	g.Run(2 * time.Second)
+	g.leaveOut(g.witnesses[3], g.machines...)
+	g.expectService(time.Second)
 }

@@ -42,8 +42,10 @@ func (r *Replica) orderAdvice() string {
 		return ""
 	case r.lineIsFull() && r.panel.those(r.isLate) == 0:
 		return ""
-	case r.panel.those(r.hasAnsweredLately) == 0:
+	case r.panel.those(r.isRunning) == 0:
 		return ". No keeper answers, so check this office's own network first"
+	case r.lacksLastKeeper():
+		return ". No order leaves out the last keeper that counts. If that one is gone for good, have it rebuilt: empty disks will do"
 	default:
 		return ". If such an office's copy is gone for good, see \"referendum leave-out\""
 	}
