@@ -87,9 +87,12 @@ func (l *Ledger) Of(office int) *federation.Board {
 	return l.m.FirstBoard(office)
 }
 
+// hasCaughtUp is false for a replica that serves only its seals, since its disk may be older than a replacement.
+func (l *Ledger) hasCaughtUp() bool { return l.status.Ready && !l.status.Retired }
+
 // All returns the boards with a replaced official, by ascending office.
 func (l *Ledger) All() (all []federation.LoggedBoard, _ error) {
-	if own := l.boards[l.self.Office]; !l.status.Ready || l.status.Retired || own != nil && !own.isSigned() {
+	if own := l.boards[l.self.Office]; !l.hasCaughtUp() || own != nil && !own.isSigned() {
 		return nil, api.ErrNotReady
 	}
 	for _, office := range l.offices() {
@@ -193,17 +196,26 @@ func split(data []byte) (kind byte, body []byte) {
 	return data[1], data[2:]
 }
 
-// news returns the board of an entry, if that is the next one of its office.
-func (l *Ledger) news(entry []byte) (_ federation.LoggedBoard, isNews bool) {
+// In returns the board of an entry or an effect. One of another package has none.
+func In(m *federation.Manifest, entry []byte, memo *sig.Memo) (_ federation.LoggedBoard, found bool) {
 	switch kind, body := split(entry); kind {
 	case kindOwn:
-		next, err := l.m.OpenBoard(body)
-		return federation.LoggedBoard{Board: next}, err == nil && l.checkOwn(next) == nil
+		next, err := m.OpenBoard(body)
+		return federation.LoggedBoard{Board: next}, err == nil
 	case kindLogged:
-		board, err := l.m.ParseLoggedBoard(body, l.Memo)
-		return board, err == nil && board.Supersedes(l.Of(board.Office))
+		board, err := m.ParseLoggedBoard(body, memo)
+		return board, err == nil
 	}
 	return federation.LoggedBoard{}, false
+}
+
+// news returns the board of an entry, if that is the next one of its office.
+func (l *Ledger) news(entry []byte) (_ federation.LoggedBoard, isNews bool) {
+	board, found := In(l.m, entry, l.Memo)
+	if kind, _ := split(entry); kind == kindOwn {
+		return board, found && l.checkOwn(board.Board) == nil
+	}
+	return board, found && board.Supersedes(l.Of(board.Office))
 }
 
 // Offer does nothing. No replica passes on an entry of this package, since its sender reaches the leader too.

@@ -96,7 +96,7 @@ func (l *Ledger) endPoll() {
 // takePoll answers in any state, as a keeper stores entries in any.
 func (l *Ledger) takePoll(from federation.ReplicaID, r *wire.Reader) {
 	k := l.boards[l.m.OrderSigners(from.Office)]
-	answer := wire.AppendBool(wire.AppendU64(head(kindAnswer), r.U64()), l.status.Ready && (k == nil || k.isSigned()))
+	answer := wire.AppendBool(wire.AppendU64(head(kindAnswer), r.U64()), l.hasCaughtUp() && (k == nil || k.isSigned()))
 	if k != nil && k.isSigned() {
 		answer = k.Statement.Append(answer)
 	}

@@ -14,6 +14,7 @@ import (
 	"referendum/api/remote"
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/node/boards"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/municipal/notices"
 	"referendum/internal/node/replica"
@@ -56,12 +57,16 @@ type holdings struct {
 
 	districts map[int]*record.Book // by referendum
 	own       map[int]*record.Book // only of those in which it has the office's seal
+	board     *federation.Board    // of those who sign for the office
 	notices   map[sig.PublicKey]federation.Lanes
 }
 
 func readHoldings(ctx context.Context, archive *audit.Archive, office int, abandoned []int) (h holdings, err error) {
 	m := archive.Manifest()
-	h = holdings{archive, office, map[int]*record.Book{}, map[int]*record.Book{}, map[sig.PublicKey]federation.Lanes{}}
+	h = holdings{archive, office, map[int]*record.Book{}, map[int]*record.Book{}, nil, map[sig.PublicKey]federation.Lanes{}}
+	if h.board, err = archive.Board(ctx, m.OrderSigners(office)); err != nil {
+		return h, err
+	}
 	for _, referendum := range concerning(m, office) {
 		if slices.Contains(abandoned, referendum) {
 			continue
@@ -106,6 +111,9 @@ func (h holdings) lacks(saved []byte) string {
 		default:
 			return "a certificate of " + m.Referenda[referendum].ID
 		}
+	}
+	if board, found := boards.In(m, saved, nil); found && board.Office == h.board.Office && board.Supersedes(h.board) {
+		return "the replacement of an official"
 	}
 	for _, notice := range notices.In(saved) {
 		lacking := m.Offices[h.office].ReferendaOf(notice.Lanes &^ h.notices[notice.Credential])

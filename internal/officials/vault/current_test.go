@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/node/boards"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/municipal/notices"
 	"referendum/internal/node/returns"
@@ -93,6 +95,18 @@ func TestEachNoticeInAReplicaMustBeInTheArchive(t *testing.T) {
 		if h.lacks(wire.AppendList(wire.AppendU32([]byte{notices.EntryMark}, 3), both, record.AppendKeptOut)) == "" {
 			t.Errorf("an archive with %d of the town's seals passes", len(h.own))
 		}
+	}
+}
+
+func TestSecretsStayWhileTheArchiveLacksAReplacedOfficial(t *testing.T) {
+	t.Parallel()
+	f, dir := federationtest.New(federationtest.Flat(40)), t.TempDir()
+	m, n := f.Manifest, publictest.Start(t, f)
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+	board := federationtest.Succeed(m.FirstBoard(m.Top), 0, federationtest.Successor(0), f.Officials[m.Top][1:]...)
+	c := stoppedWith(t, m, m.Top, disklog.EffectsFile, append([]byte{boards.EntryMark, 1}, board.Encode()...))
+	if err := CheckCurrent(t.Context(), must.Get(audit.OpenArchive(dir)), n.Client(), []Copy{c}, []int{0}); !strings.Contains(fmt.Sprint(err), "replacement of an official") {
+		t.Errorf("got %v", err)
 	}
 }
 
