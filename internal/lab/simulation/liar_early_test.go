@@ -72,7 +72,7 @@ func closeEarlyThroughARestart(t *testing.T, s *simulation.Simulation, needPeer 
 		if kind != host.KindLog || body[1] != kindEntries || s.Now() < 10*time.Second {
 			return body
 		}
-		start := l.headerSize() + 16
+		start := headerSize(body) + 16
 		entries := wire.ReadList(wire.NewReader(body[start:]), 1000, func(r *wire.Reader) []byte { return r.Bytes(r.Len()) })
 		entries[len(entries)-1], lied = early.Entry(), true
 		return wire.AppendList(slices.Clone(body[:start]), entries, wire.AppendBytes)

@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"bytes"
+	"math/bits"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -121,17 +122,19 @@ func (l *liar) on(topic protocol.Topic, alter func(peer federation.ReplicaID, d 
 }
 
 // headerSize is that of a message to a peer.
-func (l *liar) headerSize() int { return 92 + 16*len(l.s.Offices[l.id.Office]) }
+func headerSize(message []byte) int {
+	signed := 92 + 16*int(message[91])
+	return signed + 1 + 64*bits.OnesCount8(message[signed])
+}
 
 // onRaft lets alter change each Raft message to a follower.
 func (l *liar) onRaft(alter func(follower int, m *pb.Message)) {
 	const kindRaft = 1 // as in package replica
-	headerSize := l.headerSize() + 1
 	l.sends = append(l.sends, func(to federation.ReplicaID, kind host.Kind, body []byte) []byte {
 		if kind != host.KindReplica && kind != host.KindLog || body[1] != kindRaft {
 			return body
 		}
-		m := new(pb.Message)
+		m, headerSize := new(pb.Message), headerSize(body)+1
 		if err := proto.Unmarshal(body[headerSize:], m); err != nil {
 			panic(err)
 		}

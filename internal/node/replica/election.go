@@ -57,6 +57,7 @@ func (r *Replica) noteRole() {
 	e := &r.election
 	was, now := e.role, r.role()
 	e.role, e.headStart = now, e.headStart && now == was
+	r.noteUnrest(was, now)
 	switch {
 	case now == was:
 	case now.leader != NoLeader:

@@ -46,6 +46,7 @@ func (r *Replica) noteFork() { r.panel.horizon.Forked = r.log.History().Last().T
 // depose ends a term in which this replica has been sent two chains. Only the mandate of a later term can settle which one stays.
 func (r *Replica) depose(leader int, term uint64) {
 	r.noteLie(leader, errFork)
+	r.peers[leader].repute.caughtUntil = r.lie.until
 	r.noteFork()
 	r.moveToTerm(term + 1)
 }

@@ -89,7 +89,7 @@ func (r *Replica) considerHandover() bool {
 // Heartbeats have a connection of their own. A link that is only slow does not break, and would be as slow for a successor.
 func (r *Replica) entriesCannotLeave() bool {
 	h, now := &r.handover, r.host.Now()
-	if r.role().state != raft.StateLeader || h.agreed != r.panel.told.Position || h.agreed == r.log.History().Last() {
+	if r.role().state != raft.StateLeader || h.agreed != r.panel.told.Position || h.agreed == r.log.History().Last() || r.noteCanWait() {
 		h.agreed, h.agreedAt, h.broken = r.panel.told.Position, now, 0
 	}
 	return now-h.agreedAt >= timing.EntrySilence && len(r.peers)-h.broken.Len() < r.majority()

@@ -17,7 +17,7 @@ import (
 	"referendum/wire"
 )
 
-const messageVersion = 6
+const messageVersion = 7
 
 // The kinds of message between an office's replicas. Kind 2 is not used.
 const (
@@ -60,7 +60,10 @@ type peer struct {
 	copied    bool   // and has its memories
 	lied      bool   // or that one has given it a false log, and counts as missing
 
-	probe probe
+	probe  probe
+	repute repute
+	key    sig.PublicKey // under which its tenure was last checked
+	knows  tenures       // by its last message, or nil if another process sent that
 
 	twinUntil time.Duration // two machines were found to run as this peer; the end of the alarm
 
@@ -108,7 +111,7 @@ func (r *Replica) header(to, kind int) []byte {
 		b = wire.AppendU64(b, n)
 	}
 	b = wire.AppendU64(r.appendCondition(r.appendStamps(b, p.clock)), r.tenure.number)
-	return r.tenures.append(append(b, byte(r.running())))
+	return r.tenures.append(append(b, byte(r.running())), p.knows)
 }
 
 func (r *Replica) send(to int, body []byte) {
@@ -152,7 +155,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	stamps := r.readStamps(in)
 	says, its, running := readCondition(in), tenure{number: in.U64(), incarnation: sender}, smallset.Set(in.U8())
 	known := readTenures(in, len(r.peers))
-	if slices.MaxFunc(known, tenure.compare).number > lastTenure+r.lastTerm() {
+	if slices.ContainsFunc(known, func(t signedTenure) bool { return t.number > lastTenure+r.lastTerm() }) {
 		in.Fail("a tenure is beyond belief")
 	}
 	if in.Err() != nil {
@@ -164,19 +167,21 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		p.twinUntil = r.host.Now() + twinAlarm
 		return in.Done()
 	}
-	p.held = issued
-	if sender != p.incarnation && shown == p.issued && its.compare(r.tenures[from]) >= 0 {
+	r.dropUnsignedTenures()
+	p.held, p.knows = issued, nil
+	if sender != p.incarnation && shown == p.issued && its.compare(r.tenures[from].tenure) >= 0 {
 		r.admit(from, sender)
 	}
 	if sender == p.incarnation {
+		p.knows = known
 		if r.learnTenures(from, known, running, receiver == r.incarnation); r.superseded {
 			return nil
 		}
 	}
-	switch {
-	case its.compare(r.tenures[from]) < 0 && kind == kindTicket:
+	switch outdated := its.compare(r.tenures[from].tenure) < 0; {
+	case outdated && kind == kindTicket:
 		return nil // an outdated process is never admitted, so the two would exchange tickets without end
-	case sender != p.incarnation || receiver != r.incarnation || its != r.tenures[from]:
+	case sender != p.incarnation || receiver != r.incarnation || outdated:
 		r.send(from, r.header(from, kindTicket))
 		return nil
 	case !p.met: // both ends have only now met, so all that was sent before is lost
@@ -198,6 +203,9 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	}
 	if from == r.status.Leader {
 		r.followLeader(p.clock, stamps.agreed)
+	}
+	if (kind == kindBeat || kind == kindSyncing) && r.sitsOut(from) {
+		return in.Done()
 	}
 	switch kind {
 	case kindRaft:

@@ -34,7 +34,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"an empty keeper is evidence", "recovery.go", "office&filled == 0", "false", "TestTwoEmptyDisksWait"},
 	{"one office in full is read for a missing peer", "../witness/quorum.go", "listed).Len() >= int(d)", "listed).Len() >= 1", "TestEntryOutlivesTheRestoreOfAWitness"},
 	{"the only keeper is read for a missing peer", "../witness/quorum.go", "listed.Len() < int(d)", "listed == 0", "TestEntryOutlivesTheRestoreOfItsOnly"},
-	{"an outdated process's ticket is answered", "peers.go", "< 0 && kind == kindTicket:", "< 0 && kind == kindTicket && known[from] == r.tenures[from]:", "TestOutdatedProcess"},
+	{"an outdated process's ticket is answered", "peers.go", "outdated && kind == kindTicket:", "outdated && kind == kindTicket && known[from].tenure == r.tenures[from].tenure:", "TestOutdatedProcess"},
 	{"a start does not call its witnesses", "recovery.go", "if rec.tries > 0 { //", "if false { //", "TestOfficeSaysAtOnce"},
 	{"a follower believes a commit index", "follow.go", "min(m.GetCommit(), r.countedIndex())", "m.GetCommit()", "TestLyingLeaderForksNothing"},
 	{"a light certificate lacks a replica", "../witness/certificate.go", "agreed.Len() < j.replicas()", "agreed.Len() < 2", "TestLyingLeaderForksNothing"},

@@ -229,6 +229,9 @@ func (r *Replica) receiveInRaft(from int, body []byte) error {
 	if m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.id.Replica) || !wellFormed(m) || m.GetTerm() > r.lastTerm() || r.isImpostor(from, m) {
 		return fmt.Errorf("%w: an unexpected %v", wire.ErrMalformed, m.GetType())
 	}
+	if !r.heeds(from, m) {
+		return nil
+	}
 	if isFromLeader(m) && inherits && !r.peers[from].consulted {
 		r.moveToTerm(m.GetTerm() + 1) // Raft's answer then deposes the sender
 	}

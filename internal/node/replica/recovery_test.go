@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
@@ -49,7 +50,10 @@ func TestLostDiskGetsFromTheKeepersWhatOnlyAMissingPeerHas(t *testing.T) {
 }
 
 // headerSize returns that of a message to a peer.
-func headerSize(message []byte) int { return 92 + 16*int(message[91]) }
+func headerSize(message []byte) int {
+	signed := 92 + 16*int(message[91])
+	return signed + 1 + 64*bits.OnesCount8(message[signed])
+}
 
 // raftMessage returns the message of Raft that an event holds, or nil.
 func raftMessage(e world.Event) *pb.Message {

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/base/smallset"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -22,13 +24,34 @@ func (t tenure) compare(u tenure) int {
 	return cmp.Or(cmp.Compare(t.number, u.number), cmp.Compare(t.incarnation, u.incarnation))
 }
 
-// tenures has the latest of each replica.
-type tenures []tenure
+func (t tenure) append(b []byte) []byte {
+	return wire.AppendU64(wire.AppendU64(b, t.number), t.incarnation)
+}
 
-func (ts tenures) append(b []byte) []byte {
+const purposeTenure sig.Purpose = "tenure"
+
+// A signedTenure counts only while the key that signed it is in force. So no peer can invent
+// a twin, and no thief of a replaced key keeps the replica's place.
+type signedTenure struct {
+	tenure
+	signature sig.Signature
+}
+
+// tenures has the latest of each replica.
+type tenures []signedTenure
+
+// append leaves out the signatures of those that the reader has. Nothing may be known of that.
+func (ts tenures) append(b []byte, readerHas tenures) []byte {
 	b = wire.AppendU8(b, len(ts))
-	for _, t := range ts {
-		b = wire.AppendU64(wire.AppendU64(b, t.number), t.incarnation)
+	var news smallset.Set
+	for i, t := range ts {
+		b, news = t.append(b), news.With(i, t.number > 0 && (readerHas == nil || t.compare(readerHas[i].tenure) > 0))
+	}
+	b = append(b, byte(news))
+	for i := range ts {
+		if news.Has(i) {
+			b = append(b, ts[i].signature[:]...)
+		}
 	}
 	return b
 }
@@ -39,9 +62,41 @@ func readTenures(in *wire.Reader, replicas int) tenures {
 	}
 	ts := make(tenures, replicas)
 	for i := range ts {
-		ts[i] = tenure{number: in.U64(), incarnation: in.U64()}
+		ts[i].tenure = tenure{number: in.U64(), incarnation: in.U64()}
+	}
+	if in.Len() == 0 { // as releases up to 0.9.0 stored them
+		return ts
+	}
+	signed := smallset.Set(in.U8())
+	for i := range ts {
+		if signed.Has(i) {
+			in.Fill(ts[i].signature[:])
+		}
 	}
 	return ts
+}
+
+func (r *Replica) keyOf(replica int) sig.PublicKey {
+	return r.signer.Manifest().Replica(federation.ReplicaID{Office: r.id.Office, Replica: replica}).Key
+}
+
+func (r *Replica) tenureDigest(t tenure) sig.Digest {
+	return r.signer.Manifest().StatementDigest(purposeTenure, r.id.Office, t.append(nil))
+}
+
+func (r *Replica) isSigned(replica int, t signedTenure) bool {
+	return r.keyOf(replica).Verify(r.tenureDigest(t.tenure), t.signature)
+}
+
+// dropUnsignedTenures checks each peer's once it has come from the disk, and whenever that peer's key has changed.
+func (r *Replica) dropUnsignedTenures() {
+	for i := range r.peers {
+		if p, key := &r.peers[i], r.keyOf(i); r.isPeer(i) && p.key != key {
+			if p.key = key; !r.isSigned(i, r.tenures[i]) {
+				r.tenures[i] = signedTenure{}
+			}
+		}
+	}
 }
 
 // ErrOutdated ends a process whose place was taken by another, which is gone again. It should be opened anew.
@@ -57,14 +112,14 @@ const outdatedFor = 10 * time.Second
 // those of processes that only a missing peer has heard of.
 func (r *Replica) takeTenure(above tenure) {
 	r.tenure = tenure{number: max(above.number+1, uint64(max(0, r.host.Wall().UnixMilli()))), incarnation: r.incarnation}
-	r.tenures[r.id.Replica] = r.tenure
+	r.tenures[r.id.Replica] = signedTenure{r.tenure, r.signer.Sign(purposeTenure, r.tenure.append(nil))}
 }
 
 // saveTenures has the log's next write keep them, if they have changed.
 func (r *Replica) saveTenures() {
 	if !slices.Equal(r.tenures, r.log.tenures) {
 		r.log.tenures = slices.Clone(r.tenures)
-		r.log.PutTenures(r.tenures.append(nil))
+		r.log.PutTenures(r.tenures.append(nil, nil))
 	}
 }
 
@@ -83,7 +138,7 @@ func (r *Replica) running() (s smallset.Set) {
 func (r *Replica) learnTenures(from int, known tenures, running smallset.Set, admitted bool) {
 	self := r.id.Replica
 	for i, t := range known {
-		if i == self || t.compare(r.tenures[i]) <= 0 {
+		if i == self || t.compare(r.tenures[i].tenure) <= 0 || !r.isSigned(i, t) {
 			continue
 		}
 		if r.tenures[i] = t; t.incarnation != r.peers[i].incarnation {
@@ -95,17 +150,18 @@ func (r *Replica) learnTenures(from int, known tenures, running smallset.Set, ad
 	starting := rec != nil && !rec.copying
 	switch {
 	case own.compare(r.tenure) <= 0:
-		p.echoed = p.echoed || own == r.tenure && admitted
+		p.echoed = p.echoed || own.tenure == r.tenure && admitted
+	case !r.isSigned(self, own):
 	case running.Has(self) && (p.echoed || !starting && r.host.Now()-r.openedAt > lately):
 		r.giveWay()
 	case starting:
-		r.takeTenure(own)
+		r.takeTenure(own.tenure)
 		for i := range r.peers {
 			r.peers[i].echoed = false
 		}
 		rec.answers = nil // they were given to the lower number
 		r.beginRound()
-	case r.tenures[self] == r.tenure:
+	case r.tenures[self].tenure == r.tenure:
 		r.tenures[self] = own
 		r.host.After(outdatedFor, func() { r.guard(func() { r.fail(ErrOutdated) }) })
 	}
