@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 )
 
@@ -32,7 +33,7 @@ func TestOfficeServesBesideAPeerThatRaisesEveryTerm(t *testing.T) {
 					served++
 				}
 			}
-			if t.Log(served); served < seconds/2 {
+			if served < seconds/2 {
 				t.Errorf("the office has served in %d of %d seconds", served, seconds)
 			}
 		})
