@@ -1,14 +1,11 @@
 package replica_test
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"referendum/internal/lab/known"
-	"referendum/internal/lab/simulation/world"
-	"referendum/internal/node/host"
 )
 
 func TestOfficeComesBackFromABlackoutWithoutOneWitnessOffice(t *testing.T) {
@@ -28,27 +25,6 @@ func TestOfficeComesBackFromABlackoutWithAMinorityOfThreeOfficesDead(t *testing.
 	cutPower(slices.Concat(g.machines, g.minorities()[1:])...)
 	start(g.machines[1:]...)
 	g.expectService(time.Minute)
-}
-
-// Replica 1 tells its leader that a later process runs in the leader's place.
-func TestOneLyingPeerSilencesNobody(t *testing.T) {
-	known.Bug(t, "peer-can-stop-a-replica", "another machine has started")
-	g := newGroup(t, 1, 3)
-	g.settle()
-	var lie []byte
-	g.Tap(func(e world.Event) {
-		if e.Kind == world.Sent && e.Message == host.KindReplica && e.Machine == g.machines[1].ID && e.Peer == g.machines[0].ID {
-			lie = bytes.Clone(e.Body)
-		}
-	})
-	g.Run(time.Second)
-	const running, tenureOfFirst = 90, 92 // in the header
-	lie[running] |= 1
-	lie[tenureOfFirst+2]++
-	g.machines[0].Turn(func() { g.node(0).Replica.Peer(1, lie) })
-	if g.Run(time.Second); g.node(0).Superseded() {
-		t.Errorf("replica 0 says %+v", g.node(0).Status())
-	}
 }
 
 // The only witness office lacks a replica, which is left out. Another of that office fails before it is back.
@@ -117,4 +93,36 @@ func TestLyingLeaderForksNothingBesideAnOldDisk(t *testing.T) {
 	rewind()
 	l.Run(2 * time.Second)
 	l.press(l.write(l.usurp(base, l.witnesses, 2), "y"), 2, l.witnesses)
+}
+
+// Two of four keepers do hold the entry. The restored follower copies a longer log from the liar, which the other two back.
+func TestLyingLeaderForksNothingThroughARecovery(t *testing.T) {
+	known.Bug(t, "liar-beside-an-old-disk", "which was \"x\"")
+	l := newForger(t, 1, fourWitnessOffices)
+	rewind, base := backUp(l.machines[2]), l.turn()
+	l.propose(0, "y")
+	l.propose(0, "longer")
+	x := l.write(base, "x")
+	l.show(x, 2)
+	l.press(x, 1, l.witnesses[:6])
+	l.machines[1].Isolate()
+	rewind()
+	l.Run(2 * time.Second)
+	l.press(l.usurp(l.write(base, "y", "longer"), l.witnesses, 2), 2, l.witnesses)
+}
+
+// The liar wins a true election, and then sends only heartbeats.
+func TestLiarThatTakesTheLeadAndIdlesIsReplaced(t *testing.T) {
+	known.Bug(t, "leader-withholds-service", "the liar still leads")
+	l := newForger(t, 1, federations[3])
+	l.followHonestLeader()
+	first := l.usurp(l.turn(), l.witnesses, 1, 2)
+	for range 300 {
+		l.press(first, 1, l.witnesses)
+		l.press(first, 2, l.witnesses)
+		if l.Run(time.Second); l.leader() > 0 {
+			return
+		}
+	}
+	t.Error("the liar still leads")
 }

@@ -8,8 +8,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
 )
 
 // The liar names a later term in every moment, to each peer or to just one.
@@ -59,6 +59,26 @@ func TestCaughtForkerGetsAVoteOnlyAsALastResort(t *testing.T) {
 	l.Run(time.Minute)
 	if first := l.usurp(end, nil, 1); len(l.votes[first.Term]) == 0 {
 		t.Error("replica 1 does not vote for the only peer that it has")
+	}
+}
+
+// Replica 1 tells its leader that a later process runs in the leader's place.
+func TestOneLyingPeerSilencesNobody(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	var lie []byte
+	g.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Message == host.KindReplica && e.Machine == g.machines[1].ID && e.Peer == g.machines[0].ID {
+			lie = bytes.Clone(e.Body)
+		}
+	})
+	g.Run(time.Second)
+	const running, tenureOfFirst = 90, 92 // in the header
+	lie[running] |= 1
+	lie[tenureOfFirst+2]++
+	g.machines[0].Turn(func() { g.node(0).Replica.Peer(1, lie) })
+	if g.Run(time.Second); g.node(0).Superseded() {
+		t.Errorf("replica 0 says %+v", g.node(0).Status())
 	}
 }
 
