@@ -62,6 +62,8 @@ var changedUnderManifest5 = []string{
 	"AppendU32\t# wire.AppendList",
 	// Arrivals too pass only between servers. A pulse has one more list, and waiters lack their flags: both ends are optional.
 	"# door.Encode", "# door.ParseArrival", "# ballotbox.Entry", "# ballotbox.readPulse", "# ballotbox.WaitersEntry",
+	// Tenures have signatures behind them, which a stored record may lack.
+	"# replica.append", "# replica.readTenures",
 	// A close has one more byte, which is optional too.
 	"# ballotbox.Entry", "# ballotbox.readClose",
 	// A refusal that officials can undo has one byte more. CHANGELOG.md has the step for clients.
