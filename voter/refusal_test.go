@@ -1,11 +1,15 @@
 package voter_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"referendum/internal/base/must"
 	"referendum/protocol"
 	"referendum/voter"
+	"referendum/voter/native"
 )
 
 func TestARefusalIsCheckedWithAnotherReplica(t *testing.T) {
@@ -25,6 +29,20 @@ func TestARefusalIsCheckedWithAnotherReplica(t *testing.T) {
 			leavesNotice := upheld && code == protocol.HardStop
 			if got := d.Results()[rail]; d.Done() == leavesNotice || (got.State == voter.Saved) == upheld {
 				t.Errorf("%q, upheld %t: %+v", code, upheld, got)
+			}
+		}
+	}
+}
+
+func TestAVisitThatIsCutShortKeepsItsChoices(t *testing.T) {
+	for _, code := range []protocol.Code{protocol.Closed, protocol.Unheard, protocol.HardStop, protocol.NotOnRoll, protocol.Cancelled} {
+		d, wallet := newDesk(), filepath.Join(t.TempDir(), "wallet")
+		must.Do(os.WriteFile(wallet+".choices", d.config.EncodeChoices(), 0o600))
+		for step, referendum := range []int{rail, park, rail, park} {
+			d.refuse(code, referendum)
+			native.DropChoices(wallet, d.Results())
+			if _, err := os.Stat(wallet + ".choices"); (err != nil) != d.Done() {
+				t.Errorf("%q, refusal %d: the visit is over: %t, and of her choices: %v", code, step+1, d.Done(), err)
 			}
 		}
 	}

@@ -63,9 +63,18 @@ type Result struct {
 	Receipt *record.Receipt
 	Err     error  // why it is not Saved; nil if it is Held, or the visit was cut short
 	Notice  Notice // of a voter who began in time, and was kept out
-	// Unconfirmed says that the voter has chosen again, and that only the wallet calls the ballot Held. An order may have withdrawn it.
+	// Unconfirmed says that the visit has a choice here, and has not got as far as its answer. Either only the wallet calls the
+	// ballot Held, and an order may have withdrawn it. Or Err has yet to be put to a second replica, and to lead to any notice.
 	Unconfirmed bool
 }
+
+// Unfinished reports whether the visit has not got as far as this ballot's answer.
+func (r Result) Unfinished() bool {
+	return r.State != Saved && r.State != Held && r.Err == nil || r.Unconfirmed
+}
+
+// NeedsChoice reports whether the choice must be kept for another visit, which casts it or leaves its notice.
+func (r Result) NeedsChoice() bool { return r.Unfinished() || r.Notice == NoticeUnconfirmed }
 
 func (s *Session) whyNot(referendum int) error {
 	why := cmp.Or(s.taken[referendum], s.denied[referendum], s.doubted[referendum])
@@ -114,6 +123,9 @@ func (s *Session) Results() []Result {
 		}
 		if refusal, _ := errors.AsType[protocol.Refusal](result.Err); slices.Contains(lateRefusals, refusal.Code) {
 			result.Notice = s.noticeIn(referendum)
+		}
+		if chosen && result.Err != nil && !s.done {
+			result.Unconfirmed = true
 		}
 		results = append(results, result)
 	}

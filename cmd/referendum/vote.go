@@ -230,13 +230,16 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 			verdict = exitError{"your office says that it no longer has your ballot: vote again, or contact it if it refuses your code", exitNotKnown}
 		case result.State == voter.NotKnown && errors.Is(result.Err, voter.ErrOldVote):
 			verdict = exitError{"not known: only the release that ran this vote gives that receipt", exitNotKnown}
-		case result.Unconfirmed:
+		case result.State == voter.Held && result.Unconfirmed:
 			verdict = exitError{"your office has not said that it still holds your ballot: your choices are kept, so run the command again", exitNotKnown}
 		case result.State == voter.NotKnown:
 			verdict = exitError{"not known yet: run the same command again to find out, even after the close", exitNotKnown}
 		case result.State == voter.Saved || result.State == voter.Held || verdict != nil:
 		case result.Err == nil:
 			verdict = exitError{"not saved: your choices are kept, so run the command again before last call", exitNo}
+		case result.Unconfirmed:
+			verdict = exitError{"not saved, and stopped before the end: your choices are kept, so run the command again; " +
+				"if you were kept out, it leaves your notice until a day after the close", exitNo}
 		default:
 			verdict = exitError{"not saved", exitNo}
 		}

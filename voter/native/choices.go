@@ -45,10 +45,7 @@ func KeepChoices(wallet string, config *voter.Config) error {
 
 // DropChoices removes the stored choices once each has its answer.
 func DropChoices(wallet string, results []voter.Result) {
-	unfinished := func(r voter.Result) bool {
-		return r.State != voter.Saved && r.State != voter.Held && r.Err == nil || r.Unconfirmed || r.Notice == voter.NoticeUnconfirmed
-	}
-	if !slices.ContainsFunc(results, unfinished) {
+	if !slices.ContainsFunc(results, voter.Result.NeedsChoice) {
 		_ = os.Remove(choicesFile(wallet)) // choices that are left over only lead to the same answers
 	}
 }
