@@ -10,9 +10,10 @@ import (
 // StatusVersion is the version of the JSON form of [Status].
 const StatusVersion = 1
 
-// MaxStatusSize bounds the JSON of an office's status, in which each referendum may list every child twice.
+// MaxStatusSize bounds the JSON of an office's status, in which each referendum may list every child twice, and every town.
 func MaxStatusSize(o *federation.Office) int {
-	return 1<<20 + len(o.Referenda)*len(o.Children)*(2*federation.MaxIDBytes+len(`"","":"2006-01-02T15:04:05+07:00",`))
+	return 1<<20 + min(len(o.Children), 1)*len(o.Referenda)*federation.MaxOffices*(federation.MaxIDBytes+len(`"",`)) +
+		len(o.Referenda)*len(o.Children)*(2*federation.MaxIDBytes+len(`"","":"2006-01-02T15:04:05+07:00",`))
 }
 
 // Status is one replica's own account of its health. It is unsigned and only
@@ -120,6 +121,8 @@ type ReferendumStatus struct {
 	Test bool `json:"test,omitempty"`
 	// Withdrawn says that a municipal office takes no more ballots, since officials have withdrawn the vote.
 	Withdrawn bool `json:"withdrawn,omitempty"`
+	// WithdrawnAt has the ids of the towns beneath an office that have told it of their withdrawal.
+	WithdrawnAt []string `json:"withdrawn_at,omitempty"`
 	// Pool is set at a municipal office of a vote with lodging.
 	Pool *PoolStatus `json:"pool,omitempty"`
 	// KeptOut is set once a municipal office has closed, if its vote takes notices.

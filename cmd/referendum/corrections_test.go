@@ -184,6 +184,11 @@ func (c correcting) checkTheNewVote() {
 	for _, cause := range []string{"paper", "lost --replacement reserve-1"} {
 		c.expectFailure("referendum cancel "+onPaper+" --cause "+cause+desk+twoKeys, `cancelled earlier, with the cause "paper"`)
 	}
+	c.run("referendum cancel " + onPaper + " --cause died" + desk + twoKeys)
+	c.expect(c.run("referendum voted "+onPaper+desk), `with the cause "died"`)
+	for range 2 {
+		c.expect(c.run("referendum reinstate "+onPaper+desk+twoKeys), "stays registered for paper")
+	}
 	c.run("referendum cancel " + late + " --cause paper" + desk + twoKeys)
 	c.expect(c.run("referendum list paper --referendum rail"+desk), onPaper, "3 of the 59 residents")
 
@@ -219,4 +224,25 @@ func TestACorrectionDoesNotPassForANewVote(t *testing.T) {
 	v.run(preview)
 	v.follow(readGuide(t, "corrections.md"), "Withdraw the vote")
 	v.expectFailure(preview, "was withdrawn")
+}
+
+func TestATownThatIsOffHidesNoWithdrawal(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
+	v.prepare(12 * time.Hour)
+	v.open()
+	const withdraw = "referendum withdraw NORTH --reason Misprint" + twoKeys
+	v.stop("lv/", syscall.SIGKILL)
+	v.await("the town's withdrawal", func() bool {
+		printed, status := v.try(withdraw + " --timeout 10s")
+		return status != 0 && strings.Contains(printed, "LV: it does not show the withdrawal of NORTH")
+	})
+	v.run("referendum serve lv/replica-0\nreferendum serve lv/replica-1\nreferendum serve lv/replica-2\n")
+	v.await("the top office", func() bool { return v.succeeds(withdraw) })
+	v.stop("north/", syscall.SIGKILL)
+	v.await("the results", func() bool {
+		printed, _ := v.try("referendum results")
+		return strings.Contains(printed, "officials withdrew the vote")
+	})
 }

@@ -55,8 +55,8 @@ func (c *listCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("resident %v: %w", resident, err)
 		} else if on {
 			listed = append(listed, []string{resident.ID, resident.Name, books[i]})
-			if slices.Contains(resident.OwedIDs(source.Manifest()), c.Referendum) {
-				fmt.Fprintf(os.Stderr, "Resident %v got no ballot for %s in the withdrawn vote; `cancel --cause paper` hands it out, once.\n", resident, c.Referendum)
+			if err := c.sayOwed(ctx, source, resident); err != nil {
+				return err
 			}
 		}
 	}
@@ -82,6 +82,23 @@ func (c *listCmd) Run(ctx context.Context) error {
 		c.countByBook(listed)
 	}
 	return err
+}
+
+// sayOwed asks the office, since no sealed log shows whether it has handed such a ballot out.
+func (c *listCmd) sayOwed(ctx context.Context, source api.Source, resident clerk.Row) error {
+	if !slices.Contains(resident.OwedIDs(source.Manifest()), c.Referendum) {
+		return nil
+	}
+	since := "only the office knows whether one was handed out since"
+	if client, live := source.(*remote.Client); live {
+		office, _ := client.Manifest().OfficeOfPlace(c.Office) // its parts have been read
+		standing, err := (&desk{office: office, client: client, timeout: c.Timeout}).look(ctx, resident)
+		if since = standing.StillOwed(); err != nil || since == "" {
+			return err
+		}
+	}
+	fmt.Fprintf(os.Stderr, "Resident %v got no ballot for %s in the withdrawn vote; %s.\n", resident, c.Referendum, since)
+	return nil
 }
 
 // countByBook gives each place of a shared box its own number, which its return needs.

@@ -46,7 +46,8 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(stdout, "The closing time of %s has passed. Wherever it had closed before the withdrawal, its count stands.\n", q.ID)
 		}
 	}
-	if confirmed < len(deliveries) {
+	above := correction.AwaitAbove(ctx, m, client.Status, deliveries, c.Timeout)
+	if heard := printUnconfirmed(m, above); confirmed < len(deliveries) || heard < len(above) {
 		return errors.New("the offices named above have not confirmed the withdrawal; it is safe to run this again")
 	}
 	return nil

@@ -8,7 +8,7 @@
 
 **Fix.** A result without a count asks the towns beneath it. It says that the vote was withdrawn, or for how many voters, and JSON has `withdrawn_at`. To log withdrawals above as well would have made an order that can take effect in one place and not in the other.
 
-A town that was switched off before this reader asked is missed until its seal comes (*silent-town-hides-its-withdrawal*). No fix for that was tried. So is one that takes over 4 s to answer a command.
+That missed a town which was [switched off](silent-town-hid-its-withdrawal.md).
 
 **Test.** `results.TestThePagesAboveATownShowItsWithdrawalBeforeTheyHaveACount` fails without the fix.
 

@@ -8,6 +8,7 @@ import (
 	"referendum/internal/node/municipal/notices"
 	"referendum/internal/node/replica"
 	"referendum/internal/node/returns"
+	"referendum/internal/node/withdrawals"
 )
 
 // A guest is a state machine whose entries lie among those of the office's main one.
@@ -27,6 +28,7 @@ type machine struct {
 	extensions *extension.Ledger
 	boards     *boards.Ledger
 	returns    *returns.Registry
+	withdrawn  *withdrawals.Ledger
 	keyring    *keyring.Keyring // nil above the municipal level
 	notices    *notices.Desk    // the same
 
@@ -47,6 +49,8 @@ func (m *machine) guestOf(data []byte) guest {
 		return m.boards
 	case data[0] == returns.EntryMark:
 		return m.returns
+	case data[0] == withdrawals.EntryMark:
+		return m.withdrawn
 	case m.keyring != nil && keyring.IsMark(data[0]):
 		return m.keyring
 	case m.notices != nil && data[0] == notices.EntryMark:
@@ -98,6 +102,7 @@ func (m *machine) Changed(status replica.Status) {
 	m.main.Changed(status)
 	m.returns.Changed(status)
 	m.boards.Changed(status)
+	m.withdrawn.Changed(status)
 	if !status.Retired { // what it knows of other offices may be out of date
 		m.holder.Changed(status)
 		m.extensions.Changed(status)

@@ -67,7 +67,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 			}
 		}
 	} else {
-		status.WaitsFor = n.parent.WaitsFor(referendum)
+		status.WaitsFor, status.WithdrawnAt = n.parent.WaitsFor(referendum), n.withdrawn.Beneath(referendum)
 		status.Closes, status.Extended = n.extensions.Beneath(referendum)
 	}
 	n.reportPaper(&status, referendum)

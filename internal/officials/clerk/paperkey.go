@@ -10,44 +10,12 @@ import (
 	"referendum/record"
 )
 
-const hadMark = "had:"
-
-// HadWord returns what stands, in a poll book's column of owed ballots, for a question on which the resident has had one.
-func HadWord(m *federation.Manifest, referendum int) string {
-	q := &m.Referenda[referendum]
-	return hadMark + q.ID + "@" + m.Offices[q.District].ID
-}
-
-// HadWords returns those of a paper key.
-func (r Row) HadWords() []string {
-	return slices.DeleteFunc(strings.Fields(r.Owed), func(word string) bool { return !strings.HasPrefix(word, hadMark) })
-}
-
-// OwedIDs returns, for a paper key, the questions for which the resident got no ballot in a vote that this one corrects.
-// The row names some. Any other is owed unless it may be one that they have had.
-func (r Row) OwedIDs(m *federation.Manifest) (ids []string) {
-	had, named := r.HadWords(), strings.Fields(r.Owed)
-	for _, q := range m.Questions() {
-		if slices.Contains(named, q.ID) || len(had) > 0 && !slices.ContainsFunc(had, func(word string) bool { return mayBe(m, &q, word) }) {
-			ids = append(ids, q.ID)
-		}
-	}
-	return ids
-}
-
-// mayBe reports whether a question can be that of a [HadWord]. If the vote lacks that id, any that was put to some of the same voters can.
-func mayBe(m *federation.Manifest, q *federation.Referendum, word string) bool {
-	id, districtID, _ := strings.Cut(strings.TrimPrefix(word, hadMark), "@")
-	if _, kept := m.ReferendumIndex(id); kept {
-		return q.ID == id
-	}
-	district, exists := m.OfficeIndex(districtID)
-	return !exists || m.Covers(district, q.District) || m.Covers(q.District, district)
-}
-
 // forPaperKey is [Standing.Cancellation] for a resident who had paper in the vote that this one corrects. Only the poll book
 // knows for which questions, so it decides what the order may give them. The office only takes each kind of order once.
 func (s *Standing) forPaperKey(m *federation.Manifest, office int, row Row, g Ground, sent *Sent) (*record.Order, error) {
+	if g.Cause.CanBeUndone() {
+		return orderOnce(m, office, record.Cancellation{Credential: row.Key, Cause: g.Cause, Reinstated: s.Reinstated}, g, sent)
+	}
 	here := &m.Offices[office]
 	isAskedHere := func(referendum int) bool {
 		return here.Holds(referendum) && !slices.Contains(s.NotAsked, m.Referenda[referendum].ID)
@@ -74,7 +42,11 @@ func (s *Standing) forPaperKey(m *federation.Manifest, office int, row Row, g Gr
 			used = append(used, q.ID)
 		}
 	}
-	order, err := record.NewCancellation(m, office, record.Cancellation{Credential: row.Key, Cause: g.Cause, To: g.To, Used: strings.Join(used, " ")})
+	return orderOnce(m, office, record.Cancellation{Credential: row.Key, Cause: g.Cause, To: g.To, Used: strings.Join(used, " ")}, g, sent)
+}
+
+func orderOnce(m *federation.Manifest, office int, c record.Cancellation, g Ground, sent *Sent) (*record.Order, error) {
+	order, err := record.NewCancellation(m, office, c)
 	if err != nil {
 		return nil, err
 	}

@@ -61,7 +61,7 @@ func (s *Standing) cancelled(credential sig.PublicKey) bool {
 
 // Ended returns the cause for which the resident has no credential any more, if so.
 func (s *Standing) Ended() (record.Cause, bool) {
-	if federation.IsPaperKey(s.Credential) {
+	if federation.IsPaperKey(s.Credential) && !slices.ContainsFunc(s.Cancellations, func(o *record.Order) bool { return o.Cancel.Cause.CanBeUndone() }) {
 		return record.Paper, true
 	}
 	if !s.cancelled(s.Credential) {
@@ -81,6 +81,8 @@ func (s *Standing) Reinstatement(m *federation.Manifest, office int) (*record.Or
 	r := record.Reinstatement{Credential: s.Credential, Reinstated: s.Reinstated}
 	switch cause, ended := s.Ended(); {
 	case cause.CanBeUndone():
+	case federation.IsPaperKey(s.Credential) && s.Reinstated > 0:
+		r.Reinstated--
 	case ended:
 		return nil, fmt.Errorf("a cancellation with the cause %q cannot be undone, since the resident has another way to vote", cause)
 	case s.Reinstated > 0 && len(s.Paper)+len(s.NotAsked) < len(m.Offices[office].Questions()):

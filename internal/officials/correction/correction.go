@@ -12,26 +12,12 @@ import (
 	"time"
 
 	"referendum/api"
-	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
-	"referendum/record"
 	"referendum/sig"
 )
-
-// Withdraw hands a withdrawal to every municipal office that it binds, and gives each so long to confirm it.
-func Withdraw(ctx context.Context, client *remote.Client, order *record.Order, timeout time.Duration) []clerk.Delivery {
-	m := client.Manifest()
-	var towns []int
-	for office := range m.Offices {
-		if m.Offices[office].Municipal() && m.Covers(order.Office, office) {
-			towns = append(towns, office)
-		}
-	}
-	return clerk.ToEach(ctx, towns, timeout, func(ctx context.Context, office int) error { return client.Order(ctx, office, order) })
-}
 
 // Offices are those of a withdrawn vote. A remote.Client is one.
 type Offices interface {

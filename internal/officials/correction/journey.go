@@ -33,17 +33,15 @@ func (t *tracer) endsInLoss(ctx context.Context, stays []stay) bool {
 	return t.lettersOf(ctx, last.office).ended[last.letter].CanBeUndone()
 }
 
-// owed returns the ids of the questions along a journey for which its resident has had no paper ballot, and then
-// those with one, each as a [clerk.HadWord]. An office that does not answer may have given one for each of its own.
+// owed returns the [clerk.Ballots] of the questions along a journey. An office that does not answer may have given one for each of its own.
 func (t *tracer) owed(ctx context.Context, row clerk.Row, stays []stay) (words []string, doubt error) {
-	m, had := t.Manifest(), row.HadWords()
-	var hadIDs []string
+	m, b := t.Manifest(), clerk.Ballots{}
 	for _, s := range stays {
 		o, l := &m.Offices[s.office], t.lettersOf(ctx, s.office)
 		for _, referendum := range o.Questions() {
-			id := m.Referenda[referendum].ID
-			if words = append(words, id); l.err != nil || l.lanes[s.letter]&o.LanesOf(referendum) != 0 {
-				had, hadIDs = append(had, clerk.HadWord(m, referendum)), append(hadIDs, id)
+			q := &m.Referenda[referendum]
+			if b.Owed = append(b.Owed, q.ID); l.err != nil || l.lanes[s.letter]&o.LanesOf(referendum) != 0 {
+				b.Had = append(b.Had, clerk.Question{ID: q.ID, District: m.Offices[q.District].ID})
 			}
 		}
 		if l.err != nil {
@@ -51,15 +49,16 @@ func (t *tracer) owed(ctx context.Context, row clerk.Row, stays []stay) (words [
 		}
 	}
 	if federation.IsPaperKey(row.Key) {
-		words = row.OwedIDs(m)
+		b.Owed = row.OwedIDs(m)
 	}
-	slices.Sort(words)
-	slices.Sort(had)
-	words = slices.DeleteFunc(slices.Compact(words), func(id string) bool { return slices.Contains(hadIDs, id) })
-	if federation.IsPaperKey(row.Key) && len(row.HadWords()) == 0 { // release 0.9.0 did not note what they had
-		return words, doubt
+	b.Owed = slices.DeleteFunc(b.Owed, func(id string) bool {
+		return slices.ContainsFunc(b.Had, func(had clerk.Question) bool { return had.ID == id })
+	})
+	earlier := row.Ballots().Had
+	if b.Had = append(b.Had, earlier...); federation.IsPaperKey(row.Key) && len(earlier) == 0 {
+		b.Had = nil // release 0.9.0 did not note what they had
 	}
-	return append(words, slices.Compact(had)...), doubt
+	return b.Words(), doubt
 }
 
 // homes returns the ids under which a register may list somebody who has moved to an office.

@@ -56,7 +56,7 @@ type Reader struct {
 // NewReader returns a Reader of the source's federation.
 func NewReader(source Source) *Reader {
 	r := &Reader{m: source.Manifest(), notices: noticeBoard{source: source, wait: noticesWait, grace: noticesGrace, towns: map[int]*posting{}}}
-	r.withdrawals = withdrawals{wait: withdrawalsWait, room: make(chan struct{}, askAtOnce), asked: map[int]*question{}, found: map[key]bool{}}
+	r.withdrawals = withdrawals{wait: withdrawalsWait, room: make(chan struct{}, askAtOnce), asked: map[int]*question{}, found: map[key]*api.ReferendumStatus{}}
 	r.seals.fetch = func(ctx context.Context, k key, _ *record.SignedSeal) (*record.SignedSeal, bool, error) {
 		seal, err := source.Seal(ctx, k.office, k.referendum)
 		return seal, err == nil, err

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"referendum/api"
 )
 
 const (
@@ -13,17 +15,17 @@ const (
 	pauseByOffice = 15 * time.Millisecond
 )
 
-// withdrawals has what the towns say of their own. No office above hears of one before it gets the town's seal.
+// withdrawals has what the towns say of their own, and what the offices above have heard from them.
 type withdrawals struct {
 	wait time.Duration
 	room chan struct{}
 
 	mu    sync.Mutex
-	asked map[int]*question // by town
-	found map[key]bool      // the last word of each town, which may since have been switched off
+	asked map[int]*question             // by office
+	found map[key]*api.ReferendumStatus // the last word of each office, which may since have been switched off
 }
 
-// A question to a town is over once done is closed.
+// A question to an office is over once done is closed.
 type question struct {
 	done  chan struct{}
 	began time.Time
@@ -34,7 +36,11 @@ type question struct {
 // findWithdrawals lists the towns beneath an office whose vote is withdrawn.
 func (r *Reader) findWithdrawals(ctx context.Context, here key, result *Result) {
 	var towns []int
-	var questions []*question
+	above := here // which remembers those that are switched off
+	if o := &r.m.Offices[here.office]; o.Municipal() && o.Parent >= 0 {
+		above.office = o.Parent
+	}
+	questions := []*question{r.askAboutWithdrawal(above.office)}
 	for town := range r.m.Offices {
 		if o := &r.m.Offices[town]; o.Municipal() && o.Holds(here.referendum) && r.m.Covers(here.office, town) {
 			towns, questions = append(towns, town), append(questions, r.askAboutWithdrawal(town))
@@ -49,8 +55,14 @@ func (r *Reader) findWithdrawals(ctx context.Context, here key, result *Result) 
 	}
 	r.withdrawals.mu.Lock()
 	defer r.withdrawals.mu.Unlock()
+	heard := map[string]bool{}
+	if said := r.withdrawals.found[above]; said != nil {
+		for _, id := range said.WithdrawnAt {
+			heard[id] = true
+		}
+	}
 	for _, town := range towns {
-		if r.withdrawals.found[key{here.referendum, town}] {
+		if own := r.withdrawals.found[key{here.referendum, town}]; heard[r.m.Offices[town].ID] || own != nil && (own.Withdrawn || own.PaperWithdrawn) {
 			a := newArea(r.m, here.referendum, town, NotSealed)
 			result.WithdrawnAt, result.withdrawnFor = append(result.WithdrawnAt, a.ID), result.withdrawnFor+a.Electorate
 		}
@@ -58,32 +70,32 @@ func (r *Reader) findWithdrawals(ctx context.Context, here key, result *Result) 
 	result.Office.withdrawn = len(towns) > 0 && len(result.WithdrawnAt) == len(towns)
 }
 
-// askAboutWithdrawal returns the latest question to a town, which is a new one if that is due.
-func (r *Reader) askAboutWithdrawal(town int) *question {
+// askAboutWithdrawal returns the latest question to an office, which is a new one if that is due.
+func (r *Reader) askAboutWithdrawal(office int) *question {
 	w := &r.withdrawals
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if q := w.asked[town]; q != nil && (q.ended.IsZero() || time.Since(q.ended) < max(freshFor, time.Duration(len(r.m.Offices))*pauseByOffice)) {
+	if q := w.asked[office]; q != nil && (q.ended.IsZero() || time.Since(q.ended) < max(freshFor, time.Duration(len(r.m.Offices))*pauseByOffice)) {
 		return q
 	}
 	q := &question{done: make(chan struct{}), began: time.Now(), wait: w.wait}
-	if last := w.asked[town]; last != nil && last.ended.Sub(last.began) > w.wait {
-		q.wait = 0 // nobody waits twice for a slow town
+	if last := w.asked[office]; last != nil && last.ended.Sub(last.began) > w.wait {
+		q.wait = 0 // nobody waits twice for a slow office
 	}
-	w.asked[town] = q
+	w.asked[office] = q
 	go func() {
 		defer close(q.done)
 		w.room <- struct{}{}
-		o, err := r.glances.get(context.Background(), key{office: town})
+		o, err := r.glances.get(context.Background(), key{office: office})
 		<-w.room
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		if q.ended = time.Now(); err != nil {
 			return
 		}
-		for _, referendum := range r.m.Offices[town].Questions() {
+		for _, referendum := range r.m.Offices[office].Questions() {
 			if said := o.Says(r.m.Referenda[referendum].ID); said != nil {
-				w.found[key{referendum, town}] = said.Withdrawn || said.PaperWithdrawn
+				w.found[key{referendum, office}] = said
 			}
 		}
 	}()

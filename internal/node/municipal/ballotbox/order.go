@@ -29,6 +29,7 @@ type amendments struct {
 	issued     map[int]*record.Order  // by place in the reserve
 	arrived    map[sig.PublicKey]bool // the former credentials of those who were admitted
 	served     map[int]bool           // the places with paper keys that have got the ballots which they lacked
+	barred     map[int]bar            // by the place of a paper key
 	desks      map[sig.PublicKey]record.Delegation
 	final      []*record.Order // those that changed a right to vote, and last any withdrawal
 	withdrawal *record.Order
@@ -47,7 +48,7 @@ type laneOrders struct {
 func (b *Box) newAmendments() amendments {
 	o := amendments{
 		roll: b.roll, done: map[merkle.Hash]*record.Order{}, desks: map[sig.PublicKey]record.Delegation{}, arrived: map[sig.PublicKey]bool{},
-		cancelled: map[int]*record.Order{}, issued: map[int]*record.Order{}, served: map[int]bool{},
+		cancelled: map[int]*record.Order{}, issued: map[int]*record.Order{}, served: map[int]bool{}, barred: map[int]bar{},
 	}
 	for lane, referendum := range b.own().Referenda {
 		voted := func(voter int) bool { return b.Spent(voter).Has(lane) }

@@ -49,3 +49,35 @@ func TestAPaperKeysDepartureCarriesWhatWasUsedElsewhere(t *testing.T) {
 		t.Errorf("the departure is %+v", d)
 	}
 }
+
+func TestADeadResidentsPaperKeyGetsNothingUntilItIsReinstated(t *testing.T) {
+	spec := federationtest.Flat(30, 30)
+	spec.Replaces, spec.Offices[0].Paper = merkle.Hash{1}, 1
+	f := federationtest.New(spec)
+	a, place := newTownHall(f, 0), 0
+	for !f.Rolls[0].OnPaper(place) {
+		place++
+	}
+	cancel := func(c record.Cancellation, sender byte) *record.Order {
+		order := a.desk.Cancellation(place, c)
+		if order.Dispatch.Sender[0] = sender; c.Cause == record.Paper {
+			order.Dispatch.Open = federation.Lane(0)
+		}
+		return order
+	}
+	died, paper := record.Cancellation{Cause: record.Died}, record.Cancellation{Cause: record.Paper}
+	for i, step := range []struct {
+		order *record.Order
+		taken bool
+	}{
+		{a.desk.Reinstatement(place, 0), false}, {cancel(died, 0), true}, {cancel(paper, 0), false}, {cancel(record.Cancellation{Cause: record.Moved, To: 1}, 0), false},
+		{a.desk.Reinstatement(place, 0), true}, {cancel(died, 1), false}, {cancel(paper, 0), true},
+	} {
+		if a.takes(step.order); a.CarriedOut(step.order) != step.taken {
+			t.Errorf("order %d is carried out: %v", i, !step.taken)
+		}
+	}
+	if n, _ := a.RegisteredForPaper(0); n != 1 || a.Reinstated(place) != 1 {
+		t.Errorf("%d are registered, and %d cancellations are undone", n, a.Reinstated(place))
+	}
+}

@@ -1,6 +1,7 @@
 package ballotbox
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -52,14 +53,16 @@ func (b *Box) HandedOut(voter int) bool {
 func (b *Box) Electorate(lane int) int { return b.amendments.lanes[lane].Electorate() }
 
 // Cancellation returns the officials' order that has cancelled a place and is not undone, or nil.
-func (b *Box) Cancellation(voter int) *record.Order { return b.amendments.cancelled[voter] }
+func (b *Box) Cancellation(voter int) *record.Order {
+	return cmp.Or(b.amendments.barred[voter].order, b.amendments.cancelled[voter])
+}
 
 // Reinstated returns how often a place's cancellation has been undone.
 func (b *Box) Reinstated(voter int) (times int) {
 	for _, l := range b.amendments.lanes {
 		times = max(times, l.Reinstated(voter))
 	}
-	return times
+	return max(times, b.amendments.barred[voter].lifted)
 }
 
 // Replacements returns the proof for each of some credentials that an order has issued.
@@ -117,6 +120,9 @@ func (b *Box) FinalOrders() []*record.Order {
 	}
 	return b.amendments.final
 }
+
+// Withdrawal returns the order that has withdrawn the vote, or nil.
+func (b *Box) Withdrawal() *record.Order { return b.amendments.withdrawal }
 
 func (b *Box) withdrawn() bool { return b.amendments.withdrawal != nil }
 

@@ -1,0 +1,162 @@
+// Package withdrawals gets a town's withdrawal into the log of each office above it, so that their readers
+// see it even if the town is switched off before it has sealed. No count or order depends on that. It runs in host turns.
+package withdrawals
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+	"referendum/record"
+	"referendum/wire"
+)
+
+// EntryMark begins a report, which is a message of host.KindWithdrawal, an entry and its effect. There follow
+// the town as a u32, the lanes in which the withdrawal stands as a u64, and the order's text.
+const EntryMark = 0xb2
+
+// loggedMark is the whole answer to a report, once the applied log has it.
+const loggedMark = 1
+
+// A report is repeated after a pause that doubles.
+const firstPause, longestPause = 250 * time.Millisecond, 4 * time.Second
+
+// Config is what a Ledger needs.
+type Config struct {
+	Host     host.Host
+	Manifest *federation.Manifest
+	Office   int
+	// Propose must take an entry that is under way for done.
+	Propose func(entry []byte) error
+}
+
+// A Ledger is one replica's part, at a town or above.
+type Ledger struct {
+	Config
+	ready bool
+
+	logged map[int]federation.Lanes                  // the applied state, by town
+	said   map[federation.ReplicaID]federation.Lanes // by the replicas of towns that are not logged
+
+	report   []byte                        // of this town
+	answered map[federation.ReplicaID]bool // to that
+}
+
+// New returns the state before the first entry.
+func New(c Config) *Ledger {
+	return &Ledger{Config: c, logged: map[int]federation.Lanes{}, said: map[federation.ReplicaID]federation.Lanes{}, answered: map[federation.ReplicaID]bool{}}
+}
+
+// Beneath returns the ids of the towns at which a referendum is withdrawn.
+func (l *Ledger) Beneath(referendum int) (ids []string) {
+	for town, lanes := range l.logged {
+		if o := &l.Manifest.Offices[town]; lanes&o.LanesOf(referendum) != 0 {
+			ids = append(ids, o.ID)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// Report tells the offices above of this town's withdrawal, until most replicas of each have answered. Only the first call counts.
+func (l *Ledger) Report(order *record.Order, lanes federation.Lanes) {
+	if l.report == nil {
+		l.report = newReport(l.Office, lanes, order)
+		l.tell(firstPause)
+	}
+}
+
+func newReport(town int, lanes federation.Lanes, order *record.Order) []byte {
+	return append(wire.AppendU64(wire.AppendU32([]byte{EntryMark}, town), uint64(lanes)), order.Encode()...)
+}
+
+func (l *Ledger) tell(pause time.Duration) {
+	untold := slices.DeleteFunc(l.Manifest.Ancestors(l.Office), func(office int) bool {
+		return l.most(office, func(id federation.ReplicaID) bool { return l.answered[id] })
+	})
+	for _, office := range untold {
+		l.sendTo(office, l.report)
+	}
+	if len(untold) > 0 {
+		l.Host.After(pause, func() { l.tell(min(2*pause, longestPause)) })
+	}
+}
+
+func (l *Ledger) sendTo(office int, message []byte) {
+	for i := range l.Manifest.Offices[office].Replicas {
+		if l.ready {
+			l.Host.Send(federation.ReplicaID{Office: office, Replica: i}, host.KindWithdrawal, message)
+		}
+	}
+}
+
+// most reports whether something holds for a majority of an office's replicas.
+func (l *Ledger) most(office int, holds func(federation.ReplicaID) bool) bool {
+	o, count := &l.Manifest.Offices[office], 0
+	for i := range o.Replicas {
+		if holds(federation.ReplicaID{Office: office, Replica: i}) {
+			count++
+		}
+	}
+	return count >= o.Majority()
+}
+
+// Peer takes a message of host.KindWithdrawal. An order does not show that a town has taken it, so most of its replicas must say so.
+func (l *Ledger) Peer(from federation.ReplicaID, message []byte) {
+	switch {
+	case slices.Equal(message, []byte{loggedMark}):
+		l.answered[from] = true
+	case !l.ready:
+	case l.logged[from.Office] != 0:
+		l.Host.Send(from, host.KindWithdrawal, []byte{loggedMark})
+	default:
+		town, lanes, text := l.read(message)
+		if lanes == 0 || town != from.Office {
+			return
+		}
+		l.said[from] = lanes
+		if l.most(town, func(id federation.ReplicaID) bool { return l.said[id] == lanes }) && l.binds(text, town) {
+			_ = l.Propose(slices.Clone(message)) // the town tells every replica, and so the leader
+		}
+	}
+}
+
+// read returns no lanes unless a report is of a town beneath this office.
+func (l *Ledger) read(report []byte) (town int, lanes federation.Lanes, order []byte) {
+	r := wire.NewReader(report)
+	r.Version(EntryMark)
+	town, lanes, order = r.U32(), federation.Lanes(r.U64()), r.Rest()
+	if m := l.Manifest; r.Err() != nil || !m.HasOffice(town) || !m.Offices[town].Municipal() || town == l.Office || !m.Covers(l.Office, town) {
+		return 0, 0, nil
+	}
+	return town, lanes, order
+}
+
+func (l *Ledger) binds(text []byte, town int) bool {
+	order, err := record.OpenOrder(l.Manifest, text)
+	return err == nil && order.Withdraw != nil && l.Manifest.Covers(order.Office, town)
+}
+
+// Offer takes nothing from another replica, whose word is not the town's.
+func (l *Ledger) Offer([]byte) {}
+
+// Judge implements replica.Machine.
+func (l *Ledger) Judge(e replica.Entry) []byte {
+	if town, lanes, order := l.read(e.Data); lanes == 0 || l.logged[town] != 0 || !l.binds(order, town) {
+		return nil
+	}
+	return e.Data
+}
+
+// Apply implements replica.Machine.
+func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
+	if town, lanes, _ := l.read(effect); lanes != 0 {
+		l.logged[town] = lanes
+		l.sendTo(town, []byte{loggedMark})
+	}
+}
+
+// Changed implements replica.Machine.
+func (l *Ledger) Changed(status replica.Status) { l.ready = status.Ready }
