@@ -113,3 +113,24 @@ func TestKeysThatComeBackDisownNoTrueSeal(t *testing.T) {
 		t.Error("the thief's seal passes")
 	}
 }
+
+// A test vote may never be counted, and a real count can wait long for its holders.
+func TestAQuestionThatWaitsForItsCountLetsNoReplacedKeySeal(t *testing.T) {
+	t.Parallel()
+	for _, step := range []string{"batch", "closing"} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			v := newAmendedVote(t, 1, poolFederation)
+			addPoolVoters(v.Simulation, federation.MinFloor)
+			v.Drop = deliveries[step]
+			passUntil(v.Simulation, heldCloses+5*time.Second)
+			v.amendInTurn(v.Offices[leaf])
+			v.Pass(3 * time.Second)
+			if v.Manifest.CheckSeal(record.PurposeSeal, v.frozen.Majority(leaf, record.PurposeSeal, []byte("another")), nil) == nil {
+				t.Error("the thief's seal passes")
+			}
+			v.Drop = nil
+			finish(t, v.Simulation)
+		})
+	}
+}

@@ -64,20 +64,21 @@ func (n *Node) signCutoffs() {
 		n.signCutoffsAfter(cutoffPause)
 	}
 	if n.lacksSealsCutoff(heard) {
-		if seals, known := n.sealsSoFar(); known {
+		if seals, known := n.sealsSoFar(); known && heard.NeedsSealsCutoff(n.id.Office, seals...) {
 			n.signCutoff(n.manifest.SealsCutoff(n.id.Office, seals))
 		}
 		n.signCutoffsAfter(cutoffPause)
 	}
 }
 
-// sealsSoFar does not know them while a closed referendum lacks its seal, which this replica may have signed before it started.
+// sealsSoFar does not know them while a log is being built, whose seal this replica may have signed before it started.
 func (n *Node) sealsSoFar() (seals []merkle.Hash, known bool) {
+	if n.municipal != nil && n.municipal.sealing > 0 {
+		return nil, false
+	}
 	for _, referendum := range n.office().Referenda {
 		if hash, computed := n.SealHash(referendum); computed {
 			seals = append(seals, hash)
-		} else if n.hasClosed(referendum) {
-			return nil, false
 		}
 	}
 	return seals, true
