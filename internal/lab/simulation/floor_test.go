@@ -31,7 +31,10 @@ func TestManyWhoLeaveCannotStrandThoseWhoWait(t *testing.T) {
 		p := pestAt(s, len(voters)+i)
 		s.After(8*time.Second, func() { s.After(20*time.Second, p.dial().Close) })
 	}
-	s.Pass(time.Minute + timing.Doubt) // a proxy that fails looks the same
+	if s.Pass(time.Minute); saved(s) != len(voters) {
+		t.Errorf("%d of %d are served by the closing time", saved(s), len(voters))
+	}
+	s.Pass(timing.Doubt) // nobody comes after them, so a proxy that fails looks the same
 	expectSaved(t, s, voters)
 }
 

@@ -102,3 +102,21 @@ func TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 	expectSeal(t, s, 0, len(s.Voters), 0)
 }
+
+// Three who stay for one question lose their signal. That question closes before the next opens.
+func TestAnOldBlackoutHoldsNoLaterQuestionThatAVoterReaches(t *testing.T) {
+	t.Parallel()
+	const opens, closes = townCloses + time.Minute, townCloses + 2*time.Minute
+	mixing := townMixing
+	mixing.Overtime = 40 * sec
+	s := townMixedBy(t, 1, 200, mixing, hours{0, townCloses}, hours{opens, closes})
+	for _, v := range addHonest(s, 3, sec, 2*sec) {
+		delete(v.Choices, 1)
+		s.After(15*sec, v.Quit)
+	}
+	cutVoters(s, 10*sec, 20*sec)
+	delete(arriving(s, opens+sec, 20*time.Millisecond).Choices, 0)
+	s.Pass(closes)
+	finishVote(t, s)
+	expectSeal(t, s, 1, 0, 1)
+}

@@ -1,10 +1,10 @@
 package line
 
 import (
-	"maps"
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
 )
 
@@ -12,8 +12,9 @@ import (
 
 // An absence is a voter who may be on the way back for some lanes, until some time.
 type absence struct {
-	lanes federation.Lanes
-	until time.Duration
+	lanes        federation.Lanes
+	since, until time.Duration
+	over         bool // that time has run out
 }
 
 // wayBack returns how long a voter takes to notice that its door has failed, and to join by another.
@@ -31,7 +32,19 @@ func (l *Line) await(v *voter, wait time.Duration) {
 		l.callers[v.index].excuses++
 	}
 	a := l.awaited[v.index]
-	l.awaited[v.index] = absence{a.lanes | owed, max(a.until, l.Host.Now()+wait)}
+	l.awaited[v.index] = absence{lanes: a.lanes | owed, since: l.Host.Now(), until: max(a.until, l.Host.Now()+wait)}
+}
+
+// noteReturn takes a voter who has tried to get back for longer than a failed door explains. Whatever
+// kept it out may have kept out those who went with it, and each of them pauses for another time.
+func (l *Line) noteReturn(v *voter) {
+	a, c, now := l.awaited[v.index], l.callers[v.index], l.Host.Now()
+	if a.lanes&^l.outstayed() == 0 || c == nil || c.last.joined > a.since {
+		return
+	}
+	if away := now - a.since; away > l.wayBack(v) && v.waited >= away && l.calm() {
+		l.returning.Add(door.Trouble{Began: a.since, Ended: now}, l.lost.breadth)
+	}
 }
 
 // hasStayed reports whether a voter has been here since last call, as a page is through a reload, and not everyone is heard yet.
@@ -104,11 +117,19 @@ func (l *Line) hasPunctual(lane int) bool {
 	}
 	// Nobody's time runs out while the office may be keeping it out, or another vote of its page may be ahead of it.
 	now := l.Host.Now()
-	if now >= max(l.due(lane, 0), l.housemateBy) {
-		maps.DeleteFunc(l.awaited, func(_ int, a absence) bool { return now >= a.until })
+	runsOut, returning := now >= max(l.due(lane, 0), l.housemateBy), now < l.lost.backFrom(l.returning, 0)
+	for index, a := range l.awaited {
+		switch {
+		case !runsOut || now < a.until:
+		case a.lanes&l.mayCast(index) == 0:
+			delete(l.awaited, index)
+		case !a.over:
+			a.over = true
+			l.awaited[index] = a
+		}
 	}
 	for index, a := range l.awaited {
-		if (a.lanes & l.mayCast(index)).Has(lane) {
+		if (!a.over || returning && a.until > l.returning.Began) && (a.lanes & l.mayCast(index)).Has(lane) {
 			return true
 		}
 	}
@@ -124,7 +145,12 @@ func (l *Line) awaitHousemate(v *voter) {
 	}
 	g := &l.lost
 	l.housemateBy = max(l.housemateBy, l.Host.Now()+timing.Housemate(v.pace.RoundTrip, g.breadth))
-	if owed&^l.heard() != 0 && g.owedUntil(timing.SlowLine) > l.steadyOf(l.firstLastCall(owed)) {
+	if owed&^l.heard() != 0 && l.lostTimeOverLastCall(owed) {
 		g.doubtedBefore = max(g.doubtedBefore, l.housemateBy)
 	}
+}
+
+// lostTimeOverLastCall reports whether the office has owed any at the first last call of some lanes, or since.
+func (l *Line) lostTimeOverLastCall(lanes federation.Lanes) bool {
+	return l.lost.owedUntil(timing.SlowLine) > l.steadyOf(l.firstLastCall(lanes))
 }

@@ -31,6 +31,9 @@ type blackout struct {
 func (l *Line) noteVoter(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
 	l.noteOutage()
+	if b.missing.lanes&^l.Box.Closed() == 0 {
+		b.missing = missing{} // they have nothing to come back for
+	}
 	b.missing.noteThrough(v.index)
 	if b.missing.certain && b.missing.judgeAt == 0 {
 		b.missing.judgeAt = now + timing.Tick
@@ -62,7 +65,9 @@ func (l *Line) lose(v *voter, how ending) {
 // To hang up promptly on an answer is as good as a goodbye, which a reset can overtake. In trouble nothing is prompt.
 func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
 	if v.state != answered {
-		return v.lanes&^l.Box.Closed() != 0
+		// A door that has stood still finds a join and its end together. If the log has that ballot, its voter got in elsewhere.
+		stale := how == hungUp && v.state == following && l.Host.Now()-v.joined < timing.Slack
+		return !stale && v.lanes&^l.Box.Closed() != 0
 	}
 	took, m := l.Host.Now()-v.answeredAt, &l.blackout.missing
 	// One who seems to have gone before the answer could arrive counts only beside another, since whose loss nobody has spoken.
@@ -72,7 +77,7 @@ func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
 	case v.heldIn != 0:
 		return !prompt
 	case how == hungUp:
-		return !prompt && l.calm()
+		return !prompt && (l.calm() || l.lost.ended() < v.joined)
 	}
 	return how == stopped
 }
@@ -90,6 +95,7 @@ func (l *Line) miss(index int, how loss, fell time.Duration) {
 		return // their return would pass for that of the others
 	}
 	m.lose(index, how, fell, now)
+	m.lanes |= l.hours.opened
 	if how.ending == unseen && m.judgeAt <= now+timing.Tick {
 		m.judgeAt = now + timing.WayBack(timing.Unnoticed, l.lost.breadth)
 	} else if m.judgeAt == 0 && len(m.lost) >= fewestStopped {
@@ -98,23 +104,26 @@ func (l *Line) miss(index int, how loss, fell time.Duration) {
 }
 
 // takeLost takes a door's word that a voter has gone whom it had told to join again. If that
-// was for being too slow, only packets that stop say more than the leader knows.
+// was for being too slow in a run, only packets that stop say more than the leader knows.
 func (l *Line) takeLost(from int, body []byte) {
 	r := wire.NewReader(body)
 	index, hasStopped := r.U32(), r.Bool()
 	c := l.callers[index]
-	if r.Done() != nil {
+	if r.Done() != nil || index >= l.Roll.Len() {
 		return
 	}
 	if hasStopped {
 		l.loseUndated(from, index)
 	}
 	switch p := l.pasts[index]; {
+	case c == nil && hasStopped && !l.calm() && l.Box.EntitledIn(index)&^(l.Box.Spent(index)|l.Box.Closed()) != 0:
+		// It had joined the last leader, or was staying for a floor when this one sent it away.
+		l.miss(index, loss{ending: stopped, door: from, company: len(l.stays) + 1}, l.Host.Now()-noticing)
 	case c == nil:
 	case c.last.door != from || l.connected(c.last): // it has joined again since
 	case hasStopped:
 		l.lose(c.last, stopped)
-	case p != nil && p.rerun:
+	case p != nil && p.rerun, l.lodgers.asks[index] > 0:
 		l.lose(c.last, hungUp)
 	}
 }
@@ -134,7 +143,7 @@ func (l *Line) watchTheWay() {
 // noteOutage counts as lost time an outage that the missing still show.
 func (l *Line) noteOutage() {
 	m, now := &l.blackout.missing, l.Host.Now()
-	if !m.out {
+	if m.lapse(now); !m.out {
 		return
 	}
 	l.unhear(m.fell)

@@ -99,6 +99,7 @@ type Line struct {
 	troubles    troubles
 	blackout    blackout
 	stragglers  stragglers
+	returning   door.Trouble  // the last span for which voters who had joined were kept from coming back
 	housemateBy time.Duration // when the next vote of a shared page will have joined
 
 	offset   time.Time     // turns the host's steady clock into the office's time
@@ -127,7 +128,8 @@ func New(config Config) *Line {
 	}
 	now := l.Host.Now()
 	l.lost, l.troubles = newLostTime(protocol.Breadth(office), now), troubles{asked: now, flushed: now}
-	l.blackout = blackout{elected: now, spoke: now, lull: l.lost.doubted}
+	longAgo := l.lost.doubted
+	l.blackout, l.returning = blackout{elected: now, spoke: longAgo.Ended, lull: longAgo}, longAgo
 	l.hours.opened, l.hours.logged, l.hours.calls = l.Box.Clock().Opened, l.Box.Clock(), l.sharedCalls()
 	l.expect(timing.Regather)
 	l.inherit()

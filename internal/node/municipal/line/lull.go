@@ -1,6 +1,7 @@
 package line
 
 import (
+	"slices"
 	"time"
 
 	"referendum/internal/node/municipal/door"
@@ -12,9 +13,12 @@ import (
 // shutOut is the least that a voter has waited whose first two dials went unanswered.
 const shutOut = 2*timing.Stagger - timing.Slack
 
+// firstBack is how long after an outage the first whom it kept out have joined.
+const firstBack = timing.DialWait + timing.Reach
+
 // lullIsRecent reports whether the first whom it kept out may still be joining. Later, liars could point at any quiet moment.
 func (l *Line) lullIsRecent() bool {
-	return l.Host.Now() < l.blackout.lull.Ended+timing.DialWait+timing.Reach
+	return l.Host.Now() < l.blackout.lull.Ended+firstBack
 }
 
 // noteLull takes one that has just ended. A gap between latecomers must not hide the one that kept punctual voters out.
@@ -33,18 +37,30 @@ func (l *Line) noteLull(lull door.Trouble) {
 func (l *Line) noteNewcomer(v *voter) {
 	b, now, waited := &l.blackout, l.Host.Now(), l.keptOutFor(v)
 	// One who began while others still got through has had trouble of its own.
-	beganInLull := now-waited >= b.lull.Began-shutOut && now-waited <= b.lull.Ended-timing.Stagger
+	beganInLull := now-waited >= b.lull.Began-l.lostAtDeadDoors() && now-waited <= b.lull.Ended-timing.Stagger
 	if v.weighed || waited < shutOut || !beganInLull {
 		return
 	}
-	// While the office owes time, its own trouble explains the wait.
-	if !l.calm() || !l.lullIsRecent() || !l.lullMayBeOutage(v) {
+	if l.troubleExplainsLull() || !l.lullIsRecent() || !l.lullMayBeOutage(v) {
 		return
 	}
 	if b.keptOut++; b.keptOut > b.against {
 		l.lost.doubt(b.lull.Began-timing.Stagger, now) // dials that were made just before it have died in it
 		l.unhear(b.lull.Began)
 	}
+}
+
+// lostAtDeadDoors returns how long a voter may have dialled in vain while others got through.
+func (l *Line) lostAtDeadDoors() time.Duration {
+	if l.doors.detoured == 0 && !slices.Contains(l.lost.doors[:l.doorCount()], nil) {
+		return 0 // each has been there throughout this term
+	}
+	return shutOut
+}
+
+// troubleExplainsLull reports whether it has ended with trouble that the office is still making up.
+func (l *Line) troubleExplainsLull() bool {
+	return !l.calm() && l.blackout.lull.Ended-firstBack < l.lost.ended()
 }
 
 // lullMayBeOutage reports whether a newcomer's word about it can count. That takes a lane whose closing time has not

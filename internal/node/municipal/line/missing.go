@@ -1,6 +1,7 @@
 package line
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -37,14 +38,16 @@ type loss struct {
 	company int  // how many were connected with it, itself included
 	served  bool // it may have all its receipts, and so never come back
 	guessed bool // only the log speaks of it, so it may have left long ago
+	after   int  // how many had got through since the first loss, when it went
 }
 
 // missing weighs some voters who went unbidden, each soon after the last, against those who have got
 // through since. It is forgotten once half of them are back, or enough others have come. It has no clock.
 type missing struct {
-	lost    map[int]loss // by place on the roll
-	through map[int]bool // the same, since the first was lost
-	weight  int          // how many other voters it would take to make up for them
+	lost    map[int]loss     // by place on the roll
+	through map[int]bool     // the same, since the first was lost, and whether each has been missing
+	lanes   federation.Lanes // those that were open when they went
+	weight  int              // how many other voters it would take to make up for them
 
 	fell, last time.Duration // when the way may have failed, and when the last was lost
 	judgeAt    time.Duration // when they are next to be judged, or zero
@@ -52,7 +55,8 @@ type missing struct {
 	certain    bool          // no one door can have made that up
 	mostSure   int           // the most who have been missing at once, of those on whom that rests
 	cutOff     int           // the same, without those for whom it has the word of one other door
-	anyBack    bool          // one of the missing has got through
+	unwilling  bool          // it rests on voters who cannot have left by choice
+	bearable   int           // if it does not, how many may get through before it lapses
 }
 
 func (m *missing) lose(index int, how loss, fell, now time.Duration) {
@@ -60,6 +64,7 @@ func (m *missing) lose(index int, how loss, fell, now time.Duration) {
 	if m.weight == 0 || showNothing && now-m.last > together { // the earlier losses have nothing to do with this one
 		*m = missing{lost: map[int]loss{}, through: map[int]bool{}, fell: fell}
 	}
+	how.after = len(m.through)
 	if earlier, known := m.lost[index]; !known {
 		m.lost[index], m.weight, m.last = how, m.weight+outweighs, now
 	} else if earlier.guessed {
@@ -77,15 +82,16 @@ func (m *missing) noteThrough(index int) {
 	if how.guessed {
 		m.dropGuesses()
 	}
+	wasBack, counted := m.through[index]
 	switch {
-	case lost && !m.through[index]:
+	case lost && !wasBack:
 		m.weight -= 2 * outweighs
 	case lost:
 		m.weight -= outweighs
-	case !m.through[index]:
+	case !counted:
 		m.weight--
 	}
-	m.through[index], m.anyBack = true, m.anyBack || lost
+	m.through[index] = wasBack || lost
 	if m.weight <= 0 {
 		*m = missing{}
 	}
@@ -104,11 +110,10 @@ func (m *missing) dropGuesses() {
 // judge decides whether the missing show an outage, at a leader with some door of its own. Each counts
 // as its share of its company, so the few whom every batch loses show none, even if nobody comes after them.
 func (m *missing) judge(ownDoor int) {
-	var share, cutShare float64
+	var cutShare float64
 	var cut, seen, sure int
 	var seenBy [federation.MaxServers]int
 	for _, lost := range m.lost {
-		share += 1 / float64(lost.company)
 		if lost.ending != hungUp {
 			cut, cutShare = cut+1, cutShare+1/float64(lost.company)
 		}
@@ -124,13 +129,33 @@ func (m *missing) judge(ownDoor int) {
 	m.mostSure = max(m.mostSure, sure)
 	switch {
 	case (cut >= fewestMissed || seen >= fewestStopped) && cutShare >= oneNetwork:
-		m.out, m.cutOff = true, max(m.cutOff, sure-slices.Max(seenBy[:]))
+		m.out, m.unwilling, m.cutOff = true, true, max(m.cutOff, sure-slices.Max(seenBy[:]))
 		m.certain = m.certain || m.cutOff >= fewestMissed
-	case len(m.lost) >= max(fewestMissed, outweighs*len(m.through)) && share >= nearlyHalf:
-		m.out = true
+	default:
+		m.judgeLatest()
 	}
 	if m.certain && 2*sure <= m.mostSure {
 		*m = missing{} // half of those are back who must come
+	}
+}
+
+// judgeLatest looks for an outage among the latest losses of any kind. Those who got through before them say nothing against it.
+func (m *missing) judgeLatest() {
+	var share float64
+	latest := slices.SortedFunc(maps.Values(m.lost), func(a, b loss) int { return b.after - a.after })
+	for i, lost := range latest {
+		share += 1 / float64(lost.company)
+		if bearable := lost.after + (i+1)/outweighs; i+1 >= fewestMissed && share >= nearlyHalf && len(m.through) <= bearable {
+			m.out, m.bearable = true, max(m.bearable, bearable)
+		}
+	}
+}
+
+// lapse forgets those who may have left by choice, once they have had the time to dial again and others get through.
+// A voter tries every door, so a proxy that lets others in keeps nobody out.
+func (m *missing) lapse(now time.Duration) {
+	if m.out && !m.unwilling && now >= m.last+timing.DialLimit && len(m.through) > m.bearable {
+		*m = missing{}
 	}
 }
 

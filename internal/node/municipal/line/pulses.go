@@ -45,7 +45,7 @@ func (l *Line) pulse() ballotbox.Pulse {
 	if m.certain && h.logged.Missed != nil && len(h.logged.Missed) >= min(m.cutOff, tooManyToFeign) {
 		p.Missed = h.logged.Missed
 	} else if m.certain {
-		p.Missed = sample(slices.Collect(maps.Keys(m.lost)))
+		p.Missed = sample(slices.DeleteFunc(slices.Collect(maps.Keys(m.lost)), func(index int) bool { return m.lost[index].served }))
 	}
 	return p
 }

@@ -10,6 +10,8 @@ import (
 // This file weighs the word of punctual voters who get in only after last call, and say that they were kept out.
 // Behind a narrow link they come in a steady trickle, so there is no lull, and nobody goes missing.
 // They count as the missing do: a few have the seal marked, and too many to feign are trouble that is made up.
+// If the office has lost time over their last call, one who comes by the closing time is enough for a doubt,
+// since its own trouble can hide every other sign.
 
 // stragglers are such voters, each of whom came before those behind the last could be back.
 type stragglers struct {
@@ -30,10 +32,16 @@ func (l *Line) noteStraggler(v *voter) {
 		*s = stragglers{keptOut: door.Trouble{Began: now}}
 	}
 	s.keptOut = door.Trouble{Began: min(s.keptOut.Began, now-waited), Ended: now}
-	if s.count++; s.count >= tooManyToFeign {
+	ahead := l.inTime(v) & l.hours.called &^ l.hours.overdue
+	switch s.count++; {
+	case s.count >= tooManyToFeign:
 		l.lost.oweOnWord(s.keptOut.Began, now)
-		l.unhear(s.keptOut.Began)
+	case ahead != 0 && l.lostTimeOverLastCall(l.inTime(v)):
+		l.lost.doubt(s.keptOut.Began, now)
+	default:
+		return
 	}
+	l.unhear(s.keptOut.Began)
 }
 
 // straggling reports whether others may be on their way behind them.

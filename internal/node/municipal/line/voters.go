@@ -165,6 +165,7 @@ func (l *Line) leave(v *voter) {
 	delete(l.stays, v.stay)
 	switch v.state {
 	case seated:
+		l.waiters.left = append(l.waiters.left, v.index)
 		l.Runs.Leave(v.batch.id, v.position)
 	case handedIn:
 		l.lodgers.pacer.hurry() // it would not repeat them to the next leader

@@ -45,7 +45,10 @@ func (l *Line) logWaiters() {
 
 // leftPlaces returns the places on the roll of those who have left and are not back.
 func (l *Line) leftPlaces() []int {
-	return slices.DeleteFunc(slices.Clone(l.waiters.left), func(index int) bool { return l.present[index] != nil })
+	return slices.DeleteFunc(slices.Clone(l.waiters.left), func(index int) bool {
+		v := l.present[index]
+		return v != nil && l.connected(v)
+	})
 }
 
 // waitingPlaces returns the places of those who have waited a while.
