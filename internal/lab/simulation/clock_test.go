@@ -162,3 +162,18 @@ func TestAnOrderJustAfterALeapStopsNoOffice(t *testing.T) {
 		t.Errorf("%d of %d ballots are saved", issued, len(voters))
 	}
 }
+
+func TestATownWithAFastClockAndADeadReplicaTellsOfItsExtension(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	s.Pass(3 * sec)
+	s.Offices[leaf][1].Skew += time.Hour
+	s.Offices[leaf][2].Kill()
+	s.Pass(3 * sec)
+	order := extensionOfM(s).Order
+	must.Do(insist(t, s, leaf, func(n simulation.Node) (bool, error) { return n.Order(order) }))
+	s.Pass(2 * sec)
+	if _, err := simulation.NodeOn(s.Leader(heldParent)).Extension(leaf, 0); err != nil {
+		t.Errorf("the parent has no notice: %v", err)
+	}
+}

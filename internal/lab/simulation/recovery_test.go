@@ -251,3 +251,21 @@ func TestATownThatKeepsItsCountBackIsNotRecordedAsFailed(t *testing.T) {
 		t.Errorf("the total lacks %d voters, and the officials are told: %v", s.Seal(country, 0).Missing(), err)
 	}
 }
+
+func TestNoPaperCountIsOutWhileAnotherTownMayBeOpen(t *testing.T) {
+	t.Parallel()
+	s, _ := twoProvinces(t, 1)
+	stopOffice(s, leaf, townCloses-sec, townCloses+10*sec)
+	made := recordtest.Returned(s.Federation, recordtest.PaperCount(s.Federation, "O", 0, 0, 0))
+	file := func(n simulation.Node) (bool, error) { return n.File(made) }
+	for s.Pass(townCloses + sec); s.Now() < townCloses+10*sec; s.Pass(sec) {
+		m := s.Leader(farTown)
+		m.Turn(func() {
+			if done, _ := file(simulation.NodeOn(m)); done {
+				t.Errorf("the return is out at %v", s.Now())
+			}
+		})
+	}
+	finishVote(t, s)
+	must.Do(insist(t, s, farTown, file))
+}

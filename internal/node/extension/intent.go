@@ -95,7 +95,7 @@ func (l *Ledger) appealsTo(i *intention) []int {
 
 // disclaim tells those who were asked, ever more seldom, once this town has closed without an extension that it intended.
 func (l *Ledger) disclaim(e *record.Extension, pause time.Duration) {
-	if last := l.Latest(e.Referendum); last != nil && !last.Extend.Closes.Before(e.Closes) || l.Host.Wall().After(e.Closes) {
+	if last := l.Latest(e.Referendum); last != nil && !last.Extend.Closes.Before(e.Closes) || l.Clock().After(e.Closes) {
 		return
 	}
 	if town := l.Self.Office; l.ready && l.Closed(e.Referendum) {

@@ -88,7 +88,7 @@ func (l *Ledger) tell() {
 	}
 	for _, referendum := range l.Manifest.Offices[l.Self.Office].Referenda {
 		n := l.latest[referendum]
-		if n.Order == nil || !l.Host.Wall().Before(n.Order.Extend.Closes.Add(l.Manifest.Mixing.Overtime)) {
+		if n.Order == nil || !l.Clock().Before(n.Order.Extend.Closes.Add(l.Manifest.Mixing.Overtime)) {
 			continue
 		}
 		if sent := l.ask(l.audience(referendum), l.told[referendum], noticeMessage(n)); sent {

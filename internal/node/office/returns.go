@@ -15,6 +15,10 @@ func (n *Node) newRegistry(memo *sig.Memo, propose func(entry []byte) error) *re
 	c.Poll = n.boards.Poll
 	if n.office().Municipal() {
 		c.Register, c.EndRegister = n.register, n.endRegister
+		c.Embargoed = func(referendum int) bool {
+			_, unsealed := n.Seal(referendum)
+			return unsealed != nil && n.embargo.Holds(referendum)
+		}
 	}
 	return returns.New(c)
 }

@@ -188,12 +188,14 @@ type witnessed struct {
 }
 
 // witnessedOrigins goes by the offices that have answered lately. If none has, all are the zero time.
-func (r *Replica) witnessedOrigins() (w witnessed) {
+func (r *Replica) witnessedOrigins() witnessed { return r.witnessedWithin(lately) }
+
+func (r *Replica) witnessedWithin(age time.Duration) (w witnessed) {
 	var lower, upper []time.Time
 	for _, office := range r.panel.offices {
 		var origins, latest []time.Time
 		for _, s := range r.panel.panelists {
-			if s.id.Office == office && s.answered && r.host.Now()-s.heardAt <= lately {
+			if s.id.Office == office && s.answered && r.host.Now()-s.heardAt <= age {
 				origins, latest = append(origins, s.origin), append(latest, s.latest)
 			}
 		}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -16,6 +15,7 @@ const earlyAlarm = time.Minute
 // An earliness is the last entry that came too early by the witnesses' clocks too.
 type earliness struct {
 	from  int
+	due   time.Time
 	until time.Duration // the end of the alarm
 }
 
@@ -25,10 +25,15 @@ type earliness struct {
 // The agreed time is of no use here, since a follower has it from its leader. It goes by its
 // own clock, and if that may be slow, by the witnesses'. They have answered when the leader sends the entry again.
 func (r *Replica) tooEarly(from int, entries []*pb.Entry) bool {
-	after := func(now time.Time) bool {
-		return slices.ContainsFunc(entries, func(e *pb.Entry) bool { return r.due(e.GetData()).Sub(now) > api.MaxSkew })
+	if r.due == nil {
+		return false
 	}
-	if r.due == nil || !after(r.host.Wall()) {
+	var due time.Time
+	for _, e := range entries {
+		due = later(due, r.due(e.GetData()))
+	}
+	after := func(now time.Time) bool { return due.Sub(now) > api.MaxSkew }
+	if !after(r.host.Wall()) {
 		return false
 	}
 	r.callWitnesses(timing.Heartbeat)
@@ -40,7 +45,21 @@ func (r *Replica) tooEarly(from int, entries []*pb.Entry) bool {
 		return false
 	}
 	if after(w.short.Add(r.host.Now())) {
-		r.earlyEntry = earliness{from, r.host.Now() + earlyAlarm}
+		r.earlyEntry.from, r.earlyEntry.due = from, due
 	}
 	return true
+}
+
+// judgeEarlyEntry goes only by answers that have just come, since older ones lag if this host's steady clock runs slow.
+func (r *Replica) judgeEarlyEntry() {
+	e := &r.earlyEntry
+	if e.due.IsZero() {
+		return
+	}
+	if w := r.witnessedWithin(clockSlip); !w.short.IsZero() {
+		if e.due.Sub(w.short.Add(r.host.Now())) > api.MaxSkew {
+			e.until = r.host.Now() + earlyAlarm
+		}
+		e.due = time.Time{}
+	}
 }

@@ -46,6 +46,8 @@ func (r *Registry) file(f record.Filing, knowsSigners bool) (done bool, _ error)
 		return false, err
 	}
 	switch {
+	case r.Embargoed != nil && r.Embargoed(referendum):
+		return false, fmt.Errorf("%w: it publishes no count while another town may be taking ballots", api.ErrNotReady)
 	case !r.mayPropose(f):
 	case knowsSigners:
 		r.propose(encodeFiling(f, seal), f)

@@ -40,6 +40,8 @@ type Config struct {
 	Poll func(subject merkle.Hash, then func())
 	// EndRegister has a municipal leader log that the paper polls have closed.
 	EndRegister func()
+	// Embargoed reports whether a town must keep its counts back. It is nil elsewhere.
+	Embargoed func(referendum int) bool
 }
 
 // A Registry is one replica's books.
