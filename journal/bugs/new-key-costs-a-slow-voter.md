@@ -8,6 +8,8 @@
 
 **Fix.** An office with an amendment of its own asks its doors that much later. The client first looks whether it has learnt the key already.
 
+**What failed.** With an overtime of 6 s the wait outlasted the hard stop, and marked a calm close. Another model showed that. It now takes at most half of the time until then (`TestAnAmendmentMarksNoSealUnderAShortOvertime`), so under such a plan she still leaves only a notice.
+
 **Cost.** With a last call of 8 s an amended office closes 7 s late, and liars can vote blind until then. With the default last call there is none.
 
 **Tests.** `TestAnAmendmentCostsNoSlowVoterHerVote` fails without the longer wait. On processes the three are now served. The client's change has no test of its own.

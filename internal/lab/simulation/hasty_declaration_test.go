@@ -129,6 +129,22 @@ func TestAParentsOwnOutageFailsNoTown(t *testing.T) {
 	expectNoFailure(t, s)
 }
 
+func TestADeclarationThatOfficialsHaveGivenUpLapses(t *testing.T) {
+	t.Parallel()
+	const back = heldCloses + 22*time.Second
+	s := newHeldVote(t)
+	s.Drop = func(e world.Event) bool {
+		return e.Message == host.KindExtension && (e.Machine.Office == heldParent) != (e.Peer.Office == heldParent) && s.Now() < back
+	}
+	passUntil(s, heldCloses-time.Second)
+	killOffice(s, leaf)
+	passUntil(s, heldCloses+time.Second/10)
+	declare(s, leaf)
+	if passUntil(s, back+10*time.Second); recordedAsFailed(s, heldParent) {
+		t.Error("the failure is recorded long after the officials' last word")
+	}
+}
+
 func TestItsKeepersSpeakForAProvinceThatIsCutOffFromItsParent(t *testing.T) {
 	t.Parallel()
 	s := newVoteInOvertime(t)

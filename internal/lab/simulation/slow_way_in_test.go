@@ -80,15 +80,30 @@ func TestASlowVoterWhoAsksForTheKeysShowsNoOutage(t *testing.T) {
 func TestAnAmendmentCostsNoSlowVoterHerVote(t *testing.T) {
 	t.Parallel()
 	const learning = 12 * sec
-	v := newAmendedVote(t, 1, federationtest.New(federationtest.Spec{
-		Seed: 1, Mixing: townMixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
-		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
-	}))
-	v.FillPool(leaf, 0, sec)
-	v.After(3*sec, func() { v.amend(v.Offices[leaf][1]) })
+	v := newAmendedTown(t, townMixing.Overtime)
 	v.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
 		return afterSearching(session, learning)
 	}
 	arriving(v.Simulation, townLastCall-sec/10+learning, slowLine)
 	expectSaved(t, v.Simulation, v.Voters)
+}
+
+func TestAnAmendmentMarksNoSealUnderAShortOvertime(t *testing.T) {
+	t.Parallel()
+	v := newAmendedTown(t, 6*sec)
+	if expectSaved(t, v.Simulation, v.Voters); v.Seal(leaf, 0).IsMarked() {
+		t.Errorf("the seal says %+v", v.Seal(leaf, 0).Tally)
+	}
+}
+
+func newAmendedTown(t *testing.T, overtime time.Duration) amendedVote {
+	mixing := townMixing
+	mixing.Overtime = overtime
+	v := newAmendedVote(t, 1, federationtest.New(federationtest.Spec{
+		Seed: 1, Mixing: mixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
+		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
+	}))
+	v.FillPool(leaf, 0, sec)
+	v.After(3*sec, func() { v.amend(v.Offices[leaf][1]) })
+	return v
 }

@@ -23,17 +23,20 @@ const maxProposals = 2
 // kept until their holders came back, it would race with the seal of an office that has come back with them.
 const holdersWait = 3 * time.Second
 
+// declarationLife is how long one is kept in any case. Officials who still mean it send it again.
+const declarationLife = 10 * time.Second
+
 var errAlreadySealed = errors.New("its seal has arrived, so it cannot be recorded as failed")
 
 // A proposal is a checked filling on its way into the log. The replica that
 // has it keeps it until its own applied state settles it, so a change of leader
 // loses nothing and the child need not notice.
 type proposal struct {
-	filling  record.Filling
-	encoded  []byte
-	since    time.Duration
-	proposed uint64                 // the last term in which this replica, as leader, proposed it
-	pushers  []federation.ReplicaID // the child's replicas that wait for an acknowledgement
+	filling     record.Filling
+	encoded     []byte
+	came, since time.Duration          // here, and to the holders
+	proposed    uint64                 // the last term in which this replica, as leader, proposed it
+	pushers     []federation.ReplicaID // the child's replicas that wait for an acknowledgement
 }
 
 // Peer takes a message of host.KindToParent: a child's seal, or whatever
@@ -140,7 +143,7 @@ func (p *Parent) hasLapsed(held *proposal) bool {
 	if !known { // the holders are asked only afterwards
 		held.since = p.host.Now()
 	}
-	return atWork || p.host.Now() >= held.since+holdersWait && p.MayBeOpen(d) != nil
+	return atWork || p.host.Now() >= held.came+declarationLife || p.host.Now() >= held.since+holdersWait && p.MayBeOpen(d) != nil
 }
 
 // hold returns the slot's proposal of f, and sends it off if it is new. It
@@ -164,7 +167,7 @@ func (p *Parent) hold(s *slot, f record.Filling) *proposal {
 	if !slices.Contains(p.busy, s) {
 		p.busy = append(p.busy, s)
 	}
-	held := &proposal{filling: f, encoded: encodeFilling(f), since: p.host.Now()}
+	held := &proposal{filling: f, encoded: encodeFilling(f), came: p.host.Now(), since: p.host.Now()}
 	s.proposals = append(s.proposals, held)
 	p.forward(held)
 	p.resendLater()
