@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"referendum/api"
 	"referendum/api/remote"
 	"referendum/internal/officials/setup"
 	"referendum/record"
@@ -49,9 +51,16 @@ func (c *leaveOutCmd) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	if err := client.LeaveOut(ctx, order); err != nil {
-		return fmt.Errorf("%s has not confirmed the order, and it is safe to run this again. "+
-			"If it waits for another keeper too, it keeps this order until it has one for that: %w", c.Office, err)
+		return c.explain(err)
 	}
 	fmt.Fprintf(stdout, "%s goes on without %s.\n", c.Office, c.Keeper)
 	return nil
+}
+
+func (c *leaveOutCmd) explain(err error) error {
+	if errors.Is(err, api.ErrRefused) {
+		return fmt.Errorf("%s did not take the order: %w", c.Office, err)
+	}
+	return fmt.Errorf("%s has not confirmed the order, and it is safe to run this again. "+
+		"If it waits for another keeper too, it keeps this order until it has one for that: %w", c.Office, err)
 }

@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/federation/federationtest"
@@ -38,6 +40,15 @@ func TestAnOfficeAboveTheTownsTakesAnOrderToLeaveOutAKeeper(t *testing.T) {
 		f.Kill(federation.ReplicaID{Office: gone, Replica: replica})
 	}
 	orderLeaveOut(t, f.Federation, top, gone)
+}
+
+func TestARefusedOrderIsNotSaidToBeKept(t *testing.T) {
+	t.Parallel()
+	for cause, isKept := range map[error]bool{api.ErrRefused: false, context.DeadlineExceeded: true} {
+		if said := (&leaveOutCmd{Office: "NORTH"}).explain(cause).Error(); strings.Contains(said, "it keeps this order") != isKept {
+			t.Errorf("it says %q", said)
+		}
+	}
 }
 
 // orderLeaveOut does as the officials do, until an office has left out a keeper.

@@ -6,8 +6,10 @@
 
 **Cause.** A start trusts an old list because two listed keepers would know of a later one. The order took one of those two away, and the list was still trusted.
 
-**Fix.** If orders leave one listed keeper, and that may have been restored, the left-out ones must answer or be named too.
+**Fix.** If an order skips a listed keeper, the left-out ones must answer or be named too.
+
+**What failed.** The first fix asked that only if one listed keeper remained, and had restarted. With four keepers, those that remain may just have lagged. A draft of `TestNoOrderLosesWhatAnUnnamedKeeperHolds` showed that in 2 of 6,000 seeds, and `TestOrderForOneOfFourKeepersExcusesNoOther` shows it always.
 
 **Test.** `TestOrdersGiveUpOnlyWhomTheyName` lost entries in 4 of its 60 seeds without the fix. On real processes, ten ballots with receipts were lost before it, and none with it, in one run each.
 
-**Cost.** After a power cut with one keeper left, each silent keeper takes an order, also one that the log has long left out.
+**Cost.** A start that needs an order needs one for each silent keeper, also for one that the log has long left out.

@@ -7,6 +7,7 @@
 **Cause.** Taking B back is an entry, which the last keeper must hold. A start from an older disk asks only that one.
 
 **What was fixed.** The status now advises what works: to rebuild that keeper, if need be on empty disks. `TestOfficeWhoseLastKeeperIsGoneAdvisesWhatWorks` failed without that, and follows the advice.
+The command also said of every refusal that the office keeps the order. `TestARefusedOrderIsNotSaidToBeKept` guards its new words.
 
 **What failed.** The order was made to put B in the last keeper's place. The town then went on, and `TestNoEntryRestsOnAKeeperInPlaceOfTheLast` lost its entry.
 There the last keeper is only cut off, the town is restored, and B is silent again. Both see just what they see after a power cut at the town, which must need no order.
