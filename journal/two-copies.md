@@ -81,9 +81,9 @@ In the first, one town has failed and the power is cut once, and no office is re
 
 | Bug | What was tried, or why nothing can work |
 | --- | --- |
-| *restart-waits-for-witness-office* | The power fails everywhere, and B stays dark. Or C fails, A saves a ballot at B and T, A and T are restored, and B is dark. The same bytes answer. Some storms end in this wait with single keepers dead: without their excuse, seed 17 of the first 300 fails |
+| *restart-waits-for-witness-office* | The power fails everywhere, and B stays dark. Or C fails, A saves a ballot at B and T, A and T are restored, and B is dark. The same bytes answer. Some storms end in this wait with single keepers dead: without their excuse, seeds 17 and 212 of the first 300 fail. Where the other keepers have run without a break, their assurance might end that wait. That was not built |
 | *returned-witness-is-not-counted* | The overlap above, with a keeper office's replicas for B, C and T. Waiting in the first run would stop every federation that has a dead replica in each office, after each power cut |
-| *slow-keeper-delays-an-entry*, its 9 ms | Before an entry is sent, a keeper that has just become slow looks like any other. So the limit needs every entry to go to all keepers, which `TestBusyOfficeCostsItsKeepersLittleMoreThanTwoOfficesSyncs` and thin lines forbid |
+| *slow-keeper-delays-an-entry*, its 9 ms | Before an entry is sent, a keeper that has just become slow looks like any other. So the limit needs every entry to go to all keepers, which `TestBusyOfficeCostsItsKeepersLittleMoreThanTwoOfficesSyncs` and thin lines forbid. The first entry after 10 s of quiet was then sent to all. The marked test passed, but `TestUnhurriedEntriesShareOneNote` failed, and any later entry waits as before. That was not kept |
 | *lone-office-serves-no-returns* | [limits.md](limits.md#ruled-out-by-the-design) has the two runs. No keeper answers in either, so a keeper's assurance adds nothing |
 | *liar-beside-an-old-disk* | Followers were made to demand the keepers' signed reports for every entry. 29 tests of the replica then failed before the run was cut off, most because an office with one keeper away saved nothing. A follower cannot check that a keeper is silent. Reports that may be spared only where the lists say so were not tried |
 | *peer-can-stop-a-replica* | A replica was made to doubt a twin while another peer still heard it. The marked test then passed. By our reading the false tenure still spreads, and a repeated lie or a higher term stops the office as before, so that was not kept. Signed tenures and signed terms were not built |

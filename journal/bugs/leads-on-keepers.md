@@ -4,6 +4,7 @@
 | --- | --- |
 | A status says "waiting for an answer from replicas []" | The script that reported it deletes all digits from a log's lines before it counts them. Each branch that prints this list runs only if it has a member |
 | A stop sleeps for 20 ms | It [waits for its queues](stop-drops-its-last-messages.md) already |
+| An office with a dead replica and a restarted one seals late | `faults/dead-plus-restart` and `faults/five-dead-plus-restart` passed with three seeds each, on four busy cores. The run at full size was not repeated, and is still not traced |
 
 ## Tests that keep an order or a later seal
 
