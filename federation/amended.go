@@ -194,6 +194,9 @@ func (m *Manifest) AmendmentsFor(office int) []*Amendment {
 		return nil
 	}
 	trusted := m.trustedBy(office)
+	for _, other := range trusted { // its parent's cutoffs can make its amendments void
+		trusted = append(trusted, m.Offices[other].Parent)
+	}
 	return slices.DeleteFunc(slices.Clone(all), func(a *Amendment) bool {
 		return !slices.Contains(trusted, a.Server.Office) || m.IsDoor(a.Server) && a.Server.Office != office
 	})

@@ -213,16 +213,23 @@ func (m *Manifest) cutoffsAmong(amendments []*Amendment, by intake) (news []*Ame
 	added := map[int][]*Cutoff{}
 	for _, a := range amendments {
 		office := a.Server.Office
-		if !a.IsCutoff() || m.lacksSignersOf(office) || m.Knows(a) || slices.ContainsFunc(news, a.saysTheSame) {
+		if !a.IsCutoff() || m.ignoresCutoffsOf(office) || m.Knows(a) || slices.ContainsFunc(news, a.saysTheSame) {
 			continue
 		}
-		if err := a.cutoff.check(m); err != nil {
+		switch err := a.cutoff.check(m); {
+		case err != nil && m.lacksSignersOf(office): // a key that this part cannot learn may have signed it
+		case err != nil:
 			fault = cmp.Or(fault, err)
-		} else if !by.limits(office) || m.hasRoomFor(a.cutoff, slices.Concat(m.amended.load().cutoffs[office], added[office])) {
+		case !by.limits(office) || m.hasRoomFor(a.cutoff, slices.Concat(m.amended.load().cutoffs[office], added[office])):
 			news, added[office] = append(news, a), append(added[office], a.cutoff)
 		}
 	}
 	return news, fault
+}
+
+// ignoresCutoffsOf reports whether this is a part that learns no amendment of an office, or of its children.
+func (m *Manifest) ignoresCutoffsOf(office int) bool {
+	return m.lacksSignersOf(office) && !slices.ContainsFunc(m.Offices[office].Children, func(child int) bool { return !m.lacksSignersOf(child) })
 }
 
 // hasRoomFor gives cutoffs their own limits, so that a thief of most replicas' keys cannot crowd out the amendments against him.

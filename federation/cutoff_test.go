@@ -110,6 +110,28 @@ func TestAnAmendmentStaysInForceIfAnyOfItsCopiesDoes(t *testing.T) {
 	}
 }
 
+func TestAVoterGetsTheCutoffOfEachHelpersParent(t *testing.T) {
+	t.Parallel()
+	f := federationtest.New(federationtest.Tree(1, 3, 1, 3))
+	m, town := f.Manifest, f.Office("O-0-0-0")
+	for _, helper := range m.Offices[town].Relays {
+		parent := m.Offices[helper.Office].Parent
+		if !m.Offices[helper.Office].Municipal() {
+			continue
+		}
+		board := federationtest.Succeed(m.FirstBoard(parent), 0, federationtest.Successor(0), f.Officials[parent][1:]...)
+		late, _ := f.Amendment(helper, movedTo)
+		office := m.Unamended()
+		must.Do(errors.Join(office.Amend(m.EncodeAmendments(late)), office.Amend(f.SignCutoff(parent, m.OfficialsCutoff(board, nil)))))
+		part := must.Get(federation.ParsePart(must.Get(m.Parts()).Encode(town), m.Hash)).Manifest
+		for name, voter := range map[string]*federation.Manifest{"the whole manifest": m.Unamended(), "a part": part} {
+			if err := voter.Amend(m.EncodeAmendments(office.AmendmentsFor(town)...)); err != nil || voter.Replica(helper) == late.Replica {
+				t.Errorf("with %s, a voter takes the void key of %s: %v", name, m.ReplicaName(helper), err)
+			}
+		}
+	}
+}
+
 func TestReplacedKeysSealNothingMore(t *testing.T) {
 	t.Parallel()
 	f := newAmendable()
