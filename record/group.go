@@ -31,6 +31,9 @@ type GroupDecision struct {
 func DecideGroup(d [federation.Roles]Decision) GroupDecision {
 	initiative, counter, tieBreak := d[federation.Initiative], d[federation.CounterProposal], d[federation.TieBreak]
 	g := GroupDecision{CouldChange: adoptionTurns(d, func(d Decision) bool { return d.CouldChange })}
+	if !initiative.Passed || !counter.Passed || initiative.Withdrawn || counter.Withdrawn { // so the outcome does not rest on it, or not yet
+		tieBreak = Decision{}
+	}
 	switch {
 	case initiative.IsVoid() || counter.IsVoid() || tieBreak.IsVoid():
 		g.Adopted = WasWithdrawn

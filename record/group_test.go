@@ -89,3 +89,13 @@ func TestAGroupAwaitsPaperJustIfSomeWayOfVotingChangesIt(t *testing.T) {
 		t.Errorf("%d of %d await paper", awaited, votes)
 	}
 }
+
+func TestAVoidTieBreakVoidsOnlyAGroupThatNeedsIt(t *testing.T) {
+	t.Parallel()
+	void := record.Decision{Withdrawn: true, CouldChange: true}
+	for counter, want := range map[bool]record.Adoption{false: record.AdoptsInitiative, true: record.WasWithdrawn} {
+		if got := record.DecideGroup([federation.Roles]record.Decision{{Passed: true}, {Passed: counter}, void}); got.Adopted != want {
+			t.Errorf("got %+v, want %s", got, want)
+		}
+	}
+}

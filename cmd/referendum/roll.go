@@ -266,7 +266,7 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 		fmt.Fprintf(stdout, "On paper:    %s from the withdrawn vote, with no letter\n", english.Plural(summary.Paper, "resident", ""))
 	}
 	if summary.Cancelled.Count > 0 {
-		fmt.Fprintf(stdout, "Left out:    %s whom that vote cancelled for a death or another cause, on %s\n",
+		fmt.Fprintf(stdout, "Left out:    %s whom that vote cancelled, or left on paper at another office, on %s\n",
 			english.Plural(summary.Cancelled.Count, "resident", ""), describeLines(&summary.Cancelled))
 	}
 	for _, note := range earlier.Notes {

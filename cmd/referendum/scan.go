@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -55,7 +56,7 @@ func (c *deskScanCmd) Run(ctx context.Context) error {
 	if len(c.PollBook) == 0 {
 		c.PollBook = []string{usualBook()}
 	}
-	if c.List != "" {
+	if r.Books = c.PollBook; c.List != "" {
 		return r.finish(r.readList(ctx, c.List, c.PollBook))
 	}
 	return r.finish(r.readScanner(ctx, c.PollBook))
@@ -122,6 +123,7 @@ func (r *reading) readScanner(ctx context.Context, books []string) error {
 	r.note = r.Note(r.keyFile)
 	fmt.Fprintf(os.Stderr, "Scan the cards, and end with Ctrl-D. To read these same cards again, give --tray %s.\n", r.Name)
 	lines, waiting := bufio.NewScanner(os.Stdin), make(chan clerk.Scan, scansAtOnce)
+	lines.Split(splitScans)
 	go func() {
 		defer close(waiting)
 		for lines.Scan() {
@@ -154,6 +156,14 @@ func (r *reading) readScanner(ctx context.Context, books []string) error {
 			fmt.Fprintln(os.Stderr, err)
 		}
 	}
+}
+
+// splitScans ends a scan at each suffix that scanners send.
+func splitScans(data []byte, atEOF bool) (advance int, scan []byte, _ error) {
+	if end := bytes.IndexAny(data, "\r\n\t"); end >= 0 {
+		return end + 1, data[:end], nil
+	}
+	return bufio.ScanLines(data, atEOF)
 }
 
 // register prints a line for each card, and returns the first reason why one is not known.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"referendum/federation"
@@ -43,4 +44,20 @@ func TestATraysNameServesNoOtherPile(t *testing.T) {
 	v.expectFailure(scan+"<tuesday", "this is another pile")
 	v.expect(v.run(scan+"<monday"), "REPEAT  1", "REPEAT  2")
 	v.expect(v.run(scan+"--list grown"), "REPEAT  1", "ACCEPT  3")
+}
+
+func TestNoGoodCardIsRefusedForTheDesksBookOrItsScannersSuffix(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	f, v := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}), &vote{shell: newShell(t)}
+	cards := openDesk(t, f, v.dir)
+	const scan = "referendum desk scan --office M0 --key desk.key <pile"
+	v.write("list.csv", "id,name\n1,Ann\n")
+	v.run("referendum roll import list.csv --office M0 --out last-vote")
+	v.write("pile", cards[1]+"\n")
+	if printed, _ := v.try(scan + " --poll-book last-vote/deskbook.csv"); strings.Contains(printed, "REFUSE") || !strings.Contains(printed, "another office or vote") {
+		t.Errorf("with the last vote's book: %s", printed)
+	}
+	v.write("pile", cards[1]+"\t"+cards[2]+"\r"+cards[3]+"\r\n")
+	v.expect(v.run(scan), "3 ACCEPT")
 }

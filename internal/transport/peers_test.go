@@ -298,8 +298,12 @@ func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
 	for name, identity := range map[string]*Identity{"unrelated": unrelated, "stranger": stranger, "another manifest": outdated, "release 0.9.0": older} {
 		caller := n.dialler(identity, time.Hour)
 		caller.send(neighbour, nil)
-		if _ = await(t, caller.downs); len(server.arrivals) > 0 {
+		cause := await(t, caller.downs)
+		if len(server.arrivals) > 0 {
 			t.Errorf("%s: the message was taken", name)
+		}
+		if RefusedProtocol(cause) != (identity == outdated || identity == older) {
+			t.Errorf("%s: the cause is %v", name, cause)
 		}
 	}
 }

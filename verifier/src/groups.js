@@ -40,6 +40,7 @@ export function decideGroup(three) {
     const grounds = three[2][by] ? ["carried", "outvoted"] : [three[2].ground];
     return first.some((a) => second.some((b) => grounds.some((ground) => adopt(a, b, ground) !== stands)));
   };
-  const unstated = three.some(({ withdrawn, mayHold }) => withdrawn && !mayHold) ? "withdrawn" : (three.some(({ withdrawn }) => withdrawn) || turns("byPaper")) && "awaits_paper";
+  const needed = initiative && counter && !three[0].withdrawn && !three[1].withdrawn ? three : three.slice(0, 2);
+  const unstated = needed.some(({ withdrawn, mayHold }) => withdrawn && !mayHold) ? "withdrawn" : (needed.some(({ withdrawn }) => withdrawn) || turns("byPaper")) && "awaits_paper";
   return { adopted: unstated || stands, by_tie_break: !unstated && initiative && counter, could_change: turns("byAll") };
 }

@@ -123,3 +123,13 @@ func TestEqualFiguresCorrectAGuestOnlyIfOfficialsSaySo(t *testing.T) {
 	o.expectRefusal(t, exchange+",Wrong\n", true, "give 1 as miscounted")
 	must.Do(o.enter(t, exchange+"1,Wrong\n", true))
 }
+
+func TestASheetHasNoRulingThatItsFirstMakesNeedless(t *testing.T) {
+	t.Parallel()
+	o := sealedVillages()
+	o.registered["M1"] = 41
+	must.Do(o.enter(t, rulingHeader+"M0,41,20,20,0,0,1,,,\nM1,41,20,20,0,0,1,,,\n", false))
+	const first = rulingHeader + "M0,41,20,21,0,0,0,,,Admitted\n"
+	o.expectRefusal(t, first+"M1,41,21,20,0,0,0,,,Admitted\n", true, "would show how those were cast")
+	must.Do(o.enter(t, first, true))
+}

@@ -108,8 +108,9 @@ func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return
 		return nil
 	}
 	district := shelf{m.Referenda[r.Referendum].District, r.Referendum}
-	if book, seal := k.books[district], k.seals[district]; seal != nil &&
-		slices.ContainsFunc(ruledOn(r, last), func(town record.Town) bool { return book.AsCounted(last).RulingMatters(town, difference, seal.Seal) }) {
+	if seal := k.seals[district]; seal != nil && slices.ContainsFunc(ruledOn(r, last), func(town record.Town) bool {
+		return k.onceDelivered(district, published).AsCounted(last).RulingMatters(town, difference, seal.Seal)
+	}) {
 		return nil
 	}
 	which := fmt.Sprint("return number ", last.Revision)
@@ -119,6 +120,15 @@ func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return
 	return fmt.Errorf("it differs from %s by %s, and the two together would show how those were cast. "+
 		"Keep an envelope that came late among the contested ballots, unless the outcome depends on it. If all were mixed in the box, give %d as miscounted",
 		which, figure.CountOf(difference, "ballot"), difference)
+}
+
+// onceDelivered returns a copy of the district's book with all that is on its way there, as a sheet's earlier rows are.
+func (k *Knowledge) onceDelivered(district shelf, published []*record.Return) *record.Book {
+	book := k.books[district].Prefix(k.books[district].Len())
+	for _, r := range published {
+		_ = book.Add(r.Filing()) // it has most of them already
+	}
+	return book
 }
 
 func admitsContested(last *record.Return, next *record.PaperCount) bool {

@@ -30,7 +30,13 @@ func ReadSheet(m *federation.Manifest, path, encoding string, defaults map[strin
 	if len(lines)+len(faults) == 0 {
 		return nil, fmt.Errorf("%s lists no town", path)
 	}
+	var above string // the last question that a row has named
 	for _, line := range lines {
+		named, _ := line.Under(FieldReferendum)
+		if above = cmp.Or(spreadsheet.Plain(named), above); named == "" && above != "" && above != defaults[FieldReferendum] {
+			faults = append(faults, fmt.Errorf("%s: line %d: the question is missing below %s, as in a merged cell: name it in each row", path, line.Number, above))
+			continue
+		}
 		var ambiguous error
 		text := func(field string) string {
 			cell, _ := line.Under(field)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/canvass"
@@ -46,6 +47,19 @@ func TestATownAboveTheHeaderIsNotDropped(t *testing.T) {
 		must.Do(os.WriteFile(path, []byte(first+"\ntown,received,yes,no,blank\nWIL,40,21,19,0\n"), 0o600))
 		if _, err := canvass.ReadSheet(m, path, "", map[string]string{canvass.FieldReferendum: m.Referenda[0].ID}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q gives %v, want %q", first, err, want)
+		}
+	}
+}
+
+func TestAMergedCellSignsNoRowForAnotherQuestion(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Flat(100, 100)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "road"}}
+	m, path := federationtest.New(spec).Manifest, filepath.Join(t.TempDir(), "returns.csv")
+	for above, want := range map[string]string{"road": "line 3: the question is missing", "rail": "<nil>"} {
+		must.Do(os.WriteFile(path, []byte("referendum,town,received,yes,no,blank\n"+above+",M0,40,21,19,0\n,M1,40,21,19,0\n"), 0o600))
+		if _, err := canvass.ReadSheet(m, path, "", map[string]string{canvass.FieldReferendum: "rail"}); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("under %s: %v", above, err)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -37,8 +39,10 @@ type Tray struct {
 	Name    string         // the same for each reading of the pile
 	Lanes   federation.Lanes
 	Timeout time.Duration // for each registration
+	Books   []string      // in which its cards were looked up
 
 	accepted map[ballot]bool // in this reading
+	booksFit bool            // the office knows a resident of each
 	waivers  map[sig.PublicKey]sig.Signature
 }
 
@@ -88,6 +92,36 @@ func (t *Tray) Register(ctx context.Context, scans []Scan) {
 		scans[i].Card, scans[i].Err = answer.card, cmp.Or(scans[i].Err, answer.err)
 	}
 	t.followReplacements(ctx, scans)
+	checkBooks := sync.OnceValue(func() error { return t.checkBooks(ctx) })
+	for i := range scans {
+		if s := &scans[i]; s.Row.ID == "" && plainCard(s.Text) != "" {
+			s.Err = checkBooks()
+		}
+	}
+}
+
+// checkBooks comes before a card is refused for being in none of them.
+func (t *Tray) checkBooks(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, t.Timeout)
+	defer cancel()
+	for i := 0; i < len(t.Books) && !t.booksFit; i++ {
+		for first, err := range PollBookRows(t.Books[i]) {
+			if err == nil && first.Name == "" {
+				continue // a spare need not be anybody's
+			}
+			if err == nil {
+				_, err = t.Client.Participation(ctx, t.Office, first.Key)
+			}
+			if errors.Is(err, api.ErrNotFound) {
+				return fmt.Errorf("%s is the book of another office or vote", t.Books[i])
+			} else if err != nil {
+				return err
+			}
+			break
+		}
+	}
+	t.booksFit = true
+	return nil
 }
 
 func replaced(fate api.CardFate) bool { return fate.Cause == record.Lost }

@@ -42,7 +42,7 @@ func (s *Scan) judge() (Verdict, string) {
 		return Unknown, fmt.Sprintf("line %d is unreadable: if it stands for an envelope, scan that card again", s.Line)
 	case s.Row.ID == "" && plainCard(s.Text) == "":
 		return Unknown, "this is unreadable: scan the card again, or type the number below its barcode"
-	case s.Row.ID == "":
+	case s.Row.ID == "" && s.Err == nil:
 		return Refuse, "the poll book has no such card"
 	case errors.Is(s.Err, api.ErrRefused):
 		return Unknown, "set it aside, and tell the officials: this desk's key is not good, or the polls are closing and it can be read once they have closed"

@@ -113,3 +113,22 @@ func TestAnOfficeWhoseLeaderIsStalledIsDown(t *testing.T) {
 	}}
 	wantText(t, r.poll(t, nil).View(0), "Voting has stopped at 1 of 2", "stalled")
 }
+
+func TestEachTotalThatIsHeldUpIsNamed(t *testing.T) {
+	spec, closes := federationtest.Tree(100, 2), time.Now().Add(-time.Minute)
+	for _, id := range []string{"rail", "road"} {
+		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{ID: id, Opens: closes.Add(-time.Hour), Closes: closes})
+	}
+	r := replicas{Federation: federationtest.New(spec), change: func(name string, s *api.Status) bool {
+		s.Referenda = []api.ReferendumStatus{{ID: "rail", Phase: api.Sealed}, {ID: "road", Phase: api.Sealed}}
+		for i := 0; i < 2 && strings.HasPrefix(name, "TOP"); i++ {
+			s.Referenda[i].Phase, s.Referenda[i].WaitsFor = api.Closed, []string{"O-1"}
+		}
+		return true
+	}}
+	snapshot, err := monitor.Poll(t.Context(), r, r.Office("TOP"), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantText(t, snapshot.View(snapshot.Root), "rail is held up", "road is held up")
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/record"
 )
 
 // An object is one of the classes of NIST SP 1500-100, version 2.
@@ -133,7 +134,12 @@ func (r *Result) contest() object {
 
 // complete reports whether all the ballots are counted, online and on paper.
 func (r *Result) complete() bool {
-	return r.Seal != nil && !r.ReturnsUnread() && (r.Returns == nil || r.canvass.Complete(r.m, r.Seal.Seal))
+	if r.Seal == nil || r.ReturnsUnread() {
+		return false
+	}
+	d := r.canvass.Decide(r.m, r.Seal.Seal)
+	_, ground := d.Stated()
+	return r.Returns == nil || r.canvass.Complete(r.m, r.Seal.Seal) && (!d.Binding || ground != record.AwaitsPaper)
 }
 
 // voteCounts gives an option's total, and its two parts if there is paper.

@@ -141,3 +141,13 @@ func TestAFailedProvincesOwnListHasOnlyPaper(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReportIsCompleteWhileTheOutcomeAwaitsPaper(t *testing.T) {
+	t.Parallel()
+	n := start(t, "", "")
+	n.File(rt.Returned(n.Federation, rt.PaperCount(n.Federation, "O-0-0", 0, 40, 0)))
+	n.File(rt.Returned(n.Federation, rt.Uncounted(n.Federation, "O-1-1", 3, "")))
+	r := read(t, n, "TOP", results.Descendants)
+	wantWords(t, r, "awaits_paper")
+	wantWritten(t, results.WriteNIST, r, "in-process")
+}
