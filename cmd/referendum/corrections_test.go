@@ -79,13 +79,21 @@ func TestKeepersBearOutThatATownNeverRan(t *testing.T) {
 	v.prepare(12 * time.Hour)
 	v.handInRolls("/voters", "/plain-voters")
 	skip := v.freezeWithoutOrders()
-	v.expectFailure(skip, "have its keepers run")
+	v.expectFailure(skip, "Start that vote")
 	for _, office := range []string{"lv", "south", "isle"} {
 		for i := range 3 {
 			v.run(fmt.Sprintf("referendum serve %s/replica-%d\n", office, i))
 		}
 	}
 	v.await("the keepers' word", func() bool { return v.succeeds(skip) })
+
+	// Those have run by now, so their own logs must bear them out.
+	v.run("referendum serve north/replica-0\nreferendum serve north/replica-1\nreferendum serve north/replica-2\n")
+	v.await("the replicas", func() bool { return v.succeeds("referendum check") })
+	v.run("referendum cancel " + dead + " --cause died" + northDesk + twoKeys)
+	v.follow(readGuide(t, "corrections.md"), "Withdraw the vote")
+	v.run(strings.ReplaceAll(skip, "north/", "isle/"))
+	v.expectFailure(strings.Replace(skip, "north/skipped", "north/again", 1), "has cancellations to keep")
 }
 
 // freezeWithoutOrders returns the command by which NORTH would go along with that.

@@ -84,7 +84,7 @@ func (c *deployHostsCmd) checkWithoutOrders(ctx context.Context, m *federation.M
 			return err
 		}
 		if office, found := m.OfficeOfPlace(roll.Label().Office); found && slices.Contains(c.WithoutOrders, m.Offices[office].ID) {
-			if err := c.checkUnstarted(ctx, m, roll); err != nil {
+			if err := c.checkNoOrders(ctx, m, []*federation.Roll{roll}); err != nil {
 				return err
 			}
 		}

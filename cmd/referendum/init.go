@@ -107,14 +107,14 @@ func (c *initCmd) noteServing(ctx context.Context, m *federation.Manifest, rolls
 	if c.Replace {
 		return nil
 	}
-	if c.WithoutOrders {
-		if err := c.checkUnstarted(ctx, m, rolls...); err != nil {
-			return err
-		}
-	}
 	service := setup.Service{
 		Manifest: m, Rolls: rolls, RollFiles: c.Roll, WithoutOrders: c.WithoutOrders,
 		SecretsDir: cmp.Or(c.Keys, filepath.Dir(c.Secrets)), ManifestDir: filepath.Dir(c.Manifest),
+	}
+	if c.WithoutOrders {
+		if err := c.checkNoOrders(ctx, m, rolls, service.SecretsDir, service.ManifestDir); err != nil {
+			return err
+		}
 	}
 	if err := service.Begin(); err != nil {
 		return err

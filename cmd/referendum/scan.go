@@ -45,6 +45,7 @@ type reading struct {
 	verdicts map[clerk.Verdict]int
 	keyFile  string
 	note     *clerk.TrayNote // nil until the tray has its name
+	unnoted  bool            // it could not be written
 }
 
 func (c *deskScanCmd) Run(ctx context.Context) error {
@@ -94,12 +95,10 @@ func (r *reading) readList(ctx context.Context, path string, books []string) err
 	for _, note := range pile.Notes {
 		fmt.Fprintln(os.Stderr, note)
 	}
-	r.Name = cmp.Or(r.Name, pile.Name)
-	r.note = r.Note(r.keyFile)
-	if err := r.note.Add(pile.Scans); err != nil {
+	r.open(pile.Name)
+	if err := r.add(pile.Scans); err != nil {
 		return err
 	}
-	r.saveNote(false)
 	for some := range slices.Chunk(pile.Scans, scansAtOnce) {
 		if err := r.register(ctx, some); err != nil {
 			return fmt.Errorf("the list is not done, and is safe to read again: %w", err)
@@ -117,10 +116,7 @@ func (r *reading) readScanner(ctx context.Context, books []string) error {
 	if len(cards) == 0 {
 		return errors.New("the poll book has no column card, so give a --list with a column id")
 	}
-	if r.Name == "" {
-		r.Name = clerk.NewTrayName()
-	}
-	r.note = r.Note(r.keyFile)
+	r.open(clerk.NewTrayName())
 	fmt.Fprintf(os.Stderr, "Scan the cards, and end with Ctrl-D. To read these same cards again, give --tray %s.\n", r.Name)
 	lines, waiting := bufio.NewScanner(os.Stdin), make(chan clerk.Scan, scansAtOnce)
 	lines.Split(splitScans)
@@ -146,7 +142,7 @@ func (r *reading) readScanner(ctx context.Context, books []string) error {
 		for range len(waiting) {
 			scans = append(scans, <-waiting)
 		}
-		if err := r.note.Add(scans); err != nil {
+		if err := r.add(scans); err != nil {
 			return err
 		}
 		// An office that was silent may be back for the next card.
@@ -179,8 +175,28 @@ func (r *reading) register(ctx context.Context, scans []clerk.Scan) (trouble err
 	return cmp.Or(err, trouble)
 }
 
+// open gives the tray a name, unless the clerk has.
+func (r *reading) open(name string) {
+	resumed := r.Name != ""
+	r.Name = cmp.Or(r.Name, name)
+	r.note = r.Note(r.keyFile, resumed)
+}
+
+// add notes cards before they are sent, since the desk may be killed.
+func (r *reading) add(scans []clerk.Scan) error {
+	err := r.note.Add(scans)
+	if err == nil {
+		r.saveNote(false)
+	}
+	return err
+}
+
 func (r *reading) saveNote(finished bool) {
+	if r.unnoted {
+		return
+	}
 	if err := r.note.Save(finished); err != nil {
+		r.unnoted = true
 		warn([]string{fmt.Sprintf("this desk cannot note its trays, so it will not notice a name that is used again: %v", err)})
 	}
 }

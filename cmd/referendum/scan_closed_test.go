@@ -44,6 +44,12 @@ func TestATraysNameServesNoOtherPile(t *testing.T) {
 	v.expectFailure(scan+"<tuesday", "this is another pile")
 	v.expect(v.run(scan+"<monday"), "REPEAT  1", "REPEAT  2")
 	v.expect(v.run(scan+"--list grown"), "REPEAT  1", "ACCEPT  3")
+
+	// A session is killed after its first answer, and another finishes the tray.
+	killed := strings.Replace(scan, "post", "killed", 1)
+	v.run("coproc { exec " + killed + "; }; desk=$!; echo " + cards[4] + " >&${COPROC[1]}; read -u ${COPROC[0]}; kill -9 $desk")
+	v.run("echo " + cards[5] + " | " + killed)
+	v.expect(v.run("echo "+cards[4]+" | "+killed), "REPEAT  4")
 }
 
 func TestNoGoodCardIsRefusedForTheDesksBookOrItsScannersSuffix(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,8 +17,9 @@ type replacedFlag struct {
 	Replaces string `default:"manifest" placeholder:"FILE" help:"With --without-orders: the manifest that was replaced, whose keepers are asked (default: ${default})."`
 }
 
-// checkUnstarted holds an office's word that it has no orders against its keepers, for each roll that has kept none.
-func (f replacedFlag) checkUnstarted(ctx context.Context, m *federation.Manifest, rolls ...*federation.Roll) error {
+// checkNoOrders holds an office's word that it has no orders against its log or its keepers, for each roll that has kept none.
+// The records are the folders that say where init has made its replicas.
+func (f replacedFlag) checkNoOrders(ctx context.Context, m *federation.Manifest, rolls []*federation.Roll, records ...string) error {
 	anew := slices.DeleteFunc(slices.Clone(rolls), func(roll *federation.Roll) bool { return len(roll.Label().Follows) > 0 })
 	if len(anew) == 0 || m.Replaces == [32]byte{} {
 		return nil
@@ -32,10 +34,16 @@ func (f replacedFlag) checkUnstarted(ctx context.Context, m *federation.Manifest
 	client := remote.NewClient(old, remote.ClientConfig{Official: true})
 	defer client.Close()
 	for _, roll := range anew {
-		if office, tookPart := old.OfficeOfPlace(roll.Label().Office); tookPart {
-			if err := correction.CheckUnstarted(ctx, old, client.Status, office); err != nil {
-				return err
-			}
+		office, tookPart := old.OfficeOfPlace(roll.Label().Office)
+		if !tookPart {
+			continue
+		}
+		shown, err := correction.ShowsNoOrders(ctx, client, office)
+		if err == nil && !shown {
+			err = cmp.Or(setup.CheckNeverRan(m, rolls, records...), correction.CheckUnstarted(ctx, old, client.Status, office))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

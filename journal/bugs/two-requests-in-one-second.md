@@ -10,4 +10,4 @@
 
 **Cost.** Up to a second for each request.
 
-**Test.** That same one, which shows it only by chance.
+**Test.** `TestEachRequestForAKeyHasALaterDate`, which fails without the fix.

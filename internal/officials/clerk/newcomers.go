@@ -51,11 +51,9 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 
 // CheckOnNoRoll refuses the id of a resident whom this place's list had at another place of the vote.
 func (b *PollBook) CheckOnNoRoll(m *federation.Manifest, id string) error {
-	places, err := residents.ListedElsewhere(filepath.Dir(b.path), id)
-	for _, place := range places {
-		if _, takesPart := m.OfficeOfPlace(place); takesPart {
-			return fmt.Errorf("the list of residents had the id %s at %s, which has sent a letter: have it give `cancel --cause moved`, and admit the resident with --moved", id, place)
-		}
+	place, err := residents.EnrolledElsewhere(m, filepath.Dir(b.path), id)
+	if place != "" {
+		return fmt.Errorf("the list of residents had the id %s at %s, which has sent a letter: have it give `cancel --cause moved`, and admit the resident with --moved", id, place)
 	}
 	return err
 }

@@ -23,7 +23,8 @@ const (
 )
 
 // ErrOtherPile means that a tray's name is being used again.
-var ErrOtherPile = errors.New("that tray was finished, and this is another pile, in which a second card would pass: read it without --tray")
+var ErrOtherPile = errors.New("that tray was finished, and this is another pile, in which a second card would pass: read it without --tray. " +
+	"If it is the same pile with more cards, give all of them as a --list")
 
 // A TrayNote is what a desk remembers of one tray. One that cannot be read or written is as that of a new desk.
 type TrayNote struct {
@@ -32,11 +33,14 @@ type TrayNote struct {
 	finished bool // an earlier reading ended with an answer for every card
 }
 
-// Note returns what lies beside the desk's key.
-func (t *Tray) Note(keyFile string) *TrayNote {
+// Note returns what lies beside the desk's key. Resumed says that a clerk has given the tray's name.
+func (t *Tray) Note(keyFile string, resumed bool) *TrayNote {
 	hash := t.hash()
 	n := &TrayNote{path: filepath.Join(keyFile+TraysSuffix, fmt.Sprintf("%x", hash[:16])), cards: map[sig.PublicKey]bool{}}
-	file, _ := os.ReadFile(n.path)
+	file, err := os.ReadFile(n.path)
+	if err != nil && resumed && madeName.MatchString(t.Name) {
+		n.path = "" // another desk began it, so this one never knows all its cards
+	}
 	_, cards, _ := bytes.Cut(file, []byte("\n"))
 	for n.finished = bytes.HasPrefix(file, []byte(finishedTray)); len(cards) >= len(sig.PublicKey{}); cards = cards[len(sig.PublicKey{}):] {
 		n.cards[sig.PublicKey(cards)] = true
@@ -63,6 +67,9 @@ func (n *TrayNote) Add(scans []Scan) error {
 
 // Save writes the note.
 func (n *TrayNote) Save(finished bool) error {
+	if n.path == "" {
+		return nil
+	}
 	text := []byte(openTray)
 	if finished || n.finished {
 		text = []byte(finishedTray)

@@ -30,17 +30,27 @@ func CheckLost(ctx context.Context, offices Offices, said []int) error {
 	return ctx.Err()
 }
 
-// CheckUnstarted makes sure that an office can have carried out no order: most replicas of each of its keepers must say that they have
-// nothing of its log. Silence shows nothing. An office that has lost its machines, and still has its secrets, gets its log back from them.
+// ShowsNoOrders reports whether an office's final orders are empty. It fails if the office is known to have any that a correction must keep.
+func ShowsNoOrders(ctx context.Context, offices Offices, office int) (bool, error) {
+	m := offices.Manifest()
+	orders, err := EachWithin(lostWait, offices).FinalOrders(remote.WithoutPatience(ctx), office)
+	if m.Replaces != [32]byte{} || err == nil && len(orders.Cancellations)+len(orders.Admissions) > 0 {
+		return false, fmt.Errorf("%s has cancellations to keep, of the replaced vote or of one before it: it makes its roll with `referendum roll import --corrects`", m.Offices[office].ID)
+	}
+	return err == nil, nil
+}
+
+// CheckUnstarted makes sure that most replicas of each of an office's keepers say that they have nothing of its log.
+// Silence shows nothing. An office that has lost only its machines gets its log back from them.
 func CheckUnstarted(ctx context.Context, m *federation.Manifest, ask api.Ask, office int) error {
+	const doThis = "Start that vote at every office, rebuilding any that is lost, and give `referendum withdraw`"
 	o := &m.Offices[office]
 	heard := statuses(ctx, m, ask, o.Keepers)
 	for _, keeper := range o.Keepers {
 		empty := slices.DeleteFunc(heard[keeper], func(s api.Status) bool { return !slices.Contains(s.Unstarted, o.ID) })
 		if len(empty) < m.Offices[keeper].Majority() {
-			return fmt.Errorf("%s may have cancelled letters in the vote that the manifest replaces, since its keeper %s does not say that it never ran. "+
-				"If it never did, have its keepers run that vote. Otherwise start or rebuild its replicas, and use `referendum withdraw` and `referendum roll import --corrects`",
-				o.ID, m.Offices[keeper].ID)
+			return fmt.Errorf("%s may have cancelled letters in the vote that the manifest replaces: it shows no final orders, and its keeper %s does not say that it never ran. %s",
+				o.ID, m.Offices[keeper].ID, doThis)
 		}
 	}
 	return nil

@@ -21,20 +21,17 @@ func CheckSeparate(ctx context.Context, m, earlier *federation.Manifest, ask api
 			towns = append(towns, office)
 		}
 	}
-	heard := hear(statuses(ctx, earlier, ask, towns))
-	if heard.withdrawn && !heard.goesOn {
-		return mustReplace(earlier, "was withdrawn. If it is given up for good, stop its replicas")
-	}
+	heard := latest(statuses(ctx, earlier, ask, towns))
 	for referendum, q := range earlier.Questions() {
-		closes := slices.MaxFunc([]time.Time{q.Closes, q.PaperCloses, heard.closes[q.ID]}, time.Time.Compare)
-		if !now.Before(closes) {
-			continue
-		}
-		if setup.PutsAgain(m, earlier, referendum) {
+		said, again := hear(heard, &q), setup.PutsAgain(m, earlier, referendum)
+		switch address := sharedAddress(m, earlier); {
+		case said.withdrawn > 0 && said.withdrawn == said.towns && (again || said.towns == len(heard)):
+			return mustReplace(earlier, "was withdrawn. If it is given up for good, stop its replicas")
+		case !now.Before(said.closes):
+		case again:
 			return mustReplace(earlier, fmt.Sprintf("has not closed %s, which this one puts again", q.ID))
-		}
-		if address := sharedAddress(m, earlier); address != "" && opensBefore(m, closes) {
-			return mustReplace(earlier, fmt.Sprintf("still needs the server at %s when this one opens", address))
+		case address != "" && isOpenBetween(m, q.Opens, said.closes):
+			return mustReplace(earlier, fmt.Sprintf("needs the server at %s while this one is open", address))
 		}
 	}
 	return ctx.Err()
@@ -44,25 +41,39 @@ func mustReplace(earlier *federation.Manifest, why string) error {
 	return fmt.Errorf("the vote whose fingerprint starts with %.2x %s.\n%s", earlier.Hash, why, setup.HowToCorrect)
 }
 
-// hours are what some towns say of the questions that they have not closed.
-type hours struct {
-	withdrawn, goesOn bool
-	closes            map[string]time.Time // the latest, by id
+// latest returns the status of each town's most advanced replica.
+func latest(towns map[int][]api.Status) (heard []api.Status) {
+	for _, replicas := range towns {
+		heard = append(heard, slices.MaxFunc(replicas, func(a, b api.Status) int { return cmp.Compare(a.Applied, b.Applied) }))
+	}
+	return heard
 }
 
-func hear(towns map[int][]api.Status) hours {
-	h := hours{closes: map[string]time.Time{}}
-	for _, replicas := range towns {
-		for _, r := range slices.MaxFunc(replicas, func(a, b api.Status) int { return cmp.Compare(a.Applied, b.Applied) }).Referenda {
-			if r.Test || r.Phase != api.Pending && r.Phase != api.Open {
-				continue
-			}
-			if h.withdrawn, h.goesOn = h.withdrawn || r.Withdrawn, h.goesOn || !r.Withdrawn; r.Closes.After(h.closes[r.ID]) {
-				h.closes[r.ID] = r.Closes
-			}
+// hours are what the towns that answer say of one question.
+type hours struct {
+	towns, withdrawn int
+	closes           time.Time // the latest, online or on paper
+}
+
+func hear(heard []api.Status, q *federation.Referendum) hours {
+	h := hours{closes: lastClose(q)}
+	for i := range heard {
+		r := heard[i].Referendum(q.ID)
+		if r == nil {
+			continue
+		}
+		if h.towns++; r.Withdrawn || r.PaperWithdrawn {
+			h.withdrawn++
+		}
+		if (r.Phase == api.Pending || r.Phase == api.Open) && r.Closes.After(h.closes) {
+			h.closes = r.Closes
 		}
 	}
 	return h
+}
+
+func lastClose(q *federation.Referendum) time.Time {
+	return slices.MaxFunc([]time.Time{q.Closes, q.PaperCloses}, time.Time.Compare)
 }
 
 func sharesPlace(m *federation.Manifest, earlier *federation.Office) bool {
@@ -72,8 +83,10 @@ func sharesPlace(m *federation.Manifest, earlier *federation.Office) bool {
 	})
 }
 
-func opensBefore(m *federation.Manifest, t time.Time) bool {
-	return slices.ContainsFunc(m.Referenda, func(q federation.Referendum) bool { return !q.IsTest() && q.Opens.Before(t) })
+func isOpenBetween(m *federation.Manifest, from, to time.Time) bool {
+	return slices.ContainsFunc(m.Referenda, func(q federation.Referendum) bool {
+		return !q.IsTest() && q.Opens.Before(to) && lastClose(&q).After(from)
+	})
 }
 
 // sharedAddress returns one at which both votes have a replica, if any.

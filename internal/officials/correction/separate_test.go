@@ -39,3 +39,21 @@ func TestNoPostponedCorrectionInOtherWordsPassesForTheNextVote(t *testing.T) {
 		t.Error("the correction keeps no cancellation")
 	}
 }
+
+func TestAWithdrawnVoteNeedsACorrectionAfterItsCloseToo(t *testing.T) {
+	ask := func(context.Context, federation.ReplicaID) (api.Status, error) {
+		return api.Status{Referenda: []api.ReferendumStatus{{ID: threeTowns.Manifest.Referenda[0].ID, Phase: api.Sealed, PaperWithdrawn: true}}}, nil
+	}
+	if CheckSeparate(t.Context(), nextMonth("renamed"), threeTowns.Manifest, ask, federationtest.Closes.Add(time.Hour)) == nil {
+		t.Error("it passes for a new vote")
+	}
+}
+
+func TestALaterVoteThatIsFrozenAlreadyBarsNoOther(t *testing.T) {
+	unstarted := func(context.Context, federation.ReplicaID) (api.Status, error) {
+		return api.Status{}, api.ErrUnreachable
+	}
+	if err := CheckSeparate(t.Context(), threeTowns.Manifest, nextMonth("dam"), unstarted, federationtest.Opens); err != nil {
+		t.Error(err)
+	}
+}

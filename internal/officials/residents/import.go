@@ -119,7 +119,10 @@ func (im *importer) write(ctx context.Context, dir string) error {
 		return writeTable(filepath.Join(dir, DeskbookName), header, func(deskbook *spreadsheet.Writer) error {
 			return writeTable(filepath.Join(dir, ElsewhereName), elsewhereHeader, func(elsewhere *spreadsheet.Writer) error {
 				im.pollbook, im.deskbook, im.elsewhere = pollbook, deskbook, elsewhere
-				return im.writeLetters(ctx, dir)
+				if err := im.writeLetters(ctx, dir); err != nil {
+					return err
+				}
+				return im.noteRegisters()
 			})
 		})
 	})

@@ -29,7 +29,7 @@ type Service struct {
 	RollFiles []string
 	// The records of what has served are in these.
 	SecretsDir, ManifestDir string
-	// WithoutOrders takes a corrected manifest although the rolls have kept no cancellation.
+	// WithoutOrders takes a corrected manifest although the rolls have kept no cancellation. The caller has made sure that there was none.
 	WithoutOrders bool
 }
 
@@ -46,12 +46,10 @@ func (s Service) Begin() error {
 	if err := CheckNoneReplaced(s.Manifest, folders...); err != nil {
 		return err
 	}
-	checkOrders := CheckOrdersKept
-	if s.WithoutOrders {
-		checkOrders = CheckNeverRan
-	}
-	if err := checkOrders(s.Manifest, s.Rolls, s.SecretsDir, s.ManifestDir); err != nil {
-		return err
+	if !s.WithoutOrders {
+		if err := CheckOrdersKept(s.Manifest, s.Rolls, s.SecretsDir, s.ManifestDir); err != nil {
+			return err
+		}
 	}
 	files := map[merkle.Hash]string{}
 	for i, roll := range s.Rolls {
