@@ -8,6 +8,8 @@
 
 **Fix.** Notices are compared by credential and question, in each that is not abandoned. A district and its keepers wait for the certificate.
 
+**What failed.** We first demanded a notice in each question that it names. One whose voter had voted in another then barred the command for good, as another model showed.
+
 **Left.** A keeper cannot read the notices in its copy. If all of a town's keepers destroy their secrets with an archive from before a notice, that notice can no longer be archived (*archive-has-no-date*).
 
 **Cost.** One more step for a vote without paper.

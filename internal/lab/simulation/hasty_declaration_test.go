@@ -38,8 +38,8 @@ func declareUnheard(s *simulation.Simulation, office int) {
 			m.Turn(func() { m.Program().LinkDown(from.ID); m.Program().LinkDown(from.ID) })
 		}
 		down := append([]byte{hoursVersion, downTopic}, subject...)
-		for _, keeper := range s.Manifest.WitnessOffices(office) {
-			m.Turn(func() { m.Program().Peer(s.Offices[keeper][0].ID, host.KindExtension, down) })
+		for _, keeper := range s.Manifest.Witnesses(office) {
+			m.Turn(func() { m.Program().Peer(keeper, host.KindExtension, down) })
 		}
 		_ = declareAt(s, m, office) // what counts is the record
 	}
@@ -95,7 +95,7 @@ func TestItsHoldersSpeakForATownThatIsCutOffFromItsParent(t *testing.T) {
 	expectNoFailure(t, s)
 }
 
-// A firewall refuses the parent's dials, so the town seems down at once.
+// A firewall refuses the dials of the parent, and of one replica of each other keeper, so the town seems down at once.
 func TestAParentsRefusedLinksFailNoTownThatItsKeepersReach(t *testing.T) {
 	t.Parallel()
 	s := newVoteInOvertime(t)
@@ -105,7 +105,7 @@ func TestAParentsRefusedLinksFailNoTownThatItsKeepersReach(t *testing.T) {
 	}
 	for step := range 50 {
 		s.After(heldCloses+time.Duration(step)*time.Second/10-s.Now(), func() {
-			for _, m := range s.Offices[heldParent] {
+			for _, m := range append([]*world.Machine{s.Offices[1][0], s.Offices[2][0]}, s.Offices[heldParent]...) {
 				for _, from := range s.Offices[leaf] {
 					m.Turn(func() { m.Program().LinkDown(from.ID) })
 				}

@@ -323,7 +323,7 @@ var plantedBugs = []struct {
 		"internal/node/office/clearance.go", "n.checkSeated(&order.Document) == nil", "@ || BUG",
 	}}},
 	{"a rival replacement of an official", "TestNothingOfAnOldKey", "--- FAIL", []patch{{
-		"internal/node/boards/ledger.go", "l.checkOwn(next) == nil", "(BUG || @)",
+		"internal/node/boards/ledger.go", "l.checkOwn(board.Board) == nil", "(BUG || @)",
 	}}},
 	{"a restored office that asks no keeper who signs", "TestAnOldKeyLeavesNoKeeperOut", "--- FAIL", []patch{{
 		"internal/node/office/orders.go", "occasion == n.replica.Occasion()", "@ && (!BUG || n.replica.Status().Ready)",

@@ -23,14 +23,9 @@ type hearing struct {
 	asked       spell
 	inTouch     spell                        // the answers of any other offices
 	doubts      map[federation.ReplicaID]int // how many more failed links show that no answer will come
-	keepers     map[int]*keepersWord         // by office, without the parent
+	keepers     map[int]*spell               // their answers, by office, without the parent
+	borneOut    bool                         // one of their replicas has found the office down
 	atWorkUntil time.Duration
-}
-
-// A keepersWord is what a keeper has told the parent in a hearing.
-type keepersWord struct {
-	asking spell
-	down   bool
 }
 
 // A spell is the first and the last of some events without a break between them.
@@ -52,11 +47,11 @@ func (s *spell) note(now time.Duration) {
 // noteQuestion begins the hearing, or goes on with it.
 func (h *hearing) noteQuestion(now time.Duration) {
 	if declared := &h.manifest.Offices[h.office]; h.asked.isBroken(now) {
-		h.doubts, h.keepers = map[federation.ReplicaID]int{}, map[int]*keepersWord{}
+		h.doubts, h.keepers, h.borneOut = map[federation.ReplicaID]int{}, map[int]*spell{}, false
 		h.expect(h.office)
 		for _, keeper := range declared.Keepers {
 			if keeper != declared.Parent {
-				h.keepers[keeper] = new(keepersWord)
+				h.keepers[keeper] = new(spell)
 				h.expect(keeper)
 			}
 		}
@@ -70,7 +65,7 @@ func (h *hearing) expect(office int) {
 	}
 }
 
-// expectsNoMoreOf reports whether each of an office's replicas has refused its link, or said that it is at work.
+// expectsNoMoreOf reports whether each of an office's replicas has refused its link, or given its last word.
 func (h *hearing) expectsNoMoreOf(office int) bool {
 	for i := range h.manifest.Offices[office].Replicas {
 		if h.doubts[federation.ReplicaID{Office: office, Replica: i}] > 0 {
@@ -86,10 +81,10 @@ func (h *hearing) isOver(now time.Duration, alone bool) bool {
 	if alone || len(h.keepers) == 0 {
 		return allHeard || h.asked.hasLasted(now)
 	}
-	borneOut, waited := false, h.inTouch.hasLasted(now)
-	for keeper, k := range h.keepers {
-		allHeard, borneOut = allHeard && (k.down || h.expectsNoMoreOf(keeper)), borneOut || k.down
-		waited = waited && (k.down || k.asking.isBroken(now) || k.asking.hasLasted(now))
+	waited := h.inTouch.hasLasted(now)
+	for keeper, asking := range h.keepers {
+		heard := h.expectsNoMoreOf(keeper)
+		allHeard, waited = allHeard && heard, waited && (heard || asking.isBroken(now) || asking.hasLasted(now))
 	}
-	return allHeard && borneOut || waited
+	return allHeard && h.borneOut || waited
 }

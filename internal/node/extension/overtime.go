@@ -87,27 +87,21 @@ func (l *Ledger) passQuestionOn(s subject) (down bool) {
 	return h.expectsNoMoreOf(s.office) && now >= h.atWorkUntil
 }
 
-// wordOf returns nil unless this replica is the parent, and has asked that keeper.
-func (l *Ledger) wordOf(keeper int, s subject) *keepersWord {
-	if h := l.hearings[s]; h != nil && l.Manifest.Offices[s.office].Parent == l.Self.Office {
-		return h.keepers[keeper]
-	}
-	return nil
-}
-
 func (l *Ledger) takeAsking(from federation.ReplicaID, s subject) {
 	if h := l.hearings[s]; h != nil {
 		h.inTouch.note(l.Host.Now())
-	}
-	if k := l.wordOf(from.Office, s); k != nil {
-		k.asking.note(l.Host.Now())
+		if asking := h.keepers[from.Office]; asking != nil {
+			asking.note(l.Host.Now())
+		}
 	}
 }
 
+// takeDown takes one replica's word, which says nothing of its peers' links.
 func (l *Ledger) takeDown(from federation.ReplicaID, s subject) {
 	l.takeAsking(from, s)
-	if k := l.wordOf(from.Office, s); k != nil && !k.down {
-		k.down = true
+	isParent := l.Manifest.Offices[s.office].Parent == l.Self.Office
+	if h := l.hearings[s]; isParent && h != nil && h.keepers[from.Office] != nil && (h.doubts[from] > 0 || !h.borneOut) {
+		h.doubts[from], h.borneOut = 0, true
 		l.Cleared()
 	}
 }

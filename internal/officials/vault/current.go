@@ -39,8 +39,8 @@ func CheckCurrent(ctx context.Context, archive *audit.Archive, offices *remote.C
 		if c.data == "" {
 			continue
 		}
-		var lacking string
-		if err := replica.ReadSaved(disklog.Dir(c.data), m, c.server, func(saved []byte) { lacking = cmp.Or(held.lacks(saved), lacking) }); err != nil {
+		lacking, seen := "", map[sig.PublicKey]federation.Lanes{}
+		if err := replica.ReadSaved(disklog.Dir(c.data), m, c.server, func(saved []byte) { lacking = cmp.Or(held.lacks(saved, seen), lacking) }); err != nil {
 			return fmt.Errorf("comparing the archive with %s: %w", c.data, err)
 		}
 		if lacking != "" {
@@ -96,7 +96,8 @@ func readHoldings(ctx context.Context, archive *audit.Archive, office int, aband
 }
 
 // lacks names something in an entry or effect of the office's log that the archive does not have.
-func (h holdings) lacks(saved []byte) string {
+// seen has the lanes of the notices in that log so far.
+func (h holdings) lacks(saved []byte, seen map[sig.PublicKey]federation.Lanes) string {
 	m := h.Manifest()
 	for _, f := range returns.FilingsIn(m, h.office, saved) {
 		_, referendum := f.Address()
@@ -116,8 +117,11 @@ func (h holdings) lacks(saved []byte) string {
 		return "the replacement of an official"
 	}
 	for _, notice := range notices.In(saved) {
-		lacking := m.Offices[h.office].ReferendaOf(notice.Lanes &^ h.notices[notice.Credential])
-		if slices.ContainsFunc(lacking, func(referendum int) bool { return h.districts[referendum] != nil }) {
+		// It was logged for at least one of its new lanes. In the others its voter may have voted.
+		news := notice.Lanes &^ seen[notice.Credential]
+		seen[notice.Credential] |= news
+		mayBeAbandoned := slices.ContainsFunc(m.Offices[h.office].ReferendaOf(news), func(referendum int) bool { return h.districts[referendum] == nil })
+		if news != 0 && news&h.notices[notice.Credential] == 0 && !mayBeAbandoned {
 			return "the notice of a voter who was kept out"
 		}
 	}

@@ -80,7 +80,7 @@ func TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave(t *testing.T) {
 	expect("the notice", stoppedWith(t, m, town, disklog.EffectsFile, wire.AppendList(wire.AppendU32([]byte{notices.EntryMark}, 1), notice, record.AppendKeptOut)))
 }
 
-// The archive has no seal of the town, or only the same voter's notice in the other question.
+// The archive has no seal of the town. In the last case the voter had voted in the first question.
 func TestEachNoticeInAReplicaMustBeInTheArchive(t *testing.T) {
 	t.Parallel()
 	spec := federationtest.Flat(40)
@@ -89,11 +89,19 @@ func TestEachNoticeInAReplicaMustBeInTheArchive(t *testing.T) {
 	dir, key := t.TempDir(), f.Credentials[0][0].Key()
 	must.Get(audit.Download(t.Context(), publictest.Start(t, f).Client(), dir, audit.Options{}))
 	books := map[int]*record.Book{0: {}, 1: {}}
-	both := []record.KeptOut{record.SignKeptOut(f.Manifest, 0, &key, 3)}
-	for _, h := range []holdings{{}, {own: books, notices: map[sig.PublicKey]federation.Lanes{key.Public(): 1}}} {
-		h.Archive, h.districts = must.Get(audit.OpenArchive(dir)), books
-		if h.lacks(wire.AppendList(wire.AppendU32([]byte{notices.EntryMark}, 3), both, record.AppendKeptOut)) == "" {
-			t.Errorf("an archive with %d of the town's seals passes", len(h.own))
+	for _, c := range []struct {
+		logged   []federation.Lanes
+		archived federation.Lanes
+		lacks    bool
+	}{{[]federation.Lanes{3}, 0, true}, {[]federation.Lanes{1, 2}, 1, true}, {[]federation.Lanes{1, 3}, 1, true}, {[]federation.Lanes{3}, 2, false}} {
+		h := holdings{Archive: must.Get(audit.OpenArchive(dir)), districts: books, notices: map[sig.PublicKey]federation.Lanes{key.Public(): c.archived}}
+		lacking, seen := "", map[sig.PublicKey]federation.Lanes{}
+		for _, lanes := range c.logged {
+			notice := []record.KeptOut{record.SignKeptOut(f.Manifest, 0, &key, lanes)}
+			lacking += h.lacks(wire.AppendList(wire.AppendU32([]byte{notices.EntryMark}, 3), notice, record.AppendKeptOut), seen)
+		}
+		if (lacking != "") != c.lacks {
+			t.Errorf("%+v: the archive lacks %q", c, lacking)
 		}
 	}
 }
