@@ -28,12 +28,14 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Voters who went home passed for an outage](called-off-gathering.md)
 - [A list of cancellations jammed a town on a thin line](cancel-list-jams-a-thin-office.md)
 - [An office recovered, and never elected a leader](candidate-never-asks-a-blank-keeper-again.md)
+- [`certify` and the results differed on a withdrawn vote](certify-and-results-differed-on-a-withdrawal.md)
 - [`check` passed a town that had just lost its uplink](check-believes-old-pings.md)
 - [`check` passed what it had not checked](check-passes-what-it-did-not-check.md)
 - [A rebuilt parent waited for seals that were never sent to it](child-never-resends-its-seal.md)
 - [Clerks' commands did not pass an overloaded office's gate](clerks-held-at-the-gate.md)
 - [A client hung, hid what it knew, or gave wrong advice](client-hangs-or-misleads.md)
 - [A replica whose clock had fallen to 1970 never joined](clock-at-1970.md)
+- [One replica's leap of time lifted an embargo, and stopped a town](clock-leap-passes-for-time.md)
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
 - [An office that was restored from a cold backup went on without a reading](cold-backup-skips-the-reading.md)
@@ -48,6 +50,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A corrected manifest undid every order](correction-undoes-orders.md)
 - [Five more faults of corrections, and one of returns](corrections-met-mergers-and-shared-boxes.md)
 - [Three ways for a correction to pass a roll's record](corrections-past-the-record.md)
+- [Five ways past a correction's cancellations](corrections-that-nothing-insisted-on.md)
 - [A result denied that voters who were kept out could have changed it](could-change-ignored-notices.md)
 - [A town that was counting could be recorded as failed](counting-town-recorded-as-failed.md)
 - [A follower that was cut off in a late final run stranded its voters](cut-off-follower-in-the-rerun.md)
@@ -57,12 +60,14 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A cutoff could cut a town off from all other offices](cutoffs-split-the-keys.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [`verify` skipped a receipt whose first line was damaged](damaged-receipt-is-skipped.md)
+- [Latecomers who are dated as punctual](dates-that-cannot-be-told-apart.md)
 - [Relays that turned slow and then died held a town to one run at a time](dead-relays-throttle-the-town.md)
 - [A dead replica made a slow voter miss the final batch](dead-replica-before-the-final-batch.md)
 - [At a deadline a whole line lodged, and the total waited for its mixes](deadline-lodges-the-line.md)
 - [A decisive small count can show a former guest's](decisive-count-shows-a-neighbour.md)
 - [A dropout's delay outlasted last call](delay-outlasts-last-call.md)
 - [A leader that was cut off called a withdrawn ballot held](deposed-leader-calls-a-ballot-held.md)
+- [`secrets destroy` lost notices, and the chance of a certificate](destroy-misses-notices-and-the-certificate.md)
 - [`secrets destroy` overlooked the vote that a correction replaced](destroy-overlooks-a-corrected-vote.md)
 - [`secrets destroy` took a damaged log for a short one](destroy-reads-past-a-damaged-log.md)
 - [`secrets destroy` took an archive from before the last certificate](destroy-took-a-stale-archive.md)
@@ -85,6 +90,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A relay and one voter could find out whose a token is](failed-ballot-recast.md)
 - [A town that failed in one question was left out of the archive in the others](failed-question-hides-sealed-one.md)
 - [A failover forgot voters who had just given up](failover-forgets-leavers.md)
+- [A failover forgot voters who had hung up in a run](failover-forgets-who-left-a-run.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [False records and receipts passed a check](false-records-passed-a-check.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
@@ -109,6 +115,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Good cards were refused for how they were typed or saved](good-cards-were-refused.md)
 - [Restarted replicas gave a head start to one that was away](head-start-after-a-failure.md)
 - [A restarted replica gave a head start to a peer that could not win](head-start-for-a-loser.md)
+- [The wallet still spoke for the office](held-by-the-wallets-word.md)
 - [A hidden tab dialled once a minute, and missed the close](hidden-tab-misses-the-close.md)
 - [A holder that was not ready hid its record](holder-hides-its-record.md)
 - [Honest voters were cut from run after run](honest-voters-cut.md)
@@ -122,6 +129,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An interrupted `cancel` left residents with no ballot](interrupted-cancel.md)
 - [An interrupted `test cast` made a sound office fail its test](interrupted-test-cast.md)
 - [A name's IPv6 address hid that an office had hung up](ipv6-name-hides-a-hang-up.md)
+- [A keeper was healthy before its neighbour could restart on its word](keeper-ready-before-it-is-assured.md)
 - [A keeper with too small a disk kept three offices from ever starting](keeper-short-of-room-is-silent.md)
 - [A join without keys was refused as malformed](keyless-join-was-malformed.md)
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
@@ -135,8 +143,12 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
 - [Leads about bad input and sizes](leads-of-guards-and-stress.md)
+- [Leads on the operators' tools](leads-of-the-operators.md)
 - [Small faults of the readers](leads-of-the-readers.md)
+- [Leads on clocks and the embargo](leads-on-clocks-and-the-embargo.md)
 - [Older leads on holders, amendments and marks](leads-on-holders-and-marks.md)
+- [Leads on keepers that were no new bug](leads-on-keepers.md)
+- [Leads on paper, desks and exports](leads-on-paper-and-desks.md)
 - [A leader whose time source leapt ahead closed its town's vote](leap-of-one-time-source.md)
 - [A leader whose clocks had just leapt said that voting had closed](leapt-leader-says-closed.md)
 - [`leave-out` of an empty keeper took effect, and exited with 1](leave-out-of-an-empty-keeper-fails.md)
@@ -160,6 +172,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A mark excused any failure beside the one that it named](mark-excuses-any-failure.md)
 - [A mark weighed as other people than the office's own non-voters](marks-weigh-wrongly.md)
 - [`may-stop` called a stop safe that took the office down](may-stop-trusts-whoever-answers.md)
+- [A parent that had missed an extension recorded its running province as failed](missed-extension-fails-a-province.md)
 - [Mixed ballots could not be recounted across the floor](mixed-ballots-could-not-be-recounted.md)
 - [An office that was upgraded first called the others silent, and pointed to `vouch`](mixed-releases.md)
 - [Mixing flooded a thin uplink](mixing-floods-a-thin-uplink.md)
@@ -168,11 +181,14 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The monitor overlooked paper](monitor-overlooked-paper.md)
 - [A town was certified with more ballots than its roll](more-ballots-than-the-roll.md)
 - [A replica could move to the host of its town's holder](move-to-a-holders-host.md)
+- [A mover was admitted as a newcomer, and a reused tray passed a second card](mover-as-newcomer-and-reused-tray.md)
 - [A mover lost a question that she had never had](mover-loses-a-question-she-never-had.md)
 - [An office closed on a crowd behind a narrow link](narrow-link-leaves-voters-in-no-count.md)
 - [Small counts were published without need](needless-small-counts.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
 - [A neighbour behind the same line ended a silence](neighbour-ends-the-silence.md)
+- [Six faults in the new guards of corrections and desks](new-guards-refused-honest-officials.md)
+- [A server's new key cost a slow voter her vote](new-key-costs-a-slow-voter.md)
 - [Newcomers' paper ballots were left out](newcomers-paper-was-left-out.md)
 - [Under a prefix, the settings for nginx broke the page or cached it for ten years](nginx-under-a-prefix.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
@@ -184,6 +200,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [One backup of 0.7.0 said that it served its seals, and served none](old-backup-serves-nothing.md)
 - [One try long ago made a late voter punctual](old-cast-made-voter-punctual.md)
 - [An office with a long uncounted tail never finished its fetch](old-disks-never-catch-up.md)
+- [Three hang-ups never lapsed](old-hang-ups-never-lapse.md)
 - [Old machines took a rebuilt office back](old-machines-take-the-office-back.md)
 - [A plan of version 1 to 3 got a last call of 8 s](old-plans-get-a-last-call-of-8-s.md)
 - [Pages and files gave an old result as the latest](old-result-given-as-latest.md)
@@ -196,13 +213,19 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [`cancel --list` handed out two paper ballots for one credential](one-credential-two-paper-ballots.md)
 - [One keeper office had the only copy of an entry](one-keeper-has-the-only-copy.md)
 - [One old disk did not end the wait](one-old-disk-does-not-end-the-wait.md)
+- [One refusal and a timeout cost a punctual voter her notice](one-refusal-erases-a-punctual-voters-choices.md)
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
 - [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
 - [After an upgrade, an open page called a good code foreign](open-page-refused-a-good-code.md)
 - [An option was taken for a field](option-was-taken-for-a-field.md)
+- [An order for one keeper also excused another](order-excuses-a-keeper-it-does-not-name.md)
+- [An order dropped entries that its keeper had since shown](order-outlives-its-refutation.md)
+- [An order took effect before a mended network had brought every keeper back](order-outruns-a-returning-network.md)
+- [A start by order overlooked the one replica that had an entry](order-passes-for-fruitless-elections.md)
 - [An order reached questions whose logs did not have it](order-reached-closed-questions.md)
 - [An office that was stopped while it wrote counted as crashed](orderly-stop-not-noted.md)
+- [A waiting office took orders to leave out all its keepers](orders-give-up-every-keeper.md)
 - [An upgraded office called its keepers silent](other-release-is-called-silent.md)
 - [Other tables took the first of two columns](other-tables-took-the-first-of-two-columns.md)
 - [An outage showed a voter's town to the page's server](outage-showed-the-town.md)
@@ -220,15 +243,18 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
 - [An order for paper slipped in behind an extension](paper-behind-an-extension.md)
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
+- [A dead paper voter still got her ballots, and they stayed owed](paper-key-could-not-die.md)
 - [A cancellation was refused, and then carried out](paper-refused-then-done.md)
 - [One paper voter had a whole list of ids refused](paper-voter-spoils-a-list-of-ids.md)
 - [A serving town was still recorded as failed](parent-alone-judges-a-town.md)
+- [A parent took its own trouble for a town's failure](parents-own-links-fail-a-town.md)
 - [An audit of a part passed without its parent](part-audit-passes.md)
 - [Voters on another network hid a blackout](partial-blackout.md)
 - [A pasted id gave a resident a second letter](pasted-id-gets-a-second-letter.md)
 - [A path that carried less than 1,280 bytes stopped every run](path-below-1280-bytes.md)
 - [Paula D'Angelo passed for Paul A. D'Angelo](paula-passes-for-paul-a-dangelo.md)
 - [A clerk's list took Paula for Paul A.](paula-taken-for-paul-a.md)
+- [One lying replica could silence its peers, or end every term](peer-stops-its-office.md)
 - [A rebuilt town began an empty log although a keeper had all of it](plain-init-of-a-parent-hides-the-log.md)
 - [Asking who was replaced filled a thin line](polls-jam-a-thin-office.md)
 - [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
@@ -272,6 +298,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [On a slow line, `results` said that a sound office could not take votes](results-call-a-sound-office-stopped.md)
 - [The results said what was not so of paper ballots](results-misworded-paper.md)
 - [A resumed archive accused an honest district](resumed-archive-accused-the-district.md)
+- [A keeper that is back cannot replace the last one](returned-keeper-cannot-replace-the-last.md)
 - [A witness office that came back is not counted](returned-witness-office.md)
 - [A witness that came back was not counted](returned-witness.md)
 - [With `options rotate`, a silent name server made sound offices look down](rotated-name-servers.md)
@@ -290,10 +317,12 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
 - [A sheet's town was dropped because it stood above the header](sheet-drops-a-town-above-the-header.md)
 - [A counter-proposal was filed with the initiative's figures](sheet-files-another-questions-figures.md)
+- [A short cut of the voters lost some of them](short-cut-loses-voters.md)
 - [With a short last call, the close came before a cut uplink was noticed](short-last-call.md)
 - [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
 - [A silent office passed for closed](silence-passed-for-closed.md)
 - [A recount showed a late envelope while the district was down](silent-district-showed-a-late-envelope.md)
+- [A town that was switched off hid its withdrawal](silent-town-hid-its-withdrawal.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [An office with a slow disk never elected a leader](slow-disks-elect-no-leader.md)
 - [On a slow line the page never fetched a held ballot's receipt](slow-line-never-gets-receipt.md)
@@ -342,6 +371,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
 - [A mistyped figure hid another town's ballots](typed-figure-hid-a-town.md)
 - [A unanimous election passed a fence, and the office hung while it said that it was ready](unanimous-election-passes-a-fence.md)
+- [A question that was never counted let replaced keys go on sealing](uncounted-question-delays-a-cutoff.md)
 - [A voter whom no door could date was called a latecomer](undatable-voter-is-called-late.md)
 - [An extension that a town never carried out locked its count](undone-extension-locks-the-count.md)
 - [Unfinished POSTs shut officials out](unfinished-posts-shut-out-officials.md)
@@ -355,8 +385,10 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The second verifier could not hold a large roll](verifier-and-large-rolls.md)
 - [`verify` believed one cut-off replica of the parent](verify-believes-cut-off-parent.md)
 - [`verify` passed half a file, missed a failure, and gave up on a narrow line](verify-gave-up-or-passed.md)
+- [Three faults after an amendment had become void](void-amendments.md)
 - [One voter could void the final batch until its members left](voids-drive-off-the-final-batch.md)
 - [Small faults of `vote`, `page` and `letters`](vote-command-faults.md)
+- [A voter could take a relay's void key for the one in force](voter-lacks-a-relays-cutoff.md)
 - [A door that lost long packets served its voters late](voters-long-packets-lost.md)
 - [An office closed while its voters' network was down](voters-network-down.md)
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
@@ -373,6 +405,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A typed 0 hid a withdrawn town, and an empty box passed for one](withdrawn-towns-were-guessed.md)
 - [A withdrawn vote told voters that their ballots were held](withdrawn-vote-still-said-held.md)
 - [`--without-orders` was believed of an office that ran](without-orders-for-a-running-office.md)
+- [A false `--without-orders` gave the dead a letter](without-orders-was-believed.md)
 - [An entry was lost with the one witness office that knew of it](witness-office-restored-too.md)
 - [A woken leader that was cut off had a slow voter join it again](woken-leader-recalls-a-slow-voter.md)
 - [The office believed the wrong voters about an outage](word-of-a-lull.md)
