@@ -96,7 +96,7 @@ func startWith(t testing.TB, spec federationtest.Spec, mixing federation.Mixing,
 	spec.Mixing = mixing
 	opens := time.Now().Truncate(time.Second) // any earlier, and the offices would have lost time to make up
 	for _, r := range referenda {
-		r.Opens, r.Closes = cmp.Or(r.Opens, opens), opens.Add(voting)
+		r.Opens, r.Closes = cmp.Or(r.Opens, opens), cmp.Or(r.Closes, opens.Add(voting))
 		spec.Referenda = append(spec.Referenda, r)
 	}
 	spec.Address = func(id federation.ReplicaID) string {

@@ -144,6 +144,7 @@ func TestBrowser(t *testing.T) {
 			shard{"a village reaches its floor", village, (*polling).reachFloor},
 			shard{"a village's news", village, (*polling).tellNews},
 			shard{"a question that opens later", villageInTwoRounds, (*polling).voteOnSome},
+			shard{"newer events overtake", villageWithAnotherDay, (*polling).overtake},
 			shard{"a village misses its floor", village, (*polling).missFloor})
 	}
 	for some := range slices.Chunk(sample(mishaps), 7) {

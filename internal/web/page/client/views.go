@@ -135,10 +135,6 @@ func milliseconds(t time.Time) int64 { return max(t.UnixMilli(), 0) }
 
 func held(result voter.Result) bool { return result.State == voter.Held }
 
-func unfinished(result voter.Result) bool {
-	return result.State != voter.Saved && !held(result) && result.Err == nil
-}
-
 func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unheard error) visitView {
 	m := v.config.Manifest
 	office, own := &m.Offices[v.config.Office], v.config.Referenda()
@@ -163,7 +159,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 	answers := map[int]*resultView{}
 	for _, result := range results {
 		switch closed := hours(result.Referendum) == "closed"; {
-		case !unfinished(result):
+		case !result.Unfinished():
 		case result.State == voter.NotSaved: // after the close it may still leave a notice
 			view.Unfinished = true
 		case !v.stopped(result) || closed || slices.Contains(taken, result.Referendum):

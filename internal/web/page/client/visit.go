@@ -128,7 +128,7 @@ func (v *visit) recall() ([]voter.Result, error) {
 // stopped reports whether a ballot may count although its choice was withdrawn.
 func (v *visit) stopped(result voter.Result) bool {
 	_, chosen := v.config.Choices[result.Referendum]
-	return unfinished(result) && !chosen && !v.sent.inRun
+	return result.Unfinished() && !chosen && !v.sent.inRun
 }
 
 // describe asks the office about whatever the results leave open.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"syscall/js"
 	"time"
@@ -53,7 +54,7 @@ func (c *client) withdraw(args []js.Value) (any, error) {
 		return nil, err
 	}
 	results, err := v.recall()
-	if err != nil || v.sent.binding() || !slices.ContainsFunc(results, unfinished) {
+	if err != nil || v.sent.binding() || !slices.ContainsFunc(results, voter.Result.Unfinished) {
 		return false, err
 	}
 	return true, v.choices.on(args[1]).Save(nil)
@@ -89,10 +90,8 @@ func (c *client) vote(args []js.Value) (any, error) {
 	}
 	report.Invoke(plain(progressView{Stage: "joining", Skew: v.skew, Binding: v.sent.binding()}))
 	if !v.prepared {
-		// Voting may have closed since, or another tab may have ended the vote. But a choice beside a held
-		// ballot may have been cast on news that the wallet could not keep.
-		recast := len(v.config.Choices) > 0 && slices.ContainsFunc(results, held)
-		if view := v.describe(ctx, results); !view.Unfinished && !recast || ctx.Err() != nil {
+		// Voting may have closed since, or another tab may have ended the vote.
+		if view := v.describe(ctx, results); !view.Unfinished || ctx.Err() != nil {
 			return view, ctx.Err()
 		}
 		if p := v.foyer.Preparation(); p != nil { // or else the session would freeze the page with it
@@ -105,7 +104,7 @@ func (c *client) vote(args []js.Value) (any, error) {
 	}
 	results, err = v.foyer.Vote(ctx, v.config, v.wallet, v.reportTo(report))
 	unkept := errors.Is(err, voter.ErrNotKept)
-	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, unfinished)) {
+	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, voter.Result.Unfinished)) {
 		return nil, err
 	}
 	if !unkept {
@@ -154,15 +153,16 @@ func (c *client) restore(args []js.Value) (any, error) {
 // conclude drops the choices, and keeps the refusals for a voter who is no longer at the screen.
 // While a notice is unconfirmed the choices stay, so that the next visit tries again.
 func (v *visit) conclude(results []voter.Result) error {
-	if slices.ContainsFunc(results, func(r voter.Result) bool { return r.Notice == voter.NoticeUnconfirmed }) {
+	if slices.ContainsFunc(results, voter.Result.NeedsChoice) {
 		return nil
 	}
 	if err := v.choices.Save(nil); err != nil {
 		return err
 	}
 	refusals := map[int]*problem{}
+	maps.Copy(refusals, v.refusals) // of earlier votes, on other questions
 	for _, result := range results {
-		if result.Err != nil && result.State == voter.NotSaved {
+		if delete(refusals, result.Referendum); result.Err != nil && result.State == voter.NotSaved {
 			refusals[result.Referendum] = refusalOf(result)
 		}
 	}

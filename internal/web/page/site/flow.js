@@ -29,12 +29,32 @@ export function mayBegin(visit) {
   return answerable(visit).some(({ hours }) => hours !== "late");
 }
 
+let presses = 0;
+
+/**
+ * Returns a test of whether the voter has neither pressed anything since now, nor gone to another screen.
+ * @param {string} [next] a screen that may come by itself meanwhile
+ */
+function unmoved(next) {
+  const [press, screen] = [presses, shown()];
+  return () => press === presses && [screen, next].includes(shown());
+}
+
+/**
+ * Notes a press, which overtakes all that still await their answers, and returns its own test.
+ * @param {string} [next]
+ */
+function lastPress(next) {
+  presses++;
+  return unmoved(next);
+}
+
 /**
  * Finds out where the vote of the booth's code stands, and shows that.
  * @param {"look" | "choose" | "stopped" | "tooLate"} wish what the voter has just asked for, or what became of Stop
  * @param {() => boolean} wanted whether the answer may still replace the screen, and end the vote that is under way
  */
-export async function signIn(wish = "look", wanted = () => true) {
+export async function signIn(wish = "look", wanted = lastPress()) {
   const [voter, { code }] = [booth, booth];
   // The wallet is about to replace what the screen knows, so it must first have the screen's receipts.
   if (shown() === "done" && voter.visit?.unkept && voter.visit.receipts) await restore(code, voter.visit);
@@ -88,6 +108,7 @@ function afterStop({ questions, receipts }, stop) {
 /** @param {Choice[]} choices */
 export async function castAndWait(choices) {
   const [voter, { wallet }] = [booth, visitInBooth()];
+  lastPress();
   voter.cast = "storing";
   try {
     await cast(wallet, voter.code, choices);
@@ -119,12 +140,12 @@ async function wait(asked, notice = "", voter = booth) {
 
 /** Withdraws the booth's vote, unless that turns out to be too late. */
 export async function stop() {
-  const voter = booth;
+  const [voter, wanted] = [booth, lastPress("done")];
   if (voter.casting?.progress.binding && voter.casting.progress.stage !== "otherTab") return go("wait", "wait.tooLate");
   const withdrawn = await withdraw(visitInBooth().wallet, voter.code).catch(() => undefined);
-  if (voter !== booth) return;
+  if (voter !== booth || !wanted()) return;
   if (withdrawn === undefined) go("wait", "wait.notStopped");
-  else await signIn(withdrawn ? "stopped" : "tooLate");
+  else await signIn(withdrawn ? "stopped" : "tooLate", wanted);
 }
 
 /** How long the office is left in peace after it was asked whether a screen is still true. */
@@ -177,9 +198,9 @@ export async function watchHours() {
  * @param {string} receipts
  */
 export async function check(receipts) {
-  const voter = booth;
+  const [voter, wanted] = [booth, unmoved()]; // it overtakes no Stop, since it changes nothing
   const checks = await (await wholeClient()).verify(receipts, voter.code);
-  if (voter !== booth) return;
+  if (voter !== booth || !wanted()) return;
   booth.checked = { receipts, checks };
   go("checked");
 }

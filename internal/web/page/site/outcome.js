@@ -28,7 +28,8 @@ const titles = ["withdrawn", "notKnown", "keptOut", "refused", "held", "heldElse
 export function drawDone() {
   const visit = visitInBooth();
   const { questions, receipts, office } = visit;
-  const states = questions.map(stateOf);
+  const otherVote = visit.unheard?.key === "otherVote" || questions.some(({ result }) => result?.problem?.key === "otherVote");
+  const states = questions.map(stateOf).map((state) => otherVote && state === "held" ? "notKnown" : state);
   const lost = questions.some(({ result }, i) => result && states[i] === "missed");
   const held = questions.filter((_, i) => isHeld(states[i]));
   let title = titles.find((state) => states.some((other) => other === state)) ?? "none";
@@ -38,7 +39,8 @@ export function drawDone() {
   const unconfirmed = questions.some(({ result }) => result?.problem?.notice === "unconfirmed");
   const remains = states.includes("early") || mayBegin(visit);
   return [text(`done.${title}`),
-    remains && (saved || held.length > 0) && paragraph(text("done.remains"), "card notice"),
+    otherVote && paragraph(text("done.otherVote", { office }), "card notice"),
+    remains && !otherVote && (saved || held.length > 0) && paragraph(text("done.remains"), "card notice"),
     states.includes("elsewhere") && paragraph(text("done.elsewhereHelp", { office }), "card notice"),
     states.includes("heldElsewhere") && paragraph(text("done.heldElsewhereHelp", { office }), "card notice"),
     held.length > 0 && heldHelp(visit, held, !remains && !states.includes("notKnown") && !states.includes("withdrawn")),
@@ -63,8 +65,7 @@ function isHeld(state) {
  * @param {Question[]} held
  * @param {boolean} finished no other question needs the voter
  */
-function heldHelp({ office, floor, unheard }, held, finished) {
-  if (unheard?.key === "otherVote") return paragraph(text("check.heldOtherVote", { office }), "card notice");
+function heldHelp({ office, floor }, held, finished) {
   const open = held.some(({ hours, closes }) => hours === "unknown" ? Date.now() < closes : hours !== "closed");
   const keys = open ? [...finished ? ["done.heldLeave"] : [], "done.heldHelp", "done.heldPaper"] : ["done.heldHelp", "done.heldUnheard"];
   return element("div", { class: "card notice" }, ...keys.map((key) => paragraph(text(key, { office, floor }))));
