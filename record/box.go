@@ -97,12 +97,16 @@ func carve[T any](room *[]T, n, taken int) []T {
 // Tokens returns the number of tokens issued.
 func (b *Box) Tokens() uint64 { return b.seal.Tokens }
 
-// Leaves returns those of a batch's ballots, which the caller must not change.
+// Leaves returns those that a batch's ballots have in its receipts. The caller must not change them.
 func (b *Box) Leaves(run shuffle.RunID) []merkle.Hash {
-	if l := b.runs[run]; l != nil {
+	switch l := b.runs[run]; {
+	case l == nil:
+		return nil
+	case l.plain != nil:
+		return b.plainLeaves(l)
+	default:
 		return l.leaves
 	}
-	return nil
 }
 
 // Order keeps an order that the office has carried out, if it concerns this

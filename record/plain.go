@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"referendum/federation"
+	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
@@ -35,17 +36,35 @@ func (b *Ballot) readPlain(r *wire.Reader) {
 
 func (b *Ballot) plainTag() shuffle.Tag { return shuffle.TagOf(b.Run, b.Referendum, b.Token) }
 
+// menu returns the one whose key the token is. It reports false if that is an Ed25519 key.
+func (b *Ballot) menu(m *federation.Manifest) (sig.Menu, bool) {
+	var number [4]byte
+	return sig.Hash(m.Hash, "token", b.Run[:], wire.AppendU32(number[:0], b.Referendum)),
+		m.Version != federation.FirstVersion && Choices(m, b.Referendum) <= sig.MenuOptions
+}
+
+// digest returns what an Ed25519 token signs.
+func (b *Ballot) digest(m *federation.Manifest) sig.Digest {
+	entry := b.Append(nil)
+	return sig.Hash(m.Hash, "ballot", entry[:len(entry)-len(b.Plain.Signature)])
+}
+
+// SignPlain makes a ballot again from its token's seed, as it was cast.
+func (b *Ballot) SignPlain(m *federation.Manifest, seed [32]byte, choice int) {
+	b.Plain.Choice = choice
+	if menu, ok := b.menu(m); ok {
+		b.Plain.Signature = menu.Sign(seed, choice)
+	} else {
+		b.Plain.Signature = new(sig.NewKey(seed)).Sign(b.digest(m))
+	}
+}
+
 // CheckSignature takes a plain ballot that has passed CheckForm. An Ed25519
 // signature it only adds to later, and the caller must verify that.
 func (b *Ballot) CheckSignature(m *federation.Manifest, later *sig.Batch) error {
-	if m.Version == federation.FirstVersion || Choices(m, b.Referendum) > sig.MenuOptions {
-		entry := b.Append(nil)
-		later.Add(b.Token, sig.Hash(m.Hash, "ballot", entry[:len(entry)-len(b.Plain.Signature)]), b.Plain.Signature)
-		return nil
-	}
-	var number [4]byte
-	menu := sig.Menu(sig.Hash(m.Hash, "token", b.Run[:], wire.AppendU32(number[:0], b.Referendum)))
-	if !menu.Verify(b.Token, b.Plain.Choice, b.Plain.Signature) {
+	if menu, ok := b.menu(m); !ok {
+		later.Add(b.Token, b.digest(m), b.Plain.Signature)
+	} else if !menu.Verify(b.Token, b.Plain.Choice, b.Plain.Signature) {
 		return fmt.Errorf("%w on the ballot", ErrSignature)
 	}
 	return nil
@@ -73,6 +92,21 @@ func (c *Cast) Append(to []byte) []byte {
 		to = append(to, c.Salt[:]...)
 	}
 	return to
+}
+
+func (c *Cast) leaf() merkle.Hash {
+	var buffer [512]byte
+	return merkle.LeafHash(c.Append(buffer[:0]))
+}
+
+// plainLeaves returns those of a batch's casts. No office has kept the salts, so they are zero.
+func (b *Box) plainLeaves(l *lane) (leaves []merkle.Hash) {
+	for plain := range slices.Chunk(l.plain, plainSize) {
+		c := Cast{Ballot: Ballot{Run: l.Run, Referendum: b.seal.Referendum}}
+		c.readPlain(wire.NewReader(plain))
+		leaves = append(leaves, c.leaf())
+	}
+	return leaves
 }
 
 // ReadCast reads what Append wrote.

@@ -160,8 +160,9 @@ func (r *Receipts) Check(m *federation.Manifest, office int, memo *sig.Memo) err
 // ballot is not in the bundle, under its own run or an earlier one.
 func (r *Receipts) Of(ballot Ballot) (*Receipt, bool) {
 	for _, ballot.Run = range runsOf(ballot.Run, r.Earlier, ballot.Referendum) {
-		if index := slices.Index(r.Leaves, ballot.leaf()); index >= 0 {
-			return &Receipt{Cast: Cast{Ballot: ballot}, Index: index, Path: r.tree.Prove(index), Statement: r.statement}, true
+		cast := Cast{Ballot: ballot}
+		if index := slices.Index(r.Leaves, cast.leaf()); index >= 0 {
+			return &Receipt{Cast: cast, Index: index, Path: r.tree.Prove(index), Statement: r.statement}, true
 		}
 	}
 	return nil, false

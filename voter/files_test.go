@@ -11,7 +11,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -53,7 +52,6 @@ func oldWallet(owner voter.Config) *voter.Wallet {
 }
 
 func TestAWalletFromBeforeEncryptedBallotsAsksForItsReceipt(t *testing.T) {
-	known.Bug(t, "old-wallet-gets-no-receipt", "it asks no office")
 	old := lanvaleUnder(federation.MixVersion - 1)
 	config := must.Get(voter.NewConfig(old.Manifest, old.Credentials[home][0]))
 	wallet := oldWallet(config)

@@ -42,7 +42,7 @@ func (s *Session) briefed(c *call, body []byte) error {
 	case s.config.Keys != nil: // another replica was quicker
 	case b.Manifest != s.config.Manifest.Hash:
 		return s.otherVote(c)
-	case len(b.Keys) == 0 && !s.isOver(&b):
+	case len(b.Keys) == 0 && record.Encrypted(s.config.Manifest) && !s.isOver(&b):
 		return protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter} // its holders have yet to deal
 	case len(b.Keys) == 0: // a join gets the office's signed reason
 	default:

@@ -64,6 +64,8 @@ func (s *Session) takeReceipts(body []byte) error {
 		if receipt, found := receipts.Of(t.Ballot); found {
 			t.Receipt, receipt.Secret = receipt, t.Secret
 			s.out.report(Progress{Stage: Receipted, Run: t.Run, Ballot: &receipt.Cast.Ballot, Receipt: receipt})
+		} else if t.Plain != (record.Plain{}) {
+			t.Refused = protocol.Closed // it was still to be cast, and no office takes plain ballots any more
 		}
 	}
 	return nil
@@ -75,7 +77,7 @@ func (s *Session) issues(receipts *record.Receipts, t *Token) bool {
 	case !slices.Contains(s.config.office().ReferendaOf(receipts.Lanes), t.Referendum):
 		return false
 	case t.answered():
-		return t.Run == receipts.Run && receipts.Members.Has(t.Position)
+		return t.Run == receipts.Run && (t.Encrypted == "" || receipts.Members.Has(t.Position)) // a plain one has no position
 	}
 	// Release 0.7.0 saved a token before its invitation, and its run only after the answer had left.
 	ballot := t.Ballot

@@ -127,8 +127,7 @@ func (s *Session) settleChoices() {
 // Start begins the visit. It is called once, before any other event.
 func (s *Session) Start(now time.Duration) []Effect {
 	s.started, s.now = now-s.started, now
-	asksOfRun := s.unsure && s.config.Manifest.Version >= federation.KeysVersion // whose receipts any office still gives
-	if !s.config.Manifest.TakesVoters() && !asksOfRun {
+	if !s.config.Manifest.TakesVoters() && !s.unsure { // any office still gives the receipts of its runs
 		s.deny(s.wanted(), ErrOldVote)
 		s.done = true
 	} else if s.done = s.wanted() == 0; !s.done {

@@ -36,6 +36,8 @@ func choiceOf(m *federation.Manifest, referendum, number int) int {
 	return number
 }
 
+func (t *Token) mayCount() bool { return t.Receipt == nil && t.Refused == 0 && t.Choice != NoChoice }
+
 func (t *Token) answered() bool { return t.Run != shuffle.RunID{} }
 
 // Unsettled returns the run that the voter has answered without hearing how it ended, if there is one.
@@ -63,7 +65,7 @@ func (w *Wallet) retire(which func(*Token) bool) {
 // a receipt nor proof that it does not count. If not, and it has no receipt, none from this wallet counts.
 func (w *Wallet) MayCount(referendum int) bool {
 	if t := w.token(referendum); t != nil {
-		return t.Receipt == nil && t.Refused == 0 && t.Choice != NoChoice
+		return t.mayCount()
 	}
 	if g := w.lodgement(referendum); g != nil {
 		return !g.final()

@@ -57,7 +57,7 @@ type Wallet struct {
 }
 
 // A Token is the voter's own copy of a ballot. One from a wallet of version 5 or
-// earlier has no secret, and its ballot only a run, a referendum and a token.
+// earlier has no secret, and its ballot is plain.
 type Token struct {
 	record.Ballot
 	Secret   *record.Secret
@@ -91,7 +91,10 @@ func appendToken(b []byte, t Token) []byte {
 }
 
 // ParseWallet decodes what Encode made.
-func ParseWallet(b []byte) (*Wallet, error) {
+func ParseWallet(b []byte) (*Wallet, error) { return parseWallet(b, nil) }
+
+// parseWallet also makes the unanswered ballots of an old wallet again, if it is given their manifest.
+func parseWallet(b []byte, m *federation.Manifest) (*Wallet, error) {
 	if len(b) > MaxWalletSize {
 		return nil, fmt.Errorf("%w: it is larger than any wallet", ErrWallet)
 	}
@@ -107,7 +110,7 @@ func ParseWallet(b []byte) (*Wallet, error) {
 			r.Take(32 + 2 + 1 + 32) // its run, place, relay and escrow key
 		}
 	}
-	read := func(r *wire.Reader) Token { return readToken(r, version) }
+	read := func(r *wire.Reader) Token { return readToken(r, version, m) }
 	if w.Tokens = wire.ReadList(r, federation.MaxLanes, read); version >= walletWithSecrets {
 		w.Others = wire.ReadList(r, federation.MaxLanes*maxOthersRead, read)
 	}
@@ -130,50 +133,24 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	return w, nil
 }
 
-func readToken(r *wire.Reader, version int) (t Token) {
+func readToken(r *wire.Reader, version int, m *federation.Manifest) (t Token) {
 	if version < walletWithSecrets {
-		t = readPlainToken(r, version)
-	} else {
-		if t.Ballot = record.ReadBallot(r); r.Bool() {
-			t.Secret = record.ReadSecret(r)
-		}
-		t.Position, t.Choice, t.Issued, t.Refused = r.U16(), r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
+		return readPlainToken(r, version, m)
 	}
+	if t.Ballot = record.ReadBallot(r); r.Bool() {
+		t.Secret = record.ReadSecret(r)
+	}
+	t.Position, t.Choice, t.Issued, t.Refused = r.U16(), r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
+	t.readReceipt(r)
+	return t
+}
+
+func (t *Token) readReceipt(r *wire.Reader) {
 	if receipt := r.Bytes(MaxWalletSize); len(receipt) > 0 {
 		var err error
 		if t.Receipt, err = record.ParseReceipt(receipt); err != nil {
 			r.Fail("%v", err)
 		}
-	}
-	return t
-}
-
-func readPlainToken(r *wire.Reader, version int) (t Token) {
-	var seed, salt [32]byte
-	r.Fill(t.Run[:])
-	t.Referendum = r.U32()
-	r.Fill(seed[:])
-	r.Fill(salt[:])
-	t.Choice, t.Issued, t.Refused = r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
-	if version < walletWithSeat {
-		t.Choice += NoChoice - NoAnswer
-		skipDeposit(r, version)
-	}
-	if version >= walletWithToken {
-		r.Fill(t.Token[:])
-	} else {
-		t.Token = new(sig.NewKey(seed)).Public()
-	}
-	return t
-}
-
-// skipDeposit passes over what an old wallet kept in order to read a relay's reply.
-func skipDeposit(r *wire.Reader, version int) {
-	if version >= walletWithDeposit {
-		r.Bytes(MaxWalletSize)
-	}
-	if version >= walletWithFingerprint {
-		r.Take(16 + 1)
 	}
 }
 
@@ -194,7 +171,7 @@ func (c *Config) OpenWallet(saved []byte) (*Wallet, error) {
 	if len(saved) == 0 {
 		return &Wallet{Owner: c.WalletID()}, nil
 	}
-	w, err := ParseWallet(saved)
+	w, err := parseWallet(saved, c.Manifest)
 	if err != nil {
 		return nil, err
 	}

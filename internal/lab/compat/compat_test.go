@@ -2,6 +2,7 @@ package compat
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
@@ -149,7 +150,10 @@ func (v *vote) auditArchive() []*record.SignedSeal {
 
 // deposited reports whether the unfinished voter's ballots left with its vector, as
 // they do from release 0.3.0 on. That release brought version 2 of the wallet.
-func (v *vote) deposited() bool { return v.read("unfinished.wallet")[0] >= 2 }
+func (v *vote) deposited() bool {
+	v.walletVersion = cmp.Or(v.walletVersion, v.read("unfinished.wallet")[0])
+	return v.walletVersion >= 2
+}
 
 // takesVoters reports whether today's replicas still serve voters under the set's manifest.
 func (v *vote) takesVoters() bool { return v.m.TakesVoters() }
@@ -264,12 +268,10 @@ func (v *vote) checkNoSecondToken() {
 	}
 }
 
-// resume returns the receipts that the unfinished voter can still get. Under a
-// manifest from before 0.7.0 there are none, and it must not be told that a ballot which
-// counts was not saved.
+// resume returns the receipts that the unfinished voter can still get. Before 0.3.0 it had cast no ballot yet.
 func (v *vote) resume() (receipts []*record.Receipt) {
-	want := voter.NotKnown
-	if v.m.Version >= federation.KeysVersion {
+	want := voter.NotSaved
+	if v.deposited() {
 		want = voter.Saved
 	}
 	wallet := must.Get(native.OpenFile(v.path("unfinished.wallet")))

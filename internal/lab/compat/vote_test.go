@@ -64,6 +64,8 @@ type vote struct {
 	dir string
 	m   *federation.Manifest
 
+	walletVersion byte // of the unfinished wallet, before a visit saved it anew
+
 	listeners map[string]net.Listener // by the manifest's address
 	ahead     atomic.Int64            // how far the replicas' clocks are from this machine's
 	client    *remote.Client

@@ -226,21 +226,28 @@ func (b *Box) applyIssuedV4(e replica.Entry, r *wire.Reader) {
 
 // beginIssue reads a run's bundle, which may lack the leaves of its own batches, and notes the run as issued.
 func (b *Box) beginIssue(index uint64, r *wire.Reader) *record.Bundle {
-	run := &Run{Stage: Issued, bundle: record.ReadBundle(r), index: index}
+	return b.noteIssued(index, record.ReadBundle(r))
+}
+
+func (b *Box) noteIssued(index uint64, bundle record.Bundle) *record.Bundle {
+	run := &Run{Stage: Issued, bundle: bundle, index: index}
 	b.runs[run.bundle.Run], b.issues, b.issued = run, append(b.issues, run), b.issued+1
 	return &run.bundle
 }
 
 // spend reads the voters to whom the last run has given a token in a lane.
 func (b *Box) spend(lane int, r *wire.Reader) {
+	for range r.Count(federation.MaxBatch) {
+		b.spendInLastRun(r.U32(), lane)
+	}
+}
+
+func (b *Box) spendInLastRun(voter, lane int) {
 	if b.spentIn[lane] == nil {
 		b.spentIn[lane] = make([]uint32, len(b.spent))
 	}
-	for range r.Count(federation.MaxBatch) {
-		voter := r.U32()
-		b.spent[voter] |= federation.Lane(lane)
-		b.spentIn[lane][voter] = uint32(len(b.issues))
-	}
+	b.spent[voter] |= federation.Lane(lane)
+	b.spentIn[lane][voter] = uint32(len(b.issues))
 }
 
 // SpentIn returns the run that gave a voter its token in a lane, if one has.

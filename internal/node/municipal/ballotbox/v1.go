@@ -164,13 +164,12 @@ func (b *Box) applyRunV1(index uint64, r *wire.Reader) {
 	case record.Verdict:
 		b.addVerdict(index, outcome)
 	case record.Issued:
-		b.issued++
-		b.runs[outcome.Run] = &Run{Stage: Issued, index: index}
-		for _, voter := range voters {
-			b.spent[voter] |= b.own().LanesOf(outcome.Lanes...)
-		}
+		b.noteIssued(index, record.Bundle{Run: outcome.Run, Lanes: b.own().LanesOf(outcome.Lanes...)})
 		for i, referendum := range outcome.Lanes {
 			lane, _ := b.lane(referendum)
+			for _, voter := range voters {
+				b.spendInLastRun(voter, lane)
+			}
 			b.lanes[lane].Issue(record.Batch{Run: outcome.Run, Transcript: transcript, Polynomial: outcome.Polynomials[i]})
 		}
 	}

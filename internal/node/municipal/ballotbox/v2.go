@@ -118,7 +118,7 @@ func (b *Box) judgeIssueV2(run shuffle.RunID, r *wire.Reader) []byte {
 	if err != nil {
 		return head(kindUnopenedV2, run, 0)
 	}
-	// The effect had a bundle for the receipts, which nobody can ask for any more.
+	// The effect had a bundle for the receipts, which is now made from the ballots.
 	effect := wire.AppendU32(wire.AppendU32(append(head(kindIssueV2, run, 0), run[:]...), int(h.lanes)), 0)
 	for _, ballot := range b.openPlain(h, lanes) {
 		if h.lanes&b.own().LanesOf(ballot.Referendum) != 0 {
@@ -138,8 +138,12 @@ func (b *Box) applyIssueV2(run shuffle.RunID, r *wire.Reader) {
 		}
 	}
 	b.forgetV2(h)
-	b.runs[run].Stage = Issued
-	b.issued++
+	b.noteIssued(b.runs[run].index, record.Bundle{Run: run, Lanes: h.lanes})
+	for i := range h.members {
+		for lane := range (h.members[i].Lanes & h.lanes).All() {
+			b.spendInLastRun(b.voterOf(&h.members[i]), lane)
+		}
+	}
 	b.addPlain(r)
 }
 
