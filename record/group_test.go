@@ -99,3 +99,21 @@ func TestAVoidTieBreakVoidsOnlyAGroupThatNeedsIt(t *testing.T) {
 		}
 	}
 }
+
+// They could make it a tie, which is as unsafe against those left out as any other outcome.
+func TestNoBallotIsOpenedForAVoidTieBreak(t *testing.T) {
+	t.Parallel()
+	f, tieBreak := federationtest.New(federationtest.WithGroup(federationtest.Flat(900, 2))), int(federation.TieBreak)
+	m, tally := f.Manifest, online(10, 10, 2)
+	withdrawn := online(0, 0, 0)
+	tally.Tokens, withdrawn.Uncounted = tally.Ballots(), 2
+	seal := must.Get(record.Combine(m, tieBreak, m.Top, []record.Filling{
+		{Seal: &record.SignedSeal{Seal: &record.Seal{Referendum: tieBreak, Tally: tally}}},
+		{Seal: &record.SignedSeal{Seal: &record.Seal{Referendum: tieBreak, Office: 1, Tally: withdrawn, Withdrawn: 2}}},
+	}))
+	b := record.NewBook(m, m.Top, tieBreak)
+	must.Do(b.Add(must.Get(record.NewReturn(m, record.Figures{Referendum: tieBreak, Revision: 1, Registered: 2, Received: 2})).Filing()))
+	if _, due := b.MustCount(seal); due || !b.Canvass().Decide(m, seal).IsVoid() {
+		t.Errorf("they must be counted: %v", due)
+	}
+}

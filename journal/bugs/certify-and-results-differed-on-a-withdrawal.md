@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `record.TestRandomCountsAgreeWithAPlainModel` holds each refusal against the results, and fails without either part.
+**Test.** `record.TestRandomCountsAgreeWithAPlainModel` holds each refusal against the results. The second part takes a tie-break, and has `TestNoBallotIsOpenedForAVoidTieBreak`. Both fail without the fix.

@@ -27,7 +27,8 @@ The import also no longer calls a mover on paper dead, and a refused link is kno
 | `audit --office` lacks returns that were handed to the district | Read. It shows that office's own book, and states no binding outcome |
 | A vote is void while a failed town's paper is out, if it has no `paper_closes` | Read. Without paper polls no outcome awaits a failed town, and its return is taken if it comes |
 | A guest whose ballots burnt with its host must count them | Read. It can return none, with a reason |
-| A typed number voids a vote, or hides a withdrawn shared box. A withdrawn province refuses a failed town's return | The book's random test has these, and 30,000 seeds state no wrong outcome. It hands a failed town's return to the district |
+| A typed number voids a vote, or hides a withdrawn shared box | The book's random test has false numbers beside withdrawals, and 30,000 seeds state no wrong outcome |
+| A province whose other towns have withdrawn refuses a failed town's return | Read. The district takes it |
 | Paper for a question whose count stands costs the resident her letter in a correction | Read. She is owed the other ballots on paper |
 | A dead mover stays on paper while her last town has not withdrawn | Read. The import refuses her until that town answers |
 | A resident who moves away and back needs another id. A replacement's card shows the spare's id. A mover's used question is refused with a vague reason | Read. No vote is lost or doubled |
