@@ -8,7 +8,7 @@
 
 **Fix.** Another office must bear the parent out. A hearing ends early only if a keeper finds the office down too. Otherwise it takes 5 s in which other offices have answered, and starts anew for a keeper that has just come into reach. A parent may link with its children's keepers.
 
-**What failed.** A parent that was cut off now kept a declaration without end, and recorded it long after its officials had given up. Another model showed that. A declaration now lapses after 10 s, as `TestADeclarationThatOfficialsHaveGivenUpLapses` demands. And one replica's word stood for its keeper office, which failed a town when one data centre lost its route. Each replica now speaks for itself.
+**What failed.** A parent that was cut off now kept a declaration without end, and recorded it long after its officials had given up. Another model showed that. A declaration now lapses after 10 s at each replica, and so after at most 20 s, as `TestADeclarationThatOfficialsHaveGivenUpLapses` demands. And one replica's word stood for its keeper office, which failed a town when one data centre lost its route. Each replica now speaks for itself.
 
 **Cost.** A dead office's failure is recorded about half a second later.
 

@@ -101,7 +101,8 @@ func (p *Parent) Declare(text []byte) error {
 	case p.hold(s, f) == nil:
 		return api.ErrBusy
 	case !known:
-		return fmt.Errorf("%w: %s has yet to say whether it is still at work", api.ErrNotReady, p.m.Offices[d.Office].ID)
+		return fmt.Errorf("%w: %s has yet to say whether it is still at work, by itself or through its keepers (%s)",
+			api.ErrNotReady, p.m.Offices[d.Office].ID, p.idsOf(p.m.WitnessOffices(d.Office)))
 	}
 	if towns := p.MayBeOpen(d); towns != nil {
 		return p.errMayBeOpen(d, towns)
@@ -109,18 +110,22 @@ func (p *Parent) Declare(text []byte) error {
 	return nil
 }
 
-func (p *Parent) errMayBeOpen(d *record.Declaration, towns []int) error {
-	var holders []string
-	for _, holder := range p.m.Holders(towns[0]) {
-		holders = append(holders, p.m.Offices[holder].ID)
+func (p *Parent) idsOf(offices []int) string {
+	var ids []string
+	for _, office := range offices {
+		ids = append(ids, p.m.Offices[office].ID)
 	}
+	return strings.Join(ids, ", ")
+}
+
+func (p *Parent) errMayBeOpen(d *record.Declaration, towns []int) error {
 	town := p.m.Offices[towns[0]].ID
 	if len(towns) > 1 {
 		town = fmt.Sprintf("%s (the first of %d such towns)", town, len(towns))
 	}
 	return fmt.Errorf("%w: %s may be open by an extension, and too few of its holders (%s) say that it is not. Have them started, or wait until %s. "+
 		"If it was ordered to stay open, that can hold this up until the order's time",
-		api.ErrNotReady, town, strings.Join(holders, ", "), p.m.Referenda[d.Referendum].Closes.Add(record.MaxExtension).Format(time.RFC3339))
+		api.ErrNotReady, town, p.idsOf(p.m.Holders(towns[0])), p.m.Referenda[d.Referendum].Closes.Add(record.MaxExtension).Format(time.RFC3339))
 }
 
 func (p *Parent) isUnseated(f record.Filling) bool {
