@@ -165,8 +165,10 @@ func (r *Replica) isRunning(s *panelist) bool {
 
 func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNow()) }
 
-// lineIsFull reports whether keepers' answers may be waiting behind a long message.
-func (r *Replica) lineIsFull() bool { return r.host.Now() < r.handover.busyUntil }
+// lineIsFull reports whether keepers' answers may be waiting behind a long message. If a late keeper still answers, the thin line is its own.
+func (r *Replica) lineIsFull() bool {
+	return r.host.Now() < r.handover.busyUntil && r.panel.those(r.isLate)&r.panel.those(r.isRunning) == 0
+}
 
 func (r *Replica) describeWitnesses() string {
 	var silent, blank, full, slow, back []string

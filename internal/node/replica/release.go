@@ -40,7 +40,7 @@ func (r *Replica) orderAdvice() string {
 	switch {
 	case runsOtherRelease || len(r.panel.offices) == 1:
 		return ""
-	case r.lineIsFull() && r.panel.those(r.isLate) == 0:
+	case r.lineIsFull():
 		return ""
 	case r.panel.those(r.isRunning) == 0:
 		return ". No keeper answers, so check this office's own network first"

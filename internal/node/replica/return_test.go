@@ -189,6 +189,9 @@ func TestKeeperOnAThinLineIsNamedAndCanBeLeftOutByOrder(t *testing.T) {
 	g.thinLineTo(g.witnesses[:3])
 	g.propose(0, largeEntry)
 	g.expectStall("Keepers in [M1] take entries too slowly", 0)
+	if g.machines[0].Turn(g.node(0).LineIsBusy); !g.says("the silent ones are in the offices [M2]") {
+		t.Errorf("it says %+v", g.node(0).Status())
+	}
 	g.leaveOut(g.witnesses[0], g.machines...)
 	g.expectService(time.Second)
 }
