@@ -1,13 +1,13 @@
 # Bugs that take collusion or stolen keys, and stay open
 
-Up to 0.9.0 these were filed as trust assumptions. They are now [known issues](../docs/known-issues.md#collusion-coercion-and-stolen-keys). A model wrote these arguments, on paper. None of the ways out on this page was built.
+Up to 0.9.0 these were filed as trust assumptions. They are now [known issues](../docs/known-issues.md#collusion-coercion-and-stolen-keys). A model wrote these arguments, on paper. None of the ways out on this page was built. [Another page](bugs/leads-of-liars.md) has those that were.
 
 ## No fix exists within this design
 
 | Bug | Why |
 | --- | --- |
 | *two-offices-collude* | A town and any one holder must be able to count, since the others may be lost. Whatever opens a sum of ballots opens one. A town and one relay must likewise be able to finish a run, so together they know all that it takes |
-| The same with backups, for lodged ballots | A voter who is alone leaves after one visit, so servers must mix for her later, even from backups. What mixes can link. And an office that says that she is alone looks just like one where she is |
+| *backups-show-lodgers* | A voter who is alone leaves after one visit, so servers must mix for her later, even from backups. What mixes can link. And an office that says that she is alone looks just like one where she is |
 | *many-colluders* | Nothing shows that a member of a batch is honest. More neighbours would raise the eight, but all but one of a batch always suffice |
 | *letters-in-one-hand* | A code is all that tells a voter from anybody else, so its holder sends the very bytes that the voter would |
 | *voter-can-prove-choice* | The device draws the ballot's random number, and the ballot is published as it was cast, so that its voter can check it. What convinces her convinces a buyer |
@@ -16,8 +16,10 @@ Up to 0.9.0 these were filed as trust assumptions. They are now [known issues](.
 | *leaked-secrets-stay*, for ballots that are cast | They are encrypted for good under a key of which the thief has one part |
 | *replaced-key-comes-back* | With its records gone, `freeze` has the very files of a federation that replaced nobody |
 | *one-matter-asked-twice* | Both totals must be exact and public, and no program can tell that two texts mean the same. To refuse all questions for overlapping classes would refuse an ordinary voting day |
-| A ballot that is held after a reinstatement is dropped | Only the office's log orders a ballot and a cancellation. A lying majority can publish the log of an honest office at which the ballot came first |
-| A leader counts a run that it called off, or a relay spoils one unblamed | A message that one of two parties denies looks like one that was lost. The voter is told that the outcome is not known, which is true |
+| *reinstated-ballot-is-dropped* | Only the office's log orders a ballot and a cancellation. A lying majority can publish the log of an honest office at which the ballot came first. Her device hears only the office, so it signs and gets the same bytes in both cases |
+| *called-off-run-counts* | The followers get the same signed run whether or not the leader has told its voters that it is void, so they must log it in both cases. A device could keep an unconfirmed void to itself, but the ballot would count all the same |
+| *relay-spoils-unblamed* | A relay must forget a run's key when it crashes. A liar sends just what one that has restarted, or is cut off, sends. To blame one is to blame the other |
+| *move-to-a-holders-operator* | Take two federations that differ only in who runs the new host. Their manifests, directories and requests are the same. A request that named its operator would catch mistakes, but needs a manifest that records the others |
 
 ## A fix may exist, and was not tried
 
@@ -27,5 +29,5 @@ Up to 0.9.0 these were filed as trust assumptions. They are now [known issues](.
 | *withheld-amendment*, for more than a few minutes | A majority of the relay's office could countersign its key with a short expiry. That changes rosters and both recounts, and a device with a wrong clock could join no run |
 | *leaked-secrets-stay*, for later ballots | A second key set in mid-vote, with a second sum. Each sum would need its own floor |
 | *leader-changes-a-dispatch* | The officials would sign an order's dispatch too, which changes its format |
-| A copy of a stranger's ballot | To bind a ballot to its run takes a second round with every voter |
-| *two-old-keys*, *replaced-official-has-help*, and a move to the wrong operator | Each is mended in part: [seals](bugs/replaced-keys-sign-a-seal.md), [amendments](bugs/replaced-official-amends-a-server.md), [orders](bugs/town-takes-a-replaced-officials-order.md), [hosts](bugs/move-to-a-holders-host.md) |
+| *strangers-ballot-is-copied* | To bind a ballot to its run takes a second round with every voter |
+| *two-old-keys* and *replaced-official-has-help* | Each is mended in part: [seals](bugs/replaced-keys-sign-a-seal.md), [amendments](bugs/replaced-official-amends-a-server.md), [orders](bugs/town-takes-a-replaced-officials-order.md) |

@@ -47,6 +47,7 @@ Release 0.9.0 [ended it](forks.md) with keepers that sign a hash.
 **A peer's well-formed lie** (*peer-can-stop-a-replica*). A follower can claim a log as long as any, be elected, and do the same. The replica that elects it cannot tell that from an election after a crash, in which it must go on.
 No signature helps, since the liar signs both of its accounts. That part was thought impossible to mend, until [mandates](forks.md) did. Two other lies are not, and are merely open: a peer can depose each leader by naming a higher term, and silence a replica until its restart by inventing a twin.
 Signed tenures would stop the second, which is the one that the test shows. The first would still stop the office, unless terms rose only on a majority's signed word, which Raft lacks. The messages that we know to crash a replica are refused (`TestLeaderCannotStopAFollowerWithAFalseMessage`).
+Release 0.10.0 [signs tenures and rations terms](bugs/peer-stops-its-office.md).
 
 **A leader that hides unserved voters** (*leader-hides-unserved*). A waiting voter's request is at one machine. If that one drops it and goes on saying "queued", every other machine
 gets the same messages as if the voter had never come. So no rule of theirs can count it. Followers could add their own doors' voters to a close, but a small office's voters all try one door first, and that may be the liar's.
