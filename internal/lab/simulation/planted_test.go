@@ -72,7 +72,7 @@ var plantedBugs = []struct {
 		"internal/node/rollup/slots.go", "s.conflicts = append(s.conflicts, f.Seal)", "@; if BUG { s.filling = f }",
 	}}},
 	{"an entitlement spent twice", "TestStorm$", simulation.ErrTwoTokens.Error(), []patch{{
-		ballotboxDir + "issue.go", "b.spent[voter] |= federation.Lane(lane)", "if BUG { continue }; @",
+		ballotboxDir + "issue.go", "b.spent[voter] |= federation.Lane(lane)", "if BUG { return }; @",
 	}}},
 	{"a token counted twice", "TestAColludersSecondEnvelope", simulation.ErrCountedTwice.Error(), []patch{
 		{"record/intake.go", "return markOf(x.Token()) == markOf(y.Token())", "@ && !BUG"},
