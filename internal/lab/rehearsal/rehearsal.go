@@ -19,6 +19,7 @@ package rehearsal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -58,6 +59,8 @@ type Options struct {
 	Watch bool
 	// Progress takes a line for each step.
 	Progress io.Writer
+
+	stock stockPlan
 }
 
 // Child is the whole of a child process with the given role.
@@ -83,10 +86,24 @@ func Run(ctx context.Context, o Options, deliver func(*report.Partial) error) er
 			return fmt.Errorf("there is no replica %q to profile", name)
 		}
 	}
+	for {
+		err := attempt(ctx, s, o, deliver)
+		next, isShort := errors.AsType[shortStockError](err)
+		if !isShort {
+			return err
+		}
+		o.stock = next.stockPlan
+		fmt.Fprintf(o.Progress, "The simulated voters need longer to make their ballots. Setting up again, with %.0f s for that.\n", o.stock.time.Seconds())
+	}
+}
+
+func attempt(ctx context.Context, s *scenario.Scenario, o Options, deliver func(*report.Partial) error) (err error) {
 	r := newRun(o)
+	ctx, r.callOff = context.WithCancelCause(ctx)
+	defer r.callOff(nil)
 	r.say("Making rolls and starting replicas for %d offices.", len(s.Offices))
 	r.Stage, err = stage.Set(ctx, stage.Config{
-		Scenario: s, Dir: stage.Dir(o.Dir), Cluster: o.Cluster, Pins: o.Pins,
+		Scenario: s, Dir: stage.Dir(o.Dir), Cluster: o.Cluster, Pins: o.Pins, StockTime: o.stock.time,
 		Options: fleet.Options{Program: o.Program, UpgradeTo: o.UpgradeTo, Profiled: o.Profiled, Problem: r.problem},
 	})
 	if err != nil {
@@ -94,6 +111,9 @@ func Run(ctx context.Context, o Options, deliver func(*report.Partial) error) er
 	}
 	defer r.Close()
 	partial, err := r.play(ctx)
+	if short, isShort := errors.AsType[shortStockError](context.Cause(ctx)); isShort {
+		return short
+	}
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,7 @@ type run struct {
 	checker *check.Checker
 	history *history.Writer
 	voters  []*crowd.Process
+	callOff context.CancelCauseFunc
 	// auditors has a place for each request for proofs that may be under way.
 	auditors chan struct{}
 	// votersIn counts each referendum's voters, on this machine and on all.
@@ -179,6 +180,9 @@ func (r *run) vote(ctx context.Context, published func(*record.SignedSeal)) {
 	r.Clock.Await(ctx.Done(), -r.Scenario.Lead())
 	before := r.Fleet.Usage()
 	r.Clock.Await(ctx.Done(), 0)
+	if ctx.Err() != nil {
+		return
+	}
 	r.say("Voting is open, and closes after %g s.", r.Scenario.LastClose())
 	var following sync.WaitGroup
 	voting, over := context.WithCancel(ctx)

@@ -36,6 +36,10 @@ func (r *run) startVoters() error {
 
 // hear takes one record from a process of voters.
 func (r *run) hear(heard history.Record, line []byte) {
+	if heard.Stocked != nil {
+		r.fellShort(*heard.Stocked)
+		return
+	}
 	r.history.WriteLine(line)
 	if v := heard.Voter; v != nil {
 		story, witness := figures.Tell(r.Scenario, v), r.checker.Testify(v)

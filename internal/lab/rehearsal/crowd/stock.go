@@ -10,6 +10,7 @@ import (
 
 	"referendum/api"
 	"referendum/api/remote"
+	"referendum/internal/lab/rehearsal/history"
 	"referendum/record"
 	"referendum/voter"
 )
@@ -20,6 +21,7 @@ const stockEnds = 0.3
 // stock makes the comers' drafts in whatever time is left before the vote. Each real phone
 // has a processor for that, and here they would take it from the replicas. The comers are taken
 // in random order, so that those who are left to make their own are spread over the vote.
+// If any are, the history is told.
 func (c *Crowd) stock(ctx context.Context, comers []comer) {
 	ctx, cancel := context.WithDeadline(ctx, c.clock.At(-c.scenario.Lead()-stockEnds))
 	defer cancel()
@@ -50,4 +52,7 @@ func (c *Crowd) stock(ctx context.Context, comers []comer) {
 		})
 	}
 	workers.Wait()
+	if made := int(taken.Load()); made < len(comers) {
+		c.history.Write(history.Record{Stocked: new(float64(made) / float64(len(comers)))})
+	}
 }

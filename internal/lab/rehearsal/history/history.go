@@ -32,6 +32,8 @@ type Record struct {
 	Answer *Answer `json:"answer,omitempty"`
 	Seal   *Seal   `json:"seal,omitempty"`
 	Fault  *Fault  `json:"fault,omitempty"`
+	// Stocked is the share of a process's voters whose ballots were made before the vote. It is not kept in the file.
+	Stocked *float64 `json:"stocked,omitempty"`
 }
 
 // Start is the first record.

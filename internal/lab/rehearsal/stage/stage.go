@@ -3,6 +3,7 @@
 package stage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ type Config struct {
 	Cluster  *Cluster // nil for this machine alone
 	// Pins gives each replica of an office, by its id, that many cores of its own.
 	Pins map[string]int
+	// StockTime is how long the simulated voters get to make their ballots before the vote. If it is zero,
+	// a machine that is alone makes a guess. It stays zero for a small crowd, which makes them as it comes.
+	StockTime time.Duration
 	fleet.Options
 }
 
@@ -114,9 +118,10 @@ func (s *Stage) standAlone(ctx context.Context) error {
 	}
 	each := perReplica + perOffice*time.Duration(len(s.Scenario.Offices))
 	allowed := 1500*time.Millisecond + each*time.Duration(len(s.Plan.Replicas(0))/runtime.GOMAXPROCS(0))
+	s.StockTime = cmp.Or(s.StockTime, s.guessStockTime())
 	for attempt := 1; ; attempt++ {
 		ready := time.Now().Add(allowed)
-		err := s.freeze(roots, ready.Add(forVoters+s.stockTime()+scenario.Duration(s.Scenario.Lead())))
+		err := s.freeze(roots, ready.Add(forVoters+s.StockTime+scenario.Duration(s.Scenario.Lead())))
 		if err == nil {
 			err = s.startBy(ctx, ready)
 		}
@@ -131,23 +136,25 @@ func (s *Stage) standAlone(ctx context.Context) error {
 	}
 }
 
-// stockTime is how long the simulated voters get to make their ballots before the vote.
-// A small crowd gets none, and makes them as it comes.
-func (s *Stage) stockTime() time.Duration {
+func (s *Stage) guessStockTime() time.Duration {
 	const (
 		perBallot = 2500 * time.Microsecond // of one core, for its two drafts; a busy one takes 1.5 ms
+		perOption = 150 * time.Microsecond  // more, beyond two
 		forKeys   = 2 * time.Second
 		few       = 20_000
 		longest   = time.Minute
 	)
-	ballots := 0
+	ballots, work := 0, time.Duration(0)
 	for office, arrivals := range s.Plan.Schedule {
-		ballots += len(arrivals) * len(s.Scenario.Offices[office].Referenda)
+		for _, referendum := range s.Scenario.Offices[office].Referenda {
+			each := perBallot + perOption*time.Duration(len(s.Scenario.Referenda[referendum].Options.Names)-2)
+			ballots, work = ballots+len(arrivals), work+time.Duration(len(arrivals))*each
+		}
 	}
 	if ballots < few {
 		return 0
 	}
-	return min(forKeys+perBallot*time.Duration(ballots/runtime.GOMAXPROCS(0)), longest)
+	return min(forKeys+work/time.Duration(runtime.GOMAXPROCS(0)), longest)
 }
 
 func (s *Stage) startBy(ctx context.Context, ready time.Time) error {
