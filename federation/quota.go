@@ -96,20 +96,36 @@ func (m *Manifest) LogSize(office int) int64 {
 	return size
 }
 
+// sizeWithKeySets adds what a holder's log has beyond that, if all batches are of the floor.
+func (m *Manifest) sizeWithKeySets(office int) int64 {
+	size := m.LogSize(office)
+	for _, other := range m.kept[office] {
+		if o := &m.Offices[other]; m.HoldsFor(office, other) {
+			batches := int64(o.Electorate) * int64(len(o.Questions())) / int64(m.Mixing.Floor)
+			size += batches * 2 * m.ballotBytes(o.Questions()) // each repeats the key set
+		}
+	}
+	return size
+}
+
 // SpareRoom is what the copies that a replica keeps leave free on its disk, beyond [Manifest.OwnRoom].
 const SpareRoom = 64 << 20
 
-// OwnRoom returns the disk that a replica has yet to need for its own office, once its log has some size.
+// OwnRoom returns the disk that a replica keeps from the copies for its own office, once its log has some size.
 // That is for the rest of the log, and as much again for what it works out from that.
+//
+// Key sets can be most of a holder's log, but only if all lodge in the smallest batches. To keep that
+// free from the start would refuse every copy on a smaller disk, so their part grows with the log.
 func (m *Manifest) OwnRoom(office int, written int64) int64 {
-	return 2 * max(0, m.LogSize(office)-written)
+	expected := min(m.sizeWithKeySets(office), max(m.LogSize(office), 2*written))
+	return 2 * max(0, expected-written)
 }
 
 // Room returns the disk that each replica of an office needs: for that office, for the copies that it keeps, and to spare.
 func (m *Manifest) Room(office int) int64 {
-	room := m.OwnRoom(office, 0) + SpareRoom
+	room := 2*m.sizeWithKeySets(office) + SpareRoom
 	for _, other := range m.kept[office] {
-		room += m.LogSize(other)
+		room += 2*m.sizeWithKeySets(other) - m.LogSize(other) // a copy must leave as much free as it has beyond its LogSize
 	}
 	return room
 }

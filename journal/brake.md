@@ -65,3 +65,10 @@ Other work on the cores decided much of `checks/overload`: with stays of 2.5 s a
 
 If a link begins to lose packets by chance just as the load triples, the model's office serves up to a tenth fewer in that minute. The window alone served all.
 A loss that the sender's own machine causes, as its traffic shaper does, is not counted by TCP. The brake does not see it, and the window works as before.
+
+## Three tests of the window
+
+Three tests that 0.9.0 ran on a lossy link use one that shows no loss. They read the window's size and its trials, and on a lossy link the brake acts first, so that there is no window to read.
+There a voter stays for 1.2 s, at 99.8% of the capacity. To ask for at least 1.8 s would only ask for a longer wait.
+`TestOnALinkThatLosesPacketsVotersWaitNoLongerAndNoFewerAreServed` holds that link to the upper bounds. In place of the lower bound it asks for 97% of the capacity, and in place of a trial that a link which has doubled is used.
+It does not ask that the leader has fewer in hand than a follower: the brake treats them alike.

@@ -16,4 +16,4 @@ Others were ended with [unfinished posts](unfinished-posts-shut-out-officials.md
 | Mixing and `extend` failed with 32 long questions, five replicas and 16 replaced officials on four cores; a full line was taken for one that loses long packets | Not run again since mixing got its window |
 | `list` before the seal is slow | Not tried. Its answer is right |
 
-**Undone.** A holder's disk is reckoned without the key set that each batch repeats. Allowing for it made a keeper in `overload-32` refuse every copy with 37 GB free, which was worse than the low estimate.
+A holder's disk has [its own entry](holder-is-asked-for-too-little-disk.md).
