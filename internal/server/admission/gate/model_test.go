@@ -216,6 +216,30 @@ func TestAWindowStopsGrowingWhenMoreVotersWouldOnlyWait(t *testing.T) {
 	}
 }
 
+// Where losses show, the brake acts before the window. It must keep within the window's bounds, and still fill the link.
+func TestOnALinkThatLosesPacketsVotersWaitNoLongerAndNoFewerAreServed(t *testing.T) {
+	const rate = 200
+	for name, c := range map[string]struct {
+		office
+		offered, most float64
+		span          time.Duration
+	}{
+		"a follower":       {office{deep: true}, 3 * rate, 2.2 * rate, time.Minute},
+		"the leader":       {office{deep: true, leads: true}, 3 * rate, 2.0 * rate * 2 / 3, time.Minute},
+		"in a wide window": {office{governor: governor{window: window{size: 400, inForce: true}}}, 4000, 500, 5 * time.Minute},
+	} {
+		c.network, c.processors, c.patient = rate, 1e6, true
+		o := open(c.office)
+		if served, _ := o.run(c.offered, c.span); served < 0.97*rate || o.limit() > c.most {
+			t.Errorf("%s: %.0f a second were served, with %.0f in hand", name, served, o.limit())
+		}
+		o.network *= 2 // which a window finds out by its trials
+		if served, _ := o.run(c.offered, time.Minute); served < 0.9*o.network {
+			t.Errorf("%s: %.0f a second were served once the link carried %.0f", name, served, o.network)
+		}
+	}
+}
+
 func TestNoWindowStaysSmallWhileTheNetworkHasRoom(t *testing.T) {
 	for _, leads := range []bool{false, true} {
 		w := window{size: leastWindow, inForce: true}
