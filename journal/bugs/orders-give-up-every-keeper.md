@@ -6,7 +6,7 @@
 
 **Cause.** The rule that one keeper must remain counted those that the log leaves out, and not those that orders had named.
 
-**Fix.** It counts both. A named keeper that answers again no longer counts, so a mistaken order can be made good.
+**Fix.** It counts both. A named keeper that answers again no longer counts, so a mistaken order can be made good: the new order replaces it. The first form refused that if the keeper was back on empty disks (`TestOrderForTheLastKeeperReplacesOneForAKeeperThatIsBackEmpty`).
 
 **Test.** `TestOfficeThatCannotStartTakesNoOrderForItsLastKeeper` lost its entry without the fix. `TestOrderSkipsNoKeeperThatIsBack` had demanded that both orders be taken. It now gives the second once the first keeper is back.
 

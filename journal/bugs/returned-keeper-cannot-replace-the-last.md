@@ -6,7 +6,7 @@
 
 **Cause.** Taking B back is an entry, which the last keeper must hold. A start from an older disk asks only that one.
 
-**What was fixed.** The status now advises what works: to rebuild that keeper, if need be on empty disks. `TestOfficeWhoseLastKeeperIsGoneAdvisesWhatWorks` failed without that, and follows the advice.
+**What was fixed.** The status now advises what works: to rebuild that keeper, if need be on empty disks. `TestOfficeWhoseLastKeeperIsGoneAdvisesWhatWorks` failed without that, and follows the advice. The first form missed an office whose two listed keepers have both gone (`TestOfficeWhoseListedKeepersAreAllGoneAdvisesWhatWorks`).
 The command also said of every refusal that the office keeps the order. `TestARefusedOrderIsNotSaidToBeKept` guards its new words.
 
 **What failed.** The order was made to put B in the last keeper's place. The town then went on, and `TestNoEntryRestsOnAKeeperInPlaceOfTheLast` lost its entry.

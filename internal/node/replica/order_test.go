@@ -474,3 +474,27 @@ func TestOrderLetsAKeeperThatIsBackReplaceTheLast(t *testing.T) {
 	g.leaveOut(g.witnesses[3], g.machines...)
 	g.expectService(time.Second)
 }
+
+func TestOfficeWhoseListedKeepersAreAllGoneAdvisesWhatWorks(t *testing.T) {
+	g := newGroupWhoseKeepersFailInTurn(t)
+	cutPower(g.witnesses[6:]...)
+	g.propose(0, "b")
+	g.expectStall("have it rebuilt", 0)
+	wipe(g.witnesses[6:]...)
+	g.expectStall("referendum leave-out", 0)
+	g.leaveOut(g.witnesses[3], g.machines...)
+	g.expectRebuild(time.Second)
+}
+
+// The keeper that the officials had named is rebuilt, and the other is the one that is gone.
+func TestOrderForTheLastKeeperReplacesOneForAKeeperThatIsBackEmpty(t *testing.T) {
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("saved")
+	cutPower(g.witnesses...)
+	g.restart()
+	_, _ = g.order(g.witnesses[0], g.machines...)
+	wipe(g.witnesses[:3]...)
+	g.expectStall(awaitsReading, 0, 1, 2)
+	g.leaveOut(g.witnesses[3], g.machines...)
+	g.expectRebuild(time.Second)
+}

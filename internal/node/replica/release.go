@@ -44,8 +44,8 @@ func (r *Replica) orderAdvice() string {
 		return ""
 	case r.panel.those(r.isRunning) == 0:
 		return ". No keeper answers, so check this office's own network first"
-	case r.lacksLastKeeper():
-		return ". No order leaves out the last keeper that counts. If that one is gone for good, have it rebuilt: empty disks will do"
+	case r.leavesNoKeeper(r.darkOffices() | r.log.lists.LeftOut().InEither.Offices):
+		return ". No order helps until a keeper office that is not left out answers. If such a one is gone for good, have it rebuilt: empty disks will do"
 	default:
 		return ". If such an office's copy is gone for good, see \"referendum leave-out\""
 	}
