@@ -10,4 +10,4 @@ A model built and ran each of these, in the simulator unless it says otherwise. 
 | The same | It also does so once a voter has waited 10 s | That second liar still served none of 40 before the close. An honest office never sealed in `TestAnExtensionInOvertimeGivesTheQuestionBackToThoseInLine` |
 | *door-delays-its-voters* | A voter leaves a door after 3 s without a confirmation, in place of 20 | The marked test passed, and five others failed. Voters left honest doors, and eight went unserved. Confirmations were not made more frequent, and two doors for each voter were not built |
 | *code-in-waiting-browser* | A vanished tab's pad is erased after 30 s, in Chromium | The marked test of a closed tab passed. But a tab that was only away for a minute no longer cast its vote |
-| A replica holds an auditor for a minute | An exchange may fall only 6 s behind | No test of `api/remote` or `audit` failed, and on real processes a voter on 32 kbit/s could still verify. The minute is for many transfers that share one thin line, which was not tried, so it stays. This fix may work |
+| A replica holds an auditor for a minute | An exchange may fall only 6 s behind | On real processes, an audit of honest offices over 32 kbit/s ended as incomplete, with 80 of 120 ballots. With the minute it passed. Each ran once |

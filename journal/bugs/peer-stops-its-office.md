@@ -8,7 +8,7 @@
 | The office saved nothing in 150 s | Any message of a later term ends the present one | That word is [rationed](../../internal/node/replica/README.md#unrest), and in a restless office each replica in turn sits out |
 | A leader that had shown two logs was elected nine times more | Only an alarm remembered it | Whoever caught it refuses it votes for an hour |
 
-**Tests.** `TestOneLyingPeerSilencesNobody`, `TestPeerThatInventsTenuresKeepsNobodyFromStarting`, `TestCaughtForkerGetsAVoteOnlyAsALastResort` and `TestOfficeServesBesideAPeerThatRaisesEveryTerm` failed before the fix. In the last, the office now serves in 702 to 868 of 900 seconds. It was not tried on real processes.
+**Tests.** `TestOneLyingPeerSilencesNobody`, `TestPeerThatInventsTenuresKeepsNobodyFromStarting`, `TestCaughtForkerGetsAVoteOnlyAsALastResort` and `TestOfficeServesBesideAPeerThatRaisesEveryTerm` failed before the fix. In the last, the office now serves in 702 to 868 of 900 seconds. No liar was tried on real processes. There, an honest office was whole again within 0.6 s after each of nine restarts behind a cut link and sixteen failovers in a row.
 
 **What lost.**
 
