@@ -4,6 +4,7 @@ package simulation_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,20 +41,9 @@ func TestAPowerCutDoesNotHideABlackout(t *testing.T) {
 // Those who were connected lose their leader too, so the outage is never more than a doubt. It outlasts the wait for that.
 func TestAFailoverDoesNotHideThatAWaitWasCutShort(t *testing.T) {
 	t.Parallel()
-	const fails, closes = townLastCall - 4*sec, townLastCall + 200*sec
 	for _, failover := range []time.Duration{50 * sec, 150 * sec} {
 		t.Run(fmt.Sprint(failover, " after last call"), func(t *testing.T) {
-			mixing := townMixing
-			mixing.LastCall = closes - townLastCall
-			s := townMixedBy(t, 1, 200, mixing, hours{0, closes})
-			addHonest(s, 5, fails-3*sec, fails-sec)
-			cutVoters(s, fails, closes+timing.Doubt+10*sec)
-			for _, at := range []time.Duration{fails + sec, townLastCall + failover} {
-				s.After(at, func() { s.After(5*sec, outages["kill"](s.Leader(leaf))) })
-			}
-			s.Pass(closes + timing.Doubt + 10*sec)
-			finishVote(t, s)
-			expectCutShort(t, s, 0, 0, 5)
+			expectCutShort(t, failTwiceInAnOutage(t, failover, timing.Doubt+10*sec), 0, 0, 5)
 		})
 	}
 }
@@ -73,4 +63,90 @@ func TestHoldersOfTestCodesCannotFeignABlackout(t *testing.T) {
 	s.Pass(closes)
 	finishVote(t, s)
 	expectSeal(t, s, 0, 0, 0)
+}
+
+// An official tries them all from the town hall, while the voters' network is down.
+func TestHoldersOfTestCodesCannotEndABlackout(t *testing.T) {
+	t.Parallel()
+	const residents, lasts, closes = 60, 20 * sec, 60*sec + overtime
+	const fails, mended = closes - lastCall - 8*sec, closes + 3*sec
+	spec := newSpec(1, 3, residents, []int{1, 1}, 1, hours{lasts + overtime, closes})
+	spec.Test = federationtest.Test{Codes: 50, Opens: federationtest.Opens, Closes: federationtest.Opens.Add(lasts)}
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+	test, _ := s.Manifest.Test()
+	come := func(places []int, question int, at time.Duration) (voters []*simulation.Voter) {
+		for _, place := range places {
+			voters = append(voters, s.AddVoter(simulation.Plan{Place: place, Choices: voter.Choices{question: 0}, Arrives: at}))
+		}
+		return voters
+	}
+	voters := append(come(placesFrom(0, 5), 0, fails-3*sec), come(placesFrom(5, 40), 0, fails+sec)...)
+	cutVoters(s, fails, mended, come(placesFrom(residents, 50), test, fails+6*sec)...)
+	s.Pass(mended)
+	expectSaved(t, s, voters)
+}
+
+// Five have joined for a second question when their network and the leader fail.
+func TestANewLeaderMissesThoseWhoVotedInAnEarlierQuestion(t *testing.T) {
+	t.Parallel()
+	const opens, closes = townCloses + 30*sec, townCloses + 2*time.Minute
+	const fails, mended = closes - 12*sec, closes + 25*sec
+	s := townMixedBy(t, 1, 200, townMixing, hours{0, townCloses}, hours{opens, closes})
+	var second []*simulation.Voter
+	for i, v := range slices.Clone(addHonest(s, 40, sec, 2*sec)) {
+		delete(v.Choices, 1)
+		plan := simulation.Plan{Place: v.Place, Choices: voter.Choices{1: 0}, Arrives: fails + sec}
+		if i < 5 {
+			plan.Arrives = fails - 1500*time.Millisecond
+		}
+		second = append(second, s.AddVoter(plan))
+	}
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return withoutLodgements(s, session, opens, fails)
+	}
+	cutVoters(s, fails, mended)
+	s.After(fails, func() { s.Leader(leaf).Kill() })
+	s.Pass(mended)
+	expectSaved(t, s, second)
+}
+
+// Her lodgements did not get through in the morning. They do not at last call either, until after the closing time.
+func TestTroubleInTheMorningCostsAVoterNoWaitAtTheClose(t *testing.T) {
+	t.Parallel()
+	const closes = 5 * time.Minute
+	s := newTown(t, 1, 200, closes)
+	s.FillPool(leaf, 0, sec)
+	morning := arriving(s, 20*sec, 20*time.Millisecond)
+	s.After(2*time.Minute, morning.Quit)
+	plan := morning.Plan
+	plan.Arrives = closes - townMixing.LastCall - 100*time.Millisecond
+	evening := s.AddVoter(plan)
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return withoutLodgements(s, session, 15*sec, closes+sec)
+	}
+	s.Pass(closes)
+	expectSaved(t, s, []*simulation.Voter{evening})
+}
+
+// The outage ends within the wait for a doubt.
+func TestTwoFailoversDoNotHideAnOutageThatIsMadeUp(t *testing.T) {
+	t.Parallel()
+	for _, failover := range []time.Duration{50 * sec, 150 * sec} {
+		expectSeal(t, failTwiceInAnOutage(t, failover, 10*sec), 0, 0, 5)
+	}
+}
+
+func failTwiceInAnOutage(t *testing.T, failover, pastClosing time.Duration) *simulation.Simulation {
+	const fails, closes = townLastCall - 4*sec, townLastCall + 200*sec
+	mixing := townMixing
+	mixing.LastCall = closes - townLastCall
+	s := townMixedBy(t, 1, 200, mixing, hours{0, closes})
+	addHonest(s, 5, fails-3*sec, fails-sec)
+	cutVoters(s, fails, closes+pastClosing)
+	for _, at := range []time.Duration{fails + sec, townLastCall + failover} {
+		s.After(at, func() { s.After(5*sec, outages["kill"](s.Leader(leaf))) })
+	}
+	s.Pass(closes + pastClosing)
+	finishVote(t, s)
+	return s
 }

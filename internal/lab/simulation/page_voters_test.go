@@ -11,6 +11,8 @@ import (
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/protocol"
+	"referendum/voter"
 )
 
 func leaveWhenHeld(s *simulation.Simulation) {
@@ -119,4 +121,30 @@ func TestAnOldBlackoutHoldsNoLaterQuestionThatAVoterReaches(t *testing.T) {
 	s.Pass(closes)
 	finishVote(t, s)
 	expectSeal(t, s, 1, 0, 1)
+}
+
+// Their doors ask them for further joins, to be sure of their dates.
+func TestSlowVotersAtLastCallLeaveNoMark(t *testing.T) {
+	t.Parallel()
+	const handshake = 3 * slowLine / 2 // which a real connection takes beyond a simulated one
+	s := newTown(t, 1, 400, townCloses)
+	addHonest(s, 150, townLastCall-12*sec, townLastCall+6*sec)
+	for i := range 12 {
+		arriving(s, townLastCall-3*sec+handshake+time.Duration(i)*sec/4, slowLine)
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v.RoundTrip != slowLine {
+			return session
+		}
+		return edited{sideDoor(session, 1), func(effect *voter.Effect) {
+			if kind, body := protocol.Split(effect.Data); kind == protocol.KindJoin && effect.Action != voter.Save {
+				join, _ := protocol.ParseJoin(body)
+				join.Waited += handshake
+				effect.Data = join.Frame()
+			}
+		}}
+	}
+	leaveWhenHeld(s)
+	expectSaved(t, s, s.Voters)
+	expectSeal(t, s, 0, len(s.Voters), 0)
 }

@@ -31,10 +31,13 @@ type blackout struct {
 func (l *Line) noteVoter(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
 	l.noteOutage()
-	if b.missing.lanes&^l.Box.Closed() == 0 {
+	switch {
+	case l.office.IsTestCode(v.index): // one holder has dozens, and may be in the office itself
+	case b.missing.lanes&^l.Box.Closed() == 0:
 		b.missing = missing{} // they have nothing to come back for
+	default:
+		b.missing.noteThrough(v.index)
 	}
-	b.missing.noteThrough(v.index)
 	if b.missing.certain && b.missing.judgeAt == 0 {
 		b.missing.judgeAt = now + timing.Tick
 	}
@@ -42,6 +45,13 @@ func (l *Line) noteVoter(v *voter) {
 		l.noteLull(door.Trouble{Began: b.spoke, Ended: now})
 	}
 	b.spoke, v.spoke = now, now
+}
+
+// noteGoodbye notes that a voter has all its answers. Another connection that it has had them on may be dead, and is not missed.
+func (l *Line) noteGoodbye(v *voter) {
+	if c := l.callers[v.index]; c != nil && v.state == answered && c.last.state == answered {
+		c.last = v
+	}
 }
 
 // noticing is the longest that a door takes to notice that packets have stopped.
@@ -64,10 +74,11 @@ func (l *Line) lose(v *voter, how ending) {
 // hasReasonToReturn reports whether a voter whose connection has ended lacks an answer, or was staying for a floor.
 // To hang up promptly on an answer is as good as a goodbye, which a reset can overtake. In trouble nothing is prompt.
 func (l *Line) hasReasonToReturn(v *voter, how ending) bool {
+	if how == hungUp && l.Host.Now()-v.joined < timing.Soon {
+		return false // a door that has stood still finds a join and its end together, and that voter has gone elsewhere
+	}
 	if v.state != answered {
-		// A door that has stood still finds a join and its end together. If the log has that ballot, its voter got in elsewhere.
-		stale := how == hungUp && v.state == following && l.Host.Now()-v.joined < timing.Slack
-		return !stale && v.lanes&^l.Box.Closed() != 0
+		return v.lanes&^l.Box.Closed() != 0
 	}
 	took, m := l.Host.Now()-v.answeredAt, &l.blackout.missing
 	// One who seems to have gone before the answer could arrive counts only beside another, since whose loss nobody has spoken.
@@ -123,7 +134,7 @@ func (l *Line) takeLost(from int, body []byte) {
 	case c.last.door != from || l.connected(c.last): // it has joined again since
 	case hasStopped:
 		l.lose(c.last, stopped)
-	case p != nil && p.rerun, l.lodgers.asks[index] > 0:
+	case p != nil && p.rerun, c.last.askedFor != 0 && c.last.spoke <= c.last.summoned:
 		l.lose(c.last, hungUp)
 	}
 }

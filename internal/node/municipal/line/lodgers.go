@@ -31,6 +31,13 @@ const freeAsks = 4
 // unreliable reports whether a voter has been asked in vain more often than that.
 func (l *Line) unreliable(v *voter) bool { return l.lodgers.asks[v.index] > freeAsks }
 
+// forgive gives a voter all its chances again who is back by last call after a long time. Trouble in the morning must not cost the wait at the close.
+func (l *Line) forgive(v *voter) {
+	if c := l.callers[v.index]; c != nil && v.joined-v.waited-c.last.joined > timing.LongWait && l.calledBy(v.began, v.lanes) != 0 {
+		delete(l.lodgers.asks, v.index)
+	}
+}
+
 // ask tells a waiting voter to lodge in those of some lanes that it wants, if there are any.
 func (l *Line) ask(v *voter, open federation.Lanes) {
 	if v.lanes&open == 0 {

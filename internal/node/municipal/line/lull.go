@@ -77,9 +77,9 @@ func (l *Line) awaitedOpening(v *voter) bool {
 
 // keptOutFor returns for how much longer a newcomer has tried to get in, by its word, than its line explains.
 func (l *Line) keptOutFor(v *voter) time.Duration {
-	waited := v.waited - v.pace.RoundTrip*7/2
+	dating := v.dating
 	if l.inTime(v) != v.lanes {
-		waited -= v.pace.RoundTrip * 3 / 2 // its door has had it join a second time
+		dating = max(dating, v.pace.RoundTrip*3/2) // its door has had it join a second time
 	}
-	return waited
+	return v.waited - v.pace.RoundTrip*7/2 - dating
 }

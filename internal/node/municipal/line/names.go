@@ -24,7 +24,7 @@ func (l *Line) nameOf(index int) int {
 func (l *Line) stillExpected(names []int) (places []int) {
 	for _, name := range names {
 		index, wasHeld := name>>1, name&1 != 0
-		if index < l.Roll.Len() && name == l.nameOf(index) && (wasHeld || l.Box.Spent(index) == 0) {
+		if index < l.Roll.Len() && name == l.nameOf(index) && (wasHeld || l.Box.Spent(index)&^l.Box.Closed() == 0) {
 			places = append(places, index)
 		}
 	}

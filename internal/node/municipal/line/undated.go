@@ -54,6 +54,9 @@ func (l *Line) weighEarly(v *voter) {
 func (l *Line) endDating(v *voter, c *caller) {
 	if u := l.undated[v.index]; u != nil {
 		c.met, v.weighed = c.met|u.met, u.first.weighed
+		if v.joined < u.seen+timing.Reach { // or else it has been away meanwhile
+			v.dating = v.joined - u.first.joined
+		}
 		delete(l.undated, v.index)
 	}
 }

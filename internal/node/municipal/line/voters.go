@@ -37,6 +37,7 @@ type voter struct {
 	began    time.Time     // this visit
 	doubt    time.Duration // how much earlier it may have begun
 	waited   time.Duration // by its word, before the join
+	dating   time.Duration // how much of that its door took to date it
 	joined   time.Duration // when the leader got the join
 	since    time.Time     // from when it counts as waiting
 	turn     uint64        // orders those in the queue who have waited equally long
@@ -146,6 +147,7 @@ func (l *Line) genuine(from int, a *door.Arrival) bool {
 func (l *Line) takeLeft(v *voter, how string) {
 	switch how {
 	case door.Goodbye:
+		l.noteGoodbye(v)
 		if v.page {
 			l.await(v, timing.Reload(v.pace.RoundTrip))
 		}
