@@ -37,8 +37,6 @@ const (
 	// long the voter stays at a door without that.
 	ConfirmEvery = 3 * QueuedEvery
 	Unconfirmed  = 2 * Forgotten
-	// WaitersEvery is how often the leader logs those who have left without a ballot, or have waited a while.
-	WaitersEvery = time.Second
 	// LeaderWait is how long a door keeps voters once it has lost its leader.
 	LeaderWait = 2 * time.Second
 	// Unheard is how long a door keeps a voter while its leader sends it nothing. The

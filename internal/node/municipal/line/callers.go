@@ -94,7 +94,7 @@ func (l *Line) release(v *voter) {
 	}
 	c.joins = slices.DeleteFunc(c.joins, func(join *voter) bool { return l.unlisted(join) == 0 })
 	if len(c.joins) > 0 {
-		l.waiters.left = append(l.waiters.left, v.index)
+		l.waiters.places = append(l.waiters.places, v.index) // an extension or a reinstatement may have added to its claims
 	}
 	if len(c.joins) == 0 && (c.last == v || c.last.state == gone) {
 		delete(l.callers, v.index)

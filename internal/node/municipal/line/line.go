@@ -185,8 +185,8 @@ func (l *Line) Flush() {
 		l.enterLodgements()
 		l.hear(now)
 		l.close(now)
-		l.logPulse(now)
 		l.nameLine()
+		l.logPulse(now)
 		l.tellQueued()
 	}
 	l.logWaiters()

@@ -45,6 +45,9 @@ func sample(places []int) []int {
 func (l *Line) nameLine() {
 	b, now := &l.blackout, l.Host.Now()
 	if now-b.namedAt < timing.Pulse {
+		if len(l.stays) > 0 {
+			l.wakeIn(b.namedAt + timing.Pulse - now)
+		}
 		return
 	}
 	var places []int

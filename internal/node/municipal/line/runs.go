@@ -167,7 +167,6 @@ func (l *Line) propose(entry []byte) {
 		l.Host.After(timing.Soon, func() { l.propose(entry) })
 		return
 	}
-	l.waiters.canFollow = true
 }
 
 // Applied says that the log has ended a run. It frees the run's credentials.

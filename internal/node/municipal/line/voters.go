@@ -159,7 +159,6 @@ func (l *Line) takeLeft(v *voter, how string) {
 		l.excuse(v, l.wayBack(v))
 	}
 	l.leave(v)
-	l.waiters.hungUp = l.waiters.hungUp || l.unlisted(v) != 0
 }
 
 // leave deals with a voter whose connection is gone.
@@ -167,7 +166,6 @@ func (l *Line) leave(v *voter) {
 	delete(l.stays, v.stay)
 	switch v.state {
 	case seated:
-		l.waiters.left = append(l.waiters.left, v.index)
 		l.Runs.Leave(v.batch.id, v.position)
 	case handedIn:
 		l.lodgers.pacer.hurry() // it would not repeat them to the next leader
