@@ -221,6 +221,33 @@ func TestAVoterWhoStaysAsksForALaterQuestionWhenItOpens(t *testing.T) {
 	}
 }
 
+func TestAVoterWhoStaysLeavesHerNoticesMeanwhile(t *testing.T) {
+	d := newDesk()
+	d.config.Stay = true
+	d.comeBack(voter.Choices{rail: yes, park: no, later: no})
+	g := d.askToLodge(1 << later)[later]
+	d.tell(later, g, record.Held)
+	for _, referendum := range []int{rail, park} {
+		d.refuse(protocol.HardStop, referendum)
+		for seen, back := len(d.effects), d.now+2*timing.NoticePatience; d.now < back+timing.NoticePatience; d.now += time.Second {
+			d.say(protocol.Queued{}.Frame())
+			for d.note(d.Timer(d.now)); seen < len(d.effects); seen++ {
+				if e := d.effects[seen]; e.Action == voter.Dial && e.Data[0] == byte(protocol.KindNotice) && d.now > back {
+					noted := protocol.Noted{Credential: d.config.Key.Public(), Recorded: must.Get(protocol.ParseNotice(e.Data[1:])).Lanes, Closes: make([]time.Time, 3)}
+					d.note(d.Frame(d.now, e.Link, noted.Frame(lanvale.Signer(home, e.To.Replica))))
+				}
+			}
+		}
+		if got := d.Results()[referendum]; d.Done() || got.Notice != voter.NoticeRecorded {
+			t.Fatalf("the visit is over: %t, and she has %+v", d.Done(), got)
+		}
+	}
+	d.tell(later, g, 0)
+	if d.refuse(protocol.HardStop); !d.Done() || slices.ContainsFunc(d.Results(), voter.Result.NeedsChoice) {
+		t.Errorf("in the end she has %+v", d.Results())
+	}
+}
+
 func TestAfterALodgementOnlyASecondedRefusalMeansNotSaved(t *testing.T) {
 	for _, held := range []bool{false, true} {
 		for _, code := range []protocol.Code{protocol.Stranded, protocol.Cancelled, protocol.Closed} {

@@ -21,6 +21,9 @@ type errand struct {
 	undated federation.Lanes // in which an earlier visit began, which may have been in time
 	// unknown are those that no majority has dated. The wallet does not keep that, so the next visit has them dated anew.
 	unknown federation.Lanes
+	// refused are all that it began for. Unless it is the last, it runs while the voter stays for a held ballot, and is never given up.
+	refused federation.Lanes
+	last    bool
 
 	answers  map[answer]uint32 // a bit for each replica that has given it
 	datings  map[dating]uint32 // likewise
@@ -46,14 +49,38 @@ type dating struct {
 
 func (e *errand) isOver() bool { return e.lanes|e.undated == 0 }
 
-// beginErrand is called once every ballot has its final answer.
+// errandIsDue reports whether to begin one. That is once every ballot has its final answer, and at each
+// refusal of a voter who stays for a held ballot, since that wait can outlast the day for notices.
+func (s *Session) errandIsDue() bool {
+	if s.done {
+		return s.errand == nil || !s.errand.last
+	}
+	if !s.config.Stay || s.wanted()&s.pooled == 0 {
+		return false
+	}
+	refused := s.refusedAsLate()
+	return refused != 0 && (s.errand == nil || refused&^s.errand.refused != 0)
+}
+
+func (s *Session) refusedAsLate() (lanes federation.Lanes) {
+	for lane, referendum := range s.config.office().Referenda {
+		if _, chosen := s.config.Choices[referendum]; chosen && isLate(s.whyNot(referendum)) {
+			lanes |= federation.Lane(lane)
+		}
+	}
+	return lanes
+}
+
+// beginErrand begins one in place of any earlier one.
 func (s *Session) beginErrand() {
-	e, office := new(errand), s.config.office()
+	for s.errand != nil && len(s.errand.calls) > 0 {
+		s.endErrandCall(s.errand.calls[0])
+	}
+	e, office := &errand{refused: s.refusedAsLate(), last: s.done}, s.config.office()
 	for lane, referendum := range office.Referenda {
 		a := s.wallet.attempt(referendum)
-		_, chosen := s.config.Choices[referendum]
 		switch refusal, _ := errors.AsType[protocol.Refusal](s.whyNot(referendum)); {
-		case !chosen: // a voter who has withdrawn its choice was not kept out
+		case !e.refused.Has(lane): // a voter who has withdrawn its choice was not kept out
 		case a.Notice == NoticeRecorded || a.Notice == NoticeInSeal:
 		case refusal.Code == protocol.Unheard && s.ticketPredates(lane):
 			e.undated |= federation.Lane(lane)
@@ -110,13 +137,16 @@ func (s *Session) noteNotice(lanes federation.Lanes, notice Notice) {
 
 // runErrand does what is due, and returns when it next has something to do.
 func (s *Session) runErrand() time.Duration {
-	if !s.done {
-		return never
-	}
-	if s.errand == nil {
+	if s.errandIsDue() {
 		s.beginErrand()
 	}
 	e := s.errand
+	if e == nil {
+		return never
+	}
+	if !e.last {
+		e.until = never
+	}
 	if s.now >= e.until {
 		e.lanes, e.undated, e.unknown = 0, 0, e.unknown|e.undated
 	}

@@ -28,8 +28,11 @@ var (
 	ErrOldVote = errors.New("this vote was set up for an earlier release, and can only be checked with this one")
 )
 
-// lateRefusals are the refusals after which a voter may leave a notice.
-var lateRefusals = []protocol.Code{protocol.Closed, protocol.Unheard, protocol.HardStop}
+// isLate reports whether an error is a refusal after which a voter may leave a notice.
+func isLate(err error) bool {
+	refusal, _ := errors.AsType[protocol.Refusal](err)
+	return refusal.Code == protocol.Closed || refusal.Code == protocol.Unheard || refusal.Code == protocol.HardStop
+}
 
 // A State says what became of a ballot.
 type State uint8
@@ -121,7 +124,7 @@ func (s *Session) Results() []Result {
 		case t.Issued:
 			result.Err = ErrNoReceipt
 		}
-		if refusal, _ := errors.AsType[protocol.Refusal](result.Err); slices.Contains(lateRefusals, refusal.Code) {
+		if isLate(result.Err) {
 			result.Notice = s.noticeIn(referendum)
 		}
 		if chosen && result.Err != nil && !s.done {

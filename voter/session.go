@@ -37,7 +37,7 @@ type Session struct {
 	taken   map[int]error // the referenda in which a majority has signed for another device's lodgement
 	denier  int           // the replica that passed on the last denial
 	done    bool          // every ballot has its final answer
-	errand  *errand       // nil until then
+	errand  *errand       // the latest; see errandIsDue
 
 	seconded map[int]protocol.Refusal // the refusals that two replicas have signed, by referendum
 	pause    time.Duration            // before it next asks for one
@@ -248,7 +248,7 @@ func (s *Session) Timer(now time.Duration) []Effect {
 }
 
 // Done reports whether every ballot has its final answer, and any notice has one too or is given up.
-func (s *Session) Done() bool { return s.errand != nil && s.errand.isOver() }
+func (s *Session) Done() bool { return s.done && s.errand.isOver() }
 
 // flush ends an event. The timer is only ever brought forward, because waking
 // early is harmless and most frames push a deadline back.
