@@ -67,7 +67,7 @@ func (c *voteCmd) Run(ctx context.Context) error {
 	}
 	defer store.Close()
 	c.Wallet = store.Path()
-	c.Receipts = cmp.Or(c.Receipts, c.Wallet+".receipts")
+	c.Receipts = cmp.Or(c.Receipts, native.ReceiptsFile(c.Wallet))
 	if err := native.CheckOwnFile(c.Wallet, c.Receipts); err != nil {
 		return err
 	}

@@ -15,3 +15,4 @@ They now note that as they replay such a log, and sign the run's plain ballots w
 **Cost.** The salt hid which ballots shared a bundle. A new receipt covers a whole run, which the sealed log shows anyway. The wallet is saved in the present format, so its own release no longer reads it. If her run came to nothing, her visit waits for the close, as under later manifests. A plain token that a later release has already saved without its seed stays "not known".
 
 **Tests.** `compat.TestEveryReleaseStillOpens` starts each release's stored replicas. It demands receipts that lead to the total for the unfinished wallets from 0.3.0 on, and "not saved" for the two before. It fails without the fix, as does `voter.TestAWalletFromBeforeEncryptedBallotsAsksForItsReceipt`.
+On real processes with the program of 0.6.0, a voter who was killed before her receipt got status 3 without the fix. With it, `verify` followed her ballot to the total.

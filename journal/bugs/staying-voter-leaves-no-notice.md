@@ -1,6 +1,6 @@
 # A voter who stayed for a held ballot left her notice too late
 
-**Found by** models that had not written the code, by reading.
+**Found by** models that had not written the code, by reading. It was then shown on real processes, where the fix ends it.
 
 **How it showed.** With `vote --stay`, she was refused in one question and held in another. No notice went until that one had its answer too, which can be days after the first has stopped taking notices.
 

@@ -20,6 +20,9 @@ func CheckOwnFile(wallet, receipts string) error {
 	return err
 }
 
+// ReceiptsFile returns where a wallet's receipts go by default.
+func ReceiptsFile(wallet string) string { return wallet + ".receipts" }
+
 func choicesFile(wallet string) string { return wallet + ".choices" }
 
 // KeepChoices stores the choices beside a wallet until they have their answers. If none are

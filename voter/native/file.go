@@ -44,6 +44,8 @@ func OpenFile(path string) (*File, error) {
 	if !locked {
 		return nil, fmt.Errorf("%w %s", ErrLocked, path)
 	}
+	dir, name := filepath.Split(path)
+	_ = durable.RemoveDrafts(dir, name, choicesFile(name), ReceiptsFile(name)) // they show choices, but must keep nobody from voting
 	return &File{path, lock}, nil
 }
 

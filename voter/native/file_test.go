@@ -4,11 +4,13 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -100,6 +102,29 @@ func TestAnUpdateDoesNotWaitForGood(t *testing.T) {
 			t.Error("it wrote out of turn")
 		}
 	})
+}
+
+// A child saves without end, until a kill has left a draft of each file.
+func TestNoDraftOutlivesTheNextVisit(t *testing.T) {
+	for path := os.Getenv("SAVE_WITHOUT_END"); path != ""; {
+		must.Do(native.ReplaceFile(path, make([]byte, 1<<20)))
+	}
+	dir := t.TempDir()
+	drafts := func() int { return len(must.Get(filepath.Glob(filepath.Join(dir, ".*")))) }
+	for left, name := range []string{"A-1", "A-1.choices", "A-1.receipts", "A-12"} {
+		for drafts() == left {
+			child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
+			child.Env = append(os.Environ(), "SAVE_WITHOUT_END="+filepath.Join(dir, name))
+			for must.Do(child.Start()); drafts() == left; {
+				time.Sleep(time.Millisecond)
+			}
+			must.Do(child.Process.Kill())
+			_ = child.Wait() // it was killed
+		}
+	}
+	if must.Do(must.Get(native.OpenFile(filepath.Join(dir, "A-1"))).Close()); drafts() != 1 {
+		t.Errorf("%d drafts are left, want only that of the other wallet", drafts())
+	}
 }
 
 func TestAPipeIsNotReplaced(t *testing.T) {

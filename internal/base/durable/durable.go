@@ -26,10 +26,14 @@ const unfinished = ".unfinished-"
 
 // WriteFile creates a file that holds data.
 func WriteFile(path string, mode fs.FileMode, data []byte) error {
-	return Create(path, mode, func(w io.Writer) error {
+	return Create(path, mode, fillWith(data))
+}
+
+func fillWith(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
 		_, err := w.Write(data)
 		return err
-	})
+	}
 }
 
 // Create makes a file appear with all that fill writes, or not at all. Until then it has
@@ -38,7 +42,11 @@ func Create(path string, mode fs.FileMode, fill func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		return exists(path)
 	}
-	draft := path + unfinished + rand.Text()
+	return write(path, path+unfinished+rand.Text(), mode, fill, rename)
+}
+
+// write fills a draft, and has place give it its name.
+func write(path, draft string, mode fs.FileMode, fill func(io.Writer) error, place func(draft, path string) error) error {
 	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if failure, ok := errors.AsType[*fs.PathError](err); ok {
 		failure.Path = path
@@ -49,7 +57,7 @@ func Create(path string, mode fs.FileMode, fill func(io.Writer) error) error {
 		err = errors.Join(buffered.Flush(), file.Sync())
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = rename(draft, path)
+		err = place(draft, path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(draft))
