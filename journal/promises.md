@@ -851,3 +851,88 @@ These show bugs on real processes, and were changed along with the fixes. They w
 | 0.8.0 | A failover forgets two or three seconds of joins, and not one. An unheard voter is only in a notice, and a signed refusal for each voter without a token is not promised | Not mended |
 | 0.8.0 | Keys, extensions and declarations need two holders. A slow clock can admit a latecomer | Each ended a worse bug |
 | 0.8.0 | Every promise is subject to all open bugs, and not only to those named beside it | None is given |
+
+## The third check of 0.10.0
+
+A model that had not written the code read every changed or deleted test, helper, oracle, planted bug and pinned exception, and the rehearsal's changes, from d5884848 to c7746fe5. "By the rule" and "Run" mean what they do above.
+No existing scenario file has changed. It ran no rehearsal or browser test.
+
+### Looser
+
+| Tests | Change | What can now pass |
+| --- | --- | --- |
+| `replica.TestOrderSkipsNoKeeperThatIsBack` | **It passed, and was rewritten.** With orders for both keepers, it wanted service 3 s after one was back. It now has one order, wants a stall, and gives a second | Run: the old form fails, since the last keeper takes no order. The office waits for its officials. The reason is sound: with wiped disks, the old orders lose an entry on d5884848 |
+| The close's oracle: twenty liars | Their minute counts from when they got in. This is the change that nobody had checked | **A limit was widened for a seed that failed.** Run: with the old one, dark seed 36 still closes 2.7 s late. No test marks that |
+| `TestWitnessOfficeThatComesBackGivesTheSecondCopy` | It was marked, and is deleted | Run: it still fails. It was the only test of that regression with all replicas up. `TestNoEntryRestsOnAKeeperOfficeThatAStartSkips` shows why the stall stays |
+| `TestALoneVoterIsAnsweredAtOnce…`, two scripts of `waiters.txt` | Each join may take an entry | A lone voter costs two entries, where one was the limit. The counts are still exact. In return a failover forgets fewer joins |
+| `canMatter` in `record/model_test.go` | After a withdrawal, a small count also matters if it decides whether the outcome holds against those left out | Run: with the old form seed 9780 fails, and seeds up to 1999 pass |
+| `TestASmallFederationNeedsNoTree` | Its last step succeeded, and must now be refused | By the rule. Only another federation, whose keepers run, shows the success |
+| The script `unstarted-vote-has-a-dead-correction` | Officials start the whole vote and withdraw it, where they started only the keepers | By the rule. Every town must still set up the correction |
+| Three more exceptions among the pinned layouts | Tenures, and a question between servers | They go by name, and so also excuse a later change of the stored tenures |
+
+### The gate's three tests
+
+0.9.0 ran `TestALongOverloadIsServed…`, `TestAWindowStopsGrowing…` and `TestAWindowGrowsOnly…` on a link whose losses show. Run: all three fail there now, since the brake acts first, and no window is in force. So the second check's "Yes" for the gate's model said too much.
+
+With `TestOnALinkThatLosesPackets…` they are **as strict for voters, and looser for the leader.** That link again has the upper bounds, with 0.9.0's loads and times, and must serve 97%. The first test still asks for its 80% there.
+On that link nothing asks for a trial or a least stay, which only described the window. Nor need the leader have two thirds of what a follower has in hand: both have 239, under a fixed bound of 267.
+
+### A rehearsal that sets up again
+
+With 2d64f807 the voters, their times, the faults, seeds and limits are the same. Crowds of under 20,000 ballots are not affected. On a slow machine the servers get more of the cores than before, and meet the load that the scenario states. That is as strict for the vote.
+
+**It is looser before the opening,** by reading. A set-up that is called off is forgotten with its problems, and the report does not mention it. An office that is late with its keys looks like a slow crowd, and so gets two more tries. Nothing checks that the vote has not begun.
+
+### As strict, or stricter
+
+| Tests | Verdict |
+| --- | --- |
+| `declareUnheard` | As strict. It also feigns the keepers' word. Run: without that, five tests no longer reach their cases |
+| The oracle's feigned outages, `TestStorm`, `TestManyWhoLeave…`, `TestAFewVotersCannotStrand…` | Stricter: an excuse is gone, a seal is overtaken, and service is due by the closing time |
+| The rest of `record/model_test.go` | Stricter: equal figures excuse nothing, and there are three more demands. Run: seed 6989 passes. Its officials never give `--miscounted`, and the guard is the command's, not the office's |
+| `TestAShortCutOfTheVoters…`, `TestOneLyingPeerSilencesNobody`, `TestAWalletFromBefore…`, `TestAFailoverListsThoseWhoJoined…` | Their marks are gone, with the same cases or more |
+| `TestAFalseWithoutOrders…`, `TestADecisiveCountShowsNoFormerGuest` | Their marks are gone. They demand a refusal of the step that did the harm |
+| `TestThePagesAboveATownShow…` | Its mark is gone, but its stand-in parent is now handed the answer. It is as strict only with `TestATownThatIsOffHidesNoWithdrawal`, and only once `withdraw` has succeeded |
+| `compat`'s unfinished wallet, `TestAPaperKeyGetsOnlyWhatItIsOwed` | They expected the bug. The first is stricter |
+| `TestBackupGuide`, two tests of `vault` | Stricter: secrets stay until a certificate, and seven days count from the hard stop |
+| `headerSize`, `livetest`, `afterSearching`, `failTwiceInAnOutage`, the tests of `setup`, the second verifier's `cutOff` | Set-up only |
+| Five planted bugs | They follow their text. Run: each is caught |
+
+All other changes only add cases or demands.
+
+### New marks
+
+None of the thirteen marks a case that passed before. Run: ten fail alike on d5884848, and `TestOrderLetsAKeeperThatIsBackReplaceTheLast` also on 5692c01c.
+Those of *correction-passes-for-the-next-vote*, *newcomer-has-another-letter* and *second-card-begins-a-reused-tray* were only read: they call guards that d5884848 lacked.
+
+### What has been put back
+
+Rows of the second check that are not named here stand as they were.
+
+| Row | Is it put back? |
+| --- | --- |
+| Looser: feigned outages | Yes. Run: seed 142 passes without an excuse. Village 159 is pinned |
+| Looser: marks and lateness | No. Run: seeds 105 and 499 still say `cut-short` without an outage |
+| Looser: held voters leave | Yes. Each random close is played both ways |
+| Looser: a doubt of 100 s | No. Run: `TestManyWhoLeave…` and `TestAFewVotersCannotStrand…` still need it |
+| Looser: `TestASealOwnsUpToALine…` | In part. `audit.TestAMarkMustCoverEveryNonVoter` has the rule, and the seal still parses |
+| Looser: the planted *slot overwritten* | Yes. Run: `TestStorm` catches it again. Every third storm is steered to a late seal |
+| 0.9.0: three marks that ended by asking less | Yes. The case with a full pool is back, and unmarked |
+| 0.9.0: the gate's model | All but the leader's share, as above |
+| Promises: a failover forgets seconds of joins | Yes. It is now about 50 ms |
+| Promises: all are subject to all open bugs | Yes. Each bug stands beside its promise, and a test checks that none is left out |
+
+### More promises that are weaker
+
+| Than in | What | Reason |
+| --- | --- | --- |
+| d5884848, 0.9.0, 0.8.0 | If all holders are gone, a town that has not closed needs orders before a backup gives its count | Holders are keepers too |
+| The same | *newcomer-has-another-letter* and *correction-passes-for-the-next-vote* break "Nobody votes twice". *second-card-begins-a-reused-tray* breaks "Online or paper" | Their cases failed before too |
+| The same | Any lying replica, and not only a leader, can withhold service. It can also cause three minutes without a leader, which has no marked test | That is what is left of *peer-can-stop-a-replica* |
+| d5884848, 0.9.0 | An address gets 32 connections before it takes no place from voters, and a flood from many still can | It was untrue as written |
+| The same | A punctual voter needs a device that runs, and an office that is back before its hard stop. Two lies break that promise, and *dials-fill-the-links* breaks that on overload | These stood only among the limits |
+| d5884848 | Not in guarantees.md: a doubt from hang-ups [lapses](bugs/old-hang-ups-never-lapse.md) after 15 s if enough others get through. So a proxy of only some voters is waited for no longer than in 0.9.0 | Three closed terminals held up the totals |
+| d5884848, 0.9.0 | In protocol.md: with an amended server an office hears voters, and liars, for up to 12.5 s longer | A slow voter must first learn the new key |
+| d5884848, 0.9.0, 0.8.0 | Not in guarantees.md: an honest replica that has unseated over three leaders waits up to 256 s, and a framed leader can delay an election by 40 s | A liar could end every term |
+| 0.9.0 | A failover hides an outage that two voters show at any time while the office waits for them, and not only within 100 s after last call | That wait is longer |
+| 0.8.0 | No receipt, even a run's, can be proven while most holders are away | The log waits for the last mix |
