@@ -70,7 +70,7 @@ Each way out was built as a planted bug, and loses an entry that had counted.
 | *returned-witness-is-not-counted* | A keeper that is back makes a majority | `TestNoEntryRestsOnAKeeperThatAStartSkips` |
 | *restart-waits-for-witness-office* | A start skips one dark keeper | `TestStartWaitsForADarkKeeperThatWasNeverLeftOut` |
 
-The first replaces `TestWitnessOfficeThatComesBackGivesTheSecondCopy`, which demanded just the step by which 0.9.0 loses that entry. The stall is still a regression, and keeps its row and its older marked test.
+`TestWitnessOfficeThatComesBackGivesTheSecondCopy` demands just the step by which 0.9.0 loses the first one's entry. The stall is still a regression, so that test stays marked.
 
 The last loss under *office-and-keeper-lost-together* is the second run of the overlap, with an order for C in it. So it ends only if the first run waits.
 That was built once more, by itself: no start skips a left-out keeper unless the others have run without a break. The marked test of the loss then passed.

@@ -75,6 +75,12 @@ func TestOfficeNoticesWhatItHasLostTogetherWithARestoredKeeper(t *testing.T) {
 	g.expectStall("keepers", 0, 1, 2)
 }
 
+// A start from an older disk would skip the keeper that is back, so its copy cannot be the second.
+func TestWitnessOfficeThatComesBackGivesTheSecondCopy(t *testing.T) {
+	known.Bug(t, "returned-witness-office-is-not-counted", "were left out while they were away")
+	newGroupWhoseKeepersFailInTurn(t).expectService(time.Minute)
+}
+
 // The keeper that an order gave up is back, and has heard nothing since the backups. So all is as after a power cut.
 func TestRestoreIsNoticedBesideAKeeperThatAnOrderGaveUp(t *testing.T) {
 	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was")
