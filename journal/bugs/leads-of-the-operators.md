@@ -11,7 +11,7 @@
 | `secrets relock` locked a backup for a successor who had been replaced in turn, since it went by the appointment alone | It asks the offices too | `TestReplaceAnOfficial`, which stopped at the next row's failure | Up to some seconds if they are off |
 | With a correction's appointment it said that no key was replaced | It names the cause | The same | None |
 | With all offices off, `secrets backup` locked for a replaced key, although `officials.served` lay beside the manifest | It refuses | `TestAReplacedKeyServesNoLaterVote`, which did not compile | None |
-| `deploy hosts` refused an inventory without a host that all servers had left, since it went by the frozen addresses | It goes by the amended ones | `TestAHostThatAllServersHaveLeftCanBeDropped` | None |
+| `deploy hosts` refused an inventory without a host that all servers had left, since it went by the frozen addresses | For such a host it goes by the amended ones | `TestAHostThatAllServersHaveLeftCanBeDropped` | None |
 | `monitor` said that nothing needs to be done while two followers could not reach each other | That is a warning once it is seen twice | `TestTwoFollowersThatCannotReachEachOtherAreAWarning` | One more round of a single look |
 | With an archive from before an official's replacement, the old key signed the record of destruction, and the successor could not | The archive is held against the replacements in the replica's log | `TestSecretsStayWhileTheArchiveLacksAReplacedOfficial` | None |
 | A sealed parent on restored disks told its town that its old board was whole | Only a replica that has caught up says so | `TestAReplicaThatServesOnlyItsSealsVouchesForNoBoard` | Half a second for an order meanwhile |

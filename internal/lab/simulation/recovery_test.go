@@ -269,3 +269,22 @@ func TestNoPaperCountIsOutWhileAnotherTownMayBeOpen(t *testing.T) {
 	finishVote(t, s)
 	must.Do(insist(t, s, farTown, file))
 }
+
+// Its only town has failed, so the province has a seal without ballots at once.
+func TestNoPaperCountPassesTheEmbargoBesideAnEmptySeal(t *testing.T) {
+	t.Parallel()
+	s, _ := twoProvinces(t, 1)
+	stopOffice(s, leaf, townCloses-sec, townCloses+10*sec)
+	stopOffice(s, farTown, townLastCall-sec, townCloses+time.Minute)
+	s.After(townCloses+sec/10, func() { declare(s, farTown) })
+	if s.Pass(townCloses + 3*sec); s.Seal(farProvince, 0) == nil {
+		t.Fatal("the province has no seal")
+	}
+	made := recordtest.Returned(s.Federation, recordtest.Via(recordtest.PaperCount(s.Federation, "O", 20, 15, 0), farProvince))
+	m := s.Leader(farProvince)
+	m.Turn(func() {
+		if _, err := simulation.NodeOn(m).File(made); !strings.Contains(fmt.Sprint(err), "publishes no count") {
+			t.Errorf("the return gives %v", err)
+		}
+	})
+}

@@ -65,10 +65,10 @@ func New(c Config) *Embargo {
 	return e
 }
 
-// Holds reports whether a town that has closed a referendum must not decrypt its count yet.
+// Holds reports whether a town that has closed a referendum must not decrypt its count yet, or an office above it publish one.
 func (e *Embargo) Holds(referendum int) bool {
 	r := e.find(referendum)
-	return r != nil && e.holds(r)
+	return r != nil && !r.isTop && e.holds(r)
 }
 
 // holds reports whether a town at or beneath this office may have to wait for others.

@@ -12,15 +12,24 @@ import (
 
 func (n *Node) newRegistry(memo *sig.Memo, propose func(entry []byte) error) *returns.Registry {
 	c := returns.Config{Host: n.cosign.Host, Cosign: n.cosign, Memo: memo, Propose: propose, Clock: n.clock, Closes: n.closesAt, Seal: n.Seal, CheckSeated: n.checkSeated}
-	c.Poll = n.boards.Poll
+	c.Poll, c.Embargoed = n.boards.Poll, n.isEmbargoed
 	if n.office().Municipal() {
 		c.Register, c.EndRegister = n.register, n.endRegister
-		c.Embargoed = func(referendum int) bool {
-			_, unsealed := n.Seal(referendum)
-			return unsealed != nil && n.embargo.Holds(referendum)
-		}
 	}
 	return returns.New(c)
+}
+
+// isEmbargoed need not ask anybody once this office has published a count. A seal without ballots waits for no embargo.
+func (n *Node) isEmbargoed(referendum int) bool {
+	if !n.embargo.Holds(referendum) {
+		return false
+	}
+	signed, err := n.Seal(referendum)
+	if err != nil {
+		return true
+	}
+	seal, err := record.TrustSeal(n.manifest, signed)
+	return err != nil || seal.Saved() == 0
 }
 
 // closesAt returns the latest closing time that a municipal office at or beneath this one may have.

@@ -40,7 +40,7 @@ type Config struct {
 	Poll func(subject merkle.Hash, then func())
 	// EndRegister has a municipal leader log that the paper polls have closed.
 	EndRegister func()
-	// Embargoed reports whether a town must keep its counts back. It is nil elsewhere.
+	// Embargoed reports whether the office must keep all counts back. It may be nil.
 	Embargoed func(referendum int) bool
 }
 

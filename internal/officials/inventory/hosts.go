@@ -87,8 +87,10 @@ func (inv *Inventory) WriteHosts(c HostsConfig) (written []*Folder, err error) {
 func (inv *Inventory) checkManifest(m *federation.Manifest) (operators federation.Operators, _ error) {
 	for i := range m.Offices {
 		servers := slices.Clone(m.Offices[i].Servers())
-		for number := range servers { // where they are now: a host that all have left may be gone
-			servers[number] = m.Replica(federation.ReplicaID{Office: i, Replica: number})
+		for number, frozen := range servers {
+			if inv.byName[frozen.Host()] == nil { // a host that all have left may be gone
+				servers[number] = m.Replica(federation.ReplicaID{Office: i, Replica: number})
+			}
 		}
 		operator, err := inv.operatorOf(m.Offices[i].ID, servers)
 		if err != nil {

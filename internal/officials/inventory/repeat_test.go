@@ -47,15 +47,18 @@ func TestAHostThatAllServersHaveLeftCanBeDropped(t *testing.T) {
 	s := newSite(t)
 	s.freeze(t)
 	for _, path := range must.Get(filepath.Glob(filepath.Join(must.Get(s.hosts("alp", ""))[0].Path, stateDir, VoteName(s.m), "*"))) {
-		a := must.Get(must.Get(setup.Open(path)).RequestAmendment(fmt.Sprint("a2.example:", 9000+len(s.m.Amendments())), time.Now()))
+		a := must.Get(must.Get(setup.Open(path)).RequestAmendment(fmt.Sprint("a4.example:", 9000+len(s.m.Amendments())), time.Now()))
 		for _, official := range []string{"-chair", "-clerk"} {
 			key := must.Get(setup.ReadKey(s.path(s.m.Offices[s.m.OrderSigners(a.Server.Office)].ID + official + ".key")))
 			must.Do(a.Sign(s.m, &key))
 		}
 		must.Do(s.m.Amend(s.m.EncodeAmendments(a)))
 	}
-	if _, err := must.Get(read(strings.Replace(hosts, "a1.example", "a4.example", 1))).checkManifest(s.m); err != nil {
-		t.Error(err)
+	// Another operator may still have the inventory from before the move.
+	for _, inventory := range []string{strings.Replace(hosts, "a1.example", "a4.example", 1), hosts} {
+		if _, err := must.Get(read(inventory)).checkManifest(s.m); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
