@@ -84,7 +84,7 @@ func (p *pool) sweep() {
 // isWorthNaming reports whether a function keeps its name. The runtime knows its own and those of
 // package reflect by their names. Any other is only ever printed, and may be empty.
 func isWorthNaming(name []byte) bool {
-	return slices.ContainsFunc([]string{"runtime", "internal/", "reflect.", "main.", "referendum/voter", "referendum/protocol"}, func(prefix string) bool {
+	return slices.ContainsFunc([]string{"runtime", "internal/", "reflect.", "main."}, func(prefix string) bool {
 		return bytes.HasPrefix(name, []byte(prefix))
 	})
 }
