@@ -52,13 +52,19 @@ func (r *Return) SharesBallots(other *Return) bool { return pileOf(r).meets(othe
 
 // Repeats reports whether a return gives the figures of an earlier one, and at most corrects whose ballots they were.
 func (r *Return) Repeats(earlier *Return) bool {
+	if r.Count != nil && earlier.Count != nil && r.Count.Ballots() != earlier.Count.Ballots() { // a sheet asks this of each pair of towns
+		return false
+	}
 	return reflect.DeepEqual(r.Count, earlier.Count) && r.SharesBallots(earlier)
 }
 
 // Exchanges returns how many ballots a return has in place of another town's in an earlier count, while it repeats that count's figures.
 // Either the town was misnamed there, or the two have voted alike. Only officials know which.
 func (r *Return) Exchanges(earlier *Return) uint64 {
-	if own, other := pileOf(r), pileOf(earlier); r.Repeats(earlier) && other.without(own) > 0 {
+	if !r.Repeats(earlier) {
+		return 0
+	}
+	if own, other := pileOf(r), pileOf(earlier); other.without(own) > 0 {
 		return own.without(other)
 	}
 	return 0
