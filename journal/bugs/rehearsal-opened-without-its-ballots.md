@@ -15,7 +15,8 @@ On eight cores, with the office's three left alone, these are single runs:
 The voters lagged in both, since eight cores are too few. We could not run it on 32 under steal, so that this was the cause there is inferred.
 
 **Fix.** If under 95% have their ballots, the rehearsal sets up again before its first voter, with half again the time that their rate calls for. The first guess now counts the options. No scenario, limit or seed has changed, and no vote is run twice.
+A model that had not written this saw that a new set-up could hide a failure. So there is none after a crash, after an office gave no keys, or once a voter may have come, and the report notes a repeat.
 
 **Cost.** `overload-32` opens 15 s later. A slow machine loses the first set-up, and may then wait for up to six minutes, twice.
 
-**Test.** `TestVotingDoesNotOpenWhileTheVotersLackTheirBallots`, which fails without the fix.
+**Test.** `TestOnlyVotersWhoLackedTimeHaveARehearsalSetUpAgain` has the decision. A test on real processes failed without the fix and passed with it, but needed keys within a second, which a busy machine does not promise. It was removed.

@@ -101,6 +101,9 @@ func attempt(ctx context.Context, s *scenario.Scenario, o Options, deliver func(
 	r := newRun(o)
 	ctx, r.callOff = context.WithCancelCause(ctx)
 	defer r.callOff(nil)
+	if o.stock.earlier > 0 {
+		r.note("this was set-up %d, since the simulated voters had too little time for their ballots", o.stock.earlier+1)
+	}
 	r.say("Making rolls and starting replicas for %d offices.", len(s.Offices))
 	r.Stage, err = stage.Set(ctx, stage.Config{
 		Scenario: s, Dir: stage.Dir(o.Dir), Cluster: o.Cluster, Pins: o.Pins, StockTime: o.stock.time,

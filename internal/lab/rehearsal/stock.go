@@ -1,6 +1,10 @@
 package rehearsal
 
-import "time"
+import (
+	"time"
+
+	"referendum/internal/lab/rehearsal/history"
+)
 
 // This file sees to it that voting opens only once the simulated voters have made their ballots. Each real phone has a
 // processor for that. Here those who lack them would take the cores from all others, and the vote would measure only the machine.
@@ -28,15 +32,23 @@ func (shortStockError) Error() string {
 
 // fellShort takes a process's word that only a share of its voters have their ballots.
 // The manifest has fixed the opening, so more time takes a new set-up.
-func (r *run) fellShort(share float64) {
+func (r *run) fellShort(stock history.Stock) {
+	share := stock.Share
 	if r.StockTime == 0 || share >= enoughStock {
 		return
 	}
 	const leastBelieved, margin = 0.1, 1.5 // a process that started late has shown no rate
 	needed, setUps := float64(r.StockTime)/max(share, leastBelieved), r.options.stock.earlier+1
-	if needed > float64(longestStock) || setUps == mostSetUps {
+	if needed > float64(longestStock) || setUps == mostSetUps || stock.LackedKeys || !r.hasShownNothing() {
 		r.note("only %.0f%% of a process's voters had made their ballots before the vote, so the rest took cores from it", 100*share)
 		return
 	}
 	r.callOff(shortStockError{stockPlan{min(time.Duration(margin*needed), longestStock), setUps}})
+}
+
+// hasShownNothing reports whether a new set-up would hide no failure: no voter has come yet, and no replica has crashed.
+func (r *run) hasShownNothing() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.partial.Problems)+len(r.partial.Violations) == 0 && r.Clock.Now() < -r.Scenario.Lead()
 }

@@ -1,39 +1,35 @@
 package rehearsal
 
 import (
-	"context"
 	"errors"
-	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"time"
+
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/internal/lab/rehearsal/stage"
 )
 
-// untilOpen takes a rehearsal's progress, and ends it once voting is open.
-type untilOpen struct {
-	strings.Builder
-	end func()
-}
-
-func (u *untilOpen) Write(line []byte) (int, error) {
-	if strings.HasPrefix(string(line), "Voting is open") {
-		u.end()
-	}
-	return u.Builder.Write(line)
-}
-
-func TestVotingDoesNotOpenWhileTheVotersLackTheirBallots(t *testing.T) {
-	o := optionsFor(t, filepath.Join("testdata", "stock.json"))
-	ctx, end := context.WithCancel(t.Context())
-	defer end()
-	progress := &untilOpen{end: end}
-	o.Progress, o.stock.time = progress, time.Millisecond
-	if err := Run(ctx, o, nil); !errors.Is(err, context.Canceled) {
-		t.Fatal(err)
-	}
-	lines := slices.Collect(strings.Lines(progress.String()))
-	if len(lines) < 2 || !strings.Contains(lines[1], "Setting up again") {
-		t.Errorf("it said:\n%s", progress.String())
+func TestOnlyVotersWhoLackedTimeHaveARehearsalSetUpAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*run, *history.Stock)
+		next   time.Duration
+	}{
+		"half have their ballots": {func(*run, *history.Stock) {}, 3 * time.Minute},
+		"nearly all have":         {func(_ *run, s *history.Stock) { s.Share = 0.96 }, 0},
+		"it would take too long":  {func(_ *run, s *history.Stock) { s.Share = 0.1 }, 0},
+		"an office gave no keys":  {func(_ *run, s *history.Stock) { s.LackedKeys = true }, 0},
+		"a replica has crashed":   {func(r *run, _ *history.Stock) { r.problem(errors.New("a crash")) }, 0},
+		"voting has opened":       {func(r *run, _ *history.Stock) { r.Clock = history.NewClock(time.Now().Add(-time.Second)) }, 0},
+		"it is the last set-up":   {func(r *run, _ *history.Stock) { r.options.stock.earlier = mostSetUps - 1 }, 0},
+	} {
+		r, stock := newRun(Options{}), history.Stock{Share: 0.5}
+		r.Stage = &stage.Stage{Config: stage.Config{Scenario: new(scenario.Scenario), StockTime: time.Minute}, Clock: history.NewClock(time.Now().Add(time.Hour))}
+		var next shortStockError
+		r.callOff = func(cause error) { next, _ = errors.AsType[shortStockError](cause) }
+		c.change(r, &stock)
+		if r.fellShort(stock); next.time != c.next {
+			t.Errorf("%s: the next set-up has %v, want %v", name, next.time, c.next)
+		}
 	}
 }

@@ -36,8 +36,8 @@ func (r *run) startVoters() error {
 
 // hear takes one record from a process of voters.
 func (r *run) hear(heard history.Record, line []byte) {
-	if heard.Stocked != nil {
-		r.fellShort(*heard.Stocked)
+	if heard.Stock != nil {
+		r.fellShort(*heard.Stock)
 		return
 	}
 	r.history.WriteLine(line)

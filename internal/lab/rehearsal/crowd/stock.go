@@ -28,12 +28,16 @@ func (c *Crowd) stock(ctx context.Context, comers []comer) {
 	client := remote.NewClient(c.manifest, remote.ClientConfig{Patience: time.Minute, Memo: c.memo})
 	defer client.Close()
 	keys := make([]func() (*record.KeySet, error), len(c.manifest.Offices))
+	var lackedKeys atomic.Bool
 	for office := range keys {
 		keys[office] = sync.OnceValues(func() (set *record.KeySet, err error) {
 			err = client.Read(ctx, office, func(r api.Reader) (err error) {
 				set, err = r.Keys()
 				return err
 			})
+			if err != nil {
+				lackedKeys.Store(true)
+			}
 			return set, err
 		})
 	}
@@ -53,6 +57,6 @@ func (c *Crowd) stock(ctx context.Context, comers []comer) {
 	}
 	workers.Wait()
 	if made := int(taken.Load()); made < len(comers) {
-		c.history.Write(history.Record{Stocked: new(float64(made) / float64(len(comers)))})
+		c.history.Write(history.Record{Stock: &history.Stock{Share: float64(made) / float64(len(comers)), LackedKeys: lackedKeys.Load()}})
 	}
 }

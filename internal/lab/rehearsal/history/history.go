@@ -32,8 +32,13 @@ type Record struct {
 	Answer *Answer `json:"answer,omitempty"`
 	Seal   *Seal   `json:"seal,omitempty"`
 	Fault  *Fault  `json:"fault,omitempty"`
-	// Stocked is the share of a process's voters whose ballots were made before the vote. It is not kept in the file.
-	Stocked *float64 `json:"stocked,omitempty"`
+	Stock  *Stock  `json:"stock,omitempty"` // it is not kept in the file
+}
+
+// A Stock says that only a share of a process's voters have made their ballots before the vote.
+type Stock struct {
+	Share      float64 `json:"share"`
+	LackedKeys bool    `json:"lacked_keys"` // some office gave none
 }
 
 // Start is the first record.
