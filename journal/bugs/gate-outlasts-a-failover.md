@@ -20,3 +20,8 @@ A link that was limited in bytes, behind a long queue, recovered before too.
 **What is left.** With 240 voters a second, which is 83% of the packets, and a burst of 600, the office served about 90 a second before, and 140 now on a busier machine. So it still did not recover (*nearly-full-network-stays-jammed*). The dropped dials alone then take a quarter of the network.
 
 That is *dials-fill-the-links* at work. No gate can pass its test: the dials that it must drop leave room for 227 of 400 a second. For 80% a refused voter could send 8 packets in all. A browser's kernel repeats a dial each second, and one dial at each of two doors, with time for a slow line, takes 9.
+
+**A further attempt.** In the model the jam begins in the outage, when the gate lets in 5,000 although nobody leaves. We built a brake that comes on once nobody has been served for 0.8 s with over 256 in hand, at 1.2 times the load that was lately served well.
+With it the marked test passes, and no other of the model fails. On real processes, at 240 a second, the office then served 150 to 210 a second, which is better, but it did not catch up.
+Beside it on the same cores, one without it fell to none. Both had the change of [slow devices](slow-devices-pass-for-a-full-network.md), which may have caused that.
+It was not kept, since it would also act in any slow failover and between long batches, and no scenario was run with it. It is worth going on with.
