@@ -6,7 +6,7 @@
 
 **Cause.** A voter who was still connected was logged only after half a second in line, or 2 s otherwise, at a look that came once a second.
 
-**Fix.** Each punctual join is proposed in the turn in which the leader gets it. Those of the next 50 ms share the following entry. The looks, and the special case of a hang-up, are gone.
+**Fix.** Each punctual join is proposed in the turn in which the leader gets it. Those of the next 50 ms share the following entry, unless one hangs up. We first left that exception out, and real processes then listed one of ten (the last case of `line/testdata/waiters.txt`).
 
 That moved the leader's turns, and `TestAPowerCutDoesNotHideABlackout` then failed for an older fault. The names of those connected could be 3 s old in the log: nothing woke the leader to renew them, and the pulse was made before them. Both are mended.
 

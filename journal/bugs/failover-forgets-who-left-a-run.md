@@ -8,6 +8,6 @@
 
 **Fix.** It must also be connected.
 
-**Test.** The last case of `line/testdata/waiters.txt`, which failed before.
+**Test.** A case of `line/testdata/waiters.txt`, which failed before.
 
 **Cost.** One small entry for each turn in which a member of a run hangs up.

@@ -159,6 +159,9 @@ func (l *Line) takeLeft(v *voter, how string) {
 		l.excuse(v, l.wayBack(v))
 	}
 	l.leave(v)
+	if l.unlisted(v)&^v.logged != 0 {
+		l.waiters.nextAt = 0 // it would not ask the next leader
+	}
 }
 
 // leave deals with a voter whose connection is gone.
