@@ -24,7 +24,7 @@ The voters of the random closes now leave once they are held, as the page's do, 
 | The oracle's limit on lateness | A minute more whenever packets stopped | 100 s more only if two goodbyes were on their way as an outage began |
 | The oracle's traceless outages | Any proxy's of over 15 s | Only those that cut off fewer than three |
 | The oracle's villages | No service after a traceless outage | Service if a voter has told of a wait that dead doors cannot explain |
-| The oracle's liars, and seed 142 | None votes without an outage | The same again. The liars of 142 and of village 159 say that they began before voters who got through, although no door had failed, so the office now knows better. A liar with a better story is the fifth pair, and fails about one new village in 300 |
+| The oracle's liars, and seed 142 | None votes without an outage | None does without an outage, but in seeds 142 and village 159. They and seed 309 are the fifth pair, which fails about one new village in 300. We tried to disbelieve those who began just before a lull. Both then passed, but punctual voters were lost on real processes, so it was undone |
 | The oracle's marks | No `cut-short` without an outage | None without an outage, or a liar at the open office |
 | Far relays | At most one run, and `cut-short` | Exactly one run. The seal is clean if the overtime has room for a way back |
 | A failover's last joins, and the leader who hides those who left the line | They were gone | They are back, and marked |

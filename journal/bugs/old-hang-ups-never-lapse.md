@@ -6,10 +6,10 @@
 
 **Cause.** Hang-ups raise a doubt only while hardly anybody gets through. Once raised, it stayed until four others had come for each, and outlasted the questions for which the missing could have come back.
 
-**Fix.** Such a doubt lapses 15 s after the last hang-up, if so many have got through that it would not have been raised. Any missing voters are forgotten once all lanes have closed that were open when they went, and somebody gets through.
+**Fix.** The missing are forgotten once a voter gets through, if the office has had no open lane at some time since they went. `TestAnOldBlackoutHoldsNoLaterQuestionThatAVoterReaches` failed before.
 
-**Tests.** `line/testdata/missing.txt` and `TestAnOldBlackoutHoldsNoLaterQuestionThatAVoterReaches` both failed before.
+**What failed.** We let a doubt from hang-ups lapse after 15 s, if more than a quarter as many others had got through. A model that had not written it then lost 25 punctual voters behind a proxy under a clean seal, by one voter on another network. It was undone. The same model showed that a lane must count which opens during the blackout.
 
-**Cost.** If a proxy of only some voters fails, and others get through, the office waits 15 s and one way back for it, as 0.9.0 did.
+**Cost.** One voter ends a blackout that began before all earlier questions had closed.
 
-**What is left.** If nobody at all comes after the hang-ups, the office still waits. That is the third of the [two runs](../two-runs.md).
+**What is left.** Within one question, three hang-ups still hold the office unless twelve others come. That is the third of the [two runs](../two-runs.md).

@@ -8,7 +8,7 @@ package simulation_test
 //  3. So does an outage of which the office can know nothing, for the voters whom it kept out.
 //  4. A voter who is owed it, and whom the seal neither counts, lists nor calls uncounted, is in the notices.
 //  5. Neither the list nor the notices name a voter who is counted, or an honest latecomer who is not held.
-//  6. Nobody who began after the closing time counts, unless it lied and a real outage covered last call.
+//  6. Nobody who began after the closing time counts, unless it lied and an outage covered last call, or it could feign one to an idle office.
 //  7. The seal says that it could not count only after an outage until the hard stop, and that its wait was cut short only after
 //     an outage, or if the open office has refused a voter's word.
 //  8. An office closes on time, or else as soon as those whom it has kept out or lost can be back.
@@ -50,6 +50,9 @@ const twoDials = 3 * sec / 2
 
 // judge returns the breaches of all questions, each with its number of voters and the first of them.
 func (e *evening) judge() (breaches []string) {
+	if e.Feigned {
+		e.outages = append(e.outages, e.feignedOutages()...)
+	}
 	for q := range e.Questions {
 		found := e.breachesOf(q)
 		for _, kind := range slices.Sorted(maps.Keys(found)) {
@@ -180,6 +183,28 @@ func (e *evening) unseen(p *resident, q int) bool {
 // liarCameBy reports whether one had by some time. No office can know that its word is false, so the seal may have to own up to it.
 func (e *evening) liarCameBy(at time.Duration) bool {
 	return slices.ContainsFunc(e.people, func(p *resident) bool { return p.lies && p.Arrives < at })
+}
+
+// feignedOutages returns the lulls from before a last call at whose end a liar has come, before that question's closing time.
+// The office gets the same bytes from an honest voter whom an outage has kept out, and must then wait for the others.
+func (e *evening) feignedOutages() (feigned []outage) {
+	const soonAfter = 4 * sec
+	joins := []time.Duration{0}
+	for _, p := range e.people {
+		joins = append(joins, p.heard[:min(len(p.heard), 1)]...)
+	}
+	slices.Sort(joins)
+	for q := range e.Questions {
+		for i, ended := range joins[1:] {
+			tells := func(p *resident) bool {
+				return p.lies && p.Arrives > joins[i] && p.Arrives < min(ended+soonAfter, e.closes(q))
+			}
+			if joins[i] <= e.lastCall(q) && ended-joins[i] >= twoDials && slices.ContainsFunc(e.people, tells) {
+				feigned = append(feigned, outage{from: joins[i], to: ended})
+			}
+		}
+	}
+	return feigned
 }
 
 // lostGoodbyes reports whether an outage has swallowed the goodbyes of several who had their answers.

@@ -154,8 +154,11 @@ func (l *Line) watchTheWay() {
 // noteOutage counts as lost time an outage that the missing still show.
 func (l *Line) noteOutage() {
 	m, now := &l.blackout.missing, l.Host.Now()
-	if m.lapse(now); !m.out {
+	if !m.out {
 		return
+	}
+	if m.lanes&^l.Box.Closed() != 0 {
+		m.lanes |= l.hours.opened
 	}
 	l.unhear(m.fell)
 	switch {

@@ -1,7 +1,6 @@
 package line
 
 import (
-	"slices"
 	"time"
 
 	"referendum/internal/node/municipal/door"
@@ -37,7 +36,7 @@ func (l *Line) noteLull(lull door.Trouble) {
 func (l *Line) noteNewcomer(v *voter) {
 	b, now, waited := &l.blackout, l.Host.Now(), l.keptOutFor(v)
 	// One who began while others still got through has had trouble of its own.
-	beganInLull := now-waited >= b.lull.Began-l.lostAtDeadDoors() && now-waited <= b.lull.Ended-timing.Stagger
+	beganInLull := now-waited >= b.lull.Began-shutOut && now-waited <= b.lull.Ended-timing.Stagger
 	if v.weighed || waited < shutOut || !beganInLull {
 		return
 	}
@@ -48,14 +47,6 @@ func (l *Line) noteNewcomer(v *voter) {
 		l.lost.doubt(b.lull.Began-timing.Stagger, now) // dials that were made just before it have died in it
 		l.unhear(b.lull.Began)
 	}
-}
-
-// lostAtDeadDoors returns how long a voter may have dialled in vain while others got through.
-func (l *Line) lostAtDeadDoors() time.Duration {
-	if l.doors.detoured == 0 && !slices.Contains(l.lost.doors[:l.doorCount()], nil) {
-		return 0 // each has been there throughout this term
-	}
-	return shutOut
 }
 
 // troubleExplainsLull reports whether it has ended with trouble that the office is still making up.

@@ -46,7 +46,7 @@ type loss struct {
 type missing struct {
 	lost    map[int]loss     // by place on the roll
 	through map[int]bool     // the same, since the first was lost, and whether each has been missing
-	lanes   federation.Lanes // those that were open when they went
+	lanes   federation.Lanes // those that were open when they went, or have opened before all of those closed
 	weight  int              // how many other voters it would take to make up for them
 
 	fell, last time.Duration // when the way may have failed, and when the last was lost
@@ -55,8 +55,6 @@ type missing struct {
 	certain    bool          // no one door can have made that up
 	mostSure   int           // the most who have been missing at once, of those on whom that rests
 	cutOff     int           // the same, without those for whom it has the word of one other door
-	unwilling  bool          // it rests on voters who cannot have left by choice
-	bearable   int           // if it does not, how many may get through before it lapses
 }
 
 func (m *missing) lose(index int, how loss, fell, now time.Duration) {
@@ -129,7 +127,7 @@ func (m *missing) judge(ownDoor int) {
 	m.mostSure = max(m.mostSure, sure)
 	switch {
 	case (cut >= fewestMissed || seen >= fewestStopped) && cutShare >= oneNetwork:
-		m.out, m.unwilling, m.cutOff = true, true, max(m.cutOff, sure-slices.Max(seenBy[:]))
+		m.out, m.cutOff = true, max(m.cutOff, sure-slices.Max(seenBy[:]))
 		m.certain = m.certain || m.cutOff >= fewestMissed
 	default:
 		m.judgeLatest()
@@ -145,17 +143,9 @@ func (m *missing) judgeLatest() {
 	latest := slices.SortedFunc(maps.Values(m.lost), func(a, b loss) int { return b.after - a.after })
 	for i, lost := range latest {
 		share += 1 / float64(lost.company)
-		if bearable := lost.after + (i+1)/outweighs; i+1 >= fewestMissed && share >= nearlyHalf && len(m.through) <= bearable {
-			m.out, m.bearable = true, max(m.bearable, bearable)
+		if i+1 >= max(fewestMissed, outweighs*(len(m.through)-lost.after)) && share >= nearlyHalf {
+			m.out = true
 		}
-	}
-}
-
-// lapse forgets those who may have left by choice, once they have had the time to dial again and others get through.
-// A voter tries every door, so a proxy that lets others in keeps nobody out.
-func (m *missing) lapse(now time.Duration) {
-	if m.out && !m.unwilling && now >= m.last+timing.DialLimit && len(m.through) > m.bearable {
-		*m = missing{}
 	}
 }
 

@@ -20,6 +20,9 @@ func (l *Line) inherit() {
 	until := func(t time.Time) time.Duration { return min(l.steadyOf(latest(t, l.now())), longest) }
 	g.owedBefore, g.knownBefore, g.doubtedBefore = until(p.Owed), until(p.Known), until(p.Doubted)
 	l.blackout.logged = p.Expected
+	if l.hearing.settled != 0 {
+		l.blackout.spoke = l.Host.Now() // so its first lull takes no hearing back
+	}
 	l.inheritMissing(p.Missed, loss{ending: stopped, company: len(p.Missed)})
 	if l.Outside != nil {
 		l.troubles.silent, l.troubles.unjudged = p.Silent, !p.Silent.IsZero()
