@@ -68,7 +68,7 @@ func (c *admitCmd) Run(ctx context.Context) error {
 	}
 	m, admission := d.client.Manifest(), record.Admission{Credential: row.Key}
 	if c.New {
-		err = d.book.CheckOnNoRoll(m, row.ID)
+		err = d.book.CheckOnNoRoll(m, row)
 	} else {
 		admission.Departure, err = d.departure(ctx, c.Moved)
 	}

@@ -10,7 +10,7 @@
 
 **What remains** is *newcomer-has-another-letter*. If each town has its own list, the same command admits a true newcomer with that id and name, and nothing that the town holds differs. A shared index of all residents would publish who is on which roll, and towns number their residents independently.
 
-**Cost.** `elsewhere.csv` has about 20 bytes for each other resident of the list, and `admit --new` reads it.
+**Cost.** `elsewhere.csv` has about 35 bytes for each other resident of the list, and `admit --new` reads it.
 
 **Tests.** `TestACorrectionGivesTheDeadNoLetter` and `clerk.TestAPastedIDGetsNoSecondLetter`. Both fail without the fix.
 

@@ -49,11 +49,12 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 	return row, nil
 }
 
-// CheckOnNoRoll refuses the id of a resident whom this place's list had at another place of the vote.
-func (b *PollBook) CheckOnNoRoll(m *federation.Manifest, id string) error {
-	place, err := residents.EnrolledElsewhere(m, filepath.Dir(b.path), id)
+// CheckOnNoRoll refuses a resident whom this place's list had at another place of the vote.
+func (b *PollBook) CheckOnNoRoll(m *federation.Manifest, newcomer Row) error {
+	place, row, err := residents.EnrolledElsewhere(m, filepath.Dir(b.path), residents.Person{ID: newcomer.ID, Name: newcomer.Name})
 	if place != "" {
-		return fmt.Errorf("the list of residents had the id %s at %s, which has sent a letter: have it give `cancel --cause moved`, and admit the resident with --moved", id, place)
+		return fmt.Errorf("the list of residents had the id %s at %s: have that give `cancel --cause moved`, and admit the resident with --moved. "+
+			"If it says that the resident has neither a letter nor a paper ballot, delete the row %s from %s", newcomer.ID, place, row, residents.ElsewhereName)
 	}
 	return err
 }

@@ -35,7 +35,7 @@ func TestNoMoverFromAnotherRegisterIsAdmittedAsANewcomer(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "voters")
 	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n1,Ada\n"), Office: "M0"}, 1, dir))
 	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n2,Ben\n"), Office: "M1"}, 1, dir+"-of-M1"))
-	if must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, "2") == nil {
+	if must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, Row{ID: "2", Name: "Ben"}) == nil {
 		t.Error("a resident of M1 gets a second letter")
 	}
 }

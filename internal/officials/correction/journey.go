@@ -27,10 +27,10 @@ func (t *tracer) journey(ctx context.Context, office int, credential sig.PublicK
 	return stays
 }
 
-// endsInLoss reports whether the last office of a journey has cancelled the resident as dead, or for another cause.
+// endsInLoss reports whether the resident has moved, and the last office has cancelled them as dead or for another cause.
 func (t *tracer) endsInLoss(ctx context.Context, stays []stay) bool {
 	last := stays[len(stays)-1]
-	return t.lettersOf(ctx, last.office).ended[last.letter].CanBeUndone()
+	return len(stays) > 1 && t.lettersOf(ctx, last.office).ended[last.letter].CanBeUndone()
 }
 
 // owed returns the [clerk.Ballots] of the questions along a journey. An office that does not answer may have given one for each of its own.

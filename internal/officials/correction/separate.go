@@ -22,10 +22,11 @@ func CheckSeparate(ctx context.Context, m, earlier *federation.Manifest, ask api
 		}
 	}
 	heard := latest(statuses(ctx, earlier, ask, towns))
+	goesOn := slices.ContainsFunc(heard, func(town api.Status) bool { return !slices.ContainsFunc(town.Referenda, isWithdrawn) })
 	for referendum, q := range earlier.Questions() {
 		said, again := hear(heard, &q), setup.PutsAgain(m, earlier, referendum)
 		switch address := sharedAddress(m, earlier); {
-		case said.withdrawn > 0 && said.withdrawn == said.towns && (again || said.towns == len(heard)):
+		case said.withdrawn && (again || !goesOn):
 			return mustReplace(earlier, "was withdrawn. If it is given up for good, stop its replicas")
 		case !now.Before(said.closes):
 		case again:
@@ -51,8 +52,8 @@ func latest(towns map[int][]api.Status) (heard []api.Status) {
 
 // hours are what the towns that answer say of one question.
 type hours struct {
-	towns, withdrawn int
-	closes           time.Time // the latest, online or on paper
+	withdrawn bool      // at any
+	closes    time.Time // the latest, online or on paper
 }
 
 func hear(heard []api.Status, q *federation.Referendum) hours {
@@ -62,15 +63,15 @@ func hear(heard []api.Status, q *federation.Referendum) hours {
 		if r == nil {
 			continue
 		}
-		if h.towns++; r.Withdrawn || r.PaperWithdrawn {
-			h.withdrawn++
-		}
+		h.withdrawn = h.withdrawn || isWithdrawn(*r)
 		if (r.Phase == api.Pending || r.Phase == api.Open) && r.Closes.After(h.closes) {
 			h.closes = r.Closes
 		}
 	}
 	return h
 }
+
+func isWithdrawn(r api.ReferendumStatus) bool { return r.Withdrawn || r.PaperWithdrawn }
 
 func lastClose(q *federation.Referendum) time.Time {
 	return slices.MaxFunc([]time.Time{q.Closes, q.PaperCloses}, time.Time.Compare)

@@ -33,12 +33,22 @@ func Withdraw(ctx context.Context, client *remote.Client, order *record.Order, t
 // AwaitAbove gives each office above the towns that have confirmed a withdrawal so long to have that in its log.
 func AwaitAbove(ctx context.Context, m *federation.Manifest, ask api.Ask, towns []clerk.Delivery, timeout time.Duration) []clerk.Delivery {
 	beneath := map[int][]string{}
+	var confirmed []int
 	for _, town := range towns {
-		for _, office := range m.Ancestors(town.Office) {
-			if town.Err == nil && slices.ContainsFunc(m.Offices[town.Office].Questions(), func(referendum int) bool {
-				return m.Offices[office].Holds(referendum) && time.Now().Before(m.Referenda[referendum].Closes) // a closed question's count stands
-			}) {
-				beneath[office] = append(beneath[office], m.Offices[town.Office].ID)
+		if town.Err == nil {
+			confirmed = append(confirmed, town.Office)
+		}
+	}
+	heard := statuses(ctx, m, ask, confirmed)
+	for _, town := range confirmed {
+		// A question that had closed keeps its count. Only the town knows of an extension or an overtime.
+		withdrawn := slices.DeleteFunc(slices.Clone(m.Offices[town].Questions()), func(referendum int) bool {
+			q := &m.Referenda[referendum]
+			return !time.Now().Before(q.Closes) && !hear(heard[town], q).withdrawn
+		})
+		for _, office := range m.Ancestors(town) {
+			if slices.ContainsFunc(withdrawn, m.Offices[office].Holds) {
+				beneath[office] = append(beneath[office], m.Offices[town].ID)
 			}
 		}
 	}

@@ -119,10 +119,7 @@ func (im *importer) write(ctx context.Context, dir string) error {
 		return writeTable(filepath.Join(dir, DeskbookName), header, func(deskbook *spreadsheet.Writer) error {
 			return writeTable(filepath.Join(dir, ElsewhereName), elsewhereHeader, func(elsewhere *spreadsheet.Writer) error {
 				im.pollbook, im.deskbook, im.elsewhere = pollbook, deskbook, elsewhere
-				if err := im.writeLetters(ctx, dir); err != nil {
-					return err
-				}
-				return im.noteRegisters()
+				return im.writeLetters(ctx, dir)
 			})
 		})
 	})
@@ -212,7 +209,8 @@ func (im *importer) enrolAll(ctx context.Context, letters *spreadsheet.Writer) e
 
 func (im *importer) enrol(letters *spreadsheet.Writer, person resident, r row) error {
 	if federation.FoldID(person[columnOffice]) != im.office {
-		return im.elsewhere.Write(CheckValue(Loosely(person[columnID])), person[columnOffice])
+		id, retyped := Person{person[columnID], person[columnName]}.checks()
+		return im.elsewhere.Write(id, retyped, person[columnOffice])
 	}
 	if im.voters++; im.voters > federation.MaxRoll {
 		return errRollFull

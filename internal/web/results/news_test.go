@@ -201,3 +201,9 @@ func TestThePagesAboveATownShowItsWithdrawalOnceItIsOff(t *testing.T) {
 		t.Error("the withdrawal is not shown")
 	}
 }
+
+func TestNoOpeningOfAWithdrawnVoteIsAnnounced(t *testing.T) {
+	n := closingIn(t, 2*time.Hour)
+	say(n, "TOP", api.ReferendumStatus{WithdrawnAt: []string{"O-0-0", "O-0-1", "O-1-0", "O-1-1"}})
+	wantWords(t, read(t, n, "TOP", results.Alone), "withdrawn", "!It opens on")
+}

@@ -178,7 +178,11 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 	o := &result.Office
 	result.Voting = votingAt(&r.m.Referenda[here.referendum], result.at)
-	if result.Voting == NotOpen || o.State != NotSealed && o.Cause != NoReply {
+	if result.Voting == NotOpen {
+		r.findWithdrawals(ctx, here, result)
+		return
+	}
+	if o.State != NotSealed && o.Cause != NoReply {
 		return
 	}
 	if result.Voting == Closed && o.State == NotSealed {

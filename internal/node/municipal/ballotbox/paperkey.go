@@ -53,10 +53,11 @@ func (b *Box) lanesOfPaperKey(order *record.Order) (federation.Lanes, error) {
 		return 0, err
 	}
 	handsOut := order.Cancel != nil && order.Cancel.Cause == record.Paper
+	isMove := order.Cancel != nil && order.Cancel.Cause == record.Moved
 	switch meant, open := order.Dispatch.Open, b.PaperOpen()&b.own().LanesAt(voter); {
 	case b.PaperOpen() == 0:
 		return 0, refuse("every referendum has closed")
-	case !handsOut && b.Departure(voter) != nil:
+	case b.Departure(voter) != nil && (isMove || !handsOut && b.amendments.served[voter]):
 		return 0, refuse("the resident has moved already")
 	case !handsOut:
 		return 0, nil

@@ -71,7 +71,9 @@ func TestADeadResidentsPaperKeyGetsNothingUntilItIsReinstated(t *testing.T) {
 		taken bool
 	}{
 		{a.desk.Reinstatement(place, 0), false}, {cancel(died, 0), true}, {cancel(paper, 0), false}, {cancel(record.Cancellation{Cause: record.Moved, To: 1}, 0), false},
-		{a.desk.Reinstatement(place, 0), true}, {cancel(died, 1), false}, {cancel(paper, 0), true},
+		{a.desk.Reinstatement(place, 0), true}, {cancel(died, 1), false},
+		{cancel(record.Cancellation{Cause: record.Moved, To: 1}, 0), true}, {cancel(record.Cancellation{Cause: record.Died, Reinstated: 1}, 0), true},
+		{cancel(paper, 0), false}, {a.desk.Reinstatement(place, 1), true}, {cancel(paper, 0), true},
 	} {
 		if a.takes(step.order); a.CarriedOut(step.order) != step.taken {
 			t.Errorf("order %d is carried out: %v", i, !step.taken)
