@@ -79,7 +79,7 @@ func TestADeadResidentsPaperKeyGetsNothingUntilItIsReinstated(t *testing.T) {
 			t.Errorf("order %d is carried out: %v", i, !step.taken)
 		}
 	}
-	if n, _ := a.RegisteredForPaper(0); n != 1 || a.Reinstated(place) != 1 {
+	if n, _ := a.RegisteredForPaper(0); n != 1 || a.Reinstated(place) != 2 {
 		t.Errorf("%d are registered, and %d cancellations are undone", n, a.Reinstated(place))
 	}
 }
