@@ -854,7 +854,7 @@ These show bugs on real processes, and were changed along with the fixes. They w
 
 ## The third check of 0.10.0
 
-A model that had not written the code read every changed or deleted test, helper, oracle, planted bug and pinned exception, and the rehearsal's changes, from d5884848 to c7746fe5. "By the rule" and "Run" mean what they do above.
+A model that had not written the code read every changed or deleted test, helper, oracle, planted bug and pinned exception, and the rehearsal's changes, from d5884848 to e9124407. "By the rule" and "Run" mean what they do above.
 No existing scenario file has changed. It ran no rehearsal or browser test.
 
 ### Looser
@@ -863,12 +863,16 @@ No existing scenario file has changed. It ran no rehearsal or browser test.
 | --- | --- | --- |
 | `replica.TestOrderSkipsNoKeeperThatIsBack` | **It passed, and was rewritten.** With orders for both keepers, it wanted service 3 s after one was back. It now has one order, wants a stall, and gives a second | Run: the old form fails, since the last keeper takes no order. The office waits for its officials. The reason is sound: with wiped disks, the old orders lose an entry on d5884848 |
 | The close's oracle: twenty liars | Their minute counts from when they got in. This is the change that nobody had checked | **A limit was widened for a seed that failed.** Run: with the old one, dark seed 36 still closes 2.7 s late. No test marks that |
-| `TestWitnessOfficeThatComesBackGivesTheSecondCopy` | It was marked, and is deleted | Run: it still fails. It was the only test of that regression with all replicas up. `TestNoEntryRestsOnAKeeperOfficeThatAStartSkips` shows why the stall stays |
+| The oracle's feigned outages, and the script `missing.txt` | The excuse was taken out, and is back for the same two seeds. The script was added, and is deleted | No looser than d5884848. Their two fixes lost punctual voters, and were undone. Run: the script's office closes 100 s late |
+| `TestVotingDoesNotOpenWhileTheVotersLackTheirBallots` | It was new, and gave way to a test of the decision alone | No test sets a rehearsal up again on real processes |
 | `TestALoneVoterIsAnsweredAtOnce…`, two scripts of `waiters.txt` | Each join may take an entry | A lone voter costs two entries, where one was the limit. The counts are still exact. In return a failover forgets fewer joins |
 | `canMatter` in `record/model_test.go` | After a withdrawal, a small count also matters if it decides whether the outcome holds against those left out | Run: with the old form seed 9780 fails, and seeds up to 1999 pass |
 | `TestASmallFederationNeedsNoTree` | Its last step succeeded, and must now be refused | By the rule. Only another federation, whose keepers run, shows the success |
+| `TestOnlyARollOfTheSameRowsShows…` | It was new, and is reversed as `TestAResidentOfAnotherTownIsKnown…` | Stricter against a second letter. A resident whom the other town has left out is now refused too, until a clerk deletes her row |
 | The script `unstarted-vote-has-a-dead-correction` | Officials start the whole vote and withdraw it, where they started only the keepers | By the rule. Every town must still set up the correction |
 | Three more exceptions among the pinned layouts | Tenures, and a question between servers | They go by name, and so also excuse a later change of the stored tenures |
+
+**Village seed 2006641 is a regression.** Run: it passes on d5884848, and now closes 4.3 s late. It is neither mended nor marked, and CI does not run it.
 
 ### The gate's three tests
 
@@ -881,7 +885,8 @@ On that link nothing asks for a trial or a least stay, which only described the 
 
 With 2d64f807 the voters, their times, the faults, seeds and limits are the same. Crowds of under 20,000 ballots are not affected. On a slow machine the servers get more of the cores than before, and meet the load that the scenario states. That is as strict for the vote.
 
-**It is looser before the opening,** by reading. A set-up that is called off is forgotten with its problems, and the report does not mention it. An office that is late with its keys looks like a slow crowd, and so gets two more tries. Nothing checks that the vote has not begun.
+That commit could also repeat a failure of the system: a crash before the opening, an office without keys, or a vote that had begun. 18238742 bars all three, and the report now notes a repeat.
+**It is still looser in one way,** by reading. An office whose keys come late, but before the opening, looks like a slow crowd, and gets up to two more set-ups.
 
 ### As strict, or stricter
 
@@ -896,13 +901,15 @@ With 2d64f807 the voters, their times, the faults, seeds and limits are the same
 | `compat`'s unfinished wallet, `TestAPaperKeyGetsOnlyWhatItIsOwed` | They expected the bug. The first is stricter |
 | `TestBackupGuide`, two tests of `vault` | Stricter: secrets stay until a certificate, and seven days count from the hard stop |
 | `headerSize`, `livetest`, `afterSearching`, `failTwiceInAnOutage`, the tests of `setup`, the second verifier's `cutOff` | Set-up only |
+| `TestWitnessOfficeThatComesBackGivesTheSecondCopy` | It was deleted while it still failed, and is back as it was, with its mark |
+| `TestAHostThatAllServersHaveLeft…`, `TestADeadResidentsPaperKey…` | Stricter: they also try the old inventory, and a death after a move |
 | Five planted bugs | They follow their text. Run: each is caught |
 
 All other changes only add cases or demands.
 
 ### New marks
 
-None of the thirteen marks a case that passed before. Run: ten fail alike on d5884848, and `TestOrderLetsAKeeperThatIsBackReplaceTheLast` also on 5692c01c.
+None of the fourteen marks a case that passed before. Run: eleven fail alike on d5884848, and `TestOrderLetsAKeeperThatIsBackReplaceTheLast` also on 5692c01c.
 Those of *correction-passes-for-the-next-vote*, *newcomer-has-another-letter* and *second-card-begins-a-reused-tray* were only read: they call guards that d5884848 lacked.
 
 ### What has been put back
@@ -911,7 +918,7 @@ Rows of the second check that are not named here stand as they were.
 
 | Row | Is it put back? |
 | --- | --- |
-| Looser: feigned outages | Yes. Run: seed 142 passes without an excuse. Village 159 is pinned |
+| Looser: feigned outages | No, though only two seeds are excused. Run: without that, seed 142 serves 30 liars, and village 159 closes 6 s late |
 | Looser: marks and lateness | No. Run: seeds 105 and 499 still say `cut-short` without an outage |
 | Looser: held voters leave | Yes. Each random close is played both ways |
 | Looser: a doubt of 100 s | No. Run: `TestManyWhoLeave…` and `TestAFewVotersCannotStrand…` still need it |
@@ -927,11 +934,11 @@ Rows of the second check that are not named here stand as they were.
 | Than in | What | Reason |
 | --- | --- | --- |
 | d5884848, 0.9.0, 0.8.0 | If all holders are gone, a town that has not closed needs orders before a backup gives its count | Holders are keepers too |
-| The same | *newcomer-has-another-letter* and *correction-passes-for-the-next-vote* break "Nobody votes twice". *second-card-begins-a-reused-tray* breaks "Online or paper" | Their cases failed before too |
+| The same | *newcomer-has-another-letter* and *correction-passes-for-the-next-vote* break "Nobody votes twice". *second-card-begins-a-reused-tray* breaks "Online or paper", and *slow-devices-pass-for-a-full-network* the promise on overload | Their cases failed before too |
 | The same | Any lying replica, and not only a leader, can withhold service. It can also cause three minutes without a leader, which has no marked test | That is what is left of *peer-can-stop-a-replica* |
 | d5884848, 0.9.0 | An address gets 32 connections before it takes no place from voters, and a flood from many still can | It was untrue as written |
 | The same | A punctual voter needs a device that runs, and an office that is back before its hard stop. Two lies break that promise, and *dials-fill-the-links* breaks that on overload | These stood only among the limits |
-| d5884848 | Not in guarantees.md: a doubt from hang-ups [lapses](bugs/old-hang-ups-never-lapse.md) after 15 s if enough others get through. So a proxy of only some voters is waited for no longer than in 0.9.0 | Three closed terminals held up the totals |
+| d5884848 | In known-issues.md: after a failover over last call, one liar can add a way back at a busy office too, in which other liars vote. Two [more delays](bugs/leads-on-the-close.md) came with the same fixes | Punctual voters were lost |
 | d5884848, 0.9.0 | In protocol.md: with an amended server an office hears voters, and liars, for up to 12.5 s longer | A slow voter must first learn the new key |
 | d5884848, 0.9.0, 0.8.0 | Not in guarantees.md: an honest replica that has unseated over three leaders waits up to 256 s, and a framed leader can delay an election by 40 s | A liar could end every term |
 | 0.9.0 | A failover hides an outage that two voters show at any time while the office waits for them, and not only within 100 s after last call | That wait is longer |
