@@ -73,6 +73,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [`secrets destroy` took an archive from before the last certificate](destroy-took-a-stale-archive.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
+- [A killed `vote` left a hidden copy of the choices for good](drafts-outlived-the-wallet.md)
 - [One leader could close a vote at any time](early-close.md)
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
 - [Voters who came back early used up a gathering](early-return-splits-the-gathering.md)
@@ -89,9 +90,11 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
 - [A relay and one voter could find out whose a token is](failed-ballot-recast.md)
 - [A town that failed in one question was left out of the archive in the others](failed-question-hides-sealed-one.md)
+- [A failover forgot the joins of its last seconds](failover-forgets-last-joins.md)
 - [A failover forgot voters who had just given up](failover-forgets-leavers.md)
 - [A failover forgot voters who had hung up in a run](failover-forgets-who-left-a-run.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
+- [Five more signs that the close misread](false-and-lost-signs-at-the-close.md)
 - [False records and receipts passed a check](false-records-passed-a-check.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [A far keeper kept a rebuilt office without a leader](far-keeper-stops-each-election.md)
@@ -110,6 +113,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
 - [An idle office sent 12 Mbit/s to a keeper without room](full-keeper-is-fed-without-end.md)
 - [Keepers without room made an office change leaders without end](full-keepers-unseat-every-leader.md)
+- [Gaps in the new guards of corrections and withdrawals](gaps-in-the-guards-of-corrections.md)
 - [After a failover an office dropped dials until its hard stop](gate-outlasts-a-failover.md)
 - [A correction that was given up moved the deadline for the next](given-up-correction.md)
 - [Good cards were refused for how they were typed or saved](good-cards-were-refused.md)
@@ -118,6 +122,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The wallet still spoke for the office](held-by-the-wallets-word.md)
 - [A hidden tab dialled once a minute, and missed the close](hidden-tab-misses-the-close.md)
 - [A holder that was not ready hid its record](holder-hides-its-record.md)
+- [`init` asked too little disk of a holder](holder-is-asked-for-too-little-disk.md)
 - [Honest voters were cut from run after run](honest-voters-cut.md)
 - [A silent name server, or a name's second address, stopped an office](host-names.md)
 - [A host could not follow its guest's recount](hosts-could-not-follow-their-guests.md)
@@ -134,6 +139,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A join without keys was refused as malformed](keyless-join-was-malformed.md)
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
+- [A late answer halted a vote, or took the screen](late-answers-overtook-the-voter.md)
 - [`roll confirm` took a correction after the opening](late-correction.md)
 - [Late news of a held ballot ended another vote](late-news-ended-another-vote.md)
 - [Late answers of the witnesses set an office's time back for good](late-witnesses-set-the-time-back.md)
@@ -143,12 +149,15 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
 - [Leads about bad input and sizes](leads-of-guards-and-stress.md)
+- [What was tried against the bugs that take a liar](leads-of-liars.md)
 - [Leads on the operators' tools](leads-of-the-operators.md)
 - [Small faults of the readers](leads-of-the-readers.md)
+- [Leads on the voters' clients that changed nothing](leads-of-the-voters.md)
 - [Leads on clocks and the embargo](leads-on-clocks-and-the-embargo.md)
 - [Older leads on holders, amendments and marks](leads-on-holders-and-marks.md)
 - [Leads on keepers that were no new bug](leads-on-keepers.md)
 - [Leads on paper, desks and exports](leads-on-paper-and-desks.md)
+- [Leads on the close that were not fixed](leads-on-the-close.md)
 - [A leader whose time source leapt ahead closed its town's vote](leap-of-one-time-source.md)
 - [A leader whose clocks had just leapt said that voting had closed](leapt-leader-says-closed.md)
 - [`leave-out` of an empty keeper took effect, and exited with 1](leave-out-of-an-empty-keeper-fails.md)
@@ -241,6 +250,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The page's server filled up with idle connections, and kept its old certificate](page-server-lacks-the-ports-care.md)
 - [By default the page's server learned each voter's town](page-server-learns-the-town.md)
 - [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
+- [The page went by what it had stored](page-went-by-what-it-had-stored.md)
 - [An order for paper slipped in behind an extension](paper-behind-an-extension.md)
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
 - [A dead paper voter still got her ballots, and they stayed owed](paper-key-could-not-die.md)
@@ -276,6 +286,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A refill stalled a replica that said it was well](refill-stalls-a-returning-replica.md)
 - [`cancel` said that nothing had changed, and the letter was cancelled](refused-cancellation-takes-effect.md)
 - [A refused candidate unseated winner after winner](refused-candidate-unseats-the-winner.md)
+- [A rehearsal opened before its voters had made their ballots](rehearsal-opened-without-its-ballots.md)
 - [What a wallet kept of a withdrawn ballot hindered its voter](reinstated-voter-is-hindered.md)
 - [Rejected envelopes showed voters' choices](rejected-envelopes-showed-choices.md)
 - [Voters who kept rejoining held a final batch whose floor needed one of them](rejoins-hold-a-bare-floor.md)
@@ -324,6 +335,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A recount showed a late envelope while the district was down](silent-district-showed-a-late-envelope.md)
 - [A town that was switched off hid its withdrawal](silent-town-hid-its-withdrawal.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
+- [Slow devices pass for a full network](slow-devices-pass-for-a-full-network.md)
 - [An office with a slow disk never elected a leader](slow-disks-elect-no-leader.md)
 - [On a slow line the page never fetched a held ballot's receipt](slow-line-never-gets-receipt.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
@@ -343,6 +355,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [One stale answer made a wallet drop the ballot that counts](stale-word-wipes-a-wallet.md)
 - [After a standstill of a few seconds, everyone gave everyone up](standstill-sends-everyone-away.md)
 - [A replica called its sound disk old, or did not name the witnesses that it lacked](status-blames-the-wrong-thing.md)
+- [A voter who stayed for a held ballot left her notice too late](staying-voter-leaves-no-notice.md)
 - [A stolen desk key ended a whole roll's online vote](stolen-desk-key.md)
 - [A replica that stopped could drop its last messages](stop-drops-its-last-messages.md)
 - [A run of 0.7.0 got another bundle after the upgrade](stored-bundle-judged-anew.md)
@@ -393,6 +406,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An office closed while its voters' network was down](voters-network-down.md)
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
 - [A stalled log, disk or client held a replica up without end](waits-without-end.md)
+- [Devices that woke one after another held a calm office](waking-devices-hold-an-office.md)
 - [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)
 - [A voter who stumbled in the run of a whole roll was stranded](whole-roll-has-no-second-chance.md)
 - [The run of a whole roll spent a question that some had yet to answer](whole-roll-spends-a-question-not-asked.md)

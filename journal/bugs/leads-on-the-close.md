@@ -14,5 +14,4 @@ A model that had not written the code showed these on real processes. They cost 
 
 - A new leader takes inherited hang-ups for voters whose door has failed.
 - After a failover at last call, one liar before the closing time adds a way back even at a busy office, in which other liars vote. Village seed 2006641, which has liars, now closes 4 s late. It was not traced.
-- Devices that wake one after another can hold a calm office for up to 100 s.
 - A leader that fails within a second of one question's close leaves the next missing that question's last voters.

@@ -8,7 +8,7 @@
 
 **Fix.** The missing are forgotten once a voter gets through, if the office has had no open lane at some time since they went. `TestAnOldBlackoutHoldsNoLaterQuestionThatAVoterReaches` failed before.
 
-**What failed.** We let a doubt from hang-ups lapse after 15 s, if more than a quarter as many others had got through. A model that had not written it then lost 25 punctual voters behind a proxy under a clean seal, by one voter on another network. It was undone. The same model showed that a lane must count which opens during the blackout.
+**What failed.** We let a doubt from hang-ups lapse after 15 s, if more than a quarter as many others had got through. A model that had not written it then lost 25 punctual voters behind a proxy under a clean seal, by one voter on another network. It was undone. The same model showed that a lane must count which opens during the blackout (`TestABlackoutHoldsAQuestionThatOpensInIt`).
 
 **Cost.** One voter ends a blackout that began before all earlier questions had closed.
 

@@ -148,3 +148,25 @@ func TestSlowVotersAtLastCallLeaveNoMark(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 	expectSeal(t, s, 0, len(s.Voters), 0)
 }
+
+// The network is up for a moment, in which one voter of the second question gets through.
+func TestABlackoutHoldsAQuestionThatOpensInIt(t *testing.T) {
+	t.Parallel()
+	const opens, lastCall, closes = townCloses + 10*sec, townLastCall + time.Minute, townCloses + time.Minute
+	mixing := townMixing
+	mixing.Overtime = 40 * sec
+	s := townMixedBy(t, 1, 200, mixing, hours{0, townCloses}, hours{opens, closes})
+	for _, v := range addHonest(s, 3, sec, 2*sec) {
+		delete(v.Choices, 1)
+		s.After(15*sec, v.Quit)
+	}
+	cutVoters(s, 10*sec, lastCall-8*sec)
+	delete(arriving(s, lastCall-7*sec, 20*time.Millisecond).Choices, 0)
+	cutVoters(s, lastCall-6*sec, closes+3*sec)
+	punctual := addHonest(s, 35, lastCall-5*sec, lastCall-sec)
+	for _, v := range punctual {
+		delete(v.Choices, 0)
+	}
+	s.Pass(closes)
+	expectSaved(t, s, punctual)
+}

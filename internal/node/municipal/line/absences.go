@@ -42,6 +42,9 @@ func (l *Line) noteReturn(v *voter) {
 	if a.lanes&^l.outstayed() == 0 || c == nil || c.last.joined > a.since {
 		return
 	}
+	if a.lanes&^l.hours.overdue == 0 && now < l.lost.backFrom(l.returning, 0) {
+		return // or devices that wake one after another would each begin the next wait
+	}
 	if away := now - a.since; away > l.wayBack(v) && v.waited >= away && l.calm() {
 		l.returning.Add(door.Trouble{Began: a.since, Ended: now}, l.lost.breadth)
 	}
