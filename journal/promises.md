@@ -943,3 +943,19 @@ Rows of the second check that are not named here stand as they were.
 | d5884848, 0.9.0, 0.8.0 | Not in guarantees.md: an honest replica that has unseated over three leaders waits up to 256 s, and a framed leader can delay an election by 40 s | A liar could end every term |
 | 0.9.0 | A failover hides an outage that two voters show at any time while the office waits for them, and not only within 100 s after last call | That wait is longer |
 | 0.8.0 | No receipt, even a run's, can be proven while most holders are away | The log waits for the last mix |
+
+## A last reading of the guarantees of 0.10.0
+
+A model that had not written guarantees.md compared it, at 829f7cf7, with those of 0.8.0 (00c8ef1d) and 0.9.0 (5692c01c). It ran no test for this. The two tables of weaker promises above lacked these rows.
+
+| Than in | What | Reason |
+| --- | --- | --- |
+| 0.9.0 | An office with three or four keepers saves nothing while only one answers, and on a thin line its receipts can take minutes. A returning keeper can leave it stalled although no replica is missing | With [one copy](two-copies.md), ballots were lost |
+| 0.9.0 | Lost goodbyes delay the totals under any plan, and not only where last call is near the close | The shorter wait lost the voters of a real outage |
+| 0.9.0, 0.8.0 | *nearly-full-network-stays-jammed* breaks the promise that a full office recovers | It is what is left of [a wider bug](bugs/gate-outlasts-a-failover.md) |
+| 0.9.0 | *archive-has-no-date*, *reinstated-ballot-is-dropped*, *leader-changes-a-dispatch* and *one-matter-asked-twice* stand beside promises that named no exception | 0.9.0 had these faults too |
+| 0.8.0 | An order is published, but one from after the online close is in no sealed log, and one to leave out a keeper is in no record | Paper polls may outlast the seal. Leaving out replaced `vouch` |
+| 0.8.0 | A desk's key ends a resident's online vote by itself, given the card. That took two officials | Postal votes come by the thousand |
+| 0.8.0 | Two officials can add newcomers whom nobody can check, and state false paper figures | 0.8.0 had neither newcomers nor paper returns |
+
+One sentence promised too much: that a desk registers nobody without the card. A desk of 0.9.0, or one delegated `--without-cards`, [still can](bugs/stolen-desk-key.md). The promise and the trust assumptions now say so.
