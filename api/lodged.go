@@ -105,6 +105,9 @@ type follower struct {
 	batches map[shuffle.RunID]*record.Batch // those that have been fetched
 	logged  []record.Ballot                 // their ballots
 	found   Lodged
+
+	lastBatch      *record.Batch
+	lastTranscript []byte
 }
 
 func broken(format string, args ...any) error {
@@ -114,7 +117,10 @@ func broken(format string, args ...any) error {
 func (f *follower) settle() error {
 	// Held lodgements take the first positions once a floor of them stand.
 	position, total := max(f.standing.Position, 0), int(f.seal.Lodgements())
-	if position < total && total >= f.Manifest.Mixing.Floor {
+	if total > 0 && total < f.Manifest.Mixing.Floor { // no batches add up to that
+		return broken("its seal has fewer lodgements than the floor")
+	}
+	if position < total {
 		first, _ := lodging.CutOf(f.Manifest.Mixing, total, position)
 		if member, err := f.checkBatch(first); member || err != nil {
 			f.found.Fate = Mixed
@@ -137,7 +143,7 @@ func (f *follower) searchPool(total int) error {
 		if err != nil {
 			return err
 		}
-		transcript, err := f.Transcript(batch)
+		transcript, err := f.transcript(batch)
 		if err != nil {
 			return err
 		}
@@ -197,7 +203,7 @@ func (f *follower) counted(first int) (*lodging.Transcript, error) {
 			return nil, err
 		}
 	}
-	encoded, err := f.Transcript(batch)
+	encoded, err := f.transcript(batch)
 	if err != nil {
 		return nil, err
 	}
@@ -209,6 +215,18 @@ func (f *follower) counted(first int) (*lodging.Transcript, error) {
 		return nil, broken("the batch at position %d of the pool: %w", first, err)
 	}
 	return t, nil
+}
+
+// transcript keeps only the last that it has fetched, since a search can read a whole pool.
+func (f *follower) transcript(batch *record.Batch) ([]byte, error) {
+	if batch != f.lastBatch {
+		encoded, err := f.Transcript(batch)
+		if err != nil {
+			return nil, err
+		}
+		f.lastBatch, f.lastTranscript = batch, encoded
+	}
+	return f.lastTranscript, nil
 }
 
 // fetch gets a batch of the log with its ballots, unless it has them already.

@@ -3,6 +3,7 @@ package audit_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"referendum/api"
@@ -279,4 +280,33 @@ func TestAnArchiveHasTheKeysOfALogWithoutAnyBallot(t *testing.T) {
 	n, f := publictest.Start(t, poolFederation()), newPoolForgery()
 	publishPool(n, f.Pool, f.spoilt(0, 20))
 	auditLiveAndArchived(t, n)
+}
+
+func TestTheSearchForAReinstatedVotersLodgementReadsEachBatchOnce(t *testing.T) {
+	n := voteOf(t, poolFederation())
+	honest := load(t, download(t, n.Client()))
+	for _, c := range []poolCase{
+		{name: "lodged again", fate: api.Mixed, forge: afterBoth(func(*poolForgery) {})},
+		{name: "not lodged again", fate: api.Reinstated, forge: afterFirst(func(*poolForgery) {})},
+		{name: "reinstated beside a batch below the floor", fate: api.Broken, forge: func(f *poolForgery) { f.mix(f.Lodgements(0, 19)) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			f := newPoolForgery()
+			c.forge(f)
+			f.cancel(member)
+			undo := must.Get(record.NewReinstatement(f.Manifest(), town, record.Reinstatement{Credential: f.Credential(member).Public()}))
+			f.entries = append(f.entries, record.Entry{Order: recordtest.Signed(poolFederation(), undo).Encode()})
+			fetched := map[string]bool{}
+			once := func(name string, _ []byte) {
+				if fetched[name] && strings.Contains(name, api.TranscriptDir) {
+					t.Fatalf("%s is fetched again", name)
+				}
+				fetched[name] = true
+			}
+			follow := func(r api.Reader, receipt *record.LodgedReceipt) (*api.Lodged, error) {
+				return inTiles(r.Watched(once), receipt)
+			}
+			wantFate(t, f.archive(t, c.name, n, honest), follow, f.Receipt(member, record.Held), c.fate)
+		})
+	}
 }
