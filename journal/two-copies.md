@@ -77,11 +77,33 @@ That was built once more, by itself: no start skips a left-out keeper unless the
 But `TestWaitingTotalSaysForWhom`, `TestRivalSealsFillOneSlotOnceTheDeadOfficeIsNoWitness` and `TestEntryDoesNotCountOnAWitnessOfficeThatARestartDoesWithout` stalled for good.
 In the first, one town has failed and the power is cut once, and no office is ready again. Those tests and the marked one cannot all pass, and the change was not kept.
 
+### No narrower rule ends that loss
+
+`TestPowerCutBesideADeadKeeperLooksLikeARestoreToBeforeAnOrder` plays both runs, and finds the disks of A, C and T equal byte for byte. All their processes are new.
+
+| A start waits for B only | Why that fails |
+| --- | --- |
+| If an order was ever given | It reached A, T and B. The first two are restored, B is silent, and C was off. No other office need exist |
+| If the officials say that they gave one | Then every start must ask them, which is the order after each power cut |
+| If one listed keeper has restarted and another has not | This was built. `TestRestoreIsNoticedBesideAKeeperThatAnOrderGaveUp` passed, because its C is only cut off. With C switched off the entry was still lost, which is now marked too. `TestEntryDoesNotCountOnAWitnessOfficeThatARestartDoesWithout` stalled |
+
+Nor can the writer prevent it, except by saving nothing until C is back, and the order exists for a C that never is.
+An office that is rebuilt on empty disks, as the guide says, knows of its loss and waits for B.
+
+### Keepers that ran on end no wait
+
+Two ways out of *restart-waits-for-witness-office* were built, each with a leader that always assures its keepers. Neither was kept.
+
+| A reading makes do with | What happened |
+| --- | --- |
+| Assured majorities of all keeper offices but one | `TestStartWaitsForADarkKeeperThoughTheOthersRanOn` lost an entry with two, three and four keepers. Those keepers were only cut off, and the office had gone on with the dark one |
+| An assured majority of each, in place of a whole office | The marked `TestOfficeComesBackFromABlackoutWithAMinorityOfThreeOfficesDead` passed, and so did the replica's storms with their default seeds. But two logs counted in `TestStartWaitsForAWholeKeeperOfficeThoughMajoritiesRanOn`. A reading also shuts out replaced machines, and an assurance does not cover a restore that comes later |
+
 ## Other bugs that stay
 
 | Bug | What was tried, or why nothing can work |
 | --- | --- |
-| *restart-waits-for-witness-office* | The power fails everywhere, and B stays dark. Or C fails, A saves a ballot at B and T, A and T are restored, and B is dark. The same bytes answer. Some storms end in this wait with single keepers dead: without their excuse, seeds 17 and 212 of the first 300 fail. Where the other keepers have run without a break, their assurance might end that wait. That was not built |
+| *restart-waits-for-witness-office* | The power fails everywhere, and B stays dark. Or C fails, A saves a ballot at B and T, A and T are restored, and B is dark. The same bytes answer. Some storms end in this wait with single keepers dead: without their excuse, seeds 17 and 212 of the first 300 fail. The assurance of the other keepers [cannot end it](#keepers-that-ran-on-end-no-wait) |
 | *returned-witness-is-not-counted* | The overlap above, with a keeper office's replicas for B, C and T. Waiting in the first run would stop every federation that has a dead replica in each office, after each power cut |
 | *slow-keeper-delays-an-entry*, its 9 ms | Before an entry is sent, a keeper that has just become slow looks like any other. So the limit needs every entry to go to all keepers, which `TestBusyOfficeCostsItsKeepersLittleMoreThanTwoOfficesSyncs` and thin lines forbid. The first entry after 10 s of quiet was then sent to all. The marked test passed, but `TestUnhurriedEntriesShareOneNote` failed, and any later entry waits as before. That was not kept |
 | *lone-office-serves-no-returns* | [limits.md](limits.md#ruled-out-by-the-design) has the two runs. No keeper answers in either, so a keeper's assurance adds nothing |

@@ -23,5 +23,6 @@ Late witnesses now hold a [fast time source](fast-time-source.md) back less, by 
 | 2 s | 8.9 s | 11.3 s |
 
 **What remains.** With a dead replica and a slow clock in every office, the seal still waits for the slow clock.
+Once nobody remembers the time, that looks just like a fast clock in every office, where the later clock would close the vote early. `replica.TestTimeGoesByTheEarlierClockWhereNoOfficeCanTellWhichIsRight` plays both runs.
 
 **Test.** `replica.TestLateWitnessesDoNotSetTheClockBackForGood`.

@@ -11,3 +11,5 @@ A model built and ran each of these, in the simulator unless it says otherwise. 
 | *door-delays-its-voters* | A voter leaves a door after 3 s without a confirmation, in place of 20 | The marked test passed, and five others failed. Voters left honest doors, and eight went unserved. Confirmations were not made more frequent, and two doors for each voter were not built |
 | *code-in-waiting-browser* | A vanished tab's pad is erased after 30 s, in Chromium | The marked test of a closed tab passed. But a tab that was only away for a minute no longer cast its vote |
 | A replica holds an auditor for a minute | An exchange may fall only 6 s behind | On real processes, an audit of honest offices over 32 kbit/s ended as incomplete, with 80 of 120 ballots. With the minute it passed. Each ran once |
+
+**Cost.** None, since nothing was kept. The last column has what each would have cost.

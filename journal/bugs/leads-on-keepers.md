@@ -13,3 +13,5 @@
 | `faults/all-relays-dead`, `faults/long-line-failover` | They kill three of a town's four keepers, and demanded receipts. Only the town and its parent could hold those ballots, and the loss of an office and one keeper must lose none. So only an order may allow that |
 | `TestALastMixWaitsForTwoHoldersThatAreAwayAndSaysSo` | The town restarts with its only listed keeper while a left-out one is dark. `TestStartWaitsForAKeeperThatMayHaveBeenTakenBack` ends with such disks, and loses an entry if the start does not wait |
 | `TestWithAllRelaysDeadForGoodEveryVoterIsServed` | Keepers play no part. The relays' towns are silent, and may be cut off and still serving, so a seal before their hard stop could publish a count while they vote |
+
+**Cost.** The leads changed no code. The orders and the waits for keepers in these tests are [the cost of two copies](../two-copies.md#where-an-office-now-waits).

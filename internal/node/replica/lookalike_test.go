@@ -1,14 +1,17 @@
 package replica_test
 
 import (
+	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/replica"
 )
 
-// These runs end as a power cut would: each machine that answers is a new process, on the disk that it had at one moment.
+// Most of these runs end as a power cut would: each machine that answers is a new process, on the disk that it had at one moment.
 // So an office that starts after that power cut starts here too. They show why some stalls in open_bugs_test.go stay.
 
 // offerBehindAPowerCut lets some keepers fail and others come back, and offers the office an entry. Those that came back
@@ -79,5 +82,115 @@ func TestStartWaitsForADarkKeeperThatWasNeverLeftOut(t *testing.T) {
 		g.expectStall(awaitsReading, 0, 1, 2)
 		start(dark...)
 		g.expectRebuild(3 * time.Second)
+	}
+}
+
+// Keepers that were only cut off have lost nothing, and still do not know that the office went on without them.
+func TestStartWaitsForADarkKeeperThoughTheOthersRanOn(t *testing.T) {
+	for i, f := range withTwoToFourKeepers {
+		t.Run(fmt.Sprint(2+i, " keepers"), func(t *testing.T) {
+			g := newGroupIn(t, 1, f)
+			g.commit("a")
+			g.Run(15 * time.Second)
+			dark, others := g.witnesses[:3], g.witnesses[3:]
+			restore, mend := backUp(g.machines...), g.sever(g.machines, others)
+			for office := range slices.Chunk(others[3:], 3) { // one is left out without an order
+				_, _ = g.order(office[0], g.machines...)
+			}
+			g.commit("saved")
+			cutPower(slices.Concat(g.machines, dark)...)
+			restore()
+			mend()
+			g.expectStall(awaitsReading, 0, 1, 2)
+			start(dark...)
+			g.expectRebuild(5 * time.Second)
+		})
+	}
+}
+
+// stopBesideADeadKeeper returns an office that has left out its first keeper, and the other machines, which have all lost their power.
+// Behind that power cut the officials may have given up the second keeper, and the first come back to hold an entry.
+func stopBesideADeadKeeper(t *testing.T, hidesAnOrder bool) (_ *group, stopped []*world.Machine) {
+	g := newGroup(t, 1, 3)
+	dead, givenUp, restored := g.witnesses[:3], g.witnesses[3:6], slices.Concat(g.machines, g.witnesses[6:])
+	g.commit("a")
+	cutPower(dead...)
+	g.keepBusy(5 * time.Second)
+	g.Run(15 * time.Second)
+	stopped = slices.Concat(restored, givenUp)
+	cutPower(stopped...)
+	if !hidesAnOrder {
+		return g, stopped
+	}
+	backups := imagesOf(restored)
+	start(slices.Concat(restored, dead)...)
+	g.leaveOut(givenUp[0], g.machines...)
+	g.keepBusy(5 * time.Second)
+	g.commit("saved")
+	cutPower(slices.Concat(restored, dead)...)
+	for i, m := range restored {
+		m.Disk.Restore(backups[i])
+	}
+	return g, stopped
+}
+
+func imagesOf(machines []*world.Machine) (images []world.Image) {
+	for _, m := range machines {
+		images = append(images, m.Disk.Image())
+	}
+	return images
+}
+
+// Only the dead keeper knows of the order. So a rule that makes the restored office wait stops this one too.
+func TestPowerCutBesideADeadKeeperLooksLikeARestoreToBeforeAnOrder(t *testing.T) {
+	g, stopped := stopBesideADeadKeeper(t, false)
+	if _, restored := stopBesideADeadKeeper(t, true); !reflect.DeepEqual(imagesOf(stopped), imagesOf(restored)) {
+		t.Error("the disks differ")
+	}
+	start(stopped...)
+	g.expectRebuild(10 * time.Second)
+}
+
+// A keeper that has lost nothing so far may yet be restored. With one that missed the election, it then serves the replaced machines.
+func TestStartWaitsForAWholeKeeperOfficeThoughMajoritiesRanOn(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(15 * time.Second)
+	ofEach := func(i int) []*world.Machine {
+		return []*world.Machine{g.witnesses[i], g.witnesses[3+i], g.witnesses[6+i]}
+	}
+	old, restore := g.machines, backUp(ofEach(1)...)
+	mend := g.sever(old, g.witnesses)
+	cutPower(ofEach(0)...)
+	g.machines = g.Replace(old)
+	g.sever(old, g.machines)
+	if g.Run(10 * time.Second); g.leader() != replica.NoLeader {
+		g.commit("of the new")
+	}
+	cutPower(slices.Concat(g.machines, ofEach(2))...)
+	restore()
+	start(ofEach(0)...)
+	mend()
+	g.machines = old
+	g.Run(5 * time.Second)
+	g.expectService(10 * time.Second)
+}
+
+// Every office has two clocks left, which differ by the same in both runs. To go by the later would close one of those votes early.
+func TestTimeGoesByTheEarlierClockWhereNoOfficeCanTellWhichIsRight(t *testing.T) {
+	for _, skews := range [][2]time.Duration{{30 * time.Second, 0}, {0, -30 * time.Second}} {
+		g := newGroupIn(t, 1, twoWitnessOffices)
+		g.commit("a")
+		for office := range slices.Chunk(slices.Concat(g.machines, g.witnesses), 3) {
+			office[0].Skew, office[1].Skew = skews[0], skews[1]
+			office[2].Kill()
+		}
+		g.keepBusy(5 * time.Second)
+		cutPower(g.machines...) // so that nobody remembers the time
+		start(g.machines[:2]...)
+		g.expectService(10 * time.Second)
+		if now, ok := g.node(g.leader()).Clock(); !ok || (now.Sub(g.Wall())-skews[1]).Abs() > 5*time.Millisecond {
+			t.Errorf("with clocks off by %v, the time is off by %v (%v)", skews, now.Sub(g.Wall()), ok)
+		}
 	}
 }

@@ -87,6 +87,14 @@ func TestRestoreIsNoticedBesideAKeeperThatAnOrderGaveUp(t *testing.T) {
 	restoreToBeforeAReturn(t, 3, "restored", false)
 }
 
+// Here that keeper was switched off, so no process is left from before the restore.
+func TestRestoreIsNoticedBesideAKeeperThatWasOffSinceTheBackups(t *testing.T) {
+	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was")
+	g, stopped := stopBesideADeadKeeper(t, true)
+	start(stopped...)
+	g.expectStall(awaitsReading, 0, 1, 2)
+}
+
 // The leader says that keepers hold an entry which they never got. Then one follower is away, and the other is put back to before it.
 func TestLyingLeaderForksNothingBesideAnOldDisk(t *testing.T) {
 	known.Bug(t, "liar-beside-an-old-disk", "which was \"x\"")
