@@ -17,7 +17,7 @@
 
 Three more closed late. In 2002457 a new leader took voters who had their receipts for ones who must return, and waited until the hard stop. In 2001178 a paused door passed on stale joins, whose ends passed for a proxy's failure. In 2000189 those who came back counted half, since they had spoken after an earlier loss.
 
-**Tests.** `TestAShortCutOfTheVotersLosesNone` is no longer marked, and `TestClosesThatOnceWentWrong` has the villages. Each seed failed before.
+**Tests.** `TestAShortCutOfTheVotersLosesNone` is no longer marked, and `TestClosesThatOnceWentWrong` has the villages. Each seed failed before. `TestANewLeadersFirstLullTakesNoHearingBack` fails if a new leader's first lull reaches back past an earlier hearing. `line/testdata/returns.txt` fails if a lull does not count for one who began just before it.
 
 **What failed.** A straggler at first counted after the closing time too. Liars then added a way back to a failover (seed 2003651).
 

@@ -10,4 +10,4 @@
 
 **Cost.** Devices that wake later are listed as not served, as they were before.
 
-**Tests.** Only the finder's script, which now passes. The project has none.
+**Tests.** `line/testdata/returns.txt` fails without the fix. A model that had not written the fix added it.

@@ -25,6 +25,8 @@ type blackout struct {
 	lull    door.Trouble  // the last span in which none did
 	against int           // how many connections have outlived it
 	keptOut int           // how many newcomers say that they could make none in it
+
+	unhindered map[int]time.Duration // when the first got through after the office's own trouble, by place on the roll
 }
 
 // noteVoter notes a frame from a voter.

@@ -31,6 +31,20 @@ func (l *Line) noteLull(lull door.Trouble) {
 	}
 }
 
+// noteRedial takes back a connection that only seemed to outlive the lull: its voter has had to make another.
+func (l *Line) noteRedial(v *voter) {
+	b, c := &l.blackout, l.callers[v.index]
+	if c == nil || !l.lullIsRecent() {
+		return
+	}
+	if old := c.last; !old.replaced && old.joined < b.lull.Ended && l.connected(old) && old.request != v.request {
+		old.replaced = true
+		if b.against--; b.keptOut > 0 {
+			l.judgeLull()
+		}
+	}
+}
+
 // noteNewcomer takes a voter's word for how long it has tried to get in. The first after an outage have not waited long,
 // since they are those who still had a door to try. Whoever began earlier may have only dead dials left, and needs the whole way back.
 func (l *Line) noteNewcomer(v *voter) {
@@ -43,8 +57,14 @@ func (l *Line) noteNewcomer(v *voter) {
 	if l.troubleExplainsLull() || !l.lullIsRecent() || !l.lullMayBeOutage(v) {
 		return
 	}
-	if b.keptOut++; b.keptOut > b.against {
-		l.lost.doubt(b.lull.Began-timing.Stagger, now) // dials that were made just before it have died in it
+	b.keptOut++
+	l.judgeLull()
+}
+
+// judgeLull takes it for an outage if more say so than have outlived it.
+func (l *Line) judgeLull() {
+	if b := &l.blackout; b.keptOut > b.against {
+		l.lost.doubt(b.lull.Began-timing.Stagger, l.Host.Now()) // dials that were made just before it have died in it
 		l.unhear(b.lull.Began)
 	}
 }

@@ -78,6 +78,9 @@ func (l *Line) nameLine() {
 	}
 }
 
+// renewNames has the next ones go out in this turn. Once a lane is closed, those whom it has served would pass for voters who still wait.
+func (l *Line) renewNames() { l.blackout.namedAt = l.Host.Now() - timing.Pulse }
+
 // takeExpected takes from a door what the last leader told it.
 func (l *Line) takeExpected(from int, body []byte) {
 	if l.mayHandOn(from) {

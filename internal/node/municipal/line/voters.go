@@ -61,6 +61,7 @@ type voter struct {
 
 	member   shuffle.RunID    // the last run whose entry has it as a member
 	weighed  bool             // its word on a lull has been, while it was undated
+	replaced bool             // its voter has joined again while it was connected
 	unbidden bool             // it came back when the office had stopped waiting for it
 	orphaned bool             // its door has failed
 	unsure   bool             // it may have answered a run before this stay

@@ -1,0 +1,177 @@
+package simulation_test
+
+// This file has closes in which a sign of an outage is false, each beside one in which the like is true.
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/known"
+	"referendum/internal/lab/simulation"
+)
+
+func failOver(s *simulation.Simulation, at time.Duration) {
+	s.After(at, func() { s.After(2*sec, outages["kill"](s.Leader(leaf))) })
+}
+
+// townCalling returns one whose last call is so long before its closing time.
+func townCalling(t *testing.T, before time.Duration) *simulation.Simulation {
+	mixing := townMixing
+	mixing.LastCall = before
+	return townMixedBy(t, 1, 400, mixing, hours{0, townLastCall + before})
+}
+
+// Voters get through all the time. One says just before the closing time that he could not, and others lie after it.
+func TestAFailoverLetsNoLiarHoldABusyOffice(t *testing.T) {
+	t.Parallel()
+	for _, before := range []time.Duration{8 * sec, 40 * sec} {
+		t.Run(fmt.Sprint("last call of ", before), func(t *testing.T) {
+			s, closes := townCalling(t, before), townLastCall+before
+			addHonest(s, 6*int(before/sec+9), townLastCall-10*sec, closes-sec)
+			first := arriving(s, closes-sec/2, 20*time.Millisecond)
+			liars := slices.Clone(addHonest(s, 10, closes+10*sec, closes+11*sec))
+			s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+				if v == first || slices.Contains(liars, v) {
+					return boaster(session, before+15*sec)
+				}
+				return session
+			}
+			failOver(s, townLastCall-sec/2)
+			s.Pass(closes)
+			finishVote(t, s)
+			expectNoneSaved(t, liars)
+			expectClosedBy(t, s, 0, closes+2*sec)
+		})
+	}
+}
+
+func expectClosedBy(t *testing.T, s *simulation.Simulation, referendum int, by time.Duration) {
+	t.Helper()
+	if late := s.Seal(leaf, referendum).Closed.Sub(federationtest.Opens) - by; late > 0 {
+		t.Errorf("the office closed %v too late", late)
+	}
+}
+
+// Latecomers on another network end the lull. Fewer than twenty were kept out, and only some are back by the closing time.
+func TestOneStragglerShowsAnOutageThatAFailoverHid(t *testing.T) {
+	t.Parallel()
+	const fails, closes = townLastCall - 2*sec, townLastCall + 40*sec
+	for _, latecomers := range []int{1, 12} {
+		t.Run(fmt.Sprint(latecomers, " latecomers"), func(t *testing.T) {
+			s := townCalling(t, closes-townLastCall)
+			s.FillPool(leaf, 0, sec)
+			addHonest(s, 18, fails, townLastCall)
+			cutVoters(s, fails, closes-5*sec, addHonest(s, latecomers, closes-12*sec, closes-10*sec)...)
+			failOver(s, fails+sec)
+			s.Pass(closes)
+			expectSaved(t, s, s.Voters)
+		})
+	}
+}
+
+// The first question closes as its last voters get their receipts, and its leader fails at once.
+func TestANewLeaderMissesNobodyWhomAClosedQuestionServed(t *testing.T) {
+	t.Parallel()
+	const closes = townCloses + time.Minute
+	mixing := townMixing
+	mixing.LastCall = 5 * sec
+	s := townMixedBy(t, 1, 200, mixing, hours{0, townLastCall + mixing.LastCall}, hours{0, closes})
+	s.FillPool(leaf, 0, sec)
+	for range 5 {
+		delete(arriving(s, townLastCall-sec/10, slowLine).Choices, 1)
+	}
+	for s.Seal(leaf, 0) == nil {
+		s.Pass(10 * time.Millisecond)
+	}
+	failOver(s, 0)
+	s.Pass(closes - s.Now())
+	expectSaved(t, s, s.Voters)
+	expectClosedBy(t, s, 1, closes+2*sec)
+	if s.Seal(leaf, 1).CutShort != 0 {
+		t.Error("the seal says that the wait was cut short")
+	}
+}
+
+// Three who were staying for the floor hang up, long before last call. Others get through afterwards.
+func hangUpEarly(t *testing.T, others int, failover time.Duration) {
+	const closes = 90 * sec
+	s := newTown(t, 1, 200, closes)
+	for _, v := range addHonest(s, 3, sec, 2*sec) {
+		v.Silent = false
+		s.After(20*sec, v.Quit)
+	}
+	for i := range others {
+		arriving(s, 25*sec+time.Duration(i)*3*sec, 20*time.Millisecond).AsksLater = true
+	}
+	if failover != 0 {
+		failOver(s, failover)
+	}
+	s.Pass(closes + longestDoubt)
+	finishVote(t, s)
+	expectClosedBy(t, s, 0, closes+2*sec)
+}
+
+func TestTwelveVotersOutweighThreeHangUps(t *testing.T) {
+	t.Parallel()
+	hangUpEarly(t, 12, 0)
+}
+
+func TestOldHangUpsLapse(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", `the office closed 1m38[.\d]*s too late`)
+	hangUpEarly(t, 10, 0)
+}
+
+func TestAFailoverKeepsTheCountAgainstOldHangUps(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", `the office closed 1m38[.\d]*s too late`)
+	hangUpEarly(t, 12, 42*sec)
+}
+
+// The office had heard everyone before its failover. The new leader's first voter is a latecomer whose dials were slow.
+func TestANewLeadersFirstLullTakesNoHearingBack(t *testing.T) {
+	t.Parallel()
+	const closes = townLastCall + 90*sec
+	s := townCalling(t, closes-townLastCall)
+	addHonest(s, 40, townLastCall-3*sec, townLastCall+3*sec)
+	last := arriving(s, closes-2*sec, 20*time.Millisecond)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v == last {
+			return boaster(session, 3*sec)
+		}
+		return session
+	}
+	failOver(s, townLastCall+20*sec)
+	s.Pass(closes)
+	expectSaved(t, s, s.Voters)
+	expectClosedBy(t, s, 0, closes+2*sec)
+}
+
+// The same failover falls into an unseen outage, which ends just before the closing time.
+func TestAFailoverAfterTheHearingHidesNoOutage(t *testing.T) {
+	t.Parallel()
+	const fails, closes = townLastCall - 10*sec, townLastCall + 90*sec
+	s := townCalling(t, closes-townLastCall)
+	s.FillPool(leaf, 0, sec)
+	addHonest(s, 18, fails, townLastCall)
+	cutVoters(s, fails, closes-4*sec)
+	failOver(s, townLastCall+20*sec)
+	s.Pass(closes)
+	expectSaved(t, s, s.Voters)
+}
+
+func TestVillagesThatMisreadASign(t *testing.T) {
+	t.Parallel()
+	for name, seed := range map[string]uint64{
+		"a liar follows a pause at a busy village": 2006641,
+		"dead connections seem to outlive a lull":  2000880,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			closeBothWays(t, seed, drawVillage(seed))
+		})
+	}
+}
