@@ -34,6 +34,9 @@ func wrapOffice(n *publictest.Network, office int, allow func(*http.Request) boo
 
 // fetchesInOneAttempt is 0 unless a list can grow. Each of three replicas is asked for it, and one is then copied.
 func fetchesInOneAttempt(path string) int {
+	if path == "/v1/status" { // which is never copied
+		return 3
+	}
 	for _, list := range []string{"/v1/verdicts", "/v1/officials", "/signed", "/paper", "/kept-out", "/held-pools/"} {
 		if strings.Contains(path, list) {
 			return 3 + 1

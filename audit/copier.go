@@ -44,6 +44,10 @@ func (c copier) visitMunicipal(ctx context.Context, office, width int) {
 	}
 	roll, err := read(ctx, c.walker, office, api.Reader.Roll)
 	if err == nil {
+		if !c.ofTest {
+			copies := c.source.(*mirror)
+			defer copies.noteReach(ctx, office, copies.statuses(ctx, office)) // which are thus no newer than the lists
+		}
 		var transcripts sync.Map // the hashes of those that have been copied
 		for _, seal := range seals {
 			c.settle(seal, c.copyLog(ctx, seal, width, &transcripts))

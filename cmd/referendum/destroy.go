@@ -101,7 +101,7 @@ func (c *secretsDestroyCmd) find(ctx context.Context) (_ *audit.Archive, office 
 	if err := vault.CheckFinal(ctx, archive, office, abandoned, time.Now()); err != nil {
 		return nil, 0, nil, err
 	}
-	if err := vault.CheckReplaced(ctx, m, earlier, office, c.Abandon, time.Now()); err != nil {
+	if err := vault.CheckReplaced(ctx, m, earlier, office, c.Abandon, time.Now(), copies...); err != nil {
 		return nil, 0, nil, err
 	}
 	if end := vault.NoticesEnd(ctx, archive, office); time.Now().Before(end) && !c.RefuseNotices {

@@ -10,8 +10,6 @@
 
 **What failed.** We first demanded a notice in each question that it names. One whose voter had voted in another then barred the command for good, as another model showed.
 
-**Left.** A keeper cannot read the notices in its copy. If all of a town's keepers destroy their secrets with an archive from before a notice, that notice can no longer be archived (*archive-has-no-date*).
-
 **Cost.** One more step for a vote without paper.
 
 **Tests.** `TestEachNoticeInAReplicaMustBeInTheArchive`, which does not compile without the fix, and `TestSecretsStayWhileAnyCountCouldNeedThem`, which fails. Three tests now certify before they destroy.

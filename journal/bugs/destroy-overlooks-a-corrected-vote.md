@@ -8,6 +8,6 @@
 
 **Fix.** The command follows the row of corrections back. Each question that was not put again must be final in its own vote's archive, sealed as withdrawn, or abandoned.
 
-**Cost.** After a correction the command needs `--replaced`. That vote's archive is not held against its replicas' logs, so a recount that came after it goes unseen.
+**Cost.** After a correction the command needs `--replaced`.
 
 **Test.** `vault.TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal`. Without the check, five of its seven cases fail.

@@ -16,6 +16,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/boards"
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/keeper"
 	"referendum/internal/node/municipal/notices"
 	"referendum/internal/node/replica"
 	"referendum/internal/node/returns"
@@ -30,24 +31,34 @@ const askFor = 5 * time.Second
 // No archive can show that of itself. So it is held against each replica among the copies, which
 // will never serve its log again, and against each district that still runs.
 func CheckCurrent(ctx context.Context, archive *audit.Archive, offices *remote.Client, copies []Copy, abandoned []int) error {
-	m, office := archive.Manifest(), copies[0].server.Office
-	held, err := readHoldings(ctx, archive, office, abandoned)
+	held, err := readHoldings(ctx, archive, copies[0].server.Office, abandoned)
 	if err != nil {
 		return err
 	}
+	if err := held.checkReplicas(copies); err != nil {
+		return err
+	}
+	return held.checkDistricts(ctx, offices)
+}
+
+func (h holdings) checkReplicas(copies []Copy) error {
+	m := h.Manifest()
 	for _, c := range copies {
 		if c.data == "" {
 			continue
 		}
 		lacking, seen := "", map[sig.PublicKey]federation.Lanes{}
-		if err := replica.ReadSaved(disklog.Dir(c.data), m, c.server, func(saved []byte) { lacking = cmp.Or(held.lacks(saved, seen), lacking) }); err != nil {
+		if err := replica.ReadSaved(disklog.Dir(c.data), m, c.server, func(saved []byte) { lacking = cmp.Or(h.lacks(saved, seen), lacking) }); err != nil {
 			return fmt.Errorf("comparing the archive with %s: %w", c.data, err)
 		}
 		if lacking != "" {
 			return fmt.Errorf("the archive lacks %s, which is in %s: start the office's replicas, and get the archive again", lacking, c.data)
 		}
+		if err := h.checkKept(c); err != nil {
+			return err
+		}
 	}
-	return held.checkDistricts(ctx, offices)
+	return nil
 }
 
 // holdings are what an archive has of all that follows the seals, in the referenda that need an office.
@@ -120,13 +131,36 @@ func (h holdings) lacks(saved []byte, seen map[sig.PublicKey]federation.Lanes) s
 		// It was logged for at least one of its new lanes. In the others its voter may have voted.
 		news := notice.Lanes &^ seen[notice.Credential]
 		seen[notice.Credential] |= news
-		mayBeAbandoned := slices.ContainsFunc(m.Offices[h.office].ReferendaOf(news), func(referendum int) bool { return h.districts[referendum] == nil })
+		mayBeAbandoned := slices.ContainsFunc(m.Offices[h.office].ReferendaOf(news), h.isAbandoned)
 		if news != 0 && news&h.notices[notice.Credential] == 0 && !mayBeAbandoned {
 			return "the notice of a voter who was kept out"
 		}
 	}
 	return ""
 }
+
+// checkKept looks for later notices in the copies that a replica keeps, since no town is rebuilt or ready without its keepers.
+// It sees only each entry's size, so now and then it asks for a new archive needlessly.
+func (h holdings) checkKept(c Copy) error {
+	m := h.Manifest()
+	for _, town := range m.Witnessed(c.server) {
+		upTo := h.NoticesUpTo(town)
+		if upTo == 0 || slices.ContainsFunc(m.Offices[town].Questions(), h.isAbandoned) {
+			continue
+		}
+		sizes, err := keeper.SizesAfter(disklog.Dir(c.data), m, c.server, town, upTo)
+		if err != nil {
+			return fmt.Errorf("comparing the archive with %s: %w", c.data, err)
+		}
+		if slices.ContainsFunc(sizes, notices.MayBeOfSize) {
+			return fmt.Errorf("the archive may lack the notice of a voter who was kept out at %s, whose log is kept in %s: "+
+				"take a later archive from that town, or get the archive again while it and its keepers run", m.Offices[town].ID, c.data)
+		}
+	}
+	return nil
+}
+
+func (h holdings) isAbandoned(referendum int) bool { return h.districts[referendum] == nil }
 
 // checkDistricts takes any replica's word for a longer book, since a majority has signed its total.
 func (h holdings) checkDistricts(ctx context.Context, offices *remote.Client) error {

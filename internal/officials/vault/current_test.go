@@ -8,14 +8,18 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/api"
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/node/boards"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/keeper"
 	"referendum/internal/node/municipal/notices"
 	"referendum/internal/node/returns"
+	"referendum/internal/node/witness"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	rt "referendum/record/recordtest"
@@ -132,4 +136,48 @@ func TestADamagedLogShowsNoArchiveToBeCurrent(t *testing.T) {
 	if err := CheckCurrent(t.Context(), archive, nil, copies, []int{0, 1}); err == nil || !strings.Contains(err.Error(), "damaged") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// The town is stopped, so only the keeper's copy, which it cannot read, shows the notice.
+func TestAKeepersSecretsStayWhileTheArchiveLacksANotice(t *testing.T) {
+	t.Parallel()
+	const town, top = 0, 1
+	f := federationtest.New(federationtest.Flat(40))
+	m, n, box := f.Manifest, publictest.Start(t, f), record.NewBox(f.Manifest, town, 0)
+	box.Close(federationtest.Closes, true)
+	n.SealLog(box.Seal())
+	n.SealParent(top, 0)
+	notice := []record.KeptOut{record.SignKeptOut(m, town, new(f.Credentials[town][0].Key()), federation.Lane(0))}
+	download := func(dir string, applied uint64, said, served int) *audit.Archive {
+		o := n.Offices[town]
+		o.Change(func() {
+			o.Standing = []api.ReferendumStatus{{ID: m.Referenda[0].ID, KeptOut: &api.KeptOutStatus{Notices: said}}}
+			o.Applied, o.Referenda[0].KeptOut = applied, notice[:served]
+		})
+		must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+		return must.Get(audit.OpenArchive(dir))
+	}
+	dir := t.TempDir()
+	download(dir, 1, 0, 0)
+	old, fresh := download(dir, 2, 1, 0), download(t.TempDir(), 2, 1, 1)
+	n.StopOffice(town)
+
+	c := Copy{server: federation.ReplicaID{Office: top}, data: t.TempDir()}
+	var records []disklog.Record
+	var head chain.Head
+	size := len(wire.AppendList(wire.AppendU32([]byte{notices.EntryMark}, 1), notice, record.AppendKeptOut))
+	for _, size := range []int{size, size, size + 1} {
+		sealed := make([]byte, size+chain.Overhead)
+		head = chain.Next(head, 1, sealed)
+		records = append(records, disklog.Record{Head: head.Append([]byte{1}), Body: sealed})
+	}
+	file := must.Get(disklog.OpenRecords(disklog.Dir(c.data), keeper.FileName(town), m, c.server))
+	must.Do(file.Write(file.Start(), append(records, disklog.Record{Head: witness.Memory{}.Append([]byte{2})})))
+	must.Do(file.Close())
+
+	if err := CheckCurrent(t.Context(), old, n.Client(), []Copy{c}, nil); !strings.Contains(fmt.Sprint(err), "kept out at M0") {
+		t.Errorf("with the old archive: %v", err)
+	}
+	must.Do(CheckCurrent(t.Context(), fresh, n.Client(), []Copy{c}, nil))
+	must.Do(CheckCurrent(t.Context(), old, n.Client(), []Copy{c}, []int{0}))
 }

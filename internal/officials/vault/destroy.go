@@ -20,6 +20,7 @@ type Copy struct {
 	Path   string
 	server federation.ReplicaID // of a backup, only the office
 	data   string               // the directory of its replica's log of this vote, if it has one
+	dir    string               // in which it was found, unless it is a backup
 	// remains is what the file keeps: a replica's signing key, which opens nothing.
 	// Of a backup nothing remains.
 	remains []byte
@@ -99,7 +100,7 @@ func copiesAt(m *federation.Manifest, path string) (copies []Copy, _ error) {
 		if err != nil && !errors.Is(err, federation.ErrDestroyed) {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
-		copies = append(copies, Copy{file, id, dataOf(m, path), federation.Secrets{Key: s.Key}.Encode()})
+		copies = append(copies, Copy{file, id, dataOf(m, path), path, federation.Secrets{Key: s.Key}.Encode()})
 	}
 	return copies, nil
 }

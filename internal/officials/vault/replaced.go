@@ -47,8 +47,8 @@ func Corrected(m *federation.Manifest, earlier []audit.Source) (chain []audit.So
 
 // CheckReplaced is [CheckFinal] for the votes that a correction has replaced, which have the same secrets.
 // A question of theirs may have closed before the withdrawal, and then its count stands. So each that
-// was not put again must be final, void, or among the abandoned ids.
-func CheckReplaced(ctx context.Context, m *federation.Manifest, corrected []audit.Source, office int, abandoned []string, now time.Time) error {
+// was not put again must be final, void, or among the abandoned ids. Its archive must have all that the copies' replicas have.
+func CheckReplaced(ctx context.Context, m *federation.Manifest, corrected []audit.Source, office int, abandoned []string, now time.Time, copies ...Copy) error {
 	later := []*federation.Manifest{m}
 	for _, vote := range corrected {
 		old := vote.Manifest()
@@ -57,14 +57,33 @@ func CheckReplaced(ctx context.Context, m *federation.Manifest, corrected []audi
 				return slices.ContainsFunc(later, func(m *federation.Manifest) bool { return setup.PutsAgain(m, old, referendum) })
 			})
 			givenUp := slices.DeleteFunc(slices.Clone(standing), func(referendum int) bool { return !slices.Contains(abandoned, old.Referenda[referendum].ID) })
-			if _, err := checkTotals(ctx, vote, then, standing, givenUp, now); err != nil {
+			if _, err := checkTotals(ctx, vote, then, slices.Clone(standing), givenUp, now); err != nil {
 				return fmt.Errorf("the vote that was corrected has a question that was not put again: %w\n"+
 					"If it was withdrawn and never sealed, give it as --abandon", err)
+			}
+			counted := slices.DeleteFunc(standing, func(referendum int) bool { return slices.Contains(givenUp, referendum) })
+			if err := checkOldReplicas(ctx, vote, then, counted, copies); err != nil {
+				return fmt.Errorf("of the vote that was corrected, %w", err)
 			}
 		}
 		later = append(later, old)
 	}
 	return nil
+}
+
+// checkOldReplicas is [CheckCurrent] for some referenda of a corrected vote, whose offices run no more.
+func checkOldReplicas(ctx context.Context, vote audit.Source, office int, counted []int, copies []Copy) error {
+	archive, isArchive := vote.(*audit.Archive)
+	if !isArchive || len(counted) == 0 {
+		return nil
+	}
+	others := slices.DeleteFunc(concerning(vote.Manifest(), office), func(referendum int) bool { return slices.Contains(counted, referendum) })
+	held, err := readHoldings(ctx, archive, office, others)
+	for i := 0; i < len(copies) && err == nil; i++ {
+		old, _ := copiesAt(vote.Manifest(), copies[i].dir) // it may be of another vote
+		err = held.checkReplicas(old)
+	}
+	return err
 }
 
 // counterpart finds an office in another manifest of a corrected vote, or returns -1. It may have a new id, or new keys.

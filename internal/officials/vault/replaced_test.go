@@ -1,6 +1,8 @@
 package vault
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,9 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/node/disklog"
+	"referendum/internal/node/returns"
+	"referendum/internal/officials/setup"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -46,4 +51,38 @@ func TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal(t *testing.T) {
 	n.SealLog(box.Seal())
 	n.File(recordtest.Certified(first, must.Get(record.NewBook(first.Manifest, 1, 1).Certify(n.Offices[1].Referenda[1].Seal, ""))))
 	expect("", 0, nil, noArchive{second}, n.Client())
+}
+
+func TestSecretsStayWhileACorrectedVotesArchiveLacksARecount(t *testing.T) {
+	t.Parallel()
+	const town, top = 0, 1
+	spec := federationtest.Flat(40)
+	f := federationtest.New(spec)
+	m, n, box := f.Manifest, publictest.Start(t, f), record.NewBox(f.Manifest, town, 0)
+	spec.Referenda, spec.Replaces = []federation.DraftReferendum{{ID: "park", Question: "A park?"}}, m.Hash
+	correction := federationtest.New(spec).Manifest
+	box.Close(federationtest.Closes, true)
+	n.SealLog(box.Seal())
+	seal := n.SealParent(top, 0)
+	var archives []audit.Source
+	var certificate record.Filing
+	for i, yes := range []uint64{20, 15} {
+		n.File(recordtest.Returned(f, recordtest.Revised(recordtest.PaperCount(f, "M0", yes, 35-yes, 0), i+1)))
+		certificate = recordtest.Certified(f, must.Get(n.Offices[top].Referenda[0].Book.Certify(seal, "")))
+		n.File(certificate)
+		dir := t.TempDir()
+		must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+		archives = append(archives, must.Get(audit.OpenArchive(dir)))
+	}
+	entry := record.AppendFiling(seal.Statement.Append([]byte{returns.EntryMark, 6}), certificate)
+	d := setup.Directory{Path: t.TempDir()}
+	must.Do(os.WriteFile(d.ManifestFile(), m.Encode(), 0o600))
+	must.Do(os.WriteFile(filepath.Join(d.Path, "secrets"), f.Secrets[top][0].Encode(), 0o600))
+	must.Do(os.Rename(stoppedWith(t, m, top, disklog.LogFile, entry).data, d.DataDir()))
+	_, copies, err := FindCopies(correction, []string{d.Path}, m)
+	must.Do(err)
+	if err := CheckReplaced(t.Context(), correction, archives[:1], top, nil, time.Now(), copies...); err == nil || !strings.Contains(err.Error(), "lacks a certificate") {
+		t.Errorf("with the old archive: %v", err)
+	}
+	must.Do(CheckReplaced(t.Context(), correction, archives[1:], top, nil, time.Now(), copies...))
 }

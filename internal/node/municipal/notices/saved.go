@@ -11,3 +11,10 @@ func In(data []byte) []record.KeptOut {
 	}
 	return notices
 }
+
+// MayBeOfSize reports whether an entry of notices can be so many bytes long.
+func MayBeOfSize(size int) bool {
+	size -= len(encode(0, nil))
+	one := len(record.AppendKeptOut(nil, record.KeptOut{}))
+	return size > 0 && size <= perEntry*one && size%one == 0
+}

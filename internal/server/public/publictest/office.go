@@ -28,6 +28,7 @@ type Office struct {
 	Pool        Pool
 	Judged      []record.Outcome
 	Standing    []api.ReferendumStatus // for its status
+	Applied     uint64                 // likewise
 	// OnDeclare receives what is submitted to a parent.
 	OnOrder   func(*record.Order) (done bool, err error)
 	OnNotify  func(record.Notice) (done bool, err error)
@@ -54,7 +55,7 @@ type Published struct {
 func (o *Office) status() api.Status {
 	o.Lock()
 	defer o.Unlock()
-	return api.Status{Ready: true, Clock: time.Now(), Referenda: o.Standing}
+	return api.Status{Ready: true, Clock: time.Now(), Referenda: o.Standing, Applied: o.Applied}
 }
 
 // OnSeal implements public.Source.
