@@ -12,4 +12,4 @@
 
 **Cost.** With a last call of 8 s an amended office closes 7 s late, and liars can vote blind until then. With the default last call there is none.
 
-**Tests.** `TestAnAmendmentCostsNoSlowVoterHerVote` fails without the longer wait. On processes the three are now served. The client's change has no test of its own.
+**Tests.** `TestAnAmendmentCostsNoSlowVoterHerVote` fails without the longer wait. On processes the three are now served. `TestAKeyThatWasLearntMeanwhileIsNotFetchedAgain` fails without the client's change.

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { openArchive } from "../src/archive.js";
+import { decideGroup } from "../src/groups.js";
 import { recount } from "../src/recount.js";
 import { signedList, townWeight, version } from "./federation.js";
 import { referendum, written } from "./programs.js";
@@ -62,3 +63,13 @@ if (version >= 5) lie("a parent hides non-voters", /TOP.*not the sum/, { seal: {
 if (version >= 5) lie("a town that is cut short twice", /TOWN.*several were cut short/, { seal: cutShort(2) });
 lie("a close at no time", /TOWN.*time does not exist/, { seal: { TOWN: change("1970-01-01", "1970-02-30") } });
 lie("a parent's close", /MID.*slot of TOWN/, { seal: { MID: change("sealed ", "closed 1970-01-01T00:00:02Z\nsealed ") } });
+
+test("a withdrawn tie-break holds up only a group that needs it", () => {
+  /** @param {string} ground */
+  const firm = (ground) => ({ ground, byAll: false, byPaper: false, withdrawn: false, mayHold: false });
+  for (const mayHold of [false, true]) {
+    const tieBreak = { ...firm("carried"), byAll: true, withdrawn: true, mayHold };
+    assert.equal(decideGroup([firm("carried"), firm("outvoted"), tieBreak]).adopted, "initiative");
+    assert.equal(decideGroup([firm("carried"), firm("carried"), tieBreak]).adopted, mayHold ? "awaits_paper" : "withdrawn");
+  }
+});

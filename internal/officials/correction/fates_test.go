@@ -3,6 +3,7 @@ package correction
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -181,6 +182,17 @@ func TestACorrectionNeedsItsOwnSupplement(t *testing.T) {
 		}
 		if tracer.checkSupplement(t.Context(), 0, roll, []clerk.Row{own, {Key: sig.PublicKey{1}, Added: true}}) == nil {
 			t.Error("the row of an earlier vote is taken")
+		}
+	}
+}
+
+// Her ballot stays in the box, so she must not pass for one who has no vote.
+func TestACancelledPaperKeyStaysOnTheRoll(t *testing.T) {
+	key := federation.NewPaperKey(rand.NewChaCha8([32]byte{}))
+	for _, cause := range []record.Cause{record.Died, record.Other} {
+		tracer := &tracer{towns{0: {Cancellations: []record.Cancellation{{Credential: key, Cause: cause}}}}, map[int]*letters{}}
+		if got := must.Get(tracer.fateOf(t.Context(), 0, key)); got != residents.OnPaper {
+			t.Errorf("after %q her fate is %v", cause, got)
 		}
 	}
 }
