@@ -12,6 +12,7 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/base/figure"
+	"referendum/internal/node/returns"
 	"referendum/internal/officials/canvass"
 	"referendum/internal/officials/setup"
 	"referendum/record"
@@ -143,15 +144,12 @@ func fileReturns(ctx context.Context, counter canvass.Counter, drafts []canvass.
 	for i, err := range counter.File(ctx, drafts) {
 		d := drafts[i]
 		fmt.Fprintf(stdout, "%s (%s), %s: ", d.Town.Name(m), d.Town.ID(m), m.Referenda[d.Referendum].ID)
-		switch {
-		case errors.Is(err, api.ErrRefused):
-			fmt.Fprintf(stdout, "NOT FILED: %v\n", err)
-		case err != nil:
-			fmt.Fprintf(stdout, "NOT KNOWN to be filed: %v\n", err)
-		default:
-			fmt.Fprintln(stdout, describeDraft(m, d))
-			filed = append(filed, d)
+		if err != nil {
+			fmt.Fprintln(stdout, whyNotFiled(err))
+			continue
 		}
+		fmt.Fprintln(stdout, describeDraft(m, d))
+		filed = append(filed, d)
 	}
 	underWay := counter.Follow(ctx, filed)
 	switch {
@@ -163,6 +161,16 @@ func fileReturns(ctx context.Context, counter canvass.Counter, drafts []canvass.
 	}
 	fmt.Fprintf(stdout, "The district has %s.\n", figure.CountOf(uint64(len(filed)), "return"))
 	return nil
+}
+
+func whyNotFiled(err error) string {
+	switch {
+	case errors.Is(err, api.ErrRefused):
+		return fmt.Sprint("NOT FILED: ", err)
+	case strings.Contains(err.Error(), returns.EmbargoWords):
+		return "NOT TAKEN yet by its office: " + returns.EmbargoWords + ". Run this again once all have closed."
+	}
+	return fmt.Sprint("NOT KNOWN to be filed: ", err)
 }
 
 // printCount shows officials the figures that they are about to sign.

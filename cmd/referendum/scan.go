@@ -96,7 +96,7 @@ func (r *reading) readList(ctx context.Context, path string, books []string) err
 		fmt.Fprintln(os.Stderr, note)
 	}
 	r.open(pile.Name)
-	if err := r.add(pile.Scans); err != nil {
+	if err := r.add(pile.Scans); err != nil && r.Name != pile.Name { // or else it is the same pile, with another place's book
 		return err
 	}
 	for some := range slices.Chunk(pile.Scans, scansAtOnce) {

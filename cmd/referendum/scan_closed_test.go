@@ -67,3 +67,19 @@ func TestNoGoodCardIsRefusedForTheDesksBookOrItsScannersSuffix(t *testing.T) {
 	v.write("pile", cards[1]+"\t"+cards[2]+"\r"+cards[3]+"\r\n")
 	v.expect(v.run(scan), "3 ACCEPT")
 }
+
+// The places of a shared box each have a book.
+func TestAListIsTheSameTrayWhicheverBooksAreGiven(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	f, v := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}), &vote{shell: newShell(t)}
+	cards := openDesk(t, f, v.dir)
+	v.run("grep -hv '^2,' *book.csv >town && grep -hv '^1,' *book.csv >hamlet")
+	v.write("pile", cards[1]+"\n"+cards[2]+"\n")
+	const scan = "referendum desk scan --office M0 --key desk.key --list pile --poll-book "
+	for book, want := range map[string]string{"town": "ACCEPT  1", "hamlet": "ACCEPT  2"} {
+		printed, _ := v.try(scan + book)
+		v.expect(printed, want, "1 REFUSE")
+	}
+	v.expect(v.run(scan+"town --poll-book hamlet"), "2 REPEAT")
+}

@@ -47,7 +47,7 @@ func (r *Registry) file(f record.Filing, knowsSigners bool) (done bool, _ error)
 	}
 	switch {
 	case r.Embargoed != nil && r.Embargoed(referendum):
-		return false, fmt.Errorf("%w: it publishes no count while another town may be taking ballots", api.ErrNotReady)
+		return false, fmt.Errorf("%w: %s", api.ErrNotReady, EmbargoWords)
 	case !r.mayPropose(f):
 	case knowsSigners:
 		r.propose(encodeFiling(f, seal), f)
@@ -138,3 +138,6 @@ func (s *shelf) lacks(filings []record.Filing) []record.Filing {
 func (r *Registry) signedOf(filings []record.Filing) []record.Filing {
 	return slices.DeleteFunc(filings, func(f record.Filing) bool { return f.CheckSigned(r.m) != nil })
 }
+
+// EmbargoWords say why an office does not take a filing yet.
+const EmbargoWords = "it publishes no count while another town may be taking ballots"

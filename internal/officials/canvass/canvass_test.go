@@ -219,7 +219,10 @@ func TestReturnsThatWereStuckInAnOfficeOverturnNothing(t *testing.T) {
 		must.Do(o.enter(t, viaHeader+"M0,,1200,700,500,0,,\n", false))
 		must.Do(o.enter(t, viaHeader+"M0,,1200,701,499,0,,Recount\n", true))
 		o.down = map[int]bool{0: !townAnswers}
-		must.Do(o.enter(t, last, true))
+		if !townAnswers {
+			o.expectRefusal(t, last, true, "leave out --recount")
+		}
+		must.Do(o.enter(t, last, townAnswers))
 		clear(o.down)
 		for _, stuck := range o.books[0].Filings() {
 			must.Do(o.books[o.m.Top].Add(stuck))

@@ -78,6 +78,7 @@ func joinCounts(m *federation.Manifest, given []Row) (rows []Row, faults []error
 }
 
 // guests returns, by host, the towns that name it: in the rows, or else in their standing returns.
+// Those whose returns cannot be read stay as the host's own has them.
 func (k *Knowledge) guests(rows []Row) map[subject][]record.Guest {
 	stated := map[subject]Row{}
 	for _, book := range k.books {
@@ -85,6 +86,15 @@ func (k *Knowledge) guests(rows []Row) map[subject][]record.Guest {
 			if f.Return != nil && f.Return.Host != nil {
 				latest := k.latest(f.Return.Referendum, f.Return.Town)
 				stated[subject{latest.Referendum, latest.Town}] = Row{Host: latest.Host, Received: latest.Received, SetAside: latest.SetAside}
+			}
+		}
+	}
+	for _, row := range rows {
+		if last := k.latest(row.Referendum, row.Town); last != nil && !k.hasDistrict(row.Referendum) {
+			for _, guest := range last.Guests {
+				if k.latest(row.Referendum, guest.Town) == nil {
+					stated[subject{row.Referendum, guest.Town}] = Row{Host: &row.Town, Received: guest.Ballots}
+				}
 			}
 		}
 	}
@@ -100,6 +110,10 @@ func (k *Knowledge) guests(rows []Row) map[subject][]record.Guest {
 		}
 	}
 	return guests
+}
+
+func (k *Knowledge) hasDistrict(referendum int) bool {
+	return k.books[shelf{k.m.Referenda[referendum].District, referendum}] != nil
 }
 
 func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, error) {
@@ -140,6 +154,10 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 			f.Received, f.Registered, f.Unregistered())
 	}
 	r, err := record.NewReturn(m, f)
+	if err != nil && f.Count != nil && f.Count.Ballots() > f.Received && !k.hasDistrict(f.Referendum) {
+		return Draft{}, fmt.Errorf("it counts %d ballots beyond its own %d, and %s cannot be asked whose they are. Try again when it answers, or give those towns' rows in the same sheet",
+			f.Count.Ballots()-f.Received, f.Received, m.Offices[m.Referenda[f.Referendum].District].ID)
+	}
 	if err != nil {
 		return Draft{}, explain(m, f, err)
 	}

@@ -133,3 +133,27 @@ func TestASheetHasNoRulingThatItsFirstMakesNeedless(t *testing.T) {
 	o.expectRefusal(t, first+"M1,41,21,20,0,0,0,,,Admitted\n", true, "would show how those were cast")
 	must.Do(o.enter(t, first, true))
 }
+
+func TestNoRecountPassesByTheOnlyOfficeThatHasTheReturn(t *testing.T) {
+	t.Parallel()
+	o := newVillages()
+	o.down[o.m.Top] = true
+	must.Do(o.enter(t, viaHeader+"M0,,1199,700,499,0,,\n", false))
+	o.down = map[int]bool{0: true}
+	o.expectRefusal(t, viaHeader+"M0,1200,1200,700,500,0,TOP,A late envelope\n", true, "could show a choice")
+}
+
+func TestAHostKeepsItsGuestsWhileTheDistrictIsDown(t *testing.T) {
+	t.Parallel()
+	const host = rulingHeader + "M0,94,51,50,0,,,,,\n"
+	o := newVillages()
+	must.Do(o.enter(t, rulingHeader+"M1,7,,,,,,M0,,\n", false))
+	o.down[o.m.Top] = true
+	o.expectRefusal(t, host, false, "TOP cannot be asked")
+	o.down[o.m.Top] = false
+	must.Do(o.enter(t, host, false))
+	o.down[o.m.Top] = true
+	if err := o.enter(t, host, false); err != nil {
+		t.Errorf("the same return again: %v", err)
+	}
+}

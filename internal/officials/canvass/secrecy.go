@@ -60,8 +60,9 @@ func (k *Knowledge) checkSecrecy(r *record.Return, published []*record.Return, m
 	if r.Count == nil {
 		return nil
 	}
-	if unread := r.Revision == 1 && r.HandedTo == r.Town.Office && !k.knowsAll(r.Referendum, r.Town); unread && recount && r.Reason != "" {
-		return errors.New("no office that answers has the return that this is to supersede, so the two could show a choice. Try again when the others are back")
+	if unread := r.Revision == 1 && !k.knowsAll(r.Referendum, r.Town); unread && recount && r.Reason != "" {
+		return errors.New("no office that answers has the return that this is to supersede, so the two could show a choice. Try again when the others are back. " +
+			"If there was none, or it is lost for good, leave out --recount")
 	}
 	district := k.m.Referenda[r.Referendum].District
 	if hosts := k.formerHosts(r.Referendum, r.Town, r.Guests); len(hosts) > 0 && k.books[shelf{district, r.Referendum}] == nil {

@@ -94,12 +94,12 @@ func ReadPile(path string, books []string) (*Pile, error) {
 	return pile, nil
 }
 
-// name leaves out what is nobody's card, which changes no answer.
+// name leaves out what is no card. It counts one that these books lack, since the list may be read again with others.
 func (p *Pile) name() {
 	var lines []string
 	for _, scan := range p.Scans {
-		if scan.Row.ID != "" {
-			lines = append(lines, cmp.Or(scan.Row.Card, scan.Row.ID)+"\n")
+		if card := cmp.Or(scan.Row.Card, scan.Row.ID, plainCard(scan.Text)); card != "" {
+			lines = append(lines, card+"\n")
 		}
 	}
 	slices.Sort(lines)
