@@ -33,8 +33,12 @@ func (c *reinstateCmd) undo(ctx context.Context, d *desk, row clerk.Row, standin
 	if done, err := d.give(ctx, &c.signing, order); !done {
 		return err
 	}
-	fmt.Fprintf(stdout, "%s has undone the cancellation of resident %v, whose letter is good again for all that is still open.\n"+
-		"  If a ballot of theirs was held, the cancellation withdrew it, and they must vote again.\n", c.Office, row)
+	if federation.IsPaperKey(standing.Credential) {
+		fmt.Fprintf(stdout, "%s has undone the cancellation of resident %v, who has no letter in this vote.\n", c.Office, row)
+	} else {
+		fmt.Fprintf(stdout, "%s has undone the cancellation of resident %v, whose letter is good again for all that is still open.\n"+
+			"  If a ballot of theirs was held, the cancellation withdrew it, and they must vote again.\n", c.Office, row)
+	}
 	if len(standing.Paper) > 0 {
 		fmt.Fprintf(stdout, "  The resident stays registered for paper in %s, which cannot be undone.\n", strings.Join(standing.Paper, ", "))
 	}
@@ -67,8 +71,8 @@ func (c *admitCmd) Run(ctx context.Context) error {
 		return err
 	}
 	m, admission := d.client.Manifest(), record.Admission{Credential: row.Key}
-	if c.New {
-		err = d.book.CheckOnNoRoll(m, row)
+	if c.New || clerk.IsLetterless(c.Moved) {
+		err = d.book.CheckOnNoRoll(m, d.office, row, c.Moved)
 	} else {
 		admission.Departure, err = d.departure(ctx, c.Moved)
 	}
@@ -87,7 +91,7 @@ func (c *admitCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("the resident is admitted, but is not in the poll book's supplement, so run this again: %w", err)
 	}
 	fmt.Fprintf(stdout, "%s has admitted resident %v. The letter %s is now good. Hand it to the resident unopened.\n", c.Office, row, c.Letter)
-	for i := 0; !c.New && i < len(admission.Departure.Used); i++ {
+	for i := 0; admission.Departure != nil && i < len(admission.Departure.Used); i++ {
 		if referendum := admission.Departure.Used[i]; m.Offices[d.office].Holds(referendum) {
 			fmt.Fprintf(stdout, "  It has no vote on %s, since the resident had none left.\n", m.Referenda[referendum].ID)
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -29,6 +30,7 @@ func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 	c.cancelAndWithdraw()
 	c.skipSteps()
 	c.correct()
+	c.admitOneWhoWasLeftOut()
 	c.checkTheNewVote()
 	c.guide.checkAllRan(t)
 }
@@ -195,7 +197,7 @@ func (c correcting) checkTheNewVote() {
 	c.run("referendum cancel " + onPaper + " --cause died" + desk + twoKeys)
 	c.expect(c.run("referendum voted "+onPaper+desk), `with the cause "died"`)
 	for range 2 {
-		c.expect(c.run("referendum reinstate "+onPaper+desk+twoKeys), "stays registered for paper")
+		c.expect(c.run("referendum reinstate "+onPaper+desk+twoKeys), "has no letter", "stays registered for paper")
 	}
 	c.run("referendum cancel " + late + " --cause paper" + desk + twoKeys)
 	c.expect(c.run("referendum list paper --referendum rail"+desk), onPaper, "3 of the 59 residents")
@@ -253,4 +255,89 @@ func TestATownThatIsOffHidesNoWithdrawal(t *testing.T) {
 		printed, _ := v.try("referendum results")
 		return strings.Contains(printed, "officials withdrew the vote")
 	})
+}
+
+// The list still has at NORTH a resident whom its correction left out. She is alive after all, and lives in ISLE.
+func (c correcting) admitOneWhoWasLeftOut() {
+	at := func(town string) string {
+		return fmt.Sprintf(" --office %s --poll-book %s/corrected-voters/pollbook.csv --manifest corrected%s", strings.ToUpper(town), town, twoKeys)
+	}
+	const admit, letGo = "referendum admit reserve-3 --name Anna --id " + dead, "referendum cancel " + dead + " --cause moved --to "
+	c.expectFailure(admit+" --new"+at("isle"), "at NORTH")
+	printed, _ := c.try(letGo + "ISLE" + at("north"))
+	moved := regexp.MustCompile(` --moved \S+`).FindString(printed)
+	if moved == "" {
+		c.t.Fatalf("NORTH does not let her go: %s", printed)
+	}
+	c.expectFailure(strings.Replace(admit, dead, lostLetter, 1)+moved+at("isle"), "another id")
+	c.expectFailure(admit+moved+at("south"), "another id")
+	c.expectFailure(letGo+"SOUTH"+at("north"), "ISLE may admit")
+	c.expectFailure(admit+" --new"+at("north"), "ISLE may admit")
+	c.expectFailure("referendum cancel 6 --cause moved --to ISLE"+at("north"), "it has resident "+lostLetter)
+	c.expectFailure("referendum cancel 77777 --cause moved --to ISLE"+strings.Replace(at("north"), "corrected-", "", 1), "another vote")
+	c.expect(c.run(admit+moved+at("isle")), "is now good")
+}
+
+// The others have set up a correction that NORTH, which has a cancellation, could not.
+func TestAFalseWithoutOrdersBarsNoTrueCorrection(t *testing.T) {
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
+	v.prepare(12 * time.Hour)
+	v.open()
+	v.run("referendum cancel " + dead + " --cause died" + northDesk + twoKeys)
+	v.follow(readGuide(t, "corrections.md"), "Withdraw the vote")
+	handIn := func(place, manifest, earlier, out string) {
+		v.run(fmt.Sprintf("referendum roll import residents.csv --office %[1]s --corrects %[3]s --earlier %[2]s/%[4]s --out %[2]s/%[5]s && cp %[2]s/%[5]s/roll rolls/%[1]s",
+			strings.ToUpper(place), place, manifest, earlier, out))
+	}
+	setUp := func(office, manifest string) string {
+		rolls := map[string]string{"north": ownRoll, "south": sharedRolls, "isle": "--roll isle/voters/roll"}[office]
+		return fmt.Sprintf("referendum init %[1]s/%[2]s --keys %[1]s/keys %[3]s --manifest %[2]s --fingerprint '%[4]s'",
+			office, manifest, strings.ReplaceAll(rolls, "/voters", "/"+manifest+"-voters"), v.fingerprint)
+	}
+	handIn("north", "manifest", "voters", "true-voters")
+	v.handInRolls("/voters", "/plain-voters")
+	others := []string{"south", "hamlet", "isle"}
+	for _, place := range others {
+		handIn(place, "manifest", "voters", "stale-voters")
+		handIn(place, "manifest", "voters", "skipped-voters")
+	}
+	v.stop("", syscall.SIGTERM)
+	v.expectFailure(v.freezeWithoutOrders(), "may have cancelled letters")
+	for _, office := range []string{"lv", "south", "isle"} {
+		v.run(setUp(office, "skipped"))
+	}
+	freeze := strings.Replace(freezeAnew, "--out skipped", "--replaces skipped", 1)
+	v.run("cp north/true-voters/roll rolls/NORTH")
+
+	// A town that has set it up cannot pass over it.
+	v.run("for p in south hamlet isle; do cp $p/stale-voters/roll rolls/$(echo $p | tr a-z A-Z); done")
+	v.fingerprint = exampleFingerprint.FindString(v.run(freeze + "--out stale --key deputy.key --without-orders NORTH,SOUTH,ISLE"))
+	v.expectFailure(setUp("isle", "stale")+" --without-orders", "does not keep its cancellations")
+
+	for _, office := range []string{"lv", "south", "isle"} {
+		for i := range 3 {
+			v.run(fmt.Sprintf("referendum serve %s/skipped/replica-%d\n", office, i))
+		}
+	}
+	for _, office := range []string{"LV", "SOUTH", "ISLE"} {
+		v.await("the order", func() bool {
+			return v.succeeds("referendum leave-out NORTH --manifest skipped --office " + office + twoKeys)
+		})
+	}
+	for _, town := range []string{"SOUTH", "ISLE"} {
+		v.await("the withdrawal", func() bool {
+			return v.succeeds("referendum withdraw " + town + " --reason Misprint --manifest skipped" + twoKeys)
+		})
+	}
+	for _, place := range others {
+		handIn(place, "skipped", "skipped-voters", "true-voters")
+	}
+	freeze += "--out true --key organiser.key"
+	v.expectFailure(freeze, "no roll keeps the cancellations of NORTH")
+	v.fingerprint = exampleFingerprint.FindString(v.run(freeze + " --without-orders NORTH"))
+	for _, office := range []string{"north", "lv", "south", "isle"} {
+		v.run(setUp(office, "true"))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -35,12 +36,11 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 		return Row{}, err
 	}
 	row := Row{ID: id, Name: name, Key: spare.Key, Card: spare.Card, Waiver: spare.Waiver, Added: true}
-	loose := residents.Loosely(id)
 	for _, other := range b.Rows {
 		switch {
 		case other.Added && other.ID == row.ID && other.Key == row.Key:
 			return other, nil
-		case unspaced(other.ID) == unspaced(row.ID), residents.Loosely(other.ID) == loose && compareNames(name, other.Name) != otherName:
+		case row.isOf(other.ID, other.Name):
 			return Row{}, fmt.Errorf("resident %v has a letter already", other)
 		case other.Key == row.Key && other.Name != "":
 			return Row{}, fmt.Errorf("the letter %s is that of resident %v", spareID, other)
@@ -49,14 +49,31 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 	return row, nil
 }
 
-// CheckOnNoRoll refuses a resident whom this place's list had at another place of the vote.
-func (b *PollBook) CheckOnNoRoll(m *federation.Manifest, newcomer Row) error {
-	place, row, err := residents.EnrolledElsewhere(m, filepath.Dir(b.path), residents.Person{ID: newcomer.ID, Name: newcomer.Name})
-	if place != "" {
-		return fmt.Errorf("the list of residents had the id %s at %s: have that give `cancel --cause moved`, and admit the resident with --moved. "+
-			"If it says that the resident has neither a letter nor a paper ballot, delete the row %s from %s", newcomer.ID, place, row, residents.ElsewhereName)
+// CheckOnNoRoll refuses a resident who may have a vote at another place. If this place's list
+// had them at one, it takes the departure from that one's [PollBook.LetGo] for an office.
+func (b *PollBook) CheckOnNoRoll(m *federation.Manifest, office int, newcomer Row, departure string) error {
+	if _, gone, err := b.goneTo(newcomer.ID); err != nil || gone != "" {
+		return cmp.Or(err, errGone(gone))
+	}
+	if err := b.checkNoPaperElsewhere(func(p residents.Person) bool { return newcomer.isOf(p.ID, p.Name) }); err != nil {
+		return err
+	}
+	place, err := residents.EnrolledElsewhere(m, filepath.Dir(b.path), residents.Person{ID: newcomer.ID, Name: newcomer.Name})
+	from, _, _ := strings.Cut(departure, noLetter)
+	switch {
+	case err != nil:
+	case place != "" && federation.FoldID(place) != federation.FoldID(from):
+		return fmt.Errorf("the list of residents had the id %s at %s: have that give `cancel --cause moved`, even if it has left the resident out, "+
+			"and admit the resident with --moved", newcomer.ID, place)
+	case departure != "" && !strings.EqualFold(departure, letterless(m, from, office, newcomer.ID)):
+		return errors.New("that text for --moved is mistyped, or was given for another id, office or vote")
 	}
 	return err
+}
+
+// isOf reports whether a row is of some resident, who may have been typed otherwise.
+func (r Row) isOf(id, name string) bool {
+	return unspaced(id) == unspaced(r.ID) || residents.Loosely(id) == residents.Loosely(r.ID) && compareNames(r.Name, name) != otherName
 }
 
 // Sender stands for a newcomer in an admission, so that the office confirms a spare for the same resident at any desk, and for no other.

@@ -9,6 +9,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/known"
 	"referendum/internal/officials/residents"
+	"referendum/merkle"
 )
 
 func TestAPastedIDGetsNoSecondLetter(t *testing.T) {
@@ -35,7 +36,21 @@ func TestNoMoverFromAnotherRegisterIsAdmittedAsANewcomer(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "voters")
 	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n1,Ada\n"), Office: "M0"}, 1, dir))
 	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n2,Ben\n"), Office: "M1"}, 1, dir+"-of-M1"))
-	if must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, Row{ID: "2", Name: "Ben"}) == nil {
+	if must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, 0, Row{ID: "2", Name: "Ben"}, "") == nil {
 		t.Error("a resident of M1 gets a second letter")
 	}
+}
+
+func TestAResidentWithAnotherTownsPaperBallotIsNoNewcomer(t *testing.T) {
+	dir, ben := filepath.Join(t.TempDir(), "voters"), residents.Person{ID: "2", Name: "Ben"}
+	list := residents.List{Reader: strings.NewReader("id,name\n1,Ada\n2,Ben\n"), Office: "M0"}
+	list.Earlier = residents.Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[residents.Person]residents.Fate{
+		{ID: "1", Name: "Ada"}: residents.KeepsLetter, ben: residents.PaperElsewhere,
+	}}
+	must.Get(residents.Import(t.Context(), list, 1, dir))
+	book := must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName)))
+	if book.CheckOnNoRoll(twoTowns.Manifest, 0, Row{ID: ben.ID, Name: ben.Name}, "") == nil {
+		t.Error("he gets a letter beside his paper ballot")
+	}
+	must.Do(book.CheckOnNoRoll(twoTowns.Manifest, 0, Row{ID: "3", Name: "Cy"}, ""))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/merkle"
@@ -31,7 +32,8 @@ func (c Correction) check(follows map[string][]merkle.Hash) (replaced [32]byte, 
 	for id, roots := range follows {
 		for _, root := range roots {
 			followed[root] = true
-			if oldRolls[root] == "" {
+			// A place that never set up a correction still has the cancellations of the vote before it.
+			if skipped := excused[id] && old.Replaces != [32]byte{}; oldRolls[root] == "" && !skipped {
 				faults = append(faults, fmt.Sprintf("the roll of %s was made for a correction, and --replaces does not name the manifest that it corrects", id))
 			}
 		}
@@ -69,13 +71,15 @@ func (c Correction) excused(old *federation.Manifest) (map[string]bool, error) {
 	return excused, nil
 }
 
-// goesWithout returns the replaced manifest's offices that have a place whose new roll follows none. The correction has passed its check.
+// goesWithout returns the replaced manifest's offices that have a place whose new roll follows none of its own. The correction has passed its check.
 func (c Correction) goesWithout(follows map[string][]merkle.Hash) (offices []int) {
 	if len(c.WithoutOrders) == 0 {
 		return nil
 	}
+	oldRolls := handedIn(c.Replaces)
 	for id, roots := range follows {
-		if office, tookPart := c.Replaces.OfficeOfPlace(id); tookPart && len(roots) == 0 {
+		kept := slices.ContainsFunc(roots, func(root merkle.Hash) bool { return oldRolls[root] != "" })
+		if office, tookPart := c.Replaces.OfficeOfPlace(id); tookPart && !kept {
 			offices = append(offices, office)
 		}
 	}
@@ -108,6 +112,29 @@ func CheckOrdersKept(m *federation.Manifest, rolls []*federation.Roll, dirs ...s
 			return fmt.Errorf("this office set up the vote that the manifest replaces, but the roll of %s was not made with `referendum roll import --corrects`, "+
 				"so the dead and those with a paper ballot have new letters. "+
 				"Give --without-orders only if that place is new, or its replicas never ran", rolls[anew].Label().Office)
+		}
+	}
+	return nil
+}
+
+// checkNoneSkipped lets an office's rolls pass over a correction only if it never set that up. They must then follow the last vote that it did.
+func checkNoneSkipped(m *federation.Manifest, rolls []*federation.Roll, dirs ...string) error {
+	for _, dir := range dirs {
+		l, err := readRecord(servedPath(filepath.Join(dir, officeRecord)))
+		if err != nil {
+			return err
+		}
+		for _, roll := range rolls {
+			follows, due := roll.Label().Follows, l.behindMissed(m, time.Now())
+			if l.knows(m.Replaces) && len(follows) > 0 { // any other is for CheckOrdersKept
+				due = []string{fmt.Sprintf("%x", m.Replaces)}
+			}
+			for _, vote := range due {
+				if !slices.ContainsFunc(follows, func(root merkle.Hash) bool { return l.rolls[fmt.Sprintf("%x", root[:])].manifest == vote }) {
+					return fmt.Errorf("this office set up the vote whose fingerprint starts with %.4s, but the roll of %s does not keep its cancellations.\n%s",
+						vote, roll.Label().Office, HowToCorrect)
+				}
+			}
 		}
 	}
 	return nil

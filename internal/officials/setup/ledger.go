@@ -140,7 +140,7 @@ func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
 		return nil
 	}
 	if m.Replaces != [32]byte{} {
-		l.replaced = append(l.replaced, fmt.Sprintf("%x", m.Replaces))
+		l.replaced = append(append(l.replaced, l.behindMissed(m, now)...), fmt.Sprintf("%x", m.Replaces))
 	}
 	asked := questionsOf(m)
 	for _, earlier := range l.questions {
@@ -157,6 +157,20 @@ func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
 		l.questions = append(l.questions, asked...)
 	}
 	return nil
+}
+
+// behindMissed returns the open votes that a new manifest puts again, if it corrects one which the ledger has missed.
+func (l *ledger) behindMissed(m *federation.Manifest, now time.Time) (votes []string) {
+	if m.Replaces == [32]byte{} || l.knows(m.Replaces) || l.knows(m.Hash) {
+		return nil
+	}
+	asked := questionsOf(m)
+	for _, earlier := range l.questions {
+		if earlier.closes > now.Unix() && !slices.Contains(l.replaced, earlier.manifest) && slices.ContainsFunc(asked, earlier.isSameAs) {
+			votes = append(votes, earlier.manifest)
+		}
+	}
+	return slices.Compact(votes)
 }
 
 func questionsOf(m *federation.Manifest) (questions []question) {

@@ -51,6 +51,9 @@ func (s Service) Begin() error {
 			return err
 		}
 	}
+	if err := checkNoneSkipped(s.Manifest, s.Rolls, s.SecretsDir, s.ManifestDir); err != nil {
+		return err
+	}
 	files := map[merkle.Hash]string{}
 	for i, roll := range s.Rolls {
 		files[roll.Root()] = s.RollFiles[i]
