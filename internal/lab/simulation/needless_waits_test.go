@@ -166,12 +166,33 @@ func TestAFailoverAfterTheHearingHidesNoOutage(t *testing.T) {
 func TestVillagesThatMisreadASign(t *testing.T) {
 	t.Parallel()
 	for name, seed := range map[string]uint64{
-		"a liar follows a pause at a busy village": 2006641,
-		"dead connections seem to outlive a lull":  2000880,
+		"a liar follows a pause at a busy village":        2006641,
+		"dead connections seem to outlive a lull":         2000880,
+		"a slow voter's last frame comes after last call": 3000084,
+		"the power fails while served voters are missing": 3001133,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			closeBothWays(t, seed, drawVillage(seed))
 		})
 	}
+}
+
+// A proxy fails, and fewer than three of its voters have hung up by the close. So many also drop out on a calm evening.
+func TestAVillageWaitsForAFewBehindAFailedProxy(t *testing.T) {
+	t.Parallel()
+	for seed, failure := range map[uint64]string{2005084: "[12]", 2006075: "1", 3000021: "32"} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			known.Bug(t, "outage-without-a-trace", `breaches=\[q0:unserved=`+failure+`\(voter \d+\)\]`, `breaches=\[\]`)
+			closeBothWays(t, seed, drawVillage(seed))
+		})
+	}
+}
+
+// Twenty-six come back over 18 s, as they would through a narrow link. A whole way back follows the last.
+func TestAVillageClosesOnceItsStragglersCanBeBack(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "stragglers-pass-for-a-narrow-link", `breaches=\[q0:closed-late=([\d.]+ms|1\.\d+s)\]`)
+	closeBothWays(t, 2000435, drawVillage(2000435))
 }

@@ -21,10 +21,11 @@ type blackout struct {
 	logged  []int        // those whom an earlier leader had named, as far as the log knows
 	forgot  smallset.Set // the replicas that have restarted since an earlier leader could name any
 
-	spoke   time.Duration // when a voter last did
-	lull    door.Trouble  // the last span in which none did
-	against int           // how many connections have outlived it
-	keptOut int           // how many newcomers say that they could make none in it
+	spoke    time.Duration // when a voter last did
+	onItsWay time.Duration // how long before that the last frame was sent
+	lull     door.Trouble  // the last span in which none did
+	against  int           // how many connections have outlived it
+	keptOut  int           // how many newcomers say that they could make none in it
 
 	unhindered map[int]time.Duration // when the first got through after the office's own trouble, by place on the roll
 }
@@ -44,8 +45,9 @@ func (l *Line) noteVoter(v *voter) {
 		b.missing.judgeAt = now + timing.Tick
 	}
 	if now-b.spoke >= shutOut {
-		l.noteLull(door.Trouble{Began: b.spoke, Ended: now})
+		l.noteLull(door.Trouble{Began: b.spoke - b.onItsWay, Ended: now})
 	}
+	b.onItsWay = min(v.pace.RoundTrip/2, now-b.spoke+b.onItsWay)
 	b.spoke, v.spoke = now, now
 }
 

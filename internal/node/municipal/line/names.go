@@ -20,11 +20,15 @@ func (l *Line) nameOf(index int) int {
 	return index << 1
 }
 
-// stillExpected returns the places of those named who have not been answered since, or were staying although they were held.
+// missedServed is set in the name of one who went missing in an outage after its answer, which it may never have got.
+const missedServed = 1 << 30
+
+// stillExpected returns the places of those named who have not been answered since, or were expected in spite of an answer.
 func (l *Line) stillExpected(names []int) (places []int) {
 	for _, name := range names {
-		index, wasHeld := name>>1, name&1 != 0
-		if index < l.Roll.Len() && name == l.nameOf(index) && (wasHeld || l.Box.Spent(index)&^l.Box.Closed() == 0) {
+		wasAnswered := name&(missedServed|1) != 0
+		name &^= missedServed
+		if index := name >> 1; index < l.Roll.Len() && name == l.nameOf(index) && (wasAnswered || l.Box.Spent(index)&^l.Box.Closed() == 0) {
 			places = append(places, index)
 		}
 	}
@@ -68,7 +72,11 @@ func (l *Line) nameLine() {
 	}
 	var names []int
 	for _, index := range sample(places) {
-		names = append(names, l.nameOf(index))
+		name := l.nameOf(index)
+		if b.missing.out && b.missing.lost[index].served {
+			name |= missedServed
+		}
+		names = append(names, name)
 	}
 	if b.namedAt = now; !slices.Equal(names, b.named) {
 		b.named = names
