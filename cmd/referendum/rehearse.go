@@ -18,7 +18,7 @@ import (
 )
 
 type rehearseCmd struct {
-	Scenario string         `arg:"" optional:"" type:"existingfile" help:"The scenario. The default is a built-in town that takes half a minute."`
+	Scenario string         `arg:"" optional:"" type:"existingfile" help:"The scenario. The default is a built-in town that takes about a minute."`
 	Dir      string         `placeholder:"DIR" help:"Keep the manifest, the replicas' disks and logs, and history.jsonl here. It replaces an earlier rehearsal there. Without it, nothing is kept."`
 	Report   string         `placeholder:"FILE" help:"Write the report here, as JSON. With --hosts, write this machine's partial report."`
 	Archive  string         `placeholder:"DIR" help:"Download the public data here at the end, for audit to recount offline."`
