@@ -93,7 +93,7 @@ func (c *listCmd) sayOwed(ctx context.Context, source api.Source, resident clerk
 	if client, live := source.(*remote.Client); live {
 		office, _ := client.Manifest().OfficeOfPlace(c.Office) // its parts have been read
 		standing, err := (&desk{office: office, client: client, timeout: c.Timeout}).look(ctx, resident)
-		if since = standing.StillOwed(); err != nil || since == "" {
+		if since = standing.StillOwed(resident); err != nil || since == "" {
 			return err
 		}
 	}

@@ -87,8 +87,8 @@ func (c *votedCmd) print(d *desk, row clerk.Row, standing clerk.Standing) error 
 			fmt.Fprintf(stdout, "  %s: has voted\n", id)
 		case slices.Contains(standing.NotAsked, id):
 			fmt.Fprintf(stdout, "  %s: has no vote\n", id)
-		case slices.Contains(row.OwedIDs(m), id) && standing.StillOwed() != "":
-			fmt.Fprintf(stdout, "  %s: is registered for paper, but got no ballot in the withdrawn vote; %s\n", id, standing.StillOwed())
+		case slices.Contains(row.OwedIDs(m), id) && standing.StillOwed(row) != "":
+			fmt.Fprintf(stdout, "  %s: is registered for paper, but got no ballot in the withdrawn vote; %s\n", id, standing.StillOwed(row))
 		case slices.Contains(standing.Paper, id):
 			fmt.Fprintf(stdout, "  %s: has not voted online, and is registered for paper\n", id)
 		default:

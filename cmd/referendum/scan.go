@@ -16,6 +16,7 @@ import (
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
+	"referendum/sig"
 )
 
 // scansAtOnce is how many cards are registered before their lines are printed.
@@ -44,8 +45,9 @@ type reading struct {
 	clerk.Tray
 	verdicts map[clerk.Verdict]int
 	keyFile  string
-	note     *clerk.TrayNote // nil until the tray has its name
-	unnoted  bool            // it could not be written
+	pending  map[sig.PublicKey]bool // the cards without an answer; the zero key stands for one that was not recognised
+	note     *clerk.TrayNote        // nil until the tray has its name
+	unnoted  bool                   // it could not be written
 }
 
 func (c *deskScanCmd) Run(ctx context.Context) error {
@@ -77,6 +79,7 @@ func (c *deskScanCmd) begin() (*reading, error) {
 		return nil, err
 	}
 	r := &reading{Tray: clerk.Tray{Office: office, Name: c.Tray, Timeout: c.Timeout}, verdicts: map[clerk.Verdict]int{}, keyFile: c.Key}
+	r.pending = map[sig.PublicKey]bool{}
 	if r.Key, err = setup.ReadKey(c.Key); err != nil {
 		return nil, err
 	}
@@ -169,6 +172,12 @@ func (r *reading) register(ctx context.Context, scans []clerk.Scan) (trouble err
 	for i := range scans {
 		verdict, line := scans[i].Verdict()
 		r.verdicts[verdict]++
+		if key := scans[i].Row.Key; verdict == clerk.Unknown {
+			r.pending[key] = true
+		} else if scans[i].Line == 0 { // a clerk scans a misread card again at once
+			delete(r.pending, key)
+			delete(r.pending, sig.PublicKey{})
+		}
 		text, trouble = fmt.Appendln(text, line), cmp.Or(trouble, scans[i].Err)
 	}
 	_, err := stdout.Write(text)
@@ -203,7 +212,7 @@ func (r *reading) saveNote(finished bool) {
 
 func (r *reading) finish(err error) error {
 	if r.note != nil {
-		r.saveNote(err == nil && r.verdicts[clerk.Unknown] == 0)
+		r.saveNote(err == nil && len(r.pending) == 0)
 	}
 	var counts []string
 	for _, verdict := range clerk.Verdicts {

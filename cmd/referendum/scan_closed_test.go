@@ -45,6 +45,11 @@ func TestATraysNameServesNoOtherPile(t *testing.T) {
 	v.expect(v.run(scan+"<monday"), "REPEAT  1", "REPEAT  2")
 	v.expect(v.run(scan+"--list grown"), "REPEAT  1", "ACCEPT  3")
 
+	// A card that is misread, and scanned again, leaves no tray open.
+	misread := strings.Replace(scan, "post", "misread", 1)
+	v.try("(echo NOREAD; cat monday) | " + misread)
+	v.expectFailure(misread+"<tuesday", "this is another pile")
+
 	// A session is killed after its first answer, and another finishes the tray.
 	killed := strings.Replace(scan, "post", "killed", 1)
 	v.run("coproc { exec " + killed + "; }; desk=$!; echo " + cards[4] + " >&${COPROC[1]}; read -u ${COPROC[0]}; kill -9 $desk")

@@ -1,6 +1,8 @@
 package clerk
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,12 +14,21 @@ import (
 type Ballots struct {
 	Owed []string // the ids of questions
 	Had  []Question
+	// Wordings has the [Wording] of each that they have had, since a correction may use an id for another question.
+	Wordings []string
+	// Ended is the cause for which they had lost the right to vote, if any.
+	Ended record.Cause
 }
 
 // A Question is one of an earlier vote, by ids.
 type Question struct{ ID, District string }
 
-const hadMark, districtMark = "had:", "@"
+const hadMark, districtMark, wordingMark, endedMark = "had:", "@", "text:", "cancelled:"
+
+// Wording stands for a question's district and text.
+func Wording(m *federation.Manifest, q *federation.Referendum) string {
+	return fmt.Sprintf("%.6x", sha256.Sum256([]byte(m.Offices[q.District].ID+" "+q.Question)))
+}
 
 // Ballots reads the row's.
 func (r Row) Ballots() (b Ballots) {
@@ -25,6 +36,10 @@ func (r Row) Ballots() (b Ballots) {
 		if question, had := strings.CutPrefix(word, hadMark); had {
 			id, district, _ := strings.Cut(question, districtMark)
 			b.Had = append(b.Had, Question{id, district})
+		} else if wording, found := strings.CutPrefix(word, wordingMark); found {
+			b.Wordings = append(b.Wordings, wording)
+		} else if cause, found := strings.CutPrefix(word, endedMark); found {
+			b.Ended = record.Cause(cause)
 		} else {
 			b.Owed = append(b.Owed, word)
 		}
@@ -38,6 +53,12 @@ func (b Ballots) Words() []string {
 	for _, q := range b.Had {
 		had = append(had, hadMark+q.ID+districtMark+q.District)
 	}
+	for _, wording := range b.Wordings {
+		had = append(had, wordingMark+wording)
+	}
+	if b.Ended != "" {
+		had = append(had, endedMark+string(b.Ended))
+	}
 	slices.Sort(had)
 	return slices.Compact(append(slices.Sorted(slices.Values(b.Owed)), had...))
 }
@@ -47,6 +68,9 @@ func (b Ballots) Words() []string {
 func (r Row) OwedIDs(m *federation.Manifest) (ids []string) {
 	b := r.Ballots()
 	for _, q := range m.Questions() {
+		if slices.Contains(b.Wordings, Wording(m, &q)) {
+			continue
+		}
 		if slices.Contains(b.Owed, q.ID) || len(b.Had) > 0 && !slices.ContainsFunc(b.Had, func(had Question) bool { return had.mayBe(m, &q) }) {
 			ids = append(ids, q.ID)
 		}
@@ -63,9 +87,18 @@ func (had Question) mayBe(m *federation.Manifest, q *federation.Referendum) bool
 	return !exists || m.Covers(district, q.District) || m.Covers(q.District, district)
 }
 
+// endedEarlier returns the cause of a corrected vote's cancellation that officials have not undone in this one, if any.
+func (s *Standing) endedEarlier(row Row) record.Cause {
+	if s.Reinstated > 0 {
+		return ""
+	}
+	return row.Ballots().Ended
+}
+
 // StillOwed says what became of the ballots of [Row.OwedIDs]. It is empty once they are handed out.
-func (s *Standing) StillOwed() string {
+func (s *Standing) StillOwed(row Row) string {
 	switch {
+	case s.endedEarlier(row) != "":
 	case len(s.Cancellations) == 0:
 		return "`cancel --cause paper` hands it out, once"
 	case s.Cancellations[0].Cancel.Cause == record.Paper:

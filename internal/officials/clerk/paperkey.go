@@ -16,6 +16,9 @@ func (s *Standing) forPaperKey(m *federation.Manifest, office int, row Row, g Gr
 	if g.Cause.CanBeUndone() {
 		return orderOnce(m, office, record.Cancellation{Credential: row.Key, Cause: g.Cause, Reinstated: s.Reinstated}, g, sent)
 	}
+	if cause := s.endedEarlier(row); cause != "" {
+		return nil, fmt.Errorf("the withdrawn vote cancelled the resident, with the cause %q. If that was wrong, cancel them so again, and then give `reinstate`", cause)
+	}
 	here := &m.Offices[office]
 	isAskedHere := func(referendum int) bool {
 		return here.Holds(referendum) && !slices.Contains(s.NotAsked, m.Referenda[referendum].ID)

@@ -60,6 +60,7 @@ func TestAPaperKeyGetsOnlyWhatItIsOwed(t *testing.T) {
 		{"rail road", paper("road"), false}, {"rail road", Ground{Cause: record.Paper, Paper: 2, closed: 1}, true},
 		{"pool", move, true}, {"road", move, false}, {"road", Ground{Cause: record.Died}, true}, {"road", Ground{Cause: record.Lost}, false},
 		{"had:rail", paper("road"), true}, {"had:rail", paper("rail", "road"), false}, {"had:rail", move, true}, {"had:pool", move, false},
+		{"had:rail cancelled:died", paper("road"), false}, {"had:rail cancelled:died", move, false},
 		{"had:railway", paper("rail"), false}, {"road had:railway", paper("road"), true},
 		{"had:school@" + m.Offices[0].ID, move, true}, {"had:baths@" + m.Offices[1].ID, move, false},
 	} {

@@ -196,3 +196,33 @@ func TestACancelledPaperKeyStaysOnTheRoll(t *testing.T) {
 		}
 	}
 }
+
+// She has had paper for the second of two questions.
+func TestAPaperVotersRowKeepsWhatBarsHer(t *testing.T) {
+	vote := func(referenda ...federation.DraftReferendum) *federation.Manifest {
+		spec := federationtest.Flat(30)
+		spec.Referenda = referenda
+		return federationtest.New(spec).Manifest
+	}
+	m := vote(federation.DraftReferendum{ID: "q1", Question: "A railway?"}, federation.DraftReferendum{ID: "q2", Question: "A road?"})
+	corrected := func(row clerk.Row, causes ...record.Cause) clerk.Row {
+		orders := new(api.FinalOrders)
+		for _, cause := range causes {
+			orders.Cancellations = append(orders.Cancellations, record.Cancellation{Credential: row.Key, Cause: cause})
+			if cause == record.Paper {
+				orders.Paper = map[sig.PublicKey]federation.Lanes{row.Key: m.Offices[0].LanesOf(1)}
+			}
+		}
+		earlier := residents.Earlier{Owed: map[residents.Person][]string{}}
+		(&tracer{under{towns{0: orders}, m}, map[int]*letters{}}).follow(t.Context(), 0, row, residents.OnPaper, &earlier)
+		return clerk.Row{Key: federation.NewPaperKey(rand.NewChaCha8([32]byte{})), Owed: strings.Join(earlier.Owed[residents.Person{}], " ")}
+	}
+	row := corrected(corrected(clerk.Row{Key: sig.PublicKey{1}}, record.Paper, record.Other))
+	if row.Ballots().Ended != record.Other || corrected(row, record.Other, "").Ballots().Ended != "" {
+		t.Errorf("her cancellation does not last just until it is undone: %q", row.Owed)
+	}
+	renumbered := vote(federation.DraftReferendum{ID: "q1", Question: "A road?"})
+	if row.OwedIDs(renumbered) != nil || !slices.Equal(row.OwedIDs(m), []string{"q1"}) {
+		t.Errorf("she is owed %v, and %v once the road is q1", row.OwedIDs(m), row.OwedIDs(renumbered))
+	}
+}

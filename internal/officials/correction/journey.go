@@ -61,6 +61,32 @@ func (t *tracer) owed(ctx context.Context, row clerk.Row, stays []stay) (words [
 	return b.Words(), doubt
 }
 
+// bars returns the words that keep a resident from ballots which [tracer.owed] would leave them.
+func (t *tracer) bars(ctx context.Context, row clerk.Row, stays []stay) []string {
+	m, b := t.Manifest(), clerk.Ballots{Wordings: row.Ballots().Wordings}
+	switch cause, ordered := t.lettersOf(ctx, stays[0].office).ended[stays[0].letter]; {
+	case !ordered:
+		b.Ended = row.Ballots().Ended
+	case cause.CanBeUndone():
+		b.Ended = cause
+	}
+	for _, s := range stays {
+		o, l := &m.Offices[s.office], t.lettersOf(ctx, s.office)
+		for _, referendum := range o.Questions() {
+			if had := l.err != nil || l.lanes[s.letter]&o.LanesOf(referendum) != 0; had && hasOwnWords(m, &m.Referenda[referendum]) {
+				b.Wordings = append(b.Wordings, clerk.Wording(m, &m.Referenda[referendum]))
+			}
+		}
+	}
+	return b.Words()
+}
+
+func hasOwnWords(m *federation.Manifest, q *federation.Referendum) bool {
+	return !slices.ContainsFunc(m.Referenda, func(other federation.Referendum) bool {
+		return other.ID != q.ID && other.District == q.District && other.Question == q.Question
+	})
+}
+
 // homes returns the ids under which a register may list somebody who has moved to an office.
 func homes(o *federation.Office) []string {
 	ids := []string{federation.FoldID(o.ID)}

@@ -46,12 +46,21 @@ func (s *Snapshot) hearReturns() {
 	}
 }
 
+func (s *Snapshot) hasCount(referendum int) bool {
+	for town := range s.counted {
+		if town.referendum == referendum {
+			return true
+		}
+	}
+	return false
+}
+
 // owing returns an office's own towns that have yet to make their returns. One that is silent may have ballots if any paper is expected.
 func (s *Snapshot) owing(referendum int, o *Office, paperExpected bool) []record.Town {
 	m, said := s.Manifest, o.Says(s.Manifest.Referenda[referendum].ID)
 	polls, uncounted := record.HasPaperPolls(m, referendum), false
 	switch {
-	case !m.Offices[o.Index].Municipal(), said != nil && (said.OnPaper == nil || said.PaperWithdrawn && len(s.counted) == 0): // a withdrawn town matters only to a count that goes on
+	case !m.Offices[o.Index].Municipal(), said != nil && (said.OnPaper == nil || said.PaperWithdrawn && !s.hasCount(referendum)): // a withdrawn town matters only to a count that goes on
 		return nil
 	case said != nil:
 		uncounted = *said.OnPaper > cmp.Or(said.Returns, &api.ReturnsStatus{}).Ballots

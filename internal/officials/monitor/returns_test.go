@@ -53,3 +53,26 @@ func TestItLeadsFromThePaperBallotsToTheCertificate(t *testing.T) {
 	expect(rt.Certified(f, must.Get(book.Certify(seal, ""))), "", "50.0%")
 	expect(returned(rt.Revised(rt.PaperCount(f, "B", 20, 36, 0), 2)), "", "since rail was certified")
 }
+
+func TestAnotherQuestionsReturnMakesNoWithdrawnOneDue(t *testing.T) {
+	closes := time.Now().Add(-time.Minute)
+	spec := federationtest.Spec{Offices: []federationtest.Office{{ID: "TOP"}, {ID: "A", Parent: "TOP", Voters: 100}}}
+	for _, id := range []string{"rail", "road"} {
+		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{ID: id, Opens: closes.Add(-time.Hour), Closes: closes, PaperCloses: closes})
+	}
+	f := federationtest.New(spec)
+	sealed, book := rt.RollUp(f, 0, func(int) record.Filling { return rt.Sealed(f, 0, 1, 0, 0, 0) }), record.NewBook(f.Manifest, 0, 0)
+	must.Do(book.Add(rt.Returned(f, rt.PaperCount(f, "A", 20, 20, 0))))
+	r := replicas{Federation: f, recorded: sealed, change: func(name string, s *api.Status) bool {
+		s.Referenda = append(s.Referenda, api.ReferendumStatus{ID: "road", Phase: s.Referenda[0].Phase})
+		if strings.HasPrefix(name, "A/") {
+			s.Referenda[1].OnPaper, s.Referenda[1].PaperWithdrawn = new(uint64(40)), true
+		} else {
+			s.Referenda[0].Returns = new(api.NewReturnsStatus(f.Manifest, book, sealed[0].Seal.Seal))
+		}
+		return true
+	}}
+	if got := r.poll(t, nil).View(0).Referenda[1].Returns; got != nil {
+		t.Errorf("it awaits %q", got.Awaited)
+	}
+}
