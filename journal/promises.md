@@ -959,3 +959,10 @@ A model that had not written guarantees.md compared it, at 829f7cf7, with those 
 | 0.8.0 | Two officials can add newcomers whom nobody can check, and state false paper figures | 0.8.0 had neither newcomers nor paper returns |
 
 One sentence promised too much: that a desk registers nobody without the card. A desk of 0.9.0, or one delegated `--without-cards`, [still can](bugs/stolen-desk-key.md). The promise and the trust assumptions now say so.
+
+## Tests changed with the last fixes to archives and returns
+
+| Test | Change |
+| --- | --- |
+| `audit.TestDownloadResumesAfterACutAtAnyPoint` | Each attempt may ask each replica once for its status, which [a download now needs](bugs/keepers-destroy-loses-a-notice.md). The bound on each file is the same |
+| `canvass.TestReturnsThatWereStuckInAnOfficeOverturnNothing` | It expected a recount of an unread return to be filed, which [can show a choice](bugs/lists-and-returns-with-something-unread.md). It now demands the refusal, and files the same return without `--recount` |

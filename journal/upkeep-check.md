@@ -81,7 +81,7 @@ The 37 that ended had 811 faults and 39,121 receipts. None was lost or doubled, 
 | 501, 504, 523 | The results said that the outcome could change, where the checker said that it could not | Each had a seal with `cut-short`, which has entered `could_change` since that rule was written. We did not change the rule or repeat the votes |
 | 43 | Two punctual voters were not served after an outage of their network. The seal counts both | It looks like `outage-without-a-trace`. That seed had passed on earlier builds, so it may be a regression |
 | 510 | In an overload on a narrow link, two punctual voters were not served, and the seal counts only one | Not traced. The simulated voters lagged by 1.7 s |
-| 521 | `list not-served` lacked one resident | She moved away in the second of the close. We did not find out whether the list or the checker is right |
+| 521 | `list not-served` lacked one resident | She moved away in the second of the close. [The list is right](bugs/lists-miss-the-stranded-and-misplace-a-mover.md) to leave out such a mover |
 | 101 | With one liar in each office, a restored town fetched its log and then started anew for six minutes, through 12,000 terms | The lying keeper tells a starting replica that the log is empty, and a candidate what it really knows. We guess that it alone had a note of an entry that never counted. After a restart of all replicas with the true program, the town sealed within a second and the audit passed. That vote's receipts were not checked one by one |
 
 A fix for seed 101 would carry the note that ended an election into the next start, where the fetch can give it up. It is not built.

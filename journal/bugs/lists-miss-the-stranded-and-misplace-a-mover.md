@@ -11,3 +11,7 @@
 **Cost.** None that is known.
 
 **Tests.** `TestAMoverIsNotAskedWhatSheHasUsed`, `TestTheDeadAreNotListedAsNotServed`.
+
+## A mover who is missing from `list not-served`
+
+A storm's checker expects all whom the sealed log lists, whatever orders came after the close. The list is right to differ. On real processes, a resident who was not served and then moved left it, and stood on `list moved` and on her new town's `not-voted`. That town gave her the paper ballot. The seal still counts her, and the reference now says so.
