@@ -128,23 +128,26 @@ func (w *walker) bookOf(ctx context.Context, at place) *record.Book {
 	return nil
 }
 
-// isTop reports whether the audit has no office above this one in a referendum.
+// isTop reports whether the audit has this office in a referendum, and none above it.
 func (w *walker) isTop(at place) bool {
-	return at.office == w.manifest.Referenda[at.referendum].District || !w.selected(w.manifest.Offices[at.office].Parent)
+	return w.selected(at.office) && (at.office == w.manifest.Referenda[at.referendum].District || !w.selected(w.manifest.Offices[at.office].Parent))
 }
 
 func (a auditor) finish(_ context.Context, books map[place]*record.Book) {
 	var wrong []place
 	for at, book := range books {
+		if !a.selected(at.office) {
+			continue
+		}
 		if err := a.checkFilings(at, book, books); err != nil {
 			a.fail(at, invalidError{err})
 			wrong = append(wrong, at)
 		}
 	}
-	for at, book := range books {
+	for at := range books {
 		beneath := func(p place) bool { return p.referendum == at.referendum && a.manifest.Covers(at.office, p.office) }
 		if a.isTop(at) && !slices.ContainsFunc(wrong, beneath) {
-			a.canvass(at, book)
+			a.canvass(at, books)
 		}
 	}
 }
@@ -199,12 +202,25 @@ func (a auditor) checkHandedIn(at place, before *record.Book, f record.Filing) e
 	return before.Judge(f, seal, nil)
 }
 
+// counting returns the book that says which returns count beneath a sealed office, and a seal to read it with. That is
+// the district's, since no other has the certificate, or the returns that were handed in above it.
+func (a auditor) counting(at place, books map[place]*record.Book) (*record.Book, *record.SignedSeal) {
+	district, own := place{a.manifest.Referenda[at.referendum].District, at.referendum}, a.seals[at].seal
+	if book, seal := books[district], a.seals[district].seal; book != nil && (seal != nil || book.LastCertificate() == nil) {
+		return book, cmp.Or(seal, own)
+	}
+	if books[at].Len() > 0 || own.ExpectsPaper(a.manifest) {
+		a.note(at, "the district's returns could not be read, so its paper figures may not be those that count")
+	}
+	return books[at], own
+}
+
 // canvass puts the paper of the audit's top office in the report.
-func (a auditor) canvass(at place, book *record.Book) {
-	seal := a.seals[at].seal
-	if seal == nil {
+func (a auditor) canvass(at place, books map[place]*record.Book) {
+	if a.seals[at].seal == nil {
 		return
 	}
+	book, seal := a.counting(at, books)
 	inForce, canvass, err := book.InForce(seal)
 	if err != nil {
 		a.fail(at, invalidError{err})
@@ -213,11 +229,14 @@ func (a auditor) canvass(at place, book *record.Book) {
 	if later := book.Len() - inForce.Len() - 1; later > 0 {
 		a.note(at, "%d returns came after the certificate, and are no part of the result", later)
 	}
-	if err := cmp.Or(a.checkRegisters(at, inForce), a.checkExcused(at, inForce, book.LastCertificate())); err != nil {
+	if err := cmp.Or(a.checkRegisters(seal.Seal, inForce), a.checkExcused(seal.Seal, inForce, book.LastCertificate())); err != nil {
 		a.fail(at, invalidError{err})
 		return
 	}
 	for office, sum := range canvass.Sums {
+		if !a.manifest.Covers(at.office, office) {
+			continue
+		}
 		below := place{office, at.referendum}
 		a.report.papers[below] = Paper{canvass, book.LastCertificate()}
 		// Too few add no ballot, and a failed office's town may have gone on registering by hand.
@@ -228,9 +247,9 @@ func (a auditor) canvass(at place, book *record.Book) {
 }
 
 // checkRegisters holds the returns that a result rests on against the logs that it counts. No office has checked one that passed it by.
-func (a auditor) checkRegisters(at place, inForce *record.Book) error {
-	for _, r := range inForce.Unchecked(a.seals[at].seal.Seal) {
-		if register, known := a.register(place{r.Town.Office, at.referendum}); known {
+func (a auditor) checkRegisters(seal *record.Seal, inForce *record.Book) error {
+	for _, r := range inForce.Unchecked(seal) {
+		if register, known := a.register(place{r.Town.Office, seal.Referendum}); known {
 			if err := inForce.CheckWithinRegister(r, register); err != nil {
 				return fmt.Errorf("it counts a return although %w", err)
 			}
@@ -240,12 +259,12 @@ func (a auditor) checkRegisters(at place, inForce *record.Book) error {
 }
 
 // checkExcused holds each town that a certificate, which may be nil, goes without against the log of its office.
-func (a auditor) checkExcused(at place, inForce *record.Book, c *record.Certificate) error {
+func (a auditor) checkExcused(seal *record.Seal, inForce *record.Book, c *record.Certificate) error {
 	if c == nil || c.Version1 {
 		return nil
 	}
-	for _, town := range inForce.Owing(a.seals[at].seal.Seal) {
-		if register, known := a.register(place{town.Office, at.referendum}); known {
+	for _, town := range inForce.Owing(seal) {
+		if register, known := a.register(place{town.Office, seal.Referendum}); known {
 			if err := inForce.CheckExcused(town, register); err != nil {
 				return fmt.Errorf("there is a certificate, although %w", err)
 			}

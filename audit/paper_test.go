@@ -235,3 +235,31 @@ func TestTheAuditOfPaperPassesRandomGroups(t *testing.T) {
 		wantFindings(t, report)
 	}
 }
+
+func TestTheAuditOfAPartCountsTheReturnsThatTheDistrictCounts(t *testing.T) {
+	t.Parallel()
+	v := newPaperVote(t, paperSpec())
+	part := audit.Options{Offices: func(office int) bool { return v.Manifest.Covers(province, office) }}
+	dir := t.TempDir()
+	expect := func(source audit.Source, yes uint64, note string) {
+		t.Helper()
+		report := must.Get(audit.Run(t.Context(), source, part))
+		wantFindings(t, report)
+		paper, _ := report.Paper(v.published(province).Seal.Seal)
+		if got := paper.Sums[province].Options; len(got) == 0 || got[0] != yes || !strings.Contains(fmt.Sprint(report.Notes), note) {
+			t.Errorf("it counts %d, and not %d for yes, with the notes %q", got, yes, report.Notes)
+		}
+	}
+	v.file(v.returns(40, 10)...)
+	v.file(rt.Via(rt.Revised(v.returns(30, 10)[2], 2), top))
+	expect(v.Client(), 30, "")
+
+	v.File(v.certificate())
+	v.file(rt.Revised(v.returns(20, 10)[2], 3))
+	expect(v.Client(), 30, "1 returns came after the certificate")
+	must.Get(audit.Download(t.Context(), v.Client(), dir, part))
+	expect(must.Get(audit.OpenArchive(dir)), 30, "1 returns came after the certificate")
+
+	must.Do(os.Remove(filepath.Join(dir, "offices/TOP/referenda/federal/paper")))
+	expect(must.Get(audit.OpenArchive(dir)), 20, "the district's returns could not be read")
+}

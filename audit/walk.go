@@ -101,14 +101,13 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 	return r, nil
 }
 
-// withBooks returns the places whose books are read. The archive of a part needs each district's too, which says which returns count.
+// withBooks returns the places whose books are read. A part needs each district's too, which says which returns count.
 func (w *walker) withBooks(offices []int) map[place]bool {
 	places := map[place]bool{}
 	for _, office := range offices {
 		for _, referendum := range w.referendaOf(office) {
-			if places[place{office, referendum}] = true; w.isDownload() {
-				places[place{w.manifest.Referenda[referendum].District, referendum}] = true
-			}
+			places[place{office, referendum}] = true
+			places[place{w.manifest.Referenda[referendum].District, referendum}] = true
 		}
 	}
 	return places

@@ -62,9 +62,12 @@ func printPaper(w io.Writer, m *federation.Manifest, seal *record.Seal, report *
 		reported := sum.Reported(m.Referenda[seal.Referendum].Options)
 		fmt.Fprintf(w, "  %10d  received: %d blank, %d invalid, %d contested and %d unopened\n", sum.Received, reported.Blank, reported.Invalid, reported.Contested, sum.Unopened)
 	}
+	if seal.Office != m.Referenda[seal.Referendum].District {
+		return
+	}
 	if printDecision(w, m, seal, paper); paper.Certified {
 		fmt.Fprintf(w, "  Officials have certified exactly these figures, in %x.\n", [32]byte(paper.Certificate.Hash()))
-	} else if (sum.Settled > 0 || record.TakesReturns(m) && seal.ExpectsPaper(m)) && seal.Office == m.Referenda[seal.Referendum].District {
+	} else if sum.Settled > 0 || record.TakesReturns(m) && seal.ExpectsPaper(m) {
 		fmt.Fprintln(w, "  That is PROVISIONAL, since officials have not certified it.")
 	}
 }
