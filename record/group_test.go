@@ -7,6 +7,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/record"
 )
 
@@ -115,5 +116,25 @@ func TestNoBallotIsOpenedForAVoidTieBreak(t *testing.T) {
 	must.Do(b.Add(must.Get(record.NewReturn(m, record.Figures{Referendum: tieBreak, Revision: 1, Registered: 2, Received: 2})).Filing()))
 	if _, due := b.MustCount(seal); due || !b.Canvass().Decide(m, seal).IsVoid() {
 		t.Errorf("they must be counted: %v", due)
+	}
+}
+
+func TestNoBallotIsOpenedForATieBreakBetweenRejectedTexts(t *testing.T) {
+	known.Bug(t, "needless-tie-break-is-counted", "2 ballots must be counted, although the group adopts neither")
+	m, tieBreak := federationtest.New(federationtest.WithGroup(federationtest.Flat(900, 2))).Manifest, int(federation.TieBreak)
+	var seals [federation.Roles]*record.Seal
+	var decisions [federation.Roles]record.Decision
+	for referendum, tally := range []record.Tally{online(5, 35, 2), online(6, 34, 2), online(21, 19, 2)} {
+		tally.Tokens = tally.Ballots()
+		seals[referendum] = must.Get(record.Combine(m, referendum, m.Top, []record.Filling{
+			{Seal: &record.SignedSeal{Seal: &record.Seal{Referendum: referendum, Tally: tally}}},
+			{Seal: &record.SignedSeal{Seal: &record.Seal{Referendum: referendum, Office: 1, Tally: online(0, 0, 0)}}},
+		}))
+		decisions[referendum] = record.Decide(m, seals[referendum])
+	}
+	b := record.NewBook(m, m.Top, tieBreak)
+	must.Do(b.Add(must.Get(record.NewReturn(m, record.Figures{Referendum: tieBreak, Revision: 1, Registered: 2, Received: 2})).Filing()))
+	if town, due := b.MustCount(seals[tieBreak]); due {
+		t.Errorf("%d ballots must be counted, although the group adopts %s", b.SumOf(town).Unopened, record.DecideGroup(decisions).Adopted)
 	}
 }
