@@ -84,7 +84,9 @@ func (c *admitCmd) Run(ctx context.Context) error {
 		return err
 	}
 	order.Dispatch.Sender = row.Sender()
-	if done, err := d.give(ctx, &c.signing, order); !done {
+	if done, err := d.give(ctx, &c.signing, order); errors.Is(err, api.ErrRefused) && strings.Contains(err.Error(), "has been issued already") {
+		return c.repeatWithoutSender(ctx, d, order, row)
+	} else if !done {
 		return err
 	}
 	if err := d.book.Add(row); err != nil {
@@ -96,6 +98,22 @@ func (c *admitCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(stdout, "  It has no vote on %s, since the resident had none left.\n", m.Referenda[referendum].ID)
 		}
 	}
+	return nil
+}
+
+// repeatWithoutSender is for a letter that has been issued. The office confirms this form only if 0.9.0 sent it, which named no resident.
+func (c *admitCmd) repeatWithoutSender(ctx context.Context, d *desk, order *record.Order, row clerk.Row) error {
+	ctx, cancel := context.WithTimeout(ctx, d.timeout)
+	defer cancel()
+	order.Dispatch = record.Dispatch{}
+	if err := d.client.Order(ctx, d.office, order); err != nil {
+		return err
+	}
+	if err := d.book.Add(row); err != nil {
+		return err
+	}
+	fmt.Fprintf(stdout, "%s issued the letter %s under an earlier release, which did not note to whom. On your word, this poll book now has it as that of resident %v.\n"+
+		"  Hand out no letter. If somebody else got it, delete that row from %s, and admit this resident with another.\n", c.Office, c.Letter, row, c.PollBook+clerk.AddedSuffix)
 	return nil
 }
 

@@ -10,4 +10,4 @@
 
 **Tests.** `followDeskGuide`, `TestASealedListIsRefusedIfItCouldLackANewcomer`.
 
-**Cost.** An admission that 0.9.0 sent cannot be repeated.
+**Cost.** An admission that 0.9.0 sent is [repeated on the officials' word](old-admission-could-not-be-repeated.md).
