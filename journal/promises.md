@@ -966,3 +966,7 @@ One sentence promised too much: that a desk registers nobody without the card. A
 | --- | --- |
 | `audit.TestDownloadResumesAfterACutAtAnyPoint` | Each attempt may ask each replica once for its status, which [a download now needs](bugs/keepers-destroy-loses-a-notice.md). The bound on each file is the same |
 | `canvass.TestReturnsThatWereStuckInAnOfficeOverturnNothing` | It expected a recount of an unread return to be filed, which [can show a choice](bugs/lists-and-returns-with-something-unread.md). It now demands the refusal, and files the same return without `--recount` |
+
+## A test that demanded a needless refusal
+
+`vault.TestADamagedLogShowsNoArchiveToBeCurrent` demanded a refusal although the damaged entry's effect was saved, which was [a bug](bugs/damaged-log-barred-destruction.md). It flips the same bit, now demands that this passes, and demands the refusal once the effects are gone. The fix's author made this change.

@@ -129,6 +129,34 @@ func (l *Log) IsDamaged() bool {
 	return at > 0 || err != nil
 }
 
+// Salvage shows the data of all entries beyond an index, even those that were replaced, and reads on behind any damage.
+// It reports whether the log can have no others. see must not keep the data.
+func (l *Log) Salvage(beyond uint64, see func(data []byte)) (isAll bool, _ error) {
+	isAll = true
+	for s := l.file.ScanAt(l.file.Start()); ; {
+		payload, err := s.Next(nil)
+		if err != nil {
+			return false, l.file.Wrap(err)
+		}
+		if payload == nil {
+			next, err := l.file.Find(mark, s.Offset())
+			if next == 0 {
+				return isAll, err
+			}
+			s, isAll = l.file.ScanAt(next), false
+			continue
+		}
+		r := wire.NewReader(payload)
+		if kind := r.U8(); kind == recordEntry || kind == recordBare {
+			p, _, data := readEntry(kind, r)
+			isAll = isAll || p.Index <= beyond+1 // it replaces any such entry that damage has hidden
+			if p.Index > beyond {
+				see(data)
+			}
+		}
+	}
+}
+
 // Load reads the file up to its first unsound record.
 func (l *Log) Load() (err error) {
 	l.end, err = l.file.Skim(l.loadRecord)

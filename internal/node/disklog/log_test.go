@@ -102,3 +102,29 @@ func TestOnlyAFlawBeforeTheLastWriteIsDamage(t *testing.T) {
 		must.Do(log.Close())
 	}
 }
+
+func TestSalvageSaysWhetherDamageCanHideALaterEntry(t *testing.T) {
+	dir := t.TempDir()
+	log, _ := load(dir)
+	var ends []int64
+	for i := range uint64(5) {
+		log.Put(disklog.NewEntry(disklog.Position{Term: 1, Index: i + 1}, fmt.Append(nil, i+1)))
+		sync(log)
+		ends = append(ends, log.Synced())
+	}
+	must.Do(log.Close())
+	path := filepath.Join(dir, disklog.LogFile)
+	sound := must.Get(os.ReadFile(path))
+	for at := range ends[3] {
+		damaged := slices.Clone(sound)
+		damaged[at] ^= 1
+		must.Do(os.WriteFile(path, damaged, 0o600))
+		log, _ := load(dir)
+		seen := ""
+		isAll := must.Get(log.Salvage(2, func(data []byte) { seen += string(data) }))
+		if isAll != (at < ends[1]) || isAll && seen != "345" {
+			t.Errorf("with damage at byte %d it shows %q, and calls that all: %v", at, seen, isAll)
+		}
+		must.Do(log.Close())
+	}
+}

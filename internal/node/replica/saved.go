@@ -34,7 +34,11 @@ func ReadSaved(disk disklog.Disk, m *federation.Manifest, id federation.ReplicaI
 		return err
 	}
 	if log.IsDamaged() {
-		return errors.New("its log is damaged: start the replica beside its peers, which mends it")
+		if isAll, err := log.Salvage(applied, see); isAll || err != nil {
+			return err
+		}
+		return errors.New("its log is damaged: start the replica beside its peers, which mends it. " +
+			"Or first destroy the secrets of a majority of the replicas, which compares their logs, and then delete this one's file `log`")
 	}
 	for index := applied + 1; index <= log.History().Last().Index; index++ {
 		e, err := log.Entry(index)

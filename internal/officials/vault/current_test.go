@@ -133,6 +133,10 @@ func TestADamagedLogShowsNoArchiveToBeCurrent(t *testing.T) {
 	log := must.Get(os.ReadFile(path))
 	log[len(log)/4] ^= 1
 	must.Do(os.WriteFile(path, log, 0o600))
+	if err := CheckCurrent(t.Context(), archive, nil, copies, []int{0, 1}); err != nil {
+		t.Errorf("beside the effect of the damaged entry: %v", err)
+	}
+	must.Do(os.Remove(filepath.Join(copies[0].data, disklog.EffectsFile)))
 	if err := CheckCurrent(t.Context(), archive, nil, copies, []int{0, 1}); err == nil || !strings.Contains(err.Error(), "damaged") {
 		t.Errorf("got %v", err)
 	}
