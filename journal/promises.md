@@ -954,6 +954,7 @@ A model that had not written guarantees.md compared it, at 829f7cf7, with those 
 | 0.9.0 | Lost goodbyes delay the totals under any plan, and not only where last call is near the close | The shorter wait lost the voters of a real outage |
 | 0.9.0, 0.8.0 | *nearly-full-network-stays-jammed* breaks the promise that a full office recovers | It is what is left of [a wider bug](bugs/gate-outlasts-a-failover.md) |
 | 0.9.0 | *archive-has-no-date*, *reinstated-ballot-is-dropped*, *leader-changes-a-dispatch* and *one-matter-asked-twice* stand beside promises that named no exception | 0.9.0 had these faults too |
+| 0.9.0 | *stragglers-pass-for-a-narrow-link* breaks "An office closes on time", and *needless-tie-break-is-counted* breaks "Small counts stay secret" | Both were marked after that commit. The first is the price of waiting for voters behind a narrow link |
 | 0.8.0 | An order is published, but one from after the online close is in no sealed log, and one to leave out a keeper is in no record | Paper polls may outlast the seal. Leaving out replaced `vouch` |
 | 0.8.0 | A desk's key ends a resident's online vote by itself, given the card. That took two officials | Postal votes come by the thousand |
 | 0.8.0 | Two officials can add newcomers whom nobody can check, and state false paper figures | 0.8.0 had neither newcomers nor paper returns |
