@@ -35,6 +35,7 @@ type voter struct {
 
 	connected bool
 	stay      door.Stay
+	arrival   []byte // its last join
 	seat      *shuffletest.Seat
 	cheat     *cheat.Cheat
 	run       *run // the last that it was invited to, unless it has been let go
@@ -94,7 +95,18 @@ func (v *voter) join() {
 		a.Signature[0]++
 	}
 	v.connected, v.stay, v.stays = true, door.Stay(len(v.stays)), append(v.stays, v)
-	v.post(door.Joined, a.Encode())
+	v.arrival = a.Encode()
+	v.post(door.Joined, v.arrival)
+}
+
+// copyJoins has the join of some voters' first devices come by a second door, on a connection that they have given up.
+func (o *office) copyJoins(c command) {
+	for _, number := range c.voters() {
+		v := *o.stays[slices.IndexFunc(o.stays, func(v *voter) bool { return v.number == number })]
+		v.connected, v.door, v.stay, o.stays = true, c.number("door"), door.Stay(len(o.stays)), append(o.stays, &v)
+		v.fails = "answer"
+		o.turn(0, func() { v.post(door.Joined, v.arrival) })
+	}
 }
 
 func (v *voter) joinAgain() {

@@ -26,6 +26,7 @@ import (
 //
 //	office roll=N closes=(T,...)  begins afresh, with a lane for each closing time. Its pool has a floor, unless pools=empty
 //	join VOTERS                   such as 1-40; see [office.join] for what may follow
+//	copy VOTERS door=N            has the join of their first devices come again by that door
 //	leave VOTERS [how=HOW]        closes their connections, or has them say "goodbye", or their packets be "stopped"
 //	wait D, until T               let time pass
 //	relays STATE [only=N]         up, silent, dead, forgetful or stuck; see [relayState]
@@ -72,6 +73,8 @@ func (o *office) obey(name string, c command) {
 		o.story.tell("the log has %d entries", o.index)
 	case "join":
 		o.join(c)
+	case "copy":
+		o.copyJoins(c)
 	case "leave":
 		for _, number := range c.voters() {
 			o.turn(0, func() { o.voters[number].leave(endings[first(c.values("how"))]) })

@@ -1,0 +1,13 @@
+# Two slow devices of one voter ousted each other until the close
+
+**Found by** a model that had not written the code, in a recorded storm and then on real processes.
+
+**How it showed.** A voter had two devices on a line with a round trip of 1.4 s. After a restart of the office both dialled together, and each was told again and again that another had joined. Of such punctual voters, 5 to 10% were never served. 0.9.0 did the same.
+
+**Cause.** A slow device sends one join by two doors. If the other device came between the two, the copy passed for a third and newest device, although its own had closed that connection. Both were then out, and came back in step.
+
+**Fix.** The leader remembers the join that last had to give way, and its copy ousts nobody.
+
+**Test.** The last case of `line/testdata/one_join.txt`. Without the fix, the run goes on without her.
+
+**Cost.** One more request in memory for each credential in line.
