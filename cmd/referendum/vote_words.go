@@ -176,6 +176,10 @@ func describe(m *federation.Manifest, p voter.Progress) string {
 		return "That shuffle gave you no token, and cost you nothing."
 	case voter.KeptOut:
 		return "The office stopped taking votes before yours got through. Leaving a notice that you were kept out."
+	case voter.Refused:
+		if refusal, _ := errors.AsType[protocol.Refusal](p.Err); refusal.Undoable {
+			return "The office says that officials have cancelled this code. If that is a mistake, ask them to undo it. Your ballot gets no final answer until then, or until the close."
+		}
 	case voter.Retrying:
 		return fmt.Sprintf("%s: %v. Still trying.", m.ReplicaName(p.Replica), p.Err)
 	}

@@ -195,17 +195,22 @@ func (v *visit) lastCall() (first int64) {
 }
 
 func (v *visit) reportTo(report js.Value) func(voter.Progress) {
-	saved, sent := 0, v.sent
+	saved, sent, cancelled := 0, v.sent, false
 	return func(p voter.Progress) {
 		if p.Stage == voter.Receipted || p.Stage == voter.Lodged {
 			saved++
 		}
 		sent = sent.after(p)
 		stage, shown := stageNames[p.Stage]
-		if errors.Is(p.Err, voter.ErrBlocked) {
+		refusal, _ := errors.AsType[protocol.Refusal](p.Err)
+		cancelled = refusal.Undoable || cancelled && (!shown || p.Stage == voter.Joined) // the voter goes on asking
+		switch {
+		case errors.Is(p.Err, voter.ErrBlocked):
 			stage = "blocked"
-		} else if refusal, _ := errors.AsType[protocol.Refusal](p.Err); refusal.Code == protocol.NotOpen {
+		case refusal.Code == protocol.NotOpen:
 			stage = "early"
+		case cancelled:
+			stage, shown = "cancelled", true
 		}
 		if shown && !p.OfPool {
 			report.Invoke(plain(progressView{stage, p.Count, p.Needed, saved, v.skew, sent.binding(), v.lastCall()}))
