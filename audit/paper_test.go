@@ -263,3 +263,50 @@ func TestTheAuditOfAPartCountsTheReturnsThatTheDistrictCounts(t *testing.T) {
 	must.Do(os.Remove(filepath.Join(dir, "offices/TOP/referenda/federal/paper")))
 	expect(must.Get(audit.OpenArchive(dir)), 20, "the district's returns could not be read")
 }
+
+// The second verifier must judge and decide each of these alike. The failed town C has 25 ballots, which are mixed with the 5 of B.
+func TestTheAuditOfPaperJudgesMixedBallots(t *testing.T) {
+	t.Parallel()
+	f := federationtest.New(paperSpec())
+	guest, unopened := rt.Uncounted(f, "B", 5, "C"), rt.Via(rt.Uncounted(f, "C", 25, ""), top)
+	whole := rt.Via(rt.Hosting(rt.PaperCount(f, "C", 2, 28, 0), guest), top)
+	short := whole
+	short.Count = &record.PaperCount{Options: []uint64{2, 27, 0}, Contested: 1}
+	apart, alone := rt.Uncounted(f, "B", 5, ""), rt.Via(rt.PaperCount(f, "B", 1, 4, 0), top)
+	for name, test := range map[string]struct {
+		yesInA  uint64 // of 60
+		returns []record.Figures
+		ground  string
+	}{
+		"honest, a first count of too few":  {30, []record.Figures{guest, unopened, short}, "outvoted"},
+		"honest, too few once taken back":   {30, []record.Figures{guest, whole, unopened, short}, "outvoted"},
+		"honest, a failed town's recount":   {35, []record.Figures{guest, whole, apart}, record.AwaitsPaper},
+		"forged, mixed ballots not needed":  {55, []record.Figures{guest, unopened, short}, ""},
+		"forged, a guest without its word":  {30, []record.Figures{apart, unopened, short}, ""},
+		"forged, a guest was counted alone": {42, []record.Figures{apart, unopened, alone, guest, short}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v, h, revisions := newPaperVote(t, paperSpec()), rt.Uncounted(f, "H", 4, "A"), map[record.Town]int{}
+			v.file(h, rt.Hosting(rt.PaperCount(f, "A", test.yesInA, 60-test.yesInA, 0), h))
+			for _, figures := range test.returns {
+				if revisions[figures.Town]++; revisions[figures.Town] > 1 {
+					figures = rt.Revised(figures, revisions[figures.Town])
+				}
+				v.file(figures)
+			}
+			_, report := v.audit(t, name)
+			if test.ground == "" {
+				if !report.Wrong() {
+					t.Errorf("found %q", report.Findings)
+				}
+				return
+			}
+			wantFindings(t, report)
+			paper, _ := report.Paper(v.seal.Seal)
+			if _, ground := paper.Decide(v.Manifest, v.seal.Seal).Stated(); ground != test.ground {
+				t.Errorf("it is %s", ground)
+			}
+		})
+	}
+}

@@ -94,16 +94,35 @@ func (b *Book) WhatIsUnopened(seal *Seal) string {
 	if joint := jointCountOf(town, b.AllReturns()); joint != nil {
 		return fmt.Sprintf("%s, so those of %s must be counted. But %s", because, town.ID(b.m), countTogether(b.m, joint))
 	}
-	return fmt.Sprintf("%s, so those of %s must be counted. Open no others, and then certify again", because, town.ID(b.m))
+	advice := fmt.Sprintf("%s, so those of %s must be counted. Open no others, and then certify again", because, town.ID(b.m))
+	for _, r := range slices.Backward(b.AllReturns()) {
+		if r.Host != nil && (r.Town == town || *r.Host == town) && b.Standing(r.Town).isUnopened() && b.Standing(*r.Host).isUnopened() {
+			return fmt.Sprintf("%s. If the ballots of %s are mixed with those of %s, it first names that neighbour again, which then gives the count of all",
+				advice, r.Town.ID(b.m), r.Host.ID(b.m))
+		}
+	}
+	return advice
 }
 
 func (b *Book) checkUndisputed() error {
 	for _, town := range b.Unsettled(b.Office) {
 		if b.Revision(town) > 0 {
-			return fmt.Errorf("the return of %s does not count, since it has a rival or does not agree with its neighbour's", town.ID(b.m))
+			return fmt.Errorf("the return of %s does not count, since it has a rival or does not agree with its neighbour's%s", town.ID(b.m), b.whoHasLeft(town))
 		}
 	}
 	return nil
+}
+
+// whoHasLeft says what to do if a town's count has the ballots of one that no longer names it.
+func (b *Book) whoHasLeft(host Town) string {
+	if count := b.Standing(host); count != nil {
+		for _, guest := range count.Guests {
+			if own := b.Standing(guest.Town); own != nil && (own.Host == nil || *own.Host != host) {
+				return fmt.Sprintf(". If the ballots of %[1]s are in that count, %[1]s must name %[2]s again, in a recount", guest.Town.ID(b.m), host.ID(b.m))
+			}
+		}
+	}
+	return ""
 }
 
 func (b *Book) checkReturned(owing []Town) error {

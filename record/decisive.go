@@ -16,8 +16,12 @@ func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
 	switch {
 	case slices.ContainsFunc(b.returns[r.Town], func(shown *Return) bool { return shown.BelowFloor(b.m) && r.Recounts(shown) }):
 		return nil // a recount shows nothing new
-	case !opens(r, earlier) && !b.recountsMixed(r, earlier):
+	case opens(r, earlier) || b.recountsMixed(r, earlier):
+	case !earlier.isUnopened() || b.supposing(r).Settled(r.Town) == nil:
 		return errNotUnopened
+	}
+	if err := CheckFirstJointCount(b.m, r, b.AllReturns()); err != nil {
+		return err
 	}
 	if err := b.checkAllIn(seal); err != nil && b.supposing(r).checkAllIn(seal) != nil { // a guest's recount may await this one
 		return cannotFile("%v, and %v", ErrBelowFloor, err)
@@ -72,7 +76,7 @@ func (b *Book) RulingMatters(town Town, ballots uint64, seal *Seal) bool {
 }
 
 var (
-	errNotUnopened = cannotFile("%v: only a town's own ballots that it has returned as unopened can be counted below the floor", ErrBelowFloor)
+	errNotUnopened = cannotFile("%v: only ballots that a town has returned as unopened can be counted below the floor, with those of the neighbours that name it", ErrBelowFloor)
 	errNotDecisive = cannotFile("%v, and they cannot change the outcome as it stands. Return them as unopened", ErrBelowFloor)
 )
 

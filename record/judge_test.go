@@ -257,3 +257,53 @@ func TestADecisiveRecountKeepsItsGuestsEnvelopesInTheQuorum(t *testing.T) {
 	recount := rt.Returned(f, rt.Via(rt.Revised(contesting(hosting(13), 3), 2), 0))
 	expectRefusal(t, "the recount", b.Judge(recount, seal, nil), "")
 }
+
+func TestAFailedTownsReturnThatAwaitsARecountIsAwaited(t *testing.T) {
+	t.Parallel()
+	c := newCanton(false, nil)
+	f, seal := c.Federation, c.seal(online(30, 10, 4), "D")
+	guest := rt.Uncounted(f, "A", 3, "D")
+	count := rt.Via(rt.Hosting(rt.PaperCount(f, "D", 8, 55), guest), 0)
+	for name, b := range map[string]*record.Book{
+		"after its guest's recount": c.book(guest, count, rt.Revised(rt.Uncounted(f, "A", 4, "D"), 2)),
+		"beside a rival":            c.book(rt.Via(rt.PaperCount(f, "D", 8, 55), 0), rt.Via(rt.PaperCount(f, "D", 9, 54), f.Office("EAST"))),
+	} {
+		if _, ground := b.Canvass().Decide(c.Manifest, seal.Seal).Stated(); ground != record.AwaitsPaper {
+			t.Errorf("%s it is %s without the ballots of D", name, ground)
+		}
+		if left := b.Canvass().Turnout(c.Manifest, seal.Seal, 0); left.Awaited != 104 || left.Missing != 0 {
+			t.Errorf("%s %d are awaited and %d missing", name, left.Awaited, left.Missing)
+		}
+	}
+	if _, ground := c.book().Canvass().Decide(c.Manifest, seal.Seal).Stated(); ground != "carried" {
+		t.Errorf("it is %s, although the failed town has made no return", ground)
+	}
+}
+
+func TestMixedBallotsThatFallShortAreCountedTogetherIfTheyDecide(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	f, tied := c.Federation, c.seal(online(20, 20, 0))
+	guest, unopened := rt.Uncounted(f, "B", 14, "C"), contesting(rt.Uncounted(f, "C", 15, ""), 1)
+	joint := rt.Returned(f, rt.Via(rt.Revised(contesting(rt.Hosting(rt.PaperCount(f, "C", 9, 20), guest), 1), 2), 0))
+	b := c.whole(guest, unopened)
+	expectRefusal(t, "where they cannot matter", b.Judge(joint, c.seal(online(30, 0, 0)), nil), "cannot change the outcome")
+	expectRefusal(t, "before the others are in", c.book(guest, unopened).Judge(joint, tied, nil), "too few ballots")
+	expectRefusal(t, "where they decide", errors.Join(b.Judge(joint, tied, nil), b.Add(joint), second(b.Certify(tied, ""))), "")
+
+	apart := c.whole(guest, unopened, rt.Revised(rt.Uncounted(f, "B", 14, ""), 2))
+	expectRefusal(t, "without the guest's word", apart.Judge(joint, tied, nil), "neighbours that name it")
+	expectRefusal(t, "certifying", second(apart.Certify(tied, "")), "names that neighbour again")
+
+	shown := c.whole(unopened, rt.Uncounted(f, "B", 14, ""), c.opened("B", 0, 14).Return.Figures, rt.Revised(guest, 3))
+	expectRefusal(t, "with a guest that was counted alone", shown.Judge(joint, tied, nil), "number 2 of B would show")
+}
+
+func TestAGuestThatHasLeftIsToldToNameItsHostAgain(t *testing.T) {
+	t.Parallel()
+	c := newCanton(true, nil)
+	f := c.Federation
+	guest := rt.Uncounted(f, "B", 2, "C")
+	b := c.whole(guest, rt.Hosting(rt.PaperCount(f, "C", 30, 14), guest), rt.Revised(rt.Uncounted(f, "B", 2, ""), 2))
+	expectRefusal(t, "certifying", second(b.Certify(c.seal(online(20, 20, 0)), "")), "B must name C again")
+}

@@ -410,6 +410,15 @@ func (n *night) step() {
 	}
 	passed, _ := n.books[0].Canvass().Decide(n.Manifest, n.sealed[0].Seal.Seal).Stated()
 	n.require(passed == nil || *passed == n.passes(n.due), "a wrong outcome is stated")
+	n.require(passed == nil || *passed == n.passes(n.dueOnceAgreed), "an outcome is stated that a return in the book overturns")
+}
+
+// dueOnceAgreed also has a failed town's paper while its returns are in the district's book, and none of them counts.
+func (n *night) dueOnceAgreed(p *parish) [2]uint64 {
+	if p.failed && n.books[0].Revision(p.Town) > 0 {
+		return p.paper
+	}
+	return n.due(p)
 }
 
 // finish has everybody tell the truth, which must lead to a certificate.

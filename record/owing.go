@@ -14,10 +14,15 @@ type paperBound struct {
 	// rests on offices' logs alone, so no figure that a town has typed can hide another's ballots.
 	vouched uint64
 	shutOut uint64 // those on paper in towns that have returned the vote as withdrawn
+	// disputed is the electorate of the towns that have returns of which none counts. No certificate
+	// can go without those, even if their offices have failed. disputedReserves is of their boxes.
+	disputed, disputedReserves uint64
 }
 
 func (p paperBound) plus(q paperBound) paperBound {
-	return paperBound{p.roll + q.roll, p.open + q.open, p.vouched + q.vouched, p.shutOut + q.shutOut}
+	return paperBound{
+		p.roll + q.roll, p.open + q.open, p.vouched + q.vouched, p.shutOut + q.shutOut, p.disputed + q.disputed, p.disputedReserves + q.disputedReserves,
+	}
 }
 
 // boundOf returns that of one box.
@@ -29,6 +34,9 @@ func (b *Book) boundOf(office int) (p paperBound) {
 		electorate, r := town.Electorate(b.m, b.Referendum), b.Settled(town)
 		if p.roll = max(p.roll, reserve) + electorate; r == nil {
 			p.open = max(p.open, reserve) + electorate
+			if len(b.returns[town]) > 0 {
+				p.disputed, p.disputedReserves = p.disputed+electorate, reserve
+			}
 			continue
 		}
 		var registered uint64 // as the town's own office last took it

@@ -132,6 +132,8 @@ type Turnout struct {
 	NotServed uint64 // with the uncounted, and all whom a wait that was cut short can have kept out
 	// ShutOut is the part of NotServed that was to vote on paper where the vote was withdrawn.
 	ShutOut uint64
+	// AwaitsFailed says that Awaited has the whole roll of a failed town, since no seal tells who of it is on paper.
+	AwaitsFailed bool
 }
 
 // Turnout returns that of the seal's office, or of one of its slots or areas.
@@ -158,8 +160,12 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 		t.ShutOut = t.Paper.bound.shutOut - failed.bound.shutOut
 		t.NotServed += t.ShutOut
 	}
-	if polls && !c.Certified {
-		t.Awaited, t.Missing = t.Awaited+failed.bound.open, less(t.Missing, failed.Unsettled)
+	fromFailed, theirElectorate := failed.bound.disputed+failed.bound.disputedReserves, failed.bound.disputed
+	if polls {
+		fromFailed, theirElectorate = failed.bound.open, failed.Unsettled
+	}
+	if !c.Certified {
+		t.Awaited, t.Missing, t.AwaitsFailed = t.Awaited+fromFailed, less(t.Missing, theirElectorate), fromFailed > 0
 	}
 	return t
 }

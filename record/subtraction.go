@@ -117,11 +117,28 @@ func CheckNewCount(m *federation.Manifest, r *Return, published []*Return) error
 
 // checkNeverMixed refuses to count a few ballots alone that a count has had together with others, since it would show those too.
 func checkNeverMixed(m *federation.Manifest, r *Return, published []*Return) error {
-	shown := func(earlier *Return) bool { return earlier.Town == r.Town && r.Recounts(earlier) }
-	if joint := jointCountOf(r.Town, published); joint != nil && len(r.Guests) == 0 && !slices.ContainsFunc(published, shown) {
+	if joint := jointCountOf(r.Town, published); joint != nil && len(r.Guests) == 0 && !slices.ContainsFunc(published, r.recountsOwn) {
 		return cannotFile("%v, and %s", ErrBelowFloor, countTogether(m, joint))
 	}
 	return nil
+}
+
+// CheckFirstJointCount makes sure that a count of several towns below the floor is a recount, or has only ballots that no
+// count has had. Otherwise the difference would show some of them apart, which need not matter. It passes over a count that was corrected.
+func CheckFirstJointCount(m *federation.Manifest, r *Return, published []*Return) error {
+	if !r.BelowFloor(m) || len(r.Guests) == 0 || slices.ContainsFunc(published, r.recountsOwn) {
+		return nil
+	}
+	for i, earlier := range published {
+		if r.SharesBallots(earlier) && !slices.ContainsFunc(published[i+1:], earlier.Repeats) {
+			return showsNeighbour(m, earlier)
+		}
+	}
+	return nil
+}
+
+func (r *Return) recountsOwn(earlier *Return) bool {
+	return earlier.Town == r.Town && r.Recounts(earlier)
 }
 
 // jointCountOf returns the last count that had a town's ballots together with others, or nil.

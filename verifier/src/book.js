@@ -7,7 +7,7 @@ import { within } from "./manifest.js";
 import { rootOf } from "./merkle.js";
 import { boxOf, stretchesOf } from "./owing.js";
 import { readStatement, signedBody } from "./statement.js";
-import { differences, showsTooFew } from "./subtraction.js";
+import { differences, showsTooFew, wasCounted } from "./subtraction.js";
 import { decode, hex } from "./wire.js";
 
 /** @typedef {import("./filing.js").Filing} Filing */
@@ -141,14 +141,12 @@ export class Book {
   sum(...offices) {
     const listed = (/** @type {Office} */ office) => this.townsOf(office).filter((town) => town.electorate > 0 || this.of(town).length > 0);
     const towns = offices.flatMap(listed);
-    const openBoxes = new Set(offices.flatMap((office) => this.unsettled(office)).map(({ office }) => office));
     const settled = towns.flatMap((town) => this.settled(town) ?? []);
     const total = (/** @type {(made: Return) => number | undefined} */ figure) => sum(settled.map((made) => figure(made) ?? 0));
     return {
       towns: towns.length,
       returned: settled.length,
       unsettled: sum(towns.map((town) => town.electorate)) - total((made) => made.town.electorate),
-      reserves: sum([...openBoxes].map(({ reserve }) => reserve)),
       registered: total((made) => made.registered),
       accounted: total((made) => (listed(made.town.office).every((town) => this.settled(town)) ? made.registered : Math.min(made.registered, made.received))),
       shutOut: sum([...new Set(settled.filter((made) => made.withdrawn).map(({ town }) => town.office))].map((box) => boxOf(box, this).shutOut)),
@@ -211,12 +209,17 @@ export class Book {
   checkDecisive(made, seal) {
     const earlier = this.standing(made.town);
     if (made.version === 1 ? this.rules.belowFloor(earlier) : this.of(made.town).some((shown) => this.rules.belowFloor(shown) && recounts(made, shown))) return;
-    const opens = earlier && !earlier.count && !earlier.host && made.guests.size === 0;
-    must(earlier && (opens || (made.version > 1 && recounts(made, earlier))), "a count below the floor is not of unopened ballots");
+    const unopened = earlier && !earlier.count && !earlier.host;
+    const opens = unopened && made.guests.size === 0;
+    must(earlier && (opens || (made.version > 1 && (unopened || recounts(made, earlier)))), "a count below the floor is not of unopened ballots");
     const setAside = made.count?.contested ?? 0;
     const closed = opens ? earlier : { ...made, count: undefined, guests: new Map(), registered: 0, received: openedIn(made) + setAside, setAside };
     const [book, recounted] = [closed, made].map((standing) =>
       Object.assign(new Book(this.rules, this.office), { filings: this.filings, returns: new Map(this.returns).set(made.town, [standing]) }));
+    if (!opens && !this.of(made.town).some((shown) => recounts(made, shown))) {
+      must(recounted.settled(made.town), "a count below the floor has a guest that does not name it");
+      must(!wasCounted(made, this.filings.flatMap((filing) => filing.made ?? [])), "a count below the floor has ballots of another count");
+    }
     for (const own of [...made.guests.keys()].flatMap((guest) => this.standing(guest) ?? [])) {
       book.returns.set(own.town, [{ ...own, host: undefined, count: { blank: 0, invalid: 0, contested: own.setAside, counts: [] } }]);
     }

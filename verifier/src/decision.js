@@ -134,7 +134,9 @@ export function leftOut(seal, office, book, ended, notices = 0) {
   const added = total ? addedOf(total) : 0;
   const absent = less(seal.electorate(office) + added, lost + (total?.tokens ?? 0) + registered);
   const awaited = ended ? 0 : sum(stretchesOf(seal, office, book).map((stretch) => stretch.awaited));
-  const [fromFailed, failedReserves] = polls && !ended ? [failed.unsettled, failed.reserves] : [0, 0];
+  const due = ended ? [] : gaps.flatMap((gap) => book.unsettled(gap)).filter((town) => polls || book.of(town).length > 0);
+  const fromFailed = sum(due.map(({ electorate }) => electorate));
+  const failedReserves = sum([...new Set(due.map((town) => town.office))].map(({ reserve }) => reserve));
   // Offices that were cut short and do not give their non-voters are taken to be the largest.
   const unweighed = total ? total.cutShort - total.weighed : 0;
   const mostKeptOut = unweighed ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, unweighed)) : 0;

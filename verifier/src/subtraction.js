@@ -16,6 +16,9 @@ const meets = (pile, made) => [...pileOf(made).keys()].some((town) => pile.has(t
 /** @type {(a: Return, b: Return) => boolean} */
 const repeats = (a, b) => isDeepStrictEqual(a.count, b.count) && meets(pileOf(a), b);
 
+/** @type {(made: Return, published: Return[]) => boolean} Whether a count that no later one repeats has ballots of one of its towns. */
+export const wasCounted = (made, published) => published.some((other, i) => meets(pileOf(made), other) && !published.slice(i + 1).some((later) => repeats(other, later)));
+
 /** @type {(a: Pile, b: Pile) => number[]} The ballots of the towns that only the one has, and only the other. */
 export const differences = (a, b) => [[a, b], [b, a]].map(([one, other]) => sum([...one].map(([town, n]) => (other.has(town) ? 0 : n))));
 

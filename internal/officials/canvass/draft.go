@@ -224,6 +224,10 @@ func (k *Knowledge) tryOut(r *record.Return, trials map[shelf]*record.Book) erro
 func byRevision(a, b *record.Return) int { return a.Revision - b.Revision }
 
 func explain(m *federation.Manifest, f record.Figures, err error) error {
+	if errors.Is(err, record.ErrBelowFloor) && len(f.Guests) > 0 {
+		return fmt.Errorf("%w. Name a neighbour that they are counted with, or leave them unopened. If they are mixed already, return your own as unopened, "+
+			"and then give this count as a recount. Should the district not need it, the other towns return theirs as unopened too", err)
+	}
 	if errors.Is(err, record.ErrBelowFloor) {
 		return fmt.Errorf("%w. Name a neighbour that they are counted with, or leave them unopened", err)
 	}

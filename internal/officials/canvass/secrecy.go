@@ -69,8 +69,8 @@ func (k *Knowledge) checkSecrecy(r *record.Return, published []*record.Return, m
 		return fmt.Errorf("some of its ballots were to be counted with those of %s, and %s cannot be asked which counts of them are public. Try again when it answers",
 			hosts[0].ID(k.m), k.m.Offices[district].ID)
 	}
-	return cmp.Or(record.CheckSubtraction(k.m, r, published), checkExchange(k.m, r, published, miscounted),
-		checkRejected(k.m, r, published), k.checkDifference(r, published, miscounted))
+	return cmp.Or(record.CheckSubtraction(k.m, r, published), record.CheckFirstJointCount(k.m, r, published),
+		checkExchange(k.m, r, published, miscounted), checkRejected(k.m, r, published), k.checkDifference(r, published, miscounted))
 }
 
 // checkExchange takes equal figures for the correction of a misnamed town only if officials say so. Two true counts can be equal too.

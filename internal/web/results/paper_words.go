@@ -152,7 +152,7 @@ func (r *Result) leftOutOfTotal() []string {
 			groups = append(groups, r.l.Say(key, "count", n))
 		}
 	}
-	add(either(record.HasPaperPolls(r.m, r.referendum), "caveat.awaited", "caveat.paper"), t.Awaited)
+	add(either(record.HasPaperPolls(r.m, r.referendum) || t.AwaitsFailed, "caveat.awaited", "caveat.paper"), t.Awaited)
 	add("caveat.shutOut", t.ShutOut)
 	add("caveat.unopened", t.Paper.Unopened)
 	add("caveat.contested", t.Paper.Contested)

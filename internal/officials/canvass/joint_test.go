@@ -7,14 +7,12 @@ import (
 	"testing"
 
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
 
 // Two towns have mixed just enough ballots for the floor, and one turns out to be contested.
 func TestMixedBallotsThatDecideTheVoteCanBeCounted(t *testing.T) {
-	known.Bug(t, "mixed-ballots-miss-the-floor", "only a town's own ballots")
 	o := newVillages()
 	own := uint64(o.m.PaperFloor) - 7
 	o.registered["M2"] = own
@@ -40,7 +38,6 @@ func TestMixedBallotsThatDecideTheVoteCanBeCounted(t *testing.T) {
 
 // The question has no paper polls of its own, and the failed town's guest has corrected its number.
 func TestAFailedTownsReturnThatAwaitsARecountCouldChangeTheOutcome(t *testing.T) {
-	known.Bug(t, "failed-towns-return-drops-out", "no paper is awaited")
 	f := villages()
 	m := f.Manifest
 	seal := recordtest.RollUp(f, 0, func(office int) record.Filling {
