@@ -872,7 +872,7 @@ No existing scenario file has changed. It ran no rehearsal or browser test.
 | The script `unstarted-vote-has-a-dead-correction` | Officials start the whole vote and withdraw it, where they started only the keepers | By the rule. Every town must still set up the correction |
 | Three more exceptions among the pinned layouts | Tenures, and a question between servers | They go by name, and so also excuse a later change of the stored tenures |
 
-**Village seed 2006641 is a regression.** Run: it passes on d5884848, and now closes 4.3 s late. It has [since been mended](bugs/liar-holds-a-busy-office-after-a-failover.md), and CI runs it.
+**Village seed 2006641 is a regression.** Run: it passes on d5884848, and now closes 4.3 s late. It has [since been mended](bugs/liar-holds-a-busy-office-after-a-failover.md), and CI runs it. That holds where held voters stay. Where they leave it is [as late, and excused](#each-eased-test-at-the-release-of-0100).
 
 ### The gate's three tests
 
@@ -971,3 +971,40 @@ One sentence promised too much: that a desk registers nobody without the card. A
 ## A test that demanded a needless refusal
 
 `vault.TestADamagedLogShowsNoArchiveToBeCurrent` demanded a refusal although the damaged entry's effect was saved, which was [a bug](bugs/damaged-log-barred-destruction.md). It flips the same bit, now demands that this passes, and demands the refusal once the effects are gone. The fix's author made this change.
+
+## Each eased test at the release of 0.10.0
+
+A model that had written none of them made this table. "Marked" means that the old demand fails, and stands as a known bug whose figure is bounded by the mark or by a twin that passes. **A mark is no fix, and this check changed no product code.**
+A star means that it ran the test. Other rows rest on reading, or on the check that is named. It ran no rehearsal or browser test. **Nobody else has checked its own changes to the oracle.** [The trace of each excuse](bugs/excuses-of-the-close-oracle.md) has the details.
+
+| Eased in | Test | State |
+| --- | --- | --- |
+| 0.9.0 | Held voters stay connected | Restored in the random closes \*. The loss of 50 of 50 is marked. **Still looser** in the scripted blackouts |
+| | The gate's model; a stay of 2 s | Restored \* |
+| | What a mark accepts | Restored: a panic or another message fails. The two "have no receipt" now have their figures \*, and "the commit" and the flood have twins \* |
+| | Twenty voters; seed 309 | The first is marked, with 40 of 75 unserved \*. The second is restored \* |
+| | The oracle's minute | Replaced by the documented 100 s after the closing time or the time owed, which had been added to a minute. Villages 7 and 400 are marked \*. **Still looser** than 0.9.0: any outage can bring that excuse, and it hides that village 2006641 closes 4.3 s late. That is marked too \* |
+| | Three marks that ended by asking less | Restored or marked again, by the third check |
+| | Traceless cuts and villages | The 15 s are gone. A village is now excused only beside a dead door, and village 245 is marked \*. So that much is **still looser** |
+| | Far relays | One run is restored \*. The clean seal is marked \* |
+| | The second tap; the bounds on a download | Restored, by the second check |
+| | `checks/shared`; `maintenance` at 150 | Restored. `shared-contended` is the file of 0.8.0 but for its switch. CI does not run `maintenance` |
+| | The storm with one whole keeper office | Marked \*: default seeds 17 and 37 stall |
+| | 9 ms for the first entry | Marked \*. Its twin allows 45 |
+| | `TestManyReadersCost…` | **Still looser,** since there are more kinds of request |
+| | The rehearsal's checker and `cut-short` | It reads it. **Still looser** than the rule: a fault near the close at any office excuses it |
+| 0.10.0 | The oracle: twenty liars, and dark seed 36 | Replaced by the documented way back after the last who got in, which is 26 or 48 s, and was 60. For seed 36 that is **still looser** than before it was widened. The limit of 0.9.0 is marked, on that seed and nine more \* |
+| | The oracle: feigned outages | Still only seed 142 and village 159, and now only for liars' votes and one way back. Both are marked \* |
+| | The oracle: a liar excuses `cut-short` | Replaced: it takes three within a way back of the close. Seeds 105 and 499 are marked \* |
+| | The random closes had only voters who leave | Restored \* |
+| | 100 s in `TestManyWhoLeave…`, `TestAFewVotersCannotStrand…` and `TestAnOfficeWaitsAWhile…` | Marked \*, in the form of 0.9.0 |
+| | The same in the line's own tests and scripts | Replaced by the documented rule. **Still looser,** and their old forms are not kept |
+| | A quick failover; a new leader after a silence; a slow clock beside a dead replica; dead relays | Replaced by the rule, by the first two checks. The forms of 0.9.0 are marked \* |
+| | `TestNoOutageOfAddedDoors…`, and the other rows "by the rule" above | Replaced, by the check that lists each. Their old forms are not kept |
+| | `leave_out` in `all-relays-dead`, `long-line-failover` and several tests | **Still looser.** The order comes after 0.5 s, and no scenario shows a real wait. The stall without it is marked in `replica` \* |
+| | `TestOrderSkipsNoKeeperThatIsBack` | Its old form is marked \* |
+| | The gate: the leader's share | Marked \*, with under 250 in hand |
+| | The planted *slot overwritten* | Restored, by the third check |
+| | The default page's 1,500 kB; `TestAllOfAnOfficesSecrets…`; `TestASealOwnsUpToALine…`; `TestARunningTownThatCannotCount…`; `TestALoneVoterIsAnsweredAtOnce…`; `canMatter`; the pinned layouts' exceptions; a held ballot's word before the close; a rehearsal that sets up again; four adapted scripts | **Still looser,** as the checks above say |
+| | `TestDownloadResumes…` asks for the status | **Looser** by one request to each replica in each attempt, which is bounded. This check read it |
+| | `TestReturnsThatWereStuckInAnOffice…` | Replaced, and as strict: it also demands a refusal, and files the same return. This check read it |

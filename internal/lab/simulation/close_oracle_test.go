@@ -8,10 +8,11 @@ package simulation_test
 //  3. So does an outage of which the office can know nothing, for the voters whom it kept out.
 //  4. A voter who is owed it, and whom the seal neither counts, lists nor calls uncounted, is in the notices.
 //  5. Neither the list nor the notices name a voter who is counted, or an honest latecomer who is not held.
-//  6. Nobody who began after the closing time counts, unless it lied and an outage covered last call, or it could feign one to an idle office.
-//  7. The seal says that it could not count only after an outage until the hard stop, and that its wait was cut short only after
-//     an outage, or if the open office has refused a voter's word.
+//  6. Nobody who began after the closing time counts, unless it lied and a real outage covered last call.
+//  7. The seal says that it could not count only after an outage until the hard stop, and that its wait was cut short only after an outage.
 //  8. An office closes on time, or else as soon as those whom it has kept out or lost can be back.
+//
+// close_excuses_test.go has what open bugs take away from these rules.
 
 import (
 	"errors"
@@ -20,7 +21,6 @@ import (
 	"slices"
 	"time"
 
-	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/protocol"
@@ -42,17 +42,8 @@ const (
 // longestWayBack is the longest that a voter stays away after an outage has ended.
 const longestWayBack = time.Minute
 
-// longestDoubt is how long an office waits on a weak sign.
-const longestDoubt = 100 * sec
-
-// twoDials is how long a voter tries before it dials a third door. Dead doors explain a shorter wait.
-const twoDials = 3 * sec / 2
-
 // judge returns the breaches of all questions, each with its number of voters and the first of them.
 func (e *evening) judge() (breaches []string) {
-	if e.Feigned {
-		e.outages = append(e.outages, e.feignedOutages()...)
-	}
 	for q := range e.Questions {
 		found := e.breachesOf(q)
 		for _, kind := range slices.Sorted(maps.Keys(found)) {
@@ -62,7 +53,7 @@ func (e *evening) judge() (breaches []string) {
 		if seal.Uncounted > 0 && !e.downUntilStop() {
 			breaches = append(breaches, fmt.Sprintf("q%d:false-uncounted", q))
 		}
-		if seal.CutShort > 0 && len(e.outages) == 0 && !e.liarCameBy(seal.Closed.Sub(federationtest.Opens)) {
+		if seal.CutShort > 0 && len(e.outages) == 0 && !e.markedByLiars(q) {
 			breaches = append(breaches, fmt.Sprintf("q%d:falsely-cut-short", q))
 		}
 		if late := seal.Closed.Sub(federationtest.Opens) - e.mustCloseBy(q); late > 0 {
@@ -107,25 +98,12 @@ func (e *evening) mustCloseBy(q int) time.Duration {
 	for _, o := range e.outages {
 		due = max(due, o.to+longestWayBack)
 	}
-	if slices.ContainsFunc(e.outages, e.lostGoodbyes) {
-		due += longestDoubt
-	}
 	for _, p := range e.people {
 		if p.quitAt > 0 && e.standingOf(p, q) != latecomer {
 			due = max(due, p.quitAt+10*sec+5*p.RoundTrip) // it has said no goodbye, and so may be dialling again
 		}
 	}
-	liars := slices.DeleteFunc(slices.Clone(e.people), func(p *resident) bool { return !p.lies || p.answeredAt == 0 && p.quitAt == 0 })
-	for _, p := range liars {
-		if len(liars) >= federation.MinFloor { // so many who have got in look like a crowd behind a narrow link
-			gotIn := p.Arrives
-			if len(p.heard) > 0 {
-				gotIn = p.heard[0]
-			}
-			due = max(due, gotIn+longestWayBack)
-		}
-	}
-	return due + 2*sec
+	return max(due, e.heldByLiars(), e.heldByLostGoodbyes(q)) + 2*sec
 }
 
 func (p *resident) resultOf(q int) voter.Result {
@@ -160,7 +138,7 @@ func (e *evening) standingOf(p *resident, q int) standing {
 // moments in which punctual voters join. The office then has only a voter's word for when it began.
 func (e *evening) blind(q int) bool {
 	const joining, wayBack = 8 * sec, 45 * sec
-	return slices.ContainsFunc(e.outages, func(o outage) bool {
+	return slices.ContainsFunc(slices.Concat(e.outages, e.feignedOutages()), func(o outage) bool {
 		return o.from < e.lastCall(q)+joining && o.to+wayBack > e.lastCall(q)
 	})
 }
@@ -171,50 +149,9 @@ func (e *evening) unseen(p *resident, q int) bool {
 		gotIn := func(w *resident) bool {
 			return slices.ContainsFunc(w.heard, func(at time.Duration) bool { return at > o.to && at < e.closes(q) })
 		}
-		tells := func(w *resident) bool {
-			return w.Arrives < o.to && gotIn(w) && (!e.Village || w.heard[0]-w.Arrives >= twoDials+4*w.RoundTrip)
-		}
+		tells := func(w *resident) bool { return w.Arrives < o.to && gotIn(w) && !e.deadDoorExplains(w) }
 		keptOut := func(by outage) bool { return p.Arrives+3*p.RoundTrip > by.from && p.Arrives < by.to }
 		isUntold := slices.ContainsFunc(e.outages, keptOut) && !slices.ContainsFunc(e.people, tells)
 		return o.traceless && p.Arrives < o.to && !gotIn(p) && isUntold
 	})
-}
-
-// liarCameBy reports whether one had by some time. No office can know that its word is false, so the seal may have to own up to it.
-func (e *evening) liarCameBy(at time.Duration) bool {
-	return slices.ContainsFunc(e.people, func(p *resident) bool { return p.lies && p.Arrives < at })
-}
-
-// feignedOutages returns the lulls from before a last call at whose end a liar has come, before that question's closing time.
-// The office gets the same bytes from an honest voter whom an outage has kept out, and must then wait for the others.
-func (e *evening) feignedOutages() (feigned []outage) {
-	const soonAfter = 4 * sec
-	joins := []time.Duration{0}
-	for _, p := range e.people {
-		joins = append(joins, p.heard[:min(len(p.heard), 1)]...)
-	}
-	slices.Sort(joins)
-	for q := range e.Questions {
-		for i, ended := range joins[1:] {
-			tells := func(p *resident) bool {
-				return p.lies && p.Arrives > joins[i] && p.Arrives < min(ended+soonAfter, e.closes(q))
-			}
-			if joins[i] <= e.lastCall(q) && ended-joins[i] >= twoDials && slices.ContainsFunc(e.people, tells) {
-				feigned = append(feigned, outage{from: joins[i], to: ended})
-			}
-		}
-	}
-	return feigned
-}
-
-// lostGoodbyes reports whether an outage has swallowed the goodbyes of several who had their answers.
-// The office gets the same bytes if it has swallowed those answers, and goes on.
-func (e *evening) lostGoodbyes(o outage) bool {
-	lost := 0
-	for _, p := range e.people {
-		if p.answeredAt > o.from-p.RoundTrip && p.answeredAt < o.from+p.RoundTrip {
-			lost++
-		}
-	}
-	return lost >= 2
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
@@ -29,6 +30,12 @@ func farOffices(s *simulation.Simulation, roundTrip time.Duration) {
 func TestAnOfficeWithFarRelaysServesItsLastVotersInTime(t *testing.T) {
 	t.Parallel()
 	failFarFromRelays(t, 20*time.Second, expectCutShort) // a voter on the slowest line could still have been on the way
+}
+
+func TestAnOfficeWithFarRelaysThatHasServedAllSealsClean(t *testing.T) {
+	known.Bug(t, "seal-misjudges-an-outage", "the seal says that the wait was cut short")
+	t.Parallel()
+	failFarFromRelays(t, 20*time.Second, expectSeal)
 }
 
 func TestAnOfficeWithFarRelaysAndTimeForAWayBackSealsClean(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
@@ -140,6 +141,20 @@ func TestABurstOfRunsFitsASlowLine(t *testing.T) {
 	t.Parallel()
 	const alone = 40 * time.Second
 	s := newTown(t, 1, 2000, 10*time.Minute)
+	addHonest(s, 5*townMixing.Batch, 3*time.Second, 3*time.Second+100*time.Millisecond)
+	requests := slowRequests(s, alone)
+	if s.Pass(8 * time.Second); time.Duration(*requests)*alone > timing.SlowMixLimit {
+		t.Errorf("%d requests share the line, and none would be through within its limit", *requests)
+	}
+}
+
+func TestABurstOfRunsFitsALineThatHasJustTurnedSlow(t *testing.T) {
+	known.Bug(t, "line-turns-slow-under-many-runs", `\b[3-6] requests share the line`)
+	t.Parallel()
+	const alone = 40 * time.Second
+	s := newTown(t, 1, 2000, 10*time.Minute)
+	addHonest(s, 2*townMixing.Batch, 3*time.Second, 3*time.Second+100*time.Millisecond)
+	s.Pass(10 * time.Second)
 	addHonest(s, 5*townMixing.Batch, 3*time.Second, 3*time.Second+100*time.Millisecond)
 	requests := slowRequests(s, alone)
 	if s.Pass(8 * time.Second); time.Duration(*requests)*alone > timing.SlowMixLimit {

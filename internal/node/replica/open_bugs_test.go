@@ -27,6 +27,30 @@ func TestOfficeComesBackFromABlackoutWithAMinorityOfThreeOfficesDead(t *testing.
 	g.expectService(time.Minute)
 }
 
+// The scenarios all-relays-dead and long-line-failover passed without an order until 0.9.0.
+func TestOfficeGoesOnWithTheLastOfItsKeepersWithoutAnOrder(t *testing.T) {
+	known.Bug(t, "last-keeper-needs-an-order", "referendum leave-out")
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[:6]...)
+	g.expectService(time.Minute)
+}
+
+func TestOrdersForBothKeepersLetEitherComeBack(t *testing.T) {
+	known.Bug(t, "restart-waits-for-witness-office", "that is the last keeper")
+	g := newGroupIn(t, 1, twoWitnessOffices)
+	g.commit("a")
+	cutPower(g.witnesses...)
+	g.restart()
+	for _, gone := range []int{0, 3} {
+		if done, err := g.order(g.witnesses[gone], g.machines...); done || err != nil {
+			t.Fatalf("an order has had an effect; error: %v", err)
+		}
+	}
+	start(g.witnesses[:3]...)
+	g.expectRebuild(3 * time.Second)
+}
+
 // The only witness office lacks a replica, which is left out. Another of that office fails before it is back.
 func TestWitnessThatComesBackMakesAMajorityOfTheOnlyOffice(t *testing.T) {
 	known.Bug(t, "returned-witness-is-not-counted", "stalled: only 2 of the office's 3 keepers")
@@ -53,7 +77,7 @@ func TestWitnessOfficeThatComesBackStandsInForAnother(t *testing.T) {
 }
 
 func TestFirstEntryWaitsOnlyForTheNearestKeeperOffice(t *testing.T) {
-	known.Bug(t, "slow-keeper-delays-an-entry", "the commit")
+	known.Bug(t, "slow-keeper-delays-an-entry", "waited 9ms for the commit") // TestOfficeWaitsOnlyForItsTwoNearestWitnessOffices bounds it
 	for nearest := range 3 {
 		g := newGroupNear(t, nearest)
 		g.propose(0, "a")

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/replica"
@@ -26,18 +27,26 @@ func init() { flag.Var(&seeds, "seeds", "the storms to run, as FIRST-LAST or one
 // TestStorm drives a bare group through all faults. Without any cryptography a
 // seed takes milliseconds, so this finds the rare faults of recovery.
 func TestStorm(t *testing.T) {
-	seeds.Each(t, func(t *testing.T, seed uint64) { storm(t, seed) })
+	seeds.Each(t, func(t *testing.T, seed uint64) { storm(t, seed, true) })
+}
+
+// TestStorm bounds that wait by its cause.
+func TestNoDefaultStormWaitsForASecondWitnessOffice(t *testing.T) {
+	known.Bug(t, "restart-waits-for-witness-office", "(?s)a leader, with a minority of every office dead.*keepers answer")
+	for seed := defaultSeeds.From; seed <= defaultSeeds.To; seed++ {
+		storm(t, seed, false)
+	}
 }
 
 func TestStormReplaysExactly(t *testing.T) {
 	for seed := range uint64(10) {
-		if a, b := storm(t, seed).Digest(), storm(t, seed).Digest(); a != b {
+		if a, b := storm(t, seed, true).Digest(), storm(t, seed, true).Digest(); a != b {
 			t.Errorf("seed %d ran as %08x and then as %08x", seed, a, b)
 		}
 	}
 }
 
-func storm(t *testing.T, seed uint64) *group {
+func storm(t *testing.T, seed uint64, mayNeedTwo bool) *group {
 	g := newGroup(t, seed, 3+2*int(seed%2))
 	if *trace {
 		g.Trace(t.Output())
@@ -70,7 +79,7 @@ func storm(t *testing.T, seed uint64) *group {
 	// An office needs one whole witness office, or two if it lacks a replica, until it has left out the dead witnesses.
 	// So it may wait (restart-waits-for-witness-office), but only if it has had no time to leave them out.
 	whole := g.wholeWitnessOffices()
-	short := (whole == 0 || whole == 1 && lacksOne(g.machines)) && timeToLeaveOut() < timing.LeaveOutWitness+2*timing.Heartbeat
+	short := (whole == 0 || whole == 1 && lacksOne(g.machines) && mayNeedTwo) && timeToLeaveOut() < timing.LeaveOutWitness+2*timing.Heartbeat
 	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (!short || !g.says("keepers answer")) {
 		g.await("a leader, with a minority of every office dead", 0, func() bool { return false })
 	}

@@ -240,6 +240,19 @@ func TestOnALinkThatLosesPacketsVotersWaitNoLongerAndNoFewerAreServed(t *testing
 	}
 }
 
+// The test above bounds what each has in hand.
+func TestOnALinkThatLosesPacketsTheLeaderTakesLessThanAFollower(t *testing.T) {
+	known.Bug(t, "leader-takes-a-full-share", `the leader has 2[0-4]\d in hand`)
+	inHand := func(leads bool) float64 {
+		o := open(office{network: 200, processors: 1e6, deep: true, patient: true, leads: leads})
+		o.run(3*o.network, time.Minute)
+		return o.limit()
+	}
+	if follower, leader := inHand(false), inHand(true); leader > follower*2/3 {
+		t.Errorf("the leader has %.0f in hand, and a follower %.0f", leader, follower)
+	}
+}
+
 func TestNoWindowStaysSmallWhileTheNetworkHasRoom(t *testing.T) {
 	for _, leads := range []bool{false, true} {
 		w := window{size: leastWindow, inForce: true}

@@ -1,0 +1,178 @@
+package simulation_test
+
+// This file has what the oracle of a random close excuses. Each excuse is an open bug, and reaches only as far as
+// "Waits and lost time" in docs/protocol.md allows. A marked test shows each bug, with no excuse.
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/known"
+)
+
+// longestDoubt is how long an office waits on a weak sign.
+const longestDoubt = 100 * sec
+
+// twoDials is how long a voter tries before it dials a third door.
+const twoDials = 3 * sec / 2
+
+func TestLiarsGetNoVoteWithoutAnOutage(t *testing.T) {
+	known.Bug(t, "liars-after-outage-over-last-call", `q1:latecomer-served=([12]?\d|30)\(`, `closed-late=1?\d\.\d+s`)
+	t.Parallel()
+	closeUnexcused(t, 142, drawSetting(142, false))
+}
+
+func TestLiarsHoldUpNoClose(t *testing.T) {
+	known.Bug(t, "liars-after-outage-over-last-call", `closed-late=([\d.]+m|[1-3]?\d(\.\d+)?)s`, "seed 159.*falsely-cut-short") // under 40 s
+	t.Parallel()
+	for _, seed := range []uint64{159, 283, 347, 350, 387} {
+		closeUnexcused(t, seed, drawSetting(seed, false))
+	}
+	for _, seed := range []uint64{159, 1262, 1845, 2006641} {
+		closeUnexcused(t, seed, drawVillage(seed))
+	}
+	closeUnexcused(t, 36, drawSetting(36, true))
+}
+
+func TestLiarsPutNoSealInDoubt(t *testing.T) {
+	known.Bug(t, "three-voters-feign-a-blackout", "falsely-cut-short")
+	t.Parallel()
+	for _, seed := range []uint64{105, 499} {
+		closeUnexcused(t, seed, drawSetting(seed, false))
+	}
+}
+
+func TestLostGoodbyesHoldUpNoVillage(t *testing.T) {
+	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", `closed-late=(\d+|1m\d)(\.\d+)?s`) // under 70 s
+	t.Parallel()
+	for _, seed := range []uint64{7, 400} {
+		closeUnexcused(t, seed, drawVillage(seed))
+	}
+}
+
+func TestAVillageBelievesWhoeverTellsOfAnOutage(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", `unserved=[12]\(`)
+	t.Parallel()
+	closeUnexcused(t, 245, drawVillage(245))
+}
+
+// A proxy fails over last call, and the first whom it kept out are back just after the closing time. The seal says cut-short.
+func TestAVillageWaitsForThoseBehindItsFirstStragglers(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", `unserved=(\d|1[0-5])\(`)
+	t.Parallel()
+	closeUnexcused(t, 634, drawVillage(634))
+}
+
+// closeUnexcused reports each breach by itself, so that a mark hides no other.
+func closeUnexcused(t *testing.T, seed uint64, x setting) {
+	x.Unexcused = true
+	for _, x.Stay = range []bool{false, true} {
+		for _, breach := range newEvening(t, seed, x).play() {
+			t.Errorf("seed %d, with the faults %v: %s", seed, x.Faults, breach)
+		}
+	}
+}
+
+// wayBack returns the longest of this office. One with added doors is large.
+func (e *evening) wayBack() time.Duration {
+	const small, large, perDoor, slowLines = 19 * sec, 35 * sec, 3 * sec, 7 * sec
+	if e.AddedDoors == 0 {
+		return small + slowLines
+	}
+	return large + time.Duration(e.AddedDoors)*perDoor + slowLines
+}
+
+// heldByLiars returns until when they can keep the office open. Twenty who get in, and say that
+// they were kept out, look like a crowd behind a narrow link. That blackout lasts until the last of them.
+func (e *evening) heldByLiars() time.Duration {
+	var gotIn []time.Duration
+	for _, p := range e.people {
+		if p.lies && len(p.heard) > 0 && (p.answeredAt > 0 || p.quitAt > 0) {
+			gotIn = append(gotIn, p.heard[0])
+		}
+	}
+	var ends []time.Duration
+	if len(gotIn) >= federation.MinFloor {
+		ends = gotIn
+	}
+	for _, o := range e.feignedOutages() {
+		ends = append(ends, o.to)
+	}
+	if e.Unexcused || len(ends) == 0 {
+		return 0
+	}
+	return slices.Max(ends) + e.wayBack()
+}
+
+// markedByLiars reports whether three came within a way back of a question's close. They pass for stragglers, behind whom there may be more.
+func (e *evening) markedByLiars(q int) bool {
+	came, closed := 0, e.Seal(leaf, q).Closed.Sub(federationtest.Opens)
+	for _, p := range e.people {
+		if p.lies && p.Arrives < closed && p.Arrives > closed-e.wayBack() {
+			came++
+		}
+	}
+	return !e.Unexcused && came >= 3
+}
+
+// feignedOutages returns the lulls from before a last call at whose end a liar has come, before that question's closing time.
+// The office gets the same bytes from an honest voter whom an outage has kept out, and must then wait for the others.
+func (e *evening) feignedOutages() (feigned []outage) {
+	const soonAfter = 4 * sec
+	if e.Unexcused || !e.Feigned {
+		return nil
+	}
+	joins := []time.Duration{0}
+	for _, p := range e.people {
+		joins = append(joins, p.heard[:min(len(p.heard), 1)]...)
+	}
+	slices.Sort(joins)
+	for q := range e.Questions {
+		for i, ended := range joins[1:] {
+			tells := func(p *resident) bool {
+				return p.lies && p.Arrives > joins[i] && p.Arrives < min(ended+soonAfter, e.closes(q))
+			}
+			if joins[i] <= e.lastCall(q) && ended-joins[i] >= twoDials && slices.ContainsFunc(e.people, tells) {
+				feigned = append(feigned, outage{from: joins[i], to: ended})
+			}
+		}
+	}
+	return feigned
+}
+
+// heldByLostGoodbyes returns until when those can keep a question open. The doubt counts from its closing time, or from the time that is owed.
+func (e *evening) heldByLostGoodbyes(q int) time.Duration {
+	if e.Unexcused || !slices.ContainsFunc(e.outages, e.lostGoodbyes) {
+		return 0
+	}
+	owed := e.closes(q)
+	for _, o := range e.outages {
+		if !o.traceless {
+			owed = max(owed, o.to+e.wayBack())
+		}
+	}
+	return owed + longestDoubt
+}
+
+// lostGoodbyes reports whether an outage has swallowed the goodbyes of several who had their answers.
+// The office gets the same bytes if it has swallowed those answers, and goes on.
+func (e *evening) lostGoodbyes(o outage) bool {
+	lost := 0
+	for _, p := range e.people {
+		if p.answeredAt > o.from-p.RoundTrip && p.answeredAt < o.from+p.RoundTrip {
+			lost++
+		}
+	}
+	return lost >= 2
+}
+
+// deadDoorExplains reports whether a villager got in so soon that its wait tells of no outage.
+func (e *evening) deadDoorExplains(w *resident) bool {
+	killsADoor := func(fault string) bool {
+		return fault == "replica0-off" || fault == "door-restart" || fault == "door-flaps"
+	}
+	return !e.Unexcused && e.Village && slices.ContainsFunc(e.Faults, killsADoor) && w.heard[0]-w.Arrives < twoDials+4*w.RoundTrip
+}
