@@ -48,7 +48,7 @@ func checkLost(ctx context.Context, old *federation.Manifest, offices []int) err
 	}
 	client := remote.NewClient(old, remote.ClientConfig{Official: true})
 	defer client.Close()
-	return correction.CheckLost(ctx, client, offices)
+	return correction.CheckLost(ctx, client, client.Status, offices)
 }
 
 // checkEarlierVotes holds a manifest against the others that this organiser has frozen.

@@ -17,7 +17,7 @@ import (
 const lostWait = 5 * time.Second
 
 // CheckLost refuses to go without the orders of an office whose replicas answer, whether or not they have withdrawn the vote.
-func CheckLost(ctx context.Context, offices Offices, said []int) error {
+func CheckLost(ctx context.Context, offices Offices, ask api.Ask, said []int) error {
 	for _, asked := range clerk.ToEach(remote.WithoutPatience(ctx), said, lostWait, func(ctx context.Context, office int) error {
 		_, err := offices.FinalOrders(ctx, office)
 		return err
@@ -25,6 +25,13 @@ func CheckLost(ctx context.Context, offices Offices, said []int) error {
 		if asked.Err == nil || errors.Is(asked.Err, api.ErrNotFound) {
 			return fmt.Errorf("%s is running the vote that is to be corrected, so --without-orders cannot cover it: "+
 				"it makes its roll with `referendum roll import --corrects`", offices.Manifest().Offices[asked.Office].ID)
+		}
+	}
+	heard := statuses(ctx, offices.Manifest(), ask, said)
+	for _, office := range said {
+		if slices.ContainsFunc(heard[office], func(s api.Status) bool { return s.Applied > 0 }) {
+			return fmt.Errorf("%s has a log of the vote that is to be corrected, so --without-orders cannot cover it: "+
+				"start all its replicas and keepers, and make its roll with `referendum roll import --corrects`", offices.Manifest().Offices[office].ID)
 		}
 	}
 	return ctx.Err()

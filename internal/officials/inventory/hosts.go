@@ -166,8 +166,10 @@ func (c HostsConfig) writeOffice(office int, rolls []string, folders map[string]
 	if _, err := setup.CheckEntry(m, sent, service.Rolls...); err != nil {
 		return err
 	}
-	if err := service.Begin(); err != nil {
-		return err
+	if c.Replace == "" { // or else the office serves already
+		if err := service.Begin(); err != nil {
+			return err
+		}
 	}
 	for number := range o.Servers() {
 		id := federation.ReplicaID{Office: office, Replica: number}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/setup"
 )
@@ -70,6 +71,22 @@ func TestTheInstallerFillsAnEmptyDirectory(t *testing.T) {
 	must.Do(os.MkdirAll(dir, 0o700))
 	must.Do(exec.CommandContext(t.Context(), "sh", filepath.Join(must.Get(s.hosts("alp", "a1.example"))[0].Path, "install.sh"), s.path("a1")).Run())
 	if _, err := setup.Open(dir); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAHostIsReplacedAfterASuccessionInAnotherVote(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.freeze(t)
+	must.Get(s.hosts("alp", ""))
+	other := &federation.Manifest{Offices: s.m.Offices}
+	for office, o := range other.Offices {
+		for _, key := range o.Officials {
+			must.Do(setup.NoteReplaced(other, s.dir, federation.LoggedBoard{Board: &federation.Board{Office: office, Successions: []federation.Succession{{Old: key}}}}))
+		}
+	}
+	if _, err := s.hosts("alp", "a1.example"); err != nil {
 		t.Error(err)
 	}
 }
