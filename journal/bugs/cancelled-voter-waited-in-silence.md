@@ -11,3 +11,5 @@
 **Test.** `TestAVoterWhoGoesOnAskingIsToldOnceOfHerCancellation`, for the command. The page's words have none.
 
 **Cost.** None.
+
+**What is left.** The finder's script wants the visit to end, and still fails (*cancelled-voter-goes-on-asking*). We [had ended it once](withdrawn-choice-cast-again.md), and `TestStormAtTheDesk` then found voters without a final answer.
