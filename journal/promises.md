@@ -1008,3 +1008,4 @@ A star means that it ran the test. Other rows rest on reading, or on the check t
 | | The default page's 1,500 kB; `TestAllOfAnOfficesSecrets…`; `TestASealOwnsUpToALine…`; `TestARunningTownThatCannotCount…`; `TestALoneVoterIsAnsweredAtOnce…`; `canMatter`; the pinned layouts' exceptions; a held ballot's word before the close; a rehearsal that sets up again; four adapted scripts | **Still looser,** as the checks above say |
 | | `TestDownloadResumes…` asks for the status | **Looser** by one request to each replica in each attempt, which is bounded. This check read it |
 | | `TestReturnsThatWereStuckInAnOffice…` | Replaced, and as strict: it also demands a refusal, and files the same return. This check read it |
+| | All other tests that changed from 829f7cf7 to eae016ac | As strict: the lines that they lost are set-up, or gave way to more demands. This check read only those lines |
