@@ -972,6 +972,8 @@ One sentence promised too much: that a desk registers nobody without the card. A
 
 `vault.TestADamagedLogShowsNoArchiveToBeCurrent` demanded a refusal although the damaged entry's effect was saved, which was [a bug](bugs/damaged-log-barred-destruction.md). It flips the same bit, now demands that this passes, and demands the refusal once the effects are gone. The fix's author made this change.
 
+A model that had not written it checked it with five mutations. **It is as strict where the refusal was right.** It fails if damage is ignored, if damage is said to hide nothing, and if all damage is refused. A bound that is off by one fails `disklog`'s test. The fifth passed both: `ReadSaved` dropped the entries behind harmless damage, which the old refusal had covered. `TestAnEntryBehindHarmlessDamageMustBeInTheArchive` now fails on that.
+
 ## Each eased test at the release of 0.10.0
 
 A model that had written none of them made this table. "Marked" means that the old demand fails, and stands as a known bug whose figure is bounded by the mark or by a twin that passes. **A mark is no fix, and this check changed no product code.**

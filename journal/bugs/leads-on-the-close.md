@@ -16,6 +16,8 @@
 
 `TestAVillageWaitsForAFewBehindAFailedProxy` is marked for seeds 2005084, 2006075 and 3000021. Of the 1,500 villages from seed 3000001, seven failed before the last fixes, and five do now.
 
+`TestAVillageWaitsForTwoWhoAreCutOff` is marked for 3000506, 3000594 and 3001271. None of their seals says `cut-short` or calls anybody uncounted. They lose two, one and two voters, and count one, one and two as not served. So in 3000506 a punctual voter is in no count of the seal.
+
 ## Older reports
 
 | Report | Does it still show? |

@@ -10,4 +10,6 @@
 
 **Cost.** The text is the clerk's word, and is in no log. So two desks with their own copies of the book can each give one. She is counted as a newcomer.
 
+**Open.** That is *two-desks-release-one-resident*, and `TestTwoCopiesOfAPollBookLetAResidentGoOnce` is marked. No fix was built. The desks share only their office's log, so it takes a new kind of entry for a resident without a credential.
+
 **Tests.** `TestACorrectionGivesTheDeadNoLetter` and `TestAResidentWithAnotherTownsPaperBallotIsNoNewcomer`. Both fail without the fix.

@@ -14,4 +14,4 @@
 
 **Cost.** If only some voters' network is down, and eight others get through, it takes twenty stragglers to hold the office. That is as without a failover, and as in 0.9.0.
 
-**What is left.** Until that way back is over, one liar still adds another. Village seed 3001400 closes 4 s late so. It is *liars-after-outage-over-last-call*.
+**What is left.** Until that way back is over, one liar still adds another. Village seed 3001400 closes 4 s late so. It is *liars-after-outage-over-last-call*. `TestALiarAddsNoSecondWayBackAfterAFailover` is marked.

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/node/boards"
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
@@ -142,9 +144,49 @@ func TestADamagedLogShowsNoArchiveToBeCurrent(t *testing.T) {
 	}
 }
 
+func TestAnEntryBehindHarmlessDamageMustBeInTheArchive(t *testing.T) {
+	t.Parallel()
+	f, dir := federationtest.New(federationtest.Flat(40)), t.TempDir()
+	m, n := f.Manifest, publictest.Start(t, f)
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+	board := federationtest.Succeed(m.FirstBoard(m.Top), 0, federationtest.Successor(0), f.Officials[m.Top][1:]...)
+	entry := func(index uint64, body []byte) disklog.Record {
+		return disklog.Record{Head: disklog.AppendPosition([]byte{2}, disklog.Position{Term: 1, Index: index}), Body: body}
+	}
+	c, synced := stoppedWith(t, m, m.Top, disklog.EffectsFile, []byte("effect")), disklog.Record{Head: []byte{3}}
+	file := must.Get(disklog.OpenRecords(disklog.Dir(c.data), disklog.LogFile, m, c.server))
+	must.Do(file.Write(file.Start(), []disklog.Record{entry(1, []byte("applied")), synced, entry(2, append([]byte{boards.EntryMark, 1}, board.Encode()...))}))
+	must.Do(file.Close())
+	path := filepath.Join(c.data, disklog.LogFile)
+	log := must.Get(os.ReadFile(path))
+	log[bytes.Index(log, []byte("applied"))+1] ^= 1
+	must.Do(os.WriteFile(path, log, 0o600))
+	if err := CheckCurrent(t.Context(), must.Get(audit.OpenArchive(dir)), n.Client(), []Copy{c}, []int{0}); !strings.Contains(fmt.Sprint(err), "replacement of an official") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // The town is stopped, so only the keeper's copy, which it cannot read, shows the notice.
 func TestAKeepersSecretsStayWhileTheArchiveLacksANotice(t *testing.T) {
 	t.Parallel()
+	expectKeeperToMissNotice(t, func(string) {})
+}
+
+// No archive of release 0.9.0 has that note.
+func TestAKeepersSecretsStayIfTheArchiveDoesNotNoteItsReach(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "keeper-destroys-an-unarchived-notice", "with the old archive: <nil>")
+	expectKeeperToMissNotice(t, func(dir string) {
+		must.Do(filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error {
+			if strings.HasPrefix(filepath.Base(path), "notices-up-to-") {
+				return os.Remove(path)
+			}
+			return err
+		}))
+	})
+}
+
+func expectKeeperToMissNotice(t *testing.T, changeOldArchive func(dir string)) {
 	const town, top = 0, 1
 	f := federationtest.New(federationtest.Flat(40))
 	m, n, box := f.Manifest, publictest.Start(t, f), record.NewBox(f.Manifest, town, 0)
@@ -164,6 +206,7 @@ func TestAKeepersSecretsStayWhileTheArchiveLacksANotice(t *testing.T) {
 	dir := t.TempDir()
 	download(dir, 1, 0, 0)
 	old, fresh := download(dir, 2, 1, 0), download(t.TempDir(), 2, 1, 1)
+	changeOldArchive(dir)
 	n.StopOffice(town)
 
 	c := Copy{server: federation.ReplicaID{Office: top}, data: t.TempDir()}

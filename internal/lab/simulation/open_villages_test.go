@@ -1,0 +1,26 @@
+package simulation_test
+
+import (
+	"fmt"
+	"testing"
+
+	"referendum/internal/lab/known"
+)
+
+// In 3000594 they hang up behind a failed proxy. In the others, the leader fails while they are cut off.
+func TestAVillageWaitsForTwoWhoAreCutOff(t *testing.T) {
+	t.Parallel()
+	for seed, failure := range map[uint64]string{3000506: "q0:unserved=2", 3000594: "q1:unserved=1", 3001271: "q0:unserved=2"} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			known.Bug(t, "outage-without-a-trace", `breaches=\[`+failure+`\(voter \d+\)\]`, `breaches=\[\]`)
+			closeBothWays(t, seed, drawVillage(seed))
+		})
+	}
+}
+
+func TestALiarAddsNoSecondWayBackAfterAFailover(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "liars-after-outage-over-last-call", `breaches=\[q0:closed-late=4\.\d+s q1:closed-late=4\.\d+s\]`, `breaches=\[\]`)
+	closeBothWays(t, 3001400, drawVillage(3001400))
+}
