@@ -71,8 +71,8 @@ func (c *admitCmd) Run(ctx context.Context) error {
 		return err
 	}
 	m, admission := d.client.Manifest(), record.Admission{Credential: row.Key}
-	if c.New || clerk.IsLetterless(c.Moved) {
-		err = d.book.CheckOnNoRoll(m, d.office, row, c.Moved)
+	if c.New {
+		err = d.book.CheckOnNoRoll(m, row)
 	} else {
 		admission.Departure, err = d.departure(ctx, c.Moved)
 	}

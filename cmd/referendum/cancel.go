@@ -44,9 +44,6 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 		return errors.New("only --cause paper takes --referendum: a credential is cancelled for all that are open")
 	}
 	d, rows, err := c.openRows()
-	if errors.Is(err, clerk.ErrNoRow) && c.Cause == record.Moved && c.List == "" {
-		return fmt.Errorf("%w\nNothing is cancelled: %w", err, c.letGo())
-	}
 	if err != nil {
 		return err
 	}
@@ -88,29 +85,6 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 		closed = canceller.Closed(context.WithoutCancel(ctx))
 	}
 	return c.report(d, all, sent, closed)
-}
-
-// letGo says how a resident who has no letter here is admitted elsewhere. That is an error too, since the id may be mistyped.
-func (c *cancelCmd) letGo() error {
-	lock, err := clerk.LockSupplement(c.PollBook)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	d, err := c.open()
-	if err != nil {
-		return err
-	}
-	defer d.client.Close()
-	ground, err := c.ground(d)
-	if err != nil {
-		return err
-	}
-	departure, err := d.book.LetGo(d.client.Manifest(), c.Resident, ground.To)
-	if err != nil {
-		return err
-	}
-	return fmt.Errorf("if the id is right, the resident has no letter here, and %s can admit that id with --moved %s", c.To, departure)
 }
 
 // openRows finds the residents. An id that is not in the poll book stops all of them.

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -30,7 +29,6 @@ func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 	c.cancelAndWithdraw()
 	c.skipSteps()
 	c.correct()
-	c.admitOneWhoWasLeftOut()
 	c.checkTheNewVote()
 	c.guide.checkAllRan(t)
 }
@@ -255,27 +253,6 @@ func TestATownThatIsOffHidesNoWithdrawal(t *testing.T) {
 		printed, _ := v.try("referendum results")
 		return strings.Contains(printed, "officials withdrew the vote")
 	})
-}
-
-// The list still has at NORTH a resident whom its correction left out. She is alive after all, and lives in ISLE.
-func (c correcting) admitOneWhoWasLeftOut() {
-	at := func(town string) string {
-		return fmt.Sprintf(" --office %s --poll-book %s/corrected-voters/pollbook.csv --manifest corrected%s", strings.ToUpper(town), town, twoKeys)
-	}
-	const admit, letGo = "referendum admit reserve-3 --name Anna --id " + dead, "referendum cancel " + dead + " --cause moved --to "
-	c.expectFailure(admit+" --new"+at("isle"), "at NORTH")
-	printed, _ := c.try(letGo + "ISLE" + at("north"))
-	moved := regexp.MustCompile(` --moved \S+`).FindString(printed)
-	if moved == "" {
-		c.t.Fatalf("NORTH does not let her go: %s", printed)
-	}
-	c.expectFailure(strings.Replace(admit, dead, lostLetter, 1)+moved+at("isle"), "another id")
-	c.expectFailure(admit+moved+at("south"), "another id")
-	c.expectFailure(letGo+"SOUTH"+at("north"), "ISLE may admit")
-	c.expectFailure(admit+" --new"+at("north"), "ISLE may admit")
-	c.expectFailure("referendum cancel 6 --cause moved --to ISLE"+at("north"), "it has resident "+lostLetter)
-	c.expectFailure("referendum cancel 77777 --cause moved --to ISLE"+strings.Replace(at("north"), "corrected-", "", 1), "another vote")
-	c.expect(c.run(admit+moved+at("isle")), "is now good")
 }
 
 // The others have set up a correction that NORTH, which has a cancellation, could not.

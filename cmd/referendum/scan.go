@@ -98,6 +98,7 @@ func (r *reading) readList(ctx context.Context, path string, books []string) err
 	for _, note := range pile.Notes {
 		fmt.Fprintln(os.Stderr, note)
 	}
+	pile.Recall(r.keyFile)
 	r.open(pile.Name)
 	if err := r.add(pile.Scans); err != nil && r.Name != pile.Name { // or else it is the same pile, with another place's book
 		return err
@@ -226,8 +227,10 @@ func (r *reading) finish(err error) error {
 	switch {
 	case err != nil:
 		return err
-	case r.verdicts[clerk.Unknown] > 0:
+	case len(r.pending) > 0:
 		return fmt.Errorf("read each card that is still UNKNOWN again, with --tray %s", r.Name)
+	case r.verdicts[clerk.Unknown] > 0: // none of those was sent
+		return errors.New("read each card that is still UNKNOWN again, as a new tray")
 	case r.verdicts[clerk.Refuse]+r.verdicts[clerk.Partly] > 0:
 		return cardsRefusedError{}
 	}

@@ -47,7 +47,7 @@ func TestATraysNameServesNoOtherPile(t *testing.T) {
 
 	// A card that is misread, and scanned again, leaves no tray open.
 	misread := strings.Replace(scan, "post", "misread", 1)
-	v.try("(echo NOREAD; cat monday) | " + misread)
+	v.expectFailure("(echo NOREAD; cat monday) | "+misread, "still UNKNOWN again, as a new tray")
 	v.expectFailure(misread+"<tuesday", "this is another pile")
 
 	// A session is killed after its first answer, and another finishes the tray.
@@ -87,4 +87,7 @@ func TestAListIsTheSameTrayWhicheverBooksAreGiven(t *testing.T) {
 		v.expect(printed, want, "1 REFUSE")
 	}
 	v.expect(v.run(scan+"town --poll-book hamlet"), "2 REPEAT")
+	// Or the clerk takes the card that is in no book out of the list.
+	v.write("pile", cards[1]+"\n")
+	v.expect(v.run(scan+"town"), "1 REPEAT")
 }

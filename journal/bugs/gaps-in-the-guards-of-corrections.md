@@ -4,7 +4,7 @@
 
 | How it showed, and the cause | Fix | Test | Cost |
 | --- | --- | --- | --- |
-| After a correction, `admit --new` took any resident of a town that had left out one, and she counted twice. The guard held only for an unchanged register | It always holds, and that comparison is gone | `TestAResidentOfAnotherTownIsKnownHoweverTheIDIsTyped`, in place of one that demanded the opposite | For a resident whom the other town did leave out, the clerk must [ask it](left-out-resident-could-not-be-admitted.md) |
+| After a correction, `admit --new` took any resident of a town that had left out one, and she counted twice. The guard held only for an unchanged register | It always holds, and that comparison is gone | `TestAResidentOfAnotherTownIsKnownHoweverTheIDIsTyped`, in place of one that demanded the opposite | For a resident whom the other town did leave out, the clerk must [ask it, and delete a row](left-out-resident-could-not-be-admitted.md) |
 | An id without its dots passed as another | It is the same under the same name | The same test | One more column |
 | A vote of local questions, or one whose withdrawal a town had missed, was put again without `--replaces`. The guard wanted one question that all had withdrawn | Any withdrawn question that is put again, or a withdrawal at every town, bars that | `TestAVoteThatIsWithdrawnInPartsNeedsACorrection` | None |
 | A paper key that was cancelled by mistake was left out of the next correction, and its resident then voted online | It stays on the roll, as its ballot stays in the box | `TestACancelledPaperKeyStaysOnTheRoll` | The poll book must [keep the cause](correction-hands-out-barred-paper.md) |

@@ -1,15 +1,13 @@
-# A resident whom another town had left out could not be admitted
+# A resident whom another town has left out is refused
 
-**Found by** a model that had not written the code.
+**Found by** a model that had not written the code. It is open, as *left-out-resident-is-refused*.
 
-**How it showed.** `admit --new` refused her, since the list had her at another town. That had no letter to cancel, so a clerk had to delete a row of `elsewhere.csv`. Two towns could each do so.
+**How it shows.** `admit --new` refuses her, since the list has her at another town. That has no letter to cancel, so a clerk must ask it, and delete a row of `elsewhere.csv`.
 
-**Cause.** The guard against second letters took a list for a roll.
+**Cause.** The guard against second letters takes a list for a roll.
 
-**Fix.** `cancel --cause moved` at the old town gives a text for `--moved` if this vote's poll book lacks the id. It holds for one id and one office, and the old town then admits her no more itself. `admit --new` now also refuses one whom a correction left out because another town has her on paper.
+**What failed.** `cancel --cause moved` at the old town gave a text for `--moved` if its poll book lacked the id. Another model then got a second ballot for a resident whom that town had left out because she had moved away. A mistyped id also barred a later newcomer. Both are worse than the refusal, so we undid it.
 
-**Cost.** The text is the clerk's word, and is in no log. So two desks with their own copies of the book can each give one. She is counted as a newcomer.
+**What was kept.** `admit --new` refuses a resident whom a correction left out because another town has her on paper. That costs nothing.
 
-**Open.** That is *two-desks-release-one-resident*, and `TestTwoCopiesOfAPollBookLetAResidentGoOnce` is marked. No fix was built. The desks share only their office's log, so it takes a new kind of entry for a resident without a credential.
-
-**Tests.** `TestACorrectionGivesTheDeadNoLetter` and `TestAResidentWithAnotherTownsPaperBallotIsNoNewcomer`. Both fail without the fix.
+**Tests.** `TestAResidentWithAnotherTownsPaperBallotIsNoNewcomer` fails without that. `TestAResidentWhomAnotherTownLeftOutIsAdmitted` is marked.

@@ -90,20 +90,20 @@ func ReadPile(path string, books []string) (*Pile, error) {
 	if err != nil {
 		return nil, err
 	}
-	pile.name()
+	pile.Name = pile.name(true) // since the list may be read again with other books
 	return pile, nil
 }
 
-// name leaves out what is no card. It counts one that these books lack, since the list may be read again with others.
-func (p *Pile) name() {
+// name leaves out what is no card, and those that the books lack unless it is told otherwise.
+func (p *Pile) name(withStrays bool) string {
 	var lines []string
 	for _, scan := range p.Scans {
-		if card := cmp.Or(scan.Row.Card, scan.Row.ID, plainCard(scan.Text)); card != "" {
+		if card := cmp.Or(scan.Row.Card, scan.Row.ID, plainCard(scan.Text)); card != "" && (withStrays || scan.Row.ID != "") {
 			lines = append(lines, card+"\n")
 		}
 	}
 	slices.Sort(lines)
-	p.Name = fmt.Sprintf("list-%.8x", sha256.Sum256([]byte(strings.Join(lines, ""))))
+	return fmt.Sprintf("list-%.8x", sha256.Sum256([]byte(strings.Join(lines, ""))))
 }
 
 // An entry is what one line of a list gives as a card.

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -49,24 +50,29 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 	return row, nil
 }
 
-// CheckOnNoRoll refuses a resident who may have a vote at another place. If this place's list
-// had them at one, it takes the departure from that one's [PollBook.LetGo] for an office.
-func (b *PollBook) CheckOnNoRoll(m *federation.Manifest, office int, newcomer Row, departure string) error {
-	if _, gone, err := b.goneTo(newcomer.ID); err != nil || gone != "" {
-		return cmp.Or(err, errGone(gone))
-	}
-	if err := b.checkNoPaperElsewhere(func(p residents.Person) bool { return newcomer.isOf(p.ID, p.Name) }); err != nil {
+// CheckOnNoRoll refuses a resident who may have a vote at another place.
+func (b *PollBook) CheckOnNoRoll(m *federation.Manifest, newcomer Row) error {
+	if err := b.checkNoPaperElsewhere(newcomer); err != nil {
 		return err
 	}
-	place, err := residents.EnrolledElsewhere(m, filepath.Dir(b.path), residents.Person{ID: newcomer.ID, Name: newcomer.Name})
-	from, _, _ := strings.Cut(departure, noLetter)
-	switch {
-	case err != nil:
-	case place != "" && federation.FoldID(place) != federation.FoldID(from):
-		return fmt.Errorf("the list of residents had the id %s at %s: have that give `cancel --cause moved`, even if it has left the resident out, "+
-			"and admit the resident with --moved", newcomer.ID, place)
-	case departure != "" && !strings.EqualFold(departure, letterless(m, from, office, newcomer.ID)):
-		return errors.New("that text for --moved is mistyped, or was given for another id, office or vote")
+	place, row, err := residents.EnrolledElsewhere(m, filepath.Dir(b.path), residents.Person{ID: newcomer.ID, Name: newcomer.Name})
+	if place != "" {
+		return fmt.Errorf("the list of residents had the id %s at %s: have that give `cancel --cause moved`, and admit the resident with --moved. "+
+			"If it says that the resident has neither a letter nor a paper ballot, delete the row %s from %s", newcomer.ID, place, row, residents.ElsewhereName)
+	}
+	return err
+}
+
+// checkNoPaperElsewhere refuses a resident whom a correction has left off this roll, since another has them on paper.
+func (b *PollBook) checkNoPaperElsewhere(newcomer Row) error {
+	leftOut, err := residents.ReadLeftOut(filepath.Dir(b.path))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for person, fate := range leftOut {
+		if fate == residents.PaperElsewhere && newcomer.isOf(person.ID, person.Name) {
+			return fmt.Errorf("resident %v has a paper ballot of another office: have that give `cancel --cause moved`, and admit the resident with --moved", person)
+		}
 	}
 	return err
 }

@@ -36,7 +36,7 @@ func TestNoMoverFromAnotherRegisterIsAdmittedAsANewcomer(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "voters")
 	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n1,Ada\n"), Office: "M0"}, 1, dir))
 	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n2,Ben\n"), Office: "M1"}, 1, dir+"-of-M1"))
-	if must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, 0, Row{ID: "2", Name: "Ben"}, "") == nil {
+	if must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, Row{ID: "2", Name: "Ben"}) == nil {
 		t.Error("a resident of M1 gets a second letter")
 	}
 }
@@ -49,8 +49,23 @@ func TestAResidentWithAnotherTownsPaperBallotIsNoNewcomer(t *testing.T) {
 	}}
 	must.Get(residents.Import(t.Context(), list, 1, dir))
 	book := must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName)))
-	if book.CheckOnNoRoll(twoTowns.Manifest, 0, Row{ID: ben.ID, Name: ben.Name}, "") == nil {
+	if book.CheckOnNoRoll(twoTowns.Manifest, Row{ID: ben.ID, Name: ben.Name}) == nil {
 		t.Error("he gets a letter beside his paper ballot")
 	}
-	must.Do(book.CheckOnNoRoll(twoTowns.Manifest, 0, Row{ID: "3", Name: "Cy"}, ""))
+	must.Do(book.CheckOnNoRoll(twoTowns.Manifest, Row{ID: "3", Name: "Cy"}))
+}
+
+func TestAResidentWhomAnotherTownLeftOutIsAdmitted(t *testing.T) {
+	known.Bug(t, "left-out-resident-is-refused", "delete the row")
+	const everyone = "id,name,office\n1,Ada,A\n2,Ben,B\n3,Cy,B\n"
+	dir, ben := filepath.Join(t.TempDir(), "voters"), residents.Person{ID: "2", Name: "Ben"}
+	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader(everyone), Office: "A"}, 1, dir))
+	other := residents.List{Reader: strings.NewReader(everyone), Office: "B"}
+	other.Earlier = residents.Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[residents.Person]residents.Fate{
+		{ID: "3", Name: "Cy"}: residents.KeepsLetter, ben: residents.LeftOut,
+	}}
+	must.Get(residents.Import(t.Context(), other, 1, dir+"-of-B"))
+	if err := must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, Row{ID: ben.ID, Name: ben.Name}); err != nil {
+		t.Error(err)
+	}
 }

@@ -132,14 +132,11 @@ func parseRow(line residents.Line) (Row, error) {
 
 func plainID(id string) string { return spreadsheet.Plain(residents.AsListed(id)) }
 
-// ErrNoRow is wrapped by the error for an id that a poll book lacks.
-var ErrNoRow = errors.New("no row of the poll book has the id")
-
 // Find returns the row with an id.
 func (b *PollBook) Find(id string) (Row, error) {
 	i, found := b.byID[plainID(id)]
 	if !found {
-		return Row{}, fmt.Errorf("%w %q; a spreadsheet may have dropped leading zeros", ErrNoRow, id)
+		return Row{}, fmt.Errorf("no row of the poll book has the id %q; a spreadsheet may have dropped leading zeros", id)
 	}
 	return b.Rows[i], nil
 }

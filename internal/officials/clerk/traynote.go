@@ -20,6 +20,8 @@ const (
 	TraysSuffix = ".trays"
 	// A note is one of these lines, and then the credentials.
 	openTray, finishedTray = "referendum tray v1 open\n", "referendum tray v1 finished\n"
+	// The note of a list's residents is this line, and then a tray's name.
+	listNote = "referendum list v1\n"
 )
 
 // ErrOtherPile means that a tray's name is being used again.
@@ -82,4 +84,15 @@ func (n *TrayNote) Save(finished bool) error {
 		return err
 	}
 	return durable.Replace(n.path, durable.Secret, text)
+}
+
+// Recall gives a pile the name under which a desk first read its residents' cards, whatever stray cards were among them.
+func (p *Pile) Recall(keyFile string) {
+	path := filepath.Join(keyFile+TraysSuffix, p.name(false))
+	file, _ := os.ReadFile(path)
+	if name, found := bytes.CutPrefix(file, []byte(listNote)); found && madeName.Match(name) {
+		p.Name = string(name)
+	} else if os.MkdirAll(filepath.Dir(path), 0o700) == nil {
+		_ = durable.Replace(path, durable.Secret, []byte(listNote+p.Name)) // the tray's own note fails too, and that is reported
+	}
 }

@@ -41,19 +41,19 @@ func (p Person) checks() (id, retyped string) {
 	return CheckValue(looseWords(p.ID)), CheckValue(Loosely(p.ID) + " " + Loosely(p.Name))
 }
 
-// EnrolledElsewhere returns another place of the vote at which the list of a directory's import has a person.
-func EnrolledElsewhere(m *federation.Manifest, dir string, p Person) (place string, _ error) {
+// EnrolledElsewhere returns another place of the vote at which the list of a directory's import has a person, and the check value of that row.
+func EnrolledElsewhere(m *federation.Manifest, dir string, p Person) (place, row string, _ error) {
 	id, retyped := p.checks()
 	err := VisitFile(filepath.Join(dir, ElsewhereName), "", elsewhereHeader, func(line Line) {
 		if line.Cells[0] != id && line.Cells[1] != retyped {
 			return
 		}
 		if _, takesPart := m.OfficeOfPlace(line.Cells[2]); takesPart {
-			place = line.Cells[2]
+			place, row = line.Cells[2], line.Cells[0]
 		}
 	})
 	if errors.Is(err, fs.ErrNotExist) { // release 0.9.0 noted none
-		return "", nil
+		return "", "", nil
 	}
-	return place, err
+	return place, row, err
 }

@@ -14,7 +14,7 @@ func TestAResidentOfAnotherTownIsKnownHoweverTheIDIsTyped(t *testing.T) {
 	m, dir := federationtest.New(federationtest.Flat(1, 1)).Manifest, filepath.Join(t.TempDir(), "voters")
 	must.Get(Import(t.Context(), List{Reader: strings.NewReader("id,name,office\n1-1,Ada,M0\n11-12,Ben,M1\n"), Office: "M0", AnyID: true}, 0, dir))
 	for p, want := range map[Person]string{{"11-12", "B"}: "M1", {"011\u201112", "B"}: "M1", {"1112", "BEN"}: "M1", {"1-112", "Cy"}: "", {"1-1", "Ada"}: ""} {
-		if place, err := EnrolledElsewhere(m, dir, p); place != want || err != nil {
+		if place, _, err := EnrolledElsewhere(m, dir, p); place != want || err != nil {
 			t.Errorf("%v is enrolled at %q: %v", p, place, err)
 		}
 	}
