@@ -872,7 +872,7 @@ No existing scenario file has changed. It ran no rehearsal or browser test.
 | The script `unstarted-vote-has-a-dead-correction` | Officials start the whole vote and withdraw it, where they started only the keepers | By the rule. Every town must still set up the correction |
 | Three more exceptions among the pinned layouts | Tenures, and a question between servers | They go by name, and so also excuse a later change of the stored tenures |
 
-**Village seed 2006641 is a regression.** Run: it passes on d5884848, and now closes 4.3 s late. It has [since been mended](bugs/liar-holds-a-busy-office-after-a-failover.md), and CI runs it. That holds where held voters stay. Where they leave it is [as late, and excused](#each-eased-test-at-the-release-of-0100).
+**Village seed 2006641 is a regression.** Run: it passes on d5884848, and now closes 4.3 s late. Its [fix was undone](bugs/liar-holds-a-busy-office-after-a-failover.md), and it is marked.
 
 ### The gate's three tests
 

@@ -11,3 +11,5 @@
 **Test.** That seed, in `TestVillagesThatMisreadASign`, failed before.
 
 **Cost.** A failover no longer ends a needless wait for lost goodbyes.
+
+**A second failover.** Another model lost 15 of 15 punctual voters so, with no mark: the second leader named those voters without the bit. It now keeps it. `TestASecondFailoverForgetsNoOutage` failed before that.

@@ -6,12 +6,10 @@
 
 **Cause.** After lost time, [one straggler raises a doubt](short-cut-loses-voters.md), since the trouble may have hidden other signs. Nothing ever ended that.
 
-**Fix.** A failover hides at most two missing voters, and eight who get through would have made up for those. So one straggler counts only until eight have got through since the trouble, and a way back has followed. Newcomers who say that they were kept out are not among the eight.
+**What failed.** Without that rule, `TestOneStragglerShowsAnOutageThatAFailoverHid` and `TestAFailoverAfterTheHearingHidesNoOutage` lose up to four punctual voters.
 
-**What failed.** Without the rule, `TestOneStragglerShowsAnOutageThatAFailoverHid` and `TestAFailoverAfterTheHearingHidesNoOutage` lose up to four punctual voters. So it was not undone.
+We then let one straggler count only until eight others had got through since the trouble, and a way back had followed. Another model put nine voters on a second network, and real processes closed on 5 of 18 punctual voters. That is worse than a liar who votes blind, so we undid it. `TestOthersWhoGetThroughAfterAFailoverEndNoWaitForStragglers` fails with that rule.
 
-**Tests.** `TestAFailoverLetsNoLiarHoldABusyOffice` and that seed, in `TestVillagesThatMisreadASign`, failed before.
+**Not tried.** Asking for three stragglers in place of one, once eight others have got through. It would still lose those behind one or two.
 
-**Cost.** If only some voters' network is down, and eight others get through, it takes twenty stragglers to hold the office. That is as without a failover, and as in 0.9.0.
-
-**What is left.** Until that way back is over, one liar still adds another. Village seed 3001400 closes 4 s late so. It is *liars-after-outage-over-last-call*. `TestALiarAddsNoSecondWayBackAfterAFailover` is marked.
+**Tests.** It is open, as *liars-after-outage-over-last-call*. `TestAFailoverLetsNoLiarHoldABusyOffice` and `TestAPauseLetsNoLiarHoldABusyVillage` are marked. Both came with the undone rule, and passed only under it.

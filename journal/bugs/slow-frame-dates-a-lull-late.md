@@ -11,3 +11,5 @@
 **Test.** That seed, in `TestVillagesThatMisreadASign`, failed before.
 
 **Cost.** A liar can feign an outage at an idle office whose last voter was heard up to half a round trip after last call.
+
+**A regression.** Another model then lost up to four of 16 punctual voters on real processes. A slow voter's own gap, just after last call, was now dated before it, and replaced the outage's lull. Which lull is kept now goes by when the frame came. `TestASlowVotersOwnGapReplacesNoLull` failed before that.

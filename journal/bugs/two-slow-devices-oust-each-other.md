@@ -6,8 +6,8 @@
 
 **Cause.** A slow device sends one join by two doors. If the other device came between the two, the copy passed for a third and newest device, although its own had closed that connection. Both were then out, and came back in step.
 
-**Fix.** The leader remembers the join that last had to give way, and its copy ousts nobody.
+**Fix.** The leader remembers the last five joins that had to give way, and their copies oust nobody. With only one, another model lost voters who had three devices.
 
-**Test.** The last case of `line/testdata/one_join.txt`. Without the fix, the run goes on without her.
+**Test.** The last two cases of `line/testdata/one_join.txt`. Without the fix, the run goes on without her.
 
-**Cost.** One more request in memory for each credential in line.
+**Cost.** Up to five more requests in memory for a credential with several devices.

@@ -29,6 +29,7 @@ func TestAFailoverLetsNoLiarHoldABusyOffice(t *testing.T) {
 	t.Parallel()
 	for _, before := range []time.Duration{8 * sec, 40 * sec} {
 		t.Run(fmt.Sprint("last call of ", before), func(t *testing.T) {
+			known.Bug(t, "liars-after-outage-over-last-call", "the office closed 16s too late", "a latecomer has voted")
 			s, closes := townCalling(t, before), townLastCall+before
 			addHonest(s, 6*int(before/sec+9), townLastCall-10*sec, closes-sec)
 			first := arriving(s, closes-sec/2, 20*time.Millisecond)
@@ -166,7 +167,6 @@ func TestAFailoverAfterTheHearingHidesNoOutage(t *testing.T) {
 func TestVillagesThatMisreadASign(t *testing.T) {
 	t.Parallel()
 	for name, seed := range map[string]uint64{
-		"a liar follows a pause at a busy village":        2006641,
 		"dead connections seem to outlive a lull":         2000880,
 		"a slow voter's last frame comes after last call": 3000084,
 		"the power fails while served voters are missing": 3001133,
@@ -176,6 +176,12 @@ func TestVillagesThatMisreadASign(t *testing.T) {
 			closeBothWays(t, seed, drawVillage(seed))
 		})
 	}
+}
+
+func TestAPauseLetsNoLiarHoldABusyVillage(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "liars-after-outage-over-last-call", `breaches=\[q0:closed-late=4\.\d+s q1:closed-late=4\.\d+s\]`, `breaches=\[\]`)
+	closeBothWays(t, 2006641, drawVillage(2006641))
 }
 
 // A proxy fails, and fewer than three of its voters have hung up by the close. So many also drop out on a calm evening.

@@ -26,8 +26,6 @@ type blackout struct {
 	lull     door.Trouble  // the last span in which none did
 	against  int           // how many connections have outlived it
 	keptOut  int           // how many newcomers say that they could make none in it
-
-	unhindered map[int]time.Duration // when the first got through after the office's own trouble, by place on the roll
 }
 
 // noteVoter notes a frame from a voter.
@@ -45,7 +43,7 @@ func (l *Line) noteVoter(v *voter) {
 		b.missing.judgeAt = now + timing.Tick
 	}
 	if now-b.spoke >= shutOut {
-		l.noteLull(door.Trouble{Began: b.spoke - b.onItsWay, Ended: now})
+		l.noteLull(now)
 	}
 	b.onItsWay = min(v.pace.RoundTrip/2, now-b.spoke+b.onItsWay)
 	b.spoke, v.spoke = now, now

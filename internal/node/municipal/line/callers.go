@@ -20,7 +20,7 @@ type caller struct {
 	logged  federation.Lanes // for which the log has a request that is known to be genuine
 	excuses int              // how often it has been waited for after a last call
 
-	ousted federation.Request // the last join that had to give its place to another
+	ousted []federation.Request // the last few joins that had to give their place to another
 }
 
 // maxJoins is how many are kept of a credential, and maxExcuses how often a close waits for it.

@@ -129,7 +129,7 @@ func New(config Config) *Line {
 	now := l.Host.Now()
 	l.lost, l.troubles = newLostTime(protocol.Breadth(office), now), troubles{asked: now, flushed: now}
 	longAgo := l.lost.doubted
-	l.blackout, l.returning = blackout{elected: now, spoke: longAgo.Ended, lull: longAgo, unhindered: map[int]time.Duration{}}, longAgo
+	l.blackout, l.returning = blackout{elected: now, spoke: longAgo.Ended, lull: longAgo}, longAgo
 	l.hours.opened, l.hours.logged, l.hours.calls = l.Box.Clock().Opened, l.Box.Clock(), l.sharedCalls()
 	l.expect(timing.Regather)
 	l.inherit()

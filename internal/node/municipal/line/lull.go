@@ -21,12 +21,13 @@ func (l *Line) lullIsRecent() bool {
 }
 
 // noteLull takes one that has just ended. A gap between latecomers must not hide the one that kept punctual voters out.
-func (l *Line) noteLull(lull door.Trouble) {
+func (l *Line) noteLull(now time.Duration) {
 	b, open := &l.blackout, l.office.Lanes()&^l.Box.Closed()
+	lull := door.Trouble{Began: b.spoke - b.onItsWay, Ended: now}
 	if len(l.stays) > 0 {
 		lull.Began = max(lull.Began, lull.Ended-timing.Unacked-timing.MostBeat) // a longer outage would have cost them their connections
 	}
-	if !l.lullIsRecent() || l.calledBy(l.timeOf(lull.Began), open) == l.calledBy(l.timeOf(b.lull.Began), open) {
+	if !l.lullIsRecent() || l.calledBy(l.timeOf(max(lull.Began, b.spoke)), open) == l.calledBy(l.timeOf(b.lull.Began), open) {
 		b.lull, b.against, b.keptOut = lull, len(l.stays), 0
 	}
 }

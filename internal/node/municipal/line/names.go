@@ -73,7 +73,9 @@ func (l *Line) nameLine() {
 	var names []int
 	for _, index := range sample(places) {
 		name := l.nameOf(index)
-		if b.missing.out && b.missing.lost[index].served {
+		lost, missed := b.missing.lost[index]
+		inherited := missed && !lost.served && l.Box.Spent(index)&^l.Box.Closed() != 0
+		if b.missing.out && lost.served || inherited {
 			name |= missedServed
 		}
 		names = append(names, name)
