@@ -17,6 +17,9 @@ import (
 	"referendum/internal/timing"
 )
 
+// remindEvery paces the reports of an office that needs no answer.
+const remindEvery = 5 * timing.Pulse
+
 // Config ties an Embargo to its replica.
 type Config struct {
 	Host     host.Host
@@ -30,6 +33,8 @@ type Config struct {
 	Closed func(referendum int) bool
 	// Lifted tells a town that [Embargo.Holds] has ceased to hold a referendum.
 	Lifted func(referendum int)
+	// Sealed reports whether this office has its seal, which tells the parent as much as any report.
+	Sealed func(referendum int) bool
 	// WaitsFor returns the ids of the children of which a parent has no seal, and which it has not recorded as failed.
 	WaitsFor func(referendum int) []string
 }
@@ -98,11 +103,12 @@ func (e *Embargo) Advance() {
 
 // advanceTown is silent about an extension, which the parent has in its log.
 func (e *Embargo) advanceTown(r *round) {
-	if r.lifted || !e.Closed(r.referendum) {
+	if !e.Closed(r.referendum) {
 		return
 	}
 	e.report(r, allClosed)
-	if r.lifted = !e.holds(r); r.lifted {
+	if !r.lifted && !e.holds(r) {
+		r.lifted = true
 		e.Lifted(r.referendum)
 	}
 }
@@ -151,8 +157,10 @@ func (e *Embargo) said(r *round, office int) bound {
 }
 
 // report tells the parent what is news, and repeats it for as long as a town at or beneath this office may need the answer.
+// It then goes on more slowly until the seal, since the parent may restart, and a town elsewhere may close later.
 func (e *Embargo) report(r *round, b bound) {
-	if b > e.planned(r) && (b > r.reported || e.Host.Now()-r.reportedAt >= timing.Pulse && e.holds(r)) {
+	since := e.Host.Now() - r.reportedAt
+	if b > e.planned(r) && (b > r.reported || since >= timing.Pulse && !r.lifted && e.holds(r) || since >= remindEvery && !e.Sealed(r.referendum)) {
 		r.reported, r.reportedAt = b, e.Host.Now()
 		e.tell(e.office.Parent, message{r.referendum, b})
 	}
