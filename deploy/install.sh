@@ -15,6 +15,10 @@ fi
 for replica in var/lib/*/*; do
 	case $replica in *.unfinished-*) continue ;; esac
 	target=$root/$replica
+	if [ -d "$target" ] && [ "$(ls -A "$target")" = lost+found ]; then
+		echo "$target has only lost+found: mount that disk at $(dirname "$target"), and run this again" >&2
+		exit 1
+	fi
 	# systemd makes a lost directory anew, and empty, whenever it restarts the unit.
 	if [ -e "$target" ] && [ -n "$(ls -A "$target")" ]; then
 		echo "kept $target"

@@ -161,7 +161,7 @@ func (c *auditCmd) print(w io.Writer, m *federation.Manifest, report *audit.Repo
 		if seal.Office == m.Referenda[seal.Referendum].District || m.Offices[seal.Office].ID == c.Office {
 			printRecounted(w, m, seal)
 			printPaper(w, m, seal.Seal, report)
-			printKeptOut(w, keptOutOf(m, seal, report))
+			printKeptOut(w, seal.Seal, keptOutOf(m, seal, report))
 		}
 	}
 	printGroups(w, m, report)

@@ -92,11 +92,14 @@ func keptOutOf(m *federation.Manifest, seal *record.SignedSeal, report *audit.Re
 	return new(paper.SumKeptOut(m, seal.Seal, report.KeptOut[seal.Referendum], report.Marked(seal.Referendum)...))
 }
 
-func printKeptOut(w io.Writer, sum *record.KeptOutSum) {
+func printKeptOut(w io.Writer, seal *record.Seal, sum *record.KeptOutSum) {
 	if sum == nil {
 		return
 	}
 	fmt.Fprintf(w, "  Non-voters who have signed that they were kept out, which nobody can check: %d.\n", sum.Notices)
+	if len(seal.Gaps) > 0 {
+		fmt.Fprintln(w, "    Those of an office that is recorded as failed are not included.")
+	}
 	if sum.Unasked > 0 {
 		fmt.Fprintf(w, "    offices that showed no list of them: %d\n", sum.Unasked)
 	}

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/api/remote"
+	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/correction"
 	"referendum/internal/officials/succession"
 	"referendum/record"
@@ -47,8 +50,12 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 		}
 	}
 	above := correction.AwaitAbove(ctx, m, client.Status, deliveries, c.Timeout)
-	if heard := printUnconfirmed(m, above); confirmed < len(deliveries) || heard < len(above) {
+	unanswered := slices.ContainsFunc(deliveries, func(d clerk.Delivery) bool { return d.Err != nil && !errors.Is(d.Err, api.ErrRefused) })
+	if heard := printUnconfirmed(m, above); unanswered || heard < len(above) {
 		return errors.New("the offices named above have not confirmed the withdrawal; it is safe to run this again")
+	}
+	if confirmed < len(deliveries) {
+		return errors.New("the offices named above have refused the withdrawal; one whose questions have all closed will never take it")
 	}
 	return nil
 }

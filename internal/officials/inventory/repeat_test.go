@@ -90,3 +90,14 @@ func TestAHostIsReplacedAfterASuccessionInAnotherVote(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTheInstallerDoesNotTakeANewDiskForAReplica(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.freeze(t)
+	must.Do(os.MkdirAll(s.path("a1", stateDir, VoteName(s.m), "E1-0", "lost+found"), 0o700))
+	said, err := exec.CommandContext(t.Context(), "sh", filepath.Join(must.Get(s.hosts("alp", "a1.example"))[0].Path, "install.sh"), s.path("a1")).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "only lost+found") {
+		t.Errorf("%v: %s", err, said)
+	}
+}

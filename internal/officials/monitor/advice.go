@@ -90,7 +90,7 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 		o.advice = []string{keepForChecks}
 	case inAll(s.settled):
 		o.advise(deliverSeal)
-	case slices.ContainsFunc(listed.Questions(), awaited):
+	case o.Stopped() && slices.ContainsFunc(listed.Questions(), awaited):
 		o.advise(waitOrFail)
 	}
 }

@@ -129,6 +129,9 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 	if o.awaitedHolders() != nil {
 		problems = slices.Insert(problems, 0, "it waits for its holders")
 	}
+	if o.status != nil && slices.ContainsFunc(o.status.Referenda, func(r api.ReferendumStatus) bool { return r.PaperWithdrawn }) {
+		problems = append(problems, "its vote was withdrawn")
+	}
 	switch majority := uint64(listed.Majority()); {
 	case o.Ready < majority && o.Ready+busy >= majority: // it may well be serving
 		o.Health, o.Warnings = Warning, 1

@@ -115,6 +115,9 @@ func (s *Snapshot) paperSteps(referenda []Progress) (steps []Step) {
 	m, owing := s.Manifest, map[int]bool{}
 	for _, p := range referenda {
 		if p.Returns == nil {
+			if s.isCertifiable(p) {
+				steps = append(steps, Step{fmt.Sprintf(certify, p.ID), figure.FirstOf([]*Office{p.Office})})
+			}
 			continue
 		}
 		for _, id := range p.Returns.Awaited {
@@ -142,6 +145,16 @@ func (s *Snapshot) paperSteps(referenda []Progress) (steps []Step) {
 	}
 	offices := each(slices.Sorted(maps.Keys(owing)), func(office int) *Office { return &s.offices[office] })
 	return append([]Step{{makeReturn, figure.FirstOf(offices)}}, steps...)
+}
+
+// isCertifiable reports whether a district says that it has its total, after all polls, and not every town has withdrawn the vote.
+func (s *Snapshot) isCertifiable(p Progress) bool {
+	m, q, said := s.Manifest, &s.Manifest.Referenda[p.referendum], p.Office.Says(p.ID)
+	return record.TakesReturns(m) && p.Office.Index == q.District && said != nil && said.Phase == api.Sealed && !s.At.Before(q.PaperCloses) &&
+		slices.ContainsFunc(s.under(q.District), func(o *Office) bool {
+			town := o.Says(p.ID)
+			return m.Offices[o.Index].Municipal() && town != nil && !town.PaperWithdrawn
+		})
 }
 
 func (r *Returns) lines(id string) []figure.Sentence {

@@ -26,7 +26,8 @@ func CheckFinal(ctx context.Context, archive audit.Source, office int, abandoned
 	}
 	withdrawn, err := checkTotals(ctx, archive, office, concerning(m, office), abandoned, now)
 	if withdrawn != "" {
-		return fmt.Errorf("%s was withdrawn, and a correction has the same secrets: give the archive of the correction", withdrawn)
+		return fmt.Errorf("%s was withdrawn, and a correction has the same secrets: give the archive of the correction. "+
+			"Only if none was made and none will be, give --abandon %[1]s, seven days or more after its hard stop", withdrawn)
 	}
 	return err
 }

@@ -47,6 +47,8 @@ func TestSecretsStayWhileAnyCountCouldNeedThem(t *testing.T) {
 	expect("", record.MaxExtension, local)
 	seal(1, local, must.Get(record.NewWithdrawal(f.Manifest, top, record.Withdrawal{Reason: "A misprint"})))
 	expect("local was withdrawn", 0)
+	expect("--abandon local", 0)
+	expect("", record.MaxExtension, local)
 }
 
 func TestTheKeepersOfATownsHoldersKeepTheirSecretsForItsCount(t *testing.T) {

@@ -59,7 +59,10 @@ func (r *Result) keptOutWords() string {
 	case k.Notices > 0:
 		sentences = []string{r.l.Say("keptOut.some", "count", k.Notices), r.l.Say(either(k.CouldChange, "keptOut.could", "keptOut.couldNot"), "what", what)}
 	case k.Unasked == 0:
-		sentences = []string{r.l.Say("keptOut.none")}
+		sentences = []string{r.l.Say(either(len(r.Seal.Gaps) == 0, "keptOut.none", "keptOut.noneCounted"))}
+	}
+	if len(r.Seal.Gaps) > 0 {
+		sentences = append(sentences, r.l.Say("keptOut.failed"))
 	}
 	if k.Unasked > 0 {
 		sentences = append(sentences, r.l.Say("keptOut.unasked", "count", k.Unasked))

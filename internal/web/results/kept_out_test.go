@@ -79,3 +79,13 @@ func TestNoOfficeIsAskedForNoticesAfterItsDayOrItsFailure(t *testing.T) {
 		time.Sleep(1100 * time.Millisecond) // after which a count that is not final is stale
 	}
 }
+
+func TestAResultSaysThatItLacksTheNoticesOfAFailedTown(t *testing.T) {
+	for _, failed := range []string{"", "O-0-0"} {
+		n := start(t, failed, "")
+		postNotices(n, time.Now().Add(time.Hour), map[string]int{"O-0-0": 1, "O-0-1": 0, "O-1-0": 0, "O-1-1": 0})
+		if words := read(t, n, "TOP", results.Alone).KeptOut.Words; strings.Contains(words, "There is no notice") || strings.Contains(words, "recorded as failed") != (failed != "") {
+			t.Errorf("with %q failed: %s", failed, words)
+		}
+	}
+}
