@@ -90,4 +90,9 @@ func TestAListIsTheSameTrayWhicheverBooksAreGiven(t *testing.T) {
 	// Or the clerk takes the card that is in no book out of the list.
 	v.write("pile", cards[1]+"\n")
 	v.expect(v.run(scan+"town"), "1 REPEAT")
+	// With another stray card, it is another pile.
+	v.run("grep -v '^3,' town >smaller")
+	v.write("pile", cards[1]+"\n"+cards[3]+"\n")
+	printed, _ := v.try(scan + "smaller")
+	v.expect(printed, "SECOND CARD")
 }

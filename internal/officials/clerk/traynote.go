@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/sig"
 )
@@ -20,7 +22,7 @@ const (
 	TraysSuffix = ".trays"
 	// A note is one of these lines, and then the credentials.
 	openTray, finishedTray = "referendum tray v1 open\n", "referendum tray v1 finished\n"
-	// The note of a list's residents is this line, and then a tray's name.
+	// The note of a list's residents is this line, a tray's name, and the hash of each card that the books lacked.
 	listNote = "referendum list v1\n"
 )
 
@@ -86,13 +88,26 @@ func (n *TrayNote) Save(finished bool) error {
 	return durable.Replace(n.path, durable.Secret, text)
 }
 
-// Recall gives a pile the name under which a desk first read its residents' cards, whatever stray cards were among them.
+// Recall gives a pile the name under which a desk first read its residents' cards, if it has only lost stray cards since.
 func (p *Pile) Recall(keyFile string) {
+	var strays []string
+	for _, scan := range p.Scans {
+		if card := plainCard(scan.Text); scan.Row.ID == "" && card != "" {
+			strays = append(strays, federation.CardHash(card))
+		}
+	}
 	path := filepath.Join(keyFile+TraysSuffix, p.name(false))
 	file, _ := os.ReadFile(path)
-	if name, found := bytes.CutPrefix(file, []byte(listNote)); found && madeName.Match(name) {
-		p.Name = string(name)
-	} else if os.MkdirAll(filepath.Dir(path), 0o700) == nil {
-		_ = durable.Replace(path, durable.Secret, []byte(listNote+p.Name)) // the tray's own note fails too, and that is reported
+	noted := strings.Split(strings.TrimPrefix(string(file), listNote), "\n")
+	isNew := func(stray string) bool {
+		_, found := slices.BinarySearch(noted[1:], stray)
+		return !found
+	}
+	switch slices.Sort(strays); {
+	case !madeName.MatchString(noted[0]): // if this fails, so does the tray's own note, and that is reported
+		_ = os.MkdirAll(filepath.Dir(path), 0o700)
+		_ = durable.Replace(path, durable.Secret, []byte(listNote+p.Name+"\n"+strings.Join(strays, "\n")))
+	case !slices.ContainsFunc(strays, isNew):
+		p.Name = noted[0]
 	}
 }
