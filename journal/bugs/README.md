@@ -27,6 +27,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Busy desks left the late orders unknown](busy-desks-left-late-orders-unknown.md)
 - [Voters who went home passed for an outage](called-off-gathering.md)
 - [A list of cancellations jammed a town on a thin line](cancel-list-jams-a-thin-office.md)
+- [A voter whose ballot crossed a cancellation waited in silence](cancelled-voter-waited-in-silence.md)
 - [An office recovered, and never elected a leader](candidate-never-asks-a-blank-keeper-again.md)
 - [`certify` and the results differed on a withdrawn vote](certify-and-results-differed-on-a-withdrawal.md)
 - [`check` passed a town that had just lost its uplink](check-believes-old-pings.md)
@@ -41,6 +42,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An office that was restored from a cold backup went on without a reading](cold-backup-skips-the-reading.md)
 - [Contested envelopes filled the floor](contested-envelopes-filled-the-floor.md)
 - [A correction let a mover count on paper and online](correction-counts-a-mover-twice.md)
+- [Paper ballots that nobody should get, or count yet](correction-hands-out-barred-paper.md)
 - [The steps for a correction handed out a second paper ballot](correction-hands-out-second-paper.md)
 - [The steps for a correction lost a late paper ballot](correction-list-goes-stale.md)
 - [A correction gave a second ballot, or took questions from paper voters](correction-misjudges-what-is-owed.md)
@@ -58,19 +60,23 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A province that was cut off held its towns' returns](cut-off-province-held-returns.md)
 - [A province that was only cut off from its parent was recorded as failed](cut-off-province-recorded-as-failed.md)
 - [A cutoff could cut a town off from all other offices](cutoffs-split-the-keys.md)
+- [One flipped bit barred the destruction of a replica's secrets](damaged-log-barred-destruction.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [`verify` skipped a receipt whose first line was damaged](damaged-receipt-is-skipped.md)
 - [Latecomers who are dated as punctual](dates-that-cannot-be-told-apart.md)
+- [Dead connections outvoted those who told of an outage](dead-connections-outvote-a-lull.md)
 - [Relays that turned slow and then died held a town to one run at a time](dead-relays-throttle-the-town.md)
 - [A dead replica made a slow voter miss the final batch](dead-replica-before-the-final-batch.md)
 - [At a deadline a whole line lodged, and the total waited for its mixes](deadline-lodges-the-line.md)
 - [A decisive small count can show a former guest's](decisive-count-shows-a-neighbour.md)
 - [A dropout's delay outlasted last call](delay-outlasts-last-call.md)
+- [A succession in another vote barred the replacement of a host](deploy-refused-a-replacement.md)
 - [A leader that was cut off called a withdrawn ballot held](deposed-leader-calls-a-ballot-held.md)
 - [`secrets destroy` lost notices, and the chance of a certificate](destroy-misses-notices-and-the-certificate.md)
 - [`secrets destroy` overlooked the vote that a correction replaced](destroy-overlooks-a-corrected-vote.md)
 - [`secrets destroy` took a damaged log for a short one](destroy-reads-past-a-damaged-log.md)
 - [`secrets destroy` took an archive from before the last certificate](destroy-took-a-stale-archive.md)
+- [`secrets destroy` took an old archive of a corrected vote](destroy-took-a-stale-replaced-archive.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
 - [A killed `vote` left a hidden copy of the choices for good](drafts-outlived-the-wallet.md)
@@ -83,6 +89,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An empty wallet was taken for none](empty-wallet-taken-for-none.md)
 - [A follower stored an entry whose term went backwards](entry-whose-term-goes-back.md)
 - [A withdrawn ballot's statement could be copied over a later one](evidence-loses-a-later-statement.md)
+- [The close's oracle excused more than the rules allow](excuses-of-the-close-oracle.md)
 - [Exports broke their standards](exports-broke-their-standards.md)
 - [An extended town could be recorded as failed while it was open](extended-town-cut-off.md)
 - [An extension in overtime did not reach those in line](extension-in-overtime.md)
@@ -90,13 +97,16 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
 - [A relay and one voter could find out whose a token is](failed-ballot-recast.md)
 - [A town that failed in one question was left out of the archive in the others](failed-question-hides-sealed-one.md)
+- [An outcome was stated that a failed town's return overturned](failed-towns-return-drops-out.md)
 - [A failover forgot the joins of its last seconds](failover-forgets-last-joins.md)
 - [A failover forgot voters who had just given up](failover-forgets-leavers.md)
+- [A new leader forgot an outage that its predecessor had seen](failover-forgets-served-voters-who-are-missing.md)
 - [A failover forgot voters who had hung up in a run](failover-forgets-who-left-a-run.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [Five more signs that the close misread](false-and-lost-signs-at-the-close.md)
 - [False records and receipts passed a check](false-records-passed-a-check.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
+- [A false `--without-orders` barred every true correction](false-without-orders-barred-every-correction.md)
 - [A far keeper kept a rebuilt office without a leader](far-keeper-stops-each-election.md)
 - [A fast time source closed the vote while the witnesses were silent](fast-clock-without-witnesses.md)
 - [A leader whose time source ran fast closed the vote while a follower was down](fast-time-source.md)
@@ -117,6 +127,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [After a failover an office dropped dials until its hard stop](gate-outlasts-a-failover.md)
 - [A correction that was given up moved the deadline for the next](given-up-correction.md)
 - [Good cards were refused for how they were typed or saved](good-cards-were-refused.md)
+- [Nobody said that a guest must name its host again](guest-that-left-is-told-nothing.md)
 - [Restarted replicas gave a head start to one that was away](head-start-after-a-failure.md)
 - [A restarted replica gave a head start to a peer that could not win](head-start-for-a-loser.md)
 - [The wallet still spoke for the office](held-by-the-wallets-word.md)
@@ -136,8 +147,10 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A name's IPv6 address hid that an office had hung up](ipv6-name-hides-a-hang-up.md)
 - [A keeper was healthy before its neighbour could restart on its word](keeper-ready-before-it-is-assured.md)
 - [A keeper with too small a disk kept three offices from ever starting](keeper-short-of-room-is-silent.md)
+- [A town's keepers destroyed their secrets before its notice was archived](keepers-destroy-loses-a-notice.md)
 - [A join without keys was refused as malformed](keyless-join-was-malformed.md)
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
+- [The last leads of 0.10.0](last-leads-of-0.10.0.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
 - [A late answer halted a vote, or took the screen](late-answers-overtook-the-voter.md)
 - [`roll confirm` took a correction after the opening](late-correction.md)
@@ -164,10 +177,13 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Only a town could be ordered to leave out a keeper](leave-out-only-at-towns.md)
 - [A line that leaves during a restart passes for an outage](leavers-pass-for-an-outage.md)
 - [A left-out keeper's old copy undid the ballots saved since the order](left-out-keeper-undoes-later-ballots.md)
+- [A resident whom another town has left out is refused](left-out-resident-could-not-be-admitted.md)
+- [After a failover, one liar held a busy office](liar-holds-a-busy-office-after-a-failover.md)
 - [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
 - [Two limits before a join were not the documented ones](limits-before-the-join.md)
 - [A record of 0.7.0 beside a symbolic link was not read](linked-key-loses-old-record.md)
 - [`list paper` named nobody at an office of 0.7.0](list-paper-empty-at-old-office.md)
+- [Desks and returns went wrong when a book was not read](lists-and-returns-with-something-unread.md)
 - [Lists of results still disagreed with an office's own](lists-disagree-with-own-results.md)
 - [Lists were wrong about some who had died or moved](lists-miss-the-stranded-and-misplace-a-mover.md)
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
@@ -182,6 +198,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A mark weighed as other people than the office's own non-voters](marks-weigh-wrongly.md)
 - [`may-stop` called a stop safe that took the office down](may-stop-trusts-whoever-answers.md)
 - [A parent that had missed an extension recorded its running province as failed](missed-extension-fails-a-province.md)
+- [Two small towns' mixed ballots could never be counted](mixed-ballots-can-never-be-counted.md)
 - [Mixed ballots could not be recounted across the floor](mixed-ballots-could-not-be-recounted.md)
 - [An office that was upgraded first called the others silent, and pointed to `vouch`](mixed-releases.md)
 - [Mixing flooded a thin uplink](mixing-floods-a-thin-uplink.md)
@@ -194,10 +211,12 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A mover lost a question that she had never had](mover-loses-a-question-she-never-had.md)
 - [An office closed on a crowd behind a narrow link](narrow-link-leaves-voters-in-no-count.md)
 - [Small counts were published without need](needless-small-counts.md)
+- [A tie-break that decides nothing can have a few ballots opened](needless-tie-break-is-counted.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
 - [A neighbour behind the same line ended a silence](neighbour-ends-the-silence.md)
 - [Six faults in the new guards of corrections and desks](new-guards-refused-honest-officials.md)
 - [A server's new key cost a slow voter her vote](new-key-costs-a-slow-voter.md)
+- [A new leader missed the voters whom a closed question had served](new-leader-misses-a-closed-questions-voters.md)
 - [Newcomers' paper ballots were left out](newcomers-paper-was-left-out.md)
 - [Under a prefix, the settings for nginx broke the page or cached it for ten years](nginx-under-a-prefix.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
@@ -206,6 +225,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A line without a route passed for offices that had hung up](no-route-taken-for-hanging-up.md)
 - [The upgrade notes let an old vote be ended for good](no-way-back.md)
 - [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
+- [An admission of 0.9.0 could not be repeated](old-admission-could-not-be-repeated.md)
 - [One backup of 0.7.0 said that it served its seals, and served none](old-backup-serves-nothing.md)
 - [One try long ago made a late voter punctual](old-cast-made-voter-punctual.md)
 - [An office with a long uncounted tail never finished its fetch](old-disks-never-catch-up.md)
@@ -258,6 +278,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [One paper voter had a whole list of ids refused](paper-voter-spoils-a-list-of-ids.md)
 - [A serving town was still recorded as failed](parent-alone-judges-a-town.md)
 - [A parent took its own trouble for a town's failure](parents-own-links-fail-a-town.md)
+- [The audit of a part gave paper figures that did not count](part-audit-gave-superseded-paper.md)
 - [An audit of a part passed without its parent](part-audit-passes.md)
 - [Voters on another network hid a blackout](partial-blackout.md)
 - [A pasted id gave a resident a second letter](pasted-id-gets-a-second-letter.md)
@@ -319,6 +340,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
 - [A restored town said that a paper voter had not voted](sealed-office-answers-from-old-disks.md)
 - [A sealed town that could save nothing said that it was well](sealed-office-hides-its-stall.md)
+- [The search of a pool never ended](search-of-a-pool-never-ends.md)
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
 - [A question could be put again while its paper polls were open](second-manifest-during-the-paper-polls.md)
 - [A keeper's second outage unseated a sound leader](second-outage-unseats-the-leader.md)
@@ -337,6 +359,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [Slow devices pass for a full network](slow-devices-pass-for-a-full-network.md)
 - [An office with a slow disk never elected a leader](slow-disks-elect-no-leader.md)
+- [A slow voter's last frame put a lull after last call](slow-frame-dates-a-lull-late.md)
 - [On a slow line the page never fetched a held ballot's receipt](slow-line-never-gets-receipt.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
@@ -379,7 +402,9 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Two desks admitted two residents with one spare](two-desks-admit-with-one-spare.md)
 - [Two lost keepers could not be left out one after the other](two-keepers-cannot-be-left-out-in-turn.md)
 - [A sound address of two lines was refused as stray quotation marks](two-line-address-refused.md)
+- [Two fixes to the desk refused honest clerks](two-regressions-at-the-desk.md)
 - [Two requests for a new key had the same date](two-requests-in-one-second.md)
+- [Two slow devices of one voter ousted each other until the close](two-slow-devices-oust-each-other.md)
 - [An office had one state in a list, and another on its own page](two-states-of-one-office.md)
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
 - [A mistyped figure hid another town's ballots](typed-figure-hid-a-town.md)
@@ -405,6 +430,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A door that lost long packets served its voters late](voters-long-packets-lost.md)
 - [An office closed while its voters' network was down](voters-network-down.md)
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
+- [A town that waited for its keepers passed for lost](waiting-town-passed-for-lost.md)
 - [A stalled log, disk or client held a replica up without end](waits-without-end.md)
 - [Devices that woke one after another held a calm office](waking-devices-hold-an-office.md)
 - [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)
