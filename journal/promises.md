@@ -977,7 +977,7 @@ A model that had not written it checked it with five mutations. **It is as stric
 ## Each eased test at the release of 0.10.0
 
 A model that had written none of them made this table. "Marked" means that the old demand fails, and stands as a known bug whose figure is bounded by the mark or by a twin that passes. **A mark is no fix, and this check changed no product code.**
-A star means that it ran the test. Other rows rest on reading, or on the check that is named. It ran no rehearsal or browser test. **Nobody else has checked its own changes to the oracle.** [The trace of each excuse](bugs/excuses-of-the-close-oracle.md) has the details.
+A star means that it ran the test. Other rows rest on reading, or on the check that is named. It ran no rehearsal or browser test. Its own changes to the oracle are checked [below](#the-check-of-the-changes-since-829f7cf7). [The trace of each excuse](bugs/excuses-of-the-close-oracle.md) has the details.
 
 | Eased in | Test | State |
 | --- | --- | --- |
@@ -985,7 +985,7 @@ A star means that it ran the test. Other rows rest on reading, or on the check t
 | | The gate's model; a stay of 2 s | Restored \* |
 | | What a mark accepts | Restored: a panic or another message fails. The two "have no receipt" now have their figures \*, and "the commit" and the flood have twins \* |
 | | Twenty voters; seed 309 | The first is marked, with 40 of 75 unserved \*. The second is restored \* |
-| | The oracle's minute | Replaced by the documented 100 s after the closing time or the time owed, which had been added to a minute. Villages 7 and 400 are marked \*. **Still looser** than 0.9.0: any outage can bring that excuse, and it hides that village 2006641 closes 4.3 s late. That is marked too \* |
+| | The oracle's minute | Replaced by the documented 100 s after the closing time or the time owed, which had been added to a minute. Villages 7 and 400 are marked \*. **Still looser** than 0.9.0: any outage can bring that excuse, and in one of the two runs of village 2006641 it hides a close that is 4.3 s late. Both are marked \* |
 | | Three marks that ended by asking less | Restored or marked again, by the third check |
 | | Traceless cuts and villages | The 15 s are gone. A village is now excused only beside a dead door, and village 245 is marked \*. So that much is **still looser** |
 | | Far relays | One run is restored \*. The clean seal is marked \* |
@@ -995,7 +995,7 @@ A star means that it ran the test. Other rows rest on reading, or on the check t
 | | 9 ms for the first entry | Marked \*. Its twin allows 45 |
 | | `TestManyReadersCost…` | **Still looser,** since there are more kinds of request |
 | | The rehearsal's checker and `cut-short` | It reads it. **Still looser** than the rule: a fault near the close at any office excuses it |
-| 0.10.0 | The oracle: twenty liars, and dark seed 36 | Replaced by the documented way back after the last who got in, which is 26 or 48 s, and was 60. For seed 36 that is **still looser** than before it was widened. The limit of 0.9.0 is marked, on that seed and nine more \* |
+| 0.10.0 | The oracle: twenty liars, and dark seed 36 | Replaced by the documented way back after the last who got in, which is 26 or 48 s, and was 60. For seed 36 that is **still looser** than before it was widened. The limit of 0.9.0 is marked, on that seed and ten more \* |
 | | The oracle: feigned outages | Still only seed 142 and village 159, and now only for liars' votes and one way back. Both are marked \* |
 | | The oracle: a liar excuses `cut-short` | Replaced: it takes three within a way back of the close. Seeds 105 and 499 are marked \* |
 | | The random closes had only voters who leave | Restored \* |
@@ -1011,3 +1011,27 @@ A star means that it ran the test. Other rows rest on reading, or on the check t
 | | `TestDownloadResumes…` asks for the status | **Looser** by one request to each replica in each attempt, which is bounded. This check read it |
 | | `TestReturnsThatWereStuckInAnOffice…` | Replaced, and as strict: it also demands a refusal, and files the same return. This check read it |
 | | All other tests that changed from 829f7cf7 to eae016ac | As strict: the lines that they lost are set-up, or gave way to more demands. This check read only those lines |
+
+## The check of the changes since 829f7cf7
+
+A model that had written none of these read each change to an existing test up to 364fdcee. No scenario changed. It changed no product code, and ran no rehearsal or browser test.
+
+| Change | Verdict |
+| --- | --- |
+| The oracle: twenty liars | Stricter. The same liars excuse 26 or 48 s, and not 60 |
+| The oracle: lost goodbyes | Stricter. The same sign excuses 100 s from a time that is never later than before |
+| The oracle: feigned outages | Stricter. They are the same lulls in the same two seeds, but excuse a shorter wait, and no unserved voter |
+| The oracle: `cut-short`; a villager's short wait | Stricter. Each new condition implies the old one |
+| `TestDownloadResumesAfterACutAtAnyPoint` | **Looser** by three requests for the status in each attempt, which the fix needs. Files are bounded as before |
+| `TestReturnsThatWereStuckInAnOfficeOverturnNothing` | As strict. One step is now refused and given in another form. The later refusal and the total are the same |
+| `TestADamagedLogShowsNoArchiveToBeCurrent` | Replaced. It still demands the refusal where the damage can hide an entry |
+| `TestStorm`; the pinned layouts; the fake voter and office | As strict. The storm keeps its excuse, and the layouts changed only in the names of their readers |
+| Three marks that now have figures; all others | Stricter. They only gained demands |
+
+On 1d0f96ec the new oracle passed 500 towns, 500 villages and 50 dark closes.
+
+**No test that was unmarked at 829f7cf7 is marked, and none is gone.** All 36 newly marked tests were run on that commit's product code. Each fails there in the way that its mark says, and so does each seed that they name. Many are still regressions from earlier code: `earlier_limits_test.go` keeps what 0.9.0's tests demanded, and village 2006641 passed on d5884848.
+
+The marks in `close_excuses_test.go` are coarse. One that covers several seeds holds while any of them fails, and allows each the figure of the worst.
+
+This check added village 892, which passes without its liars, and the marks of *flood-holds-an-office-open*, *lodgers-delay-the-total* and *long-stays-shut-the-gate*. All four fail on 829f7cf7 too. It tried no fix, and nobody else has checked them.

@@ -103,7 +103,7 @@ Two ways out of *restart-waits-for-witness-office* were built, each with a leade
 
 | Bug | What was tried, or why nothing can work |
 | --- | --- |
-| *restart-waits-for-witness-office* | The power fails everywhere, and B stays dark. Or C fails, A saves a ballot at B and T, A and T are restored, and B is dark. The same bytes answer. Some storms end in this wait with single keepers dead: without their excuse, seeds 17 and 212 of the first 300 fail. The assurance of the other keepers [cannot end it](#keepers-that-ran-on-end-no-wait) |
+| *restart-waits-for-witness-office* | The power fails everywhere, and B stays dark. Or C fails, A saves a ballot at B and T, A and T are restored, and B is dark. The same bytes answer. Some storms end in this wait with single keepers dead: without their excuse, seeds 17 and 37 of the first 300 fail. The assurance of the other keepers [cannot end it](#keepers-that-ran-on-end-no-wait) |
 | *returned-witness-is-not-counted* | The overlap above, with a keeper office's replicas for B, C and T. Waiting in the first run would stop every federation that has a dead replica in each office, after each power cut |
 | *slow-keeper-delays-an-entry*, its 9 ms | Before an entry is sent, a keeper that has just become slow looks like any other. So the limit needs every entry to go to all keepers, which `TestBusyOfficeCostsItsKeepersLittleMoreThanTwoOfficesSyncs` and thin lines forbid. The first entry after 10 s of quiet was then sent to all. The marked test passed, but `TestUnhurriedEntriesShareOneNote` failed, and any later entry waits as before. That was not kept |
 | *lone-office-serves-no-returns* | [limits.md](limits.md#ruled-out-by-the-design) has the two runs. No keeper answers in either, so a keeper's assurance adds nothing |

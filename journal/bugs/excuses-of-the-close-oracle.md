@@ -16,7 +16,7 @@ It is what protocol.md says. We did not try to end the row when the outage is en
 **Change.** Only tests changed. `close_excuses_test.go` has each excuse, cut down to the documented rule, and a marked test without it.
 
 **Beyond CI's seeds.** Of villages 501 to 2,000, four fail with the old oracle too. In 892, 1262 and 1845, which have liars, the close is 0.4 to 28 s late.
-In 634 a proxy fails over last call, the first voters are back 2 s after the closing time, and **15 punctual voters go unserved.** The seal says `cut-short`. All but 892 are marked, and no fix was tried.
+In 634 a proxy fails over last call, the first voters are back 2 s after the closing time, and **15 punctual voters go unserved.** The seal says `cut-short`. All are marked, and no fix was tried.
 
 ## Bugs that got a name
 
@@ -27,4 +27,4 @@ In 634 a proxy fails over last call, the first voters are back 2 s after the clo
 | *line-turns-slow-under-many-runs* | Six requests shared a line that carries two in time. [A limit on every line](../limits.md) was rejected, and nothing else was tried |
 | *leader-takes-a-full-share* | The brake acts before the window, and does not know who leads. No fix was tried |
 
-[Lodgers without a bound](overload-and-options-left-as-they-are.md), and a flood that [holds an office open](flood-copies-the-roll.md), still have no marked test.
+[Lodgers without a bound](overload-and-options-left-as-they-are.md), and a flood that [holds an office open](flood-copies-the-roll.md), have since been marked too.

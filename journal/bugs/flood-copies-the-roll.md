@@ -9,4 +9,4 @@ That costs one more check of a signature for each join from an address without a
 
 **Tests.** `TestAFloodGainsNothingByCredentialsFromTheRollOrByOneOfItsOwn` and `TestThoseWhoDoNotReadTheirAnswersGiveWayToNewcomers`. Both fail without the fix.
 
-**What is left.** A flood from many addresses, or with many residents' codes, is a rush for all that an office can see. Any flood that is turned away still counts as lost time, and so can hold an office until its hard stop: a voter may share its address, and to close on her would be worse.
+**What is left.** A flood from many addresses, or with many residents' codes, is a rush for all that an office can see. Any flood that is turned away still counts as lost time, and so can hold an office until its hard stop: a voter may share its address, and to close on her would be worse. That is *flood-holds-an-office-open*, and `TestAFloodHoldsUpNoClose` is marked. No fix was tried.

@@ -31,7 +31,7 @@ func TestLiarsHoldUpNoClose(t *testing.T) {
 	for _, seed := range []uint64{159, 283, 347, 350, 387} {
 		closeUnexcused(t, seed, drawSetting(seed, false))
 	}
-	for _, seed := range []uint64{159, 1262, 1845, 2006641} {
+	for _, seed := range []uint64{159, 892, 1262, 1845, 2006641} {
 		closeUnexcused(t, seed, drawVillage(seed))
 	}
 	closeUnexcused(t, 36, drawSetting(36, true))

@@ -7,6 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
@@ -48,6 +49,44 @@ func TestJustBeforeTheHardStopALongLineLodgesOnlyInPart(t *testing.T) {
 	if joint := int(s.Seal(leaf, 0).Joint()); joint < villageMixing.Batch || joint > len(crowd)/2 {
 		t.Errorf("%d of %d have shuffled", joint, len(crowd))
 	}
+}
+
+// Mixes take no time here, so this counts the work that a real total would wait for.
+func expectLittleToMix(t *testing.T, canShuffle bool) {
+	stop := townCloses + villageMixing.Overtime
+	s, crowd := crowdedVillage(t, stop-2*sec)
+	for _, v := range crowd {
+		v.Lodge = !canShuffle
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return boaster(session, max(v.Arrives-townLastCall+sec, 0))
+	}
+	s.After(townLastCall-3*sec, func() { killOffice(s, leaf) })
+	s.After(stop-4*sec, func() { each(s.Offices[leaf], (*world.Machine).Start) })
+	most := 0
+	for s.Pass(stop - 2*sec); s.Now() < stop; s.Pass(time.Millisecond) {
+		unmixed := 0
+		for _, r := range simulation.NodeOn(s.Offices[leaf][0]).Status().Referenda {
+			if r.Pool != nil {
+				unmixed += max(r.Pool.Unmixed-villageFloor, 0)
+			}
+		}
+		most = max(most, unmixed/villageMixing.Batch)
+	}
+	if most > federation.MaxLanes {
+		t.Errorf("just before the hard stop, %d batches wait for their mixes", most)
+	}
+}
+
+func TestVotersWhoCannotShuffleLeaveLittleToMix(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "lodgers-delay-the-total", "48 batches wait")
+	expectLittleToMix(t, false)
+}
+
+func TestVotersWhoCanShuffleLeaveLittleToMix(t *testing.T) {
+	t.Parallel()
+	expectLittleToMix(t, true)
 }
 
 // Those who are asked to fill the pools do so too late, so the others are in line at the hard stop.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
@@ -38,6 +39,33 @@ func TestAnOfficeWaitsForThoseWhomOneFullDoorHolds(t *testing.T) {
 			expectSeal(t, s, 0, len(s.Voters), 0)
 		})
 	}
+}
+
+// Every voter is served before last call. From then on one door has no room, and only somebody who never joins dials it.
+func floodAfterTheLastVoter(t *testing.T, dials int) {
+	s := newVillage(t)
+	voters := addHonest(s, villageMixing.Batch, sec, 2*sec)
+	overloadDoor(s, 0, dropsDials, townLastCall-2*sec, time.Hour)
+	for i := range dials {
+		s.After(townLastCall+time.Duration(i-1)*sec, func() { pestAt(s, len(voters)).dial() })
+	}
+	s.Pass(townCloses + villageMixing.Overtime)
+	expectSaved(t, s, voters)
+	expectClosedBy(t, s, 0, townCloses+2*sec)
+	if s.Seal(leaf, 0).Uncounted > 0 {
+		t.Error("the seal says that the office could not count")
+	}
+}
+
+func TestAFullDoorThatNobodyDialsHoldsUpNoClose(t *testing.T) {
+	t.Parallel()
+	floodAfterTheLastVoter(t, 0)
+}
+
+func TestAFloodHoldsUpNoClose(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "flood-holds-an-office-open", `the office closed 1m58[.\d]*s too late`, "the office could not count")
+	floodAfterTheLastVoter(t, 135)
 }
 
 func TestAnOfficeThatStillTurnsVotersAwayAtItsHardStopSaysSo(t *testing.T) {

@@ -405,6 +405,17 @@ func TestStaysThatBecomeLongAtAnyLoadAreSoonAllowed(t *testing.T) {
 	}
 }
 
+// The test above bounds how many are dropped, and for how long.
+func TestStaysThatSuddenlyBecomeLongKeepNobodyOut(t *testing.T) {
+	known.Bug(t, "long-stays-shut-the-gate", `\b[1-3]?\d?\d of 1000 dials a second were dropped`)
+	o := open(office{network: 1e6, processors: 1e6})
+	o.run(1000, 30*time.Second)
+	o.noise, o.slowness = noises["a shared link"], 6
+	if _, dropped := o.run(1000, 30*time.Second); dropped > 0 {
+		t.Errorf("%.0f of 1000 dials a second were dropped", dropped)
+	}
+}
+
 // Each run waits for its slowest member, so stays grow as voters on bad lines gather.
 func TestStaysThatGrowSlowlyAtAnyLoadKeepNobodyOut(t *testing.T) {
 	amidNoise(t, 60, func(t *testing.T, o *office, noise symptoms) {
