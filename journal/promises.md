@@ -1035,3 +1035,5 @@ On 1d0f96ec the new oracle passed 500 towns, 500 villages and 50 dark closes.
 The marks in `close_excuses_test.go` are coarse. One that covers several seeds holds while any of them fails, and allows each the figure of the worst.
 
 This check added village 892, which passes without its liars, and the marks of *flood-holds-an-office-open*, *lodgers-delay-the-total* and *long-stays-shut-the-gate*. All four fail on 829f7cf7 too. It tried no fix, and nobody else has checked them.
+
+It also ran the 1,500 villages from seed 3000001, and marked [two more](bugs/leads-on-the-close.md), 3000973 and 3001118. The product code of 829f7cf7 loses as many voters in them, which the old oracle excused.

@@ -14,7 +14,7 @@
 | Hang-ups never lapse within a question | [A lapse lost 25 voters](old-hang-ups-never-lapse.md) | `TestOldHangUpsLapse` is marked |
 | A failover forgets who has got through since some hang-ups | Shown, and no fix was built | The count would have to come by the doors, and one that lied could end a true outage. Or it needs a new field in the log. `TestAFailoverKeepsTheCountAgainstOldHangUps` is marked |
 
-`TestAVillageWaitsForAFewBehindAFailedProxy` is marked for seeds 2005084, 2006075 and 3000021. Of the 1,500 villages from seed 3000001, seven failed before the last fixes, and five do now.
+`TestAVillageWaitsForAFewBehindAFailedProxy` is marked for seeds 2005084, 2006075 and 3000021. Of the 1,500 villages from seed 3000001, seven failed before the last fixes, and five of those still do. The [narrower oracle](excuses-of-the-close-oracle.md) finds two more, in which a proxy fails over last call: **3000973 loses all 8 punctual voters, and 3001118 all 55,** without `cut-short`. `TestAVillageTakesAShortWaitForASignOfAnOutage` is marked for both, and no fix was tried.
 
 `TestAVillageWaitsForTwoWhoAreCutOff` is marked for 3000506, 3000594 and 3001271. None of their seals says `cut-short` or calls anybody uncounted. They lose two, one and two voters, and count one, one and two as not served. So in 3000506 a punctual voter is in no count of the seal.
 

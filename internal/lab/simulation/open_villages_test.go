@@ -24,3 +24,15 @@ func TestALiarAddsNoSecondWayBackAfterAFailover(t *testing.T) {
 	known.Bug(t, "liars-after-outage-over-last-call", `breaches=\[q0:closed-late=4\.\d+s q1:closed-late=4\.\d+s\]`, `breaches=\[\]`)
 	closeBothWays(t, 3001400, drawVillage(3001400))
 }
+
+// No door is dead, and somebody whom the outage has kept out for a moment gets in before the closing time.
+func TestAVillageTakesAShortWaitForASignOfAnOutage(t *testing.T) {
+	t.Parallel()
+	for seed, failure := range map[uint64]string{3000973: "8", 3001118: "55"} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			known.Bug(t, "outage-without-a-trace", `breaches=\[q0:unserved=`+failure+`\(voter \d+\)\]`)
+			closeBothWays(t, seed, drawVillage(seed))
+		})
+	}
+}
