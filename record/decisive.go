@@ -28,6 +28,7 @@ func (b *Book) CheckDecisive(r *Return, seal *Seal) error {
 	}
 	if !opens(r, earlier) { // the ballots are mixed, so they matter together or not at all
 		earlier = &Return{Figures: Figures{Town: r.Town, Revision: r.Revision, Received: r.Count.Ballots(), SetAside: r.Count.Contested}}
+		earlier.ofGuests = less(earlier.Received, r.Received)
 		for _, guest := range r.Guests { // which keeps its contested envelopes
 			if own := b.Standing(guest.Town); own != nil {
 				kept := own.Figures

@@ -307,3 +307,38 @@ func TestAGuestThatHasLeftIsToldToNameItsHostAgain(t *testing.T) {
 	b := c.whole(guest, rt.Hosting(rt.PaperCount(f, "C", 30, 14), guest), rt.Revised(rt.Uncounted(f, "B", 2, ""), 2))
 	expectRefusal(t, "certifying", second(b.Certify(c.seal(online(20, 20, 0)), "")), "B must name C again")
 }
+
+func TestAFailedHostOpensNoBallotsOfAVoidVote(t *testing.T) {
+	t.Parallel()
+	c := newCanton(false, nil)
+	f := c.Federation
+	guest, unopened := rt.Uncounted(f, "A", 14, "D"), rt.Via(contesting(rt.Uncounted(f, "D", 15, ""), 1), 0)
+	joint := rt.Via(rt.Revised(contesting(rt.Hosting(rt.PaperCount(f, "D", 29, 0), guest), 1), 2), 0)
+	taken := 0
+	for lead := uint64(125); lead < 180; lead++ {
+		seal := rt.RollUp(f, 0, func(office int) record.Filling {
+			switch o := &c.Manifest.Offices[office]; {
+			case o.ID == "A":
+				return rt.SealedTally(f, 0, office, online(lead, 0, 14))
+			case o.ID == "D":
+				return rt.Failed(f, 0, office, "flooded")
+			case !o.Municipal():
+				return record.Filling{}
+			}
+			sealed := rt.Sealed(f, 0, office, 0, 0)
+			if office == f.Office("C") {
+				sealed.Seal.Withdrawn, sealed.Seal.Uncounted = 100, 100
+			}
+			return sealed
+		})[0].Seal
+		if c.book(guest, unopened).Judge(rt.Returned(f, joint), seal, nil) != nil {
+			continue
+		}
+		if taken++; c.book(guest, joint).Canvass().Decide(c.Manifest, seal.Seal).IsVoid() {
+			t.Errorf("with a lead of %d they are opened, although the vote is void even if all are for it", lead)
+		}
+	}
+	if taken == 0 {
+		t.Error("they are never opened")
+	}
+}

@@ -67,7 +67,7 @@ func (b *Book) SumOf(town Town) PaperSum {
 		s.Unsettled = town.Electorate(b.m, b.Referendum)
 		return s
 	}
-	s.Settled, s.Registered, s.Received, s.Unregistered = 1, r.Registered, r.Received, r.Unregistered()
+	s.Settled, s.Registered, s.Received, s.Unregistered = 1, r.Registered, r.Received-r.ofGuests, r.Unregistered()-r.ofGuests
 	if s.Contested = r.SetAside; r.Count != nil {
 		s.PaperCount.add(*r.Count)
 	} else if r.Host == nil {

@@ -27,6 +27,8 @@ var ErrBelowFloor = errors.New("too few ballots to keep them secret")
 type Return struct {
 	Document
 	Figures
+
+	ofGuests uint64 // in a return that is only supposed: the part of Received that other towns have received
 }
 
 // Figures are what a [Return] says. A town with fewer ballots to open than the manifest's paper floor has no Count.
@@ -174,7 +176,7 @@ func NewReturn(m *federation.Manifest, f Figures) (*Return, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Return{Document{Signers: m.OrderSigners(f.Town.Office), purpose: purposeReturn, body: body}, f}, nil
+	return &Return{Document: Document{Signers: m.OrderSigners(f.Town.Office), purpose: purposeReturn, body: body}, Figures: f}, nil
 }
 
 func (f *Figures) check(m *federation.Manifest) error {

@@ -150,7 +150,7 @@ export class Book {
       registered: total((made) => made.registered),
       accounted: total((made) => (listed(made.town.office).every((town) => this.settled(town)) ? made.registered : Math.min(made.registered, made.received))),
       shutOut: sum([...new Set(settled.filter((made) => made.withdrawn).map(({ town }) => town.office))].map((box) => boxOf(box, this).shutOut)),
-      received: total((made) => made.received),
+      received: total((made) => made.own ?? made.received),
       unopened: total((made) => (made.count || made.host ? 0 : uncountedIn(made))),
       blank: total((made) => made.count?.blank),
       invalid: total((made) => made.count?.invalid),
@@ -213,7 +213,7 @@ export class Book {
     const opens = unopened && made.guests.size === 0;
     must(earlier && (opens || (made.version > 1 && (unopened || recounts(made, earlier)))), "a count below the floor is not of unopened ballots");
     const setAside = made.count?.contested ?? 0;
-    const closed = opens ? earlier : { ...made, count: undefined, guests: new Map(), registered: 0, received: openedIn(made) + setAside, setAside };
+    const closed = opens ? earlier : { ...made, count: undefined, guests: new Map(), registered: 0, received: openedIn(made) + setAside, own: made.received, setAside };
     const [book, recounted] = [closed, made].map((standing) =>
       Object.assign(new Book(this.rules, this.office), { filings: this.filings, returns: new Map(this.returns).set(made.town, [standing]) }));
     if (!opens && !this.of(made.town).some((shown) => recounts(made, shown))) {

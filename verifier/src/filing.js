@@ -21,6 +21,7 @@ import { hex } from "./wire.js";
  * @property {Office} handedTo
  * @property {number} registered
  * @property {number} received
+ * @property {number} [own] In a return that is only supposed: those of `received` that are not its guests'.
  * @property {number} setAside The contested ballots of a return without a count.
  * @property {number} logged
  * @property {boolean} withdrawn
