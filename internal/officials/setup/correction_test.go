@@ -35,6 +35,17 @@ func TestAQuestionThatHasNotClosedIsPutAgainOnlyByItsCorrection(t *testing.T) {
 	after(first, manifest("park", "A park?", none), second, second, manifest("rail", "Rails?", second.Hash))
 }
 
+func TestAnOfficeThatMissedACorrectionKeepsItsCancellationsAfterTheFirstClose(t *testing.T) {
+	spec := federationtest.Flat(1)
+	first := federationtest.New(spec).Manifest
+	spec.Referenda, spec.Replaces = []federation.DraftReferendum{{ID: "train", Question: "In other words?"}}, [32]byte{1}
+	l := newLedger()
+	must.Do(l.serve(first, nil))
+	if due := l.behindMissed(federationtest.New(spec).Manifest, federationtest.Closes); len(due) != 1 {
+		t.Errorf("its roll must follow %q", due)
+	}
+}
+
 func TestACorrectionFollowsEveryRollOfTheManifestThatItReplaces(t *testing.T) {
 	spec := federationtest.Flat(5, 5)
 	spec.Offices[1].Places = []federation.Place{{ID: "V", Name: "Village", Voters: 2}}

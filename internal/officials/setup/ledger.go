@@ -159,14 +159,21 @@ func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
 	return nil
 }
 
-// behindMissed returns the open votes that a new manifest puts again, if it corrects one which the ledger has missed.
+// behindMissed returns the votes that a new manifest follows, if it corrects one which the ledger has missed. Those are the
+// vote that first had its secrets, and any whose question it puts again, unless that has closed and came before the secrets.
 func (l *ledger) behindMissed(m *federation.Manifest, now time.Time) (votes []string) {
 	if m.Replaces == [32]byte{} || l.knows(m.Replaces) || l.knows(m.Hash) {
 		return nil
 	}
-	asked := questionsOf(m)
+	firsts := map[string]bool{}
+	for i := range m.Offices {
+		firsts[l.secrets[fmt.Sprintf("%x", m.Offices[i].Exchange)]] = true
+	}
+	asked, hadSecrets := questionsOf(m), false
 	for _, earlier := range l.questions {
-		if earlier.closes > now.Unix() && !slices.Contains(l.replaced, earlier.manifest) && slices.ContainsFunc(asked, earlier.isSameAs) {
+		hadSecrets = hadSecrets || firsts[earlier.manifest]
+		isPutAgain := (hadSecrets || earlier.closes > now.Unix()) && slices.ContainsFunc(asked, earlier.isSameAs)
+		if (firsts[earlier.manifest] || isPutAgain) && !slices.Contains(l.replaced, earlier.manifest) {
 			votes = append(votes, earlier.manifest)
 		}
 	}
