@@ -95,4 +95,11 @@ func TestAListIsTheSameTrayWhicheverBooksAreGiven(t *testing.T) {
 	v.write("pile", cards[1]+"\n"+cards[3]+"\n")
 	printed, _ := v.try(scan + "smaller")
 	v.expect(printed, "SECOND CARD")
+	// A stray card is taken out, and then the other book is added.
+	v.run("grep -v '^[56],' town >smaller")
+	for _, pile := range [][]string{{cards[4], cards[5], cards[6]}, {cards[4], cards[5]}} {
+		v.write("pile", strings.Join(pile, "\n"))
+		v.try(scan + "smaller")
+	}
+	v.expect(v.run(scan+"town"), "1 ACCEPT", "1 REPEAT")
 }

@@ -6,8 +6,8 @@
 
 **Cause.** It took "not ready" for silence.
 
-**Fix.** It refuses if any replica says that it has a log of that vote. One that only waits for its first start has none, and still passes.
+**Fix.** It refuses if any replica gives its status, unless the keepers say that the office never ran. We first asked only whether a replica had a log, and another model passed that with a rebuilt town.
 
 **Test.** `TestAnOfficeThatWaitsForAKeeperIsNotLost`.
 
-**Cost.** `freeze --without-orders` waits up to 5 s longer for offices that are silent.
+**Cost.** `freeze --without-orders` waits up to 5 s longer for offices that are silent. One that never ran must be stopped if its keepers are off.

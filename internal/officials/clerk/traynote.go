@@ -96,18 +96,33 @@ func (p *Pile) Recall(keyFile string) {
 			strays = append(strays, federation.CardHash(card))
 		}
 	}
-	path := filepath.Join(keyFile+TraysSuffix, p.name(false))
+	slices.Sort(strays)
+	whole := filepath.Join(keyFile+TraysSuffix, p.Name)
+	known := filepath.Join(keyFile+TraysSuffix, p.name(false))
+	if !p.recall(whole, nil) {
+		p.recall(known, strays)
+	}
+	p.noteName(known, strays)
+	p.noteName(whole, nil)
+}
+
+func (p *Pile) recall(path string, strays []string) bool {
 	file, _ := os.ReadFile(path)
 	noted := strings.Split(strings.TrimPrefix(string(file), listNote), "\n")
 	isNew := func(stray string) bool {
 		_, found := slices.BinarySearch(noted[1:], stray)
 		return !found
 	}
-	switch slices.Sort(strays); {
-	case !madeName.MatchString(noted[0]): // if this fails, so does the tray's own note, and that is reported
-		_ = os.MkdirAll(filepath.Dir(path), 0o700)
+	if !madeName.MatchString(noted[0]) || slices.ContainsFunc(strays, isNew) {
+		return false
+	}
+	p.Name = noted[0]
+	return true
+}
+
+// noteName keeps an earlier note. If it fails, so does the tray's own note, and that is reported.
+func (p *Pile) noteName(path string, strays []string) {
+	if _, err := os.Stat(path); err != nil && os.MkdirAll(filepath.Dir(path), 0o700) == nil {
 		_ = durable.Replace(path, durable.Secret, []byte(listNote+p.Name+"\n"+strings.Join(strays, "\n")))
-	case !slices.ContainsFunc(strays, isNew):
-		p.Name = noted[0]
 	}
 }

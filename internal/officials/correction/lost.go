@@ -29,9 +29,9 @@ func CheckLost(ctx context.Context, offices Offices, ask api.Ask, said []int) er
 	}
 	heard := statuses(ctx, offices.Manifest(), ask, said)
 	for _, office := range said {
-		if slices.ContainsFunc(heard[office], func(s api.Status) bool { return s.Applied > 0 }) {
-			return fmt.Errorf("%s has a log of the vote that is to be corrected, so --without-orders cannot cover it: "+
-				"start all its replicas and keepers, and make its roll with `referendum roll import --corrects`", offices.Manifest().Offices[office].ID)
+		if len(heard[office]) > 0 && CheckUnstarted(ctx, offices.Manifest(), ask, office) != nil {
+			return fmt.Errorf("%s answers, and may have a log of the vote that is to be corrected, so --without-orders cannot cover it: "+
+				"start all its replicas and keepers, and make its roll with `referendum roll import --corrects`. If it never ran, stop it", offices.Manifest().Offices[office].ID)
 		}
 	}
 	return ctx.Err()

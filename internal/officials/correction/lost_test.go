@@ -19,12 +19,17 @@ func (waitingOffices) FinalOrders(context.Context, int) (*api.FinalOrders, error
 
 func TestAnOfficeThatWaitsForAKeeperIsNotLost(t *testing.T) {
 	offices := waitingOffices{federationtest.New(federationtest.Flat(9, 9)).Manifest}
-	for applied, refused := range map[uint64]bool{0: false, 7: true} {
-		ask := func(context.Context, federation.ReplicaID) (api.Status, error) {
-			return api.Status{Applied: applied}, nil
-		}
-		if err := CheckLost(t.Context(), offices, ask, []int{0}); (err != nil) != refused {
-			t.Errorf("with %d entries: %v", applied, err)
+	for name, c := range map[string]struct {
+		status  api.Status
+		refused bool
+	}{
+		"with a log":    {api.Status{Applied: 7}, true},
+		"rebuilt":       {api.Status{}, true},
+		"never started": {api.Status{Unstarted: []string{"M0"}}, false},
+	} {
+		ask := func(context.Context, federation.ReplicaID) (api.Status, error) { return c.status, nil }
+		if err := CheckLost(t.Context(), offices, ask, []int{0}); (err != nil) != c.refused {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
