@@ -96,6 +96,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An extension took the second chance from a final batch](extension-in-the-final-batch.md)
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
 - [A relay and one voter could find out whose a token is](failed-ballot-recast.md)
+- [A failed host's few ballots were opened in a void vote](failed-host-opened-ballots-of-a-void-vote.md)
 - [A town that failed in one question was left out of the archive in the others](failed-question-hides-sealed-one.md)
 - [An outcome was stated that a failed town's return overturned](failed-towns-return-drops-out.md)
 - [A failover forgot the joins of its last seconds](failover-forgets-last-joins.md)
@@ -341,6 +342,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A restored town said that a paper voter had not voted](sealed-office-answers-from-old-disks.md)
 - [A sealed town that could save nothing said that it was well](sealed-office-hides-its-stall.md)
 - [The search of a pool never ended](search-of-a-pool-never-ends.md)
+- [A second correction lost a town's cancellations](second-correction-lost-the-cancellations.md)
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
 - [A question could be put again while its paper polls were open](second-manifest-during-the-paper-polls.md)
 - [A keeper's second outage unseated a sound leader](second-outage-unseats-the-leader.md)
