@@ -19,7 +19,7 @@ func (m *Manifest) check() error {
 	if err := CheckText("federation's name", m.Name, MaxNameBytes); err != nil {
 		return err
 	}
-	if err := cmp.Or(m.Mixing.check(m.Version), m.Zone.check(), m.checkClasses()); err != nil {
+	if err := cmp.Or(m.Mixing.check(m.Version), m.Zone.check(), m.checkClasses(), checkWebAddress("second page", m.SecondPage)); err != nil {
 		return err
 	}
 	if m.PaperFloor < 1 || m.PaperFloor > MaxPaperFloor {
@@ -49,7 +49,7 @@ func (m *Manifest) check() error {
 }
 
 func (o *Office) check(municipal bool) error {
-	if err := cmp.Or(CheckText("name", o.Name, MaxNameBytes), CheckNumber(o.Number)); err != nil {
+	if err := cmp.Or(CheckText("name", o.Name, MaxNameBytes), CheckNumber(o.Number), checkWebAddress("waiting room", o.WaitingRoom)); err != nil {
 		return err
 	}
 	if err := o.checkDoors(municipal); err != nil {

@@ -23,6 +23,7 @@ type Draft struct {
 	Classes    []Class
 	Groups     []Group
 	PaperFloor int // zero stands for the floor of Mixing
+	SecondPage string
 }
 
 // A DraftOffice is what an office sends in, and its place in the tree.
@@ -47,6 +48,7 @@ type DraftOffice struct {
 	Places      []Place // the roll must hold their voters too
 	Cohorts     []Cohort
 	JoinedRoots []merkle.Hash
+	WaitingRoom string
 }
 
 // Check applies the rules that an office must keep whatever the others are. It
@@ -67,6 +69,7 @@ func (o DraftOffice) under(parent int) Office {
 		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Doors: o.Doors, Officials: o.Officials, Exchange: o.Exchange,
 		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway,
 		Paper: uint64(o.Paper), TestCodes: uint64(o.TestCodes), Places: o.Places, Cohorts: o.Cohorts, JoinedRoots: o.JoinedRoots, Number: o.Number,
+		WaitingRoom: o.WaitingRoom,
 	}
 }
 
@@ -125,7 +128,7 @@ func (d *Draft) Outline() (*Manifest, error) {
 // resolve turns ids into indexes.
 func (d *Draft) resolve() (*Manifest, error) {
 	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing.withDefaults(), Replaces: d.Replaces, Groups: d.Groups}
-	m.Classes, m.PaperFloor = d.Classes, cmp.Or(d.PaperFloor, d.Mixing.Floor)
+	m.Classes, m.PaperFloor, m.SecondPage = d.Classes, cmp.Or(d.PaperFloor, d.Mixing.Floor), d.SecondPage
 	index := make(map[string]int, len(d.Offices))
 	for i, o := range d.Offices {
 		index[o.ID] = i

@@ -27,8 +27,11 @@ const (
 	// the roll roots of places, the manifest that it replaces, classes of voters, the rules for paper,
 	// official numbers, and a [Part] for each office.
 	LodgingVersion = 5
+	// LineageVersion is the first that declares which vote it follows or corrects. It also has the rule of
+	// plurality, up to six keepers for an office, waiting rooms and the address of the second page.
+	LineageVersion = 6
 	// Version is that of a new manifest.
-	Version = 5
+	Version = 6
 
 	// The first versions with Mixing.Overtime, with an office's Reserve and Places,
 	// and with paragraphs and translations.
@@ -144,6 +147,9 @@ func (m *Manifest) encodeHead() []byte {
 		b = append(appendZone(b, m.Zone), m.Replaces[:]...)
 		b = wire.AppendList(wire.AppendList(wire.AppendU16(b, m.PaperFloor), m.Classes, appendClass), m.Groups, appendGroup)
 	}
+	if m.Version >= LineageVersion {
+		b = appendText(b, m.SecondPage)
+	}
 	return b
 }
 
@@ -173,6 +179,9 @@ func readHead(r *wire.Reader, version int) *Manifest {
 		r.Fill(m.Replaces[:])
 		m.PaperFloor, m.Classes = r.U16(), wire.ReadList(r, MaxClasses, readClass)
 		m.Groups = wire.ReadList(r, MaxReferenda/Roles, readGroup)
+	}
+	if version >= LineageVersion {
+		m.SecondPage = readText(r)
 	}
 	return m
 }
@@ -212,7 +221,11 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 		return b
 	}
 	b = wire.AppendU32(appendRoots(b, o.JoinedRoots), int(o.Paper))
-	return wire.AppendList(wire.AppendList(b, o.Holders, wire.AppendU16), o.listedCohorts(), appendCohort)
+	b = wire.AppendList(wire.AppendList(b, o.Holders, wire.AppendU16), o.listedCohorts(), appendCohort)
+	if m.Version < LineageVersion {
+		return b
+	}
+	return appendText(b, o.WaitingRoom)
 }
 
 func (m *Manifest) readOffice(r *wire.Reader) Office {
@@ -228,7 +241,7 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	if m.Version >= LodgingVersion {
 		o.Number = readText(r)
 		rootKeys.readEmpty(r)
-		o.Keepers = readIndexes(r, MaxKeepers)
+		o.Keepers = readIndexes(r, m.mostKeepers())
 	}
 	o.Relays = wire.ReadList(r, MaxRelays, func(r *wire.Reader) ReplicaID {
 		return ReplicaID{Office: r.U16(), Replica: r.U8()}
@@ -258,6 +271,9 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	o.JoinedRoots, o.Paper = readRoots(r, 1+MaxPlaces), uint64(r.U32())
 	o.Holders = readIndexes(r, MaxHolders)
 	o.takeCohorts(wire.ReadList(r, MaxCohorts+1, readCohort))
+	if m.Version >= LineageVersion {
+		o.WaitingRoom = readText(r)
+	}
 	return o
 }
 

@@ -116,6 +116,22 @@ func CheckAddress(address string) error {
 	return nil
 }
 
+// checkWebAddress accepts nothing, or an HTTP or HTTPS address that needs no escaping in a page or a letter.
+func checkWebAddress(what, address string) error {
+	rest, found := strings.CutPrefix(address, "https://")
+	if !found {
+		rest, found = strings.CutPrefix(address, "http://")
+	}
+	unfit := func(c rune) bool {
+		return c >= utf8.RuneSelf || !isAlphanumeric(byte(c)) && !strings.ContainsRune("-._~/:[]", c)
+	}
+	if address != "" && (!found || rest == "" || len(address) > MaxNameBytes || strings.ContainsFunc(rest, unfit)) {
+		return fmt.Errorf("the address of the %s, %.300q, must be like https://vote.example.org/path, "+
+			"with at most %d characters from A-Z, a-z, 0-9 and -._~/:[]", what, address, MaxNameBytes)
+	}
+	return nil
+}
+
 func validHost(host string) bool {
 	if len(host) > 2 && host[0] == '[' && host[len(host)-1] == ']' {
 		return len(host) <= 47 && strings.Trim(host[1:len(host)-1], "0123456789abcdefABCDEF:.") == ""

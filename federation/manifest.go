@@ -54,6 +54,8 @@ type Office struct {
 	// JoinedRoots are those of the rolls that were joined into its own: first the one that it handed in,
 	// and then each place's. There are none without places, cohorts or test codes, or in manifests of versions 1 to 4.
 	JoinedRoots []merkle.Hash
+	// WaitingRoom is the web address at which its voters can wait while it is full. It may be empty.
+	WaitingRoom string
 
 	byClass  []uint64 // the parts of Electorate
 	sections []Section
@@ -189,6 +191,8 @@ type Manifest struct {
 	Classes    []Class
 	Groups     []Group
 	PaperFloor int // no count of fewer paper ballots is published
+	// SecondPage is the web address at which voters can check their choice on a second device. It may be empty.
+	SecondPage string
 
 	amended     *amended
 	onlyInForce bool // see [Manifest.InForce]

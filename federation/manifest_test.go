@@ -60,8 +60,26 @@ func TestManifestDerivesTheTree(t *testing.T) {
 
 // If this fails, the format has changed: raise its version, and mend docs/manifest.md.
 func TestManifestFormatIsStable(t *testing.T) {
-	if m := uneven().Manifest; m.Version != 5 || m.Fingerprint() != "b8c6 89fc df1a 16b1 98d6 904a 48b3 702e" {
+	if m := uneven().Manifest; m.Version != 6 || m.Fingerprint() != "cb83 2c00 62b9 35ad d2bf 61f6 cc93 ee67" {
 		t.Errorf("got version %d and %s", m.Version, m.Fingerprint())
+	}
+}
+
+func TestVersion5KeepsItsBytesAndTakesVoters(t *testing.T) {
+	f := uneven()
+	f.Manifest.Version = 5
+	m := must.Get(federation.ParseManifest(federationtest.SignAnew(f.Organiser, f.Manifest.Encode())))
+	if m.Fingerprint() != "b8c6 89fc df1a 16b1 98d6 904a 48b3 702e" || !m.TakesVoters() {
+		t.Errorf("the fingerprint is %s, and it takes voters: %v", m.Fingerprint(), m.TakesVoters())
+	}
+}
+
+func TestWebAddressesComeBackAsFrozen(t *testing.T) {
+	f := uneven()
+	f.Draft.SecondPage, f.Draft.Offices[0].WaitingRoom = "https://check.example.org/2031", "http://[::1]:8080"
+	m := must.Get(federation.ParseManifest(must.Get(f.Draft.Freeze(f.Organiser))))
+	if m.SecondPage != f.Draft.SecondPage || m.Offices[0].WaitingRoom != f.Draft.Offices[0].WaitingRoom {
+		t.Errorf("got %q and %q", m.SecondPage, m.Offices[0].WaitingRoom)
 	}
 }
 
@@ -157,6 +175,8 @@ func TestFreezeRefusesABrokenDraft(t *testing.T) {
 		"case and punctuation":    func(d *draft) { d.Offices[4].ID = "t-op" },
 		"must start with":         func(d *draft) { d.Offices[4].ID = "../C" },
 		"control character":       func(d *draft) { d.Offices[0].Name = "A\u202eB" },
+		"of the second page":      func(d *draft) { d.SecondPage = "javascript:alert(1)" },
+		"of the waiting room":     func(d *draft) { d.Offices[0].WaitingRoom = `https://a.example/"` },
 		"3 or 5":                  func(d *draft) { d.Offices[0].Replicas = d.Offices[0].Replicas[:2] },
 		"the same key":            func(d *draft) { d.Offices[0].Replicas[1].Key = d.Offices[3].Replicas[0].Key },
 		"not a host and port":     func(d *draft) { d.Offices[0].Replicas[0].Address = "a/b:1" },

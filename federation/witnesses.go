@@ -5,8 +5,17 @@ import (
 	"slices"
 )
 
-// MaxKeepers bounds an office's keepers: as many as it has holders, and its parent.
-const MaxKeepers = MaxHolders + 1
+// MaxKeepers bounds an office's keepers.
+const MaxKeepers = 6
+
+// mostKeepers returns the bound for this manifest's version. Before version 6, an office's
+// keepers were at most as many as its holders, and its parent.
+func (m *Manifest) mostKeepers() int {
+	if m.Version < LineageVersion {
+		return MaxHolders + 1
+	}
+	return MaxKeepers
+}
 
 // WitnessOffices returns an office's keepers: the other offices that remember how far its log has come.
 // Its [Manifest.Holders] are among them, and so is its parent, which lets it close when those are all gone.

@@ -1037,3 +1037,11 @@ The marks in `close_excuses_test.go` are coarse. One that covers several seeds h
 This check added village 892, which passes without its liars, and the marks of *flood-holds-an-office-open*, *lodgers-delay-the-total* and *long-stays-shut-the-gate*. All four fail on 829f7cf7 too. It tried no fix, and nobody else has checked them.
 
 It also ran the 1,500 villages from seed 3000001, and marked [two more](bugs/leads-on-the-close.md), 3000973 and 3001118. The product code of 829f7cf7 loses as many voters in them, which the old oracle excused.
+
+# Tests replaced in 0.11.0
+
+A test stands here if its demand changed. Each replacement is checked by a model that had not written the change.
+
+| Test | Replacement | Why | Checked by |
+| --- | --- | --- | --- |
+| `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` | The same test, against the layouts of 0.10.0 in place of 0.9.0's | 0.10.0 is now the last release. The stored votes of all releases are still opened by other tests | not yet |

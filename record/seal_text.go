@@ -14,6 +14,9 @@ import (
 const MaxSealSize = 12 << 20
 
 func sealLabel(m *federation.Manifest) string {
+	if m.Version >= federation.LineageVersion {
+		return "referendum seal v5"
+	}
 	if m.HasPools() {
 		return "referendum seal v4"
 	}

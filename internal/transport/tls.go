@@ -128,7 +128,7 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 }
 
 // LinkVersion is that of all that replicas send each other and put in their logs. Releases work together only if it is the same.
-const LinkVersion = 2
+const LinkVersion = 3
 
 // PeerProtocol returns the ALPN name of a link to another replica.
 func (id *Identity) PeerProtocol() string { return id.peerProtocol }

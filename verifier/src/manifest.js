@@ -93,11 +93,12 @@ export const runVersionOf = (m) => Math.min(Math.max(1, m.version - 1), 3);
 export function parseManifest(file) {
   must(file.length <= 32 << 20, "the file is too large");
   return decode(file, (r) => {
-    const version = r.version("referendum manifest\n", 5);
+    const version = r.version("referendum manifest\n", 6);
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
     const { overtime, ...mixing } = readMixing(r, version);
     const { replaces, paperFloor, classes, groups } = version >= 5 ? readRestOfHead(r) : { replaces: undefined, paperFloor: mixing.floor, classes: 0, groups: [] };
+    if (version >= 6) readWebAddress(r);
     const records = [r.since(0)];
     const offices = readRecords(r, records, () => readOffice(r, version));
     const top = linkTree(offices);
@@ -108,7 +109,7 @@ export function parseManifest(file) {
     for (const office of offices) office.sections = about(`office ${office.id}`, () => sectionsOf(office, questionsOf({ referenda }, office), classes));
     for (const referendum of referenda.filter(({ isTest }) => !isTest)) about(`referendum ${referendum.id}`, () => checkFranchise(referendum, classes));
     if (version >= 5) {
-      for (const office of offices) about(`office ${office.id}`, () => checkKeepers(office, offices));
+      for (const office of offices) about(`office ${office.id}`, () => checkKeepers(office, offices, version));
       must(r.take(32).equals(rootOfRecords(records, offices, referenda, classes)) && r.u8() === 0xff, "its root is not that of its records");
     }
     const message = digest(sha256(r.since(0)), "manifest");
@@ -188,10 +189,11 @@ function readRestOfHead(r) {
 /**
  * @param {Office} office
  * @param {Office[]} offices
+ * @param {number} version
  */
-function checkKeepers({ index, parent, children, keepers, holders }, offices) {
+function checkKeepers({ index, parent, children, keepers, holders }, offices, version) {
   const least = Math.min(3, offices.length - 1);
-  must(between(keepers.length, least, 4) && distinct(keepers), "its keepers are too few or too many, or one stands twice");
+  must(between(keepers.length, least, version >= 6 ? 6 : 4) && distinct(keepers), "its keepers are too few or too many, or one stands twice");
   must(keepers.every((keeper) => keeper !== index && keeper < offices.length), "a keeper is no other office");
   must(parent === noParent || keepers.includes(parent), "its parent is not among its keepers");
   if (children.length > 0) return;
@@ -233,6 +235,12 @@ function readNumber(r) {
   return number;
 }
 
+/** @param {Reader} r No recount uses the address. */
+function readWebAddress(r) {
+  const address = r.bytes().toString("latin1");
+  must(address.length <= 200 && /^(https?:\/\/[\w.~/:[\]-]+)?$/.test(address), "a web address is malformed");
+}
+
 /** @param {{id: string}} named */
 const folded = ({ id }) => id.toUpperCase().replace(/[-_]/g, "");
 
@@ -271,6 +279,7 @@ function readOffice(r, version) {
   must(paper <= (roll?.size ?? 0), "more voters are on paper than a roll has");
   const holders = roll && version >= 5 ? r.list(() => r.u16()) : [];
   const cohorts = roll && version >= 5 ? r.list(() => ({ place: r.u8(), class: r.u8(), voters: r.u32(), reserve: r.u32(), paper: r.u32() })) : [];
+  if (roll && version >= 6) readWebAddress(r);
   const testCodes = takeTestCodes(cohorts);
   // Only officials have the rolls from before they were joined, so only the number of their roots can be checked.
   must(version < 5 || joinedRoots.length === (places.length + cohorts.length + testCodes > 0 ? 1 + places.length : 0), "the roots of a box do not fit its places");

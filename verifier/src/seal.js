@@ -31,16 +31,16 @@ import { hex } from "./wire.js";
 /** @typedef {Total & Tree} Seal */
 
 /** By the seal's version. */
-const mostOrders = [0, 2 ** 25 + 65, 2 ** 25 + 65, 18 * 2 ** 25 + 2 * 4096 + 65];
+const mostOrders = [0, 2 ** 25 + 65, 2 ** 25 + 65, 18 * 2 ** 25 + 2 * 4096 + 65, 18 * 2 ** 25 + 2 * 4096 + 65];
 
 /** @param {Total} total It gives how many have had the right to vote beside the frozen electorate. */
 export const addedOf = ({ roll }) => roll.newcomers + roll.moved_in;
 
 /** The numbers that follow the counts, by the seal's version. */
-const apartKeys = [0, 2, 4, 6].map((count) => ["no-answer", "not-served", "paper", "uncounted", "lodged", "spoilt"].slice(0, count));
+const apartKeys = [0, 2, 4, 6, 6].map((count) => ["no-answer", "not-served", "paper", "uncounted", "lodged", "spoilt"].slice(0, count));
 
 /** @param {Manifest} m */
-const sealVersionOf = (m) => (m.lodging ? 4 : runVersionOf(m));
+const sealVersionOf = (m) => (m.lodging ? m.version - 1 : runVersionOf(m));
 
 /** @param {Total} total It gives its numbers in the order of a seal. */
 const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, roll, cutShort, weighed, nonVoters }) =>

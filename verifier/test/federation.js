@@ -4,7 +4,7 @@
 //        │       └─ ISLE    is recorded as failed
 //        └─ EMPTY           has an empty log
 //
-// Its manifest is of version 5, with lodging, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
+// Its manifest is of version 6, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
 // From version 4 on the municipal offices are its areas, and TOWN has a weight of 3, or TOWN_WEIGHT. test/run.sh tries each.
 import { digest, importSecret, publicOf, sha256 } from "../src/crypto.js";
 import { times } from "../src/lists.js";
@@ -26,7 +26,7 @@ export function keyOf(name) {
   return key;
 }
 
-export const version = Number(process.env.MANIFEST_VERSION ?? 5);
+export const version = Number(process.env.MANIFEST_VERSION ?? 6);
 
 /** @param {Buffer[]} fields */
 const sinceVersion3 = (...fields) => cat(...(version >= 3 ? fields : []));
@@ -36,6 +36,9 @@ const sinceVersion4 = (...fields) => cat(...(version >= 4 ? fields : []));
 
 /** @param {Buffer[]} fields */
 const sinceVersion5 = (...fields) => cat(...(version >= 5 ? fields : []));
+
+/** @param {Buffer[]} fields */
+const sinceVersion6 = (...fields) => cat(...(version >= 6 ? fields : []));
 
 /** @param {number[]} offices */
 const indexes = (offices) => list(offices.map(u16));
@@ -77,7 +80,7 @@ function officeBytes(id, index) {
   const places = sinceVersion3(u32(reserveOf(id).length), list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9), sinceVersion5(bytes("")))] : []));
   const rest = sinceVersion5(list(id === "TOWN" ? [sha256("TOWN"), sha256("HAMLET")] : []), u32(0), indexes(holders), list([]));
   const [relays, root] = [list(times(3, (i) => cat(u16(0), u8(i)))), rootOf([...rollOf(id), ...reserveOf(id)])];
-  return cat(head, list([]), exchange, keepers, relays, u32(electorates[id]), root, gateway, doors, places, rest);
+  return cat(head, list([]), exchange, keepers, relays, u32(electorates[id]), root, gateway, doors, places, rest, sinceVersion6(bytes("https://wait.example.org")));
 }
 
 export const optionCount = Number(process.env.OPTION_COUNT ?? 3);
@@ -104,6 +107,7 @@ const head = cat(
   ...["referendum manifest\n", u8(version), bytes("A test"), keyOf("organiser").key],
   ...[u16(40), u16(20), u32(1000), u32(1000), sinceVersion3(u32(60000)), sinceVersion4(u16(50))],
   sinceVersion5(bytes(""), list([]), Buffer.alloc(32), u16(20), list([]), list([])),
+  sinceVersion6(bytes("https://check.example.org")),
 );
 const pieces = [head, u32(ids.length), ...ids.map(officeBytes), u32(1), rail];
 

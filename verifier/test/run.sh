@@ -5,6 +5,7 @@ cd "$(dirname "$0")"
 
 node --test ./*.test.js
 TOWN_WEIGHT=2 node --test --test-name-pattern=areas_missed decision.test.js
+MANIFEST_VERSION=5 node --test {altered,blame,decision,encrypted,formats,lies,tail}.test.js
 MANIFEST_VERSION=4 node --test {altered,blame,decision,encrypted,formats,lies,tail}.test.js
 MANIFEST_VERSION=4 TOWN_WEIGHT=2 node --test --test-name-pattern=areas_missed decision.test.js
 MANIFEST_VERSION=3 node --test lies.test.js tail.test.js altered.test.js plain/ballot.test.js v2/*.test.js

@@ -146,4 +146,4 @@ export class ShuffleV3 extends Batch {
 }
 
 /** The shuffle that votes under this version of the manifest are held with. */
-export const Shuffle = [ShuffleV1, ShuffleV1, ShuffleV2, ShuffleV3, ShuffleV3][version - 1];
+export const Shuffle = [ShuffleV1, ShuffleV1, ShuffleV2, ShuffleV3, ShuffleV3][Math.min(version, 5) - 1];

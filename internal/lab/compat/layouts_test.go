@@ -49,32 +49,17 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 	}
 }
 
-// changedUnderManifest5 are the layouts of 0.9.0 that are gone, and why each may be.
-var changedUnderManifest5 = []string{
-	// These pass only between servers, which link only under one version.
-	"# replica.readAnswer", "# extension.Peer", "# keeper.Decode", "messageVersion = 5\t# replica", "topicNotice = 1\t# extension",
-	"# keeper.Encode", "# keeper.readAnswer",
-	// These entries are still read, under other names.
-	"EntryMark = 131\t# extension", "kindFiling = 1\t# returns",
-	// This is extension.loggedAnswer, whose two old values keep their bytes. Of equal layouts, the last is named.
-	"AppendBool AppendU64\t# witness.Append",
-	// And this is extension.enquire, a question between servers.
-	"AppendU32\t# wire.AppendList",
-	// Arrivals too pass only between servers. A pulse has one more list, and waiters lack their flags: both ends are optional.
-	"# door.Encode", "# door.ParseArrival", "# ballotbox.Entry", "# ballotbox.readPulse", "# ballotbox.WaitersEntry",
-	// Tenures have signatures behind them, which a stored record may lack.
-	"# replica.append", "# replica.readTenures",
-	// A close has one more byte, which is optional too.
-	"# ballotbox.Entry", "# ballotbox.readClose",
-	// A refusal that officials can undo has one byte more. CHANGELOG.md has the step for clients.
-	"# protocol.Sign", "# protocol.parseRefusal",
+// changedSinceTheLastRelease are the layouts of 0.10.0 that are gone, and why each may be.
+var changedSinceTheLastRelease = []string{
+	// The versions themselves.
+	"Version = 5\t# federation", "LinkVersion = 2\t# transport",
 }
 
 // A new version of the links excuses no change for clients or disks, and -pin does not write this test's file.
 func TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor(t *testing.T) {
 	t.Parallel()
-	released := slices.Collect(strings.Lines(string(must.Get(os.ReadFile(filepath.Join("layouts", "manifest-5.txt"))))))
-	excuses := slices.Clone(changedUnderManifest5)
+	released := slices.Collect(strings.Lines(string(must.Get(os.ReadFile(filepath.Join("layouts", "manifest-5-link-2.txt"))))))
+	excuses := slices.Clone(changedSinceTheLastRelease)
 	for gone := range strings.Lines(without(released, layouts(t))) {
 		if i := slices.IndexFunc(excuses, func(end string) bool { return strings.HasSuffix(gone, end+"\n") }); i >= 0 {
 			excuses = slices.Delete(excuses, i, i+1)
