@@ -99,8 +99,8 @@ func (w *walker) isDownload() bool {
 	return copying
 }
 
-// checkLateOrders carries a finished recount on past the close.
-func (o *municipal) checkLateOrders(ctx context.Context, c *recount) {
+// checkLateOrders carries a finished recount on past the close, and reports whether the orders since are known.
+func (o *municipal) checkLateOrders(ctx context.Context, c *recount) (known bool) {
 	at := place{o.office, c.seal.Referendum}
 	listed, known := o.readLateOrders(ctx, at)
 	c.amendments.Close()
@@ -136,6 +136,7 @@ func (o *municipal) checkLateOrders(ctx context.Context, c *recount) {
 			o.options.Cancelled(at.office, at.referendum, o.roll.Key(place), cause)
 		}
 	}
+	return known
 }
 
 func (w *walker) noteLate(at place, c *recount) {

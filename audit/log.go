@@ -38,7 +38,11 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	o.noteBatchList(opening, count.batchIDs)
 	o.checkCuts(ctx, seal.Seal, count.batchIDs)
 	o.checkKeptOut(ctx, seal.Seal, o.roll, count.absent)
-	o.checkLateOrders(ctx, count)
+	if o.checkLateOrders(ctx, count) {
+		if err := count.checkDropped(); err != nil {
+			return err
+		}
+	}
 	if count.changes.any() {
 		o.update(func(r *Report) { r.Changes = append(r.Changes, count.changes) })
 	}

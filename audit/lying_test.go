@@ -87,6 +87,7 @@ func (f *forgery) publish(n *publictest.Network, archive files) {
 		change(f.opening, opening)
 		seal, archive[dir+"opening"] = *opening.Count(&seal), opening.Encode()
 	}
+	seal.CountDropped(n.Manifest, 0)
 	change(f.seal, &seal)
 	archive[dir+"seal"] = n.Majority(town, record.PurposeSeal, seal.Text(n.Manifest)).Append(nil)
 	archive[dir+"checkpoint"] = n.Checkpoint(&seal)

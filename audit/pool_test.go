@@ -151,6 +151,10 @@ var forgedPools = []poolCase{
 		f.dropLast(3)
 		f.entries[21].Batch.Earlier = []shuffle.RunID{f.entries[0].Batch.Run}
 	})},
+	{"a dropped ballot hidden", ": the seal says that 18 ballots were dropped", api.Broken, func(f *poolForgery) {
+		f.notServed(f.Lodgements(10, 19))
+		f.seal = func(s *record.Seal) { s.Dropped-- }
+	}},
 	{"a lodged ballot called joint", ": the seal says 39 ballots lodged and 5 spoilt", api.Mixed, func(f *poolForgery) {
 		f.add(play(poolFederation(), town, 100, 22, 1))
 		inTranscript(func(*poolForgery, *lodging.Transcript) {})(f)

@@ -89,9 +89,26 @@ func (c *recount) finish() error {
 	if (c.changes.Withdrawn != "" && c.seal.Electorate > 0) != (c.seal.Withdrawn > 0) { // which is a number of voters
 		return invalid("the seal and the log differ on whether the vote was withdrawn")
 	}
+	c.tally.Dropped = c.seal.Dropped // see checkDropped
 	if got, want := c.tally, c.seal.Tally; !got.Equal(want) {
 		return invalid("the seal says %d tokens, the counts %v, %d without an answer and %d not served, but the log holds %d, %v, %d and %d",
 			want.Tokens, want.Counts, want.NoAnswer, want.NotServed, got.Tokens, got.Counts, got.NoAnswer, got.NotServed)
+	}
+	return nil
+}
+
+// checkDropped makes sure that the seal hides no dropped ballot. Only an order from after the close can void one, so
+// it is called once those have been applied. That the seal gives no more than the log can hold was checked with its form.
+func (c *recount) checkDropped() error {
+	var voided uint64
+	for place := range c.listed {
+		if !c.amendments.Entitled(place) {
+			voided++
+		}
+	}
+	due := c.tally
+	if due.CountDropped(c.manifest, voided); c.seal.Dropped < due.Dropped {
+		return invalid("the seal says that %d ballots were dropped below the floor, but the log and the later orders leave %d", c.seal.Dropped, due.Dropped)
 	}
 	return nil
 }

@@ -138,6 +138,7 @@ func (b *Box) NotServed(q federation.Request) {
 // while it runs on another goroutine.
 func (b *Box) Seal() *SealedLog {
 	log := &SealedLog{seal: b.seal, saved: b.saved, runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
+	log.seal.CountDropped(b.manifest, 0)
 	log.tail = slices.Concat(b.orders, slices.SortedFunc(maps.Values(b.notServed), bytes.Compare))
 	for _, run := range log.runs {
 		l := b.runs[run]

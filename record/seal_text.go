@@ -43,6 +43,7 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 	if m.HasPools() {
 		text = fmt.Appendf(text, "lodged %d\nspoilt %d\n", s.Lodged, s.Spoilt)
 	}
+	text = s.appendDropped(text, "", "\n")
 	if !s.Roll.IsZero() {
 		text = append(s.Roll.appendText(text), '\n')
 	}
@@ -82,6 +83,7 @@ func (s Slot) appendLine(text []byte, m *federation.Manifest) []byte {
 	if m.HasPools() {
 		text = appendNumbers(text, s.Lodged, s.Spoilt)
 	}
+	text = s.appendDropped(text, " ", "")
 	if !s.Roll.IsZero() {
 		text = s.Roll.appendText(append(text, ' '))
 	}
@@ -145,7 +147,7 @@ func readSeal(p *textParser) *Seal {
 	if p.m.HasPools() {
 		s.Lodged, s.Spoilt = p.key("lodged").number(), p.key("spoilt").number()
 	}
-	s.Roll = p.rollChanges()
+	s.Dropped, s.Roll = p.dropped(), p.rollChanges()
 	p.cutShort(&s.Tally)
 	for p.more() {
 		switch p.word() {
@@ -181,7 +183,7 @@ func readSealedSlot(p *textParser, options int) Slot {
 	if p.m.HasPools() {
 		slot.Lodged, slot.Spoilt = p.number(), p.number()
 	}
-	slot.Roll = p.rollChanges()
+	slot.Dropped, slot.Roll = p.dropped(), p.rollChanges()
 	p.cutShort(&slot.Tally)
 	return slot
 }

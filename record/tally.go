@@ -15,6 +15,9 @@ type Tally struct {
 	// NotServed counts the eligible voters who asked in time and got no token.
 	// The sealed logs hold their signed requests.
 	NotServed uint64
+	// Dropped is the part of NotServed that cast a ballot in a box which never reached the floor, and
+	// did not vote on paper afterwards. Seals before version 5 lack it; see [Seal.DroppedAt].
+	Dropped uint64
 	// Paper counts the residents whose credential was cancelled for a vote on paper.
 	// No total has their ballots.
 	Paper uint64
@@ -74,7 +77,7 @@ func (t Tally) Joint() uint64 { return t.Saved() - t.Lodged }
 func (t Tally) Equal(u Tally) bool {
 	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && t.Paper == u.Paper &&
 		t.Uncounted == u.Uncounted && t.CutShort == u.CutShort && t.Weighed == u.Weighed && t.NonVoters == u.NonVoters &&
-		t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && t.Roll == u.Roll && slices.Equal(t.Counts, u.Counts)
+		t.Dropped == u.Dropped && t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && t.Roll == u.Roll && slices.Equal(t.Counts, u.Counts)
 }
 
 // Add adds a tally of the same referendum. After an error, t is of no use.
@@ -88,6 +91,7 @@ func (t *Tally) Add(u Tally) error {
 	add(&t.Tokens, u.Tokens)
 	add(&t.NoAnswer, u.NoAnswer)
 	add(&t.NotServed, u.NotServed)
+	add(&t.Dropped, u.Dropped)
 	add(&t.Paper, u.Paper)
 	add(&t.Uncounted, u.Uncounted)
 	add(&t.CutShort, u.CutShort)
@@ -114,6 +118,9 @@ func (t Tally) check(electorate uint64) error {
 	}
 	if t.NotServed > voters-t.Tokens {
 		return inconsistent("%d voters not served, where %d have no token", t.NotServed, voters-t.Tokens)
+	}
+	if t.Dropped > t.NotServed {
+		return inconsistent("%d ballots dropped, where %d voters were not served", t.Dropped, t.NotServed)
 	}
 	if t.Paper > voters-t.Tokens-t.NotServed {
 		return inconsistent("%d voters on paper, where %d are left", t.Paper, voters-t.Tokens-t.NotServed)

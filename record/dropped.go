@@ -1,0 +1,80 @@
+package record
+
+import (
+	"fmt"
+
+	"referendum/federation"
+)
+
+// A ballot is counted only if it can be hidden among a floor of others. A box that closes before it has
+// that many saves no ballot at all, and lists everybody who had cast one as not served. Those ballots are dropped.
+
+const droppedKey = "dropped"
+
+// countsDropped reports whether a vote's seals give the number of dropped ballots.
+func countsDropped(m *federation.Manifest) bool { return m.Version >= federation.LineageVersion }
+
+// belowFloor returns how many voters a municipal office lists as not served, if its box never reached the floor.
+func (t Tally) belowFloor() uint64 {
+	if t.Tokens > 0 {
+		return 0
+	}
+	return t.NotServed
+}
+
+// CountDropped fills in Dropped at a municipal office whose other counts are final. A listed voter who was
+// registered for paper after the online close has voided her dropped ballot, and voided is the number of those.
+func (t *Tally) CountDropped(m *federation.Manifest, voided uint64) {
+	if countsDropped(m) {
+		t.Dropped = less(t.belowFloor(), voided)
+	}
+}
+
+// DroppedAt returns the ballots that were dropped at or beneath the seal's office, or one of its children or areas.
+// A seal of version 4 does not give their number. It then follows from the tallies of the municipal offices, and
+// where the seal has only their sum, the result is the most that there can be, and exact is false.
+func (s *Seal) DroppedAt(m *federation.Manifest, office int) (ballots uint64, exact bool) {
+	tally, told := s.tallyOf(office)
+	switch {
+	case !told || !m.HasPools() || tally.NotServed == 0:
+		return 0, true
+	case countsDropped(m):
+		return tally.Dropped, true
+	case m.Offices[office].Municipal() || tally.Tokens == 0:
+		return tally.belowFloor(), true
+	}
+	ballots, exact = s.droppedBeneath(m, office)
+	return min(ballots, tally.NotServed), exact
+}
+
+func (s *Seal) droppedBeneath(m *federation.Manifest, office int) (ballots uint64, exact bool) {
+	exact = true
+	for _, child := range m.Offices[office].Children {
+		var n uint64
+		var known bool
+		if _, told := s.tallyOf(child); told || s.hasGap(child) {
+			n, known = s.DroppedAt(m, child)
+		} else if m.Offices[child].Municipal() {
+			n = less(uint64(m.Mixing.Floor), 1) // a pool holds no more without saving them
+		} else {
+			n, known = s.droppedBeneath(m, child)
+		}
+		ballots, exact = ballots+n, exact && known
+	}
+	return ballots, exact
+}
+
+// appendDropped appends that count between two separators, unless it is zero.
+func (t Tally) appendDropped(text []byte, before, after string) []byte {
+	if t.Dropped == 0 {
+		return text
+	}
+	return fmt.Appendf(text, "%s%s %d%s", before, droppedKey, t.Dropped, after)
+}
+
+func (p *textParser) dropped() uint64 {
+	if !countsDropped(p.m) || !p.has(droppedKey) {
+		return 0
+	}
+	return p.key(droppedKey).number()
+}
