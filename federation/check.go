@@ -45,7 +45,7 @@ func (m *Manifest) check() error {
 			return fmt.Errorf("referendum %s: %w", ref.ID, err)
 		}
 	}
-	return cmp.Or(m.checkGroups(), m.checkTest(), m.checkReplicaKeys())
+	return cmp.Or(m.checkGroups(), m.checkTest(), m.checkEarlier(), m.checkReplicaKeys())
 }
 
 func (o *Office) check(municipal bool) error {

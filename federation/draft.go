@@ -17,6 +17,7 @@ type Draft struct {
 	Mixing    Mixing         // a zero Overtime or Largest stands for the default
 	Zone      *time.Location // in which people read the vote's times; may be nil
 	Replaces  [32]byte
+	Earlier   []EarlierVote
 	Offices   []DraftOffice
 	Referenda []DraftReferendum
 
@@ -129,6 +130,9 @@ func (d *Draft) Outline() (*Manifest, error) {
 func (d *Draft) resolve() (*Manifest, error) {
 	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing.withDefaults(), Replaces: d.Replaces, Groups: d.Groups}
 	m.Classes, m.PaperFloor, m.SecondPage = d.Classes, cmp.Or(d.PaperFloor, d.Mixing.Floor), d.SecondPage
+	if m.Earlier = d.Earlier; d.Replaces != [32]byte{} {
+		m.Earlier = m.Corrected()
+	}
 	index := make(map[string]int, len(d.Offices))
 	for i, o := range d.Offices {
 		index[o.ID] = i

@@ -148,7 +148,7 @@ func (m *Manifest) encodeHead() []byte {
 		b = wire.AppendList(wire.AppendList(wire.AppendU16(b, m.PaperFloor), m.Classes, appendClass), m.Groups, appendGroup)
 	}
 	if m.Version >= LineageVersion {
-		b = appendText(b, m.SecondPage)
+		b = wire.AppendList(appendText(b, m.SecondPage), m.Earlier, appendEarlierVote)
 	}
 	return b
 }
@@ -181,7 +181,7 @@ func readHead(r *wire.Reader, version int) *Manifest {
 		m.Groups = wire.ReadList(r, MaxReferenda/Roles, readGroup)
 	}
 	if version >= LineageVersion {
-		m.SecondPage = readText(r)
+		m.SecondPage, m.Earlier = readText(r), wire.ReadList(r, MaxEarlierVotes, readEarlierVote)
 	}
 	return m
 }

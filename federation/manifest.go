@@ -193,6 +193,8 @@ type Manifest struct {
 	PaperFloor int // no count of fewer paper ballots is published
 	// SecondPage is the web address at which voters can check their choice on a second device. It may be empty.
 	SecondPage string
+	// Earlier has the votes that this one follows or corrects, from version 6. See lineage.go.
+	Earlier []EarlierVote
 
 	amended     *amended
 	onlyInForce bool // see [Manifest.InForce]

@@ -40,6 +40,7 @@ type Spec struct {
 	Mixing     federation.Mixing                 // default federation.DefaultMixing
 	Zone       *time.Location                    // default none
 	Replaces   [32]byte                          // the hash of a manifest that this one corrects
+	Earlier    []federation.EarlierVote          // what became of the questions of that one, or of one that it follows
 	Classes    []federation.Class                // with any, each municipal office needs Cohorts
 	PaperFloor int                               // default the floor of Mixing
 	Address    func(federation.ReplicaID) string // default: names under .invalid
@@ -118,6 +119,7 @@ type Federation struct {
 func New(spec Spec) *Federation {
 	f := &Federation{Draft: federation.Draft{Name: "Test Federation", Groups: spec.Groups, Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
 	f.Draft.Zone, f.Draft.Replaces, f.Draft.Classes, f.Draft.PaperFloor = spec.Zone, spec.Replaces, spec.Classes, spec.PaperFloor
+	f.Draft.Earlier = spec.Earlier
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "federationtest ", spec.Seed)))
 	f.Organiser = sig.NewKey(sig.Random(random))
 	parents := make(map[string]bool)

@@ -99,11 +99,13 @@ export function parseManifest(file) {
     const { overtime, ...mixing } = readMixing(r, version);
     const { replaces, paperFloor, classes, groups } = version >= 5 ? readRestOfHead(r) : { replaces: undefined, paperFloor: mixing.floor, classes: 0, groups: [] };
     if (version >= 6) readWebAddress(r);
+    const repeated = version >= 6 ? readEarlierVotes(r, replaces) : [];
     const records = [r.since(0)];
     const offices = readRecords(r, records, () => readOffice(r, version));
     const top = linkTree(offices);
     const referenda = readRecords(r, records, () => readReferendum(r, offices, version)).map((referendum, index) => ({ ...referendum, index }));
     checkReferenda(referenda, offices);
+    must(repeated.every((as) => referenda.some(({ id, isTest }) => id === as && !isTest)), "an earlier question is repeated as one that this vote lacks");
     linkGroups(groups, referenda);
     checkTest(referenda, top, groups, overtime, records[records.length - 1]);
     for (const office of offices) office.sections = about(`office ${office.id}`, () => sectionsOf(office, questionsOf({ referenda }, office), classes));
@@ -116,6 +118,23 @@ export function parseManifest(file) {
     must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
     return { version, hash: sha256(file), organiser, boards: new Map(), replaces, paperFloor, groups, ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
   });
+}
+
+/**
+ * Reads the votes that a manifest follows or corrects, and gives the ids under which it repeats their questions.
+ * @param {Reader} r
+ * @param {Buffer} [replaces]
+ */
+function readEarlierVotes(r, replaces) {
+  const [repeated, finished] = [1, 3];
+  const votes = r.list(() => ({ hash: r.take(32), questions: r.list(() => ({ id: readId(r), fate: r.u8(), as: r.bytes().toString("latin1") })) }));
+  must(replaces ? between(votes.length, 1, 64) && votes[0].hash.equals(replaces) : votes.length <= 1, "its earlier votes are not those that it follows or corrects");
+  must(distinct([Buffer.alloc(32), ...votes.map(({ hash }) => hash)].map((hash) => hash.toString("hex"))), "an earlier vote has no hash of its own");
+  for (const { questions } of votes) {
+    must(questions.length <= 10000 && distinct(questions.map(({ id }) => id)), "an earlier vote's questions are too many, or one has two fates");
+    must(questions.every(({ fate, as }) => (fate === repeated ? replaces : between(fate, repeated, finished) && as === "")), "the fate of an earlier question is malformed");
+  }
+  return votes.flatMap(({ questions }) => questions.filter(({ fate }) => fate === repeated).map(({ as }) => as));
 }
 
 /**

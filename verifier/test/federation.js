@@ -107,7 +107,7 @@ const head = cat(
   ...["referendum manifest\n", u8(version), bytes("A test"), keyOf("organiser").key],
   ...[u16(40), u16(20), u32(1000), u32(1000), sinceVersion3(u32(60000)), sinceVersion4(u16(50))],
   sinceVersion5(bytes(""), list([]), Buffer.alloc(32), u16(20), list([]), list([])),
-  sinceVersion6(bytes("https://check.example.org")),
+  sinceVersion6(bytes("https://check.example.org"), list([cat(Buffer.alloc(32, 7), list([cat(bytes("park"), Buffer.of(3), bytes(""))]))])),
 );
 const pieces = [head, u32(ids.length), ...ids.map(officeBytes), u32(1), rail];
 
