@@ -133,14 +133,16 @@ func (b *Ballot) leaf() merkle.Hash {
 type Secret struct {
 	Seed            elgamal.Secret
 	Office, Holders elgamal.Part
+	// Origin ties the seed to its voter. It is nil if a release before 0.11.0 drew the seed.
+	Origin *SeedOrigin
 }
 
 // NewSecret returns the secret of a ballot that Encrypt made.
 func NewSecret(key *elgamal.Key, seed elgamal.Secret) *Secret {
-	return &Secret{seed, key.Part(elgamal.Office), key.Part(elgamal.Holders)}
+	return &Secret{Seed: seed, Office: key.Part(elgamal.Office), Holders: key.Part(elgamal.Holders)}
 }
 
-// Append appends the secret.
+// Append appends the secret without its origin.
 func (s *Secret) Append(b []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(append(b, s.Seed[:]...), s.Office), s.Holders)
 }

@@ -3,6 +3,7 @@ package record
 import (
 	"fmt"
 
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/lodging"
 	"referendum/merkle"
@@ -11,36 +12,56 @@ import (
 )
 
 // A LodgedReceipt is a majority's word on a lodgement. Unless it is held, the ballot is saved.
-// It names the credential and no token, so only its Secret tells which ballot is the voter's.
+// It names the credential and no token, so only [LodgedReceipt.Ballot] tells which ballot is the voter's.
 type LodgedReceipt struct {
 	Standing
 	Index     int
 	Path      merkle.Proof
 	Statement federation.Statement // of the docket's body; it names the office
 	Secret    *LodgedSecret        // only in the voter's own
+
+	ballot elgamal.Ballot // in place of the secret; see [Receipt.WithoutChoice]
 }
 
-// lodgedReceipt opens a lodged receipt. It follows the versions of a run's receipt.
-const lodgedReceipt = 3
-
 // IsLodgedReceipt tells an encoded lodged receipt from that of a run.
-func IsLodgedReceipt(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == lodgedReceipt }
+func IsLodgedReceipt(encoded []byte) bool { return len(encoded) > 0 && isLodged(int(encoded[0])) }
 
-// Append appends the receipt, with its secret if it has one.
+func isLodged(kind int) bool {
+	return kind == lodgedReceipt || kind == lodgedReceiptWithOrigin || kind == lodgedReceiptWithBallot
+}
+
+// Append appends the receipt, with its secret or its ballot if it has one.
 func (r *LodgedReceipt) Append(b []byte) []byte {
-	b = merkle.AppendProof(wire.AppendU32(r.append(append(b, lodgedReceipt)), r.Index), r.Path)
-	b = wire.AppendBool(r.Statement.Append(b), r.Secret != nil)
-	if r.Secret != nil {
-		b = r.Secret.Append(b)
+	signed := func(kind byte) []byte {
+		return r.Statement.Append(merkle.AppendProof(wire.AppendU32(r.append(append(b, kind)), r.Index), r.Path))
 	}
-	return b
+	switch {
+	case r.Secret != nil && r.Secret.Origin != nil:
+		return r.Secret.Origin.append(r.Secret.Append(signed(lodgedReceiptWithOrigin)))
+	case r.Secret != nil:
+		return r.Secret.Append(wire.AppendBool(signed(lodgedReceipt), true))
+	case r.ballot != nil:
+		return wire.AppendBytes(signed(lodgedReceiptWithBallot), r.ballot)
+	}
+	return wire.AppendBool(signed(lodgedReceipt), false)
 }
 
 // ReadLodgedReceipt reads what Append wrote. It checks no signature.
 func ReadLodgedReceipt(r *wire.Reader) *LodgedReceipt {
-	r.Version(lodgedReceipt)
+	kind := r.VersionUpTo(lodgedReceiptWithBallot)
+	if !isLodged(kind) {
+		r.Fail("a receipt of kind %d is not of a lodged ballot", kind)
+	}
 	receipt := &LodgedReceipt{Standing: readStanding(r), Index: r.U32(), Path: merkle.ReadProof(r), Statement: federation.ReadStatement(r)}
-	if r.Bool() {
+	switch {
+	case kind == lodgedReceiptWithOrigin:
+		receipt.Secret = ReadLodgedSecret(r)
+		receipt.Secret.Origin = readOrigin(r)
+	case kind == lodgedReceiptWithBallot:
+		if receipt.ballot = r.Bytes(elgamal.BallotSize(elgamal.MaxChoices)); len(receipt.ballot) < elgamal.BallotSize(1) {
+			r.Fail("a ballot of %d bytes", len(receipt.ballot))
+		}
+	case r.Bool():
 		receipt.Secret = ReadLodgedSecret(r)
 	}
 	return receipt
@@ -89,10 +110,10 @@ func (r *LodgedReceipt) Answers(lane *lodging.Lane, member lodging.Member) bool 
 	return r.Statement.Office == lane.Office() && r.Standing == NewStanding(lane, member, r.Position)
 }
 
-// Evidence returns the receipt without its secret. That proves as much against the office.
+// Evidence returns the receipt without its secret or ballot. That proves as much against the office.
 func (r *LodgedReceipt) Evidence() *LodgedReceipt {
 	evidence := *r
-	evidence.Secret = nil
+	evidence.Secret, evidence.ballot = nil, nil
 	return &evidence
 }
 
@@ -102,10 +123,19 @@ func (r *LodgedReceipt) Choice(m *federation.Manifest) (int, error) {
 	if r.Secret == nil {
 		return 0, ErrNoSecret
 	}
-	if err := r.Secret.check(m, r.Statement.Office, r.Standing); err != nil {
+	if _, err := r.Secret.open(m, r.Statement.Office, r.Standing); err != nil {
 		return 0, err
 	}
 	return r.Secret.Choice, nil
+}
+
+// Ballot returns the encrypted ballot in a checked receipt's deposit, or nil if the receipt is only evidence. The token
+// would not do in its place, since whoever has the seed can make a ballot for any choice with that token.
+func (r *LodgedReceipt) Ballot(m *federation.Manifest) (elgamal.Ballot, error) {
+	if r.Secret == nil {
+		return r.ballot, nil
+	}
+	return r.Secret.open(m, r.Statement.Office, r.Standing)
 }
 
 // Receipt returns it in the type that serves both ways of voting.

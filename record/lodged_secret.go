@@ -23,33 +23,37 @@ type LodgedSecret struct {
 func Lodge(lane *lodging.Lane, credential *sig.PrivateKey, seed elgamal.Secret, choice int) (lodging.Lodgement, *LodgedSecret) {
 	keys := lane.Keys()
 	secret := &LodgedSecret{*NewSecret(keys.Ballots, seed), choice, keys.Set, keys.Office, keys.Holders}
-	return lane.Sign(credential, secret.deposit(lane, credential.Public())), secret
+	_, deposit := secret.wrap(lane, credential.Public())
+	return lane.Sign(credential, deposit), secret
 }
 
-func (s *LodgedSecret) deposit(lane *lodging.Lane, credential sig.PublicKey) lodging.Parcel {
-	return lane.Deposit(credential, lane.Envelope(lane.BallotKey().Encrypt(s.Seed, s.Choice), s.Seed), s.Seed)
+func (s *LodgedSecret) wrap(lane *lodging.Lane, credential sig.PublicKey) (ballot elgamal.Ballot, deposit lodging.Parcel) {
+	ballot = lane.BallotKey().Encrypt(s.Seed, s.Choice)
+	return ballot, lane.Deposit(credential, lane.Envelope(ballot, s.Seed), s.Seed)
 }
 
 // Token returns that of the ballot in the deposit.
 func (s *LodgedSecret) Token() sig.PublicKey { return s.Seed.Token() }
 
-// check verifies that the secret gives the lane and the deposit of a standing.
-func (s *LodgedSecret) check(m *federation.Manifest, office int, standing Standing) error {
+// open verifies that the secret gives the lane and the deposit of a standing, and returns the ballot in that deposit.
+func (s *LodgedSecret) open(m *federation.Manifest, office int, standing Standing) (elgamal.Ballot, error) {
 	key, err := s.key(m, office, standing.Referendum)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	lane, err := lodging.NewLane(m, office, standing.Referendum, lodging.Keys{Set: s.KeySet, Ballots: key, Office: s.OfficeKey, Holders: s.HoldersKey})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if lane.ID() != standing.Lane || s.Choice >= key.Choices() || s.deposit(lane, standing.Credential).Stub() != standing.Stub {
-		return inconsistent("the secret is not that of the lodgement")
+	if lane.ID() == standing.Lane && s.Choice < key.Choices() {
+		if ballot, deposit := s.wrap(lane, standing.Credential); deposit.Stub() == standing.Stub {
+			return ballot, nil
+		}
 	}
-	return nil
+	return nil, inconsistent("the secret is not that of the lodgement")
 }
 
-// Append appends the secret.
+// Append appends the secret without its origin.
 func (s *LodgedSecret) Append(b []byte) []byte {
 	b = append(wire.AppendU8(s.Secret.Append(b), s.Choice), s.KeySet[:]...)
 	return append(append(b, s.OfficeKey[:]...), s.HoldersKey[:]...)

@@ -186,8 +186,14 @@ type Receipt struct {
 // reach the floor. Such a ballot is not saved yet.
 func (r *Receipt) Held() bool { return r.Lodged != nil && r.Lodged.Held() }
 
-// receiptWithSecret is the version of a receipt that ends with its secret.
-const receiptWithSecret = 2
+// The first byte of an encoded receipt says which kind it is, and how it ends.
+const (
+	receiptWithSecret       = 2 // of a run
+	lodgedReceipt           = 3 // with or without its secret
+	receiptWithOrigin       = 4 // of a run, with its secret and that secret's origin
+	lodgedReceiptWithOrigin = 5
+	lodgedReceiptWithBallot = 6 // in place of its secret
+)
 
 // Encode encodes the receipt.
 func (r *Receipt) Encode() []byte {
@@ -196,11 +202,15 @@ func (r *Receipt) Encode() []byte {
 	}
 	b := r.Cast.Append(append(make([]byte, 0, 1536), version))
 	b = r.Statement.Append(merkle.AppendProof(wire.AppendU32(b, r.Index), r.Path))
-	if r.Secret != nil {
+	switch {
+	case r.Secret == nil:
+		return b
+	case r.Secret.Origin == nil:
 		b[0] = receiptWithSecret
-		b = r.Secret.Append(b)
+		return r.Secret.Append(b)
 	}
-	return b
+	b[0] = receiptWithOrigin
+	return r.Secret.Origin.append(r.Secret.Append(b))
 }
 
 // ParseReceipt decodes what Encode made. It checks no signature.
@@ -209,10 +219,13 @@ func ParseReceipt(b []byte) (*Receipt, error) {
 		return parse("receipt", b, func(r *wire.Reader) *Receipt { return ReadLodgedReceipt(r).Receipt() })
 	}
 	return parse("receipt", b, func(r *wire.Reader) *Receipt {
-		version := r.VersionUpTo(receiptWithSecret)
+		version := r.VersionUpTo(receiptWithOrigin)
 		receipt := &Receipt{Cast: ReadCast(r), Index: r.U32(), Path: merkle.ReadProof(r), Statement: federation.ReadStatement(r)}
-		if version == receiptWithSecret {
+		if version >= receiptWithSecret {
 			receipt.Secret = ReadSecret(r)
+		}
+		if version == receiptWithOrigin {
+			receipt.Secret.Origin = readOrigin(r)
 		}
 		return receipt
 	})
@@ -227,6 +240,18 @@ func (r *Receipt) Evidence() *Receipt {
 	evidence := *r
 	evidence.Secret = nil
 	return &evidence
+}
+
+// WithoutChoice returns a receipt that still leads to the very ballot in the total, and has no seed, check
+// code or choice. Unlike evidence, a lodged one ties its credential to a ballot, so it stays private.
+func (r *Receipt) WithoutChoice(m *federation.Manifest) (*Receipt, error) {
+	kept := r.Evidence()
+	if r.Lodged == nil {
+		return kept, nil
+	}
+	var err error
+	kept.Lodged.ballot, err = r.Lodged.Ballot(m)
+	return kept, err
 }
 
 // ErrNoSecret means that a receipt is evidence, which shows no choice.

@@ -173,6 +173,32 @@ func olderVersion(version byte, w *voter.Wallet) []byte {
 	}))
 }
 
+// beforeOrigins encodes a wallet without attempts as the versions 6 to 8 did.
+func beforeOrigins(version byte, w *voter.Wallet) []byte {
+	token := func(b []byte, t voter.Token) []byte {
+		var receipt []byte
+		if t.Receipt != nil {
+			receipt = t.Receipt.Encode()
+		}
+		b = wire.AppendU16(t.Secret.Append(wire.AppendBool(t.Append(b), true)), t.Position)
+		return wire.AppendBytes(wire.AppendU8(wire.AppendBool(wire.AppendU8(b, t.Choice+2), t.Issued), int(t.Refused)), receipt)
+	}
+	b := wire.AppendList(wire.AppendList(w.Ticket.Append(append([]byte{version}, w.Owner[:]...)), w.Tokens, token), w.Others, token)
+	if version == 6 {
+		return withChecksum(b)
+	}
+	b = wire.AppendList(b, w.Lodgements, func(b []byte, g voter.Lodgement) []byte {
+		if b = wire.AppendBool(g.Secret.Append(append(wire.AppendU32(b, g.Referendum), g.Stub[:]...)), g.Receipt != nil); g.Receipt == nil {
+			return b
+		}
+		if b = wire.AppendU8(g.Receipt.Evidence().Append(b), int(g.Refused)); version == 7 {
+			return b
+		}
+		return wire.AppendU8(b, int(g.Doubt))
+	})
+	return withChecksum(wire.AppendU32(b, 0))
+}
+
 func TestWalletsOfEveryVersionOpenWhole(t *testing.T) {
 	if got := must.Get(voter.ParseWallet(someWallet().Encode())); !reflect.DeepEqual(got, someWallet()) {
 		t.Errorf("the present version reads as %+v", got)
@@ -180,10 +206,17 @@ func TestWalletsOfEveryVersionOpenWhole(t *testing.T) {
 	if got := must.Get(voter.ParseWallet(lodgersWallet())); len(got.Lodgements) != 2 || !bytes.Equal(got.Encode(), lodgersWallet()) {
 		t.Errorf("a lodger's reads as %+v", got)
 	}
-	const listsAndChecksum = 2*4 + len(sig.Digest{}) // with which version 7 ends
-	sixth := append([]byte{6}, someWallet().Encode()[1:]...)
-	if got := must.Get(voter.ParseWallet(withChecksum(sixth[:len(sixth)-listsAndChecksum]))); !reflect.DeepEqual(got, someWallet()) {
-		t.Errorf("version 6 reads as %+v", got)
+	for version := byte(6); version <= 8; version++ {
+		want := someWallet()
+		if version >= 7 {
+			want.Lodgements = must.Get(voter.ParseWallet(lodgersWallet())).Lodgements
+			for _, g := range want.Lodgements {
+				g.Secret.Origin = nil
+			}
+		}
+		if got := must.Get(voter.ParseWallet(beforeOrigins(version, want))); !reflect.DeepEqual(got, want) {
+			t.Errorf("version %d reads as %+v", version, got)
+		}
 	}
 	old := lanvaleUnder(federation.MixVersion - 1)
 	config := must.Get(voter.NewConfig(old.Manifest, old.Credentials[home][0]))
@@ -204,7 +237,7 @@ func TestWalletsOfEveryVersionOpenWhole(t *testing.T) {
 	if s.Start(0); !s.Done() || !errors.Is(s.Results()[0].Err, voter.ErrOldVote) {
 		t.Errorf("a new voter under an old manifest got %+v", s.Results())
 	}
-	if _, err := voter.ParseWallet(olderVersion(8, want)); !errors.Is(err, voter.ErrWallet) {
+	if _, err := voter.ParseWallet(olderVersion(10, want)); !errors.Is(err, voter.ErrWallet) {
 		t.Errorf("a later version gave %v", err)
 	}
 }

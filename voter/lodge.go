@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/internal/timing"
 	"referendum/lodging"
 	"referendum/protocol"
 	"referendum/record"
-	"referendum/sig"
 )
 
 // This file takes a voter from the office's request to lodge to a majority's word on each lodgement.
@@ -124,11 +124,9 @@ func (s *Session) doubtHeld(lanes federation.Lanes) {
 func (s *Session) wrap(referendum int) lodging.Lodgement {
 	c := &s.config
 	number := numberOf(c.Manifest, referendum, c.Choices[referendum])
-	seed, sentBefore := s.wallet.seedOf(referendum, number)
-	if !sentBefore {
-		seed = sig.Random(c.Rand)
-	}
+	seed, origin := s.lodgingSeed(referendum, number)
 	wrapped, secret := record.Lodge(c.Keys.Lane(referendum), &c.Key, seed, number)
+	secret.Origin = origin
 	g := Lodgement{Referendum: referendum, Stub: wrapped.Deposit.Stub(), Secret: secret}
 	if s.wallet.noteSent(g) {
 		s.changed = true
@@ -136,6 +134,20 @@ func (s *Session) wrap(referendum int) lodging.Lodgement {
 	}
 	s.out.report(Progress{Stage: Lodging, Referenda: []int{referendum}, Ballot: g.ballot(), Choice: number})
 	return wrapped
+}
+
+// lodgingSeed returns the seed with which a choice has been lodged before, or else a new one.
+func (s *Session) lodgingSeed(referendum, number int) (elgamal.Secret, *record.SeedOrigin) {
+	for _, g := range s.wallet.Lodgements {
+		if g.Referendum == referendum && g.Secret.Choice == number {
+			return g.Secret.Seed, g.Secret.Origin
+		}
+	}
+	for {
+		if seed, origin := s.preparation().seeds.next(&s.config, way{referendum, true}); !s.wallet.hasUsed(seed) {
+			return seed, origin
+		}
+	}
 }
 
 // takeLodged takes a majority's word on which lodgement of the credential stands in a lane. That

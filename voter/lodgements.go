@@ -54,7 +54,8 @@ func (g *Lodgement) ballot() *record.Ballot {
 }
 
 func appendLodgement(b []byte, g Lodgement) []byte {
-	b = g.Secret.Append(append(wire.AppendU32(b, g.Referendum), g.Stub[:]...))
+	b = wire.AppendBool(append(wire.AppendU32(b, g.Referendum), g.Stub[:]...), true) // it has its secret
+	b = record.AppendOrigin(g.Secret.Append(b), g.Secret.Origin)
 	if b = wire.AppendBool(b, g.Receipt != nil); g.Receipt != nil {
 		b = wire.AppendU8(wire.AppendU8(g.Receipt.Evidence().Append(b), int(g.Refused)), int(g.Doubt))
 	}
@@ -64,7 +65,13 @@ func appendLodgement(b []byte, g Lodgement) []byte {
 func readLodgement(r *wire.Reader, version int) (g Lodgement) {
 	g.Referendum = r.U32()
 	r.Fill(g.Stub[:])
-	if g.Secret = record.ReadLodgedSecret(r); r.Bool() {
+	if version >= walletWithOrigins && !r.Bool() {
+		r.Fail("a lodgement without its secret needs a later release")
+	}
+	if g.Secret = record.ReadLodgedSecret(r); version >= walletWithOrigins {
+		g.Secret.Origin = record.ReadOrigin(r)
+	}
+	if r.Bool() {
 		g.Receipt, g.Refused = record.ReadLodgedReceipt(r), protocol.Code(r.U8())
 		if g.Receipt.Secret = g.Secret; version > walletWithLodgements {
 			if g.Doubt = Doubt(r.U8()); g.Doubt > Resent {
@@ -83,16 +90,6 @@ func (w *Wallet) lodgement(referendum int) *Lodgement {
 		}
 	}
 	return nil
-}
-
-// seedOf returns the seed with which a choice has been lodged before, if it has.
-func (w *Wallet) seedOf(referendum, number int) (elgamal.Secret, bool) {
-	for _, g := range w.Lodgements {
-		if g.Referendum == referendum && g.Secret.Choice == number {
-			return g.Secret.Seed, true
-		}
-	}
-	return elgamal.Secret{}, false
 }
 
 // noteSent makes a lodgement the last that was sent in its referendum, and reports whether that changed the wallet.

@@ -24,19 +24,21 @@ type Preparation struct {
 	config  Config
 	lanes   federation.Lanes
 	choices Choices
+	seeds   seeds // of the whole visit, so also of its lodgements
 	drafts  [federation.MaxLanes][ahead]draft
 }
 
 // A draft is a token with its stake, and a ballot once there is a choice.
 type draft struct {
 	secret  elgamal.Secret
+	origin  *record.SeedOrigin
 	stake   *shuffle.Stake
 	staked  bool  // nothing is left that waits for no choice
 	token   Token // with the ballot of the choice that was last encrypted
 	encased bool  // the stake holds that ballot
 }
 
-// NewPreparation returns a Preparation for some of a voter's referenda. The config needs its Keys.
+// NewPreparation returns a Preparation for some of a voter's referenda. The config needs its Key and Keys.
 func NewPreparation(config Config, referenda ...int) *Preparation {
 	if config.Rand == nil {
 		config.Rand = rand.Reader
@@ -70,7 +72,7 @@ func (p *Preparation) advance(lane int, d *draft) bool {
 				break
 			}
 		}
-		d.secret = sig.Random(c.Rand)
+		d.secret, d.origin = p.seeds.next(c, way{referendum: referendum})
 		d.stake = shuffle.NewStake(c.Manifest, shuffle.TagIn(c.Manifest, c.Office, referendum, d.secret.Token()), c.Rand, c.Memo)
 	case !d.staked:
 		d.staked = !d.stake.Step()
@@ -79,6 +81,7 @@ func (p *Preparation) advance(lane int, d *draft) bool {
 	case d.token.Secret == nil || d.token.Choice != choice:
 		key := c.Keys.Key(referendum)
 		d.token, d.encased = Token{Ballot: record.Ballot{Referendum: referendum}, Choice: choice, Secret: record.NewSecret(key, d.secret)}, false
+		d.token.Secret.Origin = d.origin
 		d.token.Ballot = record.Encrypt(key, shuffle.RunID{}, referendum, d.secret, d.token.number(c.Manifest))
 	case !d.encased:
 		d.stake.Enclose(d.token.Envelope(c.Manifest, c.Office, sig.NewLastingSealer(c.Rand, c.office().Gateway)))

@@ -164,7 +164,18 @@ func (c *Config) LockReceipts(file []byte) []byte {
 	})
 }
 
-// UnlockReceipts undoes LockReceipts.
+// Owns reports whether a checked receipt proves that its ballot is this voter's own. It fails with
+// [ErrReceipt] and [record.ErrNotOwn] if the receipt is somebody else's; see [record.Receipt.IsOwn].
+func (c *Config) Owns(receipt *record.Receipt) (bool, error) {
+	own, err := receipt.IsOwn(c.Manifest, c.Office, &c.Key)
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", ErrReceipt, err)
+	}
+	return own, nil
+}
+
+// UnlockReceipts undoes LockReceipts. A cheating device can lock anybody's receipts under the
+// voter's code, so it fails as [Config.Owns] does if one of them is somebody else's.
 func (c *Config) UnlockReceipts(locked []byte) ([]byte, error) {
 	block, _ := pem.Decode(locked)
 	if block == nil || block.Headers["Version"] != "1" {
@@ -176,6 +187,12 @@ func (c *Config) UnlockReceipts(locked []byte) ([]byte, error) {
 	file, err := c.Cipher(purposeReceiptsKey).Open(nil, nil, block.Bytes, nil)
 	if err != nil {
 		return nil, ErrOtherCode
+	}
+	receipts, _ := OpenReceipts(c.Manifest, file) // the caller's own call reports any damage
+	for _, receipt := range receipts {
+		if _, err := c.Owns(receipt); err != nil {
+			return nil, err
+		}
 	}
 	return file, nil
 }

@@ -58,10 +58,10 @@ func (s *Session) preparation() *Preparation {
 // serve again, so a join that comes to nothing costs no more than a pad key.
 func (s *Session) offer(lanes federation.Lanes) shuffle.Offer {
 	for lane := range lanes.All() {
-		if s.stakes[lane] == nil {
-			var t Token
-			s.stakes[lane], t = s.preparation().take(lane)
-			s.offered = append(s.offered, t)
+		for s.stakes[lane] == nil {
+			if stake, t := s.preparation().take(lane); !s.wallet.hasUsed(t.Secret.Seed) {
+				s.stakes[lane], s.offered = stake, append(s.offered, t)
+			}
 		}
 	}
 	s.member = shuffle.NewMember(s.config.member(), s.stakes)

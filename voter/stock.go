@@ -20,7 +20,7 @@ type stocked struct {
 	token Token
 }
 
-// NewStock does all that a Preparation would for a config, which needs its Keys and Choices.
+// NewStock does all that a Preparation would for a config, which needs its Key, Keys and Choices.
 func NewStock(config Config) *Stock {
 	s, p := &Stock{keys: config.Keys}, NewPreparation(config, slices.Collect(maps.Keys(config.Choices))...)
 	p.Choose(config.Choices)
@@ -44,5 +44,5 @@ func (s *Stock) take(c *Config, referendum, choice int) draft {
 	}
 	d := s.drafts[i]
 	s.drafts = slices.Delete(s.drafts, i, i+1)
-	return draft{secret: d.token.Secret.Seed, stake: d.stake.Unpack(c.Manifest, c.Memo), staked: true, token: d.token, encased: true}
+	return draft{secret: d.token.Secret.Seed, origin: d.token.Secret.Origin, stake: d.stake.Unpack(c.Manifest, c.Memo), staked: true, token: d.token, encased: true}
 }

@@ -26,6 +26,10 @@ var (
 	// receipt or a seal. [EncodeEvidence] gives the proof.
 	ErrBroken = errors.New("an office has broken its promise")
 
+	// ErrDisplaced means that the ballot does not count, and that no office is to blame. Another ballot
+	// was cast first with its token, which takes the seed that only the voter's device had.
+	ErrDisplaced = errors.New("another ballot counts in its place, so the device that voted has cheated, or has given away its secret")
+
 	errBallotMissing = fmt.Errorf("%w: its sealed log does not have the receipt's ballot", ErrBroken)
 )
 
@@ -61,7 +65,7 @@ type Verification struct {
 	// Seals count the ballot, from its own office's upward.
 	Seals []*record.SignedSeal
 	// Proof can be checked offline. It is nil until the office has sealed, and for a
-	// lodged ballot whose receipt lacks its secret. That one is Counted if it was made properly.
+	// lodged ballot whose receipt is only evidence. That one is Counted if it was made properly.
 	Proof *record.Proof
 	// Closing is set if the office has no seal yet, but has signed a log that has the ballot.
 	Closing *record.Closing
@@ -76,6 +80,8 @@ type Finding struct {
 // Verify follows a receipt's ballot up to the total of its referendum. It asks
 // the voter's own office for the whole batch, and never names the token. The
 // memo may be nil.
+//
+// It does not show whose the ballot is. That takes the voter's code, and [Config.Owns].
 //
 // With [ErrUnreachable] the Verification still holds what was proven.
 // [api.ErrOtherVote] means that the servers have gone on to another vote, so
@@ -162,7 +168,7 @@ func (c *count) judge(m *federation.Manifest, receipt *record.Receipt, memo *sig
 	case !c.sealed() && c.closed.Range == nil:
 		return Verification{Office: c.Chain.Offices[0]}, c.trouble()
 	case receipt.Lodged != nil:
-		return c.judgeLodged(m, receipt.Lodged.Secret, memo)
+		return c.judgeLodged(m, receipt.Lodged, memo)
 	}
 	inclusion, included := cmp.Or(c.Range, c.closed.Range).Prove(receipt.Cast.Token)
 	if !included || inclusion.Ballot != receipt.Cast.Ballot {
@@ -174,7 +180,7 @@ func (c *count) judge(m *federation.Manifest, receipt *record.Receipt, memo *sig
 	return c.conclude(CheckProof(m, c.proof(m, inclusion), memo))
 }
 
-func (c *count) judgeLodged(m *federation.Manifest, secret *record.LodgedSecret, memo *sig.Memo) (Verification, error) {
+func (c *count) judgeLodged(m *federation.Manifest, receipt *record.LodgedReceipt, memo *sig.Memo) (Verification, error) {
 	office := c.Chain.Offices[0]
 	switch c.lodged.Fate {
 	case api.Broken:
@@ -186,18 +192,26 @@ func (c *count) judgeLodged(m *federation.Manifest, secret *record.LodgedSecret,
 	case api.NotServed:
 		return Verification{Standing: BelowFloor, Office: office}, nil
 	}
-	if secret == nil {
+	ballot, err := receipt.Ballot(m)
+	if err != nil {
+		return Verification{Office: office}, fmt.Errorf("%w: %w", ErrReceipt, err)
+	}
+	if ballot == nil {
 		chain, err := record.CheckChain(m, c.seals(m))
 		if err != nil {
 			return c.conclude(Verification{}, err)
 		}
 		return c.conclude(verificationOf(m, chain, nil), nil)
 	}
-	inclusion, included := c.lodged.Prove(secret.Token())
-	if !included {
-		return Verification{Office: office}, errBallotMissing
+	switch inclusion, included := c.lodged.Prove(ballot.Token()); {
+	case included && inclusion.Ballot.Encrypted == string(ballot):
+		return c.conclude(CheckProof(m, c.proof(m, inclusion), memo))
+	case receipt.Secret == nil: // so nothing shows that the ballot was ever in the deposit
+		return Verification{Office: office}, fmt.Errorf("%w: its ballot is not in its batch, so it is damaged, or the device that voted has cheated", ErrReceipt)
+	case included:
+		return Verification{Office: office}, ErrDisplaced
 	}
-	return c.conclude(CheckProof(m, c.proof(m, inclusion), memo))
+	return Verification{Office: office}, errBallotMissing
 }
 
 // seals returns those of the chain for as long as they follow each other, and then the one that says why they do not.

@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	walletVersion = 8
+	walletVersion = 9
 	// The earlier versions that brought a deposit's key, its fingerprint, the token beside its seed, the seat, and encrypted ballots.
 	walletWithDeposit, walletWithFingerprint, walletWithToken, walletWithSeat, walletWithSecrets = 2, 3, 4, 5, 6
 	// The one that brought lodgements, attempts and amendments.
 	walletWithLodgements = 7
+	// The one that brought the origin of each seed.
+	walletWithOrigins = 9
 	// MaxWalletSize fits the longest receipts in every lane.
 	MaxWalletSize = 16 << 20
 	// maxOthersRead allows for a wallet of 0.8.0, which kept most of them without their ballots.
@@ -81,7 +83,7 @@ func (w *Wallet) Encode() []byte {
 
 func appendToken(b []byte, t Token) []byte {
 	if b = wire.AppendBool(t.Append(b), t.Secret != nil); t.Secret != nil {
-		b = t.Secret.Append(b)
+		b = record.AppendOrigin(t.Secret.Append(b), t.Secret.Origin)
 	}
 	b = wire.AppendU8(wire.AppendBool(wire.AppendU8(wire.AppendU16(b, t.Position), t.Choice-NoAnswer), t.Issued), int(t.Refused))
 	if t.Receipt == nil {
@@ -138,7 +140,9 @@ func readToken(r *wire.Reader, version int, m *federation.Manifest) (t Token) {
 		return readPlainToken(r, version, m)
 	}
 	if t.Ballot = record.ReadBallot(r); r.Bool() {
-		t.Secret = record.ReadSecret(r)
+		if t.Secret = record.ReadSecret(r); version >= walletWithOrigins {
+			t.Secret.Origin = record.ReadOrigin(r)
+		}
 	}
 	t.Position, t.Choice, t.Issued, t.Refused = r.U16(), r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
 	t.readReceipt(r)

@@ -49,7 +49,7 @@ func TestAVoterIsToldThatItsBallotIsInALogThatWaitsForItsCount(t *testing.T) {
 	m := federationtest.New(federationtest.Flat(40, 40)).Manifest
 	var err error
 	printed := printedBy(t, func() {
-		err = printVerification(m, new(record.Receipt), voter.Verification{Closing: &record.Closing{Saved: 24}}, nil)
+		err = printVerification(m, new(record.Receipt), false, voter.Verification{Closing: &record.Closing{Saved: 24}}, nil)
 	})
 	if !errors.Is(err, errNotCountedYet) || !strings.Contains(printed, "in the log that Office M0 (M0) has signed, whose 24 ballots") {
 		t.Errorf("it is told %q, and %v", printed, err)

@@ -8,7 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/term"
 
 	"referendum/api"
 	"referendum/audit"
@@ -27,12 +30,14 @@ type verifyCmd struct {
 	Archive  string        `type:"existingdir" placeholder:"DIR" help:"Check against this archive, offline, and not against the offices."`
 	Wait     time.Duration `help:"Keep asking for this long if there is no total yet, and then ask the offices above yours directly."`
 	Proofs   string        `placeholder:"DIR" help:"Also write each ballot's proof into this directory."`
-	Code     string        `placeholder:"CODE" help:"The code on your letter, which unlocks a file from the voting page. Without it, the code is read from standard input."`
+	Code     string        `placeholder:"CODE" help:"The code on your letter, which proves that the ballots are your own, and unlocks a file from the voting page. Without it, you are asked for the code; a locked file reads it from standard input."`
 	Evidence string        `placeholder:"FILE" help:"Also write the receipts without their lock and their choices, to show them to others."`
 }
 
 func (*verifyCmd) Help() string {
 	return `Follows each ballot from its office's sealed log up to the total. Your office is asked for your whole batch, so it cannot tell which ballot is yours.
+
+Only your code shows that a ballot is your own. Without it the receipts may be anybody's.
 
 Once the servers have gone on to another vote, give the archive of this one.
 
@@ -53,11 +58,11 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.File, err)
 		}
-		return printVerification(m, &record.Receipt{Cast: record.Cast{Ballot: proof.Ballot}, Statement: proof.Seals[0]}, found, nil)
+		return printVerification(m, &record.Receipt{Cast: record.Cast{Ballot: proof.Ballot}, Statement: proof.Seals[0]}, false, found, nil)
 	}
-	receipts, err := voter.OpenReceipts(m, file)
-	if errors.Is(err, voter.ErrLocked) {
-		receipts, err = c.unlock(ctx, m, file)
+	receipts, own, err := c.openReceipts(ctx, m, file)
+	if errors.Is(err, record.ErrNotOwn) {
+		return fmt.Errorf("%s: %w. If the code is the one on your letter, and your device gave you this file, that device has cheated: tell your office", c.File, err)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
@@ -67,19 +72,35 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.follow(ctx, m, archive, receipts)
+	return c.follow(ctx, m, archive, receipts, own)
 }
 
-func (c *verifyCmd) unlock(ctx context.Context, m *federation.Manifest, locked []byte) ([]*record.Receipt, error) {
-	config, err := voterOf(ctx, m, c.Code)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", voter.ErrLocked, err)
+// openReceipts also says of each receipt whether it proves that its ballot is the voter's own.
+func (c *verifyCmd) openReceipts(ctx context.Context, m *federation.Manifest, file []byte) (receipts []*record.Receipt, own []bool, err error) {
+	var config voter.Config
+	switch receipts, err = voter.OpenReceipts(m, file); {
+	case errors.Is(err, voter.ErrLocked):
+		if config, err = voterOf(ctx, m, c.Code); err != nil {
+			return nil, nil, fmt.Errorf("%w: %w", voter.ErrLocked, err)
+		}
+		if file, err = config.UnlockReceipts(file); err == nil {
+			receipts, err = voter.OpenReceipts(m, file)
+		}
+	case err == nil:
+		// A script that checks a plain file may use its standard input for something else, so only a person is asked.
+		if c.Code == "" && term.IsTerminal(int(os.Stdin.Fd())) {
+			c.Code, err = ask(ctx, "The code on your letter, or nothing if these receipts are not yours: ")
+		}
+		if strings.TrimSpace(c.Code) == "" {
+			return receipts, make([]bool, len(receipts)), err
+		}
+		config, err = voterOf(ctx, m, c.Code)
 	}
-	file, err := config.UnlockReceipts(locked)
-	if err != nil {
-		return nil, err
+	own = make([]bool, len(receipts))
+	for i := 0; i < len(receipts) && err == nil; i++ {
+		own[i], err = config.Owns(receipts[i])
 	}
-	return voter.OpenReceipts(m, file)
+	return receipts, own, err
 }
 
 // open returns the manifest, and the archive if one is given.
@@ -96,7 +117,7 @@ func (c *verifyCmd) open() (*federation.Manifest, *audit.Archive, error) {
 	return archive.Manifest(), archive, nil
 }
 
-func (c *verifyCmd) follow(ctx context.Context, m *federation.Manifest, archive *audit.Archive, receipts []*record.Receipt) (verdict error) {
+func (c *verifyCmd) follow(ctx context.Context, m *federation.Manifest, archive *audit.Archive, receipts []*record.Receipt, own []bool) (verdict error) {
 	var findings []voter.Finding
 	if archive != nil {
 		findings = voter.VerifyArchived(ctx, archive, receipts)
@@ -108,7 +129,7 @@ func (c *verifyCmd) follow(ctx context.Context, m *federation.Manifest, archive 
 	}
 	var unwritten error
 	for i, found := range findings {
-		err := printVerification(m, receipts[i], found.Verification, found.Err)
+		err := printVerification(m, receipts[i], own[i], found.Verification, found.Err)
 		if verdict == nil || errors.Is(err, errNotCounted) || err != nil && errors.Is(verdict, errNotCountedYet) {
 			verdict = err
 		}
@@ -138,11 +159,14 @@ var (
 )
 
 // ballotWords names a receipt's referendum, and its choice if the receipt shows that.
-func ballotWords(m *federation.Manifest, receipt *record.Receipt) string {
+func ballotWords(m *federation.Manifest, receipt *record.Receipt, own bool) string {
 	referendum := &m.Referenda[receipt.Cast.Referendum]
 	choice, err := receipt.Choice(m)
-	if err != nil {
-		return referendum.ID + ": an encrypted choice"
+	switch {
+	case err != nil:
+		return referendum.ID + ": an encrypted choice, on a ballot that may be anybody's"
+	case !own:
+		return choiceWords(referendum, choice) + ", on a ballot that may be anybody's"
 	}
 	return choiceWords(referendum, choice)
 }
@@ -158,12 +182,12 @@ func receiptWords(receipt *record.Receipt) string {
 }
 
 // printVerification returns nil if the ballot is counted.
-func printVerification(m *federation.Manifest, receipt *record.Receipt, found voter.Verification, err error) error {
+func printVerification(m *federation.Manifest, receipt *record.Receipt, own bool, found voter.Verification, err error) error {
 	name := func(office int) string { return m.Offices[office].FullName() + " (" + m.Offices[office].ID + ")" }
 	if m.IsTest(receipt.Cast.Referendum) {
 		fmt.Fprintln(stdout, testWords)
 	}
-	fmt.Fprintf(stdout, "%s\n  %s by %s\n", ballotWords(m, receipt), receiptWords(receipt), name(receipt.Statement.Office))
+	fmt.Fprintf(stdout, "%s\n  %s by %s\n", ballotWords(m, receipt, own), receiptWords(receipt), name(receipt.Statement.Office))
 	for _, seal := range found.Seals {
 		fmt.Fprintf(stdout, "  among the %d ballots of %s, seal %x\n", seal.Saved(), name(seal.Office), seal.Hash[:8])
 	}
@@ -173,6 +197,9 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, found vo
 		return err
 	case errors.Is(err, voter.ErrBroken):
 		fmt.Fprintf(stdout, "  NOT COUNTED: %v. Keep the receipt. --evidence writes a copy to show to others.\n", err)
+		return errNotCounted
+	case errors.Is(err, voter.ErrDisplaced):
+		fmt.Fprintf(stdout, "  NOT COUNTED: %v. Tell your office.\n", err)
 		return errNotCounted
 	case found.Standing == voter.Uncounted:
 		fmt.Fprintf(stdout, "  not counted in the total: %s was recorded as failed\n", name(found.Office))
@@ -211,6 +238,11 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, found vo
 	}
 	if found.Proof == nil {
 		fmt.Fprintln(stdout, "  provided that the voter's device made it properly, which only the voter's own copy shows")
+	}
+	if own {
+		fmt.Fprintln(stdout, "  this ballot is your own: it was made for your code, and fits no other")
+	} else if _, err := receipt.Choice(m); err == nil {
+		fmt.Fprintln(stdout, "  This does not show that your vote counts. That takes your code, as --code, and a receipt from release 0.11.0 or later.")
 	}
 	return nil
 }

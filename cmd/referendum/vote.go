@@ -258,7 +258,7 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 	case err != nil:
 		return fmt.Errorf("the receipts could not be kept anywhere, so run the command again to fetch them: %w", err)
 	}
-	fmt.Fprintf(stdout, "Your receipts show how you voted, so keep them private. After the close, check them with:\n"+
+	fmt.Fprintf(stdout, "Your receipts show how you voted, so keep them private. After the close, check them with your code and:\n"+
 		"  referendum verify --manifest %q %q\n", c.Manifest, c.Receipts)
 	return verdict
 }

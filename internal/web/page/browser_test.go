@@ -134,6 +134,7 @@ func TestBrowser(t *testing.T) {
 		{"waiting", town, (*polling).wait},
 		{"interruptions and obstacles", town, (*polling).hinder},
 		{"alone in a village", village, (*polling).voteAlone},
+		{"cheating devices", village, (*polling).catchCheats},
 		{"a test letter", livetest.StartTest, (*polling).tryATestLetter},
 	}
 	if *long {

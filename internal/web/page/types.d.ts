@@ -107,9 +107,11 @@ interface Problem {
 
 interface Check {
   referendum: number;
-  /** Only for a file that was unlocked with its code. */
+  /** The code has shown that the ballot is its voter's own. */
+  own: boolean;
+  /** Only if it is, or the file was unlocked with its code. */
   choice?: number;
-  standing: "held" | "pending" | "withdrawn" | "reinstated" | "voteWithdrawn" | "belowFloor" | "counted" | "uncounted" | "unreachable" | "otherVote" | "heldOtherVote" | "broken";
+  standing: "held" | "pending" | "withdrawn" | "reinstated" | "voteWithdrawn" | "belowFloor" | "counted" | "uncounted" | "unreachable" | "otherVote" | "heldOtherVote" | "broken" | "displaced";
   /** Its total has offices whose vote was withdrawn. */
   withdrawals: boolean;
   office: string;

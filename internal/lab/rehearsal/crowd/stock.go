@@ -11,6 +11,7 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/plan"
 	"referendum/record"
 	"referendum/voter"
 )
@@ -50,7 +51,8 @@ func (c *Crowd) stock(ctx context.Context, comers []comer) {
 				next := &comers[order[i-1]]
 				if set, err := keys[next.office](); err == nil {
 					choices := c.scenario.Voter(next.office, next.Resident).Choices
-					next.stock = voter.NewStock(voter.Config{Manifest: c.manifest, Office: next.office, Keys: set, Choices: choices, Memo: c.memo})
+					key := plan.Credential(c.manifest.Offices[next.office].ID, next.Resident).Key()
+					next.stock = voter.NewStock(voter.Config{Manifest: c.manifest, Office: next.office, Key: key, Keys: set, Choices: choices, Memo: c.memo})
 				}
 			}
 		})

@@ -10,6 +10,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/voter"
 )
 
@@ -110,6 +111,9 @@ func problemOf(err error) *problem {
 	}
 	if errors.Is(err, voter.ErrHeldElsewhere) { // which comes with a refusal that says less
 		return &problem{Key: "heldElsewhere", Detail: err.Error()}
+	}
+	if errors.Is(err, record.ErrNotOwn) { // which comes with ErrReceipt
+		return &problem{Key: "notOwn", Detail: err.Error()}
 	}
 	if refusal, ok := errors.AsType[protocol.Refusal](err); ok && refusalKeys[refusal.Code] != "" {
 		return &problem{Key: refusalKeys[refusal.Code], Detail: err.Error()}

@@ -47,10 +47,17 @@ func (c *client) verify(args []js.Value) (any, error) {
 	m, file := c.manifest(), []byte(args[0].String())
 	receipts, err := voter.OpenReceipts(m, file)
 	locked := errors.Is(err, voter.ErrLocked)
-	if code := args[1].String(); locked && code != "" {
-		if file, err = c.unlock(file, code); err == nil {
-			receipts, err = voter.OpenReceipts(m, file)
+	var v *visit // of the code, if one was given
+	if code := args[1].String(); code != "" && (locked || err == nil) {
+		if v, err = c.visitOf(code); err == nil && locked {
+			if file, err = v.config.UnlockReceipts(file); err == nil {
+				receipts, err = voter.OpenReceipts(m, file)
+			}
 		}
+	}
+	own := make([]bool, len(receipts))
+	for i := 0; i < len(receipts) && v != nil && err == nil; i++ {
+		own[i], err = v.config.Owns(receipts[i])
 	}
 	if err != nil {
 		return nil, err
@@ -61,7 +68,8 @@ func (c *client) verify(args []js.Value) (any, error) {
 			return nil, found.Err
 		}
 		check := checkViewOf(m, receipts[i], found.Verification, found.Err)
-		if choice, err := receipts[i].Choice(m); locked && err == nil { // a plain file may have been picked by anyone at this device
+		check.Own = own[i]
+		if choice, err := receipts[i].Choice(m); (own[i] || locked) && err == nil { // a plain file may have been picked by anyone at this device
 			if choice == record.NoAnswer(m, check.Referendum) {
 				choice = skipped
 			}
@@ -72,16 +80,9 @@ func (c *client) verify(args []js.Value) (any, error) {
 	return checks, nil
 }
 
-func (c *client) unlock(file []byte, code string) ([]byte, error) {
-	v, err := c.visitOf(code)
-	if err != nil {
-		return nil, err
-	}
-	return v.config.UnlockReceipts(file)
-}
-
 type checkView struct {
 	Referendum  int        `json:"referendum"`
+	Own         bool       `json:"own"` // the code has shown that the ballot is its voter's
 	Choice      *int       `json:"choice,omitempty"`
 	Standing    string     `json:"standing"`
 	Office      string     `json:"office"`
@@ -105,6 +106,8 @@ func checkViewOf(m *federation.Manifest, receipt *record.Receipt, found voter.Ve
 	switch {
 	case errors.Is(err, voter.ErrBroken):
 		view.Standing = "broken"
+	case errors.Is(err, voter.ErrDisplaced):
+		view.Standing = "displaced"
 	case receipt.Held() && found.Standing == voter.Pending && len(found.Seals) == 0: // the other texts call the ballot saved
 		if view.Standing = "held"; errors.Is(err, api.ErrOtherVote) {
 			view.Standing = "heldOtherVote"

@@ -5,10 +5,10 @@ import { codeField } from "./code.js";
 import { actions, button, element, form, paragraph } from "./dom.js";
 import { check } from "./flow.js";
 import { text } from "./language.js";
-import { questionCard } from "./texts.js";
+import { questionCard, wordingOf } from "./texts.js";
 
 const maxReceiptsSize = 16 << 20;
-const notCounted = ["uncounted", "withdrawn", "reinstated", "voteWithdrawn", "belowFloor", "broken"];
+const notCounted = ["uncounted", "withdrawn", "reinstated", "voteWithdrawn", "belowFloor", "broken", "displaced"];
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawFile() {
@@ -28,12 +28,23 @@ export function drawChecked() {
   const { receipts, checks } = /** @type {NonNullable<typeof booth.checked>} */ (booth.checked);
   const waiting = checks.some(({ standing }) => ["held", "pending", "unreachable"].includes(standing));
   return [text("check.title"),
-    ...checks.map(({ referendum, choice, standing, office, seals, withdrawals }) => questionCard(referendum, choice,
-      paragraph(text(standing === "counted" ? countedAs(choice) : `check.${standing}`, { office }), standing === "counted" ? "good" : notCounted.includes(standing) ? "bad" : ""),
+    ...checks.map(({ referendum, own, choice, standing, office, seals, withdrawals }) => questionCard(referendum, own ? choice : undefined,
+      !own && paragraph(anybodys(referendum, choice)),
+      paragraph(text(standing === "counted" ? countedAs(choice) : `check.${standing}`, { office }), standing === "counted" && own ? "good" : notCounted.includes(standing) ? "bad" : ""),
       standing === "counted" && withdrawals && paragraph(text("check.withdrawals")),
       seals.length > 0 && element("ol", { class: "quiet" }, ...seals.map((seal) =>
         element("li", {}, text(seal.noAnswer > 0 ? "check.sealApart" : "check.seal", seal)))))),
     actions(leaveButton(), waiting && button("check", text("check.again"), () => check(receipts)))];
+}
+
+/**
+ * Says that nothing ties a ballot to the voter at the screen. If its choice is known, the code was right and the receipt is old.
+ * @param {number} referendum
+ * @param {number | undefined} choice
+ */
+function anybodys(referendum, choice) {
+  if (choice === undefined) return text("check.anybodys");
+  return text("check.oldReceipt", { option: wordingOf(referendum).options[choice] ?? text("review.skipped") });
 }
 
 /**
