@@ -36,7 +36,7 @@ const (
 	// A manifest's times are fixed before its servers start, so no test can wait longer on a slow machine.
 	// untilLastCall is for all from the freeze to the votes. A quiet machine needs a tenth of it.
 	untilLastCall = 55 * time.Second
-	// lastCall replaces the ten minutes of the guide's plan.
+	// lastCall replaces the twelve minutes of the guide's plan.
 	lastCall = 8 * time.Second
 )
 
@@ -126,7 +126,7 @@ func (v *vote) prepare(open time.Duration) {
 	v.write("plan.toml", strings.NewReplacer(
 		"2031-03-02T08:00:00", now.Format(time.RFC3339),
 		"2031-03-02T20:00:00", now.Add(open).Format(time.RFC3339),
-		`last_call = "10m"`, fmt.Sprintf("last_call = %q", lastCall),
+		`last_call = "12m"`, fmt.Sprintf("last_call = %q", lastCall),
 		"batch = 100", fmt.Sprint("batch = ", votersPerTown),
 		`accept = ["ISLE"]`, v.officials.take(v.t, "toml", "Count a village with a neighbour")+`accept = ["NORTH", "SOUTH", "ISLE"]`,
 	).Replace(v.officials.take(v.t, "toml", "Write the plan"))+v.morePlan)

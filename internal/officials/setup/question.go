@@ -26,6 +26,7 @@ type plannedReferendum struct {
 	// Decoded into a time.Time, a time without a zone would get this machine's.
 	Opens       any `toml:"opens"`
 	Closes      any `toml:"closes"`
+	Deadline    any `toml:"deadline"` // the voters' own, in place of Closes
 	PaperCloses any `toml:"paper_closes"`
 	// OpenForDays confirms a length of voting that is more likely a slip of the pen.
 	OpenForDays int `toml:"open_for_days"`
@@ -83,7 +84,7 @@ func (p plannedReferendum) setTimes(ref *federation.DraftReferendum, lastCall ti
 	if ref.Opens, err = zonedTime("opens", p.Opens, zone); err != nil {
 		return err
 	}
-	if ref.Closes, err = zonedTime("closes", p.Closes, zone); err != nil {
+	if ref.Closes, err = p.closes(lastCall, zone); err != nil {
 		return err
 	}
 	if p.PaperCloses != nil {
@@ -95,6 +96,18 @@ func (p plannedReferendum) setTimes(ref *federation.DraftReferendum, lastCall ti
 		return fmt.Errorf("it leaves no time to vote: it must open before last call, which is %v before it closes", lastCall)
 	}
 	return nil
+}
+
+// closes returns the closing time. A plan names either that or the voters' deadline, which is lastCall earlier.
+func (p plannedReferendum) closes(lastCall time.Duration, zone *time.Location) (time.Time, error) {
+	switch {
+	case p.Deadline == nil:
+		return zonedTime("closes", p.Closes, zone)
+	case p.Closes != nil:
+		return time.Time{}, fmt.Errorf("it has both deadline and closes. Give only one: it closes %v after the voters' deadline", lastCall)
+	}
+	deadline, err := zonedTime("deadline", p.Deadline, zone)
+	return deadline.Add(lastCall), err
 }
 
 // usualDays is the longest that voting lasts unless the plan says so twice. No order can close it early.

@@ -12,8 +12,9 @@ import (
 // A plannedTest has the times of the test before the vote. A plan has none by default,
 // since only the organiser knows when the replicas will run.
 type plannedTest struct {
-	Opens  any `toml:"opens"`
-	Closes any `toml:"closes"`
+	Opens    any `toml:"opens"`
+	Closes   any `toml:"closes"`
+	Deadline any `toml:"deadline"`
 }
 
 // addTo gives a draft that has its questions the test, and each office the test codes of the rolls in its box.
@@ -23,7 +24,7 @@ func (p *plannedTest) addTo(draft *federation.Draft, rolls handedRolls) error {
 		return nil
 	}
 	test := federation.DraftTest(draft.Offices[top].ID, time.Time{}, time.Time{})
-	if err := (plannedReferendum{Opens: p.Opens, Closes: p.Closes}).setTimes(&test, draft.Mixing.LastCall, draft.Zone); err != nil {
+	if err := (plannedReferendum{Opens: p.Opens, Closes: p.Closes, Deadline: p.Deadline}).setTimes(&test, draft.Mixing.LastCall, draft.Zone); err != nil {
 		return fmt.Errorf("the test: %w", err)
 	}
 	draft.Referenda = append(draft.Referenda, test)
