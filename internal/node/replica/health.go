@@ -52,7 +52,7 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("behind: the office's keepers know of entry %d, and this replica hears no leader that has it. "+
 			"Start the other replicas, or mend the network to them", r.panel.horizon.Floor.Index)
 	case r.status.Ready && !r.status.Retired && r.isBeingSetUp():
-	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, witness.Shallow):
+	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, witness.Shallow) && r.depthNow() == witness.Shallow:
 		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + r.orderAdvice()
 	case r.role().leader == NoLeader && r.needsReading() && !r.canRead(witness.Shallow) && r.depthNow() == witness.Shallow:
 		return "stalled: " + r.describeWitnesses() + r.orderAdvice()

@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/keeper"
@@ -497,4 +498,65 @@ func TestOrderForTheLastKeeperReplacesOneForAKeeperThatIsBackEmpty(t *testing.T)
 	g.expectStall(awaitsReading, 0, 1, 2)
 	g.leaveOut(g.witnesses[3], g.machines...)
 	g.expectRebuild(time.Second)
+}
+
+// The office runs on its last keeper, which then loses its disks. The first keeper is back and gets the log, but cannot be
+// taken back without the last. Then the office loses its disks too. Any third keeper is dead throughout.
+func TestRebuiltOfficeStartsFromALeftOutKeeperOnceItsEmptyLastOneIsGivenUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		federation *federationtest.Federation
+		orders     []int // each by the first replica of a keeper
+	}{
+		"two keepers":              {twoWitnessOffices, []int{3}},
+		"the dead one named first": {federations[3], []int{3, 6}},
+		"the dead one named last":  {federations[3], []int{6, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroupIn(t, 1, c.federation)
+			g.commit("a")
+			first, others, last := g.witnesses[:3], g.witnesses[:len(g.witnesses)-3], g.witnesses[len(g.witnesses)-3:]
+			cutPower(others...)
+			for office := range slices.Chunk(others, 3) {
+				g.leaveOut(office[0], g.machines...)
+			}
+			g.commit("saved")
+			cutPower(last...)
+			start(first...)
+			g.Run(time.Minute)
+			wipe(slices.Concat(g.machines, last)...)
+			g.expectStall("referendum leave-out", 0, 1, 2)
+			for _, keeper := range c.orders {
+				if _, err := g.order(g.witnesses[keeper], g.machines...); err != nil {
+					t.Fatalf("the order is refused: %v", err)
+				}
+			}
+			g.expectRebuild(time.Second)
+		})
+	}
+}
+
+// The two keepers that are left each lack a replica, so no keeper office is whole.
+func TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[3], g.witnesses[6])
+	g.keepBusy(5 * time.Second)
+	cutPower(g.witnesses[:3]...)
+	g.propose(0, "b")
+	g.expectStall("referendum leave-out", 0)
+	g.leaveOut(g.witnesses[0], g.machines...)
+	g.expectService(time.Second)
+}
+
+// An order bears only on what all replicas take part in.
+func TestOfficeThatLacksAReplicaAdvisesNoOrder(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.machines[2], g.witnesses[3], g.witnesses[6])
+	g.keepBusy(5 * time.Second)
+	cutPower(g.witnesses[:3]...)
+	g.propose(0, "b")
+	if g.expectStall("a replica is missing", 0); g.says("leave-out") {
+		t.Errorf("it says %+v", g.node(0).Status())
+	}
 }

@@ -14,7 +14,7 @@ func init() {
 		{"an abandoned branch replaces a tail", "rebuild.go", "replacesTail && end.Term <= last.Term", "false", "TestAbandonedBranch"},
 		{"replaced machines take their office back", "rebuild.go", "t.sureVoters.Len() < r.majority() ||", "true ||", "TestReplacedMachines"},
 		{"a replacement leaves the old leader a keeper", "../witness/election.go", "r.IsRead(holders, r.readingDepth(e))", "basis == Fence", "TestReplacementLeadsOnly"},
-		{"an order excuses a missing replica too", "../witness/quorum.go", "r.Skipped != 0 && d == Shallow", "r.Skipped != 0", "TestOfficeStartsAfterABlackoutWithout"},
+		{"an order excuses a missing replica too", "../witness/quorum.go", "d == Shallow && r.Panel.isReadBy", "r.Panel.isReadBy", "TestOfficeStartsAfterABlackoutWithout"},
 		{"an order outweighs a keeper that has more", "order.go", "With(s.office, true)", "With(s.office, false)", "TestMistakenOrder"},
 		{"an order holds for any occasion", "order.go", "case occasion != r.Occasion():", "case false:", "TestCopyOfAnOrder"},
 		{"an order leaves later terms behind", "recovery.go", "\tr.passUnknownTerms()", "", "TestChainThatAnOrderAbandoned"},

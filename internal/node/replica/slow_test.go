@@ -135,3 +135,17 @@ func TestOfficeKeepsALeaderOverLinksThatTakeSeconds(t *testing.T) {
 	g.propose(g.leader(), "b")
 	g.await("a commit", 2*time.Minute, func() bool { return g.isCommitted("b") })
 }
+
+func TestOneSlowDiskInEachKeeperOfficeCostsNoMoreThanADeadOne(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	for _, m := range g.minorities() {
+		m.Disk.Delay = world.Delay{Min: 4 * time.Second, Max: 4 * time.Second}
+	}
+	for n := range 60 {
+		entry := fmt.Sprint("entry ", n)
+		g.propose(0, entry)
+		g.await(entry, 500*time.Millisecond, func() bool { return g.isCommitted(entry) })
+		g.Run(time.Duration(n%4) * 5 * time.Second)
+	}
+}
