@@ -80,7 +80,7 @@ func (l *Ledger) endEnquiry() {
 // One that knows the signers' board is enough to take the order, and one that knows of their replacement is enough to refuse it.
 func (l *Ledger) CheckByKeepers(d *record.Document) error {
 	verdict := federation.ErrUnheardOf
-	for _, board := range slices.AppendSeq([]*federation.Board{l.Of(d.Signers)}, maps.Values(l.enquiry.replies)) {
+	for _, board := range slices.AppendSeq([]*federation.Board{l.latest(d.Signers)}, maps.Values(l.enquiry.replies)) {
 		switch err := d.CheckSeated(l.m, board); {
 		case errors.Is(err, federation.ErrReplaced):
 			return err
@@ -94,8 +94,8 @@ func (l *Ledger) CheckByKeepers(d *record.Document) error {
 // takeEnquiry answers in any state, since after a blackout the keeper may itself be waiting.
 func (l *Ledger) takeEnquiry(from federation.ReplicaID, r *wire.Reader) {
 	reply := wire.AppendU64(head(kindReply), r.U64())
-	if k := l.boards[l.m.OrderSigners(from.Office)]; k != nil {
-		reply = append(reply, k.Encode()...)
+	if board := l.latest(l.m.OrderSigners(from.Office)); len(board.Successions) > 0 {
+		reply = append(reply, board.Encode()...)
 	}
 	if r.Done() == nil {
 		l.Host.Send(from, host.KindBoards, reply)

@@ -62,6 +62,8 @@ type Ledger struct {
 	stop     func()                   // of the timer of the next round of telling, or nil
 	enquiry  enquiry
 	polls    polls
+
+	previewed *Ledger // by the entries of the log, whether or not they are applied; or nil
 }
 
 // known is a board of the applied log, and what this process has done with it.

@@ -19,7 +19,8 @@ type diskLog struct {
 	hashes  []sig.Digest // of the chain up to the entry with index i, at i-1
 	lists   witness.Lists
 	leaders witness.Leaders
-	tenures tenures // as last written
+	tenures tenures           // as last written
+	preview func(data []byte) // may be nil
 }
 
 // NoteEntry implements [disklog.Observer].
@@ -29,6 +30,9 @@ func (l *diskLog) NoteEntry(at disklog.Position, data []byte, link *disklog.Link
 	}
 	l.hashes = append(l.hashes[:at.Index-1], *link)
 	l.lists, l.leaders = l.lists.Put(at.Index, data), l.leaders.Put(at, data)
+	if l.preview != nil {
+		l.preview(data)
+	}
 	return *link
 }
 
