@@ -36,7 +36,7 @@ func (n *Node) Signed(referendum int) (signed []federation.Statement) {
 // furthestDocket returns the docket that promises a pool the most lodgements, if any does and
 // voting is over. A seal that counts fewer is of a log that has lost some.
 func (n *Node) furthestDocket(referendum int) []federation.Statement {
-	if n.host.Wall().Before(n.closes(referendum)) {
+	if n.timeOrOwn().Before(n.closes(referendum)) {
 		return nil
 	}
 	return n.cosign.FurthestDocket(referendum)
@@ -50,7 +50,7 @@ func (n *Node) furthestDocket(referendum int) []federation.Statement {
 func (n *Node) shown(receipts []cosign.Proof, referendum int, sealed bool) []federation.Statement {
 	box, lane := n.municipal.box, n.office().LanesOf(referendum)
 	over := sealed || box.Closed()&lane != 0
-	if !over && n.host.Wall().Before(n.closes(referendum)) {
+	if !over && n.timeOrOwn().Before(n.closes(referendum)) {
 		return nil
 	}
 	type receipt struct {

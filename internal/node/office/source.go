@@ -76,7 +76,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.Phase = api.Sealed
 	case closed:
 		status.Phase = api.Closed
-	case now.Before(r.Opens):
+	case now.Before(r.Opens) && (n.municipal == nil || !n.municipal.box.Clock().Opened.Has(lane)):
 		status.Phase = api.Pending
 	default:
 		status.Phase = api.Open

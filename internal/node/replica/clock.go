@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/clock"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
@@ -76,11 +77,10 @@ func (c *reading) take(s stamps) {
 	c.steady, c.timed, c.echoed = s.steady, true, max(c.echoed, s.echo)
 }
 
-// Clock returns a time that the clocks of a majority of the replicas have
+// ownOrigin returns what the office's own clocks make of the time: one that a majority of them have
 // reached, so that no minority can move it past the truth. It reports false if
 // too few were heard lately; only a leader hears them all.
-func (r *Replica) Clock() (time.Time, bool) {
-	now := r.steadyNow()
+func (r *Replica) ownOrigin(now time.Duration) (time.Time, bool) {
 	own := r.host.Wall().Round(0).Add(-now)
 	origins := append(make([]time.Time, 0, federation.MaxReplicas), own)
 	for c := range r.currentClocks {
@@ -95,23 +95,23 @@ func (r *Replica) Clock() (time.Time, bool) {
 	// steady clock, which may be wrong too, so the witnesses' clocks bound it from both sides.
 	slices.SortFunc(origins, time.Time.Compare)
 	earliest, latest := origins[len(origins)-r.majority()], origins[r.majority()-1]
+	running := r.origin
 	if r.gap.open {
 		if r.witnessedOrigins().reached.IsZero() && min(latest.Sub(earliest), r.origin.Sub(earliest)) > clockSlip {
 			return time.Time{}, false
 		}
-		r.agree(earliest)
+		running = earliest
 	}
-	origin := later(r.origin, earliest)
+	origin := later(running, earliest)
 	if origin.Before(latest) {
 		origin = later(origin, r.witnessedOrigins().reached)
 	}
-	if !r.believes(latest, own) {
-		origin = r.origin
+	if !r.gap.open && !r.believes(latest, own) {
+		origin = running
 	} else if origin.After(latest) {
 		origin = latest
 	}
-	r.agree(r.restrain(origin, earliest))
-	return r.origin.Add(now), true
+	return r.restrain(origin, earliest), true
 }
 
 // currentClocks yields the clocks of the peers that were heard lately, and since the last gap.
@@ -193,16 +193,8 @@ func (r *Replica) witnessedOrigins() witnessed { return r.witnessedWithin(lately
 func (r *Replica) witnessedWithin(age time.Duration) (w witnessed) {
 	var lower, upper []time.Time
 	for _, office := range r.panel.offices {
-		var origins, latest []time.Time
-		for _, s := range r.panel.panelists {
-			if s.id.Office == office && s.answered && r.host.Now()-s.heardAt <= age {
-				origins, latest = append(origins, s.origin), append(latest, s.latest)
-			}
-		}
-		slices.SortFunc(origins, time.Time.Compare)
-		slices.SortFunc(latest, time.Time.Compare)
-		if majority := r.signer.Manifest().Offices[office].Majority(); len(origins) >= majority {
-			lower, upper = append(lower, origins[len(origins)-majority]), append(upper, latest[majority-1])
+		if span, ok := r.clocksOf(office, func(s *panelist) bool { return r.host.Now()-s.heardAt <= age }); ok {
+			lower, upper = append(lower, span.Earliest), append(upper, span.Latest)
 		}
 	}
 	slices.SortFunc(lower, time.Time.Compare)
@@ -221,6 +213,24 @@ func (r *Replica) witnessedWithin(age time.Duration) (w witnessed) {
 	return w
 }
 
+// clocksOf returns the origin that a majority of a keeper office's clocks have reached, and the one beyond which
+// a majority is short. It goes by the answers that pass a test, and reports false if those are no majority.
+func (r *Replica) clocksOf(office int, counts func(*panelist) bool) (clock.Span, bool) {
+	origins, latest := make([]time.Time, 0, federation.MaxReplicas), make([]time.Time, 0, federation.MaxReplicas)
+	for _, s := range r.panel.panelists {
+		if s.id.Office == office && s.answered && counts(s) {
+			origins, latest = append(origins, s.origin), append(latest, s.latest)
+		}
+	}
+	majority := r.signer.Manifest().Offices[office].Majority()
+	if len(origins) < majority {
+		return clock.Span{}, false
+	}
+	slices.SortFunc(origins, time.Time.Compare)
+	slices.SortFunc(latest, time.Time.Compare)
+	return clock.Span{Earliest: origins[len(origins)-majority], Latest: latest[majority-1]}, true
+}
+
 // agree takes an origin for the majority's.
 func (r *Replica) agree(origin time.Time) { r.origin, r.gap.open, r.gap.lost = origin, false, 0 }
 
@@ -228,6 +238,7 @@ func (r *Replica) agree(origin time.Time) { r.origin, r.gap.open, r.gap.lost = o
 func (r *Replica) followLeader(c reading, agreed time.Time) {
 	if !agreed.IsZero() && r.isCurrent(c) && (r.gap.open || r.believes(agreed, r.host.Wall().Round(0).Add(-r.host.Now()))) {
 		r.agree(agreed)
+		r.standing.firm = true
 		r.bearOut(agreed)
 		r.followedAt = r.host.Now()
 	}

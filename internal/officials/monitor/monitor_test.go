@@ -17,7 +17,7 @@ import (
 	"referendum/record/recordtest"
 )
 
-// replicas answer as healthy ones do in a vote that has closed and is sealed,
+// replicas answer as healthy ones do, who have sealed once the vote has closed,
 // unless the test changes the answer, or silences it by returning false.
 type replicas struct {
 	*federationtest.Federation
@@ -60,6 +60,11 @@ func (r replicas) Status(_ context.Context, id federation.ReplicaID) (api.Status
 	s := api.Status{Ready: true, Clock: time.Now(), Referenda: []api.ReferendumStatus{{ID: "rail", Phase: api.Sealed}}}
 	if r.Manifest().Offices[id.Office].Municipal() {
 		s.Relays, s.Runs, s.Referenda[0].TokensIssued = api.Reach{Reachable: 3, Total: 3}, api.RunStatus{Issued: 2, Void: 1}, 60
+	}
+	if q := r.Manifest().Referenda[0]; s.Clock.Before(q.Opens) {
+		s.Referenda[0].Phase, s.Referenda[0].TokensIssued = api.Pending, 0
+	} else if s.Clock.Before(q.Closes) {
+		s.Referenda[0].Phase = api.Open
 	}
 	if !r.change(r.Manifest().ReplicaName(id), &s) {
 		return api.Status{}, api.ErrUnreachable

@@ -43,6 +43,8 @@ type Office struct {
 	heard   bool        // some replica gave a status
 	advice  []string    // what to do about Problem
 	lodges  bool        // it is Down only for want of a relay, so its voters lodge their ballots
+
+	untimely bool // its state contradicts the time
 }
 
 // Stopped reports whether the office takes no ballot in any way.
@@ -132,7 +134,14 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 	if o.status != nil && slices.ContainsFunc(o.status.Referenda, func(r api.ReferendumStatus) bool { return r.PaperWithdrawn }) {
 		problems = append(problems, "its vote was withdrawn")
 	}
+	untimely, refuses := o.judgeTime(m)
+	if o.untimely = untimely != ""; o.untimely {
+		problems = slices.Insert(problems, 0, untimely)
+		o.advise(compareClocks)
+	}
 	switch majority := uint64(listed.Majority()); {
+	case refuses:
+		o.Health, o.Down = Down, 1
 	case o.Ready < majority && o.Ready+busy >= majority: // it may well be serving
 		o.Health, o.Warnings = Warning, 1
 	case !o.heard && busy == 0 && !slices.Contains(o.advice, useManifest):

@@ -100,7 +100,9 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 		s.hearParent(o)
 	}
 	for _, o := range s.under(root) {
-		s.adviseAfterClose(o)
+		if !o.untimely { // its advice is about the clocks, also if it has sealed
+			s.adviseAfterClose(o)
+		}
 	}
 	s.hearReturns()
 	s.sum(root)

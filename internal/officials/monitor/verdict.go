@@ -110,6 +110,7 @@ func (s *Snapshot) verdict(v *View) Verdict {
 	if c.downAbove > 0 && c.open.offices+c.pending.offices > 0 {
 		verdict.warn("Offices above the towns that are down: %s. No total passes through them, and a town saves no ballot while too many of its keepers are down", figure.Count(c.downAbove))
 	}
+	verdict.warnOfUntimely(v.all)
 	unsaid := !verdict.Alarm || c.open.offices+c.pending.offices > 0
 	for _, p := range v.Referenda {
 		if p.stuck && unsaid {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"referendum/api"
 	"referendum/api/remote"
@@ -56,7 +58,9 @@ func (l live) Notices(ctx context.Context, office int) map[int]Notices {
 				w.late = r.Desk.Late
 			}
 			said[w]++
-			if settled := a.Value.Clock.Add(-timing.NoticePatience); settled.After(r.KeptOut.Until) && settled.After(m.Referenda[referendum].PaperCloses) {
+			// The count is never asked for again, so this machine's clock must agree with the replica's.
+			now := slices.MinFunc([]time.Time{a.Value.Clock, time.Now()}, time.Time.Compare)
+			if settled := now.Add(-timing.NoticePatience); settled.After(r.KeptOut.Until) && settled.After(m.Referenda[referendum].PaperCloses) {
 				saidLast[w]++
 			}
 			if said[w] >= o.Majority() {

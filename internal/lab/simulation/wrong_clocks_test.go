@@ -1,0 +1,131 @@
+package simulation_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/api"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/protocol"
+)
+
+const day = 24 * time.Hour
+
+// stepClocks sets the time of day of some machines wrong for a span of time, as one bad time server does.
+func stepClocks(s *simulation.Simulation, machines []*world.Machine, by, from, to time.Duration) {
+	s.After(from-s.Now(), func() { each(machines, func(m *world.Machine) { m.Skew += by }) })
+	s.After(to-s.Now(), func() { each(machines, func(m *world.Machine) { m.Skew -= by }) })
+}
+
+// townWithKeepers has the town's parent keep its log, and as many other towns as make up the number.
+func townWithKeepers(t *testing.T, keepers int, referenda ...hours) *simulation.Simulation {
+	spec := newSpec(1, 3, 200, slices.Repeat([]int{40}, keepers-1), 1, referenda...)
+	spec.Mixing = townMixing
+	return newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+}
+
+// clockFaults each put all of the town's clocks a day ahead, from the 5th second until the 10th at least.
+var clockFaults = map[string]func(*simulation.Simulation){
+	"a step":            func(s *simulation.Simulation) { stepClocks(s, s.Offices[leaf], day, 5*sec, 10*sec) },
+	"a step that stays": func(s *simulation.Simulation) { stepClocks(s, s.Offices[leaf], day, 5*sec, day) },
+	"a step while the keepers are silent": func(s *simulation.Simulation) {
+		stepClocks(s, s.Offices[leaf], day, 5*sec, 10*sec)
+		s.Drop = func(e world.Event) bool { return e.Message == host.KindWitness && s.Now() > 4*sec && s.Now() < 12*sec }
+	},
+	"a step and a failover": func(s *simulation.Simulation) {
+		stepClocks(s, s.Offices[leaf], day, 5*sec, 14*sec)
+		s.After(6*sec, func() { s.After(6*sec, outages["kill"](s.Leader(leaf))) })
+	},
+	"a start with wrong clocks": func(s *simulation.Simulation) {
+		failOffice(s, "kill", 4*sec, 6*sec)
+		stepClocks(s, s.Offices[leaf], day, 5*sec, 14*sec)
+	},
+	"a leap of the steady clocks too": func(s *simulation.Simulation) {
+		s.After(5*sec, func() { each(s.Offices[leaf], func(m *world.Machine) { m.Leap(day) }) })
+	},
+}
+
+func TestWrongClocksOfAWholeTownOpenAndCloseNothing(t *testing.T) {
+	t.Parallel()
+	const closes = 90 * sec
+	for name, fault := range clockFaults {
+		for keepers := 1; keepers <= 2; keepers++ {
+			t.Run(fmt.Sprint(name, " with keepers: ", keepers), func(t *testing.T) {
+				s := townWithKeepers(t, keepers, hours{0, closes}, hours{closes - 20*sec, closes})
+				addHonest(s, 30, sec, 2*sec)
+				fault(s)
+				s.Pass(20 * sec)
+				voters := addHonest(s, 30, s.Now(), s.Now()+sec)
+				s.Pass(closes - 21*sec - s.Now())
+				said := simulation.NodeOn(s.Leader(leaf)).Status().Referenda
+				if said[0].Phase != api.Open || said[0].TokensIssued != uint64(30+len(voters)) || said[1].Phase != api.Pending || said[1].TokensIssued > 0 {
+					t.Fatalf("the town says %+v", said)
+				}
+				if s.Pass(closes + 2*sec - s.Now()); simulation.NodeOn(s.Leader(leaf)).Status().Referenda[0].Phase == api.Open {
+					t.Error("the town has not closed in time")
+				}
+			})
+		}
+	}
+}
+
+// The town shares its time server with one of its two keepers. Or the keepers share one, and the town's is right.
+func TestWrongClocksOfTwoOfficesCloseNoTown(t *testing.T) {
+	t.Parallel()
+	for _, wrong := range [][]int{{0, 1}, {0, 2}, {1, 2}} {
+		s := townWithKeepers(t, 2, hours{0, 90 * sec})
+		addHonest(s, 30, sec, 9*sec)
+		stepClocks(s, slices.Concat(s.Offices[wrong[0]], s.Offices[wrong[1]]), day, 5*sec, 10*sec)
+		s.Pass(15 * sec)
+		if said := simulation.NodeOn(s.Leader(leaf)).Status().Referenda[0]; said.Phase != api.Open {
+			t.Errorf("with the clocks of offices %v wrong, the town says %+v", wrong, said)
+		}
+	}
+}
+
+func TestClocksThatAreSetBackAdmitNoLatecomer(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		const closes = 90 * sec
+		s := townWithKeepers(t, 2, hours{0, closes})
+		inTime, late := addLastCrowd(s), addHonest(s, 40, closes+sec, closes+3*sec)
+		stepClocks(s, s.Offices[leaf], -time.Hour, 5*sec, closes+10*sec)
+		if restarts {
+			failOffice(s, "kill", 4*sec, 6*sec)
+		}
+		s.Pass(closes + 5*sec)
+		expectSaved(t, s, inTime)
+		for _, v := range late {
+			expectRefusal(t, v, 0, protocol.Closed)
+		}
+	}
+}
+
+func TestWrongClocksOfAParentRecordNoTownAsFailed(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	stepClocks(s, s.Offices[heldParent], 30*day, 3*sec, 8*sec)
+	s.Pass(3 * sec)
+	killOffice(s, leaf)
+	s.Pass(3 * sec)
+	declare(s, leaf)
+	if s.Pass(3 * sec); recordedAsFailed(s, heldParent) {
+		t.Error("a town is recorded as failed before its closing time")
+	}
+}
+
+// The other town is down over its close, and may still have voters to serve.
+func TestWrongClocksOfATownLiftNoEmbargo(t *testing.T) {
+	t.Parallel()
+	s, _ := twoProvinces(t, 1)
+	stopOffice(s, leaf, townCloses-sec, townCloses+10*sec)
+	stepClocks(s, s.Offices[farTown], day, townCloses+2*sec, townCloses+7*sec)
+	if s.Pass(townCloses + 8*sec); s.Seal(farTown, 0) != nil {
+		t.Error("a town has published its count while another may be open")
+	}
+}

@@ -1,0 +1,56 @@
+package clock
+
+import (
+	"testing"
+	"time"
+)
+
+func TestDecide(t *testing.T) {
+	right := time.Unix(1e9, 0)
+	fast, slow, near, unknown := right.Add(time.Hour), right.Add(-time.Hour), right.Add(time.Second), time.Time{}
+	keepers := func(times ...time.Time) (all []Keeper) {
+		for _, t := range times {
+			all = append(all, Keeper{Span: At(t)})
+		}
+		return all
+	}
+	running := func(own time.Time, keepers ...Keeper) Poll {
+		return Poll{Own: own, Running: At(right), Firm: true, Keepers: keepers}
+	}
+	old := func(t time.Time) Keeper { return Keeper{Span: At(t), Old: true} }
+	for name, c := range map[string]struct {
+		poll Poll
+		want time.Time
+	}{
+		"a small correction needs nobody":          {running(near), near},
+		"a step forward without keepers":           {running(fast), right},
+		"a step back without keepers":              {running(slow), right},
+		"a step back against one keeper":           {running(slow, keepers(right)...), right},
+		"a step that one of two keepers shares":    {running(fast, keepers(fast, right)...), right},
+		"the same before the other has answered":   {running(fast, Keeper{Span: At(fast)}, old(right)), right},
+		"a correction of all":                      {running(fast, keepers(fast, fast)...), fast},
+		"all keepers step forward":                 {running(right, keepers(fast, fast, fast, fast)...), right},
+		"the only keeper steps back":               {running(right, keepers(slow)...), right},
+		"the steady clocks have run fast":          {running(right, keepers(slow, slow)...), slow},
+		"old answers overturn nothing":             {running(right, old(slow), old(slow)), right},
+		"nor hold on to a drifting steady clock":   {Poll{Own: slow, Running: Span{slow, right}, Firm: true, Keepers: []Keeper{old(right)}}, slow},
+		"a late answer is no slow clock":           {running(right, Keeper{Span: Span{slow, right}}, Keeper{Span: Span{slow, right}}), right},
+		"a start without keepers":                  {Poll{Own: right}, unknown},
+		"a start with fast clocks":                 {Poll{Own: fast, Keepers: keepers(right)}, right},
+		"a start with slow clocks":                 {Poll{Own: slow, Keepers: keepers(right, right)}, right},
+		"a start at which a slow keeper was first": {Poll{Own: right, Running: At(slow), Keepers: keepers(slow, right)}, right},
+	} {
+		if got := c.poll.Decide().Time; !got.Equal(c.want) {
+			t.Errorf("%s: the time is off by %v", name, got.Sub(c.want))
+		}
+	}
+}
+
+func TestOneVoteMakesNoTimeFirm(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for _, ahead := range []time.Duration{0, time.Hour} {
+		if got := (Poll{Own: now.Add(ahead), Keepers: []Keeper{{Span: At(now)}}}).Decide(); got.Firm != (ahead == 0) {
+			t.Errorf("with clocks %v ahead: %+v", ahead, got)
+		}
+	}
+}

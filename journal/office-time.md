@@ -1,0 +1,47 @@
+# Other offices have a say in an office's time
+
+**Problem.** A model that had not written the code set the three clocks of one town a day ahead for 5 s, on real processes. The town closed for good, 12 hours early, and the monitor said that all was well. An office's time was the latest that a majority of its own clocks had reached. Its keepers' clocks were read with every answer, but decided only while its own differed. Three machines of one office usually share one time server, so they are not three independent witnesses.
+
+## What cannot be undone and goes by a clock
+
+| Step | Where it takes the time |
+| --- | --- |
+| Opening, last call, close and hard stop; the dates of tickets and seals | The leader's `Replica.Clock`. Doors and followers have the leader's word |
+| The end of paper hours, orders of extension, returns | The same |
+| A holder's share of a count, and the end of the embargo | The same, at the holder or the town |
+| Recording an office as failed | The same, at the parent |
+| The end of the day for notices | The same. The results' server stopped asking by the replicas' raw clocks, and now needs its own clock to agree |
+| Showing receipts and dockets, which is withheld while voting goes on | It went by the machine's clock, and now goes by the office's time |
+| Destroying secrets | It went by the clock of the official's machine. It now needs the towns' own word that their notices have ended |
+| Numbers of processes and terms that are drawn from the clock | They only have to grow, and each is also made greater than the last one known. A fast clock costs nothing |
+
+So nearly everything already had one source, and the fix is in that source.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Ask the keepers before each such step | Each step needs its own gate, and a forgotten one is a bug. It adds a round trip to every close, and does nothing for clocks that are set back, which admit latecomers |
+| Never go beyond the keepers' time | One keeper office whose clocks are set back would hold a town open, where it is the only keeper |
+| A plain majority of offices | A town and one of its two keepers on one time server would still close the town |
+| Keepers answer with their office's time, not their clocks | Every office would hold every other, and no correction could ever spread |
+| Believe a step only after it has lasted a minute | A longer fault still closes the town. It is kept for an office that has no keeper to ask |
+| A vote of the own clocks, the running time and each keeper office (chosen) | One rule, in `internal/node/clock`. While all agree, the time is exactly what it was before, so a calm close is no later |
+
+The running time is the office's last time, carried on by the steady clocks, which no time server sets. It is what lets an office ride out a step while no keeper answers, and what breaks the tie with a single keeper.
+
+## Wrong guesses
+
+- We first gave the running time a vote from the start. But if a slow keeper answers first after a restart, the earlier time wins one to one, and would then have held out against the office and its other keeper. The running time now has a vote only once two voters have agreed on it.
+- We first counted only answers of the last 2 s. An idle leader asks every 30 s, so the keeper that shares the fault could answer first and decide alone. An older answer now still defends the running time.
+- Those older answers then held on to a steady clock that ran fast, since it had carried them along too, and `TestFastTimeSourceDoesNotCarryTheClockAlongWithoutWitnesses` failed. Where the office's own time agrees with the running time, the two are now one candidate.
+
+## What remains
+
+- If an office and most of its keepers are wrong alike, it goes by them. Nothing that it can reach knows better.
+- If the steady clocks of most replicas run fast alike, two keepers put the time right with each answer, which an idle leader asks for every 30 s. One keeper alone is outvoted.
+- After a start or a pause, an office with a single keeper takes the earlier of the two times. So it is late if either is slow.
+
+The monitor compares each office's phase with its own clock, and raises the alarm in all of these cases once an office has opened or closed at the wrong time.
+
+**Tests.** `clock.TestDecide`, `TestWrongClocksOfAWholeTownOpenAndCloseNothing`, `TestWrongClocksOfTwoOfficesCloseNoTown`, `TestClocksThatAreSetBackAdmitNoLatecomer`, `TestWrongClocksOfAParentRecordNoTownAsFailed`, `TestWrongClocksOfATownLiftNoEmbargo` and `monitor.TestAnOfficeWhoseStateContradictsTheTimeRaisesTheAlarm`.
