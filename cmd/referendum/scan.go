@@ -16,7 +16,6 @@ import (
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
-	"referendum/sig"
 )
 
 // scansAtOnce is how many cards are registered before their lines are printed.
@@ -27,7 +26,7 @@ type deskScanCmd struct {
 	Office     string   `required:"" placeholder:"ID" help:"The desk's office."`
 	Key        string   `required:"" placeholder:"FILE" help:"The desk's .key file."`
 	PollBook   []string `placeholder:"FILE" sep:"none" help:"The desk's book (default: deskbook.csv, unless there is a pollbook.csv). Repeat it for each place that shares its box."`
-	Tray       string   `placeholder:"NAME" help:"A name for this pile of cards, by which it can be read again (default: a list's content, or a new name)."`
+	Tray       string   `placeholder:"NAME" help:"For a list that has grown: the name that its first reading printed. A name of your own only tells apart two lists of the same cards."`
 	Referendum []string `placeholder:"ID" help:"Each question that these cards are for (default: all of the office's)."`
 	errand
 }
@@ -45,9 +44,8 @@ type reading struct {
 	clerk.Tray
 	verdicts map[clerk.Verdict]int
 	keyFile  string
-	pending  map[sig.PublicKey]bool // the cards without an answer; the zero key stands for one that was not recognised
-	note     *clerk.TrayNote        // nil until the tray has its name
-	unnoted  bool                   // it could not be written
+	name     string // of the tray, for the clerk
+	warned   bool   // that the desk's notes cannot be kept
 }
 
 func (c *deskScanCmd) Run(ctx context.Context) error {
@@ -78,8 +76,7 @@ func (c *deskScanCmd) begin() (*reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &reading{Tray: clerk.Tray{Office: office, Name: c.Tray, Timeout: c.Timeout}, verdicts: map[clerk.Verdict]int{}, keyFile: c.Key}
-	r.pending = map[sig.PublicKey]bool{}
+	r := &reading{Tray: clerk.Tray{Office: office, Timeout: c.Timeout}, verdicts: map[clerk.Verdict]int{}, keyFile: c.Key, name: c.Tray}
 	if r.Key, err = setup.ReadKey(c.Key); err != nil {
 		return nil, err
 	}
@@ -98,11 +95,11 @@ func (r *reading) readList(ctx context.Context, path string, books []string) err
 	for _, note := range pile.Notes {
 		fmt.Fprintln(os.Stderr, note)
 	}
-	pile.Recall(r.keyFile)
-	r.open(pile.Name)
-	if err := r.add(pile.Scans); err != nil && r.Name != pile.Name { // or else it is the same pile, with another place's book
+	if err = r.BeginList(r.keyFile, pile, r.name); errors.Is(err, clerk.ErrOtherPile) {
 		return err
 	}
+	r.warnOfNotes(err, "this list cannot grow")
+	r.name = cmp.Or(r.name, pile.Name)
 	for some := range slices.Chunk(pile.Scans, scansAtOnce) {
 		if err := r.register(ctx, some); err != nil {
 			return fmt.Errorf("the list is not done, and is safe to read again: %w", err)
@@ -120,8 +117,10 @@ func (r *reading) readScanner(ctx context.Context, books []string) error {
 	if len(cards) == 0 {
 		return errors.New("the poll book has no column card, so give a --list with a column id")
 	}
-	r.open(clerk.NewTrayName())
-	fmt.Fprintf(os.Stderr, "Scan the cards, and end with Ctrl-D. To read these same cards again, give --tray %s.\n", r.Name)
+	const lost = "a card that is UNKNOWN when this session ends may then be a SECOND CARD"
+	r.warnOfNotes(r.BeginScanner(r.keyFile), lost)
+	defer func() { r.warnOfNotes(r.EndScanner(), lost) }()
+	fmt.Fprintln(os.Stderr, "Scan the cards, and end with Ctrl-D. Scan no card again that has been accepted.")
 	lines, waiting := bufio.NewScanner(os.Stdin), make(chan clerk.Scan, scansAtOnce)
 	lines.Split(splitScans)
 	go func() {
@@ -146,11 +145,13 @@ func (r *reading) readScanner(ctx context.Context, books []string) error {
 		for range len(waiting) {
 			scans = append(scans, <-waiting)
 		}
-		if err := r.add(scans); err != nil {
+		r.warnOfNotes(r.NoteScans(scans), lost)
+		// An office that was silent may be back for the next card.
+		err := r.register(ctx, scans)
+		if stdout.err.Load() != nil {
 			return err
 		}
-		// An office that was silent may be back for the next card.
-		if err := r.register(ctx, scans); errors.Is(err, api.ErrRefused) || stdout.err.Load() != nil {
+		if r.Shown(scans); errors.Is(err, api.ErrRefused) {
 			return err
 		} else if err != nil {
 			fmt.Fprintln(os.Stderr, err)
@@ -173,48 +174,20 @@ func (r *reading) register(ctx context.Context, scans []clerk.Scan) (trouble err
 	for i := range scans {
 		verdict, line := scans[i].Verdict()
 		r.verdicts[verdict]++
-		if key := scans[i].Row.Key; verdict == clerk.Unknown {
-			r.pending[key] = true
-		} else if scans[i].Line == 0 { // a clerk scans a misread card again at once
-			delete(r.pending, key)
-			delete(r.pending, sig.PublicKey{})
-		}
 		text, trouble = fmt.Appendln(text, line), cmp.Or(trouble, scans[i].Err)
 	}
 	_, err := stdout.Write(text)
 	return cmp.Or(err, trouble)
 }
 
-// open gives the tray a name, unless the clerk has.
-func (r *reading) open(name string) {
-	resumed := r.Name != ""
-	r.Name = cmp.Or(r.Name, name)
-	r.note = r.Note(r.keyFile, resumed)
-}
-
-// add notes cards before they are sent, since the desk may be killed.
-func (r *reading) add(scans []clerk.Scan) error {
-	err := r.note.Add(scans)
-	if err == nil {
-		r.saveNote(false)
-	}
-	return err
-}
-
-func (r *reading) saveNote(finished bool) {
-	if r.unnoted {
-		return
-	}
-	if err := r.note.Save(finished); err != nil {
-		r.unnoted = true
-		warn([]string{fmt.Sprintf("this desk cannot note its trays, so it will not notice a name that is used again: %v", err)})
+func (r *reading) warnOfNotes(err error, consequence string) {
+	if err != nil && !r.warned {
+		r.warned = true
+		warn([]string{fmt.Sprintf("this desk cannot keep its notes, so %s: %v", consequence, err)})
 	}
 }
 
 func (r *reading) finish(err error) error {
-	if r.note != nil {
-		r.saveNote(err == nil && len(r.pending) == 0)
-	}
 	var counts []string
 	for _, verdict := range clerk.Verdicts {
 		if n := r.verdicts[verdict]; n > 0 {
@@ -222,15 +195,13 @@ func (r *reading) finish(err error) error {
 		}
 	}
 	if counts != nil {
-		fmt.Fprintf(os.Stderr, "Tray %s: %s.\n", r.Name, strings.Join(counts, ", "))
+		fmt.Fprintf(os.Stderr, "Tray %s: %s.\n", cmp.Or(r.name, "of this session"), strings.Join(counts, ", "))
 	}
 	switch {
 	case err != nil:
 		return err
-	case len(r.pending) > 0:
-		return fmt.Errorf("read each card that is still UNKNOWN again, with --tray %s", r.Name)
-	case r.verdicts[clerk.Unknown] > 0: // none of those was sent
-		return errors.New("read each card that is still UNKNOWN again, as a new tray")
+	case r.verdicts[clerk.Unknown] > 0:
+		return errors.New("read each card that is still UNKNOWN again, at this desk and in the same way")
 	case r.verdicts[clerk.Refuse]+r.verdicts[clerk.Partly] > 0:
 		return cardsRefusedError{}
 	}

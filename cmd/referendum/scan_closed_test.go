@@ -1,6 +1,7 @@
 package main
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -38,23 +39,33 @@ func TestATraysNameServesNoOtherPile(t *testing.T) {
 	const scan = "referendum desk scan --office M0 --key desk.key --tray post "
 	v.write("monday", cards[1]+"\n"+cards[2]+"\n")
 	v.write("tuesday", cards[3]+"\n"+cards[1]+"\n")
-	v.write("grown", cards[1]+"\n"+cards[2]+"\n"+cards[3]+"\n")
+	v.write("copy", cards[1]+"\n")
+	refuses := func(line string, want ...string) {
+		t.Helper()
+		printed, _ := v.try(line)
+		if v.expect(printed, want...); strings.Contains(printed, "REPEAT") {
+			t.Errorf("%s passes a second card:\n%s", line, printed)
+		}
+	}
 	v.run(scan + "<monday")
-	v.expectFailure(scan+"--list tuesday", "^[^\n]*this is another pile")
-	v.expectFailure(scan+"<tuesday", "this is another pile")
-	v.expect(v.run(scan+"<monday"), "REPEAT  1", "REPEAT  2")
-	v.expect(v.run(scan+"--list grown"), "REPEAT  1", "ACCEPT  3")
+	refuses(scan+"<copy", "REFUSE  1.*SECOND CARD")
+	refuses(scan+"--list tuesday", "ACCEPT  3", "REFUSE  1.*SECOND CARD")
 
-	// A card that is misread, and scanned again, leaves no tray open.
-	misread := strings.Replace(scan, "post", "misread", 1)
-	v.expectFailure("(echo NOREAD; cat monday) | "+misread, "still UNKNOWN again, as a new tray")
-	v.expectFailure(misread+"<tuesday", "this is another pile")
+	// Only a list's own name lets it grow, and only with all its cards.
+	const list = "referendum desk scan --office M0 --key desk.key --list pile"
+	v.write("pile", cards[6]+"\n"+cards[7]+"\n")
+	grown := list + " --tray " + regexp.MustCompile(`list-\w+`).FindString(v.run(list))
+	v.write("pile", cards[6]+"\n"+cards[8]+"\n")
+	v.expectFailure(grown, "^[^\n]*this is another pile")
+	v.write("pile", cards[6]+"\n"+cards[7]+"\n"+cards[8]+"\n")
+	v.expect(v.run(grown), "REPEAT  6", "REPEAT  7", "ACCEPT  8")
 
-	// A session is killed after its first answer, and another finishes the tray.
-	killed := strings.Replace(scan, "post", "killed", 1)
-	v.run("coproc { exec " + killed + "; }; desk=$!; echo " + cards[4] + " >&${COPROC[1]}; read -u ${COPROC[0]}; kill -9 $desk")
-	v.run("echo " + cards[5] + " | " + killed)
-	v.expect(v.run("echo "+cards[4]+" | "+killed), "REPEAT  4")
+	// A session is killed after its second answer, which the clerk may not have seen.
+	next := func(card string) string { return "; echo " + card + " >&${COPROC[1]}; read -u ${COPROC[0]}" }
+	v.run("coproc { exec " + scan + "; }; desk=$!" + next(cards[4]) + next(cards[5]) + "; kill -9 $desk; wait $desk || true")
+	refuses("echo "+cards[4]+" | "+scan, "REFUSE  4.*SECOND CARD")
+	v.expect(v.run("echo "+cards[5]+" | "+scan), "REPEAT  5")
+	refuses("echo "+cards[5]+" | "+scan, "REFUSE  5.*SECOND CARD")
 }
 
 func TestNoGoodCardIsRefusedForTheDesksBookOrItsScannersSuffix(t *testing.T) {
@@ -87,19 +98,17 @@ func TestAListIsTheSameTrayWhicheverBooksAreGiven(t *testing.T) {
 		v.expect(printed, want, "1 REFUSE")
 	}
 	v.expect(v.run(scan+"town --poll-book hamlet"), "2 REPEAT")
-	// Or the clerk takes the card that is in no book out of the list.
-	v.write("pile", cards[1]+"\n")
-	v.expect(v.run(scan+"town"), "1 REPEAT")
 	// With another stray card, it is another pile.
-	v.run("grep -v '^3,' town >smaller")
+	v.run("grep -v '^[356],' town >smaller")
 	v.write("pile", cards[1]+"\n"+cards[3]+"\n")
 	printed, _ := v.try(scan + "smaller")
 	v.expect(printed, "SECOND CARD")
-	// A stray card is taken out, and then the other book is added.
-	v.run("grep -v '^[56],' town >smaller")
-	for _, pile := range [][]string{{cards[4], cards[5], cards[6]}, {cards[4], cards[5]}} {
-		v.write("pile", strings.Join(pile, "\n"))
-		v.try(scan + "smaller")
-	}
-	v.expect(v.run(scan+"town"), "1 ACCEPT", "1 REPEAT")
+	// The clerk takes a stray card out, and gives the list's name. Then the other book is added.
+	v.write("pile", strings.Join(cards[4:7], "\n"))
+	printed, _ = v.try(scan + "smaller")
+	same := " --tray " + regexp.MustCompile(`list-\w+`).FindString(printed)
+	v.write("pile", strings.Join(cards[4:6], "\n"))
+	printed, _ = v.try(scan + "smaller" + same)
+	v.expect(printed, "1 REPEAT")
+	v.expect(v.run(scan+"town"+same), "1 ACCEPT", "1 REPEAT")
 }

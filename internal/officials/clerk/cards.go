@@ -90,15 +90,15 @@ func ReadPile(path string, books []string) (*Pile, error) {
 	if err != nil {
 		return nil, err
 	}
-	pile.Name = pile.name(true) // since the list may be read again with other books
+	pile.Name = pile.name() // since the list may be read again with other books
 	return pile, nil
 }
 
-// name leaves out what is no card, and those that the books lack unless it is told otherwise.
-func (p *Pile) name(withStrays bool) string {
+// name leaves out what is no card, but not the cards that the books lack.
+func (p *Pile) name() string {
 	var lines []string
 	for _, scan := range p.Scans {
-		if card := cmp.Or(scan.Row.Card, scan.Row.ID, plainCard(scan.Text)); card != "" && (withStrays || scan.Row.ID != "") {
+		if card := cmp.Or(scan.Row.Card, scan.Row.ID, plainCard(scan.Text)); card != "" {
 			lines = append(lines, card+"\n")
 		}
 	}

@@ -5,11 +5,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -36,29 +34,15 @@ type Tray struct {
 	Client  *remote.Client
 	Office  int
 	Key     sig.PrivateKey // the desk's
-	Name    string         // the same for each reading of the pile
 	Lanes   federation.Lanes
 	Timeout time.Duration // for each registration
 	Books   []string      // in which its cards were looked up
 
+	pile     merkle.Hash // the id of the cards that are being read; see piles.go
+	doubts   doubts
 	accepted map[ballot]bool // in this reading
 	booksFit bool            // the office knows a resident of each
 	waivers  map[sig.PublicKey]sig.Signature
-}
-
-// NewTrayName returns a name that no other pile has.
-func NewTrayName() string { return "tray-" + rand.Text()[:10] }
-
-// madeName matches those names, and those of lists.
-var madeName = regexp.MustCompile(`^(tray-[A-Z2-7]{10}|list-[0-9a-f]{16})$`)
-
-// hash is the same at every desk, unless a clerk has chosen the name: another may have chosen it too, for another pile.
-func (t *Tray) hash() merkle.Hash {
-	if madeName.MatchString(t.Name) {
-		return sha256.Sum256([]byte(t.Name))
-	}
-	desk := t.Key.Public()
-	return sha256.Sum256(append(desk[:], t.Name...))
 }
 
 // A ballot is one credential's paper ballot in one referendum.
@@ -187,7 +171,7 @@ func (t *Tray) ask(ctx context.Context, credentials []sig.PublicKey) []answer {
 		}
 	})
 	byCard := map[sig.PublicKey]answer{}
-	for _, some := range t.registrations(slices.Compact(cards)) {
+	for _, some := range t.byPile(slices.Compact(cards)) {
 		senders.Go(func() error {
 			fates, err := t.send(ctx, some)
 			mu.Lock()
@@ -212,7 +196,7 @@ func (t *Tray) ask(ctx context.Context, credentials []sig.PublicKey) []answer {
 func (t *Tray) send(ctx context.Context, cards []sig.PublicKey) ([]api.Card, error) {
 	m := t.Client.Manifest()
 	order, err := record.NewRegistration(m, t.Office, record.Registration{
-		Desk: t.Key.Public(), Lanes: t.Lanes, Tray: t.hash(), Nonce: sig.Random(rand.Reader), Cards: cards,
+		Desk: t.Key.Public(), Lanes: t.Lanes, Tray: t.pileOf(cards[0]), Nonce: sig.Random(rand.Reader), Cards: cards,
 	})
 	if err == nil {
 		err = order.Sign(m, &t.Key)
@@ -228,7 +212,7 @@ func (t *Tray) send(ctx context.Context, cards []sig.PublicKey) ([]api.Card, err
 	return t.Client.Register(ctx, order)
 }
 
-// acceptOnce catches a second card within one reading, which the office would take for the first one read again.
+// acceptOnce catches a second card within one reading, which in a list the office would take for the first one read again.
 func (t *Tray) acceptOnce(credential sig.PublicKey, said api.Card) api.Card {
 	if t.accepted == nil {
 		t.accepted = map[ballot]bool{}
@@ -236,10 +220,9 @@ func (t *Tray) acceptOnce(credential sig.PublicKey, said api.Card) api.Card {
 	card := maps.Clone(said)
 	for id, fate := range said {
 		switch b := (ballot{credential, id}); {
-		case !counts(fate):
 		case t.accepted[b]:
 			card[id] = api.CardFate{Outcome: api.SecondCard}
-		default:
+		case counts(fate):
 			t.accepted[b] = true
 		}
 	}

@@ -47,7 +47,7 @@ func (s *Scan) judge() (Verdict, string) {
 	case errors.Is(s.Err, api.ErrRefused):
 		return Unknown, "set it aside, and tell the officials: this desk's key is not good, or the polls are closing and it can be read once they have closed"
 	case s.Err != nil:
-		return Unknown, "set it aside, and read it again with this tray"
+		return Unknown, "set it aside, and read it again at this desk"
 	case len(s.Card) == 0:
 		return Refuse, "the letter is for other questions"
 	}
