@@ -137,14 +137,14 @@ func (c correcting) cancelAndWithdraw() {
 
 func (c correcting) skipSteps() {
 	c.handInRolls("/voters", "/plain-voters")
-	c.expectFailure(freezeAnew+"--key organiser.key", "a question that has not closed")
+	c.expectFailure(freezeAnew+"--key organiser.key", "neither follows nor corrects")
 	c.expectFailure(freezeAnew+"--key organiser.key --replaces manifest", "no roll keeps the cancellations of HAMLET")
 	// An organiser with another key has no record, and one may say that no office ran while none answers. The town knows better.
 	lines := slices.Collect(maps.Keys(c.servers))
 	c.stop("", syscall.SIGTERM)
 	defer c.run(strings.Join(lines, ""))
 	for flags, refusal := range map[string]string{
-		"--key deputy.key": "a question that has not closed",
+		"--key deputy.key": "neither follows nor corrects",
 		"--key clerk.key --replaces manifest --without-orders LV": "this office set up the vote",
 	} {
 		c.fingerprint = exampleFingerprint.FindString(c.run("rm -f skipped && " + freezeAnew + flags))
@@ -227,11 +227,26 @@ func TestACorrectionDoesNotPassForANewVote(t *testing.T) {
 	}
 	const preview = freezeAnew + "--key organiser.key --preview"
 	v.run(`sed -i 's/coastal/mountain/; s/"rail"/"train"/' plan.toml`)
-	v.expectFailure(preview, "needs the server at")
 	v.run(`sed -i -E 's/^(opens|closes|paper_closes) = 20/\1 = 21/' plan.toml`)
-	v.run(preview)
+	refuse := func() {
+		v.expectFailure(preview, "neither follows nor corrects")
+		v.expectFailure(preview+" --follows manifest", "does not say what became of")
+	}
+	refuse()
 	v.follow(readGuide(t, "corrections.md"), "Withdraw the vote")
-	v.expectFailure(preview, "was withdrawn")
+	refuse()
+	v.stop("", syscall.SIGTERM)
+	refuse()
+	first := v.manifest.Hash
+
+	// With another key the organiser has no record, but the town's went along with its secrets.
+	v.fingerprint = exampleFingerprint.FindString(v.run(freezeAnew + "--key deputy.key"))
+	initNext := "referendum init north/next --keys north/next-keys --roll north/plain-voters/roll --manifest skipped --fingerprint '" + v.fingerprint + "'"
+	v.expectFailure(initNext, "neither follows nor corrects")
+	v.run(initNext + " --unrelated")
+
+	v.run(fmt.Sprintf(`printf '\n[earlier.%.4x]\nrail = "dropped"\n' >>plan.toml`, first))
+	v.expect(v.run(preview+" --follows manifest"), "rail of the vote .* is dropped")
 }
 
 func TestATownThatIsOffHidesNoWithdrawal(t *testing.T) {

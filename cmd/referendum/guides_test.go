@@ -304,7 +304,8 @@ func (v *vote) holdTheNextVote() {
 	for _, office := range append([]string{"lv"}, towns...) {
 		v.follow(v.results, "Hold the next vote", as(office)...)
 	}
-	v.fingerprint = exampleFingerprint.FindString(v.run(freeze + "organiser.key"))
+	v.expectFailure(freeze+"organiser.key", "neither follows nor corrects")
+	v.fingerprint = exampleFingerprint.FindString(v.follow(v.results, "Freeze the next vote"))
 	v.expectFailure(initNext+"next-voters/roll", "with other secrets")
 	initNext = strings.Replace(initNext, "north/keys", "north/next-keys", 1)
 	v.expectFailure(initNext+"voters/roll", "holds another roll")

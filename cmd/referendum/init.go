@@ -38,6 +38,9 @@ type initCmd struct {
 	// because the dead and paper voters then have good letters. See journal/corrections.md.
 	WithoutOrders bool `help:"For a corrected manifest: this office set up the vote that it replaces, and never ran it."`
 	replacedFlag
+	// Unrelated takes a manifest that does not name the office's last vote. It is off because a correction that
+	// passes for a first vote keeps no cancellation. See journal/lineage.md.
+	Unrelated bool `help:"This office's last vote was that of another federation, so the manifest need not follow or correct it."`
 }
 
 func (c *initCmd) Run(ctx context.Context) (err error) {
@@ -108,7 +111,7 @@ func (c *initCmd) noteServing(ctx context.Context, m *federation.Manifest, rolls
 		return nil
 	}
 	service := setup.Service{
-		Manifest: m, Rolls: rolls, RollFiles: c.Roll, WithoutOrders: c.WithoutOrders,
+		Manifest: m, Rolls: rolls, RollFiles: c.Roll, WithoutOrders: c.WithoutOrders, Unrelated: c.Unrelated,
 		SecretsDir: cmp.Or(c.Keys, filepath.Dir(c.Secrets)), ManifestDir: filepath.Dir(c.Manifest),
 	}
 	if c.WithoutOrders {

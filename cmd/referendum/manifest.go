@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"referendum/api/remote"
+	"referendum/audit"
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/base/figure"
@@ -35,7 +37,8 @@ type manifestFreezeCmd struct {
 	Preview bool     `help:"Check everything and show the tree, the questions and their areas, but freeze nothing."`
 	Out     string   `default:"manifest" placeholder:"FILE" help:"A new file for the manifest (default: ${default})."`
 
-	Replaces string `placeholder:"FILE" help:"The manifest that this one corrects."`
+	Follows  string `xor:"earlier" placeholder:"PATH" help:"For every vote but the first: the archive or the manifest of the last one, unless this one corrects it."`
+	Replaces string `xor:"earlier" placeholder:"FILE" help:"The manifest that this one corrects."`
 	// WithoutOrders lets a correction go ahead without an office's cancellations. It is empty by default,
 	// because the dead and paper voters there get new letters. See journal/corrections.md.
 	WithoutOrders []string `placeholder:"ID" help:"With --replaces: a place or an office, with all beneath it, that never ran that vote, has lost its secrets, or takes no part in this one."`
@@ -51,18 +54,22 @@ func checkLost(ctx context.Context, old *federation.Manifest, offices []int) err
 	return correction.CheckLost(ctx, client, client.Status, offices)
 }
 
-// checkEarlierVotes holds a manifest against the others that this organiser has frozen.
-func (c *manifestFreezeCmd) checkEarlierVotes(ctx context.Context, frozen *setup.Assembly) error {
-	if err := frozen.CheckUnserved(c.Key); err != nil {
-		return err
+// readSequel finds out which questions of the last vote have a total, from its archive or else from its offices.
+func readSequel(ctx context.Context, path string) (setup.Sequel, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		archive, err := audit.OpenArchive(path)
+		if err != nil {
+			return setup.Sequel{}, err
+		}
+		return setup.Sequel{Follows: archive.Manifest(), Counted: correction.Counted(ctx, archive, nil)}, nil
 	}
-	votes, err := frozen.Unreplaced(c.Key, time.Now())
-	for i := 0; i < len(votes) && err == nil; i++ {
-		client := remote.NewClient(votes[i], remote.ClientConfig{Official: true})
-		err = correction.CheckSeparate(ctx, frozen.Manifest, votes[i], client.Status, time.Now())
-		client.Close()
+	m, err := setup.ReadManifest(path)
+	if err != nil {
+		return setup.Sequel{}, err
 	}
-	return err
+	client := remote.NewClient(m, remote.ClientConfig{Official: true})
+	defer client.Close()
+	return setup.Sequel{Follows: m, Counted: correction.Counted(ctx, client, client.Status)}, nil
 }
 
 func (c *manifestFreezeCmd) Run(ctx context.Context) error {
@@ -74,6 +81,11 @@ func (c *manifestFreezeCmd) Run(ctx context.Context) error {
 	papers.Correction = setup.Correction{WithoutOrders: c.WithoutOrders}
 	if c.Replaces != "" {
 		if papers.Correction.Replaces, err = setup.ReadReplaced(c.Replaces); err != nil {
+			return err
+		}
+	}
+	if c.Follows != "" {
+		if papers.Sequel, err = readSequel(ctx, c.Follows); err != nil {
 			return err
 		}
 	}
@@ -99,7 +111,7 @@ func (c *manifestFreezeCmd) Run(ctx context.Context) error {
 	if err := checkLost(ctx, papers.Correction.Replaces, frozen.WithoutOrders); err != nil {
 		return err
 	}
-	if err = c.checkEarlierVotes(ctx, frozen); err == nil && !c.Preview {
+	if err = frozen.CheckUnserved(c.Key); err == nil && !c.Preview {
 		// The file is claimed first, so that no roll is noted for a manifest that could not be written.
 		err = durable.Create(c.Out, durable.Public, func(w io.Writer) error {
 			if err := frozen.NoteFrozen(c.Key); err != nil {
@@ -222,6 +234,7 @@ func printManifest(m *federation.Manifest) {
 	if m.Replaces != [32]byte{} {
 		fmt.Fprintf(stdout, "Replaces:    %s\n", federation.Fingerprint(m.Replaces))
 	}
+	printLineage(m)
 	fmt.Fprintf(stdout, "Offices:     %d\nVoters:      %d\n", len(m.Offices), m.Offices[m.Top].Electorate)
 	fmt.Fprintf(stdout, "Time zone:   %s\n", cmp.Or(m.Zone.Name, "none in the plan, so these times are by this machine's"))
 	fmt.Fprintf(stdout, "Mixing:      batch %d, floor %d, largest %d, patience %v, last call %v, overtime %v\n",
@@ -242,6 +255,19 @@ func printManifest(m *federation.Manifest) {
 	}
 	for referendum := range m.Questions() {
 		printQuestion(m, referendum)
+	}
+}
+
+// printLineage names an earlier vote by the start of its fingerprint, as the plan does.
+func printLineage(m *federation.Manifest) {
+	for _, vote := range m.Earlier {
+		for _, q := range vote.Questions {
+			fate := q.Fate.String()
+			if q.Fate == federation.Repeated {
+				fate += " as " + q.As
+			}
+			fmt.Fprintf(stdout, "Earlier:     %s of the vote %.4x is %s\n", q.ID, vote.Hash, fate)
+		}
 	}
 }
 

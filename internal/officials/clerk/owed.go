@@ -1,7 +1,6 @@
 package clerk
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,38 +9,27 @@ import (
 	"referendum/record"
 )
 
-// Ballots is a poll book's column of what a resident with a paper key has had in the votes that this one corrects, and what not.
+// Ballots is a poll book's column for a resident with a paper key. It says what they have had in the votes that this one corrects.
 type Ballots struct {
-	Owed []string // the ids of questions
-	Had  []Question
-	// Wordings has the [Wording] of each that they have had, since a correction may use an id for another question.
-	Wordings []string
+	// Had has a [Ballot] for each question for which they have had paper. The manifest says which of its own repeats that.
+	Had []string
 	// Ended is the cause for which they had lost the right to vote, if any.
 	Ended record.Cause
 }
 
-// A Question is one of an earlier vote, by ids.
-type Question struct{ ID, District string }
+// hadNone stands in for an empty [Ballots.Had], so that the row is not taken for one of an earlier release.
+const hadMark, hadNone, endedMark = "paper:", "paper:none", "cancelled:"
 
-const hadMark, districtMark, wordingMark, endedMark = "had:", "@", "text:", "cancelled:"
-
-// Wording stands for a question's district and text.
-func Wording(m *federation.Manifest, q *federation.Referendum) string {
-	return fmt.Sprintf("%.6x", sha256.Sum256([]byte(m.Offices[q.District].ID+" "+q.Question)))
-}
+// Ballot names a question of one vote, whatever later votes call it.
+func Ballot(vote [32]byte, id string) string { return fmt.Sprintf("%s%s@%.8x", hadMark, id, vote) }
 
 // Ballots reads the row's.
 func (r Row) Ballots() (b Ballots) {
 	for word := range strings.FieldsSeq(r.Owed) {
-		if question, had := strings.CutPrefix(word, hadMark); had {
-			id, district, _ := strings.Cut(question, districtMark)
-			b.Had = append(b.Had, Question{id, district})
-		} else if wording, found := strings.CutPrefix(word, wordingMark); found {
-			b.Wordings = append(b.Wordings, wording)
-		} else if cause, found := strings.CutPrefix(word, endedMark); found {
+		if cause, found := strings.CutPrefix(word, endedMark); found {
 			b.Ended = record.Cause(cause)
-		} else {
-			b.Owed = append(b.Owed, word)
+		} else if strings.HasPrefix(word, hadMark) {
+			b.Had = append(b.Had, word)
 		}
 	}
 	return b
@@ -49,42 +37,43 @@ func (r Row) Ballots() (b Ballots) {
 
 // Words returns what the column has, each once.
 func (b Ballots) Words() []string {
-	var had []string
-	for _, q := range b.Had {
-		had = append(had, hadMark+q.ID+districtMark+q.District)
-	}
-	for _, wording := range b.Wordings {
-		had = append(had, wordingMark+wording)
+	words := slices.Compact(slices.Sorted(slices.Values(b.Had)))
+	if words == nil {
+		words = []string{hadNone}
 	}
 	if b.Ended != "" {
-		had = append(had, endedMark+string(b.Ended))
+		words = append(words, endedMark+string(b.Ended))
 	}
-	slices.Sort(had)
-	return slices.Compact(append(slices.Sorted(slices.Values(b.Owed)), had...))
+	return words
 }
 
-// OwedIDs returns, for a paper key, the questions for which the resident got no ballot in a vote that this one corrects.
-// The row names some. Any other is owed unless it may be one that they have had.
+// OwedIDs returns, for a paper key, the questions that repeat none for which the resident has had a ballot.
 func (r Row) OwedIDs(m *federation.Manifest) (ids []string) {
-	b := r.Ballots()
-	for _, q := range m.Questions() {
-		if slices.Contains(b.Wordings, Wording(m, &q)) {
-			continue
+	words, had := strings.Fields(r.Owed), r.Ballots().Had
+	isOld, repeats := had == nil, map[string]bool{} // releases before 0.11.0 listed the ids that were owed instead
+	had = slices.DeleteFunc(had, func(word string) bool { return word == hadNone })
+	for _, vote := range m.Corrected() {
+		for _, q := range vote.Questions {
+			if at := slices.Index(had, Ballot(vote.Hash, q.ID)); at >= 0 {
+				had, repeats[q.As] = slices.Delete(had, at, at+1), true
+			} else if isOld && !slices.Contains(words, q.ID) {
+				repeats[q.As] = true
+			}
 		}
-		if slices.Contains(b.Owed, q.ID) || len(b.Had) > 0 && !slices.ContainsFunc(b.Had, func(had Question) bool { return had.mayBe(m, &q) }) {
+	}
+	if len(had) > 0 || !federation.IsPaperKey(r.Key) { // any question may be one that the manifest does not know of
+		return nil
+	}
+	for _, q := range m.Questions() {
+		owed := !repeats[q.ID]
+		if len(m.Earlier) == 0 || len(m.Earlier[0].Questions) == 0 { // it declares no fates
+			owed = owedUnderVersion5(m, &q, words)
+		}
+		if owed {
 			ids = append(ids, q.ID)
 		}
 	}
 	return ids
-}
-
-// mayBe reports whether it can be one of a later vote. If that lacks its id, any that is put to some of the same voters can.
-func (had Question) mayBe(m *federation.Manifest, q *federation.Referendum) bool {
-	if _, kept := m.ReferendumIndex(had.ID); kept {
-		return q.ID == had.ID
-	}
-	district, exists := m.OfficeIndex(had.District)
-	return !exists || m.Covers(district, q.District) || m.Covers(q.District, district)
 }
 
 // endedEarlier returns the cause of a corrected vote's cancellation that officials have not undone in this one, if any.

@@ -140,13 +140,11 @@ func (t *tracer) follow(ctx context.Context, office int, row clerk.Row, fate res
 	m, l, person := t.Manifest(), t.lettersOf(ctx, office), residents.Person{ID: row.ID, Name: row.Name}
 	switch move, left := l.moves[row.Key]; {
 	case fate == residents.OnPaper: // of one who has come back, only the row with the first ballot
-		var doubt error
-		stays := t.journey(ctx, office, row.Key)
-		if earlier.Owed[person], doubt = t.owed(ctx, row, stays); doubt != nil {
+		ballots, doubt := t.ballots(ctx, row, t.journey(ctx, office, row.Key))
+		if earlier.Owed[person] = ballots.Words(); doubt != nil {
 			earlier.Doubts[person] = doubt.Error()
 			earlier.Notes = append(earlier.Notes, fmt.Sprintf("Resident %v gets no ballot that the silent office can have given. The poll book says: %s", person, strings.Join(earlier.Owed[person], " ")))
 		}
-		earlier.Owed[person] = append(earlier.Owed[person], t.bars(ctx, row, stays)...)
 	case left && earlier.Fates[person] != residents.OnPaper:
 		earlier.MovedTo[person] = homes(&m.Offices[move.To])
 	}

@@ -94,9 +94,10 @@ func TestAMoverWithPaperInTwoTownsIsOnOneRollAndIsOwedTheRest(t *testing.T) {
 	a, b := paper(0, old, "rail"), paper(1, spare, "road")
 	a.Cancellations = append(a.Cancellations, record.Cancellation{Credential: old, Cause: record.Moved, To: 1})
 	b.Admissions = []record.Admission{{Credential: spare, Departure: &record.Departure{To: 1, Credential: old, Used: []int{0}}}}
-	for want, answering := range map[string]towns{"[dam pool had:rail@TOP had:road@TOP]": {0: a, 1: b}, "[had:dam@TOP had:pool@B had:rail@TOP had:road@TOP]": {0: a}} {
+	for want, answering := range map[string]towns{"[dam pool]": {0: a, 1: b}, "[]": {0: a}} {
 		tracer := &tracer{under{answering, m}, map[int]*letters{}}
-		owed, doubt := tracer.owed(t.Context(), clerk.Row{Key: old}, tracer.journey(t.Context(), 0, old))
+		had, doubt := tracer.ballots(t.Context(), clerk.Row{Key: old}, tracer.journey(t.Context(), 0, old))
+		owed := clerk.Row{Key: paperKey, Owed: strings.Join(had.Words(), " ")}.OwedIDs(unchanged(m))
 		if fmt.Sprint(owed) != want || (doubt != nil) != (answering[1] == nil) {
 			t.Errorf("she is owed %v, want %s: %v", owed, want, doubt)
 		}
@@ -122,9 +123,20 @@ func TestAMoverWhoComesBackIsOwedNoSecondBallot(t *testing.T) {
 	for _, key := range []sig.PublicKey{first, back} {
 		tracer.follow(t.Context(), 0, clerk.Row{Key: key}, must.Get(tracer.fateOf(t.Context(), 0, key)), &earlier)
 	}
-	if row := (clerk.Row{Owed: strings.Join(earlier.Owed[residents.Person{}], " ")}); row.OwedIDs(threeTowns.Manifest) != nil {
+	if row := (clerk.Row{Key: paperKey, Owed: strings.Join(earlier.Owed[residents.Person{}], " ")}); row.OwedIDs(unchanged(threeTowns.Manifest)) != nil {
 		t.Errorf("her row says %q", row.Owed)
 	}
+}
+
+// unchanged returns a correction that repeats each question under its own id.
+func unchanged(m *federation.Manifest) *federation.Manifest {
+	var ids []string
+	for _, q := range m.Referenda {
+		ids = append(ids, q.ID)
+	}
+	correction := m.Unamended()
+	correction.Replaces, correction.Earlier = m.Hash, []federation.EarlierVote{repeating(m, ids...)}
+	return correction
 }
 
 type under struct {
@@ -221,8 +233,6 @@ func TestAPaperVotersRowKeepsWhatBarsHer(t *testing.T) {
 	if row.Ballots().Ended != record.Other || corrected(row, record.Other, "").Ballots().Ended != "" {
 		t.Errorf("her cancellation does not last just until it is undone: %q", row.Owed)
 	}
-	renumbered := vote(federation.DraftReferendum{ID: "q1", Question: "A road?"})
-	if row.OwedIDs(renumbered) != nil || !slices.Equal(row.OwedIDs(m), []string{"q1"}) {
-		t.Errorf("she is owed %v, and %v once the road is q1", row.OwedIDs(m), row.OwedIDs(renumbered))
-	}
+	wantOwed(t, row, correctionOf(repeating(m, "", "q1")), "[q2 q3]")
+	wantOwed(t, row, unchanged(m), "[q1]")
 }

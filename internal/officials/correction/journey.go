@@ -33,58 +33,34 @@ func (t *tracer) endsInLoss(ctx context.Context, stays []stay) bool {
 	return len(stays) > 1 && t.lettersOf(ctx, last.office).ended[last.letter].CanBeUndone()
 }
 
-// owed returns the [clerk.Ballots] of the questions along a journey. An office that does not answer may have given one for each of its own.
-func (t *tracer) owed(ctx context.Context, row clerk.Row, stays []stay) (words []string, doubt error) {
-	m, b := t.Manifest(), clerk.Ballots{}
+// ballots returns what a resident has had along a journey, and in earlier votes. An office that does not answer may have given one for each of its questions.
+func (t *tracer) ballots(ctx context.Context, row clerk.Row, stays []stay) (b clerk.Ballots, doubt error) {
+	m, b := t.Manifest(), row.Ballots()
+	if federation.IsPaperKey(row.Key) && b.Had == nil { // the poll book of an earlier release says only what is owed
+		owed := row.OwedIDs(m)
+		for _, q := range m.Questions() {
+			if !slices.Contains(owed, q.ID) {
+				b.Had = append(b.Had, clerk.Ballot(m.Hash, q.ID))
+			}
+		}
+	}
 	for _, s := range stays {
 		o, l := &m.Offices[s.office], t.lettersOf(ctx, s.office)
 		for _, referendum := range o.Questions() {
-			q := &m.Referenda[referendum]
-			if b.Owed = append(b.Owed, q.ID); l.err != nil || l.lanes[s.letter]&o.LanesOf(referendum) != 0 {
-				b.Had = append(b.Had, clerk.Question{ID: q.ID, District: m.Offices[q.District].ID})
+			if l.err != nil || l.lanes[s.letter]&o.LanesOf(referendum) != 0 {
+				b.Had = append(b.Had, clerk.Ballot(m.Hash, m.Referenda[referendum].ID))
 			}
 		}
 		if l.err != nil {
 			doubt = fmt.Errorf("the resident has moved to %s, which does not say whether it gave them a paper ballot (%w)", o.ID, l.err)
 		}
 	}
-	if federation.IsPaperKey(row.Key) {
-		b.Owed = row.OwedIDs(m)
-	}
-	b.Owed = slices.DeleteFunc(b.Owed, func(id string) bool {
-		return slices.ContainsFunc(b.Had, func(had clerk.Question) bool { return had.ID == id })
-	})
-	earlier := row.Ballots().Had
-	if b.Had = append(b.Had, earlier...); federation.IsPaperKey(row.Key) && len(earlier) == 0 {
-		b.Had = nil // release 0.9.0 did not note what they had
-	}
-	return b.Words(), doubt
-}
-
-// bars returns the words that keep a resident from ballots which [tracer.owed] would leave them.
-func (t *tracer) bars(ctx context.Context, row clerk.Row, stays []stay) []string {
-	m, b := t.Manifest(), clerk.Ballots{Wordings: row.Ballots().Wordings}
-	switch cause, ordered := t.lettersOf(ctx, stays[0].office).ended[stays[0].letter]; {
-	case !ordered:
-		b.Ended = row.Ballots().Ended
-	case cause.CanBeUndone():
+	if cause, ordered := t.lettersOf(ctx, stays[0].office).ended[stays[0].letter]; cause.CanBeUndone() {
 		b.Ended = cause
+	} else if ordered {
+		b.Ended = ""
 	}
-	for _, s := range stays {
-		o, l := &m.Offices[s.office], t.lettersOf(ctx, s.office)
-		for _, referendum := range o.Questions() {
-			if had := l.err != nil || l.lanes[s.letter]&o.LanesOf(referendum) != 0; had && hasOwnWords(m, &m.Referenda[referendum]) {
-				b.Wordings = append(b.Wordings, clerk.Wording(m, &m.Referenda[referendum]))
-			}
-		}
-	}
-	return b.Words()
-}
-
-func hasOwnWords(m *federation.Manifest, q *federation.Referendum) bool {
-	return !slices.ContainsFunc(m.Referenda, func(other federation.Referendum) bool {
-		return other.ID != q.ID && other.District == q.District && other.Question == q.Question
-	})
+	return b, doubt
 }
 
 // homes returns the ids under which a register may list somebody who has moved to an office.

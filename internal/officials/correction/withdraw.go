@@ -44,7 +44,7 @@ func AwaitAbove(ctx context.Context, m *federation.Manifest, ask api.Ask, towns 
 		// A question that had closed keeps its count. Only the town knows of an extension or an overtime.
 		withdrawn := slices.DeleteFunc(slices.Clone(m.Offices[town].Questions()), func(referendum int) bool {
 			q := &m.Referenda[referendum]
-			return !time.Now().Before(q.Closes) && !hear(heard[town], q).withdrawn
+			return !time.Now().Before(q.Closes) && !saysWithdrawn(heard[town], q.ID)
 		})
 		for _, office := range m.Ancestors(town) {
 			if slices.ContainsFunc(withdrawn, m.Offices[office].Holds) {

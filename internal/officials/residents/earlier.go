@@ -47,7 +47,7 @@ type Earlier struct {
 	Fates map[Person]Fate // of everyone on those rolls, or left out of them
 	// Doubts says of some of those why it is not known whether they have a paper ballot. They count as newcomers.
 	Doubts map[Person]string
-	// Owed has for each who stays on paper the words of the poll book on which ballots they have had, here or where they have moved, and which not.
+	// Owed has for each who stays on paper the words of the poll book on which ballots they have had, here or where they have moved.
 	Owed map[Person][]string
 	// MovedTo has for each who has left the folded ids of the places that may have admitted them, and then decide on their letter.
 	MovedTo map[Person][]string

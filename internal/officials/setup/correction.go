@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"referendum/federation"
 	"referendum/merkle"
@@ -20,12 +19,12 @@ type Correction struct {
 }
 
 // check makes sure that every roll of the replaced manifest is followed by a new one, which has thus kept its
-// cancellations. It takes what each new roll follows, by its owner's id, and returns the replaced manifest's hash.
-func (c Correction) check(follows map[string][]merkle.Hash) (replaced [32]byte, err error) {
+// cancellations. It takes what each new roll follows, by its owner's id.
+func (c Correction) check(follows map[string][]merkle.Hash) error {
 	old := cmp.Or(c.Replaces, new(federation.Manifest)) // with nothing replaced, there is no roll to follow
 	excused, err := c.excused(old)
 	if err != nil {
-		return replaced, err
+		return err
 	}
 	var faults []string
 	oldRolls, followed := handedIn(old), map[merkle.Hash]bool{}
@@ -45,7 +44,7 @@ func (c Correction) check(follows map[string][]merkle.Hash) (replaced [32]byte, 
 			faults = append(faults, fmt.Sprintf("no roll keeps the cancellations of %s: it must make one with `referendum roll import --corrects`", id))
 		}
 	}
-	return old.Hash, listFaults(faults)
+	return listFaults(faults)
 }
 
 // excused returns the ids of all whom WithoutOrders names, and of all beneath them.
@@ -124,16 +123,15 @@ func checkNoneSkipped(m *federation.Manifest, rolls []*federation.Roll, dirs ...
 		if err != nil {
 			return err
 		}
+		due := l.lastCorrected(m)
 		for _, roll := range rolls {
-			follows, due := roll.Label().Follows, l.behindMissed(m, time.Now())
-			if l.knows(m.Replaces) && len(follows) > 0 { // any other is for CheckOrdersKept
-				due = []string{fmt.Sprintf("%x", m.Replaces)}
+			follows := roll.Label().Follows
+			if due == "" || l.knows(m.Replaces) && len(follows) == 0 { // the last is for CheckOrdersKept
+				continue
 			}
-			for _, vote := range due {
-				if !slices.ContainsFunc(follows, func(root merkle.Hash) bool { return l.rolls[fmt.Sprintf("%x", root[:])].manifest == vote }) {
-					return fmt.Errorf("this office set up the vote whose fingerprint starts with %.4s, but the roll of %s does not keep its cancellations.\n%s",
-						vote, roll.Label().Office, HowToCorrect)
-				}
+			if !slices.ContainsFunc(follows, func(root merkle.Hash) bool { return l.rolls[hexOf(root)].manifest == due }) {
+				return fmt.Errorf("this office set up the vote whose fingerprint starts with %.4s, but the roll of %s does not keep its cancellations.\n%s",
+					due, roll.Label().Office, HowToCorrect)
 			}
 		}
 	}

@@ -10,38 +10,13 @@ import (
 	"referendum/merkle"
 )
 
-func TestAQuestionThatHasNotClosedIsPutAgainOnlyByItsCorrection(t *testing.T) {
-	manifest := func(id, question string, replaces [32]byte) *federation.Manifest {
-		spec := federationtest.Flat(1)
-		spec.Referenda, spec.Replaces = []federation.DraftReferendum{{ID: id, Question: question}}, replaces
-		return federationtest.New(spec).Manifest
-	}
-	var none [32]byte
-	first := manifest("rail", "A railway?", none)
-	second := manifest("rail", "The railway?", first.Hash)
-	after := func(served ...*federation.Manifest) *ledger {
-		l := newLedger()
-		for _, m := range served {
-			must.Do(l.serveQuestions(m, federationtest.Opens))
-			l = must.Get(parseServed(l.encode()))
-		}
-		return l
-	}
-	for _, again := range []*federation.Manifest{manifest("RAIL", "The railway?", none), manifest("train", "A railway?", none)} {
-		wantError(t, after(first).serveQuestions(again, federationtest.Opens), "has not closed")
-		must.Do(after(first).serveQuestions(again, federationtest.Closes))
-	}
-	wantError(t, after(first, second).serveQuestions(manifest("rail", "Rails?", first.Hash), federationtest.Opens), "has not closed")
-	after(first, manifest("park", "A park?", none), second, second, manifest("rail", "Rails?", second.Hash))
-}
-
 func TestAnOfficeThatMissedACorrectionKeepsItsCancellationsAfterTheFirstClose(t *testing.T) {
 	spec := federationtest.Flat(1)
 	first := federationtest.New(spec).Manifest
 	spec.Referenda, spec.Replaces = []federation.DraftReferendum{{ID: "train", Question: "In other words?"}}, [32]byte{1}
 	l := newLedger()
 	must.Do(l.serve(first, nil))
-	if due := l.behindMissed(federationtest.New(spec).Manifest, federationtest.Closes); len(due) != 1 {
+	if due := l.lastCorrected(federationtest.New(spec).Manifest); due != hexOf(first.Hash) {
 		t.Errorf("its roll must follow %q", due)
 	}
 }
@@ -68,8 +43,8 @@ func TestACorrectionFollowsEveryRollOfTheManifestThatItReplaces(t *testing.T) {
 		"another vote's roll":    {follows{"M0": {{1}}}, []string{"TOP"}, false},
 		"a stranger is excused":  {nil, []string{"TOP", "X"}, false},
 	} {
-		replaced, err := Correction{must.Get(ReadReplaced(file)), c.without}.check(c.follows)
-		if taken := err == nil && replaced == f.Manifest.Hash; taken != c.taken {
+		err := Correction{must.Get(ReadReplaced(file)), c.without}.check(c.follows)
+		if taken := err == nil; taken != c.taken {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -105,12 +80,4 @@ func TestEachRollOfASharedBoxMustKeepItsCancellations(t *testing.T) {
 			wantError(t, err, "the roll of "+forgetful)
 		}
 	}
-}
-
-func TestAQuestionHasNotClosedWhileItsPaperPollsAreOpen(t *testing.T) {
-	l, spec := newLedger(), federationtest.Flat(1)
-	spec.Referenda = []federation.DraftReferendum{{ID: "rail", PaperCloses: federationtest.Closes.AddDate(0, 0, 1)}}
-	must.Do(l.serveQuestions(federationtest.New(spec).Manifest, federationtest.Opens))
-	spec.Referenda[0].Question = "The railway?"
-	wantError(t, l.serveQuestions(federationtest.New(spec).Manifest, federationtest.Closes), "has not closed")
 }

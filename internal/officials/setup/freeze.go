@@ -19,6 +19,7 @@ type Papers struct {
 	Entries    string   // a directory
 	Rolls      []string // each stands in for any in its office's entry; those in a shared box are needed
 	Correction Correction
+	Sequel     Sequel // for a vote that is neither a correction nor the first
 }
 
 // An Assembly is a signed manifest that is not published yet.
@@ -57,7 +58,7 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.replaces, err = papers.Correction.check(rolls.follows()); err != nil {
+	if err := papers.Correction.check(rolls.follows()); err != nil {
 		return nil, err
 	}
 	if err := papers.Correction.checkKeys(offices); err != nil {
@@ -70,6 +71,7 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 		}
 	}
 	a.WithoutOrders = papers.Correction.goesWithout(rolls.follows())
+	p.papers = papers
 	a.Manifest, err = p.freeze(offices, rolls, organiser)
 	return a, err
 }
@@ -83,6 +85,12 @@ func (p *plan) freeze(offices []federation.DraftOffice, rolls handedRolls, organ
 	}
 	draft, err := p.draft(offices)
 	if err != nil {
+		return nil, err
+	}
+	if old := p.papers.Correction.Replaces; old != nil {
+		draft.Replaces = old.Hash
+	}
+	if draft.Earlier, err = p.Earlier.lineage(draft, p.papers); err != nil {
 		return nil, err
 	}
 	if err := countCohorts(draft, rolls); err != nil {

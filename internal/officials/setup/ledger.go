@@ -1,7 +1,6 @@
 package setup
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,75 +11,123 @@ import (
 	"referendum/federation"
 )
 
-// The lines of a record. Its first version has only those of rolls.
+// The lines of a record. Its first version has only those of rolls. The second has a line for each question in place of its vote's.
 const (
-	firstServedHeader = "referendum served rolls v1\n"
-	servedHeader      = "referendum served rolls v2\n"
-	servedLine        = "%s %s %d %d\n"
-	questionLine      = "question %s %s %s %d\n"
-	replacedLine      = "replaced %s\n"
-	secretsLine       = "secrets %s %s\n"
+	servedHeader, servedVersion = "referendum served rolls v%d\n", 3
+
+	servedLine   = "%s %s %d %d\n"
+	voteLine     = "vote %s\n"
+	questionLine = "question %s %s %s %d\n"
+	replacedLine = "replaced %s\n"
+	secretsLine  = "secrets %s %s\n"
 )
 
-// A ledger is what one record says. It only ever grows.
+// A ledger is what one record says. It only ever grows. All hashes and keys are in hex.
 type ledger struct {
-	rolls     map[string]service // by root
-	questions []question
-	replaced  []string          // the manifests that a correction has taken the place of
-	secrets   map[string]string // the first manifest of each exchange key, both in hex
+	rolls    map[string]service // by root
+	votes    []string           // the manifests, from version 5, in the order in which they came
+	replaced []string           // those that a correction has taken the place of
+	secrets  map[string]string  // the first manifest of each exchange key
 }
 
 // A service is one roll in one manifest.
 type service struct {
-	root, manifest string // in hex
-	opens, closes  int64  // the first and last of the manifest's times, in seconds
-}
-
-// A question is one referendum of one manifest.
-type question struct {
-	manifest string
-	id       string // folded
-	wording  string // a hash of its district and its text
-	closes   int64
+	root, manifest string
+	opens, closes  int64 // the first and last of the manifest's times, in seconds
 }
 
 func newLedger() *ledger { return &ledger{rolls: map[string]service{}, secrets: map[string]string{}} }
 
-func (l *ledger) lines() int {
-	return len(l.rolls) + len(l.questions) + len(l.replaced) + len(l.secrets)
-}
+func (l *ledger) lines() int { return len(l.rolls) + len(l.votes) + len(l.replaced) + len(l.secrets) }
 
-// knows reports whether the ledger has the questions of a manifest.
-func (l *ledger) knows(manifest [32]byte) bool { return l.hasQuestionsOf(fmt.Sprintf("%x", manifest)) }
+func hexOf(hash [32]byte) string { return fmt.Sprintf("%x", hash) }
 
-func (l *ledger) hasQuestionsOf(hash string) bool {
-	return slices.ContainsFunc(l.questions, func(q question) bool { return q.manifest == hash })
-}
+func (l *ledger) knows(manifest [32]byte) bool { return slices.Contains(l.votes, hexOf(manifest)) }
 
 // serve adds a manifest with some of its rolls, or says why that must not be.
 func (l *ledger) serve(m *federation.Manifest, rolls namedRolls) error {
 	if err := l.serveRolls(m, rolls); err != nil {
 		return err
 	}
-	if err := l.serveQuestions(m, time.Now()); err != nil {
+	if m.Version < federation.LodgingVersion { // which cannot be withdrawn, and whose secrets were made to serve every vote
+		return nil
+	}
+	if err := l.serveSecrets(m); err != nil || l.knows(m.Hash) {
 		return err
 	}
-	return l.serveSecrets(m)
+	for _, vote := range l.corrected(m) {
+		if !slices.Contains(l.replaced, vote) {
+			l.replaced = append(l.replaced, vote)
+		}
+	}
+	l.votes = append(l.votes, hexOf(m.Hash))
+	return nil
+}
+
+// corrected returns the votes that a manifest corrects, the latest first. A manifest of version 5 names only the last of them.
+// If the ledger has missed that one, it adds its own votes since the one that first had the same secrets.
+func (l *ledger) corrected(m *federation.Manifest) (votes []string) {
+	earlier := m.Corrected()
+	for _, vote := range earlier {
+		votes = append(votes, hexOf(vote.Hash))
+	}
+	if votes == nil || len(earlier[len(earlier)-1].Questions) > 0 {
+		return votes
+	}
+	first := slices.IndexFunc(l.votes, func(vote string) bool {
+		return slices.ContainsFunc(m.Offices, func(o federation.Office) bool { return l.secrets[hexOf(o.Exchange)] == vote })
+	})
+	missed := !l.knows(earlier[len(earlier)-1].Hash)
+	for i := len(l.votes) - 1; i >= first && first >= 0; i-- {
+		if vote := l.votes[i]; vote != hexOf(m.Hash) && (missed || slices.Contains(l.replaced, vote)) {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}
+
+// lastCorrected returns the latest vote of the ledger that a manifest corrects, or nothing.
+func (l *ledger) lastCorrected(m *federation.Manifest) string {
+	for _, vote := range l.corrected(m) {
+		if slices.Contains(l.votes, vote) {
+			return vote
+		}
+	}
+	return ""
+}
+
+// HowToCorrect ends the refusal of a manifest that should have replaced another.
+const HowToCorrect = "A correction must keep that vote's cancellations. Its officials run `referendum withdraw`, every town and village " +
+	"`referendum roll import --corrects`, and the organiser `referendum manifest freeze --replaces`"
+
+var errOmitsLast = errors.New("this manifest neither follows nor corrects the last vote")
+
+// checkLineage refuses a new manifest that passes over a vote of the ledger. One that names a vote which the ledger has missed may be true.
+func (l *ledger) checkLineage(m *federation.Manifest) error {
+	if len(l.votes) == 0 || l.knows(m.Hash) || m.Version < federation.LineageVersion {
+		return nil
+	}
+	corrected, last := l.lastCorrected(m), l.votes[len(l.votes)-1]
+	switch {
+	case slices.Contains(l.replaced, corrected):
+		return fmt.Errorf("the vote whose fingerprint starts with %.4s has been corrected already: --replaces must name its latest correction", corrected)
+	case len(m.Earlier) == 0, l.knows(m.Follows()) && hexOf(m.Follows()) != last:
+		return fmt.Errorf("%w, whose fingerprint starts with %.4s.\n"+
+			"For the next vote, the organiser gives that one's archive or manifest to `referendum manifest freeze --follows`.\n%s", errOmitsLast, last, HowToCorrect)
+	}
+	return nil
 }
 
 // serveSecrets refuses an office's secrets for a second vote, since they could then not be destroyed after
 // the first. The exchange key stands for them. A correction keeps them, and they are destroyed after that.
 func (l *ledger) serveSecrets(m *federation.Manifest) error {
-	if m.Version < federation.LodgingVersion { // whose secrets were made to serve every vote
-		return nil
-	}
 	var faults []string
-	this := fmt.Sprintf("%x", m.Hash)
+	this, corrected := hexOf(m.Hash), l.corrected(m)
 	for i := range m.Offices {
-		key := fmt.Sprintf("%x", m.Offices[i].Exchange)
+		key := hexOf(m.Offices[i].Exchange)
 		if first, used := l.secrets[key]; !used {
 			l.secrets[key] = this
-		} else if first != this && !l.mayCorrect(m, first) {
+		} else if first != this && !slices.Contains(corrected, first) {
 			faults = append(faults, fmt.Sprintf("%s: its secrets belong to the vote whose fingerprint starts with %.4s", m.Offices[i].ID, first))
 		}
 	}
@@ -88,13 +135,6 @@ func (l *ledger) serveSecrets(m *federation.Manifest) error {
 		return fmt.Errorf("%w\nSecrets serve one vote, so that they can be destroyed after it. Each of these offices runs `referendum secrets renew`, and sends in its new entry", err)
 	}
 	return nil
-}
-
-// mayCorrect reports whether a manifest can be a correction of an earlier one, perhaps through others.
-// A ledger that has missed one of a row of corrections cannot tell, but the organiser's has them all.
-func (l *ledger) mayCorrect(m *federation.Manifest, earlier string) bool {
-	isOrHides := func(replaced string) bool { return replaced == earlier || !l.hasQuestionsOf(replaced) }
-	return m.Replaces != [32]byte{} && slices.ContainsFunc(l.replaced, isOrHides)
 }
 
 // serveRolls adds the rolls that are new, and refuses those of another manifest.
@@ -120,87 +160,14 @@ func (l *ledger) serveRolls(m *federation.Manifest, rolls namedRolls) error {
 	return nil
 }
 
-// isSameAs goes by the id or the text, since a correction may change either.
-func (q question) isSameAs(other question) bool {
-	return q.id == other.id || q.wording == other.wording
-}
-
-// PutsAgain reports whether a manifest has one of the questions of an earlier one.
-func PutsAgain(m, earlier *federation.Manifest, referendum int) bool {
-	return slices.ContainsFunc(questionsOf(m), questionOf(earlier, &earlier.Referenda[referendum]).isSameAs)
-}
-
-// HowToCorrect ends the refusal of a manifest that should have replaced another.
-const HowToCorrect = "A correction must keep that vote's cancellations. Its officials run `referendum withdraw`, every town and village " +
-	"`referendum roll import --corrects`, and the organiser `referendum manifest freeze --replaces`"
-
-// serveQuestions refuses a manifest that puts a question again before it has closed, unless it says that it is a correction.
-func (l *ledger) serveQuestions(m *federation.Manifest, now time.Time) error {
-	if l.knows(m.Hash) {
-		return nil
-	}
-	if m.Replaces != [32]byte{} {
-		l.replaced = append(append(l.replaced, l.behindMissed(m, now)...), fmt.Sprintf("%x", m.Replaces))
-	}
-	asked := questionsOf(m)
-	for _, earlier := range l.questions {
-		if earlier.closes <= now.Unix() || slices.Contains(l.replaced, earlier.manifest) {
-			continue
-		}
-		same := slices.IndexFunc(asked, earlier.isSameAs)
-		if same >= 0 {
-			return fmt.Errorf("%s has the id or the text of a question that has not closed, in the manifest whose fingerprint starts with %.4s.\n%s",
-				m.Referenda[same].ID, earlier.manifest, HowToCorrect)
-		}
-	}
-	if m.Version >= federation.LodgingVersion { // an older one cannot be withdrawn
-		l.questions = append(l.questions, asked...)
-	}
-	return nil
-}
-
-// behindMissed returns the votes that a new manifest follows, if it corrects one which the ledger has missed. Those are the
-// vote that first had its secrets, and any whose question it puts again, unless that has closed and came before the secrets.
-func (l *ledger) behindMissed(m *federation.Manifest, now time.Time) (votes []string) {
-	if m.Replaces == [32]byte{} || l.knows(m.Replaces) || l.knows(m.Hash) {
-		return nil
-	}
-	firsts := map[string]bool{}
-	for i := range m.Offices {
-		firsts[l.secrets[fmt.Sprintf("%x", m.Offices[i].Exchange)]] = true
-	}
-	asked, hadSecrets := questionsOf(m), false
-	for _, earlier := range l.questions {
-		hadSecrets = hadSecrets || firsts[earlier.manifest]
-		isPutAgain := (hadSecrets || earlier.closes > now.Unix()) && slices.ContainsFunc(asked, earlier.isSameAs)
-		if (firsts[earlier.manifest] || isPutAgain) && !slices.Contains(l.replaced, earlier.manifest) {
-			votes = append(votes, earlier.manifest)
-		}
-	}
-	return slices.Compact(votes)
-}
-
-func questionsOf(m *federation.Manifest) (questions []question) {
-	for _, ref := range m.Questions() {
-		questions = append(questions, questionOf(m, &ref))
-	}
-	return questions
-}
-
-func questionOf(m *federation.Manifest, ref *federation.Referendum) question {
-	wording := sha256.Sum256([]byte(m.Offices[ref.District].ID + " " + ref.Question))
-	closes := max(ref.Closes.Unix(), ref.PaperCloses.Unix())
-	return question{fmt.Sprintf("%x", m.Hash), federation.FoldID(ref.ID), fmt.Sprintf("%x", wording), closes}
-}
-
 func (l *ledger) encode() []byte {
-	text := []byte(servedHeader)
+	text := fmt.Appendf(nil, servedHeader, servedVersion)
 	for _, root := range slices.Sorted(maps.Keys(l.rolls)) {
 		s := l.rolls[root]
 		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes)
 	}
-	for _, q := range l.questions {
-		text = fmt.Appendf(text, questionLine, q.manifest, q.id, q.wording, q.closes)
+	for _, manifest := range l.votes {
+		text = fmt.Appendf(text, voteLine, manifest)
 	}
 	for _, manifest := range l.replaced {
 		text = fmt.Appendf(text, replacedLine, manifest)
@@ -212,9 +179,9 @@ func (l *ledger) encode() []byte {
 }
 
 func parseServed(file []byte) (*ledger, error) {
-	lines, found := strings.CutPrefix(string(file), servedHeader)
-	if !found {
-		lines, found = strings.CutPrefix(string(file), firstServedHeader)
+	lines, found := string(file), false
+	for version := 1; version <= servedVersion && !found; version++ {
+		lines, found = strings.CutPrefix(lines, fmt.Sprintf(servedHeader, version))
 	}
 	if !found {
 		return nil, errors.New("this is not a record of served rolls")
@@ -235,10 +202,16 @@ func (l *ledger) addLine(line string) (err error) {
 		return err
 	}
 	switch kind {
-	case "question":
-		var q question
-		_, err = fmt.Sscanf(line, questionLine, &q.manifest, &q.id, &q.wording, &q.closes)
-		l.questions = append(l.questions, q)
+	case "vote", "question":
+		var manifest string
+		if kind == "vote" {
+			_, err = fmt.Sscanf(line, voteLine, &manifest)
+		} else {
+			_, err = fmt.Sscanf(line, questionLine, &manifest, new(string), new(string), new(int64))
+		}
+		if !slices.Contains(l.votes, manifest) {
+			l.votes = append(l.votes, manifest)
+		}
 	case "replaced":
 		var manifest string
 		_, err = fmt.Sscanf(line, replacedLine, &manifest)

@@ -31,21 +31,27 @@ const (
 // namedRolls are the roots of rolls, with what a refusal calls each.
 type namedRolls = map[merkle.Hash]string
 
-// NoteFrozen refuses a manifest with a roll that this organiser has frozen in another, and otherwise records its rolls.
+// NoteFrozen refuses a manifest that this organiser's record speaks against, and otherwise adds it there.
 func (a *Assembly) NoteFrozen(organiserKeyFile string) error {
-	if err := noteServed(organiserKeyFile, a.Manifest, a.rolls); err != nil {
+	if err := a.CheckUnserved(organiserKeyFile); err != nil {
 		return err
 	}
-	if err := a.keepCopy(organiserKeyFile); !unwritable(err) { // the same manifest can be frozen again from a read-only medium
-		return err
-	}
-	return nil
+	return noteServed(organiserKeyFile, a.Manifest, a.rolls)
 }
 
 // CheckUnserved is NoteFrozen that records nothing.
 func (a *Assembly) CheckUnserved(organiserKeyFile string) error {
-	_, _, err := tryServed(organiserKeyFile, a.Manifest, a.rolls)
-	return err
+	return checkRecord(organiserKeyFile, a.Manifest, a.rolls)
+}
+
+// checkRecord holds a manifest's rolls, secrets and lineage against the record of an organiser or an office.
+func checkRecord(beside string, m *federation.Manifest, rolls namedRolls) error {
+	l, err := readRecord(servedPath(beside))
+	if err != nil {
+		return err
+	}
+	_, _, err = tryServed(beside, m, rolls)
+	return errors.Join(err, l.checkLineage(m))
 }
 
 // NoteServing comes before an office's replicas are made. It refuses a manifest with a roll that has served

@@ -28,6 +28,7 @@ func twoManifests(later time.Duration) (first, second *federationtest.Federation
 	for i := range second.Manifest.Offices {
 		second.Manifest.Offices[i].Exchange[0]++
 	}
+	second.Manifest.Earlier = []federation.EarlierVote{{Hash: first.Manifest.Hash}}
 	return first, second
 }
 
@@ -203,8 +204,9 @@ func TestAnOfficeWithReadOnlyKeysRecordsBesideTheManifest(t *testing.T) {
 }
 
 func FuzzParseServed(f *testing.F) {
-	f.Add(firstServedHeader + "0a 0b 1 2\n")
-	f.Add(servedHeader + "0a 0b 1 2\nquestion 0b RAIL 0c 2\nreplaced 0d\n")
+	f.Add("referendum served rolls v1\n0a 0b 1 2\n")
+	f.Add("referendum served rolls v3\nvote 0b\nsecrets 0e 0b\n")
+	f.Add("referendum served rolls v2\n0a 0b 1 2\nquestion 0b RAIL 0c 2\nreplaced 0d\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		l, err := parseServed([]byte(text))
 		if err != nil {

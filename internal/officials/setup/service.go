@@ -1,6 +1,8 @@
 package setup
 
 import (
+	"errors"
+	"fmt"
 	"path/filepath"
 
 	"referendum/federation"
@@ -31,6 +33,8 @@ type Service struct {
 	SecretsDir, ManifestDir string
 	// WithoutOrders takes a corrected manifest although the rolls have kept no cancellation. The caller has made sure that there was none.
 	WithoutOrders bool
+	// Unrelated takes a manifest that does not name the last vote in the records, since that was another federation's.
+	Unrelated bool
 }
 
 // Begin comes before the office's replicas are made. It refuses rolls and secrets that
@@ -53,6 +57,15 @@ func (s Service) Begin() error {
 	}
 	if err := checkNoneSkipped(s.Manifest, s.Rolls, s.SecretsDir, s.ManifestDir); err != nil {
 		return err
+	}
+	for _, dir := range []string{s.SecretsDir, s.ManifestDir} {
+		switch err := checkRecord(filepath.Join(dir, officeRecord), s.Manifest, rollsOf(s.Manifest)); {
+		case errors.Is(err, errOmitsLast) && s.Unrelated: // NoteServing still checks the rolls and the secrets
+		case errors.Is(err, errOmitsLast):
+			return fmt.Errorf("%w.\nOnly if that vote was another federation's, give `referendum init --unrelated`", err)
+		case err != nil:
+			return err
+		}
 	}
 	files := map[merkle.Hash]string{}
 	for i, roll := range s.Rolls {

@@ -54,7 +54,7 @@ func CheckReplaced(ctx context.Context, m *federation.Manifest, corrected []audi
 		old := vote.Manifest()
 		if then := counterpart(old, &m.Offices[office]); then >= 0 {
 			standing := slices.DeleteFunc(concerning(old, then), func(referendum int) bool {
-				return slices.ContainsFunc(later, func(m *federation.Manifest) bool { return setup.PutsAgain(m, old, referendum) })
+				return slices.ContainsFunc(later, func(m *federation.Manifest) bool { return putsAgain(m, old, &old.Referenda[referendum]) })
 			})
 			givenUp := slices.DeleteFunc(slices.Clone(standing), func(referendum int) bool { return !slices.Contains(abandoned, old.Referenda[referendum].ID) })
 			if _, err := checkTotals(ctx, vote, then, slices.Clone(standing), givenUp, now); err != nil {
@@ -69,6 +69,18 @@ func CheckReplaced(ctx context.Context, m *federation.Manifest, corrected []audi
 		later = append(later, old)
 	}
 	return nil
+}
+
+// putsAgain reports whether a correction repeats a question of an earlier vote. One of version 5 does not say, so there its id or its text decides.
+func putsAgain(m, old *federation.Manifest, q *federation.Referendum) bool {
+	if m.Version < federation.LineageVersion {
+		return slices.ContainsFunc(m.Questions(), func(again federation.Referendum) bool {
+			return federation.FoldID(again.ID) == federation.FoldID(q.ID) || again.Question == q.Question && m.Offices[again.District].ID == old.Offices[q.District].ID
+		})
+	}
+	return slices.ContainsFunc(m.Earlier, func(vote federation.EarlierVote) bool {
+		return vote.Hash == old.Hash && slices.ContainsFunc(vote.Questions, func(e federation.EarlierQuestion) bool { return e.ID == q.ID && e.Fate == federation.Repeated })
+	})
 }
 
 // checkOldReplicas is [CheckCurrent] for some referenda of a corrected vote, whose offices run no more.

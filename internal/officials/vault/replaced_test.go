@@ -26,8 +26,10 @@ func TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal(t *testing.T) {
 	spec.Referenda = []federation.DraftReferendum{{ID: "federal", Question: "A railway?"}, {ID: "local", Question: "A park?", District: "M1"}}
 	first := federationtest.New(spec)
 	spec.Referenda, spec.Replaces = spec.Referenda[:1], first.Manifest.Hash
+	repeated := federation.EarlierQuestion{ID: "federal", Fate: federation.Repeated, As: "federal"}
+	spec.Earlier = []federation.EarlierVote{{Hash: spec.Replaces, Questions: []federation.EarlierQuestion{repeated, {ID: "local", Fate: federation.Finished}}}}
 	second := federationtest.New(spec).Manifest
-	spec.Replaces = second.Hash
+	spec.Replaces, spec.Earlier = second.Hash, []federation.EarlierVote{{Hash: second.Hash, Questions: []federation.EarlierQuestion{repeated}}, spec.Earlier[0]}
 	third, n := federationtest.New(spec).Manifest, publictest.Start(t, first)
 	third.Offices[0].ID, third.Offices[0].Exchange = "RENAMED", first.Manifest.Offices[0].Exchange
 	expect := func(want string, afterStop time.Duration, abandoned []string, earlier ...audit.Source) {

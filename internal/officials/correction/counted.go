@@ -1,0 +1,51 @@
+package correction
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/internal/officials/clerk"
+)
+
+// Counted returns the ids of a vote's questions that have a total, and that no town has withdrawn. The next vote may take those
+// for finished. If the source is the offices themselves, ask gives their statuses, which show a withdrawal after the seal too.
+func Counted(ctx context.Context, source api.Source, ask api.Ask) map[string]bool {
+	m, counted := source.Manifest(), map[string]bool{}
+	var questions, towns []int
+	for referendum := range m.Questions() {
+		questions = append(questions, referendum)
+	}
+	for i, read := range clerk.ToEach(remote.WithoutPatience(ctx), questions, lostWait, func(ctx context.Context, referendum int) error {
+		return source.Read(ctx, m.Referenda[referendum].District, func(r api.Reader) error {
+			seal, err := r.Seal(referendum)
+			if err == nil && seal.Withdrawn > 0 {
+				return errors.New("it was withdrawn")
+			}
+			return err
+		})
+	}) {
+		counted[m.Referenda[questions[i]].ID] = read.Err == nil
+	}
+	for office := range m.Offices {
+		if ask != nil && m.Offices[office].Municipal() {
+			towns = append(towns, office)
+		}
+	}
+	for _, replicas := range statuses(ctx, m, ask, towns) {
+		for id := range counted {
+			counted[id] = counted[id] && !saysWithdrawn(replicas, id)
+		}
+	}
+	return counted
+}
+
+// saysWithdrawn reports whether any of some replicas has a question as withdrawn, online or on paper.
+func saysWithdrawn(heard []api.Status, id string) bool {
+	return slices.ContainsFunc(heard, func(s api.Status) bool {
+		r := s.Referendum(id)
+		return r != nil && (r.Withdrawn || r.PaperWithdrawn)
+	})
+}

@@ -1,0 +1,48 @@
+package correction
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/officials/clerk"
+	"referendum/internal/server/public/publictest"
+	"referendum/record"
+)
+
+func TestOnlyASealedQuestionThatNobodyWithdrewIsCounted(t *testing.T) {
+	spec := federationtest.Flat(40, 40)
+	spec.Referenda = []federation.DraftReferendum{{ID: "sealed", District: "M0"}, {ID: "open", District: "M1"}}
+	f := federationtest.New(spec)
+	n, box := publictest.Start(t, f), record.NewBox(f.Manifest, 0, 0)
+	box.Close(federationtest.Closes, true)
+	n.SealLog(box.Seal())
+	for said, want := range map[*api.ReferendumStatus]bool{{ID: "sealed"}: true, {ID: "sealed", Withdrawn: true}: false, {ID: "sealed", PaperWithdrawn: true}: false} {
+		ask := func(_ context.Context, id federation.ReplicaID) (api.Status, error) {
+			if id.Office != 0 {
+				return api.Status{}, api.ErrUnreachable
+			}
+			return api.Status{Referenda: []api.ReferendumStatus{*said}}, nil
+		}
+		if counted := Counted(t.Context(), n.Client(), ask); counted["sealed"] != want || counted["open"] {
+			t.Errorf("after %+v: %v", *said, counted)
+		}
+	}
+	if n.StopOffice(0); Counted(t.Context(), n.Client(), nil)["sealed"] {
+		t.Error("silence passes for a total")
+	}
+}
+
+func TestAWithdrawalDuringAnExtensionIsAwaitedAbove(t *testing.T) {
+	spec, closes := federationtest.Flat(1, 1, 1), time.Now().Add(-time.Hour)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: closes.Add(-time.Hour), Closes: closes}}
+	ask := func(_ context.Context, id federation.ReplicaID) (api.Status, error) {
+		return api.Status{Referenda: []api.ReferendumStatus{{ID: "rail", Withdrawn: id.Office == 0}}}, nil
+	}
+	if above := AwaitAbove(t.Context(), federationtest.New(spec).Manifest, ask, []clerk.Delivery{{}}, time.Millisecond); len(above) != 1 || above[0].Err == nil {
+		t.Errorf("got %+v", above)
+	}
+}

@@ -1,0 +1,35 @@
+# Declaring what a vote follows or corrects
+
+**Problem.** A correction must keep the cancellations and paper ballots of the vote that it replaces. Up to 0.10.0 the programs guessed whether a manifest was one: from a question's id or text, from closing times, from shared addresses, and by asking the towns of every manifest whose copy lay beside the organiser's key. The poll book guessed in the same way which question was which. Two faults had no fix under that design:
+
+- A postponed correction in other words passed for the next vote, so the dead and paper voters got letters.
+- A question that got new words and another's id gave a resident its ballot twice.
+
+## The rule
+
+A manifest lists the vote that it follows, or all that it corrects, and the fate of each of their questions. A record of the organiser or an office refuses a manifest that passes over its last vote. A poll book names each ballot that a resident has had by its manifest and its id there, and the new manifest says which question repeats that.
+
+| Choice | Other options, and why they lost |
+| --- | --- |
+| A correction lists **every** vote before it | The first draft listed only the last, and each import translated the poll book by one step. That fails for a town which missed a correction, and for a question that one correction drops and the next brings back |
+| The plan's table is named after the earlier vote's fingerprint | A plain table `[earlier]`, or a field `repeats` in each question, stays in the plan. A swap of two ids would then be declared again by the second correction, falsely |
+| An unchanged question needs no line, nor does a single reworded one that keeps its id when none is added or dropped | A line for each would break the most common correction, a misprint, and a federation can have hundreds of local questions. In these two cases only one pairing exists. `freeze` prints and signs each fate in any case |
+| `--follows` takes a question for finished if its district has sealed it and no town has withdrawn it | Demanding a certificate would bar a next vote that is frozen early. Taking the option alone for the statement would let a withdrawn vote pass with one slip. So any other question needs a line in the plan |
+| A record that has missed the named vote accepts the manifest | An office need not take part in every vote |
+| `init --unrelated`, off by default | A town may renew the secrets of a local vote for a federal one. Its refusal would come after the freeze, and cost every town a new roll. Comparing the top offices' ids would have been one more guess |
+
+## What stays
+
+- **The records of rolls and secrets.** No manifest can show that a roll has served another.
+- **`replicas.served`.** It checks an office's word that it never ran, which no declaration replaces. Without it the last part of `TestAFalseWithoutOrdersGivesTheDeadNoLetter` has no guard.
+- **Two readings by id and text, for corrections of version 5 only:** `clerk.owedUnderVersion5` and `vault.putsAgain`. Such a vote may be running during the upgrade.
+
+## Costs and limits
+
+- The next vote needs `--follows`. With the old replicas stopped, a finished vote and a withdrawn one look the same, so no default is safe.
+- Each earlier question adds 9 bytes and its two ids to the manifest, and to each voter's part of it.
+- An organiser who signs a false fate is believed. So is a "first" vote if the organiser's record and all the offices' are lost.
+- A correction of version 5 does not say what it dropped. A question that it dropped, and that a later correction brings back, counts as new.
+- If a town's poll book names a vote whose questions the manifest does not list, its paper voters get no further ballot. That takes a town which missed a correction of version 5.
+
+**Tests.** `TestACorrectionDoesNotPassForANewVote` on real processes, `correction.TestARewordedAndRenumberedQuestionGivesNoSecondBallot`, and those in `setup/lineage_test.go`.
