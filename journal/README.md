@@ -152,5 +152,8 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [honest-rehearsal](honest-rehearsal.md) | A rehearsal that can fail | Current |
 | [earlier-figures](earlier-figures.md) | What the first version, 0.7.0 and an early 0.9.0 measured | Superseded by [performance.md](../docs/performance.md) |
 | [baseline](baseline.md) | The commits that releases are timed against | Current |
+| [piles](piles.md) | Telling a card that is read again from its copy | Current |
+| [lineage](lineage.md) | Declaring what a vote follows or corrects | Current |
+| [one-resident](one-resident.md) | Knowing one resident in two lists, or in two spellings | Current |
 | [structure](structure.md) | What became of the ten changes that a review asked for | Current |
 | [ci](ci.md) | Steps side by side, and every failure in one run | Current |

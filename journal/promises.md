@@ -1046,3 +1046,10 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | --- | --- | --- | --- |
 | `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` | The same test, against the layouts of 0.10.0 in place of 0.9.0's | 0.10.0 is now the last release. The stored votes of all releases are still opened by other tests | not yet |
 | `TestWalletsOfEveryVersionOpenWhole` | The same test, with a writer of its own for versions 6 to 8 | It made a wallet of version 6 by relabelling the present one, whose tokens now have one more field. It now covers versions 7 and 8 too | not yet |
+| `clerk.TestNoSecondCardBeginsAReusedTray`, `clerk.TestADeskThatTookATrayOverDisownsNoneOfItsCards` | `clerk.TestOnlyACardInDoubtIsSentUnderItsOldPile`, `clerk.TestAListGrowsOnlyWithAllItsCards` | The notes of named trays are gone. The first test's demand is now made on real replicas, by the next row's | not yet |
+| `TestATraysNameServesNoOtherPile`, `TestAListIsTheSameTrayWhicheverBooksAreGiven` | The same tests | Under a reused name a second card must now be refused, and the new cards accepted. A finished scan no longer repeats. A list grows, or loses a stray card, only under its printed name | not yet |
+| `setup.TestAQuestionThatHasNotClosedIsPutAgainOnlyByItsCorrection`, `setup.TestAQuestionHasNotClosedWhileItsPaperPollsAreOpen` | `setup.TestARecordRefusesAManifestThatPassesOverItsLastVote` | A record now refuses every manifest that passes over its last vote, whatever its words and dates | not yet |
+| The five tests of `correction.CheckSeparate`, among them the marked `TestNoPostponedCorrectionInOtherWordsPassesForTheNextVote` | `correction.TestOnlyASealedQuestionThatNobodyWithdrewIsCounted`, `setup.TestTheNextVoteTakesOnlyACountedQuestionForFinished`, `TestACorrectionDoesNotPassForANewVote` | That function is gone. An open, extended, withdrawn or silent question now needs a line in the plan. A clash of addresses is no longer refused by itself | not yet |
+| `correction.TestARewordedAndRenumberedQuestionGivesNoSecondBallot`, three tests in `correction/fates_test.go`, `vault.TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal` | The same tests | Their corrections now declare the fates. They ask which ballots are owed, and no longer compare the poll book's words | not yet |
+| `TestGuides`, `TestACorrectionGivesTheDeadNoLetter`, `setup.TestAnOfficeThatMissedACorrectionKeepsItsCancellationsAfterTheFirstClose`, the tests in `setup/served_test.go` | The same tests | The next vote names the last one, and the refusal has other words | not yet |
+| `clerk.TestAResidentWhomAnotherTownLeftOutIsAdmitted`, which was marked | The test of that name in `cmd/referendum` | The old one demanded that a town admit her without any word from the other, which would also admit everybody on that town's roll. The new one admits her by signed orders on real processes, with no edit by hand, and refuses one who had moved away | not yet |

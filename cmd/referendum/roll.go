@@ -25,8 +25,9 @@ import (
 )
 
 type rollCmd struct {
-	Check  rollCheckCmd  `cmd:"" help:"Check a list of residents, and print its count and fingerprint."`
-	Import rollImportCmd `cmd:"" help:"Draw one office's credentials from a list of residents."`
+	Check   rollCheckCmd   `cmd:"" help:"Check a list of residents, and print its count and fingerprint."`
+	Import  rollImportCmd  `cmd:"" help:"Draw one office's credentials from a list of residents."`
+	Compare rollCompareCmd `cmd:"" help:"If towns have separate lists: find the residents who are on another town's roll too."`
 }
 
 // residentsFile is the list that both commands read.
@@ -286,6 +287,9 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	fmt.Fprintf(stdout, "%s is secret: their credentials, for `referendum letters print`.\n", filepath.Join(c.Out, residents.LettersName))
 	fmt.Fprintf(stdout, "%s is confidential: whose each key is, for the clerks.\n", filepath.Join(c.Out, residents.PollbookName))
 	fmt.Fprintf(stdout, "%s is confidential: the same without the cards' numbers, for the desks that scan them.\n", filepath.Join(c.Out, residents.DeskbookName))
+	if len(summary.Offices) == 0 {
+		fmt.Fprintf(stdout, "%s is confidential: exchange it with the other towns, for `referendum roll compare`, since this list has none of their residents.\n", filepath.Join(c.Out, residents.EnrolledName))
+	}
 	if summary.Reserve > 0 {
 		fmt.Fprintf(stdout, "%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), summary.Reserve)
 	}

@@ -1,6 +1,6 @@
 # A resident whom another town has left out is refused
 
-**Found by** a model that had not written the code. It is open, as *left-out-resident-is-refused*.
+**Found by** a model that had not written the code. It was open in 0.10.0, as *left-out-resident-is-refused*, and [has been fixed](../one-resident.md).
 
 **How it shows.** `admit --new` refuses her, since the list has her at another town. That has no letter to cancel, so a clerk must ask it, and delete a row of `elsewhere.csv`.
 

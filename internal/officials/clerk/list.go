@@ -71,7 +71,7 @@ func (l *List) Rows(book *PollBook) (rows []Row, notes []string, _ error) {
 	for _, line := range l.lines {
 		row, err := book.Find(line.Cells[0])
 		name, _ := line.Under("name")
-		match := compareNames(name, row.Name)
+		match := residents.CompareNames(name, row.Name)
 		inner := slices.IndexFunc(line.Inner, func(id string) bool {
 			_, err := book.Find(id)
 			return err == nil
@@ -87,7 +87,7 @@ func (l *List) Rows(book *PollBook) (rows []Row, notes []string, _ error) {
 		case err != nil:
 		case first[row.ID] != 0:
 			err = fmt.Errorf("the id %q is also on line %d", row.ID, first[row.ID])
-		case name != "" && match == otherName,
+		case name != "" && match == residents.OtherName,
 			bookOf(line) != "" && !strings.EqualFold(spreadsheet.Plain(name), row.Name): // at another desk, the path may be another place's
 			err = fmt.Errorf("the id %q is that of %q in the poll book, and not of %q", row.ID, row.Name, name)
 		case longer[row.ID] != "" && !strings.EqualFold(spreadsheet.Plain(name), row.Name):
@@ -97,7 +97,7 @@ func (l *List) Rows(book *PollBook) (rows []Row, notes []string, _ error) {
 			faults = append(faults, fmt.Errorf("%s: line %d: %w", l.path, line.Number, err))
 			continue
 		}
-		if match == partOfName {
+		if match == residents.PartOfName {
 			notes = append(notes, fmt.Sprintf("Line %d of %s has %q, which is taken as short for %q.", line.Number, l.path, name, row.Name))
 		}
 		first[row.ID], rows = line.Number, append(rows, row)

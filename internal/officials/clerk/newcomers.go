@@ -52,26 +52,27 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 
 // CheckOnNoRoll refuses a resident who may have a vote at another place.
 func (b *PollBook) CheckOnNoRoll(m *federation.Manifest, newcomer Row) error {
-	if err := b.checkNoPaperElsewhere(newcomer); err != nil {
+	if err := b.checkLeftOut(newcomer); err != nil {
 		return err
 	}
-	place, row, err := residents.EnrolledElsewhere(m, filepath.Dir(b.path), residents.Person{ID: newcomer.ID, Name: newcomer.Name})
+	place, err := residents.EnrolledElsewhere(m, filepath.Dir(b.path), residents.Person{ID: newcomer.ID, Name: newcomer.Name})
 	if place != "" {
 		return fmt.Errorf("the list of residents had the id %s at %s: have that give `cancel --cause moved`, and admit the resident with --moved. "+
-			"If it says that the resident has neither a letter nor a paper ballot, delete the row %s from %s", newcomer.ID, place, row, residents.ElsewhereName)
+			"If a correction has left the resident off its roll, it gives `admit --new` first", newcomer.ID, place)
 	}
 	return err
 }
 
-// checkNoPaperElsewhere refuses a resident whom a correction has left off this roll, since another has them on paper.
-func (b *PollBook) checkNoPaperElsewhere(newcomer Row) error {
+// checkLeftOut refuses a resident whom a correction has left off this roll, since another office has them.
+func (b *PollBook) checkLeftOut(newcomer Row) error {
 	leftOut, err := residents.ReadLeftOut(filepath.Dir(b.path))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	why := map[residents.Fate]string{residents.PaperElsewhere: "has a paper ballot of", residents.MovedAway: "has moved to"}
 	for person, fate := range leftOut {
-		if fate == residents.PaperElsewhere && newcomer.isOf(person.ID, person.Name) {
-			return fmt.Errorf("resident %v has a paper ballot of another office: have that give `cancel --cause moved`, and admit the resident with --moved", person)
+		if why[fate] != "" && newcomer.isOf(person.ID, person.Name) {
+			return fmt.Errorf("resident %v %s another office: have that give `cancel --cause moved`, and admit the resident with --moved", person, why[fate])
 		}
 	}
 	return err
@@ -79,7 +80,7 @@ func (b *PollBook) checkNoPaperElsewhere(newcomer Row) error {
 
 // isOf reports whether a row is of some resident, who may have been typed otherwise.
 func (r Row) isOf(id, name string) bool {
-	return unspaced(id) == unspaced(r.ID) || residents.Loosely(id) == residents.Loosely(r.ID) && compareNames(r.Name, name) != otherName
+	return unspaced(id) == unspaced(r.ID) || residents.Person{ID: id, Name: name}.Is(residents.Person{ID: r.ID, Name: r.Name})
 }
 
 // Sender stands for a newcomer in an admission, so that the office confirms a spare for the same resident at any desk, and for no other.

@@ -55,17 +55,16 @@ func TestAResidentWithAnotherTownsPaperBallotIsNoNewcomer(t *testing.T) {
 	must.Do(book.CheckOnNoRoll(twoTowns.Manifest, Row{ID: "3", Name: "Cy"}))
 }
 
-func TestAResidentWhomAnotherTownLeftOutIsAdmitted(t *testing.T) {
-	known.Bug(t, "left-out-resident-is-refused", "delete the row")
-	const everyone = "id,name,office\n1,Ada,A\n2,Ben,B\n3,Cy,B\n"
-	dir, ben := filepath.Join(t.TempDir(), "voters"), residents.Person{ID: "2", Name: "Ben"}
-	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader(everyone), Office: "A"}, 1, dir))
-	other := residents.List{Reader: strings.NewReader(everyone), Office: "B"}
-	other.Earlier = residents.Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[residents.Person]residents.Fate{
-		{ID: "3", Name: "Cy"}: residents.KeepsLetter, ben: residents.LeftOut,
-	}}
-	must.Get(residents.Import(t.Context(), other, 1, dir+"-of-B"))
-	if err := must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, Row{ID: ben.ID, Name: ben.Name}); err != nil {
-		t.Error(err)
+func TestNoResidentOfAComparedRollIsAdmittedAsANewcomer(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "voters")
+	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n1,Ada\n"), Office: "A"}, 1, dir))
+	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n2,Ben\n"), Office: "B"}, 1, dir+"-of-B"))
+	for _, other := range []string{dir + "-of-B", dir} { // the second keeps what the first has brought
+		must.Get(residents.Compare(dir, nil, []string{filepath.Join(other, residents.EnrolledName)}))
 	}
+	book := must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName)))
+	if book.CheckOnNoRoll(twoTowns.Manifest, Row{ID: "002", Name: "Ben"}) == nil {
+		t.Error("a resident of B gets a second letter")
+	}
+	must.Do(book.CheckOnNoRoll(twoTowns.Manifest, Row{ID: "2", Name: "Cy"}))
 }

@@ -52,20 +52,21 @@ func Recall(ctx context.Context, offices Offices, dirs []string) (residents.Earl
 		return earlier, fmt.Errorf("a roll can follow at most %d others", federation.MaxFollowed)
 	}
 	t := &tracer{Offices: offices, heard: map[int]*letters{}}
+	gone := map[residents.Person]residents.Fate{} // of those who have moved away
 	for _, dir := range dirs {
-		if err := recall(ctx, t, dir, &earlier); err != nil {
+		if err := recall(ctx, t, dir, &earlier, gone); err != nil {
 			return earlier, fmt.Errorf("%s: %w", dir, err)
 		}
 	}
 	for person := range earlier.MovedTo {
 		if _, admitted := earlier.Fates[person]; !admitted { // on another of these rolls, which are being merged
-			earlier.Fates[person] = residents.LeftOut
+			earlier.Fates[person] = max(residents.LeftOut, gone[person])
 		}
 	}
 	return earlier, nil
 }
 
-func recall(ctx context.Context, offices *tracer, dir string, earlier *residents.Earlier) error {
+func recall(ctx context.Context, offices *tracer, dir string, earlier *residents.Earlier, gone map[residents.Person]residents.Fate) error {
 	roll, book, err := readVoters(dir)
 	if err != nil {
 		return err
@@ -90,8 +91,10 @@ func recall(ctx context.Context, offices *tracer, dir string, earlier *residents
 	for _, row := range book {
 		person := residents.Person{ID: row.ID, Name: row.Name}
 		fate, err := offices.fateOf(ctx, office, row.Key)
-		if _, left := offices.lettersOf(ctx, office).moves[row.Key]; !left || fate != residents.LeftOut {
+		if move, left := offices.lettersOf(ctx, office).moves[row.Key]; !left || fate != residents.LeftOut {
 			earlier.Fates[person] = max(earlier.Fates[person], fate)
+		} else if there := offices.lettersOf(ctx, move.To); there.err != nil || there.admits[move.Credential] != (sig.PublicKey{}) {
+			gone[person] = residents.MovedAway
 		}
 		if enrolled[person] = true; err != nil {
 			earlier.Doubts[person] = err.Error()

@@ -117,8 +117,8 @@ type scan struct {
 	firstID string
 	counts  counts
 
-	byID, faults sorter
-	faulty       bool
+	byID, byForm, faults sorter
+	faulty               bool
 }
 
 func newScan(list List) (s *scan, err error) {
@@ -142,6 +142,7 @@ func newScan(list List) (s *scan, err error) {
 // Repeated ids come to light only at the end.
 func (s *scan) run(ctx context.Context, visit func(resident, row) error) (*Summary, error) {
 	defer s.byID.close()
+	defer s.byForm.close()
 	defer s.faults.close()
 	if err := s.readRows(ctx, visit); err != nil {
 		return nil, err
@@ -150,6 +151,9 @@ func (s *scan) run(ctx context.Context, visit func(resident, row) error) (*Summa
 		s.report(fault)
 	}
 	if err := s.compareIDs(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.compareForms(ctx); err != nil {
 		return nil, err
 	}
 	switch {
@@ -211,6 +215,7 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 	if person[columnID] != "" {
 		// No cell holds a control character, so these sort by id and then by line.
 		s.byID.add(person[columnID], "\t", lineKey(r.line), person[columnOffice], "\t", described)
+		s.noteForms(personOf(person), r.line)
 	}
 	s.summary.Residents++
 	if s.faulty {

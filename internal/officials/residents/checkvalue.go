@@ -25,6 +25,10 @@ func CheckValue(cells ...string) string {
 		}
 		text = append(text, '\n')
 	}
+	return checkOf(text)
+}
+
+func checkOf(text []byte) string {
 	hash := sha256.Sum256(text)
 	value := hash[:10]
 	for i := range value {

@@ -21,7 +21,7 @@ const LeftOutName = "left-out.csv"
 // whyColumn is that file's heading for whyLeftOut.
 const whyColumn = "why"
 
-var whyLeftOut = map[Fate]string{PaperElsewhere: "on paper at another office"}
+var whyLeftOut = map[Fate]string{PaperElsewhere: "on paper at another office", MovedAway: "moved to another office"}
 
 // A Person is a resident as a poll book has them.
 type Person struct{ ID, Name string }
@@ -37,9 +37,10 @@ const (
 	PaperElsewhere      // has moved here, and stays in the electorate of the office that gave them a paper ballot
 	OnPaper             // stays in the electorate, and gets no code
 	LeftOut             // has died, or lost the right to vote in another way
+	MovedAway           // has left for an office that has admitted them, or may have
 )
 
-func (f Fate) leavesRoll() bool { return f == PaperElsewhere || f == LeftOut }
+func (f Fate) leavesRoll() bool { return f != KeepsLetter && f != OnPaper }
 
 // Earlier is what a correction keeps of the vote that it replaces.
 type Earlier struct {
@@ -67,7 +68,7 @@ type carrier struct {
 	ended      []Person // sorted
 	endedIDs   map[string]Person
 	endedNames map[string]bool
-	retyped    map[Person]Person // by [Person.loosely]
+	retyped    People // those of ended
 	found      map[Person]bool
 	movedOn    map[Person]bool // the list has them at their new place
 	namesakes  map[string]int  // the line of a new resident who has one of endedNames
@@ -77,12 +78,13 @@ func newCarrier(earlier Earlier, office string) *carrier {
 	c := &carrier{
 		Earlier: earlier, office: federation.FoldID(office),
 		endedIDs: map[string]Person{}, endedNames: map[string]bool{}, found: map[Person]bool{}, namesakes: map[string]int{},
-		movedOn: map[Person]bool{}, retyped: map[Person]Person{},
+		movedOn: map[Person]bool{}, retyped: People{},
 	}
 	c.ended = slices.DeleteFunc(slices.Collect(maps.Keys(c.Fates)), func(p Person) bool { return c.Fates[p] == KeepsLetter })
 	slices.SortFunc(c.ended, func(a, b Person) int { return cmp.Or(strings.Compare(a.ID, b.ID), strings.Compare(a.Name, b.Name)) })
 	for _, person := range c.ended {
-		c.endedIDs[person.ID], c.endedNames[Loosely(person.Name)], c.retyped[person.loosely()] = person, true, person
+		c.endedIDs[person.ID], c.endedNames[loosely(person.Name)] = person, true
+		c.retyped.Add(person)
 	}
 	return c
 }
@@ -97,6 +99,7 @@ func (c *carrier) meet(r resident, line int) (problem string) {
 	person, own := personOf(r), federation.FoldID(r[columnOffice]) == c.office
 	fate, known := c.Fates[person]
 	holder, idEnded := c.endedIDs[person.ID]
+	cancelled, isRetyped := c.retyped.Find(person)
 	switch {
 	case own && c.Doubts[person] != "" && !c.Newcomers[person.ID]:
 		return c.Doubts[person] + ". Have its replicas started, or make sure by other means and list the id with --newcomers"
@@ -113,10 +116,10 @@ func (c *carrier) meet(r resident, line int) (problem string) {
 	case !c.Newcomers[person.ID]:
 		return "this place had no such resident in the withdrawn vote. Make sure that no office cancelled their letter there, " +
 			"even if they are now under a new id or name, and then list the id with --newcomers"
-	case c.retyped[person.loosely()] != Person{}:
-		return fmt.Sprintf("this is resident %v under a new id, whose letter was cancelled in the withdrawn vote", c.retyped[person.loosely()])
-	case c.endedNames[Loosely(person.Name)]:
-		c.namesakes[Loosely(person.Name)] = line
+	case isRetyped:
+		return fmt.Sprintf("this is resident %v under a new id, whose letter was cancelled in the withdrawn vote", cancelled)
+	case c.endedNames[loosely(person.Name)]:
+		c.namesakes[loosely(person.Name)] = line
 	}
 	return ""
 }
@@ -125,7 +128,7 @@ func (c *carrier) meet(r resident, line int) (problem string) {
 func (c *carrier) checkFound() error {
 	var faults []string
 	for _, person := range c.ended {
-		switch line := c.namesakes[Loosely(person.Name)]; {
+		switch line := c.namesakes[loosely(person.Name)]; {
 		case c.found[person]:
 		case line > 0:
 			faults = append(faults, fmt.Sprintf("resident %v is gone, and line %d has that name under a new id", person, line))
@@ -186,8 +189,11 @@ func ReadLeftOut(dir string) (people map[Person]Fate, _ error) {
 			return nil, fmt.Errorf("%s: line %d was changed: give the file as `roll import` wrote it", path, line.Number)
 		}
 		person := Person{spreadsheet.Plain(line.Cells[0]), spreadsheet.Plain(line.Cells[1])}
-		if people[person] = LeftOut; why == whyLeftOut[PaperElsewhere] {
-			people[person] = PaperElsewhere
+		people[person] = LeftOut
+		for fate, words := range whyLeftOut {
+			if why == words {
+				people[person] = fate
+			}
 		}
 	}
 	return people, nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -18,8 +19,8 @@ const ElsewhereName = "elsewhere.csv"
 
 var elsewhereHeader = []string{RowCheckColumn, "retyped", "office"}
 
-// Loosely returns what stays of an id or a name when somebody types it again: no case, accents, separators or leading zeros.
-func Loosely(text string) string { return strings.ReplaceAll(looseWords(text), " ", "") }
+// loosely returns what stays of a name when somebody types it again: no case, accents or separators.
+func loosely(text string) string { return strings.ReplaceAll(looseWords(text), " ", "") }
 
 func looseWords(text string) string {
 	plain := strings.Map(func(c rune) rune {
@@ -34,26 +35,42 @@ func looseWords(text string) string {
 	return strings.TrimLeft(strings.Join(strings.Fields(plain), " "), "0")
 }
 
-func (p Person) loosely() Person { return Person{Loosely(p.ID), Loosely(p.Name)} }
-
-// checks returns a person's two in that file. Ids that differ in their separators are the same only under the same name.
-func (p Person) checks() (id, retyped string) {
-	return CheckValue(looseWords(p.ID)), CheckValue(Loosely(p.ID) + " " + Loosely(p.Name))
+// checks returns the check values of each form of a person's id, with each spelling of the name, whatever the order of its words.
+// A hash cannot show that one name is short for another, so they find less than [Person.Is].
+func (p Person) checks() (values []string) {
+	names, forms := spellings(p.Name), idForms(p.ID)
+	for _, name := range slices.Compact(names[:]) {
+		parts := words(without(name, isApostrophe))
+		slices.Sort(parts)
+		for _, form := range forms {
+			values = append(values, checkOf([]byte(form+"\n"+strings.Join(parts, ""))))
+		}
+	}
+	return values
 }
 
-// EnrolledElsewhere returns another place of the vote at which the list of a directory's import has a person, and the check value of that row.
-func EnrolledElsewhere(m *federation.Manifest, dir string, p Person) (place, row string, _ error) {
-	id, retyped := p.checks()
-	err := VisitFile(filepath.Join(dir, ElsewhereName), "", elsewhereHeader, func(line Line) {
-		if line.Cells[0] != id && line.Cells[1] != retyped {
-			return
+// elsewhereRow returns a person's row. Within one list the id alone names a resident, unless it has to be regrouped to match.
+func (p Person) elsewhereRow(office string) []string {
+	return []string{CheckValue(idForms(p.ID)[0]), strings.Join(p.checks(), " "), office}
+}
+
+// EnrolledElsewhere returns another place of the vote that has a person, by the files in the directory of an import.
+func EnrolledElsewhere(m *federation.Manifest, dir string, p Person) (place string, _ error) {
+	// The second of each is what release 0.10.0 wrote.
+	ids := []string{CheckValue(idForms(p.ID)[0]), CheckValue(looseWords(p.ID))}
+	named := append(p.checks(), CheckValue(loosely(p.ID)+" "+loosely(p.Name)))
+	for _, name := range []string{ElsewhereName, comparedName} {
+		err := VisitFile(filepath.Join(dir, name), "", elsewhereHeader, func(line Line) {
+			if !slices.Contains(ids, line.Cells[0]) && !slices.ContainsFunc(named, func(check string) bool { return strings.Contains(line.Cells[1], check) }) {
+				return
+			}
+			if _, takesPart := m.OfficeOfPlace(line.Cells[2]); takesPart {
+				place = line.Cells[2]
+			}
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // release 0.9.0 noted none, and a town need not have compared
+			return "", err
 		}
-		if _, takesPart := m.OfficeOfPlace(line.Cells[2]); takesPart {
-			place, row = line.Cells[2], line.Cells[0]
-		}
-	})
-	if errors.Is(err, fs.ErrNotExist) { // release 0.9.0 noted none
-		return "", "", nil
 	}
-	return place, row, err
+	return place, nil
 }

@@ -100,7 +100,7 @@ type importer struct {
 	reserve int
 	classes []string // of the roll's divisions; a list without classes has one, which is empty
 
-	pollbook, deskbook, elsewhere *spreadsheet.Writer
+	pollbook, deskbook, elsewhere, enrolled *spreadsheet.Writer
 	// The credentials whose keys are not derived yet, and whose they are.
 	drawn   []federation.Credential
 	holders []resident
@@ -118,8 +118,10 @@ func (im *importer) write(ctx context.Context, dir string) error {
 	err := writeTable(filepath.Join(dir, PollbookName), header, func(pollbook *spreadsheet.Writer) error {
 		return writeTable(filepath.Join(dir, DeskbookName), header, func(deskbook *spreadsheet.Writer) error {
 			return writeTable(filepath.Join(dir, ElsewhereName), elsewhereHeader, func(elsewhere *spreadsheet.Writer) error {
-				im.pollbook, im.deskbook, im.elsewhere = pollbook, deskbook, elsewhere
-				return im.writeLetters(ctx, dir)
+				return writeTable(filepath.Join(dir, EnrolledName), elsewhereHeader[1:], func(enrolled *spreadsheet.Writer) error {
+					im.pollbook, im.deskbook, im.elsewhere, im.enrolled = pollbook, deskbook, elsewhere, enrolled
+					return im.writeLetters(ctx, dir)
+				})
 			})
 		})
 	})
@@ -208,9 +210,12 @@ func (im *importer) enrolAll(ctx context.Context, letters *spreadsheet.Writer) e
 }
 
 func (im *importer) enrol(letters *spreadsheet.Writer, person resident, r row) error {
+	checks := personOf(person).elsewhereRow(person[columnOffice])
 	if federation.FoldID(person[columnOffice]) != im.office {
-		id, retyped := Person{person[columnID], person[columnName]}.checks()
-		return im.elsewhere.Write(id, retyped, person[columnOffice])
+		return im.elsewhere.Write(checks...)
+	}
+	if err := im.enrolled.Write(checks[1:]...); err != nil {
+		return err
 	}
 	if im.voters++; im.voters > federation.MaxRoll {
 		return errRollFull

@@ -1,4 +1,4 @@
-package clerk
+package residents
 
 import (
 	"slices"
@@ -10,13 +10,14 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// A nameMatch says how a name in a clerk's list compares with the poll book's.
-type nameMatch int
+// A NameMatch says how a name in a clerk's list compares with the poll book's.
+type NameMatch int
 
+// The matches, from the worst to the best.
 const (
-	otherName nameMatch = iota
-	partOfName
-	wholeName
+	OtherName NameMatch = iota
+	PartOfName
+	WholeName
 )
 
 // A system that has only the plain alphabet either drops the marks of a letter, or spells them out.
@@ -27,10 +28,10 @@ var (
 
 const apostrophes = "'’‘ʼʻ`"
 
-// compareNames requires every word of the listed name to be in the poll book's, since relatives
+// CompareNames requires every word of the listed name to be in the poll book's, since relatives
 // share some words, and a cancellation cannot be undone. The order of the words does not matter,
 // nor do case, accents, spaces and punctuation. A word may be left out, or cut to its initial.
-func compareNames(listed, inBook string) (match nameMatch) {
+func CompareNames(listed, inBook string) (match NameMatch) {
 	for _, listed := range spellings(listed) {
 		// The list's O'Dowd is one word and the book's is two, so that O is no initial, and ODOWD fits too.
 		listed = without(listed, isApostrophe)
@@ -41,37 +42,37 @@ func compareNames(listed, inBook string) (match nameMatch) {
 	return match
 }
 
-func compareWords(listed []string, inBook string) nameMatch {
+func compareWords(listed []string, inBook string) NameMatch {
 	unused := words(inBook)
 	letters := strings.Join(slices.DeleteFunc(slices.Clone(listed), isInitial), "")
 	if slices.Equal(listed, unused) {
-		return wholeName
+		return WholeName
 	} else if letters == "" {
-		return otherName
+		return OtherName
 	}
 	// The longest word is tried first, so that Anna is not taken for Ann and a rest.
 	slices.SortFunc(unused, func(a, b string) int { return len(b) - len(a) })
 	for letters != "" {
 		i := slices.IndexFunc(unused, func(word string) bool { return strings.HasPrefix(letters, word) && joins(word, inBook) })
 		if i < 0 {
-			return otherName
+			return OtherName
 		}
 		letters = letters[len(unused[i]):]
 		unused = slices.Delete(unused, i, i+1)
 	}
-	match := wholeName
+	match := WholeName
 	for _, initial := range listed {
 		if !isInitial(initial) {
 			continue
 		}
 		i := slices.IndexFunc(unused, func(word string) bool { return strings.HasPrefix(word, initial) })
 		if i < 0 {
-			return otherName
+			return OtherName
 		}
-		match, unused = partOfName, slices.Delete(unused, i, i+1)
+		match, unused = PartOfName, slices.Delete(unused, i, i+1)
 	}
 	if len(unused) > 0 {
-		return partOfName
+		return PartOfName
 	}
 	return match
 }
@@ -86,6 +87,10 @@ func joins(word, name string) bool {
 
 // spellings returns the two ways to write a name without capitals and accents.
 func spellings(name string) [2]string {
+	if !strings.ContainsFunc(name, func(c rune) bool { return c >= utf8.RuneSelf }) {
+		name = strings.ToLower(name)
+		return [2]string{name, name}
+	}
 	// Only the accents of Latin, Greek and Cyrillic go. The marks of other scripts are their vowels.
 	isAccent := func(c rune) bool { return c >= 0x300 && c <= 0x36f }
 	plain := func(name string) string { return marksDropped.Replace(without(norm.NFD.String(name), isAccent)) }

@@ -1,0 +1,128 @@
+package residents
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// Two rows are one resident if their ids have a canonical form in common, and their names agree. The id alone cannot
+// decide, since a register may well have given 007 and 7, or 1-12 and 11-2, to two people.
+
+// decimals are what a spreadsheet adds to a whole number. Three zeros may be its thousands.
+var decimals = regexp.MustCompile(`^(\d+)[.,]00?$`)
+
+// idForms returns what stays of an id however it is written: small letters without accents, and numbers without leading zeros.
+// A separator between two digits either parts two numbers or only groups the digits of one, so such an id has two forms.
+// For example, "CH-12.007" has "ch12 7" and "ch12007", and so matches both "ch 12/7" and "CH0012007".
+func idForms(id string) []string {
+	id = norm.NFKD.String(id)
+	if strings.ContainsAny(id, ".,") {
+		id = decimals.ReplaceAllString(id, "$1")
+	}
+	return slices.Compact([]string{idForm(id, true), idForm(id, false)})
+}
+
+func idForm(id string, partNumbers bool) string {
+	form := make([]rune, 0, len(id))
+	digits, parted := 0, false // in the number at the end of the form, and whether a separator has come since
+	for _, c := range id {
+		switch {
+		case unicode.IsLetter(c):
+			form, digits = append(form, unicode.ToLower(c)), 0
+		case !unicode.IsDigit(c):
+			parted = partNumbers
+			continue
+		case parted && digits > 0:
+			form, digits = append(form, ' ', plainDigit(c)), 1
+		case digits == 1 && form[len(form)-1] == '0':
+			form[len(form)-1] = plainDigit(c)
+		default:
+			form, digits = append(form, plainDigit(c)), digits+1
+		}
+		parted = false
+	}
+	return string(form)
+}
+
+// plainDigit relies on Unicode having each script's digits in a run from zero to nine.
+func plainDigit(c rune) rune {
+	value := rune(0)
+	for unicode.IsDigit(c - value - 1) {
+		value++
+	}
+	return '0' + value%10
+}
+
+// Is reports whether two rows are of one resident.
+func (p Person) Is(other Person) bool {
+	forms := idForms(other.ID)
+	return slices.ContainsFunc(idForms(p.ID), func(form string) bool { return slices.Contains(forms, form) }) && namesAgree(p.Name, other.Name)
+}
+
+func namesAgree(a, b string) bool {
+	return loosely(a) == loosely(b) || CompareNames(a, b) != OtherName || CompareNames(b, a) != OtherName
+}
+
+// People finds a resident among some, however their id is written.
+type People map[string][]Person
+
+// Add adds one.
+func (people People) Add(p Person) {
+	for _, form := range idForms(p.ID) {
+		people[form] = append(people[form], p)
+	}
+}
+
+// Find returns one who [Person.Is] the same resident.
+func (people People) Find(p Person) (Person, bool) {
+	for _, form := range idForms(p.ID) {
+		if i := slices.IndexFunc(people[form], p.Is); i >= 0 {
+			return people[form][i], true
+		}
+	}
+	return Person{}, false
+}
+
+// noteForms keeps a row for [scan.compareForms]. No cell holds a control character, so the records sort by form and then by line.
+func (s *scan) noteForms(p Person, line int) {
+	for _, form := range idForms(p.ID) {
+		s.byForm.add(form, "\t", lineKey(line), p.ID, "\t", p.Name)
+	}
+}
+
+// compareForms finds the residents who stand twice with ids that are written differently. [scan.compareIDs] finds the others.
+func (s *scan) compareForms(ctx context.Context) error {
+	type listed struct {
+		Person
+		line int
+	}
+	var (
+		lastForm []byte
+		alike    []listed // one row for each id that has that form
+	)
+	return s.byForm.each(ctx, func(record []byte) error {
+		form, rest, _ := bytes.Cut(record, []byte{'\t'})
+		if !bytes.Equal(form, lastForm) {
+			lastForm, alike = append(lastForm[:0], form...), alike[:0]
+		}
+		id, name, _ := strings.Cut(string(rest[lineBytes:]), "\t")
+		if slices.ContainsFunc(alike, func(other listed) bool { return other.ID == id }) {
+			return nil
+		}
+		i := slices.IndexFunc(alike, func(other listed) bool { return namesAgree(name, other.Name) })
+		if i < 0 {
+			alike = append(alike, listed{Person{id, name}, lineOf(rest)})
+		} else if forms := idForms(id); forms[0] == string(form) || !slices.Contains(idForms(alike[i].ID), forms[0]) { // once for both forms
+			s.report(Fault{lineOf(rest), fmt.Sprintf("resident %v is also on line %d, as %v: delete one, or give one another id if they are two people",
+				Person{id, name}, alike[i].line, alike[i].Person)})
+		}
+		return nil
+	})
+}
