@@ -81,7 +81,7 @@ func TestVerifyCallsNoBallotOnesOwnThatIsNot(t *testing.T) {
 	}
 	plain := func(b ballotOf) []byte { return voter.EncodeReceipts(f.Manifest, []voter.Result{{Receipt: b.receipt}}) }
 
-	own := append(shuffled, honest)
+	own := append([]ballotOf{honest}, shuffled...)
 	for _, b := range own {
 		said := verify(0, f.Download(b.who, b.receipt), "--code", b.who.Code())
 		if !strings.HasPrefix(said, "rail=no\n") || !strings.Contains(said, "counted in the total") || !strings.Contains(said, "is your own") {
