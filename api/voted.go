@@ -17,6 +17,8 @@ type Voted struct {
 	Referenda []string `json:"referenda"` // ids
 	// Paper has the ids of those in which the resident votes on paper.
 	Paper []string `json:"paper,omitempty"`
+	// Cancelled has the ids of those in which an order has taken the credential's right to vote online, for paper or any other cause.
+	Cancelled []string `json:"cancelled,omitempty"`
 	// NotAsked has the ids of the office's referenda that are put only to other classes or places.
 	NotAsked []string `json:"not_asked,omitempty"`
 	// Reinstated is how often a cancellation of the credential has been undone.
@@ -26,6 +28,7 @@ type Voted struct {
 // Rights are what orders have left one credential.
 type Rights struct {
 	Paper      []int // the referenda in which its resident votes on paper
+	Cancelled  []int
 	NotAsked   []int
 	Reinstated int
 }

@@ -1053,3 +1053,4 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `correction.TestARewordedAndRenumberedQuestionGivesNoSecondBallot`, three tests in `correction/fates_test.go`, `vault.TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal` | The same tests | Their corrections now declare the fates. They ask which ballots are owed, and no longer compare the poll book's words | not yet |
 | `TestGuides`, `TestACorrectionGivesTheDeadNoLetter`, `setup.TestAnOfficeThatMissedACorrectionKeepsItsCancellationsAfterTheFirstClose`, the tests in `setup/served_test.go` | The same tests | The next vote names the last one, and the refusal has other words | not yet |
 | `clerk.TestAResidentWhomAnotherTownLeftOutIsAdmitted`, which was marked | The test of that name in `cmd/referendum` | The old one demanded that a town admit her without any word from the other, which would also admit everybody on that town's roll. The new one admits her by signed orders on real processes, with no edit by hand, and refuses one who had moved away | not yet |
+| `TestAnAddedDoorTakesALodgementAndSaysThatItIsOnlyHeld` | The same test, whose answer must also say that the lane is below its floor | The answer to an enquiry has that new field | not yet |

@@ -46,6 +46,24 @@ type Briefing struct {
 	Open     federation.Lanes // that have opened, and that the office has not closed
 	Closes   []time.Time      // by lane, with any extension
 	Keys     []byte           // the office's set of keys, if it was wanted and is in the log
+	Outlook
+}
+
+// An Outlook has the lanes in which a ballot would not count, or might not. It is empty under a manifest of version 5 or earlier.
+type Outlook struct {
+	Withdrawn  federation.Lanes // officials have withdrawn the vote, so that not even a saved ballot counts
+	Cancelled  federation.Lanes // they have cancelled the credential, or registered it for paper
+	BelowFloor federation.Lanes // a ballot would be held, and count only if enough others came
+}
+
+// Append appends the outlook.
+func (o Outlook) Append(b []byte) []byte {
+	return wire.AppendU32(wire.AppendU32(wire.AppendU32(b, int(o.Withdrawn)), int(o.Cancelled)), int(o.BelowFloor))
+}
+
+// ReadOutlook reads what Append wrote.
+func ReadOutlook(r *wire.Reader) Outlook {
+	return Outlook{federation.Lanes(r.U32()), federation.Lanes(r.U32()), federation.Lanes(r.U32())}
 }
 
 // Frame encodes b.
@@ -54,7 +72,10 @@ func (b *Briefing) Frame() []byte {
 	f = wire.AppendU8(appendTime(f, b.Clock), b.Leader+1)
 	f = wire.AppendU32(wire.AppendU32(wire.AppendBool(f, b.OnRoll), int(b.Voted)), int(b.Open))
 	f = wire.AppendU32(f, int(b.Held))
-	return wire.AppendBytes(wire.AppendList(f, b.Closes, appendTime), b.Keys)
+	if f = wire.AppendBytes(wire.AppendList(f, b.Closes, appendTime), b.Keys); b.Outlook == (Outlook{}) {
+		return f
+	}
+	return b.Outlook.Append(f)
 }
 
 // KeyTrips returns how many round trips longer a Briefing takes for an office's keys. On a new
@@ -97,6 +118,9 @@ func ParseBriefing(body []byte) (b Briefing, err error) {
 	b.OnRoll, b.Voted, b.Open = r.Bool(), federation.Lanes(r.U32()), federation.Lanes(r.U32())
 	b.Held = federation.Lanes(r.U32())
 	b.Closes, b.Keys = wire.ReadList(r, federation.MaxLanes, readTime), r.Bytes(MaxServerFrame)
+	if r.Len() > 0 {
+		b.Outlook = ReadOutlook(r)
+	}
 	return b, r.Done()
 }
 

@@ -13,7 +13,7 @@ func FuzzBriefing(f *testing.F) {
 	noon := time.UnixMilli(1_800_000_000_123).UTC()
 	whole := Briefing{
 		Manifest: sig.Digest{7}, Clock: noon, Leader: -1, OnRoll: true, Voted: 2, Held: 1, Open: 3,
-		Closes: []time.Time{noon, noon.Add(time.Hour)}, Keys: []byte("keys"),
+		Closes: []time.Time{noon, noon.Add(time.Hour)}, Keys: []byte("keys"), Outlook: Outlook{Withdrawn: 4, Cancelled: 8, BelowFloor: 16},
 	}
 	if got, err := ParseBriefing(whole.Frame()[1:]); err != nil || !reflect.DeepEqual(got, whole) {
 		f.Errorf("%+v came out as %+v, %v", whole, got, err)

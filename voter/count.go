@@ -56,10 +56,11 @@ type batchID struct {
 // gave none, or if the ballot was lodged.
 type count struct {
 	api.Batch
-	lodged  *api.Lodged
-	closed  api.ClosedBatch // in place of the Range, from an office that waits for its holders
-	failed  *int            // an office on the way whose parent has recorded it as failed, and has not sealed yet
-	missing error           // why the lowest seal that the chain lacks could not be had, if anything went wrong
+	lodged    *api.Lodged
+	closed    api.ClosedBatch // in place of the Range, from an office that waits for its holders
+	failed    *int            // an office on the way whose parent has recorded it as failed, and has not sealed yet
+	overruled Standing        // Withdrawn or VoteWithdrawn, if a majority of an office without a seal says so
+	missing   error           // why the lowest seal that the chain lacks could not be had, if anything went wrong
 }
 
 // sealed reports whether the office has shown its sealed log.
@@ -134,15 +135,10 @@ func (c *count) askSlots(ctx context.Context, offices onWeb) {
 		}
 		child, parent := c.Chain.Offices[i-1], &m.Offices[c.Chain.Offices[i]]
 		slot, _ := parent.Slot(child)
-		declared, others := 0, 0
-		for _, id := range replicasOf(m, c.Chain.Offices[i]) {
-			if fillings, err := offices.reader(ctx, id).Fillings(c.Chain.Referendum); err == nil && fillings[slot].Declaration != nil {
-				declared++
-			} else if others++; others > len(parent.Replicas)-parent.Majority() {
-				break
-			}
-		}
-		if declared >= parent.Majority() {
+		if offices.majoritySays(ctx, c.Chain.Offices[i], func(r api.Reader) bool {
+			fillings, err := r.Fillings(c.Chain.Referendum)
+			return err == nil && fillings[slot].Declaration != nil
+		}) {
 			c.failed = &child
 			return
 		}

@@ -44,6 +44,10 @@ type Enquiry struct {
 	Voted     []int // the referenda in which the credential has its token
 	Held      []int // those in which its ballot is held, or was at the close
 	NotOnRoll bool
+	// The next three stay empty under a manifest of version 5 or earlier.
+	Withdrawn  []int // those whose vote officials have withdrawn; see [Enquiry.Overrule]
+	Cancelled  []int // those in which they have cancelled the credential before it voted
+	BelowFloor []int // those in which a ballot would be [Held]
 	// Skew is how far the office's clock is ahead of this device's.
 	Skew time.Duration
 }
@@ -193,12 +197,12 @@ func (q enquirer) turnsNobodyAway(e *Enquiry) bool {
 			return false
 		}
 	}
-	return !e.NotOnRoll && len(e.Voted) == 0 && len(e.Held) == 0
+	return !e.NotOnRoll && len(e.Voted)+len(e.Held)+len(e.Withdrawn)+len(e.Cancelled) == 0
 }
 
 func (a *account) agrees(other account) bool {
 	return other.NotOnRoll == a.NotOnRoll && slices.Equal(other.Voted, a.Voted) && slices.Equal(other.Held, a.Held) &&
-		maps.Equal(other.Hours, a.Hours)
+		slices.Equal(other.Withdrawn, a.Withdrawn) && slices.Equal(other.Cancelled, a.Cancelled) && maps.Equal(other.Hours, a.Hours)
 }
 
 func (a *account) sharedBy(heard []account) (count int) {
@@ -215,11 +219,18 @@ func (c *Config) Timetable(now time.Time) Enquiry {
 	return c.enquiryOf(&protocol.Briefing{Clock: now, OnRoll: true}, now)
 }
 
+// floorless returns the lanes in which the voter can still cast a ballot, and that would be held.
+func floorless(b *protocol.Briefing) federation.Lanes {
+	return b.BelowFloor & b.Open &^ (b.Withdrawn | b.Cancelled | b.Voted | b.Held)
+}
+
 // enquiryOf reads a briefing that came when this device's clock said now.
 func (c *Config) enquiryOf(b *protocol.Briefing, now time.Time) Enquiry {
 	e := Enquiry{
 		Hours: map[int]Hours{}, Closes: map[int]time.Time{},
 		Voted: c.office().ReferendaOf(b.Voted), Held: c.office().ReferendaOf(b.Held), NotOnRoll: !b.OnRoll, Skew: b.Clock.Sub(now),
+		Withdrawn: c.office().ReferendaOf(b.Withdrawn), Cancelled: c.office().ReferendaOf(b.Cancelled &^ b.Voted),
+		BelowFloor: c.office().ReferendaOf(floorless(b)),
 	}
 	for lane := range (c.office().Lanes() &^ c.Barred).All() {
 		referendum := c.office().Referenda[lane]

@@ -33,6 +33,8 @@ const (
 
 	KeptOut // began in time in Referenda and got through too late, so it leaves a notice
 	Noticed // a majority has recorded that notice in Referenda
+
+	Floorless // is about to cast in Referenda, where too few have voted for a ballot to be saved; only if the Config has no Keys
 )
 
 // Progress tells the user what has just happened. It holds choices and tokens,

@@ -51,8 +51,8 @@ const (
 	// Reinstated is Withdrawn where officials have since undone the cancellation. Nothing shows when a ballot was held,
 	// so only its voter knows whether that was before the cancellation. If it was after, the office has dropped it.
 	Reinstated
-	// VoteWithdrawn means that the ballot is in its office's seal, and that officials had withdrawn the vote there.
-	// The ballot does not count in a correction.
+	// VoteWithdrawn means that officials have withdrawn the vote at the ballot's office. The ballot does not count in a correction.
+	// Before the seal, this and Withdrawn rest on the unsigned word of a majority of the office's replicas.
 	VoteWithdrawn
 )
 
@@ -115,6 +115,7 @@ func VerifyAll(ctx context.Context, m *federation.Manifest, receipts []*record.R
 			c.askSlots(ctx, offices)
 		}
 		c.askUncounted(ctx, offices, id)
+		c.askOverruled(ctx, offices, id)
 		return c
 	})
 }
@@ -165,6 +166,8 @@ func (c *count) judge(m *federation.Manifest, receipt *record.Receipt, memo *sig
 	switch {
 	case !c.sealed() && failed != nil:
 		return Verification{Standing: Uncounted, Office: gap.Office}, nil
+	case c.overruled != Pending:
+		return Verification{Standing: c.overruled, Office: c.Chain.Offices[0]}, nil
 	case !c.sealed() && c.closed.Range == nil:
 		return Verification{Office: c.Chain.Offices[0]}, c.trouble()
 	case receipt.Lodged != nil:
@@ -190,6 +193,9 @@ func (c *count) judgeLodged(m *federation.Manifest, receipt *record.LodgedReceip
 	case api.Reinstated:
 		return Verification{Standing: Reinstated, Office: office}, nil
 	case api.NotServed:
+		if c.Chain.Seals[0].Withdrawn > 0 { // which is why nobody else came
+			return Verification{Standing: VoteWithdrawn, Office: office}, nil
+		}
 		return Verification{Standing: BelowFloor, Office: office}, nil
 	}
 	ballot, err := receipt.Ballot(m)

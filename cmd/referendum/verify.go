@@ -205,7 +205,7 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, own bool
 		fmt.Fprintf(stdout, "  not counted in the total: %s was recorded as failed\n", name(found.Office))
 		return errNotCounted
 	case found.Standing == voter.Withdrawn:
-		fmt.Fprintf(stdout, "  not counted: the sealed log of %s shows that officials cancelled this code, as they do for a paper ballot or a lost letter. If you did not ask for that, tell your office.\n", name(found.Office))
+		fmt.Fprintf(stdout, "  not counted: the log of %s shows that officials cancelled this code, as they do for a paper ballot or a lost letter. If you did not ask for that, tell your office.\n", name(found.Office))
 		return errNotCounted
 	case found.Standing == voter.Reinstated:
 		fmt.Fprintf(stdout, "  not counted: the sealed log of %s shows that officials cancelled this code, and later undid that. If you cast this ballot after they undid it, it should have counted: keep the receipt, and tell the organiser.\n", name(found.Office))

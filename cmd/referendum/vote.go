@@ -87,7 +87,7 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		defer cancel()
 	}
 	noteLeftOut(os.Stderr, config, wallet)
-	results, err := voter.Vote(ctx, config, native.Transport{Manifest: m}, store, narrate(os.Stderr, m))
+	results, err := voteAndAsk(ctx, config, store)
 	switch {
 	case errors.Is(err, voter.ErrNoChoice):
 		printQuestions(ctx, config)
@@ -100,6 +100,22 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "Stopped:", err)
 	}
 	return c.conclude(config, results, !errors.Is(err, voter.ErrNotKept))
+}
+
+// voteAndAsk votes, and then asks whether the vote is withdrawn, unless the office has just taken every ballot.
+func voteAndAsk(ctx context.Context, config voter.Config, store voter.Store) ([]voter.Result, error) {
+	transport, tell, taken := native.Transport{Manifest: config.Manifest}, narrate(os.Stderr, config.Manifest), map[int]bool{}
+	results, err := voter.Vote(ctx, config, transport, store, func(p voter.Progress) {
+		if tell(p); p.Receipt != nil {
+			_, taken[p.Ballot.Referendum] = config.Choices[p.Ballot.Referendum]
+		}
+	})
+	if slices.ContainsFunc(results, func(r voter.Result) bool { return !taken[r.Referendum] || r.Err != nil }) {
+		if enquiry, err := voter.Enquire(ctx, config, transport); err == nil {
+			enquiry.Overrule(results)
+		}
+	}
+	return results, err
 }
 
 // gatherChoices moves the choices of the vote command behind its flags, since the parser takes them only in one piece.
@@ -137,7 +153,7 @@ func (c *voteCmd) config(ctx context.Context) (config voter.Config, err error) {
 		return config, err
 	}
 	config.Lodge, config.Stay = c.Lodge, c.Stay
-	if err := c.readChoices(ctx); err != nil {
+	if err := c.readChoices(ctx, config); err != nil {
 		return config, err
 	}
 	for _, choice := range c.Choices {
@@ -203,10 +219,15 @@ func voterOf(ctx context.Context, m *federation.Manifest, code string) (_ voter.
 }
 
 // readChoices replaces the argument "-" with the lines of standard input, up to an empty one.
-func (c *voteCmd) readChoices(ctx context.Context) error {
+func (c *voteCmd) readChoices(ctx context.Context, config voter.Config) error {
 	at := slices.Index(c.Choices, "-")
 	if at < 0 {
 		return nil
+	}
+	if term.IsTerminal(int(os.Stdin.Fd())) { // a person can still think again
+		if enquiry, _ := voter.Enquire(ctx, config, native.Transport{Manifest: config.Manifest}); len(enquiry.BelowFloor) > 0 {
+			fmt.Fprintln(os.Stderr, floorWords(config.Manifest, enquiry.BelowFloor...))
+		}
 	}
 	for c.Choices = slices.Delete(c.Choices, at, at+1); ; {
 		line, err := ask(ctx, "A choice, or an empty line after the last: ")
@@ -224,6 +245,8 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 	for _, result := range results {
 		printResult(config, result)
 		switch {
+		case errors.Is(result.Err, voter.ErrVoteWithdrawn):
+			verdict = exitError{"the vote is withdrawn: if it is held again, you must vote again", exitNo}
 		case result.State == voter.NotKnown && errors.Is(result.Err, api.ErrOtherVote):
 			verdict = exitError{"your office has gone on to another vote: if that corrects this one, vote again with your new letter", exitNotKnown}
 		case result.State == voter.NotKnown && result.Receipt != nil && result.Err != nil:

@@ -58,6 +58,8 @@ func printResult(config voter.Config, result voter.Result) {
 	switch refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code {
 	case protocol.NotOpen:
 		fmt.Fprintf(stdout, " (%s is %s)", referendum.ID, openingHours(config.Manifest, referendum.Opens, referendum.Closes))
+	case protocol.Cancelled:
+		fmt.Fprint(stdout, "\n  "+cancelledWords)
 	case protocol.Served:
 		if errors.Is(result.Err, voter.ErrHeldElsewhere) {
 			fmt.Fprint(stdout, "\n  "+heldElsewhere)
@@ -100,6 +102,12 @@ func printQuestions(ctx context.Context, config voter.Config) {
 		}
 		fmt.Fprintf(stdout, " options: %s\n  %s\n", strings.Join(r.Options, ", "), openingHours(m, r.Opens, enquiry.Closes[i]))
 		switch {
+		case slices.Contains(enquiry.Withdrawn, i):
+			fmt.Fprintln(stdout, "  Officials have withdrawn the vote, and no ballot that was cast in it counts. If it is held again, you must vote again.")
+		case slices.Contains(enquiry.Cancelled, i):
+			fmt.Fprintln(stdout, "  Officials have cancelled this code. "+cancelledWords)
+		case slices.Contains(enquiry.BelowFloor, i):
+			fmt.Fprintln(stdout, "  "+floorWords(m, i))
 		case slices.Contains(enquiry.Voted, i):
 			fmt.Fprintln(stdout, "  "+votedElsewhere)
 		case slices.Contains(enquiry.Held, i):
@@ -115,6 +123,18 @@ func printQuestions(ctx context.Context, config voter.Config) {
 		fmt.Fprintln(stdout, "\nThis code is not on the office's roll. Contact your office.")
 	}
 }
+
+// floorWords warns of questions in which a ballot would be held.
+func floorWords(m *federation.Manifest, referenda ...int) string {
+	var ids []string
+	for _, referendum := range referenda {
+		ids = append(ids, m.Referenda[referendum].ID)
+	}
+	return fmt.Sprintf("Warning: fewer than %[1]d have voted online on %[2]s at your office so far. Your ballot counts only if %[1]d have by the close, "+
+		"since it could not be kept secret otherwise. A paper ballot, if your office has them, does not depend on that.", m.Mixing.Floor, strings.Join(ids, ", "))
+}
+
+const cancelledWords = "If you took a paper ballot, only that counts. If you were given a new letter, use its code. Otherwise contact your office."
 
 const votedElsewhere = "This code has already voted, with another wallet or in a browser. That vote stands. If it was not yours, tell your office."
 
@@ -162,6 +182,8 @@ func describe(m *federation.Manifest, p voter.Progress) string {
 			return fmt.Sprintf("Ballots are saved once %d have voted. So far: %d.", p.Needed, p.Count)
 		}
 		return fmt.Sprintf("Waiting for other voters: %d here, and a batch needs %d.", p.Count, p.Needed)
+	case voter.Floorless:
+		return floorWords(m, p.Referenda...)
 	case voter.Invited:
 		return "Shuffling with the batch."
 	case voter.Resumed:

@@ -108,7 +108,7 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	office := &t.manifest.Offices[t.self.Office]
 	b := protocol.Briefing{
 		Manifest: t.manifest.Hash, Clock: clock, Leader: status.Leader,
-		OnRoll: err == nil, Voted: ballots.Voted, Held: ballots.Held, Keys: keys,
+		OnRoll: err == nil, Voted: ballots.Voted, Held: ballots.Held, Keys: keys, Outlook: ballots.Outlook,
 	}
 	for lane, r := range status.Referenda {
 		if b.Closes = append(b.Closes, r.Closes); r.Phase == api.Open {

@@ -30,5 +30,5 @@ func openOffice(h host.Host, dir *setup.Directory) (node, error) {
 type replicaNode struct{ *office.Node }
 
 func (n replicaNode) Enquire(credential sig.PublicKey, reply func(annex.Ballots, error)) {
-	reply(n.Ballots(credential))
+	reply(n.Brief(credential))
 }

@@ -97,12 +97,24 @@ func fill(v reflect.Value, from js.Value) bool {
 		milliseconds := js.Global().Get("Date").Call("parse", from).Float()
 		v.Set(reflect.ValueOf(time.UnixMilli(int64(milliseconds)).UTC()))
 		return from.Type() == js.TypeString && !math.IsNaN(milliseconds)
-	case from.Type() != js.TypeObject || from.InstanceOf(js.Global().Get("Array")):
+	case from.Type() != js.TypeObject:
 		return false
+	case from.InstanceOf(js.Global().Get("Array")):
+		return kind == reflect.Slice && fillSlice(v, from)
 	case kind == reflect.Map:
 		return fillMap(v, from)
 	default:
 		return kind == reflect.Struct && fillStruct(v, from)
+	}
+	return true
+}
+
+func fillSlice(v reflect.Value, from js.Value) bool {
+	v.Set(reflect.MakeSlice(v.Type(), from.Length(), from.Length()))
+	for i := range v.Len() {
+		if !fill(v.Index(i), from.Index(i)) {
+			return false
+		}
 	}
 	return true
 }

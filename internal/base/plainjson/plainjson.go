@@ -8,5 +8,5 @@ package plainjson
 // Marshal returns the JSON of plain data.
 func Marshal(v any) []byte { return marshal(v) }
 
-// Unmarshal reads JSON into what a pointer points to. That may hold no list and no unsigned number, and its maps are by number.
+// Unmarshal reads JSON into what a pointer points to. That may hold no array and no unsigned number, and its maps are by number.
 func Unmarshal(text []byte, into any) error { return unmarshal(text, into) }

@@ -22,6 +22,7 @@ type sample struct {
 	Yes    bool            `json:"yes"`
 	At     time.Time       `json:"at,omitzero"`
 	More   map[int]*sample `json:"more"`
+	List   []*sample       `json:"list"`
 }
 
 func draw(rng *rand.Rand, depth int) *sample {
@@ -31,6 +32,7 @@ func draw(rng *rand.Rand, depth int) *sample {
 	}
 	if depth > 0 {
 		s.More = map[int]*sample{-1: nil, rng.IntN(99): draw(rng, depth-1)}
+		s.List = []*sample{draw(rng, depth-1), nil}
 	}
 	return s
 }
@@ -49,7 +51,7 @@ func TestItAgreesWithTheStandardLibrary(t *testing.T) {
 	if got := string(plainjson.Marshal([][2]uint64{{1, 2}})); got != "[[1,2]]" {
 		t.Errorf("a list is written as %s", got)
 	}
-	for _, bad := range []string{``, `{`, `[]`, `7`, `{"number":1.5}`, `{"number":"1"}`, `{"text":1}`, `{"yes":{}}`, `{"at":"soon"}`, `{"at":1}`, `{"more":{"x":null}}`} {
+	for _, bad := range []string{``, `{`, `[]`, `7`, `{"number":1.5}`, `{"number":"1"}`, `{"text":1}`, `{"yes":{}}`, `{"at":"soon"}`, `{"at":1}`, `{"list":{}}`, `{"list":[1]}`, `{"more":{"x":null}}`} {
 		if plainjson.Unmarshal([]byte(bad), new(sample)) == nil {
 			t.Errorf("it takes %q", bad)
 		}

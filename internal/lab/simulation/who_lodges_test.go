@@ -126,7 +126,7 @@ func TestAnAddedDoorTakesALodgementAndSaysThatItIsOnlyHeld(t *testing.T) {
 		return edited{session, func(e *voter.Effect) { e.To = s.Doors[leaf][0].ID }}
 	}
 	s.Pass(5 * sec)
-	if ballots, err := enquire(s, v.Credential.Public()); ballots != (annex.Ballots{Held: 1}) || err != nil {
+	if ballots, err := enquire(s, v.Credential.Public()); ballots != (annex.Ballots{Held: 1, Outlook: protocol.Outlook{BelowFloor: 1}}) || err != nil {
 		t.Errorf("the door says %+v, %v", ballots, err)
 	}
 }

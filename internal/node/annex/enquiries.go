@@ -83,7 +83,7 @@ func (a *Annex) finish(b *batch, standings []standing) {
 		case standings == nil:
 			reply(Ballots{}, api.ErrNotReady)
 		case standings[i].onRoll:
-			reply(Ballots{standings[i].Voted & a.office.Lanes(), standings[i].Held & a.office.Lanes()}, nil)
+			reply(Ballots{standings[i].Voted & a.office.Lanes(), standings[i].Held & a.office.Lanes(), standings[i].Outlook}, nil)
 		default:
 			reply(Ballots{}, api.ErrNotFound)
 		}

@@ -7,6 +7,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/protocol"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -71,17 +72,20 @@ type standing struct {
 }
 
 // Ballots are the lanes in which a credential has voted, and those in which its lodgement is held.
-type Ballots struct{ Voted, Held federation.Lanes }
+type Ballots struct {
+	Voted, Held federation.Lanes
+	Outlook     protocol.Outlook
+}
 
 func (a *answer) encode() []byte {
 	return wire.AppendList(wire.AppendU64([]byte{kindAnswer}, a.number), a.standings, func(b []byte, s standing) []byte {
-		return wire.AppendU32(wire.AppendU32(appendFlag(b, s.onRoll), int(s.Voted)), int(s.Held))
+		return s.Outlook.Append(wire.AppendU32(wire.AppendU32(appendFlag(b, s.onRoll), int(s.Voted)), int(s.Held)))
 	})
 }
 
 func readAnswer(r *wire.Reader) answer {
 	return answer{r.U64(), wire.ReadList(r, maxAsked, func(r *wire.Reader) standing {
-		return standing{r.U8() == 1, Ballots{federation.Lanes(r.U32()), federation.Lanes(r.U32())}}
+		return standing{r.U8() == 1, Ballots{federation.Lanes(r.U32()), federation.Lanes(r.U32()), protocol.ReadOutlook(r)}}
 	})}
 }
 

@@ -21,7 +21,10 @@ func (h *Handler) voted(q query) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(api.Voted{Referenda: h.ids(referenda), Paper: h.ids(rights.Paper), NotAsked: h.ids(rights.NotAsked), Reinstated: rights.Reinstated})
+	return json.Marshal(api.Voted{
+		Referenda: h.ids(referenda), Paper: h.ids(rights.Paper), Cancelled: h.ids(rights.Cancelled),
+		NotAsked: h.ids(rights.NotAsked), Reinstated: rights.Reinstated,
+	})
 }
 
 func (h *Handler) ids(referenda []int) []string {

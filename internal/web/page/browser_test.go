@@ -135,10 +135,13 @@ func TestBrowser(t *testing.T) {
 		{"interruptions and obstacles", town, (*polling).hinder},
 		{"alone in a village", village, (*polling).voteAlone},
 		{"cheating devices", village, (*polling).catchCheats},
+		{"a floor and cancelled codes", village, (*polling).warnAndCancel},
+		{"a withdrawn vote", village, (*polling).withdrawTheVote},
 		{"a test letter", livetest.StartTest, (*polling).tryATestLetter},
 	}
 	if *long {
 		shards = append(shards,
+			shard{"a withdrawn vote that was saved", village, (*polling).withdrawASavedVote},
 			shard{"a village moves", village, (*polling).followAmendments},
 			shard{"tabs", town, (*polling).useTabs},
 			shard{"a foreign resident", classedVillage, (*polling).voteAsAForeignResident},

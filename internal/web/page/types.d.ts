@@ -79,6 +79,10 @@ interface Question {
   used: boolean;
   /** The office says that it holds a ballot of this code, or did at the close. */
   held: boolean;
+  /** The office says that officials have withdrawn the vote, or have cancelled this code before it voted. */
+  barred: "" | "voteWithdrawn" | "cancelled";
+  /** The office says that too few have voted on it so far for a ballot to be saved. */
+  belowFloor: boolean;
   result?: { choice: number; state: "saved" | "held" | "notSaved" | "notKnown"; lodged: boolean; problem?: Problem };
 }
 

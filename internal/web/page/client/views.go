@@ -52,6 +52,8 @@ type questionView struct {
 	Hours      string      `json:"hours"`
 	Used       bool        `json:"used"`
 	Held       bool        `json:"held"`
+	Barred     string      `json:"barred"` // "voteWithdrawn", "cancelled", or empty
+	BelowFloor bool        `json:"belowFloor"`
 	Result     *resultView `json:"result,omitempty"`
 }
 
@@ -101,7 +103,8 @@ var refusalKeys = map[protocol.Code]string{
 var errorKeys = map[error]string{
 	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign", voter.ErrNoQuestion: "foreign", federation.ErrNoTest: "foreign",
 	voter.ErrNoReceipt: "noReceipt", voter.ErrNotRecast: "notRecast", voter.ErrNoLongerHeld: "noLongerHeld", voter.ErrOldVote: "oldVote",
-	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", voter.ErrLocked: "locked", voter.ErrOtherCode: "otherCode",
+	voter.ErrVoteWithdrawn: "voteWithdrawn",
+	voter.ErrWallet:        "wallet", voter.ErrReceipt: "receipt", voter.ErrLocked: "locked", voter.ErrOtherCode: "otherCode",
 	api.ErrOtherVote: "otherVote", errStorage: "storage", errOwnOffice: "ownOffice", errDownload: "download",
 }
 
@@ -139,6 +142,16 @@ func milliseconds(t time.Time) int64 { return max(t.UnixMilli(), 0) }
 
 func held(result voter.Result) bool { return result.State == voter.Held }
 
+func barredBy(enquiry voter.Enquiry, referendum int) string {
+	switch {
+	case slices.Contains(enquiry.Withdrawn, referendum):
+		return "voteWithdrawn"
+	case slices.Contains(enquiry.Cancelled, referendum):
+		return "cancelled"
+	}
+	return ""
+}
+
 func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unheard error) visitView {
 	m := v.config.Manifest
 	office, own := &m.Offices[v.config.Office], v.config.Referenda()
@@ -159,6 +172,8 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 		}
 		return hoursNames[enquiry.Hours[referendum]]
 	}
+	results = slices.Clone(results)
+	enquiry.Overrule(results)
 	taken := slices.Concat(enquiry.Voted, enquiry.Held)
 	answers := map[int]*resultView{}
 	for _, result := range results {
@@ -185,6 +200,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 		view.Questions = append(view.Questions, questionView{
 			Referendum: i, Opens: milliseconds(opens), LastCall: milliseconds(m.Mixing.LastCallBefore(closes)), Closes: milliseconds(closes),
 			Hours: hours(i), Used: slices.Contains(enquiry.Voted, i), Held: slices.Contains(enquiry.Held, i), Result: answers[i],
+			Barred: barredBy(enquiry, i), BelowFloor: slices.Contains(enquiry.BelowFloor, i),
 		})
 	}
 	return view

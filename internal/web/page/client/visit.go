@@ -131,12 +131,21 @@ func (v *visit) stopped(result voter.Result) bool {
 	return result.Unfinished() && !chosen && !v.sent.inRun
 }
 
+// describeAnew always asks the office, since officials may have withdrawn the vote after a ballot was saved.
+func (v *visit) describeAnew(results []voter.Result) visitView {
+	return v.describeKnowing(context.Background(), results, nil)
+}
+
 // describe asks the office about whatever the results leave open.
 func (v *visit) describe(ctx context.Context, results []voter.Result) visitView {
 	known := results
 	if slices.ContainsFunc(results, v.stopped) || !v.prepared && slices.ContainsFunc(results, held) {
 		known = nil // only the office can say whether there is a receipt to fetch
 	}
+	return v.describeKnowing(ctx, results, known)
+}
+
+func (v *visit) describeKnowing(ctx context.Context, results, known []voter.Result) visitView {
 	enquiry, err := v.foyer.Enquire(ctx, known)
 	v.skew = enquiry.Skew.Milliseconds()
 	return visitViewOf(v, results, enquiry, err)
@@ -156,7 +165,7 @@ func (c *client) signIn(args []js.Value) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	view := v.describe(context.Background(), results)
+	view := v.describeAnew(results)
 	if c.booth != v {
 		v.foyer.Close()
 	} else if !view.Unfinished {
@@ -193,5 +202,5 @@ func (c *client) enquire(args []js.Value) (any, error) {
 	if c.booth != v { // Cast has taken the foyer meanwhile
 		return nil, errNobody
 	}
-	return v.describe(context.Background(), results), nil
+	return v.describeAnew(results), nil
 }

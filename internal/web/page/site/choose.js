@@ -29,6 +29,15 @@ export function drawChoose() {
       actions(element("button", { id: "review" }, text("choose.submit")), leaveButton("leave.unvoted")))];
 }
 
+/**
+ * Says that an online ballot may not count, while the voter can still vote on paper.
+ * @param {Question | undefined} question
+ */
+function floorWarning(question) {
+  const { floor, office } = visitInBooth();
+  return Boolean(question?.belowFloor) && paragraph(text("choose.belowFloor", { floor, office }), "held");
+}
+
 /** @param {number} referendum */
 function pickOf(referendum) {
   return booth.picks.get(referendum) ?? noAnswer;
@@ -72,6 +81,7 @@ function fieldsetOf(question) {
     ...paragraphs.map((words) => element("p", inLanguage(wording), words)),
     paragraph(hoursOf(question), "quiet"),
     question.hours === "late" && paragraph(text("hours.lateHelp")),
+    floorWarning(question),
     ...wording.options.map((option, choice) => radio(choice, element("span", inLanguage(wording), option))),
     radio(noAnswer, element("span", {}, text("choose.skip"))));
 }
@@ -93,7 +103,9 @@ export function drawReview() {
     void navigator.storage?.persist?.(); // or a browser that is short of space may delete the wallet
   };
   return [text("review.title"),
-    ...choices.map(([referendum, choice]) => questionCard(referendum, choice, choice === noAnswer && paragraph(text("review.skippedFinal"), "bad"))),
+    ...choices.map(([referendum, choice]) => questionCard(referendum, choice, choice === noAnswer
+      ? paragraph(text("review.skippedFinal"), "bad")
+      : floorWarning(visit.questions.find((question) => question.referendum === referendum)))),
     paragraph(text("review.final")),
     actions(
       booth.cast === "failed" ? button("again", text("again"), submit) : button("cast", text("review.submit"), submit),

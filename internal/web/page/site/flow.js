@@ -17,7 +17,7 @@ const recastable = ["notRecast", "noLongerHeld"];
  * @param {Visit} visit
  */
 export function answerable(visit) {
-  return visit.questions.filter(({ hours, used, held, result }) => hours !== "early" && hours !== "closed" && !used && !held &&
+  return visit.questions.filter(({ hours, used, held, barred, result }) => hours !== "early" && hours !== "closed" && !used && !held && !barred &&
     (!result || recastable.includes(result.problem?.key ?? "") || (result.state === "notSaved" && passing.includes(result.problem?.key))));
 }
 

@@ -8,7 +8,8 @@ import { receiptButtons } from "./receipts.js";
 import { hoursOf, questionCard } from "./texts.js";
 
 /** @param {Question} question */
-function stateOf({ result, used, held, hours }) {
+function stateOf({ result, used, held, barred, hours }) {
+  if (barred === "voteWithdrawn" || (barred && !result)) return barred;
   if (result?.state === "notKnown" && result.lodged && ["cancelled", "noLongerHeld"].includes(result.problem?.key ?? "")) return "withdrawn";
   if (result && result.state !== "notSaved") return result.state;
   const problem = result?.problem?.key;
@@ -22,7 +23,7 @@ function stateOf({ result, used, held, hours }) {
 }
 
 /** The first of these states that any question has gives the screen its title. */
-const titles = ["withdrawn", "notKnown", "keptOut", "refused", "held", "heldElsewhere", "saved", "elsewhere", "unknown", "open", "early", "late", "missed"];
+const titles = ["voteWithdrawn", "withdrawn", "notKnown", "keptOut", "refused", "held", "heldElsewhere", "saved", "elsewhere", "cancelled", "unknown", "open", "early", "late", "missed"];
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawDone() {
@@ -40,6 +41,8 @@ export function drawDone() {
   const remains = states.includes("early") || mayBegin(visit);
   return [text(`done.${title}`),
     otherVote && paragraph(text("done.otherVote", { office }), "card notice"),
+    states.includes("voteWithdrawn") && paragraph(text("problem.voteWithdrawn"), "card notice"),
+    states.includes("cancelled") && paragraph(text("problem.cancelled"), "card notice"),
     remains && !otherVote && (saved || held.length > 0) && paragraph(text("done.remains"), "card notice"),
     states.includes("elsewhere") && paragraph(text("done.elsewhereHelp", { office }), "card notice"),
     states.includes("heldElsewhere") && paragraph(text("done.heldElsewhereHelp", { office }), "card notice"),
@@ -78,6 +81,7 @@ function heldHelp({ office, floor }, held, finished) {
 function cardOf(question, state) {
   const { referendum, result } = question;
   if (isHeld(state)) return questionCard(referendum, state === "held" ? result?.choice : undefined, paragraph(text("question.held"), "held"));
+  if (state === "voteWithdrawn" || state === "cancelled") return questionCard(referendum, undefined, paragraph(text(`question.${state}`), "bad"));
   const voted = state === "saved" || state === "elsewhere";
   return questionCard(referendum, state === "saved" ? result?.choice : undefined,
     paragraph(text(`question.${state}`), voted ? "good" : state === "early" || state === "open" ? "" : "bad"),
