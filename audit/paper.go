@@ -260,7 +260,7 @@ func (a auditor) checkRegisters(seal *record.Seal, inForce *record.Book) error {
 
 // checkExcused holds each town that a certificate, which may be nil, goes without against the log of its office.
 func (a auditor) checkExcused(seal *record.Seal, inForce *record.Book, c *record.Certificate) error {
-	if c == nil || c.Version1 {
+	if c == nil || c.Version == 1 {
 		return nil
 	}
 	for _, town := range inForce.Owing(seal) {

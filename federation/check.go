@@ -113,7 +113,7 @@ func (ref *Referendum) check(version int) error {
 	if ref.Level != "" && !slices.Contains(Levels, ref.Level) {
 		return fmt.Errorf("its level %.40q is not one of %q", ref.Level, Levels)
 	}
-	return ref.Rule.check(len(ref.Options))
+	return ref.Rule.check(version, len(ref.Options))
 }
 
 func (ref *Referendum) checkTimes() error {

@@ -79,6 +79,9 @@ func (m *Manifest) checkGroups() error {
 
 func checkGroup(questions []Referendum) error {
 	last := &questions[TieBreak]
+	if slices.ContainsFunc(questions[:Roles], func(q Referendum) bool { return q.Rule.IsPlurality() }) {
+		return errors.New("each of its questions needs a proposal, so none can be a plurality")
+	}
 	for _, q := range questions[:TieBreak] {
 		switch {
 		case q.District != last.District || !slices.Equal(q.Classes, last.Classes) || !slices.Equal(q.Places, last.Places):

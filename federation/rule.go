@@ -12,8 +12,10 @@ const maxWeight = 1 << 25
 
 // A Rule turns a total into a decision; package record does the arithmetic.
 // Every option that is neither the proposal nor blank counts against the proposal.
+//
+// A plurality has no proposal. The option with the most ballots wins, and only a quorum can be asked beside that.
 type Rule struct {
-	Proposal int   // the option that must win
+	Proposal int   // the option that must win, or Plurality
 	Blank    []int // options that count toward turnout only, ascending
 	Majority Share // of the ballots for and against; in a draft, zero stands for MoreThanHalf
 	Quorum   Share // of the electorate that must vote, or zero
@@ -23,6 +25,12 @@ type Rule struct {
 	Areas        []Area // by ascending office; they divide the district between them
 	AreaMajority Share
 }
+
+// Plurality stands in place of the proposal, under a manifest of version 6 or later.
+const Plurality = 0xff
+
+// IsPlurality reports whether the option with the most ballots wins.
+func (r Rule) IsPlurality() bool { return r.Proposal == Plurality }
 
 // An Area is an office whose own majority counts toward a double majority.
 type Area struct{ Office, Weight int }
@@ -46,9 +54,12 @@ func (r Rule) Weighted() bool {
 	return slices.ContainsFunc(r.Areas, func(a Area) bool { return a.Weight != 1 })
 }
 
-// String says what the proposal needs.
+// String says what the proposal needs, or the winner of a plurality.
 func (r Rule) String() string {
 	needs := []string{r.Majority.String() + " of the ballots for and against"}
+	if r.IsPlurality() {
+		needs[0] = "more ballots than any other option"
+	}
 	if r.Quorum != (Share{}) {
 		needs = append(needs, fmt.Sprintf("a turnout of %v of the electorate", r.Quorum))
 	}
@@ -81,7 +92,7 @@ func DefaultRule(options []string) Rule {
 // IsBlank reports whether an option counts toward turnout only.
 func (r Rule) IsBlank(option int) bool { return slices.Contains(r.Blank, option) }
 
-func (r Rule) check(options int) error {
+func (r Rule) check(version, options int) error {
 	previous := -1
 	for _, blank := range r.Blank {
 		if blank <= previous || blank >= options {
@@ -90,7 +101,11 @@ func (r Rule) check(options int) error {
 		previous = blank
 	}
 	switch {
-	case r.Proposal < 0 || r.Proposal >= options || r.IsBlank(r.Proposal):
+	case r.IsPlurality() && version >= LineageVersion && (r.Majority != MoreThanHalf || len(r.Areas) > 0):
+		return errors.New("a plurality can ask for a quorum, but for no majority and no areas")
+	case r.IsPlurality() && options-len(r.Blank) < 2:
+		return errors.New("a plurality needs two options that are not blank")
+	case r.Proposal < 0 || r.Proposal >= options && (!r.IsPlurality() || version < LineageVersion) || r.IsBlank(r.Proposal):
 		return errors.New("the proposal must be one of the options, and not a blank one")
 	case options-len(r.Blank) < 2:
 		return errors.New("no option counts against the proposal")

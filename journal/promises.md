@@ -1054,3 +1054,6 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `TestGuides`, `TestACorrectionGivesTheDeadNoLetter`, `setup.TestAnOfficeThatMissedACorrectionKeepsItsCancellationsAfterTheFirstClose`, the tests in `setup/served_test.go` | The same tests | The next vote names the last one, and the refusal has other words | not yet |
 | `clerk.TestAResidentWhomAnotherTownLeftOutIsAdmitted`, which was marked | The test of that name in `cmd/referendum` | The old one demanded that a town admit her without any word from the other, which would also admit everybody on that town's roll. The new one admits her by signed orders on real processes, with no edit by hand, and refuses one who had moved away | not yet |
 | `TestAnAddedDoorTakesALodgementAndSaysThatItIsOnlyHeld` | The same test, whose answer must also say that the lane is below its floor | The answer to an enquiry has that new field | not yet |
+| `TestAnAmbiguousSheetIsRefused`, its last case | The same sheet must now be refused, and passes with `yes` under `counted` | Zeros for a town with residents on paper are no count unless the sheet says so | not yet |
+| `TestAnOutcomeIsToldAsItIs`, `TestAWithdrawnVoteHasNoOutcome`, `TestAResultSaysThatAnOfficeStoppedWaiting`, `TestPaperStandsBesideTheSealsInEveryForm`, `TestWhatIsNotSealedHasNoCountInAnyFormat`, `TestTheThreeQuestionsOfAGroupShowOneOutcome`, `TestARecordHasAllThatIsToBeCertified`, and the tests of the commands that quote a headline or "The district has 1 return" | The same tests, with the new words and two more cells in each row of the CSV | A headline says whether it is provisional or certified, and the CSV has `dropped` and `leads` | not yet |
+| `TestAPlanGroupsThreeQuestions`, the tie-break of three options | The same plan with `rule = "majority"` | Without a stated rule it is refused before it gets to the check of groups | not yet |

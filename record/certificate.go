@@ -14,6 +14,11 @@ import (
 const (
 	certificateLabel               = "referendum certificate"
 	purposeCertificate sig.Purpose = "certified result"
+
+	droppedBelowFloor = "dropped-below-floor"
+
+	// CertificateVersion is that of a new certificate. It is the first that weighs dropped ballots, and that knows of a plurality.
+	CertificateVersion = 3
 )
 
 // A Certificate is the word of a district's officials that one seal and one book give the legal result.
@@ -27,10 +32,13 @@ type Certificate struct {
 
 	Unopened uint64
 	Count    PaperCount // its options have the online ballots too
-	Outcome  string     // a Ground, or AwaitsPaper
-	Reason   string     // why the paper of failed offices is left out, if any is
+	// Dropped is the ballots that were dropped below the floor. Under a manifest of version 5 it may only be the most that there can be.
+	Dropped uint64
+	Outcome string    // a Ground, or IsUndecided, NotNeeded or AwaitsPaper
+	Leaders OptionSet // of a plurality
+	Reason  string    // why the paper of failed offices is left out, if any is
 
-	Version1 bool
+	Version int
 }
 
 // IsWaiver reports whether it certifies no result, and only gives up the paper of failed offices. Unopened
@@ -39,11 +47,19 @@ func (c *Certificate) IsWaiver() bool { return c.Outcome == AwaitsPaper }
 
 // Certify returns the certificate of a district's book as it is, which nobody has signed yet. It may be a waiver.
 func (b *Book) Certify(seal *SignedSeal, reason string) (*Certificate, error) {
-	return b.certify(seal, reason, false)
+	return b.certify(seal, Certificate{Version: CertificateVersion, Reason: reason})
 }
 
-func (b *Book) certify(seal *SignedSeal, reason string, version1 bool) (*Certificate, error) {
-	m, canvass := b.m, b.ended()
+// CertifyNeedless is [Book.Certify] for a tie-break on which no adoption depends; see [TieBreakMatters]. If unopened ballots
+// could turn it, the certificate has its figures and the outcome NotNeeded. No adoption ever rests on such a certificate, so it
+// needs no proof: should a recount carry both texts, their group awaits those ballots, and the tie-break is certified again.
+func (b *Book) CertifyNeedless(seal *SignedSeal, reason string) (*Certificate, error) {
+	return b.certify(seal, Certificate{Version: CertificateVersion, Reason: reason, Outcome: NotNeeded})
+}
+
+// certify takes from the wish what officials may choose: the version, the reason, and whether a tie-break is not needed.
+func (b *Book) certify(seal *SignedSeal, wish Certificate) (*Certificate, error) {
+	m, canvass, reason, version1 := b.m, b.endedBy(&Certificate{Version: wish.Version}), wish.Reason, wish.Version == 1
 	d := canvass.Decide(m, seal.Seal)
 	if d.Withdrawn {
 		if _, mayHold := b.NextToCount(seal.Seal); version1 || !mayHold || seal.WithdrawnEverywhere() {
@@ -51,6 +67,7 @@ func (b *Book) certify(seal *SignedSeal, reason string, version1 bool) (*Certifi
 		}
 		d.Withdrawn, d.PaperCouldChange = false, true
 	}
+	d.Needless = d.PaperCouldChange && wish.Outcome == NotNeeded && wish.Version >= CertificateVersion && m.IsTieBreak(b.Referendum)
 	if err := b.checkUndisputed(); err != nil {
 		return nil, cannotFile("%v", err)
 	}
@@ -65,14 +82,15 @@ func (b *Book) certify(seal *SignedSeal, reason string, version1 bool) (*Certifi
 	switch {
 	case len(failed) > 0 && reason == "":
 		return nil, cannotFile("the office of %s has failed, and the town has made no return. It takes a reason to leave its paper out", failed[0].ID(m))
-	case d.PaperCouldChange && (len(failed) == 0 || b.hasGivenUp() || version1):
+	case d.PaperCouldChange && !d.Needless && (len(failed) == 0 || b.hasGivenUp() || version1):
 		return nil, cannotFile("%s", b.WhatIsUnopened(seal.Seal))
 	}
 	sum := canvass.Sums[b.Office]
 	_, outcome := d.Stated()
 	return newCertificate(m, Certificate{
 		Office: b.Office, Referendum: b.Referendum, Seal: seal.Hash, Size: b.Len(), Root: b.Tree(b.Len()).Root(),
-		Unopened: sum.Unopened, Count: sum.Plus(PaperCount{Options: seal.Counts}), Outcome: outcome, Reason: reason, Version1: version1,
+		Unopened: sum.Unopened, Count: sum.Plus(PaperCount{Options: seal.Counts}),
+		Dropped: canvass.Turnout(m, seal.Seal, b.Office).Dropped, Outcome: outcome, Leaders: d.StatedLeaders(), Reason: reason, Version: wish.Version,
 	})
 }
 
@@ -180,9 +198,19 @@ func newCertificate(m *federation.Manifest, c Certificate) (*Certificate, error)
 	if m.IsTest(c.Referendum) {
 		return nil, malformed("the test has no result to certify")
 	}
-	body := appendFilings(fmt.Appendf(heading(m, versioned(certificateLabel, c.Version1), c.Referendum, c.Office), "seal %x\n", c.Seal[:]), c.Size, c.Root)
+	if c.Version < CertificateVersion && (countsDropped(m) || c.Dropped > 0 || c.Leaders != 0) {
+		return nil, malformed("a certificate of version %d cannot state this result", c.Version)
+	}
+	body := appendFilings(fmt.Appendf(heading(m, versioned(certificateLabel, c.Version), c.Referendum, c.Office), "seal %x\n", c.Seal[:]), c.Size, c.Root)
 	body = c.Count.appendText(fmt.Appendf(body, "unopened %d\n", c.Unopened))
-	body, err := appendAnyReason(fmt.Appendf(body, "outcome %s\n", c.Outcome), c.Reason)
+	if c.Dropped > 0 {
+		body = fmt.Appendf(body, "%s %d\n", droppedBelowFloor, c.Dropped)
+	}
+	body = fmt.Appendf(body, "outcome %s\n", c.Outcome)
+	for _, option := range c.Leaders.List() {
+		body = fmt.Appendf(body, "leader %d\n", option)
+	}
+	body, err := appendAnyReason(body, c.Reason)
 	if err != nil {
 		return nil, err
 	}
@@ -191,14 +219,27 @@ func newCertificate(m *federation.Manifest, c Certificate) (*Certificate, error)
 }
 
 func readCertificate(p *textParser) (*Certificate, error) {
-	c := Certificate{Version1: strings.HasPrefix(p.rest, versioned(certificateLabel, true))}
-	if c.Referendum, c.Office = p.heading(versioned(certificateLabel, c.Version1)); p.err != nil {
+	c := Certificate{Version: CertificateVersion}
+	for c.Version > 1 && !strings.HasPrefix(p.rest, versioned(certificateLabel, c.Version)) {
+		c.Version--
+	}
+	if c.Referendum, c.Office = p.heading(versioned(certificateLabel, c.Version)); p.err != nil {
 		return nil, p.err
 	}
 	c.Seal = p.key("seal").hash()
 	c.Size, c.Root = p.filings()
-	c.Unopened, c.Count, c.Outcome, c.Reason = p.key("unopened").number(), p.paperCount(c.Referendum), p.key("outcome").word(), p.anyReason()
-	if p.err != nil {
+	c.Unopened, c.Count = p.key("unopened").number(), p.paperCount(c.Referendum)
+	if p.skips(droppedBelowFloor + " ") {
+		c.Dropped = p.number()
+	}
+	for c.Outcome = p.key("outcome").word(); p.skips("leader "); {
+		if option := p.number(); option < uint64(len(p.m.Referenda[c.Referendum].Options)) {
+			c.Leaders |= 1 << option
+		} else {
+			p.fail("no such option")
+		}
+	}
+	if c.Reason = p.anyReason(); p.err != nil {
 		return nil, p.err
 	}
 	return newCertificate(p.m, c)
@@ -225,7 +266,7 @@ func (b *Book) Certified(c *Certificate, seal *SignedSeal) (*Book, error) {
 }
 
 func (b *Book) checkCertificate(c *Certificate, seal *SignedSeal) error {
-	due, err := b.certify(seal, c.Reason, c.Version1)
+	due, err := b.certify(seal, *c)
 	if err == nil && due.Hash() != c.Hash() {
 		return cannotFile("the certificate does not say what the seal and the returns before it give")
 	}
@@ -243,5 +284,5 @@ func (b *Book) InForce(seal *SignedSeal) (*Book, Canvass, error) {
 	if err != nil {
 		return nil, Canvass{}, err
 	}
-	return part, part.ended(), nil
+	return part, part.endedBy(c), nil
 }

@@ -3,6 +3,7 @@ package record
 import "referendum/federation"
 
 // A Ground is the first reason why a proposal did not pass, or Carried if it did.
+// A plurality has one of the first four, or Chosen.
 type Ground uint8
 
 // The grounds, in the order in which they are tested.
@@ -10,16 +11,17 @@ const (
 	NoBallots    Ground = iota // nobody chose any option
 	QuorumMissed               // too few ballots, however they were split
 	OnlyBlanks                 // there are ballots, but none for or against
-	Tie                        // as many for as against
+	Tie                        // as many for as against, or several options share the most ballots
 	Outvoted                   // more against than for
 	ShareMissed                // more for than against, but not the share that the rule asks for
 	AreasMissed                // a majority of the voters, but not in enough areas
 	Carried
+	Chosen // one option has more ballots than any other
 )
 
 // String returns the ground's name in JSON and CSV.
 func (g Ground) String() string {
-	return [...]string{"no_ballots", "quorum_missed", "only_blanks", "tie", "outvoted", "share_missed", "areas_missed", "carried"}[g]
+	return [...]string{"no_ballots", "quorum_missed", "only_blanks", "tie", "outvoted", "share_missed", "areas_missed", "carried", "chosen"}[g]
 }
 
 // A Decision is what a rule makes of a seal.
@@ -28,20 +30,30 @@ type Decision struct {
 	// is nothing to decide, and the rest tells how the area voted, by simple
 	// majority.
 	Binding bool
-	Passed  bool
-	Ground  Ground
+	// Passed says that the proposal is carried, or that a plurality has chosen an option.
+	Passed bool
+	Ground Ground
+	// Leaders is the option that a plurality has chosen, or those that are tied. Otherwise it is empty.
+	Leaders OptionSet
 	// CouldChange says that the voters whom the total leaves out, had all of them
 	// voted one way, would have turned Passed around. They are the electorate of
 	// the failed offices, the voters who were not served and those who vote on
 	// paper and are not counted yet, and the contested ballots. The other three say that one of those groups would have been enough.
+	// Paper is weighed together with the dropped ballots, for as long as counting it can still give an outcome.
 	CouldChange, GapsCouldChange, NotServedCouldChange, PaperCouldChange bool
+	// Undecided says that the ballots which were dropped below the floor could turn the outcome, whatever is still to be counted.
+	Undecided bool
+	// Needless says that officials have certified a tie-break without opening the ballots that could turn it.
+	Needless bool
 	// Withdrawn says that the vote was withdrawn at every office that has sealed, or at some while the
 	// voters left out could have changed the district's outcome.
 	Withdrawn bool
 	// MayHold says that paper ballots which are still to be counted could give such a vote an outcome.
 	MayHold bool
 
+	// In a plurality, For is the ballots of one leading option, and Against those of all others that are not blank.
 	For, Against, Blank uint64 // Blank has all that counts toward turnout only
+	Margin              uint64 // by which the first side leads the second
 	ForNeeded           uint64 // the fewest of For and Against that are the rule's majority
 	// QuorumBallots is the fewest ballots that meet the quorum, if one applies.
 	// It is a share of the whole electorate, gaps included.
@@ -65,21 +77,38 @@ func (d Decision) Share() (float64, bool) {
 const (
 	AwaitsPaper  = "awaits_paper"
 	WasWithdrawn = "withdrawn"
+	IsUndecided  = "undecided"
+	NotNeeded    = "not_needed"
 )
 
 // IsVoid reports whether a withdrawal has left the vote without an outcome, whatever is still to be counted.
 func (d Decision) IsVoid() bool { return d.Withdrawn && !d.MayHold }
 
-// Stated returns what may be published. Paper ballots will be counted, unlike the others that a total
-// leaves out. So if they could turn it around, there is no outcome yet, and passed is nil. Nor has a withdrawn vote one.
+// Stated returns what may be published. An outcome is stated only if no ballot that was cast and is not counted could turn it.
+// Paper ballots will be counted, so until then there is no outcome yet, and passed is nil. Dropped ballots never will
+// be, so the question is undecided for good. Nor has a withdrawn vote an outcome.
 func (d Decision) Stated() (passed *bool, ground string) {
-	if d.IsVoid() {
+	switch {
+	case d.IsVoid():
 		return nil, WasWithdrawn
-	}
-	if d.Withdrawn || d.PaperCouldChange {
+	case d.Needless:
+		return nil, NotNeeded
+	case d.awaitsPaper():
 		return nil, AwaitsPaper
+	case d.Undecided:
+		return nil, IsUndecided
 	}
 	return &d.Passed, d.Ground.String()
+}
+
+func (d Decision) awaitsPaper() bool { return d.MayHold || d.PaperCouldChange }
+
+// StatedLeaders returns the Leaders if an outcome may be published.
+func (d Decision) StatedLeaders() OptionSet {
+	if passed, _ := d.Stated(); passed == nil {
+		return 0
+	}
+	return d.Leaders
 }
 
 // Decide is [Canvass.Decide] before any return.
@@ -90,41 +119,21 @@ func Decide(m *federation.Manifest, s *Seal) Decision { return Canvass{}.Decide(
 func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
 	p := c.poll(m, s)
 	d := p.decide(supposition{})
-	// It is enough to have everyone vote for the side that lost. One more ballot
-	// for the proposal never harms it, and one more against helps only to meet a
-	// quorum, which a ballot for it would meet as well.
-	turns := func(x supposition) bool {
-		if p.tieBreak { // which has three outcomes
-			against := p.decide(x).Ground
-			x.inFavour = true
-			return against != p.decide(x).Ground
-		}
-		x.inFavour = !d.Passed
-		return p.decide(x).Passed != d.Passed
-	}
-	d.CouldChange = turns(supposition{gaps: true, notServed: true, paper: true, contested: true})
-	d.GapsCouldChange = turns(supposition{gaps: true})
-	d.NotServedCouldChange = turns(supposition{notServed: true})
-	d.PaperCouldChange = turns(supposition{paper: true})
+	d.CouldChange, d.GapsCouldChange, d.NotServedCouldChange = p.turns(everybody), p.turns(inGaps), p.turns(notServed)
 	d.Withdrawn = s.WithdrawnEverywhere() || s.Withdrawn > 0 && d.CouldChange && d.Binding
-	d.MayHold = d.Withdrawn && !s.WithdrawnEverywhere() && p.mayHold()
-	return d
-}
-
-// mayHold reports whether paper is awaited, or the unopened ballots could make an outcome safe from all who are left out.
-func (p poll) mayHold() bool {
-	holds := func(x supposition) bool {
-		x.gaps, x.notServed, x.contested = true, true, true
-		against := p.decide(x)
-		x.inFavour = true
-		return !p.differ(against, p.decide(x))
+	d.MayHold = d.Withdrawn && !s.WithdrawnEverywhere() && p.mayHold(p.ways(neverCounted))
+	switch {
+	case d.Withdrawn || p.whole.Dropped == 0:
+		d.PaperCouldChange = p.turns(onPaper)
+	case p.turns(onPaper | dropped):
+		// With 11 ballots dropped and 10 unopened, no count of the 10 gives an outcome. With 12 unopened, one does.
+		d.PaperCouldChange = p.mayHold(p.waysOrNone(dropped))
+		d.Undecided = !d.PaperCouldChange
+	case !d.Passed: // too low a turnout is no reason if enough ballots were cast
+		d.Ground = p.decide(supposition{who: dropped, option: spoiling}).Ground
 	}
-	return p.whole.Awaited > 0 || holds(supposition{unopenedAgainst: true}) || holds(supposition{unopenedFor: true})
-}
-
-// differ reports whether two decisions have different outcomes. A tie-break has three.
-func (p poll) differ(a, b Decision) bool {
-	return a.Passed != b.Passed || p.tieBreak && a.Ground != b.Ground
+	d.Needless = c.certificate != nil && c.certificate.Outcome == NotNeeded
+	return d
 }
 
 // WithdrawnEverywhere reports whether the vote was withdrawn at every office that the seal counts.
@@ -137,35 +146,16 @@ func (s *Seal) MayBeWithdrawnAt(m *federation.Manifest, office int) bool {
 	return s.Withdrawn > 0 && s.Withdrawn >= m.Electorate(office, s.Referendum) && !s.lost(m, office)
 }
 
-// A supposition says which of the voters left out are taken to have voted, and how.
-type supposition struct{ gaps, notServed, paper, contested, inFavour, unopenedAgainst, unopenedFor bool }
-
-// count sorts the ballots of an area.
-func (x supposition) count(rule federation.Rule, t Turnout) (d Decision) {
-	side := &d.Against
-	if x.inFavour {
-		side = &d.For
+// weigh sorts the ballots of an area by what the rule makes of them.
+func weigh(rule federation.Rule, t Turnout, x supposition) (d Decision) {
+	options, others := x.count(t)
+	if rule.IsPlurality() {
+		d = rank(rule, options)
+		d.Blank += others
+		return d
 	}
-	d.Blank = t.Paper.Blank + t.Paper.Invalid + t.Paper.Contested + t.Paper.Unopened
-	if x.gaps {
-		*side += t.Missing
-	}
-	if x.notServed {
-		*side += t.NotServed
-	}
-	if x.paper {
-		*side, d.Blank = *side+t.Awaited+t.Paper.Unopened, d.Blank-t.Paper.Unopened
-	}
-	if x.unopenedAgainst {
-		d.Against, d.Blank = d.Against+t.Paper.Unopened, d.Blank-t.Paper.Unopened
-	}
-	if x.unopenedFor {
-		d.For, d.Blank = d.For+t.Paper.Unopened, d.Blank-t.Paper.Unopened
-	}
-	if x.contested {
-		*side, d.Blank = *side+t.Paper.Contested, d.Blank-t.Paper.Contested
-	}
-	for option, n := range t.Paper.Plus(PaperCount{Options: t.Online.Counts}).Options {
+	d.Blank = others
+	for option, n := range options {
 		switch {
 		case option == rule.Proposal:
 			d.For += n
@@ -175,12 +165,14 @@ func (x supposition) count(rule federation.Rule, t Turnout) (d Decision) {
 			d.Against += n
 		}
 	}
+	d.Margin = max(d.For, d.Against) - min(d.For, d.Against)
 	return d
 }
 
 // A poll is all that a rule looks at.
 type poll struct {
 	rule       federation.Rule
+	sides      []int // see [sidesOf]
 	binding    bool
 	tieBreak   bool
 	electorate uint64
@@ -193,7 +185,7 @@ func (c Canvass) poll(m *federation.Manifest, s *Seal) poll {
 		c = NewBook(m, s.Office, s.Referendum).Canvass()
 	}
 	q := &m.Referenda[s.Referendum]
-	p := poll{rule: q.Rule, binding: s.Office == q.District, electorate: s.Electorate, whole: c.Turnout(m, s, s.Office)}
+	p := poll{rule: q.Rule, sides: sidesOf(q), binding: s.Office == q.District, electorate: s.Electorate, whole: c.Turnout(m, s, s.Office)}
 	if p.tieBreak = m.IsTieBreak(s.Referendum); p.binding {
 		for _, area := range q.Rule.Areas {
 			p.areas = append(p.areas, c.Turnout(m, s, area.Office))
@@ -203,35 +195,49 @@ func (c Canvass) poll(m *federation.Manifest, s *Seal) poll {
 }
 
 func (p poll) decide(x supposition) Decision {
-	d := x.count(p.rule, p.whole)
+	d := weigh(p.rule, p.whole, x)
 	d.ForNeeded = federation.MoreThanHalf.Of(d.For + d.Against)
 	if d.Binding = p.binding; d.Binding {
 		d.ForNeeded, d.QuorumBallots = p.rule.Majority.Of(d.For+d.Against), p.rule.Quorum.Of(p.electorate)
 		d.AreasNeeded, d.Areas = p.rule.AreaMajority.Of(p.rule.Weight()), p.rule.Weight()
 	}
 	for i, turnout := range p.areas {
-		if area := x.count(p.rule, turnout); area.For > area.Against {
+		if area := weigh(p.rule, turnout, x); area.For > area.Against {
 			d.Won += uint64(p.rule.Areas[i].Weight)
 		} else if area.For < area.Against {
 			d.Lost += uint64(p.rule.Areas[i].Weight)
 		}
 	}
-	if d.Ground = d.ground(); p.tieBreak {
+	switch {
+	case p.rule.IsPlurality():
+		d.ForNeeded = 0
+		d.choose()
+	case p.tieBreak:
 		d.Ground = d.preference()
+	default:
+		d.Ground = d.ground()
 	}
-	d.Passed = d.Ground == Carried
+	d.Passed = d.Ground == Carried || d.Ground == Chosen
 	return d
 }
 
-func (d Decision) ground() Ground {
-	short := d.For < d.ForNeeded
+// lacksBallots gives the grounds that fit under any rule, however the ballots were split.
+func (d Decision) lacksBallots() (_ Ground, fits bool) {
 	switch ballots := d.For + d.Against + d.Blank; {
 	case ballots == 0:
-		return NoBallots
+		return NoBallots, true
 	case ballots < d.QuorumBallots:
-		return QuorumMissed
-	case ballots == d.Blank:
-		return OnlyBlanks
+		return QuorumMissed, true
+	default:
+		return OnlyBlanks, ballots == d.Blank
+	}
+}
+
+func (d Decision) ground() Ground {
+	if ground, fits := d.lacksBallots(); fits {
+		return ground
+	}
+	switch short := d.For < d.ForNeeded; {
 	case short && d.For == d.Against:
 		return Tie
 	case short && d.For < d.Against:

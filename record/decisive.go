@@ -103,7 +103,8 @@ type bundle struct {
 type bundles struct {
 	poll poll
 	all  []bundle
-	// cases are those in which the outcome must hold. After a withdrawal, it must whichever way those left out had voted.
+	// cases are those in which the outcome must hold. It must whatever the dropped ballots
+	// said, and after a withdrawal whichever way all those left out had voted.
 	cases []supposition
 }
 
@@ -115,18 +116,14 @@ func (b *Book) bundles(seal *Seal, withContested bool) bundles {
 		return s.Unopened
 	}
 	u := bundles{poll: b.ended().poll(b.m, seal)}
-	u.cases = []supposition{{unopenedAgainst: true}}
-	if seal.Withdrawn > 0 {
-		against := supposition{unopenedAgainst: true, gaps: true, notServed: true, contested: true}
-		u.cases = []supposition{against, against}
-		u.cases[1].inFavour = true
-	}
 	closed(&u.poll.whole.Paper)
 	for i := range u.poll.areas {
 		closed(&u.poll.areas[i].Paper)
 	}
-	if seal.Withdrawn > 0 && !u.poll.mayHold() { // there is no outcome, whatever they hold
-		u.cases = nil
+	if seal.Withdrawn == 0 {
+		u.cases = u.poll.waysOrNone(dropped)
+	} else if cases := u.poll.ways(neverCounted); u.poll.mayHold(cases) { // or there is no outcome, whatever they hold
+		u.cases = cases
 	}
 	for _, town := range b.Towns(b.Office) {
 		one := bundle{town: town, ballots: closed(new(b.SumOf(town)))}
@@ -143,11 +140,21 @@ func (b *Book) bundles(seal *Seal, withContested bool) bundles {
 	return u
 }
 
-// decides looks for a case in which so many of a town's ballots give one outcome if all are for the proposal, and another if none is.
-// It tries those in which the other bundles are for it up to some town, and against it from there on.
+// decides reports whether so many of a town's ballots can turn the outcome, by going from one side to another.
+func (u bundles) decides(town Town, ballots uint64) bool {
+	for i, to := range u.poll.sides {
+		if slices.ContainsFunc(u.poll.sides[:i], func(from int) bool { return u.decidesBetween(from, to, town, ballots) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// decidesBetween looks for a case in which so many of a town's ballots give one outcome if all are for one option, and another if all are for the other.
+// It tries those in which the other bundles are for the second up to some town, and for the first from there on.
 //
 // If all bundles together can change the outcome, one of them does so when they change sides in turn. So some town can always count.
-func (u bundles) decides(town Town, ballots uint64) bool {
+func (u bundles) decidesBetween(from, to int, town Town, ballots uint64) bool {
 	p := u.poll
 	p.areas = slices.Clone(p.areas)
 	own := u.all[slices.IndexFunc(u.all, func(one bundle) bool { return one.town == town })]
@@ -155,8 +162,8 @@ func (u bundles) decides(town Town, ballots uint64) bool {
 	turns := func() bool {
 		with := p
 		with.areas = slices.Clone(p.areas)
-		with.favour(own)
-		return slices.ContainsFunc(u.cases, func(x supposition) bool { return p.differ(p.decide(x), with.decide(x)) })
+		with.favour(own, to)
+		return slices.ContainsFunc(u.cases, func(x supposition) bool { return p.differ(p.decide(x.opening(from)), with.decide(x.opening(from))) })
 	}
 	for _, other := range u.all {
 		if other.town == town {
@@ -165,15 +172,15 @@ func (u bundles) decides(town Town, ballots uint64) bool {
 		if turns() {
 			return true
 		}
-		p.favour(other)
+		p.favour(other, to)
 	}
 	return turns()
 }
 
-// favour supposes that a bundle was opened, and that all of it is for the proposal.
-func (p *poll) favour(one bundle) {
-	count := PaperCount{Options: make([]uint64, p.rule.Proposal+1)}
-	count.Options[p.rule.Proposal] = one.ballots
+// favour supposes that a bundle was opened, and that all of it is for one option.
+func (p *poll) favour(one bundle, option int) {
+	count := PaperCount{Options: make([]uint64, option+1)}
+	count.Options[option] = one.ballots
 	open := func(s *PaperSum) { s.Unopened, s.PaperCount = s.Unopened-one.ballots, s.Plus(count) }
 	open(&p.whole.Paper)
 	for _, i := range one.areas {
@@ -182,11 +189,12 @@ func (p *poll) favour(one bundle) {
 }
 
 // MustCount is [Book.NextToCount] once nothing else keeps a district from its outcome.
+// The book of a tie-break cannot tell whether that outcome is needed, so it demands no count; see [TieBreakMatters].
 func (b *Book) MustCount(seal *Seal) (Town, bool) {
-	if b.Office != b.m.Referenda[b.Referendum].District || b.checkAllIn(seal) != nil {
+	if b.Office != b.m.Referenda[b.Referendum].District || b.m.IsTieBreak(b.Referendum) || b.checkAllIn(seal) != nil {
 		return Town{}, false
 	}
-	if passed, _ := b.ended().Decide(b.m, seal).Stated(); passed != nil {
+	if _, ground := b.ended().Decide(b.m, seal).Stated(); ground != AwaitsPaper {
 		return Town{}, false
 	}
 	return b.NextToCount(seal)

@@ -30,21 +30,29 @@ func (t *Tally) CountDropped(m *federation.Manifest, voided uint64) {
 	}
 }
 
-// DroppedAt returns the ballots that were dropped at or beneath the seal's office, or one of its children or areas.
-// A seal of version 4 does not give their number. It then follows from the tallies of the municipal offices, and
-// where the seal has only their sum, the result is the most that there can be, and exact is false.
-func (s *Seal) DroppedAt(m *federation.Manifest, office int) (ballots uint64, exact bool) {
-	tally, told := s.tallyOf(office)
+// DroppedAt returns the ballots that were dropped at or beneath the office whose tally it is. A seal of
+// version 4 does not give their number, and exact is false if that does not follow from its other counts.
+func (t Tally) DroppedAt(m *federation.Manifest, office int) (ballots uint64, exact bool) {
 	switch {
-	case !told || !m.HasPools() || tally.NotServed == 0:
+	case !m.HasPools() || t.NotServed == 0:
 		return 0, true
 	case countsDropped(m):
-		return tally.Dropped, true
-	case m.Offices[office].Municipal() || tally.Tokens == 0:
-		return tally.belowFloor(), true
+		return t.Dropped, true
+	case m.Offices[office].Municipal() || t.Tokens == 0:
+		return t.belowFloor(), true
 	}
-	ballots, exact = s.droppedBeneath(m, office)
-	return min(ballots, tally.NotServed), exact
+	return t.NotServed, false
+}
+
+// DroppedAt is [Tally.DroppedAt] for the seal's office, or one of its children or areas. It also goes by the tallies
+// beneath that office. Where the seal has only the sum of several towns, the result is the most that there can be.
+func (s *Seal) DroppedAt(m *federation.Manifest, office int) (ballots uint64, exact bool) {
+	tally, _ := s.tallyOf(office) // which is empty if it has failed
+	if ballots, exact = tally.DroppedAt(m, office); exact {
+		return ballots, true
+	}
+	beneath, exact := s.droppedBeneath(m, office)
+	return min(ballots, beneath), exact
 }
 
 func (s *Seal) droppedBeneath(m *federation.Manifest, office int) (ballots uint64, exact bool) {

@@ -38,14 +38,21 @@ func (f Filing) Version1() bool {
 	if f.Return != nil {
 		return f.Return.Version1
 	}
-	return f.Certificate.Version1
+	return f.Certificate.Version == 1
 }
 
-func versioned(label string, version1 bool) string {
+// Outdated reports whether an earlier release made the filing. Books can hold such filings, but offices take no more of them.
+func (f Filing) Outdated() bool {
+	return f.Version1() || f.Certificate != nil && f.Certificate.Version < CertificateVersion
+}
+
+func versioned(label string, version int) string { return fmt.Sprint(label, " v", version) }
+
+func returnHeading(version1 bool) string {
 	if version1 {
-		return label + " v1"
+		return versioned(returnLabel, 1)
 	}
-	return label + " v2"
+	return versioned(returnLabel, 2)
 }
 
 // Address returns the office to which the filing is handed, and its referendum.

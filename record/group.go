@@ -21,7 +21,7 @@ const (
 
 // A GroupDecision is the one outcome of an initiative, its counter-proposal and the tie-break.
 type GroupDecision struct {
-	// Adopted is AwaitsPaper or WasWithdrawn where there is no outcome.
+	// Adopted is AwaitsPaper, IsUndecided or WasWithdrawn where there is no outcome.
 	Adopted     Adoption `json:"adopted"`
 	ByTieBreak  bool     `json:"by_tie_break"` // both texts have passed
 	CouldChange bool     `json:"could_change"`
@@ -31,18 +31,31 @@ type GroupDecision struct {
 func DecideGroup(d [federation.Roles]Decision) GroupDecision {
 	initiative, counter, tieBreak := d[federation.Initiative], d[federation.CounterProposal], d[federation.TieBreak]
 	g := GroupDecision{CouldChange: adoptionTurns(d, func(d Decision) bool { return d.CouldChange })}
+	open := adoptionTurns(d, func(d Decision) bool { return d.PaperCouldChange || d.Undecided })
+	awaited := initiative.PaperCouldChange || counter.PaperCouldChange || tieBreak.PaperCouldChange && TieBreakMatters(initiative, counter)
 	if !initiative.Passed || !counter.Passed || initiative.Withdrawn || counter.Withdrawn { // so the outcome does not rest on it, or not yet
 		tieBreak = Decision{}
 	}
 	switch {
 	case initiative.IsVoid() || counter.IsVoid() || tieBreak.IsVoid():
 		g.Adopted = WasWithdrawn
-	case initiative.MayHold || counter.MayHold || tieBreak.MayHold, adoptionTurns(d, func(d Decision) bool { return d.PaperCouldChange }):
+	case initiative.MayHold || counter.MayHold || tieBreak.MayHold, open && awaited:
 		g.Adopted = AwaitsPaper
+	case open:
+		g.Adopted = IsUndecided
 	default:
 		g.Adopted, g.ByTieBreak = adopt(initiative.Passed, counter.Passed, tieBreak.Ground), initiative.Passed && counter.Passed
 	}
 	return g
+}
+
+// TieBreakMatters reports whether the adoption can depend on the tie-break. It cannot once either text has failed or is void.
+func TieBreakMatters(initiative, counter Decision) bool {
+	mayPass := func(d Decision) bool {
+		passed, ground := d.Stated()
+		return ground != WasWithdrawn && (passed == nil || *passed)
+	}
+	return mayPass(initiative) && mayPass(counter)
 }
 
 func adopt(initiative, counter bool, tieBreak Ground) Adoption {

@@ -7,7 +7,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/record"
 )
 
@@ -120,7 +119,6 @@ func TestNoBallotIsOpenedForAVoidTieBreak(t *testing.T) {
 }
 
 func TestNoBallotIsOpenedForATieBreakBetweenRejectedTexts(t *testing.T) {
-	known.Bug(t, "needless-tie-break-is-counted", "2 ballots must be counted, although the group adopts neither")
 	m, tieBreak := federationtest.New(federationtest.WithGroup(federationtest.Flat(900, 2))).Manifest, int(federation.TieBreak)
 	var seals [federation.Roles]*record.Seal
 	var decisions [federation.Roles]record.Decision
@@ -136,5 +134,9 @@ func TestNoBallotIsOpenedForATieBreakBetweenRejectedTexts(t *testing.T) {
 	must.Do(b.Add(must.Get(record.NewReturn(m, record.Figures{Referendum: tieBreak, Revision: 1, Registered: 2, Received: 2})).Filing()))
 	if town, due := b.MustCount(seals[tieBreak]); due {
 		t.Errorf("%d ballots must be counted, although the group adopts %s", b.SumOf(town).Unopened, record.DecideGroup(decisions).Adopted)
+	}
+	c := must.Get(b.CertifyNeedless(&record.SignedSeal{Seal: seals[tieBreak]}, ""))
+	if c.Outcome != record.NotNeeded || c.Unopened != 2 || record.TieBreakMatters(decisions[0], decisions[1]) {
+		t.Errorf("the tie-break is certified as %s, with %d unopened", c.Outcome, c.Unopened)
 	}
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"maps"
 	"slices"
 
 	"referendum/federation"
@@ -113,6 +114,17 @@ func (c Canvass) awaited(m *federation.Manifest, s *Seal, office int) (sum uint6
 		c.eachStretch(m, s, office, func(_ []int, awaited uint64) { sum += awaited })
 	}
 	return sum
+}
+
+// AwaitedOfElectorate is the most paper ballots that can still come from the offices which a seal counts, if no resident was added
+// to their rolls. [Turnout.Awaited] also allows for every spare letter, since no seal tells how many were given out after it.
+func (c Canvass) AwaitedOfElectorate(m *federation.Manifest, s *Seal) uint64 {
+	c.Sums = maps.Clone(c.Sums)
+	for office, sum := range c.Sums {
+		sum.bound.roll, sum.bound.open = m.Electorate(office, s.Referendum), sum.Unsettled
+		c.Sums[office] = sum
+	}
+	return c.awaited(m, s, s.Office)
 }
 
 // owing returns the boxes in which each town without a return that counts owes one.

@@ -81,6 +81,8 @@ type Canvass struct {
 	Sums map[int]PaperSum
 	// Certified says that officials have ended the count, so that no return is awaited.
 	Certified bool
+
+	certificate *Certificate // by which they have, if it is known
 }
 
 // Canvass adds the book up.
@@ -88,6 +90,13 @@ func (b *Book) Canvass() Canvass {
 	c := Canvass{Sums: map[int]PaperSum{}}
 	b.sumUnder(b.Office, c.Sums)
 	return c
+}
+
+// endedBy is [Book.ended] under the rules of one certificate.
+func (b *Book) endedBy(c *Certificate) Canvass {
+	canvass := b.ended()
+	canvass.certificate = c
+	return canvass
 }
 
 // ended is [Book.Canvass] for a count to which nothing more will come.
@@ -130,6 +139,7 @@ type Turnout struct {
 	Awaited   uint64 // the most paper ballots that towns have yet to return
 	Missing   uint64 // the other voters of failed offices
 	NotServed uint64 // with the uncounted, and all whom a wait that was cut short can have kept out
+	Dropped   uint64 // the part of NotServed that has cast a ballot, which was dropped below the floor
 	// ShutOut is the part of NotServed that was to vote on paper where the vote was withdrawn.
 	ShutOut uint64
 	// AwaitsFailed says that Awaited has the whole roll of a failed town, since no seal tells who of it is on paper.
@@ -156,6 +166,10 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 	awaitedAbsent := min(t.Awaited, unsettled+t.Online.Roll.Added()) // the others came after the seal
 	notServed := t.Online.NotServed + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
 	t.NotServed, t.Missing = min(notServed, less(absent, awaitedAbsent)), less(t.Missing, failed.Received)
+	if c.certificate == nil || c.certificate.Version >= CertificateVersion { // an earlier one stands as it was made
+		mostDropped, _ := s.DroppedAt(m, office)
+		t.Dropped = min(mostDropped, t.NotServed)
+	}
 	if s.Withdrawn > 0 {
 		t.ShutOut = t.Paper.bound.shutOut - failed.bound.shutOut
 		t.NotServed += t.ShutOut

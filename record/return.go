@@ -150,7 +150,7 @@ func NewReturn(m *federation.Manifest, f Figures) (*Return, error) {
 	if err := f.check(m); err != nil {
 		return nil, err
 	}
-	body := fmt.Appendf(heading(m, versioned(returnLabel, f.Version1), f.Referendum, f.Town.Office), "town %s\nrevision %d\nhanded-to %s\nregistered %d\nreceived %d\n",
+	body := fmt.Appendf(heading(m, returnHeading(f.Version1), f.Referendum, f.Town.Office), "town %s\nrevision %d\nhanded-to %s\nregistered %d\nreceived %d\n",
 		f.Town.ID(m), f.Revision, m.Offices[f.HandedTo].ID, f.Registered, f.Received)
 	if f.Logged > 0 {
 		body = fmt.Appendf(body, "logged %d\n", f.Logged)
@@ -271,8 +271,8 @@ func (f *Figures) checkNeighbour(m *federation.Manifest, neighbour Town) error {
 }
 
 func readReturn(p *textParser) (*Return, error) {
-	f := Figures{Version1: strings.HasPrefix(p.rest, versioned(returnLabel, true))}
-	f.Referendum, _ = p.heading(versioned(returnLabel, f.Version1)) // the office is that of the town, or the text comes out otherwise
+	f := Figures{Version1: strings.HasPrefix(p.rest, returnHeading(true))}
+	f.Referendum, _ = p.heading(returnHeading(f.Version1)) // the office is that of the town, or the text comes out otherwise
 	f.Town, f.Revision = p.key("town").town(), int(min(p.key("revision").number(), MaxRevision+1))
 	f.HandedTo, f.Registered, f.Received = p.key("handed-to").office(), p.key("registered").number(), p.key("received").number()
 	if p.skips("logged ") {

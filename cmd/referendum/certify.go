@@ -61,8 +61,18 @@ func (c *certifyCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("the paper of the failed offices is given up, but nothing was certified: %w", certificate.Unopened)
 	}
 	hash := certificate.Hash()
-	fmt.Fprintf(stdout, "The result of %s is certified: %s.\nCertificate %x\n", c.Referendum, certificate.Outcome, hash[:])
+	fmt.Fprintf(stdout, "The result of %s is certified: %s.\nCertificate %x\n", c.Referendum, describeOutcome(m, certificate.Certificate), hash[:])
 	return nil
+}
+
+func describeOutcome(m *federation.Manifest, c *record.Certificate) string {
+	switch {
+	case c.Outcome == record.IsUndecided:
+		return c.Outcome + ", since " + couldTurn(m, c.Dropped)
+	case c.Leaders != 0:
+		return fmt.Sprintf("%s, with the most ballots for %s", c.Outcome, leaderNames(&m.Referenda[c.Referendum], c.Leaders))
+	}
+	return c.Outcome
 }
 
 func (c *certifyCmd) checkStated(m *federation.Manifest, certificate *record.Certificate) error {

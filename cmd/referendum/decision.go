@@ -7,6 +7,7 @@ import (
 
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/base/figure"
 	"referendum/record"
 )
 
@@ -16,28 +17,58 @@ func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal, paper
 	if !d.Binding {
 		return
 	}
+	passed, ground := d.Stated()
 	verdict := "CARRIED"
 	switch {
-	case d.IsVoid():
+	case ground == record.WasWithdrawn:
 		verdict = "UNDECIDED, since the vote was withdrawn"
-	case d.PaperCouldChange || d.MayHold:
+	case ground == record.IsUndecided:
+		verdict = "UNDECIDED, since " + couldTurn(m, paper.Turnout(m, seal, seal.Office).Dropped)
+	case ground == record.NotNeeded:
+		verdict = "UNDECIDED, since officials have certified the tie-break as not needed"
+	case passed == nil:
 		verdict = "UNDECIDED until the paper ballots are counted"
+	case d.Ground == record.Chosen:
+		verdict = "DECIDED for " + leaderNames(q, d.Leaders)
+	case d.Leaders != 0:
+		verdict = "TIED between " + leaderNames(q, d.Leaders)
 	case !d.Passed:
-		verdict = fmt.Sprintf("NOT CARRIED (%s)", strings.ReplaceAll(d.Ground.String(), "_", " "))
+		verdict = fmt.Sprintf("NOT CARRIED (%s)", strings.ReplaceAll(ground, "_", " "))
 	}
-	fmt.Fprintf(w, "  Decision: %q is %s. It needs %v.\n", q.Options[q.Rule.Proposal], verdict, m.Needs(seal.Referendum))
+	if q.Rule.IsPlurality() {
+		fmt.Fprintf(w, "  Decision: the question is %s. An option needs %v.\n", verdict, m.Needs(seal.Referendum))
+	} else {
+		fmt.Fprintf(w, "  Decision: %q is %s. It needs %v.\n", q.Options[q.Rule.Proposal], verdict, m.Needs(seal.Referendum))
+	}
 	if m.IsTieBreak(seal.Referendum) && d.Areas > 0 {
 		fmt.Fprintf(w, "    ballots: %d to %d\n    areas: %d to %d, of %d\n", d.For, d.Against, d.Won, d.Lost, d.Areas)
 	} else {
-		printNeeds(w, d, seal)
+		printNeeds(w, q.Rule, d, seal)
 	}
 	if d.CouldChange {
 		fmt.Fprintf(w, "  The outcome could have been changed by %s.\n", couldChange(d))
 	}
 }
 
-func printNeeds(w io.Writer, d record.Decision, seal *record.Seal) {
-	fmt.Fprintf(w, "    for: %d of %d, with %d needed\n", d.For, d.For+d.Against, d.ForNeeded)
+// couldTurn says why a question is undecided. An older seal may give only the most that can have been dropped.
+func couldTurn(m *federation.Manifest, dropped uint64) string {
+	ballots := figure.CountOf(dropped, "ballot")
+	if m.Version < federation.LineageVersion {
+		ballots = "up to " + ballots
+	}
+	return ballots + ", cast and then dropped below the floor, could have turned it"
+}
+
+func leaderNames(q *federation.Referendum, leaders record.OptionSet) string {
+	return `"` + strings.Join(leaders.Names(q.Options), `" and "`) + `"`
+}
+
+func printNeeds(w io.Writer, rule federation.Rule, d record.Decision, seal *record.Seal) {
+	if rule.IsPlurality() {
+		fmt.Fprintf(w, "    most for one option: %d of %d, a lead of %d\n", d.For, d.For+d.Against, d.Margin)
+	} else {
+		fmt.Fprintf(w, "    for: %d of %d, with %d needed\n", d.For, d.For+d.Against, d.ForNeeded)
+	}
 	if d.QuorumBallots > 0 {
 		fmt.Fprintf(w, "    turnout: %d of %d, with %d needed\n", d.For+d.Against+d.Blank, seal.Electorate, d.QuorumBallots)
 	}
@@ -137,6 +168,7 @@ func decisionsJSON(m *federation.Manifest, report *audit.Report) map[string]any 
 				"carried": carried, "ground": ground, "could_change": d.CouldChange,
 				"for": d.For, "against": d.Against, "for_needed": d.ForNeeded, "quorum_ballots": d.QuorumBallots,
 				"areas_won": d.Won, "areas_needed": d.AreasNeeded, "areas": d.Areas, "certified": paper.Certified,
+				"dropped": paper.Turnout(m, seal.Seal, seal.Office).Dropped, "leaders": append([]int{}, d.StatedLeaders().List()...),
 			}
 		}
 	}

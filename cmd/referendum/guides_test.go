@@ -267,7 +267,7 @@ func (v *vote) seal() {
 func (v *vote) recount() {
 	total := []string{`60 +yes\s+30 +no\s+10 +blank`, "60 +voters are in offices recorded as failed", `"yes" is CARRIED`, "PASSED"}
 	v.expect(v.follow(v.voters, "Check your receipts"), "counted in the total of Lanvale")
-	v.expect(v.follow(v.results, "Results"), `Passed\. 60 for “yes” and 30 against`, "Recorded as failed: Flooded", `30 for “yes” and 15 against`)
+	v.expect(v.follow(v.results, "Results"), `Passed \(provisional\)\. 60 for “yes” and 30 against`, "Recorded as failed: Flooded", `30 for “yes” and 15 against`)
 	v.expect(v.run("cat rail.csv"), `rail,SOUTH,South Town \+ Hamlet,LV,sealed,60,,yes,30,`)
 	v.expect(v.follow(readGuide(v.t, "election-day.md"), "Watch the vote"), `down +ISLE`, `NORTH +North Town +2/3`)
 	v.expect(v.follow(v.auditors, "Recount from the offices"), total...)

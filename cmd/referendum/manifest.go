@@ -308,10 +308,13 @@ func describeOptions(options []string, rule federation.Rule) string {
 	described := make([]string, len(options))
 	for i, option := range options {
 		counts := "against"
-		if i == rule.Proposal {
+		switch {
+		case i == rule.Proposal:
 			counts = "for"
-		} else if rule.IsBlank(i) {
+		case rule.IsBlank(i):
 			counts = "turnout only"
+		case rule.IsPlurality():
+			counts = "can win"
 		}
 		described[i] = fmt.Sprintf("%s (%s)", option, counts)
 	}

@@ -59,7 +59,7 @@ func TestPaper(t *testing.T) {
 	v.expectFailure(strings.NewReplacer("40", "41", "=12", "=13").Replace(first), "40 residents are registered for paper")
 	v.expect(v.run(first), "return number 1 is filed, with 40 ballots from 40 registered")
 	kill("LV", 0)
-	v.expect(v.run(first), "return number 1 was filed before", "The district has 1 return")
+	v.expect(v.run(first), "return number 1 was filed before", "The district has this return")
 	v.expectFailure(certify, "paper ballots have yet to be returned")
 	v.expectFailure("referendum return HAMLET --referendum rail --registered 6 --received 6 --counted-with SOUTH"+keys, "4 residents registered for paper, and not 6")
 	v.expect(v.follow(paper, "A town with few ballots"), "once the return of SOUTH has them")
@@ -74,7 +74,7 @@ func TestPaper(t *testing.T) {
 
 	v.expect(v.run("referendum archive archive\nreferendum audit archive"), `30 +yes`, `65 +yes`, "for: 95 of 147", "have certified exactly these", "PASSED")
 	for _, from := range []string{"", " --archive archive"} {
-		v.expect(v.run("referendum results"+from), `Passed\. 95`, "have certified", `Hamlet .*Counted with Office SOUTH`, `ISLE .* 35 +15 +0 +Recorded as failed`)
+		v.expect(v.run("referendum results"+from), `Passed \(certified\)\. 95`, "have certified", `Hamlet .*Counted with Office SOUTH`, `ISLE .* 35 +15 +0 +Recorded as failed`)
 	}
 	kill("LV", 1)
 	kill("LV", 2)

@@ -66,7 +66,7 @@ func (c *returnCmd) Run(ctx context.Context) error {
 		return err
 	}
 	drafts, err := known.Drafts(rows, c.Recount)
-	if err := cmp.Or(err, canvass.CheckFilled(rows, drafts)); err != nil {
+	if err := cmp.Or(err, canvass.CheckFilled(m, rows, drafts), counter.CheckNeeded(ctx, known, drafts)); err != nil {
 		return fmt.Errorf("%w\nNothing was sent", err)
 	}
 	var documents []*record.Document
@@ -159,7 +159,11 @@ func fileReturns(ctx context.Context, counter canvass.Counter, drafts []canvass.
 		return exitError{fmt.Sprintf("all is filed, but the district is not known to have %s yet, such as that of %s. The offices go on sending; run this again to see",
 			figure.CountOf(uint64(len(underWay)), "return"), underWay[0].Town.ID(m)), exitNotKnown}
 	}
-	fmt.Fprintf(stdout, "The district has %s.\n", figure.CountOf(uint64(len(filed)), "return"))
+	if len(filed) == 1 {
+		fmt.Fprintln(stdout, "The district has this return.")
+	} else {
+		fmt.Fprintf(stdout, "The district has these %s.\n", figure.CountOf(uint64(len(filed)), "return"))
+	}
 	return nil
 }
 

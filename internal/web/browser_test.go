@@ -142,6 +142,21 @@ func resultsOf(n *publictest.Network) http.Handler {
 	return web.Results(results.Live(n.Client()), must.Get(results.ReadTexts(nil)))
 }
 
+func TestABrowserKeepsTheTimesInTheZoneOfTheVote(t *testing.T) {
+	t.Parallel()
+	spec, closes := federationtest.Flat(100), time.Date(2021, 3, 29, 23, 30, 0, 0, time.UTC)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: closes.Add(-time.Hour), Closes: closes}}
+	spec.Zone = must.Get(time.LoadLocation("Asia/Tokyo"))
+	f := federationtest.New(spec)
+	n := publictest.Start(t, f)
+	n.RollUp(0, func(office int) record.Filling {
+		return [...]record.Filling{recordtest.Sealed(f, 0, 0, 30, 10, 0), {}}[office]
+	})
+	p, s := openTab(t), newStage(t, resultsOf(n))
+	p.do(chromedp.Navigate(s.url + "rail/TOP.record"))
+	p.shows("record", "30 March 2021, 08:30 JST")
+}
+
 func TestTheResultsInABrowser(t *testing.T) {
 	t.Parallel()
 	now := time.Now().Truncate(time.Minute)

@@ -36,6 +36,8 @@ export class Book {
   returns = new Map();
   /** @type {{hash: string, version: number, book: Book} | undefined} The last certificate, and the book as it was before it. */
   certified;
+  /** What the certificate that follows these filings says. One before version 3 takes no account of dropped ballots. */
+  endedAs = { version: 3, needless: false };
 
   /**
    * @param {import("./filing.js").Filings} rules
@@ -315,18 +317,29 @@ export class Book {
   takeCertificate({ certifies, hash, reason }, seal) {
     must(this.office === this.rules.referendum.district, "only the district has certificates");
     if (!seal) return;
-    const { carried, ground } = decide(this.rules.referendum.rule, seal, this, true);
-    const version = certifies?.startsWith("referendum certificate v1") ? 1 : 2;
-    const matters = (/** @type {Return | undefined} */ made) => made !== undefined && !made.count && !made.host && decides(seal, this, made.town, uncountedIn(made));
-    const waives = version > 1 && carried === null && this.awaitsFailed(seal) && this.townsOf(this.office).some((town) => matters(this.settled(town)));
-    must((carried !== null || waives) && this.complete(seal, version) && this.undisputed(), "a result was certified before it was whole");
+    const { rule } = this.rules.referendum;
+    const version = Number(/^referendum certificate v(\d)/.exec(certifies ?? "")?.[1]);
+    must(version === 3 || this.rules.m.version < 6, "the certificate is older than the manifest");
+    const book = Object.assign(new Book(this.rules, this.office), { endedAs: { version, needless: false } });
+    for (const filing of this.filings) book.add(filing);
+    const { ground, dropped, leaders } = decide(rule, seal, book, true);
+    const matters = (/** @type {Return | undefined} */ made) => made !== undefined && !made.count && !made.host && decides(seal, book, made.town, uncountedIn(made));
+    const stated = ground !== "awaits_paper" && ground !== "withdrawn";
+    const unopenedMatter = !stated && this.townsOf(this.office).some((town) => matters(this.settled(town)));
+    const needless = version >= 3 && Boolean(rule.tieBreak) && unopenedMatter && Boolean(certifies?.endsWith("outcome not_needed\n"));
+    const waives = version > 1 && unopenedMatter && !needless && this.awaitsFailed(seal);
+    must((stated || needless || waives) && this.complete(seal, version) && this.undisputed(), "a result was certified before it was whole");
     must(reason || !seal.gaps.some((gap) => this.unsettled(gap).some(({ electorate }) => electorate > 0 || version > 1)), "a certificate leaves out a failed town without a reason");
     const paper = this.sum(this.office);
     const together = countLines({ ...paper, counts: paper.counts.map((n, option) => n + seal.counts[option]) });
-    must(certifies === `${this.head("certificate", version)}seal ${seal.hash}\n${this.treeLines()}${together}outcome ${waives ? "awaits_paper" : ground}\n`, "the certificate does not say what the seal and the returns give");
+    const outcome = [
+      dropped > 0 ? `dropped-below-floor ${dropped}\n` : "",
+      `outcome ${needless ? "not_needed" : waives ? "awaits_paper" : ground}\n`,
+      ...leaders.map((option) => `leader ${option}\n`),
+    ].join("");
+    must(certifies === `${this.head("certificate", version)}seal ${seal.hash}\n${this.treeLines()}${together}${outcome}`, "the certificate does not say what the seal and the returns give");
     if (waives) return;
-    const book = new Book(this.rules, this.office);
-    for (const filing of this.filings) book.add(filing);
+    book.endedAs.needless = needless;
     this.certified = { hash, version, book };
   }
 }

@@ -9,7 +9,22 @@ import { addedOf } from "./seal.js";
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./rule.js").Rule} Rule */
 /** @typedef {import("./seal.js").Seal} Seal */
-/** @typedef {{ side: "pro" | "against", onlyPaper: boolean, unopened?: "pro" | "against" }} Supposed That side gets the voters whom the total leaves out, or those on paper. */
+/** @typedef {"awaited" | "unopened" | "contested" | "missing" | "notServed" | "dropped"} Group */
+/**
+ * Some groups that the total leaves out are taken to have chosen one option, or to have spoilt their ballots if none is given.
+ * @typedef {{ who: Group[], option?: number, unopenedFor?: number }} Supposed
+ */
+
+/** @type {Record<string, Group[]>} */
+const groups = { paper: ["awaited", "unopened"], neverCounted: ["contested", "missing", "notServed"], dropped: ["dropped"] };
+/** @type {Supposed} */
+const nobody = { who: [] };
+
+/** @type {(rule: Rule, ...who: Group[][]) => Supposed[]} */
+const ways = (rule, ...who) => rule.sides.map((option) => ({ who: who.flat(), option }));
+
+/** @type {(rule: Rule, decision: ReturnType<typeof apply>) => string} A proposal has two outcomes, a tie-break three, and a plurality one for each set of leaders. */
+const outcomeOf = (rule, { carried, ground, leaders }) => (rule.tieBreak ? ground : `${carried} ${leaders}`);
 
 /**
  * @param {import("./rule.js").Share} share
@@ -34,32 +49,34 @@ export function standingOf(rule, seal, book, ended, noticesAt = () => 0) {
     const sealed = townsOf(office).filter((town) => !seal.gaps.some((gap) => within(town, gap)));
     return leftOut(seal, office, book, ended, sum(sealed.map((town) => noticesAt(town) ?? seal.electorate(town) + addedOf(seal))));
   });
-  const decision = apply(rule, seal, counted);
-  /** @type {(voters: typeof counted, onlyPaper: boolean) => boolean} */
-  const turns = (voters, onlyPaper) => {
-    const [allFor, allAgainst] = [apply(rule, seal, voters, { side: "pro", onlyPaper }), apply(rule, seal, voters, { side: "against", onlyPaper })];
-    if (rule.tieBreak) return allFor.ground !== allAgainst.ground;
-    return decision.carried ? !allAgainst.carried : allFor.carried;
-  };
+  /** @type {(voters: typeof counted, cases: Supposed[]) => boolean} */
+  const agree = (voters, cases) => new Set(cases.map((supposed) => outcomeOf(rule, apply(rule, seal, voters, supposed)))).size === 1;
+  /** @type {(voters: typeof counted, ...who: Group[][]) => boolean} */
+  const turns = (voters, ...who) => !agree(voters, [nobody, ...ways(rule, ...who)]);
+  /** @type {(cases: Supposed[]) => boolean} */
+  const paperCanSettle = (cases) => counted[0].awaited > 0 || rule.sides.some((unopenedFor) => agree(counted, cases.map((supposed) => ({ ...supposed, unopenedFor }))));
   const everywhere = seal.withdrawn + sum(seal.gaps.map(seal.electorate)) === seal.electorate(seal.office);
-  /** @type {(unopened: "pro" | "against") => boolean} */
-  const holds = (unopened) => {
-    const [allFor, allAgainst] = [apply(rule, seal, counted, { side: "pro", onlyPaper: false, unopened }), apply(rule, seal, counted, { side: "against", onlyPaper: false, unopened })];
-    return rule.tieBreak ? allFor.ground === allAgainst.ground : allFor.carried === allAgainst.carried;
-  };
-  const mayHold = !everywhere && (counted[0].awaited > 0 || holds("pro") || holds("against"));
-  return { ...decision, mayHold, byAll: turns(noticed, false), byPaper: turns(counted, true), withdrawn: seal.withdrawn > 0 && (turns(counted, false) || everywhere) };
+  const withdrawn = seal.withdrawn > 0 && (turns(counted, groups.paper, groups.neverCounted) || everywhere);
+  const { dropped } = counted[0];
+  const weighsDropped = dropped > 0 && !withdrawn;
+  const open = turns(counted, groups.paper, weighsDropped ? groups.dropped : []);
+  const undecided = open && weighsDropped && !paperCanSettle([nobody, ...ways(rule, groups.dropped)]);
+  const decision = apply(rule, seal, counted, nobody);
+  if (weighsDropped && !open && !decision.carried) decision.ground = apply(rule, seal, counted, { who: groups.dropped }).ground;
+  const mayHold = !everywhere && paperCanSettle(ways(rule, groups.neverCounted));
+  return { ...decision, dropped, mayHold, byAll: turns(noticed, groups.paper, groups.neverCounted), byPaper: open && !undecided, undecided, withdrawn };
 }
 
 /** @param {Parameters<typeof standingOf>} vote It gives what may be published. */
 export function decide(...vote) {
-  const { byAll, byPaper, withdrawn, mayHold, ...decision } = standingOf(...vote);
-  const stated = withdrawn || byPaper ? { ...decision, carried: null, ground: withdrawn && !mayHold ? "withdrawn" : "awaits_paper" } : decision;
-  return { ...stated, could_change: byAll };
+  const { byAll, byPaper, undecided, withdrawn, mayHold, ...decision } = standingOf(...vote);
+  const reasons = { withdrawn: withdrawn && !mayHold, not_needed: vote[2].endedAs.needless, awaits_paper: withdrawn || byPaper, undecided };
+  const ground = Object.entries(reasons).find(([, fits]) => fits)?.[0];
+  return { ...decision, ...(ground ? { carried: null, ground, leaders: [] } : {}), could_change: byAll };
 }
 
 /**
- * Whether so many of a town's unopened ballots turn the outcome, with the others' for the proposal up to some town, and against it from there on.
+ * Whether so many of a town's unopened ballots turn the outcome, with the others' for one side up to some town, and for another from there on.
  * @param {Seal} seal
  * @param {Book} book
  * @param {import("./filing.js").Town} town
@@ -69,35 +86,38 @@ export function decides(seal, book, town, ballots) {
   const { rule } = book.rules.referendum;
   if (seal.withdrawn > 0 && !standingOf(rule, seal, book, true).mayHold) return false;
   const offices = [seal.office, ...rule.areas.map(({ office }) => office)];
-  let counted = offices.map((office) => leftOut(seal, office, book, true));
-  /** @type {(from: Office, n: number) => typeof counted} */
-  const favoured = (from, n) => counted.map((one, i) =>
-    (within(from, offices[i]) ? { ...one, unopened: one.unopened - n, counts: one.counts.map((c, option) => (option === rule.proposal ? c + n : c)) } : one));
-  /** @type {Supposed[]} */
-  const cases = seal.withdrawn > 0 ? [{ side: "against", onlyPaper: false }, { side: "pro", onlyPaper: false, unopened: "against" }] : [{ side: "against", onlyPaper: true }];
-  const turns = () => cases.some((supposed) => {
-    const [before, after] = [counted, favoured(town.office, ballots)].map((all) => apply(rule, seal, all, supposed));
-    return rule.tieBreak ? before.ground !== after.ground : before.carried !== after.carried;
-  });
-  for (const made of book.townsOf(seal.office).flatMap((other) => book.settled(other) ?? [])) {
-    if (made.town === town || made.count || made.host) continue;
-    if (turns()) return true;
-    counted = favoured(made.town.office, uncountedIn(made));
-  }
-  return turns();
+  const cases = seal.withdrawn > 0 ? ways(rule, groups.neverCounted) : [nobody, ...ways(rule, groups.dropped)];
+  /** @type {(unopenedFor: number, side: number) => boolean} */
+  const decidesBetween = (unopenedFor, side) => {
+    let counted = offices.map((office) => leftOut(seal, office, book, true));
+    /** @type {(from: Office, n: number) => typeof counted} */
+    const favoured = (from, n) => counted.map((one, i) =>
+      (within(from, offices[i]) ? { ...one, unopened: one.unopened - n, counts: one.counts.map((c, option) => (option === side ? c + n : c)) } : one));
+    const turns = () => cases.some((supposed) => {
+      const [before, after] = [counted, favoured(town.office, ballots)].map((all) => outcomeOf(rule, apply(rule, seal, all, { ...supposed, unopenedFor })));
+      return before !== after;
+    });
+    for (const made of book.townsOf(seal.office).flatMap((other) => book.settled(other) ?? [])) {
+      if (made.town === town || made.count || made.host) continue;
+      if (turns()) return true;
+      counted = favoured(made.town.office, uncountedIn(made));
+    }
+    return turns();
+  };
+  return rule.sides.some((side, i) => rule.sides.slice(0, i).some((other) => decidesBetween(other, side)));
 }
 
 /**
  * @param {Rule} rule
  * @param {Seal} seal
  * @param {ReturnType<typeof leftOut>[]} counted The district, and then each of its areas.
- * @param {Supposed} [supposed]
+ * @param {Supposed} supposed
  */
 function apply(rule, seal, counted, supposed) {
-  const [{ pro, against, blanks }, ...inAreas] = counted.map((office) => votesIn(rule, office, supposed));
+  const [{ pro, against, blanks, leaders }, ...inAreas] = counted.map((office) => votesIn(rule, office, supposed));
   const won = rule.areas.filter((_, i) => inAreas[i].pro > inAreas[i].against);
   const [areas, areasWon] = [rule.areas, won].map((list) => sum(list.map(({ weight }) => weight)));
-  const [forNeeded, quorum, areasNeeded] = [needs(rule.majority, pro + against), needs(rule.quorum, seal.electorate(seal.office)), needs(rule.areaMajority, areas)];
+  const [forNeeded, quorum, areasNeeded] = [rule.plurality ? 0 : needs(rule.majority, pro + against), needs(rule.quorum, seal.electorate(seal.office)), needs(rule.areaMajority, areas)];
   // A tie-break goes by the difference between the two texts' sums of shares, over their common denominator.
   const areasLost = sum(rule.areas.map(({ weight }, i) => (inAreas[i].pro < inAreas[i].against ? weight : 0)));
   const lead = BigInt(pro - against) * BigInt(areas || 1) + BigInt(areasWon - areasLost) * BigInt(pro + against);
@@ -111,11 +131,12 @@ function apply(rule, seal, counted, supposed) {
     no_ballots: pro + against + blanks === 0,
     quorum_missed: pro + against + blanks < quorum,
     only_blanks: pro + against === 0,
-    ...(rule.tieBreak ? { tie: lead === 0n, outvoted: lead < 0n } : shortfalls),
+    ...(rule.tieBreak ? { tie: lead === 0n, outvoted: lead < 0n } : rule.plurality ? { tie: leaders.length > 1, chosen: true } : shortfalls),
   };
   const ground = Object.entries(grounds).find(([, fits]) => fits)?.[0] ?? "carried";
   const needed = { for_needed: forNeeded, quorum_ballots: quorum, areas_needed: areasNeeded };
-  return { carried: ground === "carried", ground, for: pro, against, areas, areas_won: areasWon, ...needed };
+  const leads = rule.plurality && ["tie", "chosen"].includes(ground);
+  return { carried: ["carried", "chosen"].includes(ground), ground, leaders: leads ? leaders : [], for: pro, against, areas, areas_won: areasWon, ...needed };
 }
 
 /**
@@ -141,13 +162,31 @@ export function leftOut(seal, office, book, ended, notices = 0) {
   const unweighed = total ? total.cutShort - total.weighed : 0;
   const mostKeptOut = unweighed ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, unweighed)) : 0;
   const shutOut = seal.withdrawn > 0 ? paper.shutOut - failed.shutOut : 0;
+  const notServed = Math.min(total ? total.notServed + total.uncounted + total.nonVoters + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + added)));
   return {
     ...paper,
     counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),
     awaited: awaited + fromFailed + failedReserves,
     missing: less(lost, failed.received + fromFailed),
-    notServed: Math.min(total ? total.notServed + total.uncounted + total.nonVoters + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + added))) + shutOut,
+    notServed: notServed + shutOut,
+    dropped: total && book.endedAs.version >= 3 ? Math.min(mostDropped(book.rules.m, seal, office), notServed) : 0,
   };
+}
+
+/**
+ * The ballots that were dropped below the floor. A seal of version 4 may show only the most that there can be.
+ * @param {import("./manifest.js").Manifest} m
+ * @param {Seal} seal
+ * @param {Office} office
+ * @returns {number}
+ */
+function mostDropped(m, seal, office) {
+  if (!m.lodging || seal.gaps.includes(office)) return 0;
+  const total = office === seal.office ? seal : seal.quoted.get(office)?.total;
+  if (m.version >= 6) return total?.dropped ?? 0;
+  if (total?.tokens === 0) return total.notServed;
+  if (office.children.length === 0) return total ? 0 : m.floor - 1;
+  return Math.min(total?.notServed ?? Infinity, sum(office.children.map((child) => mostDropped(m, seal, child))));
 }
 
 /** @type {(office: Office) => Office[]} */
@@ -159,15 +198,17 @@ const less = (a, b) => Math.max(a - b, 0);
 /**
  * @param {Rule} rule
  * @param {ReturnType<typeof leftOut>} office
- * @param {Supposed} [supposed]
+ * @param {Supposed} supposed
  */
-function votesIn(rule, { counts, blank, invalid, contested, unopened, awaited, missing, notServed }, supposed) {
-  const [pro, blanks] = [counts[rule.proposal], sum(counts.filter((_, option) => rule.blanks.includes(option)))];
-  const votes = { pro, against: sum(counts) - pro - blanks, blanks: blanks + blank + invalid + contested + unopened };
-  if (!supposed) return votes;
-  const [cast, others] = supposed.onlyPaper ? [unopened, awaited] : [unopened + contested, awaited + missing + notServed];
-  votes[supposed.side] += cast - unopened + others;
-  votes[supposed.unopened ?? supposed.side] += unopened;
-  votes.blanks -= cast;
-  return votes;
+function votesIn(rule, office, { who, option, unopenedFor }) {
+  const counts = [...office.counts];
+  const supposed = sum(who.map((group) => office[group]));
+  let others = office.blank + office.invalid + (who.includes("contested") ? 0 : office.contested);
+  if (option === undefined) others += supposed;
+  else counts[option] += supposed;
+  if (unopenedFor !== undefined) counts[unopenedFor] += office.unopened;
+  else if (!who.includes("unopened")) others += office.unopened;
+  const blanks = sum(rule.blanks.map((blank) => counts[blank]));
+  const pro = rule.plurality ? Math.max(...rule.sides.map((side) => counts[side])) : counts[rule.proposal];
+  return { pro, against: sum(counts) - pro - blanks, blanks: blanks + others, leaders: rule.sides.filter((side) => counts[side] === pro) };
 }

@@ -79,8 +79,10 @@ export class Filings {
   parse(text) {
     const { m, referendum } = this;
     const lines = new Document(text, 16 << 10);
-    const made = /^referendum certificate v[12]$/.test(lines.peek()) ? undefined : this.takeReturn(lines);
-    const certifies = made ? undefined : `${lines.lines.slice(0, (lines.next = 13)).join("\n")}\n`;
+    const made = /^referendum certificate v[123]$/.test(lines.peek()) ? undefined : this.takeReturn(lines);
+    if (!made) lines.next = 12;
+    while (!made && /^(dropped-below-floor|outcome|leader) /.test(lines.peek())) lines.next++;
+    const certifies = made ? undefined : `${lines.lines.slice(0, lines.next).join("\n")}\n`;
     const reason = lines.peek().startsWith("reason ") ? lines.takeReason() : "";
     must(!made || reason || (made.revision === 1 && made.received <= made.registered && made.handedTo === made.town.office), "a return lacks its reason");
     const body = lines.takeSignatures(m, made ? "return" : "certified result", signersOf(made?.town.office ?? referendum.district));

@@ -3,7 +3,7 @@ import { must } from "./fault.js";
 
 /** @typedef {import("./manifest.js").Referendum} Referendum */
 /** @typedef {{id: string, first: number}} Group */
-/** @typedef {{ground: string, byAll: boolean, byPaper: boolean, withdrawn: boolean, mayHold: boolean}} Standing How the ballots so far decide, and who could change that. */
+/** @typedef {{ground: string, byAll: boolean, byPaper: boolean, undecided: boolean, withdrawn: boolean, mayHold: boolean}} Standing How the ballots so far decide, and who could change that. */
 
 /**
  * Checks the groups, and marks the rule of each tie-break.
@@ -16,6 +16,7 @@ export function linkGroups(groups, referenda) {
     const shared = referenda.slice(first, first + 3).map(({ district, classes, places, opens, closes, paperCloses, rule }) =>
       JSON.stringify([district.id, classes, places, opens, closes, paperCloses, rule.areas.map(({ office, weight }) => [office.id, weight])]));
     must(new Set(shared).size === 1, "the questions of a group differ in their voters, times or areas");
+    must(referenda.slice(first, first + 3).every(({ rule }) => !rule.plurality), "a question of a group has no proposal");
     const { rule, options } = referenda[first + 2];
     const simple = [rule.majority, ...(rule.areas.length > 0 ? [rule.areaMajority] : [])].every(({ n, d, exceed }) => n === 1 && d === 2 && exceed);
     must(simple && rule.quorum.d === 0 && options.length - rule.blanks.length === 2, "a tie-break is not a plain choice between two");
@@ -34,13 +35,20 @@ function adopt(initiative, counter, tieBreak) {
 export function decideGroup(three) {
   const [initiative, counter] = three.map(({ ground }) => ground === "carried");
   const stands = adopt(initiative, counter, three[2].ground);
-  /** @param {"byAll" | "byPaper"} by */
-  const turns = (by) => {
-    const [first, second] = [initiative, counter].map((passed, i) => (three[i][by] ? [true, false] : [passed]));
-    const grounds = three[2][by] ? ["carried", "outvoted"] : [three[2].ground];
+  /** @param {(standing: Standing) => boolean} open */
+  const turns = (open) => {
+    const [first, second] = [initiative, counter].map((passed, i) => (open(three[i]) ? [true, false] : [passed]));
+    const grounds = open(three[2]) ? ["carried", "outvoted"] : [three[2].ground];
     return first.some((a) => second.some((b) => grounds.some((ground) => adopt(a, b, ground) !== stands)));
   };
   const needed = initiative && counter && !three[0].withdrawn && !three[1].withdrawn ? three : three.slice(0, 2);
-  const unstated = needed.some(({ withdrawn, mayHold }) => withdrawn && !mayHold) ? "withdrawn" : (needed.some(({ withdrawn }) => withdrawn) || turns("byPaper")) && "awaits_paper";
-  return { adopted: unstated || stands, by_tie_break: !unstated && initiative && counter, could_change: turns("byAll") };
+  const bothMayPass = three.slice(0, 2).every((text) => (text.withdrawn ? text.mayHold : text.ground === "carried" || text.byPaper || text.undecided));
+  const open = turns(({ byPaper, undecided }) => byPaper || undecided);
+  const reasons = {
+    withdrawn: needed.some(({ withdrawn, mayHold }) => withdrawn && !mayHold),
+    awaits_paper: needed.some(({ withdrawn }) => withdrawn) || (open && three.slice(0, bothMayPass ? 3 : 2).some(({ byPaper }) => byPaper)),
+    undecided: open,
+  };
+  const unstated = Object.entries(reasons).find(([, fits]) => fits)?.[0];
+  return { adopted: unstated || stands, by_tie_break: !unstated && initiative && counter, could_change: turns(({ byAll }) => byAll) };
 }

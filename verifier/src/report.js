@@ -101,7 +101,7 @@ function resultText(m, { referendum, seal, decision, keptOut, book }) {
     seal.gaps.length > 0 ? row(sum(seal.gaps.map(seal.electorate)), "voters are in offices recorded as failed") : "",
     paper.returned > 0 ? row(paper.received, `paper ballots were returned by ${paper.returned} of ${paper.towns} towns`) : "",
     ...(paper.returned > 0 ? referendum.options.map((option, i) => row(paper.counts[i], `${option}, on paper`)) : []),
-    `  The proposal is ${outcomeText(decision)}.\n`,
+    `  The ${referendum.rule.plurality ? "question" : "proposal"} is ${outcomeText(decision, referendum.options)}.\n`,
     decision.certified ? "  Officials have certified exactly these figures.\n" : "",
     !decision.certified && hasPaper ? "  That is provisional, since officials have not certified it.\n" : "",
     decision.could_change ? "  The voters whom the total leaves out could have changed that.\n" : "",
@@ -116,8 +116,14 @@ function findingText({ kind, office, referendum, entry, text }) {
   return `${kind}: ${where.map((pair) => pair.join(" ")).join(", ")}: ${text}`;
 }
 
-/** @param {{ carried: boolean | null, ground: string }} decision */
-function outcomeText({ carried, ground }) {
+/**
+ * @param {{ carried: boolean | null, ground: string, dropped: number, leaders: number[] }} decision
+ * @param {string[]} options
+ */
+function outcomeText({ carried, ground, dropped, leaders }, options) {
+  if (leaders.length > 0) return `${carried ? "decided for" : "tied between"} ${leaders.map((option) => JSON.stringify(options[option])).join(" and ")}`;
+  if (ground === "undecided") return `undecided, since ballots that were cast and dropped below the floor could have turned it: ${dropped} at most`;
+  if (ground === "not_needed") return "undecided, since officials have certified the tie-break as not needed";
   if (ground === "withdrawn") return "undecided, since the vote was withdrawn";
   if (carried === null) return "undecided until the paper ballots are counted";
   return carried ? "carried" : `rejected: ${ground}`;

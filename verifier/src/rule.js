@@ -1,12 +1,12 @@
 // A referendum's rule of decision, as the manifest gives it: "Referendum" in docs/manifest.md.
 import { must } from "./fault.js";
-import { ascending, between } from "./lists.js";
+import { ascending, between, times } from "./lists.js";
 
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./wire.js").Reader} Reader */
 /** @typedef {{n: number, d: number, exceed: boolean}} Share */
 /** @typedef {{majority: Share, quorum: Share, areaMajority: Share, areas: {office: Office, weight: number}[]}} Thresholds */
-/** @typedef {Thresholds & {proposal: number, blanks: number[], tieBreak?: boolean}} Rule */
+/** @typedef {Thresholds & {proposal: number, blanks: number[], plurality: boolean, sides: number[], tieBreak?: boolean}} Rule Its sides are one option for each side. */
 
 const none = { n: 0, d: 0, exceed: false };
 const moreThanHalf = { n: 1, d: 2, exceed: true };
@@ -24,9 +24,14 @@ export function readRule(r, version, offices, district, options) {
   const kind = version < 4 ? r.u8() : undefined;
   const [proposal, blanks] = [r.u8(), r.list(() => r.u8())];
   must(ascending(blanks) && blanks.every((blank) => blank < options), "its blank options are malformed");
-  must(proposal < options && !blanks.includes(proposal), "its proposal is blank or no option");
+  const plurality = version >= 6 && proposal === 0xff;
+  must((proposal < options || plurality) && !blanks.includes(proposal), "its proposal is blank or no option");
   must(options - blanks.length >= 2, "no option stands against the proposal");
-  return { proposal, blanks, ...(kind === undefined ? readThresholds(r, offices, district) : thresholdsOf(kind, r.u8(), district)) };
+  const thresholds = kind === undefined ? readThresholds(r, offices, district) : thresholdsOf(kind, r.u8(), district);
+  const { majority: { n, d, exceed }, areas } = thresholds;
+  must(!plurality || (n === 1 && d === 2 && exceed && areas.length === 0), "a plurality asks for a majority or for areas");
+  const others = times(options, (option) => option).filter((option) => option !== proposal && !blanks.includes(option));
+  return { proposal, blanks, plurality, sides: plurality ? others : [others[0], proposal], ...thresholds };
 }
 
 /**

@@ -66,7 +66,7 @@ lie("a parent's close", /MID.*slot of TOWN/, { seal: { MID: change("sealed ", "c
 
 test("a withdrawn tie-break holds up only a group that needs it", () => {
   /** @param {string} ground */
-  const firm = (ground) => ({ ground, byAll: false, byPaper: false, withdrawn: false, mayHold: false });
+  const firm = (ground) => ({ ground, byAll: false, byPaper: false, undecided: false, withdrawn: false, mayHold: false });
   for (const mayHold of [false, true]) {
     const tieBreak = { ...firm("carried"), byAll: true, withdrawn: true, mayHold };
     assert.equal(decideGroup([firm("carried"), firm("outvoted"), tieBreak]).adopted, "initiative");

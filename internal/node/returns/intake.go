@@ -32,8 +32,8 @@ func (r *Registry) file(f record.Filing, knowsSigners bool) (done bool, _ error)
 	if position, found := s.Find(f); found {
 		return position < s.signed(), nil
 	}
-	if f.Version1() {
-		return false, fmt.Errorf("%w: it was made by a release before 0.10.0. Sign it again with this one", record.ErrCannotFile)
+	if f.Outdated() {
+		return false, fmt.Errorf("%w: it was made by an earlier release. Sign it again with this one", record.ErrCannotFile)
 	}
 	if err := r.checkTimely(f); err != nil {
 		return false, err

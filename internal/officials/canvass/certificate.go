@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/record"
 )
 
@@ -28,16 +29,23 @@ func DraftCertificate(ctx context.Context, client *remote.Client, referendum int
 	if err != nil {
 		return c, err
 	}
-	if last := book.LastCertificate(); last != nil && last.Size == book.Len()-1 {
-		if _, err := book.Certified(last, seal); err == nil {
-			return Certification{Certificate: last, Filed: true}, nil
-		}
+	if last := book.LastCertificate(); last != nil && last.Size == book.Len()-1 && stillHolds(client.Manifest(), book, last, seal) {
+		return Certification{Certificate: last, Filed: true}, nil
 	}
-	if c.Certificate, err = book.Certify(seal, reason); err != nil {
+	counter := Counter{Offices: client, Timeout: timeout}
+	if c.Certificate, err = counter.certify(ctx, book, seal, reason); err != nil {
 		return c, err
 	}
 	if c.IsWaiver() {
 		c.Unopened = errors.New(book.WhatIsUnopened(seal.Seal))
 	}
-	return c, Counter{Offices: client, Timeout: timeout}.CheckPassedBy(ctx, book, seal.Seal)
+	return c, counter.CheckPassedBy(ctx, book, seal.Seal)
+}
+
+// stillHolds reports whether the certificate at the end of a book needs no other after it. One
+// of an earlier release may state an outcome that dropped ballots could have turned.
+func stillHolds(m *federation.Manifest, book *record.Book, last *record.Certificate, seal *record.SignedSeal) bool {
+	_, err := book.Certified(last, seal)
+	ended := record.Canvass{Sums: book.Canvass().Sums, Certified: true}
+	return err == nil && (last.Version == record.CertificateVersion || !ended.Decide(m, seal.Seal).Undecided)
 }

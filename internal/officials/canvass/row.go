@@ -54,7 +54,7 @@ type Row struct {
 	Host                   *record.Town
 	Reason                 string
 
-	unfilled bool // its sheet has no figure for some option
+	mayBeUnfinished bool // it is from a sheet which does not say that the count is finished
 }
 
 // fields reads the fields of one row, and keeps the first error.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"referendum/federation"
 	"referendum/internal/base/spreadsheet"
@@ -47,7 +46,8 @@ func ReadSheet(m *federation.Manifest, path, encoding string, defaults map[strin
 		if ambiguous != nil {
 			return nil, fmt.Errorf("%s: %w: give each question a sheet of its own, or rows of its own with a column %q", path, ambiguous, FieldReferendum)
 		}
-		row.unfilled = slices.ContainsFunc(m.Referenda[row.Referendum].Options, func(option string) bool { return text(OptionField(option)) == "" })
+		finished, unfinished := readProgress(&m.Referenda[row.Referendum], line, row.Received)
+		row.mayBeUnfinished, err = !finished, cmp.Or(unfinished, err)
 		if row.Where = fmt.Sprintf("%s: line %d: ", path, line.Number); err != nil {
 			faults = append(faults, fmt.Errorf("%s%w", row.Where, err))
 		}
@@ -64,17 +64,4 @@ func isTownsRow(m *federation.Manifest, line residents.Line) bool {
 	_, isTown := record.FindTown(m, spreadsheet.Plain(line.Cells[0]))
 	_, err := ParseBallots(line.Cells[1])
 	return isTown && err == nil
-}
-
-// CheckFilled refuses the rows of towns that have yet to report. A sheet's formula gives those 0 ballots received.
-func CheckFilled(rows []Row, drafts []Draft) error {
-	var faults []error
-	for _, row := range rows {
-		expectsBallots := func(d Draft) bool { return d.Town == row.Town && d.Referendum == row.Referendum && d.Registered > 0 }
-		if row.unfilled && row.Received == 0 && slices.ContainsFunc(drafts, expectsBallots) {
-			faults = append(faults, fmt.Errorf("%sresidents are registered for paper, and the options' cells are empty: "+
-				"delete the row until the town has counted, or write 0 under each option", row.Where))
-		}
-	}
-	return errors.Join(faults...)
 }

@@ -23,14 +23,21 @@ func TestAnAmbiguousSheetIsRefused(t *testing.T) {
 		"town,received,yes,%,no,%,blank\nM0,100,60,60,38,38,2\n":                             "<nil>",
 		"town,received,yes,no,blank\nM2,0,,,\nM0,0,,,\n":                                     "line 3: residents are registered for paper",
 		"town,received,yes,no,blank\nM0,0,,,0\n":                                             "line 2: residents are registered for paper",
-		"town,received,yes,no,blank\nM2,0,,,\nM0,0,0,0,0\n":                                  "<nil>",
+		"town,received,yes,no,blank\nM2,0,,,\nM0,0,0,0,0\n":                                  "line 3: residents are registered for paper",
+		"town,received,yes,no,blank,invalid\nM0,90,0,0,0,90\n":                               "no ballot is counted for any side",
+		"town,counted,received,yes,no,blank\nM0,yes,0,0,0,0\n":                               "<nil>",
+		"town,counted,received,yes,no,blank\nM0,100,100,60,38,2\n":                           "<nil>",
+		"town,counted,received,yes,no,blank\nM0,false,0,0,0,0\n":                             "does not say that the count is finished",
+		"town,counted,received,yes,no,blank\nM0,0,0,0,0,0\n":                                 "does not say that the count is finished",
+		"town,Status,received,yes,no,blank\nM0,partial,100,60,38,2\n":                        "does not say that the count is finished",
+		"town,Ausgezählt,received,yes,no,blank\nM0,,100,60,38,2\n":                           "does not say that the count is finished",
 	} {
 		o, path := newVillages(), filepath.Join(t.TempDir(), "returns.csv")
 		must.Do(os.WriteFile(path, []byte(sheet), 0o600))
 		rows, err := canvass.ReadSheet(o.m, path, "", map[string]string{canvass.FieldReferendum: o.m.Referenda[0].ID})
 		if err == nil {
 			known := must.Get(canvass.Counter{Offices: o, Timeout: time.Minute}.Ask(t.Context(), rows))
-			err = canvass.CheckFilled(rows, must.Get(known.Drafts(rows, false)))
+			err = canvass.CheckFilled(o.m, rows, must.Get(known.Drafts(rows, false)))
 		}
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q gives %v, want %q", sheet, err, want)

@@ -34,7 +34,7 @@ closes = "2031-03-02T19:00:00Z"
 		"can have no quorum":         {`proposal = "A"`, "proposal = \"A\"\nquorum = \"at least 40%\""},
 		"open and close together":    {`proposal = "A"`, "proposal = \"A\"\npaper_closes = 2031-03-03T12:00:00+01:00"},
 		"with the same areas":        {`proposal = "A"`, "proposal = \"A\"\nrule = \"double-majority\""},
-		"one option for each text":   {`["B", "A"]`, "[\"B\", \"A\", \"C\"]\nblank = []"},
+		"one option for each text":   {`["B", "A"]`, "[\"B\", \"A\", \"C\"]\nblank = []\nrule = \"majority\""},
 		"to the same voters":         {"Text 2?\"\ndistrict = \"TOP\"", "Text 2?\"\ndistrict = \"M1\""},
 	} {
 		if _, err := c.freeze(t, strings.Replace(plan, change[0], change[1], 1)); !strings.Contains(fmt.Sprint(err), refusal) {

@@ -11,6 +11,8 @@ import (
 	"referendum/federation"
 )
 
+const plurality = "plurality"
+
 // A plannedRule is the part of a plan's referendum that says how it is decided.
 type plannedRule struct {
 	Proposal string   `toml:"proposal"`
@@ -31,14 +33,16 @@ func (p plannedReferendum) addConditions(rule *federation.Rule, offices []federa
 		quorum = federation.AtLeastPercent(*p.QuorumPercent).String()
 	}
 	switch {
-	case !slices.Contains([]string{"", "majority", "quorum", "double-majority"}, p.Rule):
-		return fmt.Errorf("the rule %q is not one of majority, quorum, double-majority", p.Rule)
+	case !slices.Contains([]string{"", "majority", "quorum", "double-majority", plurality}, p.Rule):
+		return fmt.Errorf("the rule %q is not one of majority, quorum, double-majority, plurality", p.Rule)
 	case p.Quorum != "" && p.QuorumPercent != nil:
 		return errors.New("it has both quorum and quorum_percent: keep one")
 	case p.Rule == "quorum" && quorum == "":
 		return errors.New(`the rule needs its quorum, as in quorum = "at least 40%"`)
 	case p.Rule == "majority" && quorum != "":
 		return errors.New(`the rule "majority" takes no quorum`)
+	case p.Rule == plurality && (p.Majority != "" || p.Proposal != ""):
+		return errors.New(`under the rule "plurality" the option with the most ballots wins, so it takes no majority and no proposal`)
 	case !double && (p.Areas != nil || p.AreaMajority != ""):
 		return errors.New(`areas count only under rule = "double-majority"`)
 	}
@@ -85,30 +89,42 @@ func (p plannedReferendum) areas(offices []federation.DraftOffice) (areas []fede
 	return areas, nil
 }
 
-// sides refuses to guess which option must win, or how a third one counts, since
-// that would be to guess the outcome.
+// sides refuses to guess which option must win, how a third one counts, or whether
+// the options compete with each other, since that would be to guess the outcome.
 func (p plannedReferendum) sides() (rule federation.Rule, err error) {
 	rule = federation.DefaultRule(p.Options)
-	switch {
-	case p.Proposal != "":
-		if rule.Proposal, err = p.option(p.Proposal); err != nil {
-			return rule, err
-		}
-	case !slices.ContainsFunc(p.Options, func(option string) bool { return strings.EqualFold(option, "yes") }):
-		return rule, errors.New(`no option is "yes", so name the one that must win: proposal = "..."`)
+	if p.Blank != nil {
+		rule.Blank = make([]int, len(p.Blank))
 	}
-	if p.Blank == nil {
-		return rule, p.checkOneAgainst(rule)
-	}
-	rule.Blank = make([]int, len(p.Blank))
 	for i, name := range p.Blank {
 		if rule.Blank[i], err = p.option(name); err != nil {
 			return rule, err
 		}
 	}
 	slices.Sort(rule.Blank)
+	several := len(p.Options)-len(rule.Blank) > 2
+	switch {
+	case p.Rule == plurality:
+		rule.Proposal = federation.Plurality
+		return rule, nil
+	case p.Proposal != "":
+		if rule.Proposal, err = p.option(p.Proposal); err != nil {
+			return rule, err
+		}
+	case !slices.ContainsFunc(p.Options, func(option string) bool { return strings.EqualFold(option, "yes") }):
+		return rule, errors.New(`no option is "yes", so name the one that must win: proposal = "...". ` + orPlurality)
+	}
+	if p.Blank == nil {
+		return rule, p.checkOneAgainst(rule)
+	}
+	if several && p.Rule == "" {
+		return rule, fmt.Errorf(`it has more than two options that are not blank, so it must state its rule. `+
+			`If all others count against %q, write rule = "majority", or "quorum" if it has one. %s`, p.Options[rule.Proposal], orPlurality)
+	}
 	return rule, nil
 }
+
+const orPlurality = `If the option with the most ballots is to win, write rule = "plurality" and no proposal`
 
 func (p plannedReferendum) checkOneAgainst(rule federation.Rule) error {
 	var against []string
@@ -125,6 +141,6 @@ func (p plannedReferendum) checkOneAgainst(rule federation.Rule) error {
 		example = append(example, p.Options[i])
 	}
 	return fmt.Errorf("it is unclear whether all of %s count against %q. List the options that count toward turnout only, "+
-		"as in blank = [%s]; every option that is not in that list then counts against",
-		quoted(against), p.Options[rule.Proposal], quoted(append(example, against[len(against)-1])))
+		"as in blank = [%s]; every option that is not in that list then counts against. %s",
+		quoted(against), p.Options[rule.Proposal], quoted(append(example, against[len(against)-1])), orPlurality)
 }

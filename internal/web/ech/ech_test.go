@@ -171,3 +171,16 @@ func TestTheResultsPagesOfferEachCantonsDelivery(t *testing.T) {
 		}
 	}
 }
+
+func TestAPluralityIsNeverDeliveredAsYesAndNo(t *testing.T) {
+	t.Parallel()
+	spec := cantonSpec()
+	spec.Referenda[local].Rule = federation.Rule{Proposal: federation.Plurality}
+	m := federationtest.New(spec).Manifest
+	if d := must.Get(ech.New(m, m.Top, nil)); len(d.LeftOut) != 1 || d.LeftOut[0] != "local" {
+		t.Errorf("it leaves out %q", d.LeftOut)
+	}
+	if _, err := ech.New(m, m.Top, []int{local}); err == nil || !strings.Contains(err.Error(), "only figures for yes and no") {
+		t.Errorf("asking for it gives %v", err)
+	}
+}

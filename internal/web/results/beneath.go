@@ -77,7 +77,7 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 	if b.seal != nil {
 		sealed := b.seal.Slots[slot]
 		if seal == nil || seal.Hash != sealed.Hash {
-			seal, count = nil, newCount(r.m, sealed.Tally, b.seal.MissingUnder(r.m, office), sealed.Hash)
+			seal, count = nil, newCount(r.m, office, sealed.Tally, b.seal.MissingUnder(r.m, office), sealed.Hash)
 		}
 	}
 	a := r.area(key{b.referendum, office}, count, err, b.failure)

@@ -30,7 +30,7 @@ var columns = []string{
 	"option", "count", "ballots", "tokens", "missing", "seal",
 	"no_answer", "not_served", "outcome", "could_change", "uncounted", "paper", "kept_out",
 	"paper_count", "total_count", "total_ballots", "paper_received", "paper_blank", "paper_invalid", "paper_contested", "paper_unopened", "certified",
-	"group", "adopted", "newcomers", "moved_in", "moved_out", "reinstated", "cut_short", "cut_short_non_voters", "beyond_doubt",
+	"group", "adopted", "newcomers", "moved_in", "moved_out", "reinstated", "cut_short", "cut_short_non_voters", "beyond_doubt", "dropped", "leads",
 }
 
 // WriteCSV writes a row for each option at each office, so that referenda with
@@ -49,9 +49,9 @@ func WriteSpreadsheet(w io.Writer, results ...*Result) error {
 func writeSheet(sheet *spreadsheet.Writer, results []*Result) error {
 	rows := [][]string{columns}
 	for _, r := range results {
-		rows = append(rows, r.Office.rows(&r.Referendum, r.decided())...)
+		rows = append(rows, r.Office.rows(&r.Referendum, r.decided(), r.leaders())...)
 		for _, a := range r.Beneath {
-			rows = append(rows, a.rows(&r.Referendum, nil)...)
+			rows = append(rows, a.rows(&r.Referendum, nil, nil)...)
 		}
 	}
 	for _, row := range rows {
@@ -77,7 +77,15 @@ func (r *Result) decided() map[string]string {
 	return cells
 }
 
-func (a Area) rows(q *Referendum, decided map[string]string) (rows [][]string) {
+// leaders is nil unless a plurality has a stated winner or tie.
+func (r *Result) leaders() []int {
+	if r.Outcome == nil {
+		return nil
+	}
+	return r.Outcome.Leaders
+}
+
+func (a Area) rows(q *Referendum, decided map[string]string, leaders []int) (rows [][]string) {
 	cells := map[string]string{
 		"referendum": q.ID, "office": a.ID, "name": a.Name, "parent": a.Parent, "state": string(a.State), "electorate": number(&a.Electorate), "reason": a.Reason,
 	}
@@ -89,7 +97,9 @@ func (a Area) rows(q *Referendum, decided map[string]string) (rows [][]string) {
 		cells["seal"] = a.Count.Seal
 	}
 	for i, option := range q.Options {
-		cells["option"] = option
+		if cells["option"] = option; leaders != nil {
+			cells["leads"] = strconv.FormatBool(slices.Contains(leaders, i))
+		}
 		for column, n := range a.numbers(q, i) {
 			cells[column] = number(n)
 		}
@@ -104,7 +114,7 @@ func (a Area) numbers(q *Referendum, option int) map[string]*uint64 {
 	if c := a.Count; c != nil {
 		maps.Copy(all, map[string]*uint64{
 			"count": &c.Options[option], "ballots": &c.Ballots, "tokens": &c.Tokens, "missing": &c.Missing,
-			"no_answer": c.NoAnswer, "not_served": c.NotServed, "uncounted": c.Uncounted, "paper": c.Paper, "cut_short": c.CutShort, "cut_short_non_voters": c.NonVoters,
+			"no_answer": c.NoAnswer, "not_served": c.NotServed, "dropped": c.Dropped, "uncounted": c.Uncounted, "paper": c.Paper, "cut_short": c.CutShort, "cut_short_non_voters": c.NonVoters,
 		})
 	}
 	if c := a.Roll; c != nil {

@@ -42,7 +42,7 @@ func (r *Reader) findGroup(ctx context.Context, result *Result) {
 			decisions[role], unread = other.withNotices(), unread || other.outcomeUnread()
 		}
 		g.Certified, g.Binding = g.Certified && other.Certified(), g.Binding && other.final()
-		g.provisional = g.provisional || other.Provisional()
+		g.provisional = g.provisional || other.Provisional() || other.AwaitsCertificate()
 	}
 	switch {
 	case !counted:
@@ -53,7 +53,7 @@ func (r *Reader) findGroup(ctx context.Context, result *Result) {
 		g.GroupDecision = record.DecideGroup(decisions)
 	}
 	g.Binding = g.Binding && g.stated()
-	result.Group, result.Awaited = g, (g.provisional || !g.stated()) && g.Adopted != record.WasWithdrawn
+	result.Group, result.Awaited = g, (g.provisional || !g.settled()) && g.Adopted != record.WasWithdrawn
 }
 
 // readTotal returns a result with no more than its decision needs.
@@ -68,14 +68,20 @@ func (r *Reader) readTotal(ctx context.Context, district key) *Result {
 	return result
 }
 
-func (g *Group) stated() bool {
+func (g *Group) stated() bool { return g.settled() && g.Adopted != record.IsUndecided }
+
+// settled reports whether all that can be counted gives the group an outcome, or leaves it undecided.
+func (g *Group) settled() bool {
 	return g.Adopted != notCounted && g.Adopted != returnsUnread && g.Adopted != record.AwaitsPaper && g.Adopted != record.WasWithdrawn
 }
 
 func (r *Result) groupHeadline() string {
 	words := r.l.Say("group." + string(r.Group.Adopted))
-	if r.Group.stated() && r.Group.provisional {
+	switch {
+	case r.Group.settled() && r.Group.provisional:
 		return r.l.Say("outcome.provisional", "outcome", words)
+	case r.Group.settled() && r.Group.Certified:
+		return r.l.Say("outcome.certified", "outcome", words)
 	}
 	return words
 }
@@ -94,6 +100,11 @@ func (r *Result) GroupWords() string {
 
 // headline says what a ground means where the result's office stands.
 func (r *Result) headline(d record.Decision, ground string) string {
+	if r.question().Rule.IsPlurality() {
+		if words, own := r.pluralityHeadline(d, ground); own {
+			return words
+		}
+	}
 	preferred := ground == record.Carried.String() || ground == record.Outvoted.String()
 	switch stated, _ := d.Stated(); {
 	case ground == record.Carried.String() && r.lostTieBreak():

@@ -13,9 +13,11 @@ import (
 type Outcome struct {
 	Binding   bool   `json:"binding"` // it is the district's, and not provisional
 	Certified bool   `json:"certified"`
-	Passed    *bool  `json:"passed"` // nil while paper ballots could change it, or are unread
+	Passed    *bool  `json:"passed"` // nil if uncounted ballots could change it, or the returns are unread
 	Ground    string `json:"ground"` // see record.Ground
-	// Share is the proposal's part of the ballots for and against, or nil if there are none.
+	// Leaders are the indexes of the option that a plurality has chosen, or of those that are tied.
+	Leaders []int `json:"leaders,omitempty"`
+	// Share is the proposal's part of the ballots for and against, or nil if there are none. In a plurality it is the largest option's.
 	Share         *float64 `json:"share"`
 	QuorumBallots uint64   `json:"quorum_ballots,omitempty"`
 
@@ -42,17 +44,20 @@ const countedTogether = "counted_together"
 // mixingHides reports whether the paper that was counted across the area's border can have turned its majority.
 func (r *Result) mixingHides(d record.Decision) bool {
 	away, hosted := r.crossings()
-	return away+hosted > 0 && away+hosted >= max(d.For, d.Against)-min(d.For, d.Against)
+	return away+hosted > 0 && away+hosted >= d.Margin
 }
 
 func (r *Result) outcome() *Outcome {
 	d := r.canvass.Decide(r.m, r.Seal.Seal)
 	passed, ground := d.Stated()
-	if r.outcomeUnread() {
+	switch {
+	case r.outcomeUnread():
 		passed, ground = nil, returnsUnread
 		d.CouldChange, d.PaperCouldChange = true, true
-	} else if passed != nil && !d.Binding && r.mixingHides(d) {
+	case passed != nil && !d.Binding && r.mixingHides(d):
 		passed, ground = nil, countedTogether
+	case d.Needless && r.Group != nil && r.Group.Adopted == record.AwaitsPaper: // a text has been recounted since
+		ground = record.AwaitsPaper
 	}
 	o := &Outcome{
 		Binding: d.Binding && passed != nil && r.final(), Certified: r.Certified(),
@@ -65,10 +70,16 @@ func (r *Result) outcome() *Outcome {
 	if !r.outcomeUnread() { // the returns say who is left out
 		o.Caveat = r.caveat(d)
 	}
-	if passed != nil && r.Provisional() {
+	if passed != nil {
+		o.Leaders = d.Leaders.List()
+	}
+	switch final := passed != nil || ground == record.IsUndecided || ground == record.NotNeeded; {
+	case final && r.Certified() && d.Binding:
+		o.Headline = r.l.Say("outcome.certified", "outcome", o.Headline)
+	case final && r.Provisional():
 		o.Headline = r.l.Say("outcome.provisional", "outcome", o.Headline)
-	} else if passed != nil && d.Binding && !r.final() {
-		o.Detail += " " + r.l.Say("paper.provisional")
+	case final && r.AwaitsCertificate():
+		o.Headline, o.Detail = r.l.Say("outcome.provisional", "outcome", o.Headline), o.Detail+" "+r.l.Say("paper.provisional")
 	}
 	if share, found := d.Share(); found {
 		o.Share = &share
@@ -78,17 +89,22 @@ func (r *Result) outcome() *Outcome {
 
 func (r *Result) detail(d record.Decision) string {
 	l, rule, ballots := r.l, r.question().Rule, d.For+d.Against+d.Blank
-	split := l.Say("detail.split", "for", d.For, "option", r.Referendum.Options[rule.Proposal], "against", d.Against)
+	split := r.pluralitySplit()
+	if !rule.IsPlurality() {
+		split = l.Say("detail.split", "for", d.For, "option", r.Referendum.Options[rule.Proposal], "against", d.Against)
+	}
 	quorum := l.Say("detail.quorum", "count", d.QuorumBallots, "share", r.share(rule.Quorum), "ballots", ballots,
 		"percent", l.Decimals(figure.PercentNear(ballots, r.Seal.Electorate, threshold(rule.Quorum))))
-	if d.Ground == record.QuorumMissed && !d.PaperCouldChange {
+	if d.Ground == record.QuorumMissed && !d.PaperCouldChange && !d.Undecided {
 		return quorum + " " + l.Say("detail.moot", "split", split)
 	}
-	if d.For+d.Against > 0 {
+	if d.For+d.Against > 0 && !rule.IsPlurality() {
 		split = l.Say("detail.share", "split", split, "percent", l.Decimals(figure.PercentNear(d.For, d.For+d.Against, threshold(rule.Majority))))
 	}
 	if d.PaperCouldChange {
 		split = l.Say(either(r.Office.Paper == nil, "detail.online", "detail.soFar"), "split", split)
+	} else if d.Undecided {
+		split = l.Say("detail.counted", "split", split)
 	}
 	if !d.Binding {
 		return split + ". " + l.Say("detail.local", "name", r.m.NameIn(r.question().District, r.referendum))
@@ -117,6 +133,9 @@ func (r *Result) caveat(d record.Decision) string {
 	var sentences []string
 	if groups := r.leftOutOfTotal(); len(groups) > 0 {
 		sentences = append(sentences, r.l.Say("caveat", "groups", strings.Join(groups, r.l.Say("caveat.and"))))
+	}
+	if most, exact := r.Seal.DroppedAt(r.m, r.Seal.Office); most > 0 && !exact {
+		sentences = append(sentences, r.l.Say("caveat.mostDropped", "count", most))
 	}
 	if n := r.Seal.CutShort; n > 0 {
 		sentences = append(sentences, r.l.Say("caveat.cutShort", "count", n))

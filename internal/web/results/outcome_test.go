@@ -42,11 +42,11 @@ func TestAnOutcomeIsToldAsItIs(t *testing.T) {
 		want            []string
 	}{
 		"stranded voters": {0, 0, cast(22, 12, 0), &record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 29}, "TOP", []string{
-			"Passed.", "29 voters who asked in time and could not be served. They could have changed the outcome",
-			"29 voters not served", `"not_served": 29`, `"not_served_could_change": true`, ",0,29,carried,true,0,0,0,,22,34,,,,,,false,,,0,0,0,0,0,0,false\r\n",
+			"Passed (provisional).", "29 voters who asked in time and could not be served. They could have changed the outcome",
+			"29 voters not served", `"not_served": 29`, `"not_served_could_change": true`, ",0,29,carried,true,0,0,0,,22,34,,,,,,false,,,0,0,0,0,0,0,false,0,\r\n",
 		}},
 		"too few stranded to matter": {0, 0, cast(22, 12, 0), &record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 9, NoAnswer: 4}, "TOP", []string{
-			"They could not have changed", "Gave no answer: 4.", "34 ballots", ",4,9,carried,false,0,0,0,,22,34,,,,,,false,,,0,0,0,0,0,0,false\r\n",
+			"They could not have changed", "Gave no answer: 4.", "34 ballots", ",4,9,carried,false,0,0,0,,22,34,,,,,,false,,,0,0,0,0,0,0,false,0,\r\n",
 		}},
 		"only both groups matter": {0, 0, &record.Tally{Counts: []uint64{45, 0, 0}, NotServed: 5}, nil, "TOP", []string{
 			"40 eligible voters in offices recorded as failed, and 5 voters", "Together they could have", `"gaps_could_change": false`,
@@ -55,7 +55,7 @@ func TestAnOutcomeIsToldAsItIs(t *testing.T) {
 			"No outcome until the paper", `"binding": false`, `"passed": null`, ",awaits_paper,", "!Not passed", "!makes no difference",
 		}},
 		"too little paper to matter": {0, 0, &record.Tally{Counts: []uint64{20, 10, 0}, Paper: 9}, cast(0, 0, 0), "TOP", []string{"Passed (provisional).", `"binding": false`}},
-		"blanks decide nothing":      {0, 0, cast(43, 37, 10), cast(0, 0, 0), "TOP", []string{"Passed.", "53.8% in favour", "!47.8%", `"share": 0.5375`}},
+		"blanks decide nothing":      {0, 0, cast(43, 37, 10), cast(0, 0, 0), "TOP", []string{"Passed (provisional).", "53.8% in favour", "!47.8%", `"share": 0.5375`}},
 		"a missed quorum":            {0, 50, cast(40, 10, 0), cast(0, 0, 0), "TOP", []string{"too few people voted", "quorum is 70 ballots", "35.7%", "!Rejected"}},
 		"no ballots":                 {0, 0, cast(0, 0, 0), cast(0, 0, 0), "TOP", []string{"no ballots were cast", "! tie", `"share": null`}},
 		"no ballots here":            {0, 0, cast(1, 0, 0), cast(0, 0, 0), "M1", []string{"No ballots here", "! tie"}},
@@ -131,7 +131,7 @@ func TestAWithdrawnVoteHasNoOutcome(t *testing.T) {
 		want      string
 	}{
 		"everywhere":                   {[2]bool{true, true}, "No outcome: the vote was withdrawn"},
-		"where it could not have told": {[2]bool{false, true}, "Passed."},
+		"where it could not have told": {[2]bool{false, true}, "Passed (provisional)."},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := publictest.Start(t, federationtest.New(federationtest.Flat(100, 40)))
@@ -166,9 +166,9 @@ func TestAResultSaysThatAnOfficeStoppedWaiting(t *testing.T) {
 		return record.Filling{Seal: recordtest.Sign(n.Federation, seal)}
 	})
 	total := read(t, n, "TOP", results.Alone)
-	wantWords(t, total, "Passed.", "1 office closed while there were still signs", "They could have changed the outcome.")
+	wantWords(t, total, "Passed (provisional).", "1 office closed while there were still signs", "They could have changed the outcome.")
 	var sheet strings.Builder
-	if err := results.WriteCSV(&sheet, total); err != nil || !strings.Contains(sheet.String(), ",carried,true,") || !strings.HasSuffix(strings.TrimSpace(sheet.String()), ",1,,false") {
+	if err := results.WriteCSV(&sheet, total); err != nil || !strings.Contains(sheet.String(), ",carried,true,") || !strings.HasSuffix(strings.TrimSpace(sheet.String()), ",1,,false,0,") {
 		t.Errorf("the CSV is %s, with the error %v", &sheet, err)
 	}
 	wantWords(t, read(t, n, n.Manifest.Offices[1].ID, results.Alone), "still signs", "!have changed")

@@ -45,9 +45,10 @@ type Returns struct {
 	Certificate *Certificate `json:"certificate"`
 	Later       int          `json:"after_certificate"` // returns, which are in the list and do not count
 	Unreturned  []Town       `json:"unreturned"`        // the towns that may have ballots and no return that counts, or nil if it is unread
-	// List has every return of a municipal office. Above that it has those of the towns
-	// that have given a reason, or whose ballots were too few to be counted alone.
-	List []Return `json:"list"`
+	// List has every return at or beneath the office, unless it is Abridged. It then has only those
+	// of the towns that have given a reason, or whose ballots were too few to be counted alone.
+	List     []Return `json:"list"`
+	Abridged bool     `json:"list_abridged"`
 }
 
 // A Certificate is the district's officials' word that the result is the legal one.
@@ -217,10 +218,13 @@ func (l *ledger) returns(m *federation.Manifest, office int, seal *record.Signed
 		all.Certificate = &Certificate{hex.EncodeToString(hash[:]), c.Reason}
 	}
 	notable := func(r *record.Return) bool { return r.Reason != "" || r.Count == nil || r.Guests != nil }
+	// Further up, the table of offices has the sums, and a page would have thousands of towns.
+	overTowns := !slices.ContainsFunc(m.Offices[office].Children, func(child int) bool { return !m.Offices[child].Municipal() })
 	for _, town := range l.inForce.Towns(office) {
 		settled, inForce, made := l.inForce.Settled(town), l.inForce.Returns(town), l.whole.Returns(town)
 		all.Later += len(made) - len(inForce)
-		if !m.Offices[office].Municipal() && len(made) == len(inForce) && !slices.ContainsFunc(made, notable) {
+		if !overTowns && len(made) == len(inForce) && !slices.ContainsFunc(made, notable) {
+			all.Abridged = all.Abridged || len(made) > 0
 			continue
 		}
 		for _, r := range made {
@@ -250,6 +254,11 @@ func newReturn(m *federation.Manifest, r *record.Return, counts bool) Return {
 
 // Provisional reports whether paper ballots may have a part in the result, and it is not known to be certified.
 func (r *Result) Provisional() bool { return r.Returns != nil && !r.Certified() }
+
+// AwaitsCertificate reports whether the result is a district's count that officials have yet to certify, with or without paper.
+func (r *Result) AwaitsCertificate() bool {
+	return r.Seal != nil && r.Seal.Office == r.question().District && !r.final() && !r.m.IsTest(r.referendum) && !r.Seal.WithdrawnEverywhere()
+}
 
 // final reports whether no town's return can change the result. One can come although nobody was registered for paper.
 func (r *Result) final() bool { return !record.TakesReturns(r.m) || r.Certified() }

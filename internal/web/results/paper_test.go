@@ -54,13 +54,13 @@ func TestPaperStandsBesideTheSealsInEveryForm(t *testing.T) {
 	if text := wantWritten(t, results.WriteText, r).String(); strings.Contains(text, "On paper: 0.") {
 		t.Errorf("the seal's number contradicts the returns in\n%s", text)
 	}
-	wantWritten(t, results.WriteCSV, r, ",40,130,290,140,5,0,0,0,false,,,0,0,0,0,0,0,false\r\n", "failed,100,'=flooded,no,,,,,,,,,,,,,65,65,100,100,")
+	wantWritten(t, results.WriteCSV, r, ",40,130,290,140,5,0,0,0,false,,,0,0,0,0,0,0,false,0,\r\n", "failed,100,'=flooded,no,,,,,,,,,,,,,65,65,100,100,")
 	wantWritten(t, results.WriteText, read(t, n, "O-0-0", results.Alone), "Received: 100")
 
 	n.File(rt.Certified(f, must.Get(top.Book.Certify(top.Seal, ""))))
 	n.File(rt.Returned(f, rt.Revised(rt.Hosting(rt.PaperCount(f, "O-1-0", 30, 10, 0), guest), 2)))
 	r = read(t, n, "TOP", results.Descendants)
-	wantWritten(t, results.WriteJSON, r, `"headline": "Rejected"`, `"binding": true`, `"certified": true`, `"after_certificate": 1`)
+	wantWritten(t, results.WriteJSON, r, `"headline": "Rejected (certified)"`, `"binding": true`, `"certified": true`, `"after_certificate": 1`)
 	wantWritten(t, results.WriteText, r, "It came after the certificate")
 	wantWritten(t, results.WriteJSON, read(t, n, "O-0-1", results.Alone), `"after_certificate": 0`)
 	wantWritten(t, results.WriteText, read(t, n, "O-1-0", results.Alone), "40 for “yes” and 50 against", "With the ballots of Office O-1-1")

@@ -37,6 +37,11 @@ func (r *Result) PaperWords() (sentences []string) {
 	return sentences
 }
 
+// ReturnsCaption says which returns the result's list has.
+func (r *Result) ReturnsCaption() string {
+	return r.l.Say(either(r.Returns.Abridged, "paper.list.some", "paper.list.all"))
+}
+
 func (r *Result) names(towns []Town) string {
 	var names []string
 	first := figure.FirstOf(towns)
@@ -122,7 +127,7 @@ func (r *Result) writePaper(w io.Writer) {
 		fmt.Fprintf(w, "  %s\t%s\n", r.l.Say("figure.paper"), cells(p.Options))
 	}
 	if len(r.Returns.List) > 0 {
-		fmt.Fprintf(w, "\n  town\treturn\treceived\t%s\t\n", options)
+		fmt.Fprintf(w, "\n%s\n  town\treturn\treceived\t%s\t\n", r.ReturnsCaption(), options)
 	}
 	for _, made := range r.Returns.List {
 		counts := strings.Repeat("–\t", len(r.Referendum.Options))
@@ -152,11 +157,23 @@ func (r *Result) leftOutOfTotal() []string {
 			groups = append(groups, r.l.Say(key, "count", n))
 		}
 	}
-	add(either(record.HasPaperPolls(r.m, r.referendum) || t.AwaitsFailed, "caveat.awaited", "caveat.paper"), t.Awaited)
+	if record.HasPaperPolls(r.m, r.referendum) || t.AwaitsFailed {
+		add("caveat.awaited", r.mostAwaited(t))
+	} else {
+		add("caveat.paper", t.Awaited)
+	}
 	add("caveat.shutOut", t.ShutOut)
 	add("caveat.unopened", t.Paper.Unopened)
 	add("caveat.contested", t.Paper.Contested)
 	return groups
+}
+
+// mostAwaited leaves the spare letters that nobody was given out of the awaited ballots, if all offices have said how many those are.
+func (r *Result) mostAwaited(t record.Turnout) uint64 {
+	if r.Roll == nil || r.Roll.Unasked > 0 || t.AwaitsFailed {
+		return t.Awaited
+	}
+	return min(t.Awaited, r.canvass.AwaitedOfElectorate(r.m, r.Seal.Seal)+r.Roll.Added())
 }
 
 // Note returns what a row about an area must say beside its figures, if anything.

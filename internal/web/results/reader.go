@@ -310,7 +310,8 @@ func (r *Reader) countOf(seal *record.SignedSeal) *Count {
 	if seal == nil {
 		return nil
 	}
-	count := newCount(r.m, seal.Tally, seal.Missing(), seal.Hash)
+	count := newCount(r.m, seal.Office, seal.Tally, seal.Missing(), seal.Hash)
+	count.setDropped(seal.DroppedAt(r.m, seal.Office)) // which the slots of an older seal may tell
 	count.Withdrawn = seal.Withdrawn
 	return count
 }

@@ -94,7 +94,7 @@ type Referendum struct {
 	District     string    `json:"district"`
 	Classes      []Class   `json:"classes,omitempty"` // those that may vote, if the vote has any
 	Rule         string    `json:"rule"`              // in words
-	Proposal     int       `json:"proposal"`          // the option that must win
+	Proposal     *int      `json:"proposal"`          // the option that must win, or nil in a plurality
 	Blank        []int     `json:"blank,omitempty"`   // the options that count for neither side
 	Opens        time.Time `json:"opens"`
 	Closes       time.Time `json:"closes"`
@@ -195,7 +195,9 @@ type Count struct {
 	Joint  *uint64 `json:"shuffled_jointly"` // ballots that their voters shuffled together
 	Lodged *uint64 `json:"lodged"`           // ballots that the office and a holder mixed
 	Spoilt *uint64 `json:"spoilt"`           // lodgements that held no valid ballot
-	// CutShort counts the offices that stopped waiting while they had signs that voters were being kept out. It is nil where those three are.
+	// Dropped is the part of NotServed that cast a ballot in a box which never reached the floor. It is nil if the seal does not tell.
+	Dropped *uint64 `json:"dropped"`
+	// CutShort counts the offices that stopped waiting while they had signs that voters were being kept out. It is nil in a vote without lodging.
 	CutShort *uint64 `json:"cut_short"`
 	// NonVoters is the other entitled non-voters of those offices. It is also nil if one of them does not say.
 	NonVoters *uint64 `json:"cut_short_non_voters"`
@@ -222,11 +224,15 @@ func newResult(m *federation.Manifest, referendum int) *Result {
 	for _, i := range q.Classes {
 		classes = append(classes, Class{m.Classes[i].ID, m.Classes[i].Name})
 	}
+	proposal := &q.Rule.Proposal
+	if q.Rule.IsPlurality() {
+		proposal = nil
+	}
 	return &Result{
 		Version: Version, Voting: Closed, Manifest: hex.EncodeToString(m.Hash[:]), m: m, referendum: referendum, at: time.Now(),
 		Referendum: Referendum{
 			ID: q.ID, District: m.Offices[q.District].ID, Classes: classes, Opens: q.Opens, Closes: q.Closes,
-			Proposal: q.Rule.Proposal, Blank: q.Rule.Blank, quorum: threshold(q.Rule.Quorum), majority: threshold(q.Rule.Majority),
+			Proposal: proposal, Blank: q.Rule.Blank, quorum: threshold(q.Rule.Quorum), majority: threshold(q.Rule.Majority),
 		},
 	}
 }
@@ -256,7 +262,13 @@ const closeVersion = 4
 // WasCutShort reports whether the wait of any office in the count was.
 func (c *Count) WasCutShort() bool { return positive(c.CutShort) }
 
-func newCount(m *federation.Manifest, t record.Tally, missing uint64, seal [32]byte) *Count {
+func (c *Count) setDropped(ballots uint64, exact bool) {
+	if exact && c.Lodged != nil {
+		c.Dropped = &ballots
+	}
+}
+
+func newCount(m *federation.Manifest, office int, t record.Tally, missing uint64, seal [32]byte) *Count {
 	c := &Count{Options: t.Counts, Ballots: t.Ballots(), Tokens: t.Tokens, Missing: missing, Seal: hex.EncodeToString(seal[:]), roll: t.Roll}
 	if m.Version >= tallyVersion {
 		c.NoAnswer, c.NotServed = &t.NoAnswer, &t.NotServed
@@ -268,6 +280,7 @@ func newCount(m *federation.Manifest, t record.Tally, missing uint64, seal [32]b
 		c.Joint, c.Lodged, c.Spoilt = new(t.Joint()), &t.Lodged, &t.Spoilt
 		c.CutShort = &t.CutShort
 	}
+	c.setDropped(t.DroppedAt(m, office))
 	if m.HasPools() && t.Weighed == t.CutShort {
 		c.NonVoters = &t.NonVoters
 	}

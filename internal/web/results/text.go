@@ -85,7 +85,7 @@ func (r *Result) writeOwn(w io.Writer) {
 		fmt.Fprintln(w, mixing)
 	}
 	for _, e := range r.Office.Extensions {
-		fmt.Fprintln(w, figure.Sentence{Words: r.l.Say("extension.until"), At: e.Closes}, r.l.Say("result.reason"), e.Reason)
+		fmt.Fprintln(w, r.spell(figure.Sentence{Words: r.l.Say("extension.until"), At: e.Closes}), r.l.Say("result.reason"), e.Reason)
 	}
 	if r.Office.ExtensionsUnknown {
 		fmt.Fprintln(w, figure.Sentence{Words: r.l.Say("extension.unknown")})
@@ -93,10 +93,18 @@ func (r *Result) writeOwn(w io.Writer) {
 	fmt.Fprintf(w, "Seal %s\n", c.Seal)
 }
 
+// spell gives a sentence's time in the zone of the vote, or in this machine's if the vote has none.
+func (r *Result) spell(s figure.Sentence) string {
+	if s.At.IsZero() || r.m.Zone.Name == "" {
+		return s.String()
+	}
+	return s.Words + " " + figure.Moment(r.m.Local(s.At)) + "."
+}
+
 func (r *Result) writeNews(w io.Writer) {
 	fmt.Fprintf(w, "%s.\n", r.News.Headline)
 	for _, line := range r.News.Lines {
-		fmt.Fprintln(w, line)
+		fmt.Fprintln(w, r.spell(line))
 	}
 	if r.Office.Cause == Invalid {
 		fmt.Fprintf(w, "The fault: %q\n", r.Office.Reason)

@@ -71,18 +71,24 @@ func (r *Result) rule() string {
 		return r.l.Say(either(len(rule.Areas) > 0, "rule.tieBreak.areas", "rule.tieBreak"), "option", options[rule.Proposal])
 	}
 	needs := []string{r.l.Say("rule.majority", "share", r.share(rule.Majority))}
+	if rule.IsPlurality() {
+		needs[0] = r.l.Say("rule.plurality.most")
+	}
 	if rule.Quorum != (federation.Share{}) {
 		needs = append(needs, r.l.Say("rule.quorum", "share", r.share(rule.Quorum)))
 	}
 	if len(rule.Areas) > 0 {
 		needs = append(needs, r.l.Say(either(rule.Weighted(), "rule.weights", "rule.areas"), "share", r.share(rule.AreaMajority), "count", len(rule.Areas)))
 	}
-	sentences := []string{r.l.Say("rule", "option", options[rule.Proposal], "needs", strings.Join(needs, r.l.Say("rule.and")))}
+	sentences := []string{r.l.Say("rule.plurality", "needs", strings.Join(needs, r.l.Say("rule.and")))}
+	if !rule.IsPlurality() {
+		sentences[0] = r.l.Say("rule", "option", options[rule.Proposal], "needs", strings.Join(needs, r.l.Say("rule.and")))
+	}
 	for option, name := range options {
 		switch {
 		case rule.IsBlank(option):
 			sentences = append(sentences, r.l.Say("rule.blank", "option", name))
-		case option != rule.Proposal && len(options)-len(rule.Blank) > 2:
+		case !rule.IsPlurality() && option != rule.Proposal && len(options)-len(rule.Blank) > 2:
 			sentences = append(sentences, r.l.Say("rule.against", "option", name))
 		}
 	}
@@ -152,7 +158,13 @@ func (r *Result) leftOut(prefix string, c *Count) []string {
 		}
 		return r.l.Say(prefix+name, "count", n)
 	}
-	groups := []string{group("missing", &c.Missing), group("notServed", c.NotServed), group("uncounted", c.Uncounted), group("paper", c.Paper)}
+	notServed, dropped := c.NotServed, c.Dropped
+	if c.Withdrawn > 0 { // which is then why they were not counted
+		dropped = nil
+	} else if dropped != nil {
+		notServed = new(*notServed - *dropped)
+	}
+	groups := []string{group("missing", &c.Missing), group("dropped", dropped), group("notServed", notServed), group("uncounted", c.Uncounted), group("paper", c.Paper)}
 	return slices.DeleteFunc(groups, func(words string) bool { return words == "" })
 }
 
@@ -172,6 +184,9 @@ func (r *Result) Figures() (figures []Figure) {
 	c := r.Office.Count
 	add("noAnswer", c.NoAnswer)
 	add("notServed", c.NotServed)
+	if positive(c.Dropped) {
+		add("dropped", c.Dropped)
+	}
 	add("uncounted", c.Uncounted)
 	if r.Office.Paper == nil {
 		add("paper", c.Paper)

@@ -1,5 +1,5 @@
-// The one script of the results pages and the monitor. It shows times in the
-// reader's zone, and keeps a page up to date without reloading it.
+// The one script of the results pages and the monitor. It keeps a page up to date without
+// reloading it, and shows times in the reader's zone if the vote has none of its own.
 
 const timeout = 30_000;
 
@@ -8,6 +8,7 @@ const locale = navigator.languages.find((tag) => `${tag}-`.startsWith(`${languag
 
 /** @param {ParentNode} root */
 function localise(root) {
+  if (document.documentElement.dataset.zone) return; // the server has given them in that zone
   for (const time of root.querySelectorAll("time")) {
     const at = new Date(time.dateTime);
     time.textContent = at.toLocaleString(locale, {

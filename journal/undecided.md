@@ -1,0 +1,50 @@
+# No outcome that uncounted ballots could turn
+
+## The problem
+
+A model that had not written the code showed three false results of 0.10.0 on real processes.
+
+- Eleven voters cast "yes" online in a town with a floor of 20. Their ballots were dropped. Paper gave 4 to 6, and `certify` called the question outvoted.
+- With 19 dropped and no paper, the result said that no ballots were cast.
+- A choice among three sites was "Rejected", although one site had 55%. Every rule needed a proposal, and the plan had named another site.
+
+A seal listed the dropped voters as not served, like those who only stood in line. No ground rested on that number.
+
+## Where the number comes from
+
+| Option | Why it was taken or not |
+| --- | --- |
+| The office states how many ballots its pool held | No recount can check it, since a held voter's request in the sealed log looks like any other. A lying office could state 0, and get the false outcome certified |
+| A new kind of log entry for a held ballot | It can be checked, but an office can still list that voter by her ordinary request. It also changes the log, the check of receipts and both recounts |
+| Every voter who was not served makes the outcome undecided | It needs no number. But three voters who feign an outage could then void a close vote |
+| **Those whom a box without any token lists as not served** | Taken. It follows from the log, so both recounts check it, and a held receipt already proves that its voter must be listed. It also holds for seals of version 4 |
+
+The chosen number includes a voter who pressed Cast at such an office and never got her ballot into the pool. She is told the same as a held voter, and her ballot was not counted for the same reason.
+
+A parent's seal of version 4 has only the sum of those not served. Where it has no line for each town, a result takes the most that can have been dropped, which is one less than the floor for each town, and at most that sum. So a vote under manifest 5 can be undecided although nothing was dropped. That is the safe error, and it takes a margin below the number not served. Reading every town's seal would be exact, but a certificate must follow from the district's seal and book alone.
+
+## The rule
+
+An outcome is stated only if it is the same however the unopened and the dropped ballots were cast. If it is not, the question awaits paper while some count of the unopened ballots would settle it, and is otherwise undecided. A withdrawal already had this form, so both now use one function. It tries each side, where it used to try "for" and "against". That made `plurality` a matter of having more sides. `TestUndecidedAgreesWithTryingEveryBallot` holds the function against every way of casting the ballots, under five rules.
+
+Officials need not open a few ballots when the question is undecided either way. They still may, if those ballots can turn the counted figures or the true outcome. Refusing that would make returns invalid that 0.10.0 has taken, and a court may want the figures.
+
+A certificate of version 2 stays in force with the outcome that it states, because a certified result changes only by another certificate. Its result names the dropped ballots, and `certify` replaces it.
+
+Our first draft kept the ground `quorum_missed` when the dropped ballots would have met the quorum but could not have carried the proposal. "Too few people voted" is then false, so the ground is now that of the split.
+
+## Plurality
+
+The manifest has 255 in place of the proposal, so no other question's bytes change. A tie is reported with its options, and nothing breaks it, since laws differ on that. A plurality can have a quorum. It has no areas and is in no group, since we know of no law that would say what those mean.
+
+eCH-0252 has figures only for yes and no. Giving the winner as "yes" would be a false delivery, so the question is left out, and the command says so.
+
+## A tie-break that decides nothing
+
+[The bug's entry](bugs/needless-tie-break-is-counted.md) assumed that a certificate without an outcome must cite the certificates of both texts, and lapse with them. It need not. A group's adoption is always worked out from the three counts, so such a certificate can never cause a false one. If a recount carries both texts, the group awaits the unopened ballots again. Only the officials' program reads all three books, and it chooses between the two kinds of certificate.
+
+The cost is that an office cannot refuse a needless count from officials who use another program. They hold those ballots, and could publish them anyway. The monitor also no longer names the town that must count for a tie-break. `certify` names it.
+
+## A sheet's row that is no count
+
+Refusing only empty cells let zeros through. A reason cannot serve as the officials' word, since `--reason` applies to every row. A row with no ballot for any side now needs a column that says that its count is finished. Where a sheet has such a column, any word that is not known to mean "finished" refuses the row, which also stops partial counts. A partial count in a sheet without such a column cannot be told from a low turnout.
