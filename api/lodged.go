@@ -25,8 +25,8 @@ const (
 	NotServed
 	// Cancelled means that its credential was cancelled or registered for paper while it was held.
 	Cancelled
-	// Reinstated means that its credential's last cancellation was undone. That explains only a lodgement
-	// from before the cancellation, and neither the log nor the receipt shows when it was made.
+	// Reinstated means that its credential's last cancellation was undone. The officials list the lodgement as
+	// withdrawn, or their order has no list, and then nothing shows whether it was made before the cancellation.
 	Reinstated
 )
 
@@ -106,6 +106,8 @@ type follower struct {
 	logged  []record.Ballot                 // their ballots
 	found   Lodged
 
+	reinstatement *record.Reinstatement // the credential's last, which lists all that was withdrawn before
+
 	lastBatch      *record.Batch
 	lastTranscript []byte
 }
@@ -154,6 +156,9 @@ func (f *follower) searchPool(total int) error {
 			f.found.Fate, f.found.Order = Mixed, nil
 			return err
 		}
+	}
+	if !f.reinstatement.Explains(record.NameOf(f.standing.Stub)) {
+		return broken("its sealed log lacks a lodgement that it held, and that officials do not list as withdrawn")
 	}
 	return nil
 }
@@ -263,7 +268,7 @@ func (f *follower) searchTail() error {
 			fault = broken("its sealed log calls a held voter not served, although the pool reached its floor")
 		case order == nil:
 		case order.Reinstate != nil && order.Reinstate.Credential == credential:
-			fate = Reinstated
+			fate, f.reinstatement = Reinstated, order.Reinstate
 		case order.CauseFor(credential) != "":
 			f.found.Fate, f.found.Order = fate, order
 			return nil

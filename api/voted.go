@@ -23,6 +23,8 @@ type Voted struct {
 	NotAsked []string `json:"not_asked,omitempty"`
 	// Reinstated is how often a cancellation of the credential has been undone.
 	Reinstated int `json:"reinstated,omitempty"`
+	// Withdrew has what a reinstatement of the credential must list; see record.Withdrew.
+	Withdrew []string `json:"withdrew,omitempty"`
 }
 
 // Rights are what orders have left one credential.
@@ -31,4 +33,5 @@ type Rights struct {
 	Cancelled  []int
 	NotAsked   []int
 	Reinstated int
+	Withdrew   []string
 }

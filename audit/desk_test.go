@@ -75,7 +75,7 @@ func TestADesksOrdersAreAudited(t *testing.T) {
 			a.Delegation(), a.Cancellation(0, died), a.Reinstatement(0, 0), a.Cancellation(35, died),
 			a.Admission(firstSpare, nil), a.Admission(firstSpare+1, departure(1, 38)), a.Registration(1, 34, 35, firstSpare),
 		}, {moved}},
-		late:  [2]orders{{a.Reinstatement(35, 0), a.Registration(2, 34, 35, 36), a.Revocation(), a.Registration(37)}},
+		late:  [2]orders{{a.Listing(35, 0, record.NameOf([64]byte{1})), a.Registration(2, 34, 35, 36), a.Revocation(), a.Registration(37)}},
 		cards: 2,
 	}.audit(t, "honest")
 	wantFindings(t, report)

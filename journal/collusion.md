@@ -16,7 +16,7 @@ Up to 0.9.0 these were filed as trust assumptions. They are now [known issues](.
 | *leaked-secrets-stay*, for ballots that are cast | They are encrypted for good under a key of which the thief has one part |
 | *replaced-key-comes-back* | With its records gone, `freeze` has the very files of a federation that replaced nobody |
 | *one-matter-asked-twice* | Both totals must be exact and public, and no program can tell that two texts mean the same. To refuse all questions for overlapping classes would refuse an ordinary voting day |
-| *reinstated-ballot-is-dropped* | Only the office's log orders a ballot and a cancellation. A lying majority can publish the log of an honest office at which the ballot came first. Her device hears only the office, so it signs and gets the same bytes in both cases |
+| *reinstated-ballot-is-dropped* | This argument was wrong, and the bug is [fixed](bugs/reinstated-ballot-is-dropped.md). Only the office's log orders a ballot and a cancellation. A lying majority can publish the log of an honest office at which the ballot came first. Her device hears only the office, so it signs and gets the same bytes in both cases |
 | *called-off-run-counts* | The followers get the same signed run whether or not the leader has told its voters that it is void, so they must log it in both cases. A device could keep an unconfirmed void to itself, but the ballot would count all the same |
 | *relay-spoils-unblamed* | A relay must forget a run's key when it crashes. A liar sends just what one that has restarted, or is cut off, sends. To blame one is to blame the other |
 | *move-to-a-holders-operator* | Take two federations that differ only in who runs the new host. Their manifests, directories and requests are the same. A request that named its operator would catch mistakes, but needs a manifest that records the others |

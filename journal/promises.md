@@ -1057,3 +1057,4 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `TestAnAmbiguousSheetIsRefused`, its last case | The same sheet must now be refused, and passes with `yes` under `counted` | Zeros for a town with residents on paper are no count unless the sheet says so | not yet |
 | `TestAnOutcomeIsToldAsItIs`, `TestAWithdrawnVoteHasNoOutcome`, `TestAResultSaysThatAnOfficeStoppedWaiting`, `TestPaperStandsBesideTheSealsInEveryForm`, `TestWhatIsNotSealedHasNoCountInAnyFormat`, `TestTheThreeQuestionsOfAGroupShowOneOutcome`, `TestARecordHasAllThatIsToBeCertified`, and the tests of the commands that quote a headline or "The district has 1 return" | The same tests, with the new words and two more cells in each row of the CSV | A headline says whether it is provisional or certified, and the CSV has `dropped` and `leads` | not yet |
 | `TestAPlanGroupsThreeQuestions`, the tie-break of three options | The same plan with `rule = "majority"` | Without a stated rule it is refused before it gets to the check of groups | not yet |
+| `TestDroppingABallotThatWasHeldAfterAReinstatementIsProven` | The same test without its mark, whose reinstatement lists the withdrawn ballots | `reinstate` now writes that list. `TestVerifyALodgement` still has an order without one | not yet |

@@ -27,6 +27,8 @@ type Reinstatement struct {
 	Credential sig.PublicKey
 	// Reinstated is that of the cancellation. Orders are public, and this keeps an old one from being sent again.
 	Reinstated int
+	// Withdrew is nil under a manifest of version 5, and in an order that does not say what was withdrawn.
+	Withdrew *Withdrew
 }
 
 // NewReinstatement returns an order to a municipal office that nobody has signed yet.
@@ -38,12 +40,16 @@ func NewReinstatement(m *federation.Manifest, office int, r Reinstatement) (*Ord
 		return nil, malformed("a credential can be reinstated %d times at most", MaxReinstatements)
 	}
 	body := fmt.Appendf(orderHeading(m, reinstatementLabel, office), "credential %x\nreinstated %d\n", r.Credential[:], r.Reinstated)
+	body, err := r.Withdrew.appendLine(m, body)
+	if err != nil {
+		return nil, err
+	}
 	return newOrder(m, &Order{Office: office, Reinstate: &r}, body)
 }
 
 func readReinstatement(p *textParser) (*Order, error) {
 	office := p.orderHeading(reinstatementLabel)
-	r := Reinstatement{Credential: p.publicKey("credential"), Reinstated: int(p.key("reinstated").number())}
+	r := Reinstatement{Credential: p.publicKey("credential"), Reinstated: int(p.key("reinstated").number()), Withdrew: p.withdrew()}
 	if p.err != nil {
 		return nil, p.err
 	}

@@ -17,6 +17,7 @@ func deskOrders() []*record.Order {
 	desk := recordtest.NewDesk(deskVote, 0, 0)
 	return []*record.Order{
 		desk.Delegation(), desk.Revocation(), desk.Registration(0, 1), desk.Reinstatement(0, 1), desk.Admission(0, nil),
+		desk.Listing(0, 0), desk.Listing(0, 1, record.NameOf([64]byte{1}), record.NameOf([64]byte{2})),
 		desk.Admission(0, &record.Departure{From: 1, Credential: deskVote.Rolls[1].Key(0), Used: []int{0}}),
 		desk.Cancellation(0, record.Cancellation{Cause: record.Moved, To: 1}), desk.Cancellation(0, record.Cancellation{Cause: record.Died, Reinstated: 2}),
 	}

@@ -136,10 +136,11 @@ func (s *Session) wrap(referendum int) lodging.Lodgement {
 	return wrapped
 }
 
-// lodgingSeed returns the seed with which a choice has been lodged before, or else a new one.
+// lodgingSeed returns the seed with which a choice has been lodged before, or else a new one. A lodgement that may have
+// been withdrawn is never sent again: its reinstatement lists it, so the office could drop it unseen.
 func (s *Session) lodgingSeed(referendum, number int) (elgamal.Secret, *record.SeedOrigin) {
 	for _, g := range s.wallet.Lodgements {
-		if g.Referendum == referendum && g.Secret.Choice == number {
+		if g.Referendum == referendum && g.Secret.Choice == number && g.Doubt == Undoubted {
 			return g.Secret.Seed, g.Secret.Origin
 		}
 	}

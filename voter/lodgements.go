@@ -13,8 +13,8 @@ import (
 
 // This file is the part of a wallet that keeps lodgements.
 
-// maxLodgements allows one for each choice in each lane, so none is ever dropped to make room.
-const maxLodgements = federation.MaxLanes * elgamal.MaxChoices
+// maxLodgements allows one for each choice in each lane, and one that is doubted, so none is ever dropped to make room.
+const maxLodgements = federation.MaxLanes * (elgamal.MaxChoices + 1)
 
 // A Lodgement is the voter's own note of a ballot that it has sent for the pool.
 type Lodgement struct {
@@ -36,7 +36,7 @@ type Doubt uint8
 const (
 	Undoubted Doubt = iota
 	Denied          // that is the office's last word
-	Resent          // it has been sent again since, and has had no answer
+	Resent          // release 0.10.0 has sent it again since, and has had no answer
 )
 
 // UnderWay reports whether the lodgement has been sent, and the office has not answered since.
@@ -94,15 +94,12 @@ func (w *Wallet) lodgement(referendum int) *Lodgement {
 
 // noteSent makes a lodgement the last that was sent in its referendum, and reports whether that changed the wallet.
 func (w *Wallet) noteSent(g Lodgement) bool {
-	if last := w.lodgement(g.Referendum); last != nil && last.Stub == g.Stub && last.Doubt != Denied {
+	if last := w.lodgement(g.Referendum); last != nil && last.Stub == g.Stub {
 		return false
 	}
 	if i := slices.IndexFunc(w.Lodgements, func(other Lodgement) bool { return other.Stub == g.Stub }); i >= 0 {
 		g = w.Lodgements[i]
 		w.Lodgements = slices.Delete(w.Lodgements, i, i+1)
-	}
-	if g.Doubt == Denied {
-		g.Doubt = Resent
 	}
 	w.Lodgements = append(w.Lodgements, g)
 	return true

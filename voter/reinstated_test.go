@@ -6,15 +6,45 @@ import (
 	"time"
 
 	"referendum/internal/lab/known"
+	"referendum/lodging"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/voter"
 )
 
-func TestDroppingABallotThatWasHeldAfterAReinstatementIsProven(t *testing.T) {
-	known.Bug(t, "reinstated-ballot-is-dropped", "nothing proves")
+// cancelAndList has officials cancel a place by mistake, and undo that with a list of the ballots that were withdrawn.
+func (c pooledCount) cancelAndList(place int, withdrawn ...string) {
+	desk := recordtest.NewDesk(c.count.Federation, c.town, 0)
+	c.box.Order(desk.Cancellation(place, record.Cancellation{Cause: record.Died}))
+	c.box.Order(desk.Listing(place, 0, withdrawn...))
+}
+
+func TestABallotThatOfficialsListAsWithdrawnAccusesNobody(t *testing.T) {
 	c := newPooledCount(t)
-	c.cancelByMistake(0)
+	held := c.pool.Receipt(0, record.Held)
+	c.cancelAndList(0, record.NameOf(held.Stub))
+	c.mix(1)
+	c.seal()
+	if found, err := voter.Verify(t.Context(), c.pool.Manifest(), held.Receipt(), c.web(), nil); found.Standing != voter.Reinstated || err != nil {
+		t.Errorf("got %+v, %v", found, err)
+	}
+}
+
+func TestAReinstatedVoterNeverSendsTheBallotThatWasWithdrawn(t *testing.T) {
+	t.Parallel()
+	h := newHeldVoter(t)
+	withdrawn := h.offline().Receipt.Lodged.Stub
+	h.cancel(record.Died)
+	h.order(h.desk.Listing(0, 0, record.NameOf(withdrawn)))
+	if got := h.visit(voter.Choices{rail: yes}); got.State != voter.Held || got.Receipt.Lodged.Stub == withdrawn {
+		t.Errorf("her new visit gave %+v", got)
+	}
+}
+
+func TestDroppingABallotThatWasHeldAfterAReinstatementIsProven(t *testing.T) {
+	c := newPooledCount(t)
+	c.cancelAndList(0, record.NameOf(lodging.Stub{1})) // the ballot that she had cast before
 	held := c.pool.Receipt(0, record.Held).Receipt()
 	c.mix(1)
 	c.seal()

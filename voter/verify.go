@@ -48,8 +48,8 @@ const (
 	Withdrawn
 	// BelowFloor means that the ballot was held until the close, since too few others lodged to hide it among them.
 	BelowFloor
-	// Reinstated is Withdrawn where officials have since undone the cancellation. Nothing shows when a ballot was held,
-	// so only its voter knows whether that was before the cancellation. If it was after, the office has dropped it.
+	// Reinstated is Withdrawn where officials have since undone the cancellation. Their order lists the ballot as
+	// withdrawn. Under a manifest of version 5 it has no list, so only the voter knows whether the ballot came after it.
 	Reinstated
 	// VoteWithdrawn means that officials have withdrawn the vote at the ballot's office. The ballot does not count in a correction.
 	// Before the seal, this and Withdrawn rest on the unsigned word of a majority of the office's replicas.

@@ -49,7 +49,7 @@ type Wallet struct {
 	// the office said had given the voter nothing. Release 0.7.0 also kept those that it offered in
 	// a join, which have no run, and may have answered one all the same.
 	Others []Token
-	// Lodgements are all that may have left the device, the last sent last. Each choice has at most one.
+	// Lodgements are all that may have left the device, the last sent last. Each choice has at most one that is not doubted.
 	// Once one has a receipt that is not doubted, it is all that the wallet has of its referendum.
 	Lodgements []Lodgement
 	// Attempts has at most one for each referendum.

@@ -79,6 +79,12 @@ func (d *Desk) Replacement(lost, spare int) *record.Order {
 	return d.Cancellation(lost, record.Cancellation{Cause: record.Lost, Replacement: d.key(spare)})
 }
 
+// Listing returns a reinstatement that names the ballots which were withdrawn.
+func (d *Desk) Listing(place, before int, withdrawn ...string) *record.Order {
+	r := record.Reinstatement{Credential: d.key(place), Reinstated: before, Withdrew: &record.Withdrew{Names: withdrawn}}
+	return d.signed(record.NewReinstatement(d.f.Manifest, d.office, r))
+}
+
 // Reinstatement returns that of a place which has had so many before.
 func (d *Desk) Reinstatement(place, before int) *record.Order {
 	return d.signed(record.NewReinstatement(d.f.Manifest, d.office, record.Reinstatement{Credential: d.key(place), Reinstated: before}))

@@ -25,7 +25,7 @@ import { decode, hex } from "./wire.js";
 /** @typedef {{left: Map<string, Office>, arrived: {from: Office, credential: string, late: boolean}[], unasked?: (credential: string) => boolean}} Moves */
 
 const week = 7 * 24 * 3600 * 1000;
-const [mostReinstatements, mostDesks, mostCards] = [8, 4096, 256];
+const [mostReinstatements, mostWithdrawn, mostDesks, mostCards] = [8, 256, 4096, 256];
 
 /** @type {RollChanges} */
 export const noRollChanges = { reinstated: 0, newcomers: 0, moved_in: 0, moved_out: 0 };
@@ -195,6 +195,10 @@ export class Orders {
   reinstate(order) {
     const index = this.roll.get(this.takeSubject(order, "reinstatement", "credential"));
     const before = Number(order.take(`reinstated (${number})`, "a count")[1]);
+    if (this.m.version >= 6 && order.peek().startsWith("withdrew ")) {
+      const [, count, names] = order.take(`withdrew (${number})((?: ${hash})*)`, "a list of withdrawn ballots");
+      must(Number(count) === names.split(" ").length - 1 && Number(count) <= mostWithdrawn, "it miscounts the withdrawn ballots");
+    }
     order.takeSignatures(this.m, "order", signersOf(this.office));
     must(index !== undefined && canBeUndone(this.amended.get(index)), "the credential has no cancellation that can be undone");
     must(before === (this.reinstated.get(index) ?? 0) && before < mostReinstatements, "it undoes another cancellation");

@@ -40,7 +40,7 @@ func (n *Node) Rights(credential sig.PublicKey) (api.Rights, error) {
 	o := n.office()
 	return api.Rights{
 		Paper: o.ReferendaOf(box.PaperIn(voter)), NotAsked: o.ReferendaOf(box.NotAsked(voter)), Reinstated: box.Reinstated(voter),
-		Cancelled: o.ReferendaOf(box.CancelledIn(voter) &^ box.WithdrawnIn()),
+		Cancelled: o.ReferendaOf(box.CancelledIn(voter) &^ box.WithdrawnIn()), Withdrew: box.Withdrew(voter),
 	}, nil
 }
 

@@ -28,6 +28,8 @@ type Standing struct {
 	NotAsked []string
 	// Reinstated is how often a cancellation of the latest credential has been undone.
 	Reinstated int
+	// Withdrew names the held ballots that its cancellations have withdrawn.
+	Withdrew []string
 }
 
 // Look follows a resident's first credential through its replacements.
@@ -41,7 +43,7 @@ func Look(ctx context.Context, client *remote.Client, office int, credential sig
 			return s, err
 		}
 		s.Voted, s.Paper, s.Reinstated = append(s.Voted, voted.Referenda...), append(s.Paper, voted.Paper...), voted.Reinstated
-		s.NotAsked = voted.NotAsked
+		s.NotAsked, s.Withdrew = voted.NotAsked, voted.Withdrew
 		order, err := client.Cancellation(ctx, office, s.Credential)
 		if order == nil || order.Cancel.Cause.CanBeUndone() && order.Cancel.Reinstated < s.Reinstated { // as a replica that lags still shows it
 			return s, err
@@ -79,6 +81,9 @@ func (s *Standing) ReplacedBy(credential sig.PublicKey) bool {
 // If the last one is undone already it returns that order again, which changes nothing.
 func (s *Standing) Reinstatement(m *federation.Manifest, office int) (*record.Order, error) {
 	r := record.Reinstatement{Credential: s.Credential, Reinstated: s.Reinstated}
+	if m.Version >= federation.LineageVersion {
+		r.Withdrew = &record.Withdrew{Names: s.Withdrew}
+	}
 	switch cause, ended := s.Ended(); {
 	case cause.CanBeUndone():
 	case federation.IsPaperKey(s.Credential) && s.Reinstated > 0:

@@ -33,6 +33,7 @@ type amendments struct {
 	desks      map[sig.PublicKey]record.Delegation
 	final      []*record.Order // those that changed a right to vote, and last any withdrawal
 	withdrawal *record.Order
+	withdrew   map[int][]string // by place; see [Box.Withdrew]
 
 	lapsed  time.Time       // the last closing time that the log knows to have come
 	leftOut []*record.Order // orders for paper that left out a lane, as one in its overtime
@@ -49,6 +50,7 @@ func (b *Box) newAmendments() amendments {
 	o := amendments{
 		roll: b.roll, done: map[merkle.Hash]*record.Order{}, desks: map[sig.PublicKey]record.Delegation{}, arrived: map[sig.PublicKey]bool{},
 		cancelled: map[int]*record.Order{}, issued: map[int]*record.Order{}, served: map[int]bool{}, barred: map[int]bar{},
+		withdrew: map[int][]string{},
 	}
 	for lane, referendum := range b.own().Referenda {
 		voted := func(voter int) bool { return b.Spent(voter).Has(lane) }
@@ -124,6 +126,8 @@ func (b *Box) lanesFor(order *record.Order) (federation.Lanes, error) {
 		return 0, refuse("that letter of the reserve has been issued already")
 	case order.Admit != nil && b.amendments.arrived[order.Admit.Formerly()]:
 		return 0, refuse("the resident has been admitted already")
+	case order.Reinstate != nil && b.omitsWithdrawn(order.Reinstate):
+		return 0, refuse("it does not list every held ballot that was withdrawn: make the order anew")
 	case isForPaperKey(order):
 		return b.lanesOfPaperKey(order)
 	case order.Cancel != nil:
@@ -295,6 +299,7 @@ func (b *Box) enforce(order *record.Order, lane int) {
 		b.lanes[lane].Order(order)
 	}
 	for _, voter := range ended {
+		b.noteWithdrawn(order, voter, lane)
 		b.withdraw(voter, lane)
 	}
 }
