@@ -184,3 +184,17 @@ func TestAPluralityIsNeverDeliveredAsYesAndNo(t *testing.T) {
 		t.Errorf("asking for it gives %v", err)
 	}
 }
+
+func TestADeliveryNamesTheBallotsThatWereDropped(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Flat(100)
+	spec.Offices[1].Number, spec.Referenda = "18", []federation.DraftReferendum{{ID: "rail", Language: "en"}}
+	f := federationtest.New(spec)
+	n := publictest.Start(t, f)
+	n.RollUp(0, func(office int) record.Filling {
+		return [...]record.Filling{rt.SealedTally(f, 0, 0, record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 11, Dropped: 11}), {}}[office]
+	})
+	if text := strings.Join(strings.Fields(string(deliver(t, n, "TOP", 2))), ""); !strings.Contains(text, "<elementName>dropped</elementName><countOf>11<") {
+		t.Errorf("the delivery is %s", text)
+	}
+}
