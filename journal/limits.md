@@ -7,7 +7,7 @@ A name in italics had a test that was expected to fail. Those that [known-issues
 
 **A run that is called void, and counted.** The receipt needs the ballot, so the wallet must keep every ballot that it was told is void. It once kept only eight, and [now keeps them all](lodging-client.md#false-voids).
 
-**A line that turns slow.** Runs that are already on it share it, and may all be void. Only a limit on every fast line would prevent that, and a city needs hundreds of runs at once. See [slow-uplink.md](bugs/slow-uplink.md).
+**A line that turns slow.** Runs that are already on it share it, and may all be void. A burst now [begins with two](bugs/burst-on-a-line-that-has-turned-slow.md). In a steady rush only a limit on every fast line would prevent it, and a city needs hundreds of runs at once.
 
 **Two devices with a question each** (*two-devices-different-questions*, since ended by [lodging](pool.md)). A credential has one seat in a run. To serve both, the final batch would have to run once for each question. Each further run risks a dropout that voids it for everyone, and one voter could ask for 32, so it was not built. No client can mend it alone: neither device has the other's choice, and a ballot without one would be final.
 

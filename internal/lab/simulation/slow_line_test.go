@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
@@ -149,7 +148,6 @@ func TestABurstOfRunsFitsASlowLine(t *testing.T) {
 }
 
 func TestABurstOfRunsFitsALineThatHasJustTurnedSlow(t *testing.T) {
-	known.Bug(t, "line-turns-slow-under-many-runs", `\b[3-6] requests share the line`)
 	t.Parallel()
 	const alone = 40 * time.Second
 	s := newTown(t, 1, 2000, 10*time.Minute)

@@ -126,17 +126,24 @@ func (n *Runner) crawling() (relays int) {
 const trials = 2
 
 // hasRoomToSend reports whether another request can go without the risk that all come too late.
+//
+// The line may have turned slow since it was last used, so it is trusted with twice the requests that it had
+// when it last carried one quickly. A burst thus begins with two, and at least doubles with each round trip.
 func (n *Runner) hasRoomToSend() bool {
+	sent := n.requestsSent()
 	if n.fast {
-		return true
+		return sent < max(trials, 2*n.carried)
 	}
-	sent := 0
+	return sent == 0 || sent < trials && !n.ownLineCrawls()
+}
+
+func (n *Runner) requestsSent() (sent int) {
 	for _, r := range n.runs {
 		if r.sent {
 			sent++
 		}
 	}
-	return sent == 0 || sent < trials && !n.ownLineCrawls()
+	return sent
 }
 
 // lineIsSlow reports whether any relay's answer may be waiting behind a long message. They
@@ -184,7 +191,7 @@ func (n *Runner) judgeLine(c *relay, reply protocol.Topic) {
 	}
 	// The line has carried a run quickly. A relay that is in use will soon give its own word again.
 	// One that can be given no run never will, so what it showed earlier must not go on counting.
-	n.fast = true
+	n.fast, n.carried = true, n.requestsSent()
 	for i := range n.relays {
 		if !n.stocked(i) && !n.hasRun(i) {
 			n.relays[i].crawls, n.relays[i].slowSigns = false, 0

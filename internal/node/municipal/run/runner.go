@@ -42,6 +42,7 @@ type Runner struct {
 	relays    []relay
 	nextRelay int
 	fast      bool // a request to mix has got through quickly in this term, and most have not crawled since
+	carried   int  // how many requests were on the line when the last such one did
 	effects   []Effect
 }
 
