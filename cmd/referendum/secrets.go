@@ -114,6 +114,10 @@ type secretsRelockCmd struct {
 }
 
 func (c *secretsRelockCmd) Run(ctx context.Context) error {
+	resumed, err := vault.FinishErasing(c.Backup)
+	if err != nil {
+		return err
+	}
 	locked, err := vault.ReadLocked(c.Backup)
 	if err != nil {
 		return err
@@ -136,10 +140,12 @@ func (c *secretsRelockCmd) Run(ctx context.Context) error {
 	}
 	// The successor may have been replaced in turn.
 	officials := vault.Successors(slices.Concat(locked.Officials, added), append(boards, lastBoard(ctx, b))...)
-	if slices.Equal(officials, locked.Officials) {
-		return fmt.Errorf("%s is locked for no key that this appointment replaces, so nothing was changed", c.Backup)
+	if !slices.Equal(officials, locked.Officials) {
+		err = b.Relock(c.Backup, officials)
+	} else if !resumed {
+		err = fmt.Errorf("%s is locked for no key that this appointment replaces, so nothing was changed", c.Backup)
 	}
-	if err := b.Relock(c.Backup, officials); err != nil {
+	if err != nil {
 		return err
 	}
 	fmt.Fprintf(stdout, "%s is locked anew, for %d officials. Put it in the place of every other copy, since the old key still helps to open those.\n", c.Backup, len(officials))

@@ -24,6 +24,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A result was binding while towns could still change it](binding-before-its-certificate.md)
 - [A blackout went unseen if a door failed with it](blackout-with-a-dead-door.md)
 - [A browser that was ended, or discarded a tab, lost its waiting vote](browser-lost-waiting-vote.md)
+- [A burst of runs shared a line that had turned slow](burst-on-a-line-that-has-turned-slow.md)
 - [Busy desks left the late orders unknown](busy-desks-left-late-orders-unknown.md)
 - [Voters who went home passed for an outage](called-off-gathering.md)
 - [A list of cancellations jammed a town on a thin line](cancel-list-jams-a-thin-office.md)
@@ -151,6 +152,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A town's keepers destroyed their secrets before its notice was archived](keepers-destroy-loses-a-notice.md)
 - [A join without keys was refused as malformed](keyless-join-was-malformed.md)
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
+- [A second run did not finish a killed rebuild or relock](killed-rebuild-or-relock.md)
 - [The last leads of 0.10.0](last-leads-of-0.10.0.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
 - [A late answer halted a vote, or took the screen](late-answers-overtook-the-voter.md)

@@ -31,6 +31,8 @@ type Directory struct {
 	ID       federation.ReplicaID
 	Secrets  federation.Secrets
 	Roll     *federation.Roll // nil above the municipal level
+
+	wasThere bool // Write found it whole
 }
 
 // ManifestFile returns the path of the frozen manifest.
@@ -78,6 +80,9 @@ func Write(path string, c Contents) (*Directory, error) {
 		return nil, err
 	}
 	d.Path = path
+	if d.wasThere, err = d.resume(c); d.wasThere || err != nil {
+		return d, err
+	}
 	if err := makeEmptyDir(path); err != nil {
 		return nil, err
 	}
@@ -115,6 +120,9 @@ func (d *Directory) fill(c Contents) error {
 
 // Unmake takes back what Write has just put into an empty directory, so that it can be tried again.
 func (d *Directory) Unmake() (err error) {
+	if d.wasThere {
+		return nil
+	}
 	for _, path := range []string{filepath.Join(d.Path, secretsName), d.DataDir(), d.townsFile(), d.RollFile(), AmendmentsFile(d.ManifestFile()), d.ManifestFile()} {
 		err = errors.Join(err, os.RemoveAll(path))
 	}

@@ -3,14 +3,12 @@ package vault
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/base/durable"
 	"referendum/internal/node/disklog"
 	"referendum/internal/officials/setup"
 )
@@ -113,30 +111,4 @@ func dataOf(m *federation.Manifest, path string) string {
 		return ""
 	}
 	return d.DataDir()
-}
-
-// Destroy takes the secrets out of the file, and writes zeros over the bytes that held them,
-// which also reaches any hard link. The zeros come last, so that no crash costs the signing key.
-func (c Copy) Destroy() error {
-	old, err := os.OpenFile(c.Path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer old.Close()
-	size, err := old.Seek(0, io.SeekEnd)
-	if err != nil {
-		return err
-	}
-	if c.remains != nil {
-		err = durable.Replace(c.Path, durable.Secret, c.remains)
-	} else {
-		err = errors.Join(os.Remove(c.Path), durable.SyncDir(filepath.Dir(c.Path)))
-	}
-	if err != nil {
-		return err
-	}
-	if _, err := old.WriteAt(make([]byte, size), 0); err != nil {
-		return err
-	}
-	return old.Sync()
 }

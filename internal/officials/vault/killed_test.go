@@ -1,20 +1,18 @@
 package vault
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"referendum/internal/base/durable"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/officials/setup"
 )
 
 // The first run got as far as the secrets, which come last.
 func TestAKilledRebuildCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "killed-rebuild-or-relock", "is not empty")
 	b, _ := townsBackup(3)
 	dir := t.TempDir()
 	must.Get(setup.Write(dir, b.Contents(0)))
@@ -24,17 +22,55 @@ func TestAKilledRebuildCanBeRepeated(t *testing.T) {
 	}
 }
 
-// The first run got as far as the zeros, which come last. A hard link shows the old bytes.
+func TestARebuildTakesUpOnlyWhatItWouldWriteItself(t *testing.T) {
+	t.Parallel()
+	b, _ := townsBackup(3)
+	for file, takenUp := range map[string]bool{
+		"": true, "secrets.unfinished-ABC": true, "data/log": false, "notes.txt": false, "secrets": false, "manifest": false, "roll": false,
+	} {
+		dir := t.TempDir()
+		must.Get(setup.Write(dir, b.Contents(0)))
+		path := filepath.Join(dir, file)
+		if file != "" {
+			must.Do(os.WriteFile(path, []byte("precious"), 0o600))
+		}
+		d, err := setup.Write(dir, b.Contents(0))
+		if (err == nil) != takenUp {
+			t.Fatalf("with %q: %v", file, err)
+		}
+		if left, _ := os.ReadFile(path); (string(left) == "precious") == takenUp {
+			t.Errorf("%q holds %q", file, left)
+		}
+		if takenUp {
+			must.Do(d.Unmake()) // as when another replica's directory cannot be made
+			must.Get(setup.Open(dir))
+		}
+	}
+}
+
+// The first run is killed after each of its steps. A hard link shows the old bytes.
 func TestARepeatedRelockErasesWhatAKilledOneLeft(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "killed-rebuild-or-relock", "the old bytes are still there")
 	b, file := townsBackup(3)
-	path := filepath.Join(t.TempDir(), "backup")
-	must.Do(os.WriteFile(path, file, 0o600))
-	must.Do(os.Link(path, path+".link"))
-	must.Do(durable.Replace(path, durable.Secret, must.Get(b.Lock(publicOf(keys[1:]...)))))
-	must.Do(b.Relock(path, publicOf(keys[1:]...)))
-	if _, err := ReadLocked(path + ".link"); err == nil {
-		t.Error("the old bytes are still there")
+	relocked := must.Get(b.Lock(publicOf(keys[1:]...)))
+	for done := range len(Copy{}.steps()) {
+		path := filepath.Join(t.TempDir(), "backup")
+		must.Do(os.WriteFile(path, file, 0o600))
+		must.Do(os.Link(path, path+".link"))
+		for _, step := range (Copy{Path: path, remains: relocked}).steps()[:done] {
+			must.Do(step())
+		}
+		if !must.Get(FinishErasing(path)) {
+			must.Do(b.Relock(path, publicOf(keys[1:]...)))
+		}
+		if old := must.Get(os.ReadFile(path + ".link")); !bytes.Equal(old, make([]byte, len(file))) {
+			t.Errorf("after %d steps the old bytes are still there", done)
+		}
+		if _, err := must.Get(ReadLocked(path)).Open(keys[len(keys)-2:]); err != nil {
+			t.Errorf("after %d steps: %v", done, err)
+		}
+		if left := must.Get(os.ReadDir(filepath.Dir(path))); len(left) != 2 {
+			t.Errorf("after %d steps these are left: %v", done, left)
+		}
 	}
 }

@@ -1,0 +1,124 @@
+package vault
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"referendum/internal/base/durable"
+)
+
+// These follow the name of a file that is being erased. The old bytes keep a name until they are
+// zeros, so that a second run can finish what a killed one began. Hard links would need no second
+// name, but the file systems of memory sticks have none.
+const (
+	oldSuffix  = ".being-erased"
+	nextSuffix = ".being-written"
+)
+
+// Destroy takes the secrets out of the file, and writes zeros over the bytes that held them, which also reaches any hard link.
+func (c Copy) Destroy() error {
+	for _, step := range c.steps() {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// steps lists what Destroy does. What remains is on the disk before the old file moves, so no crash costs it.
+func (c Copy) steps() []func() error {
+	return []func() error{
+		func() error { return finishErasing(c.Path) },
+		func() error {
+			file, err := os.OpenFile(c.Path, os.O_WRONLY, 0) // a file that cannot be erased stays as it is
+			if err != nil {
+				return err
+			}
+			return file.Close()
+		},
+		func() error {
+			if c.remains == nil {
+				return nil
+			}
+			return durable.Replace(c.Path+nextSuffix, durable.Secret, c.remains)
+		},
+		func() error { return rename(c.Path, c.Path+oldSuffix) },
+		func() error { return placeNext(c.Path) },
+		func() error { return finishErasing(c.Path) },
+	}
+}
+
+// finishErasing goes on with a Destroy that has moved the old file, and takes back one that has not.
+// It does nothing if none was interrupted.
+func finishErasing(path string) error {
+	if !exists(path + oldSuffix) {
+		if exists(path) && exists(path+nextSuffix) {
+			return errors.Join(zero(path+nextSuffix), os.Remove(path+nextSuffix))
+		}
+		return nil
+	}
+	if err := placeNext(path); err != nil {
+		return err
+	}
+	if err := zero(path + oldSuffix); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(path+oldSuffix), durable.SyncDir(filepath.Dir(path)))
+}
+
+// FinishErasing completes what a killed `secrets relock` or `secrets destroy` has left of a file, or of
+// the files in a directory. It reports whether there was anything.
+func FinishErasing(path string) (found bool, err error) {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	} else if target, err := os.Readlink(path); err == nil && filepath.IsAbs(target) { // the file is between two names
+		path = target
+	} else if err == nil {
+		path = filepath.Join(filepath.Dir(path), target)
+	}
+	files := []string{path}
+	entries, _ := os.ReadDir(path) // none, unless it is a directory
+	for _, entry := range entries {
+		if name := entry.Name(); filepath.Ext(name) == oldSuffix {
+			files = append(files, filepath.Join(path, name[:len(name)-len(oldSuffix)]))
+		}
+	}
+	for _, file := range files {
+		found = found || exists(file+oldSuffix)
+		err = errors.Join(err, finishErasing(file))
+	}
+	return found, err
+}
+
+func placeNext(path string) error {
+	if exists(path) || !exists(path+nextSuffix) {
+		return nil
+	}
+	return rename(path+nextSuffix, path)
+}
+
+func rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(to))
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+func zero(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = file.WriteAt(make([]byte, size), 0)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
