@@ -143,6 +143,8 @@ type ReferendumStatus struct {
 type KeptOutStatus struct {
 	Notices int       `json:"notices"`
 	Until   time.Time `json:"until"` // when the office takes the last
+	// Ended says that this time has passed, by the office's time, and that no notice is on its way from this replica into the log.
+	Ended bool `json:"ended,omitempty"`
 	// Marked says that the seal covers all who can leave one, as uncounted or by a wait that was cut short.
 	Marked bool `json:"marked,omitempty"`
 }

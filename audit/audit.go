@@ -7,6 +7,7 @@ import (
 	"context"
 
 	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/record"
 	"referendum/shuffle"
@@ -29,6 +30,9 @@ type Options struct {
 	// Insist selects offices that owe their data even if they were recorded as failed, as
 	// the one does that a user has asked about. Nil means none.
 	Insist func(office int) bool
+	// Running reaches the offices, if the source is an archive. A district that has later returns or
+	// certificates then makes the audit incomplete. Nil means that nobody is asked.
+	Running *remote.Client
 	// Batch is called with each batch that passed, in the order of its log.
 	// Calls for different offices overlap.
 	Batch func(Batch)

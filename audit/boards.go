@@ -20,8 +20,8 @@ import (
 
 // successions is what an audit has seen of replaced officials. It is changed only within update.
 type successions struct {
-	logged     map[int]*federation.Board    // by office
-	byReplaced map[int]map[merkle.Hash]bool // by the signers' office: the documents that a replaced key has signed
+	logged     map[int]*federation.Board      // by office
+	byReplaced map[int]map[merkle.Hash]string // by the signers' office: the texts of the documents that a replaced key has signed
 }
 
 // Boards is like that of a remote.Client. An archive has no file for an office that goes by none.
@@ -57,7 +57,7 @@ func (a *Archive) Board(ctx context.Context, office int) (*federation.Board, err
 
 // readBoards asks every office, so that it also learns of the officials of one that has failed.
 func (w *walker) readBoards(ctx context.Context, offices []int) {
-	w.successions = successions{map[int]*federation.Board{}, map[int]map[merkle.Hash]bool{}}
+	w.successions = successions{map[int]*federation.Board{}, map[int]map[merkle.Hash]string{}}
 	if w.manifest.Version < federation.LodgingVersion {
 		return
 	}
@@ -130,9 +130,9 @@ func (w *walker) checkSigners(at place, d *record.Document) {
 	default:
 		w.update(func(*Report) {
 			if w.byReplaced[d.Signers] == nil {
-				w.byReplaced[d.Signers] = map[merkle.Hash]bool{}
+				w.byReplaced[d.Signers] = map[merkle.Hash]string{}
 			}
-			w.byReplaced[d.Signers][d.Hash()] = true
+			w.byReplaced[d.Signers][d.Hash()] = string(d.Encode())
 		})
 	}
 }
@@ -146,7 +146,9 @@ func (w *walker) reportSuccessions() {
 			r.Notes = append(r.Notes, fmt.Sprintf("office %s: replacement %d gave the seat of official %d to the key %x", id, i+1, s.Seat, s.New[:]))
 		}
 		if signed := len(w.byReplaced[office]); signed > 0 {
-			r.Notes = append(r.Notes, fmt.Sprintf("office %s: replaced keys had signed %d of the documents that count", id, signed))
+			r.Notes = append(r.Notes, fmt.Sprintf("office %s: replaced keys had signed %d of the documents that count. That they did so before they were replaced "+
+				"is the word of the offices that took those, so have the officials read them: the JSON has their texts", id, signed))
+			r.ByReplaced = append(r.ByReplaced, slices.Sorted(maps.Values(w.byReplaced[office]))...)
 		}
 	}
 }

@@ -133,7 +133,7 @@ func (w *walker) isTop(at place) bool {
 	return w.selected(at.office) && (at.office == w.manifest.Referenda[at.referendum].District || !w.selected(w.manifest.Offices[at.office].Parent))
 }
 
-func (a auditor) finish(_ context.Context, books map[place]*record.Book) {
+func (a auditor) finish(ctx context.Context, books map[place]*record.Book) {
 	var wrong []place
 	for at, book := range books {
 		if !a.selected(at.office) {
@@ -150,6 +150,7 @@ func (a auditor) finish(_ context.Context, books map[place]*record.Book) {
 			a.canvass(at, books)
 		}
 	}
+	a.date(ctx, books)
 }
 
 // checkFilings hands a book's own filings to it again, and follows the others to where they were handed in.
@@ -233,6 +234,7 @@ func (a auditor) canvass(at place, books map[place]*record.Book) {
 		a.fail(at, invalidError{err})
 		return
 	}
+	a.noteSharedBoxes(at, inForce)
 	for office, sum := range canvass.Sums {
 		if !a.manifest.Covers(at.office, office) {
 			continue

@@ -12,6 +12,7 @@ import (
 
 	"referendum/api"
 	"referendum/api/remote"
+	"referendum/federation"
 )
 
 // A keeper cannot read the notices in its copy of a town's log. So a download notes how far into that log the archive
@@ -30,8 +31,50 @@ func (a *Archive) NoticesUpTo(town int) (index uint64) {
 	return index
 }
 
+// endedPrefix begins the name of another such file, which a download leaves once a town has said that a
+// referendum's notices have ended. The rest of the name is their number.
+const endedPrefix = "notices-ended-at-"
+
+// HasLastNotice reports whether a town had stopped taking notices for a referendum, and the archive has all that it took.
+func (a *Archive) HasLastNotice(ctx context.Context, town, referendum int) bool {
+	_, err := os.Stat(a.endedPath(town, referendum, a.countNotices(ctx, town, referendum)))
+	return err == nil
+}
+
+func (a *Archive) endedPath(town, referendum, notices int) string {
+	return a.path(town, api.ReferendumName(a.manifest, referendum, fmt.Sprint(endedPrefix, notices)))
+}
+
+// countNotices takes a list that cannot be read for an empty one.
+func (a *Archive) countNotices(ctx context.Context, town, referendum int) (count int) {
+	_ = a.Read(ctx, town, func(r api.Reader) error {
+		notices, err := r.KeptOut(referendum)
+		count = len(notices)
+		return err
+	})
+	return count
+}
+
+// A standing is one replica's status.
+type standing struct {
+	api.Status
+	replica int
+}
+
+// haveEnded reports whether a leader, and a majority in its term, say that a referendum's notices have ended at a number.
+func haveEnded(office *federation.Office, heard []standing, id string, notices int) bool {
+	heard = slices.DeleteFunc(slices.Clone(heard), func(s standing) bool {
+		r := s.Referendum(id)
+		return !s.Ready || r == nil || r.KeptOut == nil || !r.KeptOut.Ended || r.KeptOut.Notices != notices
+	})
+	return slices.ContainsFunc(heard, func(leader standing) bool {
+		followers := slices.DeleteFunc(slices.Clone(heard), func(s standing) bool { return s.Term != leader.Term || s.Leader != leader.replica })
+		return leader.Leader == leader.replica && len(followers) >= office.Majority()
+	})
+}
+
 // statuses returns those of an office's replicas that answer.
-func (m *mirror) statuses(ctx context.Context, office int) (heard []api.Status) {
+func (m *mirror) statuses(ctx context.Context, office int) (heard []standing) {
 	source, running := m.from.(replicated)
 	if !running {
 		return nil
@@ -45,23 +88,26 @@ func (m *mirror) statuses(ctx context.Context, office int) (heard []api.Status) 
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		heard = append(heard, status)
+		heard = append(heard, standing{status, r.Replica})
 		return nil
 	})
 	return heard
 }
 
-// noteReach takes the furthest of some statuses that has no more notices than the archive.
-func (m *mirror) noteReach(ctx context.Context, town int, heard []api.Status) {
-	for _, referendum := range m.manifest.Offices[town].Questions() {
-		archived := 0
-		_ = m.Archive.Read(ctx, town, func(r api.Reader) error { // a list that cannot be read has none
-			notices, err := r.KeptOut(referendum)
-			archived = len(notices)
-			return err
-		})
-		heard = slices.DeleteFunc(heard, func(s api.Status) bool {
-			r := s.Referendum(m.manifest.Referenda[referendum].ID)
+// noteReach notes in which referenda the archive has a town's last notice. For the others it
+// notes the furthest of some statuses that has no more notices than the archive.
+func (m *mirror) noteReach(ctx context.Context, town int, heard []standing) {
+	office, all := &m.manifest.Offices[town], slices.Clone(heard)
+	for _, referendum := range office.Questions() {
+		id, archived := m.manifest.Referenda[referendum].ID, m.countNotices(ctx, town, referendum)
+		if haveEnded(office, all, id, archived) {
+			if err := replaceFile(m.endedPath(town, referendum, archived), nil); err != nil {
+				m.abort(fmt.Errorf("writing the archive: %w", err))
+				return
+			}
+		}
+		heard = slices.DeleteFunc(heard, func(s standing) bool {
+			r := s.Referendum(id)
 			return r == nil || r.KeptOut == nil || r.KeptOut.Notices > archived
 		})
 	}

@@ -21,6 +21,10 @@ type Report struct {
 	// Notes tell of what is in order but worth knowing, such as an office
 	// recorded as failed.
 	Notes []string
+	// ByReplaced has the texts of the documents that count although a key that signed them has been replaced. No audit can date them.
+	ByReplaced []string
+	// AsOf says how far an archive's returns and certificates go. It is empty if the offices themselves were read.
+	AsOf []AsOf
 	// Changes lists the sealed logs that hold officials' orders.
 	Changes []Changes
 	// KeptOut counts the notices of voters who say that they were kept out, by referendum and then

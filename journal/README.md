@@ -39,6 +39,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [ten-minutes](ten-minutes.md) | The default time between last call and the close | Current |
 | [roll-call](roll-call.md) | Who is owed at the close | Superseded by [lost-time](lost-time.md) |
 | [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |
+| [what-an-archive-cannot-show](what-an-archive-cannot-show.md) | A town's last notice, the date of an archive, shared boxes and late signatures | Current |
 | [office-time](office-time.md) | Other offices have a say in an office's time | Current |
 | [lost-time](lost-time.md) | The close makes up lost time | Superseded in part: [owning-up](owning-up.md) replaced what a seal may say |
 | [owning-up](owning-up.md) | What a seal says of those who may have been kept out, and what one full door costs | Current |

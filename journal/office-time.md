@@ -12,7 +12,8 @@
 | Recording an office as failed | The same, at the parent |
 | The end of the day for notices | The same. The results' server stopped asking by the replicas' raw clocks, and now needs its own clock to agree |
 | Showing receipts and dockets, which is withheld while voting goes on | It went by the machine's clock, and now goes by the office's time |
-| Destroying secrets | It went by the clock of the official's machine. It now needs the towns' own word that their notices have ended |
+| Destroying secrets | It went by the clock of the official's machine. It now needs [the towns' own word](what-an-archive-cannot-show.md) that their notices have ended |
+| `recover`, and `secrets destroy --abandon` | They still read the clock of the official's machine. But the first also needs a closing that the town has signed by its own time, and the second is an override that names the question |
 | Numbers of processes and terms that are drawn from the clock | They only have to grow, and each is also made greater than the last one known. A fast clock costs nothing |
 
 So nearly everything already had one source, and the fix is in that source.

@@ -21,8 +21,9 @@ import (
 )
 
 type auditCmd struct {
-	Archive  string `arg:"" optional:"" help:"Recount this archive, offline. Without it, read from the offices."`
+	Archive  string `arg:"" optional:"" help:"Recount this archive. Without it, read from the offices."`
 	Manifest string `placeholder:"FILE" help:"The manifest that you trust. An archive must hold the same one. Without an archive, the default is manifest."`
+	Offline  bool   `help:"With an archive and --manifest: do not ask the districts whether a recount or certificate has come since."`
 	auditScope
 	JSON bool `name:"json" help:"Print the result as JSON."`
 }
@@ -54,6 +55,10 @@ func (c *auditCmd) Run(ctx context.Context) error {
 	options, err := c.options(m, "Recounting", &bar)
 	if err != nil {
 		return err
+	}
+	if c.Archive != "" && c.Manifest != "" && !c.Offline { // anybody can have made the archive, so its addresses alone are never dialled
+		options.Running = remote.NewClient(m, remote.ClientConfig{})
+		defer options.Running.Close()
 	}
 	report, err := audit.Run(ctx, source, options)
 	bar.clear()
@@ -173,6 +178,12 @@ func (c *auditCmd) print(w io.Writer, m *federation.Manifest, report *audit.Repo
 		report.Ballots, report.Batches, len(report.Seals), report.Blames,
 		float64(report.Bytes)/1e6, report.Elapsed.Seconds(), report.CPU.Seconds())
 	if len(report.Findings) == 0 {
+		for _, asOf := range report.AsOf {
+			fmt.Fprintln(w, asOf)
+		}
+		if len(report.AsOf) > 0 && c.Manifest == "" {
+			fmt.Fprintln(w, "To compare, give the manifest that you trust with --manifest.")
+		}
 		fmt.Fprintln(w, "PASSED: every total above is exactly what its ballots add up to.")
 	}
 }
@@ -271,6 +282,7 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 		"version": 1, "manifest": fmt.Sprintf("%x", m.Hash), "passed": len(report.Findings) == 0,
 		"decisions": decisionsJSON(m, report), "groups": report.Groups(m), "totals": totals, "apart": apart, "changes": append([]audit.Changes{}, report.Changes...),
 		"findings": append([]audit.Finding{}, report.Findings...), "notes": append([]string{}, report.Notes...),
+		"as_of": append([]audit.AsOf{}, report.AsOf...), "signed_by_replaced": append([]string{}, report.ByReplaced...),
 		"ballots": report.Ballots, "batches": report.Batches, "blames": report.Blames, "bytes": report.Bytes,
 		"seconds": report.Elapsed.Seconds(), "cpu_seconds": report.CPU.Seconds(),
 	})

@@ -28,8 +28,9 @@ type secretsDestroyCmd struct {
 	// question can then never be counted. Use it for an office that is lost with its backup. See journal/vote-secrets.md.
 	Abandon []string `placeholder:"ID" help:"A referendum that will never have a total, a week or more after its hard stop."`
 	// RefuseNotices lets secrets go on the day of the close. It is off by default, because voters who were kept out
-	// can then no longer say so. Use it after a break-in, or for a trial. See journal/vote-secrets.md.
-	RefuseNotices bool `help:"Do not wait for the day after the close, in which voters who were kept out can leave a notice."`
+	// can then no longer say so. Use it after a break-in, for a trial, or if a town is gone before its last notice was archived.
+	// See journal/vote-secrets.md.
+	RefuseNotices bool `help:"Do not wait until the archive has the last notice of voters who were kept out, a day after the close."`
 }
 
 func (*secretsDestroyCmd) Help() string {
@@ -37,6 +38,9 @@ func (*secretsDestroyCmd) Help() string {
 }
 
 func (c *secretsDestroyCmd) Run(ctx context.Context) error {
+	if _, err := readEach(c.Paths, vault.FinishErasing); err != nil {
+		return err
+	}
 	archive, office, copies, err := c.find(ctx)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was destroyed", err)
@@ -104,8 +108,8 @@ func (c *secretsDestroyCmd) find(ctx context.Context) (_ *audit.Archive, office 
 	if err := vault.CheckReplaced(ctx, m, earlier, office, c.Abandon, time.Now(), copies...); err != nil {
 		return nil, 0, nil, err
 	}
-	if end := vault.NoticesEnd(ctx, archive, office); time.Now().Before(end) && !c.RefuseNotices {
-		return nil, 0, nil, fmt.Errorf("voters who were kept out can leave notices until %s: let the servers run until then, and get the archive again", localTime(end))
+	if err := vault.CheckNoticesEnded(ctx, archive, office, abandoned); err != nil && !c.RefuseNotices {
+		return nil, 0, nil, err
 	}
 	client := remote.NewClient(m, remote.ClientConfig{Official: true})
 	defer client.Close()

@@ -129,3 +129,24 @@ func TestWrongClocksOfATownLiftNoEmbargo(t *testing.T) {
 		t.Error("a town has published its count while another may be open")
 	}
 }
+
+// A town that says so has its secrets destroyed. Only the second step, of every office's clocks, stands for time that has passed.
+func TestWrongClocksOfATownDoNotEndItsNotices(t *testing.T) {
+	t.Parallel()
+	s := townWithKeepers(t, 2, hours{0, townCloses})
+	addLastCrowd(s)
+	s.Pass(townCloses + 10*sec)
+	expectEnded := func(want bool) {
+		t.Helper()
+		s.Pass(5 * sec)
+		for _, m := range s.Offices[leaf] {
+			if said := simulation.NodeOn(m).Status().Referenda[0].KeptOut; said == nil || said.Ended != want {
+				t.Errorf("at %v a replica says %+v", s.Now(), said)
+			}
+		}
+	}
+	each(s.Offices[leaf], func(m *world.Machine) { m.Skew += 2 * day })
+	expectEnded(false)
+	each(slices.Concat(s.Offices[1:]...), func(m *world.Machine) { m.Skew += 2 * day })
+	expectEnded(true)
+}

@@ -58,7 +58,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.Desk = n.deskStatus(lane)
 		if notices, err := n.KeptOut(referendum); err == nil {
 			end := n.municipal.box.End(lane)
-			status.KeptOut = &api.KeptOutStatus{Notices: len(notices), Until: n.notices.Until(lane).UTC(), Marked: end.Uncounted || end.CutShort}
+			status.KeptOut = &api.KeptOutStatus{Notices: len(notices), Until: n.notices.Until(lane).UTC(), Ended: n.notices.Ended(lane), Marked: end.Uncounted || end.CutShort}
 		}
 		if pool := n.municipal.box.Pool(lane); n.manifest.HasPools() {
 			status.Pool = &api.PoolStatus{Held: pool.Held, Unmixed: pool.Saved - pool.Mixed, Mixed: pool.Mixed, WaitsFor: n.municipal.mixer.WaitsFor(lane)}

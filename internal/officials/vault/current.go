@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,9 +22,6 @@ import (
 	"referendum/sig"
 )
 
-// askFor is how long a district has to answer. Most are stopped by now.
-const askFor = 5 * time.Second
-
 // CheckCurrent returns an error if an archive that has passed [CheckFinal] lacks what has come since it was made.
 // No archive can show that of itself. So it is held against each replica among the copies, which
 // will never serve its log again, and against each district that still runs.
@@ -35,13 +30,13 @@ func CheckCurrent(ctx context.Context, archive *audit.Archive, offices *remote.C
 	if err != nil {
 		return err
 	}
-	if err := held.checkReplicas(copies); err != nil {
+	if err := held.checkReplicas(ctx, copies); err != nil {
 		return err
 	}
 	return held.checkDistricts(ctx, offices)
 }
 
-func (h holdings) checkReplicas(copies []Copy) error {
+func (h holdings) checkReplicas(ctx context.Context, copies []Copy) error {
 	m := h.Manifest()
 	for _, c := range copies {
 		if c.data == "" {
@@ -54,7 +49,7 @@ func (h holdings) checkReplicas(copies []Copy) error {
 		if lacking != "" {
 			return fmt.Errorf("the archive lacks %s, which is in %s: start the office's replicas, and get the archive again", lacking, c.data)
 		}
-		if err := h.checkKept(c); err != nil {
+		if err := h.checkKept(ctx, c); err != nil {
 			return err
 		}
 	}
@@ -140,15 +135,15 @@ func (h holdings) lacks(saved []byte, seen map[sig.PublicKey]federation.Lanes) s
 }
 
 // checkKept looks for later notices in the copies that a replica keeps, since no town is rebuilt or ready without its keepers.
-// It sees only each entry's size, so now and then it asks for a new archive needlessly.
-func (h holdings) checkKept(c Copy) error {
+// That matters only where officials do not wait for a town's last notice. It sees only each entry's size, so now
+// and then it asks for a new archive needlessly. If the archive does not note its reach, the whole copy is searched.
+func (h holdings) checkKept(ctx context.Context, c Copy) error {
 	m := h.Manifest()
 	for _, town := range m.Witnessed(c.server) {
-		upTo := h.NoticesUpTo(town)
-		if upTo == 0 || slices.ContainsFunc(m.Offices[town].Questions(), h.isAbandoned) {
+		if slices.ContainsFunc(m.Offices[town].Questions(), h.isAbandoned) || len(mayGetNotices(ctx, h.Archive, town, nil)) == 0 {
 			continue
 		}
-		sizes, err := keeper.SizesAfter(disklog.Dir(c.data), m, c.server, town, upTo)
+		sizes, err := keeper.SizesAfter(disklog.Dir(c.data), m, c.server, town, h.NoticesUpTo(town))
 		if err != nil {
 			return fmt.Errorf("comparing the archive with %s: %w", c.data, err)
 		}
@@ -162,22 +157,12 @@ func (h holdings) checkKept(c Copy) error {
 
 func (h holdings) isAbandoned(referendum int) bool { return h.districts[referendum] == nil }
 
-// checkDistricts takes any replica's word for a longer book, since a majority has signed its total.
 func (h holdings) checkDistricts(ctx context.Context, offices *remote.Client) error {
-	ctx, cancel := context.WithTimeout(ctx, askFor)
-	defer cancel()
 	var asking errgroup.Group
 	for referendum, book := range h.districts {
 		asking.Go(func() error {
-			var longer atomic.Bool
-			offices.ReadEach(ctx, book.Office, func(r api.Reader) error {
-				total, err := r.PaperSoFar(referendum)
-				if total != nil && total.Size > book.Len() {
-					longer.Store(true)
-				}
-				return err
-			})
-			if m := h.Manifest(); longer.Load() {
+			if outdated, _ := audit.CompareBook(ctx, offices, book); outdated {
+				m := h.Manifest()
 				return fmt.Errorf("%s has returns or a certificate of %s that the archive lacks: get the archive again", m.Offices[book.Office].ID, m.Referenda[referendum].ID)
 			}
 			return nil

@@ -14,7 +14,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/node/boards"
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
@@ -175,7 +174,6 @@ func TestAKeepersSecretsStayWhileTheArchiveLacksANotice(t *testing.T) {
 // No archive of release 0.9.0 has that note.
 func TestAKeepersSecretsStayIfTheArchiveDoesNotNoteItsReach(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "keeper-destroys-an-unarchived-notice", "with the old archive: <nil>")
 	expectKeeperToMissNotice(t, func(dir string) {
 		must.Do(filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error {
 			if strings.HasPrefix(filepath.Base(path), "notices-up-to-") {

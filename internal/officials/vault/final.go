@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"referendum/api"
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/record"
@@ -77,29 +76,6 @@ func checkTotals(ctx context.Context, archive audit.Source, office int, referend
 		}
 	}
 	return withdrawn, nil
-}
-
-// NoticesEnd returns when the day of notices is over at an office, and at the towns whose keeper it is. A town without
-// secrets takes no notice, and one without keepers saves none. A town that has no seal in the archive counts as closed on time.
-func NoticesEnd(ctx context.Context, archive audit.Source, office int) time.Time {
-	m := archive.Manifest()
-	closings := []time.Time{{}}
-	for _, town := range append(m.Witnessed(federation.ReplicaID{Office: office}), office) {
-		if !m.Offices[town].Municipal() {
-			continue
-		}
-		for _, referendum := range m.Offices[town].Questions() {
-			closings = append(closings, m.Referenda[referendum].Closes)
-			_ = archive.Read(ctx, town, func(r api.Reader) error { // it may have been recorded as failed
-				seal, err := r.Seal(referendum)
-				if err == nil {
-					closings = append(closings, seal.Closed)
-				}
-				return err
-			})
-		}
-	}
-	return slices.MaxFunc(closings, time.Time.Compare).Add(record.NoticeTime)
 }
 
 // concerning returns the referenda of an office, of those whose keeper it is, and of the towns whose holders

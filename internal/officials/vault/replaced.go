@@ -93,7 +93,7 @@ func checkOldReplicas(ctx context.Context, vote audit.Source, office int, counte
 	held, err := readHoldings(ctx, archive, office, others)
 	for i := 0; i < len(copies) && err == nil; i++ {
 		old, _ := copiesAt(vote.Manifest(), copies[i].dir) // it may be of another vote
-		err = held.checkReplicas(old)
+		err = held.checkReplicas(ctx, old)
 	}
 	return err
 }
