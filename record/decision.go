@@ -121,7 +121,7 @@ func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
 	d := p.decide(supposition{})
 	d.CouldChange, d.GapsCouldChange, d.NotServedCouldChange = p.turns(everybody), p.turns(inGaps), p.turns(notServed)
 	d.Withdrawn = s.WithdrawnEverywhere() || s.Withdrawn > 0 && d.CouldChange && d.Binding
-	d.MayHold = d.Withdrawn && !s.WithdrawnEverywhere() && p.mayHold(p.ways(neverCounted))
+	d.MayHold = d.Withdrawn && !s.WithdrawnEverywhere() && p.mayHold(p.waysOrNone(neverCounted))
 	switch {
 	case d.Withdrawn || p.whole.Dropped == 0:
 		d.PaperCouldChange = p.turns(onPaper)

@@ -220,3 +220,14 @@ func TestAGroupIsUndecidedOnlyIfDroppedBallotsCouldChangeTheAdoption(t *testing.
 		}
 	}
 }
+
+// Those left out would have carried it however they voted, but only by meeting the quorum. No paper can change that.
+func TestAWithdrawalThatMayHaveCostTheQuorumAwaitsNoPaper(t *testing.T) {
+	t.Parallel()
+	v := newThreeTowns(0, withQuorum(federation.Rule{}, 70))
+	seal := *v.seal(counted(40, 0, 0, 0), counted(40, 0, 0, 0), record.Tally{Counts: make([]uint64, 4), Uncounted: 40}).Seal
+	seal.Withdrawn = 40
+	if _, ground := record.Decide(v.Manifest, &seal).Stated(); ground != record.WasWithdrawn {
+		t.Errorf("it is %s", ground)
+	}
+}

@@ -325,7 +325,7 @@ export class Book {
     const { ground, dropped, leaders } = decide(rule, seal, book, true);
     const matters = (/** @type {Return | undefined} */ made) => made !== undefined && !made.count && !made.host && decides(seal, book, made.town, uncountedIn(made));
     const stated = ground !== "awaits_paper" && ground !== "withdrawn";
-    const unopenedMatter = !stated && this.townsOf(this.office).some((town) => matters(this.settled(town)));
+    const unopenedMatter = !stated && (version < 3 || ground !== "withdrawn") && this.townsOf(this.office).some((town) => matters(this.settled(town)));
     const needless = version >= 3 && Boolean(rule.tieBreak) && unopenedMatter && Boolean(certifies?.endsWith("outcome not_needed\n"));
     const waives = version > 1 && unopenedMatter && !needless && this.awaitsFailed(seal);
     must((stated || needless || waives) && this.complete(seal, version) && this.undisputed(), "a result was certified before it was whole");

@@ -63,13 +63,13 @@ export function standingOf(rule, seal, book, ended, noticesAt = () => 0) {
   const undecided = open && weighsDropped && !paperCanSettle([nobody, ...ways(rule, groups.dropped)]);
   const decision = apply(rule, seal, counted, nobody);
   if (weighsDropped && !open && !decision.carried) decision.ground = apply(rule, seal, counted, { who: groups.dropped }).ground;
-  const mayHold = !everywhere && paperCanSettle(ways(rule, groups.neverCounted));
-  return { ...decision, dropped, mayHold, byAll: turns(noticed, groups.paper, groups.neverCounted), byPaper: open && !undecided, undecided, withdrawn };
+  const [mayHold, mayOpen] = [[nobody], []].map((more) => !everywhere && paperCanSettle([...more, ...ways(rule, groups.neverCounted)]));
+  return { ...decision, dropped, mayHold, mayOpen, byAll: turns(noticed, groups.paper, groups.neverCounted), byPaper: open && !undecided, undecided, withdrawn };
 }
 
 /** @param {Parameters<typeof standingOf>} vote It gives what may be published. */
 export function decide(...vote) {
-  const { byAll, byPaper, undecided, withdrawn, mayHold, ...decision } = standingOf(...vote);
+  const { byAll, byPaper, undecided, withdrawn, mayHold, mayOpen, ...decision } = standingOf(...vote);
   const reasons = { withdrawn: withdrawn && !mayHold, not_needed: vote[2].endedAs.needless, awaits_paper: withdrawn || byPaper, undecided };
   const ground = Object.entries(reasons).find(([, fits]) => fits)?.[0];
   return { ...decision, ...(ground ? { carried: null, ground, leaders: [] } : {}), could_change: byAll };
@@ -84,7 +84,7 @@ export function decide(...vote) {
  */
 export function decides(seal, book, town, ballots) {
   const { rule } = book.rules.referendum;
-  if (seal.withdrawn > 0 && !standingOf(rule, seal, book, true).mayHold) return false;
+  if (seal.withdrawn > 0 && !standingOf(rule, seal, book, true).mayOpen) return false;
   const offices = [seal.office, ...rule.areas.map(({ office }) => office)];
   const cases = seal.withdrawn > 0 ? ways(rule, groups.neverCounted) : [nobody, ...ways(rule, groups.dropped)];
   /** @type {(unopenedFor: number, side: number) => boolean} */
