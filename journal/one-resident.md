@@ -12,6 +12,8 @@
 | Drop the leading zeros of each group of digits | It misses `756.0123.4567.89` against `7560123456789` |
 | Both of the last two forms, and the names must agree | Chosen, as `Person.Is`. Most ids have only one form |
 
+The first version also took `M0-10` and `M1-0` for one id, which refused a test's sound list of namesakes. So digits are regrouped only if the two ids have different separators.
+
 The ids stay as they were written in the poll books and in the fingerprint of a list, so old ones still match. Looking a resident up by id stays exact too. A miss there is a refusal that names the cause, while a wrong hit would cancel somebody else's letter.
 
 **Cost.** On a list of a million rows in 100 towns, with four cores of a shared machine and one run each, `roll check` went from 2.2 s to 4.8 s, and one town's `roll import` from 7.0 s to 14.5 s. A first version took 22 s, since it hashed both spellings of names that have only one. `elsewhere.csv` went from 27 to 43 bytes a row, for ids with two forms.

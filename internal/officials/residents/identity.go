@@ -12,8 +12,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// Two rows are one resident if their ids have a canonical form in common, and their names agree. The id alone cannot
-// decide, since a register may well have given 007 and 7, or 1-12 and 11-2, to two people.
+// Two rows are one resident if their ids are the same in canonical form, and their names agree. The id alone cannot
+// decide, since a register may well have given 007 and 7 to two people.
 
 // decimals are what a spreadsheet adds to a whole number. Three zeros may be its thousands.
 var decimals = regexp.MustCompile(`^(\d+)[.,]00?$`)
@@ -62,8 +62,17 @@ func plainDigit(c rune) rune {
 
 // Is reports whether two rows are of one resident.
 func (p Person) Is(other Person) bool {
-	forms := idForms(other.ID)
-	return slices.ContainsFunc(idForms(p.ID), func(form string) bool { return slices.Contains(forms, form) }) && namesAgree(p.Name, other.Name)
+	return sameID(p.ID, other.ID) && namesAgree(p.Name, other.Name)
+}
+
+// sameID regroups the digits only of ids whose separators differ. Within one notation, such as a town's
+// number, a hyphen and a resident's number, 1-12 and 11-2 are two ids.
+func sameID(a, b string) bool {
+	separators := func(id string) string {
+		return without(id, func(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) })
+	}
+	x, y := idForms(a), idForms(b)
+	return x[0] == y[0] || x[len(x)-1] == y[len(y)-1] && separators(a) != separators(b)
 }
 
 func namesAgree(a, b string) bool {
@@ -116,7 +125,7 @@ func (s *scan) compareForms(ctx context.Context) error {
 		if slices.ContainsFunc(alike, func(other listed) bool { return other.ID == id }) {
 			return nil
 		}
-		i := slices.IndexFunc(alike, func(other listed) bool { return namesAgree(name, other.Name) })
+		i := slices.IndexFunc(alike, func(other listed) bool { return other.Is(Person{id, name}) })
 		if i < 0 {
 			alike = append(alike, listed{Person{id, name}, lineOf(rest)})
 		} else if forms := idForms(id); forms[0] == string(form) || !slices.Contains(idForms(alike[i].ID), forms[0]) { // once for both forms

@@ -25,6 +25,8 @@ var twice = map[[2]Person]bool{
 	{{"120", "Anna Keller"}, {"１２０", "Anna Keller"}}:                           true,
 	{{"007", "Anna Keller"}, {"7", "Beat Keller"}}:                             false,
 	{{"1-12", "Anna Keller"}, {"11-2", "Beat Moser"}}:                          false,
+	{{"1-12", "Anna Keller"}, {"11-2", "Anna Keller"}}:                         false,
+	{{"756.0123.4567", "Anna Keller"}, {"7560 123 4567", "Anna Keller"}}:       true,
 	{{"105", "Anna Keller"}, {"150", "Anna Keller"}}:                           false,
 	{{"A7", "Anna Keller"}, {"B7", "Anna Keller"}}:                             false,
 }
