@@ -29,5 +29,5 @@ Up to 0.9.0 these were filed as trust assumptions. They are now [known issues](.
 | *withheld-amendment*, for more than a few minutes | A majority of the relay's office could countersign its key with a short expiry. That changes rosters and both recounts, and a device with a wrong clock could join no run |
 | *leaked-secrets-stay*, for later ballots | A second key set in mid-vote, with a second sum. Each sum would need its own floor |
 | *leader-changes-a-dispatch* | The officials would sign an order's dispatch too, which changes its format |
-| *strangers-ballot-is-copied* | To bind a ballot to its run takes a second round with every voter |
+| *strangers-ballot-is-copied* | To bind a ballot to its run takes a second round with every voter. That was wrong: [one round has since been tried](bugs/strangers-ballot-is-copied.md) |
 | *two-old-keys* and *replaced-official-has-help* | Each is mended in part: [seals](bugs/replaced-keys-sign-a-seal.md), [amendments](bugs/replaced-official-amends-a-server.md), [orders](bugs/town-takes-a-replaced-officials-order.md) |

@@ -72,3 +72,5 @@ A part cannot show that the rest of the manifest keeps its rules; the offices ha
 Since 0.10.0 a default [shows nobody the voter's town](bugs/page-server-learns-the-town.md). `--no-whole-manifest` gives the page in parts, at 846 kB in place of 1,432.
 That release's new texts also left only 450 bytes below the limit of 850 kB. So of this program's functions only those of `main`, `voter` and `protocol` keep their names, which gains 3.6 kB.
 Its last fixes left 500 bytes again, although the client that only casts had lost its reader of plain ballots. Dropping the names in `voter` and `protocol` too gains 1.7 kB. A panic there no longer names its function.
+
+In 0.11.0 the check of a receipt's owner, the new texts and manifest 6 took the page in parts about 8 kB over its limit. The scripts are now served without their lines of comment, which brings it to 848.8 kB. Their code and its line numbers stay as written.

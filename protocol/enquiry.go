@@ -56,12 +56,12 @@ type Outlook struct {
 	BelowFloor federation.Lanes // a ballot would be held, and count only if enough others came
 }
 
-// Append appends the outlook.
-func (o Outlook) Append(b []byte) []byte {
+// AppendOutlook appends an outlook.
+func AppendOutlook(b []byte, o Outlook) []byte {
 	return wire.AppendU32(wire.AppendU32(wire.AppendU32(b, int(o.Withdrawn)), int(o.Cancelled)), int(o.BelowFloor))
 }
 
-// ReadOutlook reads what Append wrote.
+// ReadOutlook reads what AppendOutlook wrote.
 func ReadOutlook(r *wire.Reader) Outlook {
 	return Outlook{federation.Lanes(r.U32()), federation.Lanes(r.U32()), federation.Lanes(r.U32())}
 }
@@ -75,7 +75,7 @@ func (b *Briefing) Frame() []byte {
 	if f = wire.AppendBytes(wire.AppendList(f, b.Closes, appendTime), b.Keys); b.Outlook == (Outlook{}) {
 		return f
 	}
-	return b.Outlook.Append(f)
+	return AppendOutlook(f, b.Outlook)
 }
 
 // KeyTrips returns how many round trips longer a Briefing takes for an office's keys. On a new

@@ -22,8 +22,8 @@ const (
 	Resumed                    // found Run in the wallet, and asks how it ended
 	Issued                     // holds tokens for Referenda, hidden among Count members
 	Receipted                  // Ballot is saved, and Receipt proves it
-	LeftOut                    // Run goes on or ends without this voter, who joins again
-	Voided                     // Run is void, and the voter waits for another; Blame if it was jammed
+	LeftOut                    // the leader says that Run goes on or ends without this voter, who joins again
+	Voided                     // the leader says that Run is void, and the voter waits for another; Blame if it was jammed. Neither is proof
 	Refused                    // Err is the office's protocol.Refusal, of Referenda if it names any
 	Retrying                   // gave up on Replica because of Err, and tries another after Wait
 

@@ -195,7 +195,7 @@ func describe(m *federation.Manifest, p voter.Progress) string {
 	case voter.Lodging:
 		return "Lodging your sealed ballots with the office, to be mixed with others later."
 	case voter.LeftOut, voter.Voided:
-		return "That shuffle gave you no token, and cost you nothing."
+		return "That shuffle gave no receipt. Trying again: its ballots may still count, and then no later ones do."
 	case voter.KeptOut:
 		return "The office stopped taking votes before yours got through. Leaving a notice that you were kept out."
 	case voter.Refused:

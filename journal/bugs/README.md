@@ -311,6 +311,9 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [`cancel` said that nothing had changed, and the letter was cancelled](refused-cancellation-takes-effect.md)
 - [A refused candidate unseated winner after winner](refused-candidate-unseats-the-winner.md)
 - [A rehearsal opened before its voters had made their ballots](rehearsal-opened-without-its-ballots.md)
+- [A waiting vote's code could be read by the next user](code-in-waiting-browser.md)
+- [A lying leader can count a run that it has called off](called-off-run-counts.md)
+- [A lying replica and a voter can cast a copy of a stranger's ballot](strangers-ballot-is-copied.md)
 - [A lying office could drop a reinstated voter's held ballot](reinstated-ballot-is-dropped.md)
 - [What a wallet kept of a withdrawn ballot hindered its voter](reinstated-voter-is-hindered.md)
 - [Rejected envelopes showed voters' choices](rejected-envelopes-showed-choices.md)

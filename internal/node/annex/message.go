@@ -79,7 +79,7 @@ type Ballots struct {
 
 func (a *answer) encode() []byte {
 	return wire.AppendList(wire.AppendU64([]byte{kindAnswer}, a.number), a.standings, func(b []byte, s standing) []byte {
-		return s.Outlook.Append(wire.AppendU32(wire.AppendU32(appendFlag(b, s.onRoll), int(s.Voted)), int(s.Held)))
+		return protocol.AppendOutlook(wire.AppendU32(wire.AppendU32(appendFlag(b, s.onRoll), int(s.Voted)), int(s.Held)), s.Outlook)
 	})
 }
 

@@ -400,6 +400,8 @@ func (s *polling) discardWithCode(t *testing.T) {
 	first.signIn(s.Resident().Code())
 	first.voteNo()
 	first.at("wait")
+	first.run("hide(true); window.hiddenAt = performance.now()") // a browser discards only a tab that has long been out of view
+	first.until("performance.now() > hiddenAt + 1000")
 	first.do(chromedp.Navigate(s.url + "/icon.svg"))
 	p := s.openFallible(t, b, shiftClock(time.Minute))
 	p.freeOfLocks()
@@ -585,10 +587,8 @@ func TestTheNextUserCannotReadAWaitingCode(t *testing.T) {
 	}
 }
 
-// The page cannot tell a closed tab from a discarded one, and waits an hour for either.
 func TestAClosedTabsPadIsErasedWithinAMinute(t *testing.T) {
 	browsertest.Find(t)
-	known.Bug(t, "code-in-waiting-browser", "the pad is still there")
 	b, url, code := serveSilentVote(t, federationtest.Flat(1, 1))
 	first := b.open(t, url)
 	first.signIn(code)
@@ -605,4 +605,23 @@ func TestAClosedTabsPadIsErasedWithinAMinute(t *testing.T) {
 	if p.until("window.pads >= 0"); evaluate[int](p, "window.pads") > 0 {
 		t.Error("the pad is still there")
 	}
+}
+
+func TestBackGivesTheNextUserNoCode(t *testing.T) {
+	browsertest.Find(t)
+	b, url, code := serveSilentVote(t, federationtest.Flat(1, 1))
+	p := b.newTab(t)
+	p.onEachLoad(`addEventListener("unload", () => {})`) // it is not kept whole for Back
+	p.visit(url)
+	p.signIn(code)
+	p.voteNo()
+	p.at("wait")
+	p.do(chromedp.Navigate("about:blank"))
+	p.onEachLoad(shiftClock(time.Minute) + `Object.defineProperty(performance, "timeOrigin", {value: performance.timeOrigin + 60000})`)
+	p.visit(url)
+	p.says("Vote 1 is waiting for its code")
+	p.await("rid of the pad", func() bool {
+		p.run(countPads)
+		return evaluate[bool](p, "window.pads === 0")
+	})
 }

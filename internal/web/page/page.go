@@ -137,6 +137,7 @@ func readProgram(config Config, client fs.FS) (map[string][]byte, error) {
 	if err := readFiles(files, embedded, "site/*"); err != nil {
 		return nil, err
 	}
+	dropComments(files)
 	if err := readFiles(files, client, "*"); err != nil {
 		return nil, err
 	}

@@ -20,12 +20,17 @@ import { busy } from "./tab-lock.js";
 
 /** How long a vote stays in the ledger after its end. */
 const shownAfterMs = 10 * 60_000;
-/** For this long after Cast a tab that has vanished may be back. No page can tell one that was discarded from one that was closed. */
+/** For this long after Cast a tab that has vanished may be back. The browser may only have discarded it. */
 const expectedBackMs = 60 * 60_000;
+/** A page that its user has closed or left keeps its codes only for this long, which allows for a reload. */
+const reloadMs = 45_000;
+/** A page is hidden as it is left, a moment before it ends. */
+const leavingMs = 1000;
 
 // Another vote may later be served from the same address.
 const entryPrefix = `cast ${settings.vote} `;
 const codePrefix = `code ${settings.vote} `;
+const leftPrefix = `left ${settings.vote} `;
 
 /** @type {Map<string, Entry>} what the storage would not take, by wallet */
 const unstored = new Map();
@@ -121,12 +126,52 @@ export async function strike(wallet) {
  * A code that was kept for one tab is of no more use once that is gone for good.
  */
 export async function openLedger() {
+  // Back, or reopening a closed tab, brings its notes back. A slow line must not count, so this goes by when the load began.
+  for (const wallet of coded()) if (wasLeft(wallet, performance.timeOrigin)) dropNote(wallet);
   tidy();
   // Releases up to 0.8.0 kept some codes for the whole browser.
   for (const [name] of remembered("local", "code ")) remember("local", `code ${name}`, undefined);
   for (const [wallet, entry] of await copies()) restore(wallet, entry);
-  await sweep(async (wallet) => await busy(wallet) || coded().includes(wallet) || Math.abs(Date.now() - (waiting(wallet)?.time ?? 0)) < expectedBackMs);
+  await sweep(mayBeNeeded);
 }
+
+/**
+ * Reports whether some tab has a wallet's code, or may come back with it.
+ * @param {string} wallet
+ */
+async function mayBeNeeded(wallet) {
+  if (await busy(wallet) || coded().includes(wallet)) return true;
+  return !wasLeft(wallet, Date.now()) && Math.abs(Date.now() - (waiting(wallet)?.time ?? 0)) < expectedBackMs;
+}
+
+/**
+ * Reports whether a page was left with a wallet's code, too long before some time for a reload.
+ * @param {string} wallet
+ * @param {number} time
+ */
+function wasLeft(wallet, time) {
+  const left = recall("local", leftPrefix + wallet);
+  return left !== "" && time - Number(left) > reloadMs;
+}
+
+/** When this page was last in view, by its own stopwatch. */
+let lastSeen = document.hidden ? -Infinity : Infinity;
+/** A page still gets an event or two after it has been left. */
+let gone = false;
+
+/**
+ * Notes that this page is being left with its codes, if that is its user's doing. Firefox also ends
+ * a page in this way when it discards the tab, but no browser discards one that is in view.
+ */
+function noteLeaving() {
+  gone = true;
+  if (performance.now() - lastSeen > leavingMs) return;
+  for (const wallet of coded()) remember("local", leftPrefix + wallet, String(Date.now()));
+}
+
+document.addEventListener("visibilitychange", () => (lastSeen = document.hidden ? Math.min(lastSeen, performance.now()) : Infinity));
+addEventListener("pagehide", noteLeaving);
+addEventListener("pageshow", () => (gone = false));
 
 /**
  * Lists a vote under the number that its voter was told, in place of any earlier one that had it.
@@ -145,6 +190,11 @@ function restore(wallet, entry) {
 export function tidy() {
   for (const wallet of coded()) {
     if (!waiting(wallet)) dropNote(wallet);
+  }
+  for (const [wallet] of remembered("local", leftPrefix)) {
+    const forgetLeaving = () => remember("local", leftPrefix + wallet, undefined);
+    if ((!gone && coded().includes(wallet)) || !waiting(wallet)) forgetLeaving();
+    else if (wasLeft(wallet, Date.now())) void sweep(mayBeNeeded).then(forgetLeaving);
   }
   for (const [wallet, { ended }] of entries()) {
     if (ended && Math.abs(Date.now() - ended) > shownAfterMs) void strike(wallet);
