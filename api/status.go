@@ -106,12 +106,19 @@ type ReferendumStatus struct {
 	Phase        Phase    `json:"phase"`
 	TokensIssued uint64   `json:"tokens_issued"`       // at a municipal office
 	WaitsFor     []string `json:"waits_for,omitempty"` // ids of the children whose slots are empty
+	// MayBeOpen are those of them that have not said that all their polls have closed, once it is time. The others wait for these.
+	MayBeOpen []string `json:"may_be_open,omitempty"`
 	// Holders are the ids of those that a closed municipal office waits for, so as to
 	// decrypt its sum. OtherClosing are those of them that have recorded another closing.
 	Holders      []string `json:"waits_for_holders,omitempty"`
 	OtherClosing []string `json:"other_closing,omitempty"`
-	// Embargoed says that a closed municipal office keeps its count back, since another may still be taking ballots.
+	// Embargoed says that an office which has closed online keeps its count back, since a poll of the district may still be open.
+	// An office with children does not say so while it waits for a child whose hours are over.
 	Embargoed bool `json:"embargoed,omitempty"`
+	// AllClear is the district's signed statement that all its polls have closed. A municipal office shows it until it has sealed.
+	AllClear []byte `json:"all_clear,omitempty"`
+	// PaperCloses is when the last paper poll at or beneath the office closes, with any extension, if that is after the online close.
+	PaperCloses time.Time `json:"paper_closes,omitzero"`
 	// Closes is the closing time in force at a municipal office. It is later than
 	// the manifest's if voting was extended there. An office above has one only if it was extended as a whole.
 	Closes time.Time `json:"closes,omitzero"`

@@ -54,7 +54,7 @@ func (w *walker) gatherLateRecords(ctx context.Context, at place) (_ map[merkle.
 
 // readLateOrders takes the longest record that a majority have signed, and has a download keep their signatures.
 func (w *walker) readLateOrders(ctx context.Context, at place) (_ []api.LateOrder, known bool) {
-	if ref := &w.manifest.Referenda[at.referendum]; !ref.PaperCloses.After(ref.Closes) {
+	if !record.MayHaveLateOrders(w.manifest, at.referendum) {
 		return nil, true
 	}
 	shown, reached, err := w.gatherLateRecords(ctx, at)
@@ -117,6 +117,7 @@ func (o *municipal) checkLateOrders(ctx context.Context, c *recount) (known bool
 			taken += len(ended)
 		}
 		c.noteMove(order, true)
+		c.noteExtension(order)
 		if o.options.Order != nil {
 			o.options.Order(order)
 		}

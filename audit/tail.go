@@ -70,7 +70,7 @@ func (c *recount) addOrder(order *record.Order) error {
 	case order.Withdraw != nil:
 		c.changes.Withdrawn = order.Withdraw.Reason
 	case order.Extend != nil:
-		c.changes.Extensions = append(c.changes.Extensions, Extension{order.Extend.Closes, order.Extend.Reason})
+		c.noteExtension(order)
 	case order.Register != nil:
 		c.tally.Paper += uint64(len(ended))
 		c.changes.Cards += len(ended)
@@ -78,6 +78,12 @@ func (c *recount) addOrder(order *record.Order) error {
 		c.changes.Cancelled[order.Cancel.Cause]++
 	}
 	return nil
+}
+
+func (c *recount) noteExtension(order *record.Order) {
+	if e := order.Extend; e != nil {
+		c.changes.Extensions = append(c.changes.Extensions, Extension{Closes: e.Closes, Reason: e.Reason, Paper: e.Paper})
+	}
 }
 
 func (c *recount) addRequest(q *federation.Request) error {
@@ -110,7 +116,7 @@ type Changes struct {
 	// Cards counts the residents whom desks registered for paper.
 	Cards int                `json:"cards,omitempty"`
 	Roll  record.RollChanges `json:"roll,omitzero"`
-	// Late counts what orders did after the close. All the above are from before it.
+	// Late counts what orders did after the close. All the above are from before it, except for extensions of the paper polls.
 	Late record.Amended `json:"late,omitzero"`
 }
 
@@ -122,4 +128,5 @@ func (c *Changes) any() bool {
 type Extension struct {
 	Closes time.Time `json:"closes"`
 	Reason string    `json:"reason"`
+	Paper  bool      `json:"paper,omitempty"` // only the paper polls stayed open
 }

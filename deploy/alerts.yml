@@ -54,6 +54,16 @@ groups:
           summary: "{{ $labels.office }} holds {{ $value }} ballots in {{ $labels.referendum }}, which may miss the floor."
           action: Ask more residents to vote, or run "referendum extend".
 
+      - alert: FloorMissed
+        # The online polls have closed below the floor, and no count is out yet.
+        expr: |
+          max by (office, referendum) (referendum_ballots_held) > 0
+            and max by (office, referendum) (referendum_embargoed) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.office }} will drop {{ $value }} ballots in {{ $labels.referendum }} unless their voters vote on paper."
+          action: Tell the residents. If they need longer, run "referendum extend --paper" before the paper polls close.
+
       - alert: RunsDoNotFinish
         expr: |
           max by (office) (increase(referendum_runs_total{outcome="void"}[5m])) >= 3
@@ -87,6 +97,7 @@ groups:
         expr: |
           max by (office, referendum) (referendum_closes_timestamp_seconds) < time()
             and max by (office, referendum) (referendum_sealed) == 0
+            unless max by (office, referendum) (referendum_embargoed) == 1
         for: 10m
         labels: {severity: critical}
         annotations:

@@ -59,3 +59,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="WaitsForHolders",office="A"}', value: 1}
           - {labels: '{alertname="SealOverdue",office="A"}', value: 1}
+
+  # Both offices have closed online, and their paper polls are open.
+  - interval: 1m
+    input_series:
+      - {series: 'referendum_closes_timestamp_seconds{office="A",referendum="rail"}', values: 60x25}
+      - {series: 'referendum_closes_timestamp_seconds{office="B",referendum="rail"}', values: 60x25}
+      - {series: 'referendum_ballots_held{office="A",referendum="rail"}', values: 4x25}
+      - {series: 'referendum_ballots_held{office="B",referendum="rail"}', values: 0x25}
+      - {series: 'referendum_embargoed{office="A",referendum="rail"}', values: 0 1x24}
+      - {series: 'referendum_embargoed{office="B",referendum="rail"}', values: 0 1x24}
+      - {series: 'referendum_sealed{office="A",referendum="rail"}', values: 0x25}
+      - {series: 'referendum_sealed{office="B",referendum="rail"}', values: 0x25}
+    promql_expr_test:
+      - expr: count by (alertname, office) (ALERTS{alertstate="firing"})
+        eval_time: 22m
+        exp_samples:
+          - {labels: '{alertname="FloorMissed",office="A"}', value: 1}

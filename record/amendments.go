@@ -32,14 +32,15 @@ type Amendments struct {
 	roll               *federation.Roll
 	voted              func(place int) bool
 
-	rights     rights
-	reinstated map[int]int            // how often, by place
-	arrived    map[sig.PublicKey]bool // the former credentials of those who were admitted
-	desks      map[sig.PublicKey]bool // false once revoked
-	extensions []*Extension           // in the order of their times
-	withdrawn  bool
-	entitled   int
-	paper      []uint64 // by town, if the roll knows them
+	rights              rights
+	reinstated          map[int]int            // how often, by place
+	arrived             map[sig.PublicKey]bool // the former credentials of those who were admitted
+	desks               map[sig.PublicKey]bool // false once revoked
+	extensions          int
+	closes, paperCloses time.Time // the second is zero if the plan has none
+	withdrawn           bool
+	entitled            int
+	paper               []uint64 // by town, if the roll knows them
 
 	closed      bool
 	atClose     rights
@@ -73,6 +74,7 @@ func NewAmendments(m *federation.Manifest, office, referendum int, roll *federat
 		paper:    paperAtStartByTown(m, office, referendum, roll),
 		manifest: m, office: office, referendum: referendum, roll: roll, voted: voted,
 		entitled: int(m.Electorate(office, referendum) - m.PaperAtStart(office, referendum)), lane: m.Offices[office].LanesOf(referendum),
+		closes: m.Referenda[referendum].Closes, paperCloses: m.Referenda[referendum].PaperCloses,
 		reinstated: map[int]int{}, arrived: map[sig.PublicKey]bool{}, desks: map[sig.PublicKey]bool{},
 	}
 }
@@ -145,17 +147,24 @@ func (a *Amendments) Counts() (total, late Amended) { return a.total, a.late }
 // PaperByTown returns how many residents of each town in a shared box are registered for paper. It is nil unless the roll knows its towns.
 func (a *Amendments) PaperByTown() []uint64 { return slices.Clone(a.paper) }
 
-// Closes returns the referendum's closing time at this office.
-func (a *Amendments) Closes() time.Time {
-	if n := len(a.extensions); n > 0 {
-		return a.extensions[n-1].Closes
+// Closes returns when the referendum's online polls close at this office.
+func (a *Amendments) Closes() time.Time { return a.closes }
+
+// LastPoll returns when its paper polls close, which is no earlier.
+func (a *Amendments) LastPoll() time.Time {
+	if a.TakesLateOrders() {
+		return a.paperCloses
 	}
-	return a.manifest.Referenda[a.referendum].Closes
+	return a.closes
 }
 
 // TakesLateOrders reports whether the paper polls close after the online ones, so that orders can follow the close.
-func (a *Amendments) TakesLateOrders() bool {
-	return a.manifest.Referenda[a.referendum].PaperCloses.After(a.Closes())
+func (a *Amendments) TakesLateOrders() bool { return a.paperCloses.After(a.closes) }
+
+// MayHaveLateOrders reports whether any office's paper polls can outlast its online ones, by the plan or by an extension.
+func MayHaveLateOrders(m *federation.Manifest, referendum int) bool {
+	r := &m.Referenda[referendum]
+	return r.PaperCloses.After(r.Closes) || m.Version >= federation.LineageVersion && !r.PaperCloses.IsZero()
 }
 
 // Close notes the end of the sealed log. Later orders are those of the record beside it.
@@ -173,7 +182,7 @@ func (a *Amendments) Check(o *Order) error {
 		return ErrNotAsked
 	case a.withdrawn:
 		return cannotAmend("the vote is withdrawn")
-	case a.closed && (o.Extend != nil || o.Withdraw != nil || !a.TakesLateOrders()):
+	case a.closed && (o.Withdraw != nil || !a.TakesLateOrders()):
 		return cannotAmend("the office has closed this referendum")
 	case o.Cancel != nil:
 		return a.checkCancellation(o.Cancel)
@@ -195,12 +204,22 @@ func (a *Amendments) Check(o *Order) error {
 
 func (a *Amendments) checkExtension(e *Extension) error {
 	switch {
-	case !e.Closes.After(a.Closes()):
-		return cannotAmend("voting is extended until %s already", a.Closes().Format(time.RFC3339))
-	case len(a.extensions) == MaxExtensions:
+	case a.closed && !e.Paper:
+		return cannotAmend("the office has closed this referendum online, which is final. To extend its paper polls, give --paper")
+	case !e.Closes.After(a.closesFor(e)):
+		return cannotAmend("voting is extended until %s already", a.manifest.Local(a.closesFor(e)).Format(time.RFC3339))
+	case a.extensions == MaxExtensions:
 		return cannotAmend("voting has been extended %d times, which is the limit", MaxExtensions)
 	}
 	return nil
+}
+
+// closesFor returns the closing time that an extension would move.
+func (a *Amendments) closesFor(e *Extension) time.Time {
+	if e.Paper {
+		return a.LastPoll()
+	}
+	return a.closes
 }
 
 func (a *Amendments) checkCancellation(c *Cancellation) error {
@@ -302,8 +321,10 @@ func (a *Amendments) checkDelegated(desk sig.PublicKey) error {
 func (a *Amendments) Apply(o *Order) (ended []int) {
 	done := Amended{RollChanges: rollChangeOf(o)}
 	switch {
+	case o.Extend != nil && o.Extend.Paper:
+		a.paperCloses, a.extensions = o.Extend.Closes, a.extensions+1
 	case o.Extend != nil:
-		a.extensions = append(a.extensions, o.Extend)
+		a.closes, a.extensions = o.Extend.Closes, a.extensions+1
 	case o.Withdraw != nil:
 		a.withdrawn = true
 	case o.Delegate != nil:

@@ -28,6 +28,7 @@ type Box struct {
 
 	orders    [][]byte                 // entries, as they were carried out
 	notServed map[sig.PublicKey][]byte // entries, by credential
+	voided    uint64                   // see [Box.Void]
 
 	// Room for later lanes. Each collection of garbage visits every object, so a
 	// large box has few.
@@ -138,7 +139,7 @@ func (b *Box) NotServed(q federation.Request) {
 // while it runs on another goroutine.
 func (b *Box) Seal() *SealedLog {
 	log := &SealedLog{seal: b.seal, saved: b.saved, runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
-	log.seal.CountDropped(b.manifest, 0)
+	log.seal.CountDropped(b.manifest, b.voided)
 	log.tail = slices.Concat(b.orders, slices.SortedFunc(maps.Values(b.notServed), bytes.Compare))
 	for _, run := range log.runs {
 		l := b.runs[run]

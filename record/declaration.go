@@ -42,7 +42,7 @@ func NewDeclaration(m *federation.Manifest, referendum, office int, reason strin
 // TooEarly returns the refusal of a declaration whose office, or one beneath it, is open until some time.
 func (d *Declaration) TooEarly(m *federation.Manifest, closes time.Time) error {
 	referendum, by := &m.Referenda[d.Referendum], ""
-	if closes.After(referendum.Closes) {
+	if closes.After(referendum.LastPoll()) {
 		by = " by an extension at " + m.Offices[d.Office].ID
 	}
 	return fmt.Errorf("%s is open until %s%s, and no office is recorded as failed before then", referendum.ID, closes.Format(time.RFC3339), by)
@@ -76,8 +76,8 @@ func readDeclaration(m *federation.Manifest, text []byte, signatures func(*Docum
 	return d, nil
 }
 
-// SealDue returns until when an office that is running cannot be recorded as failed. It may have to wait for voters or for
-// other towns until its hard stop, and has as long again to mix and count.
+// SealDue returns until when an office that is running cannot be recorded as failed. It may have to wait for voters
+// until the hard stop of its last poll, and has as long again to mix and count.
 func SealDue(m *federation.Manifest, closes time.Time) time.Time {
 	return closes.Add(2 * m.Mixing.Overtime)
 }
@@ -85,5 +85,5 @@ func SealDue(m *federation.Manifest, closes time.Time) time.Time {
 // InOvertime says that the declaration's office is still at work.
 func (d *Declaration) InOvertime(m *federation.Manifest) error {
 	return fmt.Errorf("%s has not failed: it is running, and voters who began in time may be served there or beneath it "+
-		"for %v after the closing time. It has as long again to count. Nothing was recorded; wait for its seal", m.Offices[d.Office].ID, m.Mixing.Overtime)
+		"for %v after the closing time. It has as long again to count, once all polls of the district have closed. Nothing was recorded; wait for its seal", m.Offices[d.Office].ID, m.Mixing.Overtime)
 }

@@ -30,6 +30,9 @@ func (t *Tally) CountDropped(m *federation.Manifest, voided uint64) {
 	}
 }
 
+// Void notes how many of those listed as not served have lost their online vote to an order since the close. It is called before Seal.
+func (b *Box) Void(voters uint64) { b.voided = voters }
+
 // DroppedAt returns the ballots that were dropped at or beneath the office whose tally it is. A seal of
 // version 4 does not give their number, and exact is false if that does not follow from its other counts.
 func (t Tally) DroppedAt(m *federation.Manifest, office int) (ballots uint64, exact bool) {

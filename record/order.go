@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	extensionLabel  = "referendum extension v1"
-	withdrawalLabel = "referendum withdrawal v1"
+	extensionLabel      = "referendum extension v1"
+	paperExtensionLabel = "referendum paper-extension v1"
+	withdrawalLabel     = "referendum withdrawal v1"
 
 	// MaxExtension is how far past the manifest's closing time voting can be
 	// extended. No order can be taken back, so a slip of the pen must not keep
@@ -85,6 +86,8 @@ type Extension struct {
 	Referendum int
 	Closes     time.Time // in whole seconds
 	Reason     string
+	// Paper says that only the paper polls stay open. Otherwise the online ones do, and the paper ones at least as long.
+	Paper bool
 }
 
 // A Withdrawal ends a vote at an office, so that a corrected manifest can take its place.
@@ -133,11 +136,20 @@ func NewExtension(m *federation.Manifest, office int, e Extension) (*Order, erro
 		return nil, malformed("the test cannot be extended, since it must be over before the vote opens")
 	}
 	e.Closes = e.Closes.UTC().Truncate(time.Second)
-	if by := e.Closes.Sub(referendum.Closes); by <= 0 || by > MaxExtension {
-		return nil, malformed("%s closes at %s by the manifest, and the new time must be later, by at most %d days",
-			referendum.ID, referendum.Closes.UTC().Format(time.RFC3339), MaxExtension/(24*time.Hour))
+	label, planned, closes := extensionLabel, referendum.Closes, "closes"
+	if e.Paper {
+		label, planned, closes = paperExtensionLabel, referendum.PaperCloses, "closes on paper"
 	}
-	body := fmt.Appendf(heading(m, extensionLabel, e.Referendum, office), "closes %s\n", e.Closes.Format(time.RFC3339))
+	switch by := e.Closes.Sub(planned); {
+	case e.Paper && m.Version < federation.LineageVersion:
+		return nil, malformed("under a manifest of version %d the paper polls can be extended only together with the online ones", m.Version)
+	case planned.IsZero():
+		return nil, malformed("%s has no paper_closes, so its paper polls close with the online ones: extend both", referendum.ID)
+	case by <= 0 || by > MaxExtension:
+		return nil, malformed("%s %s at %s by the manifest, and the new time must be later, by at most %d days",
+			referendum.ID, closes, m.Local(planned).Format(time.RFC3339), MaxExtension/(24*time.Hour))
+	}
+	body := fmt.Appendf(heading(m, label, e.Referendum, office), "closes %s\n", e.Closes.Format(time.RFC3339))
 	body, err := appendReason(body, e.Reason)
 	if err != nil {
 		return nil, err
@@ -174,8 +186,8 @@ func newOrder(m *federation.Manifest, o *Order, body []byte) (*Order, error) {
 func OpenOrder(m *federation.Manifest, text []byte) (*Order, error) {
 	p, read := newDocumentParser(m, "order", text), readCancellation
 	switch label, _, _ := bytes.Cut(text, []byte("\n")); string(label) {
-	case extensionLabel:
-		read = readExtension
+	case extensionLabel, paperExtensionLabel:
+		read = func(p *textParser) (*Order, error) { return readExtension(p, string(label)) }
 	case withdrawalLabel:
 		read = readWithdrawal
 	case reinstatementLabel:
@@ -219,14 +231,14 @@ func readCancellation(p *textParser) (*Order, error) {
 	return NewCancellation(p.m, office, c)
 }
 
-func readExtension(p *textParser) (*Order, error) {
-	referendum, office := p.heading(extensionLabel)
+func readExtension(p *textParser, label string) (*Order, error) {
+	referendum, office := p.heading(label)
 	closes := p.key("closes").time()
 	reason := p.key("reason").until("\n")
 	if p.err != nil {
 		return nil, p.err
 	}
-	return NewExtension(p.m, office, Extension{referendum, closes, reason})
+	return NewExtension(p.m, office, Extension{referendum, closes, reason, label == paperExtensionLabel})
 }
 
 func readWithdrawal(p *textParser) (*Order, error) {

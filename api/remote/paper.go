@@ -108,7 +108,7 @@ func (c *Client) Registered(ctx context.Context, office, referendum int) (record
 		default:
 			return record.Register{
 				Paper: *said.OnPaper, ByTown: said.OnPaperByTown, Tokens: said.TokensIssued,
-				Withdrawn: said.PaperWithdrawn, Unfinished: status.Clock.Before(c.manifest.Referenda[referendum].PaperCloses),
+				Withdrawn: said.PaperWithdrawn, Unfinished: status.Clock.Before(said.PaperCloses),
 			}, nil
 		}
 	}, func(a, b record.Register) bool {

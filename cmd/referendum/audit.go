@@ -236,7 +236,11 @@ func printChanges(w io.Writer, changes []audit.Changes) {
 			lines = append(lines, at+"after the close: "+c.Late.String())
 		}
 		for _, e := range c.Extensions {
-			lines = append(lines, at+fmt.Sprintf("voting was extended until %s: %q", e.Closes.Format(time.RFC3339), e.Reason))
+			what := "voting"
+			if e.Paper {
+				what = "voting on paper"
+			}
+			lines = append(lines, at+fmt.Sprintf("%s was extended until %s: %q", what, e.Closes.Format(time.RFC3339), e.Reason))
 		}
 		if c.Withdrawn != "" {
 			lines = append(lines, at+fmt.Sprintf("the vote was WITHDRAWN before its close: %q", c.Withdrawn))

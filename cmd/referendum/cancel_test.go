@@ -75,6 +75,17 @@ func awaitSeal(t *testing.T, client *remote.Client, office int) {
 	})
 }
 
+// awaitEmbargo waits until an office has closed rail online, and keeps its count back.
+func awaitEmbargo(t *testing.T, m *federation.Manifest, office int) {
+	client := remote.NewClient(m, remote.ClientConfig{})
+	defer client.Close()
+	(&shell{t: t}).await("the close of rail", func() bool {
+		status, err := client.Status(t.Context(), federation.ReplicaID{Office: office, Replica: 2})
+		said := status.Referendum("rail")
+		return err == nil && said != nil && said.Embargoed
+	})
+}
+
 // Each success of the command hands out a paper ballot.
 func TestTwoClerksCannotBothSendOneResidentToThePaperBallot(t *testing.T) {
 	c := newCounter(t)

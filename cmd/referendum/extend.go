@@ -11,6 +11,7 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/setup"
 	"referendum/record"
 )
 
@@ -28,16 +29,21 @@ func worse(soFar, failure error) error {
 }
 
 type extendCmd struct {
-	Office     string    `arg:"" help:"The office that stays open, with all beneath it."`
-	Referendum []string  `required:"" placeholder:"ID" help:"The referendum. May be repeated."`
-	Until      time.Time `required:"" placeholder:"TIME" help:"The new closing time with its zone, such as 2031-03-02T22:00:00+01:00."`
-	Reason     string    `required:"" placeholder:"TEXT" help:"Why, such as the court's order. It is published."`
+	Office     string   `arg:"" help:"The office that stays open, with all beneath it."`
+	Referendum []string `required:"" placeholder:"ID" help:"The referendum. May be repeated."`
+	Until      string   `required:"" placeholder:"TIME" help:"The new closing time, written as in the plan: 2031-03-02T22:00:00 in the vote's time zone, or 2031-03-02T22:00:00+01:00."`
+	Paper      bool     `help:"Keep only the paper polls open. This also works after the online close, until they have closed."`
+	Reason     string   `required:"" placeholder:"TEXT" help:"Why, such as the court's order. It is published."`
 	signing
 	errand
 }
 
 func (c *extendCmd) Run(ctx context.Context) error {
 	m, office, err := c.findOffice(c.Office)
+	if err != nil {
+		return err
+	}
+	until, err := setup.ReadTime("--until", c.Until, m)
 	if err != nil {
 		return err
 	}
@@ -50,7 +56,7 @@ func (c *extendCmd) Run(ctx context.Context) error {
 		if district := m.Referenda[referendum].District; !m.Offices[office].Holds(referendum) {
 			return nil, fmt.Errorf("%s is a question of %s, so name that office or one beneath it, in a command of its own", id, m.Offices[district].ID)
 		}
-		order, err := record.NewExtension(m, office, record.Extension{Referendum: referendum, Closes: c.Until, Reason: c.Reason})
+		order, err := record.NewExtension(m, office, record.Extension{Referendum: referendum, Closes: until, Reason: c.Reason, Paper: c.Paper})
 		if err == nil {
 			documents = append(documents, &order.Document)
 		}
@@ -88,7 +94,11 @@ func (c *extendCmd) deliver(ctx context.Context, client *remote.Client, orders [
 				err = worse(err, d.Untold)
 			}
 		}
-		fmt.Fprintf(stdout, "%s is open until %s at %d of %d offices.\n", c.Referendum[i], c.Until.Format(time.RFC3339), confirmed, len(all))
+		open, until := "open", client.Manifest().Local(orders[i].Extend.Closes)
+		if c.Paper {
+			open = "open on paper"
+		}
+		fmt.Fprintf(stdout, "%s is %s until %s at %d of %d offices.\n", c.Referendum[i], open, until.Format(time.RFC3339), confirmed, len(all))
 	}
 	return err
 }

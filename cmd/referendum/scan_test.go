@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/base64"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,7 +46,8 @@ func withLatePaper() federation.DraftReferendum {
 	return federation.DraftReferendum{ID: "rail", Question: "Rail?", PaperCloses: time.Now().Add(48 * time.Hour)}
 }
 
-// Forty residents vote online while their cards are scanned and a replica dies. After the seal all cards come again.
+// Forty residents vote online while their cards are scanned and a replica dies. After the online close all cards
+// come again, in paper hours that officials have extended.
 func TestNobodyCountsTwiceAtARealDesk(t *testing.T) {
 	t.Parallel()
 	t.Cleanup(cores.Take())
@@ -80,7 +82,15 @@ func TestNobodyCountsTwiceAtARealDesk(t *testing.T) {
 	}
 
 	f.CloseVote()
-	awaitTotals(t, f.Manifest)
+	awaitEmbargo(t, f.Manifest, livetest.Home)
+	for i, name := range []string{"chair.key", "clerk.key"} {
+		seed := f.Officials[f.Manifest.Top][i].Seed()
+		v.write(name, "referendum secret key v1 "+base64.StdEncoding.EncodeToString(seed[:]))
+	}
+	extend := "referendum extend M0 --referendum rail --reason Court --key chair.key --key clerk.key --until " + time.Now().Add(50*time.Hour).Format(time.RFC3339)
+	v.expectFailure(extend, "give --paper")
+	v.expect(v.run(extend+" --paper"), "open on paper until .* at 1 of 1 offices")
+	f.SetAhead(49 * time.Hour)
 	v.write("sunday", strings.Join(cards[first:first+racers+late], "\n")+"\n"+strings.ToLower(cards[first+racers])+"\n"+cards[1]+"\nC000000000000000012\n")
 	for line, want := range map[string]map[string]int{
 		scan + " --list monday": {"\nREPEAT": paper, "has voted online": racers - paper},
@@ -93,7 +103,16 @@ func TestNobodyCountsTwiceAtARealDesk(t *testing.T) {
 			}
 		}
 	}
-	v.expect(v.run("referendum archive archive\nreferendum audit archive"), fmt.Sprintf("from %d tokens", floor+racers-paper), "after the close: 5 registered for paper", "PASSED")
+	if v.succeeds("referendum audit --office M0 --patience 0s") {
+		t.Error("the count is out while the desk takes cards")
+	}
+	f.SetAhead(51 * time.Hour)
+	awaitTotals(t, f.Manifest)
+	recounted := []string{fmt.Sprintf("from %d tokens", floor+racers-paper), "after the close: 5 registered for paper", "voting on paper was extended until", "PASSED"}
+	v.expect(v.run("referendum archive archive\nreferendum audit archive"), recounted...)
+	if _, err := os.Stat("../../verifier/node_modules"); err == nil {
+		v.expect(v.run("node "+must.Get(filepath.Abs("../../verifier/recount.js"))+" archive"), recounted...)
+	}
 	v.expect(v.run("referendum list paper --office M0 --referendum rail --archive archive"), fmt.Sprintf(": %d of the", paper+late))
 }
 
@@ -111,7 +130,7 @@ func TestAVoterWhoseHeldBallotWasWithdrawnByMistakeVotesAgain(t *testing.T) {
 	must.Do(client.Order(t.Context(), livetest.Home, desk.Reinstatement(place, 0)))
 	vote(exitHeld, ann, "ann", "rail=yes")
 	f.Lodge(f.Manifest.Mixing.Floor)
-	f.CloseVote()
+	f.SetAhead(49 * time.Hour)
 	awaitTotals(t, f.Manifest)
 	exits(0, "verify", filepath.Join(dir, "ann.receipts"))
 }

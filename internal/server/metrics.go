@@ -108,6 +108,7 @@ func (s sink) status(m *federation.Manifest, st api.Status, own int) {
 		labels := prometheus.Labels{"referendum": r.ID}
 		s.put(counter, "tokens_issued_total", "Tokens issued.", float64(r.TokensIssued), labels)
 		s.put(gauge, "sealed", "Whether the office has sealed.", oneIf(r.Phase == api.Sealed), labels)
+		s.put(gauge, "embargoed", "Whether a closed office keeps its count back until all polls have closed.", oneIf(r.Embargoed), labels)
 		s.put(gauge, "empty_slots", "Children that a total waits for.", float64(len(r.WaitsFor)), labels)
 		s.put(gauge, "closes_timestamp_seconds", "The latest closing time at or beneath the office.", float64(latestClose(m, r).Unix()), labels)
 		s.put(gauge, "holders_awaited", "Holders that a closed office waits for.", float64(len(r.Holders)), labels)

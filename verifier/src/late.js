@@ -24,7 +24,8 @@ const readOrder = (r) => {
 export function addLateOrders(orders, folder) {
   const { m, office, referendum } = orders;
   orders.close();
-  if (referendum.paperCloses <= referendum.closes) return 0;
+  // From manifest 6 on, paper polls that were to close with the online ones can be extended.
+  if (referendum.paperCloses <= (m.version >= 6 ? 0 : referendum.closes)) return 0;
   /** @type {Buffer[]} */
   const texts = [];
   for (let page = 0; texts.length === page * ordersPerPage && page < mostPages; page++) {

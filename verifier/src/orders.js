@@ -14,9 +14,9 @@ import { decode, hex } from "./wire.js";
 /** @typedef {Record<"reinstated" | "newcomers" | "moved_in" | "moved_out", number>} RollChanges */
 /** @typedef {{paper: number} & RollChanges} Amended */
 /**
- * @typedef {object} Changes All but the last are from before the close.
+ * @typedef {object} Changes All but the last, and extensions of the paper polls, are from before the close.
  * @property {Record<string, number>} cancelled
- * @property {{closes: string, reason: string}[]} extensions
+ * @property {{closes: string, reason: string, paper?: boolean}[]} extensions
  * @property {string} [withdrawn]
  * @property {number} [cards]
  * @property {RollChanges} [roll]
@@ -75,6 +75,7 @@ export class Orders {
     this.roll = roll;
     this.voters = voters;
     this.closes = referendum.closes;
+    this.paperCloses = referendum.paperCloses;
     if (office.sections.some(({ referenda }) => !referenda.includes(referendum))) this.moves.unasked = unaskedOn(roll, referendum, office);
   }
 
@@ -110,12 +111,12 @@ export class Orders {
 
   /** @param {Buffer} text */
   add(text) {
-    const kind = /^referendum (\w+) v1\n/.exec(text.toString("latin1", 0, 40))?.[1];
+    const kind = /^referendum ([\w-]+) v1\n/.exec(text.toString("latin1", 0, 40))?.[1];
     const order = new Document(text, kind === "registration" ? 20 << 10 : undefined);
     must(this.changes.withdrawn === undefined, "an order follows the withdrawal");
-    must(!this.closed || (this.referendum.paperCloses > this.closes && kind !== "extension" && kind !== "withdrawal"), "the order comes too late");
+    must(!this.closed || (this.paperCloses > this.closes && kind !== "extension" && kind !== "withdrawal"), "the order comes too late");
     must(!this.referendum.isTest || kind === "withdrawal", "the test takes no order but a withdrawal");
-    if (kind === "extension") this.extend(order);
+    if (kind === "extension" || kind === "paper-extension") this.extend(order, kind);
     else if (kind === "withdrawal") this.withdraw(order);
     else if (this.m.version < 5) this.cancel(order);
     else if (kind === "reinstatement") this.reinstate(order);
@@ -283,17 +284,25 @@ export class Orders {
     }
   }
 
-  /** @param {Document} order */
-  extend(order) {
-    order.takeHead("extension v1", this.m, `referendum ${this.referendum.id}`);
+  /**
+   * @param {Document} order
+   * @param {string} kind
+   */
+  extend(order, kind) {
+    const paper = kind === "paper-extension";
+    must(!paper || (this.m.version >= 6 && this.referendum.paperCloses > 0), "this vote's paper polls cannot be extended alone");
+    order.takeHead(`${kind} v1`, this.m, `referendum ${this.referendum.id}`);
     const addressee = this.m.byId.get(order.take("office (.+)", "an office")[1]);
     must(addressee && this.office.path.includes(addressee), "the extension is not for this office");
     must(addressee.path.includes(this.referendum.district), "the extension comes from outside the district");
     const { text: closes, time } = order.takeTime("closes");
     const reason = order.takeReason();
     order.takeSignatures(this.m, "order", signersOf(addressee));
-    must(time > this.closes && time <= this.referendum.closes + week, "the time is not later, or is too late");
-    must(this.changes.extensions.push({ closes, reason }) <= 64, "there are too many extensions");
-    this.closes = time;
+    const [inForce, planned] = paper ? [Math.max(this.closes, this.paperCloses), this.referendum.paperCloses] : [this.closes, this.referendum.closes];
+    must(time > inForce && time <= planned + week, "the time is not later, or is too late");
+    must(this.changes.extensions.length < 64, "there are too many extensions");
+    this.changes.extensions.push(paper ? { closes, reason, paper } : { closes, reason });
+    if (paper) this.paperCloses = time;
+    else this.closes = time;
   }
 }

@@ -74,7 +74,7 @@ function changeLines({ office, referendum, cancelled, extensions, withdrawn, car
     ...Object.entries(cancelled).map(([cause, n]) => `credentials cancelled with the cause ${cause}: ${n}`),
     ...amendedLines("before", { paper: cards, ...roll }),
     ...amendedLines("after", late),
-    ...extensions.map(({ closes, reason }) => `voting was extended until ${closes}: ${JSON.stringify(reason)}`),
+    ...extensions.map(({ closes, reason, paper }) => `voting${paper ? " on paper" : ""} was extended until ${closes}: ${JSON.stringify(reason)}`),
     ...(withdrawn ? [`the vote was WITHDRAWN before its close: ${JSON.stringify(withdrawn)}`] : []),
   ].map((text) => `order: office ${office}, referendum ${referendum}: ${text}`);
 }

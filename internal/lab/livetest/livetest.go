@@ -158,9 +158,12 @@ func writeCertificate(certFile, keyFile string) tls.Certificate {
 }
 
 // CloseVote moves every replica's clock past the close.
-func (f *Federation) CloseVote() {
+func (f *Federation) CloseVote() { f.SetAhead(voting) }
+
+// SetAhead sets every replica's clock so far ahead of the true time.
+func (f *Federation) SetAhead(by time.Duration) {
 	for _, replica := range f.running {
-		must.Get(fmt.Fprintln(replica.clock, voting))
+		must.Get(fmt.Fprintln(replica.clock, by))
 	}
 }
 

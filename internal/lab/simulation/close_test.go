@@ -252,8 +252,8 @@ func TestWaitingTotalSaysForWhom(t *testing.T) {
 	s.Pass(10 * time.Minute)
 	for office, want := range map[int]string{parent: "N1", top: "P1"} {
 		for _, node := range s.Running(office) {
-			if got := node.Status().Referenda[0].WaitsFor; !slices.Equal(got, []string{want}) || s.Seal(office, 0) != nil {
-				t.Errorf("office %d waits for %v, want %s", office, got, want)
+			if got := node.Status().Referenda[0]; !slices.Equal(got.MayBeOpen, []string{want}) || !slices.Contains(got.WaitsFor, want) || s.Seal(office, 0) != nil {
+				t.Errorf("office %d says %+v, and should wait for %s", office, got, want)
 			}
 		}
 	}

@@ -61,7 +61,7 @@ func (s *Simulation) checkShare(e world.Event) {
 	if first := s.keys.shares[at]; first != nil && !bytes.Equal(first, answer.Body) {
 		s.violate(ErrSecondSum, "%+v, from %s", at, s.Manifest.ReplicaName(e.Machine))
 	}
-	if s.keys.shares[at] = answer.Body; s.Wall().Before(s.Manifest.Referenda[at.referendum].Closes) {
+	if s.keys.shares[at] = answer.Body; s.Wall().Before(s.Manifest.Referenda[at.referendum].LastPoll()) {
 		s.violate(ErrEarlyShare, "%+v", at)
 	}
 }

@@ -97,7 +97,7 @@ func (f *forger) ballotOf(saved voter.Result) elgamal.Ballot {
 // beg asks some holders to record a closing, and for its share on the records that it has so far.
 func (f *forger) beg(c *record.Closing, holders ...int) {
 	w, hash := record.Warrant{Keys: f.s.Keys(leaf), Closing: c}, c.Hash(f.s.Manifest)
-	for _, office := range heldHolders {
+	for _, office := range f.s.Manifest.Holders(leaf) {
 		joint := federation.Statement{Office: office, Body: hash[:]}
 		for _, m := range f.s.Offices[office] {
 			for _, signed := range f.records[m.ID] {
@@ -114,6 +114,7 @@ func (f *forger) beg(c *record.Closing, holders ...int) {
 	from.Turn(func() {
 		for _, office := range holders {
 			for _, to := range f.s.Offices[office] {
+				f.hosts[from.ID].Send(to.ID, host.KindEmbargo, f.allClear(leaf))
 				f.hosts[from.ID].Send(to.ID, host.KindToHolder, holding.Message{Topic: holding.Record, Body: c.Encode()}.Encode())
 				f.hosts[from.ID].Send(to.ID, host.KindToHolder, holding.Message{Topic: holding.Share, Body: w.Append(nil)}.Encode())
 			}
@@ -121,10 +122,17 @@ func (f *forger) beg(c *record.Closing, holders ...int) {
 	})
 }
 
+// allClear has M's signatures on an all-clear of some office. It is a true one of M wherever M has all the voters.
+func (f *forger) allClear(signers int) []byte {
+	const version, topicAnswer = 3, 1 // as in package embargo
+	signed := f.s.Federation.Majority(leaf, record.PurposeAllClear, record.AllClearBody(0))
+	return federation.AppendSignatures(wire.AppendU32(wire.AppendU32([]byte{version, topicAnswer}, 0), signers), signed.Signatures)
+}
+
 // keepBegging asks some holders, or else all, twice a second for good.
 func (f *forger) keepBegging(c *record.Closing, holders ...int) {
 	if holders == nil {
-		holders = heldHolders
+		holders = f.s.Manifest.Holders(leaf)
 	}
 	f.beg(c, holders...)
 	f.s.After(time.Second/2, func() { f.keepBegging(c, holders...) })

@@ -114,6 +114,30 @@ func (s *Simulation) recountOrders(at place, entries []record.Entry, tally *reco
 	tally.Paper, tally.Roll = total.Paper, total.RollChanges
 }
 
+// voided counts the voters whom a sealed log lists as not served, and whom an order has cancelled since.
+func (s *Simulation) voided(at place, entries []record.Entry) (voters uint64) {
+	var late []*record.Order
+	for _, node := range s.Running(at.office) {
+		if orders, err := node.LateOrders(at.referendum); err == nil && len(orders) > len(late) {
+			late = orders
+		}
+	}
+	for _, entry := range entries {
+		if entry.Request == nil {
+			continue
+		}
+		cancelled := false
+		for _, order := range late {
+			reinstates := order.Reinstate != nil && order.Reinstate.Credential == entry.Request.Credential
+			cancelled = cancelled && !reinstates || order.CauseFor(entry.Request.Credential) != ""
+		}
+		if cancelled {
+			voters++
+		}
+	}
+	return voters
+}
+
 // cancels reports whether an entry is an order that would end a credential's right to vote.
 func (s *Simulation) cancels(entry record.Entry, credential sig.PublicKey) bool {
 	order, err := record.OpenOrder(s.Manifest, entry.Order)

@@ -166,7 +166,7 @@ func TestATownThatIsRecordedAsFailedHoldsNoCountBack(t *testing.T) {
 	}
 }
 
-func TestTheHardStopEndsAnEmbargo(t *testing.T) {
+func TestAnEmbargoOutlastsTheHardStop(t *testing.T) {
 	t.Parallel()
 	s, liars := twoProvinces(t, 1)
 	hardStop := townCloses + s.Manifest.Mixing.Overtime
@@ -178,8 +178,11 @@ func TestTheHardStopEndsAnEmbargo(t *testing.T) {
 	if err := simulation.NodeOn(s.Leader(farTown)).Recover(0, nil); !strings.Contains(fmt.Sprint(err), "keeps its count back") {
 		t.Errorf("of a share from a backup it says: %v", err)
 	}
-	if s.Pass(2 * sec); s.Seal(nextTown, 0) == nil || s.Seal(farProvince, 0) == nil {
-		t.Error("the other towns have not sealed")
+	if s.Pass(5 * sec); s.Seal(nextTown, 0) != nil || s.Seal(farTown, 0) != nil {
+		t.Error("another town has sealed, while the silent one may be extended")
+	}
+	if s.Pass(5 * sec); s.Seal(nextTown, 0) == nil || s.Seal(farProvince, 0) == nil {
+		t.Error("the other towns have not sealed, although the silent one is back")
 	}
 	finishVote(t, s)
 	expectNoneSaved(t, liars)
@@ -218,13 +221,13 @@ func extendTown(t *testing.T, s *simulation.Simulation, town int, by time.Durati
 	must.Do(insist(t, s, town, func(n simulation.Node) (bool, error) { return n.Order(order) }))
 }
 
-func TestAnExtendedTownHoldsNoCountBackThoughItIsDown(t *testing.T) {
+func TestAnExtendedTownHoldsAllCountsBackThoughItIsDown(t *testing.T) {
 	t.Parallel()
 	s, _ := twoProvinces(t, 1)
 	stopOffice(s, nextTown, townCloses-sec, townCloses+10*sec)
 	extendTown(t, s, nextTown, time.Minute)
-	if passUntil(s, townCloses+2*sec); s.Seal(leaf, 0) == nil || s.Seal(farProvince, 0) == nil {
-		t.Error("the other towns have not sealed")
+	if passUntil(s, townCloses+time.Minute-sec); s.Seal(leaf, 0) != nil || s.Seal(farTown, 0) != nil {
+		t.Error("another town has sealed")
 	}
 	if passUntil(s, townCloses+time.Minute+2*sec); s.Seal(country, 0) == nil {
 		t.Error("the extended town has not sealed")

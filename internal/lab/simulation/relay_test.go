@@ -108,8 +108,17 @@ func TestWithAllRelaysDeadForGoodEveryVoterIsServed(t *testing.T) {
 	if err := s.Await("a count that lacks nothing else", townCloses+patience, isEmbargoed); err != nil {
 		t.Fatal(err)
 	}
-	if passUntil(s, townCloses+townMixing.Overtime+time.Second); s.Seal(leaf, 0) == nil {
-		t.Fatal("there is no seal at the hard stop")
+	if passUntil(s, townCloses+townMixing.Overtime+time.Second); !isEmbargoed() {
+		t.Fatal("the count does not wait for the towns that are down")
+	}
+	for _, town := range s.Manifest.Offices[s.Manifest.Offices[leaf].Parent].Children {
+		for s.Leader(town) == nil && s.Slot(town, 0).Empty() && s.Now() < townCloses+townMixing.Overtime+time.Minute {
+			declare(s, town)
+			s.Pass(time.Second / 2)
+		}
+	}
+	if s.Pass(time.Second); s.Seal(leaf, 0) == nil {
+		t.Fatal("there is no seal, although the towns that are down are recorded as failed")
 	}
 	each(relaysOf(s), (*world.Machine).Start) // for their own offices' seals
 	expectSaved(t, s, voters)

@@ -195,8 +195,8 @@ func (s *Simulation) Await(what string, limit time.Duration, done func() bool) e
 // and every voter has a final answer. It allows patience for that, and then
 // recounts.
 func (s *Simulation) Finish(patience time.Duration) error {
-	last := slices.MaxFunc(s.Manifest.Referenda, func(a, b federation.Referendum) int { return a.Closes.Compare(b.Closes) })
-	s.Pass(last.Closes.Sub(s.Wall()))
+	last := slices.MaxFunc(s.Manifest.Referenda, func(a, b federation.Referendum) int { return a.LastPoll().Compare(b.LastPoll()) })
+	s.Pass(last.LastPoll().Sub(s.Wall()))
 	if s.Await("the seals and the voters' answers", patience, func() bool { return s.allDone() && s.allSealed() }) == nil {
 		s.recount()
 	}

@@ -64,7 +64,7 @@ func (c clerks) note(node simulation.Node, order *record.Order) {
 			case api.Registered:
 				c.Accepted(order, order.Register.Cards[i], referendum)
 				c.seen.cards.Add(1)
-				if c.Seal(order.Office, referendum) != nil {
+				if node.Status().Referenda[slices.Index(c.Manifest.Offices[order.Office].Referenda, referendum)].Phase == api.Closed {
 					c.seen.lateCards.Add(1)
 				}
 			case api.VotedOnline:

@@ -1,40 +1,51 @@
-// Package embargo keeps a town's count back while another town may still be taking ballots in that referendum.
-// An office that has had trouble takes voters' word after the closing time, and whoever gets in by a lie must vote blind.
+// Package embargo keeps every count of a referendum back until its last poll, online or paper, has closed in the whole district.
 //
-// Each replica tells its parent's replicas the earliest closing time of any town at or beneath it that may be open.
-// The district's answer comes down the same way, and a town counts once that is later than its own closing time.
-// An office has said what a majority of its replicas has. The hard stop ends every embargo, since no ballot is taken after it.
+// The invariant is that an all-clear exists only if each town's log has closed its last poll, or the town is recorded as
+// failed. Neither is ever undone, and a town is not extended after either. So an extension and an all-clear exclude each other.
+// Holders give no share of a sum without the all-clear, and no office takes a return of paper ballots without it.
 //
-// An office that has said nothing may be open. So nothing is stored, and no restart or lost message lets a count out.
+// Each replica tells its parent's replicas once all polls at or beneath its office have closed. An office has said what a
+// majority of its replicas has. The district's replicas then sign the all-clear, which comes down the same way, and which
+// anybody can check. A town shows it to its holders.
+//
+// An office that has said nothing may be open, however late it is, since it may have been extended while it was cut off.
+// So nothing is stored, and no restart or lost message lets a count out.
 package embargo
 
 import (
 	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
+	"referendum/record"
 )
 
-// remindEvery paces the reports of an office that needs no answer.
-const remindEvery = 5 * timing.Pulse
+const (
+	// remindEvery paces the reports of an office that has the all-clear, or has waited long for it.
+	remindEvery = 5 * timing.Pulse
+	// parentSilence is how long a parent may fail to answer before the offices above it are asked for the all-clear.
+	parentSilence = 3 * remindEvery
+)
 
 // Config ties an Embargo to its replica.
 type Config struct {
-	Host     host.Host
-	Manifest *federation.Manifest
-	Office   int
-	Clock    func() time.Time // the office's
+	Host   host.Host
+	Signer *federation.Signer
+	Clock  func() time.Time // the office's
 
-	// Closes returns the latest closing time that is known to be in force at or beneath this office, or a child.
-	Closes func(office, referendum int) time.Time
-	// Closed reports whether a town's log takes no more ballots.
-	Closed func(referendum int) bool
-	// Lifted tells a town that [Embargo.Holds] has ceased to hold a referendum.
-	Lifted func(referendum int)
+	// LastPoll returns the latest closing time, online or paper, that is known to be in force at or beneath this office.
+	LastPoll func(referendum int) time.Time
 	// Sealed reports whether this office has its seal, which tells the parent as much as any report.
 	Sealed func(referendum int) bool
+
+	// Closed reports whether a town's log has closed its last poll.
+	Closed func(referendum int) bool
+	// Advanced tells a town that it has closed its last poll, and again that it has the all-clear.
+	Advanced func(referendum int)
+
 	// WaitsFor returns the ids of the children of which a parent has no seal, and which it has not recorded as failed.
 	WaitsFor func(referendum int) []string
 }
@@ -42,44 +53,80 @@ type Config struct {
 // An Embargo is one replica's part in that. Its methods run in host turns.
 type Embargo struct {
 	Config
+	m      *federation.Manifest
+	self   federation.ReplicaID
 	office *federation.Office
 	lookAt time.Duration
-	rounds []*round
+	rounds []*round // of the office's own questions
+
+	// These are also of other districts' referenda, for which this office is a holder.
+	signatures map[signed][]federation.ReplicaSignature
+	allClears  map[int]allClear // by referendum
 }
 
 // A round is what a replica has heard and said of one referendum.
 type round struct {
 	referendum int
-	isTop      bool            // all who can vote in it are at or beneath this office
-	heard      map[int][]bound // from the parent and each child, by replica
+	signs      bool                          // all who can vote in it are at or beneath this office
+	reports    map[federation.ReplicaID]bool // the children's replicas that have said that their polls are closed
 
-	reported, answered bound // the last that went up, and down
-	reportedAt         time.Duration
-	lifted             bool
+	closed, passedOn       bool
+	reportedAt, answeredAt time.Duration // the second is by the parent
+}
+
+// signed names an all-clear by its referendum and the office that signs it.
+type signed struct{ referendum, office int }
+
+// An allClear is one that a majority has signed.
+type allClear struct {
+	federation.Statement
+	came time.Time
 }
 
 // New returns the part of a process that has just started.
 func New(c Config) *Embargo {
-	e := &Embargo{Config: c, office: &c.Manifest.Offices[c.Office]}
+	m, self := c.Signer.Manifest(), c.Signer.ID()
+	e := &Embargo{
+		Config: c, m: m, self: self, office: &m.Offices[self.Office],
+		signatures: map[signed][]federation.ReplicaSignature{}, allClears: map[int]allClear{},
+	}
 	for _, referendum := range e.office.Questions() {
-		r := &round{referendum: referendum, isTop: e.hasAllVoters(referendum), heard: map[int][]bound{}}
-		if r.answered = e.planned(r); !e.office.Municipal() || !r.isTop {
-			e.rounds = append(e.rounds, r)
-		}
+		e.rounds = append(e.rounds, &round{referendum: referendum, signs: m.HasAllVoters(self.Office, referendum), reports: map[federation.ReplicaID]bool{}})
 	}
 	return e
 }
 
-// Holds reports whether a town that has closed a referendum must not decrypt its count yet, or an office above it publish one.
+// Holds reports whether no count of a referendum may be decrypted or published yet, as far as this replica knows.
+// The test before the vote has no embargo, since it decides nothing.
 func (e *Embargo) Holds(referendum int) bool {
-	r := e.find(referendum)
-	return r != nil && !r.isTop && e.holds(r)
+	_, clear := e.allClears[referendum]
+	return !clear && !e.m.IsTest(referendum) && e.Clock().Before(record.EmbargoEnds(e.m, referendum))
 }
 
-// holds reports whether a town at or beneath this office may have to wait for others.
-func (e *Embargo) holds(r *round) bool {
-	closes := e.Closes(e.Office, r.referendum)
-	return e.said(r, e.office.Parent) <= boundAt(closes) && e.Clock().Before(closes.Add(e.Manifest.Mixing.Overtime))
+// AllClear returns a referendum's encoded all-clear, or nil.
+func (e *Embargo) AllClear(referendum int) []byte {
+	if c, clear := e.allClears[referendum]; clear {
+		return c.Append(nil)
+	}
+	return nil
+}
+
+// Excuses reports whether a child has closed its polls, and has not had an overtime since the all-clear in which to count.
+func (e *Embargo) Excuses(child, referendum int) bool {
+	r := e.find(referendum)
+	return r != nil && e.hasReported(r, child) && (e.Holds(referendum) || e.Clock().Before(e.allClears[referendum].came.Add(e.m.Mixing.Overtime)))
+}
+
+// Open returns the ids of the children that keep a parent from saying that all polls beneath it have closed.
+func (e *Embargo) Open(referendum int) []string {
+	r := e.find(referendum)
+	if r == nil {
+		return nil
+	}
+	return slices.DeleteFunc(e.WaitsFor(referendum), func(id string) bool {
+		child, _ := e.m.OfficeIndex(id)
+		return e.hasReported(r, child) || !e.m.HasVoters(child)
+	})
 }
 
 // Look does what news or the time has made due. It is called in every turn, of which heartbeats make enough.
@@ -93,100 +140,168 @@ func (e *Embargo) Look() {
 func (e *Embargo) Advance() {
 	e.lookAt = e.Host.Now() + timing.Tick
 	for _, r := range e.rounds {
-		if e.office.Municipal() {
-			e.advanceTown(r)
-		} else {
-			e.advanceParent(r)
+		switch {
+		case !r.closed && e.hasClosed(r):
+			e.close(r)
+		case r.closed && e.isReportDue(r):
+			e.report(r)
+		}
+		if !r.passedOn && !e.Holds(r.referendum) {
+			r.passedOn = true
+			e.passOn(r)
 		}
 	}
 }
 
-// advanceTown is silent about an extension, which the parent has in its log.
-func (e *Embargo) advanceTown(r *round) {
-	if !e.Closed(r.referendum) {
-		return
+// hasClosed has a parent go by its own clock too, so that a town which lies about its close lets no count out before the hours that are known.
+func (e *Embargo) hasClosed(r *round) bool {
+	if e.office.Municipal() {
+		return e.Closed(r.referendum)
 	}
-	e.report(r, allClosed)
-	if !r.lifted && !e.holds(r) {
-		r.lifted = true
-		e.Lifted(r.referendum)
+	return !e.Clock().Before(e.LastPoll(r.referendum).Add(-api.MaxSkew)) && len(e.Open(r.referendum)) == 0
+}
+
+func (e *Embargo) hasReported(r *round, child int) bool {
+	o, reports := &e.m.Offices[child], 0
+	for replica := range o.Replicas {
+		if r.reports[federation.ReplicaID{Office: child, Replica: replica}] {
+			reports++
+		}
+	}
+	return reports >= o.Majority()
+}
+
+func (e *Embargo) close(r *round) {
+	r.closed, r.answeredAt = true, e.Host.Now()
+	if r.signs {
+		own := e.Signer.Statement(record.PurposeAllClear, record.AllClearBody(r.referendum))
+		e.keep(signed{r.referendum, e.self.Office}, own.Signatures[0])
+	}
+	e.report(r)
+	if e.office.Municipal() {
+		e.Advanced(r.referendum)
 	}
 }
 
-func (e *Embargo) advanceParent(r *round) {
-	if len(r.heard) == 0 && boundAt(e.Clock()) < e.planned(r) {
-		return
+// isReportDue goes on after the all-clear until the seal, since the parent may restart before another town has it.
+func (e *Embargo) isReportDue(r *round) bool {
+	holds, pause := e.Holds(r.referendum), remindEvery
+	if holds && !e.isPastHardStop(r) {
+		pause = timing.Pulse
 	}
-	district := e.beneath(r)
-	if !r.isTop {
-		e.report(r, district)
-		district = e.said(r, e.office.Parent)
+	return e.Host.Now() >= r.reportedAt+pause && (holds || !e.Sealed(r.referendum))
+}
+
+func (e *Embargo) isPastHardStop(r *round) bool {
+	return !e.Clock().Before(e.LastPoll(r.referendum).Add(e.m.Mixing.Overtime))
+}
+
+// report tells the parent that all polls here have closed. Those who sign the all-clear tell each other, and the
+// children, so that no round of messages is lost. The towns beneath an office that has failed get it from those above that.
+func (e *Embargo) report(r *round) {
+	r.reportedAt = e.Host.Now()
+	report := e.message(topicClosed, r.referendum)
+	if r.signs {
+		e.tell(e.self.Office, report)
+		if e.Holds(r.referendum) {
+			e.tellChildren(r)
+		}
 	}
-	if district > r.answered {
-		r.answered = district
-		for _, child := range e.office.Children {
-			e.tell(child, message{r.referendum, district})
+	skips := e.Holds(r.referendum) && e.isPastHardStop(r) && r.reportedAt >= r.answeredAt+parentSilence
+	for o := e.self.Office; o != e.m.Referenda[r.referendum].District; o = e.m.Offices[o].Parent {
+		if o == e.self.Office || skips {
+			e.tell(e.m.Offices[o].Parent, report)
 		}
 	}
 }
 
-// beneath returns what a parent knows of the towns beneath it.
-func (e *Embargo) beneath(r *round) bound {
-	least := allClosed
-	for _, id := range e.WaitsFor(r.referendum) {
-		child, _ := e.Manifest.OfficeIndex(id)
-		if !e.hasVoters(child) {
-			continue
+func (e *Embargo) passOn(r *round) {
+	if e.office.Municipal() {
+		e.Advanced(r.referendum)
+	}
+	e.tellChildren(r)
+}
+
+func (e *Embargo) tellChildren(r *round) {
+	for _, child := range e.office.Children {
+		e.tell(child, e.message(topicAnswer, r.referendum))
+	}
+}
+
+// Show sends a referendum's all-clear to a holder's replica, ahead of a question for its share.
+func (e *Embargo) Show(to federation.ReplicaID, referendum int) {
+	if _, clear := e.allClears[referendum]; clear {
+		e.Host.Send(to, host.KindEmbargo, e.message(topicAnswer, referendum))
+	}
+}
+
+// message has the all-clear, or else the signatures that this replica has of its own office's.
+func (e *Embargo) message(t topic, referendum int) []byte {
+	if c, clear := e.allClears[referendum]; clear {
+		return message{t, referendum, c.Office, c.Signatures}.encode()
+	}
+	return message{t, referendum, e.self.Office, e.signatures[signed{referendum, e.self.Office}]}.encode()
+}
+
+func (e *Embargo) tell(office int, message []byte) {
+	for replica := range e.m.Offices[office].Replicas {
+		if to := (federation.ReplicaID{Office: office, Replica: replica}); to != e.self {
+			e.Host.Send(to, host.KindEmbargo, message)
 		}
-		known := e.said(r, child)
-		if e.Manifest.Offices[child].Municipal() {
-			known = max(known, boundAt(e.Closes(child, r.referendum)))
-		}
-		least = min(least, known)
-	}
-	return least
-}
-
-// said returns the latest bound for which a majority of an office's replicas vouches. The planned closing time needs nobody's word.
-func (e *Embargo) said(r *round, office int) bound {
-	heard := slices.Sorted(slices.Values(r.heard[office]))
-	if beyond := len(heard) - e.Manifest.Offices[office].Majority(); beyond >= 0 {
-		return max(heard[beyond], e.planned(r))
-	}
-	return e.planned(r)
-}
-
-// report tells the parent what is news, and repeats it for as long as a town at or beneath this office may need the answer.
-// It then goes on more slowly until the seal, since the parent may restart, and a town elsewhere may close later.
-func (e *Embargo) report(r *round, b bound) {
-	since := e.Host.Now() - r.reportedAt
-	if b > e.planned(r) && (b > r.reported || since >= timing.Pulse && !r.lifted && e.holds(r) || since >= remindEvery && !e.Sealed(r.referendum)) {
-		r.reported, r.reportedAt = b, e.Host.Now()
-		e.tell(e.office.Parent, message{r.referendum, b})
-	}
-}
-
-func (e *Embargo) tell(office int, m message) {
-	for replica := range e.Manifest.Offices[office].Replicas {
-		e.Host.Send(federation.ReplicaID{Office: office, Replica: replica}, host.KindEmbargo, m.encode())
 	}
 }
 
 // Peer takes a message of host.KindEmbargo.
 func (e *Embargo) Peer(from federation.ReplicaID, body []byte) {
 	m, err := parse(body)
-	r, sender := e.find(m.referendum), &e.Manifest.Offices[from.Office]
-	if err != nil || r == nil || from.Office != e.office.Parent && sender.Parent != e.Office {
+	if err != nil || m.referendum >= len(e.m.Referenda) {
 		return
 	}
-	if r.heard[from.Office] == nil {
-		r.heard[from.Office] = make([]bound, len(sender.Replicas))
+	e.takeSignatures(m)
+	r := e.find(m.referendum)
+	if r == nil {
+		return
 	}
-	if heard := &r.heard[from.Office][from.Replica]; m.bound > *heard {
-		*heard, e.lookAt = m.bound, 0
+	if from.Office == e.office.Parent {
+		r.answeredAt = e.Host.Now()
 	}
-	if sender.Parent == e.Office && r.answered > e.planned(r) {
-		e.Host.Send(from, host.KindEmbargo, message{r.referendum, r.answered}.encode())
+	if m.topic != topicClosed || !e.m.Covers(e.self.Office, from.Office) {
+		return
+	}
+	if e.m.Offices[from.Office].Parent == e.self.Office && !r.reports[from] {
+		r.reports[from], e.lookAt = true, 0
+	}
+	// A child that has waited until the hard stop must hear that its parent is there.
+	if r.closed && r.signs || !e.Holds(m.referendum) || e.Clock().After(e.m.Referenda[m.referendum].LastPoll().Add(e.m.Mixing.Overtime)) {
+		e.Host.Send(from, host.KindEmbargo, e.message(topicAnswer, m.referendum))
+	}
+}
+
+// takeSignatures believes nobody's word, so it does not matter who has sent them.
+func (e *Embargo) takeSignatures(m message) {
+	of := signed{m.referendum, m.signers}
+	for _, signature := range m.signatures {
+		s := federation.Statement{Office: m.signers, Body: record.AllClearBody(m.referendum), Signatures: []federation.ReplicaSignature{signature}}
+		if e.lacks(of, signature) && record.IsAllClearOf(e.m, m.referendum, s) && e.m.CheckSigned(record.PurposeAllClear, s, nil) == nil {
+			e.keep(of, signature)
+		}
+	}
+}
+
+func (e *Embargo) lacks(of signed, signature federation.ReplicaSignature) bool {
+	_, clear := e.allClears[of.referendum]
+	return !clear && !slices.ContainsFunc(e.signatures[of], func(s federation.ReplicaSignature) bool { return s.Replica == signature.Replica })
+}
+
+// keep takes a true signature, and makes the all-clear once a majority has signed.
+func (e *Embargo) keep(of signed, signature federation.ReplicaSignature) {
+	if !e.lacks(of, signature) {
+		return
+	}
+	e.signatures[of] = append(e.signatures[of], signature)
+	if len(e.signatures[of]) >= e.m.Offices[of.office].Majority() {
+		s := federation.Statement{Office: of.office, Body: record.AllClearBody(of.referendum), Signatures: e.signatures[of]}
+		e.allClears[of.referendum], e.lookAt = allClear{s, e.Clock()}, 0
 	}
 }
 
@@ -195,22 +310,4 @@ func (e *Embargo) find(referendum int) *round {
 		return e.rounds[i]
 	}
 	return nil
-}
-
-func (e *Embargo) planned(r *round) bound { return boundAt(e.Manifest.Referenda[r.referendum].Closes) }
-
-// hasVoters reports whether anybody can vote at or beneath an office.
-func (e *Embargo) hasVoters(office int) bool {
-	o := &e.Manifest.Offices[office]
-	return o.Electorate+o.Reserve > 0 || slices.ContainsFunc(o.Children, e.hasVoters)
-}
-
-func (e *Embargo) hasAllVoters(referendum int) bool {
-	m := e.Manifest
-	for o := e.Office; o != m.Referenda[referendum].District; o = m.Offices[o].Parent {
-		if slices.ContainsFunc(m.Offices[m.Offices[o].Parent].Children, func(other int) bool { return other != o && e.hasVoters(other) }) {
-			return false
-		}
-	}
-	return true
 }

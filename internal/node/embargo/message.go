@@ -1,35 +1,40 @@
 package embargo
 
 import (
-	"math"
-	"time"
-
+	"referendum/federation"
 	"referendum/wire"
 )
 
-const version = 2
+const version = 3
 
-// A bound is a closing time in Unix milliseconds. It says of some towns that all with an earlier one have closed.
-// That stays true, since a closing time only moves on and a close is final.
-type bound int64
+// A topic is what a message says besides its signatures.
+type topic int
 
-const allClosed bound = math.MaxInt64
+const (
+	topicClosed topic = iota // to an office above: all polls at or beneath the sender have closed. It asks for the all-clear
+	topicAnswer              // to anybody: nothing more
+	topics
+)
 
-func boundAt(closes time.Time) bound { return bound(closes.UnixMilli()) }
-
-// A message to the parent speaks of the towns at or beneath its sender. One to a child speaks of the whole district.
+// A message has the signatures of a referendum's all-clear that its sender passes on, which may be none.
 type message struct {
+	topic      topic
 	referendum int
-	bound      bound
+	signers    int // their office
+	signatures []federation.ReplicaSignature
 }
 
 func (m message) encode() []byte {
-	return wire.AppendU64(wire.AppendU32([]byte{version}, m.referendum), uint64(m.bound))
+	b := wire.AppendU32(wire.AppendU32([]byte{version, byte(m.topic)}, m.referendum), m.signers)
+	return federation.AppendSignatures(b, m.signatures)
 }
 
 func parse(body []byte) (message, error) {
 	r := wire.NewReader(body)
 	r.Version(version)
-	m := message{r.U32(), bound(r.U64())}
+	m := message{topic(r.U8()), r.U32(), r.U32(), federation.ReadSignatures(r)}
+	if m.topic >= topics {
+		r.Fail("the topic %d is unknown", m.topic)
+	}
 	return m, r.Done()
 }

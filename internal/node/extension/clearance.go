@@ -54,7 +54,7 @@ func NeedsClearanceUntil(m *federation.Manifest, d *record.Declaration) time.Tim
 	if !m.TakesVoters() {
 		return time.Time{}
 	}
-	return m.Referenda[d.Referendum].Closes.Add(record.MaxExtension)
+	return record.LastExtension(m, d.Referendum)
 }
 
 // answers are those of a clearance that a majority has truly signed.

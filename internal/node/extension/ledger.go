@@ -47,8 +47,10 @@ type Config struct {
 	Moved func(office, referendum int)
 	// Clock returns a time that most of the office's clocks have reached.
 	Clock func() time.Time
-	// Closed reports whether this office is a town whose log has closed a referendum.
+	// Closed reports whether this office is a town whose log has closed a referendum's last poll.
 	Closed func(referendum int) bool
+	// Excused reports whether a child has no seal only because it has had to wait for other towns' polls.
+	Excused func(child, referendum int) bool
 	// Led reports whether this replica follows a leader, or leads a majority.
 	Led func() bool
 	// CheckSeated says whether those who signed an order hold their seats in the applied log.
@@ -94,7 +96,8 @@ type subject struct{ office, referendum int }
 type hours struct {
 	order  *record.Order
 	closes time.Time
-	late   string // what Ended said when the notice was applied
+	online time.Time // the latest of an order that was not for paper alone, or zero
+	late   string    // what Ended said when the notice was applied
 }
 
 // New returns the state before the first entry.
@@ -109,23 +112,23 @@ func New(c Config) *Ledger {
 	}
 }
 
-// Closes returns the latest closing time of an office and all beneath it. A notice counts from
+// Closes returns when the last poll, online or paper, closes at an office and all beneath it. A notice counts from
 // when it is offered, so that a leader never proposes behind it what it forbids.
 func (l *Ledger) Closes(office, referendum int) time.Time {
 	s := subject{office, referendum}
-	return slices.MaxFunc([]time.Time{l.Manifest.Referenda[referendum].Closes, l.known[s].closes, l.offered[s]}, time.Time.Compare)
+	return slices.MaxFunc([]time.Time{l.Manifest.Referenda[referendum].LastPoll(), l.known[s].closes, l.offered[s]}, time.Time.Compare)
 }
 
 // Latest returns the order that keeps this office, or one beneath it, open longest. It may be nil.
 func (l *Ledger) Latest(referendum int) *record.Order { return l.latest[referendum].Order }
 
 // Beneath returns until when this office was extended as a whole, if it was, and by id
-// the latest closing time of each child at or beneath which there is an extension.
+// the latest closing time of each child at or beneath which there is an extension. Both are of the online polls.
 func (l *Ledger) Beneath(referendum int) (whole time.Time, children map[string]time.Time) {
 	children = map[string]time.Time{}
 	for _, child := range l.Manifest.Offices[l.Self.Office].Children {
-		if h, extended := l.known[subject{child, referendum}]; extended && h.late == "" {
-			children[l.Manifest.Offices[child].ID] = h.closes
+		if h, extended := l.known[subject{child, referendum}]; extended && h.late == "" && !h.online.IsZero() {
+			children[l.Manifest.Offices[child].ID] = h.online
 		}
 	}
 	return l.whole[referendum], children
@@ -283,7 +286,11 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 			}
 			continue
 		}
-		l.known[s] = hours{n.Order, n.Order.Extend.Closes, l.Ended(s.office, s.referendum)}
+		online := n.Order.Extend.Closes
+		if n.Order.Extend.Paper {
+			online = l.known[s].online
+		}
+		l.known[s] = hours{n.Order, n.Order.Extend.Closes, online, l.Ended(s.office, s.referendum)}
 		if !l.offered[s].After(l.known[s].closes) {
 			l.backlog.Settle(s)
 		}
@@ -297,7 +304,7 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 // Extended takes a notice of this office or one beneath it, at its place in the log.
 func (l *Ledger) Extended(n record.Notice) {
 	e := n.Order.Extend
-	if l.Manifest.Covers(n.Order.Office, l.Self.Office) && e.Closes.After(l.whole[e.Referendum]) {
+	if !e.Paper && l.Manifest.Covers(n.Order.Office, l.Self.Office) && e.Closes.After(l.whole[e.Referendum]) {
 		l.whole[e.Referendum] = e.Closes
 	}
 	if last := l.Latest(e.Referendum); last == nil || e.Closes.After(last.Extend.Closes) {

@@ -19,8 +19,7 @@ import (
 // not known it asks the office, and must be called again and again.
 func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 	s, now := subject{d.Office, d.Referendum}, l.Host.Now()
-	lastHardStop := NeedsClearanceUntil(l.Manifest, d).Add(l.Manifest.Mixing.Overtime)
-	if !l.Manifest.TakesVoters() || !l.Clock().Before(lastHardStop) && l.isSealDue(s) {
+	if !l.Manifest.TakesVoters() || !l.Clock().Before(record.EmbargoEnds(l.Manifest, d.Referendum)) && l.isSealDue(s) {
 		return false, true
 	}
 	h := l.hearing(s)
@@ -30,7 +29,7 @@ func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 			l.sendToOffice(office, s.append([]byte{version, topicAtWork}))
 		}
 	}
-	atWork = now < h.atWorkUntil && !l.isSealDue(s)
+	atWork = now < h.atWorkUntil && (!l.isSealDue(s) || l.Excused(s.office, s.referendum))
 	return atWork, atWork || h.isOver(now, l.isSealDue(s))
 }
 

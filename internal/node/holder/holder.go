@@ -36,8 +36,10 @@ type Config struct {
 	Entry func(index uint64) func() ([]byte, error)
 	// Clock returns a time that most of the office's clocks have reached.
 	Clock func() time.Time
-	// Closes returns an office's closing time, with any extension.
+	// Closes returns when an office's last poll closes, online or paper, with any extension.
 	Closes func(office, referendum int) time.Time
+	// Embargoed reports whether a poll of a referendum may be open anywhere, since this replica has not seen its all-clear.
+	Embargoed func(referendum int) bool
 }
 
 // A Holder is one replica's part in holding keys. Its methods run in host turns.
@@ -166,7 +168,7 @@ func (h *Holder) tell(s subject) {
 	delete(h.askers, s)
 }
 
-// share needs nothing of the log, since the warrant is proof enough. So a lone
+// share needs nothing of the log, since the warrant and the all-clear are proof enough. So a lone
 // replica can give it, and so can a holder that was in the minority.
 func (h *Holder) share(from federation.ReplicaID, warrant []byte) error {
 	w, err := record.OpenWarrant(h.m, warrant, h.Memo)
@@ -174,6 +176,9 @@ func (h *Holder) share(from federation.ReplicaID, warrant []byte) error {
 		return err
 	}
 	h.warrants[from] = w
+	if h.Embargoed(w.Closing.Referendum) {
+		return errors.New("it asks for a share, and has not shown that all polls of the district have closed")
+	}
 	share, err := w.Share(h.self, h.Secrets)
 	if err == nil {
 		h.answer(from, Message{Topic: Share, Referendum: w.Closing.Referendum}, share)

@@ -1,6 +1,8 @@
 package office
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"referendum/internal/node/extension"
@@ -27,20 +29,41 @@ func (n *Node) ended(office, referendum int) string {
 	return ""
 }
 
-// closes returns the closing time in force at this office, or the latest beneath it.
+// closes returns when the online polls close at this office, or the last of those beneath it.
 func (n *Node) closes(referendum int) time.Time {
-	if order := n.extensions.Latest(referendum); order != nil {
-		return order.Extend.Closes
+	if n.municipal != nil {
+		return n.municipal.box.Closes(slices.Index(n.office().Referenda, referendum))
 	}
-	return n.manifest.Referenda[referendum].Closes
+	_, extended := n.extensions.Beneath(referendum)
+	return slices.MaxFunc(slices.AppendSeq([]time.Time{n.manifest.Referenda[referendum].Closes}, maps.Values(extended)), time.Time.Compare)
 }
 
-// closesBeneath is closes for this office or a child.
-func (n *Node) closesBeneath(office, referendum int) time.Time {
-	if office == n.id.Office {
-		return n.closes(referendum)
+// lastPoll is closes for the polls of both kinds, online and paper.
+func (n *Node) lastPoll(referendum int) time.Time {
+	planned := n.manifest.Referenda[referendum].LastPoll()
+	if order := n.extensions.Latest(referendum); order != nil && order.Extend.Closes.After(planned) {
+		return order.Extend.Closes
 	}
-	return n.extensions.Closes(office, referendum)
+	return planned
+}
+
+// isOver reports whether this office is a town whose log has closed a referendum's last poll.
+func (n *Node) isOver(referendum int) bool {
+	return n.municipal != nil && n.municipal.box.Over()&n.office().LanesOf(referendum) != 0
+}
+
+// closePaperPolls has a town's leader log the end of the paper polls that have outlasted the online ones.
+func (n *Node) closePaperPolls() {
+	box := n.municipal.box
+	if n.municipal.leading == nil || box.Closed() == 0 {
+		return
+	}
+	for lane := range (box.Closed() &^ box.Over()).All() {
+		if !n.clock().Before(box.PaperCloses(lane)) {
+			n.endRegister()
+			return
+		}
+	}
 }
 
 func (n *Node) hasClosed(referendum int) bool {

@@ -32,10 +32,10 @@ func (n *Node) isEmbargoed(referendum int) bool {
 	return err != nil || seal.Saved() == 0
 }
 
-// closesAt returns the latest closing time that a municipal office at or beneath this one may have.
+// closesAt returns the latest closing time, online or paper, that a municipal office at or beneath this one may have.
 func (n *Node) closesAt(office, referendum int) time.Time {
 	if n.municipal != nil {
-		return n.closes(referendum)
+		return n.lastPoll(referendum)
 	}
 	for n.manifest.Offices[office].Parent != n.id.Office {
 		office = n.manifest.Offices[office].Parent
@@ -79,7 +79,7 @@ func (n *Node) reportPaper(status *api.ReferendumStatus, referendum int) {
 		register, _ := n.register(referendum)
 		status.OnPaper, status.PaperWithdrawn = &register.Paper, register.Withdrawn
 		// While cards are being scanned, each change of these would show the town of a credential.
-		if !n.timeOrOwn().Before(n.manifest.Referenda[referendum].PaperCloses) {
+		if !n.timeOrOwn().Before(n.lastPoll(referendum)) {
 			status.OnPaperByTown = register.ByTown
 		}
 	}

@@ -54,7 +54,8 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
 		status.Closes, status.Withdrawn = n.municipal.box.Closes(lane), !closed && n.municipal.box.FinalOrders() != nil
 		status.Holders, status.OtherClosing = n.keyring.WaitsFor(referendum)
-		status.Embargoed = n.keyring.IsEmbargoed(referendum)
+		status.Embargoed = n.keyring.IsEmbargoed(referendum) || closed && !n.isOver(referendum)
+		status.AllClear = n.embargo.AllClear(referendum)
 		status.Desk = n.deskStatus(lane)
 		if notices, err := n.KeptOut(referendum); err == nil {
 			end := n.municipal.box.End(lane)
@@ -69,11 +70,20 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 	} else {
 		status.WaitsFor, status.WithdrawnAt = n.parent.WaitsFor(referendum), n.withdrawn.Beneath(referendum)
 		status.Closes, status.Extended = n.extensions.Beneath(referendum)
+		if closed && n.embargo.Holds(referendum) {
+			if !now.Before(n.lastPoll(referendum)) {
+				status.MayBeOpen = n.embargo.Open(referendum)
+			}
+			status.Embargoed = len(status.MayBeOpen) == 0
+		}
+	}
+	if last := n.lastPoll(referendum); last.After(n.closes(referendum)) {
+		status.PaperCloses = last
 	}
 	n.reportPaper(&status, referendum)
 	switch _, err := n.Seal(referendum); {
 	case err == nil:
-		status.Phase = api.Sealed
+		status.Phase, status.Embargoed, status.AllClear = api.Sealed, false, nil
 	case closed:
 		status.Phase = api.Closed
 	case now.Before(r.Opens) && (n.municipal == nil || !n.municipal.box.Clock().Opened.Has(lane)):

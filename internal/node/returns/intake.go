@@ -83,9 +83,6 @@ func (r *Registry) checkTimely(f record.Filing) error {
 		return nil
 	}
 	closes := r.Closes(f.Return.Town.Office, f.Return.Referendum)
-	if paper := r.m.Referenda[f.Return.Referendum].PaperCloses; paper.After(closes) {
-		closes = paper
-	}
 	switch {
 	case !r.Clock().Before(closes):
 		return nil

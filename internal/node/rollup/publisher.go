@@ -199,7 +199,7 @@ func (p *Publisher) resendLater() {
 func (p *Publisher) planWarming() {
 	planned := make(map[int64]bool)
 	for _, referendum := range p.office().Referenda {
-		closes := p.m.Referenda[referendum].Closes
+		closes := p.m.Referenda[referendum].LastPoll()
 		left := closes.Sub(p.host.Wall())
 		if left > 0 && p.goesUp(referendum) && !planned[closes.Unix()] {
 			planned[closes.Unix()] = true

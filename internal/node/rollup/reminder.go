@@ -16,7 +16,7 @@ const remindEvery = 5 * time.Second
 // planReminders trusts the local clock, since a reminder that comes too soon changes nothing.
 func (p *Parent) planReminders() {
 	for _, referendum := range p.publisher.office().Referenda {
-		left := max(p.m.Referenda[referendum].Closes.Sub(p.host.Wall()), 0)
+		left := max(p.m.Referenda[referendum].LastPoll().Sub(p.host.Wall()), 0)
 		p.host.After(left+remindEvery, func() { p.remind(referendum, p.self.Replica) })
 	}
 }

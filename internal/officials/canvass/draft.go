@@ -119,7 +119,7 @@ func (k *Knowledge) hasDistrict(referendum int) bool {
 func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, error) {
 	m, earlier, last := k.m, k.returns(row.Referendum, row.Town), k.latest(row.Referendum, row.Town)
 	if own := (shelf{row.Town.Office, row.Referendum}); k.books[own] != nil && k.registers[own].Unfinished {
-		return Draft{}, fmt.Errorf("the polls are open until %s", m.Local(m.Referenda[row.Referendum].PaperCloses).Format(time.RFC3339))
+		return Draft{}, fmt.Errorf("the polls are open until %s, or later if they were extended", m.Local(m.Referenda[row.Referendum].PaperCloses).Format(time.RFC3339))
 	}
 	registered, err := k.registeredFor(row, last)
 	if err != nil {

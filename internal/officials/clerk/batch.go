@@ -126,7 +126,7 @@ func (c Canceller) send(ctx context.Context, order *record.Order) (earlier bool,
 func (c Canceller) Closed(ctx context.Context) (referenda []int) {
 	for referendum, hours := range monitor.Glance(ctx, remote.AtOnce{Client: c.Client}, c.Office, nil).Hours {
 		online := !hours.Closed && time.Now().Before(hours.Closes)
-		if !online && !time.Now().Before(c.Client.Manifest().Referenda[referendum].PaperCloses) {
+		if !online && !time.Now().Before(hours.PaperCloses) {
 			referenda = append(referenda, referendum)
 		}
 	}

@@ -62,7 +62,7 @@ func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.De
 	for replica := range office.Replicas {
 		asking.Go(func() {
 			status, err := client.Status(ctx, federation.ReplicaID{Office: d.Office, Replica: replica})
-			if err == nil && status.Ready && inOvertime(m, status.Referendum(referendum.ID), referendum.Closes) {
+			if err == nil && status.Ready && inOvertime(m, status.Referendum(referendum.ID), referendum.LastPoll()) {
 				atWork.Add(1)
 			}
 		})
@@ -79,6 +79,6 @@ func inOvertime(m *federation.Manifest, r *api.ReferendumStatus, closes time.Tim
 	if r == nil {
 		return false
 	}
-	closes = slices.MaxFunc(slices.AppendSeq([]time.Time{closes, r.Closes}, maps.Values(r.Extended)), time.Time.Compare)
+	closes = slices.MaxFunc(slices.AppendSeq([]time.Time{closes, r.Closes, r.PaperCloses}, maps.Values(r.Extended)), time.Time.Compare)
 	return !time.Now().Before(closes) && time.Now().Before(record.SealDue(m, closes))
 }

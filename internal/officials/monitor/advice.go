@@ -22,7 +22,10 @@ const (
 	awaitAnswer  = "A busy replica may still be serving voters. If it stays too busy to answer, look at its load and at any proxy before it."
 	reachHolders = "Nobody can vote there until two of the offices that hold its keys have answered. “referendum check” names them."
 	fillPool     = "Held ballots count only once there are a floor of them. Ask more residents to vote online, or give them longer with “referendum extend”. " +
-		"A voter whose ballot is held can still vote on paper, after “referendum cancel”."
+		"A voter whose ballot is held can still vote on paper, after “referendum cancel”. " +
+		"If the paper polls close with the online ones, extend them now with “referendum extend --paper”, since nothing reopens once both have closed."
+	callToPaper = "Tell the residents there that their online ballots cannot be counted, and that a paper ballot takes the place of each. " +
+		"If they need longer, run “referendum extend --paper” before the paper polls close. No count is out until then."
 	useManifest  = "Give the monitor the manifest of the vote that is running, or start the replica from this vote's directory."
 	setClock     = "Set the clock of that machine, or of this one, from a time server."
 	openToRelays = "See that the office can reach its relays, which are replicas of other offices, and that those are running."
@@ -70,7 +73,7 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 	}
 	awaited := func(referendum int) bool {
 		q := &s.Manifest.Referenda[referendum]
-		return s.At.After(q.Closes) && !slices.ContainsFunc(s.under(o.Index), func(below *Office) bool { return s.At.Before(below.Hours[referendum].Closes) }) &&
+		return s.At.After(q.LastPoll()) && !slices.ContainsFunc(s.under(o.Index), func(below *Office) bool { return s.At.Before(below.Hours[referendum].LastPoll()) }) &&
 			q.District != o.Index && !s.settled(part{referendum, o.Index})
 	}
 	switch {

@@ -110,8 +110,8 @@ func (s *Snapshot) hearSeals(o *Office) {
 // overdue reports whether a part's closing time is longer past than a count, and its way up, should take.
 func (s *Snapshot) overdue(p part) bool {
 	const wayUp = 10 * time.Second
-	return s.At.Sub(s.Manifest.Referenda[p.referendum].Closes) > wayUp &&
-		!slices.ContainsFunc(s.under(p.office), func(o *Office) bool { return s.At.Sub(o.Hours[p.referendum].Closes) <= wayUp })
+	return s.At.Sub(s.Manifest.Referenda[p.referendum].LastPoll()) > wayUp &&
+		!slices.ContainsFunc(s.under(p.office), func(o *Office) bool { return s.At.Sub(o.Hours[p.referendum].LastPoll()) <= wayUp })
 }
 
 // undelivered reports whether a part has sealed, and its parent, which is at work, says that it still waits for it.

@@ -10,9 +10,18 @@ import (
 // Hours are what a municipal office last said of the close of one referendum.
 // They outlast its silence, since an extension is never taken back.
 type Hours struct {
-	Closes time.Time // the manifest's, unless it named a later time
-	Closed bool      // it has said that it takes no more ballots
-	Heard  bool      // in this round, from a ready replica
+	Closes      time.Time // the manifest's, unless it named a later time
+	PaperCloses time.Time // likewise, of its paper polls. It is zero if the plan has none
+	Closed      bool      // it has said that it takes no more ballots
+	Heard       bool      // in this round, from a ready replica
+}
+
+// LastPoll returns when the later of the two polls closes.
+func (h Hours) LastPoll() time.Time {
+	if h.PaperCloses.After(h.Closes) {
+		return h.PaperCloses
+	}
+	return h.Closes
 }
 
 // hearHours goes by the ready replicas. Without one, it adds what the others
@@ -21,7 +30,7 @@ func (o *Office) hearHours(m *federation.Manifest, before *Office) {
 	o.Hours = make(map[int]Hours)
 	for _, referendum := range m.Offices[o.Index].Questions() {
 		q := &m.Referenda[referendum]
-		h := Hours{Closes: q.Closes, Heard: o.status != nil}
+		h := Hours{Closes: q.Closes, PaperCloses: q.PaperCloses, Heard: o.status != nil}
 		if before != nil && !h.Heard {
 			h = before.Hours[referendum]
 			h.Heard = false
@@ -30,6 +39,9 @@ func (o *Office) hearHours(m *federation.Manifest, before *Office) {
 			if r := o.answers[i].Referendum(q.ID); r != nil {
 				if r.Closes.After(h.Closes) {
 					h.Closes = r.Closes
+				}
+				if r.PaperCloses.After(h.PaperCloses) {
+					h.PaperCloses = r.PaperCloses
 				}
 				h.Closed = h.Closed || r.Phase == api.Closed || r.Phase == api.Sealed
 			}

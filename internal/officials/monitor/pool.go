@@ -21,10 +21,10 @@ func (p *Pools) add(said *api.ReferendumStatus) {
 	if said == nil || said.Pool == nil {
 		return
 	}
-	p.Held += uint64(max(said.Pool.Held, 0))
 	p.Unmixed += uint64(max(said.Pool.Unmixed, 0))
 	p.Mixed += uint64(max(said.Pool.Mixed, 0))
-	if said.Pool.Held > 0 {
+	if said.Pool.Held > 0 && !said.Withdrawn && !said.PaperWithdrawn { // no held ballot of a withdrawn vote will count
+		p.Held += uint64(said.Pool.Held)
 		p.BelowFloor++
 	}
 }
@@ -36,22 +36,31 @@ func (p Pools) String() string {
 	return fmt.Sprintf("%s held, %s unmixed, %s mixed", figure.Count(p.Held), figure.Count(p.Unmixed), figure.Count(p.Mixed))
 }
 
-// judgePools names each pool that will miss its floor if voters go on coming as they have.
-// It waits until half of the time has passed, since many come late.
+// Once the first of these shares of the voting time has passed, the monitor warns of a pool that fills too slowly. It
+// waits so long since many come late. After the second it warns of any pool below its floor, so that officials can still act.
+const firstWarning, lastWarning = 0.5, 0.9
+
+// judgePools names each pool that may miss its floor, and each that has missed it while its voters can still vote on paper.
 func (o *Office) judgePools(m *federation.Manifest, now time.Time) (problems []string) {
 	for _, referendum := range m.Offices[o.Index].Questions() {
 		q, h := &m.Referenda[referendum], o.Hours[referendum]
 		var pool Pools
 		pool.add(o.Says(q.ID))
 		passed := now.Sub(q.Opens).Seconds() / h.Closes.Sub(q.Opens).Seconds()
-		behind := passed >= 0.5 && float64(pool.Held) < passed*float64(m.Mixing.Floor)
-		if pool.Held == 0 || h.Closed || !behind {
-			continue
+		behind := passed >= lastWarning || passed >= firstWarning && float64(pool.Held) < passed*float64(m.Mixing.Floor)
+		switch {
+		case pool.Held == 0:
+		case !h.Closed && behind:
+			o.Stranded += pool.Held
+			o.advise(fillPool)
+			problems = append(problems, fmt.Sprintf("its pool for %s may miss the floor: it holds %d of the %d ballots that it needs by %s",
+				q.ID, pool.Held, m.Mixing.Floor, figure.Moment(h.Closes.Local())))
+		case h.Closed && now.Before(h.PaperCloses):
+			o.Stranded += pool.Held
+			o.advise(callToPaper)
+			problems = append(problems, fmt.Sprintf("its pool for %s has missed the floor: %s will be dropped unless their voters vote on paper by %s",
+				q.ID, figure.CountOf(pool.Held, "held ballot"), figure.Moment(h.PaperCloses.Local())))
 		}
-		o.Stranded += pool.Held
-		o.advise(fillPool)
-		problems = append(problems, fmt.Sprintf("its pool for %s may miss the floor: it holds %d of the %d ballots that it needs by %s",
-			q.ID, pool.Held, m.Mixing.Floor, figure.Moment(h.Closes.Local())))
 	}
 	return problems
 }

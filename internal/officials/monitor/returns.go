@@ -75,7 +75,7 @@ func (s *Snapshot) owing(referendum int, o *Office, paperExpected bool) []record
 func (s *Snapshot) returns(referendum, office int) *Returns {
 	m, q := s.Manifest, &s.Manifest.Referenda[referendum]
 	top := s.offices[office].Says(q.ID)
-	if top == nil || s.At.Before(q.PaperCloses) {
+	if top == nil || s.At.Before(q.PaperCloses) || s.At.Before(top.PaperCloses) {
 		return nil
 	}
 	r, book, all := &Returns{Awaited: []string{}, Undelivered: []string{}}, cmp.Or(top.Returns, &api.ReturnsStatus{}), s.under(office)

@@ -23,6 +23,8 @@ type census struct {
 	extended      uint64    // open offices that close later than the manifest says
 	lastClose     time.Time // of those
 	downAbove     uint64    // offices with children that are down
+	paper         crowd     // offices that have closed online, and whose paper polls are open
+	lastPaper     time.Time // of those
 	unsure        uint64    // offices that are silent past their close, and may have been extended
 }
 
@@ -47,7 +49,7 @@ func (c *crowd) add(o *Office, electorate uint64, moments []time.Time) {
 
 func (s *Snapshot) census(all []*Office) (c census) {
 	for _, o := range all {
-		var closes, opens []time.Time
+		var closes, opens, paper []time.Time
 		unsure, extended := false, false
 		for referendum, h := range o.Hours {
 			q, open := &s.Manifest.Referenda[referendum], len(closes)
@@ -62,6 +64,9 @@ func (s *Snapshot) census(all []*Office) (c census) {
 			case !h.Heard:
 				unsure = true
 			}
+			if s.At.After(h.Closes) && s.At.Before(h.PaperCloses) && !s.ends[part{referendum, o.Index}].failed {
+				paper, c.lastPaper = append(paper, h.PaperCloses), slices.MaxFunc([]time.Time{c.lastPaper, h.PaperCloses}, time.Time.Compare)
+			}
 			if len(closes) > open && h.Closes.After(q.Closes) {
 				extended, c.lastClose = true, slices.MaxFunc([]time.Time{c.lastClose, h.Closes}, time.Time.Compare)
 			}
@@ -69,6 +74,7 @@ func (s *Snapshot) census(all []*Office) (c census) {
 		electorate := s.Manifest.Offices[o.Index].Electorate
 		c.open.add(o, electorate, closes)
 		c.pending.add(o, electorate, opens)
+		c.paper.add(o, electorate, paper)
 		if extended {
 			c.extended++
 		}
@@ -102,6 +108,8 @@ func (s *Snapshot) verdict(v *View) Verdict {
 			figure.Say("Municipal offices that are ready for it: %s of %s", figure.Count(c.pending.offices-c.pending.down), figure.Count(c.pending.offices)),
 		}}
 		verdict.Lines = append(verdict.Lines, s.testLines(v.all)...)
+	case c.paper.offices > 0:
+		verdict = c.whileOnPaper()
 	case c.unsure > 0:
 		verdict = Verdict{Headline: "It is not known whether voting has closed", Lines: s.afterClose(v).Lines}
 	default:
@@ -133,7 +141,7 @@ func (s *Snapshot) verdict(v *View) Verdict {
 		verdict.warn("%s cannot say whether voting was extended there", figure.CountOf(c.unsure, "municipal office"))
 	}
 	if v.Stranded > 0 {
-		verdict.warn("%s will not be counted unless more voters come", figure.CountOf(v.Stranded, "held ballot"))
+		verdict.warn("%s will not be counted unless more voters come, or their voters vote on paper", figure.CountOf(v.Stranded, "held ballot"))
 	}
 	return verdict
 }
@@ -181,6 +189,16 @@ func (c *census) whileOpen() Verdict {
 		return Verdict{Headline: "Voting is open, but offices that it needs are down", Lines: closes}
 	}
 	return Verdict{Headline: "Voting goes on", Lines: lines(figure.Say("Every municipal office here takes votes"))}
+}
+
+func (c *census) whileOnPaper() Verdict {
+	verdict := Verdict{Headline: "Online voting has closed, and voting on paper goes on", Lines: []figure.Sentence{
+		{Words: "No count is published before the last paper poll closes, on", At: c.lastPaper},
+	}}
+	if c.paper.down > 0 {
+		verdict.warn("Municipal offices that are down, so that their desks can take no card: %s", figure.Count(c.paper.down))
+	}
+	return verdict
 }
 
 func (s *Snapshot) afterClose(v *View) Verdict {

@@ -198,7 +198,7 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 	// An office that says nothing may have sealed before it fell silent.
 	if p.settled = s.settled(here); !p.settled && s.At.After(q.Closes) {
 		holdups := s.holdups(here)
-		if causes := slices.DeleteFunc(slices.Clone(holdups), func(h Holdup) bool { return h.isEmbargoed(q.ID) }); len(causes) > 0 {
+		if causes := slices.DeleteFunc(slices.Clone(holdups), func(h Holdup) bool { return h.isEmbargoed(q.ID, s.At) }); len(causes) > 0 {
 			holdups = causes
 		}
 		p.stuck = slices.ContainsFunc(holdups, func(h Holdup) bool {
@@ -240,8 +240,10 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 	switch {
 	case found != nil:
 		return found
+	case r.Phase == api.Closed && r.PaperCloses.After(s.At):
+		return []Holdup{{o, "takes paper ballots until " + figure.Moment(r.PaperCloses.Local())}}
 	case r.Embargoed:
-		return []Holdup{{o, "has closed, and keeps its count back until its parent says that all towns have"}}
+		return []Holdup{{o, "has closed, and keeps its count back until its parent says that all polls of the district have"}}
 	case r.Closes.After(s.At):
 		return []Holdup{{o, "takes votes until " + figure.Moment(r.Closes.Local()) + ", by an extension"}}
 	case s.Manifest.Offices[p.office].Municipal() && o.Queue+o.InFlight > 0:
@@ -250,9 +252,9 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 	return []Holdup{{o, "has not sealed"}}
 }
 
-func (h Holdup) isEmbargoed(referendum string) bool {
+func (h Holdup) isEmbargoed(referendum string, now time.Time) bool {
 	said := h.Says(referendum)
-	return said != nil && said.Embargoed && h.Health != Down
+	return said != nil && said.Embargoed && !said.PaperCloses.After(now) && h.Health != Down
 }
 
 // holders lists those of an office's holders that its status names, and nothing else that it says.

@@ -32,7 +32,7 @@ func TestNoSecondListIsMixed(t *testing.T) {
 // decrypts reports whether officials who work in a folder go on to hand over their share of a sum of so many ballots.
 func (s stuckTown) decrypts(t *testing.T, folder string, saved uint64) bool {
 	closing := recordtest.Warrant(s.Federation, s.keys, record.Closing{Size: saved + 1, Saved: saved, Sum: elgamal.EmptySum(4)}).Closing
-	found := recovery.Case{Keys: s.keys, Closing: closing, Folders: []string{folder}}
+	found := recovery.Case{Keys: s.keys, Closing: closing, AllClear: allClear(s.Federation, s.Manifest.Top), Folders: []string{folder}}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err := found.Recover(ctx, s.network.Client(), s.Secrets[s.keys.Dealer()][0])

@@ -41,6 +41,8 @@ type Case struct {
 	Silent, Contradicting []int
 	// Extensions are the closing times that the holders and the parent have shown orders for.
 	Extensions []time.Time
+	// AllClear is the district's signed word that all its polls have closed, if the office has shown it.
+	AllClear []byte
 	// Folders are where the officials keep a record of what they have acted on. The caller sets them.
 	Folders []string
 
@@ -52,10 +54,11 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 	if _, err := (remote.AtOnce{Client: client}).Seal(ctx, office, referendum); err == nil {
 		return nil, ErrSealed
 	}
-	if isEmbargoed(ctx, client, office, referendum) {
-		return nil, errors.New("it cannot be recovered yet: it keeps its count back until all towns have closed, or the hard stop has come")
+	embargoed, allClear := askEmbargo(ctx, client, office, referendum)
+	if embargoed {
+		return nil, errors.New("it cannot be recovered yet: it keeps its count back until all polls of the district have closed")
 	}
-	c := &Case{batches: newKnownBatches()}
+	c := &Case{batches: newKnownBatches(), AllClear: allClear}
 	err := client.Read(ctx, office, func(r api.Reader) error { return c.readOffice(r, referendum) })
 	if errors.Is(err, api.ErrNotSealed) {
 		return nil, errors.New("it has not closed yet")
@@ -66,19 +69,24 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 	return c, ctx.Err()
 }
 
-// isEmbargoed goes by the first majority that answers alike.
-func isEmbargoed(ctx context.Context, client *remote.Client, office, referendum int) bool {
-	m, said := client.Manifest(), map[bool]int{}
+// askEmbargo goes by the first true all-clear, or else by what a majority says.
+func askEmbargo(ctx context.Context, client *remote.Client, office, referendum int) (embargoed bool, allClear []byte) {
+	m, holding := client.Manifest(), 0
 	for a := range fan.Once(ctx, len(m.Offices[office].Replicas), func(ctx context.Context, replica int) (api.Status, error) {
 		return client.Status(ctx, federation.ReplicaID{Office: office, Replica: replica})
 	}) {
 		r := a.Value.Referendum(m.Referenda[referendum].ID)
-		embargoed := r != nil && r.Embargoed
-		if said[embargoed]++; said[embargoed] == m.Offices[office].Majority() {
-			return embargoed
+		if r != nil && record.CheckAllClear(m, referendum, r.AllClear) == nil {
+			return false, r.AllClear
+		}
+		if r != nil && r.Embargoed {
+			holding++
+		}
+		if holding == m.Offices[office].Majority() {
+			return true, nil
 		}
 	}
-	return false
+	return false, nil
 }
 
 func (c *Case) readOffice(r api.Reader, referendum int) (err error) {
@@ -154,17 +162,31 @@ func (c *Case) readRecords(r api.Reader, office, referendum int) (otherClosing b
 
 // checkClosed goes by this machine's clock, since an office that wants its running count would say that it has closed.
 func (c *Case) checkClosed(m *federation.Manifest, referendum int) error {
-	closes := slices.MaxFunc(append([]time.Time{m.Referenda[referendum].Closes}, c.Extensions...), time.Time.Compare)
+	closes := slices.MaxFunc(append([]time.Time{m.Referenda[referendum].LastPoll()}, c.Extensions...), time.Time.Compare)
 	if time.Now().Before(closes) {
 		return fmt.Errorf("voting is open until %s, so nobody may stand in for the holders yet, and nothing was decrypted", closes.Local().Format(time.RFC3339))
 	}
 	return nil
 }
 
+// checkAllClear asks of the officials what a holder asks before it gives its share.
+func (c *Case) checkAllClear(m *federation.Manifest, referendum int) error {
+	ends := record.EmbargoEnds(m, referendum)
+	if record.CheckAllClear(m, referendum, c.AllClear) == nil || m.IsTest(referendum) || !time.Now().Before(ends) {
+		return nil
+	}
+	return fmt.Errorf("%s has not signed that all its polls have closed, so nothing was decrypted. Wait for the towns that are open, "+
+		"and record those that are lost as failed. From %s on no poll can be open, and this is not asked",
+		m.Offices[m.Referenda[referendum].District].ID, m.Local(ends).Format(time.RFC3339))
+}
+
 // Recover makes the holders' share of the case's closing, and hands it to the office
 // until that has sealed. The secrets never leave this machine.
 func (c *Case) Recover(ctx context.Context, client *remote.Client, backup federation.Secrets) (*record.SignedSeal, error) {
 	if err := c.checkClosed(client.Manifest(), c.Closing.Referendum); err != nil {
+		return nil, err
+	}
+	if err := c.checkAllClear(client.Manifest(), c.Closing.Referendum); err != nil {
 		return nil, err
 	}
 	share, err := record.Recover(c.Keys, c.Closing, backup)

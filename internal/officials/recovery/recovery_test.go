@@ -103,6 +103,32 @@ func TestNothingIsDecryptedDuringAnExtension(t *testing.T) {
 	}
 }
 
+func allClear(f *federationtest.Federation, office int) []byte {
+	return f.Majority(office, record.PurposeAllClear, record.AllClearBody(0)).Append(nil)
+}
+
+// The town's own hours are over, and it does not admit that another may be open.
+func TestNothingIsDecryptedWithoutTheDistrictsAllClear(t *testing.T) {
+	spec := federationtest.Flat(30, 30, 30, 30)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now().Add(-time.Minute)}}
+	f := federationtest.New(spec)
+	keys := recordtest.KeySet(f, 0)
+	for name, shown := range map[string][]byte{"none": nil, "the town's own": allClear(f, 0), "the district's": allClear(f, f.Manifest.Top)} {
+		n := publictest.Start(t, f)
+		n.Offices[0].Change(func() {
+			n.Offices[0].KeySet, n.Offices[0].Standing = keys, []api.ReferendumStatus{{ID: "rail", AllClear: shown}}
+			n.Offices[0].Referenda[0].Opening = &record.Opening{Warrant: *recordtest.Warrant(f, keys, record.Closing{Size: 21, Saved: 20, Sum: elgamal.EmptySum(4)})}
+		})
+		found := must.Get(recovery.Examine(t.Context(), n.Client(), 0, 0))
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := found.Recover(ctx, n.Client(), f.Secrets[keys.Dealer()][0])
+		if refused := strings.Contains(fmt.Sprint(err), "nothing was decrypted"); refused == (name == "the district's") {
+			t.Errorf("with %s all-clear: %v", name, err)
+		}
+	}
+}
+
 func TestASealIsAwaitedOnASlowLine(t *testing.T) {
 	spec := federationtest.Flat(30, 30, 30, 30)
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now().Add(-time.Minute)}}
@@ -120,6 +146,7 @@ func TestASealIsAwaitedOnASlowLine(t *testing.T) {
 		})
 	}
 	found := recovery.Case{Keys: keys, Closing: recordtest.Warrant(f, keys, record.Closing{Size: 21, Saved: 20, Sum: elgamal.EmptySum(4)}).Closing}
+	found.AllClear = allClear(f, f.Manifest.Top)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	if _, err := found.Recover(ctx, n.Client(), f.Secrets[keys.Dealer()][0]); err != nil {

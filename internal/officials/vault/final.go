@@ -35,8 +35,8 @@ func CheckFinal(ctx context.Context, archive audit.Source, office int, abandoned
 func checkTotals(ctx context.Context, archive audit.Source, office int, referenda, abandoned []int, now time.Time) (withdrawn string, _ error) {
 	m := archive.Manifest()
 	for _, referendum := range abandoned {
-		if ref := &m.Referenda[referendum]; now.Before(ref.Closes.Add(record.MaxExtension + m.Mixing.Overtime)) {
-			return "", fmt.Errorf("%s cannot be abandoned until seven days after its hard stop, since voting may be going on", ref.ID)
+		if ref := &m.Referenda[referendum]; now.Before(record.EmbargoEnds(m, referendum)) {
+			return "", fmt.Errorf("%s cannot be abandoned until seven days after the hard stop of its last poll, since voting may be going on", ref.ID)
 		}
 	}
 	needed := slices.DeleteFunc(referenda, func(referendum int) bool { return slices.Contains(abandoned, referendum) })

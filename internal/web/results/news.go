@@ -64,6 +64,9 @@ func (r *Result) news() *News {
 		news.Lines = append(news.Lines, say(either(r.Voting == Closed, "news.silent.closed", "news.silent")))
 	case o.Holders != nil:
 		news.Lines = append(news.Lines, say("news.holders"))
+	case r.Voting == Closed && r.at.Before(r.lastPaperClose()):
+	case r.Voting == Closed && o.Embargoed:
+		news.Lines = append(news.Lines, say("news.embargo"))
 	case r.Voting == Closed && len(r.WaitsFor) == 0:
 		news.Lines = append(news.Lines, say("news.unpublished"))
 	}
@@ -85,6 +88,10 @@ func (r *Result) timetable() *News {
 	if last.After(closes) {
 		willClose = append(willClose, say("time.extended", last))
 	}
+	paper := r.lastPaperClose()
+	if paper.After(last) {
+		willClose = append(willClose, say("time.paper", paper))
+	}
 	switch {
 	case r.Voting == NotOpen:
 		return r.newNews("news.notOpen", slices.Insert(willClose, 0, say("time.opens", r.Referendum.Opens))...)
@@ -94,6 +101,8 @@ func (r *Result) timetable() *News {
 		return r.newNews(either(o.Stopped || !r.m.TakesVoters(), "news.stopped", "news.open"), append(willClose, say("news.noCount", time.Time{}))...)
 	case r.at.Before(last):
 		return r.newNews("news.extended", say("time.due", closes), say(either(sure, "time.extended", "time.extended.atLeast"), last))
+	case r.at.Before(paper):
+		return r.newNews("news.paperOpen", say("time.paper", paper), say("news.noCount", time.Time{}))
 	}
 	news := r.newNews("news.closed", say("time.closed"+extended, closes))
 	if !sure && r.mayBeOpen() {
@@ -103,6 +112,15 @@ func (r *Result) timetable() *News {
 		news.Lines = append(news.Lines, say("time.overtime", stop))
 	}
 	return news
+}
+
+// lastPaperClose returns when the last paper poll closes that is known at or beneath the office. It is zero if the plan has none.
+func (r *Result) lastPaperClose() time.Time {
+	closes := []time.Time{r.question().PaperCloses, r.Office.PaperUntil}
+	for _, a := range r.WaitsFor {
+		closes = append(closes, a.PaperUntil)
+	}
+	return slices.MaxFunc(closes, time.Time.Compare)
 }
 
 // lastClose returns the latest closing time that is known at or beneath the office,

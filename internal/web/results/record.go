@@ -35,7 +35,9 @@ func (r *Reader) findExtensions(ctx context.Context, here key, seal *record.Sign
 	extensions, err := r.extensions.get(ctx, here)
 	a.ExtensionsUnknown = err != nil
 	for _, e := range extensions {
-		a.Extensions, a.ExtendedUntil = append(a.Extensions, Extension{e.Closes, e.Reason}), e.Closes
+		if !e.Paper {
+			a.Extensions, a.ExtendedUntil = append(a.Extensions, Extension{e.Closes, e.Reason}), e.Closes
+		}
 	}
 }
 

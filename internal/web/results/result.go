@@ -148,6 +148,10 @@ type Area struct {
 	ExtendedUntil time.Time `json:"extended_until,omitzero"`
 	// ExtendedBeneath is the latest closing time of the offices beneath it, if any was extended.
 	ExtendedBeneath time.Time `json:"extended_beneath_until,omitzero"`
+	// PaperUntil is when the last paper poll at or beneath it closes, if it has not sealed and that is after its online close.
+	PaperUntil time.Time `json:"paper_until,omitzero"`
+	// Embargoed says that it keeps its count back until all polls of the district have closed.
+	Embargoed bool `json:"embargoed,omitempty"`
 	// Holders are those that a closed municipal office says it waits for, if any.
 	Holders []Holder `json:"waits_for_holders,omitempty"`
 	// Stopped says that a municipal office should be taking votes, and cannot.

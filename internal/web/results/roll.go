@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"referendum/api"
-	"referendum/federation"
 	"referendum/record"
 )
 
@@ -22,12 +21,10 @@ type Late struct {
 	Known bool
 }
 
-func takesLateOrders(q *federation.Referendum) bool { return q.PaperCloses.After(q.Closes) }
-
 // findRoll adds the changes to a sealed result, and to each area that its seal counts.
 func (r *Reader) findRoll(result *Result, towns []int) {
 	roll, late, unasked := &Roll{}, map[string]record.RollChanges{}, map[string]bool{}
-	if !takesLateOrders(result.question()) {
+	if !record.MayHaveLateOrders(r.m, result.referendum) {
 		towns = nil
 	}
 	for i, said := range r.notices.late(result.referendum, towns) {

@@ -21,7 +21,7 @@ type holdup struct {
 	ended  bool // it has children, and says that all have sealed or failed
 }
 
-// waitsFor follows the empty slots of an office down to the offices that are the cause, and lists the largest first.
+// waitsFor follows the empty slots of an office down to the offices that are the cause, and lists the silent and then the largest first.
 // An empty slot does not say whether its office has sealed, so each is asked.
 func (r *Reader) waitsFor(ctx context.Context, here key, failure *Area) []Area {
 	found, _ := r.holdups(ctx, here)
@@ -46,7 +46,9 @@ func (r *Reader) waitsFor(ctx context.Context, here key, failure *Area) []Area {
 		})
 	}
 	_ = group.Wait() // each error is in its area
-	return waits
+	// One that does not answer holds the others' counts back, so it must be among the few that are named.
+	silent := slices.DeleteFunc(slices.Clone(waits), func(a Area) bool { return a.Cause != NoReply })
+	return append(silent, slices.DeleteFunc(waits, func(a Area) bool { return a.Cause == NoReply })...)
 }
 
 // holdups is empty for an office that waits for nobody, or does not say.
@@ -98,8 +100,12 @@ func (r *Reader) findDelays(ctx context.Context, referendum int, result *Result)
 }
 
 func (r *Reader) noteStanding(a *Area, o *monitor.Office, referendum int, result *Result) {
+	said := o.Says(result.Referendum.ID)
+	if said != nil {
+		a.PaperUntil, a.Embargoed = said.PaperCloses, said.Embargoed
+	}
 	if !a.municipal {
-		if said := o.Says(result.Referendum.ID); said != nil {
+		if said != nil {
 			a.ExtendedUntil = result.Referendum.later(a.ExtendedUntil, said.Closes)
 			for _, closes := range said.Extended {
 				a.ExtendedBeneath = result.Referendum.later(a.ExtendedBeneath, closes)
@@ -112,7 +118,7 @@ func (r *Reader) noteStanding(a *Area, o *monitor.Office, referendum int, result
 	a.hoursKnown = a.hoursKnown || hours.Heard || hours.Closed
 	// An office that says "not sealed" has answered, so a glance that heard nobody shows only a slow line.
 	a.Stopped = o.Stopped() && o.Heard() && a.State == NotSealed && result.at.Before(hours.Closes)
-	if said := o.Says(result.Referendum.ID); said != nil {
+	if said != nil {
 		a.withdrawn = said.Withdrawn
 		for _, holder := range r.m.Holders(o.Index) {
 			if listed := &r.m.Offices[holder]; slices.Contains(said.Holders, listed.ID) {

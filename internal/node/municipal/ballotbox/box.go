@@ -111,6 +111,7 @@ type Event struct {
 	Runs     []shuffle.RunID // have ended
 	Closed   *record.Box     // its referendum has closed
 	Complete *record.Box     // is closed and has every saved ballot, so it can be sealed
+	Lapsed   []*record.Box   // are complete too: they have no ballot, and their paper polls have closed
 	Order    *record.Order   // has been carried out
 
 	Lodged bool             // the entry was one of lodgements
@@ -203,7 +204,7 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 	case kindOrder, kindWithdrawal:
 		event = b.applyOrder(r)
 	case kindLapse:
-		b.amendments.lapsed, event = readLapse(r), Event{}
+		event = b.applyLapse(r)
 	default:
 		return Event{}
 	}

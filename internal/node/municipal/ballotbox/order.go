@@ -121,7 +121,7 @@ func (b *Box) lanesFor(order *record.Order) (federation.Lanes, error) {
 	case order.Withdraw != nil:
 		return b.own().Lanes() &^ b.closed, nil
 	case order.Extend != nil:
-		return b.allowing(order, b.own().LanesOf(order.Extend.Referendum))
+		return b.lanesToExtend(order)
 	case b.issuesAgain(order):
 		return 0, refuse("that letter of the reserve has been issued already")
 	case order.Admit != nil && b.amendments.arrived[order.Admit.Formerly()]:
@@ -136,6 +136,15 @@ func (b *Box) lanesFor(order *record.Order) (federation.Lanes, error) {
 		return b.allowing(order, b.PaperOpen()&order.Register.Lanes)
 	}
 	return b.allowing(order, b.takingOrders())
+}
+
+// lanesToExtend refuses a lane whose last poll has closed, since counts may be out on the strength of that.
+func (b *Box) lanesToExtend(order *record.Order) (federation.Lanes, error) {
+	lane := b.own().LanesOf(order.Extend.Referendum)
+	if lane&b.Over() != 0 {
+		return 0, refuse("the office has closed this referendum, online and on paper")
+	}
+	return b.allowing(order, lane)
 }
 
 // issuesAgain looks beyond each lane, since a letter that is good in only some is still one resident's.
@@ -279,7 +288,7 @@ func (b *Box) placeOf(credential sig.PublicKey) int {
 	return voter
 }
 
-// enforce makes an order stand in a lane. A closed lane's box never changes, and what it holds can never be saved.
+// enforce makes an order stand in a lane. A closed lane's sealed log never changes, but a lodgement that is held there still yields.
 func (b *Box) enforce(order *record.Order, lane int) {
 	l := &b.amendments.lanes[lane]
 	ended := l.Apply(order)
@@ -292,7 +301,6 @@ func (b *Box) enforce(order *record.Order, lane int) {
 	switch {
 	case b.closed.Has(lane):
 		l.late = append(l.late, order)
-		return
 	case order.Register != nil:
 		b.lanes[lane].Registration(order, len(ended))
 	default:

@@ -12,7 +12,7 @@ import (
 // A paper ballot is for just the lanes whose paper polls have not closed. The log has no clock, and a
 // refusal must be final although a copy of the order may be on its way into the log. So a replica's clock
 // never refuses an order as late. The leader logs a lapse, and behind that every replica refuses it alike.
-// It does so only when somebody asks, so an idle office logs none.
+// Where the paper polls outlast the online ones, the lapse is also what closes the town's last poll, for good.
 
 // paperDoubt is how long before a closing time another replica may take it to have come.
 const paperDoubt = 5 * time.Second
@@ -58,7 +58,7 @@ func (b *Box) LapseEntry(now time.Time) []byte {
 func (b *Box) catchUpPaper(extended federation.Lanes) {
 	for _, paper := range b.amendments.leftOut {
 		voter := b.placeOf(paper.Cancel.Credential)
-		owed := extended & b.EntitledIn(voter) &^ b.Spent(voter)
+		owed := extended & b.lanesWhere(voter, (*record.Amendments).Entitled) &^ b.Spent(voter)
 		for lane := range owed.All() {
 			b.enforce(paper, lane)
 		}
@@ -67,12 +67,10 @@ func (b *Box) catchUpPaper(extended federation.Lanes) {
 }
 
 // PaperCloses returns when a lane's paper polls close. They close no earlier than the online ones.
-func (b *Box) PaperCloses(lane int) time.Time {
-	if b.amendments.lanes[lane].TakesLateOrders() {
-		return b.manifest.Referenda[b.own().Referenda[lane]].PaperCloses
-	}
-	return b.Closes(lane)
-}
+func (b *Box) PaperCloses(lane int) time.Time { return b.amendments.lanes[lane].LastPoll() }
+
+// Over returns the lanes whose last poll, online or paper, has closed. No order stands in them any more, so none opens again.
+func (b *Box) Over() federation.Lanes { return b.closed &^ b.PaperOpen() }
 
 // PaperOpen returns the lanes whose paper polls are open, as far as the log knows.
 func (b *Box) PaperOpen() federation.Lanes { return b.paperOpenAt(b.amendments.lapsed) }
@@ -97,6 +95,38 @@ func (b *Box) lastClosingBy(now time.Time) (last time.Time) {
 }
 
 func readLapse(r *wire.Reader) time.Time { return time.UnixMilli(int64(r.U64())) }
+
+func (b *Box) applyLapse(r *wire.Reader) (event Event) {
+	waiting := b.waitingForPaper()
+	b.amendments.lapsed = readLapse(r)
+	for lane := range (waiting &^ b.waitingForPaper()).All() {
+		b.lanes[lane].Void(b.voided(lane))
+		event.Lapsed = append(event.Lapsed, b.complete(lane))
+	}
+	return event
+}
+
+// voided counts the voters whom a lane lists as not served, and who have since voted on paper or been cancelled.
+func (b *Box) voided(lane int) (voters uint64) {
+	for voter, listed := range b.listed {
+		if listed.Has(lane) && !b.amendments.lanes[lane].Entitled(voter) {
+			voters++
+		}
+	}
+	return voters
+}
+
+// waitingForPaper returns the closed lanes without a ballot that cannot be sealed yet. A seal tells the
+// parent that all of a town's polls have closed, and any other lane's needs the all-clear for its count.
+// Under an earlier manifest such a lane has always been sealed at once, and its paper polls cannot be extended.
+func (b *Box) waitingForPaper() (lanes federation.Lanes) {
+	for lane := range (b.closed & b.PaperOpen()).All() {
+		if b.manifest.Version >= federation.LineageVersion && b.Tokens(lane) == 0 {
+			lanes |= federation.Lane(lane)
+		}
+	}
+	return lanes
+}
 
 // judgeLapse needs no clock, since no follower stores the entry early. The entry is its own effect.
 func (b *Box) judgeLapse(entry []byte) []byte {

@@ -101,7 +101,7 @@ func (b *Box) markMixed(lane int) Event {
 // complete returns a lane's box if it is closed and has every saved ballot, or else nil.
 // No later entry changes such a box.
 func (b *Box) complete(lane int) *record.Box {
-	if !b.closed.Has(lane) || len(b.pools[lane].cuts) > 0 {
+	if !b.closed.Has(lane) || len(b.pools[lane].cuts) > 0 || b.waitingForPaper().Has(lane) {
 		return nil
 	}
 	if end := b.ends[lane]; record.Encrypted(b.manifest) {
