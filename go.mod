@@ -2,6 +2,12 @@ module referendum
 
 go 1.26.0
 
+// CI writes there while other steps look for packages.
+ignore (
+	./dist
+	./verifier/node_modules
+)
+
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/alecthomas/kong v1.17.0

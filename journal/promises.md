@@ -1044,6 +1044,7 @@ A test stands here if its demand changed. Each replacement is checked by a model
 
 | Test | Replacement | Why | Checked by |
 | --- | --- | --- | --- |
+| `suite.TestSharedHasTheMachineToItself` | `suite.TestEachKindSharesItsCoresAsItMay` | `checks/shared` and `checks/shared-standstill` keep six cores to themselves, but other heavy scenarios now run on the rest of the machine, which is harder | not yet |
 | `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` | The same test, against the layouts of 0.10.0 in place of 0.9.0's | 0.10.0 is now the last release. The stored votes of all releases are still opened by other tests | not yet |
 | `TestWalletsOfEveryVersionOpenWhole` | The same test, with a writer of its own for versions 6 to 8 | It made a wallet of version 6 by relabelling the present one, whose tokens now have one more field. It now covers versions 7 and 8 too | not yet |
 | `clerk.TestNoSecondCardBeginsAReusedTray`, `clerk.TestADeskThatTookATrayOverDisownsNoneOfItsCards` | `clerk.TestOnlyACardInDoubtIsSentUnderItsOldPile`, `clerk.TestAListGrowsOnlyWithAllItsCards` | The notes of named trays are gone. The first test's demand is now made on real replicas, by the next row's | not yet |

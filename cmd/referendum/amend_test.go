@@ -14,6 +14,7 @@ import (
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/long"
 	"referendum/internal/officials/setup"
 	"referendum/sig"
 	"referendum/voter"
@@ -58,9 +59,7 @@ func (a amending) voteLate(turn int, flags string) {
 
 // Every key of NORTH is replaced in mid-vote, and so are two of its parent's.
 func TestAmendmentsGuide(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for a referendum to close")
-	}
+	long.Only(t)
 	a := startAmending(t, untilLastCall+lastCall)
 	a.run("referendum init north/new --replace --secrets north/keys/replica-0.secrets " + ownRoll + " --fingerprint '" + a.fingerprint + "'")
 	a.amend("north/new", "north9")

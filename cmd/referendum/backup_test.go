@@ -13,15 +13,14 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
+	"referendum/internal/lab/long"
 	"referendum/voter"
 )
 
 // TestBackupGuide follows docs/guides/backup.md on real processes. NORTH loses its machines, its keys, its roll
 // and one official's key in mid-vote, and every receipt is still in the total.
 func TestBackupGuide(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for a referendum to close")
-	}
+	long.Only(t)
 	k := startKeeping(t, untilLastCall+lastCall)
 	k.castBallots()
 	k.burnNorth()

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/internal/lab/cores"
+	"referendum/internal/lab/long"
 	"referendum/sig"
 )
 
@@ -20,9 +21,7 @@ const extendedBy = 15 * time.Second
 
 // TestElectionDay gives each order of docs/guides/election-day.md to running offices.
 func TestElectionDay(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for a referendum to close")
-	}
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	v, day := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}, readGuide(t, "election-day.md")

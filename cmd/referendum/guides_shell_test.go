@@ -9,9 +9,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/gofrs/flock"
+
+	"referendum/internal/base/must"
 )
 
 // A guide is the fenced blocks of one page of the manual.
@@ -89,10 +94,24 @@ var (
 	serverCommand      = regexp.MustCompile(`^referendum serve `)
 )
 
+// buildProgram returns a directory that holds the program, which takes seconds to link. It lies beside the test
+// binary, so the go command removes it, and the processes of marked tests find the program built already.
+var buildProgram = sync.OnceValues(func() (string, error) {
+	bin := must.Get(os.Executable()) + ".bin"
+	must.Do(os.MkdirAll(bin, 0o750))
+	lock := flock.New(bin, flock.SetFlag(os.O_RDONLY))
+	must.Do(lock.Lock())
+	defer lock.Close()
+	if out, err := exec.CommandContext(context.Background(), "go", "build", "-buildvcs=false", "-o", bin, ".").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w\n%s", err, out)
+	}
+	return bin, nil
+})
+
 func newShell(t *testing.T) *shell {
-	bin := t.TempDir()
-	if out, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", bin, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	bin, err := buildProgram()
+	if err != nil {
+		t.Fatal(err)
 	}
 	s := &shell{t: t, dir: t.TempDir(), addresses: map[string]string{}, servers: map[string]*exec.Cmd{}}
 	s.env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "HOME="+s.dir, "XDG_CONFIG_HOME="+s.dir)

@@ -19,6 +19,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
+	"referendum/internal/lab/long"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 	"referendum/sig"
@@ -55,9 +56,7 @@ type vote struct {
 // TestGuides holds a vote with the commands that the main guides give. On the
 // way one replica dies and is replaced, and one office is lost for good.
 func TestGuides(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for a referendum to close")
-	}
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	v := &vote{

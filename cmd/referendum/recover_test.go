@@ -16,6 +16,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
+	"referendum/internal/lab/long"
 	"referendum/internal/officials/setup"
 	"referendum/internal/officials/vault"
 	"referendum/record"
@@ -58,9 +59,7 @@ func TestAVoterIsToldThatItsBallotIsInALogThatWaitsForItsCount(t *testing.T) {
 
 // loseHolders holds a vote at NORTH, loses every machine of all its holders, and waits for the close.
 func loseHolders(t *testing.T) *vote {
-	if testing.Short() {
-		t.Skip("waits for a referendum to close")
-	}
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	const voters, votingTime = 24, 15 * time.Second

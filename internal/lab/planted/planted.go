@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"referendum/internal/lab/long"
 )
 
 var wanted = flag.Bool("planted", false, "check that the tests catch planted bugs")
@@ -59,6 +61,7 @@ func Build(t *testing.T, patches ...Patch) (binary string) {
 func FirstLineWith(t *testing.T, text, program string, args ...string) (line string, found bool) {
 	ctx, stop := context.WithCancel(t.Context())
 	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Env = append(os.Environ(), long.Variable+"=1") // a bug may show only under a late seed
 	out, err := cmd.StdoutPipe()
 	if err == nil {
 		err = cmd.Start()

@@ -23,6 +23,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
+	"referendum/internal/lab/long"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/report"
@@ -33,10 +34,7 @@ import (
 	"referendum/wire"
 )
 
-var (
-	molise = flag.Bool("molise", false, "replay Molise's referendum, which takes over 20 cores")
-	long   = flag.Bool("long", false, "also rehearse every fault, and several machines, which takes 100 s")
-)
+var molise = flag.Bool("molise", false, "replay Molise's referendum, which takes over 20 cores")
 
 const (
 	scenariosDir = "../../../scenarios"
@@ -138,12 +136,6 @@ func expectNoReplicaLeft(t *testing.T, m *federation.Manifest) {
 	}
 }
 
-func skipUnlessLong(t *testing.T) {
-	if !*long {
-		t.Skip(".ci/run asks for it with -long")
-	}
-}
-
 func TestTown(t *testing.T) {
 	o := optionsFor(t, "")
 	o.Watch = true
@@ -219,7 +211,7 @@ func expectHistoryStandsAlone(t *testing.T, dir string, m *federation.Manifest, 
 }
 
 func TestEveryFaultAndHostileVoterWithFiveReplicas(t *testing.T) {
-	skipUnlessLong(t)
+	long.Only(t)
 	o := optionsFor(t, filepath.Join(scenariosDir, "gauntlet.json"))
 	r := rehearse(t, o)
 	dealt := map[string]bool{}
@@ -251,7 +243,7 @@ func TestEveryFaultAndHostileVoterWithFiveReplicas(t *testing.T) {
 // Machine 1 runs only servers, and is stopped and started again. The largest
 // office's voters run on both of the last two.
 func TestSeveralMachines(t *testing.T) {
-	skipUnlessLong(t)
+	long.Only(t)
 	base, local := optionsFor(t, filepath.Join("testdata", "cluster.json")), plan.Local()
 	var list strings.Builder
 	for i, role := range []string{"servers", "servers", "servers", "voters", "voters"} {

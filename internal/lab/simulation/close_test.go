@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/known"
+	"referendum/internal/lab/long"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
@@ -86,7 +87,7 @@ func atEachPoint(s *simulation.Simulation, last *simulation.Voter, m *world.Mach
 }
 
 // An odd stride meets both lengths of a fault.
-var stride = flag.Int("stride", 7, "strike at one in so many points of the close; 1 is all")
+var stride = flag.Int("stride", long.Pick(49, 7), "strike at one in so many points of the close; 1 is all")
 
 func TestLeaderFailsAtEachPointOfTheClose(t *testing.T) {
 	t.Parallel()

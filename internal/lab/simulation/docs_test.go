@@ -17,6 +17,9 @@ func TestPromisesNameOnlyTestsThatExist(t *testing.T) {
 	module, exists := os.DirFS("../../.."), map[string]bool{}
 	declared := regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 	must.Do(fs.WalkDir(module, ".", func(name string, _ fs.DirEntry, err error) error {
+		if name == "dist" || name == ".git" { // whose files come and go
+			return fs.SkipDir
+		}
 		if strings.HasSuffix(name, "_test.go") {
 			for _, test := range declared.FindAllSubmatch(must.Get(fs.ReadFile(module, name)), -1) {
 				exists[path.Base(path.Dir(name))+"."+string(test[1])] = true

@@ -10,6 +10,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/cheat"
+	"referendum/internal/lab/long"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
@@ -19,7 +20,7 @@ import (
 )
 
 var (
-	seeds  = world.Seeds{From: 1, To: 40}
+	seeds  = world.Seeds{From: 1, To: long.Pick[uint64](4, 40)}
 	trace  = flag.Bool("trace", false, "print the faults and logs of each simulation")
 	follow = flag.Int("follow", -1, "with -trace, print the progress of this voter")
 )

@@ -77,14 +77,6 @@ func TestAnOverloadedOfficeMustServeHalfOnAnyProcessor(t *testing.T) {
 	}
 }
 
-func TestSharedHasTheMachineToItself(t *testing.T) {
-	for _, trial := range must.Get(named(must.Get(readTable(scenarios+"/expected.csv")), []string{"checks/shared", "checks/shared-standstill"})) {
-		if trial.cores != 6 || trial.width(32) != 32 {
-			t.Errorf("%s runs on %d cores, and keeps others off %d of 32", trial.name, trial.cores, trial.width(32))
-		}
-	}
-}
-
 func TestABadShareIsRefused(t *testing.T) {
 	for _, text := range []string{"", "1", "0/3", "4/3", "1/3x"} {
 		if new(share).UnmarshalText([]byte(text)) == nil {

@@ -9,6 +9,7 @@ import (
 
 	"referendum/elgamal"
 	"referendum/federation"
+	"referendum/internal/lab/long"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
@@ -16,7 +17,7 @@ import (
 	"referendum/record"
 )
 
-var storms = world.Seeds{From: 1, To: 40}
+var storms = world.Seeds{From: 1, To: long.Pick[uint64](8, 40)}
 
 func init() {
 	flag.Var(&storms, "storms", "the storms in which to subtract batches, as FIRST-LAST or one number")

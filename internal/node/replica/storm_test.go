@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"referendum/internal/lab/known"
+	"referendum/internal/lab/long"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/replica"
@@ -17,7 +18,7 @@ import (
 )
 
 var (
-	defaultSeeds = world.Seeds{From: 1, To: 300}
+	defaultSeeds = world.Seeds{From: 1, To: long.Pick[uint64](60, 300)}
 	seeds        = defaultSeeds
 	trace        = flag.Bool("trace", false, "print the faults and logs of each storm")
 )
@@ -33,8 +34,8 @@ func TestStorm(t *testing.T) {
 // TestStorm bounds that wait by its cause.
 func TestNoDefaultStormWaitsForASecondWitnessOffice(t *testing.T) {
 	known.Bug(t, "restart-waits-for-witness-office", "(?s)a leader, with a minority of every office dead.*keepers answer")
-	for seed := defaultSeeds.From; seed <= defaultSeeds.To; seed++ {
-		storm(t, seed, false)
+	for seed := range uint64(300) {
+		storm(t, 1+seed, false)
 	}
 }
 

@@ -2,6 +2,7 @@
 package nginxtest
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -46,8 +47,8 @@ func Cache(t testing.TB, origin string) string {
 }
 
 func deployed(name string) string {
-	_, source, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(source), "..", "..", "..", "deploy", "nginx", name)
+	module := must.Get(exec.CommandContext(context.Background(), "go", "env", "GOMOD").Output()) // -trimpath hides this file's place
+	return filepath.Join(filepath.Dir(string(module)), "deploy", "nginx", name)
 }
 
 // start hands nginx a socket that is listening already, so no request comes too early and no port is guessed. It returns the address.

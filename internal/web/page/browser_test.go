@@ -28,19 +28,19 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/internal/web/browsertest"
 )
 
 var (
 	committed  = flag.Bool("committed", false, "test the client in generated/, not one built from source")
-	long       = flag.Bool("long", false, "run every shard, with every interruption, obstacle and mishap and not one in three")
 	benchParts = flag.Bool("parts", false, "time the page in parts, not the default one")
 )
 
-// sample returns the cases to try.
+// sample returns the cases to try: one in three, or all in the long tests.
 func sample[T any](cases []T) (some []T) {
 	for i, c := range cases {
-		if *long || i%3 == 0 {
+		if long.Wanted() || i%3 == 0 {
 			some = append(some, c)
 		}
 	}
@@ -107,10 +107,8 @@ type shard struct {
 	test  func(*polling, *testing.T)
 }
 
-// coresEach is what a shard's browser, replicas and neighbours need so as not to wait for each other.
-const coresEach = 2
-
-var shardsRunning = make(chan struct{}, max(1, (runtime.NumCPU()+1)/coresEach))
+// A shard's browser, replicas and neighbours use about half a core, and more in bursts. So four cores hold three shards.
+var shardsRunning = make(chan struct{}, max(1, runtime.NumCPU()*3/4))
 
 // runShards runs as many shards side by side as the machine has room for.
 func runShards(t *testing.T, shards []shard) {
@@ -139,7 +137,7 @@ func TestBrowser(t *testing.T) {
 		{"a withdrawn vote", village, (*polling).withdrawTheVote},
 		{"a test letter", livetest.StartTest, (*polling).tryATestLetter},
 	}
-	if *long {
+	if long.Wanted() {
 		shards = append(shards,
 			shard{"a withdrawn vote that was saved", village, (*polling).withdrawASavedVote},
 			shard{"a village moves", village, (*polling).followAmendments},

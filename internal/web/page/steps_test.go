@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/internal/lab/long"
 	"referendum/protocol"
 )
 
@@ -60,9 +61,7 @@ func (s stumble) script() string {
 
 // TestAStumbleAtEachStep has a voter cast "yes" in a tab that stumbles, and then "no" in another.
 func TestAStumbleAtEachStep(t *testing.T) {
-	if !*long {
-		t.Skip("it takes over a minute; give -long")
-	}
+	long.Only(t)
 	var shards []shard
 	for some := range slices.Chunk(stumbles(), 10) {
 		each := func(s *polling, t *testing.T) {

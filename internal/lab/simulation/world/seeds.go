@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"referendum/internal/lab/long"
 )
 
 // Seeds is a range of seeds, both ends included. It is a flag.Value.
@@ -30,6 +32,7 @@ func (s *Seeds) Set(text string) (err error) {
 
 // Each runs a parallel subtest for each seed, named after it.
 func (s *Seeds) Each(t *testing.T, test func(t *testing.T, seed uint64)) {
+	long.Wanted() // The default ranges depend on it, and go test's cache sees only what is read during a test.
 	// A parallel subtest keeps its goroutine while it waits, so a long range
 	// goes in blocks.
 	const block = 1000
