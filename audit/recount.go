@@ -89,7 +89,7 @@ func (c *recount) finish() error {
 	if (c.changes.Withdrawn != "" && c.seal.Electorate > 0) != (c.seal.Withdrawn > 0) { // which is a number of voters
 		return invalid("the seal and the log differ on whether the vote was withdrawn")
 	}
-	c.tally.Dropped = c.seal.Dropped // see checkDropped
+	c.tally.Dropped, c.tally.Voided = c.seal.Dropped, c.seal.Voided // see checkDropped
 	if got, want := c.tally, c.seal.Tally; !got.Equal(want) {
 		return invalid("the seal says %d tokens, the counts %v, %d without an answer and %d not served, but the log holds %d, %v, %d and %d",
 			want.Tokens, want.Counts, want.NoAnswer, want.NotServed, got.Tokens, got.Counts, got.NoAnswer, got.NotServed)

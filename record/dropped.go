@@ -9,7 +9,7 @@ import (
 // A ballot is counted only if it can be hidden among a floor of others. A box that closes before it has
 // that many saves no ballot at all, and lists everybody who had cast one as not served. Those ballots are dropped.
 
-const droppedKey = "dropped"
+const droppedKey, voidedKey = "dropped", "voided"
 
 // countsDropped reports whether a vote's seals give the number of dropped ballots.
 func countsDropped(m *federation.Manifest) bool { return m.Version >= federation.LineageVersion }
@@ -22,11 +22,11 @@ func (t Tally) belowFloor() uint64 {
 	return t.NotServed
 }
 
-// CountDropped fills in Dropped at a municipal office whose other counts are final. A listed voter who was
+// CountDropped fills in Dropped and Voided at a municipal office whose other counts are final. A listed voter who was
 // registered for paper after the online close has voided her dropped ballot, and voided is the number of those.
 func (t *Tally) CountDropped(m *federation.Manifest, voided uint64) {
 	if countsDropped(m) {
-		t.Dropped = less(t.belowFloor(), voided)
+		t.Dropped, t.Voided = less(t.belowFloor(), voided), min(t.belowFloor(), voided)
 	}
 }
 
@@ -75,17 +75,21 @@ func (s *Seal) droppedBeneath(m *federation.Manifest, office int) (ballots uint6
 	return ballots, exact
 }
 
-// appendDropped appends that count between two separators, unless it is zero.
+// appendDropped appends that count and that of the voided ballots, each between two separators, unless it is zero.
 func (t Tally) appendDropped(text []byte, before, after string) []byte {
-	if t.Dropped == 0 {
-		return text
+	if t.Dropped > 0 {
+		text = fmt.Appendf(text, "%s%s %d%s", before, droppedKey, t.Dropped, after)
 	}
-	return fmt.Appendf(text, "%s%s %d%s", before, droppedKey, t.Dropped, after)
+	if t.Voided > 0 {
+		text = fmt.Appendf(text, "%s%s %d%s", before, voidedKey, t.Voided, after)
+	}
+	return text
 }
 
-func (p *textParser) dropped() uint64 {
-	if !countsDropped(p.m) || !p.has(droppedKey) {
+// belowFloor reads one of those two counts.
+func (p *textParser) belowFloor(key string) uint64 {
+	if !countsDropped(p.m) || !p.has(key) {
 		return 0
 	}
-	return p.key(droppedKey).number()
+	return p.key(key).number()
 }

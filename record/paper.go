@@ -164,7 +164,7 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 	polls := HasPaperPolls(m, s.Referendum)
 	t.Awaited = c.awaited(m, s, office)
 	awaitedAbsent := min(t.Awaited, unsettled+t.Online.Roll.Added()) // the others came after the seal
-	notServed := t.Online.NotServed + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
+	notServed := less(t.Online.NotServed, t.Online.Voided) + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
 	t.NotServed, t.Missing = min(notServed, less(absent, awaitedAbsent)), less(t.Missing, failed.Received)
 	if c.certificate == nil || c.certificate.Version >= CertificateVersion { // an earlier one stands as it was made
 		mostDropped, _ := s.DroppedAt(m, office)

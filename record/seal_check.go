@@ -16,8 +16,8 @@ func (s *Seal) check(m *federation.Manifest) error {
 	if s.Closing != [32]byte{} && (m.Version < federation.KeysVersion || !office.Municipal() || s.Saved() == 0) {
 		return inconsistent("a closing, where there is no encrypted ballot")
 	}
-	if office.Municipal() && s.Dropped > s.belowFloor() {
-		return inconsistent("%d ballots dropped, where at most %d missed the floor", s.Dropped, s.belowFloor())
+	if office.Municipal() && max(s.Dropped, s.Voided) > s.belowFloor() {
+		return inconsistent("%d ballots dropped or voided, where at most %d missed the floor", max(s.Dropped, s.Voided), s.belowFloor())
 	}
 	if office.Municipal() && s.Roll.Added() > office.Reserve {
 		return inconsistent("%d residents added from a reserve of %d", s.Roll.Added(), office.Reserve)

@@ -147,7 +147,7 @@ func readSeal(p *textParser) *Seal {
 	if p.m.HasPools() {
 		s.Lodged, s.Spoilt = p.key("lodged").number(), p.key("spoilt").number()
 	}
-	s.Dropped, s.Roll = p.dropped(), p.rollChanges()
+	s.Dropped, s.Voided, s.Roll = p.belowFloor(droppedKey), p.belowFloor(voidedKey), p.rollChanges()
 	p.cutShort(&s.Tally)
 	for p.more() {
 		switch p.word() {
@@ -183,7 +183,7 @@ func readSealedSlot(p *textParser, options int) Slot {
 	if p.m.HasPools() {
 		slot.Lodged, slot.Spoilt = p.number(), p.number()
 	}
-	slot.Dropped, slot.Roll = p.dropped(), p.rollChanges()
+	slot.Dropped, slot.Voided, slot.Roll = p.belowFloor(droppedKey), p.belowFloor(voidedKey), p.rollChanges()
 	p.cutShort(&slot.Tally)
 	return slot
 }

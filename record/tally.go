@@ -18,6 +18,8 @@ type Tally struct {
 	// Dropped is the part of NotServed that cast a ballot in a box which never reached the floor, and
 	// did not vote on paper afterwards. Seals before version 5 lack it; see [Seal.DroppedAt].
 	Dropped uint64
+	// Voided is the part of NotServed whose ballot was held in such a box, and gave way to a paper ballot or a cancellation after the close.
+	Voided uint64
 	// Paper counts the residents whose credential was cancelled for a vote on paper.
 	// No total has their ballots.
 	Paper uint64
@@ -77,7 +79,7 @@ func (t Tally) Joint() uint64 { return t.Saved() - t.Lodged }
 func (t Tally) Equal(u Tally) bool {
 	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && t.Paper == u.Paper &&
 		t.Uncounted == u.Uncounted && t.CutShort == u.CutShort && t.Weighed == u.Weighed && t.NonVoters == u.NonVoters &&
-		t.Dropped == u.Dropped && t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && t.Roll == u.Roll && slices.Equal(t.Counts, u.Counts)
+		t.Dropped == u.Dropped && t.Voided == u.Voided && t.Lodged == u.Lodged && t.Spoilt == u.Spoilt && t.Roll == u.Roll && slices.Equal(t.Counts, u.Counts)
 }
 
 // Add adds a tally of the same referendum. After an error, t is of no use.
@@ -92,6 +94,7 @@ func (t *Tally) Add(u Tally) error {
 	add(&t.NoAnswer, u.NoAnswer)
 	add(&t.NotServed, u.NotServed)
 	add(&t.Dropped, u.Dropped)
+	add(&t.Voided, u.Voided)
 	add(&t.Paper, u.Paper)
 	add(&t.Uncounted, u.Uncounted)
 	add(&t.CutShort, u.CutShort)
@@ -119,8 +122,8 @@ func (t Tally) check(electorate uint64) error {
 	if t.NotServed > voters-t.Tokens {
 		return inconsistent("%d voters not served, where %d have no token", t.NotServed, voters-t.Tokens)
 	}
-	if t.Dropped > t.NotServed {
-		return inconsistent("%d ballots dropped, where %d voters were not served", t.Dropped, t.NotServed)
+	if t.Dropped > t.NotServed || t.Voided > t.NotServed-t.Dropped {
+		return inconsistent("%d ballots dropped and %d voided, where %d voters were not served", t.Dropped, t.Voided, t.NotServed)
 	}
 	if t.Paper > voters-t.Tokens-t.NotServed {
 		return inconsistent("%d voters on paper, where %d are left", t.Paper, voters-t.Tokens-t.NotServed)

@@ -360,7 +360,7 @@ class Walk {
     const { total, orders, runs, absent, voters, listed } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
     const { changes } = orders;
     // No entry shows that voters were uncounted, or that a wait was cut short.
-    must(sameTotal({ ...total, dropped: seal.dropped, uncounted: seal.uncounted, cutShort: seal.cutShort, weighed: seal.weighed, nonVoters: seal.nonVoters }, seal), "the seal's total is not that of the entries");
+    must(sameTotal({ ...total, dropped: seal.dropped, voided: seal.voided, uncounted: seal.uncounted, cutShort: seal.cutShort, weighed: seal.weighed, nonVoters: seal.nonVoters }, seal), "the seal's total is not that of the entries");
     this.checkCuts(part, pool.ids);
     this.checkSigned(part, seal, runs);
     checkMarks(seal, orders, Boolean(changes.withdrawn));

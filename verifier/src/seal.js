@@ -13,7 +13,7 @@ import { hex } from "./wire.js";
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
-/** @typedef {Record<"tokens" | "noAnswer" | "notServed" | "dropped" | "paper" | "uncounted" | "lodged" | "spoilt" | "cutShort" | "weighed" | "nonVoters", number> & {counts: number[], roll: import("./orders.js").RollChanges}} Total */
+/** @typedef {Record<"tokens" | "noAnswer" | "notServed" | "dropped" | "voided" | "paper" | "uncounted" | "lodged" | "spoilt" | "cutShort" | "weighed" | "nonVoters", number> & {counts: number[], roll: import("./orders.js").RollChanges}} Total */
 /** @typedef {{child: Office, line: string, hash: string, total?: Total}} Slot A failed slot has no total. */
 /**
  * @typedef {object} Tree
@@ -43,8 +43,8 @@ const apartKeys = [0, 2, 4, 6, 6].map((count) => ["no-answer", "not-served", "pa
 const sealVersionOf = (m) => (m.lodging ? m.version - 1 : runVersionOf(m));
 
 /** @param {Total} total It gives its numbers in the order of a seal. */
-const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, dropped, roll, cutShort, weighed, nonVoters }) =>
-  [tokens, ...counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, dropped, roll.reinstated, roll.newcomers, roll.moved_in, roll.moved_out, cutShort, weighed, nonVoters];
+const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, dropped, voided, roll, cutShort, weighed, nonVoters }) =>
+  [tokens, ...counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, dropped, voided, roll.reinstated, roll.newcomers, roll.moved_in, roll.moved_out, cutShort, weighed, nonVoters];
 
 /**
  * @param {Referendum} referendum
@@ -52,15 +52,16 @@ const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted, lodg
  * @param {string} cutShort
  * @param {string} weight The numbers of the line `non-voters`, likewise.
  * @param {string} dropped
+ * @param {string} voided
  * @returns {Total}
  */
-function totalOf({ options }, text, cutShort, weight, dropped) {
+function totalOf({ options }, text, cutShort, weight, dropped, voided) {
   const [weighed = 0, nonVoters = 0] = weight.split(" ").slice(1).map(Number);
   const [tokens, ...rest] = text.split(" ").slice(1).map(Number);
   const [noAnswer = 0, notServed = 0, paper = 0, uncounted = 0, lodged = 0, spoilt = 0] = rest.slice(options.length);
   const [reinstated = 0, newcomers = 0, moved_in = 0, moved_out = 0] = rest.slice(options.length + 6);
   const roll = { reinstated, newcomers, moved_in, moved_out };
-  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted, lodged, spoilt, dropped: Number(dropped), roll, cutShort: Number(cutShort), weighed, nonVoters };
+  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted, lodged, spoilt, dropped: Number(dropped), voided: Number(voided), roll, cutShort: Number(cutShort), weighed, nonVoters };
 }
 
 /** @param {number} count */
@@ -72,8 +73,8 @@ const amendedPattern = (m) => `amended(?! 0 0 0 0(?: |$))${m.lodging ? "" : "(?!
 /** @param {Manifest} m The same holds for the offices whose wait was cut short. */
 const cutShortPattern = (m) => `cut-short (?!0)${m.lodging ? "" : "(?!)"}(${number})`;
 
-/** @param {Manifest} m Dropped ballots are stated only if there are any, and only from version 6 on. */
-const droppedPattern = (m) => `dropped (?!0)${m.version >= 6 ? "" : "(?!)"}(${number})`;
+/** @param {Manifest} m Dropped ballots, and voided ones, are stated only if there are any, and only from version 6 on. */
+const droppedPattern = (m, key = "dropped") => `${key} (?!0)${m.version >= 6 ? "" : "(?!)"}(${number})`;
 
 const weightPattern = `non-voters(?! 0)${numbersPattern(2)}`;
 
@@ -102,10 +103,11 @@ export function parseSeal(m, referendum, office, statement) {
     ...apartKeys[version - 1].map((key) => lines.take(`${key}${numbersPattern(1)}`, key)),
   ];
   const dropped = lines.peek().startsWith("dropped ") ? lines.take(droppedPattern(m), "a number of ballots")[1] : "0";
+  const voided = lines.peek().startsWith("voided ") ? lines.take(droppedPattern(m, "voided"), "a number of ballots")[1] : "0";
   if (lines.peek().startsWith("amended ")) numbers.push(lines.take(amendedPattern(m), "the changes of the roll"));
   const cutShort = lines.peek().startsWith("cut-short ") ? lines.take(cutShortPattern(m), "a number of offices")[1] : "0";
   const weight = lines.peek().startsWith("non-voters ") ? lines.take(weightPattern, "offices and their non-voters")[1] : "";
-  const total = totalOf(referendum, numbers.map((match) => match[1]).join(""), cutShort, weight, dropped);
+  const total = totalOf(referendum, numbers.map((match) => match[1]).join(""), cutShort, weight, dropped, voided);
   const saved = sum(total.counts) + total.noAnswer;
   const withdrawn = m.version >= 5 && lines.peek().startsWith("withdrawn ") ? Number(lines.take(`withdrawn (?!0)(${number})`, "an electorate")[1]) : 0;
   const closing = version >= 3 && office.children.length === 0 ? takeClose(lines, saved) : undefined;
@@ -125,7 +127,7 @@ export function parseSeal(m, referendum, office, statement) {
     must(between(size - saved - total.notServed, 0, total.tokens + mostOrders[version - 1]), "its size does not fit its ballots and tokens");
     must(addedOf(total) <= office.reserve, "it has added more residents than its reserve has letters");
     must(total.uncounted === 0 || total.weighed === 0, "it gives its non-voters twice");
-    must(total.dropped === 0 || total.tokens === 0, "it has dropped ballots although it reached the floor");
+    must(total.dropped + total.voided === 0 || total.tokens === 0, "it has dropped ballots although it reached the floor");
     must(total.cutShort <= 1, "it is one office, and says that several were cut short");
   }
   return seal;
@@ -155,11 +157,11 @@ function takeClose(lines, saved) {
  */
 function takeSlot(lines, m, referendum, child, prefix = "") {
   const count = 1 + referendum.options.length + apartKeys[sealVersionOf(m) - 1].length;
-  const [, line, failed, sealed, numbers, dropped = "0", amended = "", cutShort = "0", weight = ""] = lines.take(
-    `${prefix}(failed ${child.id} (${hash})|sealed ${child.id} (${hash})${numbersPattern(count)}(?: ${droppedPattern(m)})?(?: ${amendedPattern(m)})?(?: ${cutShortPattern(m)})?(?: ${weightPattern})?)`,
+  const [, line, failed, sealed, numbers, dropped = "0", voided = "0", amended = "", cutShort = "0", weight = ""] = lines.take(
+    `${prefix}(failed ${child.id} (${hash})|sealed ${child.id} (${hash})${numbersPattern(count)}(?: ${droppedPattern(m)})?(?: ${droppedPattern(m, "voided")})?(?: ${amendedPattern(m)})?(?: ${cutShortPattern(m)})?(?: ${weightPattern})?)`,
     `the slot of ${child.id}`,
   );
-  return failed ? { child, line, hash: failed } : { child, line, hash: sealed, total: totalOf(referendum, numbers + amended, cutShort, weight, dropped) };
+  return failed ? { child, line, hash: failed } : { child, line, hash: sealed, total: totalOf(referendum, numbers + amended, cutShort, weight, dropped, voided) };
 }
 
 /**
@@ -200,8 +202,8 @@ function takeGaps(lines, m, referendum, office) {
  * @param {Total} total
  * @param {number} voters
  */
-function checkTotal({ tokens, counts, noAnswer, notServed, dropped, paper, uncounted, lodged, spoilt, cutShort, weighed, nonVoters }, voters) {
-  must(dropped <= notServed, "it has more dropped ballots than voters who were not served");
+function checkTotal({ tokens, counts, noAnswer, notServed, dropped, voided, paper, uncounted, lodged, spoilt, cutShort, weighed, nonVoters }, voters) {
+  must(dropped + voided <= notServed, "it has more dropped ballots than voters who were not served");
   must(sum(counts) + noAnswer <= tokens, "it counts more ballots than tokens");
   must(lodged <= sum(counts) + noAnswer && sum(counts) + noAnswer + spoilt <= tokens, "it counts more lodged or spoilt than its ballots and tokens allow");
   must(tokens <= voters, "it counts more tokens than voters");

@@ -176,8 +176,9 @@ func TestAVillagesPaperHoursAreExtendedAfterTheOnlineClose(t *testing.T) {
 				t.Errorf("the village holds %d ballots, and has %d on paper", said.Pool.Held, *said.OnPaper)
 			}
 			v.expectNothingOutUntil(laterPaperClose)
-			if total := v.expectTotalWithin(7 * time.Second); total.Dropped != heldInVillage-4 {
-				t.Errorf("%d ballots are dropped", total.Dropped)
+			total := v.expectTotalWithin(7 * time.Second)
+			if leftOut := (record.Canvass{Certified: true}).Turnout(v.Manifest, total.Seal, v.top); total.Voided != 4 || leftOut.Dropped != heldInVillage-4 || leftOut.NotServed != leftOut.Dropped {
+				t.Errorf("the total says %+v, and leaves out %+v", total.Tally, leftOut)
 			}
 			if err := v.order(v.village, v.desk.Cancellation(5, record.Cancellation{Cause: record.Paper})); err == nil {
 				t.Error("a resident votes on paper, although the count is out")
