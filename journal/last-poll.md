@@ -40,7 +40,7 @@ Somebody has to wait during a cut: either the extension for the district, or the
 
 ## What followed from it
 
-- **A box without ballots** needs no holder, and sealed at the online close. But a seal tells the parent that all the town's polls have closed, and this is the very town whose paper hours officials want to extend. Under manifest 6 it seals at its lapse. That also lets its seal leave out of `dropped` the voters who have since voted on paper. Under manifest 5 it seals as before, so that old logs replay to the same state, and paper hours cannot be extended alone.
+- **A box without ballots** needs no holder, and sealed at the online close. But a seal tells the parent that all the town's polls have closed, and this is the very town whose paper hours officials want to extend. Under manifest 6 it seals at its lapse. That also lets its seal count as `voided`, and not as `dropped`, the voters who have since voted on paper. Its sealed log still lists them as not served. A first version had no `voided`, and a run on real processes then said that the total left out a voter whose paper ballot was in the box. Under manifest 5 it seals as before, so that old logs replay to the same state, and paper hours cannot be extended alone.
 - **A town that waits for another's polls** would have been overdue 20 minutes after its own, and could then have been recorded as failed although it was running. A parent now hears the objection of a child that has reported, until one overtime after the all-clear.
 - **A town that lies** can report early. Each parent therefore also waits, by its own clock, for the latest time that it knows beneath it. A town that hides an extension from all offices above it can let the others' counts out, but `extend` then tells the officials who has not confirmed.
 - **`catchUpPaper`** gives a paper voter the ballot of a question that is extended after her order left it out. It went by who was entitled at the online close. With extensions after that close, two of them would have registered her twice, so it now goes by who is entitled at that moment.

@@ -192,7 +192,7 @@ type Count struct {
 	Missing uint64   `json:"missing"` // the electorate of the gaps
 	// These four are nil in a vote whose seals do not count them.
 	NoAnswer  *uint64 `json:"no_answer"`  // voters who skipped this question; no part of Ballots
-	NotServed *uint64 `json:"not_served"` // voters who asked in time and got no token
+	NotServed *uint64 `json:"not_served"` // voters who asked in time and got no token, less those whose held ballot was voided since
 	Uncounted *uint64 `json:"uncounted"`  // the other non-voters of offices that could not count their line
 	Paper     *uint64 `json:"paper"`      // residents whose ballots are on paper
 	// These three are nil in a vote without lodging. The first two add up to Ballots and NoAnswer.
@@ -275,7 +275,7 @@ func (c *Count) setDropped(ballots uint64, exact bool) {
 func newCount(m *federation.Manifest, office int, t record.Tally, missing uint64, seal [32]byte) *Count {
 	c := &Count{Options: t.Counts, Ballots: t.Ballots(), Tokens: t.Tokens, Missing: missing, Seal: hex.EncodeToString(seal[:]), roll: t.Roll}
 	if m.Version >= tallyVersion {
-		c.NoAnswer, c.NotServed = &t.NoAnswer, &t.NotServed
+		c.NoAnswer, c.NotServed = &t.NoAnswer, new(t.NotServed-t.Voided)
 	}
 	if m.Version >= closeVersion {
 		c.Uncounted, c.Paper = &t.Uncounted, &t.Paper

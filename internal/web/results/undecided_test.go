@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -88,6 +89,9 @@ func TestAwaitedPaperAndTheListOfReturnsFollowFromWhatIsShown(t *testing.T) {
 	n.RollUp(0, func(office int) record.Filling {
 		return [...]record.Filling{rt.Sealed(f, 0, 0, 20, 13, 0), rt.Sealed(f, 0, 1, 0, 0, 0), {}}[office]
 	})
+	for _, town := range n.Offices[:2] { // each says that it has admitted nobody in extended paper hours
+		town.Change(func() { town.Standing = []api.ReferendumStatus{{ID: "rail", KeptOut: &api.KeptOutStatus{}}} })
+	}
 	n.File(rt.Returned(f, rt.PaperCount(f, "M1", 20, 20, 0)))
 	wantWords(t, read(t, n, "TOP", results.Alone), "up to 117 paper ballots", "The towns' returns:", `"handed_to": "M1"`)
 }
