@@ -1071,3 +1071,5 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `audit.TestAnArchiveThatWasPutBackDoesNotPass` | The same name. An archive from before a recount is incomplete if its district answers, and otherwise says that it was not compared | The old test was marked as failing, and demanded a finding from the files alone. Those are the bytes of an archive that was once current | not yet |
 | `vault.TestARepeatedRelockErasesWhatAKilledOneLeft` | The same name. It stops the real steps after each one, and wants zeros, a backup that opens and no file left over | The old test was marked as failing, and laid out by hand a state that the new order of steps never reaches | not yet |
 | The monitor's fixture `replicas` | Its offices say `pending` or `open` before the closing time | They said `sealed` at any time, which now raises the alarm. No test's assertions changed | not yet |
+| `TestACorrectionGivesTheDeadNoLetter` | The same test, in which `vote` must say that the vote is withdrawn | It demanded the word "cancelled" for a good code in a withdrawn vote, which was the bug | not yet |
+| "a discarded tab's code is not" in `page.TestBrowser` | The same test, whose tab is out of view for a second before it ends | It played a discard by leaving a page that was in view. No browser discards such a tab, and leaving one now ends its code after 45 s; see `TestBackGivesTheNextUserNoCode` | not yet |

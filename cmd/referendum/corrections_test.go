@@ -131,7 +131,7 @@ func (c correcting) cancelAndWithdraw() {
 	c.expectFailure("referendum cancel "+late+" --cause paper"+northDesk+twoKeys, "the vote is withdrawn")
 	c.expect(c.run("referendum voted "+late+northDesk), "has not voted")
 	c.code = c.codes("north")[10]
-	c.expectFailure("referendum vote rail=yes --manifest manifest --code "+c.code, "cancelled")
+	c.expectFailure("referendum vote rail=yes --manifest manifest --code "+c.code, "officials have withdrawn the vote")
 	c.run("sed -i 's/coastal/mountain/' plan.toml")
 }
 
