@@ -53,6 +53,12 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 var changedSinceTheLastRelease = []string{
 	// The versions themselves.
 	"Version = 5\t# federation", "LinkVersion = 2\t# transport",
+	// Only a manifest of version 6 has more in its head.
+	"# federation.encodeHead", "# federation.readHead",
+	// A lodged receipt has two new kinds, and the old one keeps its bytes.
+	"AppendU32 AppendBool\t# record.Append", "# record.ReadLodgedReceipt",
+	// The embargo's messages pass only between servers. The last is its encoder: of equal layouts, only one is named.
+	"# embargo.parse", "version = 2\t# embargo", "AppendU64 AppendU32\t# witness.body",
 }
 
 // A new version of the links excuses no change for clients or disks, and -pin does not write this test's file.
