@@ -102,8 +102,19 @@ func failFirstRun(v *vote, turn int, plan *simulation.Plan) {
 }
 
 // withTokensReused has each voter bring the same token and stake to every run. One run is certain to fail, since its leader dies.
+// Stuck randomness is not enough for that, since a device uses no seed that its wallet has. So it also loses its wallet after each failed run.
 var withTokensReused = sync.OnceValue(func() *vote {
-	return hold(setting{voters: controlVoters, plan: failFirstRun, wrapVoter: func(v *vote, who *simulation.Voter, _ simulation.Session) simulation.Session {
+	forgetful := func(v *vote, turn int, plan *simulation.Plan) {
+		failFirstRun(v, turn, plan)
+		watch := plan.Watch
+		plan.Watch = func(who *simulation.Voter, p voter.Progress) {
+			if watch(who, p); p.Stage == voter.LeftOut || p.Stage == voter.Voided {
+				who.Wallet = nil
+				who.Reload()
+			}
+		}
+	}
+	return hold(setting{voters: controlVoters, plan: forgetful, wrapVoter: func(v *vote, who *simulation.Voter, _ simulation.Session) simulation.Session {
 		config := voter.Config{
 			Manifest: v.Manifest, Office: office, Key: who.Credential, Keys: v.Keys(office), Choices: voter.Choices{rail: who.Choices[rail]},
 			Rand: stuck(who.Credential.Seed()), Memo: v.Memo,
