@@ -13,3 +13,5 @@
 **Cost.** A kill between the two renames leaves the file under the name `NAME.being-written` until the command is repeated.
 
 **Tests.** `TestAKilledRebuildCanBeRepeated`, `TestARebuildTakesUpOnlyWhatItWouldWriteItself`, and `TestARepeatedRelockErasesWhatAKilledOneLeft`, which stops the first run after each of its steps.
+
+**Checked by** a model that had not written the fix. A `relock` that was killed while it wrote the new backup left a hidden draft with all the secrets, which neither a second run nor `secrets destroy` erased. Both now do (`TestDestroyErasesTheDraftOfAKilledRelock`).

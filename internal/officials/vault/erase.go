@@ -54,10 +54,7 @@ func (c Copy) steps() []func() error {
 // It does nothing if none was interrupted.
 func finishErasing(path string) error {
 	if !exists(path + oldSuffix) {
-		if exists(path) && exists(path+nextSuffix) {
-			return errors.Join(zero(path+nextSuffix), os.Remove(path+nextSuffix))
-		}
-		return nil
+		return takeBackNext(path)
 	}
 	if err := placeNext(path); err != nil {
 		return err
@@ -66,6 +63,21 @@ func finishErasing(path string) error {
 		return err
 	}
 	return errors.Join(os.Remove(path+oldSuffix), durable.SyncDir(filepath.Dir(path)))
+}
+
+// takeBackNext erases what was written to take the place of a file that is still there, whether or not it was finished.
+func takeBackNext(path string) error {
+	if !exists(path) {
+		return nil
+	}
+	dir, next := filepath.Dir(path), filepath.Base(path)+nextSuffix
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if file := filepath.Join(dir, entry.Name()); entry.Name() == next || durable.IsDraft(entry.Name(), "."+next) {
+			err = errors.Join(err, zero(file), os.Remove(file))
+		}
+	}
+	return err
 }
 
 // FinishErasing completes what a killed `secrets relock` or `secrets destroy` has left of a file, or of

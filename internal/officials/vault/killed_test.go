@@ -74,3 +74,18 @@ func TestARepeatedRelockErasesWhatAKilledOneLeft(t *testing.T) {
 		}
 	}
 }
+
+// The relock was killed while it wrote the new backup, and was never repeated.
+func TestDestroyErasesTheDraftOfAKilledRelock(t *testing.T) {
+	t.Parallel()
+	_, file := townsBackup(3)
+	dir, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	path, draft := filepath.Join(dir, "backup"), filepath.Join(dir, ".backup.being-written.unfinished-ABC")
+	must.Do(os.WriteFile(path, file, 0o600))
+	must.Do(os.WriteFile(draft, file, 0o600))
+	must.Do(os.Link(draft, link))
+	must.Do(Copy{Path: path}.Destroy())
+	if left := must.Get(os.ReadDir(dir)); len(left) > 0 || !bytes.Equal(must.Get(os.ReadFile(link)), make([]byte, len(file))) {
+		t.Errorf("the draft is not erased, and these are left: %v", left)
+	}
+}
