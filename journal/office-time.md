@@ -11,7 +11,7 @@
 | A holder's share of a count, and the end of the embargo | The same, at the holder or the town |
 | Recording an office as failed | The same, at the parent |
 | The end of the day for notices | The same. The results' server stopped asking by the replicas' raw clocks, and now needs its own clock to agree |
-| Showing receipts and dockets, which is withheld while voting goes on | It went by the machine's clock, and now goes by the office's time |
+| Showing receipts and dockets, which is withheld while voting goes on | It went by the machine's clock, and now goes by the office's time, if the replica has ever known that |
 | Destroying secrets | It went by the clock of the official's machine. It now needs [the towns' own word](what-an-archive-cannot-show.md) that their notices have ended |
 | `recover`, and `secrets destroy --abandon` | They still read the clock of the official's machine. But the first also needs a closing that the town has signed by its own time, and the second is an override that names the question |
 | Numbers of processes and terms that are drawn from the clock | They only have to grow, and each is also made greater than the last one known. A fast clock costs nothing |
@@ -26,7 +26,7 @@ So nearly everything already had one source, and the fix is in that source.
 | Never go beyond the keepers' time | One keeper office whose clocks are set back would hold a town open, where it is the only keeper |
 | A plain majority of offices | A town and one of its two keepers on one time server would still close the town |
 | Keepers answer with their office's time, not their clocks | Every office would hold every other, and no correction could ever spread |
-| Believe a step only after it has lasted a minute | A longer fault still closes the town. It is kept for an office that has no keeper to ask |
+| Believe a step only after it has lasted a minute | A longer fault still closes the town |
 | A vote of the own clocks, the running time and each keeper office (chosen) | One rule, in `internal/node/clock`. While all agree, the time is exactly what it was before, so a calm close is no later |
 
 The running time is the office's last time, carried on by the steady clocks, which no time server sets. It is what lets an office ride out a step while no keeper answers, and what breaks the tie with a single keeper.
@@ -46,3 +46,23 @@ The running time is the office's last time, carried on by the steady clocks, whi
 The monitor compares each office's phase with its own clock, and raises the alarm in all of these cases once an office has opened or closed at the wrong time.
 
 **Tests.** `clock.TestDecide`, `TestWrongClocksOfAWholeTownOpenAndCloseNothing`, `TestWrongClocksOfTwoOfficesCloseNoTown`, `TestClocksThatAreSetBackAdmitNoLatecomer`, `TestWrongClocksOfAParentRecordNoTownAsFailed`, `TestWrongClocksOfATownLiftNoEmbargo` and `monitor.TestAnOfficeWhoseStateContradictsTheTimeRaisesTheAlarm`.
+
+## The check by a model that had not written the code
+
+It crossed four upsets (a failover, a restart, a pause of all replicas and one of the leader) with one to three keepers, and with clocks that were a day ahead at the town, at one keeper, at both of those or at two keepers. The wrong offices answered 100 ms before the others. In 10 of the 44 cases the town closed although some office knew better.
+
+| What closed the town | Cause | Now |
+| --- | --- | --- |
+| One fast keeper, and a restart or a pause of a town whose own clocks were right | The own time could stand only if a keeper agreed with it, so the keeper's time won unopposed. On real processes, 22 of 22 residents were refused after a pause of 3 s. Release 0.10.0 passed that script | The own time also stands if a keeper is past it, and the tie goes to the earlier |
+| Two fast offices and a pause | A pause threw the running time away, although it is still right after one | One poll is held as after a pause and one as after a leap, and the earlier time wins |
+| The town and one of three keepers fast, and a restart | The first answer made the time firm, which then outvoted the other two | A time does not win while the keepers that are awaited could elect an earlier one |
+
+Two cases remain, and are in guarantees.md. In both a town with two keepers restarts while two of the three offices are fast. If those two are the keepers, 0.10.0 stayed open. But that town hears just what a town with slow clocks and right keepers hears, which takes one fault and not two, and there 0.10.0 admitted latecomers.
+
+The rule for an office without any keeper never ran, since a federation has at least two offices and one keeper is always listed. It is deleted.
+
+**Two slow keepers do take a right town's time back.** That looks the same as steady clocks that have run fast, and is the safer reading. A step back of an hour that passed left no mark on the seal, and the town closed on time. One that lasted held the town open, and its neighbour's count stayed in until the clocks were set. A close is an entry of the log, so no step back undoes it.
+
+**Raw clocks.** A replica that never learnt its office's time still goes by its own clock to show receipts and dockets, as it did in 0.10.0. It may be the last of its office, and then has the only proof of what was saved. The paper voters of each town in a shared box also need a close in the applied log, and a replica that restarted alone with a fast clock showed none.
+
+**Tests.** `TestFastClocksOfSomeOfficesCloseNoTownThatIsUpset`, `TestSlowClocksOfBothKeepersLeaveNoTraceOnceTheyAreSet` and `TestNoCountIsOutWhileSlowKeepersHoldATownOpen`.

@@ -1068,8 +1068,8 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `TestAnOutcomeIsToldAsItIs`, `TestAWithdrawnVoteHasNoOutcome`, `TestAResultSaysThatAnOfficeStoppedWaiting`, `TestPaperStandsBesideTheSealsInEveryForm`, `TestWhatIsNotSealedHasNoCountInAnyFormat`, `TestTheThreeQuestionsOfAGroupShowOneOutcome`, `TestARecordHasAllThatIsToBeCertified`, and the tests of the commands that quote a headline or "The district has 1 return" | The same tests, with the new words and two more cells in each row of the CSV | A headline says whether it is provisional or certified, and the CSV has `dropped` and `leads` | not yet |
 | `TestAPlanGroupsThreeQuestions`, the tie-break of three options | The same plan with `rule = "majority"` | Without a stated rule it is refused before it gets to the check of groups | not yet |
 | `TestDroppingABallotThatWasHeldAfterAReinstatementIsProven` | The same test without its mark, whose reinstatement lists the withdrawn ballots | `reinstate` now writes that list. `TestVerifyALodgement` still has an order without one | not yet |
-| `audit.TestAnArchiveThatWasPutBackDoesNotPass` | The same name. An archive from before a recount is incomplete if its district answers, and otherwise says that it was not compared | The old test was marked as failing, and demanded a finding from the files alone. Those are the bytes of an archive that was once current | not yet |
-| `vault.TestARepeatedRelockErasesWhatAKilledOneLeft` | The same name. It stops the real steps after each one, and wants zeros, a backup that opens and no file left over | The old test was marked as failing, and laid out by hand a state that the new order of steps never reaches | not yet |
-| The monitor's fixture `replicas` | Its offices say `pending` or `open` before the closing time | They said `sealed` at any time, which now raises the alarm. No test's assertions changed | not yet |
+| `audit.TestAnArchiveThatWasPutBackDoesNotPass` | The same name. An archive from before a recount is incomplete if its district answers, and otherwise says that it was not compared | The old test was marked as failing, and demanded a finding from the files alone. Those are the bytes of an archive that was once current | a model that had not written the change |
+| `vault.TestARepeatedRelockErasesWhatAKilledOneLeft` | The same name. It stops the real steps after each one, and wants zeros, a backup that opens and no file left over | The old test was marked as failing, and laid out by hand a state that the new order of steps never reaches | a model that had not written the change |
+| The monitor's fixture `replicas` | Its offices say `pending` or `open` before the closing time | They said `sealed` at any time, which now raises the alarm. No test's assertions changed | a model that had not written the change |
 | `TestACorrectionGivesTheDeadNoLetter` | The same test, in which `vote` must say that the vote is withdrawn | It demanded the word "cancelled" for a good code in a withdrawn vote, which was the bug | not yet |
 | "a discarded tab's code is not" in `page.TestBrowser` | The same test, whose tab is out of view for a second before it ends | It played a discard by leaving a page that was in view. No browser discards such a tab, and leaving one now ends its code after 45 s; see `TestBackGivesTheNextUserNoCode` | not yet |

@@ -13,6 +13,7 @@
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"referendum/api"
@@ -39,11 +40,16 @@ type Keeper struct {
 // A Poll is what all the voters say of one moment.
 type Poll struct {
 	Own time.Time
-	// Running is zero after a start, and after a pause, which a leap of the steady clock looks like.
+	// Running is zero after a start.
 	Running Span
 	// Firm says that two voters once agreed on the running time. Until then it has no vote.
-	Firm    bool
+	Firm bool
+	// Gap says that the steady clock has skipped. That was either a pause, after which the
+	// running time is still right, or a leap of that clock, which has carried the running time ahead.
+	Gap     bool
 	Keepers []Keeper
+	// Awaited is the number of further keeper offices, which have not answered and may do so at any moment.
+	Awaited int
 }
 
 // A Verdict is the outcome of a [Poll].
@@ -55,30 +61,63 @@ type Verdict struct {
 // Decide returns the time with the most votes. Of two with as many it takes the earlier, since a
 // late close costs time and an early one costs votes. The office's own time wins among those that agree with it.
 //
-// No time but the running one wins without a keeper's vote. And keepers alone never take a firm
-// time forward, so not even all of them together can close an office whose own clocks are right.
+// No time but the running one wins unless a keeper has reached it, nor while the awaited keepers could still elect an earlier one.
+// And keepers alone never take a firm time forward, so not even all of them together can close a running office whose own clocks are right.
 func (p Poll) Decide() Verdict {
-	running := p.Running.Latest
-	candidates := []time.Time{p.Own}
-	if !p.isRunning(p.Own) {
-		candidates = append(candidates, running)
+	if p.Gap {
+		return p.decideAfterGap()
 	}
-	for _, k := range p.Keepers {
-		if !p.Firm || !k.Old && k.Earliest.Before(running) {
-			candidates = append(candidates, k.Earliest)
-		}
-	}
+	candidates := p.candidates()
 	var best time.Time
 	most := -1
 	for _, t := range candidates {
-		if t.IsZero() || !p.isRunning(t) && p.keepersFor(t) == 0 {
-			continue
-		}
-		if votes := p.votesFor(t); votes > most || votes == most && t.Before(best) && !At(best).agrees(t) {
+		if votes := p.votesFor(t); votes > most || votes == most && isEarlier(t, best) {
 			best, most = t, votes
 		}
 	}
-	return Verdict{Time: best, Firm: p.Firm || most >= 2}
+	rivals := 0
+	for _, t := range candidates {
+		if isEarlier(t, best) {
+			rivals = max(rivals, p.votesFor(t))
+		}
+	}
+	switch isSettled := most > rivals+p.Awaited; {
+	case isSettled, p.isRunning(best) && p.Firm:
+		return Verdict{Time: best, Firm: p.Firm || most >= 2}
+	case p.Firm:
+		return Verdict{Time: p.Running.Latest, Firm: true}
+	}
+	return Verdict{}
+}
+
+// decideAfterGap holds one poll as after a leap and one as after a pause, and takes the earlier time.
+func (p Poll) decideAfterGap() Verdict {
+	p.Gap = false
+	afterLeap, afterPause := Poll{Own: p.Own, Keepers: p.Keepers, Awaited: p.Awaited}.Decide(), p.Decide()
+	if p.Firm && isEarlier(afterPause.Time, afterLeap.Time) {
+		return afterPause
+	}
+	return afterLeap
+}
+
+// isEarlier is false for times that agree.
+func isEarlier(a, b time.Time) bool { return a.Before(b) && !At(b).agrees(a) }
+
+// candidates returns the times that may win, and the office's own first.
+func (p Poll) candidates() (times []time.Time) {
+	hasReachedOwn := func(k Keeper) bool { return !isEarlier(k.Latest, p.Own) }
+	if p.isRunning(p.Own) || p.keepersFor(p.Own) > 0 || !p.Firm && slices.ContainsFunc(p.Keepers, hasReachedOwn) {
+		times = append(times, p.Own)
+	}
+	if !p.isRunning(p.Own) && !p.Running.Latest.IsZero() {
+		times = append(times, p.Running.Latest)
+	}
+	for _, k := range p.Keepers {
+		if !p.Firm || !k.Old && k.Earliest.Before(p.Running.Latest) {
+			times = append(times, k.Earliest)
+		}
+	}
+	return times
 }
 
 func (p Poll) isRunning(t time.Time) bool { return !p.Running.Latest.IsZero() && p.Running.agrees(t) }

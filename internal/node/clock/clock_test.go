@@ -38,6 +38,13 @@ func TestDecide(t *testing.T) {
 		"a start without keepers":                  {Poll{Own: right}, unknown},
 		"a start with fast clocks":                 {Poll{Own: fast, Keepers: keepers(right)}, right},
 		"a start with slow clocks":                 {Poll{Own: slow, Keepers: keepers(right, right)}, right},
+		"a start at which the only keeper is fast": {Poll{Own: right, Keepers: keepers(fast)}, right},
+		"a start that others can still turn":       {Poll{Own: fast, Keepers: keepers(fast), Awaited: 2}, unknown},
+		"a start that they cannot":                 {Poll{Own: right, Keepers: keepers(right), Awaited: 1}, right},
+		"a step before the other keeper is asked":  {Poll{Own: fast, Running: At(right), Firm: true, Keepers: keepers(fast), Awaited: 1}, right},
+		"a pause while all keepers are fast":       {Poll{Own: right, Running: At(right), Firm: true, Gap: true, Keepers: keepers(fast, fast)}, right},
+		"a leap against one keeper":                {Poll{Own: fast, Running: At(fast), Firm: true, Gap: true, Keepers: keepers(right)}, right},
+		"a gap without keepers":                    {Poll{Own: right, Running: At(right), Firm: true, Gap: true}, unknown},
 		"a start at which a slow keeper was first": {Poll{Own: right, Running: At(slow), Keepers: keepers(slow, right)}, right},
 	} {
 		if got := c.poll.Decide().Time; !got.Equal(c.want) {

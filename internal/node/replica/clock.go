@@ -238,7 +238,7 @@ func (r *Replica) agree(origin time.Time) { r.origin, r.gap.open, r.gap.lost = o
 func (r *Replica) followLeader(c reading, agreed time.Time) {
 	if !agreed.IsZero() && r.isCurrent(c) && (r.gap.open || r.believes(agreed, r.host.Wall().Round(0).Add(-r.host.Now()))) {
 		r.agree(agreed)
-		r.standing.firm = true
+		r.firmTime = true
 		r.bearOut(agreed)
 		r.followedAt = r.host.Now()
 	}
