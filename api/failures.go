@@ -74,16 +74,18 @@ func graver(earlier, later error) error {
 	return earlier
 }
 
-// gravity ranks errors. Wrong data says more than a plain no, and a plain no more than silence.
+// gravity ranks errors. Wrong data says more than a plain no, a plain no more than "not ready", and that more than silence.
 // Among plain noes "not sealed" says most, since it comes from a replica that runs this vote and knows the referendum.
 func gravity(err error) int {
 	switch {
+	case errors.Is(err, ErrNotReady):
+		return 1
 	case Passing(err):
 		return 0
 	case errors.Is(err, ErrNotSealed):
-		return 2
+		return 3
 	case Absent(err):
-		return 1
+		return 2
 	}
-	return 3
+	return 4
 }

@@ -17,6 +17,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/pause"
+	"referendum/internal/majority"
 	"referendum/internal/transport"
 	"referendum/sig"
 )
@@ -121,6 +122,20 @@ func (c *Client) reader(ctx context.Context, id federation.ReplicaID, wait time.
 	return api.Reader{Manifest: c.manifest, Office: id.Office, Replica: id.Replica, Memo: c.config.Memo, Get: func(name string, limit int) ([]byte, error) {
 		return c.exchange(ctx, request{to: id, name: name, wait: wait, limit: limit})
 	}}
+}
+
+// poll reads from all replicas of an office, side by side and once each.
+func poll[T any](ctx context.Context, c *Client, office int, read func(api.Reader) (T, error)) majority.Poll[T] {
+	return majority.Once(ctx, c.manifest, office, func(ctx context.Context, id federation.ReplicaID) (T, error) { return read(c.reader(ctx, id, 0)) })
+}
+
+// agreed keeps asking an office's replicas until a majority answer alike, and returns that answer.
+func agreed[T any](ctx context.Context, c *Client, office int, ask majority.Ask[T], alike func(a, b T) bool) (none T, _ error) {
+	same, err := majority.Await(ctx, c.manifest, office, retryPause, ask, alike)
+	if err != nil {
+		return none, err
+	}
+	return same[0], nil
 }
 
 type impatient struct{}

@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/majority"
 	"referendum/record"
 	"referendum/sig"
 	"referendum/wire"
@@ -32,29 +32,15 @@ func (c *Client) Register(ctx context.Context, order *record.Order) ([]api.Card,
 // Departure gathers the word of a majority of an office's replicas that a credential was cancelled for a
 // move. If a majority know of no such cancellation, the error is api.ErrNotFound.
 func (c *Client) Departure(ctx context.Context, office int, credential sig.PublicKey) (*record.Departure, error) {
-	var mu sync.Mutex
-	signatures := map[string]map[int]sig.Signature{} // by body, and then by replica
-	body, err := agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) ([]byte, error) {
-		s, err := c.ownDeparture(ctx, id, credential)
-		if err != nil {
-			return nil, err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		if signatures[string(s.Body)] == nil {
-			signatures[string(s.Body)] = map[int]sig.Signature{}
-		}
-		signatures[string(s.Body)][id.Replica] = s.Signatures[0].Signature
-		return s.Body, nil
-	}, bytes.Equal)
+	same, err := majority.Await(ctx, c.manifest, office, retryPause, func(ctx context.Context, id federation.ReplicaID) (federation.Statement, error) {
+		return c.ownDeparture(ctx, id, credential)
+	}, func(a, b federation.Statement) bool { return bytes.Equal(a.Body, b.Body) })
 	if err != nil {
 		return nil, err
 	}
-	mu.Lock()
-	defer mu.Unlock()
-	joint := federation.Statement{Office: office, Body: body}
-	for _, replica := range slices.Sorted(maps.Keys(signatures[string(body)])) {
-		joint.Signatures = append(joint.Signatures, federation.ReplicaSignature{Replica: replica, Signature: signatures[string(body)][replica]})
+	joint := federation.Statement{Office: office, Body: same[0].Body}
+	for _, own := range same {
+		joint.Signatures = append(joint.Signatures, own.Signatures...)
 	}
 	return record.OpenDeparture(c.manifest, joint.Append(nil))
 }

@@ -2,9 +2,14 @@ package remote
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/majority"
 	"referendum/record"
 )
 
@@ -13,32 +18,44 @@ func (c *Client) Notify(ctx context.Context, office int, n record.Notice) error 
 	return c.insist(ctx, office, api.NoticeDir+c.manifest.Offices[n.Office].ID, n.Order.Encode())
 }
 
-// Extension is like [api.Reader.Extension]. It returns the latest that any replica shows, of the office and
-// those beneath it or, for a town, of its holders. So an office that cannot be reached is still spoken for. It is nil if none shows one before ctx ends.
-func (c *Client) Extension(ctx context.Context, office, referendum int) (latest *record.Order) {
-	m, about := c.manifest, map[int]int{} // of which office each is asked
-	for other := range m.Offices {
-		if m.Covers(office, other) {
-			about[other] = other
-		} else if m.HoldsFor(other, office) {
-			about[other] = office
-		}
-	}
+// Extension is like [api.Reader.Extension]. It returns the latest that is shown by the office, its parent, those beneath
+// it or, for a town, its holders. So an office that cannot be reached is still spoken for. Nil without an error means
+// that at least one of them has answered by a majority, and that none has shown an extension.
+func (c *Client) Extension(ctx context.Context, office, referendum int) (latest *record.Order, _ error) {
+	m, answered := c.manifest, new(atomic.Bool)
 	var askers sync.WaitGroup
 	var mu sync.Mutex
-	for asked, subject := range about {
+	for asked := range m.Offices {
+		subject := office
+		if m.Covers(office, asked) {
+			subject = asked
+		} else if !m.HoldsFor(asked, office) && asked != m.Offices[office].Parent {
+			continue
+		}
 		askers.Go(func() {
-			c.ReadEach(ctx, asked, func(r api.Reader) error {
-				order, err := r.Extension(subject, referendum)
+			err := majority.Once(ctx, m, asked, func(ctx context.Context, id federation.ReplicaID) (order *record.Order, err error) {
+				if err = c.persist(ctx, func() (again bool, err error) {
+					order, err = c.reader(ctx, id, 0).Extension(subject, referendum)
+					return errors.Is(err, api.ErrBusy), err
+				}); errors.Is(err, api.ErrNotFound) {
+					return nil, nil
+				}
+				return order, err
+			}).Each(func(_ int, order *record.Order) bool {
 				mu.Lock()
 				defer mu.Unlock()
-				if err == nil && (latest == nil || order.Extend.Closes.After(latest.Extend.Closes)) {
+				if order != nil && (latest == nil || order.Extend.Closes.After(latest.Extend.Closes)) {
 					latest = order
 				}
-				return err
+				return false // it hears them all, since a liar and a replica that lags are a majority
 			})
+			if err == nil {
+				answered.Store(true)
+			}
 		})
 	}
-	askers.Wait()
-	return latest
+	if askers.Wait(); latest == nil && !answered.Load() {
+		return nil, fmt.Errorf("%w: no office that would know of an extension of %s has answered", api.ErrUnreachable, m.Offices[office].ID)
+	}
+	return latest, nil
 }

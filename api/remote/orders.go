@@ -11,6 +11,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/fan"
+	"referendum/internal/majority"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -45,7 +46,7 @@ func (c *Client) Order(ctx context.Context, office int, order *record.Order) err
 
 func (c *Client) allRefuse(ctx context.Context, office int, order []byte) bool {
 	left := len(c.manifest.Offices[office].Replicas)
-	for a := range fan.Once(ctx, left, c.handOver(api.OrdersName, order).at(office)) {
+	for a := range fan.Once(ctx, left, c.handOver(api.OrdersName, order).At(office)) {
 		if errors.Is(a.Err, api.ErrRefused) {
 			left--
 		}
@@ -60,14 +61,11 @@ func (c *Client) Occasions(ctx context.Context, office int) ([]uint64, error) {
 	defer cancel()
 	o := &c.manifest.Offices[office]
 	occasions := make([]uint64, len(o.Replicas))
-	var failures []error
-	for a := range fan.Once(ctx, len(o.Replicas), question[api.Status](c.Status).at(office)) {
-		if occasions[a.From] = a.Value.Occasion; a.Err != nil {
-			failures = append(failures, a.Err)
-		}
-	}
-	if len(o.Replicas)-len(failures) < o.Majority() {
-		return nil, fmt.Errorf("no majority of %s answers: %w", o.ID, failures[0])
+	if err := majority.Once(ctx, c.manifest, office, c.Status).Each(func(replica int, status api.Status) bool {
+		occasions[replica] = status.Occasion
+		return false // any of them may be the leader
+	}); err != nil {
+		return nil, fmt.Errorf("no majority of %s answers: %w", o.ID, err)
 	}
 	return occasions, nil
 }
@@ -77,7 +75,7 @@ func (c *Client) Occasions(ctx context.Context, office int) ([]uint64, error) {
 func (c *Client) LeaveOut(ctx context.Context, order *record.Order) error {
 	o := &c.manifest.Offices[order.Office]
 	refusing, trouble := map[int]bool{}, errPending
-	for a := range fan.Again(ctx, len(o.Replicas), leaveOutPause, c.handOver(api.OrdersName, order.Encode()).at(order.Office)) {
+	for a := range fan.Again(ctx, len(o.Replicas), leaveOutPause, c.handOver(api.OrdersName, order.Encode()).At(order.Office)) {
 		delete(refusing, a.From)
 		switch {
 		case a.Err == nil:
@@ -100,7 +98,7 @@ func (c *Client) insist(ctx context.Context, office int, name string, body []byt
 }
 
 // handOver posts an order or a notice to one replica, and fails unless it is carried out.
-func (c *Client) handOver(name string, body []byte) question[struct{}] {
+func (c *Client) handOver(name string, body []byte) majority.Ask[struct{}] {
 	return func(ctx context.Context, id federation.ReplicaID) (struct{}, error) {
 		_, err := c.post(ctx, id, name, body)
 		return struct{}{}, err
@@ -169,30 +167,4 @@ func (c *Client) exchangeJSON(ctx context.Context, q request, answer any) error 
 		return err
 	}
 	return json.Unmarshal(body, answer)
-}
-
-// agreed keeps asking each of an office's replicas, until the latest answers of
-// a majority are alike, or are all a plain no. It is for answers that nobody signs.
-func agreed[T any](ctx context.Context, c *Client, office int, ask question[T], alike func(a, b T) bool) (none T, _ error) {
-	o := &c.manifest.Offices[office]
-	latest, trouble := map[int]fan.Answer[T]{}, errors.New("its replicas are silent, or do not agree")
-	for a := range fan.Again(ctx, len(o.Replicas), retryPause, ask.at(office)) {
-		latest[a.From] = a
-		if a.Err != nil && !api.PlainNo(a.Err) {
-			if ctx.Err() == nil {
-				trouble = a.Err
-			}
-			continue
-		}
-		same := 0
-		for _, b := range latest {
-			if a.Err == nil && b.Err == nil && alike(a.Value, b.Value) || a.Err != nil && api.StatusOf(a.Err) == api.StatusOf(b.Err) {
-				same++
-			}
-		}
-		if same >= o.Majority() {
-			return a.Value, a.Err
-		}
-	}
-	return none, fmt.Errorf("no majority of %s answered in time: %w", o.ID, trouble)
 }

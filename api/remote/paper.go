@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/base/fan"
 	"referendum/record"
 )
 
@@ -34,10 +32,16 @@ func (c *Client) BookSoFar(ctx context.Context, office, referendum int, earlier 
 type totalReader func(_ api.Reader, referendum int) (*record.PaperTotal, error)
 
 func (c *Client) book(ctx context.Context, office, referendum int, earlier *record.Book, totalOf totalReader) (book *record.Book, err error) {
-	var total *record.PaperTotal
+	var total *record.PaperTotal // the largest that a majority show, or nil if they have none
 	var holder federation.ReplicaID
+	totals := poll(ctx, c, office, func(r api.Reader) (*record.PaperTotal, error) { return totalOf(r, referendum) })
 	err = c.persist(ctx, func() (again bool, err error) {
-		total, holder, err = c.paperTotal(ctx, office, referendum, totalOf)
+		total = nil
+		err = totals.Newest(func(replica int, shown *record.PaperTotal) {
+			if shown != nil && (total == nil || shown.Size > total.Size) {
+				total, holder = shown, federation.ReplicaID{Office: office, Replica: replica}
+			}
+		})
 		return api.Passing(err), err
 	})
 	switch {
@@ -59,36 +63,6 @@ func (c *Client) book(ctx context.Context, office, referendum int, earlier *reco
 	}
 	err = c.Read(ctx, office, read)
 	return book, err
-}
-
-// paperTotal returns the largest that a majority of the replicas show, and who has it. It is nil if they have none.
-func (c *Client) paperTotal(ctx context.Context, office, referendum int, totalOf totalReader) (largest *record.PaperTotal, holder federation.ReplicaID, _ error) {
-	ask := question[*record.PaperTotal](func(ctx context.Context, id federation.ReplicaID) (*record.PaperTotal, error) {
-		return totalOf(c.reader(ctx, id, 0), referendum)
-	})
-	o, answers := &c.manifest.Offices[office], 0
-	failures := api.NewFailures(c.manifest, office)
-	var notReady error // which says more than another replica's silence
-	for a := range fan.Once(ctx, len(o.Replicas), ask.at(office)) {
-		id := federation.ReplicaID{Office: office, Replica: a.From}
-		if a.Err != nil {
-			failures.Add(a.From, a.Err)
-			if errors.Is(a.Err, api.ErrNotReady) {
-				notReady = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), a.Err)
-			}
-			continue
-		}
-		if a.Value != nil && (largest == nil || a.Value.Size > largest.Size) {
-			largest, holder = a.Value, id
-		}
-		if answers++; answers == o.Majority() {
-			return largest, holder, nil
-		}
-	}
-	if notReady != nil && api.Passing(failures.Err()) {
-		return nil, holder, notReady
-	}
-	return nil, holder, cmp.Or(failures.Err(), ctx.Err())
 }
 
 // Registered returns how many of a municipal office's residents are registered for paper, and how many have voted

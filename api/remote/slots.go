@@ -1,13 +1,11 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
-	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/base/fan"
+	"referendum/internal/majority"
 	"referendum/merkle"
 	"referendum/record"
 )
@@ -21,37 +19,28 @@ type shownSlots struct {
 	sealed   bool
 }
 
-func (c *Client) slots(ctx context.Context, office, referendum int) ([]record.Filling, error) {
-	ask := question[shownSlots](func(ctx context.Context, id federation.ReplicaID) (shownSlots, error) {
+func (c *Client) slots(ctx context.Context, office, referendum int) (merged []record.Filling, _ error) {
+	var all [][]record.Filling
+	if err := majority.Once(ctx, c.manifest, office, func(ctx context.Context, id federation.ReplicaID) (shownSlots, error) {
 		r := c.reader(ctx, id, 0)
 		fillings, err := r.Fillings(referendum)
+		if err != nil && ctx.Err() == nil {
+			c.noteFailure(id, err)
+		}
 		if err != nil || slices.ContainsFunc(fillings, record.Filling.Empty) {
 			return shownSlots{fillings: fillings}, err
 		}
 		seal, err := r.Seal(referendum)
 		return shownSlots{fillings, err == nil && slices.EqualFunc(fillings, seal.Slots, func(f record.Filling, s record.Slot) bool { return f.Hash() == s.Hash })}, nil
-	})
-	o := &c.manifest.Offices[office]
-	failures := api.NewFailures(c.manifest, office)
-	var all [][]record.Filling
-	for a := range fan.Once(ctx, len(o.Replicas), ask.at(office)) {
-		if a.Err != nil {
-			c.noteFailure(federation.ReplicaID{Office: office, Replica: a.From}, a.Err)
-			failures.Add(a.From, a.Err)
-			continue
+	}).Each(func(_ int, shown shownSlots) (agreed bool) {
+		all = append(all, shown.fillings)
+		if merged, agreed = merge(all, c.manifest.Offices[office].Majority()); shown.sealed {
+			merged = shown.fillings
 		}
-		if a.Value.sealed {
-			return a.Value.fillings, nil
-		}
-		all = append(all, a.Value.fillings)
-		if merged, agreed := merge(all, o.Majority()); agreed {
-			return merged, nil
-		}
+		return agreed || shown.sealed
+	}); err != nil {
+		return nil, err
 	}
-	if len(all) < o.Majority() {
-		return nil, cmp.Or(failures.Err(), ctx.Err())
-	}
-	merged, _ := merge(all, o.Majority())
 	return merged, nil
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/base/fan"
+	"referendum/internal/majority"
 	"referendum/internal/officials/clerk"
 )
 
@@ -14,17 +16,13 @@ func statuses(ctx context.Context, m *federation.Manifest, ask api.Ask, offices 
 	var mu sync.Mutex
 	heard := map[int][]api.Status{}
 	clerk.ToEach(ctx, offices, lostWait, func(ctx context.Context, office int) error {
-		var replicas sync.WaitGroup
-		for replica := range m.Offices[office].Replicas {
-			replicas.Go(func() {
-				if status, err := ask(ctx, federation.ReplicaID{Office: office, Replica: replica}); err == nil {
-					mu.Lock()
-					defer mu.Unlock()
-					heard[office] = append(heard[office], status)
-				}
-			})
+		for a := range fan.Once(ctx, len(m.Offices[office].Replicas), majority.Ask[api.Status](ask).At(office)) {
+			if a.Err == nil {
+				mu.Lock()
+				heard[office] = append(heard[office], a.Value)
+				mu.Unlock()
+			}
 		}
-		replicas.Wait()
 		return nil
 	})
 	return heard

@@ -5,13 +5,12 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/federation"
+	"referendum/internal/majority"
 	"referendum/record"
 )
 
@@ -43,9 +42,9 @@ func isSettled(ctx context.Context, client *remote.Client, d *record.Declaration
 func checkNotExtended(ctx context.Context, client *remote.Client, d *record.Declaration, wait time.Duration) error {
 	asking, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	order := client.Extension(asking, d.Office, d.Referendum)
+	order, err := client.Extension(asking, d.Office, d.Referendum)
 	if order == nil || !time.Now().Before(order.Extend.Closes) {
-		return nil
+		return err
 	}
 	return d.TooEarly(client.Manifest(), order.Extend.Closes)
 }
@@ -56,19 +55,12 @@ func checkNotInOvertime(ctx context.Context, client *remote.Client, d *record.De
 	ctx, cancel := context.WithTimeout(ctx, leastLook)
 	defer cancel()
 	m := client.Manifest()
-	office, referendum := &m.Offices[d.Office], &m.Referenda[d.Referendum]
-	var asking sync.WaitGroup
-	var atWork atomic.Int32
-	for replica := range office.Replicas {
-		asking.Go(func() {
-			status, err := client.Status(ctx, federation.ReplicaID{Office: d.Office, Replica: replica})
-			if err == nil && status.Ready && inOvertime(m, status.Referendum(referendum.ID), referendum.LastPoll()) {
-				atWork.Add(1)
-			}
-		})
-	}
-	asking.Wait()
-	if int(atWork.Load()) < office.Majority() {
+	referendum := &m.Referenda[d.Referendum]
+	atWork, unknown := majority.Once(ctx, m, d.Office, func(ctx context.Context, id federation.ReplicaID) (bool, error) {
+		status, err := client.Status(ctx, id)
+		return status.Ready && inOvertime(m, status.Referendum(referendum.ID), referendum.LastPoll()), err
+	}).Agreed(func(a, b bool) bool { return a == b })
+	if unknown != nil || !atWork[0] { // an office that cannot answer is just what a declaration is for
 		return nil
 	}
 	return d.InOvertime(m)

@@ -77,6 +77,15 @@ func TestAnExtensionIsHeardOnASlowLineWhateverTheTimeout(t *testing.T) {
 	}
 }
 
+func TestNoAnswerDoesNotMeanNoExtension(t *testing.T) {
+	f := federationtest.New(federationtest.Flat(30, 30))
+	client := remote.NewClient(f.Manifest, remote.ClientConfig{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }})
+	defer client.Close()
+	if CheckDue(t.Context(), client, recordtest.Failed(f, 0, 0, "No word").Declaration, time.Minute) == nil {
+		t.Error("no office could be asked for an extension, and the declaration is called due")
+	}
+}
+
 func TestATownInOvertimeIsNotDeclaredFailed(t *testing.T) {
 	for name, c := range map[string]struct {
 		phase   api.Phase

@@ -8,10 +8,10 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,8 +19,8 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/federation"
-	"referendum/internal/base/fan"
 	"referendum/internal/base/pause"
+	"referendum/internal/majority"
 	"referendum/record"
 )
 
@@ -39,8 +39,8 @@ type Case struct {
 	// Silent are the holders of which no majority answers, and Contradicting those that have
 	// recorded another closing.
 	Silent, Contradicting []int
-	// Extensions are the closing times that the holders and the parent have shown orders for.
-	Extensions []time.Time
+	// Extension is the latest order of that kind that the office, its parent or its holders have shown, or nil.
+	Extension *record.Order
 	// AllClear is the district's signed word that all its polls have closed, if the office has shown it.
 	AllClear []byte
 	// Folders are where the officials keep a record of what they have acted on. The caller sets them.
@@ -54,39 +54,32 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 	if _, err := (remote.AtOnce{Client: client}).Seal(ctx, office, referendum); err == nil {
 		return nil, ErrSealed
 	}
-	embargoed, allClear := askEmbargo(ctx, client, office, referendum)
-	if embargoed {
+	allClear, err := askAllClear(ctx, client, office, referendum)
+	if errors.Is(err, api.ErrNotSealed) { // while it is unknown, Recover refuses
 		return nil, errors.New("it cannot be recovered yet: it keeps its count back until all polls of the district have closed")
 	}
 	c := &Case{batches: newKnownBatches(), AllClear: allClear}
-	err := client.Read(ctx, office, func(r api.Reader) error { return c.readOffice(r, referendum) })
+	err = client.Read(ctx, office, func(r api.Reader) error { return c.readOffice(r, referendum) })
 	if errors.Is(err, api.ErrNotSealed) {
 		return nil, errors.New("it has not closed yet")
 	} else if err != nil {
 		return nil, err
 	}
-	c.askHolders(ctx, client, office, referendum)
-	return c, ctx.Err()
+	return c, c.askHolders(ctx, client, office, referendum)
 }
 
-// askEmbargo goes by the first true all-clear, or else by what a majority says.
-func askEmbargo(ctx context.Context, client *remote.Client, office, referendum int) (embargoed bool, allClear []byte) {
-	m, holding := client.Manifest(), 0
-	for a := range fan.Once(ctx, len(m.Offices[office].Replicas), func(ctx context.Context, replica int) (api.Status, error) {
-		return client.Status(ctx, federation.ReplicaID{Office: office, Replica: replica})
-	}) {
-		r := a.Value.Referendum(m.Referenda[referendum].ID)
-		if r != nil && record.CheckAllClear(m, referendum, r.AllClear) == nil {
-			return false, r.AllClear
+// askAllClear returns the district's all-clear, or ErrNotSealed if a majority of the office's replicas wait for it.
+func askAllClear(ctx context.Context, client *remote.Client, office, referendum int) ([]byte, error) {
+	m := client.Manifest()
+	return majority.Once(ctx, m, office, func(ctx context.Context, id federation.ReplicaID) ([]byte, error) {
+		status, err := client.Status(ctx, id)
+		if r := status.Referendum(m.Referenda[referendum].ID); r != nil && record.CheckAllClear(m, referendum, r.AllClear) == nil {
+			return r.AllClear, nil
+		} else if r != nil && r.Embargoed {
+			return nil, api.ErrNotSealed
 		}
-		if r != nil && r.Embargoed {
-			holding++
-		}
-		if holding == m.Offices[office].Majority() {
-			return true, nil
-		}
-	}
-	return false, nil
+		return nil, cmp.Or(err, api.ErrNotReady)
+	}).Any()
 }
 
 func (c *Case) readOffice(r api.Reader, referendum int) (err error) {
@@ -103,24 +96,11 @@ func (c *Case) readOffice(r api.Reader, referendum int) (err error) {
 	return err
 }
 
-func (c *Case) askHolders(ctx context.Context, client *remote.Client, office, referendum int) {
+func (c *Case) askHolders(ctx context.Context, client *remote.Client, office, referendum int) (err error) {
 	m := client.Manifest()
 	holders := m.Holders(office)
 	differs, answers := make([]atomic.Bool, len(holders)), make([]atomic.Int32, len(holders))
 	var askers sync.WaitGroup
-	var mu sync.Mutex
-	extension := func(r api.Reader) error {
-		order, err := r.Extension(office, referendum)
-		if err == nil {
-			mu.Lock()
-			defer mu.Unlock()
-			c.Extensions = append(c.Extensions, order.Extend.Closes)
-		}
-		return err
-	}
-	if parent := m.Offices[office].Parent; !slices.Contains(holders, parent) {
-		askers.Go(func() { client.ReadEach(ctx, parent, extension) })
-	}
 	for i, holder := range holders { // side by side, since machines that are off take their time to say nothing
 		askers.Go(func() {
 			client.ReadEach(ctx, holder, func(r api.Reader) error {
@@ -131,13 +111,11 @@ func (c *Case) askHolders(ctx context.Context, client *remote.Client, office, re
 				if err == nil {
 					answers[i].Add(1)
 				}
-				if !errors.Is(err, api.ErrUnreachable) {
-					_ = extension(r) // mostly there is none
-				}
 				return err
 			})
 		})
 	}
+	c.Extension, err = client.Extension(ctx, office, referendum)
 	askers.Wait()
 	for i, holder := range holders {
 		if differs[i].Load() {
@@ -146,6 +124,7 @@ func (c *Case) askHolders(ctx context.Context, client *remote.Client, office, re
 			c.Silent = append(c.Silent, holder)
 		}
 	}
+	return cmp.Or(ctx.Err(), err)
 }
 
 // readRecords asks one replica of a holder for what bears on the office's next step.
@@ -162,7 +141,10 @@ func (c *Case) readRecords(r api.Reader, office, referendum int) (otherClosing b
 
 // checkClosed goes by this machine's clock, since an office that wants its running count would say that it has closed.
 func (c *Case) checkClosed(m *federation.Manifest, referendum int) error {
-	closes := slices.MaxFunc(append([]time.Time{m.Referenda[referendum].LastPoll()}, c.Extensions...), time.Time.Compare)
+	closes := m.Referenda[referendum].LastPoll()
+	if c.Extension != nil && c.Extension.Extend.Closes.After(closes) {
+		closes = c.Extension.Extend.Closes
+	}
 	if time.Now().Before(closes) {
 		return fmt.Errorf("voting is open until %s, so nobody may stand in for the holders yet, and nothing was decrypted", closes.Local().Format(time.RFC3339))
 	}

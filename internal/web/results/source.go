@@ -1,17 +1,19 @@
 package results
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/audit"
 	"referendum/federation"
-	"referendum/internal/base/fan"
+	"referendum/internal/majority"
 	"referendum/internal/officials/monitor"
 	"referendum/internal/timing"
 	"referendum/internal/transport"
@@ -37,39 +39,33 @@ type live struct{ remote.AtOnce }
 // Notices goes by the replicas' statuses, since one of those covers all of an office's
 // referenda. It takes a count only from a majority, so that no replica can make one up.
 func (l live) Notices(ctx context.Context, office int) map[int]Notices {
-	type word struct {
-		referendum, count int
-		late              record.Amended
-		marked            bool
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m, agreed := l.Manifest(), map[int]Notices{}
+	statuses := make([]func() (api.Status, error), len(m.Offices[office].Replicas))
+	for replica := range statuses {
+		statuses[replica] = sync.OnceValues(func() (api.Status, error) {
+			return l.Status(ctx, federation.ReplicaID{Office: office, Replica: replica})
+		})
 	}
-	m := l.Manifest()
-	o, agreed := &m.Offices[office], map[int]Notices{}
-	said, saidLast := map[word]int{}, map[word]int{}
-	for a := range fan.Once(ctx, len(o.Replicas), func(ctx context.Context, replica int) (api.Status, error) {
-		return l.Status(ctx, federation.ReplicaID{Office: office, Replica: replica})
-	}) {
-		for _, referendum := range o.Questions() {
-			r := a.Value.Referendum(m.Referenda[referendum].ID)
+	for _, referendum := range m.Offices[office].Questions() {
+		same, unknown := majority.Once(ctx, m, office, func(_ context.Context, id federation.ReplicaID) (Notices, error) {
+			status, err := statuses[id.Replica]()
+			r := status.Referendum(m.Referenda[referendum].ID)
 			if r == nil || r.KeptOut == nil || r.KeptOut.Notices < 0 {
-				continue
+				return Notices{}, cmp.Or(err, api.ErrNotReady)
 			}
-			w := word{referendum: referendum, count: r.KeptOut.Notices, marked: r.KeptOut.Marked}
+			said := Notices{Count: min(uint64(r.KeptOut.Notices), m.Electorate(office, referendum)), Marked: r.KeptOut.Marked, Late: Late{Known: true}}
 			if r.Desk != nil {
-				w.late = r.Desk.Late
+				said.Late.Amended = r.Desk.Late
 			}
-			said[w]++
-			// The count is never asked for again, so this machine's clock must agree with the replica's.
-			now := slices.MinFunc([]time.Time{a.Value.Clock, time.Now()}, time.Time.Compare)
-			if settled := now.Add(-timing.NoticePatience); settled.After(r.KeptOut.Until) && settled.After(m.Referenda[referendum].PaperCloses) {
-				saidLast[w]++
-			}
-			if said[w] >= o.Majority() {
-				late := Late{Amended: w.late, Known: true}
-				agreed[referendum] = Notices{Count: min(uint64(w.count), m.Electorate(office, referendum)), Marked: w.marked, Late: late, Final: saidLast[w] >= o.Majority()}
-			}
-		}
-		if len(agreed) == len(o.Questions()) {
-			break
+			// A final count is never asked for again, so this machine's clock must agree with the replica's.
+			settled := slices.MinFunc([]time.Time{status.Clock, time.Now()}, time.Time.Compare).Add(-timing.NoticePatience)
+			said.Final = settled.After(r.KeptOut.Until) && settled.After(m.Referenda[referendum].PaperCloses)
+			return said, nil
+		}).Agreed(func(a, b Notices) bool { return a.Count == b.Count && a.Marked == b.Marked && a.Late == b.Late })
+		if unknown == nil {
+			agreed[referendum] = same[max(0, slices.IndexFunc(same, func(n Notices) bool { return !n.Final }))] // it is final only if all say so
 		}
 	}
 	return agreed
