@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -123,6 +124,14 @@ func (v *vote) decryptFromBackup(shown, decrypt string) string {
 	v.fingerprint = exampleFingerprint.FindString(shown)
 	v.expectFailure("referendum recover NORTH --referendum rail --secrets LV-0/secrets --closing '"+v.fingerprint+"'", "LV, which is no holder of NORTH")
 	v.expect(v.run(decrypt), "NORTH has sealed its 24 ballots")
+	client := remote.NewClient(v.manifest, remote.ClientConfig{})
+	defer client.Close()
+	v.await("NORTH's seal at LV", func() bool { // until then an audit is rightly incomplete
+		north, _ := v.manifest.OfficeIndex("NORTH")
+		slot, _ := v.manifest.Offices[v.manifest.Top].Slot(north)
+		fillings, err := client.Fillings(v.t.Context(), v.manifest.Top, 0)
+		return err == nil && fillings[slot].Seal != nil
+	})
 	report := v.run("referendum audit --office NORTH")
 	v.expect(report, `16 +yes\s+8 +no`, "ISLE.*backup", "PASSED")
 	v.expectFailure(decrypt, "sealed already")
