@@ -4,8 +4,12 @@ package long
 
 import (
 	"flag"
+	"fmt"
 	"os"
+	"runtime"
 	"testing"
+
+	"referendum/internal/base/must"
 )
 
 // Variable is the one that, if set in the environment, lets the long tests run.
@@ -26,7 +30,19 @@ func Pick[T any](small, large T) T {
 // Only skips a test unless the long tests are wanted, or -run has chosen it.
 func Only(t *testing.T) {
 	t.Helper()
-	if !Wanted() && flag.Lookup("test.run").Value.String() == "" {
+	if !Wanted() && !isSet("test.run") {
 		t.Skipf("it takes long; to run it, set %s=1", Variable)
 	}
 }
+
+// SampleOnSmallMachine is for the TestMain of a package that has hundreds of slow tests. On fewer than four cores it
+// leaves out about two in three, unless the long tests are wanted, or -run or -skip has made a choice.
+func SampleOnSmallMachine() {
+	if flag.Parse(); runtime.NumCPU() >= 4 || Wanted() || isSet("test.run") || isSet("test.skip") {
+		return
+	}
+	fmt.Printf("On so few cores only a third of these tests run. To run all, set %s=1.\n", Variable)
+	must.Do(flag.Set("test.skip", "^(...)*..?$")) // the names whose length is no multiple of three
+}
+
+func isSet(name string) bool { return flag.Lookup(name).Value.String() != "" }

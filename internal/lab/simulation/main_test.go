@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"referendum/internal/lab/cores"
+	"referendum/internal/lab/long"
 )
 
 func TestMain(m *testing.M) {
 	defer cores.Take()()
 	cores.GiveWay()
 	debug.SetGCPercent(800) // a simulation keeps little, and a fifth of its time went into collecting
+	long.SampleOnSmallMachine()
 	m.Run()
 }
