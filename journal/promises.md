@@ -1075,3 +1075,4 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | The monitor's fixture `replicas` | Its offices say `pending` or `open` before the closing time | They said `sealed` at any time, which now raises the alarm. No test's assertions changed | a model that had not written the change |
 | `TestACorrectionGivesTheDeadNoLetter` | The same test, in which `vote` must say that the vote is withdrawn | It demanded the word "cancelled" for a good code in a withdrawn vote, which was the bug | not yet |
 | "a discarded tab's code is not" in `page.TestBrowser` | The same test, whose tab is out of view for a second before it ends | It played a discard by leaving a page that was in view. No browser discards such a tab, and leaving one now ends its code after 45 s; see `TestBackGivesTheNextUserNoCode` | not yet |
+| `TestLeak6TokenOfAFailedRunUsedAgain` and `TestNoStakeAnswersTwice` | The same tests, whose control also loses its wallet after a failed run | The control reused tokens by stuck randomness alone, which a device now withstands. The defended vote and the demands are unchanged | not yet |
