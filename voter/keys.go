@@ -51,9 +51,7 @@ func (s *Session) briefed(c *call, body []byte) error {
 			return err
 		}
 	}
-	if lanes := floorless(&b) & s.wanted(); lanes != 0 {
-		s.out.report(Progress{Stage: Floorless, Referenda: s.config.office().ReferendaOf(lanes)})
-	}
+	s.floorless = floorless(&b)
 	// From here on the connection is reckoned as if the join had been its first frame.
 	roundTrip := (s.now - c.dialled) / 3
 	c.briefed, c.dialled = true, c.dialled+roundTrip

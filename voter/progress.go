@@ -14,7 +14,7 @@ type Stage uint8
 // The stages, with the fields of Progress that each one sets. Run is set from Invited
 // to Voided, and Lodging, Pooled and Lodged have one of Referenda. The stages may start again at Joined, as after LeftOut or Voided.
 const (
-	Joined    Stage = iota + 1 // asked Replica for a place in a batch
+	Joined    Stage = iota + 1 // asked Replica for a place in a batch; BelowFloor
 	Queued                     // Count voters are waiting, and a batch needs Needed
 	Invited                    // is on the roster of Run, in the lanes of Referenda
 	Deposited                  // sends Ballot, of Choice, with its answer; it counts if Run is issued with this voter in it
@@ -33,8 +33,6 @@ const (
 
 	KeptOut // began in time in Referenda and got through too late, so it leaves a notice
 	Noticed // a majority has recorded that notice in Referenda
-
-	Floorless // is about to cast in Referenda, where too few have voted for a ballot to be saved; only if the Config has no Keys
 )
 
 // Progress tells the user what has just happened. It holds choices and tokens,
@@ -53,4 +51,7 @@ type Progress struct {
 	OfPool    bool // Count and Needed are the lodgements in a pool, and its floor
 	Wait      time.Duration
 	Err       error
+	// BelowFloor has those of the visit's referenda in which too few have voted for a ballot to be saved.
+	// The office says so along with its keys, so it is empty if the Config had them already.
+	BelowFloor []int
 }

@@ -109,7 +109,8 @@ func (s *Session) joinAgain(tooLate bool) error {
 
 func (s *Session) reportJoined() {
 	s.trust.joined = s.now
-	s.out.report(Progress{Stage: Joined, Replica: s.dialer.replicas[s.dialer.chosen.replica]})
+	belowFloor := s.config.office().ReferendaOf(s.floorless & s.wanted())
+	s.out.report(Progress{Stage: Joined, Replica: s.dialer.replicas[s.dialer.chosen.replica], BelowFloor: belowFloor})
 }
 
 // takeTicket keeps the time at which the voter first asked, for a visit after a reload.

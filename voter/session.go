@@ -68,6 +68,8 @@ type Session struct {
 	asked  federation.Lanes // in which the office has taken the voter on, so that it has no receipts to give for the wallet's ballots
 	pooled federation.Lanes // in which this visit has heard that the ballot is held
 
+	floorless federation.Lanes // in which the last briefing said that a ballot would be held
+
 	unsure  bool // a ballot of the wallet may have left it
 	lodging bool // the office knows that the voter of the last join takes no seat
 	told    bool // receipts have come since the last join, the voter's or not

@@ -176,14 +176,15 @@ func narrate(w io.Writer, m *federation.Manifest) func(voter.Progress) {
 func describe(m *federation.Manifest, p voter.Progress) string {
 	switch p.Stage {
 	case voter.Joined:
+		if len(p.BelowFloor) > 0 {
+			return "Reached the office.\n" + floorWords(m, p.BelowFloor...)
+		}
 		return "Reached the office."
 	case voter.Queued:
 		if p.OfPool {
 			return fmt.Sprintf("Ballots are saved once %d have voted. So far: %d.", p.Needed, p.Count)
 		}
 		return fmt.Sprintf("Waiting for other voters: %d here, and a batch needs %d.", p.Count, p.Needed)
-	case voter.Floorless:
-		return floorWords(m, p.Referenda...)
 	case voter.Invited:
 		return "Shuffling with the batch."
 	case voter.Resumed:
