@@ -20,9 +20,6 @@ func (c *resultsCmd) deliver(ctx context.Context, source results.Source, version
 	if err != nil {
 		return err
 	}
-	for _, id := range d.LeftOut {
-		fmt.Fprintf(os.Stderr, "%s is left out: it is a choice among several options, and the standard has only figures for yes and no.\n", id)
-	}
 	all, err := results.ReadOnce(source, func(reader *results.Reader) ([]*results.Result, error) { return d.Read(ctx, reader) })
 	if err != nil {
 		return err

@@ -143,17 +143,18 @@ func sortBallots(ref *federation.Referendum, count record.PaperCount, unopened u
 	r := &resultData{Received: count.Ballots() + unopened, Invalid: count.Invalid + count.Contested + unopened, Blank: count.Blank}
 	for option, n := range count.Options {
 		switch {
-		case option == ref.Rule.Proposal:
-			r.Yes += n
 		case !ref.Rule.IsBlank(option):
-			r.No += n
+			r.Valid, r.Options = r.Valid+n, append(r.Options, optionCount{option + 1, n})
 		case strings.EqualFold(ref.Options[option], "invalid"):
 			r.Invalid += n
 		default:
 			r.Blank += n
 		}
 	}
-	r.Valid = r.Yes + r.No
+	if !ref.Rule.IsPlurality() {
+		yes := count.Options[ref.Rule.Proposal]
+		r.Yes, r.No, r.Options = &yes, new(r.Valid-yes), nil
+	}
 	r.Named = slices.DeleteFunc([]namedCount{{"contested", count.Contested}, {"unopened", unopened}}, func(n namedCount) bool { return n.Count == 0 })
 	return r
 }

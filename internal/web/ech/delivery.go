@@ -38,8 +38,6 @@ type Delivery struct {
 	Sender string // by default a URN made from the canton's id
 	// ID and Name are the canton's, with the day if it has several.
 	ID, Name string
-	// LeftOut has the ids of the canton's pluralities, for which the standard has no figures.
-	LeftOut []string
 
 	m         *federation.Manifest
 	canton    int
@@ -93,10 +91,6 @@ func byDay(m *federation.Manifest, canton int, referenda []int) ([]*Delivery, er
 		case named && !inside:
 			return nil, fmt.Errorf("%s %w %s", o.ID, results.ErrNoPart, ref.ID)
 		case !inside, !named && len(referenda) > 0, m.Electorate(d.topOf(referendum), referendum) == 0:
-		case ref.Rule.IsPlurality() && named:
-			return nil, fmt.Errorf("the standard has only figures for yes and no, so it cannot hold %s, which is a choice among several options", ref.ID)
-		case ref.Rule.IsPlurality():
-			d.LeftOut = append(d.LeftOut, ref.ID)
 		case len(titles(ref)) == 0:
 			return nil, fmt.Errorf("the standard needs the language of %s, and the plan gave none of two letters", ref.ID)
 		default:
@@ -164,6 +158,9 @@ func (d *Delivery) Write(w io.Writer, version int, all []*results.Result) error 
 		info := voteInfo{Vote: d.vote(referendum)}
 		for _, c := range circlesOf(d.m, referendum, all[i]) {
 			info.Circles = append(info.Circles, c.info(version))
+		}
+		if ref := &d.m.Referenda[referendum]; ref.Rule.IsPlurality() {
+			doc.Body.extend(ref, &info)
 		}
 		doc.Body.Votes = append(doc.Body.Votes, info)
 	}

@@ -174,14 +174,26 @@ func TestTheResultsPagesOfferEachCantonsDelivery(t *testing.T) {
 
 func TestAPluralityIsNeverDeliveredAsYesAndNo(t *testing.T) {
 	t.Parallel()
-	spec := cantonSpec()
-	spec.Referenda[local].Rule = federation.Rule{Proposal: federation.Plurality}
-	m := federationtest.New(spec).Manifest
-	if d := must.Get(ech.New(m, m.Top, nil)); len(d.LeftOut) != 1 || d.LeftOut[0] != "local" {
-		t.Errorf("it leaves out %q", d.LeftOut)
-	}
-	if _, err := ech.New(m, m.Top, []int{local}); err == nil || !strings.Contains(err.Error(), "only figures for yes and no") {
-		t.Errorf("asking for it gives %v", err)
+	spec := federationtest.Flat(100)
+	sites := federation.DraftReferendum{ID: "site", Language: "en", Options: []string{"Harbour", "blank", "<Hill>", "Centre"}}
+	sites.Rule = federation.Rule{Proposal: federation.Plurality, Blank: []int{1}}
+	spec.Offices[1].Number, spec.Referenda = "18", []federation.DraftReferendum{sites}
+	f := federationtest.New(spec)
+	n := publictest.Start(t, f)
+	n.RollUp(0, func(office int) record.Filling {
+		return [...]record.Filling{rt.Sealed(f, 0, 0, 5, 2, 21, 9), {}}[office]
+	})
+	for _, version := range ech.Versions {
+		text := strings.Join(strings.Fields(string(deliver(t, n, "TOP", version))), "")
+		standard, extension, _ := strings.Cut(text, `<extension><pluralityxmlns="urn:referendum:plurality:1">`)
+		if !strings.Contains(standard, ">site<") || strings.Contains(standard, "resultData") || strings.Contains(text, "YesVotes") || strings.Contains(text, "NoVotes") {
+			t.Errorf("version %d has %s", version, text)
+		}
+		for _, want := range []string{"<position>3</position><name>&lt;Hill&gt;<", "<position>3</position><countOf>21<", "BlankVotes>2<", "ValidVotes>35<"} {
+			if !strings.Contains(extension, want) {
+				t.Errorf("the extension of version %d lacks %s: %s", version, want, extension)
+			}
+		}
 	}
 }
 

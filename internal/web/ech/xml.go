@@ -46,10 +46,11 @@ type application struct {
 }
 
 type body struct {
-	Canton  int        `xml:"cantonId"`
-	Day     string     `xml:"pollingDay"`
-	Votes   []voteInfo `xml:"voteInfo"`
-	Entries int        `xml:"numberOfEntries"`
+	Canton    int        `xml:"cantonId"`
+	Day       string     `xml:"pollingDay"`
+	Votes     []voteInfo `xml:"voteInfo"`
+	Entries   int        `xml:"numberOfEntries"`
+	Extension *extension `xml:"extension"`
 }
 
 type voteInfo struct {
@@ -99,14 +100,15 @@ type resultData struct {
 	CompleteV1 *bool  `xml:"fullyCountedTrue"`
 	Complete   *bool  `xml:"isFullyCounted"`
 
-	Turnout  string       `xml:"voterTurnout,omitempty"`
-	Received uint64       `xml:"receivedVotes"`
-	Invalid  uint64       `xml:"receivedInvalidVotes"`
-	Blank    uint64       `xml:"receivedBlankVotes"`
-	Valid    uint64       `xml:"receivedValidVotes"`
-	Yes      uint64       `xml:"countOfYesVotes"`
-	No       uint64       `xml:"countOfNoVotes"`
-	Named    []namedCount `xml:"namedElement"`
+	Turnout  string        `xml:"voterTurnout,omitempty"`
+	Received uint64        `xml:"receivedVotes"`
+	Invalid  uint64        `xml:"receivedInvalidVotes"`
+	Blank    uint64        `xml:"receivedBlankVotes"`
+	Valid    uint64        `xml:"receivedValidVotes"`
+	Yes      *uint64       `xml:"countOfYesVotes"`
+	No       *uint64       `xml:"countOfNoVotes"`
+	Options  []optionCount `xml:"optionResult"` // in place of those two, and only in a [plurality]
+	Named    []namedCount  `xml:"namedElement"`
 }
 
 type voters struct {
