@@ -19,3 +19,5 @@
 **No fix exists that keeps the totals exact.** Two exact counts that differ by one ballot show that ballot's choice, and the first cannot be taken back once it is public. The choice harms nobody if the ballot was mixed in the box, and is one voter's if it came in a late envelope. Which of the two it was is a fact about paper in the officials' room, and no input of the program depends on it except their word. Asking for that word earlier, as a mark on each contested ballot in the first return, only moves the false statement. Two counts that are equal by chance are the same case: a corrected name of a town and a new count of another town have the same bytes.
 
 **The attempt.** [This patch](ruling-showed-an-envelope.patch) stops taking that word, so that a small difference is published only if the outcome can depend on it. The marked test then passes. But the guide's own recount is refused, in which a board gives a contested ballot from the box to "yes". It has the same form as the marked test's. `TestPaper` and three tests of `canvass` fail, each with a true count that can no longer be filed. That trades a promise on which every result rests for a guard against officials who have opened the envelope, and who can tell anybody what it said.
+
+**Checked.** A model that had not written this argument looked for a fix, and found none. Holding a count back until its contested ballots are ruled on does not help, since officials can call any later envelope a ballot that had stuck to another. Rounding or noise would hide the choice, and end exact totals. So the known issue is now a limit in the guarantees, and `canvass.TestOneMoreBallotIsShownOnlyOnTheOfficialsWordThatItWasMiscounted` tests what does hold.

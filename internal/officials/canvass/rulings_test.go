@@ -7,7 +7,6 @@ import (
 
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -87,13 +86,17 @@ func TestNoReturnPassesByATownThatMayHaveWithdrawn(t *testing.T) {
 	}
 }
 
-func TestAFalseMiscountedShowsNoLateEnvelope(t *testing.T) {
-	known.Bug(t, "recount-shows-a-ballot", "the recount was filed")
+// No program can tell a late envelope from a ballot that was mixed in the box, so officials must say which it is.
+func TestOneMoreBallotIsShownOnlyOnTheOfficialsWordThatItWasMiscounted(t *testing.T) {
+	t.Parallel()
 	o := newVillages()
 	must.Do(o.enter(t, recountHeader+"M0,1101,600,500,0,1,,\n", false))
-	if o.enter(t, recountHeader+"M0,1101,601,500,0,0,1,The late envelope\n", true) == nil {
-		t.Error("the recount was filed")
+	for _, miscounted := range []string{"", "2"} {
+		if o.enter(t, recountHeader+"M0,1101,601,500,0,0,"+miscounted+",The late envelope\n", true) == nil {
+			t.Fatalf("the recount was filed with %q as miscounted", miscounted)
+		}
 	}
+	must.Do(o.enter(t, recountHeader+"M0,1101,601,500,0,0,1,It was in the box\n", true))
 }
 
 func TestNoRecountIsMadeOfAReturnThatCannotBeRead(t *testing.T) {
