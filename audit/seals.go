@@ -31,6 +31,11 @@ func (w *walker) fetchSeals(ctx context.Context, offices []int) {
 	if w.fetchMissingSeals(ctx, offices); w.manifest.AmendmentsDigest() != amendments {
 		w.fetchMissingSeals(ctx, offices)
 	}
+	for at, own := range w.seals {
+		sealOf := func(child int) *record.SignedSeal { return w.seals[place{child, at.referendum}].seal }
+		own.seal = own.seal.WithDropped(w.manifest, func(int) []record.Filling { return nil }, sealOf)
+		w.seals[at] = own
+	}
 }
 
 // fetchMissingSeals goes down the tree a level at a time, so that it does not wait

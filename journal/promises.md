@@ -1066,9 +1066,12 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `TestGuides`, `TestACorrectionGivesTheDeadNoLetter`, `setup.TestAnOfficeThatMissedACorrectionKeepsItsCancellationsAfterTheFirstClose`, the tests in `setup/served_test.go` | The same tests | The next vote names the last one, and the refusal has other words | not yet |
 | `clerk.TestAResidentWhomAnotherTownLeftOutIsAdmitted`, which was marked | The test of that name in `cmd/referendum` | The old one demanded that a town admit her without any word from the other, which would also admit everybody on that town's roll. The new one admits her by signed orders on real processes, with no edit by hand, and refuses one who had moved away | not yet |
 | `TestAnAddedDoorTakesALodgementAndSaysThatItIsOnlyHeld` | The same test, whose answer must also say that the lane is below its floor | The answer to an enquiry has that new field | not yet |
-| `TestAnAmbiguousSheetIsRefused`, its last case | The same sheet must now be refused, and passes with `yes` under `counted` | Zeros for a town with residents on paper are no count unless the sheet says so | not yet |
-| `TestAnOutcomeIsToldAsItIs`, `TestAWithdrawnVoteHasNoOutcome`, `TestAResultSaysThatAnOfficeStoppedWaiting`, `TestPaperStandsBesideTheSealsInEveryForm`, `TestWhatIsNotSealedHasNoCountInAnyFormat`, `TestTheThreeQuestionsOfAGroupShowOneOutcome`, `TestARecordHasAllThatIsToBeCertified`, and the tests of the commands that quote a headline or "The district has 1 return" | The same tests, with the new words and two more cells in each row of the CSV | A headline says whether it is provisional or certified, and the CSV has `dropped` and `leads` | not yet |
-| `TestAPlanGroupsThreeQuestions`, the tie-break of three options | The same plan with `rule = "majority"` | Without a stated rule it is refused before it gets to the check of groups | not yet |
+| `TestAnAmbiguousSheetIsRefused`, its last case | The same sheet must now be refused, and passes with `yes` under `counted` | Zeros for a town with residents on paper are no count unless the sheet says so | a model that had not written the change |
+| `TestAnOutcomeIsToldAsItIs`, `TestAWithdrawnVoteHasNoOutcome`, `TestAResultSaysThatAnOfficeStoppedWaiting`, `TestPaperStandsBesideTheSealsInEveryForm`, `TestWhatIsNotSealedHasNoCountInAnyFormat`, `TestTheThreeQuestionsOfAGroupShowOneOutcome`, `TestARecordHasAllThatIsToBeCertified`, and the tests of the commands that quote a headline or "The district has 1 return" | The same tests, with the new words and two more cells in each row of the CSV | A headline says whether it is provisional or certified, and the CSV has `dropped` and `leads` | a model that had not written the change |
+| `TestAPlanGroupsThreeQuestions`, the tie-break of three options | The same plan with `rule = "majority"` | Without a stated rule it is refused before it gets to the check of groups | a model that had not written the change |
+| `canvass.TestAFalseMiscountedShowsNoLateEnvelope`, which was marked | `canvass.TestOneMoreBallotIsShownOnlyOnTheOfficialsWordThatItWasMiscounted` | [No program can meet its demand](bugs/ruling-showed-an-envelope.md), which is now a limit | not yet |
+| `record.TestAnOlderSealOfSeveralLevelsBoundsWhatWasDropped` | The tests in `record/dropped_v4_test.go` | It demanded 58 dropped ballots where 11 were. The exact number is now demanded | not yet |
+| `ech.TestAPluralityIsNeverDeliveredAsYesAndNo` | The same name. The delivery must still have no count of yes or no, and must have each option's in its extension | It demanded that the question be left out | not yet |
 | `TestDroppingABallotThatWasHeldAfterAReinstatementIsProven` | The same test without its mark, whose reinstatement lists the withdrawn ballots | `reinstate` now writes that list. `TestVerifyALodgement` still has an order without one | not yet |
 | `audit.TestAnArchiveThatWasPutBackDoesNotPass` | The same name. An archive from before a recount is incomplete if its district answers, and otherwise says that it was not compared | The old test was marked as failing, and demanded a finding from the files alone. Those are the bytes of an archive that was once current | a model that had not written the change |
 | `vault.TestARepeatedRelockErasesWhatAKilledOneLeft` | The same name. It stops the real steps after each one, and wants zeros, a backup that opens and no file left over | The old test was marked as failing, and laid out by hand a state that the new order of steps never reaches | a model that had not written the change |

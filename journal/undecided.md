@@ -21,7 +21,14 @@ A seal listed the dropped voters as not served, like those who only stood in lin
 
 The chosen number includes a voter who pressed Cast at such an office and never got her ballot into the pool. She is told the same as a held voter, and her ballot was not counted for the same reason.
 
-A parent's seal of version 4 has only the sum of those not served. Where it has no line for each town, a result takes the most that can have been dropped, which is one less than the floor for each town, and at most that sum. So a vote under manifest 5 can be undecided although nothing was dropped. That is the safe error, and it takes a margin below the number not served. Reading every town's seal would be exact, but a certificate must follow from the district's seal and book alone.
+A parent's seal of version 4 has only the sum of those not served, so a district of several levels cannot always tell how many were dropped.
+
+| Option | Why it was taken or not |
+| --- | --- |
+| Take the most that can have been dropped | Our first design. A vote with 30 to 20, 50 voters not served in its one large town and no dropped ballot was certified as undecided, for a cause that was false. Its bound of one less than the floor for each town was wrong too, since a box without tokens can list more |
+| Take none as dropped | That is the bug of 0.10.0 |
+| Put the towns' seals into the certificate | A filing has 8 KiB, and there can be 1,800 towns |
+| **Readers fetch the seals beneath, and the certificate states the number** | Taken. They fetch only where a sum does not tell. The district's office checks the number against its sums, and both recounts check it exactly. Where a few paper ballots matter only together with the dropped ones, a waiver tells the office the number first |
 
 ## The rule
 
@@ -37,7 +44,7 @@ Our first draft kept the ground `quorum_missed` when the dropped ballots would h
 
 The manifest has 255 in place of the proposal, so no other question's bytes change. A tie is reported with its options, and nothing breaks it, since laws differ on that. A plurality can have a quorum. It has no areas and is in no group, since we know of no law that would say what those mean.
 
-eCH-0252 has figures only for yes and no. Giving the winner as "yes" would be a false delivery, so the question is left out, and the command says so.
+eCH-0252 has figures only for yes and no, and both are required. Giving the winner as "yes" would be a false delivery, and so would 0 to 0 beside named elements. Its messages for elections are about candidates, and are separate deliveries. We first left the question out. It is now listed without figures, and those are in the standard's `extension`. Such a delivery is valid under the schemas of both versions.
 
 ## A tie-break that decides nothing
 

@@ -15,7 +15,7 @@ const (
 	certificateLabel               = "referendum certificate"
 	purposeCertificate sig.Purpose = "certified result"
 
-	droppedBelowFloor = "dropped-below-floor"
+	droppedBelowFloor, droppedIn = "dropped-below-floor", "dropped-in"
 
 	// CertificateVersion is that of a new certificate. It is the first that weighs dropped ballots, and that knows of a plurality.
 	CertificateVersion = 3
@@ -32,34 +32,47 @@ type Certificate struct {
 
 	Unopened uint64
 	Count    PaperCount // its options have the online ballots too
-	// Dropped is the ballots that were dropped below the floor. Under a manifest of version 5 it may only be the most that there can be.
-	Dropped uint64
-	Outcome string    // a Ground, or IsUndecided, NotNeeded or AwaitsPaper
-	Leaders OptionSet // of a plurality
-	Reason  string    // why the paper of failed offices is left out, if any is
+	// Dropped is the ballots that were dropped below the floor. Under a manifest of version 5, DroppedIn has those of the rule's areas.
+	Dropped   uint64
+	DroppedIn []AreaDropped
+	Outcome   string    // a Ground, or IsUndecided, NotNeeded or AwaitsPaper
+	Leaders   OptionSet // of a plurality
+	Reason    string    // why the paper of failed offices is left out, if any is
 
 	Version int
 }
 
 // IsWaiver reports whether it certifies no result, and only gives up the paper of failed offices. Unopened
 // ballots are not counted before that, since the missing paper may well settle the outcome.
+// Under a manifest of version 5 a waiver may also just tell the district's office of dropped ballots.
 func (c *Certificate) IsWaiver() bool { return c.Outcome == AwaitsPaper }
 
 // Certify returns the certificate of a district's book as it is, which nobody has signed yet. It may be a waiver.
 func (b *Book) Certify(seal *SignedSeal, reason string) (*Certificate, error) {
-	return b.certify(seal, Certificate{Version: CertificateVersion, Reason: reason})
+	return b.certifyAnew(seal, Certificate{Reason: reason})
 }
 
 // CertifyNeedless is [Book.Certify] for a tie-break on which no adoption depends; see [TieBreakMatters]. If unopened ballots
 // could turn it, the certificate has its figures and the outcome NotNeeded. No adoption ever rests on such a certificate, so it
 // needs no proof: should a recount carry both texts, their group awaits those ballots, and the tie-break is certified again.
 func (b *Book) CertifyNeedless(seal *SignedSeal, reason string) (*Certificate, error) {
-	return b.certify(seal, Certificate{Version: CertificateVersion, Reason: reason, Outcome: NotNeeded})
+	return b.certifyAnew(seal, Certificate{Reason: reason, Outcome: NotNeeded})
 }
 
-// certify takes from the wish what officials may choose: the version, the reason, and whether a tie-break is not needed.
+func (b *Book) certifyAnew(seal *SignedSeal, wish Certificate) (*Certificate, error) {
+	for _, slot := range seal.Slots {
+		if !seal.knowsDropped(b.m, slot.Office) {
+			return nil, cannotFile("only the seals at and beneath %s tell how many ballots were dropped below the floor there, and they could not all be read", b.m.Offices[slot.Office].ID)
+		}
+	}
+	wish.Version = CertificateVersion
+	return b.certify(seal, wish)
+}
+
+// certify takes from the wish what officials may choose: the version, the reason, and whether a tie-break
+// is not needed. It also takes the dropped ballots from there, as far as the seal does not tell them.
 func (b *Book) certify(seal *SignedSeal, wish Certificate) (*Certificate, error) {
-	m, canvass, reason, version1 := b.m, b.endedBy(&Certificate{Version: wish.Version}), wish.Reason, wish.Version == 1
+	m, canvass, reason, version1 := b.m, b.endedBy(&Certificate{Version: wish.Version, Dropped: wish.Dropped, DroppedIn: wish.DroppedIn}), wish.Reason, wish.Version == 1
 	d := canvass.Decide(m, seal.Seal)
 	if d.Withdrawn {
 		if _, mayHold := b.NextToCount(seal.Seal); version1 || !mayHold || seal.WithdrawnEverywhere() || d.IsVoid() && wish.Version >= CertificateVersion {
@@ -79,10 +92,12 @@ func (b *Book) certify(seal *SignedSeal, wish Certificate) (*Certificate, error)
 		return nil, err
 	}
 	failed := slices.DeleteFunc(b.unreturnedInGaps(seal.Seal), func(town Town) bool { return version1 && town.Electorate(m, b.Referendum) == 0 })
+	dropped := canvass.Turnout(m, seal.Seal, b.Office).Dropped
+	mayWaive := len(failed) > 0 && !b.hasGivenUp() && !version1 || dropped > 0 && b.mayNotKnowOfDropped()
 	switch {
 	case len(failed) > 0 && reason == "":
 		return nil, cannotFile("the office of %s has failed, and the town has made no return. It takes a reason to leave its paper out", failed[0].ID(m))
-	case d.PaperCouldChange && !d.Needless && (len(failed) == 0 || b.hasGivenUp() || version1):
+	case d.PaperCouldChange && !d.Needless && !mayWaive:
 		return nil, cannotFile("%s", b.WhatIsUnopened(seal.Seal))
 	}
 	sum := canvass.Sums[b.Office]
@@ -90,7 +105,8 @@ func (b *Book) certify(seal *SignedSeal, wish Certificate) (*Certificate, error)
 	return newCertificate(m, Certificate{
 		Office: b.Office, Referendum: b.Referendum, Seal: seal.Hash, Size: b.Len(), Root: b.Tree(b.Len()).Root(),
 		Unopened: sum.Unopened, Count: sum.Plus(PaperCount{Options: seal.Counts}),
-		Dropped: canvass.Turnout(m, seal.Seal, b.Office).Dropped, Outcome: outcome, Leaders: d.StatedLeaders(), Reason: reason, Version: wish.Version,
+		Dropped: dropped, DroppedIn: canvass.droppedInAreas(m, seal.Seal),
+		Outcome: outcome, Leaders: d.StatedLeaders(), Reason: reason, Version: wish.Version,
 	})
 }
 
@@ -198,13 +214,16 @@ func newCertificate(m *federation.Manifest, c Certificate) (*Certificate, error)
 	if m.IsTest(c.Referendum) {
 		return nil, malformed("the test has no result to certify")
 	}
-	if c.Version < CertificateVersion && (countsDropped(m) || c.Dropped > 0 || c.Leaders != 0) {
+	if c.Version < CertificateVersion && (countsDropped(m) || c.Dropped > 0 || c.DroppedIn != nil || c.Leaders != 0) {
 		return nil, malformed("a certificate of version %d cannot state this result", c.Version)
 	}
 	body := appendFilings(fmt.Appendf(heading(m, versioned(certificateLabel, c.Version), c.Referendum, c.Office), "seal %x\n", c.Seal[:]), c.Size, c.Root)
 	body = c.Count.appendText(fmt.Appendf(body, "unopened %d\n", c.Unopened))
 	if c.Dropped > 0 {
 		body = fmt.Appendf(body, "%s %d\n", droppedBelowFloor, c.Dropped)
+	}
+	for _, area := range c.DroppedIn {
+		body = fmt.Appendf(body, "%s %s %d\n", droppedIn, m.Offices[area.Office].ID, area.Ballots)
 	}
 	body = fmt.Appendf(body, "outcome %s\n", c.Outcome)
 	for _, option := range c.Leaders.List() {
@@ -231,6 +250,9 @@ func readCertificate(p *textParser) (*Certificate, error) {
 	c.Unopened, c.Count = p.key("unopened").number(), p.paperCount(c.Referendum)
 	if p.skips(droppedBelowFloor + " ") {
 		c.Dropped = p.number()
+	}
+	for p.skips(droppedIn + " ") {
+		c.DroppedIn = append(c.DroppedIn, AreaDropped{p.office(), p.number()})
 	}
 	for c.Outcome = p.key("outcome").word(); p.skips("leader "); {
 		if option := p.number(); option < uint64(len(p.m.Referenda[c.Referendum].Options)) {

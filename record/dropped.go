@@ -47,29 +47,28 @@ func (t Tally) DroppedAt(m *federation.Manifest, office int) (ballots uint64, ex
 	return t.NotServed, false
 }
 
-// DroppedAt is [Tally.DroppedAt] for the seal's office, or one of its children or areas. It also goes by the tallies
-// beneath that office. Where the seal has only the sum of several towns, the result is the most that there can be.
+// DroppedAt is [Tally.DroppedAt] for the seal's office, or one of its children or areas. It also goes by the seal's
+// slots, and by the seals that [SignedSeal.WithDropped] has found. An inexact result is the most that there can be.
 func (s *Seal) DroppedAt(m *federation.Manifest, office int) (ballots uint64, exact bool) {
 	tally, _ := s.tallyOf(office) // which is empty if it has failed
 	if ballots, exact = tally.DroppedAt(m, office); exact {
 		return ballots, true
 	}
-	beneath, exact := s.droppedBeneath(m, office)
-	return min(ballots, beneath), exact
+	if office == s.Office {
+		return s.droppedInSlots(m)
+	}
+	for _, child := range s.beneath {
+		if m.Covers(child.Office, office) {
+			return child.DroppedAt(m, office)
+		}
+	}
+	return ballots, false
 }
 
-func (s *Seal) droppedBeneath(m *federation.Manifest, office int) (ballots uint64, exact bool) {
+func (s *Seal) droppedInSlots(m *federation.Manifest) (ballots uint64, exact bool) {
 	exact = true
-	for _, child := range m.Offices[office].Children {
-		var n uint64
-		var known bool
-		if _, told := s.tallyOf(child); told || s.hasGap(child) {
-			n, known = s.DroppedAt(m, child)
-		} else if m.Offices[child].Municipal() {
-			n = less(uint64(m.Mixing.Floor), 1) // a pool holds no more without saving them
-		} else {
-			n, known = s.droppedBeneath(m, child)
-		}
+	for _, slot := range s.Slots {
+		n, known := s.DroppedAt(m, slot.Office)
 		ballots, exact = ballots+n, exact && known
 	}
 	return ballots, exact

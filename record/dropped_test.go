@@ -159,28 +159,6 @@ func TestUndecidedAgreesWithTryingEveryBallot(t *testing.T) {
 	}
 }
 
-func TestAnOlderSealOfSeveralLevelsBoundsWhatWasDropped(t *testing.T) {
-	t.Parallel()
-	for version, want := range map[int]string{federation.LodgingVersion: "58 false", federation.Version: "11 true"} {
-		spec := federationtest.Tree(100, 1, 2)
-		spec.Version = version
-		f := federationtest.New(spec)
-		m := f.Manifest
-		seal := rt.RollUp(f, 0, func(office int) (filling record.Filling) {
-			switch m.Offices[office].ID {
-			case "O-0-0":
-				return rt.SealedTally(f, 0, office, missedFloor(m, 11))
-			case "O-0-1":
-				return rt.SealedTally(f, 0, office, record.Tally{Counts: []uint64{20, 10, 0}, NotServed: 50})
-			}
-			return filling
-		})[m.Top].Seal
-		if got := fmt.Sprint(seal.DroppedAt(m, m.Top)); got != want || !record.Decide(m, seal.Seal).Undecided {
-			t.Errorf("manifest %d gives %s dropped, want %s, and no outcome", version, got, want)
-		}
-	}
-}
-
 func TestACertificateOfAnEarlierReleaseStandsUntilTheNext(t *testing.T) {
 	t.Parallel()
 	v := newThreeTowns(federation.LodgingVersion, federation.Rule{})
@@ -213,9 +191,10 @@ func TestAGroupIsUndecidedOnlyIfDroppedBallotsCouldChangeTheAdoption(t *testing.
 		"one text is open":                {[3][2]record.Tally{open, no, yes}, record.IsUndecided},
 		"the tie-break is open":           {[3][2]record.Tally{yes, yes, open}, record.IsUndecided},
 		"an open tie-break is not needed": {[3][2]record.Tally{yes, no, open}, record.AdoptsInitiative},
+		"both texts are open":             {[3][2]record.Tally{open, open, {{Counts: make([]uint64, 2), Paper: 9}, missedFloor(m, 5)}}, record.IsUndecided},
 		"the open text would lose":        {[3][2]record.Tally{open, yes, no}, record.AdoptsCounterProposal},
 	} {
-		if got := decideItem(m, c.tallies); got.Adopted != c.want {
+		if got := decideItem(m, c.tallies); got.Adopted != c.want || got.ByTieBreak { // in none of these have both texts passed
 			t.Errorf("%s: %+v", name, got)
 		}
 	}

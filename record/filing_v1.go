@@ -35,7 +35,7 @@ func (b *Book) checkDecisiveV1(r *Return, seal *Seal) error {
 		return nil
 	case !opens(r, earlier):
 		return errNotUnopened
-	case !b.ended().Decide(b.m, seal).PaperCouldChange:
+	case !b.endedBy(&Certificate{Version: 1}).Decide(b.m, seal).PaperCouldChange:
 		return errNotDecisive
 	}
 	return b.checkCompleteV1(seal)

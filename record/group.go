@@ -44,18 +44,20 @@ func DecideGroup(d [federation.Roles]Decision) GroupDecision {
 	case open:
 		g.Adopted = IsUndecided
 	default:
-		g.Adopted, g.ByTieBreak = adopt(initiative.Passed, counter.Passed, tieBreak.Ground), initiative.Passed && counter.Passed
+		hasPassed := func(d Decision) bool { return d.Passed && !d.PaperCouldChange && !d.Undecided }
+		g.Adopted, g.ByTieBreak = adopt(initiative.Passed, counter.Passed, tieBreak.Ground), hasPassed(initiative) && hasPassed(counter)
 	}
 	return g
 }
 
 // TieBreakMatters reports whether the adoption can depend on the tie-break. It cannot once either text has failed or is void.
+// Nor can it if both are undecided, since the group is then undecided too.
 func TieBreakMatters(initiative, counter Decision) bool {
 	mayPass := func(d Decision) bool {
 		passed, ground := d.Stated()
 		return ground != WasWithdrawn && (passed == nil || *passed)
 	}
-	return mayPass(initiative) && mayPass(counter)
+	return mayPass(initiative) && mayPass(counter) && (!initiative.Undecided || !counter.Undecided)
 }
 
 func adopt(initiative, counter bool, tieBreak Ground) Adoption {

@@ -94,13 +94,11 @@ func (b *Book) Canvass() Canvass {
 
 // endedBy is [Book.ended] under the rules of one certificate.
 func (b *Book) endedBy(c *Certificate) Canvass {
-	canvass := b.ended()
-	canvass.certificate = c
-	return canvass
+	return Canvass{Sums: b.Canvass().Sums, Certified: true, certificate: c}
 }
 
 // ended is [Book.Canvass] for a count to which nothing more will come.
-func (b *Book) ended() Canvass { return Canvass{Sums: b.Canvass().Sums, Certified: true} }
+func (b *Book) ended() Canvass { return b.endedBy(b.wordOnDropped()) }
 
 func (b *Book) sumUnder(office int, sums map[int]PaperSum) PaperSum {
 	sum := newPaperSum(b.m, b.Referendum)
@@ -166,10 +164,7 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 	awaitedAbsent := min(t.Awaited, unsettled+t.Online.Roll.Added()) // the others came after the seal
 	notServed := less(t.Online.NotServed, t.Online.Voided) + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
 	t.NotServed, t.Missing = min(notServed, less(absent, awaitedAbsent)), less(t.Missing, failed.Received)
-	if c.certificate == nil || c.certificate.Version >= CertificateVersion { // an earlier one stands as it was made
-		mostDropped, _ := s.DroppedAt(m, office)
-		t.Dropped = min(mostDropped, t.NotServed)
-	}
+	t.Dropped = min(c.dropped(m, s, office), t.NotServed)
 	if s.Withdrawn > 0 {
 		t.ShutOut = t.Paper.bound.shutOut - failed.bound.shutOut
 		t.NotServed += t.ShutOut

@@ -35,6 +35,8 @@ type Seal struct {
 	Slots []Slot // one for each child, in manifest order
 	Areas []Slot // those of the rule's sealed areas beneath the children, by ascending index
 	Gaps  []Gap  // the failed offices at any depth beneath, by ascending index
+
+	beneath []*Seal // no part of its text; see [SignedSeal.WithDropped]
 }
 
 // A Slot is what a parent recorded for one child.

@@ -57,7 +57,9 @@ func (c *certifyCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("it is not known whether the certificate is filed, and it is safe to run this again: %w", err)
 		}
 	}
-	if certificate.IsWaiver() {
+	if certificate.IsWaiver() && certificate.Dropped > 0 && c.Reason == "" {
+		return fmt.Errorf("the district has been told of the dropped ballots, but nothing was certified: %w", certificate.Unopened)
+	} else if certificate.IsWaiver() {
 		return fmt.Errorf("the paper of the failed offices is given up, but nothing was certified: %w", certificate.Unopened)
 	}
 	hash := certificate.Hash()

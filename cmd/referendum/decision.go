@@ -50,7 +50,7 @@ func printDecision(w io.Writer, m *federation.Manifest, seal *record.Seal, paper
 	}
 }
 
-// couldTurn says why a question is undecided. An older seal may give only the most that can have been dropped.
+// couldTurn says why a question is undecided. An older seal also counts the ballots that gave way to paper after the online close.
 func couldTurn(m *federation.Manifest, dropped uint64) string {
 	ballots := figure.CountOf(dropped, "ballot")
 	if m.Version < federation.LineageVersion {

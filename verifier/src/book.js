@@ -1,5 +1,5 @@
 // An office's book of returns, and what it adds up to: "Paper" in docs/formats.md.
-import { decide, decides, standingOf } from "./decision.js";
+import { decide, decides, leftOut, standingOf } from "./decision.js";
 import { Missing, must } from "./fault.js";
 import { ballotsIn, openedIn, uncountedIn } from "./filing.js";
 import { between, sum } from "./lists.js";
@@ -227,7 +227,7 @@ export class Book {
     }
     const allIn = [this, recounted].some((one) => one.owing(seal).length === 0 && one.undisputed() && !one.awaitsFailed(seal));
     const needed = made.version === 1
-      ? this.complete(seal, 1) && decide(this.rules.referendum.rule, seal, this, true).ground === "awaits_paper"
+      ? this.complete(seal, 1) && decide(this.rules.referendum.rule, seal, this.endedUnder(1), true).ground === "awaits_paper"
       : allIn && decides(seal, book, made.town, Math.min(openedIn(made), uncountedIn(closed)));
     must(needed, "a count below the floor was not needed");
   }
@@ -310,6 +310,13 @@ export class Book {
     return quoted.every((office) => (polls || !this.townsOf(office).some(typed) || registered(office) <= sealed(office)) && this.withinRolls(seal, office));
   }
 
+  /** @param {number} version It gives a copy of the book, which is decided by the rules of that version of a filing. */
+  endedUnder(version) {
+    const book = Object.assign(new Book(this.rules, this.office), { endedAs: { version, needless: false } });
+    for (const filing of this.filings) book.add(filing);
+    return book;
+  }
+
   /**
    * @param {Filing} filing
    * @param {Seal} [seal] Without it there is no result to certify, and that is a finding already.
@@ -320,20 +327,23 @@ export class Book {
     const { rule } = this.rules.referendum;
     const version = Number(/^referendum certificate v(\d)/.exec(certifies ?? "")?.[1]);
     must(version === 3 || this.rules.m.version < 6, "the certificate is older than the manifest");
-    const book = Object.assign(new Book(this.rules, this.office), { endedAs: { version, needless: false } });
-    for (const filing of this.filings) book.add(filing);
+    const book = this.endedUnder(version);
     const { ground, dropped, leaders } = decide(rule, seal, book, true);
     const matters = (/** @type {Return | undefined} */ made) => made !== undefined && !made.count && !made.host && decides(seal, book, made.town, uncountedIn(made));
     const stated = ground !== "awaits_paper" && ground !== "withdrawn";
     const unopenedMatter = !stated && (version < 3 || ground !== "withdrawn") && this.townsOf(this.office).some((town) => matters(this.settled(town)));
     const needless = version >= 3 && Boolean(rule.tieBreak) && unopenedMatter && Boolean(certifies?.endsWith("outcome not_needed\n"));
-    const waives = version > 1 && unopenedMatter && !needless && this.awaitsFailed(seal);
+    const sumsHideDropped = this.rules.m.version < 6 && this.office.children.some(({ children }) => children.length > 0);
+    const tellsOfDropped = sumsHideDropped && dropped > 0 && !this.filings.findLast(({ made }) => !made)?.certifies?.includes("\ndropped-below-floor ");
+    const waives = version > 1 && unopenedMatter && !needless && (this.awaitsFailed(seal) || tellsOfDropped);
+    const inAreas = rule.areas.filter(({ office }) => this.rules.m.version < 6 && office.children.length > 0).map(({ office }) => ({ id: office.id, n: leftOut(seal, office, book, true).dropped }));
     must((stated || needless || waives) && this.complete(seal, version) && this.undisputed(), "a result was certified before it was whole");
     must(reason || !seal.gaps.some((gap) => this.unsettled(gap).some(({ electorate }) => electorate > 0 || version > 1)), "a certificate leaves out a failed town without a reason");
     const paper = this.sum(this.office);
     const together = countLines({ ...paper, counts: paper.counts.map((n, option) => n + seal.counts[option]) });
     const outcome = [
       dropped > 0 ? `dropped-below-floor ${dropped}\n` : "",
+      ...inAreas.filter(({ n }) => n > 0).map(({ id, n }) => `dropped-in ${id} ${n}\n`),
       `outcome ${needless ? "not_needed" : waives ? "awaits_paper" : ground}\n`,
       ...leaders.map((option) => `leader ${option}\n`),
     ].join("");

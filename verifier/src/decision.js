@@ -1,4 +1,5 @@
 // Applies a referendum's rule to its district's seal and returns: "Decision" in docs/formats.md.
+import { Missing } from "./fault.js";
 import { uncountedIn } from "./filing.js";
 import { sum } from "./lists.js";
 import { within } from "./manifest.js";
@@ -169,24 +170,26 @@ export function leftOut(seal, office, book, ended, notices = 0) {
     awaited: awaited + fromFailed + failedReserves,
     missing: less(lost, failed.received + fromFailed),
     notServed: notServed + shutOut,
-    dropped: total && book.endedAs.version >= 3 ? Math.min(mostDropped(book.rules.m, seal, office), notServed) : 0,
+    dropped: total && book.endedAs.version >= 3 ? Math.min(droppedAt(book.rules.m, seal, office), notServed) : 0,
   };
 }
 
 /**
- * The ballots that were dropped below the floor. A seal of version 4 may show only the most that there can be.
+ * The ballots that were dropped below the floor. A seal of version 4 does not count them, so they come from the towns' tallies.
  * @param {import("./manifest.js").Manifest} m
  * @param {Seal} seal
  * @param {Office} office
  * @returns {number}
  */
-function mostDropped(m, seal, office) {
-  if (!m.lodging || seal.gaps.includes(office)) return 0;
+function droppedAt(m, seal, office) {
   const total = office === seal.office ? seal : seal.quoted.get(office)?.total;
-  if (m.version >= 6) return total?.dropped ?? 0;
-  if (total?.tokens === 0) return total.notServed;
-  if (office.children.length === 0) return total ? 0 : m.floor - 1;
-  return Math.min(total?.notServed ?? Infinity, sum(office.children.map((child) => mostDropped(m, seal, child))));
+  if (!m.lodging || !total?.notServed) return 0;
+  if (m.version >= 6) return total.dropped;
+  if (total.tokens === 0) return total.notServed;
+  if (office === seal.office || office.children.length === 0) return sum(office.children.map((child) => droppedAt(m, seal, child)));
+  const nearer = seal.beneath?.find((child) => within(office, child.office));
+  if (!nearer) throw new Missing(`a seal is missing that tells how many ballots were dropped in ${office.id}`);
+  return droppedAt(m, nearer, office);
 }
 
 /** @type {(office: Office) => Office[]} */

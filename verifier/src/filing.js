@@ -81,7 +81,7 @@ export class Filings {
     const lines = new Document(text, 16 << 10);
     const made = /^referendum certificate v[123]$/.test(lines.peek()) ? undefined : this.takeReturn(lines);
     if (!made) lines.next = 12;
-    while (!made && /^(dropped-below-floor|outcome|leader) /.test(lines.peek())) lines.next++;
+    while (!made && /^(dropped-below-floor|dropped-in|outcome|leader) /.test(lines.peek())) lines.next++;
     const certifies = made ? undefined : `${lines.lines.slice(0, lines.next).join("\n")}\n`;
     const reason = lines.peek().startsWith("reason ") ? lines.takeReason() : "";
     must(!made || reason || (made.revision === 1 && made.received <= made.registered && made.handedTo === made.town.office), "a return lacks its reason");

@@ -43,12 +43,14 @@ export function decideGroup(three) {
   };
   const needed = initiative && counter && !three[0].withdrawn && !three[1].withdrawn ? three : three.slice(0, 2);
   const bothMayPass = three.slice(0, 2).every((text) => (text.withdrawn ? text.mayHold : text.ground === "carried" || text.byPaper || text.undecided));
+  const tieBreakMatters = bothMayPass && !(three[0].undecided && three[1].undecided);
+  const bothHavePassed = three.slice(0, 2).every(({ ground, byPaper, undecided }) => ground === "carried" && !byPaper && !undecided);
   const open = turns(({ byPaper, undecided }) => byPaper || undecided);
   const reasons = {
     withdrawn: needed.some(({ withdrawn, mayHold }) => withdrawn && !mayHold),
-    awaits_paper: needed.some(({ withdrawn }) => withdrawn) || (open && three.slice(0, bothMayPass ? 3 : 2).some(({ byPaper }) => byPaper)),
+    awaits_paper: needed.some(({ withdrawn }) => withdrawn) || (open && three.slice(0, tieBreakMatters ? 3 : 2).some(({ byPaper }) => byPaper)),
     undecided: open,
   };
   const unstated = Object.entries(reasons).find(([, fits]) => fits)?.[0];
-  return { adopted: unstated || stands, by_tie_break: !unstated && initiative && counter, could_change: turns(({ byAll }) => byAll) };
+  return { adopted: unstated || stands, by_tie_break: !unstated && bothHavePassed, could_change: turns(({ byAll }) => byAll) };
 }

@@ -208,6 +208,7 @@ class Walk {
     else if (parts.length > 0) this.checkMunicipal(office, parts);
     office.children.forEach((child, slot) => this.visit(child, parts.map((part) => part.children[slot])));
     for (const part of parts) {
+      if (part.seal) part.seal.beneath = part.children.flatMap(({ seal }) => seal ?? []);
       const before = this.findings.length;
       part.book = this.attempt({ ...part, owed: part.owed && office === part.referendum.district }, () => this.readBook(part));
       part.falseReturns = this.findings[before]?.kind === "wrong" || part.children.some((child) => child.falseReturns);

@@ -27,6 +27,7 @@ import { hex } from "./wire.js";
  * @property {Slot[]} slots
  * @property {Map<Office, Slot>} quoted The slots, and those of the areas further down.
  * @property {Office[]} gaps
+ * @property {Seal[]} [beneath] Its children's seals, once they have been read.
  */
 /** @typedef {Total & Tree} Seal */
 

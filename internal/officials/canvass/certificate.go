@@ -25,6 +25,8 @@ func DraftCertificate(ctx context.Context, client *remote.Client, referendum int
 	if err != nil {
 		return c, fmt.Errorf("the online total: %w", err)
 	}
+	counter := Counter{Offices: client, Timeout: timeout}
+	seal = counter.withDropped(ctx, seal)
 	book, err := client.Book(ctx, seal.Office, referendum, nil)
 	if err != nil {
 		return c, err
@@ -32,7 +34,6 @@ func DraftCertificate(ctx context.Context, client *remote.Client, referendum int
 	if last := book.LastCertificate(); last != nil && last.Size == book.Len()-1 && stillHolds(client.Manifest(), book, last, seal) {
 		return Certification{Certificate: last, Filed: true}, nil
 	}
-	counter := Counter{Offices: client, Timeout: timeout}
 	if c.Certificate, err = counter.certify(ctx, book, seal, reason); err != nil {
 		return c, err
 	}
@@ -43,9 +44,23 @@ func DraftCertificate(ctx context.Context, client *remote.Client, referendum int
 }
 
 // stillHolds reports whether the certificate at the end of a book needs no other after it. One
-// of an earlier release may state an outcome that dropped ballots could have turned.
+// of an earlier release may state an outcome that dropped ballots could have turned, alone or with unopened ones.
 func stillHolds(m *federation.Manifest, book *record.Book, last *record.Certificate, seal *record.SignedSeal) bool {
 	_, err := book.Certified(last, seal)
 	ended := record.Canvass{Sums: book.Canvass().Sums, Certified: true}
-	return err == nil && (last.Version == record.CertificateVersion || !ended.Decide(m, seal.Seal).Undecided)
+	passed, _ := ended.Decide(m, seal.Seal).Stated()
+	return err == nil && (last.Version == record.CertificateVersion || passed != nil)
+}
+
+// withDropped is [record.SignedSeal.WithDropped]. No certificate is made if it lacks a seal that it needs.
+func (c Counter) withDropped(ctx context.Context, seal *record.SignedSeal) *record.SignedSeal {
+	return seal.WithDropped(c.Offices.Manifest(), func(parent int) []record.Filling {
+		ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+		defer cancel()
+		fillings, _ := c.Offices.Fillings(ctx, parent, seal.Referendum)
+		return fillings
+	}, func(child int) *record.SignedSeal {
+		own, _ := c.sealOf(ctx, shelf{child, seal.Referendum})
+		return own
+	})
 }

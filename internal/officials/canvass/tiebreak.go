@@ -12,7 +12,7 @@ import (
 // Each question has a book of its own, so an office cannot tell whether a tie-break is needed. The
 // officials' program reads the group's two texts before it has a few ballots of their tie-break opened.
 
-var errNotNeeded = errors.New("one of the two texts has not passed, so the tie-break decides nothing. Leave its ballots unopened, and certify it as it is")
+var errNotNeeded = errors.New("one of the two texts has not passed, or both are undecided, so the tie-break decides nothing. Leave its ballots unopened, and certify it as it is")
 
 // checkNeeded makes sure that a question's outcome is needed, as that of any but a tie-break is.
 func (c Counter) checkNeeded(ctx context.Context, referendum int) error {
@@ -48,6 +48,7 @@ func (c Counter) decisionOf(ctx context.Context, referendum int) (record.Decisio
 	if err != nil {
 		return record.Decision{}, err
 	}
+	seal = c.withDropped(ctx, seal)
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	book, err := c.Offices.Book(ctx, district, referendum, nil)

@@ -60,6 +60,7 @@ func (r *Reader) findGroup(ctx context.Context, result *Result) {
 func (r *Reader) readTotal(ctx context.Context, district key) *Result {
 	result := newResult(r.m, district.referendum)
 	if result.Seal, _ = r.seals.get(ctx, district); result.Seal != nil { // that question's own result says why there is none
+		result.Seal = r.withDropped(ctx, result.Seal)
 		r.findPaper(ctx, district, result)
 		if r.m.TakesVoters() {
 			result.notices = r.notices.of(ctx, district.referendum, result.Seal.Towns(r.m))

@@ -109,7 +109,7 @@ func (r *Reader) fetchLedger(ctx context.Context, source Source, k key, last *le
 			return last, err
 		}
 	}
-	inForce, canvass, err := book.InForce(seal)
+	inForce, canvass, err := book.InForce(r.withDropped(ctx, seal))
 	if err != nil { // a false certificate certifies nothing, and the audit names it
 		inForce, canvass = book, book.Canvass()
 	}

@@ -128,6 +128,7 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		}
 		seal, err = r.seals.get(ctx, here)
 	}
+	seal = r.withDropped(ctx, seal)
 	result.Office = r.area(here, r.countOf(seal), err, result.Failure)
 	if seal != nil {
 		result.Seal = seal
@@ -304,6 +305,17 @@ func (r *Reader) area(here key, count *Count, err error, failure *Area) Area {
 		a.State, a.Cause, a.Reason = Unknown, causeOf(err), err.Error()
 	}
 	return a
+}
+
+// withDropped is [record.SignedSeal.WithDropped]. If an office is silent, the result gives the most that can have been dropped.
+func (r *Reader) withDropped(ctx context.Context, seal *record.SignedSeal) *record.SignedSeal {
+	return seal.WithDropped(r.m, func(parent int) []record.Filling {
+		fillings, _ := r.fillings.get(ctx, key{seal.Referendum, parent})
+		return fillings
+	}, func(child int) *record.SignedSeal {
+		own, _ := r.seals.get(ctx, key{seal.Referendum, child})
+		return own
+	})
 }
 
 func (r *Reader) countOf(seal *record.SignedSeal) *Count {

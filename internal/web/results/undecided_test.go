@@ -95,3 +95,22 @@ func TestAwaitedPaperAndTheListOfReturnsFollowFromWhatIsShown(t *testing.T) {
 	n.File(rt.Returned(f, rt.PaperCount(f, "M1", 20, 20, 0)))
 	wantWords(t, read(t, n, "TOP", results.Alone), "up to 117 paper ballots", "The towns' returns:", `"handed_to": "M1"`)
 }
+
+// The seals of a manifest of version 5 do not count dropped ballots, and a district of several levels has only sums.
+func TestAnOlderVoteIsUndecidedOnlyIfBallotsWereDropped(t *testing.T) {
+	t.Parallel()
+	for dropped, want := range map[uint64][]string{0: {"Passed (provisional)", "!Undecided", "!were cast online"}, 11: {"Undecided", "11 ballots that were cast online and dropped"}} {
+		spec := federationtest.Tree(100, 1, 1, 2)
+		spec.Version = federation.LodgingVersion
+		f := federationtest.New(spec)
+		n := publictest.Start(t, f)
+		towns := map[string]record.Tally{"O-0-0-0": {Counts: []uint64{30, 20, 0}, NotServed: 50}, "O-0-0-1": {Counts: []uint64{0, 0, 0}, NotServed: dropped}}
+		n.RollUp(0, func(office int) (filling record.Filling) {
+			if tally, found := towns[f.Manifest.Offices[office].ID]; found {
+				filling = rt.SealedTally(f, 0, office, tally)
+			}
+			return filling
+		})
+		wantWords(t, read(t, n, "TOP", results.Alone), want...)
+	}
+}
