@@ -1046,7 +1046,6 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | --- | --- | --- | --- |
 | `remote.TestAQuickLiarHidesNoMajoritysNo` | The case "a quick liar" of `majority.TestEachReadGivesAValueOrAbsentOrUnknown` | The function moved. The same answers now go to all three kinds of read | not yet |
 | `TestRecovery` | The same test, which now waits until LV has recorded NORTH's seal before it audits | `recover` ends when the town has sealed. On busy cores the audit could come before the parent had the seal, and rightly said that it was incomplete. No assertion changed | not yet |
-| `suite.TestSharedHasTheMachineToItself` | `suite.TestEachKindSharesItsCoresAsItMay` | `checks/shared` and `checks/shared-standstill` keep six cores to themselves, but other heavy scenarios now run on the rest of the machine, which is harder | not yet |
 | `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` | The same test, against the layouts of 0.10.0 in place of 0.9.0's | 0.10.0 is now the last release. The stored votes of all releases are still opened by other tests | not yet |
 | `TestAnExtendedTownHoldsNoCountBackThoughItIsDown` | `TestAnExtendedTownHoldsAllCountsBackThoughItIsDown` | It demanded the other towns' counts while an extended town still voted, which is [the bug](last-poll.md). The total is demanded as soon as before | not yet |
 | `TestTheHardStopEndsAnEmbargo` | `TestAnEmbargoOutlastsTheHardStop` | A silent town may be extended, so no count is out until it is heard. It must be out within 5 s of that | not yet |

@@ -1,5 +1,5 @@
-// Command suite rehearses the scenarios of a table, several at a time,
-// and holds each report against what the table says must come of it.
+// Command suite rehearses the scenarios of a table, several at a time and each on cores
+// of its own, and holds each report against what the table says must come of it.
 // .ci/scenarios builds and runs it. It needs Linux.
 package main
 
@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -19,7 +20,7 @@ import (
 type options struct {
 	Names   []string `arg:"" optional:"" help:"Rehearse only these, such as faults/restore-unnoticed."`
 	Seed    *int64   `placeholder:"N" help:"Use this seed in place of each scenario's."`
-	Kinds   []string `default:"light,medium,heavy" enum:"light,medium,heavy" help:"Rehearse only the scenarios of these kinds."`
+	Kind    string   `default:"all" enum:"all,light,heavy" help:"Rehearse only the light scenarios, which have up to four cores, or only the others."`
 	Share   share    `default:"1/1" placeholder:"I/N" help:"Rehearse only share I of N, counted from 1."`
 	Table   string   `default:"scenarios/expected.csv" type:"existingfile" help:"The scenarios, and what must come of each."`
 	Program string   `default:"bin/referendum" type:"existingfile" help:"The program to rehearse."`
@@ -47,9 +48,29 @@ func (o *options) run() error {
 	if err != nil {
 		return err
 	}
-	trials = o.Share.of(slices.DeleteFunc(trials, func(t trial) bool { return !slices.Contains(o.Kinds, t.kind) }))
-	began := time.Now()
-	failed := schedule(trials, cores, func(t trial, own []int, votersGone func()) bool { return o.try(t, own, began, votersGone) })
+	free := make(chan int, len(cores))
+	for _, core := range cores {
+		free <- core
+	}
+	trials = o.Share.of(ofKind(trials, o.Kind))
+	began, failed := time.Now(), make([]string, len(trials))
+	var running sync.WaitGroup
+	for i, t := range trials {
+		own := make([]int, t.width(len(cores)))
+		for n := range own {
+			own[n] = <-free
+		}
+		running.Go(func() {
+			if !o.try(t, own[:min(t.cores, len(own))], began) {
+				failed[i] = t.name
+			}
+			for _, core := range own {
+				free <- core
+			}
+		})
+	}
+	running.Wait()
+	failed = slices.DeleteFunc(failed, func(name string) bool { return name == "" })
 	fmt.Printf("%d of %d scenarios passed, in %.0f s.\n", len(trials)-len(failed), len(trials), time.Since(began).Seconds())
 	if len(failed) > 0 {
 		return fmt.Errorf("these failed, and %s has their files: %v", o.Out, failed)
@@ -58,9 +79,9 @@ func (o *options) run() error {
 }
 
 // try rehearses one scenario, and prints what came of it.
-func (o *options) try(t trial, cores []int, suiteBegan time.Time, votersGone func()) (passed bool) {
+func (o *options) try(t trial, cores []int, suiteBegan time.Time) (passed bool) {
 	before := readMachine()
-	r, cpu, err := o.rehearse(t, cores, votersGone)
+	r, cpu, err := o.rehearse(t, cores)
 	if err != nil {
 		fmt.Printf("FAIL %s: %v\n       %s\n", t.name, err, before.strainSince())
 		return false

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,13 +11,12 @@ import (
 
 	"referendum/internal/lab/rehearsal/proc"
 	"referendum/internal/lab/rehearsal/report"
-	"referendum/internal/lab/rehearsal/scenario"
 )
 
 func (o *options) path(t trial, ending string) string { return filepath.Join(o.Out, t.name+ending) }
 
 // rehearse runs a scenario on some cores, and returns its report and the CPU time of all its processes.
-func (o *options) rehearse(t trial, cores []int, votersGone func()) (*report.Report, time.Duration, error) {
+func (o *options) rehearse(t trial, cores []int) (*report.Report, time.Duration, error) {
 	reportFile := o.path(t, ".json")
 	if err := errors.Join(os.MkdirAll(filepath.Dir(reportFile), 0o750), os.RemoveAll(reportFile)); err != nil {
 		return nil, 0, err
@@ -43,37 +41,10 @@ func (o *options) rehearse(t trial, cores []int, votersGone func()) (*report.Rep
 	if err != nil {
 		return nil, 0, err
 	}
-	ended := make(chan struct{})
-	defer close(ended)
-	go func() {
-		if t.awaitLastVoters(output.Name(), ended) {
-			votersGone()
-		}
-	}()
 	state, r := child.Wait(), new(report.Report)
 	text, _ := os.ReadFile(reportFile) // without one, it is no JSON
 	if json.Unmarshal(text, r) != nil || r.Passed() != state.Success() {
 		return nil, 0, fmt.Errorf("it ended with %v, and no report that says why; see %s", state, output.Name())
 	}
 	return r, state.UserTime() + state.SystemTime(), nil
-}
-
-// awaitLastVoters returns some time after a scenario's last arrival, close and fault, or false if it has ended before.
-// Setting up takes longer on some machines, so the time counts from when the output says that voting is open.
-func (t trial) awaitLastVoters(output string, ended <-chan struct{}) bool {
-	const toFinish = 8 * time.Second
-	pause := func(d time.Duration) bool {
-		select {
-		case <-time.After(d):
-			return true
-		case <-ended:
-			return false
-		}
-	}
-	for pause(time.Second / 2) {
-		if text, _ := os.ReadFile(output); bytes.Contains(text, []byte("Voting is open")) { // if it cannot be read, the cores stay taken
-			return pause(scenario.Duration(t.seconds) + toFinish)
-		}
-	}
-	return false
 }

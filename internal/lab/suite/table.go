@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +16,7 @@ import (
 	"referendum/internal/lab/rehearsal/scenario"
 )
 
-const header = "scenario,cores,pinned,watch,served_percent,failed,may_fail,served_without_ifma,total_s,joint_percent,kind"
+const header = "scenario,cores,pinned,watch,served_percent,failed,may_fail,served_without_ifma,total_s,joint_percent,alone"
 
 // A trial is a row of the table: how to rehearse a scenario, and what must come of it.
 type trial struct {
@@ -23,7 +24,7 @@ type trial struct {
 	cores      int
 	pinned     string // an office whose replicas get one core each
 	watch      bool
-	kind       string // light, medium or heavy
+	alone      bool // no other scenario runs meanwhile
 
 	served          int // the least percentage
 	servedSlow      int // the same on a processor without AVX-512 IFMA
@@ -58,23 +59,21 @@ func readTable(path string) ([]trial, error) {
 }
 
 func readTrial(dir string, row []string) (trial, error) {
-	t := trial{name: row[0], file: filepath.Join(dir, row[0]+".json"), pinned: row[2], kind: row[10], failed: strings.Fields(row[5]), mayFail: strings.Fields(row[6])}
-	var errCores, errWatch, errServed, errSlow, errTotal, errJoint error
+	t := trial{name: row[0], file: filepath.Join(dir, row[0]+".json"), pinned: row[2], failed: strings.Fields(row[5]), mayFail: strings.Fields(row[6])}
+	var errCores, errWatch, errServed, errSlow, errTotal, errJoint, errAlone error
 	t.cores, errCores = strconv.Atoi(row[1])
 	t.watch, errWatch = strconv.ParseBool(row[3])
 	t.served, errServed = strconv.Atoi(row[4])
 	t.servedSlow, errSlow = strconv.Atoi(cmp.Or(row[7], row[4]))
 	t.total, errTotal = strconv.Atoi(cmp.Or(row[8], "0"))
 	t.joint, errJoint = strconv.Atoi(cmp.Or(row[9], "0"))
+	t.alone, errAlone = strconv.ParseBool(cmp.Or(row[10], "false"))
 	source, errSource := scenario.Read(t.file)
-	if err := errors.Join(errCores, errWatch, errServed, errSlow, errTotal, errJoint, errSource); err != nil {
+	if err := errors.Join(errCores, errWatch, errServed, errSlow, errTotal, errJoint, errAlone, errSource); err != nil {
 		return t, err
 	}
 	if t.cores < 1 {
 		return t, errors.New("it needs at least one core")
-	}
-	if t.kind != heavy && (t.kind != light && t.kind != medium || t.pinned != "") {
-		return t, errors.New("its kind must be light, medium or heavy, and heavy if an office is pinned")
 	}
 	s, err := source.Load()
 	if err == nil {
@@ -96,6 +95,15 @@ func named(trials []trial, names []string) (chosen []trial, _ error) {
 		chosen = append(chosen, trials[i])
 	}
 	return chosen, nil
+}
+
+// ofKind returns the "light" trials, the "heavy" ones, or "all". A light one leaves its cores idle for most of the time,
+// so CI runs it while the rest of the machine is busy.
+func ofKind(trials []trial, kind string) []trial {
+	const lightCores = 4
+	return slices.DeleteFunc(slices.Clone(trials), func(t trial) bool {
+		return kind != "all" && (kind == "light") != (t.cores <= lightCores && t.pinned == "" && !t.alone)
+	})
 }
 
 // judge returns the ways in which a report is not what must come. The processor is fast if it has AVX-512 IFMA.
@@ -140,11 +148,19 @@ func (s *share) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// width returns how many of a machine's cores no other scenario may have.
+func (t trial) width(cores int) int {
+	if t.alone {
+		return cores
+	}
+	return min(t.cores, cores)
+}
+
 // of returns a share's trials, the widest and longest first, so that no core is idle for long.
 func (s share) of(trials []trial) (own []trial) {
 	trials = slices.Clone(trials)
 	slices.SortStableFunc(trials, func(a, b trial) int {
-		return cmp.Or(cmp.Compare(b.cores, a.cores), cmp.Compare(b.seconds, a.seconds))
+		return cmp.Or(cmp.Compare(b.width(math.MaxInt), a.width(math.MaxInt)), cmp.Compare(b.seconds, a.seconds))
 	})
 	work := make([]float64, min(s.count, len(trials)))
 	for _, t := range trials {

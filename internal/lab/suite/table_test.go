@@ -26,6 +26,21 @@ func TestTheSharesHaveEveryCheckAndFaultOnce(t *testing.T) {
 	}
 }
 
+func TestEachScenarioIsEitherLightOrHeavy(t *testing.T) {
+	trials := must.Get(readTable(scenarios + "/expected.csv"))
+	kinds := map[string]string{}
+	for _, kind := range []string{"light", "heavy"} {
+		for _, trial := range ofKind(trials, kind) {
+			kinds[trial.name] += kind
+		}
+	}
+	for _, trial := range trials {
+		if kind := kinds[trial.name]; kind != "heavy" && (kind != "light" || trial.cores > 4) {
+			t.Errorf("%s, with %d cores, is %q", trial.name, trial.cores, kind)
+		}
+	}
+}
+
 func TestAReportMustBeWhatTheTableSays(t *testing.T) {
 	row := trial{served: 90, joint: 50, failed: []string{"B", "A"}, mayFail: []string{"C"}}
 	for name, test := range map[string]struct {
@@ -73,6 +88,14 @@ func TestAnOverloadedOfficeMustServeHalfOnAnyProcessor(t *testing.T) {
 		r := &report.Report{Voters: report.Voters{Arrived: 1000, Voted: test.voted}, Ballots: report.Ballots{JointShare: 1}, Total: test.total}
 		if faults := must.Get(named(trials, []string{test.row}))[0].judge(r, test.fast); len(faults) != test.faults {
 			t.Errorf("%s: %q", name, faults)
+		}
+	}
+}
+
+func TestSharedHasTheMachineToItself(t *testing.T) {
+	for _, trial := range must.Get(named(must.Get(readTable(scenarios+"/expected.csv")), []string{"checks/shared", "checks/shared-standstill"})) {
+		if trial.cores != 6 || trial.width(32) != 32 {
+			t.Errorf("%s runs on %d cores, and keeps others off %d of 32", trial.name, trial.cores, trial.width(32))
 		}
 	}
 }
