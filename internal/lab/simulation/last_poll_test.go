@@ -347,3 +347,38 @@ func TestAnExtensionAndACountExcludeEachOtherInAStorm(t *testing.T) {
 		}
 	})
 }
+
+// The province still answers its towns, but has nothing to tell them.
+func TestTheTownsOfAProvinceThatIsCutOffFromAboveSealToo(t *testing.T) {
+	t.Parallel()
+	v := newTwoPolls(t, 1, plannedPaperClose)
+	province := v.Federation.Office("P")
+	passUntil(v.Simulation, heldCloses+4*time.Second)
+	v.Drop = func(e world.Event) bool {
+		return e.Machine.Office == province && e.Peer.Office == v.top || e.Machine.Office == v.top && e.Peer.Office == province
+	}
+	for passUntil(v.Simulation, plannedPaperClose); v.Seal(v.top, 0) == nil && v.Now() < laterPaperClose; v.Pass(time.Second / 2) {
+		declare(v.Simulation, province)
+	}
+	if v.Seal(v.top, 0) == nil {
+		t.Fatal("the province is not recorded as failed")
+	}
+	v.must(v.Await("the seal of M", time.Minute, func() bool { return v.Seal(leaf, 0) != nil }))
+}
+
+// One dead village must not bring all the towns of a country to its district's door.
+func TestATownWhoseParentIsInTouchAsksNobodyAboveIt(t *testing.T) {
+	t.Parallel()
+	v := newTwoPolls(t, 1, plannedPaperClose)
+	passUntil(v.Simulation, heldCloses+4*time.Second)
+	killOffice(v.Simulation, v.village)
+	passedBy := 0
+	v.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Message == host.KindEmbargo && e.Peer.Office == v.top && v.Manifest.Offices[e.Machine.Office].Municipal() {
+			passedBy++
+		}
+	})
+	if v.expectNothingOutUntil(laterPaperClose); passedBy > 0 {
+		t.Errorf("the towns have sent the district %d reports", passedBy)
+	}
+}

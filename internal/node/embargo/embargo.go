@@ -196,6 +196,11 @@ func (e *Embargo) isPastHardStop(r *round) bool {
 	return !e.Clock().Before(e.LastPoll(r.referendum).Add(e.m.Mixing.Overtime))
 }
 
+// isUnanswered reports whether this office needs its parent for the all-clear, and has long been reporting to it in vain.
+func (e *Embargo) isUnanswered(r *round) bool {
+	return r.closed && !r.signs && e.Host.Now() >= r.answeredAt+parentSilence
+}
+
 // report tells the parent that all polls here have closed. Those who sign the all-clear tell each other, and the
 // children, so that no round of messages is lost. The towns beneath an office that has failed get it from those above that.
 func (e *Embargo) report(r *round) {
@@ -207,7 +212,7 @@ func (e *Embargo) report(r *round) {
 			e.tellChildren(r)
 		}
 	}
-	skips := e.Holds(r.referendum) && e.isPastHardStop(r) && r.reportedAt >= r.answeredAt+parentSilence
+	skips := e.Holds(r.referendum) && e.isPastHardStop(r) && e.isUnanswered(r)
 	for o := e.self.Office; o != e.m.Referenda[r.referendum].District; o = e.m.Offices[o].Parent {
 		if o == e.self.Office || skips {
 			e.tell(e.m.Offices[o].Parent, report)
@@ -268,11 +273,13 @@ func (e *Embargo) Peer(from federation.ReplicaID, body []byte) {
 	if m.topic != topicClosed || !e.m.Covers(e.self.Office, from.Office) {
 		return
 	}
-	if e.m.Offices[from.Office].Parent == e.self.Office && !r.reports[from] {
+	repeated := r.reports[from]
+	if e.m.Offices[from.Office].Parent == e.self.Office && !repeated {
 		r.reports[from], e.lookAt = true, 0
 	}
-	// A child that has waited until the hard stop must hear that its parent is there.
-	if r.closed && r.signs || !e.Holds(m.referendum) || e.Clock().After(e.m.Referenda[m.referendum].LastPoll().Add(e.m.Mixing.Overtime)) {
+	// An answer without signatures tells a child that has to wait that the all-clear will come this way.
+	// An office that is cut off from above cannot promise that, and leaves its children to ask further up.
+	if r.closed && r.signs || !e.Holds(m.referendum) || repeated && !e.isUnanswered(r) {
 		e.Host.Send(from, host.KindEmbargo, e.message(topicAnswer, m.referendum))
 	}
 }
