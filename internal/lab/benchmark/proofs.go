@@ -48,8 +48,8 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	// The town is down from before last call, by its clocks, and would make up that time until its hard stop.
-	f.ahead = time.Until(f.Manifest.Referenda[0].Closes.Add(f.Manifest.Mixing.Overtime))
+	// The town is to count while the village is silent, which it does only once the village can no longer be open.
+	f.ahead = time.Until(record.EmbargoEnds(f.Manifest, 0))
 	f.kill(village)
 	// The others must leave it out as a witness before they can restart without it.
 	if err := pause.For(ctx, 2*timing.LeaveOutOffice); err != nil {
