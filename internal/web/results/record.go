@@ -8,10 +8,11 @@ import (
 	"referendum/record"
 )
 
-// An Extension is an order that moved an office's closing time, from its sealed log.
+// An Extension is an order that moved an office's closing time.
 type Extension struct {
 	Closes time.Time `json:"closes"`
 	Reason string    `json:"reason"`
+	Paper  bool      `json:"paper,omitempty"` // only the paper polls stayed open
 }
 
 // findExtensions reads the orders in a municipal office's sealed log, unless its seal,
@@ -35,8 +36,8 @@ func (r *Reader) findExtensions(ctx context.Context, here key, seal *record.Sign
 	extensions, err := r.extensions.get(ctx, here)
 	a.ExtensionsUnknown = err != nil
 	for _, e := range extensions {
-		if !e.Paper {
-			a.Extensions, a.ExtendedUntil = append(a.Extensions, Extension{e.Closes, e.Reason}), e.Closes
+		if !e.Paper { // see notePaperHours
+			a.Extensions, a.ExtendedUntil = append(a.Extensions, Extension{Closes: e.Closes, Reason: e.Reason}), e.Closes
 		}
 	}
 }

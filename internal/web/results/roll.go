@@ -19,6 +19,8 @@ type Roll struct {
 type Late struct {
 	record.Amended
 	Known bool
+	// Extension is the last order that kept only its paper polls open, also from before the close. It is zero if there is none.
+	Extension record.Extension
 }
 
 // findRoll adds the changes to a sealed result, and to each area that its seal counts.
@@ -27,7 +29,9 @@ func (r *Reader) findRoll(result *Result, towns []int) {
 	if !record.MayHaveLateOrders(r.m, result.referendum) {
 		towns = nil
 	}
+	extensions := map[string]record.Extension{}
 	for i, said := range r.notices.late(result.referendum, towns) {
+		extensions[r.m.Offices[towns[i]].ID] = said.Extension
 		roll.LatePaper += said.Paper
 		if !said.Known {
 			roll.Unasked++
@@ -39,6 +43,7 @@ func (r *Reader) findRoll(result *Result, towns []int) {
 	}
 	roll.RollChanges, result.Roll = result.Seal.Roll.Plus(late[result.Office.ID]), roll
 	for _, a := range append(pointers(result.Beneath), &result.Office) {
+		a.notePaperHours(extensions[a.ID])
 		if sum, counted := late[a.ID]; a.Count != nil && (counted || towns == nil) && !unasked[a.ID] {
 			a.Roll = new(a.Count.roll.Plus(sum))
 		}
@@ -62,14 +67,21 @@ func archivedLate(r api.Reader, referendum int) Late {
 	if err != nil || !shown.HasMajority() {
 		return Late{}
 	}
+	extension, err := sealedPaperExtension(r, referendum)
+	if err != nil {
+		return Late{}
+	}
 	var tally record.Tally
 	for _, late := range shown.Orders {
 		if order, err := record.OpenOrder(r.Manifest, late.Text); err == nil {
 			tally.CountOrder(order)
 			tally.Paper += uint64(late.Cards)
+			if order.Extend != nil {
+				extension = *order.Extend
+			}
 		}
 	}
-	return Late{Amended: record.Amended{Paper: tally.Paper, RollChanges: tally.Roll}, Known: true}
+	return Late{Amended: record.Amended{Paper: tally.Paper, RollChanges: tally.Roll}, Known: true, Extension: extension}
 }
 
 func (r *Result) rollWords() string {

@@ -59,14 +59,24 @@ func (l live) Notices(ctx context.Context, office int) map[int]Notices {
 			if r.Desk != nil {
 				said.Late.Amended = r.Desk.Late
 			}
+			paperCloses := m.Referenda[referendum].PaperCloses
+			if r.PaperCloses.After(paperCloses) {
+				paperCloses = r.PaperCloses.UTC()
+				said.Late.Extension = record.Extension{Referendum: referendum, Closes: paperCloses, Paper: true}
+			}
 			// A final count is never asked for again, so this machine's clock must agree with the replica's.
 			settled := slices.MinFunc([]time.Time{status.Clock, time.Now()}, time.Time.Compare).Add(-timing.NoticePatience)
-			said.Final = settled.After(r.KeptOut.Until) && settled.After(m.Referenda[referendum].PaperCloses)
+			said.Final = settled.After(r.KeptOut.Until) && settled.After(paperCloses)
 			return said, nil
 		}).Agreed(func(a, b Notices) bool { return a.Count == b.Count && a.Marked == b.Marked && a.Late == b.Late })
-		if unknown == nil {
-			agreed[referendum] = same[max(0, slices.IndexFunc(same, func(n Notices) bool { return !n.Final }))] // it is final only if all say so
+		if unknown != nil {
+			continue
 		}
+		said := same[max(0, slices.IndexFunc(same, func(n Notices) bool { return !n.Final }))] // it is final only if all say so
+		if e := &said.Late.Extension; e.Paper {
+			e.Reason = l.paperReason(ctx, office, *e)
+		}
+		agreed[referendum] = said
 	}
 	return agreed
 }

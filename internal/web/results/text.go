@@ -85,7 +85,7 @@ func (r *Result) writeOwn(w io.Writer) {
 		fmt.Fprintln(w, mixing)
 	}
 	for _, e := range r.Office.Extensions {
-		fmt.Fprintln(w, r.spell(figure.Sentence{Words: r.l.Say("extension.until"), At: e.Closes}), r.l.Say("result.reason"), e.Reason)
+		fmt.Fprintln(w, r.spell(figure.Sentence{Words: r.l.Say(e.Key()), At: e.Closes}), r.l.Say("result.reason"), e.Reason)
 	}
 	if r.Office.ExtensionsUnknown {
 		fmt.Fprintln(w, figure.Sentence{Words: r.l.Say("extension.unknown")})
