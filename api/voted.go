@@ -21,6 +21,8 @@ type Voted struct {
 	Cancelled []string `json:"cancelled,omitempty"`
 	// NotAsked has the ids of the office's referenda that are put only to other classes or places.
 	NotAsked []string `json:"not_asked,omitempty"`
+	// NotServed has the ids of those that have closed online, and whose seals take the credential as not served.
+	NotServed []string `json:"not_served,omitempty"`
 	// Reinstated is how often a cancellation of the credential has been undone.
 	Reinstated int `json:"reinstated,omitempty"`
 	// Withdrew has what a reinstatement of the credential must list; see record.Withdrew.
@@ -32,6 +34,7 @@ type Rights struct {
 	Paper      []int // the referenda in which its resident votes on paper
 	Cancelled  []int
 	NotAsked   []int
+	NotServed  []int
 	Reinstated int
 	Withdrew   []string
 }

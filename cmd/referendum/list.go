@@ -14,6 +14,7 @@ import (
 	"referendum/internal/base/durable"
 	"referendum/internal/base/spreadsheet"
 	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/monitor"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
@@ -175,8 +176,8 @@ func (c *listCmd) ask(ctx context.Context, source api.Source, office, referendum
 	switch {
 	case !live || !errors.Is(err, api.ErrNotSealed):
 		return parts, err
-	case c.Who == clerk.NotServed || c.Who == clerk.KeptOut:
-		return nil, fmt.Errorf("%s has not sealed %s, so it may still serve everyone", c.Office, c.Referendum)
+	case (c.Who == clerk.NotServed || c.Who == clerk.KeptOut) && !monitor.Glance(ctx, remote.AtOnce{Client: client}, office, nil).Hours[referendum].Closed:
+		return nil, fmt.Errorf("%s does not say that it has closed %s online, so it may still serve everyone", c.Office, c.Referendum)
 	}
 	fmt.Fprintf(os.Stderr, "%s has not sealed %s, so this list can still change.\n", c.Office, c.Referendum)
 	return clerk.PresentParts(ctx, client, office, referendum, residents, c.Timeout)

@@ -26,6 +26,8 @@ type Standing struct {
 	Paper []string
 	// NotAsked has the ids of those that are put only to other classes or places, or that the resident has used at another office.
 	NotAsked []string
+	// NotServed has the ids of those that have closed online, and take any of these credentials as not served.
+	NotServed []string
 	// Reinstated is how often a cancellation of the latest credential has been undone.
 	Reinstated int
 	// Withdrew names the held ballots that its cancellations have withdrawn.
@@ -43,7 +45,7 @@ func Look(ctx context.Context, client *remote.Client, office int, credential sig
 			return s, err
 		}
 		s.Voted, s.Paper, s.Reinstated = append(s.Voted, voted.Referenda...), append(s.Paper, voted.Paper...), voted.Reinstated
-		s.NotAsked, s.Withdrew = voted.NotAsked, voted.Withdrew
+		s.NotAsked, s.Withdrew, s.NotServed = voted.NotAsked, voted.Withdrew, append(s.NotServed, voted.NotServed...)
 		order, err := client.Cancellation(ctx, office, s.Credential)
 		if order == nil || order.Cancel.Cause.CanBeUndone() && order.Cancel.Reinstated < s.Reinstated { // as a replica that lags still shows it
 			return s, err

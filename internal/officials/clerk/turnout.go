@@ -177,6 +177,18 @@ func PresentParts(ctx context.Context, client *remote.Client, office, referendum
 	if err != nil {
 		return nil, err
 	}
+	var notices []record.KeptOut
+	err = client.Read(asking, office, func(r api.Reader) (err error) {
+		notices, err = r.KeptOut(referendum)
+		return err
+	})
+	if err != nil && !errors.Is(err, api.ErrNotSealed) { // there are none before the online close
+		return nil, err
+	}
+	keptOut := map[sig.PublicKey]bool{}
+	for _, notice := range record.ValidKeptOut(client.Manifest(), office, referendum, notices, func(sig.PublicKey) bool { return true }) {
+		keptOut[notice.Credential] = true
+	}
 	parts := make([]Part, len(residents))
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(ResidentsAtOnce)
@@ -189,7 +201,7 @@ func PresentParts(ctx context.Context, client *remote.Client, office, referendum
 			if err == nil && s.part(id) == somePaper { // the order may have come between two of the answers
 				s, err = Look(ctx, client, office, residents[i].Key)
 			}
-			parts[i] = s.part(id)
+			parts[i] = s.part(id).withNotice(keptOut[s.Credential] || keptOut[residents[i].Key])
 			return err
 		})
 	}
@@ -200,6 +212,17 @@ func PresentParts(ctx context.Context, client *remote.Client, office, referendum
 		return nil, context.Cause(ctx)
 	}
 	return parts, checkAdmitted(residents, parts, admitted)
+}
+
+// withNotice returns the part of a resident who may have said that she was kept out. An office takes no notice from one whom it lists.
+func (p Part) withNotice(left bool) Part {
+	switch {
+	case left && p == NotVoted:
+		return KeptOut
+	case left && p == NotServed:
+		return keptOutUncounted
+	}
+	return p
 }
 
 func (s *Standing) part(referendum string) Part {
@@ -214,6 +237,8 @@ func (s *Standing) part(referendum string) Part {
 		return somePaper
 	case cause.CanBeUndone() || cause == record.Moved:
 		return Part(cause)
+	case slices.Contains(s.NotServed, referendum):
+		return NotServed
 	}
 	return NotVoted
 }

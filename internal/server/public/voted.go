@@ -23,7 +23,7 @@ func (h *Handler) voted(q query) ([]byte, error) {
 	}
 	return json.Marshal(api.Voted{
 		Referenda: h.ids(referenda), Paper: h.ids(rights.Paper), Cancelled: h.ids(rights.Cancelled),
-		NotAsked: h.ids(rights.NotAsked), Reinstated: rights.Reinstated, Withdrew: rights.Withdrew,
+		NotAsked: h.ids(rights.NotAsked), NotServed: h.ids(rights.NotServed), Reinstated: rights.Reinstated, Withdrew: rights.Withdrew,
 	})
 }
 

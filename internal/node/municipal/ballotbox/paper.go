@@ -106,6 +106,18 @@ func (b *Box) applyLapse(r *wire.Reader) (event Event) {
 	return event
 }
 
+// NotServed returns the closed lanes in which a voter may be owed a paper ballot: those that list
+// the voter, and those that could not count who was waiting and have no ballot of the voter's.
+func (b *Box) NotServed(voter int) federation.Lanes {
+	lanes := b.Listed(voter)
+	for lane := range (b.closed &^ b.Spent(voter) &^ b.NotAsked(voter)).All() {
+		if b.ends[lane].Uncounted {
+			lanes |= federation.Lane(lane)
+		}
+	}
+	return lanes
+}
+
 // voided counts the voters whom a lane lists as not served, and who have since voted on paper or been cancelled.
 func (b *Box) voided(lane int) (voters uint64) {
 	for voter, listed := range b.listed {
