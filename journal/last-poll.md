@@ -63,3 +63,19 @@ The monitor warned from half time on of a pool that filled too slowly, but not o
 
 - It seemed that an ordinary extension could simply count as one for paper at a town that has closed online. But a notice has only the order, so the offices above could not have told which polls were open. The order now says which it is for.
 - It seemed that the recount could tell from a sealed log whether late orders follow it. The download does not read orders, so under manifest 6 both fetch that record whenever the plan has `paper_closes`.
+
+## A check by a model that had not written the change
+
+It read the code against the argument above, and found no way to an early count or to a vote after one. It found that things which used to follow the online close had silently moved to the last poll, and two faults in how the all-clear travels.
+
+| Found | Mended by |
+| --- | --- |
+| `list not-served` and `list kept-out` needed the seal. So clerks could no longer learn whom to offer a paper ballot while there was still time to cast one | From the online close on, an office says of each credential whether it is listed |
+| A province that was cut off from its district, and recorded as failed, went on answering its towns. They never asked further up, and neither sealed nor took a return for seven days | A parent answers only while it is answered itself |
+| A parent began to answer only at the hard stop, when its towns already took it for silent. With one dead village, every town of the country would have called the district at that moment | A parent answers each repeated report |
+| The record that officials sign said "None" under extensions after paper hours had been extended | The last such order is read with the town's other late orders |
+| A reader of results took a town's late orders for final by the planned paper close | It goes by the extended one |
+
+For the cut-off province, the district could instead send the all-clear to all offices beneath a failed child. It would have to repeat that for seven days, since a town may restart and forget it. Asking costs nothing while all is well. Its price is that all towns call the district once that has been dead until the hard stop, as they do with their returns.
+
+One case is left. A province that is cut off from above and also waits for a silent town has not reported, so it cannot tell that it is cut off, and goes on answering. Its other towns get the all-clear once its officials have recorded the silent one as failed, or have stopped the province. No total waits for that.

@@ -1047,15 +1047,15 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `remote.TestAQuickLiarHidesNoMajoritysNo` | The case "a quick liar" of `majority.TestEachReadGivesAValueOrAbsentOrUnknown` | The function moved. The same answers now go to all three kinds of read | not yet |
 | `TestRecovery` | The same test, which now waits until LV has recorded NORTH's seal before it audits | `recover` ends when the town has sealed. On busy cores the audit could come before the parent had the seal, and rightly said that it was incomplete. No assertion changed | not yet |
 | `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` | The same test, against the layouts of 0.10.0 in place of 0.9.0's | 0.10.0 is now the last release. The stored votes of all releases are still opened by other tests | not yet |
-| `TestAnExtendedTownHoldsNoCountBackThoughItIsDown` | `TestAnExtendedTownHoldsAllCountsBackThoughItIsDown` | It demanded the other towns' counts while an extended town still voted, which is [the bug](last-poll.md). The total is demanded as soon as before | not yet |
-| `TestTheHardStopEndsAnEmbargo` | `TestAnEmbargoOutlastsTheHardStop` | A silent town may be extended, so no count is out until it is heard. It must be out within 5 s of that | not yet |
-| `TestWithAllRelaysDeadForGoodEveryVoterIsServed` | The same test, in which the dead towns are recorded as failed before the seal is demanded | The same. The relays still stay dead until the seal | not yet |
-| `TestWaitingTotalSaysForWhom` | The same test, on the new `may_be_open` of the status | The living town's slot now stays empty too, so `waits_for` names both | not yet |
-| `TestStormAtTheDesk` | The same test, which counts a card as late after the online close. The recount of all simulations allows for voided ballots | No card can follow a seal any more | not yet |
-| `TestNobodyCountsTwiceAtARealDesk`, `TestAVoterWhoseHeldBallotWasWithdrawnByMistakeVotesAgain` | The same tests, which move the clocks past the paper close before they await the total. The first also extends the paper hours, and runs both recounts | They awaited a total while the paper polls were open | not yet |
-| `TestNoSecondSumIsDecrypted`, `TestOfficialsInTwoPlacesDecryptNoSecondSum`, `TestASealIsAwaitedOnASlowLine` | The same tests, whose cases have the district's all-clear | `recover` decrypts nothing without it | not yet |
-| `TestAwaitedPaperAndTheListOfReturnsFollowFromWhatIsShown` | The same test, whose towns answer that they have no late orders | Paper polls that were to close with the online ones can now be extended, and a town may admit newcomers meanwhile | not yet |
-| The tests of the `forger` in `liar_closing_test.go` | The same tests. The forger also signs an all-clear with its town's keys | Without one it would get no share at all, and the tests would pass for the wrong reason | not yet |
+| `TestAnExtendedTownHoldsNoCountBackThoughItIsDown` | `TestAnExtendedTownHoldsAllCountsBackThoughItIsDown` | It demanded the other towns' counts while an extended town still voted, which is [the bug](last-poll.md). The total is demanded as soon as before | a model that had not written the change |
+| `TestTheHardStopEndsAnEmbargo` | `TestAnEmbargoOutlastsTheHardStop` | A silent town may be extended, so no count is out until it is heard. It must be out within 5 s of that | a model that had not written the change |
+| `TestWithAllRelaysDeadForGoodEveryVoterIsServed` | The same test, in which the dead towns are recorded as failed before the seal is demanded | The same. The relays still stay dead until the seal | a model that had not written the change |
+| `TestWaitingTotalSaysForWhom` | The same test, on the new `may_be_open` of the status | The living town's slot now stays empty too, so `waits_for` names both | a model that had not written the change |
+| `TestStormAtTheDesk` | The same test, which counts a card as late after the online close. The recount of all simulations allows for voided ballots | No card can follow a seal any more | a model that had not written the change |
+| `TestNobodyCountsTwiceAtARealDesk`, `TestAVoterWhoseHeldBallotWasWithdrawnByMistakeVotesAgain` | The same tests, which move the clocks past the paper close before they await the total. The first also extends the paper hours, and runs both recounts | They awaited a total while the paper polls were open | a model that had not written the change |
+| `TestNoSecondSumIsDecrypted`, `TestOfficialsInTwoPlacesDecryptNoSecondSum`, `TestASealIsAwaitedOnASlowLine` | The same tests, whose cases have the district's all-clear | `recover` decrypts nothing without it | a model that had not written the change |
+| `TestAwaitedPaperAndTheListOfReturnsFollowFromWhatIsShown` | The same test, whose towns answer that they have no late orders | Paper polls that were to close with the online ones can now be extended, and a town may admit newcomers meanwhile | a model that had not written the change |
+| The tests of the `forger` in `liar_closing_test.go` | The same tests. The forger also signs an all-clear with its town's keys | Without one it would get no share at all, and the tests would pass for the wrong reason | a model that had not written the change |
 | `TestWalletsOfEveryVersionOpenWhole` | The same test, with a writer of its own for versions 6 to 8 | It made a wallet of version 6 by relabelling the present one, whose tokens now have one more field. It now covers versions 7 and 8 too | not yet |
 | `clerk.TestNoSecondCardBeginsAReusedTray`, `clerk.TestADeskThatTookATrayOverDisownsNoneOfItsCards` | `clerk.TestOnlyACardInDoubtIsSentUnderItsOldPile`, `clerk.TestAListGrowsOnlyWithAllItsCards` | The notes of named trays are gone. The first test's demand is now made on real replicas, by the next row's | not yet |
 | `TestATraysNameServesNoOtherPile`, `TestAListIsTheSameTrayWhicheverBooksAreGiven` | The same tests | Under a reused name a second card must now be refused, and the new cards accepted. A finished scan no longer repeats. A list grows, or loses a stray card, only under its printed name | not yet |
