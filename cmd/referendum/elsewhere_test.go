@@ -37,6 +37,11 @@ func TestAResidentWhomAnotherTownLeftOutIsAdmitted(t *testing.T) {
 	v.run("referendum cancel " + dead + " --cause died" + northDesk + twoKeys)
 	v.run("referendum admit reserve-1 --id 9000001" + name + move(mover, "SOUTH", northDesk) + " --office SOUTH --poll-book south/voters/pollbook.csv" + twoKeys)
 	v.run("echo 9000001,Anna Rossi,SOUTH,1 Quay Street >>residents.csv")
+	// A second mover keeps her id, and the register has her where she went.
+	const listed = "0000006"
+	listedName := " --name '" + strings.TrimSpace(v.run("grep ^"+listed+", residents.csv | cut -d, -f2")) + "'"
+	v.run("referendum admit reserve-2 --id " + listed + listedName + move(listed, "SOUTH", northDesk) + " --office SOUTH --poll-book south/voters/pollbook.csv" + twoKeys)
+	v.run("sed -i '/^" + listed + ",/s/,NORTH,/,SOUTH,/' residents.csv")
 	v.follow(guide, "Withdraw the vote")
 	for _, place := range []string{"north", "south", "hamlet", "isle"} {
 		v.follow(guide, "Hand in new rolls", as(place)...)
@@ -58,4 +63,5 @@ func TestAResidentWhomAnotherTownLeftOutIsAdmitted(t *testing.T) {
 	v.run("referendum admit reserve-1 --new --id " + dead + name + north + twoKeys)
 	v.expect(v.run("referendum admit reserve-1 --id "+dead+name+move(dead, "ISLE", north)+isle+twoKeys), "is now good")
 	v.expectFailure("referendum admit reserve-2 --new --id "+mover+name+north+twoKeys, "has moved to another office")
+	v.expectFailure("referendum admit reserve-2 --new --id "+listed+listedName+north+twoKeys, "had the id "+listed+" at SOUTH")
 }

@@ -31,7 +31,8 @@ func (c *rollCompareCmd) Run() error {
 		fmt.Fprintf(stdout, "Resident %v is on the roll of %s too.\n", double.Person, double.Office)
 	}
 	if doubles != nil {
-		return errors.New("each of those residents would get two letters: one town takes them off its list and imports it again, or after the freeze cancels their letter")
+		return errors.New("ask the other town whether each of those is the same person, or a namesake who has the same number there. " +
+			"The same person would get two letters: one town takes them off its list and imports it again, or after the freeze cancels their letter")
 	}
 	fmt.Fprintf(stdout, "None of the %d residents is on another of these rolls, and `admit --new` now refuses whoever is.\n", len(own))
 	return nil

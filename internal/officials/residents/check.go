@@ -204,7 +204,7 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 	if problem := s.carrier.meet(person, r.line); problem != "" {
 		s.report(Fault{r.line, problem})
 	}
-	if s.carrier.Fates[personOf(person)].leavesRoll() {
+	if s.carrier.leavesOut(person) {
 		s.summary.Cancelled.add(r.line)
 		return nil
 	}

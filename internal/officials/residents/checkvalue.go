@@ -15,6 +15,8 @@ const (
 	LetterCheckColumn = "letter_check" // of the line of the letters or the reserve, up to its code
 )
 
+const checkLetters = 10
+
 // CheckValue returns ten letters that stand for some cells, however a sound file spells them.
 func CheckValue(cells ...string) string {
 	text := make([]byte, 0, 256)
@@ -25,12 +27,12 @@ func CheckValue(cells ...string) string {
 		}
 		text = append(text, '\n')
 	}
-	return checkOf(text)
+	return checkOf(text, checkLetters)
 }
 
-func checkOf(text []byte) string {
+func checkOf(text []byte, letters int) string {
 	hash := sha256.Sum256(text)
-	value := hash[:10]
+	value := hash[:letters]
 	for i := range value {
 		value[i] = "bcdfghjklmnpqrst"[value[i]%16] // no number, date or word
 	}

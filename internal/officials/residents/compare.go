@@ -21,7 +21,24 @@ const (
 	EnrolledName = "enrolled.csv"
 	// comparedName is the file in which a town keeps what the others have given it.
 	comparedName = "compared.csv"
+	// enrolledLetters is the length of their check values. Every resident is compared with every other,
+	// so among 22 million people some 200 pairs would share a value of the usual ten letters.
+	enrolledLetters = 16
 )
+
+// checks returns the check values of each form of a person's id, with each spelling of the name, whatever the order of its words.
+// A hash cannot show that one name is short for another, so they find less than [Person.Is].
+func (p Person) checks() (values []string) {
+	names, forms := spellings(p.Name), idForms(p.ID)
+	for _, name := range slices.Compact(names[:]) {
+		parts := words(without(name, isApostrophe))
+		slices.Sort(parts)
+		for _, form := range forms {
+			values = append(values, checkOf([]byte(form+"\n"+strings.Join(parts, "")), enrolledLetters))
+		}
+	}
+	return values
+}
 
 // A Double is a resident of one roll who is on another's too.
 type Double struct {

@@ -91,15 +91,26 @@ func newCarrier(earlier Earlier, office string) *carrier {
 
 func personOf(r resident) Person { return Person{r[columnID], r[columnName]} }
 
+func (c *carrier) isOwn(r resident) bool { return federation.FoldID(r[columnOffice]) == c.office }
+
+// leavesOut reports whether a line that [carrier.meet] has seen is to be passed over. That of a mover
+// at her new place is not, since she is a resident there, and must be no newcomer here.
+func (c *carrier) leavesOut(r resident) bool {
+	return c.Fates[personOf(r)].leavesRoll() && (c.isOwn(r) || !c.movedOn[personOf(r)])
+}
+
 // meet notes a line of the list, and says what is wrong with it, if anything.
 func (c *carrier) meet(r resident, line int) (problem string) {
 	if len(c.Rolls) == 0 {
 		return ""
 	}
-	person, own := personOf(r), federation.FoldID(r[columnOffice]) == c.office
+	person, own := personOf(r), c.isOwn(r)
+	cancelled, isRetyped := c.retyped.Find(person)
+	if _, known := c.Fates[person]; !known && !own && isRetyped { // another office's line may write her in any way
+		person = cancelled
+	}
 	fate, known := c.Fates[person]
 	holder, idEnded := c.endedIDs[person.ID]
-	cancelled, isRetyped := c.retyped.Find(person)
 	switch {
 	case own && c.Doubts[person] != "" && !c.Newcomers[person.ID]:
 		return c.Doubts[person] + ". Have its replicas started, or make sure by other means and list the id with --newcomers"

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 	"referendum/merkle"
 )
 
@@ -25,6 +27,7 @@ func TestACancelledResidentIsNeverTakenForANewOne(t *testing.T) {
 		{"03,Cy", "03,Cyrus", "keep that name"},
 		{"01,Ada,A\n", "01,Ada,A\n06,Dora,A\n", "no such resident"}, // another office may have cancelled her
 		{"02,Ben,A", "02,Ben,B", "keep the resident at this office"},
+		{"03,Cy,A", "3,CY,B", "keep the resident at this office"},
 		{"02,Ben,A\n", "", "has a paper ballot, and is gone"},
 	} {
 		var got string
@@ -70,5 +73,17 @@ func TestTheNextCorrectionKnowsWhoIsOnPaperElsewhere(t *testing.T) {
 	_, err := Import(t.Context(), List{Reader: strings.NewReader("id,name\n01,Ada\n"), Office: "A", Earlier: earlier}, 0, dir)
 	if fates, _ := ReadLeftOut(dir); fates[cy] != PaperElsewhere || fates[di] != LeftOut {
 		t.Errorf("got %v, %v", fates, err)
+	}
+}
+
+func TestAMoverWhomTheListHasAtHerNewTownIsNoNewcomerAtTheOld(t *testing.T) {
+	m, cy := federationtest.New(federationtest.Flat(1, 1)).Manifest, Person{"03", "Cy"}
+	earlier := Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{{"01", "Ada"}: KeepsLetter, cy: MovedAway}, MovedTo: map[Person][]string{cy: {federation.FoldID("M1")}}}
+	for _, id := range []string{"03", "3"} {
+		dir := filepath.Join(t.TempDir(), "voters")
+		must.Get(Import(t.Context(), List{Reader: strings.NewReader("id,name,office\n01,Ada,M0\n" + id + ",Cy,M1"), Office: "M0", Earlier: earlier}, 0, dir))
+		if place, err := EnrolledElsewhere(m, dir, cy); place != "M1" {
+			t.Errorf("listed as %s, she can get a second letter: %v", id, err)
+		}
 	}
 }

@@ -35,33 +35,33 @@ func looseWords(text string) string {
 	return strings.TrimLeft(strings.Join(strings.Fields(plain), " "), "0")
 }
 
-// checks returns the check values of each form of a person's id, with each spelling of the name, whatever the order of its words.
-// A hash cannot show that one name is short for another, so they find less than [Person.Is].
-func (p Person) checks() (values []string) {
-	names, forms := spellings(p.Name), idForms(p.ID)
-	for _, name := range slices.Compact(names[:]) {
-		parts := words(without(name, isApostrophe))
-		slices.Sort(parts)
-		for _, form := range forms {
-			values = append(values, checkOf([]byte(form+"\n"+strings.Join(parts, ""))))
-		}
+// elsewhereRow returns the row of a resident of another office. Within one list an id names one resident, so the row has
+// no name, which a clerk may well type otherwise. It has just what [sameID] compares.
+func elsewhereRow(id, office string) []string {
+	forms, regrouped := idForms(id), ""
+	if len(forms) > 1 {
+		regrouped = CheckValue(forms[1]) + " " + checkOfSeparators(id)
 	}
-	return values
+	return []string{CheckValue(forms[0]), regrouped, office}
 }
 
-// elsewhereRow returns a person's row. Within one list the id alone names a resident, unless it has to be regrouped to match.
-func (p Person) elsewhereRow(office string) []string {
-	return []string{CheckValue(idForms(p.ID)[0]), strings.Join(p.checks(), " "), office}
-}
+// checkOfSeparators counts every space, which [CheckValue] would not.
+func checkOfSeparators(id string) string { return checkOf([]byte(separatorsOf(id)), checkLetters) }
 
 // EnrolledElsewhere returns another place of the vote that has a person, by the files in the directory of an import.
 func EnrolledElsewhere(m *federation.Manifest, dir string, p Person) (place string, _ error) {
-	// The second of each is what release 0.10.0 wrote.
-	ids := []string{CheckValue(idForms(p.ID)[0]), CheckValue(looseWords(p.ID))}
+	forms := idForms(p.ID)
+	joined, notation := CheckValue(forms[len(forms)-1]), checkOfSeparators(p.ID)
+	// The last of each is what release 0.10.0 wrote.
+	ids := []string{CheckValue(forms[0]), joined, CheckValue(looseWords(p.ID))}
 	named := append(p.checks(), CheckValue(loosely(p.ID)+" "+loosely(p.Name)))
+	matches := func(id, retyped string) bool {
+		return slices.Contains(ids, id) || strings.HasPrefix(retyped, joined+" ") && !strings.HasSuffix(retyped, notation) ||
+			slices.ContainsFunc(named, func(check string) bool { return strings.Contains(retyped, check) })
+	}
 	for _, name := range []string{ElsewhereName, comparedName} {
 		err := VisitFile(filepath.Join(dir, name), "", elsewhereHeader, func(line Line) {
-			if !slices.Contains(ids, line.Cells[0]) && !slices.ContainsFunc(named, func(check string) bool { return strings.Contains(line.Cells[1], check) }) {
+			if !matches(line.Cells[0], line.Cells[1]) {
 				return
 			}
 			if _, takesPart := m.OfficeOfPlace(line.Cells[2]); takesPart {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -15,18 +16,36 @@ import (
 // Two rows are one resident if their ids are the same in canonical form, and their names agree. The id alone cannot
 // decide, since a register may well have given 007 and 7 to two people.
 
-// decimals are what a spreadsheet adds to a whole number. Three zeros may be its thousands.
-var decimals = regexp.MustCompile(`^(\d+)[.,]00?$`)
+// A program that takes an id for a number may add decimals to it, or write it as a power of ten.
+var (
+	// decimals matches 12.0, 12345.000, 12,345.00 and 12.345,00. It does not match 12.000, whose zeros may be thousands.
+	decimals = regexp.MustCompile(`^(?:(\d+)[.,]00?|(\d{5,})[.,]0+|(\d{1,3}(?:[,'’ ]\d{3})+)\.0+|(\d{1,3}(?:[.'’ ]\d{3})+),0+)$`)
+	// powerOfTen matches 1.2345678E7, which has kept all its digits. A list with a [rounded] id is refused.
+	powerOfTen = regexp.MustCompile(`^\d\.\d+[Ee]1?\d$`)
+)
+
+// wholeNumber undoes both.
+func wholeNumber(id string) string {
+	switch {
+	case !strings.ContainsAny(id, ".,"):
+		return id
+	case powerOfTen.MatchString(id):
+		number, _ := strconv.ParseFloat(id, 64) // the pattern has checked it
+		return strconv.FormatFloat(number, 'f', -1, 64)
+	}
+	return decimals.ReplaceAllString(id, "$1$2$3$4")
+}
 
 // idForms returns what stays of an id however it is written: small letters without accents, and numbers without leading zeros.
 // A separator between two digits either parts two numbers or only groups the digits of one, so such an id has two forms.
 // For example, "CH-12.007" has "ch12 7" and "ch12007", and so matches both "ch 12/7" and "CH0012007".
 func idForms(id string) []string {
-	id = norm.NFKD.String(id)
-	if strings.ContainsAny(id, ".,") {
-		id = decimals.ReplaceAllString(id, "$1")
+	id = wholeNumber(norm.NFKD.String(id))
+	forms := []string{idForm(id, true)}
+	if strings.Contains(forms[0], " ") {
+		forms = append(forms, idForm(id, false))
 	}
-	return slices.Compact([]string{idForm(id, true), idForm(id, false)})
+	return forms
 }
 
 func idForm(id string, partNumbers bool) string {
@@ -68,11 +87,12 @@ func (p Person) Is(other Person) bool {
 // sameID regroups the digits only of ids whose separators differ. Within one notation, such as a town's
 // number, a hyphen and a resident's number, 1-12 and 11-2 are two ids.
 func sameID(a, b string) bool {
-	separators := func(id string) string {
-		return without(id, func(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) })
-	}
 	x, y := idForms(a), idForms(b)
-	return x[0] == y[0] || x[len(x)-1] == y[len(y)-1] && separators(a) != separators(b)
+	return x[0] == y[0] || x[len(x)-1] == y[len(y)-1] && separatorsOf(a) != separatorsOf(b)
+}
+
+func separatorsOf(id string) string {
+	return without(id, func(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) })
 }
 
 func namesAgree(a, b string) bool {

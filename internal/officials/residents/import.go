@@ -210,11 +210,10 @@ func (im *importer) enrolAll(ctx context.Context, letters *spreadsheet.Writer) e
 }
 
 func (im *importer) enrol(letters *spreadsheet.Writer, person resident, r row) error {
-	checks := personOf(person).elsewhereRow(person[columnOffice])
 	if federation.FoldID(person[columnOffice]) != im.office {
-		return im.elsewhere.Write(checks...)
+		return im.elsewhere.Write(elsewhereRow(person[columnID], person[columnOffice])...)
 	}
-	if err := im.enrolled.Write(checks[1:]...); err != nil {
+	if err := im.enrolled.Write(strings.Join(personOf(person).checks(), " "), person[columnOffice]); err != nil {
 		return err
 	}
 	if im.voters++; im.voters > federation.MaxRoll {
