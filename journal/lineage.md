@@ -33,3 +33,17 @@ A manifest lists the vote that it follows, or all that it corrects, and the fate
 - If a town's poll book names a vote whose questions the manifest does not list, its paper voters get no further ballot. That takes a town which missed a correction of version 5.
 
 **Tests.** `TestACorrectionDoesNotPassForANewVote` on real processes, `correction.TestARewordedAndRenumberedQuestionGivesNoSecondBallot`, and those in `setup/lineage_test.go`.
+
+## A check by a model that had not written the change
+
+It ran a vote under 0.10.0 on real processes, corrected it with each release in turn, and corrected that again with swapped ids, new words and a new question. Each paper voter was owed exactly the ballots that she had not had.
+
+| Fault | Fix |
+| --- | --- |
+| If the next vote was frozen early and the one before it was then corrected, the record took that correction for the last vote. It refused a third vote that followed the second, and took one that passed over it | A correction stands in the record right after the vote that it corrects |
+| `freeze` signed a next vote that needed the addresses of one that was still open, and a test's demand for that refusal had been dropped | `Sequel.CheckServersFree`. It reads only the manifest that `--follows` names, and guesses nothing |
+| No test had a seal that says it was withdrawn | `TestOnlyASealedQuestionThatNobodyWithdrewIsCounted` has one |
+
+**The single reworded question** is still a default, and it can be wrong: a plan may put a different question under the old id. It stays for three reasons. It never gives a second ballot, `freeze` prints it, and without it the released guide's correction of a misprint would be refused. guarantees.md says what it costs when it is wrong.
+
+**What could not be deleted.** Asking the towns in `correction.Counted` looks redundant, since a seal says whether it was withdrawn. But a town that was declared failed has no seal in the total, and only its status shows its withdrawal. The other remaining guesses serve only corrections of version 5.

@@ -227,7 +227,11 @@ func TestACorrectionDoesNotPassForANewVote(t *testing.T) {
 	}
 	const preview = freezeAnew + "--key organiser.key --preview"
 	v.run(`sed -i 's/coastal/mountain/; s/"rail"/"train"/' plan.toml`)
-	v.run(`sed -i -E 's/^(opens|closes|paper_closes) = 20/\1 = 21/' plan.toml`)
+	v.run(fmt.Sprintf(`cp plan.toml unstated.toml && printf '\n[earlier.%.4x]\nrail = "finished"\n' >>plan.toml`, v.manifest.Hash))
+	v.expectFailure(preview+" --follows manifest", "needs the server at")
+	const postpone = `sed -i -E 's/^(opens|closes|paper_closes) = 20/\1 = 21/' plan.toml`
+	v.run(postpone + " && " + preview + " --follows manifest")
+	v.run("mv unstated.toml plan.toml && " + postpone)
 	refuse := func() {
 		v.expectFailure(preview, "neither follows nor corrects")
 		v.expectFailure(preview+" --follows manifest", "does not say what became of")

@@ -108,6 +108,9 @@ func (c *manifestFreezeCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("%s has closed already, and would get a second total: take it out of the plan if its count stands, or else give it new times", q.ID)
 		}
 	}
+	if err := papers.Sequel.CheckServersFree(frozen.Manifest, time.Now()); err != nil {
+		return err
+	}
 	if err := checkLost(ctx, papers.Correction.Replaces, frozen.WithoutOrders); err != nil {
 		return err
 	}

@@ -8,17 +8,23 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 	"referendum/internal/officials/clerk"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 func TestOnlyASealedQuestionThatNobodyWithdrewIsCounted(t *testing.T) {
 	spec := federationtest.Flat(40, 40)
-	spec.Referenda = []federation.DraftReferendum{{ID: "sealed", District: "M0"}, {ID: "open", District: "M1"}}
+	spec.Referenda = []federation.DraftReferendum{{ID: "sealed", District: "M0"}, {ID: "open", District: "M1"}, {ID: "withdrawn", District: "M1"}}
 	f := federationtest.New(spec)
 	n, box := publictest.Start(t, f), record.NewBox(f.Manifest, 0, 0)
 	box.Close(federationtest.Closes, true)
+	n.SealLog(box.Seal())
+	box = record.NewBox(f.Manifest, 1, 2)
+	box.Order(recordtest.Signed(f, must.Get(record.NewWithdrawal(f.Manifest, 1, record.Withdrawal{Reason: "A misprint"}))))
+	box.Close(federationtest.Closes, false)
 	n.SealLog(box.Seal())
 	for said, want := range map[*api.ReferendumStatus]bool{{ID: "sealed"}: true, {ID: "sealed", Withdrawn: true}: false, {ID: "sealed", PaperWithdrawn: true}: false} {
 		ask := func(_ context.Context, id federation.ReplicaID) (api.Status, error) {
@@ -27,7 +33,7 @@ func TestOnlyASealedQuestionThatNobodyWithdrewIsCounted(t *testing.T) {
 			}
 			return api.Status{Referenda: []api.ReferendumStatus{*said}}, nil
 		}
-		if counted := Counted(t.Context(), n.Client(), ask); counted["sealed"] != want || counted["open"] {
+		if counted := Counted(t.Context(), n.Client(), ask); counted["sealed"] != want || counted["open"] || counted["withdrawn"] {
 			t.Errorf("after %+v: %v", *said, counted)
 		}
 	}

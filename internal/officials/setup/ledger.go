@@ -25,7 +25,7 @@ const (
 // A ledger is what one record says. It only ever grows. All hashes and keys are in hex.
 type ledger struct {
 	rolls    map[string]service // by root
-	votes    []string           // the manifests, from version 5, in the order in which they came
+	votes    []string           // the manifests, from version 5, in the order in which they came, but a correction right after what it corrects
 	replaced []string           // those that a correction has taken the place of
 	secrets  map[string]string  // the first manifest of each exchange key
 }
@@ -60,7 +60,11 @@ func (l *ledger) serve(m *federation.Manifest, rolls namedRolls) error {
 			l.replaced = append(l.replaced, vote)
 		}
 	}
-	l.votes = append(l.votes, hexOf(m.Hash))
+	at := len(l.votes)
+	if i := slices.Index(l.votes, l.lastCorrected(m)); i >= 0 {
+		at = i + 1
+	}
+	l.votes = slices.Insert(l.votes, at, hexOf(m.Hash))
 	return nil
 }
 

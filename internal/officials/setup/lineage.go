@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"referendum/federation"
 )
@@ -22,6 +23,35 @@ type Sequel struct {
 	Follows *federation.Manifest // or nil
 	// Counted has the ids of its questions that are known to have a total, and not to have been withdrawn.
 	Counted map[string]bool
+}
+
+// CheckServersFree refuses a manifest that needs a replica's address while the vote that it follows is still open there.
+func (s Sequel) CheckServersFree(m *federation.Manifest, now time.Time) error {
+	if s.Follows == nil {
+		return nil
+	}
+	taken := map[string]bool{}
+	for i := range s.Follows.Offices {
+		for _, replica := range s.Follows.Offices[i].Replicas {
+			taken[replica.Address] = true
+		}
+	}
+	var shared string
+	for i := range m.Offices {
+		for _, replica := range m.Offices[i].Replicas {
+			if taken[replica.Address] {
+				shared = replica.Address
+			}
+		}
+	}
+	isOpenAt := func(q federation.Referendum, t time.Time) bool { return t.Before(q.Closes) || t.Before(q.PaperCloses) }
+	for i, old := range s.Follows.Questions() {
+		goesOn := m.Earlier[0].Questions[i].Fate == federation.Finished && !s.Counted[old.ID] && isOpenAt(old, now)
+		if shared != "" && goesOn && slices.ContainsFunc(m.Questions(), func(q federation.Referendum) bool { return isOpenAt(old, q.Opens) && isOpenAt(q, old.Opens) }) {
+			return fmt.Errorf("the earlier question %s needs the server at %s while this vote is open: give this one other times or other addresses", old.ID, shared)
+		}
+	}
+	return nil
 }
 
 // lineage returns the earlier votes of a draft. It refuses a plan that leaves open what became of one of their questions.

@@ -139,6 +139,9 @@ func TestARecordRefusesAManifestThatPassesOverItsLastVote(t *testing.T) {
 	wantError(t, after(first, second).checkLineage(sibling), "corrected already")
 	wantError(t, after(first, second).checkLineage(must.Get(freezeAfter(correcting(sibling), "rail=bus", ""))), "corrected already")
 	after(first, park, second, second, first, must.Get(freezeAfter(correcting(second), "rail=bus", "")))
+	// The park's vote was frozen early, and stays the last when the one before it is corrected.
+	after(first, park, second, following(park, "dam=dam"))
+	wantError(t, after(first, park, second).checkLineage(following(second, "dam=dam")), "neither follows nor corrects")
 	after(first, following(park, "dam=dam")) // an office need not take part in every vote
 
 	old := must.Get(parseServed(fmt.Appendf(nil, "referendum served rolls v2\nquestion %x RAIL 0c 2\n", first.Hash)))
