@@ -21,3 +21,9 @@ A list has no clerk who acts line by line, so its id is a hash of its cards, as 
 **What remains.** Two piles that consist of copies of exactly the same cards give the same list, which must answer `REPEAT`. So does a copy of a card in doubt, once.
 
 **Tests.** `TestATraysNameServesNoOtherPile` on real replicas, `clerk.TestOnlyACardInDoubtIsSentUnderItsOldPile` and `clerk.TestAListGrowsOnlyWithAllItsCards`.
+
+## A check by a model that had not written the change
+
+It found no way to pass a copied card beyond the two under "What remains". On real processes, a list that 0.10.0 had read gave `REPEAT` under this release, and could grow under its old name.
+
+Those two cases were in no document for users, and the guide told the clerk to put the ballots of any `REPEAT` in once. A closed terminal window leaves its last card in doubt, so the case is not exotic. They are now limits in guarantees.md, and the guide tells a clerk to set aside an envelope that she has not scanned before. The reference also advised copying the desk's notes to another machine, where each copy would have passed a card in doubt. It now says to move them.

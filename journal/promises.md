@@ -1046,7 +1046,7 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | --- | --- | --- | --- |
 | `remote.TestAQuickLiarHidesNoMajoritysNo` | The case "a quick liar" of `majority.TestEachReadGivesAValueOrAbsentOrUnknown` | The function moved. The same answers now go to all three kinds of read | not yet |
 | `TestRecovery` | The same test, which now waits until LV has recorded NORTH's seal before it audits | `recover` ends when the town has sealed. On busy cores the audit could come before the parent had the seal, and rightly said that it was incomplete. No assertion changed | not yet |
-| `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` | The same test, against the layouts of 0.10.0 in place of 0.9.0's | 0.10.0 is now the last release. The stored votes of all releases are still opened by other tests | not yet |
+| `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` | The same test, against the layouts of 0.10.0 in place of 0.9.0's | 0.10.0 is now the last release. The stored votes of all releases are still opened by other tests | a model that had not written the change |
 | `TestAnExtendedTownHoldsNoCountBackThoughItIsDown` | `TestAnExtendedTownHoldsAllCountsBackThoughItIsDown` | It demanded the other towns' counts while an extended town still voted, which is [the bug](last-poll.md). The total is demanded as soon as before | a model that had not written the change |
 | `TestTheHardStopEndsAnEmbargo` | `TestAnEmbargoOutlastsTheHardStop` | A silent town may be extended, so no count is out until it is heard. It must be out within 5 s of that | a model that had not written the change |
 | `TestWithAllRelaysDeadForGoodEveryVoterIsServed` | The same test, in which the dead towns are recorded as failed before the seal is demanded | The same. The relays still stay dead until the seal | a model that had not written the change |
@@ -1057,13 +1057,14 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `TestAwaitedPaperAndTheListOfReturnsFollowFromWhatIsShown` | The same test, whose towns answer that they have no late orders | Paper polls that were to close with the online ones can now be extended, and a town may admit newcomers meanwhile | a model that had not written the change |
 | The tests of the `forger` in `liar_closing_test.go` | The same tests. The forger also signs an all-clear with its town's keys | Without one it would get no share at all, and the tests would pass for the wrong reason | a model that had not written the change |
 | `TestWalletsOfEveryVersionOpenWhole` | The same test, with a writer of its own for versions 6 to 8 | It made a wallet of version 6 by relabelling the present one, whose tokens now have one more field. It now covers versions 7 and 8 too | not yet |
-| `clerk.TestNoSecondCardBeginsAReusedTray`, `clerk.TestADeskThatTookATrayOverDisownsNoneOfItsCards` | `clerk.TestOnlyACardInDoubtIsSentUnderItsOldPile`, `clerk.TestAListGrowsOnlyWithAllItsCards` | The notes of named trays are gone. The first test's demand is now made on real replicas, by the next row's | not yet |
-| `TestATraysNameServesNoOtherPile`, `TestAListIsTheSameTrayWhicheverBooksAreGiven` | The same tests | Under a reused name a second card must now be refused, and the new cards accepted. A finished scan no longer repeats. A list grows, or loses a stray card, only under its printed name | not yet |
-| `setup.TestAQuestionThatHasNotClosedIsPutAgainOnlyByItsCorrection`, `setup.TestAQuestionHasNotClosedWhileItsPaperPollsAreOpen` | `setup.TestARecordRefusesAManifestThatPassesOverItsLastVote` | A record now refuses every manifest that passes over its last vote, whatever its words and dates | not yet |
-| The five tests of `correction.CheckSeparate`, among them the marked `TestNoPostponedCorrectionInOtherWordsPassesForTheNextVote` | `correction.TestOnlyASealedQuestionThatNobodyWithdrewIsCounted`, `setup.TestTheNextVoteTakesOnlyACountedQuestionForFinished`, `TestACorrectionDoesNotPassForANewVote` | That function is gone. An open, extended, withdrawn or silent question now needs a line in the plan. A clash of addresses is no longer refused by itself | not yet |
-| `correction.TestARewordedAndRenumberedQuestionGivesNoSecondBallot`, three tests in `correction/fates_test.go`, `vault.TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal` | The same tests | Their corrections now declare the fates. They ask which ballots are owed, and no longer compare the poll book's words | not yet |
-| `TestGuides`, `TestACorrectionGivesTheDeadNoLetter`, `setup.TestAnOfficeThatMissedACorrectionKeepsItsCancellationsAfterTheFirstClose`, the tests in `setup/served_test.go` | The same tests | The next vote names the last one, and the refusal has other words | not yet |
-| `clerk.TestAResidentWhomAnotherTownLeftOutIsAdmitted`, which was marked | The test of that name in `cmd/referendum` | The old one demanded that a town admit her without any word from the other, which would also admit everybody on that town's roll. The new one admits her by signed orders on real processes, with no edit by hand, and refuses one who had moved away | not yet |
+| `clerk.TestNoSecondCardBeginsAReusedTray`, `clerk.TestADeskThatTookATrayOverDisownsNoneOfItsCards` | `clerk.TestOnlyACardInDoubtIsSentUnderItsOldPile`, `clerk.TestAListGrowsOnlyWithAllItsCards` | The notes of named trays are gone. The first test's demand is now made on real replicas, by the next row's | a model that had not written the change |
+| `TestATraysNameServesNoOtherPile`, `TestAListIsTheSameTrayWhicheverBooksAreGiven` | The same tests | Under a reused name a second card must now be refused, and the new cards accepted. A finished scan no longer repeats. A list grows, or loses a stray card, only under its printed name | a model that had not written the change |
+| `setup.TestAQuestionThatHasNotClosedIsPutAgainOnlyByItsCorrection`, `setup.TestAQuestionHasNotClosedWhileItsPaperPollsAreOpen` | `setup.TestARecordRefusesAManifestThatPassesOverItsLastVote` | A record now refuses every manifest that passes over its last vote, whatever its words and dates | a model that had not written the change |
+| The five tests of `correction.CheckSeparate`, among them the marked `TestNoPostponedCorrectionInOtherWordsPassesForTheNextVote` | `correction.TestOnlyASealedQuestionThatNobodyWithdrewIsCounted`, `setup.TestTheNextVoteTakesOnlyACountedQuestionForFinished`, `TestACorrectionDoesNotPassForANewVote` | That function is gone. An open, extended, withdrawn or silent question now needs a line in the plan. The check restored two demands: that a clash of addresses is refused, and that a withdrawn seal is no total | a model that had not written the change |
+| `correction.TestARewordedAndRenumberedQuestionGivesNoSecondBallot`, three tests in `correction/fates_test.go`, `vault.TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal` | The same tests | Their corrections now declare the fates. They ask which ballots are owed, and no longer compare the poll book's words | a model that had not written the change |
+| `TestGuides`, `TestACorrectionGivesTheDeadNoLetter`, `setup.TestAnOfficeThatMissedACorrectionKeepsItsCancellationsAfterTheFirstClose`, the tests in `setup/served_test.go` | The same tests | The next vote names the last one, and the refusal has other words | a model that had not written the change |
+| `clerk.TestAResidentWhomAnotherTownLeftOutIsAdmitted`, which was marked | The test of that name in `cmd/referendum` | The old one demanded that a town admit her without any word from the other, which would also admit everybody on that town's roll. The new one admits her by signed orders on real processes, with no edit by hand, and refuses one who had moved away | a model that had not written the change |
+| `clerk.TestNoMoverFromAnotherRegisterIsAdmittedAsANewcomer`, which was marked | `clerk.TestNoResidentOfAComparedRollIsAdmittedAsANewcomer` | It demanded that a town refuse another town's resident with no word from that town. A true newcomer gives the same input, so this is now a [limit](one-resident.md#the-limit) | not yet |
 | `TestAnAddedDoorTakesALodgementAndSaysThatItIsOnlyHeld` | The same test, whose answer must also say that the lane is below its floor | The answer to an enquiry has that new field | not yet |
 | `TestAnAmbiguousSheetIsRefused`, its last case | The same sheet must now be refused, and passes with `yes` under `counted` | Zeros for a town with residents on paper are no count unless the sheet says so | a model that had not written the change |
 | `TestAnOutcomeIsToldAsItIs`, `TestAWithdrawnVoteHasNoOutcome`, `TestAResultSaysThatAnOfficeStoppedWaiting`, `TestPaperStandsBesideTheSealsInEveryForm`, `TestWhatIsNotSealedHasNoCountInAnyFormat`, `TestTheThreeQuestionsOfAGroupShowOneOutcome`, `TestARecordHasAllThatIsToBeCertified`, and the tests of the commands that quote a headline or "The district has 1 return" | The same tests, with the new words and two more cells in each row of the CSV | A headline says whether it is provisional or certified, and the CSV has `dropped` and `leads` | a model that had not written the change |

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/officials/residents"
 	"referendum/merkle"
 )
@@ -28,16 +27,6 @@ func TestAPastedIDGetsNoSecondLetter(t *testing.T) {
 	must.Do(book.Add(row))
 	if read, err := must.Get(ReadPollBook(path)).Find("756\u00a008"); err != nil || read != row {
 		t.Errorf("%+v is read back as %+v, %v", row, read, err)
-	}
-}
-
-func TestNoMoverFromAnotherRegisterIsAdmittedAsANewcomer(t *testing.T) {
-	known.Bug(t, "newcomer-has-another-letter", "gets a second letter")
-	dir := filepath.Join(t.TempDir(), "voters")
-	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n1,Ada\n"), Office: "M0"}, 1, dir))
-	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n2,Ben\n"), Office: "M1"}, 1, dir+"-of-M1"))
-	if must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, Row{ID: "2", Name: "Ben"}) == nil {
-		t.Error("a resident of M1 gets a second letter")
 	}
 }
 
