@@ -160,5 +160,5 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [lineage](lineage.md) | Declaring what a vote follows or corrects | Current |
 | [one-resident](one-resident.md) | Knowing one resident in two lists, or in two spellings | Current |
 | [structure](structure.md) | What became of the ten changes that a review asked for | Current |
-| [ci](ci.md) | Lanes side by side, cores that scenarios share, and every failure in one run | Current |
+| [ci](ci.md) | Lanes side by side, what each costs, and every failure in one run | Current |
 | [majority-reads](majority-reads.md) | Three kinds of read from an office's replicas | Current |

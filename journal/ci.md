@@ -27,3 +27,50 @@ The next full run had two other failures, both of tests that had passed twice.
 
 - A browser test tapped a button on the first screen, and nothing happened. It takes the button's place and then taps there, and the page changes its height when the client arrives. We infer that the tap missed, and did not reproduce it. For a while such a tap was aimed again. Now [the page keeps still](bugs/page-moves-under-a-finger.md), and the tests tap once.
 - The stand-in for an office in `publictest` gave out its own slice of slots, which a test changed while an abandoned request was still encoding it. It now gives a copy, as a real parent does.
+
+## An attempt at 15 minutes
+
+The run took 27 minutes, because its three phases ran in turn and most scenarios sat idle on reserved cores. The aim was 15, with every check kept. **We did not reach it.** The layout that we kept should take 22 to 25 minutes by our model, and had not had a full run when this was written.
+
+### What the work costs
+
+These CPU times are from one full run on 32 cores of a Xeon at 2.8 GHz. Other builds and simulations competed with that run, so its wall times are too long, and we leave them out.
+
+| Step | CPU seconds |
+| --- | --- |
+| The 39 scenarios other than the overloads, `wipes` and `shared*` | 3,903 |
+| Random closes, also in the dark, and changes of mind | 3,485 |
+| `overload-32`; `surge-across-close`; `overload-at-close` | 3,111; 2,075; 779 |
+| The tests of `simulation`, `unlinkability` and `replica` | 2,556 |
+| Storms, the sweep of unlinkability, and the model | 2,504 |
+| The race detector | 2,133 |
+| All other Go tests | 1,428 |
+| Planted bugs | 1,213 |
+| The second verifier | 1,160 |
+| Browsers | 709 |
+| Linters, types and the page's client | 552 |
+
+That is 25,600 CPU seconds without six of the scenarios, and 15 minutes of 32 cores are 28,800. So that aim needs every core busy for nearly the whole run, which tests in real time do not survive. We had guessed 20,000 from samples.
+
+### Options
+
+| Option | Result |
+| --- | --- |
+| Two scenarios on each core | With two cores each, `checks/churn` served 87% and `checks/close3` 97%, against a floor of 98%. Alone on four cores both served over 99%. We had taken them for light from their averages, but they use 3 to 3.7 cores while voters come, and about one afterwards. The scenarios of up to four cores all passed in pairs |
+| A scenario passes its cores on once its voters have gone, and small ones share | The model gave 15 minutes. In the full run 38 of 39 passed, and `long-line-failover` collapsed. The competing work may have been the cause, but a failed run costs more than the minutes saved. [The patch](ci-shared-cores.patch) has the scheduler |
+| **Kept:** every scenario has its own cores, and only those of up to four cores run beside other work | Planted bugs take about a minute, the lanes side by side about ten, and the heavy scenarios twelve or more |
+| A second machine for the heavy scenarios | It would halve the time at no risk. There is none |
+
+The longest lane beside the others is the race detector, where the tests of `voter` use one core for up to 635 s.
+
+### What to know before changing it
+
+- Simulations and linters run under `SCHED_IDLE`, and may get no CPU for a long time: one trivial step waited 38 s on full cores. So nothing with a limit in real time may be in those lanes. A planted bug must show within three minutes, and therefore has a lane of its own.
+- With autogroup, Linux shares a core between sessions first. An idle task gives way only within its own session, so idle jobs in another terminal still slow CI.
+- In the full run two overloads failed, at a CPU pressure of 55 to 61% and with 12 s of steal time a core. Nothing else of CI ran then. We did not establish the cause.
+- Lanes write to `dist/` while others look for packages, so `go.mod` ignores that directory.
+
+### Two cores
+
+`LONG_TESTS=1` adds the longest tests and most seeds, and CI sets it. The guides' tests took 889 s in all, of which five that wait for a close took about 350, and each of them linked the program anew.
+Even with a tenth of the seeds the simulations took 569 s on two cores, since they are hundreds of tests of a few seconds each. On fewer than four cores only 162 of those 557 now run. We have not yet timed the whole command on two cores.
