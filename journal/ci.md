@@ -30,7 +30,7 @@ The next full run had two other failures, both of tests that had passed twice.
 
 ## An attempt at 15 minutes
 
-The run took 27 minutes, because its three phases ran in turn and most scenarios sat idle on reserved cores. The aim was 15, with every check kept. **We did not reach it.** The layout that we kept should take 22 to 25 minutes by our model, and had not had a full run when this was written.
+The run took 27 minutes, because its three phases ran in turn and most scenarios sat idle on reserved cores. The aim was 15, with every check kept. **We did not reach it.** By our model the layout that we kept takes about 22 minutes at the speeds of that earlier run, and about 30 on the machine below. It had not had a full run when this was written.
 
 ### What the work costs
 
@@ -58,7 +58,7 @@ That is 25,600 CPU seconds without six of the scenarios, and 15 minutes of 32 co
 | --- | --- |
 | Two scenarios on each core | With two cores each, `checks/churn` served 87% and `checks/close3` 97%, against a floor of 98%. Alone on four cores both served over 99%. We had taken them for light from their averages, but they use 3 to 3.7 cores while voters come, and about one afterwards. The scenarios of up to four cores all passed in pairs |
 | A scenario passes its cores on once its voters have gone, and small ones share | The model gave 15 minutes. In the full run 38 of 39 passed, and `long-line-failover` collapsed. The competing work may have been the cause, but a failed run costs more than the minutes saved. [The patch](ci-shared-cores.patch) has the scheduler |
-| **Kept:** every scenario has its own cores, and only those of up to four cores run beside other work | Planted bugs take about a minute, the lanes side by side about ten, and the heavy scenarios twelve or more |
+| **Kept:** every scenario has its own cores, and only those of up to four cores run beside other work | Planted bugs take about a minute, the lanes side by side about ten, and the heavy scenarios twelve to twenty. `overload-32` alone took 268 s, since it had to set up twice, and `surge-across-close` 286 s |
 | A second machine for the heavy scenarios | It would halve the time at no risk. There is none |
 
 The longest lane beside the others is the race detector, where the tests of `voter` use one core for up to 635 s.
