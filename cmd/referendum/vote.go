@@ -104,13 +104,12 @@ func (c *voteCmd) Run(ctx context.Context) error {
 
 // voteAndAsk votes, and then asks whether the vote is withdrawn, unless the office has just taken every ballot.
 func voteAndAsk(ctx context.Context, config voter.Config, store voter.Store) ([]voter.Result, error) {
-	transport, tell, taken := native.Transport{Manifest: config.Manifest}, narrate(os.Stderr, config.Manifest), map[int]bool{}
+	transport, tell, recheck := native.Transport{Manifest: config.Manifest}, narrate(os.Stderr, config.Manifest), new(voter.Recheck)
 	results, err := voter.Vote(ctx, config, transport, store, func(p voter.Progress) {
-		if tell(p); p.Receipt != nil {
-			_, taken[p.Ballot.Referendum] = config.Choices[p.Ballot.Referendum]
-		}
+		tell(p)
+		recheck.Note(p)
 	})
-	if slices.ContainsFunc(results, func(r voter.Result) bool { return !taken[r.Referendum] || r.Err != nil }) {
+	if recheck.IsDue(results) {
 		if enquiry, err := voter.Enquire(ctx, config, transport); err == nil {
 			enquiry.Overrule(results)
 		}
@@ -207,10 +206,16 @@ func ask(ctx context.Context, prompt string) (string, error) {
 // voterOf reads the code from standard input if none is given.
 func voterOf(ctx context.Context, m *federation.Manifest, code string) (_ voter.Config, err error) {
 	if code == "" {
-		if code, err = ask(ctx, "The code on your letter: "); err != nil {
+		if code, err = ask(ctx, codePrompt); err != nil {
 			return voter.Config{}, err
 		}
 	}
+	return voterOfCode(m, code)
+}
+
+const codePrompt = "The code on your letter: "
+
+func voterOfCode(m *federation.Manifest, code string) (voter.Config, error) {
 	credential, err := federation.ParseCredential(code)
 	if err != nil {
 		return voter.Config{}, err

@@ -131,8 +131,11 @@ func (v *visit) stopped(result voter.Result) bool {
 	return result.Unfinished() && !chosen && !v.sent.inRun
 }
 
-// describeAnew always asks the office, since officials may have withdrawn the vote after a ballot was saved.
+// describeAnew asks the office even about saved ballots, since officials may have withdrawn the vote since.
 func (v *visit) describeAnew(results []voter.Result) visitView {
+	if !new(voter.Recheck).IsDue(results) {
+		return v.describe(context.Background(), results)
+	}
 	return v.describeKnowing(context.Background(), results, nil)
 }
 
