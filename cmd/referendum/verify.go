@@ -41,7 +41,7 @@ Only your code shows that a ballot is your own. Without it the receipts may be a
 
 Once the servers have gone on to another vote, give the archive of this one.
 
-Exits with 0 if every ballot is counted, 2 if one is not, and 3 if that is not known yet.`
+Exits with 0 if every ballot is counted, 2 if one is not, and 3 if that is not known yet, or if the file cannot show that the ballots are those of the code.`
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
@@ -58,7 +58,8 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.File, err)
 		}
-		return printVerification(m, &record.Receipt{Cast: record.Cast{Ballot: proof.Ballot}, Statement: proof.Seals[0]}, false, found, nil)
+		verdict := printVerification(m, &record.Receipt{Cast: record.Cast{Ballot: proof.Ballot}, Statement: proof.Seals[0]}, false, found, nil)
+		return cmp.Or(verdict, c.unproven(m, []bool{false}))
 	}
 	receipts, own, err := c.openReceipts(ctx, m, file)
 	if errors.Is(err, record.ErrNotOwn) {
@@ -72,7 +73,16 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.follow(ctx, m, archive, receipts, own)
+	return cmp.Or(c.follow(ctx, m, archive, receipts, own), c.unproven(m, own))
+}
+
+// unproven fails if the voter has given her code, and a ballot has not been shown to be her own. A cheating device
+// could otherwise pass the check with a stranger's proof or evidence. Honest receipts of older votes show no more than those.
+func (c *verifyCmd) unproven(m *federation.Manifest, own []bool) error {
+	if strings.TrimSpace(c.Code) == "" || m.Version < federation.LineageVersion || !slices.Contains(own, false) {
+		return nil
+	}
+	return exitError{"not known: this file cannot show that the ballots are your own. If your device gave it to you as your receipts, tell your office", exitNotKnown}
 }
 
 // openReceipts also says of each receipt whether it proves that its ballot is the voter's own.
@@ -80,7 +90,12 @@ func (c *verifyCmd) openReceipts(ctx context.Context, m *federation.Manifest, fi
 	var config voter.Config
 	switch receipts, err = voter.OpenReceipts(m, file); {
 	case errors.Is(err, voter.ErrLocked):
-		if config, err = voterOf(ctx, m, c.Code); err != nil {
+		if c.Code == "" {
+			if c.Code, err = ask(ctx, codePrompt); err != nil {
+				return nil, nil, err
+			}
+		}
+		if config, err = voterOfCode(m, c.Code); err != nil {
 			return nil, nil, fmt.Errorf("%w: %w", voter.ErrLocked, err)
 		}
 		if file, err = config.UnlockReceipts(file); err == nil {
@@ -94,7 +109,7 @@ func (c *verifyCmd) openReceipts(ctx context.Context, m *federation.Manifest, fi
 		if strings.TrimSpace(c.Code) == "" {
 			return receipts, make([]bool, len(receipts)), err
 		}
-		config, err = voterOf(ctx, m, c.Code)
+		config, err = voterOfCode(m, c.Code)
 	}
 	own = make([]bool, len(receipts))
 	for i := 0; i < len(receipts) && err == nil; i++ {

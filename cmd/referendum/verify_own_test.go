@@ -112,10 +112,18 @@ func TestVerifyCallsNoBallotOnesOwnThatIsNot(t *testing.T) {
 	}
 
 	// Without the code, or without the secret, nothing says whose a ballot is.
-	for _, said := range []string{verify(0, plain(honest)), verify(0, f.Download(bob, shuffled[0].receipt.Evidence()), "--code", bob.Code())} {
+	for _, said := range []string{verify(0, plain(honest)), verify(exitNotKnown, f.Download(bob, shuffled[0].receipt.Evidence()), "--code", bob.Code())} {
 		if heading, _, _ := strings.Cut(said, "\n"); !strings.Contains(heading, "may be anybody's") || strings.Contains(said, "is your own") {
 			t.Errorf("it claims too much:\n%s", said)
 		}
+	}
+
+	// A voter who gives her code is never told that all is well on the strength of a stranger's proof or evidence.
+	proofs := t.TempDir()
+	verify(0, plain(honest), "--proofs", proofs)
+	for _, file := range [][]byte{must.Get(os.ReadFile(filepath.Join(proofs, "rail.proof"))), plain(ballotOf{bob, shuffled[0].receipt.Evidence()})} {
+		verify(0, file)
+		verify(exitNotKnown, file, "--code", bob.Code())
 	}
 
 	// A receipt that has forgotten its choice still leads to the very ballot, and to no other.
