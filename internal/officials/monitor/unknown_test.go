@@ -51,3 +51,20 @@ func TestAWithdrawnVoteDoesNotGoOn(t *testing.T) {
 	}, 2)
 	wantText(t, r.poll(t, nil).View(0), "Voting has stopped.", "its vote is withdrawn")
 }
+
+// No ballot of a withdrawn vote will count, so officials are not asked to fill its pool.
+func TestAWithdrawnVoteHasNoHeldBallots(t *testing.T) {
+	for _, withdrawn := range []bool{false, true} {
+		r := closingIn(time.Minute, func(name string, s *api.Status) bool {
+			if strings.HasPrefix(name, "O-") {
+				s.Referenda[0].Withdrawn, s.Referenda[0].Pool = withdrawn, &api.PoolStatus{Held: 3}
+			}
+			return true
+		}, 2)
+		if v := r.poll(t, nil).View(0); withdrawn {
+			wantText(t, v, "its vote is withdrawn", "!held", "!floor")
+		} else {
+			wantText(t, v, "6 held", "may miss the floor")
+		}
+	}
+}
