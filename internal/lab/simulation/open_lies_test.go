@@ -10,29 +10,47 @@ import (
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/protocol"
+	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
 )
 
 // These lies still work. journal/collusion.md says why no honest party can stop them.
 
-func TestNoRunThatWasCalledOffCounts(t *testing.T) {
-	known.Bug(t, "called-off-run-counts", "were told that it was called off")
+// The leader says that a run is void, and has it counted. Its voters take that for no
+// answer, and get the receipts of that very run from the next leader.
+func TestARunThatWasCalledOffCountsOnceAndGivesItsReceipts(t *testing.T) {
 	t.Parallel()
-	s, told := newTown(t, 1, 200, townCloses), map[*simulation.Voter]bool{}
+	s, told := newTown(t, 1, 200, townCloses), map[*simulation.Voter]shuffle.RunID{}
 	fillPoolFirst(t, s)
 	l, voters := lyingLeader(s), addLastCrowd(s)
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		return hideVoids(edited{session, func(e *voter.Effect) {
-			if e.Action == voter.Report && e.Progress.Stage == voter.Voided {
-				told[v] = true
+			if e.Action == voter.Report && e.Progress.Stage == voter.Voided && told[v] == (shuffle.RunID{}) {
+				told[v] = e.Progress.Run
 			}
 		}})
 	}
 	l.swapReceipts(false, func(_ sig.PublicKey, void protocol.Void) [][]byte { return [][]byte{void.Frame()} })
 	s.Run(townCloses + time.Minute)
-	if s.Running(leaf)[1].Status().Runs.Issued > 0 && len(told) == len(voters) {
-		t.Error("a run counts, whose voters were told that it was called off")
+	if len(told) != len(voters) {
+		t.Fatalf("only %d of %d voters have heard the lie", len(told), len(voters))
+	}
+	expectSeal(t, s, 0, len(voters), 0)
+	for _, v := range voters {
+		if v.Done && v.Results[0].State != voter.Saved {
+			t.Fatalf("a voter whose ballot counts is told %+v", v.Results)
+		}
+	}
+	s.WrapHost, s.WrapNode = nil, nil
+	s.Offices[leaf][0].Kill()
+	s.Offices[leaf][0].Start()
+	s.Run(time.Minute)
+	expectSaved(t, s, voters)
+	for _, v := range voters {
+		if v.Results[0].Receipt.Cast.Run != told[v] {
+			t.Fatal("a voter's receipt is not of the run that was called off")
+		}
 	}
 }
 

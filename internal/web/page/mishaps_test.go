@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +19,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	"referendum/internal/web/browsertest"
 	"referendum/protocol"
 	"referendum/shuffle"
@@ -571,19 +571,31 @@ func TestASilentOfficesLaterQuestionIsNotOffered(t *testing.T) {
 	p.hides("Park?")
 }
 
-func TestTheNextUserCannotReadAWaitingCode(t *testing.T) {
+// A vote that goes on unattended needs its code, so developer tools can read that in its own tab.
+// No screen shows it, and no other tab can read it. See journal/bugs/code-in-waiting-browser.md.
+func TestOnlyItsOwnTabCanReadAWaitingCode(t *testing.T) {
 	browsertest.Find(t)
-	known.Bug(t, "code-in-waiting-browser", "the browser's storage gives the code")
 	b, url, code := serveSilentVote(t, federationtest.Flat(1, 1))
 	p := b.open(t, url)
 	p.signIn(code)
 	p.voteNo()
 	p.at("wait")
 	p.click("#leave")
-	p.run(imported("ledger.js") + `.then(({coded, codeOf}) => Promise.all(coded().map(codeOf))).then((codes) => window.codes = codes)`)
+	p.at("code")
+	if strings.Contains(evaluate[string](p, `document.body.innerText + document.querySelector("#code").value`), code) {
+		t.Error("the screen shows the code")
+	}
+	readCodes := imported("ledger.js") + `.then(({entries, codeOf}) => Promise.all([...entries().keys()].map(codeOf))).then((codes) => window.codes = codes)`
+	p.run(readCodes)
 	p.until("window.codes")
-	if slices.Contains(evaluate[[]string](p, "codes"), code) {
-		t.Error("the browser's storage gives the code")
+	if codes := evaluate[[]string](p, "codes"); !slices.Equal(codes, []string{code}) {
+		t.Fatalf("the vote's own tab has %q", codes)
+	}
+	other := b.open(t, url)
+	other.run(readCodes)
+	other.until("window.codes")
+	if codes := evaluate[[]string](other, "codes"); !slices.Equal(codes, []string{""}) {
+		t.Errorf("another tab reads %q", codes)
 	}
 }
 
