@@ -1056,7 +1056,7 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `TestNoSecondSumIsDecrypted`, `TestOfficialsInTwoPlacesDecryptNoSecondSum`, `TestASealIsAwaitedOnASlowLine` | The same tests, whose cases have the district's all-clear | `recover` decrypts nothing without it | a model that had not written the change |
 | `TestAwaitedPaperAndTheListOfReturnsFollowFromWhatIsShown` | The same test, whose towns answer that they have no late orders | Paper polls that were to close with the online ones can now be extended, and a town may admit newcomers meanwhile | a model that had not written the change |
 | The tests of the `forger` in `liar_closing_test.go` | The same tests. The forger also signs an all-clear with its town's keys | Without one it would get no share at all, and the tests would pass for the wrong reason | a model that had not written the change |
-| `TestWalletsOfEveryVersionOpenWhole` | The same test, with a writer of its own for versions 6 to 8 | It made a wallet of version 6 by relabelling the present one, whose tokens now have one more field. It now covers versions 7 and 8 too | not yet |
+| `TestWalletsOfEveryVersionOpenWhole` | The same test, with a writer of its own for versions 6 to 8 | It made a wallet of version 6 by relabelling the present one, whose tokens now have one more field. It now covers versions 7 and 8 too | a model that had not written the change |
 | `clerk.TestNoSecondCardBeginsAReusedTray`, `clerk.TestADeskThatTookATrayOverDisownsNoneOfItsCards` | `clerk.TestOnlyACardInDoubtIsSentUnderItsOldPile`, `clerk.TestAListGrowsOnlyWithAllItsCards` | The notes of named trays are gone. The first test's demand is now made on real replicas, by the next row's | a model that had not written the change |
 | `TestATraysNameServesNoOtherPile`, `TestAListIsTheSameTrayWhicheverBooksAreGiven` | The same tests | Under a reused name a second card must now be refused, and the new cards accepted. A finished scan no longer repeats. A list grows, or loses a stray card, only under its printed name | a model that had not written the change |
 | `setup.TestAQuestionThatHasNotClosedIsPutAgainOnlyByItsCorrection`, `setup.TestAQuestionHasNotClosedWhileItsPaperPollsAreOpen` | `setup.TestARecordRefusesAManifestThatPassesOverItsLastVote` | A record now refuses every manifest that passes over its last vote, whatever its words and dates | a model that had not written the change |
@@ -1065,17 +1065,19 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `TestGuides`, `TestACorrectionGivesTheDeadNoLetter`, `setup.TestAnOfficeThatMissedACorrectionKeepsItsCancellationsAfterTheFirstClose`, the tests in `setup/served_test.go` | The same tests | The next vote names the last one, and the refusal has other words | a model that had not written the change |
 | `clerk.TestAResidentWhomAnotherTownLeftOutIsAdmitted`, which was marked | The test of that name in `cmd/referendum` | The old one demanded that a town admit her without any word from the other, which would also admit everybody on that town's roll. The new one admits her by signed orders on real processes, with no edit by hand, and refuses one who had moved away | a model that had not written the change |
 | `clerk.TestNoMoverFromAnotherRegisterIsAdmittedAsANewcomer`, which was marked | `clerk.TestNoResidentOfAComparedRollIsAdmittedAsANewcomer` | It demanded that a town refuse another town's resident with no word from that town. A true newcomer gives the same input, so this is now a [limit](one-resident.md#the-limit) | not yet |
-| `TestAnAddedDoorTakesALodgementAndSaysThatItIsOnlyHeld` | The same test, whose answer must also say that the lane is below its floor | The answer to an enquiry has that new field | not yet |
+| `TestAnAddedDoorTakesALodgementAndSaysThatItIsOnlyHeld` | The same test, whose answer must also say that the lane is below its floor | The answer to an enquiry has that new field | a model that had not written the change |
 | `TestAnAmbiguousSheetIsRefused`, its last case | The same sheet must now be refused, and passes with `yes` under `counted` | Zeros for a town with residents on paper are no count unless the sheet says so | a model that had not written the change |
 | `TestAnOutcomeIsToldAsItIs`, `TestAWithdrawnVoteHasNoOutcome`, `TestAResultSaysThatAnOfficeStoppedWaiting`, `TestPaperStandsBesideTheSealsInEveryForm`, `TestWhatIsNotSealedHasNoCountInAnyFormat`, `TestTheThreeQuestionsOfAGroupShowOneOutcome`, `TestARecordHasAllThatIsToBeCertified`, and the tests of the commands that quote a headline or "The district has 1 return" | The same tests, with the new words and two more cells in each row of the CSV | A headline says whether it is provisional or certified, and the CSV has `dropped` and `leads` | a model that had not written the change |
 | `TestAPlanGroupsThreeQuestions`, the tie-break of three options | The same plan with `rule = "majority"` | Without a stated rule it is refused before it gets to the check of groups | a model that had not written the change |
 | `canvass.TestAFalseMiscountedShowsNoLateEnvelope`, which was marked | `canvass.TestOneMoreBallotIsShownOnlyOnTheOfficialsWordThatItWasMiscounted` | [No program can meet its demand](bugs/ruling-showed-an-envelope.md), which is now a limit | not yet |
 | `record.TestAnOlderSealOfSeveralLevelsBoundsWhatWasDropped` | The tests in `record/dropped_v4_test.go` | It demanded 58 dropped ballots where 11 were. The exact number is now demanded | not yet |
 | `ech.TestAPluralityIsNeverDeliveredAsYesAndNo` | The same name. The delivery must still have no count of yes or no, and must have each option's in its extension | It demanded that the question be left out | not yet |
-| `TestDroppingABallotThatWasHeldAfterAReinstatementIsProven` | The same test without its mark, whose reinstatement lists the withdrawn ballots | `reinstate` now writes that list. `TestVerifyALodgement` still has an order without one | not yet |
+| `TestDroppingABallotThatWasHeldAfterAReinstatementIsProven` | The same test without its mark, whose reinstatement lists the withdrawn ballots | `reinstate` now writes that list. `TestVerifyALodgement` still has an order without one | a model that had not written the change |
 | `audit.TestAnArchiveThatWasPutBackDoesNotPass` | The same name. An archive from before a recount is incomplete if its district answers, and otherwise says that it was not compared | The old test was marked as failing, and demanded a finding from the files alone. Those are the bytes of an archive that was once current | a model that had not written the change |
 | `vault.TestARepeatedRelockErasesWhatAKilledOneLeft` | The same name. It stops the real steps after each one, and wants zeros, a backup that opens and no file left over | The old test was marked as failing, and laid out by hand a state that the new order of steps never reaches | a model that had not written the change |
 | The monitor's fixture `replicas` | Its offices say `pending` or `open` before the closing time | They said `sealed` at any time, which now raises the alarm. No test's assertions changed | a model that had not written the change |
-| `TestACorrectionGivesTheDeadNoLetter` | The same test, in which `vote` must say that the vote is withdrawn | It demanded the word "cancelled" for a good code in a withdrawn vote, which was the bug | not yet |
-| "a discarded tab's code is not" in `page.TestBrowser` | The same test, whose tab is out of view for a second before it ends | It played a discard by leaving a page that was in view. No browser discards such a tab, and leaving one now ends its code after 45 s; see `TestBackGivesTheNextUserNoCode` | not yet |
-| `TestLeak6TokenOfAFailedRunUsedAgain` and `TestNoStakeAnswersTwice` | The same tests, whose control also loses its wallet after a failed run | The control reused tokens by stuck randomness alone, which a device now withstands. The defended vote and the demands are unchanged | not yet |
+| `TestACorrectionGivesTheDeadNoLetter` | The same test, in which `vote` must say that the vote is withdrawn | It demanded the word "cancelled" for a good code in a withdrawn vote, which was the bug | a model that had not written the change |
+| "a discarded tab's code is not" in `page.TestBrowser` | The same test, whose tab is out of view for a second before it ends | It played a discard by leaving a page that was in view. No browser discards such a tab, and leaving one now ends its code after 45 s; see `TestBackGivesTheNextUserNoCode` | a model that had not written the change |
+| `TestLeak6TokenOfAFailedRunUsedAgain` and `TestNoStakeAnswersTwice` | The same tests, whose control also loses its wallet after a failed run | The control reused tokens by stuck randomness alone, which a device now withstands. The defended vote and the demands are unchanged | a model that had not written the change |
+| `TestNoRunThatWasCalledOffCounts`, which was marked | `TestARunThatWasCalledOffCountsOnceAndGivesItsReceipts` | The bug is [a limit](bugs/called-off-run-counts.md). Under the same lie, each ballot must count once and get the receipt of that very run | not yet |
+| `TestTheNextUserCannotReadAWaitingCode`, which was marked | `TestOnlyItsOwnTabCanReadAWaitingCode` | The bug is [a limit](bugs/code-in-waiting-browser.md). Neither the screen nor another tab may give the code | not yet |

@@ -9,3 +9,7 @@
 **Why the rest cannot be fixed.** A run's entry can be in the followers' logs while its leader is cut off from the voters. The next leader must then count it, since it may already have given receipts. A voter whose leader has crashed before writing the entry sees the same silence, and must try again. So a device has to try again while its first ballot may still count, whatever anybody tells it. A change of mind could overrule that ballot only if the office could cancel a token by its voter's name, and no office may know whose a token is.
 
 **What the voter loses.** The ballot that counts is one that she cast, it counts once, and she gets its receipt. If she chose again meanwhile, she is told that her earlier choice stands.
+
+## The check
+
+A model that had not written the argument has checked it, and the bug is now listed as a limit. One step is too strong. A second try needs a majority anyway, so a device could wait until that majority has logged what became of the first run. But a liar would then log that the run counts, and the voter would end just where she does now, after one more round trip in every honest rerun. `TestARunThatWasCalledOffCountsOnceAndGivesItsReceipts` tests what holds.

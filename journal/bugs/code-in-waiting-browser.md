@@ -26,3 +26,7 @@
 | Keep a key that scripts cannot export | The next user can still sign and decrypt with it, and the browser writes it where the page cannot erase it |
 | Make signed lodgements at Cast, and forget the rest | That needs the office's keys, which a silent office has not sent. Where it has answered, the wait is a few seconds, and a household would lose its joint shuffle |
 | Stop the vote when its voter leaves the screen | That is sound, but a vote that is cast in an outage is then lost unless she comes back. That is the worse fault |
+
+## The check
+
+A model that had not written the argument has checked it, and what remains is now listed as a limit. For a tab that ends out of view it also considered `document.wasDiscarded`. Only Chromium has that, and only the tab that comes back can read it. The page that must decide whether to erase the pad is another one, which runs while the tab is gone. `TestOnlyItsOwnTabCanReadAWaitingCode` tests what holds.
