@@ -55,3 +55,19 @@ The cost is that an office cannot refuse a needless count from officials who use
 ## A sheet's row that is no count
 
 Refusing only empty cells let zeros through. A reason cannot serve as the officials' word, since `--reason` applies to every row. A row with no ballot for any side now needs a column that says that its count is finished. Where a sheet has such a column, any word that is not known to mean "finished" refuses the row, which also stops partial counts. A partial count in a sheet without such a column cannot be told from a low turnout.
+
+## What a second model found
+
+A model that had not written the change checked it. `TestAStatedOutcomeHoldsHoweverTheUncountedBallotsWereCast` holds the decision against a plain count, in 360 random votes with quorums, a larger majority, weighted areas, pluralities, two blank options, unopened and contested paper, gaps and withdrawals. It found no false outcome. These faults came from reading the code, and each has a test that fails without its fix:
+
+- The upper bound under manifest 5, which is described above.
+- A small count of version 1 was judged with dropped ballots. If those left the question undecided, a count that 0.9.0 had taken was refused on replay, and the audit called it a forgery.
+- `certify` let a certificate of version 2 stand if dropped ballots could turn it only together with unopened ones.
+- A tie-break's ballots had to be opened although both texts were undecided, which leaves the group undecided whatever they say.
+- A group said "Both texts have passed" while one was still open, if the tie-break made that text lose anyway.
+
+On real processes, a vote of three levels that 0.10.0 had frozen and certified went through an upgrade, a waiver, a small count and a new certificate. Two pluralities were certified and exported in every format. Both recounts passed both archives.
+
+A town that has tokens drops no ballot: it issues no run before its pool has reached the floor, and it mixes the rest of that pool at the close, also after a hard stop or a withdrawal.
+
+Two inexact cases remain, and both can only make a result undecided. A box without tokens counts as dropped everybody whom it lists, even if an outage kept their ballots out of the pool. And a seal of version 4 still counts a held ballot that gave way to paper after the online close, so the commands say "up to" of its number.
