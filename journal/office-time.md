@@ -65,4 +65,6 @@ The rule for an office without any keeper never ran, since a federation has at l
 
 **Raw clocks.** A replica that never learnt its office's time still goes by its own clock to show receipts and dockets, as it did in 0.10.0. It may be the last of its office, and then has the only proof of what was saved. The paper voters of each town in a shared box also need a close in the applied log, and a replica that restarted alone with a fast clock showed none.
 
+**Not explained.** A script that fills a town's line of 1 Mbit/s once found no ready leader for 20 s on a busy machine. With all servers paused for 3 s we saw that once more, in the first 3 runs of this code, and not in 29 further runs that would have shown the replicas' statuses. Release 0.10.0 did not show it in 17 runs, which is too few to tell the two apart. Neither an election nor a replica's readiness reads the voted time, so we know of no way in which it could be the cause.
+
 **Tests.** `TestFastClocksOfSomeOfficesCloseNoTownThatIsUpset`, `TestSlowClocksOfBothKeepersLeaveNoTraceOnceTheyAreSet` and `TestNoCountIsOutWhileSlowKeepersHoldATownOpen`.
