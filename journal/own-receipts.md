@@ -29,3 +29,28 @@ Each visit draws a **check code** of 120 bits. A seed is a hash of the voter's s
 ## What is left
 
 A file of receipts must be checked on a device that its voter trusts. A cheating device can withhold the file, or give her only evidence without a secret. The check then says that the ballot may be anybody's, and she has to notice that. The wallet and the receipts are laid out so that they can forget the choice (`Receipt.WithoutChoice`), but nothing erases them yet, and no screen shows the check code.
+
+## What a second model found
+
+A model that had not written the change tried to break it, on real processes and in Chromium in all four languages.
+
+| Found | Mended by |
+| --- | --- |
+| **`vote` showed the office whose ballot it had left out.** The command asked about a withdrawal only if a receipt was missing, and that enquiry names its voter. So an office could drop one ballot from a run's receipts and see who asked. The page asked likewise when that voter looked again | `voter.Recheck`, which goes by what the whole batch was told. The voter whose ballot was left out looks again without any request |
+| `vote` did not ask about a withdrawal if it had only fetched the receipts of an earlier visit | The same. Only a visit that has just cast every ballot skips the enquiry |
+| **`verify --code` exited with 0 for a stranger's evidence of a run, or a stranger's proof** | Under manifest 6 it now exits with 3 unless every ballot is shown to be the voter's own |
+| The floor's warning was a new `Stage`, on which a program for 0.10.0 panicked | It is a field of `Joined` |
+| A lodged receipt had its origin at the end, so a reader that finds the choice from the end got another byte | The origin follows the key's parts, as in a run's receipt |
+
+The three original attacks were run unchanged, and all fail. The thirty voters with one source of randomness now count as thirty, the stranger's receipt is refused, and the lodged "no" counts.
+
+These held:
+
+- Wallets of 0.10.0 with saved and held ballots, through an upgrade in the middle of the vote, with a cancellation before it and its reinstatement after.
+- Two cancellations and reinstatements of one held voter, a reinstatement that one paused replica had missed, and a wallet restored from before it. Nobody was refused, or told falsely that her code was cancelled.
+- The monitor after a withdrawal, which now has a test.
+- By reading only: a lying office cannot have a voter told that her device cheated, since the check verifies the proof of the ballot that took her place.
+
+**The check without a code stays.** It says "on a ballot that may be anybody's" and "This does not show that your vote counts", and exits with 0, because the ballot in the file is counted and scripts rely on that. The manual's command asks a person for her code. It does not read a code from a pipe for a plain file, since a script's input may be meant for something else.
+
+**Still so.** A held ballot that a cancellation withdrew is called "not known yet" between its reinstatement and the seal. A lying majority can also leave the reinstatement itself out of its log. The check then says that the code was cancelled, and it is the clerk who knows otherwise.

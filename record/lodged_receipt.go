@@ -37,7 +37,7 @@ func (r *LodgedReceipt) Append(b []byte) []byte {
 	}
 	switch {
 	case r.Secret != nil && r.Secret.Origin != nil:
-		return r.Secret.Origin.append(r.Secret.Append(signed(lodgedReceiptWithOrigin)))
+		return r.Secret.appendRest(r.Secret.Origin.append(r.Secret.Secret.Append(signed(lodgedReceiptWithOrigin))))
 	case r.Secret != nil:
 		return r.Secret.Append(wire.AppendBool(signed(lodgedReceipt), true))
 	case r.ballot != nil:
@@ -55,8 +55,9 @@ func ReadLodgedReceipt(r *wire.Reader) *LodgedReceipt {
 	receipt := &LodgedReceipt{Standing: readStanding(r), Index: r.U32(), Path: merkle.ReadProof(r), Statement: federation.ReadStatement(r)}
 	switch {
 	case kind == lodgedReceiptWithOrigin:
-		receipt.Secret = ReadLodgedSecret(r)
-		receipt.Secret.Origin = readOrigin(r)
+		secret := ReadSecret(r)
+		secret.Origin = readOrigin(r)
+		receipt.Secret = readRest(r, secret)
 	case kind == lodgedReceiptWithBallot:
 		if receipt.ballot = r.Bytes(elgamal.BallotSize(elgamal.MaxChoices)); len(receipt.ballot) < elgamal.BallotSize(1) {
 			r.Fail("a ballot of %d bytes", len(receipt.ballot))

@@ -54,14 +54,19 @@ func (s *LodgedSecret) open(m *federation.Manifest, office int, standing Standin
 }
 
 // Append appends the secret without its origin.
-func (s *LodgedSecret) Append(b []byte) []byte {
-	b = append(wire.AppendU8(s.Secret.Append(b), s.Choice), s.KeySet[:]...)
+func (s *LodgedSecret) Append(b []byte) []byte { return s.appendRest(s.Secret.Append(b)) }
+
+// appendRest appends what a lodged ballot's secret has beyond that of a run's.
+func (s *LodgedSecret) appendRest(b []byte) []byte {
+	b = append(wire.AppendU8(b, s.Choice), s.KeySet[:]...)
 	return append(append(b, s.OfficeKey[:]...), s.HoldersKey[:]...)
 }
 
 // ReadLodgedSecret reads what Append wrote.
-func ReadLodgedSecret(r *wire.Reader) *LodgedSecret {
-	s := &LodgedSecret{Secret: *ReadSecret(r), Choice: r.U8()}
+func ReadLodgedSecret(r *wire.Reader) *LodgedSecret { return readRest(r, ReadSecret(r)) }
+
+func readRest(r *wire.Reader, secret *Secret) *LodgedSecret {
+	s := &LodgedSecret{Secret: *secret, Choice: r.U8()}
 	r.Fill(s.KeySet[:])
 	r.Fill(s.OfficeKey[:])
 	r.Fill(s.HoldersKey[:])
