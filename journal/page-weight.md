@@ -74,3 +74,4 @@ That release's new texts also left only 450 bytes below the limit of 850 kB. So 
 Its last fixes left 500 bytes again, although the client that only casts had lost its reader of plain ballots. Dropping the names in `voter` and `protocol` too gains 1.7 kB. A panic there no longer names its function.
 
 In 0.11.0 the check of a receipt's owner, the new texts and manifest 6 took the page in parts about 8 kB over its limit. The scripts are now served without their lines of comment, which brings it to 848.8 kB. Their code and its line numbers stay as written.
+Later changes left 240 bytes, so Go's loader now loses its comments too, all but its copyright.

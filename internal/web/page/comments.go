@@ -5,11 +5,14 @@ import (
 	"path"
 )
 
-// dropComments empties each line of the page's own scripts that is only a comment. Those are a
+// dropComments empties each line of the page's scripts that is only a comment. Those are a
 // third of the scripts' weight. The code is served as it is written, and keeps its line numbers.
 func dropComments(files map[string][]byte) {
 	for name, content := range files {
-		if path.Ext(name) == ".js" {
+		if name == "wasm_exec.js" { // Go's loader keeps its first paragraph, which has its release and its copyright
+			end := max(bytes.Index(content, []byte("\n\n")), 0)
+			files[name] = append(content[:end:end], withoutComments(content[end:])...)
+		} else if path.Ext(name) == ".js" {
 			files[name] = withoutComments(content)
 		}
 	}

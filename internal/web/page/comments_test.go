@@ -14,11 +14,15 @@ func TestOnlyCommentsLeaveAScript(t *testing.T) {
 	}
 	files := map[string][]byte{}
 	must.Do(readFiles(files, embedded, "site/*.js"))
+	must.Do(readFiles(files, embedded, "generated/*.js"))
 	for name, content := range files {
 		for line := range bytes.Lines(withoutComments(content)) {
 			if bytes.Count(line, []byte("`"))%2 != 0 {
 				t.Errorf("a string of %s spans lines: %s", name, line)
 			}
 		}
+	}
+	if dropComments(files); !bytes.Contains(files["wasm_exec.js"], []byte("// Copyright")) {
+		t.Error("Go's loader has lost its copyright")
 	}
 }

@@ -137,10 +137,10 @@ func readProgram(config Config, client fs.FS) (map[string][]byte, error) {
 	if err := readFiles(files, embedded, "site/*"); err != nil {
 		return nil, err
 	}
-	dropComments(files)
 	if err := readFiles(files, client, "*"); err != nil {
 		return nil, err
 	}
+	dropComments(files)
 	languages, err := texts.Read(embedded, config.Texts, retiredTexts...)
 	if err != nil {
 		return nil, err
