@@ -132,6 +132,8 @@ type ReferendumStatus struct {
 	WithdrawnAt []string `json:"withdrawn_at,omitempty"`
 	// Pool is set at a municipal office of a vote with lodging.
 	Pool *PoolStatus `json:"pool,omitempty"`
+	// Shutting is set by the leader of a municipal office, from a minute before last call until the close.
+	Shutting *ShuttingStatus `json:"shutting,omitempty"`
 	// KeptOut is set once a municipal office has closed, if its vote takes notices.
 	KeptOut *KeptOutStatus `json:"kept_out,omitempty"`
 	// OnPaper counts the residents who are registered for paper, once a municipal office has closed.

@@ -86,6 +86,9 @@ func (c *recount) finish() error {
 	if err := c.checkMarks(); err != nil {
 		return err
 	}
+	if err := c.checkShutting(); err != nil {
+		return err
+	}
 	if (c.changes.Withdrawn != "" && c.seal.Electorate > 0) != (c.seal.Withdrawn > 0) { // which is a number of voters
 		return invalid("the seal and the log differ on whether the vote was withdrawn")
 	}

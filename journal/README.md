@@ -37,12 +37,12 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [rush-with-lodging](rush-with-lodging.md) | The rush before and after lodging, with the runs that failed | Current |
 | [tail](tail.md) | Who waits longest in a rush, after a silence, and from the close to the total | Current |
 | [close-by-gaps](close-by-gaps.md) | One list of interruptions, one rule for when the doors shut, and what no rule can mend | Current |
-| [ten-minutes](ten-minutes.md) | The default time between last call and the close | Current |
+| [ten-minutes](ten-minutes.md) | The default time between last call and the close | Superseded in part: [close-by-gaps](close-by-gaps.md) made it twelve |
 | [roll-call](roll-call.md) | Who is owed at the close | Superseded by [lost-time](lost-time.md) |
 | [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |
 | [what-an-archive-cannot-show](what-an-archive-cannot-show.md) | A town's last notice, the date of an archive, shared boxes and late signatures | Current |
 | [office-time](office-time.md) | Other offices have a say in an office's time | Current |
-| [lost-time](lost-time.md) | The close makes up lost time | Superseded in part: [owning-up](owning-up.md) replaced what a seal may say |
+| [lost-time](lost-time.md) | The close makes up lost time | Superseded in part: [owning-up](owning-up.md) replaced what a seal may say, and [close-by-gaps](close-by-gaps.md) how the time is kept |
 | [owning-up](owning-up.md) | What a seal says of those who may have been kept out, and what one full door costs | Current |
 | [late-seals](late-seals.md) | Why a full-size total took 30 s, and the signs of a blackout that a restart, a failover or a result had lost | Current |
 | [second-chance](second-chance.md) | The final batch may run again | Superseded by [reserve](reserve.md), and then by [pool](pool.md) |

@@ -1,3 +1,88 @@
 # Closing by one list of interruptions
 
-Release 0.10.0 inferred outages from seven signs, and a weak one held an office for up to 100 s past its closing time. That was 11 min 40 s after last call by default. The default closing time is now twelve minutes after last call, which serves those voters with no sign at all. The price is that every total comes two minutes later after the voters' deadline.
+## The problem
+
+Release 0.10.0 inferred outages from seven signs. It kept three kinds of lost time, and a stored "everyone has been heard" that four places could take back. Each failing seed had been answered with another sign, and nobody outside the office could check a close. A false sign at one town held every total: lost goodbyes made two full-size runs take [31 s](late-seals.md).
+
+## What was built
+
+The office keeps one list of **interruptions**, the spans in which it cannot show that voters could reach it. The design called them gaps, but in a seal that word already means a failed office. One pure function, `shutting.Rule.Judge`, turns the list into the time at which the doors shut. The leader, the simulator and both recounts apply it to the same numbers. [protocol.md](../docs/protocol.md#the-close) has the rule.
+
+The signs became sources, which can only add an interruption. A test adds random interruptions to random lists, and demands that no wait ever gets shorter. The default closing time moved from ten to twelve minutes after last call, which is longer than a weak sign ever held a calm office.
+
+Gone are the stored hearing, the three accounts of lost time, the rule of recovery, and the notes by which followers remembered who was connected. The log's pulse now carries those names.
+
+Without tests, the servers' logic and the rule lost 742 lines and gained 676. That is a small gain. The seal's new lines and their check add about 150 more in `record` and `audit`, so the product as a whole has grown.
+
+## The options
+
+| Option | What came of it |
+| --- | --- |
+| A chess clock, with only the office's own evidence | Any pause at any of 1,800 offices would move the total. Without the evidence of voters, 8 of 200 long outages served fewer than 0.10.0, even with twelve minutes |
+| No inference, and twenty minutes | The simplest safe rule. Every total comes ten minutes later, and plans with short times lose voters |
+| One list, with few and simple sources | Built as a trial, and kept in [close-by-gaps-trial.patch](close-by-gaps-trial.patch), which applies to d08d12f8. It deleted 1,369 lines and added 629. Eleven tests that are not wrong failed, and in six of them punctual voters were lost |
+| **One list, with all the evidence of 0.10.0 as its sources** | Built. Those eleven tests pass unchanged. It saves far fewer lines than the trial, since most of the old code was evidence and not bookkeeping |
+
+## What went wrong on the way
+
+| First form | What showed it | Now |
+| --- | --- | --- |
+| Evidence from voters counted if it began within any way back | The random test: a cut that counted was merged into an earlier one that did not, and the wait got shorter | A report counts only if it began before everyone was first heard. A cut also counts if it is in the way of the office's own trouble |
+| A report always counted until 100 s after last call | By reading: `TestTwoFailoversDoNotHideAnOutageThatIsMadeUp` has an outage that a failover turned into a mere report | Another interruption in those 100 s gives a report its old limit |
+| Any later trouble did so, from the end of its whole way back | `TestOneDoorCannotHaveARollCalledUncounted` closed 124 s late | Only trouble while the report still counts does, and from its own shorter way back |
+| That limit was always 100 s past the closing time | With default times, liars after a restart held village 8 for 32 s | It ends twelve minutes after last call, unless the other interruption has only just ended |
+| A new leader at the hard stop closed at once | The oracle's new rule: the seal did not list an outage of three minutes, because no door had reported yet | The doors get 0.4 s |
+| The next leader dated missing voters from 30 s before its election | A seal listed a cut from before the vote had opened | It goes by the last voter that the log knows of |
+| The log handed on every voter who had hung up | Two tests in which twelve leave in the morning closed 90 s late | Hang-ups are handed on only from a minute before last call. 0.10.0 also carried earlier ones through a failover, though not through a restart |
+| A pulse waited for its second | Two of 700 towns failed within a second of their first voter, and their seals had no last voter | The first voter after a lull is logged at once |
+| A voter who came back for a missed receipt gave no word on the lull that she ended | Village 2000544 lost two voters, once the pulses had moved its random numbers | Her word counts like a newcomer's |
+| The seal repeated the word of a door that had lost its diary | The same village's seal said that it had been down since the opening | Such a `down` begins at the log's last voter, or 30 s before its end |
+
+## The numbers
+
+`TestLongOutages` plays 200 villages with the default times, each with an outage of 9 to 19 minutes over last call.
+
+| | Punctual voters unserved | Seeds worse, and better | Seeds with a loss and no mark |
+| --- | --- | --- | --- |
+| 0.10.0, with its ten minutes | 927 | | 37 |
+| The trial, with twelve | 582 | 1, 29 | 19 |
+| The trial, with ten | 1,320 | 25, 2 | 43 |
+| **As built, with twelve** | **564** | **0, 29** | **13** |
+
+The random closes have 8 s between last call and the closing time, unless the row says otherwise. 0.10.0 was judged by its own oracle, which has the excuse for a liar's lull only in two seeds.
+
+| New seeds | Failed | On 0.10.0 |
+| --- | --- | --- |
+| 600 villages from 5000001, before the last few changes | 5: three lose voters, and two close a minute late | 6: four lose voters, the same three among them, and two close 5 s late |
+| 701 towns from 5000001, likewise | 4: two lose voters. The other two showed the late pulse above, and now pass | Those two lose voters there too. The rest were not played |
+| 671 villages from 6000001 | 2 close late. One more needs the excuse for a liar's lull | The same two close late. The rest were not played |
+| 300 villages from 6000001, with the default times | None | Not played |
+
+The two villages that now close late are 5000379, in which three voters give up together, and 5000405, which seems to be lost goodbyes. In 5000487 the voters end with "the office could not read a message", which we take for a fault of the harness's failed proxy, and did not trace. The other losses are outages of a few seconds that cut off hardly anybody.
+
+On real processes and four cores, 17 scenarios about the close passed unchanged, before the last few changes. One of them, `stale-line-note`, was void at first, because the simulator was using the same cores. None of the overload scenarios was run for this entry.
+
+Six towns with the voters of `rush-two-minutes.json`, and 900 voters in all, had their total 0.7 to 0.8 s after the closing time in three runs. One frame in a hundred came late in those, as the scenario's `late` has it. The machine could not drop real packets. With half the leaders killed 0.1 s before the close, the total took 24.6 s in one run.
+
+## What no rule can mend
+
+An office decides by the bytes that it gets. [two-runs.md](two-runs.md) lists pairs of runs in which those are the same. The order of harm picks the side, worst first: a lost vote, a hidden loss, a false statement, a liar who votes before any count is out, and a late total.
+
+| Known issue | The two runs | The side that holds |
+| --- | --- | --- |
+| *seal-misjudges-an-outage* | Outages follow each other until the hard stop. In one run everybody got in between them. In the other, one more voter's device paused through each opening | Its marked tests demanded a clean seal of the very run whose twin demands a mark, so the mark holds. What was wrong was to state it as a count. The result now says "up to N may have been kept out", beside the facts, and the issue is closed |
+| *lost-goodbyes-pass-for-a-blackout* | Four lodgers' goodbyes are lost, or their receipts are and the outage goes on | `TestLodgersWhoMissTheirAnswersShowABlackout` serves voters, so it holds against `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop`. With 100 s or more after last call the delay is gone, as `TestLostGoodbyesDelayNoCalmOffice` shows. The mark stays. A client that repeats an unacknowledged goodbye would make it rarer, so the issue stays open |
+| *outage-without-a-trace* | Nobody is connected when the network fails, or nobody comes | The office closes on time. Twelve minutes make it rarer, and the seal shows when the last voter was heard |
+| *liars-after-outage-over-last-call* | A punctual voter was kept out, or a latecomer says so | While the doors are open a voter's word is taken. That is now rule 6. The liar is entitled, votes once, and has seen no count |
+| *three-voters-feign-a-blackout* | Three voters' network stays down, or they stop their packets | The office waits. Any higher number only takes more accomplices, and misses more true outages |
+| *stragglers-pass-for-a-narrow-link* | The last of twenty stragglers is the last voter, or more are behind a narrow link | The office waits one way back after the last |
+| *flood-holds-an-office-open* | Whoever a full door drops is a voter, or is not | The door never read their bytes, so the office waits |
+| *late-faults-delay-the-totals* | A failover at the close meets the one dial of a voter who has tried since last call, or meets nobody | The office waits 24 s |
+| *failover-forgets-last-joins* | A join reaches one machine, which dies before any other has it. Or nobody came | Nothing that survives differs. She has cast nothing, and can leave a notice if she returns |
+| *leader-hides-unserved* | The leader's door drops a join and its voter gives up, or nobody came | Narrowed: under manifest 6 every replica adds the log's waiters to a close. For a voter whom only the liar has seen, no honest replica gets a byte. Followers could also keep the joins that they pass on, which would narrow it further, and was not built |
+
+## Left to do
+
+- Run `rush-two-minutes.json` ten times on 32 cores, with and without real packet loss, and once with leaders killed at the close.
+- Play 20,000 new seeds of each oracle. With the tests' 8 s after last call some will fail, as they did on 0.10.0, for the reasons above.
+- The monitor advises an extension only for an interruption that the town has seen. It could also compare a town's silence with its earlier rate of voters.

@@ -1081,3 +1081,12 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `TestLeak6TokenOfAFailedRunUsedAgain` and `TestNoStakeAnswersTwice` | The same tests, whose control also loses its wallet after a failed run | The control reused tokens by stuck randomness alone, which a device now withstands. The defended vote and the demands are unchanged | a model that had not written the change |
 | `TestNoRunThatWasCalledOffCounts`, which was marked | `TestARunThatWasCalledOffCountsOnceAndGivesItsReceipts` | The bug is [a limit](bugs/called-off-run-counts.md). Under the same lie, each ballot must count once and get the receipt of that very run | not yet |
 | `TestTheNextUserCannotReadAWaitingCode`, which was marked | `TestOnlyItsOwnTabCanReadAWaitingCode` | The bug is [a limit](bugs/code-in-waiting-browser.md). Neither the screen nor another tab may give the code | not yet |
+| `TestEveryPlanHasTenMinutesAfterLastCall` | `TestEveryPlanHasTwelveMinutesAfterLastCall` | The default has changed | not yet |
+| `TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan` | The same outage under manifest 5 with its ten minutes, and under manifest 6 with twelve. An outage of 84 s more is added | It had the old default written in | not yet |
+| `TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted` and `TestAnOfficeWithFarRelaysThatHasServedAllSealsClean`, both marked *seal-misjudges-an-outage* | `TestRepeatedOutagesThatKeepNobodyOutAreListed`, `TestAnOfficeWithFarRelaysListsTheFailoverThatItCouldNotMakeUp` and `TestAResultStatesWhatASealSaysOfItsEvening` | Each demanded a clean seal of the very run whose twin demands a mark, so neither could ever pass. The mark stays as an upper bound, and the facts beside it must be true. See [close-by-gaps](close-by-gaps.md#what-no-rule-can-mend) | not yet |
+| `TestOldHangUpsLapse` and `TestAFailoverKeepsTheCountAgainstOldHangUps`, both marked | The same tests, whose marks allow a delay of 90 s in place of 98 | A report's 100 s now count from last call | not yet |
+| `line/testdata/close.txt`, three lines | 3 entries in place of 4; a close at 2m2s in place of 2m10s on one door's word; one at 53s in place of 54s | No pulse says that everyone has been heard. A report's 100 s count from last call. The close no longer waits for the next tick after 53.9 s | not yet |
+| `TestLostTimeIsMadeUpAndDoubtIsBounded` | `TestAnInterruptionCanOnlyAddTime` and `TestWhenTheDoorsShut` | Its type is gone. `TestAnOfficeIsCalmAWayBackAfterAMajorityOfItsDoors` has moved, with the same cases | not yet |
+| `TestOnlyTheNextLeaderIsToldWhomTheLastExpected` | None of its own. `TestAPowerCutDoesNotHideABlackout` and the other tests of a failover in an outage are unchanged | The notes that it tested are gone, since the log now carries those names | not yet |
+| The random closes' excuse for seeds 142 and 159 | An excuse by what happened, for any seed: a liar ended a lull from before last call, and the seal lists it as `reported`. The oracle has two more rules, and its excuse for lost goodbyes is shorter at a calm office | An honest voter whom an outage kept out sends the same bytes. In other seeds this is weaker than before. None of the 48 random seeds that CI plays needs it, and of its named ones only 142 does. A run logs `EXCUSED` for each seed that needs it | not yet |
+| The towns of `verifier/test/publish.js` | They close at the end of their last extension, in place of the manifest's closing time | Both recounts now refuse a close before the closing time | not yet |

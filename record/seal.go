@@ -30,7 +30,8 @@ type Seal struct {
 	// office with encrypted ballots has one.
 	Closing merkle.Hash
 	// Closed is when a municipal office closed, to the second and by its own clocks.
-	Closed time.Time
+	Closed  time.Time
+	Evening Evening
 
 	Slots []Slot // one for each child, in manifest order
 	Areas []Slot // those of the rule's sealed areas beneath the children, by ascending index

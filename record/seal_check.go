@@ -40,6 +40,9 @@ func (s *Seal) check(m *federation.Manifest) error {
 	if err := s.checkClose(office.Municipal(), countsPaper(m)); err != nil {
 		return err
 	}
+	if err := s.checkEvening(m); err != nil {
+		return err
+	}
 	// The other entries are orders, and batches with a token each at least. That
 	// also keeps the size within an int.
 	if least := s.Saved() + s.NotServed; office.Municipal() && (s.Size < least || s.Size > least+s.Tokens+maxOrders(m)) {

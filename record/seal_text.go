@@ -54,6 +54,7 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 	if !s.Closed.IsZero() {
 		text = fmt.Appendf(text, "closed %s\n", s.Closed.Format(time.RFC3339))
 	}
+	text = s.Evening.appendText(text)
 	if s.Closing != (merkle.Hash{}) {
 		text = fmt.Appendf(text, "closing %x\n", s.Closing[:])
 	}
@@ -155,6 +156,10 @@ func readSeal(p *textParser) *Seal {
 			s.Withdrawn = p.number()
 		case "closed":
 			s.Closed = p.time().UTC()
+		case "last-voter":
+			s.Evening.LastVoter = p.time().UTC()
+		case "interrupted":
+			s.Evening.Interruptions = append(s.Evening.Interruptions, p.interruption())
 		case "closing":
 			s.Closing = p.hash()
 		case "sealed":

@@ -205,13 +205,13 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 		fmt.Fprintf(w, "  %10d  lodgements were spoilt\n", seal.Spoilt)
 	}
 	if seal.Uncounted > 0 {
-		fmt.Fprintf(w, "  %10d  did not vote, in offices that could not count who was waiting; all are taken as not served\n", seal.Uncounted)
+		fmt.Fprintf(w, "  %10d  at most may have been kept out, which is all the non-voters of offices that could not count who was waiting\n", seal.Uncounted)
 	}
 	if seal.CutShort > 0 {
 		fmt.Fprintf(w, "  %10d  offices stopped waiting while there were signs that voters were being kept out\n", seal.CutShort)
 	}
 	if seal.Weighed > 0 {
-		fmt.Fprintf(w, "  %10d  did not vote in %d of those offices; all are taken as not served\n", seal.NonVoters, seal.Weighed)
+		fmt.Fprintf(w, "  %10d  at most may have been kept out, which is all the non-voters in %d of those offices\n", seal.NonVoters, seal.Weighed)
 	}
 	if missing := seal.Missing(); missing > 0 {
 		fmt.Fprintf(w, "  %10d  voters are in offices recorded as failed\n", missing)

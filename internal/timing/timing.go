@@ -117,7 +117,7 @@ const (
 	Hearing = 5 * time.Second
 	// Pulse is how often a leader near a last call calls the other offices, and takes stock for its successor.
 	Pulse = time.Second
-	// Doubt is the longest that voters or one door can keep a lane open after last call, by showing signs of an outage.
+	// Doubt is how long the mere report of some voters, or of one door, can keep a lane open. See package shutting.
 	Doubt = 100 * time.Second
 	// LastRun is how long before the hard stop the last run starts. Whoever comes later lodges.
 	// An office whose relays are far adds their [Detour].

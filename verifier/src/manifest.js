@@ -49,7 +49,7 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {number[]} places
  * @property {boolean} isTest
  */
-/** @typedef {{version: number, hash: Buffer, organiser: Buffer, boards: Map<Office, import("./board.js").Board>, replaces?: Buffer, paperFloor: number, groups: import("./groups.js").Group[], batch: number, floor: number, largest: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
+/** @typedef {{version: number, hash: Buffer, organiser: Buffer, boards: Map<Office, import("./board.js").Board>, replaces?: Buffer, paperFloor: number, groups: import("./groups.js").Group[], batch: number, floor: number, largest: number, lastCall: number, overtime: number, lodging: boolean, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 
 const largestBatch = 200;
 const noParent = 0xffff;
@@ -96,7 +96,7 @@ export function parseManifest(file) {
     const version = r.version("referendum manifest\n", 6);
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
-    const { overtime, ...mixing } = readMixing(r, version);
+    const mixing = readMixing(r, version);
     const { replaces, paperFloor, classes, groups } = version >= 5 ? readRestOfHead(r) : { replaces: undefined, paperFloor: mixing.floor, classes: 0, groups: [] };
     if (version >= 6) readWebAddress(r);
     const repeated = version >= 6 ? readEarlierVotes(r, replaces) : [];
@@ -107,7 +107,7 @@ export function parseManifest(file) {
     checkReferenda(referenda, offices);
     must(repeated.every((as) => referenda.some(({ id, isTest }) => id === as && !isTest)), "an earlier question is repeated as one that this vote lacks");
     linkGroups(groups, referenda);
-    checkTest(referenda, top, groups, overtime, records[records.length - 1]);
+    checkTest(referenda, top, groups, mixing.overtime, records[records.length - 1]);
     for (const office of offices) office.sections = about(`office ${office.id}`, () => sectionsOf(office, questionsOf({ referenda }, office), classes));
     for (const referendum of referenda.filter(({ isTest }) => !isTest)) about(`referendum ${referendum.id}`, () => checkFranchise(referendum, classes));
     if (version >= 5) {
@@ -234,7 +234,7 @@ function readMixing(r, version) {
   const least = Math.min(Math.max(batch, Math.floor(2.5 * floor)), largestBatch);
   const largest = version < 4 ? largestBatch : r.u16();
   must(between(largest, least, largestBatch), "the largest batch is out of range");
-  return { batch, floor, largest, overtime, lodging: version >= 5 };
+  return { batch, floor, largest, lastCall, overtime, lodging: version >= 5 };
 }
 
 /**

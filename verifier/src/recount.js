@@ -17,6 +17,7 @@ import { parseClosing, parseOpening } from "./opening.js";
 import { Pool } from "./pool.js";
 import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
 import { parseRoll } from "./roll.js";
+import { checkShutting } from "./shutting.js";
 import { checkSigned } from "./signed.js";
 import { parseSignedList, readStatement } from "./statement.js";
 import { expectedCounts } from "./testvote.js";
@@ -365,6 +366,7 @@ class Walk {
     this.checkCuts(part, pool.ids);
     this.checkSigned(part, seal, runs);
     checkMarks(seal, orders, Boolean(changes.withdrawn));
+    checkShutting(this.m, seal, orders);
     must(seal.withdrawn === (changes.withdrawn ? seal.electorate(part.office) : 0), "the seal and the log differ on whether the vote was withdrawn");
     part.sound = true;
     if (referendum.isTest) this.compareAnswers(part, seal, [...voters].map(roll.at));

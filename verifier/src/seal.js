@@ -6,6 +6,7 @@ import { must } from "./fault.js";
 import { ascending, between, sum } from "./lists.js";
 import { runVersionOf, within } from "./manifest.js";
 import { rootOf } from "./merkle.js";
+import { takeEvening } from "./shutting.js";
 import { signedBody } from "./statement.js";
 import { Document, hash, Lines, number } from "./text.js";
 import { hex } from "./wire.js";
@@ -22,6 +23,7 @@ import { hex } from "./wire.js";
  * @property {string} hash
  * @property {number} size
  * @property {string} root
+ * @property {import("./shutting.js").Evening} evening
  * @property {string} [closing] Its hash, at a municipal office with an encrypted ballot.
  * @property {number} withdrawn The electorate of the offices at which the vote was withdrawn.
  * @property {Slot[]} slots
@@ -111,14 +113,16 @@ export function parseSeal(m, referendum, office, statement) {
   const total = totalOf(referendum, numbers.map((match) => match[1]).join(""), cutShort, weight, dropped, voided);
   const saved = sum(total.counts) + total.noAnswer;
   const withdrawn = m.version >= 5 && lines.peek().startsWith("withdrawn ") ? Number(lines.take(`withdrawn (?!0)(${number})`, "an electorate")[1]) : 0;
-  const closing = version >= 3 && office.children.length === 0 ? takeClose(lines, saved) : undefined;
+  const isTown = version >= 3 && office.children.length === 0;
+  const evening = isTown ? takeEvening(lines, m) : { interruptions: [] };
+  const closing = isTown ? takeClosing(lines, saved) : undefined;
   const slots = office.children.map((child) => takeSlot(lines, m, referendum, child));
   const areas = takeAreas(lines, m, referendum);
   const gaps = takeGaps(lines, m, referendum, office);
   const due = referendum.rule.areas.filter((area) => area.office.path.indexOf(office) >= 2 && !gaps.some((gap) => within(area.office, gap)));
   must(idsOf(areas.map((area) => area.child)) === idsOf(due.map((area) => area.office)), "its areas are not those beneath its children and in no gap");
   const quoted = new Map([...slots, ...areas].map((slot) => [slot.child, slot]));
-  const seal = { office, electorate, hash: hex(sha256(body)), size, root, ...total, withdrawn, closing, slots, quoted, gaps };
+  const seal = { office, electorate, hash: hex(sha256(body)), size, root, ...total, withdrawn, evening, closing, slots, quoted, gaps };
   const voters = electorate(office) - sum(gaps.map(electorate));
   must(withdrawn <= voters, "it was withdrawn for more voters than it has");
   checkTotal(seal, voters + addedOf(seal));
@@ -142,8 +146,7 @@ const idsOf = (offices) => offices.map((office) => office.id).join();
  * @param {Lines} lines
  * @param {number} saved
  */
-function takeClose(lines, saved) {
-  if (lines.peek().startsWith("closed ")) lines.takeTime("closed");
+function takeClosing(lines, saved) {
   if (!lines.more()) return undefined;
   must(saved > 0, "it has a closing and no ballot");
   return lines.take(`closing (${hash})`, "a closing")[1];

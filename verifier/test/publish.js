@@ -126,7 +126,8 @@ class Publisher {
    * @param {Buffer[]} entries
    */
   close(id, entries) {
-    const closed = "closed 1970-01-01T00:00:02Z\n";
+    const extensions = entries.flatMap((entry) => entry.toString("latin1").match(/\ncloses (\d{4}-\d\d-\d\dT[\d:]{8}Z)\n/)?.[1] ?? []);
+    const closed = `closed ${extensions.findLast((time) => new Date(time).toJSON() === time.replace("Z", ".000Z")) ?? "1970-01-01T00:00:02Z"}\n`;
     if (entries.length === 0) return { counts: plainCounts([]), lines: closed };
     const { closing, hash, opening, counts } = closer.open(this.story.keySet ?? keySet, entries, this.story.close);
     this.put(id, "referenda/rail/opening", opening);

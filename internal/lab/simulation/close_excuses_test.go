@@ -1,7 +1,7 @@
 package simulation_test
 
 // This file has what the oracle of a random close excuses. Each excuse is an open bug, and reaches only as far as
-// "Waits and lost time" in docs/protocol.md allows. A marked test shows each bug, with no excuse.
+// "Waits at the close" in docs/protocol.md allows. A marked test shows each bug, with no excuse.
 
 import (
 	"slices"
@@ -11,6 +11,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
+	"referendum/internal/shutting"
 )
 
 // longestDoubt is how long an office waits on a weak sign.
@@ -87,7 +88,7 @@ func (e *evening) wayBack() time.Duration {
 
 // heldByLiars returns until when they can keep the office open. Twenty who get in, and say that
 // they were kept out, look like a crowd behind a narrow link. That blackout lasts until the last of them.
-func (e *evening) heldByLiars() time.Duration {
+func (e *evening) heldByLiars(q int) time.Duration {
 	var gotIn []time.Duration
 	for _, p := range e.people {
 		if p.lies && len(p.heard) > 0 && (p.answeredAt > 0 || p.quitAt > 0) {
@@ -98,7 +99,7 @@ func (e *evening) heldByLiars() time.Duration {
 	if len(gotIn) >= federation.MinFloor {
 		ends = gotIn
 	}
-	for _, o := range e.feignedOutages() {
+	for _, o := range e.feignedOutages(q) {
 		ends = append(ends, o.to)
 	}
 	if e.Unexcused || len(ends) == 0 {
@@ -120,9 +121,10 @@ func (e *evening) markedByLiars(q int) bool {
 
 // feignedOutages returns the lulls from before a last call at whose end a liar has come, before that question's closing time.
 // The office gets the same bytes from an honest voter whom an outage has kept out, and must then wait for the others.
-func (e *evening) feignedOutages() (feigned []outage) {
+// A lull counts only for a question whose own seal lists it, as an interruption that was reported.
+func (e *evening) feignedOutages(sealed int) (feigned []outage) {
 	const soonAfter = 4 * sec
-	if e.Unexcused || !e.Feigned {
+	if e.Unexcused || e.NoLull {
 		return nil
 	}
 	joins := []time.Duration{0}
@@ -135,18 +137,30 @@ func (e *evening) feignedOutages() (feigned []outage) {
 			tells := func(p *resident) bool {
 				return p.lies && p.Arrives > joins[i] && p.Arrives < min(ended+soonAfter, e.closes(q))
 			}
-			if joins[i] <= e.lastCall(q) && ended-joins[i] >= twoDials && slices.ContainsFunc(e.people, tells) {
-				feigned = append(feigned, outage{from: joins[i], to: ended})
+			lull := outage{from: joins[i], to: ended}
+			if lull.from <= e.lastCall(sealed) && ended-lull.from >= twoDials && slices.ContainsFunc(e.people, tells) && e.lists(sealed, shutting.Reported, lull) {
+				feigned = append(feigned, lull)
 			}
 		}
 	}
 	return feigned
 }
 
-// heldByLostGoodbyes returns until when those can keep a question open. The doubt counts from its closing time, or from the time that is owed.
+// needsALull reports whether the evening has any breach without that excuse.
+func (e *evening) needsALull() bool {
+	strict := *e
+	strict.NoLull = true
+	return len(strict.judge()) > 0
+}
+
+// heldByLostGoodbyes returns until when those can keep a question open. Their limit counts from last call at a calm office,
+// and otherwise from the closing time or the way back from an outage.
 func (e *evening) heldByLostGoodbyes(q int) time.Duration {
 	if e.Unexcused || !slices.ContainsFunc(e.outages, e.lostGoodbyes) {
 		return 0
+	}
+	if since := (outage{from: 3 * sec, to: e.closes(q)}); !e.lists(q, shutting.Down, since) && !e.lists(q, shutting.CutOff, since) {
+		return e.lastCall(q) + longestDoubt
 	}
 	owed := e.closes(q)
 	for _, o := range e.outages {

@@ -122,13 +122,13 @@ func TestTwelveVotersOutweighThreeHangUps(t *testing.T) {
 
 func TestOldHangUpsLapse(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", `the office closed 1m38[.\d]*s too late`)
+	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", `the office closed 1m30[.\d]*s too late`)
 	hangUpEarly(t, 10, 0)
 }
 
 func TestAFailoverKeepsTheCountAgainstOldHangUps(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", `the office closed 1m38[.\d]*s too late`)
+	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", `the office closed 1m30[.\d]*s too late`)
 	hangUpEarly(t, 12, 42*sec)
 }
 
@@ -181,7 +181,9 @@ func TestVillagesThatMisreadASign(t *testing.T) {
 func TestAPauseLetsNoLiarHoldABusyVillage(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "liars-after-outage-over-last-call", `breaches=\[q0:closed-late=4\.\d+s q1:closed-late=4\.\d+s\]`, `breaches=\[\]`)
-	closeBothWays(t, 2006641, drawVillage(2006641))
+	x := drawVillage(2006641)
+	x.NoLull = true
+	closeBothWays(t, 2006641, x)
 }
 
 // A proxy fails, and fewer than three of its voters have hung up by the close. So many also drop out on a calm evening.
@@ -199,6 +201,14 @@ func TestAVillageWaitsForAFewBehindAFailedProxy(t *testing.T) {
 // Twenty-six come back over 18 s, as they would through a narrow link. A whole way back follows the last.
 func TestAVillageClosesOnceItsStragglersCanBeBack(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "stragglers-pass-for-a-narrow-link", `breaches=\[q0:closed-late=([\d.]+ms|1\.\d+s)\]`)
 	closeBothWays(t, 2000435, drawVillage(2000435))
+}
+
+// The same close. One way back from the end of the outage would have been enough.
+func TestStragglersAddNoSecondWayBack(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "stragglers-pass-for-a-narrow-link", `the office closed \d[.\d]*s too late`)
+	e := newEvening(t, 2000435, drawVillage(2000435))
+	e.play()
+	expectClosedBy(t, e.Simulation, 0, e.outages[0].to+e.wayBack())
 }

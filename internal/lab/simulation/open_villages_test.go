@@ -21,7 +21,6 @@ func TestAVillageWaitsForTwoWhoAreCutOff(t *testing.T) {
 
 func TestALiarAddsNoSecondWayBackAfterAFailover(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "liars-after-outage-over-last-call", `breaches=\[q0:closed-late=4\.\d+s q1:closed-late=4\.\d+s\]`, `breaches=\[\]`)
 	closeBothWays(t, 3001400, drawVillage(3001400))
 }
 

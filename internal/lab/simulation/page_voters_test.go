@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
@@ -89,18 +91,30 @@ func TestARestartMissesNoHeldVoterWhoHasLeft(t *testing.T) {
 	}
 }
 
-// Two are cut off, which is only a weak sign. The network is back shortly before the closing time.
+// Two are cut off, which is only a weak sign. The network is back after about ten minutes, or after over eleven.
+// A vote of manifest version 5 has the default with which it was frozen.
 func TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan(t *testing.T) {
 	t.Parallel()
+	const mended = townLastCall + 10*time.Minute - 4*sec
+	cutOffTwo(t, federation.LineageVersion-1, 10*time.Minute, mended)
+	cutOffTwo(t, federation.Version, defaultLastCall, mended)
+	cutOffTwo(t, federation.Version, defaultLastCall, mended+84*sec)
+}
+
+func cutOffTwo(t *testing.T, version int, lastCall, mended time.Duration) {
+	const fails = townLastCall - 4*sec
 	mixing := townMixing
-	mixing.LastCall = 10 * time.Minute
-	fails, closes := townLastCall-4*sec, townLastCall+mixing.LastCall
-	s := townMixedBy(t, 1, 200, mixing, hours{0, closes})
+	mixing.LastCall = lastCall
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+		Seed: 1, Version: version, Mixing: mixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
+		Referenda: []federation.DraftReferendum{hours{0, townLastCall + lastCall}.referendum(0)},
+	})})
 	s.FillPool(leaf, fails-4*sec, fails-3*sec)
 	addHonest(s, 2, fails-3*sec, fails-sec)
 	addHonest(s, 15, fails, townLastCall)
 	leaveWhenHeld(s)
-	cutVoters(s, fails, closes-4*sec)
+	cutVoters(s, fails, mended)
+	s.Pass(mended)
 	expectSaved(t, s, s.Voters)
 	expectSeal(t, s, 0, len(s.Voters), 0)
 }

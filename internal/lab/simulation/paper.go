@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"referendum/merkle"
+	"referendum/protocol"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -112,6 +113,10 @@ func (s *Simulation) recountOrders(at place, entries []record.Entry, tally *reco
 	}
 	total, _ := amendments.Counts()
 	tally.Paper, tally.Roll = total.Paper, total.RollChanges
+	office := protocol.Breadth(&s.Manifest.Offices[at.office])
+	if err := s.promises.seals[at].CheckShutting(s.Manifest, office, amendments.Closes(), uint64(amendments.Electorate())); err != nil {
+		s.violate(ErrEarlySeal, "%+v: %v", at, err)
+	}
 }
 
 // voided counts the voters whom a sealed log lists as not served, and whom an order has cancelled since.

@@ -41,11 +41,14 @@ func failRepeatedly(t *testing.T, fault string, lastEnds time.Duration) *simulat
 	return s
 }
 
-func TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted(t *testing.T) {
+// The office cannot know that nobody is outside. What its seal states as facts must be true.
+func TestRepeatedOutagesThatKeepNobodyOutAreListed(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "seal-misjudges-an-outage", "180 are uncounted")
 	s := failRepeatedly(t, "kill", shortHardStop-9*sec)
-	expectCounts(t, s, 0, len(s.Voters), 0)
+	if seal := s.Seal(leaf, 0); seal.Saved() != uint64(len(s.Voters)) || seal.NotServed != 0 {
+		t.Errorf("the seal is %+v", seal.Seal)
+	}
+	expectDown(t, s, 2*sec, outage{from: townLastCall - 4*sec, to: shortHardStop - 9*sec})
 }
 
 // A voter who pauses for longer could have missed each gap, and the office cannot know that there is none.

@@ -57,6 +57,9 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.Embargoed = n.keyring.IsEmbargoed(referendum) || closed && !n.isOver(referendum)
 		status.AllClear = n.embargo.AllClear(referendum)
 		status.Desk = n.deskStatus(lane)
+		if line := n.municipal.line; line != nil {
+			status.Shutting = line.Shutting(lane)
+		}
 		if notices, err := n.KeptOut(referendum); err == nil {
 			end := n.municipal.box.End(lane)
 			status.KeptOut = &api.KeptOutStatus{Notices: len(notices), Until: n.notices.Until(lane).UTC(), Ended: n.notices.Ended(lane), Marked: end.Uncounted || end.CutShort}

@@ -237,7 +237,7 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 			found = append(found, s.holdups(part{p.referendum, child})...)
 		}
 	}
-	switch {
+	switch doors := o.shutting(r.ID); {
 	case found != nil:
 		return found
 	case r.Phase == api.Closed && r.PaperCloses.After(s.At):
@@ -246,6 +246,8 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 		return []Holdup{{o, "has closed, and keeps its count back until its parent says that all polls of the district have"}}
 	case r.Closes.After(s.At):
 		return []Holdup{{o, "takes votes until " + figure.Moment(r.Closes.Local()) + ", by an extension"}}
+	case doors != nil && doors.Shuts.After(s.At):
+		return []Holdup{{o, "stays open after an interruption, until " + figure.Moment(doors.Shuts.Local()) + " if that is over"}}
 	case s.Manifest.Offices[p.office].Municipal() && o.Queue+o.InFlight > 0:
 		return []Holdup{{o, "is still serving its line"}}
 	}

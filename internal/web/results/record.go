@@ -24,6 +24,7 @@ func (r *Reader) findExtensions(ctx context.Context, here key, seal *record.Sign
 	if a.ExtensionsUnknown = seal == nil; seal == nil {
 		return
 	}
+	a.tellEvening(seal.Seal)
 	if a.ClosedAt = seal.Closed; r.m.Version >= closeVersion && !seal.Closed.After(r.m.Referenda[here.referendum].Closes) {
 		return
 	}

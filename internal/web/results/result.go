@@ -158,9 +158,11 @@ type Area struct {
 	Stopped bool `json:"stopped,omitempty"`
 
 	// These three come from a municipal office's seal and log, if they were read.
-	ClosedAt          time.Time   `json:"closed_at,omitzero"`
-	Extensions        []Extension `json:"extensions,omitempty"`
-	ExtensionsUnknown bool        `json:"extensions_unknown,omitempty"`
+	ClosedAt          time.Time          `json:"closed_at,omitzero"`
+	LastVoterAt       time.Time          `json:"last_voter_at,omitzero"`
+	Interruptions     []api.Interruption `json:"interruptions,omitempty"`
+	Extensions        []Extension        `json:"extensions,omitempty"`
+	ExtensionsUnknown bool               `json:"extensions_unknown,omitempty"`
 
 	municipal  bool
 	withdrawn  bool // it says that it takes no more ballots for that reason

@@ -50,12 +50,12 @@ func anyTogether(moments []float64) bool {
 }
 
 // CutShort returns a violation for each town whose seal says that its wait was cut short, although the history has no sign of trouble there.
-// Any office's fault is one, since a town depends on its keepers, holders and relays.
+// A fault of another office is one only if the town says that it was down, as it is without its keepers or when most of its neighbours are silent.
 func CutShort(s *scenario.Scenario, signs []Place, totals map[Place]Total, faults []history.Fault) []string {
 	f, unbound := findings{scenario: s}, untimely(s)
 	for at, total := range totals {
 		isNear := func(fault history.Fault) bool {
-			return hinders(fault) && fault.During(s.LastCall(at.Referendum)-largeRecovery, hardStopOf(s, at.Referendum))
+			return hinders(fault) && (fault.Office == at.Office || total.WasDown) && fault.During(s.LastCall(at.Referendum)-largeRecovery, hardStopOf(s, at.Referendum))
 		}
 		if total.CutShort > 0 && s.Offices[at.Office].Municipal && !unbound[at.Office] && !slices.Contains(signs, at) && !slices.ContainsFunc(faults, isNear) {
 			f.add(punctual, at, "the seal says that its wait was cut short, and there was no sign that anyone was kept out")

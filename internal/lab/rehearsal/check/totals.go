@@ -16,6 +16,8 @@ import (
 type Total struct {
 	record.Tally
 	Failed []int // the offices beneath that it names as failed
+	// WasDown says that a town lists a time of its own trouble, from which voters may not have been back at its close.
+	WasDown bool
 	// Listed has the credentials that a municipal log counts as not served.
 	Listed map[sig.PublicKey]bool
 }
@@ -23,6 +25,9 @@ type Total struct {
 // TotalOf returns what a seal says.
 func TotalOf(seal *record.Seal) Total {
 	total := Total{Tally: seal.Tally}
+	for _, i := range seal.Evening.Interruptions {
+		total.WasDown = total.WasDown || i.Cause.IsKnown() && seal.Closed.Sub(i.To).Seconds() < largeRecovery
+	}
 	for _, gap := range seal.Gaps {
 		total.Failed = append(total.Failed, gap.Office)
 	}

@@ -174,13 +174,17 @@ func (v *vote) refuseLast(code protocol.Code, at float64) *history.Event {
 	return &last.Events[1]
 }
 
-func (v *vote) judge(t *testing.T) (violations []string, lost int64) {
-	t.Helper()
-	s := must.Get(scenario.Source{
+func (v *vote) scenario() *scenario.Scenario {
+	return must.Get(scenario.Source{
 		Text: []byte(`{"offices": "o", "mixing": {"floor": 20}, ` + v.moreFields + `"referenda":
 			[{"id": "q", "district": "TOP", "options": {"yes": 1, "no": 0, "blank": 0}, "opens_s": 2, "closes_s": 30}]}`),
 		Files: map[string][]byte{"o": []byte("id,parent,name,electorate\nTOP,,t,\nTOWN,TOP,t,99\nVILLAGE,TOP,v,99\n")},
 	}.Load())
+}
+
+func (v *vote) judge(t *testing.T) (violations []string, lost int64) {
+	t.Helper()
+	s := v.scenario()
 	c, logs := New(s, v.manifest), NewLogs()
 	if v.batch.Members != nil {
 		logs.Add(v.batch)

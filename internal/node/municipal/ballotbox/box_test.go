@@ -575,7 +575,7 @@ func FuzzEntries(f *testing.F) {
 	r, other := newRun(0, 20, 0), newRun(20, 20, 0)
 	first := replica.Entry{Index: 1, Term: 1, Data: r.issue()}
 	effect := newBox().Judge(first)
-	pulse := Pulse{Heard: federationtest.Closes, Missed: []int{1, 2, 3}, CutShort: 1, Expected: []int{4}}
+	pulse := Pulse{Evening: record.Evening{Interruptions: []record.Interruption{{From: federationtest.Opens, To: federationtest.Closes}}}, Missed: []int{1, 2, 3}, Refused: 1, Expected: []int{4}}
 	for _, seed := range [][]byte{other.issue(), VoidEntry(r.id), CloseEntry(1, federationtest.Closes, other.Requests), {1, v1Close, 0}, head(kindHoldV2, other.id, 0), pulse.Entry()} {
 		f.Add(seed)
 	}

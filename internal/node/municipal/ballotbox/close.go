@@ -1,10 +1,12 @@
 package ballotbox
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"referendum/federation"
+	"referendum/record"
 	"referendum/shuffle"
 	"referendum/wire"
 )
@@ -21,6 +23,7 @@ type Close struct {
 	Uncounted bool
 	// CutShort says that there were only signs of that. Uncounted comes before it.
 	CutShort bool
+	Evening  record.Evening
 
 	unweighed bool // it is of a release up to 0.9.0
 }
@@ -35,6 +38,9 @@ func (c *Close) Entry() []byte {
 	}
 	if !c.unweighed {
 		b = wire.AppendBool(b, true)
+	}
+	if !c.unweighed && !c.Evening.IsZero() {
+		b = c.Evening.Append(b)
 	}
 	return b
 }
@@ -51,6 +57,9 @@ func readClose(r *wire.Reader) *Close {
 		c.CutShort = r.Bool()
 	}
 	c.unweighed = r.Len() == 0 || !r.Bool()
+	if r.Len() > 0 {
+		c.Evening = record.ReadEvening(r)
+	}
 	return c
 }
 
@@ -71,7 +80,7 @@ func (b *Box) Listed(voter int) federation.Lanes { return b.listed[voter] }
 // checkClose returns a close with those of its requests that voters on the roll have signed.
 func (b *Box) checkClose(r *wire.Reader) *Close {
 	c := readClose(r)
-	if r.Done() != nil || c.Lane >= len(b.lanes) || c.At.UTC().Year() < 1 || c.At.UTC().Year() > 9999 { // a seal can say no other
+	if r.Done() != nil || c.Lane >= len(b.lanes) || c.At.UTC().Year() < 1 || c.At.UTC().Year() > 9999 || !c.Evening.IsValid() { // a seal can say no other
 		return nil
 	}
 	requests := slices.DeleteFunc(c.Requests, func(q federation.Request) bool {
@@ -87,7 +96,28 @@ func (b *Box) judgeClose(f *finding) []byte {
 	if c == nil || b.closed.Has(c.Lane) || c.Closes.UnixMilli() != b.Closes(c.Lane).UnixMilli() {
 		return nil
 	}
+	if b.manifest.Version >= federation.LineageVersion {
+		whole := *c
+		whole.Requests = append(slices.Clip(c.Requests), b.waitersLeftOut(c)...)
+		c = &whole
+	}
 	return c.Entry()
+}
+
+// waitersLeftOut returns the genuine requests that the log has for a lane, of voters whom its close does not list.
+// An honest leader leaves none out while it has room. The effect must fit an entry too, so there are no more than that.
+func (b *Box) waitersLeftOut(c *Close) (requests []federation.Request) {
+	waiters := b.Waiters(c.Lane)
+	for _, q := range c.Requests {
+		delete(waiters, b.voterOf(&q))
+	}
+	for _, voter := range slices.Sorted(maps.Keys(waiters)) {
+		if !b.Cheated(voter) && b.EntitledIn(voter).Has(c.Lane) {
+			requests = append(requests, waiters[voter]...)
+		}
+	}
+	requests = new(genuineRequests).keep(b.manifest, b.office, requests[:min(len(requests), MaxRequests)])
+	return requests[:min(len(requests), MaxRequests-len(c.Requests))]
 }
 
 func (b *Box) applyClose(r *wire.Reader) Event {
@@ -99,6 +129,7 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 		Weighed: (c.Uncounted || c.CutShort) && !c.unweighed && b.manifest.HasPools(),
 	}
 	b.closed |= federation.Lane(lane)
+	b.lanes[lane].Recall(c.Evening)
 	b.amendments.lanes[lane].Close()
 	requests = append(requests, b.closeV2(lane)...)
 	for _, g := range b.pools[lane].held() {

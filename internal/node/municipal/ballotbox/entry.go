@@ -20,7 +20,8 @@ const (
 	kindUnopenedV2 = 5
 	kindClose      = 6
 	kindOrder      = 7
-	// Kinds 8, 9 and 11 were notes of the line, gatherings and roll calls, up to release 0.8.0. They change nothing.
+	// Kinds 8, 9 and 11 were notes of the line, gatherings and roll calls, up to release 0.8.0, and
+	// kind 21 was the pulse up to 0.10.0. They change nothing.
 
 	kindClock   = 10
 	kindLapse   = 12
@@ -28,8 +29,8 @@ const (
 	kindIssue   = 17
 	kindLodge   = 18
 	kindMixed   = 19
-	kindPulse   = 21
 	kindWaiters = 22
+	kindPulse   = 45
 
 	kindWithdrawal = 27 // up to release 0.9.0 it had kindOrder, under which no paper polls bar it
 )

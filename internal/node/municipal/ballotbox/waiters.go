@@ -44,7 +44,7 @@ func readWaiters(r *wire.Reader) []Waiter {
 	return some
 }
 
-// judgeWaiters checks no signature, since a close checks each request that it lists. The entry is its own effect.
+// judgeWaiters checks no signature, since each request is checked at the close. The entry is its own effect.
 func judgeWaiters(entry []byte) []byte {
 	_, _, r := split(entry)
 	if readWaiters(r); r.Done() != nil {

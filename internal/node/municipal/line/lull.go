@@ -3,7 +3,7 @@ package line
 import (
 	"time"
 
-	"referendum/internal/node/municipal/door"
+	"referendum/internal/shutting"
 	"referendum/internal/timing"
 )
 
@@ -17,17 +17,17 @@ const firstBack = timing.DialWait + timing.Reach
 
 // lullIsRecent reports whether the first whom it kept out may still be joining. Later, liars could point at any quiet moment.
 func (l *Line) lullIsRecent() bool {
-	return l.Host.Now() < l.blackout.lull.Ended+firstBack
+	return l.Host.Now() < l.blackout.lull.To+firstBack
 }
 
 // noteLull takes one that has just ended. A gap between latecomers must not hide the one that kept punctual voters out.
 func (l *Line) noteLull(now time.Duration) {
 	b, open := &l.blackout, l.office.Lanes()&^l.Box.Closed()
-	lull := door.Trouble{Began: b.spoke - b.onItsWay, Ended: now}
+	lull := shutting.Interruption{From: l.evening.spoke - b.onItsWay, To: now}
 	if len(l.stays) > 0 {
-		lull.Began = max(lull.Began, lull.Ended-timing.Unacked-timing.MostBeat) // a longer outage would have cost them their connections
+		lull.From = max(lull.From, lull.To-timing.Unacked-timing.MostBeat) // a longer outage would have cost them their connections
 	}
-	if !l.lullIsRecent() || l.calledBy(l.timeOf(max(lull.Began, b.spoke)), open) == l.calledBy(l.timeOf(b.lull.Began), open) {
+	if !l.lullIsRecent() || l.calledBy(l.timeOf(max(lull.From, l.evening.spoke)), open) == l.calledBy(l.timeOf(b.lull.From), open) {
 		b.lull, b.against, b.keptOut = lull, len(l.stays), 0
 	}
 }
@@ -38,7 +38,7 @@ func (l *Line) noteRedial(v *voter) {
 	if c == nil || !l.lullIsRecent() {
 		return
 	}
-	if old := c.last; !old.replaced && old.joined < b.lull.Ended && l.connected(old) && old.request != v.request {
+	if old := c.last; !old.replaced && old.joined < b.lull.To && l.connected(old) && old.request != v.request {
 		old.replaced = true
 		if b.against--; b.keptOut > 0 {
 			l.judgeLull()
@@ -51,7 +51,7 @@ func (l *Line) noteRedial(v *voter) {
 func (l *Line) noteNewcomer(v *voter) {
 	b, now, waited := &l.blackout, l.Host.Now(), l.keptOutFor(v)
 	// One who began while others still got through has had trouble of its own.
-	beganInLull := now-waited >= b.lull.Began-shutOut && now-waited <= b.lull.Ended-timing.Stagger
+	beganInLull := now-waited >= b.lull.From-shutOut && now-waited <= b.lull.To-timing.Stagger
 	if v.weighed || waited < shutOut || !beganInLull {
 		return
 	}
@@ -62,24 +62,33 @@ func (l *Line) noteNewcomer(v *voter) {
 	l.judgeLull()
 }
 
+// noteAskingAgain takes that word from a voter who ends a lull by coming for an answer that she has missed. She is no newcomer to the line.
+func (l *Line) noteAskingAgain(v *voter) {
+	if l.blackout.lull.To == v.spoke && v.lanes&l.Box.Spent(v.index) != 0 && !v.weighed {
+		l.noteNewcomer(v)
+		v.weighed = true
+	}
+}
+
 // judgeLull takes it for an outage if more say so than have outlived it.
 func (l *Line) judgeLull() {
 	if b := &l.blackout; b.keptOut > b.against {
-		l.lost.doubt(b.lull.Began-timing.Stagger, l.Host.Now()) // dials that were made just before it have died in it
-		l.unhear(b.lull.Began)
+		// Dials that were made just before it have died in it. Nobody knows how much of a longer lull was an outage.
+		evening := l.steadyOf(l.watchedFrom(l.office.Lanes() &^ l.Box.Closed()))
+		l.interrupt(shutting.Reported, max(b.lull.From-timing.Stagger, evening))
 	}
 }
 
 // troubleExplainsLull reports whether it has ended with trouble that the office is still making up.
 func (l *Line) troubleExplainsLull() bool {
-	return !l.calm() && l.blackout.lull.Ended-firstBack < l.lost.ended()
+	return !l.calm() && (!l.troubles.known || l.blackout.lull.To-firstBack < l.lastOutage().To)
 }
 
 // lullMayBeOutage reports whether a newcomer's word about it can count. That takes a lane whose closing time has not
 // come, since a calm office takes nobody's word after that. The lull must have begun before the last call of each such lane.
 func (l *Line) lullMayBeOutage(v *voter) bool {
 	ahead := l.office.Lanes() &^ (l.Box.Closed() | l.hours.overdue)
-	return v.lanes&ahead != 0 && l.calledBy(l.timeOf(l.blackout.lull.Began), ahead) == ahead && !l.awaitedOpening(v)
+	return v.lanes&ahead != 0 && l.calledBy(l.timeOf(l.blackout.lull.From), ahead) == ahead && !l.awaitedOpening(v)
 }
 
 // awaitedOpening reports whether that explains a voter's wait.

@@ -5,75 +5,142 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/shutting"
 	"referendum/internal/timing"
+	"referendum/record"
 )
 
-// This file carries the hearing and the lost time over to the next leader, in pulses.
-// An office without trouble logs one for each last call, and up to one a second while it has a line near that.
+// This file carries the evening over to the next leader, in entries of the log that are called pulses.
+// A pulse also names some voters. Their network may fail together with this leader, and then only their staying away shows it.
 
-// inherit goes on from the log's last pulse. No clock's leap can make that cost more than the longest way back.
+// inherit goes on from the log's last pulse. No leap of the clocks can put any of it into the future.
 func (l *Line) inherit() {
-	p, g := l.Box.Pulse(), &l.lost
-	l.hearing = hearing{at: p.Heard, settled: l.heardAt(p.Heard), cutShort: p.CutShort, logged: p}
-	longest := l.Host.Now() + timing.WayBack(timing.MostBackOff, g.breadth)
-	until := func(t time.Time) time.Duration { return min(l.steadyOf(latest(t, l.now())), longest) }
-	g.owedBefore, g.knownBefore, g.doubtedBefore = until(p.Owed), until(p.Known), until(p.Doubted)
-	l.blackout.logged = p.Expected
-	if l.hearing.settled != 0 {
-		l.blackout.spoke = l.Host.Now() // so its first lull takes no hearing back
+	p, e, now := l.Box.Pulse(), &l.evening, l.Host.Now()
+	past := func(t time.Time) time.Duration { return min(max(l.steadyOf(t), shutting.LongAgo), now) }
+	for _, i := range p.Interruptions {
+		l.enter(shutting.Interruption{Cause: i.Cause, From: past(i.From), To: past(i.To)})
 	}
-	l.inheritMissing(p.Missed, loss{ending: stopped, company: len(p.Missed)})
+	e.logged, e.refused = p, p.Refused
+	if !p.LastVoter.IsZero() {
+		e.spoke = past(p.LastVoter)
+	}
+	open := l.office.Lanes() &^ l.Box.Closed()
+	l.troubles.served = max(e.spoke, past(l.watchedFrom(open)))
 	if l.Outside != nil {
 		l.troubles.silent, l.troubles.unjudged = p.Silent, !p.Silent.IsZero()
 	}
+	// The way from those voters may have failed soon after the last voter was heard. They may be owed a ballot, so it counts as being by last call.
+	fell := max(min(e.spoke-noticing, past(l.firstLastCall(open))), now-timing.MostBackOff)
+	miss := func(index int, how ending, company int) {
+		if index < l.Roll.Len() {
+			l.miss(index, loss{ending: how, door: l.Signer.ID().Replica, company: company}, fell)
+		}
+	}
+	for _, index := range p.Missed {
+		miss(index, stopped, len(p.Missed))
+	}
+	for _, name := range p.Expected {
+		if index := name &^ missedServed >> 1; index < l.Roll.Len() && l.isStillExpected(index, name) {
+			miss(index, unseen, len(p.Expected))
+		}
+	}
 }
 
-// pulse returns what the next leader would need to know now.
-func (l *Line) pulse() ballotbox.Pulse {
-	h, g, m := &l.hearing, &l.lost, &l.blackout.missing
-	p := ballotbox.Pulse{
-		Heard: h.at, Silent: l.troubles.silent, Owed: h.logged.Owed, Known: h.logged.Known, Doubted: l.timeOf(g.doubtedUntil(0)),
-		CutShort: l.heardInDoubt(), Expected: l.blackout.named,
-	}
-	for lane := range (l.heardAt(h.at) &^ h.settled).All() {
-		p.Heard = earliest(p.Heard, l.heardBy(lane).Add(-time.Millisecond))
-	}
-	if g.owed.Began < g.owed.Ended { // the doors tell each leader of theirs, and of an election
-		p.Owed = latest(p.Owed, l.timeOf(g.backFrom(g.owed, 0)))
-	}
-	if g.known.Began < g.known.Ended {
-		p.Known = latest(p.Known, l.timeOf(g.backFrom(g.known, 0)))
-	}
-	if m.certain && h.logged.Missed != nil && len(h.logged.Missed) >= min(m.cutOff, tooManyToFeign) {
-		p.Missed = h.logged.Missed
-	} else if m.certain {
-		p.Missed = sample(slices.DeleteFunc(slices.Collect(maps.Keys(m.lost)), func(index int) bool { return m.lost[index].served }))
-	}
-	return p
+// nameOf returns a voter's place on the roll, and in the lowest bit whether a ballot of it is held.
+func (l *Line) nameOf(index int) int {
+	return index<<1 | min((l.Box.Held(index)&^l.Box.Closed()).Len(), 1)
 }
 
-// logPulse proposes a pulse if it has news. While trouble near a last call goes on, there is one in every timing.QueuedEvery.
-func (l *Line) logPulse(now time.Time) {
-	h, p, open := &l.hearing, l.pulse(), l.office.Lanes()&^(l.Box.Closed()|l.hours.closing)
+// missedServed is set in the name of one who went missing in an outage after its answer, which it may never have got.
+const missedServed = 1 << 30
+
+// isStillExpected reports whether a voter has not been answered since it was named, or was expected in spite of an answer.
+func (l *Line) isStillExpected(index, name int) bool {
+	wasAnswered := name&(missedServed|1) != 0
+	return name&^missedServed == l.nameOf(index) && (wasAnswered || l.Box.Spent(index)&^l.Box.Closed() == 0)
+}
+
+// sample returns a few of some places on the roll, or none if they are too few to show an outage.
+func sample(places []int) []int {
+	slices.Sort(places)
+	if places = slices.Compact(places); len(places) < fewestMissed {
+		return nil
+	}
+	return places[:min(len(places), ballotbox.MaxMissed)]
+}
+
+// expected returns the names of some voters who would come to the next leader, if their staying away could matter to some open lanes.
+func (l *Line) expected(open federation.Lanes) (names []int) {
+	m, places := &l.blackout.missing, []int(nil)
+	for index, lost := range m.lost {
+		// Voters hang up all day. Long before last call that is too weak a sign to be carried through a failover.
+		if lost.ending != hungUp || m.out && l.nearsLastCall(open) {
+			places = append(places, index)
+		}
+	}
+	unheard := open &^ l.heard(open)
+	for _, v := range l.stays {
+		if !m.out && (v.state.isPresent() || v.heldIn != 0 && l.Host.Now()-v.answeredAt >= v.leaving()) {
+			places, unheard = append(places, v.index), unheard|l.owed(v)&open
+		}
+	}
+	if !m.out && !l.nearsLastCall(unheard) {
+		return nil
+	}
+	for _, index := range sample(places) {
+		name := l.nameOf(index)
+		if lost, missed := m.lost[index]; m.out && lost.served || missed && !lost.served && l.Box.Spent(index)&^l.Box.Closed() != 0 {
+			name |= missedServed
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
+// missed returns some of the voters who are certainly cut off. It keeps to those whom the log has, while they are enough.
+func (l *Line) missed() []int {
+	switch m, logged := &l.blackout.missing, l.evening.logged.Missed; {
+	case !m.certain:
+		return nil
+	case len(logged) > 0 && len(logged) >= min(m.cutOff, tooManyToFeign):
+		return logged
+	default:
+		return sample(slices.DeleteFunc(slices.Collect(maps.Keys(m.lost)), func(index int) bool { return m.lost[index].served }))
+	}
+}
+
+// logPulse proposes a pulse if it has news. A change in what is certain goes at once, and all else once in a timing.Pulse.
+func (l *Line) logPulse() {
+	e, open, now := &l.evening, l.office.Lanes()&^(l.Box.Closed()|l.hours.closing), l.Host.Now()
 	if open == 0 {
 		return
 	}
-	isLater := func(until, logged time.Time) bool {
-		return until.Sub(latest(logged, now)) > timing.Pulse && open&^h.settled != 0 && until.After(l.firstLastCall(open&^h.settled))
+	p := ballotbox.Pulse{Silent: l.troubles.silent, Refused: e.refused & open, Missed: l.missed()}
+	isUrgent := !p.Silent.Equal(e.logged.Silent) || len(p.Missed) != len(e.logged.Missed) || p.Refused != e.logged.Refused&open
+	if !isUrgent && now < e.loggedAt+timing.Pulse {
+		if l.nearsLastCall(open) {
+			l.wakeIn(e.loggedAt + timing.Pulse - now)
+		}
+		return
 	}
-	lostMore := isLater(p.Owed, h.logged.Owed) || isLater(p.Doubted, h.logged.Doubted)
-	heardOthers := !p.Heard.Equal(h.logged.Heard) && (l.heardAt(p.Heard)^l.heardAt(h.logged.Heard))&open != 0
-	signsChanged := !p.Silent.Equal(h.logged.Silent) || len(p.Missed) != len(h.logged.Missed) || (p.CutShort^h.logged.CutShort)&open != 0
-	lossIsDue := lostMore && l.Host.Now()-h.loggedAt >= timing.QueuedEvery
+	from := l.watchedFrom(open)
+	forgotten := min(l.steadyOf(from), now-timing.LongWait)
+	e.list = slices.DeleteFunc(e.list, func(i shutting.Interruption) bool { return i.To < forgotten })
+	p.Evening, p.Expected, e.loggedAt = l.account(from), l.expected(open), now
+	isNear := func(a, b time.Time) bool { return a.Sub(b).Abs() < timing.Tick } // the office's time wavers against the host's
+	isSame := func(a, b record.Interruption) bool {
+		return a.Cause == b.Cause && isNear(a.From, b.From) && isNear(a.To, b.To)
+	}
 	propose := l.Log.Propose
-	if !heardOthers && !signsChanged && !lossIsDue {
-		if slices.Equal(p.Expected, h.logged.Expected) {
+	if !isUrgent {
+		if slices.EqualFunc(p.Interruptions, e.logged.Interruptions, isSame) && slices.Equal(p.Expected, e.logged.Expected) && isNear(p.LastVoter, e.logged.LastVoter) {
 			return
 		}
 		propose = l.Log.ProposeUnhurried
 	}
 	if propose(p.Entry()) == nil {
-		h.logged, h.loggedAt = p, l.Host.Now()
+		e.logged = p
 	}
 }

@@ -1,0 +1,54 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/base/figure"
+)
+
+// This file tells officials of towns that were interrupted around the voters' deadline.
+
+const considerExtension = "It stays open for those who began by the deadline and keep trying, but not for anybody who gave up or could not begin. " +
+	"Find out whether residents can reach it. If they cannot, or could not at the deadline, order “referendum extend” before it closes."
+
+// worthAnExtension is the length of an interruption after which some voters are likely to have given up.
+const worthAnExtension = 30 * time.Second
+
+// shutting returns what a town's leader says of its doors in a referendum, or nil.
+func (o *Office) shutting(referendum string) *api.ShuttingStatus {
+	for i := range o.answers {
+		if a := &o.answers[i]; a.Err == nil && a.Ready {
+			if r := a.Referendum(referendum); r != nil && r.Shutting != nil {
+				return r.Shutting
+			}
+		}
+	}
+	return nil
+}
+
+// judgeShutting names each question in which an extension is worth ordering: the town has had a long
+// interruption that began by the voters' deadline, or one that it has yet to make up.
+func (o *Office) judgeShutting(m *federation.Manifest) (problems []string) {
+	for _, referendum := range m.Offices[o.Index].Questions() {
+		id, h := m.Referenda[referendum].ID, o.Hours[referendum]
+		said := o.shutting(id)
+		if said == nil || h.Closed {
+			continue
+		}
+		at := slices.IndexFunc(said.Interruptions, func(i api.Interruption) bool {
+			return i.To.Sub(i.From) >= worthAnExtension && (said.Owes || !i.From.After(m.Mixing.LastCallBefore(h.Closes)))
+		})
+		if at < 0 {
+			continue
+		}
+		i := said.Interruptions[at]
+		o.advise(considerExtension)
+		problems = append(problems, fmt.Sprintf("voters in %s may have been unable to reach it for %v, from %s (%.20q)",
+			id, i.To.Sub(i.From).Round(time.Second), figure.Moment(i.From.Local()), i.Cause))
+	}
+	return problems
+}
