@@ -59,6 +59,10 @@ var changedSinceTheLastRelease = []string{
 	"AppendU32 AppendBool\t# record.Append", "# record.ReadLodgedReceipt",
 	// The embargo's messages pass only between servers. The last is its encoder: of equal layouts, only one is named.
 	"# embargo.parse", "version = 2\t# embargo", "AppendU64 AppendU32\t# witness.body",
+	// The pulse has a new kind. A stored one of the old kind changes nothing, and no seal ever rested on it.
+	"kindPulse = 21\t# ballotbox", "# ballotbox.readPulse",
+	// A door's note of the voters whom it expected passed only between servers. The second is its encoder.
+	"# line.takeExpected", "AppendList AppendU32\t# notices.encode",
 }
 
 // A new version of the links excuses no change for clients or disks, and -pin does not write this test's file.
