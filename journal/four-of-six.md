@@ -52,6 +52,89 @@ Sure processes brought two holes of their own. Both are tests, in the model and 
 - **An order that swaps the last keeper for one that is back.** It passed the marked test of *returned-witness-office-is-not-counted*, and lost an entry in `TestNoEntryRestsOnAKeeperInPlaceOfTheLast`.
 - **Random runs of the model find only coarse flaws.** They find "any majority is firm" at once. In 200,000 runs each they found neither hole above, which are therefore scripted.
 
+## Numbers
+
+Twelve offices of three replicas ran as real processes on one machine, whose cores were shared. Each row is one run of each rule, so the times are rough. An *order* is the officials' order to leave keepers out.
+
+| Fault | Today's rule | Four of six |
+| --- | --- | --- |
+| One replica of every office is lost, and then one more machine | 5 towns stall for about 34 s. 5 orders, which do not help | No town stalls. No order |
+| A general power cut, after which one office stays dark | 2 more towns stall for 28 to 37 s. 3 orders | The others are back in 7 to 8.5 s. No order |
+| Two offices and six single replicas are lost | 3 towns stall for about 33 s. 5 orders | No town stalls. No order |
+| Four whole offices are lost, drawn at random, first draw | 1 town stalls for 24 s. 2 orders | 1 town stalls for 25 s. 3 orders |
+| The same, second draw | 3 orders | **9 orders.** Three offices wait, and towns stall for 22 to 32 s |
+
+The last two rows are outside the promise, since that manifest named no operators and some offices lost three keepers. There the new rule is no better, and can be worse. The independent checker passed in the last row. In the others it did not yet know the new form of a receipt, so they show availability only.
+
+The new scenarios `faults/two-holders-lost` and `faults/provider-lost` serve every voter and reach a total with no order and no recovery. Whether voting resumes within 5 s was not measured.
+
+| Lines of code, without comments | Today's rule | Four of six |
+| --- | --- | --- |
+| `witness` | 995 | 766 |
+| `replica` | 5,088 | 5,334 |
+| `keeper` | 1,485 | 1,465 |
+
+`BenchmarkEntry` counts what one entry of a busy office costs, at all machines together.
+
+| | Messages between offices | Syncs |
+| --- | --- | --- |
+| Today's rule, four keepers | 12.3 | 9.2 |
+| New rule, four keepers | 12.3 | 9.2 |
+| New rule, six keepers | 16.5 | 11.3 |
+| Four keepers, with a replica down: today's rule | 18.4 | 11.1 |
+| The same: new rule | 12.7 | 8.2 |
+
+The followers' work of checking signatures is not measured, since the benchmark's replicas share one process.
+
+## Where it is worse than 0.10.0
+
+The aim that no small federation be worse off is **not met**. Settle these before merging.
+
+- After a general power cut, a federation of four or five needs three whole keepers, and 0.10.0 needs two. A federation of two needs its keeper whole. The lists of single replicas used to cover those cases.
+- With one keeper, an unsure replica of it beside a dead peer stalls the log.
+- In a federation of five, an office that lacks a replica no longer goes on with two of its four keepers. The parent's casting vote is gone.
+- Each entry must reach three keepers, where two did. On the thin line of the replica's tests, a transfer takes 184 s, and the old limit was 132 s.
+- An order must reach every replica of the office.
+- If three of a town's six recorders die, its count waits for a recovery.
+- Twin replicas of a keeper that are cut off from their peers count as a restored keeper.
+
+A liar beside an old disk no longer forks the log. It still can under an order, or while two or four keepers are being halved by a waiver. A liar's forged lists in the old format are believed until the first new entry is applied.
+
+## Tests on the branch
+
+**These pass,** with their default seeds: the model (10,000 runs of each of 17 cases), the tests and storms of `replica`, and the stored votes of earlier releases. All 57 planted bugs of `replica` are caught. Six of them first survived, and needed a new target or a new test. Three hundred seeds of the main storm passed on a slightly earlier version.
+
+**These fail.**
+
+| Test | Why |
+| --- | --- |
+| The two tests that pin layouts | Keepers' messages go from version 4 to 5, peers' from 7 to 8, and a replica's memory from 4 to 5. Entries have two new kinds, and manifest 6 has a new fingerprint. The link's version has not been raised yet |
+| `TestSlowVotersCannotPutOffTheHardStop` | It passes on main. Here the voters' retries seem to fall so that they are saved in time. It has not been changed |
+| `TestStormWhileAPoolIsMixed`, seed 21 | A call ends with `ErrOutdated` after a clock has moved, which the test does not allow. That seems not to depend on the rule |
+| `TestAVillageWaitsForAFewBehindAFailedProxy`, `TestAVillageClosesOnceItsStragglersCanBeBack` | They are marked as known bugs, and pass by accident of timing |
+| `TestStorm`, seed 400085 | One of 600 new seeds. Nothing is lost, but the office waits, for the first reason above |
+| `TestStormWithALyingLeader`, seeds 400117 and 500032 | Two of 600 new seeds. Nothing forks, but no leader is found within a minute |
+
+Of 17 reproductions of earlier storage faults, 12 are right as they stand, and one more with a larger federation. Three cannot set themselves up under either rule. One still shows, as on main: four offices that restart beside a dark keeper wait.
+
+**Not run:** the tests of `cmd`, of the web pages and of the verifier's JavaScript, the simulation's planted bugs, the existing scenarios, `TestTwoReleasesHoldOneVote`, and any load test. The linter finds two tests too complex.
+
+**Existing tests did not stay unchanged, and nobody else has checked the changes.** The model moved to `witness`, and the tests of lists and fences went with their code. These were rewritten, and each needs a second reader:
+
+- *Weaker:* "two are rewound" in `TestWitnessesThatForget`, the limit on the thin line, and `TestUnhurriedEntriesShareOneNote` (four messages).
+- *Orders:* `TestOrderLeavesOutAllKeepersButOne` (sent to all replicas), `TestOrderLetsNoWipedOfficePassForANewOne`, `TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole` and `TestOfficeThatLacksAReplicaAdvisesNoOrder`.
+- *Another outcome, or another number of keepers:* `TestNothingCountsWithoutTheWitnesses`, `TestNoEntryRestsOnAKeeperThatAStartSkips`, `TestStartWaitsForAWholeKeeperOffice…`, `TestWholeOfficeNeedsOneOfTwo…`, `TestOfficeSaysAtOnceThatItCannotRead…`, `TestReplacementLeadsOnly…`, and the simulation's `TestAReplicaThatWaitsForItsPeer…`.
+- *Liars:* the forger, `TestLyingLeaderForksNothing`, `TestLyingLeaderOverlooksNoChange` and the simulation's `certifyWithStolenKeys`.
+- *Counts and fixtures:* founding entries, roll-up's entries, the clerk's deliveries, the transport's related links, and the manifest's holders.
+
 ## What is left
 
-This is a first version of this entry. The replica's tests and storms pass on the branch with their default seeds, and so do the two new scenarios. Figures, the list of changed tests and the remaining work follow in the next version.
+1. **Have the proof read by someone else.** Start with `witness/README.md`, then `quorum.go`, `roster.go`, `waiver.go`, `certificate.go` and `mandate.go` there, and then `assure.go`, `confirm.go` and `mandate.go` in `replica`.
+2. **Decide about small federations.** Either accept the first three losses above and say so in the guarantees, or let a majority of a keeper stand in for a firm one under a waiver.
+3. **Mend the failing tests, and run what has not been run,** with many new seeds of the storms. Only the last of the patch's commits builds.
+4. **Replace a dead keeper by a spare.** A leader can only drop a keeper and take it back. The joint change in `witness/roster.go` is the place for it. It also needs ranked spares in the manifest, links to them, room on their disks, and a way for a wiped office to find them.
+5. **Mind the release.** `mayHaveEarlierEntries` takes every manifest before 6 for one with old entries. If a release ships manifest 6 with today's rule, widen that, and give six keepers a new manifest version. Raise the link's version, and record the new layouts.
+6. **Spread replicas too.** `freeze` takes an office's operator for its provider, and knows nothing of where single replicas run.
+7. **Finish the docs:** the guarantees, the architecture, the keys, the table of promises and the known issues. *liar-beside-an-old-disk* has ended. *office-and-keeper-lost-together*, *returned-witness-office-is-not-counted* and *last-keeper-needs-an-order* remain for small federations. Some messages still say "holders" for recorders.
+8. **Mend `liar_witness_test.go` of the simulation.** It sends keepers a message version that they refuse, so it tests nothing, on main too.
+
