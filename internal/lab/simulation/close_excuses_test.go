@@ -124,7 +124,7 @@ func (e *evening) markedByLiars(q int) bool {
 // A lull counts only for a question whose own seal lists it, as an interruption that was reported.
 func (e *evening) feignedOutages(sealed int) (feigned []outage) {
 	const soonAfter = 4 * sec
-	if e.Unexcused || e.NoLull {
+	if e.Unexcused || !e.Feigned {
 		return nil
 	}
 	joins := []time.Duration{0}
@@ -144,13 +144,6 @@ func (e *evening) feignedOutages(sealed int) (feigned []outage) {
 		}
 	}
 	return feigned
-}
-
-// needsALull reports whether the evening has any breach without that excuse.
-func (e *evening) needsALull() bool {
-	strict := *e
-	strict.NoLull = true
-	return len(strict.judge()) > 0
 }
 
 // heldByLostGoodbyes returns until when those can keep a question open. Their limit counts from last call at a calm office,

@@ -181,9 +181,7 @@ func TestVillagesThatMisreadASign(t *testing.T) {
 func TestAPauseLetsNoLiarHoldABusyVillage(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "liars-after-outage-over-last-call", `breaches=\[q0:closed-late=4\.\d+s q1:closed-late=4\.\d+s\]`, `breaches=\[\]`)
-	x := drawVillage(2006641)
-	x.NoLull = true
-	closeBothWays(t, 2006641, x)
+	closeBothWays(t, 2006641, drawVillage(2006641))
 }
 
 // A proxy fails, and fewer than three of its voters have hung up by the close. So many also drop out on a calm evening.
