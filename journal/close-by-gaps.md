@@ -49,7 +49,7 @@ Without tests, the servers' logic and the rule lost 742 lines and gained 676. Th
 | The trial, with ten | 1,320 | 25, 2 | 43 |
 | **As built, with twelve** | **564** | **0, 29** | **13** |
 
-The random closes have 8 s between last call and the closing time, unless the row says otherwise. 0.10.0 was judged by its own oracle, which has the excuse for a liar's lull only in two seeds.
+The random closes have 8 s between last call and the closing time, unless the row says otherwise. 0.10.0 was judged by its own oracle, which has the excuse for a liar's lull only in two seeds. The new code was judged with that excuse in every seed, which has since been taken back.
 
 | New seeds | Failed | On 0.10.0 |
 | --- | --- | --- |
@@ -80,6 +80,33 @@ An office decides by the bytes that it gets. [two-runs.md](two-runs.md) lists pa
 | *late-faults-delay-the-totals* | A failover at the close meets the one dial of a voter who has tried since last call, or meets nobody | The office waits 24 s |
 | *failover-forgets-last-joins* | A join reaches one machine, which dies before any other has it. Or nobody came | Nothing that survives differs. She has cast nothing, and can leave a notice if she returns |
 | *leader-hides-unserved* | The leader's door drops a join and its voter gives up, or nobody came | Narrowed: under manifest 6 every replica adds the log's waiters to a close. For a voter whom only the liar has seen, no honest replica gets a byte. Followers could also keep the joins that they pass on, which would narrow it further, and was not built |
+
+## A check by a model that had not written the change
+
+It looked for an honest close that a recount rejects, for a seal that cannot be made, and for a voter whom 0.10.0 would have served. Its runs showed none of these. They had about six minutes, so the numbers are small.
+
+**New seeds.** It played 483 villages and 122 towns from the 3,000 seeds that begin at 7000001, each with voters who leave and with voters who stay. No punctual voter was lost, no close was late, and none needed the excuse for a liar's lull. Town 7000170 says `cut-short` without an outage, and does not on 0.10.0. Forty liars come as it closes, so this is probably *three-voters-feign-a-blackout*, but it was not traced. Release 0.10.0 passed 416 villages and 98 towns of the same range, of which 320 and 44 were the same seeds.
+
+**Real processes.** Six votes had four towns, two questions with different closing times, and 96 voters. Both recounts passed all six.
+
+| What happened | Counted in each question |
+| --- | --- |
+| A leader was killed just before the close, and three towns were killed over last call. Two of those were extended, one after its closing time | 96 |
+| Leaders were killed at the close and at the hard stop, and one town withdrew the vote after last call | 96 |
+| A town was down beyond its hard stop, and two that restarted meanwhile served nobody more | 87. Every seal says `uncounted` |
+| 0.10.0 began the vote, and its servers were replaced at various times around last call and the close | 96 |
+| 0.10.0 began the vote, all servers were replaced at once before last call, and one replica was then wiped | 69, with the other 27 listed as not served |
+| The same once more, on a quieter machine and with the data in memory | 96 |
+
+In the fifth vote the machine's load was over 1,000, and writes took up to 1.9 s. The voters whom we looked at had not got through to 0.10.0 in 20 s, and many ended only 20 s after their town had closed. So we take it that their programs were starved, but did not prove it.
+
+Corrections of the clocks and a full list of 32 interruptions were only read. The leader judges the very times that the seal will have, so neither should part it from a recount.
+
+**The oracle had been eased.** It excused a liar's lull in any seed, where 0.10.0 did so in two. That also hid a marked bug, whose test had to switch the excuse off. The excuse is back to those two seeds. Of the 1,050 random closes of the full CI, 152 have liars who can come before some closing time, and all of those pass without it.
+
+**A shorter wait.** A report now counts until 100 s after last call, and no longer after the closing time. The default of twelve minutes more than makes up for that. A new plan that sets its own `last_call` can lose a voter whom 0.10.0 would have served, and its seal then says `cut-short`.
+
+**What no rule can mend.** The two marked tests of *seal-misjudges-an-outage* did play the same runs as tests that demand a mark, so that issue is rightly closed. In each other row the two runs give the same bytes. But that covers only part of some issues. Goodbyes could be repeated, followers could keep joins, and a leader could log two voters who are cut off. So all nine stay known issues.
 
 ## Left to do
 

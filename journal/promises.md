@@ -1044,8 +1044,8 @@ A test stands here if its demand changed. Each replacement is checked by a model
 
 | Test | Replacement | Why | Checked by |
 | --- | --- | --- | --- |
-| `remote.TestAQuickLiarHidesNoMajoritysNo` | The case "a quick liar" of `majority.TestEachReadGivesAValueOrAbsentOrUnknown` | The function moved. The same answers now go to all three kinds of read | not yet |
-| `TestRecovery` | The same test, which now waits until LV has recorded NORTH's seal before it audits | `recover` ends when the town has sealed. On busy cores the audit could come before the parent had the seal, and rightly said that it was incomplete. No assertion changed | not yet |
+| `remote.TestAQuickLiarHidesNoMajoritysNo` | The case "a quick liar" of `majority.TestEachReadGivesAValueOrAbsentOrUnknown` | The function moved. The same answers now go to all three kinds of read. `remote.TestOneReplicaCannotSayThatNothingIsThere` demands that the error is "not sealed" | a model that had not written the change |
+| `TestRecovery` | The same test, which now waits until LV has recorded NORTH's seal before it audits | `recover` ends when the town has sealed. On busy cores the audit could come before the parent had the seal, and rightly said that it was incomplete. No assertion changed | a model that had not written the change |
 | `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` | The same test, against the layouts of 0.10.0 in place of 0.9.0's | 0.10.0 is now the last release. The stored votes of all releases are still opened by other tests | a model that had not written the change |
 | `TestAnExtendedTownHoldsNoCountBackThoughItIsDown` | `TestAnExtendedTownHoldsAllCountsBackThoughItIsDown` | It demanded the other towns' counts while an extended town still voted, which is [the bug](last-poll.md). The total is demanded as soon as before | a model that had not written the change |
 | `TestTheHardStopEndsAnEmbargo` | `TestAnEmbargoOutlastsTheHardStop` | A silent town may be extended, so no count is out until it is heard. It must be out within 5 s of that | a model that had not written the change |
@@ -1064,14 +1064,14 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `correction.TestARewordedAndRenumberedQuestionGivesNoSecondBallot`, three tests in `correction/fates_test.go`, `vault.TestSecretsStayWhileAQuestionOfACorrectedVoteLacksItsTotal` | The same tests | Their corrections now declare the fates. They ask which ballots are owed, and no longer compare the poll book's words | a model that had not written the change |
 | `TestGuides`, `TestACorrectionGivesTheDeadNoLetter`, `setup.TestAnOfficeThatMissedACorrectionKeepsItsCancellationsAfterTheFirstClose`, the tests in `setup/served_test.go` | The same tests | The next vote names the last one, and the refusal has other words | a model that had not written the change |
 | `clerk.TestAResidentWhomAnotherTownLeftOutIsAdmitted`, which was marked | The test of that name in `cmd/referendum` | The old one demanded that a town admit her without any word from the other, which would also admit everybody on that town's roll. The new one admits her by signed orders on real processes, with no edit by hand, and refuses one who had moved away | a model that had not written the change |
-| `clerk.TestNoMoverFromAnotherRegisterIsAdmittedAsANewcomer`, which was marked | `clerk.TestNoResidentOfAComparedRollIsAdmittedAsANewcomer` | It demanded that a town refuse another town's resident with no word from that town. A true newcomer gives the same input, so this is now a [limit](one-resident.md#the-limit) | not yet |
+| `clerk.TestNoMoverFromAnotherRegisterIsAdmittedAsANewcomer`, which was marked | `clerk.TestNoResidentOfAComparedRollIsAdmittedAsANewcomer` | It demanded that a town refuse another town's resident with no word from that town. A true newcomer gives the same input, so this is now a [limit](one-resident.md#the-limit) | a model that had not written the change |
 | `TestAnAddedDoorTakesALodgementAndSaysThatItIsOnlyHeld` | The same test, whose answer must also say that the lane is below its floor | The answer to an enquiry has that new field | a model that had not written the change |
 | `TestAnAmbiguousSheetIsRefused`, its last case | The same sheet must now be refused, and passes with `yes` under `counted` | Zeros for a town with residents on paper are no count unless the sheet says so | a model that had not written the change |
 | `TestAnOutcomeIsToldAsItIs`, `TestAWithdrawnVoteHasNoOutcome`, `TestAResultSaysThatAnOfficeStoppedWaiting`, `TestPaperStandsBesideTheSealsInEveryForm`, `TestWhatIsNotSealedHasNoCountInAnyFormat`, `TestTheThreeQuestionsOfAGroupShowOneOutcome`, `TestARecordHasAllThatIsToBeCertified`, and the tests of the commands that quote a headline or "The district has 1 return" | The same tests, with the new words and two more cells in each row of the CSV | A headline says whether it is provisional or certified, and the CSV has `dropped` and `leads` | a model that had not written the change |
 | `TestAPlanGroupsThreeQuestions`, the tie-break of three options | The same plan with `rule = "majority"` | Without a stated rule it is refused before it gets to the check of groups | a model that had not written the change |
-| `canvass.TestAFalseMiscountedShowsNoLateEnvelope`, which was marked | `canvass.TestOneMoreBallotIsShownOnlyOnTheOfficialsWordThatItWasMiscounted` | [No program can meet its demand](bugs/ruling-showed-an-envelope.md), which is now a limit | not yet |
-| `record.TestAnOlderSealOfSeveralLevelsBoundsWhatWasDropped` | The tests in `record/dropped_v4_test.go` | It demanded 58 dropped ballots where 11 were. The exact number is now demanded | not yet |
-| `ech.TestAPluralityIsNeverDeliveredAsYesAndNo` | The same name. The delivery must still have no count of yes or no, and must have each option's in its extension | It demanded that the question be left out | not yet |
+| `canvass.TestAFalseMiscountedShowsNoLateEnvelope`, which was marked | `canvass.TestOneMoreBallotIsShownOnlyOnTheOfficialsWordThatItWasMiscounted` | [No program can meet its demand](bugs/ruling-showed-an-envelope.md), which is now a limit | a model that had not written the change |
+| `record.TestAnOlderSealOfSeveralLevelsBoundsWhatWasDropped` | The tests in `record/dropped_v4_test.go` | It demanded 58 dropped ballots where 11 were. The exact number is now demanded | a model that had not written the change |
+| `ech.TestAPluralityIsNeverDeliveredAsYesAndNo` | The same name. The delivery must still have no count of yes or no, and must have each option's in its extension | It demanded that the question be left out | a model that had not written the change |
 | `TestDroppingABallotThatWasHeldAfterAReinstatementIsProven` | The same test without its mark, whose reinstatement lists the withdrawn ballots | `reinstate` now writes that list. `TestVerifyALodgement` still has an order without one | a model that had not written the change |
 | `audit.TestAnArchiveThatWasPutBackDoesNotPass` | The same name. An archive from before a recount is incomplete if its district answers, and otherwise says that it was not compared | The old test was marked as failing, and demanded a finding from the files alone. Those are the bytes of an archive that was once current | a model that had not written the change |
 | `vault.TestARepeatedRelockErasesWhatAKilledOneLeft` | The same name. It stops the real steps after each one, and wants zeros, a backup that opens and no file left over | The old test was marked as failing, and laid out by hand a state that the new order of steps never reaches | a model that had not written the change |
@@ -1079,14 +1079,14 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `TestACorrectionGivesTheDeadNoLetter` | The same test, in which `vote` must say that the vote is withdrawn | It demanded the word "cancelled" for a good code in a withdrawn vote, which was the bug | a model that had not written the change |
 | "a discarded tab's code is not" in `page.TestBrowser` | The same test, whose tab is out of view for a second before it ends | It played a discard by leaving a page that was in view. No browser discards such a tab, and leaving one now ends its code after 45 s; see `TestBackGivesTheNextUserNoCode` | a model that had not written the change |
 | `TestLeak6TokenOfAFailedRunUsedAgain` and `TestNoStakeAnswersTwice` | The same tests, whose control also loses its wallet after a failed run | The control reused tokens by stuck randomness alone, which a device now withstands. The defended vote and the demands are unchanged | a model that had not written the change |
-| `TestNoRunThatWasCalledOffCounts`, which was marked | `TestARunThatWasCalledOffCountsOnceAndGivesItsReceipts` | The bug is [a limit](bugs/called-off-run-counts.md). Under the same lie, each ballot must count once and get the receipt of that very run | not yet |
-| `TestTheNextUserCannotReadAWaitingCode`, which was marked | `TestOnlyItsOwnTabCanReadAWaitingCode` | The bug is [a limit](bugs/code-in-waiting-browser.md). Neither the screen nor another tab may give the code | not yet |
-| `TestEveryPlanHasTenMinutesAfterLastCall` | `TestEveryPlanHasTwelveMinutesAfterLastCall` | The default has changed | not yet |
-| `TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan` | The same outage under manifest 5 with its ten minutes, and under manifest 6 with twelve. An outage of 84 s more is added | It had the old default written in | not yet |
-| `TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted` and `TestAnOfficeWithFarRelaysThatHasServedAllSealsClean`, both marked *seal-misjudges-an-outage* | `TestRepeatedOutagesThatKeepNobodyOutAreListed`, `TestAnOfficeWithFarRelaysListsTheFailoverThatItCouldNotMakeUp` and `TestAResultStatesWhatASealSaysOfItsEvening` | Each demanded a clean seal of the very run whose twin demands a mark, so neither could ever pass. The mark stays as an upper bound, and the facts beside it must be true. See [close-by-gaps](close-by-gaps.md#what-no-rule-can-mend) | not yet |
-| `TestOldHangUpsLapse` and `TestAFailoverKeepsTheCountAgainstOldHangUps`, both marked | The same tests, whose marks allow a delay of 90 s in place of 98 | A report's 100 s now count from last call | not yet |
-| `line/testdata/close.txt`, three lines | 3 entries in place of 4; a close at 2m2s in place of 2m10s on one door's word; one at 53s in place of 54s | No pulse says that everyone has been heard. A report's 100 s count from last call. The close no longer waits for the next tick after 53.9 s | not yet |
-| `TestLostTimeIsMadeUpAndDoubtIsBounded` | `TestAnInterruptionCanOnlyAddTime` and `TestWhenTheDoorsShut` | Its type is gone. `TestAnOfficeIsCalmAWayBackAfterAMajorityOfItsDoors` has moved, with the same cases | not yet |
-| `TestOnlyTheNextLeaderIsToldWhomTheLastExpected` | None of its own. `TestAPowerCutDoesNotHideABlackout` and the other tests of a failover in an outage are unchanged | The notes that it tested are gone, since the log now carries those names | not yet |
-| The random closes' excuse for seeds 142 and 159 | An excuse by what happened, for any seed: a liar ended a lull from before last call, and the seal lists it as `reported`. The oracle has two more rules, and its excuse for lost goodbyes is shorter at a calm office | An honest voter whom an outage kept out sends the same bytes. In other seeds this is weaker than before. None of the 48 random seeds that CI plays needs it, and of its named ones only 142 does. A run logs `EXCUSED` for each seed that needs it | not yet |
-| The towns of `verifier/test/publish.js` | They close at the end of their last extension, in place of the manifest's closing time | Both recounts now refuse a close before the closing time | not yet |
+| `TestNoRunThatWasCalledOffCounts`, which was marked | `TestARunThatWasCalledOffCountsOnceAndGivesItsReceipts` | The bug is [a limit](bugs/called-off-run-counts.md). Under the same lie, each ballot must count once and get the receipt of that very run | a model that had not written the change |
+| `TestTheNextUserCannotReadAWaitingCode`, which was marked | `TestOnlyItsOwnTabCanReadAWaitingCode` | The bug is [a limit](bugs/code-in-waiting-browser.md). Neither the screen nor another tab may give the code | a model that had not written the change |
+| `TestEveryPlanHasTenMinutesAfterLastCall` | `TestEveryPlanHasTwelveMinutesAfterLastCall` | The default has changed | a model that had not written the change |
+| `TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan` | The same outage under manifest 5 with its ten minutes, and under manifest 6 with twelve. An outage of 84 s more is added | It had the old default written in. A new plan that keeps ten minutes no longer waits that outage out, as the changelog says | a model that had not written the change |
+| `TestRepeatedOutagesThatKeepNobodyOutLeaveNobodyUncounted` and `TestAnOfficeWithFarRelaysThatHasServedAllSealsClean`, both marked *seal-misjudges-an-outage* | `TestRepeatedOutagesThatKeepNobodyOutAreListed`, `TestAnOfficeWithFarRelaysListsTheFailoverThatItCouldNotMakeUp` and `TestAResultStatesWhatASealSaysOfItsEvening` | Each demanded a clean seal of the very run whose twin demands a mark, so neither could ever pass. The mark stays as an upper bound, and the facts beside it must be true. See [close-by-gaps](close-by-gaps.md#what-no-rule-can-mend) | a model that had not written the change |
+| `TestOldHangUpsLapse` and `TestAFailoverKeepsTheCountAgainstOldHangUps`, both marked | The same tests, whose marks allow a delay of 90 s in place of 98 | A report's 100 s now count from last call | a model that had not written the change |
+| `line/testdata/close.txt`, three lines | 3 entries in place of 4; a close at 2m2s in place of 2m10s on one door's word; one at 53s in place of 54s | No pulse says that everyone has been heard. A report's 100 s count from last call. The close no longer waits for the next tick after 53.9 s | a model that had not written the change |
+| `TestLostTimeIsMadeUpAndDoubtIsBounded` | `TestAnInterruptionCanOnlyAddTime` and `TestWhenTheDoorsShut` | Its type is gone. `TestAnOfficeIsCalmAWayBackAfterAMajorityOfItsDoors` has moved, with the same cases | a model that had not written the change |
+| `TestOnlyTheNextLeaderIsToldWhomTheLastExpected` | None of its own. `TestAPowerCutDoesNotHideABlackout` and the other tests of a failover in an outage are unchanged | The notes that it tested are gone, since the log now carries those names | a model that had not written the change |
+| The random closes' excuse for seeds 142 and 159 | The same excuse for the same two seeds, which now also needs the seal to list the lull as `reported`. The oracle has two more rules, and its excuse for lost goodbyes is shorter at a calm office | A seal now says what its office saw. An excuse for any seed was [weaker, and was taken back](close-by-gaps.md#a-check-by-a-model-that-had-not-written-the-change) | not yet |
+| The towns of `verifier/test/publish.js` | They close at the end of their last extension, in place of the manifest's closing time | Both recounts now refuse a close before the closing time | a model that had not written the change |

@@ -12,7 +12,7 @@ An office decides by the bytes that it gets. In each pair below it gets the same
 | Ten get through a filter after the closing time | Ten lie | Refuses them, and says `cut-short` if it is still open | `line/testdata/close.txt` |
 | A punctual voter's joins are slow on their way | The requests for a latecomer's are | Refuses her as unheard, so that she can leave a notice | `TestAVoterWhomNoDoorCanDateLeavesANotice` |
 
-Only a longer last call serves the first run of the first pair. The default is ten minutes.
+Only a longer last call serves the first run of the first pair. The default was ten minutes, and is [now twelve](close-by-gaps.md).
 
 ## The tests that were put back
 
