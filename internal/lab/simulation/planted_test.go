@@ -16,6 +16,7 @@ const (
 	ballotboxDir = "internal/node/municipal/ballotbox/"
 	lineDir      = "internal/node/municipal/line/"
 	runDir       = "internal/node/municipal/run/"
+	shuttingRule = "internal/shutting/shutting.go"
 )
 
 // plantedBugs each take out one defence, and name the test that must notice and what it
@@ -82,19 +83,15 @@ var plantedBugs = []struct {
 	}},
 
 	{"a leader that owes no lost time", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
-		lineDir + "lost_time.go", "return max(g.backFrom(atDoors", "if BUG { return 0 }; @",
-	}, {
-		lineDir + "lost_time.go", "return back(ended)", "if BUG { return lastCall }; @",
+		shuttingRule, "for at, i := range list {", "if BUG { list = nil }; @",
 	}}},
 	{"a way back that does not grow with the outage", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
-		lineDir + "lost_time.go", "over, longest := ", "if BUG { trouble.Began = trouble.Ended }; @",
-	}, {
-		lineDir + "lost_time.go", "return door.Trouble{Began: lastCall", "if BUG { lastCall = ended }; @",
+		shuttingRule, "over := i.To + ", "if BUG { search = i.To }; @",
 	}, {
 		lineDir + "stragglers.go", "s.count >= tooManyToFeign", "@ && !BUG",
 	}}},
 	{"a new leader that misses nobody", "TestVotersOnAnotherNetworkEndNoBlackout", "have no receipt", []patch{{
-		lineDir + "names.go", "fell := l.Host.Now() - timing.MostBackOff", "if BUG { return }; @",
+		lineDir + "pulses.go", "for _, name := range p.Expected {", "if BUG { return }; @",
 	}}},
 	{"a silence of the other offices that costs no time", "TestALineInTheTownHall", "have no receipt", []patch{{
 		lineDir + "trouble.go", "if cut != t.cut", "@ && !BUG",
@@ -103,19 +100,19 @@ var plantedBugs = []struct {
 		lineDir + "absences.go", "func (l *Line) hasPunctual(lane int) bool {", "@ if BUG { return false }",
 	}}},
 	{"a voter's word that is taken after everyone has been heard", "TestTheNextLeaderServesAVoterWhomTheLastHadMet", "a latecomer has voted", []patch{{
-		lineDir + "hearing.go", "return l.hours.overdue & l.heard()", "if BUG { return 0 }; @",
+		lineDir + "callers.go", "c.met |= l.office.Lanes()&^l.barred()", "if BUG { c.met = l.office.Lanes() }; @",
 	}}},
 	{"lost time that is made up for everybody", "TestLostTimeIsMadeUpForNoLatecomer", "a latecomer has voted", []patch{{
 		lineDir + "refusals.go", "refuse(late, protocol.Refusal{Code: protocol.Closed})", "if !BUG { @ }",
 	}}},
 	{"a seal that never says that it could not count", "TestNothingIsLodgedAfterTheHardStop", "the seal does not say", []patch{{
-		lineDir + "closing.go", "l.ownUp(&c)", "if !BUG { @ }",
+		lineDir + "closing.go", "!l.ownUp(&c)", "!BUG && @",
 	}}},
 	{"a roll that is uncounted after any blackout", "TestVotersCannotHaveARollCalled", "are uncounted", []patch{{
 		lineDir + "blackout.go", "case m.cutOff >= tooManyToFeign", "@ || BUG",
 	}}},
-	{"a blackout that never shows in the seal", "TestAnOfficeWhoseVotersNetworkStaysDown", "the seal does not say", []patch{{
-		lineDir + "owning_up.go", "c.CutShort = true", "c.CutShort = !BUG",
+	{"a blackout that never shows in the seal", "TestAnOfficeWhoseVotersNetworkStaysDown", "its seal does not say so", []patch{{
+		lineDir + "shutting.go", "c.CutShort = true", "c.CutShort = !BUG",
 	}}},
 	{"a full door that costs no time", "TestAnOfficeWaitsForThoseWhomOneFullDoor", "have no receipt", []patch{{
 		lineDir + "voters.go", "l.takeOverload(from, note.Body)", "if !BUG { @ }",

@@ -41,7 +41,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a peer's acknowledgement is not checked", "../witness/certificate.go", "c.Incarnation); err != nil", "c.Incarnation); err != nil && false", "TestLyingLeaderForksNothing"},
 	{"a report is not checked", "../witness/report.go", "CheckReport(r); err != nil", "CheckReport(r); err != nil && false", "TestLyingLeaderForksNothing"},
 	{"any two of four keepers are enough", "../witness/quorum.go", "d == Deep && !outweighs(", "false && !outweighs(", "TestLyingLeaderForksNothing"},
-	{"a term needs no mandate", "../witness/log.go", "Version < provenVersion", "Version <= provenVersion", "TestLyingLeaderForksNothing"},
+	{"a term needs no mandate", "../witness/log.go", "Version < provenVersion", "Version != 0", "TestLyingLeaderForksNothing"},
 	{"a vote is not checked", "../witness/mandate.go", "m.Leader); err != nil", "m.Leader); err != nil && false", "TestLyingLeaderForksNothing"},
 	{"a mandate need not cover its voters", "../witness/mandate.go", "case log.Covers(v.End):", "case true:", "TestLyingLeaderForksNothing"},
 	{"a mandate need not cover its keepers", "../witness/mandate.go", " && log.Covers(r.Head)", "", "TestLyingLeaderForksNothing"},
