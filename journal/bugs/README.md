@@ -256,6 +256,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An order took effect before a mended network had brought every keeper back](order-outruns-a-returning-network.md)
 - [A start by order overlooked the one replica that had an entry](order-passes-for-fruitless-elections.md)
 - [An order reached questions whose logs did not have it](order-reached-closed-questions.md)
+- [An order did nothing while every keeper office lacked a replica](order-without-a-whole-keeper.md)
 - [An office that was stopped while it wrote counted as crashed](orderly-stop-not-noted.md)
 - [A waiting office took orders to leave out all its keepers](orders-give-up-every-keeper.md)
 - [An upgraded office called its keepers silent](other-release-is-called-silent.md)

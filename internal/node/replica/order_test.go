@@ -536,16 +536,39 @@ func TestRebuiltOfficeStartsFromALeftOutKeeperOnceItsEmptyLastOneIsGivenUp(t *te
 }
 
 // The two keepers that are left each lack a replica, so no keeper office is whole.
-func TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole(t *testing.T) {
+func TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	cutPower(g.witnesses[3], g.witnesses[6])
 	g.keepBusy(5 * time.Second)
 	cutPower(g.witnesses[:3]...)
 	g.propose(0, "b")
-	g.expectStall("referendum leave-out", 0)
-	g.leaveOut(g.witnesses[0], g.machines...)
+	g.expectStall("No order helps while every keeper office lacks a replica", 0)
+	wipe(g.witnesses[3])
+	g.Run(time.Minute)
 	g.expectService(time.Second)
+}
+
+// Officials order the first keeper left out while the other two each lack a replica. The office and one more disk of
+// each are then restored, and the last disk of each is off. An entry that had counted by that order would be lost unseen.
+func TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	w := g.witnesses
+	g.commit("a")
+	cutPower(w[3], w[6])
+	g.keepBusy(5 * time.Second)
+	g.Run(15 * time.Second)
+	restore := backUp(append([]*world.Machine{w[4], w[7]}, g.machines...)...)
+	cutPower(w[:3]...)
+	g.propose(0, "b")
+	for range 20 {
+		_, _ = g.order(w[0], g.machines...) // whatever it answers, nothing may be lost
+		g.Run(time.Second)
+	}
+	cutPower(w[5], w[8])
+	restore()
+	start(w[0], w[1], w[2], w[3], w[6])
+	g.expectRebuild(time.Minute)
 }
 
 // An order bears only on what all replicas take part in.
