@@ -122,7 +122,7 @@ Of 17 reproductions of earlier storage faults, 12 are right as they stand, and o
 **Existing tests did not stay unchanged, and nobody else has checked the changes.** The model moved to `witness`, and the tests of lists and fences went with their code. These were rewritten, and each needs a second reader:
 
 - *Weaker:* "two are rewound" in `TestWitnessesThatForget`, the limit on the thin line, and `TestUnhurriedEntriesShareOneNote` (four messages).
-- *Orders:* `TestOrderLeavesOutAllKeepersButOne` (sent to all replicas), `TestOrderLetsNoWipedOfficePassForANewOne`, `TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole` and `TestOfficeThatLacksAReplicaAdvisesNoOrder`.
+- *Orders:* `TestOrderLeavesOutAllKeepersButOne` (sent to all replicas), `TestOrderLetsNoWipedOfficePassForANewOne`, `TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole` (since [replaced](bugs/order-without-a-whole-keeper.md)) and `TestOfficeThatLacksAReplicaAdvisesNoOrder`.
 - *Another outcome, or another number of keepers:* `TestNothingCountsWithoutTheWitnesses`, `TestNoEntryRestsOnAKeeperThatAStartSkips`, `TestStartWaitsForAWholeKeeperOffice…`, `TestWholeOfficeNeedsOneOfTwo…`, `TestOfficeSaysAtOnceThatItCannotRead…`, `TestReplacementLeadsOnly…`, and the simulation's `TestAReplicaThatWaitsForItsPeer…`.
 - *Liars:* the forger, `TestLyingLeaderForksNothing`, `TestLyingLeaderOverlooksNoChange` and the simulation's `certifyWithStolenKeys`.
 - *Counts and fixtures:* founding entries, roll-up's entries, the clerk's deliveries, the transport's related links, and the manifest's holders.

@@ -1088,7 +1088,7 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `line/testdata/close.txt`, three lines | 3 entries in place of 4; a close at 2m2s in place of 2m10s on one door's word; one at 53s in place of 54s | No pulse says that everyone has been heard. A report's 100 s count from last call. The close no longer waits for the next tick after 53.9 s | a model that had not written the change |
 | `TestLostTimeIsMadeUpAndDoubtIsBounded` | `TestAnInterruptionCanOnlyAddTime` and `TestWhenTheDoorsShut` | Its type is gone. `TestAnOfficeIsCalmAWayBackAfterAMajorityOfItsDoors` has moved, with the same cases | a model that had not written the change |
 | `TestOnlyTheNextLeaderIsToldWhomTheLastExpected` | None of its own. `TestAPowerCutDoesNotHideABlackout` and the other tests of a failover in an outage are unchanged | The notes that it tested are gone, since the log now carries those names | a model that had not written the change |
-| The random closes' excuse for seeds 142 and 159 | The same excuse for the same two seeds, which now also needs the seal to list the lull as `reported`. The oracle has two more rules, and its excuse for lost goodbyes is shorter at a calm office | A seal now says what its office saw. An excuse for any seed was [weaker, and was taken back](close-by-gaps.md#a-check-by-a-model-that-had-not-written-the-change) | not yet |
+| The random closes' excuse for seeds 142 and 159 | The same excuse for the same two seeds, which now also needs the seal to list the lull as `reported`. The oracle has two more rules, and its excuse for lost goodbyes is shorter at a calm office | A seal now says what its office saw. An excuse for any seed was [weaker, and was taken back](close-by-gaps.md#a-check-by-a-model-that-had-not-written-the-change) | a model that had not written the change |
 | The towns of `verifier/test/publish.js` | They close at the end of their last extension, in place of the manifest's closing time | Both recounts now refuse a close before the closing time | a model that had not written the change |
-| Seven planted bugs of the close, and `a term needs no mandate` | The same defences, taken out of the files that now have them. One is now caught sooner, by the recount's check of the seal. The last is planted for every version of the manifest | The close's files have changed, and the last did nothing under manifest 6 | not yet |
-| `TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole`, which no release had | `TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder` and `TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole` | What it demanded [could lose entries](bugs/order-without-a-whole-keeper.md) | not yet |
+| Six planted bugs of the close, and `a term needs no mandate` | The same defences, taken out of the files that now have them. One is now caught sooner, by the recount's check of the seal. The last is planted for every version of the manifest | The close's files have changed, and the last did nothing under manifest 6 | a model that had not written the change |
+| `TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole`, which no release had | `TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder` and `TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole` | What it demanded [could lose entries](bugs/order-without-a-whole-keeper.md) | a model that had not written the change |
