@@ -109,32 +109,38 @@ A liar beside an old disk no longer forks the log. It still can under an order, 
 | Test | Why |
 | --- | --- |
 | The two tests that pin layouts | Keepers' messages go from version 4 to 5, peers' from 7 to 8, and a replica's memory from 4 to 5. Entries have two new kinds, and manifest 6 has a new fingerprint. The link's version has not been raised yet |
-| `TestSlowVotersCannotPutOffTheHardStop` | It passes on main. Here the voters' retries seem to fall so that they are saved in time. It has not been changed |
+| `TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole` | Nothing is lost, but the office waits. See below |
 | `TestStormWhileAPoolIsMixed`, seed 21 | A call ends with `ErrOutdated` after a clock has moved, which the test does not allow. That seems not to depend on the rule |
 | `TestAVillageWaitsForAFewBehindAFailedProxy`, `TestAVillageClosesOnceItsStragglersCanBeBack` | They are marked as known bugs, and pass by accident of timing |
 | `TestStorm`, seed 400085 | One of 600 new seeds. Nothing is lost, but the office waits, for the first reason above |
-| `TestStormWithALyingLeader`, seeds 400117 and 500032 | Two of 600 new seeds. Nothing forks, but no leader is found within a minute |
+
+**The new rule does not have [the loss under an order](bugs/order-without-a-whole-keeper.md) in that test.** Entries do count there at two keepers that each lack a replica. After the restores only two offices are firm, and three are needed. So the office waits, where today's rule stalled earlier and now starts. `TestEntriesAtKeepersThatLackAReplicaOutliveARestore` shows that it has every entry once one more disk is back. But its status advises an order meanwhile, and an order there could give up those entries. That was not tried, and the advice should ask for the missing replicas.
+
+Two of 600 new seeds of the liar's storm found an office without a leader for good. A replacement had heard the keepers' notes before it copied the losing chain, and so never saw the fork. That is mended, with `TestReplacementThatCopiesTheLosingChainGivesTheOtherATurn`, which fails without the fix. Both storms of joint losses passed 480 new seeds.
+
+`TestSlowVotersCannotPutOffTheHardStop` failed on the branch, and has passed since a rebase, for no known reason. **The whole suites last ran before the last rebases,** which brought a new close. Since then only single tests and `go vet` have run.
 
 Of 17 reproductions of earlier storage faults, 12 are right as they stand, and one more with a larger federation. Three cannot set themselves up under either rule. One still shows, as on main: four offices that restart beside a dark keeper wait.
 
-**Not run:** the tests of `cmd`, of the web pages and of the verifier's JavaScript, the simulation's planted bugs, the existing scenarios, `TestTwoReleasesHoldOneVote`, and any load test. The linter finds two tests too complex.
+**Not run:** the tests of `cmd`, of the web pages and of the verifier's JavaScript, the simulation's planted bugs, the existing scenarios, `TestTwoReleasesHoldOneVote`, and any load test. The linter has seen only `federation`, `witness`, `replica` and `keeper`.
 
 **Existing tests did not stay unchanged, and nobody else has checked the changes.** The model moved to `witness`, and the tests of lists and fences went with their code. These were rewritten, and each needs a second reader:
 
 - *Weaker:* "two are rewound" in `TestWitnessesThatForget`, the limit on the thin line, and `TestUnhurriedEntriesShareOneNote` (four messages).
-- *Orders:* `TestOrderLeavesOutAllKeepersButOne` (sent to all replicas), `TestOrderLetsNoWipedOfficePassForANewOne`, `TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole` (since [replaced](bugs/order-without-a-whole-keeper.md)) and `TestOfficeThatLacksAReplicaAdvisesNoOrder`.
+- *Orders:* `TestOrderLeavesOutAllKeepersButOne` (sent to all replicas), `TestOrderLetsNoWipedOfficePassForANewOne`, `TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder` (it now goes on) and `TestOfficeThatLacksAReplicaAdvisesNoOrder`.
 - *Another outcome, or another number of keepers:* `TestNothingCountsWithoutTheWitnesses`, `TestNoEntryRestsOnAKeeperThatAStartSkips`, `TestStartWaitsForAWholeKeeperOffice…`, `TestWholeOfficeNeedsOneOfTwo…`, `TestOfficeSaysAtOnceThatItCannotRead…`, `TestReplacementLeadsOnly…`, and the simulation's `TestAReplicaThatWaitsForItsPeer…`.
-- *Liars:* the forger, `TestLyingLeaderForksNothing`, `TestLyingLeaderOverlooksNoChange` and the simulation's `certifyWithStolenKeys`.
+- *Liars:* the forger, `TestLyingLeaderForksNothing`, `TestLyingLeaderOverlooksNoChange` and the simulation's `certifyWithStolenKeys` and `tellWitnesses`.
 - *Counts and fixtures:* founding entries, roll-up's entries, the clerk's deliveries, the transport's related links, and the manifest's holders.
 
 ## What is left
 
 1. **Have the proof read by someone else.** Start with `witness/README.md`, then `quorum.go`, `roster.go`, `waiver.go`, `certificate.go` and `mandate.go` there, and then `assure.go`, `confirm.go` and `mandate.go` in `replica`.
-2. **Decide about small federations.** Either accept the first three losses above and say so in the guarantees, or let a majority of a keeper stand in for a firm one under a waiver.
+2. **Decide about small federations.** Either accept the first three losses above and say so in the guarantees, or keep a stricter rule for their entries. Today's rule can start with two whole keepers only because each entry has two whole keepers or a majority of all. Lowering the count of firm offices alone would bring back the loss under an order, with no order needed.
 3. **Mend the failing tests, and run what has not been run,** with many new seeds of the storms. Only the last of the patch's commits builds.
 4. **Replace a dead keeper by a spare.** A leader can only drop a keeper and take it back. The joint change in `witness/roster.go` is the place for it. It also needs ranked spares in the manifest, links to them, room on their disks, and a way for a wiped office to find them.
 5. **Mind the release.** `mayHaveEarlierEntries` takes every manifest before 6 for one with old entries. If a release ships manifest 6 with today's rule, widen that, and give six keepers a new manifest version. Raise the link's version, and record the new layouts.
 6. **Spread replicas too.** `freeze` takes an office's operator for its provider, and knows nothing of where single replicas run.
-7. **Finish the docs:** the guarantees, the architecture, the keys, the table of promises and the known issues. *liar-beside-an-old-disk* has ended. *office-and-keeper-lost-together*, *returned-witness-office-is-not-counted* and *last-keeper-needs-an-order* remain for small federations. Some messages still say "holders" for recorders.
-8. **Mend `liar_witness_test.go` of the simulation.** It sends keepers a message version that they refuse, so it tests nothing, on main too.
+7. **Read the docs through.** Storage, the manifest, the guarantees and the known issues have been changed, and the table of promises has not. *liar-beside-an-old-disk* has ended. *office-and-keeper-lost-together*, *returned-witness-office-is-not-counted* and *last-keeper-needs-an-order* remain for small federations. Some messages still say "holders" for recorders.
+
+The patch also mends the simulation's `liar_witness_test.go`. On main its two notes to the keepers have a message version that they refuse, so those cases test nothing.
 
