@@ -6,9 +6,7 @@ import (
 	"slices"
 
 	"referendum/api"
-	"referendum/federation"
 	"referendum/internal/base/plainjson"
-	"referendum/internal/majority"
 )
 
 // This file finds out before the seal that officials have overruled a receipt. They can withdraw the whole
@@ -65,9 +63,14 @@ func readJSON(r api.Reader, name string, into any) bool {
 	return err == nil && plainjson.Unmarshal(body, into) == nil
 }
 
-// majoritySays reports whether a majority of an office's replicas say yes.
+// majoritySays asks an office's replicas one by one, until a majority has said yes or no longer can.
+// Package majority would ask them side by side, and a program's own [Web] need not be safe for that.
 func (w onWeb) majoritySays(ctx context.Context, office int, says func(api.Reader) bool) bool {
-	ask := func(ctx context.Context, id federation.ReplicaID) (bool, error) { return says(w.reader(ctx, id)), nil }
-	same, err := majority.Once(ctx, w.manifest, office, ask).Agreed(func(a, b bool) bool { return a == b })
-	return err == nil && same[0]
+	replicas, needed := replicasOf(w.manifest, office), w.manifest.Offices[office].Majority()
+	for ; needed > 0 && needed <= len(replicas); replicas = replicas[1:] {
+		if says(w.reader(ctx, replicas[0])) {
+			needed--
+		}
+	}
+	return needed == 0
 }
