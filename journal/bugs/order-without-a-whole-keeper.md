@@ -20,4 +20,4 @@ The rule for what counts is again that of 0.10.0. In simulation, the status stil
 
 - The followers of the stalled leader advise it.
 - After a restart, all replicas advise it, since there is no leader.
-- The leader advises it if the only whole keeper office is one that is left out. Only a keeper that is not left out ends the stall by starting its missing replica.
+- The leader advised it if the only whole keeper office was one that is left out. That is mended. Only a keeper that is not left out ends the stall by starting its missing replica.

@@ -46,8 +46,8 @@ func (r *Replica) orderAdvice() string {
 		return ". No keeper answers, so check this office's own network first"
 	case r.leavesNoKeeper(r.darkOffices() | r.log.lists.LeftOut().InEither.Offices):
 		return ". No order helps until a keeper office that is not left out answers. If such a one is gone for good, have it rebuilt: empty disks will do"
-	case r.status.Leading && !r.panel.hasWholeOffice(r.panel.those(r.isRunning)):
-		return ". No order helps while every keeper office lacks a replica. Have one of them start all of its own: empty disks will do"
+	case r.status.Leading && r.panel.members.WholeOffices(r.panel.those(r.isRunning))&^r.log.lists.LeftOut().InEither.Offices == 0:
+		return ". No order helps while every keeper office lacks a replica or is left out. Have one that is not left out start all its replicas: empty disks will do"
 	default:
 		return ". If such an office's copy is gone for good, see \"referendum leave-out\""
 	}
