@@ -30,7 +30,7 @@ The next full run had two other failures, both of tests that had passed twice.
 
 ## An attempt at 15 minutes
 
-The run took 27 minutes, because its three phases ran in turn and most scenarios sat idle on reserved cores. The aim was 15, with every check kept. **We did not reach it.** By our model the layout that we kept takes about 22 minutes at the speeds of that earlier run, and about 30 on the machine below. It had not had a full run when this was written.
+The run took 27 minutes, because its three phases ran in turn and most scenarios sat idle on reserved cores. The aim was 15, with every check kept. **We did not reach it.** The layout that we kept took 1,839 s in one run on the machine below, while that was otherwise nearly idle: 38 s for the planted bugs, 818 s for the lanes side by side, and 980 s for the heavy scenarios. The old layout was not timed on that machine. The second verifier ran alone for the last 268 s of the lanes, since it waits for `go test`, so it should start sooner.
 
 ### What the work costs
 
@@ -67,7 +67,7 @@ The longest lane beside the others is the race detector, where the tests of `vot
 
 - Simulations and linters run under `SCHED_IDLE`, and may get no CPU for a long time: one trivial step waited 38 s on full cores. So nothing with a limit in real time may be in those lanes. A planted bug must show within three minutes, and therefore has a lane of its own.
 - With autogroup, Linux shares a core between sessions first. An idle task gives way only within its own session, so idle jobs in another terminal still slow CI.
-- In the full run two overloads failed, at a CPU pressure of 55 to 61% and with 12 s of steal time a core. Nothing else of CI ran then. We did not establish the cause.
+- In the full run two overloads failed, at a CPU pressure of 55 to 61% and with 12 s of steal time a core. Nothing else of CI ran then. We did not establish the cause. Both passed in the later run on an idle machine, and in three runs each on another, as they did on 0.10.0.
 - Lanes write to `dist/` while others look for packages, so `go.mod` ignores that directory.
 
 ### Two cores
