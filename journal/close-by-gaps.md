@@ -113,3 +113,17 @@ Corrections of the clocks and a full list of 32 interruptions were only read. Th
 - Run `rush-two-minutes.json` ten times on 32 cores, with and without real packet loss, and once with leaders killed at the close.
 - Play 20,000 new seeds of each oracle. With the tests' 8 s after last call some will fail, as they did on 0.10.0, for the reasons above.
 - The monitor advises an extension only for an interruption that the town has seen. It could also compare a town's silence with its earlier rate of voters.
+
+## The closing rush with the new close
+
+`referendum rehearse scenarios/rush.json` ran three times on each commit, in turn, on 32 cores of an AMD EPYC. The new commit also has every other fix since 0.10.0. All six runs passed, and 99.9% voted in each.
+
+| | 0.10.0 (d08d12f8) | 1be5a5c2 |
+| --- | --- | --- |
+| The total, in seconds | 26.7, 30.8, 30.9 | 2.9, 3.0, 3.6 |
+| p99 of the service, in seconds | 4.33, 0.95, 0.97 | 1.77, 2.03, 1.03 |
+| p99 of the whole wait, in seconds | 15.0, 13.4, 13.4 | 13.6, 14.0, 13.4 |
+| Servers' CPU for a voter, in ms | 7.3, 5.9, 6.1 | 6.6, 7.6, 6.2 |
+| Seconds that the cores waited for their host | 249, 5, 15 | 48, 21, 32 |
+
+No run of the new close waited for the hard stop. We did not trace why 0.10.0's runs were late. The medians of the service and of the CPU are worse, but the ranges overlap and the host was uneven, so these runs neither show nor rule out a cost. If there is one, two suspects are the pulse that is now logged each second near last call, and the limit on requests to a relay.
