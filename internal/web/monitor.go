@@ -24,12 +24,12 @@ type monitorSite struct {
 // Monitor returns the monitor of an office and all beneath it. Until ctx ends
 // it asks their replicas in rounds, with a pause between. Pages show the last
 // round, so readers add no load on the offices.
-func Monitor(ctx context.Context, client *remote.Client, root int, pause time.Duration) http.Handler {
+func Monitor(ctx context.Context, client *remote.Client, root int, pause time.Duration, pages ...*monitor.PageWatch) http.Handler {
 	english := map[string]texts.Texts{texts.Original: must.Get(results.ReadTexts(nil))[texts.Original]}
 	s := &monitorSite{site: newSite(client.Manifest(), false, english), root: root, refresh: max(int(pause/time.Second), 1)}
 	go func() {
 		_ = monitor.Watch(ctx, remote.AtOnce{Client: client}, root, pause, func(snapshot *monitor.Snapshot) error {
-			s.latest.Store(snapshot)
+			s.latest.Store(snapshot.WithPages(pages))
 			return nil
 		})
 	}()

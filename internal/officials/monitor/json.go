@@ -26,6 +26,7 @@ type viewJSON struct {
 	Failures  []Failure       `json:"failures"`
 	Amended   []api.Amendment `json:"amendments,omitempty"`
 	Releases  []Release       `json:"releases"`
+	Pages     []Page          `json:"pages,omitempty"`
 	Offices   []officeJSON    `json:"offices"`
 }
 
@@ -77,7 +78,7 @@ func (v *View) WriteJSON(w io.Writer) error {
 			return progressJSON{p.ID, p.Office.ID, p.Phase, p.Tokens, p.Electorate, p.Municipal, p.Sealed, p.Unheard, waits, p.Pools, p.KeptOut, p.Desks, p.Returns}
 		}),
 		Amended:  v.Amended.Whole,
-		Failures: append([]Failure{}, v.Failures.Whole...), Releases: v.Releases,
+		Failures: append([]Failure{}, v.Failures.Whole...), Releases: v.Releases, Pages: v.Pages,
 		Offices: each(v.all, func(o *Office) officeJSON {
 			return officeJSON{o.ID, o.Name, o.Health.String(), o.Problem, o.Sums, o.OldestWait.Milliseconds()}
 		}),

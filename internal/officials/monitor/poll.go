@@ -45,6 +45,7 @@ type Snapshot struct {
 	At       time.Time
 	Took     time.Duration
 
+	pages   []Page
 	offices []Office
 	ends    map[part]end
 	counted map[townIn]bool // at some office

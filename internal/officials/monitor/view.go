@@ -26,6 +26,7 @@ type View struct {
 	Referenda []Progress
 	Amended   figure.List[api.Amendment]
 	Releases  []Release // at any depth
+	Pages     []Page
 
 	manifest [32]byte
 	all      []*Office // this office and its descendants
@@ -114,8 +115,9 @@ func (s *Snapshot) View(office int) *View {
 	slices.SortStableFunc(troubled, func(a, b *Office) int {
 		return cmp.Or(cmp.Compare(b.Health, a.Health), cmp.Compare(m.Offices[b.Index].Electorate, m.Offices[a.Index].Electorate))
 	})
-	v.Attention, v.Steps, v.Failures = figure.FirstOf(troubled), figure.FirstOf(append(steps(troubled), s.paperSteps(v.Referenda)...)), figure.FirstOf(s.failuresAround(office))
-	v.Verdict, v.Releases = s.verdict(v), releasesOf(v.all)
+	v.Attention, v.Steps, v.Failures = figure.FirstOf(troubled), figure.FirstOf(slices.Concat(pageSteps(v.Office, s.pages), steps(troubled), s.paperSteps(v.Referenda))), figure.FirstOf(s.failuresAround(office))
+	v.Verdict, v.Releases, v.Pages = s.verdict(v), releasesOf(v.all), s.pages
+	v.Verdict.judgePages(v.Pages)
 	return v
 }
 

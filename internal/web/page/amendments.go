@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 
+	"referendum/federation"
 	"referendum/internal/web/static"
 )
 
@@ -25,13 +26,17 @@ func (s *Site) currentFront() *front {
 	if last != nil && last.amendments == len(all) {
 		return last
 	}
+	f := s.frontFor(all)
+	s.front.Store(f)
+	return f
+}
+
+func (s *Site) frontFor(all []*federation.Amendment) *front {
 	index := strings.Replace(s.index, "AMENDMENTS", strconv.Itoa(len(all)), 1)
-	f := &front{len(all), map[string]*static.File{
+	return &front{len(all), map[string]*static.File{
 		indexName:      static.NewLasting(headerOf(indexName, forASecond), []byte(index)),
 		amendmentsName: static.New(headerOf(amendmentsName, forASecond), s.manifest.EncodeAmendments(all...)),
 	}}
-	s.front.Store(f)
-	return f
 }
 
 // file returns nil if the page has none at that path.

@@ -92,6 +92,7 @@ func English() []byte { return texts.English(embedded) }
 type Site struct {
 	http.Handler
 	manifest *federation.Manifest
+	inParts  bool
 	files    map[string]*static.File // by path, but for the front
 	index    string                  // without its count of amendments
 	front    atomic.Pointer[front]
@@ -111,7 +112,7 @@ func newSite(config Config, client fs.FS) (*Site, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Site{manifest: config.Manifest, files: map[string]*static.File{}}
+	s := &Site{manifest: config.Manifest, inParts: config.inParts(), files: map[string]*static.File{}}
 	index, folder := string(program["index.html"]), "program/"+versionOf(program)+"/"
 	delete(program, "index.html")
 	for name, content := range program {
@@ -189,6 +190,8 @@ func (s *Site) add(file, lifetime string, content []byte) {
 
 func folderOf(m *federation.Manifest) string { return "vote/" + hex.EncodeToString(m.Hash[:8]) + "/" }
 
+func partsOf(m *federation.Manifest) string { return folderOf(m) + "parts/" }
+
 // addManifest adds the whole, and a part under each id with which a code can start. They are mostly keys, so Brotli would gain little.
 // The parts are there even if this page asks for none: one in parts may still be open, and takes a missing part for a foreign code.
 func (s *Site) addManifest() error {
@@ -208,9 +211,9 @@ func (s *Site) addManifest() error {
 			continue
 		}
 		part := static.New(headerOf("", forGood), parts.Encode(i))
-		s.files[folderOf(m)+"parts/"+federation.FoldID(office.ID)] = part
+		s.files[partsOf(m)+federation.FoldID(office.ID)] = part
 		for _, place := range office.Places {
-			s.files[folderOf(m)+"parts/"+federation.FoldID(place.ID)] = part
+			s.files[partsOf(m)+federation.FoldID(place.ID)] = part
 		}
 	}
 	return nil

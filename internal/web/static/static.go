@@ -74,7 +74,9 @@ func (f *File) withBrotli(content func() []byte) *File {
 }
 
 // Size returns that of the content, uncompressed.
-func (f *File) Size() int { return len(f.forms[len(f.forms)-1].content()) }
+func (f *File) Size() int { return len(f.plain()) }
+
+func (f *File) plain() []byte { return f.forms[len(f.forms)-1].content() }
 
 // Brotli compresses some content, at one of package brotli's qualities.
 func Brotli(content []byte, quality int) []byte {
