@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"referendum/federation"
@@ -65,4 +66,20 @@ func TestLodgeAndVerify(t *testing.T) {
 	exits(0, "archive", in("archive"))
 	exits(0, "verify", "--archive", in("archive"), in("bob.receipts"))
 	exits(exitNo, "verify", "--archive", in("archive"), in("cyd.receipts"))
+
+	// Without receipts, the archive shows what was done with a code.
+	for _, c := range []struct {
+		who    federation.Credential
+		status int
+		says   string
+	}{
+		{f.Resident(), 0, "rail: nobody voted with this code"},
+		{bob, exitNo, "rail: somebody voted online with this code\npark: nobody voted"},
+		{cyd, exitNo, "park: somebody asked to vote with this code"},
+	} {
+		if said := printedBy(t, func() { exits(c.status, "verify", "--archive", in("archive"), "--code", c.who.Code()) }); !strings.Contains(said, c.says) {
+			t.Errorf("got %q, want %q", said, c.says)
+		}
+	}
+	exits(exitFailure, "verify")
 }

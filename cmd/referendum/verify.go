@@ -25,7 +25,7 @@ import (
 )
 
 type verifyCmd struct {
-	File     string        `arg:"" help:"Your receipts, from the vote command or the voting page; or a proof, which is checked offline."`
+	File     string        `arg:"" optional:"" help:"Your receipts, from the vote command or the voting page; or a proof, which is checked offline."`
 	Manifest string        `placeholder:"FILE" help:"The frozen manifest. An archive must hold the same one. Without an archive, the default is manifest."`
 	Archive  string        `type:"existingdir" placeholder:"DIR" help:"Check against this archive, offline, and not against the offices."`
 	Wait     time.Duration `help:"Keep asking for this long if there is no total yet, and then ask the offices above yours directly."`
@@ -41,6 +41,8 @@ Only your code shows that a ballot is your own. Without it the receipts may be a
 
 Once the servers have gone on to another vote, give the archive of this one.
 
+If you did not vote, give only --archive. It then shows whether anybody voted in your name, and exits with 0 if nobody did, and with 2 if your code was used.
+
 Exits with 0 if every ballot is counted, 2 if one is not, and 3 if that is not known yet, or if the file cannot show that the ballots are those of the code.`
 }
 
@@ -48,6 +50,9 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	m, archive, err := c.open()
 	if err != nil {
 		return err
+	}
+	if c.File == "" {
+		return c.checkUnused(ctx, archive)
 	}
 	file, err := native.ReadFile(c.File, voter.MaxReceiptsSize)
 	if err != nil {
