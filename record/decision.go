@@ -38,7 +38,8 @@ type Decision struct {
 	// CouldChange says that the voters whom the total leaves out, had all of them
 	// voted one way, would have turned Passed around. They are the electorate of
 	// the failed offices, the voters who were not served and those who vote on
-	// paper and are not counted yet, and the contested ballots. The other three say that one of those groups would have been enough.
+	// paper and are not counted yet, the contested ballots, and the tokens that gave no ballot.
+	// The other three say that one of those groups would have been enough.
 	// Paper is weighed together with the dropped ballots, for as long as counting it can still give an outcome.
 	CouldChange, GapsCouldChange, NotServedCouldChange, PaperCouldChange bool
 	// Undecided says that the ballots which were dropped below the floor could turn the outcome, whatever is still to be counted.
@@ -119,8 +120,8 @@ func Decide(m *federation.Manifest, s *Seal) Decision { return Canvass{}.Decide(
 func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
 	p := c.poll(m, s)
 	d := p.decide(supposition{})
-	d.CouldChange, d.GapsCouldChange, d.NotServedCouldChange = p.turns(everybody), p.turns(inGaps), p.turns(notServed)
-	d.Withdrawn = s.WithdrawnEverywhere() || s.Withdrawn > 0 && d.CouldChange && d.Binding
+	d.CouldChange, d.GapsCouldChange, d.NotServedCouldChange = p.turns(everybody|noBallot), p.turns(inGaps), p.turns(notServed)
+	d.Withdrawn = s.WithdrawnEverywhere() || s.Withdrawn > 0 && p.turns(everybody) && d.Binding
 	d.MayHold = d.Withdrawn && !s.WithdrawnEverywhere() && p.mayHold(p.waysOrNone(neverCounted))
 	switch {
 	case d.Withdrawn || p.whole.Dropped == 0:

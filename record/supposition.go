@@ -18,6 +18,9 @@ const (
 	dropped
 	onPaper // awaited or unopened
 	contested
+	// noBallot is those who took a token, and of whom no ballot is saved. A false page can cause that. But so can any voter
+	// on purpose, so they are only reported, and no ground rests on them.
+	noBallot
 
 	// neverCounted is all whose choices cannot become known.
 	neverCounted = inGaps | notServed | contested
@@ -52,6 +55,9 @@ func (x supposition) count(t Turnout) (options []uint64, others uint64) {
 	}
 	if x.who&notServed != 0 {
 		supposed += t.NotServed
+	}
+	if x.who&noBallot != 0 {
+		supposed += t.Online.WithoutBallot()
 	}
 	if x.who&dropped != 0 {
 		supposed += t.Dropped

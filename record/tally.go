@@ -69,6 +69,9 @@ func (t Tally) Ballots() uint64 {
 // Saved is the number of ballots in the sealed logs, NoAnswer included.
 func (t Tally) Saved() uint64 { return t.Ballots() + t.NoAnswer }
 
+// WithoutBallot is the number of tokens that gave no ballot, the spoilt lodgements among them.
+func (t Tally) WithoutBallot() uint64 { return t.Tokens - t.Saved() }
+
 // Lodgements is the number of members of all mixed batches.
 func (t Tally) Lodgements() uint64 { return t.Lodged + t.Spoilt }
 

@@ -10,7 +10,7 @@ import { addedOf } from "./seal.js";
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./rule.js").Rule} Rule */
 /** @typedef {import("./seal.js").Seal} Seal */
-/** @typedef {"awaited" | "unopened" | "contested" | "missing" | "notServed" | "dropped"} Group */
+/** @typedef {"awaited" | "unopened" | "contested" | "missing" | "notServed" | "dropped" | "noBallot"} Group */
 /**
  * Some groups that the total leaves out are taken to have chosen one option, or to have spoilt their ballots if none is given.
  * @typedef {{ who: Group[], option?: number, unopenedFor?: number }} Supposed
@@ -65,7 +65,7 @@ export function standingOf(rule, seal, book, ended, noticesAt = () => 0) {
   const decision = apply(rule, seal, counted, nobody);
   if (weighsDropped && !open && !decision.carried) decision.ground = apply(rule, seal, counted, { who: groups.dropped }).ground;
   const [mayHold, mayOpen] = [[nobody], []].map((more) => !everywhere && paperCanSettle([...more, ...ways(rule, groups.neverCounted)]));
-  return { ...decision, dropped, mayHold, mayOpen, byAll: turns(noticed, groups.paper, groups.neverCounted), byPaper: open && !undecided, undecided, withdrawn };
+  return { ...decision, dropped, mayHold, mayOpen, byAll: turns(noticed, groups.paper, groups.neverCounted, ["noBallot"]), byPaper: open && !undecided, undecided, withdrawn };
 }
 
 /** @param {Parameters<typeof standingOf>} vote It gives what may be published. */
@@ -170,6 +170,7 @@ export function leftOut(seal, office, book, ended, notices = 0) {
     awaited: awaited + fromFailed + failedReserves,
     missing: less(lost, failed.received + fromFailed),
     notServed: notServed + shutOut,
+    noBallot: total ? total.tokens - sum(total.counts) - total.noAnswer : 0,
     dropped: total && book.endedAs.version >= 3 ? Math.min(droppedAt(book.rules.m, seal, office), notServed) : 0,
   };
 }

@@ -31,6 +31,7 @@ for (const [name, story, ground, couldChange] of /** @type {[string, import("./p
   ["no answers", voting(), "no_ballots", false],
   ["one ballot short of the quorum", voting(40), "quorum_missed", true],
   ["one run", { runs: honestRuns.slice(1), ...voting(0, 24) }, "quorum_missed", false],
+  ["as many ballots, and tokens that gave none", { ...voting(46), entries: (entries) => void entries.splice(1, 22) }, "quorum_missed", true],
   ["blanks", voting(0, 0, 41), "only_blanks", false],
   ["a tie", voting(23, 23), "tie", false],
   ["a tie, and uncounted voters", { ...voting(23, 23), seal: uncounted }, "tie", true],

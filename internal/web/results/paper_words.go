@@ -165,6 +165,7 @@ func (r *Result) leftOutOfTotal() []string {
 	add("caveat.shutOut", t.ShutOut)
 	add("caveat.unopened", t.Paper.Unopened)
 	add("caveat.contested", t.Paper.Contested)
+	add("caveat.noBallot", t.Online.WithoutBallot())
 	return groups
 }
 
