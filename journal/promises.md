@@ -1044,6 +1044,7 @@ A test stands here if its demand changed. Each replacement is checked by a model
 
 | Test | Replacement | Why | Checked by |
 | --- | --- | --- | --- |
+| `TestTheReadmeHasOneLineForEachBug` | `TestTheReadmeHasOneLineForEachLossOrWrongAnswer` | The README now lists only the bugs that lose data or answer wrongly, and links to the rest. Every bug must still have its row, its marked test and its place in the guarantees | not yet |
 | `remote.TestAQuickLiarHidesNoMajoritysNo` | The case "a quick liar" of `majority.TestEachReadGivesAValueOrAbsentOrUnknown` | The function moved. The same answers now go to all three kinds of read. `remote.TestOneReplicaCannotSayThatNothingIsThere` demands that the error is "not sealed" | a model that had not written the change |
 | `TestRecovery` | The same test, which now waits until LV has recorded NORTH's seal before it audits | `recover` ends when the town has sealed. On busy cores the audit could come before the parent had the seal, and rightly said that it was incomplete. No assertion changed | a model that had not written the change |
 | `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` | The same test, against the layouts of 0.10.0 in place of 0.9.0's | 0.10.0 is now the last release. The stored votes of all releases are still opened by other tests | a model that had not written the change |

@@ -32,49 +32,57 @@ type commands struct {
 
 	Vote   voteCmd   `cmd:"" group:"voters" help:"Get tokens, cast your ballots and keep the receipts."`
 	Verify verifyCmd `cmd:"" group:"voters" help:"Follow your receipts up to the total."`
-	Page   pageCmd   `cmd:"" group:"voters" help:"Serve the voting page, for voting in a browser."`
 
 	Results resultsCmd `cmd:"" group:"auditors" help:"Print the sealed totals, or serve them as pages."`
 	Audit   auditCmd   `cmd:"" group:"auditors" help:"Recount every total from public data, live or from an archive."`
 	Archive archiveCmd `cmd:"" group:"auditors" help:"Download all public data, to recount it offline."`
 
-	Roll            rollCmd            `cmd:"" group:"officials" help:"Check a list of residents, or draw an office's credentials from it."`
-	Keygen          keygenCmd          `cmd:"" group:"officials" help:"Make the key of an official or of the organiser."`
-	Office          officeCmd          `cmd:"" group:"officials" help:"Make an office's keys, and its entry for the manifest."`
-	Doors           doorsCmd           `cmd:"" group:"officials" help:"Add doors to a large office: machines that only take voters' connections."`
-	Manifest        manifestCmd        `cmd:"" group:"officials" help:"Freeze the manifest, or read one."`
-	Letters         lettersCmd         `cmd:"" group:"officials" help:"Write an office's letters, ready to print."`
-	Init            initCmd            `cmd:"" group:"officials" help:"Make the directories of an office's replicas."`
-	Deploy          deployCmd          `cmd:"" group:"officials" help:"Set up all the offices that one operator runs, from a table of hosts."`
-	Secrets         secretsCmd         `cmd:"" group:"officials" help:"Back up, renew or destroy an office's secrets for one vote."`
-	Serve           serveCmd           `cmd:"" group:"officials" help:"Run one replica."`
-	Check           checkCmd           `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
-	Test            testCmd            `cmd:"" group:"officials" help:"Try the vote before it opens, with ballots that count nowhere."`
-	Monitor         monitorCmd         `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`
-	MayStop         mayStopCmd         `cmd:"" group:"officials" help:"See whether a replica or a host can be stopped now, as for an upgrade."`
-	Rebuild         rebuildCmd         `cmd:"" group:"officials" help:"Make a lost office's replicas anew, from its locked backup."`
-	Amend           amendCmd           `cmd:"" group:"officials" help:"Replace a replica's leaked key, or move it to another address, in mid-vote."`
-	LeaveOut        leaveOutCmd        `cmd:"" group:"officials" help:"Let an office go on without a keeper that is gone for good."`
-	ReplaceOfficial replaceOfficialCmd `cmd:"" group:"officials" help:"Replace an official who is ill, or whose key is lost or stolen."`
-	Recover         recoverCmd         `cmd:"" group:"officials" help:"Decrypt an office's sum from a backup, when its holders are gone for good."`
-	Voted           votedCmd           `cmd:"" group:"officials" help:"See whether a resident has voted."`
-	List            listCmd            `cmd:"" group:"officials" help:"List by name those who voted, or who were not served."`
-	Cancel          cancelCmd          `cmd:"" group:"officials" help:"Cancel a credential that has not voted, and replace a lost letter."`
-	Reinstate       reinstateCmd       `cmd:"" group:"officials" help:"Undo a mistaken cancellation."`
-	Admit           admitCmd           `cmd:"" group:"officials" help:"Give a letter of the reserve to a newcomer, or to one who has moved here."`
-	Desk            deskCmd            `cmd:"" group:"officials" help:"Register those who vote on paper, by the barcodes of their letters."`
-	Extend          extendCmd          `cmd:"" group:"officials" help:"Extend voting at an office, or at all beneath one."`
-	Withdraw        withdrawCmd        `cmd:"" group:"officials" help:"End a vote for good, so that a corrected manifest can replace it."`
-	DeclareFailed   declareFailedCmd   `cmd:"" group:"officials" help:"Record an office as failed, so that totals go on without it."`
-	Return          returnCmd          `cmd:"" group:"officials" help:"Hand in a town's count of its paper ballots, or a recount."`
-	Certify         certifyCmd         `cmd:"" group:"officials" help:"Certify the result of the online and the paper ballots together."`
+	Keygen   keygenCmd   `cmd:"" group:"setup" help:"Make the key of an official or of the organiser."`
+	Office   officeCmd   `cmd:"" group:"setup" help:"Make an office's keys, and its entry for the manifest."`
+	Doors    doorsCmd    `cmd:"" group:"setup" help:"Add doors to a large office: machines that only take voters' connections."`
+	Roll     rollCmd     `cmd:"" group:"setup" help:"Check a list of residents, or draw an office's credentials from it."`
+	Manifest manifestCmd `cmd:"" group:"setup" help:"Freeze the manifest, or read one."`
+	Init     initCmd     `cmd:"" group:"setup" help:"Make the directories of an office's replicas."`
+	Secrets  secretsCmd  `cmd:"" group:"setup" help:"Back up, renew or destroy an office's secrets for one vote."`
+	Letters  lettersCmd  `cmd:"" group:"setup" help:"Write an office's letters, ready to print."`
+	Check    checkCmd    `cmd:"" group:"setup" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
+	Test     testCmd     `cmd:"" group:"setup" help:"Try the vote before it opens, with ballots that count nowhere."`
+
+	Serve   serveCmd   `cmd:"" group:"operators" help:"Run one replica."`
+	Page    pageCmd    `cmd:"" group:"operators" help:"Serve the voting page, for voting in a browser."`
+	Deploy  deployCmd  `cmd:"" group:"operators" help:"Set up all the offices that one operator runs, from a table of hosts."`
+	Monitor monitorCmd `cmd:"" group:"operators" help:"Watch replicas, queues, turnout and whom a total waits for."`
+	MayStop mayStopCmd `cmd:"" group:"operators" help:"See whether a replica or a host can be stopped now, as for an upgrade."`
+
+	Voted     votedCmd     `cmd:"" group:"clerks" help:"See whether a resident has voted."`
+	List      listCmd      `cmd:"" group:"clerks" help:"List by name those who voted, or who were not served."`
+	Desk      deskCmd      `cmd:"" group:"clerks" help:"Register those who vote on paper, by the barcodes of their letters."`
+	Cancel    cancelCmd    `cmd:"" group:"clerks" help:"Cancel a credential that has not voted, and replace a lost letter."`
+	Reinstate reinstateCmd `cmd:"" group:"clerks" help:"Undo a mistaken cancellation."`
+	Admit     admitCmd     `cmd:"" group:"clerks" help:"Give a letter of the reserve to a newcomer, or to one who has moved here."`
+
+	Extend  extendCmd  `cmd:"" group:"officials" help:"Extend voting at an office, or at all beneath one."`
+	Return  returnCmd  `cmd:"" group:"officials" help:"Hand in a town's count of its paper ballots, or a recount."`
+	Certify certifyCmd `cmd:"" group:"officials" help:"Certify the result of the online and the paper ballots together."`
+
+	Rebuild         rebuildCmd         `cmd:"" group:"trouble" help:"Make a lost office's replicas anew, from its locked backup."`
+	LeaveOut        leaveOutCmd        `cmd:"" group:"trouble" help:"Let an office go on without a keeper that is gone for good."`
+	Amend           amendCmd           `cmd:"" group:"trouble" help:"Replace a replica's leaked key, or move it to another address, in mid-vote."`
+	ReplaceOfficial replaceOfficialCmd `cmd:"" group:"trouble" help:"Replace an official who is ill, or whose key is lost or stolen."`
+	Recover         recoverCmd         `cmd:"" group:"trouble" help:"Decrypt an office's sum from a backup, when its holders are gone for good."`
+	DeclareFailed   declareFailedCmd   `cmd:"" group:"trouble" help:"Record an office as failed, so that totals go on without it."`
+	Withdraw        withdrawCmd        `cmd:"" group:"trouble" help:"End a vote for good, so that a corrected manifest can replace it."`
 }
 
 var audiences = kong.Groups{
 	"try":       "To try it out:",
 	"voters":    "For voters:",
 	"auditors":  "For the public and auditors:",
-	"officials": "For officials:",
+	"setup":     "For those who set up a vote:",
+	"operators": "For the operators of servers:",
+	"clerks":    "For a town's clerks:",
+	"officials": "For officials, during and after the vote:",
+	"trouble":   "For officials, when something has gone wrong:",
 }
 
 const description = `Secret ballots in a tree of independent offices, with totals that anyone can recount.
@@ -98,8 +106,8 @@ func main() {
 	os.Exit(run(ctx, os.Args[1:]))
 }
 
-func run(ctx context.Context, args []string) int {
-	parser := kong.Must(&commands{},
+func newParser(ctx context.Context) *kong.Kong {
+	return kong.Must(&commands{},
 		kong.Name("referendum"),
 		kong.Description(description),
 		audiences,
@@ -107,6 +115,10 @@ func run(ctx context.Context, args []string) int {
 		kong.Vars{"version": "referendum " + version()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+}
+
+func run(ctx context.Context, args []string) int {
+	parser := newParser(ctx)
 	switch {
 	case len(args) == 0:
 		args = []string{"--help"}

@@ -27,8 +27,10 @@ func TestEachMarkedTestHasOneEntryAndEachEntryATest(t *testing.T) {
 	}
 }
 
-func TestTheReadmeHasOneLineForEachBug(t *testing.T) {
-	lines, bugs := names(listItem, read("README.md")), names(tableRow, read("docs/known-issues.md"))
+func TestTheReadmeHasOneLineForEachLossOrWrongAnswer(t *testing.T) {
+	_, losses, _ := strings.Cut(read("docs/known-issues.md"), "## Lost votes and wrong answers\n")
+	losses, _, _ = strings.Cut(losses, "\n## ")
+	lines, bugs := names(listItem, read("README.md")), names(tableRow, losses)
 	if !slices.Equal(lines, bugs) {
 		t.Errorf("the README has %q, and docs/known-issues.md %q", lines, bugs)
 	}

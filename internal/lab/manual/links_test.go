@@ -1,4 +1,3 @@
-// Package manual checks that the links of the documentation lead somewhere.
 package manual
 
 import (
