@@ -31,7 +31,7 @@ func (r *running) ask(ctx context.Context, method, path string) (status int) {
 
 func (r *running) expectQuickAnswers() {
 	t := r.cluster.t
-	for _, path := range []string{"/healthz", api.Prefix + api.StatusName} {
+	for _, path := range []string{"/healthz", "/livez", api.Prefix + api.StatusName} {
 		if a := r.get(path); a.status != http.StatusOK {
 			t.Errorf("%s got %v", path, a)
 		}
@@ -105,6 +105,9 @@ func TestTheStatusDoesNotWaitForALongTurn(t *testing.T) {
 		turns.snapshot.mu.Unlock()
 		if a := r.get("/healthz"); a.status != http.StatusServiceUnavailable || !strings.Contains(a.body, "stuck") {
 			t.Errorf("during a turn that does not end: %v", a)
+		}
+		if a := r.get("/livez"); a.status != http.StatusOK {
+			t.Errorf("a proxy would let no peer through: %v", a)
 		}
 	})
 }

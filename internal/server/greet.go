@@ -99,7 +99,7 @@ func (g *greeters) greet(c *admission.Client) bool {
 	if conn.Handshake() != nil {
 		return false
 	}
-	if conn.ConnectionState().NegotiatedProtocol == s.identity.PeerProtocol() {
+	if s.identity.IsLink(conn.ConnectionState().NegotiatedProtocol) {
 		go s.serveLink(conn, c)
 		return true
 	}

@@ -136,7 +136,7 @@ func (dial DialFunc) tradeAmendments(ctx context.Context, m *federation.Manifest
 	}
 	// All that goes either way is public and signed, so it does not matter who is at the other end.
 	config := ClientTLS(server.Key)
-	config.VerifyConnection, config.NextProtos = nil, protocols
+	config.VerifyConnection, config.NextProtos = nil, append(config.NextProtos, protocols...)
 	once := http.Transport{DialContext: dial.DialContext, TLSClientConfig: config, DisableKeepAlives: true, DisableCompression: true}
 	response, err := once.RoundTrip(request)
 	if err != nil {

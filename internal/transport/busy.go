@@ -65,7 +65,8 @@ func IsOwn(conn net.Conn) bool { return helloNames(conn, unix.MSG_PEEK, peerPref
 // RetryAfter". It reads the ClientHello, since bytes left unread would cause a reset
 // that may overtake the alert. A browser gets none, as it would not tell its page.
 func TurnAway(conn net.Conn) {
-	if helloNames(conn, unix.MSG_PEEK, pinnedName) && helloNames(conn, 0, pinnedName) {
+	ofPrograms := []string{pinnedProtocol, pinnedName, peerPrefix}
+	if helloNames(conn, unix.MSG_PEEK, ofPrograms...) && helloNames(conn, 0, ofPrograms...) {
 		_, _ = conn.Write(busyRecord) // the client may have gone
 	}
 }

@@ -32,7 +32,7 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 func (dial DialFunc) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	if dial == nil {
 		// Voters and auditors notice silence by themselves.
-		dial = ByName((&net.Dialer{KeepAlive: -1}).DialContext)
+		dial = usual(&net.Dialer{KeepAlive: -1})
 	}
 	return dial(ctx, network, address)
 }
@@ -43,7 +43,7 @@ func (dial DialFunc) open(ctx context.Context, address string, config *tls.Confi
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(NewWire(plain), config)
+	conn := Client(NewWire(plain), address, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = plain.Close() // the first error says more
 		return nil, fmt.Errorf("connecting to %s: %w", address, explain(err))
@@ -52,7 +52,7 @@ func (dial DialFunc) open(ctx context.Context, address string, config *tls.Confi
 }
 
 // HTTP returns a transport for URLs that begin with "https://" and the address
-// of a replica in m. It reaches no other server and uses no proxy.
+// of a replica in m. It reaches no other server.
 func HTTP(m *federation.Manifest, dial DialFunc) *http.Transport { return newHTTP(m, dial, nil) }
 
 func newHTTP(m *federation.Manifest, dial DialFunc, protocols []string) *http.Transport {
@@ -80,8 +80,8 @@ func newHTTP(m *federation.Manifest, dial DialFunc, protocols []string) *http.Tr
 			}
 			// The transport does the handshake, within TLSHandshakeTimeout.
 			config := clientTLS(keys...)
-			config.NextProtos = protocols
-			return tls.Client(conn, config), nil
+			config.NextProtos = append(config.NextProtos, protocols...)
+			return Client(conn, address, config), nil
 		},
 		TLSHandshakeTimeout: GreetingTimeout,
 		MaxIdleConnsPerHost: 64,

@@ -130,11 +130,7 @@ func (l *link) open(ctx context.Context, limit time.Duration) (*tls.Conn, error)
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	id := l.peers.identity
-	config := id.peerTLS(l.peer)
-	if l.bulk {
-		config.ServerName = bulkName
-	}
-	return l.peers.dial.open(ctx, id.manifest.Replica(l.peer).Address, config)
+	return l.peers.dial.open(ctx, id.manifest.Replica(l.peer).Address, id.peerTLS(l.peer, l.bulk))
 }
 
 // serve makes c the link's newest connection and reads it to the end.

@@ -80,7 +80,7 @@ func (p *Peers) Inside() (sockets []net.Conn) {
 	return sockets
 }
 
-var officialProtocols = []string{"http/1.1", officialProtocol}
+var officialProtocols = []string{officialProtocol}
 
 // OfficialHTTP is [HTTP] for orders, checks and monitoring. Its connections pass a busy replica's gate and lobby.
 func OfficialHTTP(m *federation.Manifest, dial DialFunc) *http.Transport {
@@ -90,7 +90,7 @@ func OfficialHTTP(m *federation.Manifest, dial DialFunc) *http.Transport {
 // orOwn returns dial, or [OwnDialer] in place of nil.
 func (dial DialFunc) orOwn() DialFunc {
 	if dial == nil {
-		return ByName(OwnDialer().DialContext)
+		return usual(OwnDialer())
 	}
 	return dial
 }
@@ -98,6 +98,6 @@ func (dial DialFunc) orOwn() DialFunc {
 // DialAsOfficial opens one connection of the kind that [OfficialHTTP] does.
 func DialAsOfficial(ctx context.Context, to federation.Replica) (*tls.Conn, error) {
 	config := ClientTLS(to.Key)
-	config.NextProtos = officialProtocols
-	return ByName(OwnDialer().DialContext).open(ctx, to.Address, config)
+	config.NextProtos = append(config.NextProtos, officialProtocol)
+	return usual(OwnDialer()).open(ctx, to.Address, config)
 }

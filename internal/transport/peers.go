@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,9 +41,6 @@ type route struct {
 	peer federation.ReplicaID
 	bulk bool
 }
-
-// bulkName is the server name by which a caller says that its connection is for bulk.
-const bulkName = "bulk.invalid"
 
 // Peers keeps a replica's links to the others. A link is dialled when there is
 // first something to say, and then serves both ways.
@@ -94,7 +92,7 @@ func (p *Peers) Serve(conn *tls.Conn) {
 		return
 	}
 	if peer, ok := p.identity.peerOf(conn.ConnectionState()); ok {
-		l := p.link(route{peer, conn.ConnectionState().ServerName == bulkName})
+		l := p.link(route{peer, strings.HasSuffix(conn.ConnectionState().NegotiatedProtocol, bulkSuffix)})
 		l.serve(l.newConn(conn), &l.accepted)
 	}
 }

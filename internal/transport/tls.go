@@ -13,7 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
+	"strings"
 	"time"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -23,9 +25,16 @@ import (
 	"referendum/sig"
 )
 
-// pinnedName is the server name by which a client asks for the pinned key, and
-// not for the certificate that an operator keeps for browsers.
-const pinnedName = "pinned.invalid"
+// A client asks in one of two ways for the pinned key, and not for the certificate that an operator keeps for browsers.
+const (
+	// pinnedProtocol is an ALPN name that it offers beside HTTP, and no server chooses.
+	pinnedProtocol = "referendum-pinned"
+	// pinnedName is a server name, for a client that cannot choose its ALPN names, such as curl. No proxy can route by it.
+	pinnedName = "pinned.invalid"
+)
+
+// bulkSuffix ends the ALPN name of a link that is for bulk.
+const bulkSuffix = "/bulk"
 
 // ErrWrongKey means that the other end is not the replica that the manifest names.
 var ErrWrongKey = errors.New("the other end does not hold the key in the manifest")
@@ -38,7 +47,7 @@ func ClientTLS(key sig.PublicKey) *tls.Config { return clientTLS(key) }
 // clientTLS accepts the holder of any of some keys.
 func clientTLS(keys ...sig.PublicKey) *tls.Config {
 	config := baseTLS()
-	config.ServerName = pinnedName
+	config.NextProtos = []string{"http/1.1", pinnedProtocol}
 	// The default adds ML-KEM, at a quarter more for a connection. It would keep
 	// no ballot secret for longer, since the shuffle and envelopes rest on X25519.
 	// Of the two plain curves, Go makes a P-256 key in a fraction of the time.
@@ -53,6 +62,12 @@ func clientTLS(keys ...sig.PublicKey) *tls.Config {
 		return nil
 	}
 	return config
+}
+
+// Client is [tls.Client], with the host of the server's address as its name. A proxy in front of the server may route by that.
+func Client(conn net.Conn, address string, config *tls.Config) *tls.Conn {
+	config.ServerName, _, _ = net.SplitHostPort(address) // the manifest has checked it
+	return tls.Client(conn, config)
 }
 
 func baseTLS() *tls.Config {
@@ -102,7 +117,7 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 	}
 	id := &Identity{manifest: m, self: self, key: key, peerProtocol: fmt.Sprintf(peerPrefix+"%d/%x", LinkVersion, m.Hash)}
 	id.certificate = id.selfSigned()
-	pinned, peers := serverTLS(id.certificate, "http/1.1"), serverTLS(id.certificate, id.peerProtocol)
+	pinned, peers := serverTLS(id.certificate, "http/1.1"), serverTLS(id.certificate, id.peerProtocol, id.peerProtocol+bulkSuffix)
 	peers.ClientAuth = tls.RequireAnyClientCert
 	peers.VerifyConnection = func(state tls.ConnectionState) error {
 		if _, ok := id.peerOf(state); !ok {
@@ -117,9 +132,9 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 	}
 	id.server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		switch {
-		case slices.Contains(hello.SupportedProtos, id.peerProtocol):
+		case slices.ContainsFunc(hello.SupportedProtos, id.IsLink):
 			return peers, nil
-		case hello.ServerName == pinnedName:
+		case hello.ServerName == pinnedName || slices.Contains(hello.SupportedProtos, pinnedProtocol):
 			return pinned, nil
 		}
 		return id.server, nil
@@ -130,16 +145,18 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 // LinkVersion is that of all that replicas send each other and put in their logs. Releases work together only if it is the same.
 const LinkVersion = 3
 
-// PeerProtocol returns the ALPN name of a link to another replica.
-func (id *Identity) PeerProtocol() string { return id.peerProtocol }
+// IsLink reports whether an ALPN name is that of a link to another replica.
+func (id *Identity) IsLink(protocol string) bool {
+	return strings.TrimSuffix(protocol, bulkSuffix) == id.peerProtocol
+}
 
 // ServerTLS returns the configuration of the replica's port. Nobody may change it.
 func (id *Identity) ServerTLS() *tls.Config { return id.server }
 
-func serverTLS(certificate tls.Certificate, protocol string) *tls.Config {
+func serverTLS(certificate tls.Certificate, protocols ...string) *tls.Config {
 	config := baseTLS()
 	config.Certificates = []tls.Certificate{certificate}
-	config.NextProtos = []string{protocol}
+	config.NextProtos = protocols
 	return config
 }
 
@@ -165,10 +182,13 @@ func (s signer) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, 
 	return voi.Sign(voi.PrivateKey(s.PrivateKey), message), nil
 }
 
-func (id *Identity) peerTLS(to federation.ReplicaID) *tls.Config {
+func (id *Identity) peerTLS(to federation.ReplicaID, bulk bool) *tls.Config {
 	config := ClientTLS(id.manifest.Replica(to).Key)
 	config.Certificates = []tls.Certificate{id.certificate}
 	config.NextProtos = []string{id.peerProtocol} // a replica with another fails the handshake
+	if bulk {
+		config.NextProtos[0] += bulkSuffix
+	}
 	return config
 }
 

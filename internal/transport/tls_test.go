@@ -93,6 +93,7 @@ func TestBothCertificatesShareAPortAndNeitherGivesATicket(t *testing.T) {
 
 	for name, config := range map[string]*tls.Config{
 		"pinned":  ClientTLS(replica.Key),
+		"by name": {ServerName: pinnedName, InsecureSkipVerify: true, VerifyConnection: ClientTLS(replica.Key).VerifyConnection},
 		"browser": {RootCAs: roots, ServerName: "vote.example"},
 	} {
 		tickets := make(ticketTrap, 8)

@@ -2,7 +2,6 @@ package preflight
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -55,6 +54,9 @@ func hasNoRoute(err error) bool {
 }
 
 func (a AddressCheck) callEach(ctx context.Context, server federation.Replica) (calls []call) {
+	if proxy, _ := transport.ProxyFor(server.Address); proxy != nil { // which chooses the address itself
+		return nil
+	}
 	host, port, _ := net.SplitHostPort(server.Address) // the manifest has checked it
 	found, _ := a.LookUp(ctx, host)                    // a name without addresses fails the check of the keys
 	for _, address := range found {
@@ -71,7 +73,7 @@ func (a AddressCheck) call(ctx context.Context, server federation.Replica, addre
 	if err != nil {
 		return err
 	}
-	conn := tls.Client(plain, transport.ClientTLS(server.Key))
+	conn := transport.Client(plain, server.Address, transport.ClientTLS(server.Key))
 	defer conn.Close()
 	return conn.HandshakeContext(ctx)
 }

@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -52,6 +55,34 @@ func TestADirectoryOpensAsItWasWritten(t *testing.T) {
 		wantPrivate(t, filepath.Join(path, secretsName))
 		_, err := Write(path, c)
 		wantError(t, err, "not empty")
+	}
+}
+
+func TestADirectoryMayBeANewlyFormattedVolume(t *testing.T) {
+	c, path := contents(federationtest.New(federationtest.Flat(3, 4)), 1, 0), t.TempDir()
+	must.Do(os.Mkdir(filepath.Join(path, "lost+found"), 0o700))
+	c.Replacement = true
+	for range 2 { // as when a killed rebuild is run again
+		if _, err := Write(path, c); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAKeyIsReadAsAnEditorSavesIt(t *testing.T) {
+	secret, public, err := CreateKey(filepath.Join(t.TempDir(), "chair"))
+	must.Do(err)
+	want := must.Get(ReadPublicKey(public))
+	lines := map[string]string{secret: string(must.Get(os.ReadFile(secret))), public: string(must.Get(os.ReadFile(public)))}
+	for _, saved := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		for file, line := range lines {
+			must.Do(os.WriteFile(file, must.Get(saved.NewEncoder().Bytes([]byte(strings.ReplaceAll(line, "\n", "\r\n")))), 0o600))
+		}
+		key, err := ReadKey(secret)
+		half, errOfHalf := ReadPublicKey(public)
+		if err != nil || errOfHalf != nil || key.Public() != want || half != want {
+			t.Errorf("%v: %v, %v", saved, err, errOfHalf)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
@@ -67,12 +68,18 @@ func linkOrCreate(existing, path string, encode func() []byte) error {
 	return durable.WriteFile(path, durable.Public, encode())
 }
 
+// listDir lists a directory, but for the folder that a newly formatted volume has.
+func listDir(path string) ([]os.DirEntry, error) {
+	entries, err := os.ReadDir(path)
+	return slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() == "lost+found" }), err
+}
+
 // makeEmptyDir makes a private directory, or accepts one that is empty.
 func makeEmptyDir(path string) error {
 	if err := os.MkdirAll(path, durable.SecretDir); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(path)
+	entries, err := listDir(path)
 	if err == nil && len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and nothing in it is ever written over", path)
 	}

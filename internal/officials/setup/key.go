@@ -50,8 +50,9 @@ func keyLine(label string, key [32]byte) []byte {
 // readKeyLine never quotes the file, which may hold a secret.
 func readKeyLine(path, label, otherwise string) ([32]byte, error) {
 	return ParseFile(path, maxSmallFile, func(data []byte) (key [32]byte, err error) {
-		text, found := bytes.CutPrefix(bytes.TrimSpace(data), []byte(label))
-		if !found {
+		text, err := toUTF8(data)
+		text, found := bytes.CutPrefix(bytes.TrimSpace(text), []byte(label))
+		if err != nil || !found {
 			return key, errors.New(otherwise)
 		}
 		if err := sig.DecodeText(key[:], text); err != nil {

@@ -15,7 +15,7 @@ import (
 // It leaves one that is whole, and empties one that is not. It touches no directory with anything else
 // in it, such as the log of a replica that has run, so nothing is lost that would not be written again.
 func (d *Directory) resume(c Contents) (whole bool, _ error) {
-	entries, err := os.ReadDir(d.Path)
+	entries, err := listDir(d.Path)
 	if !c.Replacement || err != nil { // Write says what is wrong with the path
 		return false, nil
 	}

@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+
+	"golang.org/x/net/proxy"
+)
+
+// ProxyFor returns the proxy that HTTPS_PROXY and NO_PROXY choose for an address, or nil if it is to be dialled directly.
+func ProxyFor(address string) (*url.URL, error) {
+	return http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
+}
+
+// usual returns the dialer of every command: it finds names by itself, and goes through the proxy that the environment names.
+func usual(dialer *net.Dialer) DialFunc { return ByName(dialer.DialContext).through(ProxyFor) }
+
+// through has dial reach each address by way of any proxy that is chosen for it. The proxy only passes the bytes
+// of TLS, so it learns the address and nothing else.
+func (dial DialFunc) through(choose func(address string) (*url.URL, error)) DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		via, err := choose(address)
+		if err != nil {
+			return nil, err
+		}
+		if via == nil {
+			return dial(ctx, network, address)
+		}
+		conn, err := dial.tunnel(ctx, via, address)
+		if err != nil {
+			return nil, fmt.Errorf("reaching %s through the proxy %s, which HTTPS_PROXY names: %w", address, via.Redacted(), err)
+		}
+		return conn, nil
+	}
+}
+
+// Dial implements [proxy.Dialer], which has no context. Package proxy calls DialContext instead.
+func (dial DialFunc) Dial(network, address string) (net.Conn, error) {
+	return dial.DialContext(context.Background(), network, address)
+}
+
+func (dial DialFunc) tunnel(ctx context.Context, via *url.URL, address string) (net.Conn, error) {
+	port, isWeb := map[string]string{"http": "80", "https": "443"}[via.Scheme]
+	if !isWeb {
+		socks, err := proxy.FromURL(via, dial)
+		if err != nil {
+			return nil, err
+		}
+		return socks.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
+	}
+	conn, err := dial(ctx, "tcp", net.JoinHostPort(via.Hostname(), cmp.Or(via.Port(), port)))
+	if err != nil {
+		return nil, err
+	}
+	if via.Scheme == "https" {
+		conn = tls.Client(conn, &tls.Config{ServerName: via.Hostname()})
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if err = connect(conn, via.User, address); !stop() {
+		return nil, context.Cause(ctx)
+	}
+	if err != nil {
+		_ = conn.Close() // the first error says more
+		return nil, err
+	}
+	return conn, nil
+}
+
+// connect asks a web proxy for a tunnel. The client speaks first in TLS, so nothing follows the proxy's answer that could be lost in a buffer.
+func connect(conn net.Conn, user *url.Userinfo, address string) error {
+	const longestAnswer = 64 << 10
+	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address, Header: http.Header{}}
+	if user != nil {
+		password, _ := user.Password()
+		request.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
+	}
+	if err := request.Write(conn); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, longestAnswer)), request) //nolint:bodyclose // its body is the tunnel
+	if err != nil {
+		return err
+	}
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("it refuses with %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+	}
+	return nil
+}
