@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/text/collate"
 	"golang.org/x/text/language"
+	"golang.org/x/text/unicode/norm"
 
 	"referendum/federation"
 )
@@ -21,7 +22,7 @@ type Entry struct {
 	Name   string
 	Office int
 
-	tails [][]byte // the name from each of its words on, without spaces
+	tails [][]byte // the name from each of its words on, without spaces, in each spelling
 	id    [][]byte // as wordsOf gives it
 }
 
@@ -71,9 +72,15 @@ func (e Entry) has(starts ...[]byte) bool {
 	return true
 }
 
+// speltOut writes a name as people do whose keyboard lacks its letters: Zürich as Zuerich, and Tromsø as Tromsoe.
+var speltOut = strings.NewReplacer("ä", "ae", "ö", "oe", "ü", "ue", "ø", "oe", "å", "aa")
+
 func tailsOf(name string) (tails [][]byte) {
-	for words := wordsOf(name); len(words) > 0; words = words[1:] {
-		tails = append(tails, bytes.Join(words, nil))
+	name = strings.ToLower(norm.NFC.String(name))
+	for _, spelling := range slices.Compact([]string{name, speltOut.Replace(name)}) {
+		for words := wordsOf(spelling); len(words) > 0; words = words[1:] {
+			tails = append(tails, bytes.Join(words, nil))
+		}
 	}
 	return tails
 }

@@ -15,6 +15,7 @@ func gazetteer() results.Gazetteer {
 		{ID: "SA", Name: "Sant’Agapito", Places: []federation.Place{{ID: "TR", Name: "Tromsø"}}},
 		{ID: "CB", Name: "Cedar Bay"},
 		{ID: "NW", Name: "Northwood"},
+		{ID: "ZH", Name: "Zürich-Nord"},
 		{ID: "GI", Name: "Gießen"},
 		{ID: "AT", Name: "Αθήνα"},
 	}})
@@ -26,6 +27,7 @@ func TestATownIsFoundAsPeopleTypeIt(t *testing.T) {
 		"forli": "Forlì, Forlì del Sannio", "SANNIO  for": "Forlì del Sannio", "Forli\u0300 d": "Forlì del Sannio", "fc-1": "Forlì del Sannio",
 		"sant'aga": "Sant’Agapito", "tromso": "Tromsø", "giessen": "Gießen", "αθηνα": "Αθήνα", "ｆｏｒｌｉ ｄ": "Forlì del Sannio",
 		"cedarbay": "Cedar Bay", "cedarb": "Cedar Bay", "north wood": "Northwood", "delsannio": "Forlì del Sannio", "santagapito": "Sant’Agapito",
+		"Zuerich": "Zürich-Nord", "zurich n": "Zürich-Nord", "tromsoe": "Tromsø",
 		"": "", " - ": "", "orli": "",
 	} {
 		var names []string
