@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"referendum/internal/lab/rehearsal"
+	"referendum/internal/lab/rehearsal/narrow"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/report"
 	"referendum/internal/lab/rehearsal/scenario"
@@ -55,6 +56,11 @@ func (c *rehearseCmd) Run(ctx context.Context) (err error) {
 		return errors.New("--profile needs --dir, to keep the profiles in")
 	}
 	options.Scenario.Seed, options.Scenario.Doors = c.Seed, c.Doors
+	if s, err := options.Scenario.Load(); err != nil {
+		return err
+	} else if len(s.Packets) > 0 && !narrow.IsApart() {
+		return narrow.Apart(ctx, os.Args[1:]...)
+	}
 	if options.Program, err = childProgram(); err != nil {
 		return err
 	}

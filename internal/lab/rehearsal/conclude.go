@@ -17,6 +17,7 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 	for office, stories := range r.stories {
 		circumstances.Failed, circumstances.Pinned = r.writtenOff(office), r.Pins[r.Scenario.Offices[office].ID] > 0
 		circumstances.FloorCame, circumstances.TooFew = r.floorCame(office)
+		circumstances.InNoTotal = r.inNoTotal(office)
 		queue := figures.NewQueue()
 		for _, story := range stories {
 			p.Tally.AddStory(story, circumstances, queue)
@@ -58,6 +59,11 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 	final.Violations, final.Problems = report.Shorten(slices.Concat(p.Violations, broken)), report.Shorten(slices.Clone(p.Problems))
 	final.Whole = len(p.Problems) == 0
 	return &final
+}
+
+// inNoTotal returns an office's referenda whose totals never came, or leave it out.
+func (r *run) inNoTotal(office int) []int {
+	return slices.DeleteFunc(slices.Clone(r.Manifest.Offices[office].Referenda), func(referendum int) bool { return r.owes(office, referendum) })
 }
 
 // floorCame returns when as many of an office's residents have come as a batch needs, unless too few ever do.

@@ -3,12 +3,25 @@ package rehearsal
 import (
 	"context"
 
+	"referendum/internal/lab/rehearsal/narrow"
 	"referendum/internal/lab/rehearsal/proc"
 	"referendum/internal/lab/rehearsal/report"
 )
 
 // loadWindow is how many seconds the peak of a machine's load is taken over.
 const loadWindow = 3
+
+// countPackets notes what the links with a limit have carried.
+func (r *run) countPackets(ctx context.Context) {
+	if len(r.Narrow) == 0 {
+		return
+	}
+	traffic, err := narrow.Count(ctx, r.Narrow)
+	if err != nil {
+		r.problem(err)
+	}
+	r.update(func(p *report.Partial) { p.Packets = traffic })
+}
 
 // followLoad watches how busy this machine's cores are, until ctx ends.
 func (r *run) followLoad(ctx context.Context) {

@@ -190,6 +190,7 @@ func (r *run) vote(ctx context.Context, published func(*record.SignedSeal)) {
 	r.awaitTotals(ctx, published)
 	over()
 	following.Wait()
+	r.countPackets(context.WithoutCancel(ctx))
 	if step := r.Clock.Step().Seconds(); math.Abs(step) > noticedStep {
 		r.note("the clock of machine %d was set by %+.1f s during the vote, so its offices closed at another time than its voters and checks expected", r.Machine, step)
 	}

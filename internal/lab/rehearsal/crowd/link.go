@@ -25,6 +25,7 @@ type path struct {
 	mishaps   *mishaps // nil if no frame is late
 	cuts      cuts
 	bytes     atomic.Int64
+	dials     atomic.Int64
 }
 
 // dial takes a round trip for TCP. The line adds one for TLS, and then the first frame leaves with the upgrade.
@@ -60,6 +61,7 @@ func (p *path) dialTCP(ctx context.Context, network, address string) (*line, err
 	if err := pause.For(ctx, time.Until(p.cuts.arrival(time.Now().Add(p.roundTrip*3/2)))); err != nil {
 		return nil, err
 	}
+	p.dials.Add(1)
 	dialer := &net.Dialer{KeepAlive: -1}
 	if to, err := netip.ParseAddrPort(address); err == nil && to.Addr().IsLoopback() {
 		dialer = proc.LoopbackDialer(p.source)

@@ -75,7 +75,7 @@ func (c *Crowd) play(ctx context.Context, who comer) {
 		last.describe(results)
 	}
 	last.foyer.Close()
-	v.record.Bytes = v.path.bytes.Load()
+	v.record.Bytes, v.record.Dials = v.path.bytes.Load(), v.path.dials.Load()
 	c.history.Write(history.Record{Voter: &v.record})
 }
 

@@ -19,7 +19,7 @@ type Story struct {
 	office                int
 	kind                  scenario.Kind
 	arrival, began, ended float64
-	bytes                 int64
+	bytes, dials          int64
 	enquiries, unheard    int64
 	inTime                bool // they came by the last call of some referendum
 	// owed are the referenda that they still need a receipt in to have voted:
@@ -71,17 +71,18 @@ const (
 )
 
 type receipt struct {
-	at     float64
-	bundle BundleKey
-	token  [32]byte
-	onTime bool
-	lodged bool // it then has no bundle
+	at         float64
+	referendum int
+	bundle     BundleKey
+	token      [32]byte
+	onTime     bool
+	lodged     bool // it then has no bundle
 }
 
 // Tell reads a voter's record.
 func Tell(s *scenario.Scenario, v *history.Voter) *Story {
 	story := &Story{
-		office: v.Office, kind: v.Kind, arrival: v.Arrival, began: v.Began, ended: v.Ended, bytes: v.Bytes,
+		office: v.Office, kind: v.Kind, arrival: v.Arrival, began: v.Began, ended: v.Ended, bytes: v.Bytes, dials: v.Dials,
 		runs: map[RunKey]Run{}, since: v.Arrival, owed: map[int]claim{}, taken: map[int]float64{},
 	}
 	story.addClaims(s, v)
@@ -185,7 +186,7 @@ func (story *Story) addReceipt(e *history.Event) {
 	if err != nil {
 		return // package check reports it
 	}
-	got := receipt{at: e.At, token: e.Token, lodged: signed.Lodged != nil}
+	got := receipt{at: e.At, referendum: signed.Cast.Referendum, token: e.Token, lodged: signed.Lodged != nil}
 	if !got.lodged {
 		root := sha256.Sum256(signed.Statement.Body)
 		got.token, got.onTime = signed.Cast.Token, !story.late

@@ -9,8 +9,9 @@ const (
 	Arrived      Count = "arrived"
 	Voted        Count = "voted"
 	Stranded     Count = "stranded"
-	Servable     Count = "servable" // arrived at an office with a floor of voters, and no pinned cores
-	KeptOut      Count = "kept_out" // those of them who stayed and were not served
+	Servable     Count = "servable"    // arrived at an office with a floor of voters, and no pinned cores
+	KeptOut      Count = "kept_out"    // those of them who stayed and were not served
+	InNoTotal    Count = "in_no_total" // hold a receipt that no total counts
 	Lost         Count = "lost"
 	Unanswered   Count = "unanswered"
 	Dropouts     Count = "dropouts"
@@ -62,11 +63,12 @@ type Tally struct {
 	Unserved map[string]int64 // by cause
 	Refusals map[string]int64 // that honest voters got, by name
 	Timeline map[int]int64    // receipts in each second
+	Flows    map[int]*Flow    // by office
 }
 
 // NewTally returns an empty Tally.
 func NewTally() *Tally {
-	return &Tally{map[Count]int64{}, map[Measure]*Histogram{}, map[string]int64{}, map[string]int64{}, map[int]int64{}}
+	return &Tally{map[Count]int64{}, map[Measure]*Histogram{}, map[string]int64{}, map[string]int64{}, map[int]int64{}, map[int]*Flow{}}
 }
 
 // Of returns the distribution of a measure.
@@ -83,6 +85,9 @@ func (t *Tally) Merge(other *Tally) {
 	addAll(t.Unserved, other.Unserved)
 	addAll(t.Refusals, other.Refusals)
 	addAll(t.Timeline, other.Timeline)
+	for office, flow := range other.Flows {
+		t.flowOf(office).merge(flow)
+	}
 	for measure, histogram := range other.Measures {
 		t.Of(measure).Merge(*histogram)
 	}

@@ -18,6 +18,8 @@ type Circumstances struct {
 	Pinned bool                    // their office has cores of its own, and may be meant to have too few
 	// FloorCame is when a floor of voters had arrived there, by the schedule.
 	FloorCame float64
+	// InNoTotal has the referenda whose totals lack their office's ballots, or never came.
+	InNoTotal []int
 }
 
 // AddStory adds one voter. What depends on the office's other voters goes into
@@ -65,6 +67,9 @@ func (t *Tally) addHonest(story *Story, c Circumstances, first *Stay) {
 	t.countIf(BlamedHonest, story.blamed)
 	for _, name := range story.refusals {
 		t.Refusals[name]++
+	}
+	if story.inTime {
+		t.addFlow(story, c)
 	}
 	if !story.inTime || c.Failed {
 		return

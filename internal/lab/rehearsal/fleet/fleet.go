@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -38,6 +39,8 @@ type Config struct {
 	RollFile     func(office int) string
 	// Cores returns the cores for a replica, or nil for any.
 	Cores func(federation.ReplicaID) []int
+	// Sources has the address from which a replica dials, if that matters.
+	Sources map[federation.ReplicaID]netip.Addr
 	Options
 }
 
@@ -113,7 +116,7 @@ func (f *Fleet) newReplica(id federation.ReplicaID, exposed bool) *replica {
 		command: proc.Command{Args: append(slices.Clone(f.Program), Role), Cores: f.Cores(id)},
 		orders: orders{
 			Dir: dir, Listen: f.Plan.Hosts[f.Machine].Listen(f.Manifest.Replica(id).Address),
-			Certificate: f.certificateFile(), Exposed: exposed, Colleagues: colleagues,
+			Certificate: f.certificateFile(), Exposed: exposed, Colleagues: colleagues, Source: f.Sources[id],
 			Near: scenario.Duration(links.Office / 1000), Far: scenario.Duration(links.Federation / 1000),
 		},
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"syscall"
 	"time"
@@ -19,6 +20,13 @@ import (
 // past every limit of a replica's own, so only a peer that has stopped reaches it.
 const maxInFlight = 128 << 20
 
+type sourceKey struct{}
+
+// From returns a context with which [DialFar] dials from an address, if that is valid.
+func From(ctx context.Context, source netip.Addr) context.Context {
+	return context.WithValue(ctx, sourceKey{}, source)
+}
+
 // DialFar opens a link to a peer that is a round trip away. The end that dials
 // delays both directions by half of it, so the other end needs no wrapper.
 //
@@ -27,7 +35,11 @@ func DialFar(ctx context.Context, network, address string, roundTrip time.Durati
 	if err := pause.For(ctx, roundTrip); err != nil { // TCP's handshake
 		return nil, err
 	}
-	socket, err := transport.OwnDialer().DialContext(ctx, network, address)
+	dialer := transport.OwnDialer()
+	if source, _ := ctx.Value(sourceKey{}).(netip.Addr); source.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
+	}
+	socket, err := dialer.DialContext(ctx, network, address)
 	if err != nil || roundTrip == 0 {
 		return socket, err
 	}

@@ -66,7 +66,8 @@ type Voter struct {
 	Browser     bool          `json:"browser,omitempty"`
 	Slowdown    float64       `json:"slowdown,omitempty"`
 	Choices     map[int]int   `json:"choices"`
-	Bytes       int64         `json:"bytes"` // sent and received, TLS included
+	Bytes       int64         `json:"bytes"`           // sent and received, TLS included
+	Dials       int64         `json:"dials,omitempty"` // connections begun, whether or not they were answered
 	Events      []Event       `json:"events"`
 	Enquiries   []Enquiry     `json:"enquiries,omitempty"`
 }

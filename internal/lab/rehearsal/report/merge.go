@@ -38,6 +38,8 @@ func Merge(partials []*Partial) (*Report, error) {
 	}
 	r.addVoters(all.Tally, uncounted)
 	r.addBallots(s, all.Tally)
+	r.addFlows(s, all.Tally)
+	r.Packets = all.Packets
 	r.addTotals(s, all)
 	r.compareReplays(s, all.Totals)
 	r.addCosts(s, all)
@@ -86,7 +88,7 @@ func (p *Partial) add(other *Partial) {
 	p.Notes, p.Replicas = append(p.Notes, other.Notes...), append(p.Replicas, other.Replicas...)
 	p.Faults, p.Seen = append(p.Faults, other.Faults...), append(p.Seen, other.Seen...)
 	p.Claims, p.TurnedAway = append(p.Claims, other.Claims...), append(p.TurnedAway, other.TurnedAway...)
-	p.Troubled = append(p.Troubled, other.Troubled...)
+	p.Troubled, p.Packets = append(p.Troubled, other.Troubled...), append(p.Packets, other.Packets...)
 	p.Whole = p.Whole && other.Whole
 	p.Tally.Merge(other.Tally)
 	p.Recount.Merge(other.Recount)

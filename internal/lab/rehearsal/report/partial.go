@@ -13,12 +13,13 @@ import (
 	"referendum/internal/lab/rehearsal/check"
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/narrow"
 	"referendum/internal/lab/rehearsal/scenario"
 )
 
 const (
 	// partialFormat names the format and its version, in the gzip header.
-	partialFormat   = "referendum partial report 4"
+	partialFormat   = "referendum partial report 5"
 	maxPartialBytes = 1 << 30
 	// maxLines is the most violations, and the most problems, that one machine lists.
 	maxLines = 1000
@@ -50,6 +51,7 @@ type Partial struct {
 
 	Replicas     []ReplicaCost
 	Load         Load
+	Packets      []narrow.Traffic
 	GeneratorCPU time.Duration
 	Proofs       ProofWork
 	Audit        AuditWork

@@ -2,6 +2,7 @@ package report
 
 import (
 	"referendum/internal/lab/rehearsal/figures"
+	"referendum/internal/lab/rehearsal/narrow"
 )
 
 // Version is the version of the report's format.
@@ -20,6 +21,9 @@ type Report struct {
 	Notes      []string `json:"notes"`
 
 	Voters         Voters           `json:"voters"`
+	Counted        Counted          `json:"counted"`
+	Busiest        Busiest          `json:"busiest"`
+	Packets        []narrow.Traffic `json:"packets,omitempty"`
 	Enquiries      Enquiries        `json:"enquiries"`
 	Ballots        Ballots          `json:"ballots"`
 	Wait           Times            `json:"wait_s"`

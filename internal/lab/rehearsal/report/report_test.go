@@ -37,6 +37,7 @@ func TestTheReportHasEveryDocumentedField(t *testing.T) {
 		t.Fatal(err)
 	}
 	for path := range strings.FieldsSeq(`violations totals failed_offices total_s
+		counted.all.share counted.receipt_in_no_total counted.worst_office counted.worst_10s.share busiest.dials_per_served busiest.backlog_worst_10s_per_s
 		voters.arrived voters.voted voters.voted_share voters.uncounted voters.stranded voters.unserved voters.timed_out ballots.saved ballots.per_s
 		ballots.lodged ballots.joint_share steady_wait_s.p99 leave_s.p99 wait_s.p50 ideal_fill_s.p99 service_s.p99 service_faulted_s.max return_s.p50
 		anonymity.min anonymity.p1 anonymity.p50 anonymity.alone runs.issued runs.void runs.blamed_honest

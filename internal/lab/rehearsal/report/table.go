@@ -23,11 +23,17 @@ func (r *Report) Print(to io.Writer) error {
 	v := r.Voters
 	row("voters", "%d arrived, %d voted, %d stranded, %d timed out; unserved: %s", v.Arrived, v.Voted, v.Stranded, v.TimedOut, pairs(v.Unserved))
 	row("", "%d uncounted, %d lost, %d unanswered", v.Uncounted, v.Lost, v.Unanswered)
+	c := r.Counted
+	row("counted", "%v who stayed; %v at %s, and %v in the ten seconds from %d s", c.All, c.AtWorst, c.WorstOffice, c.WorstSpan, c.WorstFrom)
+	row("busiest", "%v", r.Busiest)
+	for _, link := range r.Packets {
+		row("  packets at "+link.Replica, "%d carried, %d dropped", link.Carried, link.Dropped)
+	}
 	if r.Enquiries.Made > 0 {
 		row("enquiries", "%d made, %d failed", r.Enquiries.Made, r.Enquiries.Failed)
 	}
 	row("ballots", "%d saved, %.0f a second at the peak; %.1f%% shuffled jointly, %d lodged", r.Ballots.Saved, r.Ballots.PerSecond, 100*r.Ballots.JointShare, r.Ballots.Lodged)
-	row("service_s", "%v; wait_s p99 %s, and %.2f%% voted", r.Service, seconds(r.Wait.P99), 100*v.Share)
+	row("service_s", "%v; wait_s p99 %s, and %.2f%% voted; %d hold a receipt that is in no total", r.Service, seconds(r.Wait.P99), 100*v.Share, c.InNoTotal)
 	for _, step := range figures.Steps {
 		row("  "+string(step), "%v", r.Steps[string(step)])
 	}

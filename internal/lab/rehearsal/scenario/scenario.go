@@ -29,6 +29,7 @@ type Scenario struct {
 	Doors       map[string]int `json:"doors"` // that each office adds
 	Mixing      Mixing         `json:"mixing"`
 	Links       Links          `json:"links_ms"`
+	Packets     map[string]int `json:"packets_per_s"` // on the link of each of an office's servers
 	Referenda   []Question     `json:"referenda"`
 	Arrivals    [][]float64    `json:"arrivals"`
 	Surges      []Surge        `json:"surges"`
@@ -117,7 +118,7 @@ func load(text []byte, read readFile) (*Scenario, error) {
 			return nil, fmt.Errorf("fault %d (%s): %w", i+1, s.Faults[i].Do, err)
 		}
 	}
-	if err := errors.Join(s.checkSizes(), s.checkDoors(), s.checkArrivals(), s.Voters.check()); err != nil {
+	if err := errors.Join(s.checkSizes(), s.checkDoors(), s.checkPackets(), s.checkArrivals(), s.Voters.check()); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -160,6 +161,17 @@ func (s *Scenario) checkDoors() error {
 			return fmt.Errorf("doors: %w", err)
 		} else if !s.Offices[office].Municipal || doors < 0 || doors > federation.MaxDoors {
 			return fmt.Errorf("doors: %s must take votes, and may add 0 to %d", id, federation.MaxDoors)
+		}
+	}
+	return nil
+}
+
+func (s *Scenario) checkPackets() error {
+	for id, packets := range s.Packets {
+		if _, err := s.OfficeIndex(id); err != nil {
+			return fmt.Errorf("packets_per_s: %w", err)
+		} else if packets < 100 || packets > 10_000_000 {
+			return fmt.Errorf("packets_per_s: %s has %d, and may have 100 to 10,000,000", id, packets)
 		}
 	}
 	return nil

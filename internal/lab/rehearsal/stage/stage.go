@@ -17,6 +17,7 @@ import (
 	"referendum/internal/base/durable"
 	"referendum/internal/lab/rehearsal/fleet"
 	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/narrow"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/scenario"
 )
@@ -56,6 +57,8 @@ type Stage struct {
 	Resumed bool
 	// SpareCores are those that no replica is pinned to, or nil if none is pinned.
 	SpareCores []int
+	// Narrow has the links whose packets are limited.
+	Narrow []narrow.Link
 
 	lock   *flock.Flock
 	pinned map[federation.ReplicaID][]int
@@ -216,12 +219,16 @@ func (s *Stage) layOut() error {
 	return durable.WriteFile(s.Dir.ManifestFile(), 0o644, s.Manifest.Encode())
 }
 
-func (s *Stage) start(ctx context.Context) (err error) {
+func (s *Stage) start(ctx context.Context) error {
+	sources, err := s.limitPackets(ctx)
+	if err != nil {
+		return err
+	}
 	s.Fleet, err = fleet.Start(ctx, fleet.Config{
 		Options: s.Options, Plan: s.Plan, Machine: s.Machine, Manifest: s.Manifest, Clock: s.Clock,
 		Dir: s.Dir.path(replicasName), ManifestFile: s.Dir.ManifestFile(),
 		RollFile: func(office int) string { return s.Dir.path(rollsName, s.Scenario.Offices[office].ID) },
-		Cores:    s.coresOf,
+		Cores:    s.coresOf, Sources: sources,
 	})
 	return err
 }
