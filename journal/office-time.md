@@ -41,7 +41,7 @@ The running time is the office's last time, carried on by the steady clocks, whi
 
 - If an office and most of its keepers are wrong alike, it goes by them. Nothing that it can reach knows better.
 - If the steady clocks of most replicas run fast alike, two keepers put the time right with each answer, which an idle leader asks for every 30 s. One keeper alone is outvoted.
-- After a start or a pause, an office with a single keeper takes the earlier of the two times. So it is late if either is slow.
+- After a start, an office never goes beyond its own clocks. With a single keeper it takes the earlier of the two times after a pause too, so it is late if either is slow.
 
 The monitor compares each office's phase with its own clock, and raises the alarm in all of these cases once an office has opened or closed at the wrong time.
 
@@ -57,7 +57,16 @@ It crossed four upsets (a failover, a restart, a pause of all replicas and one o
 | Two fast offices and a pause | A pause threw the running time away, although it is still right after one | One poll is held as after a pause and one as after a leap, and the earlier time wins |
 | The town and one of three keepers fast, and a restart | The first answer made the time firm, which then outvoted the other two | A time does not win while the keepers that are awaited could elect an earlier one |
 
-Two cases remain, and are in guarantees.md. In both a town with two keepers restarts while two of the three offices are fast. If those two are the keepers, 0.10.0 stayed open. But that town hears just what a town with slow clocks and right keepers hears, which takes one fault and not two, and there 0.10.0 admitted latecomers.
+Two cases were left. In both a town with two keepers restarts while two of the three offices are fast. If the town is one of them, nothing that it can reach outvotes them. If they are the two keepers, the town closed for good, where 0.10.0 stayed open. We first accepted that, because such a town hears just what a town with slow clocks and right keepers hears, which takes one fault and not two. But that weighed how likely the two faults are, and not their harm. An early close loses votes and cannot be undone. A late one admits latecomers who have seen no count, and ends when the clocks are set. So **keepers may now hold the time back, and never take it forward.** A town that restarts with slow clocks is late, as it was in 0.10.0.
+
+We then took out each older rule in `replica/clock.go` in turn, to see which the vote had made needless.
+
+| Rule | Without it | Now |
+| --- | --- | --- |
+| After a gap, clocks that differ give no time until a keeper has answered | The vote gives no time then either | Deleted |
+| Keepers say which of two differing clocks of the office is right, forward and back | `TestWitnessesSayWhichOfTwoClocksIsRight` fails | Kept |
+| One fast steady clock does not carry the time along | Both `TestFastTimeSourceDoesNotCarryTheClockAlong` tests fail | Kept |
+| A late message does not take the time back at once, and an election does not either | No test of the clocks fails. But the vote ignores differences of under 2 s, and these rules act from 0.2 s | Kept |
 
 The rule for an office without any keeper never ran, since a federation has at least two offices and one keeper is always listed. It is deleted.
 

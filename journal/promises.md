@@ -1093,3 +1093,4 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | The towns of `verifier/test/publish.js` | They close at the end of their last extension, in place of the manifest's closing time | Both recounts now refuse a close before the closing time | a model that had not written the change |
 | Six planted bugs of the close, and `a term needs no mandate` | The same defences, taken out of the files that now have them. One is now caught sooner, by the recount's check of the seal. The last is planted for every version of the manifest | The close's files have changed, and the last did nothing under manifest 6 | a model that had not written the change |
 | `TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole`, which no release had | `TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder` and `TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole` | What it demanded [could lose entries](bugs/order-without-a-whole-keeper.md) | a model that had not written the change |
+| The restart in `TestClocksThatAreSetBackAdmitNoLatecomer`, and "a start with slow clocks" in `clock.TestDecide` | `TestATownThatStartsWithSlowClocksClosesOnceTheyAreSet`. The first test has a pause in place of its restart, and `TestFastClocksOfSomeOfficesCloseNoTownThatIsUpset` now has the restart with two fast keepers | A town that starts with slow clocks hears just what one with fast keepers hears. The second must not close, so the first closes late. [office-time.md](office-time.md) has the reason | not yet |

@@ -90,19 +90,41 @@ func TestWrongClocksOfTwoOfficesCloseNoTown(t *testing.T) {
 
 func TestClocksThatAreSetBackAdmitNoLatecomer(t *testing.T) {
 	t.Parallel()
-	for _, restarts := range []bool{false, true} {
+	for _, pauses := range []bool{false, true} {
 		const closes = 90 * sec
 		s := townWithKeepers(t, 2, hours{0, closes})
 		inTime, late := addLastCrowd(s), addHonest(s, 40, closes+sec, closes+3*sec)
 		stepClocks(s, s.Offices[leaf], -time.Hour, 5*sec, closes+10*sec)
-		if restarts {
-			failOffice(s, "kill", 4*sec, 6*sec)
+		if pauses {
+			failOffice(s, "pause", 6*sec, 9*sec)
 		}
 		s.Pass(closes + 5*sec)
 		expectSaved(t, s, inTime)
 		for _, v := range late {
 			expectRefusal(t, v, 0, protocol.Closed)
 		}
+	}
+}
+
+// It hears just what a town with right clocks hears if both keepers are fast, and that town must not close.
+func TestATownThatStartsWithSlowClocksClosesOnceTheyAreSet(t *testing.T) {
+	t.Parallel()
+	const closes, set, neighbour = 90 * sec, 120 * sec, 2
+	s := townWithKeepers(t, 2, hours{0, closes})
+	s.FillPool(neighbour, 0, sec)
+	inTime := slices.Clone(addLastCrowd(s))
+	stepClocks(s, s.Offices[leaf], -time.Hour, 5*sec, set)
+	failOffice(s, "kill", 4*sec, 6*sec)
+	if s.Pass(set - sec); s.Seal(leaf, 0) != nil || s.Seal(neighbour, 0) != nil {
+		t.Error("a count is out before the town's clocks have reached its closing time")
+	}
+	late := addHonest(s, 40, 4*sec, 5*sec)
+	if s.Pass(6 * sec); s.Seal(leaf, 0) == nil {
+		t.Error("the town has not sealed once its clocks were set")
+	}
+	expectSaved(t, s, inTime)
+	for _, v := range late {
+		expectRefusal(t, v, 0, protocol.Closed)
 	}
 }
 

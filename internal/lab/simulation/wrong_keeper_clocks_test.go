@@ -34,14 +34,14 @@ func answerLate(s *simulation.Simulation, prompt []int) {
 }
 
 // The offices with wrong clocks answer first. Office 0 is the town, and the others are its keepers.
-// A town that starts knows only how many offices say what, so there the wrong ones are at most half.
+// A town that starts knows only how many offices say what, so if it is wrong itself, the wrong ones are at most half.
 func TestFastClocksOfSomeOfficesCloseNoTownThatIsUpset(t *testing.T) {
 	t.Parallel()
 	for keepers := 1; keepers <= 3; keepers++ {
 		for _, wrong := range [][]int{{0}, {1}, {0, 1}, {1, 2}} {
 			for name, upset := range upsets {
 				offices := 1 + keepers
-				if slices.Max(wrong) >= offices || len(wrong) == offices || name == "a restart" && 2*len(wrong) > offices {
+				if slices.Max(wrong) >= offices || len(wrong) == offices || name == "a restart" && wrong[0] == 0 && 2*len(wrong) > offices {
 					continue
 				}
 				t.Run(fmt.Sprintf("%s with offices %v of %d wrong", name, wrong, offices), func(t *testing.T) {

@@ -62,7 +62,7 @@ type Verdict struct {
 // late close costs time and an early one costs votes. The office's own time wins among those that agree with it.
 //
 // No time but the running one wins unless a keeper has reached it, nor while the awaited keepers could still elect an earlier one.
-// And keepers alone never take a firm time forward, so not even all of them together can close a running office whose own clocks are right.
+// Keepers may hold the time back and never take it forward, so not even all of them together can close an office whose own clocks are right.
 func (p Poll) Decide() Verdict {
 	if p.Gap {
 		return p.decideAfterGap()
@@ -91,10 +91,13 @@ func (p Poll) Decide() Verdict {
 }
 
 // decideAfterGap holds one poll as after a leap and one as after a pause, and takes the earlier time.
+// But it was a pause if more keepers agree with the running time than vote for the other.
 func (p Poll) decideAfterGap() Verdict {
 	p.Gap = false
-	afterLeap, afterPause := Poll{Own: p.Own, Keepers: p.Keepers, Awaited: p.Awaited}.Decide(), p.Decide()
-	if p.Firm && isEarlier(afterPause.Time, afterLeap.Time) {
+	anew := Poll{Own: p.Own, Keepers: p.Keepers, Awaited: p.Awaited}
+	afterLeap, afterPause := anew.Decide(), p.Decide()
+	wasPause := !afterLeap.Time.IsZero() && anew.keepersFor(p.Running.Latest) > anew.votesFor(afterLeap.Time)
+	if p.Firm && (wasPause || isEarlier(afterPause.Time, afterLeap.Time)) {
 		return afterPause
 	}
 	return afterLeap
@@ -113,7 +116,7 @@ func (p Poll) candidates() (times []time.Time) {
 		times = append(times, p.Running.Latest)
 	}
 	for _, k := range p.Keepers {
-		if !p.Firm || !k.Old && k.Earliest.Before(p.Running.Latest) {
+		if !p.Firm && k.Earliest.Before(p.Own) || p.Firm && !k.Old && k.Earliest.Before(p.Running.Latest) {
 			times = append(times, k.Earliest)
 		}
 	}

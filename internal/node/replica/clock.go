@@ -97,9 +97,6 @@ func (r *Replica) ownOrigin(now time.Duration) (time.Time, bool) {
 	earliest, latest := origins[len(origins)-r.majority()], origins[r.majority()-1]
 	running := r.origin
 	if r.gap.open {
-		if r.witnessedOrigins().reached.IsZero() && min(latest.Sub(earliest), r.origin.Sub(earliest)) > clockSlip {
-			return time.Time{}, false
-		}
 		running = earliest
 	}
 	origin := later(running, earliest)
