@@ -14,13 +14,15 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
+	"referendum/internal/node/outbox"
+	"referendum/internal/node/proposer"
 	"referendum/internal/node/replica"
+	"referendum/internal/node/uplink"
 	"referendum/sig"
 )
 
@@ -37,15 +39,13 @@ const (
 	kindAnswer
 )
 
-// proposeAgain is how long a leader waits for its entry before it makes another of the same board.
-const proposeAgain = 2 * time.Second
-
 // Config ties a Ledger to its replica.
 type Config struct {
-	Host    host.Host
-	Cosign  *cosign.Collector
-	Memo    *sig.Memo
-	Propose func(entry []byte) error
+	Host     host.Host
+	Cosign   *cosign.Collector
+	Memo     *sig.Memo
+	Line     *uplink.Line
+	Proposer *proposer.Proposer
 	// Replaced is called whenever [Ledger.Of] has a new answer.
 	Replaced func()
 }
@@ -57,11 +57,10 @@ type Ledger struct {
 	self   federation.ReplicaID
 	status replica.Status
 
-	boards   map[int]*known           // by office
-	proposed map[string]time.Duration // by encoded board: until when this leader waits for its entry
-	stop     func()                   // of the timer of the next round of telling, or nil
-	enquiry  enquiry
-	polls    polls
+	boards  map[int]*known // by office
+	outbox  outbox.Outbox
+	enquiry enquiry
+	polls   polls
 
 	previewed *Ledger // by the entries of the log, whether or not they are applied; or nil
 }
@@ -78,7 +77,9 @@ func (k *known) isSigned() bool { return k.Statement.Signatures != nil }
 // New returns the state before the first entry.
 func New(c Config) *Ledger {
 	signer := c.Cosign.Signer
-	return &Ledger{Config: c, m: signer.Manifest(), self: signer.ID(), boards: map[int]*known{}, proposed: map[string]time.Duration{}}
+	l := &Ledger{Config: c, m: signer.Manifest(), self: signer.ID(), boards: map[int]*known{}}
+	l.outbox = outbox.Outbox{Host: c.Host, Line: c.Line, Longest: longestPause, Round: l.tell}
+	return l
 }
 
 // Of returns an office's board, as far as the applied log has it.
@@ -179,13 +180,7 @@ func (l *Ledger) Learn(board federation.LoggedBoard) (done bool, _ error) {
 }
 
 func (l *Ledger) propose(board *federation.Board, entry []byte) {
-	encoded := string(board.Encode())
-	if !l.status.Leading || l.Host.Now() < l.proposed[encoded] {
-		return
-	}
-	if l.Propose(entry) == nil { // otherwise the sender asks again
-		l.proposed[encoded] = l.Host.Now() + proposeAgain
-	}
+	_ = l.Proposer.OnceFor(entry, string(board.Encode())) // the sender asks again, and reaches the leader too
 }
 
 func head(kind byte) []byte { return []byte{EntryMark, kind} }
@@ -220,9 +215,6 @@ func (l *Ledger) news(entry []byte) (_ federation.LoggedBoard, isNews bool) {
 	return board, found && board.Supersedes(l.Of(board.Office))
 }
 
-// Offer does nothing. No replica passes on an entry of this package, since its sender reaches the leader too.
-func (*Ledger) Offer([]byte) {}
-
 // Judge implements replica.Machine.
 func (l *Ledger) Judge(e replica.Entry) []byte {
 	if _, isNews := l.news(e.Data); !isNews {
@@ -239,16 +231,16 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 		return
 	}
 	l.boards[board.Office] = &known{board, l.neighboursIn(board.Audience()), map[federation.ReplicaID]bool{}}
-	clear(l.proposed)
 	l.Replaced()
-	l.tell(firstPause)
+	l.outbox.Send()
 }
 
 // Changed implements replica.Machine.
 func (l *Ledger) Changed(status replica.Status) {
-	l.status = status
-	clear(l.proposed)
-	l.tell(firstPause)
+	wasReady := l.status.Ready
+	if l.status = status; !wasReady {
+		l.outbox.Send()
+	}
 }
 
 // Says reports whether a body is the office's own board.

@@ -7,14 +7,15 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/node/outbox"
 	"referendum/wire"
 )
 
 // The officials tell every office of a board's audience themselves. Offices also tell their neighbours,
 // so that one which was down or cut off hears of it without anybody's help.
 
-// The pause between two rounds doubles while a neighbour has not acknowledged.
-const firstPause, longestPause = 250 * time.Millisecond, 8 * time.Second
+// longestPause is the most time between two rounds.
+const longestPause = 8 * time.Second
 
 // neighboursIn returns those of the office's parent, children and keepers that are in an audience. By them all of it is reached.
 func (l *Ledger) neighboursIn(audience []int) []int {
@@ -24,30 +25,20 @@ func (l *Ledger) neighboursIn(audience []int) []int {
 	})
 }
 
-// tell makes one round, and another after a pause unless nothing is left to do.
-func (l *Ledger) tell(pause time.Duration) {
-	if l.stop != nil {
-		l.stop()
-		l.stop = nil
-	}
+// tell is a round of the outbox.
+func (l *Ledger) tell() (again bool) {
 	if !l.status.Ready {
-		return
+		return false
 	}
-	unfinished := false
 	for _, office := range l.offices() {
 		if k := l.boards[office]; !k.isSigned() {
 			l.sign(k)
-			unfinished = true
+			again = true
 		} else if sent := l.send(k); sent {
-			unfinished = true
+			again = true
 		}
 	}
-	if unfinished {
-		l.stop = l.Host.After(pause, func() {
-			l.stop = nil
-			l.tell(min(2*pause, longestPause))
-		})
-	}
+	return again
 }
 
 func (l *Ledger) sign(own *known) {
@@ -59,25 +50,12 @@ func (l *Ledger) sign(own *known) {
 	})
 }
 
-// send goes by a majority of each neighbour, since one replica might lie.
 func (l *Ledger) send(k *known) (sent bool) {
-	for _, office := range k.neighbours {
-		o := &l.m.Offices[office]
-		var untold []federation.ReplicaID
-		for replica := range o.Replicas {
-			if id := (federation.ReplicaID{Office: office, Replica: replica}); !k.told[id] {
-				untold = append(untold, id)
-			}
-		}
-		if len(o.Replicas)-len(untold) >= o.Majority() {
-			continue
-		}
-		for _, id := range untold {
-			l.Host.Send(id, host.KindBoards, k.message())
-		}
-		sent = true
+	untold := outbox.Missing(l.m, k.told, k.neighbours...)
+	for _, id := range untold {
+		l.Host.Send(id, host.KindBoards, k.message())
 	}
-	return sent
+	return len(untold) > 0
 }
 
 func (k *known) message() []byte { return k.Statement.Append(head(kindLogged)) }

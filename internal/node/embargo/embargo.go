@@ -19,6 +19,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/node/outbox"
 	"referendum/internal/timing"
 	"referendum/record"
 )
@@ -162,13 +163,7 @@ func (e *Embargo) hasClosed(r *round) bool {
 }
 
 func (e *Embargo) hasReported(r *round, child int) bool {
-	o, reports := &e.m.Offices[child], 0
-	for replica := range o.Replicas {
-		if r.reports[federation.ReplicaID{Office: child, Replica: replica}] {
-			reports++
-		}
-	}
-	return reports >= o.Majority()
+	return outbox.HasMajority(e.m, r.reports, child)
 }
 
 func (e *Embargo) close(r *round) {

@@ -46,15 +46,11 @@ func (l *amendmentLog) Apply(_ replica.Entry, effect []byte) {
 	}
 }
 
-// Changed implements replica.Machine. It comes before that of any other machine, so that a leader's
-// own new key is in the log before anything that it has signed.
+// Changed implements replica.Machine.
 func (l *amendmentLog) Changed(status replica.Status) {
 	l.leading = status.Leading
 	l.catchUp()
 }
-
-// Offer implements guest. Nothing is ever offered, since the links carry amendments to the leader.
-func (*amendmentLog) Offer([]byte) {}
 
 // catchUp has a leader propose the amendments that the log lacks.
 func (l *amendmentLog) catchUp() {

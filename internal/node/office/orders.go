@@ -56,11 +56,11 @@ func (n *Node) order(order *record.Order, knowsSigners bool) (done bool, _ error
 	if clearance != nil {
 		entry = clearance.Attach(entry)
 	}
-	if !knowsSigners && !n.proposals.underWay[string(entry)] {
+	if !knowsSigners && !n.proposer.UnderWay(string(entry)) {
 		n.boards.Poll(sha256.Sum256(entry), func() { _, _ = n.order(order, true) }) // the officials learn how it went when they ask again
 		return false, nil
 	}
-	if n.proposals.once(entry) != nil {
+	if n.proposer.Once(entry) != nil {
 		return false, api.ErrNotReady
 	}
 	if order.Extend != nil {

@@ -10,9 +10,9 @@ import (
 	"referendum/sig"
 )
 
-func (n *Node) newRegistry(memo *sig.Memo, propose func(entry []byte) error) *returns.Registry {
-	c := returns.Config{Host: n.cosign.Host, Cosign: n.cosign, Memo: memo, Propose: propose, Clock: n.clock, Closes: n.closesAt, Seal: n.Seal, CheckSeated: n.checkSeated}
-	c.Poll, c.Embargoed = n.boards.Poll, n.isEmbargoed
+func (n *Node) newRegistry(memo *sig.Memo) *returns.Registry {
+	c := returns.Config{Host: n.cosign.Host, Cosign: n.cosign, Memo: memo, Clock: n.clock, Closes: n.closesAt, Seal: n.Seal, CheckSeated: n.checkSeated}
+	c.Line, c.Proposer, c.Poll, c.Embargoed = n.uplink, n.proposer, n.boards.Poll, n.isEmbargoed
 	if n.office().Municipal() {
 		c.Register, c.EndRegister = n.register, n.endRegister
 	}
@@ -51,7 +51,7 @@ func (n *Node) register(referendum int) (_ record.Register, final bool) {
 
 func (n *Node) endRegister() {
 	if entry := n.municipal.box.LapseEntry(n.clock()); entry != nil {
-		_ = n.proposals.once(entry) // the officials ask again
+		_ = n.proposer.Once(entry) // the officials ask again
 	}
 }
 

@@ -1,40 +1,42 @@
 package returns
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/node/outbox"
 )
 
 // An office goes on sending a return until it hears that the district has it. An office between the two says so only once
 // it has heard the same. So one that takes a return and is then lost for good holds up nothing: it is passed by.
 
 const (
-	// The pause between two rounds doubles while nothing moves.
-	firstPause, longestPause = 250 * time.Millisecond, 4 * time.Second
-	// maxMisses is how many rounds an office may pass nothing on before the one above it is tried too.
-	maxMisses = 4
+	// longestPause is the most time between two rounds.
+	longestPause = 4 * time.Second
+	// patience is how long an office may pass nothing on before the one above it is tried too.
+	patience = 3750 * time.Millisecond
 )
 
 // A courier takes one book's returns upward. It stores nothing, and after a restart sends all of them again.
 type courier struct {
-	above []*recipient // from the parent to the district
-	pause time.Duration
-	stop  func() // of the next round's timer, or nil
+	above  []*recipient // from the parent to the district
+	outbox outbox.Outbox
 }
 
 // A recipient is an office above.
 type recipient struct {
 	office, majority int
-	reached          []int // by replica: so many of the book's filings have reached the district, it says
-	misses           int
+	reached          []int         // by replica: so many of the book's filings have reached the district, it says
+	passByAt         time.Duration // when its patience ends; zero if it has not been sent anything since it last got further
 }
 
-func (r *Registry) newCourier(referendum int) (c courier) {
+func (r *Registry) newCourier(s *shelf) (c courier) {
+	c.outbox = outbox.Outbox{Host: r.Host, Line: r.Line, Longest: longestPause, Round: func() bool { return r.send(s) }}
 	for _, office := range r.m.Ancestors(r.self.Office) {
-		if o := &r.m.Offices[office]; o.Holds(referendum) {
+		if o := &r.m.Offices[office]; o.Holds(s.Referendum) {
 			c.above = append(c.above, &recipient{office: office, majority: o.Majority(), reached: make([]int, len(o.Replicas))})
 		}
 	}
@@ -57,41 +59,21 @@ func (s *shelf) delivered() (n int) {
 	return n
 }
 
-// dispatch sends what is due at once, since something has moved.
-func (r *Registry) dispatch(s *shelf) {
-	if s.stop != nil && s.pause > firstPause {
-		s.stop()
-		s.stop = nil
-	}
-	s.pause = firstPause
-	r.send(s)
-}
-
-// send goes on with a parent that was passed by, so that its own book is whole once it is back.
-func (r *Registry) send(s *shelf) {
+// send is a round of a book's outbox. It goes on with a parent that was passed by, so that its own book is whole once it is back.
+func (r *Registry) send(s *shelf) (again bool) {
 	if len(s.above) == 0 || s.above[0].confirmed() == s.signed() {
-		return
+		return false
 	}
-	asked := s.above[:1]
-	r.deliver(s, asked[0], asked[0].confirmed())
-	for len(asked) < len(s.above) && asked[len(asked)-1].misses >= maxMisses && s.delivered() < s.signed() {
-		asked = s.above[:len(asked)+1]
-		r.deliver(s, asked[len(asked)-1], s.delivered())
+	r.deliver(s, s.above[0], s.above[0].confirmed())
+	for i := 1; i < len(s.above) && r.Host.Now() >= s.above[i-1].passByAt && s.delivered() < s.signed(); i++ {
+		r.deliver(s, s.above[i], s.delivered())
 	}
-	if s.stop != nil {
-		return
-	}
-	s.stop = r.Host.After(s.pause, func() {
-		for _, to := range asked {
-			to.misses++
-		}
-		s.stop, s.pause = nil, min(2*s.pause, longestPause)
-		r.send(s)
-	})
+	return true
 }
 
 // deliver sends to every replica, so the leader is among them and none need pass anything on.
 func (r *Registry) deliver(s *shelf, to *recipient, first int) {
+	to.passByAt = cmp.Or(to.passByAt, r.Host.Now()+patience)
 	message := encodeDelivery(s, first, min(first+perDelivery, s.signed()))
 	for replica := range to.reached {
 		r.Host.Send(federation.ReplicaID{Office: to.office, Replica: replica}, host.KindReturns, message)
@@ -117,7 +99,7 @@ func (r *Registry) Peer(from federation.ReplicaID, message []byte) {
 func (r *Registry) takeDelivery(from federation.ReplicaID, d delivery, entry []byte) {
 	s := r.shelf(d.total.Referendum)
 	if news := s.lacks(d.filings); len(news) > 0 {
-		if slices.ContainsFunc(news, r.mayPropose) && len(r.signedOf(slices.Clone(news))) == len(news) {
+		if r.mayPropose(news...) && len(r.signedOf(slices.Clone(news))) == len(news) {
 			r.propose(slices.Clone(entry), news...)
 		}
 		return
@@ -145,8 +127,8 @@ func (r *Registry) takeAck(from federation.ReplicaID, body []byte) {
 		before := to.confirmed()
 		to.reached[from.Replica] = max(to.reached[from.Replica], a.reached)
 		if to.confirmed() > before {
-			to.misses = 0
-			r.dispatch(s)
+			to.passByAt = 0
+			s.outbox.Send()
 		}
 	}
 }

@@ -105,21 +105,20 @@ func (r *Registry) sealFor(f record.Filing) (*record.SignedSeal, error) {
 	return record.TrustSeal(r.m, signed)
 }
 
-// proposeAgain is how long a leader waits for its entry before it makes another of the same filing.
-// The first may have been refused for a reason that has since gone.
-const proposeAgain = 5 * time.Second
-
-func (r *Registry) mayPropose(f record.Filing) bool {
-	return r.status.Leading && r.Host.Now() >= r.proposed[f.Document().Hash()]
+func (r *Registry) mayPropose(filings ...record.Filing) bool {
+	return r.status.Leading && !r.Proposer.UnderWay(subjectsOf(filings)...)
 }
 
 func (r *Registry) propose(entry []byte, filings ...record.Filing) {
-	if r.Propose(entry) != nil {
-		return // the sender asks again
-	}
+	_ = r.Proposer.OnceFor(entry, subjectsOf(filings)...) // the sender asks again
+}
+
+func subjectsOf(filings []record.Filing) (subjects []string) {
 	for _, f := range filings {
-		r.proposed[f.Document().Hash()] = r.Host.Now() + proposeAgain
+		hash := f.Document().Hash()
+		subjects = append(subjects, string(hash[:]))
 	}
+	return subjects
 }
 
 // lacks returns those of some filings that the book has a use for.

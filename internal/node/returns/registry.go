@@ -14,7 +14,9 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
+	"referendum/internal/node/proposer"
 	"referendum/internal/node/replica"
+	"referendum/internal/node/uplink"
 	"referendum/merkle"
 	"referendum/record"
 	"referendum/sig"
@@ -22,10 +24,11 @@ import (
 
 // Config ties a Registry to its replica.
 type Config struct {
-	Host    host.Host
-	Cosign  *cosign.Collector
-	Memo    *sig.Memo
-	Propose func(entry []byte) error
+	Host     host.Host
+	Cosign   *cosign.Collector
+	Memo     *sig.Memo
+	Line     *uplink.Line
+	Proposer *proposer.Proposer
 	// Clock returns a time that most of the office's clocks have reached.
 	Clock func() time.Time
 	// Closes returns the online closing time of a town's office, as far as this one knows of extensions.
@@ -51,8 +54,7 @@ type Registry struct {
 	self   federation.ReplicaID
 	status replica.Status
 
-	shelves  map[int]*shelf                // by referendum, once it is asked for
-	proposed map[merkle.Hash]time.Duration // by document: until when this leader waits for its entry
+	shelves map[int]*shelf // by referendum, once it is asked for
 }
 
 // A shelf holds a book, which is applied state, and what this process has done with it.
@@ -70,13 +72,14 @@ type shelf struct {
 // New returns the state before the first entry.
 func New(c Config) *Registry {
 	signer := c.Cosign.Signer
-	return &Registry{Config: c, m: signer.Manifest(), self: signer.ID(), shelves: map[int]*shelf{}, proposed: map[merkle.Hash]time.Duration{}}
+	return &Registry{Config: c, m: signer.Manifest(), self: signer.ID(), shelves: map[int]*shelf{}}
 }
 
 // shelf takes one of the office's referenda.
 func (r *Registry) shelf(referendum int) *shelf {
 	if r.shelves[referendum] == nil {
-		r.shelves[referendum] = &shelf{Book: record.NewBook(r.m, r.self.Office, referendum), courier: r.newCourier(referendum)}
+		s := &shelf{Book: record.NewBook(r.m, r.self.Office, referendum)}
+		s.courier, r.shelves[referendum] = r.newCourier(s), s
 	}
 	return r.shelves[referendum]
 }
@@ -88,9 +91,6 @@ func (s *shelf) signed() int {
 	}
 	return s.total.Size
 }
-
-// Offer does nothing. No replica passes on an entry of this package, since its sender reaches the leader too.
-func (*Registry) Offer([]byte) {}
 
 // Judge implements replica.Machine. The effect lists the filings that are new.
 func (r *Registry) Judge(e replica.Entry) []byte {
@@ -128,9 +128,6 @@ func (r *Registry) Apply(_ replica.Entry, effect []byte) {
 
 // Changed implements replica.Machine.
 func (r *Registry) Changed(status replica.Status) {
-	if status.Term != r.status.Term || !status.Leading {
-		clear(r.proposed)
-	}
 	hasRecovered := r.status.Retired && !status.Retired
 	r.status = status
 	for _, referendum := range r.m.Offices[r.self.Office].Referenda {

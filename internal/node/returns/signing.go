@@ -31,7 +31,7 @@ func (r *Registry) sign(s *shelf) {
 	r.Cosign.Ask(record.PurposePaper, s.TotalText(), func(signed federation.Statement) {
 		if total, err := record.TrustPaperTotal(r.m, signed); err == nil && size > s.signed() {
 			s.total = total
-			r.dispatch(s)
+			s.outbox.Send()
 		}
 	})
 	if !s.insisting {

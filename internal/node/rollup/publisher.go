@@ -2,13 +2,13 @@ package rollup
 
 import (
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
+	"referendum/internal/node/outbox"
 	"referendum/internal/node/uplink"
 	"referendum/record"
 )
@@ -34,17 +34,16 @@ type Publisher struct {
 	notify    func()
 	published map[int]*publication // by referendum
 	held      []*publication       // until the replica is ready
-	unacked   []*publication
-	resending bool
-	pushedAt  time.Duration
-	target    int // the parent's replica to push to
 }
 
 type publication struct {
 	seal       *record.Seal
 	signed     *record.SignedSeal
 	checkpoint []byte
-	acked      []int // the parent's replicas that have said so
+
+	outbox outbox.Outbox
+	target int                           // the parent's replica to push to next, modulo their number
+	acked  map[federation.ReplicaID]bool // the parent's replicas that have committed the seal
 }
 
 // NewPublisher returns the publisher of the replica that the collector signs for.
@@ -53,9 +52,6 @@ func NewPublisher(collector *cosign.Collector, line *uplink.Line) *Publisher {
 	return &Publisher{
 		host: collector.Host, m: collector.Signer.Manifest(), self: self, cosign: collector, line: line,
 		notify: func() {}, published: make(map[int]*publication),
-		// Each replica pushes to the parent's replica of its own number. That
-		// makes three disjoint paths, so a dead replica at either end delays nothing.
-		target: self.Replica,
 	}
 }
 
@@ -80,7 +76,10 @@ func (p *Publisher) Publish(seal *record.Seal) {
 	if p.published[seal.Referendum] != nil {
 		return
 	}
-	pub := &publication{seal: seal}
+	// Each replica pushes first to the parent's replica of its own number. That
+	// makes three disjoint paths, so a dead replica at either end delays nothing.
+	pub := &publication{seal: seal, target: p.self.Replica, acked: map[federation.ReplicaID]bool{}}
+	pub.outbox = outbox.Outbox{Host: p.host, Line: p.line, Longest: resendEvery, Round: func() bool { return p.pushSeal(pub) }}
 	p.published[seal.Referendum] = pub
 	if p.ready {
 		p.sign(pub)
@@ -145,9 +144,7 @@ func (p *Publisher) sign(pub *publication) {
 		}
 		p.host.Log().Info("sealed", "referendum", p.m.Referenda[pub.seal.Referendum].ID)
 		if p.goesUp(pub.seal.Referendum) {
-			p.unacked = append(p.unacked, pub)
-			p.push(record.Filling{Seal: pub.signed})
-			p.resendLater()
+			pub.outbox.Send()
 		}
 		p.notify()
 	})
@@ -167,32 +164,31 @@ func (p *Publisher) goesUp(referendum int) bool {
 	return p.m.Referenda[referendum].District != p.self.Office
 }
 
-func (p *Publisher) push(f record.Filling) {
-	parent := p.office().Parent
-	p.pushedAt = p.host.Now()
-	p.target %= len(p.m.Offices[parent].Replicas)
-	p.host.Send(federation.ReplicaID{Office: parent, Replica: p.target}, host.KindToParent, encodeFilling(f))
+// onItsWayUp returns nil unless a referendum has a signed seal that the parent needs.
+func (p *Publisher) onItsWayUp(referendum int) *publication {
+	if pub := p.published[referendum]; pub != nil && pub.signed != nil && p.goesUp(referendum) {
+		return pub
+	}
+	return nil
 }
 
-func (p *Publisher) resendLater() {
-	if p.resending {
-		return
+func (p *Publisher) isDelivered(pub *publication) bool {
+	return outbox.HasMajority(p.m, pub.acked, p.office().Parent)
+}
+
+// pushSeal is a round of a publication's outbox. It turns to another of the parent's replicas each time.
+func (p *Publisher) pushSeal(pub *publication) (again bool) {
+	if p.isDelivered(pub) {
+		return false
 	}
-	p.resending = true
-	p.host.After(resendEvery, func() {
-		if p.resending = false; len(p.unacked) == 0 {
-			return
-		}
-		if p.line.Excuses(p.pushedAt, 0) {
-			p.resendLater()
-			return
-		}
-		p.target++
-		for _, pub := range p.unacked {
-			p.push(record.Filling{Seal: pub.signed})
-		}
-		p.resendLater()
-	})
+	p.push(pub.target, record.Filling{Seal: pub.signed})
+	pub.target++
+	return true
+}
+
+func (p *Publisher) push(target int, f record.Filling) {
+	parent := p.office().Parent
+	p.host.Send(federation.ReplicaID{Office: parent, Replica: target % len(p.m.Offices[parent].Replicas)}, host.KindToParent, encodeFilling(f))
 }
 
 // planWarming trusts the local clock, since a wrong one costs only a handshake.
@@ -203,7 +199,7 @@ func (p *Publisher) planWarming() {
 		left := closes.Sub(p.host.Wall())
 		if left > 0 && p.goesUp(referendum) && !planned[closes.Unix()] {
 			planned[closes.Unix()] = true
-			p.host.After(max(left-warmAhead, 0), func() { p.push(record.Filling{}) })
+			p.host.After(max(left-warmAhead, 0), func() { p.push(p.self.Replica, record.Filling{}) })
 		}
 	}
 }
@@ -215,23 +211,15 @@ func (p *Publisher) Peer(from federation.ReplicaID, body []byte) {
 		p.host.Log().Warn("dropped a stray acknowledgement", "from", p.m.ReplicaName(from), "error", err)
 		return
 	}
-	if a.isReminder() {
-		p.pushAgain(a.referendum)
-		return
-	}
-	i := slices.IndexFunc(p.unacked, func(pub *publication) bool {
-		return pub.seal.Referendum == a.referendum && pub.signed.Hash == a.seal
-	})
-	if i < 0 || slices.Contains(p.unacked[i].acked, from.Replica) {
-		return
-	}
-	pub := p.unacked[i]
-	if pub.acked = append(pub.acked, from.Replica); len(pub.acked) < p.m.Offices[from.Office].Majority() {
-		return
-	}
-	p.unacked = slices.Delete(p.unacked, i, i+1)
-	if !a.counted {
-		p.host.Log().Error("the parent had already filled this office's slot, so no total above counts its ballots",
-			"referendum", p.m.Referenda[a.referendum].ID)
+	switch pub := p.onItsWayUp(a.referendum); {
+	case pub == nil:
+	case a.isReminder() && p.isDelivered(pub): // the parent has lost it since
+		clear(pub.acked)
+		pub.outbox.Send()
+	case a.seal == pub.signed.Hash && !p.isDelivered(pub):
+		if pub.acked[from] = true; p.isDelivered(pub) && !a.counted {
+			p.host.Log().Error("the parent had already filled this office's slot, so no total above counts its ballots",
+				"referendum", p.m.Referenda[a.referendum].ID)
+		}
 	}
 }

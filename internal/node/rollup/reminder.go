@@ -1,7 +1,6 @@
 package rollup
 
 import (
-	"slices"
 	"time"
 
 	"referendum/federation"
@@ -38,13 +37,3 @@ func (p *Parent) remind(referendum, turn int) {
 
 // isReminder reports whether an ack names no seal.
 func (a ack) isReminder() bool { return a == ack{referendum: a.referendum} }
-
-// pushAgain forgets the acknowledgements of a seal.
-func (p *Publisher) pushAgain(referendum int) {
-	pub := p.published[referendum]
-	if pub == nil || pub.signed == nil || !p.goesUp(referendum) || slices.Contains(p.unacked, pub) {
-		return
-	}
-	pub.acked, p.unacked = nil, append(p.unacked, pub)
-	p.resendLater()
-}

@@ -8,7 +8,9 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/node/outbox"
 	"referendum/internal/node/replica"
+	"referendum/internal/node/uplink"
 	"referendum/record"
 	"referendum/wire"
 )
@@ -20,12 +22,13 @@ const EntryMark = 0xb2
 // loggedMark is the whole answer to a report, once the applied log has it.
 const loggedMark = 1
 
-// A report is repeated after a pause that doubles.
-const firstPause, longestPause = 250 * time.Millisecond, 4 * time.Second
+// longestPause is the most time between two copies of a report.
+const longestPause = 4 * time.Second
 
 // Config is what a Ledger needs.
 type Config struct {
 	Host     host.Host
+	Line     *uplink.Line
 	Manifest *federation.Manifest
 	Office   int
 	// Propose must take an entry that is under way for done.
@@ -42,6 +45,7 @@ type Ledger struct {
 
 	report   []byte                        // of this town
 	answered map[federation.ReplicaID]bool // to that
+	outbox   outbox.Outbox
 }
 
 // New returns the state before the first entry.
@@ -64,7 +68,8 @@ func (l *Ledger) Beneath(referendum int) (ids []string) {
 func (l *Ledger) Report(order *record.Order, lanes federation.Lanes) {
 	if l.report == nil {
 		l.report = newReport(l.Office, lanes, order)
-		l.tell(firstPause)
+		l.outbox = outbox.Outbox{Host: l.Host, Line: l.Line, Longest: longestPause, Round: l.tell}
+		l.outbox.Send()
 	}
 }
 
@@ -72,31 +77,26 @@ func newReport(town int, lanes federation.Lanes, order *record.Order) []byte {
 	return append(wire.AppendU64(wire.AppendU32([]byte{EntryMark}, town), uint64(lanes)), order.Encode()...)
 }
 
-func (l *Ledger) tell(pause time.Duration) {
-	untold := slices.DeleteFunc(l.Manifest.Ancestors(l.Office), func(office int) bool {
-		return l.most(office, func(id federation.ReplicaID) bool { return l.answered[id] })
-	})
-	for _, office := range untold {
-		l.sendTo(office, l.report)
+// tell is a round of the outbox.
+func (l *Ledger) tell() (again bool) {
+	untold := outbox.Missing(l.Manifest, l.answered, l.Manifest.Ancestors(l.Office)...)
+	for _, id := range untold {
+		l.send(id, l.report)
 	}
-	if len(untold) > 0 {
-		l.Host.After(pause, func() { l.tell(min(2*pause, longestPause)) })
+	return len(untold) > 0
+}
+
+func (l *Ledger) send(to federation.ReplicaID, message []byte) {
+	if l.ready {
+		l.Host.Send(to, host.KindWithdrawal, message)
 	}
 }
 
-func (l *Ledger) sendTo(office int, message []byte) {
-	for i := range l.Manifest.Offices[office].Replicas {
-		if l.ready {
-			l.Host.Send(federation.ReplicaID{Office: office, Replica: i}, host.KindWithdrawal, message)
-		}
-	}
-}
-
-// most reports whether something holds for a majority of an office's replicas.
-func (l *Ledger) most(office int, holds func(federation.ReplicaID) bool) bool {
-	o, count := &l.Manifest.Offices[office], 0
+// mostSay reports whether a majority of a town's replicas have reported the same lanes.
+func (l *Ledger) mostSay(town int, lanes federation.Lanes) bool {
+	o, count := &l.Manifest.Offices[town], 0
 	for i := range o.Replicas {
-		if holds(federation.ReplicaID{Office: office, Replica: i}) {
+		if l.said[federation.ReplicaID{Office: town, Replica: i}] == lanes {
 			count++
 		}
 	}
@@ -117,7 +117,7 @@ func (l *Ledger) Peer(from federation.ReplicaID, message []byte) {
 			return
 		}
 		l.said[from] = lanes
-		if l.most(town, func(id federation.ReplicaID) bool { return l.said[id] == lanes }) && l.binds(text, town) {
+		if l.mostSay(town, lanes) && l.binds(text, town) {
 			_ = l.Propose(slices.Clone(message)) // the town tells every replica, and so the leader
 		}
 	}
@@ -139,9 +139,6 @@ func (l *Ledger) binds(text []byte, town int) bool {
 	return err == nil && order.Withdraw != nil && l.Manifest.Covers(order.Office, town)
 }
 
-// Offer takes nothing from another replica, whose word is not the town's.
-func (l *Ledger) Offer([]byte) {}
-
 // Judge implements replica.Machine.
 func (l *Ledger) Judge(e replica.Entry) []byte {
 	if town, lanes, order := l.read(e.Data); lanes == 0 || l.logged[town] != 0 || !l.binds(order, town) {
@@ -154,7 +151,9 @@ func (l *Ledger) Judge(e replica.Entry) []byte {
 func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 	if town, lanes, _ := l.read(effect); lanes != 0 {
 		l.logged[town] = lanes
-		l.sendTo(town, []byte{loggedMark})
+		for i := range l.Manifest.Offices[town].Replicas {
+			l.send(federation.ReplicaID{Office: town, Replica: i}, []byte{loggedMark})
+		}
 	}
 }
 
