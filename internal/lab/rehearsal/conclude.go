@@ -82,7 +82,7 @@ func (r *run) floorCame(office int) (at float64, tooFew bool) {
 
 func (r *run) addTotal(at check.Place, seal *record.SignedSeal, logs *check.Logs) {
 	p := r.partial
-	total := check.TotalOf(seal.Seal)
+	total := check.TotalOf(seal.Seal, r.Manifest.Referenda[at.Referendum].Opens)
 	total.Listed = logs.NotServed(at)
 	p.Totals[at] = total
 	for _, members := range logs.Crowds(at) {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"testing"
+	"time"
 
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
@@ -17,6 +18,17 @@ func TestAnotherOfficesFaultExcusesACutShortOnlyAtATownThatWasDown(t *testing.T)
 		faults := []history.Fault{{Do: scenario.Kill, Office: c.faulty, Replicas: []int{0}, From: lastCall, To: history.Never}}
 		if found := CutShort(soundVote().scenario(), nil, totals, faults); (len(found) == 0) != c.excused {
 			t.Errorf("%+v: %q", c, found)
+		}
+	}
+}
+
+func TestATownsStartBeforeAShortVoteIsNoTrouble(t *testing.T) {
+	opens := time.Unix(1e9, 0)
+	for ended, want := range map[time.Duration]bool{-time.Second: false, 10 * time.Second: true} {
+		seal := &record.Seal{Closed: opens.Add(20 * time.Second)}
+		seal.Evening.Interruptions = []record.Interruption{{From: opens.Add(ended - time.Second), To: opens.Add(ended)}}
+		if got := TotalOf(seal, opens).WasDown; got != want {
+			t.Errorf("trouble that ended %v after the opening counts: %t", ended, got)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
@@ -22,11 +23,12 @@ type Total struct {
 	Listed map[sig.PublicKey]bool
 }
 
-// TotalOf returns what a seal says.
-func TotalOf(seal *record.Seal) Total {
+// TotalOf returns what a seal says of a referendum that opened at some time.
+func TotalOf(seal *record.Seal, opens time.Time) Total {
 	total := Total{Tally: seal.Tally}
 	for _, i := range seal.Evening.Interruptions {
-		total.WasDown = total.WasDown || i.Cause.IsKnown() && seal.Closed.Sub(i.To).Seconds() < largeRecovery
+		// In a short vote every town lists the election of its first leader.
+		total.WasDown = total.WasDown || i.Cause.IsKnown() && i.To.After(opens) && seal.Closed.Sub(i.To).Seconds() < largeRecovery
 	}
 	for _, gap := range seal.Gaps {
 		total.Failed = append(total.Failed, gap.Office)
