@@ -7,7 +7,7 @@ import "time"
 type ShuttingStatus struct {
 	// Interruptions are the spans of that time in which the town cannot show that voters could reach it.
 	Interruptions []Interruption `json:"interruptions,omitempty"`
-	// LastVoter is when it last heard a voter in that time, to the second.
+	// LastVoter is when it last heard a voter, to the second. After a change of leader it is zero if that was before that time.
 	LastVoter time.Time `json:"last_voter,omitzero"`
 	// Shuts is when its doors shut if nothing more happens, or its hard stop if that is earlier.
 	Shuts time.Time `json:"shuts"`

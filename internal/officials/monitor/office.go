@@ -126,7 +126,7 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 	}
 	if listed.Municipal() {
 		o.hearHours(m, before)
-		problems = slices.Concat(problems, o.judgeLine(m, before), o.judgePools(m, now), o.judgeShutting(m))
+		problems = slices.Concat(problems, o.judgeLine(m, before), o.judgePools(m, now), o.judgeShutting(m, now))
 	}
 	if o.awaitedHolders() != nil {
 		problems = slices.Insert(problems, 0, "it waits for its holders")

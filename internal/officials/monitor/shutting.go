@@ -31,8 +31,8 @@ func (o *Office) shutting(referendum string) *api.ShuttingStatus {
 }
 
 // judgeShutting names each question in which an extension is worth ordering: the town has had a long
-// interruption that began by the voters' deadline, or one that it has yet to make up.
-func (o *Office) judgeShutting(m *federation.Manifest) (problems []string) {
+// interruption that began by the voters' deadline, or one that it has yet to make up. Or it has fallen silent.
+func (o *Office) judgeShutting(m *federation.Manifest, now time.Time) (problems []string) {
 	for _, referendum := range m.Offices[o.Index].Questions() {
 		id, h := m.Referenda[referendum].ID, o.Hours[referendum]
 		said := o.shutting(id)
@@ -43,6 +43,7 @@ func (o *Office) judgeShutting(m *federation.Manifest) (problems []string) {
 			return i.To.Sub(i.From) >= worthAnExtension && (said.Owes || !i.From.After(m.Mixing.LastCallBefore(h.Closes)))
 		})
 		if at < 0 {
+			problems = append(problems, o.judgeSilence(m, referendum, said.LastVoter, now)...)
 			continue
 		}
 		i := said.Interruptions[at]
@@ -51,4 +52,30 @@ func (o *Office) judgeShutting(m *federation.Manifest) (problems []string) {
 			id, i.To.Sub(i.From).Round(time.Second), figure.Moment(i.From.Local()), i.Cause))
 	}
 	return problems
+}
+
+const checkSilence = "Its voters' network may have failed without a sign, and it will then close on time. " +
+	"Find out whether residents can reach it. If they cannot, order “referendum extend” before it closes."
+
+// A silence is suspect once it has lasted for suspectSilence, if fewestMissed voters would have come in it at the town's earlier rate.
+const suspectSilence, fewestMissed = 2 * time.Minute, 20
+
+// judgeSilence names a town that has heard no voter since some time before the deadline, although many were to be expected.
+// The town cannot tell that from a calm evening, but its officials can ask a resident.
+//
+// For example, 600 have voted in ten hours, and nobody in the last half hour before the deadline. Thirty were to be expected.
+func (o *Office) judgeSilence(m *federation.Manifest, referendum int, since, now time.Time) []string {
+	q, until := &m.Referenda[referendum], m.Mixing.LastCallBefore(o.Hours[referendum].Closes)
+	if now.Before(until) {
+		until = now
+	}
+	if o.status == nil || o.status.Referendum(q.ID) == nil || !since.After(q.Opens) || now.Sub(since) < suspectSilence {
+		return nil
+	}
+	expected := float64(o.status.Referendum(q.ID).TokensIssued) * until.Sub(since).Seconds() / since.Sub(q.Opens).Seconds()
+	if expected < fewestMissed {
+		return nil
+	}
+	o.advise(checkSilence)
+	return []string{fmt.Sprintf("it has heard no voter in %s since %s, and at its earlier rate about %.0f would have come", q.ID, figure.Moment(since.Local()), expected)}
 }

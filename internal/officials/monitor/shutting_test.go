@@ -49,3 +49,28 @@ func TestItNamesTheTownWhoseInterruptionHoldsTheTotal(t *testing.T) {
 	}, 2)
 	wantText(t, r.poll(t, nil).View(0), "O-1", "stays open after an interruption, until")
 }
+
+func TestItNamesATownThatHasFallenSilentBeforeTheDeadline(t *testing.T) {
+	const calm = "Nothing needs to be done"
+	for name, c := range map[string]struct {
+		voted  uint64 // in the hour since the opening
+		silent time.Duration
+		want   []string
+	}{
+		"a busy town":         {100, 20 * time.Minute, []string{"O-1: Its voters' network may have failed without a sign", "about 50 would have come"}},
+		"a quiet one":         {30, 20 * time.Minute, []string{calm}},
+		"a moment of silence": {3000, time.Minute, []string{calm}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			last := time.Now().Add(-c.silent)
+			r := closingIn(3*time.Second, func(replica string, s *api.Status) bool {
+				q := &s.Referenda[0]
+				if q.Phase = api.Open; strings.HasPrefix(replica, "O-1") {
+					q.TokensIssued, q.Shutting = c.voted, &api.ShuttingStatus{LastVoter: last}
+				}
+				return true
+			}, 2)
+			wantText(t, r.poll(t, nil).View(0), c.want...)
+		})
+	}
+}
