@@ -97,7 +97,12 @@ func (e *evening) heldByLiars(q int) time.Duration {
 	}
 	var ends []time.Duration
 	if len(gotIn) >= federation.MinFloor {
-		ends = gotIn
+		ends = slices.Clone(gotIn)
+	}
+	for _, at := range gotIn { // after an outage of the office's own, one straggler may be the only sign of another
+		if len(e.outages) > 0 && e.lists(q, shutting.Reported, outage{from: at - sec, to: at}) {
+			ends = append(ends, at)
+		}
 	}
 	for _, o := range e.feignedOutages(q) {
 		ends = append(ends, o.to)
@@ -108,7 +113,8 @@ func (e *evening) heldByLiars(q int) time.Duration {
 	return slices.Max(ends) + e.wayBack()
 }
 
-// markedByLiars reports whether three came within a way back of a question's close. They pass for stragglers, behind whom there may be more.
+// markedByLiars reports whether three came within a way back of a question's close, or one was turned away before it.
+// They pass for stragglers, behind whom there may be more.
 func (e *evening) markedByLiars(q int) bool {
 	came, closed := 0, e.Seal(leaf, q).Closed.Sub(federationtest.Opens)
 	for _, p := range e.people {
@@ -116,7 +122,11 @@ func (e *evening) markedByLiars(q int) bool {
 			came++
 		}
 	}
-	return !e.Unexcused && came >= 3
+	turnedAway := func(p *resident) bool { // a seal has its time to the second
+		return p.lies && p.refused[q] > 0 && p.refused[q] < closed+sec
+	}
+	isExcused := !e.Unexcused || e.LastCall == defaultLastCall // no closing time prevents a mark
+	return isExcused && (came >= 3 || slices.ContainsFunc(e.people, turnedAway))
 }
 
 // feignedOutages returns the lulls from before a last call at whose end a liar has come, before that question's closing time.
@@ -124,7 +134,7 @@ func (e *evening) markedByLiars(q int) bool {
 // A lull counts only for a question whose own seal lists it, as an interruption that was reported.
 func (e *evening) feignedOutages(sealed int) (feigned []outage) {
 	const soonAfter = 4 * sec
-	if e.Unexcused || !e.Feigned {
+	if e.Unexcused {
 		return nil
 	}
 	joins := []time.Duration{0}
@@ -135,7 +145,7 @@ func (e *evening) feignedOutages(sealed int) (feigned []outage) {
 	for q := range e.Questions {
 		for i, ended := range joins[1:] {
 			tells := func(p *resident) bool {
-				return p.lies && p.Arrives > joins[i] && p.Arrives < min(ended+soonAfter, e.closes(q))
+				return p.lies && e.claimedStart(p) >= joins[i]-2*twoDials && p.Arrives > joins[i] && p.Arrives < min(ended+soonAfter, e.closes(q))
 			}
 			lull := outage{from: joins[i], to: ended}
 			if lull.from <= e.lastCall(sealed) && ended-lull.from >= twoDials && slices.ContainsFunc(e.people, tells) && e.lists(sealed, shutting.Reported, lull) {
@@ -149,7 +159,7 @@ func (e *evening) feignedOutages(sealed int) (feigned []outage) {
 // heldByLostGoodbyes returns until when those can keep a question open. Their limit counts from last call at a calm office,
 // and otherwise from the closing time or the way back from an outage.
 func (e *evening) heldByLostGoodbyes(q int) time.Duration {
-	if e.Unexcused || !slices.ContainsFunc(e.outages, e.lostGoodbyes) {
+	if e.Unexcused || !slices.ContainsFunc(e.outages, e.lostGoodbyes) && !e.threeQuitTogether() {
 		return 0
 	}
 	if since := (outage{from: 3 * sec, to: e.closes(q)}); !e.lists(q, shutting.Down, since) && !e.lists(q, shutting.CutOff, since) {
@@ -174,6 +184,23 @@ func (e *evening) lostGoodbyes(o outage) bool {
 		}
 	}
 	return lost >= 2
+}
+
+// threeQuitTogether reports whether so many ended their programs within a second. The office gets the same bytes if their proxy fails.
+func (e *evening) threeQuitTogether() bool {
+	var quits []time.Duration
+	for _, p := range e.people {
+		if p.quitAt > 0 {
+			quits = append(quits, p.quitAt)
+		}
+	}
+	slices.Sort(quits)
+	for i := 2; i < len(quits); i++ {
+		if quits[i]-quits[i-2] < sec {
+			return true
+		}
+	}
+	return false
 }
 
 // deadDoorExplains reports whether a villager got in so soon that its wait tells of no outage.

@@ -27,12 +27,14 @@ func expectDown(t *testing.T, s *simulation.Simulation, within time.Duration, o 
 	}
 }
 
-// These are the faults of TestRandomVillageClose. Each seed is played once, to save time.
+// These are the faults of TestRandomVillageClose. With these times the oracle excuses nothing but a mark that liars have caused.
+// Each seed is played once, to save time.
 func TestRandomVillageCloseWithDefaultTimes(t *testing.T) {
 	t.Parallel()
 	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
 		x := drawVillage(seed)
 		x.LastCall, x.Overtime, x.Extension, x.Stay = defaultLastCall, defaultOvertime, 0, seed%2 == 0
+		x.Unexcused = true
 		randomClose(t, seed, x)
 	})
 }

@@ -181,7 +181,9 @@ func TestVillagesThatMisreadASign(t *testing.T) {
 func TestAPauseLetsNoLiarHoldABusyVillage(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "liars-after-outage-over-last-call", `breaches=\[q0:closed-late=4\.\d+s q1:closed-late=4\.\d+s\]`, `breaches=\[\]`)
-	closeBothWays(t, 2006641, drawVillage(2006641))
+	x := drawVillage(2006641)
+	x.Unexcused = true
+	closeBothWays(t, 2006641, x)
 }
 
 // A proxy fails, and fewer than three of its voters have hung up by the close. So many also drop out on a calm evening.
@@ -196,17 +198,35 @@ func TestAVillageWaitsForAFewBehindAFailedProxy(t *testing.T) {
 	}
 }
 
-// Twenty-six come back over 18 s, as they would through a narrow link. A whole way back follows the last.
+// Twenty-six come back over 18 s, as they would through a narrow link.
 func TestAVillageClosesOnceItsStragglersCanBeBack(t *testing.T) {
 	t.Parallel()
 	closeBothWays(t, 2000435, drawVillage(2000435))
 }
 
-// The same close. One way back from the end of the outage would have been enough.
+// The same close. The lull has shown when the outage ended, so one way back from then is enough.
 func TestStragglersAddNoSecondWayBack(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "stragglers-pass-for-a-narrow-link", `the office closed \d[.\d]*s too late`)
 	e := newEvening(t, 2000435, drawVillage(2000435))
 	e.play()
 	expectClosedBy(t, e.Simulation, 0, e.outages[0].to+e.wayBack())
+}
+
+// Latecomers on another network get through all the time, so no lull shows when the outage has ended.
+func TestStragglersAtABusyOfficeAddNoSecondWayBack(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "stragglers-pass-for-a-narrow-link", `the office closed \d+s too late`)
+	const fails, closes = townLastCall - 2*sec, townLastCall + 60*sec
+	const mended = closes - 20*sec
+	s := townCalling(t, closes-townLastCall)
+	s.FillPool(leaf, 0, sec)
+	addHonest(s, 40, fails, townLastCall)
+	var elsewhere []*simulation.Voter
+	for at := fails; at < closes-sec; at += sec {
+		elsewhere = append(elsewhere, arriving(s, at, 20*time.Millisecond))
+	}
+	cutVoters(s, fails, mended, elsewhere...)
+	s.Pass(closes)
+	expectSaved(t, s, s.Voters)
+	expectClosedBy(t, s, 0, mended+26*sec)
 }

@@ -7,10 +7,10 @@ import (
 	"referendum/internal/lab/known"
 )
 
-// In 3000594 they hang up behind a failed proxy. In the others, the leader fails while they are cut off.
+// In 3000594 they hang up behind a failed proxy. In 3000506 the leader fails while they are cut off, and has had only one of them in line.
 func TestAVillageWaitsForTwoWhoAreCutOff(t *testing.T) {
 	t.Parallel()
-	for seed, failure := range map[uint64]string{3000506: "q0:unserved=2", 3000594: "q1:unserved=1", 3001271: "q0:unserved=2"} {
+	for seed, failure := range map[uint64]string{3000506: "q0:unserved=2", 3000594: "q1:unserved=1"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			known.Bug(t, "outage-without-a-trace", `breaches=\[`+failure+`\(voter \d+\)\]`, `breaches=\[\]`)

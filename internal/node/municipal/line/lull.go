@@ -70,9 +70,10 @@ func (l *Line) noteAskingAgain(v *voter) {
 	}
 }
 
-// judgeLull takes it for an outage if more say so than have outlived it.
+// judgeLull takes it for an outage if more say so than have outlived it. After the closing time, it takes as many as show any other outage.
 func (l *Line) judgeLull() {
-	if b := &l.blackout; b.keptOut > b.against {
+	isOverdue := l.office.Lanes()&^(l.Box.Closed()|l.hours.overdue) == 0
+	if b := &l.blackout; b.keptOut > b.against && (!isOverdue || b.keptOut >= fewestMissed) {
 		// Dials that were made just before it have died in it. Nobody knows how much of a longer lull was an outage.
 		evening := l.steadyOf(l.watchedFrom(l.office.Lanes() &^ l.Box.Closed()))
 		l.interrupt(shutting.Reported, max(b.lull.From-timing.Stagger, evening))
@@ -84,10 +85,10 @@ func (l *Line) troubleExplainsLull() bool {
 	return !l.calm() && (!l.troubles.known || l.blackout.lull.To-firstBack < l.lastOutage().To)
 }
 
-// lullMayBeOutage reports whether a newcomer's word about it can count. That takes a lane whose closing time has not
-// come, since a calm office takes nobody's word after that. The lull must have begun before the last call of each such lane.
+// lullMayBeOutage reports whether a newcomer's word about it can count. That takes a lane whose doors
+// are open, and the lull must have begun before the last call of each such lane.
 func (l *Line) lullMayBeOutage(v *voter) bool {
-	ahead := l.office.Lanes() &^ (l.Box.Closed() | l.hours.overdue)
+	ahead := l.office.Lanes() &^ (l.Box.Closed() | l.barred())
 	return v.lanes&ahead != 0 && l.calledBy(l.timeOf(l.blackout.lull.From), ahead) == ahead && !l.awaitedOpening(v)
 }
 

@@ -65,7 +65,7 @@ func (l *Line) isStillExpected(index, name int) bool {
 // sample returns a few of some places on the roll, or none if they are too few to show an outage.
 func sample(places []int) []int {
 	slices.Sort(places)
-	if places = slices.Compact(places); len(places) < fewestMissed {
+	if places = slices.Compact(places); len(places) < fewestStopped {
 		return nil
 	}
 	return places[:min(len(places), ballotbox.MaxMissed)]
