@@ -106,13 +106,12 @@ Corrections of the clocks and a full list of 32 interruptions were only read. Th
 
 **A shorter wait.** A report now counts until 100 s after last call, and no longer after the closing time. The default of twelve minutes more than makes up for that. A new plan that sets its own `last_call` can lose a voter whom 0.10.0 would have served, and its seal then says `cut-short`.
 
-**What no rule can mend.** The two marked tests of *seal-misjudges-an-outage* did play the same runs as tests that demand a mark, so that issue is rightly closed. In each other row the two runs give the same bytes. But that covers only part of some issues. Goodbyes could be repeated, followers could keep joins, and a leader could log two voters who are cut off. So all nine stay known issues.
+**What no rule can mend.** The two marked tests of *seal-misjudges-an-outage* did play the same runs as tests that demand a mark, so that issue is rightly closed. In each other row the two runs give the same bytes. But that covers only part of some issues. Goodbyes could be repeated, followers could keep joins, and a leader could log two voters who are cut off. So all nine stayed known issues. [two-runs.md](two-runs.md#the-two-limits) says what has been done since.
 
 ## Left to do
 
 - Run `rush-two-minutes.json` ten times on 32 cores, with and without real packet loss, and once with leaders killed at the close.
 - Play 20,000 new seeds of each oracle. With the tests' 8 s after last call some will fail, as they did on 0.10.0, for the reasons above.
-- The monitor advises an extension only for an interruption that the town has seen. It could also compare a town's silence with its earlier rate of voters.
 
 ## The closing rush with the new close
 

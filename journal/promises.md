@@ -1094,3 +1094,6 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | Six planted bugs of the close, and `a term needs no mandate` | The same defences, taken out of the files that now have them. One is now caught sooner, by the recount's check of the seal. The last is planted for every version of the manifest | The close's files have changed, and the last did nothing under manifest 6 | a model that had not written the change |
 | `TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole`, which no release had | `TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder` and `TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole` | What it demanded [could lose entries](bugs/order-without-a-whole-keeper.md) | a model that had not written the change |
 | The restart in `TestClocksThatAreSetBackAdmitNoLatecomer`, and "a start with slow clocks" in `clock.TestDecide` | `TestATownThatStartsWithSlowClocksClosesOnceTheyAreSet`. The first test has a pause in place of its restart, and `TestFastClocksOfSomeOfficesCloseNoTownThatIsUpset` now has the restart with two fast keepers | A town that starts with slow clocks hears just what one with fast keepers hears. The second must not close, so the first closes late. [office-time.md](office-time.md) has the reason | not yet |
+| The close oracle's excuse for a liar's lull, in seeds 142 and 159 only | The same excuse in any run in which a liar ends a lull that the seal lists, and says that he began in it. After a real outage, a liar who ends a listed report earns one way back | An honest voter sends the same bytes, and seed 309 demands that those behind her are served. [two-runs.md](two-runs.md#the-two-limits). `TestRandomVillageCloseWithDefaultTimes` now has no excuse but that for a liar's mark | not yet |
+| The close oracle's limits on lateness and on `cut-short` | Three who quit within a second count like lost goodbyes. One liar who is refused before the close may cause the mark | `TestAnOfficeWaitsAWhileForVotersWhoseConnectionsWereClosed` and `line/testdata/close.txt` demand just that of the same bytes | not yet |
+| The close oracle's witnesses of an outage, and its failed proxy | A liar is a witness only if he says that he began in the outage. A connection whose join the proxy has dropped is dead | The office has only his word. The harness made clients fail on the answer to a message that they had not sent | not yet |

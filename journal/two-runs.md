@@ -14,6 +14,37 @@ An office decides by the bytes that it gets. In each pair below it gets the same
 
 Only a longer last call serves the first run of the first pair. The default was ten minutes, and is [now twelve](close-by-gaps.md).
 
+## The two limits
+
+Each of these is what is left of a known issue once everything that an office can see is used. The tests are in `close_limits_test.go`.
+
+**An unseen outage.** *If the voters' network fails over last call, cuts off hardly anybody, and is still down about the closing time, punctual voters can be left out.* Take any evening on which nobody is connected from some moment on, and nobody comes. Now let the network fail at that moment, and let a punctual voter begin behind it. No byte differs until she is back. So an office that ever closes a calm evening has closed on her, if the outage is long enough. Only the length is ours to choose. The same holds if one voter goes missing, or two hang up, because calm evenings have such dropouts too. There we could wait, and every town with a dropout would then be marked.
+
+What holds: with the default times, an unseen outage loses nobody if it ends a way back before the closing time, which is 11.5 minutes after last call at a small office. If it is longer, each voter who gets through within a day leaves a notice, and the seal shows that its last voter was heard before the outage. The monitor compares the silence with the town's earlier rate, so that officials can ask a resident, which no server can.
+
+**Liars after an outage.** *While the doors are open, a latecomer who says that she began in time can vote.* Take a run in which a punctual voter is kept out and gets in at some time. A latecomer can start the same program at that time with its clock set back, and drop its earlier dials. No byte differs, because nothing that a device has before its first contact can date it: a signed time can be fetched by anybody and kept. So an office serves both or neither, and a lost vote is the greater harm. For the same reason, whatever evidence of voters makes an office wait can be given by as many liars.
+
+What holds: the liar is entitled and votes once, no count is out before the doors have shut, and the seal lists the interruption for which they stayed open. With the default times, the word of fewer than twenty keeps no calm office open, and the oracle of the random closes excuses nothing but a needless `cut-short` that liars have caused.
+
+## What a sweep of new seeds showed
+
+We played 1,454 new villages, with 8 s between last call and the closing time, and 14 failed. With those that were known, the causes were these.
+
+| Cause | Villages | Now |
+| --- | --- | --- |
+| The voters' network fails behind the office's own trouble, and is back after the closing time, while the doors are still open. The office disbelieved them for coming after that time | 8000370, 8000796 | Fixed. A lull counts while the doors are open, and after the closing time it takes three. The price is that three liars can then add a way back, where it took twenty |
+| A leader wakes from a pause, and its door passes on the connections of held voters who have since said goodbye elsewhere. They were `cut-off` until the hard stop | 8000771 | Fixed. A goodbye holds for the credential, and not for one connection |
+| A voter who is refused one question and served in another hangs up to ask a second replica. Three of them passed for a failed proxy, on an evening without any fault | 8001731 | Fixed |
+| A change of leader forgot two who were cut off | 3001271 | Fixed. Two who cannot have left by choice raise a doubt, whether their packets stopped or their leader failed |
+| The harness's failed proxy gave a door an enquiry in place of a join, and passed the answer to the voter once it was mended | 5000487, 8000164 | The harness is mended: that connection is dead |
+| A liar ends a lull before the closing time, or comes as a straggler after a real outage | Seven, and 159 and town 142 | The second limit. The oracle excused two seeds by number. It now excuses whichever run has such a liar, and only for one way back from an interruption that the seal lists |
+| Three voters end their programs in one second | 5000379 | The third pair above. The oracle allows what it does for lost goodbyes |
+| One liar is refused while the office is still open | Town 7000170 | The sixth pair. The oracle asked for three |
+| The oracle took a liar for a witness of an outage, although he said that he had begun before it | 8000749 | The oracle goes by what he says |
+| Only two have hung up behind a failed proxy, or two goodbyes seem to be lost in a failover | 8000382, 8000154 | They still fail. The first is the first limit. The oracle's excuses were not widened for them |
+
+**Not built: repeated goodbyes.** TCP repeats a goodbye already, but a door gives a connection up after 3 s. To say it again, a voter who has her receipt would have to keep her program running and dial anew, and the office would still have to wait for one who has switched her device off. It would make a false `cut-short` rarer, so *lost-goodbyes-pass-for-a-blackout* stays a known issue.
+
 ## The tests that were put back
 
 The voters of the random closes now leave once they are held, as the page's do, and ask again after the seal. That showed a new bug: a new leader missed lodgers who had left. We tried it as the default of every simulated test. The scripted blackouts then all become the first pair, and some twenty tests of other things lose the receipts that they time. So those keep voters who stay, as with `vote --stay`, and `page_voters_test.go` has the others.
@@ -24,7 +55,7 @@ The voters of the random closes now leave once they are held, as the page's do, 
 | The oracle's limit on lateness | A minute more whenever packets stopped | 100 s more only if two goodbyes were on their way as an outage began |
 | The oracle's traceless outages | Any proxy's of over 15 s | Only those that cut off fewer than three |
 | The oracle's villages | No service after a traceless outage | Service if a voter has told of a wait that dead doors cannot explain |
-| The oracle's liars, and seed 142 | None votes without an outage | None does without an outage, but in seeds 142 and village 159. They and seed 309 are the fifth pair, which fails about one new village in 300. We tried to disbelieve those who began just before a lull. Both then passed, but punctual voters were lost on real processes, so it was undone |
+| The oracle's liars, and seed 142 | None votes without an outage | None does without an outage, unless one has ended a lull, as in seeds 142 and village 159. They and seed 309 are the fifth pair, which fails about one new village in 300. We tried to disbelieve those who began just before a lull. Both then passed, but punctual voters were lost on real processes, so it was undone |
 | The oracle's marks | No `cut-short` without an outage | None without an outage, or a liar at the open office |
 | Far relays | At most one run, and `cut-short` | Exactly one run. The seal is clean if the overtime has room for a way back |
 | A failover's last joins, and the leader who hides those who left the line | They were gone | They are back, and marked |
