@@ -33,7 +33,11 @@ func TestStormInEveryOffice(t *testing.T) {
 }
 
 func stormInEveryOffice(t *testing.T, seed uint64) {
-	w, f := world.New(seed, federationtest.Opens), stormFederations[seed%uint64(len(stormFederations))]
+	stormInEveryOfficeOf(t, seed, stormFederations[seed%uint64(len(stormFederations))])
+}
+
+func stormInEveryOfficeOf(t *testing.T, seed uint64, f *federationtest.Federation) {
+	w := world.New(seed, federationtest.Opens)
 	if *trace {
 		w.Trace(t.Output())
 	}

@@ -13,22 +13,46 @@ import (
 )
 
 // This file searches every state of a small model of recovery.go and Raft, in which the package witness takes each decision.
-// An office of three has two keepers, each of which stands for a sound office. Votes and acknowledgements
+// An office of three has two or three keepers, each of which stands for sound offices. Votes and acknowledgements
 // outlive the process that gave them. There are no twins and no liars.
 
-var modelRule = witness.Rule{Panel: witness.Panel{0b001, 0b010, 0b100}, LeftOut: witness.LeftOut{HasList: true}}
+// A modelPanel has the offices that each sound keeper stands for, and one more. That takes whatever a sound one does
+// and forgets it, as if it were restored each time.
+type modelPanel struct {
+	sound     []smallset.Set
+	forgetful smallset.Set
+	terms     int8 // how far the search goes
+}
 
-// withThird adds a third keeper, which takes whatever a sound one does and forgets it, as if it were restored each time.
-// So either sound keeper completes a note, and a reading takes both.
-func withThird(held uint8) smallset.Set { return smallset.Set(held).With(2, held != 0) }
-
-var model = flag.Bool("model", false, "search the model of the rules, which takes 20 s and 1 GB")
-
-const (
-	modelTerms    = 4
-	modelRestarts = 2
-	bothWitnesses = 3
+var (
+	// Either sound keeper completes a note, and a reading takes both.
+	modelOfThree = modelPanel{[]smallset.Set{0b001, 0b010}, 0b100, 4}
+	// Any two sound keepers complete a note or a reading.
+	modelOfSix = modelPanel{[]smallset.Set{0b000011, 0b001100, 0b010000}, 0b100000, 3}
 )
+
+func (p modelPanel) everybody() uint8 { return 1<<len(p.sound) - 1 }
+
+func (p modelPanel) offices(keepers uint8) (offices smallset.Set) {
+	for i, own := range p.sound {
+		if smallset.Set(keepers).Has(i) {
+			offices |= own | p.forgetful
+		}
+	}
+	return offices
+}
+
+func (p modelPanel) rule() witness.Rule {
+	rule := witness.Rule{LeftOut: witness.LeftOut{HasList: true}}
+	for office := range p.offices(p.everybody()).Len() {
+		rule.Panel = append(rule.Panel, 1<<office)
+	}
+	return rule
+}
+
+var model = flag.Bool("model", false, "search the model of the rules, which takes a minute and 1 GB")
+
+const modelRestarts = 2
 
 // A modelLog has each entry's term.
 type modelLog struct {
@@ -71,7 +95,7 @@ type modelWitness struct{ claim, reached, fence int8 }
 
 type modelState struct {
 	r        [3]modelReplica
-	w        [2]modelWitness
+	w        [3]modelWitness
 	counted  modelLog
 	restarts int8
 	lost     bool // a replica leads, or is ready, without an entry that has counted
@@ -79,6 +103,8 @@ type modelState struct {
 
 // A search says which faults there are, and which rule is taken out.
 type search struct {
+	panel    modelPanel
+	rule     witness.Rule
 	restores bool
 	without  string
 	visit    func(modelState)
@@ -88,11 +114,20 @@ func TestModel(t *testing.T) {
 	if !*model {
 		t.Skip("-model asks for it")
 	}
-	for _, s := range []search{
+	t.Run("three keepers", func(t *testing.T) {
+		searchModel(t, modelOfThree, search{without: "fences"}, search{without: "wariness"})
+	})
+	// A keeper here is one replica, so any four of six are a reading too, and no election needs a fence.
+	t.Run("six keepers", func(t *testing.T) { searchModel(t, modelOfSix) })
+}
+
+func searchModel(t *testing.T, panel modelPanel, more ...search) {
+	for _, s := range append([]search{
 		{}, {restores: true},
-		{without: "fences"}, {without: "wariness"}, {without: "the new term"},
+		{without: "the new term"},
 		{restores: true, without: "the reading"}, {restores: true, without: "doubt of unsure peers"},
-	} {
+	}, more...) {
+		s.panel, s.rule = panel, panel.rule()
 		states, way := s.run()
 		t.Logf("restores %v, without %q: %d states, and a loss in %d steps", s.restores, s.without, states, len(way))
 		if (way == nil) != (s.without == "") {
@@ -105,7 +140,7 @@ func TestModel(t *testing.T) {
 func (s *search) run() (states int, way []string) {
 	log := modelLog{}.add(1)
 	follower, keeper := modelReplica{log: log, term: 1, up: true}, modelWitness{claim: 1, reached: log.end()}
-	first := modelState{r: [3]modelReplica{follower, follower, follower}, w: [2]modelWitness{keeper, keeper}, counted: log}
+	first := modelState{r: [3]modelReplica{follower, follower, follower}, w: [3]modelWitness{keeper, keeper, keeper}, counted: log}
 	first.r[0].leads = true
 	from, queue := map[modelState]modelState{first: first}, []modelState{first}
 	s.visit = func(m modelState) {
@@ -161,22 +196,34 @@ func (s *search) recoverAt(m modelState, i int) {
 			}
 			answered, sure = answered.With(j, true), sure.With(j, p.up && (p.sureFrom == 0 || s.without == "doubt of unsure peers"))
 		}
-		if witness.StartNeedsReading(len(m.r), answered, sure) && s.without != "the reading" {
-			if next.log.end() < max(m.w[0].reached, m.w[1].reached) {
-				continue
-			}
-			next.term = max(next.term, m.w[0].claim, m.w[1].claim)
+		if !witness.StartNeedsReading(len(m.r), answered, sure) || s.without == "the reading" {
+			s.adopt(m, i, next, missing == i)
+			continue
 		}
-		if missing != i {
-			if s.without != "the new term" {
-				next.term++
+		for heard := range s.panel.everybody() + 1 {
+			var known modelWitness
+			for j, w := range m.w {
+				if smallset.Set(heard).Has(j) {
+					known.claim, known.reached = max(known.claim, w.claim), max(known.reached, w.reached)
+				}
 			}
-			next.sureFrom, next.short = next.term, m.r[i].short
+			if read := next; s.rule.IsReadAtStart(s.panel.offices(heard), missing == i) && next.log.end() >= known.reached {
+				read.term = max(next.term, known.claim)
+				s.adopt(m, i, read, missing == i)
+			}
 		}
-		after := m
-		after.r[i], after.lost = next, missing == i && !next.log.holds(m.counted)
-		s.visit(after)
 	}
+}
+
+func (s *search) adopt(m modelState, i int, next modelReplica, heardAll bool) {
+	if !heardAll {
+		if s.without != "the new term" {
+			next.term++
+		}
+		next.sureFrom, next.short = next.term, m.r[i].short
+	}
+	m.r[i], m.lost = next, heardAll && !next.log.holds(m.counted)
+	s.visit(m)
 }
 
 // follow has a replica become sure, campaign, vote, or take a leader's log.
@@ -193,7 +240,7 @@ func (s *search) follow(m modelState, i int) {
 	if r.sureFrom == 0 {
 		sure = own
 	}
-	for after := m; after.r[i].term < modelTerms && int(r.log.n) < len(r.log.terms); {
+	for after := m; after.r[i].term < s.panel.terms && int(r.log.n) < len(r.log.terms); {
 		after.r[i].term++
 		after.r[i].modelRole = modelRole{votes: own, sure: sure}
 		s.visit(after)
@@ -224,14 +271,14 @@ func (s *search) stand(m modelState, i int) {
 	if s.without == "fences" {
 		election.Sure = election.Voters
 	}
-	for j, w := range m.w {
+	for j, w := range m.w[:len(s.panel.sound)] {
 		if w.claim >= r.term || w.reached > r.log.end() {
 			continue
 		}
 		after := m
 		c := &after.r[i]
 		if r.held == 0 {
-			c.basis = int8(modelRule.BasisFor(election, withThird(bothWitnesses)))
+			c.basis = int8(s.rule.BasisFor(election, s.panel.offices(s.panel.everybody())))
 		}
 		c.held, c.wary, after.w[j].claim = r.held|1<<j, r.wary || w.fence > r.log.term() && s.without != "wariness", r.term
 		if witness.Basis(c.basis) == witness.Fence {
@@ -239,7 +286,7 @@ func (s *search) stand(m modelState, i int) {
 		}
 		s.visit(after)
 	}
-	if modelRule.IsElected(election, witness.Basis(r.basis), withThird(r.held)) {
+	if s.rule.IsElected(election, witness.Basis(r.basis), s.panel.offices(r.held)) {
 		m.r[i].log, m.r[i].modelRole, m.lost = r.log.add(r.term), modelRole{leads: true}, r.term >= m.counted.term() && !r.log.holds(m.counted)
 		s.visit(m)
 	}
@@ -255,13 +302,13 @@ func (s *search) lead(m modelState, i int) {
 	if slices.Sort(r.acked[:]); r.acked[1] < int8(len(r.log.terms)) { // the first entry has counted from the start
 		return
 	}
-	for j, w := range m.w {
+	for j, w := range m.w[:len(s.panel.sound)] {
 		if after := m; w.claim <= r.term {
 			after.w[j].claim, after.w[j].reached, after.r[i].held = r.term, max(w.reached, r.log.end()), r.held|1<<j
 			s.visit(after)
 		}
 	}
-	if modelRule.IsWritten(withThird(r.held), witness.DepthFor(r.acked[0] == r.log.n)) {
+	if s.rule.IsWritten(s.panel.offices(r.held), witness.DepthFor(r.acked[0] == r.log.n)) {
 		m.counted, m.lost = r.log, !r.log.holds(m.counted)
 		s.visit(m)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/node/witness"
 )
 
 // Releases whose messages differ cannot work together, and each looks silent to the other. So a replica
@@ -46,11 +47,24 @@ func (r *Replica) orderAdvice() string {
 		return ". No keeper answers, so check this office's own network first"
 	case r.leavesNoKeeper(r.darkOffices() | r.log.lists.LeftOut().InEither.Offices):
 		return ". No order helps until a keeper office that is not left out answers. If such a one is gone for good, have it rebuilt: empty disks will do"
-	case r.status.Leading && r.panel.members.WholeOffices(r.panel.those(r.isRunning))&^r.log.lists.LeftOut().InEither.Offices == 0:
+	case r.wouldGoOnAfterOrders():
+		return ". If such an office's copy is gone for good, see \"referendum leave-out\""
+	case r.panel.members.WholeOffices(r.panel.those(r.isRunning))&^r.log.lists.LeftOut().InEither.Offices == 0:
 		return ". No order helps while every keeper office lacks a replica or is left out. Have one that is not left out start all its replicas: empty disks will do"
 	default:
-		return ". If such an office's copy is gone for good, see \"referendum leave-out\""
+		return ". No order helps while so few keeper offices are whole. Have another that is not left out start all its replicas: empty disks will do"
 	}
+}
+
+// wouldGoOnAfterOrders asks the rule whether the keepers that run would be enough, if orders named every office that is dark.
+func (r *Replica) wouldGoOnAfterOrders() bool {
+	rule, running := r.rule(), r.panel.those(r.isRunning)
+	if r.recovery != nil {
+		rule.LeftOut = r.recovery.answers[r.best()].leftOut
+	}
+	rule.Silent, rule.Skipped, rule.Blank = r.panel.all()&^running, r.darkOffices(), 0
+	mustRead := r.recovery != nil || r.role().leader == NoLeader && r.needsReading()
+	return rule.IsWritten(running, witness.Shallow) && (!mustRead || rule.IsReadAtStart(running, true))
 }
 
 // LinkFailed says whether a link has failed because the other end speaks another version. No message then shows that.

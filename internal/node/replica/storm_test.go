@@ -14,6 +14,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/replica"
+	"referendum/internal/node/witness"
 	"referendum/internal/timing"
 )
 
@@ -48,7 +49,10 @@ func TestStormReplaysExactly(t *testing.T) {
 }
 
 func storm(t *testing.T, seed uint64, mayNeedTwo bool) *group {
-	g := newGroup(t, seed, 3+2*int(seed%2))
+	return stormIn(t, newGroup(t, seed, 3+2*int(seed%2)), mayNeedTwo)
+}
+
+func stormIn(t *testing.T, g *group, mayNeedTwo bool) *group {
 	if *trace {
 		g.Trace(t.Output())
 	}
@@ -79,7 +83,7 @@ func storm(t *testing.T, seed uint64, mayNeedTwo bool) *group {
 	g.Run(5 * time.Second)
 	// An office needs one whole witness office, or two if it lacks a replica, until it has left out the dead witnesses.
 	// So it may wait (restart-waits-for-witness-office), but only if it has had no time to leave them out.
-	whole := g.wholeWitnessOffices()
+	whole := max(0, g.wholeWitnessOffices()-witness.Spare(1<<(len(g.witnesses)/len(g.machines))-1))
 	short := (whole == 0 || whole == 1 && lacksOne(g.machines) && mayNeedTwo) && timeToLeaveOut() < timing.LeaveOutWitness+2*timing.Heartbeat
 	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (!short || !g.says("keepers answer")) {
 		g.await("a leader, with a minority of every office dead", 0, func() bool { return false })
