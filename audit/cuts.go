@@ -43,7 +43,7 @@ func (w *walker) readStrayCuts(ctx context.Context, seal *record.Seal, logged []
 		return ids[stray], err
 	}
 	strays := map[int]sig.Digest{}
-	for _, holder := range w.manifest.Holders(seal.Office) {
+	for _, holder := range w.manifest.Recorders(seal.Office) {
 		switch id, err := readIfAny(ctx, w, holder, strayIn, func(sig.Digest) int { return 0 }); {
 		case err == nil:
 			strays[holder] = id

@@ -16,7 +16,7 @@ func (w *walker) readHeld(ctx context.Context, opening *record.Opening) map[int]
 		return others
 	}
 	m, own := w.manifest, opening.Closing
-	for _, holder := range m.Holders(own.Office) {
+	for _, holder := range m.Recorders(own.Office) {
 		// The opening has all that the count needs, so a holder that does not answer is no finding.
 		differs := func(held *record.Closing) int {
 			if held.Hash(m) != own.Hash(m) {

@@ -225,7 +225,10 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 	if m.Version < LineageVersion {
 		return b
 	}
-	return appendText(b, o.WaitingRoom)
+	if b = appendText(b, o.WaitingRoom); len(o.Keepers) < MaxKeepers {
+		return b
+	}
+	return wire.AppendBool(b, o.KeepersRecord)
 }
 
 func (m *Manifest) readOffice(r *wire.Reader) Office {
@@ -273,6 +276,7 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	o.takeCohorts(wire.ReadList(r, MaxCohorts+1, readCohort))
 	if m.Version >= LineageVersion {
 		o.WaitingRoom = readText(r)
+		o.KeepersRecord = len(o.Keepers) == MaxKeepers && r.Bool()
 	}
 	return o
 }

@@ -8,27 +8,40 @@ import (
 	"referendum/federation/federationtest"
 )
 
-func TestAnyTwoMajoritiesOfHoldersShareOne(t *testing.T) {
+func TestAnyTwoMajoritiesOfRecordersShareOne(t *testing.T) {
 	for towns := 1; towns <= 9; towns++ {
 		m := federationtest.New(federationtest.Flat(make([]int, towns)...)).Manifest
 		for office := range towns {
-			holders := m.Holders(office)
-			if len(holders) != min(towns, federation.MaxHolders) || m.HoldsFor(office, office) || !m.MostHolders(office, holders) {
+			holders, want := m.Recorders(office), min(towns, federation.MaxHolders)
+			if towns >= federation.MaxKeepers {
+				want = federation.MaxKeepers
+			}
+			if len(holders) != want || !slices.Equal(holders[:min(towns, federation.MaxHolders)], m.Holders(office)) || m.HoldsFor(office, office) || !m.MostRecorders(office, holders) {
 				t.Fatalf("of %d towns, %d has the holders %v", towns, office, holders)
 			}
-			for chosen := range 1 << len(holders) {
-				var some, rest []int
-				for i, holder := range holders {
-					if chosen>>i&1 == 1 {
-						some = append(some, holder)
-					} else {
-						rest = append(rest, holder)
-					}
-				}
-				if m.MostHolders(office, some) == m.MostHolders(office, rest) {
-					t.Errorf("of %d towns, exactly one of %v and %v must speak for %d", towns, some, rest, office)
-				}
+			expectOneSideToSpeak(t, m, office)
+		}
+	}
+}
+
+// expectOneSideToSpeak splits an office's recorders in every way.
+func expectOneSideToSpeak(t *testing.T, m *federation.Manifest, office int) {
+	holders := m.Recorders(office)
+	for chosen := range 1 << len(holders) {
+		var some, rest []int
+		for i, holder := range holders {
+			if chosen>>i&1 == 1 {
+				some = append(some, holder)
+			} else {
+				rest = append(rest, holder)
 			}
+		}
+		if len(some) == 3 && len(rest) == 3 {
+			if m.MostRecorders(office, some) {
+				t.Errorf("three of six speak for %d", office)
+			}
+		} else if m.MostRecorders(office, some) == m.MostRecorders(office, rest) {
+			t.Errorf("exactly one of %v and %v must speak for %d", some, rest, office)
 		}
 	}
 }

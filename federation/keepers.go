@@ -11,6 +11,8 @@ const (
 	// Keeping and mixing a ballot costs a fraction of taking it. So an office is given, where there
 	// is a choice, no roll of more than easyRoll times its capacity, nor easyTotal times in all.
 	easyRoll, easyTotal = 2, 4
+	// copiesPerHolding is how many logs an office can merely store for the cost of being a holder of one.
+	copiesPerHolding = 4
 )
 
 // Capacity returns the roll that an office's machines and line are taken to be fit for. The manifest
@@ -88,20 +90,44 @@ func (m *Manifest) chooseKeepers(operators Operators) {
 	for _, office := range slices.Concat(small, large) {
 		var chosen []int
 		for _, spaced := range m.spacedFrom(office) {
-			keeper := p.best(office, chosen, spaced)
+			keeper := p.best(office, chosen, spaced, func(other int) overlap { return p.overlap(office, chosen, other) })
 			chosen = append(chosen, keeper)
 			p.carried[keeper] += m.Offices[office].ownVoters()
 			p.chosen[keeper]++
 		}
 		m.setKeepers(office, chosen)
 	}
+	for _, office := range slices.Concat(small, large) {
+		p.addKeepers(office)
+		o := &m.Offices[office]
+		o.KeepersRecord = o.Municipal() && len(o.Keepers) == MaxKeepers && operators.canRecord(office, o.Keepers)
+	}
+}
+
+// addKeepers fills an office's keepers up to [MaxKeepers], if the federation has that many other offices. The new ones
+// hold no key, so they may have any operator. An office goes on without two of six, so no operator gets three where that can be helped.
+func (p *placement) addKeepers(office int) {
+	o, n := &p.offices[office], len(p.offices)
+	first := len(o.Keepers) // the parent stays last, unless it is among the first three
+	if first > MaxHolders {
+		first--
+	}
+	for step := 0; n > MaxKeepers && len(o.Keepers) < MaxKeepers; step++ {
+		spaced := (office + (2*step+1)*n/(2*(MaxHolders+1))) % n // between those of [Manifest.spacedFrom]
+		keeper := p.best(office, o.Keepers, spaced, func(int) overlap { return runsNothingElse })
+		o.Keepers = slices.Insert(o.Keepers, first+step, keeper)
+		p.carried[keeper] += o.ownVoters() / copiesPerHolding
+		p.chosen[keeper]++
+	}
 }
 
 // A drawback is what speaks against a keeper, with the gravest first. The zero value is nothing.
 type drawback struct {
 	operator overlap
+	shares   int     // twice the other keepers that its operator runs, and 1 more if that runs the office too
 	hosts    int     // 2 if it shares a host with the office, or else 1 if with another of its keepers
 	strain   float64 // how far it would be past what it carries easily
+	crowds   int     // 1 if it would be the third keeper under one parent, so that one region's outage could take three
 	near     int     // 1 if it has the parent of the office or of another keeper
 	keeps    int     // the offices that its failure would strike already
 }
@@ -118,18 +144,21 @@ const (
 )
 
 func (d drawback) less(other drawback) bool {
-	return cmp.Or(int(d.operator-other.operator), d.hosts-other.hosts, cmp.Compare(d.strain, other.strain), d.near-other.near, d.keeps-other.keeps) < 0
+	return cmp.Or(int(d.operator-other.operator), d.shares-other.shares, d.hosts-other.hosts, cmp.Compare(d.strain, other.strain), d.crowds-other.crowds, d.near-other.near, d.keeps-other.keeps) < 0
 }
 
 // best returns the office's next keeper: of those with the least drawback, the first from the spaced one on.
-func (p *placement) best(office int, chosen []int, spaced int) int {
+func (p *placement) best(office int, chosen []int, spaced int, overlapOf func(keeper int) overlap) int {
 	best, least := -1, drawback{}
 	for step := range p.offices {
 		other := (spaced + step) % len(p.offices)
 		if other == office || slices.Contains(chosen, other) {
 			continue
 		}
-		d := drawback{operator: p.overlap(office, chosen, other), hosts: p.sharedHosts(office, chosen, other), strain: p.strain(office, other)}
+		d := drawback{operator: overlapOf(other), shares: p.shares(office, chosen, other), hosts: p.sharedHosts(office, chosen, other), strain: p.strain(office, other)}
+		if len(chosen) >= MaxHolders {
+			d.crowds = oneIf(p.siblingsAmong(chosen, other) >= 2)
+		}
 		if other != spaced { // the spaced ones lie far apart, and are spread evenly
 			isSibling := func(i int) bool { return p.offices[i].Parent == p.offices[other].Parent }
 			d.near = oneIf(isSibling(office) || slices.ContainsFunc(chosen, isSibling))
@@ -165,6 +194,25 @@ func (p *placement) overlap(office int, chosen []int, keeper int) overlap {
 		return runsAnotherKeeper
 	}
 	return runsNothingElse
+}
+
+func (p *placement) shares(office int, chosen []int, keeper int) int {
+	if p.operators[keeper] == "" {
+		return 0
+	}
+	shares, parent := oneIf(p.operators.same(office, keeper)), p.offices[office].Parent
+	for _, other := range chosen {
+		shares += 2 * oneIf(p.operators.same(other, keeper))
+	}
+	isParentsToo := parent >= 0 && parent != keeper && !slices.Contains(chosen, parent) && p.operators.same(parent, keeper)
+	return shares + 2*oneIf(isParentsToo)
+}
+
+func (p *placement) siblingsAmong(chosen []int, keeper int) (siblings int) {
+	for _, other := range chosen {
+		siblings += oneIf(p.offices[other].Parent == p.offices[keeper].Parent)
+	}
+	return siblings
 }
 
 func (p *placement) sharedHosts(office int, chosen []int, keeper int) int {

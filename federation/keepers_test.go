@@ -114,3 +114,17 @@ func TestQuotaCoversAVoterWhoCheatsAndLodges(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryOfficeHasSixKeepersFromSevenOfficesUp(t *testing.T) {
+	for towns := federation.MaxKeepers; towns < 40; towns++ {
+		m := freezeTowns(slices.Repeat([]int{3000}, towns), 2, ownHosts)
+		for i, o := range m.Offices {
+			if len(o.Keepers) != federation.MaxKeepers {
+				t.Fatalf("office %d of %d has the keepers %v", i, towns+1, o.Keepers)
+			}
+			if kept := len(m.Witnessed(federation.ReplicaID{Office: i})); i != m.Top && kept > 2*federation.MaxKeepers {
+				t.Fatalf("office %d of %d keeps %d logs", i, towns+1, kept)
+			}
+		}
+	}
+}

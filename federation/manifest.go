@@ -47,10 +47,12 @@ type Office struct {
 	Register uint64   // see [Label]; for a shared box the exclusive or of all, and zero if unknown
 	Gateway  [32]byte // X25519 key to which envelopes are sealed, shared by its replicas
 	Relays   []ReplicaID
-	Holders  []int     // see [Manifest.Holders]
-	Doors    []Replica // added ones, which are no replicas
-	Places   []Place   // the others that share its ballot box
-	Cohorts  []Cohort
+	Holders  []int // see [Manifest.Holders]
+	// KeepersRecord says that its six keepers are its [Manifest.Recorders], and not only its holders.
+	KeepersRecord bool
+	Doors         []Replica // added ones, which are no replicas
+	Places        []Place   // the others that share its ballot box
+	Cohorts       []Cohort
 	// JoinedRoots are those of the rolls that were joined into its own: first the one that it handed in,
 	// and then each place's. There are none without places, cohorts or test codes, or in manifests of versions 1 to 4.
 	JoinedRoots []merkle.Hash

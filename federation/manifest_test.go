@@ -67,7 +67,7 @@ func TestManifestFormatIsStable(t *testing.T) {
 
 func TestVersion5KeepsItsBytesAndTakesVoters(t *testing.T) {
 	f := uneven()
-	f.Manifest.Version = 5
+	federationtest.MakeOlder(f.Manifest, 5)
 	m := must.Get(federation.ParseManifest(federationtest.SignAnew(f.Organiser, f.Manifest.Encode())))
 	if m.Fingerprint() != "b8c6 89fc df1a 16b1 98d6 904a 48b3 702e" || !m.TakesVoters() {
 		t.Errorf("the fingerprint is %s, and it takes voters: %v", m.Fingerprint(), m.TakesVoters())
@@ -235,7 +235,7 @@ func TestASignatureDoesNotExcuseABrokenRule(t *testing.T) {
 		"other offices, each":     func(m *federation.Manifest) { m.Offices[0].Keepers[0] = 0 },
 		"parent must be among":    func(m *federation.Manifest) { m.Offices[0].Keepers = []int{1, 3, 4} },
 		"holders must be 3":       func(m *federation.Manifest) { m.Offices[0].Holders = m.Offices[0].Holders[:1] },
-		"3 of its keepers":        func(m *federation.Manifest) { m.Offices[0].Holders[0] = 4 },
+		"3 of its keepers":        func(m *federation.Manifest) { m.Offices[0].Holders[0] = 0 },
 		"root of each roll":       func(m *federation.Manifest) { m.Offices[3].JoinedRoots = nil },
 		"time zone must":          func(m *federation.Manifest) { m.Zone.Name = "<b>" },
 		"not that of its records": func(m *federation.Manifest) { m.Offices[3].Referenda = []int{0} },

@@ -41,6 +41,16 @@ func (o Operators) allSame(offices []int) bool {
 	return len(offices) > 1 && !slices.ContainsFunc(offices, func(other int) bool { return !o.same(offices[0], other) })
 }
 
+// canRecord reports whether any two sets of four among a town's six keepers share one that is not in the town's own hands.
+// Otherwise its operator could have its two keepers record two closings, and the other four, two by two, complete both.
+func (o Operators) canRecord(town int, keepers []int) bool {
+	own := 0
+	for _, keeper := range keepers {
+		own += oneIf(o.same(town, keeper))
+	}
+	return own <= 1
+}
+
 // chooseRoles gives each office its keepers, holders and relays.
 func (m *Manifest) chooseRoles(operators Operators) error {
 	m.chooseKeepers(operators)
@@ -88,7 +98,15 @@ func (m *Manifest) operatorFaults(office int, operators Operators) (faults []err
 		faults = append(faults, fmt.Errorf("%q would run both %s and its holder %s, and could decrypt its ballots: it needs %d holders with other operators",
 			operator, o.ID, m.Offices[o.Holders[i]].ID, len(o.Holders)))
 	}
-	if operators.allSame(o.Keepers) {
+	if o.KeepersRecord && !operators.canRecord(office, o.Keepers) {
+		faults = append(faults, fmt.Errorf("%q would run both %s and two of its recorders, and could have two sums of its ballots decrypted", operator, o.ID))
+	}
+	// The others are chosen last, and may well be the office's own operator's.
+	first := slices.Clone(o.Keepers[:min(MaxHolders, len(o.Keepers))])
+	if o.Parent >= 0 && !slices.Contains(first, o.Parent) {
+		first = append(first, o.Parent)
+	}
+	if operators.allSame(first) {
 		faults = append(faults, fmt.Errorf("%q would run all the keepers of %s, and could stop it: add an operator, or give the office and its parent the same one",
 			operators[o.Keepers[0]], o.ID))
 	}

@@ -66,3 +66,72 @@ func canHaveRoles(offices []DraftOffice, o DraftOffice) bool {
 	}
 	return len(keepers) > 1 && (!isTown(o) || strangers >= MaxHolders && towns > 0)
 }
+
+func chosenFor(t *testing.T, offices []DraftOffice) *Manifest {
+	m, err := (&Draft{Offices: offices}).resolve()
+	if err != nil || m.linkChildren() != nil {
+		t.Fatal(err)
+	}
+	m.chooseKeepers(operatorsOf(offices))
+	return m
+}
+
+func TestNoOtherOfThreeOperatorsRunsThreeOfAnOfficesKeepers(t *testing.T) {
+	random, names := rand.New(rand.NewPCG(1, 2)), []string{"a", "b", "c"}
+	for range 100 {
+		offices := layout("LV - a", "P0 LV b", "P1 LV c")
+		for town := range 6 + random.IntN(30) {
+			operator := names[town%3]
+			if town >= 6 {
+				operator = names[random.IntN(3)]
+			}
+			offices = append(offices, DraftOffice{ID: fmt.Sprint("M", town), Parent: fmt.Sprint("P", random.IntN(2)), Operator: operator})
+		}
+		offices[3].Parent, offices[4].Parent = "P0", "P1"
+		for i, o := range chosenFor(t, offices).Offices {
+			runs := map[string]int{}
+			for _, keeper := range o.Keepers {
+				if runs[offices[keeper].Operator]++; runs[offices[keeper].Operator] > 2 && offices[keeper].Operator != offices[i].Operator {
+					t.Fatalf("%s has the keepers %v of %+v", o.ID, o.Keepers, offices)
+				}
+			}
+		}
+	}
+}
+
+func TestTownsOwnOperatorNeverRunsTwoOfItsRecorders(t *testing.T) {
+	for operators, wantsSix := range map[int]bool{2: false, 3: false, 4: true} {
+		offices := layout("LV - 0")
+		for town := 1; town < 12; town++ {
+			offices = append(offices, DraftOffice{ID: fmt.Sprint("M", town), Parent: "LV", Operator: fmt.Sprint(town % operators)})
+		}
+		m := chosenFor(t, offices)
+		for town := 1; town < 12; town++ {
+			isStranger := func(other int) bool { return offices[other].Operator != offices[town].Operator }
+			recorders := m.Recorders(town)
+			if own := slices.DeleteFunc(slices.Clone(recorders), isStranger); len(own) > 1 || len(recorders) == MaxKeepers != wantsSix {
+				t.Errorf("with %d operators, town %d has the recorders %v", operators, town, recorders)
+			}
+		}
+		if m.Offices[1].KeepersRecord = true; strings.Contains(fmt.Sprint(m.operatorFaults(1, operatorsOf(offices))), "two of its recorders") == wantsSix {
+			t.Errorf("with %d operators, six recorders have the faults %v", operators, m.operatorFaults(1, operatorsOf(offices)))
+		}
+	}
+}
+
+func TestNoThreeKeepersAreUnderOneParent(t *testing.T) {
+	var offices []DraftOffice
+	for _, pair := range []string{"TOP:", "V:TOP", "Q:TOP", "A:V", "B:V", "C:V", "X:Q", "Y:Q", "Z:Q"} {
+		id, parent, _ := strings.Cut(pair, ":")
+		offices = append(offices, DraftOffice{ID: id, Parent: parent})
+	}
+	m := chosenFor(t, offices)
+	for _, o := range m.Offices {
+		under := map[int]int{}
+		for _, keeper := range o.Keepers {
+			if under[m.Offices[keeper].Parent]++; under[m.Offices[keeper].Parent] > 2 {
+				t.Errorf("%s has the keepers %v", o.ID, o.Keepers)
+			}
+		}
+	}
+}

@@ -30,7 +30,7 @@ func (m *Manifest) CopyQuota(office int) int64 {
 		quota += int64(o.RollSize()) * m.mostPerVoter(o)
 	}
 	for _, other := range m.kept[office] {
-		if m.HoldsFor(office, other) {
+		if m.RecordsFor(office, other) {
 			quota += m.mostForHolding(&m.Offices[other])
 		}
 	}
@@ -89,7 +89,7 @@ func (m *Manifest) LogSize(office int) int64 {
 		size += int64(o.Electorate) * (int64(len(o.Questions()))*perLodgement + 3*m.ballotBytes(o.Questions()))
 	}
 	for _, other := range m.kept[office] {
-		if o := &m.Offices[other]; m.HoldsFor(office, other) {
+		if o := &m.Offices[other]; m.RecordsFor(office, other) {
 			size += int64(o.Electorate) * int64(len(o.Questions())) * perRecord
 		}
 	}
@@ -100,7 +100,7 @@ func (m *Manifest) LogSize(office int) int64 {
 func (m *Manifest) sizeWithKeySets(office int) int64 {
 	size := m.LogSize(office)
 	for _, other := range m.kept[office] {
-		if o := &m.Offices[other]; m.HoldsFor(office, other) {
+		if o := &m.Offices[other]; m.RecordsFor(office, other) {
 			batches := int64(o.Electorate) * int64(len(o.Questions())) / int64(m.Mixing.Floor)
 			size += batches * 2 * m.ballotBytes(o.Questions()) // each repeats the key set
 		}

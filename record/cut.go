@@ -143,7 +143,7 @@ func CheckCutRecords(lane *lodging.Lane, batch lodging.Batch, records []federati
 	holders, err := recorders(m, lane.Office(), lane.BatchID(batch), records, func(s federation.Statement) error {
 		return m.CheckMajority(PurposeCutRecord, s, memo)
 	})
-	if err == nil && !m.MostHolders(lane.Office(), holders) {
+	if err == nil && !m.MostRecorders(lane.Office(), holders) {
 		return inconsistent("no majority of the holders has recorded the batch")
 	}
 	return err

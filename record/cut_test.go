@@ -76,7 +76,7 @@ func TestAnOfficeCannotFillACutWithCredentialsOfItsOwn(t *testing.T) {
 	}
 }
 
-func TestABatchNeedsTheRecordsOfMostHolders(t *testing.T) {
+func TestABatchNeedsTheRecordsOfMostRecorders(t *testing.T) {
 	batch, holders := cutOf(nil, pool.Lodgements(0, 30)).Batch, pooled.Manifest.Holders(0)
 	id := pool.BatchID(batch)
 	by := func(office int) federation.Statement { return pooled.Majority(office, record.PurposeCutRecord, id[:]) }

@@ -25,12 +25,12 @@ const (
 	MaxRecoverySize = 8 << 10
 )
 
-// A Warrant is what allows a holder to help decrypt a sum. Each holder records one
+// A Warrant is what allows a holder to help decrypt a sum. Each recorder records one
 // closing and a warrant needs a majority of them, so only one closing ever gets one.
 type Warrant struct {
 	Keys    *KeySet
 	Closing *Closing
-	// Records are those of a majority of the holders. If Recovered is set, there is
+	// Records are those of a majority of [federation.Manifest.Recorders]. If Recovered is set, there is
 	// instead one holder's word, signed with the key of a replica from its backup.
 	Records   []federation.Statement
 	Recovered bool
@@ -62,7 +62,7 @@ func OpenWarrant(m *federation.Manifest, encoded []byte, memo *sig.Memo) (*Warra
 func readWarrant(m *federation.Manifest, r *wire.Reader, memo *sig.Memo) (w *Warrant, err error) {
 	r.Version(version)
 	keys, closing := federation.ReadStatement(r), federation.ReadStatement(r)
-	w = &Warrant{Recovered: r.Bool(), Records: wire.ReadList(r, federation.MaxHolders, federation.ReadStatement)}
+	w = &Warrant{Recovered: r.Bool(), Records: wire.ReadList(r, federation.MaxKeepers, federation.ReadStatement)}
 	if err := r.Err(); err != nil {
 		return nil, err
 	}
@@ -88,16 +88,16 @@ func (w *Warrant) checkRecords(m *federation.Manifest, memo *sig.Memo) error {
 	if err != nil {
 		return err
 	}
-	if w.Recovered && len(holders) != 1 || !w.Recovered && !m.MostHolders(office, holders) {
+	if w.Recovered && (len(holders) != 1 || !m.HoldsFor(holders[0], office)) || !w.Recovered && !m.MostRecorders(office, holders) {
 		return inconsistent("no majority of the holders has recorded the closing")
 	}
 	return nil
 }
 
-// recorders returns the holders of an office that have signed some records of one hash.
+// recorders returns those of an office's recorders that have signed some records of one hash.
 func recorders(m *federation.Manifest, office int, hash sig.Digest, records []federation.Statement, check func(federation.Statement) error) (holders []int, _ error) {
 	for _, s := range records {
-		if !m.HoldsFor(s.Office, office) || slices.Contains(holders, s.Office) || !bytes.Equal(s.Body, hash[:]) {
+		if !m.RecordsFor(s.Office, office) || slices.Contains(holders, s.Office) || !bytes.Equal(s.Body, hash[:]) {
 			return nil, inconsistent("a record is of something else, or no holder's, or there twice")
 		}
 		if err := check(s); err != nil {

@@ -29,7 +29,7 @@ func (c *Client) Extension(ctx context.Context, office, referendum int) (latest 
 		subject := office
 		if m.Covers(office, asked) {
 			subject = asked
-		} else if !m.HoldsFor(asked, office) && asked != m.Offices[office].Parent {
+		} else if !m.RecordsFor(asked, office) && asked != m.Offices[office].Parent {
 			continue
 		}
 		askers.Go(func() {

@@ -111,6 +111,7 @@ func (c *deployHostsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	warn(inv.Warnings(m))
 	for _, f := range folders {
 		fmt.Fprintf(stdout, "%s is secret, and for that host alone. Its %d servers need %s of disk.\n", f.Path, f.Servers, preflight.Size(f.Room))
 		if f.Certificate == "" {

@@ -129,6 +129,7 @@ func (c *manifestFreezeCmd) Run(ctx context.Context) error {
 	}
 	printManifest(frozen.Manifest)
 	warn(setup.Warnings(frozen.Manifest, time.Now(), frozen.OnlinePercent))
+	warn(preflight.IndispensableProviders(frozen.Manifest, preflight.OperatorsAsProviders(frozen.Operators)))
 	if c.Preview {
 		fmt.Fprintln(stdout, "\nThis is a preview. Nothing is frozen.")
 	}

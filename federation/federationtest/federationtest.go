@@ -142,11 +142,22 @@ func New(spec Spec) *Federation {
 	f.Frozen = must.Get(f.Draft.Freeze(f.Organiser))
 	f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
 	if spec.Version != 0 {
-		f.Manifest.Version = spec.Version
+		MakeOlder(f.Manifest, spec.Version)
 		f.Frozen = SignAnew(f.Organiser, f.Manifest.Encode())
 		f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
 	}
 	return f
+}
+
+// MakeOlder gives a manifest another version. Before version 6, an office's keepers were its first three and its parent.
+func MakeOlder(m *federation.Manifest, version int) {
+	m.Version = version
+	for i := range m.Offices {
+		if o := &m.Offices[i]; version < federation.LineageVersion && len(o.Keepers) > federation.MaxHolders {
+			others := slices.DeleteFunc(slices.Clone(o.Keepers[federation.MaxHolders:]), func(keeper int) bool { return keeper != o.Parent })
+			o.Keepers, o.KeepersRecord = append(o.Keepers[:federation.MaxHolders], others...), false
+		}
+	}
 }
 
 // SignAnew replaces the signature of a manifest's file, as an organiser could

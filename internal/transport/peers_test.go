@@ -280,7 +280,7 @@ func TestTheLargestEntryReachesAKeeperOnAConnectionOfItsOwn(t *testing.T) {
 }
 
 func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
-	n := newNetwork(t, federationtest.Tree(40, 3, 3))
+	n := newNetwork(t, federationtest.Tree(40, 3, 9))
 	leaf, neighbour := federation.ReplicaID{Office: n.Office("O-0-1")}, federation.ReplicaID{Office: n.Office("O-0-0")}
 	server := n.peer(neighbour)
 	if n.peer(leaf).Queue(neighbour, Message{}) != nil {

@@ -223,10 +223,10 @@ func (id *Identity) related(peer federation.ReplicaID) bool {
 }
 
 // sharesTownWith reports whether two offices both have a part in one town's batches or extensions:
-// as that town, as its holder, or as an office above it.
+// as that town, as its recorder, or as an office above it.
 func (id *Identity) sharesTownWith(other int) bool {
 	m := id.manifest
-	hasPart := func(office, town int) bool { return m.HoldsFor(office, town) || m.Covers(office, town) }
+	hasPart := func(office, town int) bool { return m.RecordsFor(office, town) || m.Covers(office, town) }
 	for town := range m.Offices {
 		if hasPart(id.self.Office, town) && hasPart(other, town) {
 			return true

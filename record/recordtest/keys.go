@@ -25,7 +25,7 @@ func Warrant(f *federationtest.Federation, keys *record.KeySet, closing record.C
 	closing.Signatures = f.Majority(closing.Office, record.PurposeClosing, closing.Body()).Signatures
 	hash := closing.Hash(f.Manifest)
 	var records []federation.Statement
-	for _, holder := range f.Manifest.Holders(closing.Office) {
+	for _, holder := range f.Manifest.Recorders(closing.Office) {
 		records = append(records, f.Majority(holder, record.PurposeRecord, hash[:]))
 	}
 	return &record.Warrant{Keys: keys, Closing: &closing, Records: records}

@@ -32,6 +32,7 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {import("./classes.js").Section[]} sections
  * @property {number} paper Those of its roll who vote on paper from the start.
  * @property {number[]} keepers Empty before version 5.
+ * @property {boolean} keepersRecord Whether all six keepers are its recorders.
  * @property {number[]} holders Empty before version 5: see holdersOf.
  */
 /**
@@ -82,6 +83,13 @@ export function holdersOf({ version, offices }, office) {
   const spread = [1, 2, 3].map((k) => offices[(office.index + Math.floor((k * offices.length) / 4)) % offices.length]);
   return [...new Set(spread)].filter((holder) => holder !== office);
 }
+
+/**
+ * The offices that record a town's batches and closings: its six keepers if the manifest says so, and otherwise its holders.
+ * @param {Manifest} m
+ * @param {Office} office
+ */
+export const recordersOf = (m, office) => (office.keepersRecord ? office.keepers.map((keeper) => m.offices[keeper]) : holdersOf(m, office));
 
 /** @param {Manifest} m It gives the version of its runs' transcripts and evidence. */
 export const runVersionOf = (m) => Math.min(Math.max(1, m.version - 1), 3);
@@ -299,10 +307,12 @@ function readOffice(r, version) {
   const holders = roll && version >= 5 ? r.list(() => r.u16()) : [];
   const cohorts = roll && version >= 5 ? r.list(() => ({ place: r.u8(), class: r.u8(), voters: r.u32(), reserve: r.u32(), paper: r.u32() })) : [];
   if (roll && version >= 6) readWebAddress(r);
+  const whoRecords = roll && version >= 6 && keepers.length === 6 ? r.u8() : 0;
+  must(whoRecords <= 1, "an office's recorders are neither its holders nor its keepers");
   const testCodes = takeTestCodes(cohorts);
   // Only officials have the rolls from before they were joined, so only the number of their roots can be checked.
   must(version < 5 || joinedRoots.length === (places.length + cohorts.length + testCodes > 0 ? 1 + places.length : 0), "the roots of a box do not fit its places");
-  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, testCodes, places, electorate: 0, keepers, holders, paper, cohorts, sections: [] };
+  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, testCodes, places, electorate: 0, keepers, keepersRecord: whoRecords === 1, holders, paper, cohorts, sections: [] };
 }
 
 /**

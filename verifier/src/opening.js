@@ -5,7 +5,7 @@ import { about, must } from "./fault.js";
 import { readPoint } from "./group.js";
 import { decrypts, keyOf, readPart, readShare, scopeOf } from "./key.js";
 import { distinct, sum, times } from "./lists.js";
-import { holdersOf, questionsOf } from "./manifest.js";
+import { holdersOf, questionsOf, recordersOf } from "./manifest.js";
 import { messageOf, readStatement, signedBody } from "./statement.js";
 import { testParts } from "./testvote.js";
 import { decode, hex } from "./wire.js";
@@ -105,7 +105,7 @@ export function parseClosing(m, referendum, office, statement) {
 function signedByHolder(m, office, purpose, statement, enough) {
   return about(purpose, () => {
     const holder = m.offices[statement.office];
-    must(holdersOf(m, office).includes(holder), "no holder of the office signed it");
+    must((purpose === "recorded closing" ? recordersOf : holdersOf)(m, office).includes(holder), "no holder of the office signed it");
     return signedBody(m, holder, purpose, statement, enough);
   });
 }
@@ -129,7 +129,7 @@ function readRecords(r, m, office, closing) {
     must(signers.length === 1, "it has not exactly one recovery");
     return signers[0];
   }
-  const holders = holdersOf(m, office).length;
+  const holders = recordersOf(m, office).length;
   must(holders === 2 ? signers.includes(office.path[1]) : 2 * signers.length > holders, "no majority of the holders recorded the closing");
   return undefined;
 }

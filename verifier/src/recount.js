@@ -10,7 +10,7 @@ import { Filings } from "./filing.js";
 import { decideGroup } from "./groups.js";
 import { distinct, sum } from "./lists.js";
 import { countLog } from "./log.js";
-import { holdersOf } from "./manifest.js";
+import { recordersOf } from "./manifest.js";
 import { checkMarks } from "./marks.js";
 import { countNotices } from "./notices.js";
 import { parseClosing, parseOpening } from "./opening.js";
@@ -460,7 +460,7 @@ class Walk {
    */
   checkCuts(part, logged) {
     const { office, referendum } = part;
-    for (const holder of this.m.lodging ? holdersOf(this.m, office) : []) {
+    for (const holder of this.m.lodging ? recordersOf(this.m, office) : []) {
       const strays = holds(() => strayCut(this.m, referendum, office, this.offices.folder(holder.id), logged));
       this.attempt(part, () => must(!strays, `it signed a batch of lodgements which ${holder.id} has recorded and its sealed log lacks`));
     }
@@ -474,7 +474,7 @@ class Walk {
   checkHolders(part, { closing, recoveredBy }) {
     const { office, referendum } = part;
     if (recoveredBy) this.note(part, `the officials of ${recoveredBy.id} helped decrypt its sum from a backup, in place of its holders`);
-    for (const holder of holdersOf(this.m, office)) {
+    for (const holder of recordersOf(this.m, office)) {
       const held = this.attempt({ office: holder, referendum, owed: false }, () =>
         this.offices.folder(holder.id).parse(`held/${office.id}/${referendum.id}`, (file) => parseClosing(this.m, referendum, office, decode(file, readStatement))),
       );

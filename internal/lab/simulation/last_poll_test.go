@@ -223,7 +223,7 @@ func TestALyingTownGetsNoShareWhileAnotherTownVotes(t *testing.T) {
 	passUntil(v.Simulation, plannedPaperClose+time.Second)
 	for _, signers := range []int{leaf, v.Federation.Office("P"), v.top} {
 		message := f.allClear(signers)
-		for holder := range holding.Replicas(v.Manifest, leaf) {
+		for holder := range holding.Replicas(v.Manifest, leaf, holding.Record) {
 			v.Offices[leaf][0].Turn(func() { f.hosts[federation.ReplicaID{Office: leaf}].Send(holder, host.KindEmbargo, message) })
 		}
 	}

@@ -99,7 +99,7 @@ func TestEveryLodgedBallotCountsThoughAWholeHolderLies(t *testing.T) {
 func (f *forger) askHolders(topic holding.Topic, body []byte, holders []int) {
 	from := f.s.Offices[leaf][2]
 	from.Turn(func() {
-		for to := range holding.Replicas(f.s.Manifest, leaf) {
+		for to := range holding.Replicas(f.s.Manifest, leaf, holding.Record) {
 			if slices.Contains(holders, to.Office) {
 				f.hosts[from.ID].Send(to, host.KindToHolder, holding.Message{Topic: topic, Referendum: f.referendum, Body: body}.Encode())
 			}

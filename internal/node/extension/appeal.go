@@ -29,7 +29,7 @@ const (
 // allows reports whether a town may carry out an extension, if the offices answer so.
 func allows(m *federation.Manifest, s subject, answers func(office int, is standing) bool) bool {
 	mostHolders := func(are ...standing) bool {
-		return m.MostHolders(s.office, slices.DeleteFunc(slices.Clone(m.Holders(s.office)), func(holder int) bool {
+		return m.MostRecorders(s.office, slices.DeleteFunc(slices.Clone(m.Recorders(s.office)), func(holder int) bool {
 			return !slices.ContainsFunc(are, func(is standing) bool { return answers(holder, is) })
 		}))
 	}

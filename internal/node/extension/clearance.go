@@ -45,7 +45,7 @@ func (c Clearance) AllowsFailure(m *federation.Manifest, d *record.Declaration) 
 	a := c.answers(m)
 	return !slices.ContainsFunc(townsOf(m, d), func(town int) bool {
 		ended := endedAnswer(subject{town, d.Referendum})
-		return !a.have(town, ended) && !a.haveMostHolders(town, ended)
+		return !a.have(town, ended) && !a.haveMostRecorders(town, ended)
 	})
 }
 
@@ -83,9 +83,9 @@ func (c Clearance) answers(m *federation.Manifest) answers {
 
 func (a answers) have(office int, body []byte) bool { return a.signed[answer{office, string(body)}] }
 
-func (a answers) haveMostHolders(town int, body []byte) bool {
-	holders := slices.DeleteFunc(slices.Clone(a.manifest.Holders(town)), func(holder int) bool { return !a.have(holder, body) })
-	return a.manifest.MostHolders(town, holders)
+func (a answers) haveMostRecorders(town int, body []byte) bool {
+	holders := slices.DeleteFunc(slices.Clone(a.manifest.Recorders(town)), func(holder int) bool { return !a.have(holder, body) })
+	return a.manifest.MostRecorders(town, holders)
 }
 
 // statements returns what the majorities of some offices have signed. It leaves out an office without one.

@@ -51,7 +51,7 @@ func (l *Ledger) isByReplaced(d *record.Declaration) bool {
 }
 
 func (l *Ledger) lacksEnd(s subject) bool {
-	return l.Manifest.HoldsFor(l.Self.Office, s.office) && !l.ended[s]
+	return l.Manifest.RecordsFor(l.Self.Office, s.office) && !l.ended[s]
 }
 
 func (l *Ledger) mayEnd(s subject) bool {
@@ -130,7 +130,7 @@ func townsOf(m *federation.Manifest, d *record.Declaration) (towns []int) {
 
 // askedAbout returns the offices that can tell of a town's end.
 func askedAbout(m *federation.Manifest, town int) []int {
-	return append([]int{town}, m.Holders(town)...)
+	return append([]int{town}, m.Recorders(town)...)
 }
 
 func (l *Ledger) enquire(s subject, d *record.Declaration) {
@@ -152,7 +152,7 @@ func (l *Ledger) hasEnded(s subject) bool {
 		return false
 	}
 	holders := q.ended.holders(l.Manifest, s.office)
-	return l.Manifest.MostHolders(s.office, holders) || q.ended.majority(l.Manifest, s.office) != nil
+	return l.Manifest.MostRecorders(s.office, holders) || q.ended.majority(l.Manifest, s.office) != nil
 }
 
 func (l *Ledger) takeEnded(from federation.ReplicaID, signature sig.Signature, s subject) {

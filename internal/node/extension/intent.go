@@ -57,7 +57,7 @@ func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
 	if l.isAgreed(i) {
 		var c Clearance
 		for _, is := range []standing{timely, declared} {
-			c = append(c, i.answers[is].statements(m, m.Holders(town), loggedAnswer(i.town, order.Extend.Closes, is))...)
+			c = append(c, i.answers[is].statements(m, m.Recorders(town), loggedAnswer(i.town, order.Extend.Closes, is))...)
 		}
 		c = append(c, i.answers[upheld].statements(m, above(m, i.town), loggedAnswer(i.town, order.Extend.Closes, upheld))...)
 		if speaks { // the leader may be cut off from the holders
@@ -70,7 +70,7 @@ func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
 	}
 	if i.agreed = agreed; speaks {
 		n := record.Notice{Office: town, Order: order}
-		l.ask(m.Holders(town), i.answers[timely], n.Append([]byte{version, topicIntent}))
+		l.ask(m.Recorders(town), i.answers[timely], n.Append([]byte{version, topicIntent}))
 		if l.appealsTo(i) != nil {
 			l.ask(l.appealsTo(i), i.answers[upheld], n.Append([]byte{version, topicAppeal}))
 		}
@@ -83,7 +83,7 @@ func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
 func (l *Ledger) appealsTo(i *intention) []int {
 	m, town := l.Manifest, i.town.office
 	ended := i.answers[declared].holders(m, town)
-	if len(ended) == 0 || !m.MostHolders(town, append(ended, i.answers[timely].holders(m, town)...)) {
+	if len(ended) == 0 || !m.MostRecorders(town, append(ended, i.answers[timely].holders(m, town)...)) {
 		return nil
 	}
 	offices := above(m, i.town)
@@ -99,7 +99,7 @@ func (l *Ledger) disclaim(e *record.Extension, pause time.Duration) {
 		return
 	}
 	if town := l.Self.Office; l.ready && l.Closed(e.Referendum) {
-		asked := slices.Concat(l.Manifest.Holders(town), l.appealsTo(l.intentions[intentionKey{e.Referendum, e.Closes.Unix()}]))
+		asked := slices.Concat(l.Manifest.Recorders(town), l.appealsTo(l.intentions[intentionKey{e.Referendum, e.Closes.Unix()}]))
 		l.ask(asked, nil, l.signed(endedAnswer(subject{town, e.Referendum})))
 		pause *= 2
 	}
@@ -139,7 +139,7 @@ func (l *Ledger) takeCleared(c Clearance) {
 
 // takeIntent is for a holder.
 func (l *Ledger) takeIntent(from federation.ReplicaID, n record.Notice) {
-	if l.ready && from.Office == n.Office && l.Manifest.HoldsFor(l.Self.Office, n.Office) && !l.offerIntent(n) {
+	if l.ready && from.Office == n.Office && l.Manifest.RecordsFor(l.Self.Office, n.Office) && !l.offerIntent(n) {
 		l.send(from, l.loggedMessage(n, l.intents))
 	}
 }
@@ -150,7 +150,7 @@ func (l *Ledger) loggedMessage(n record.Notice, pleas map[subject]plea) []byte {
 }
 
 func (l *Ledger) lacksIntent(n record.Notice) bool {
-	return l.Manifest.HoldsFor(l.Self.Office, n.Office) && n.Order.Extend.Closes.After(l.intents[townOf(n)].closes)
+	return l.Manifest.RecordsFor(l.Self.Office, n.Office) && n.Order.Extend.Closes.After(l.intents[townOf(n)].closes)
 }
 
 // offerIntent reports whether the intent is news.

@@ -145,7 +145,7 @@ func (l *Ledger) Of(office, referendum int) *record.Order {
 // subjects returns what a notice speaks of, as far as this office is concerned.
 func (l *Ledger) subjects(n record.Notice) (subjects []subject) {
 	m := l.Manifest
-	if m.HoldsFor(l.Self.Office, n.Office) {
+	if m.RecordsFor(l.Self.Office, n.Office) {
 		subjects = append(subjects, subject{n.Office, n.Order.Extend.Referendum})
 	}
 	for _, office := range n.Path(m) {
@@ -280,7 +280,7 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 		return
 	}
 	for _, s := range l.news(n) {
-		if effect[0] == earlierMark && l.Manifest.HoldsFor(l.Self.Office, s.office) {
+		if effect[0] == earlierMark && l.Manifest.RecordsFor(l.Self.Office, s.office) {
 			if l.lacksIntent(n) {
 				l.applyIntent(n)
 			}

@@ -108,7 +108,7 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 			l.takeLogged(from, signature, s, closes, is)
 		}
 	case topicCleared:
-		if c, _, err := Detach(r.Rest()); err == nil && from.Office == l.Self.Office && len(c) <= len(l.Manifest.Holders(from.Office))+federation.MaxDepth {
+		if c, _, err := Detach(r.Rest()); err == nil && from.Office == l.Self.Office && len(c) <= len(l.Manifest.Recorders(from.Office))+federation.MaxDepth {
 			l.takeCleared(c)
 		}
 	case topicEnd:
@@ -157,7 +157,7 @@ func (v voices) majority(m *federation.Manifest, office int) (signatures []feder
 
 // holders returns those of a town's holders whose majority has said it.
 func (v voices) holders(m *federation.Manifest, town int) []int {
-	return slices.DeleteFunc(slices.Clone(m.Holders(town)), func(holder int) bool { return v.majority(m, holder) == nil })
+	return slices.DeleteFunc(slices.Clone(m.Recorders(town)), func(holder int) bool { return v.majority(m, holder) == nil })
 }
 
 // ask sends a message to whoever is missing in those of some offices that lack a majority, and reports whether anybody is.

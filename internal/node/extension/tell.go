@@ -28,7 +28,7 @@ func (l *Ledger) believes(from federation.ReplicaID, n record.Notice) bool {
 	if len(l.news(n)) == 0 {
 		return true
 	}
-	if !m.Covers(from.Office, n.Office) && !m.HoldsFor(from.Office, n.Office) {
+	if !m.Covers(from.Office, n.Office) && !m.RecordsFor(from.Office, n.Office) {
 		return false
 	}
 	s, order := townOf(n), n.Order.Hash()
@@ -73,7 +73,7 @@ func (l *Ledger) show(to federation.ReplicaID, s subject) {
 func (l *Ledger) audience(referendum int) (offices []int) {
 	m, self := l.Manifest, l.Self.Office
 	if m.Offices[self].Municipal() {
-		offices = m.Holders(self)
+		offices = m.Recorders(self)
 	}
 	if parent := m.Offices[self].Parent; m.Referenda[referendum].District != self && !slices.Contains(offices, parent) {
 		offices = append(offices, parent)

@@ -55,7 +55,7 @@ func (a *Answers) Of(holder int, body []byte) (joint federation.Statement, isMaj
 
 // Saying returns the holders whose majority has signed a body, and their statements.
 func (a *Answers) Saying(body []byte) (holders []int, statements []federation.Statement) {
-	for _, holder := range a.m.Holders(a.office) {
+	for _, holder := range a.m.Recorders(a.office) {
 		if s, isMajority := a.Of(holder, body); isMajority {
 			holders, statements = append(holders, holder), append(statements, s)
 		}
@@ -73,10 +73,10 @@ func (a *Answers) Contradicts(holder int, body []byte) bool {
 	return false
 }
 
-// Replicas yields the replicas of all of an office's holders.
-func Replicas(m *federation.Manifest, office int) iter.Seq[federation.ReplicaID] {
+// Replicas yields the replicas of all offices that a town may ask about a topic.
+func Replicas(m *federation.Manifest, office int, topic Topic) iter.Seq[federation.ReplicaID] {
 	return func(yield func(federation.ReplicaID) bool) {
-		for _, holder := range m.Holders(office) {
+		for _, holder := range topic.Offices(m, office) {
 			for i := range m.Offices[holder].Replicas {
 				if !yield(federation.ReplicaID{Office: holder, Replica: i}) {
 					return

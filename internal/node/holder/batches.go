@@ -149,7 +149,7 @@ func (h *Holder) checkBatch(shown []byte) (*batch, error) {
 		signed := federation.Statement{Office: cut.Office, Body: record.CutBody(lane, cut.Batch), Signatures: cut.Signatures}
 		return outcome{batch: &batch{subject{lane.Office(), lane.Referendum()}, lane.BatchID(cut.Batch), cut.Spends(), signed}}
 	})
-	if checked.err == nil && !h.m.HoldsFor(h.self, checked.batch.office) {
+	if checked.err == nil && !h.m.RecordsFor(h.self, checked.batch.office) {
 		return nil, errors.New("the batch is of an office whose keys this one does not hold")
 	}
 	return checked.batch, checked.err

@@ -21,7 +21,7 @@ const mentionAfter = 3 * time.Second
 // mentionLater tells the replica of the same number in each other holder that a batch is recorded.
 func (h *Holder) mentionLater(s subject, id sig.Digest) {
 	h.Host.After(mentionAfter, func() {
-		for _, office := range h.m.Holders(s.office) {
+		for _, office := range h.m.Recorders(s.office) {
 			if to := (federation.ReplicaID{Office: office, Replica: h.Signer.ID().Replica}); office != h.self && h.m.HasReplica(to) {
 				h.tellHolder(to, Mention, s, id[:])
 			}
@@ -47,7 +47,7 @@ func (h *Holder) fromHolder(from federation.ReplicaID, raw []byte) error {
 	switch {
 	case err != nil || r.Err() != nil:
 		return errors.Join(err, r.Err())
-	case !h.m.HoldsFor(h.self, s.office) || !h.m.HoldsFor(from.Office, s.office) || !h.m.Offices[s.office].Holds(s.referendum):
+	case !h.m.RecordsFor(h.self, s.office) || !h.m.RecordsFor(from.Office, s.office) || !h.m.Offices[s.office].Holds(s.referendum):
 		return errors.New("it is of no lane whose keys both hold")
 	case q.Topic == Batch:
 		h.takeBatch(from, body)

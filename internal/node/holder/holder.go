@@ -1,6 +1,7 @@
 // Package holder is what every replica does for the offices whose keys its own
 // office holds: it deals and confirms, records and mixes batches of lodgements,
-// records one closing, and gives the share.
+// records one closing, and gives the share. A town with six keepers has all of them
+// record, so this package also runs at keepers that hold no key, and does only that there.
 //
 // A holder repeats nothing, since the office asks until it has what it needs. It stores
 // only the batches and closings in its log: the seed of a deal is derived anew, or
@@ -82,7 +83,7 @@ func New(c Config) *Holder {
 // Peer takes a message of host.KindToHolder.
 func (h *Holder) Peer(from federation.ReplicaID, raw []byte) {
 	q, err := ParseMessage(raw)
-	if err != nil || !h.m.HoldsFor(h.self, from.Office) || h.m.Version < federation.KeysVersion {
+	if err != nil || !slices.Contains(q.Topic.Offices(h.m, from.Office), h.self) || h.m.Version < federation.KeysVersion {
 		h.Host.Log().Warn("dropped a stray question to a holder", "from", h.m.ReplicaName(from), "error", err)
 		return
 	}
@@ -193,7 +194,7 @@ func (h *Holder) open(entry []byte) (*record.Closing, subject) {
 		return nil, subject{}
 	}
 	s := subject{closing.Office, closing.Referendum}
-	if !h.m.HoldsFor(h.self, s.office) || h.records[s] != nil {
+	if !h.m.RecordsFor(h.self, s.office) || h.records[s] != nil {
 		return nil, s
 	}
 	return closing, s

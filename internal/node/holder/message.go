@@ -1,6 +1,9 @@
 package holder
 
-import "referendum/wire"
+import (
+	"referendum/federation"
+	"referendum/wire"
+)
 
 const version = 1
 
@@ -27,6 +30,14 @@ const (
 	Mention Topic = 9  // the id of a batch that the sender has recorded; Fetch, from one that lacks it
 	Fetch   Topic = 10 // that id; Batch
 )
+
+// Offices returns those that a town may ask about the topic: its recorders for a record, and otherwise its holders.
+func (t Topic) Offices(m *federation.Manifest, town int) []int {
+	if t == Record || t == BatchRecord || t == Batch {
+		return m.Recorders(town)
+	}
+	return m.Holders(town)
+}
 
 // A Message is of host.KindToHolder, host.KindFromHolder or host.KindAmongHolders.
 type Message struct {

@@ -31,7 +31,7 @@ func (h *Holder) askedToMix(from federation.ReplicaID, q Message) {
 func (h *Holder) mix(office int, q Message) ([]byte, error) {
 	r := wire.NewReader(q.Body)
 	encodedKeys, b := r.Bytes(record.MaxKeySetSize), lodging.ReadBatch(r)
-	records, deposits := wire.ReadList(r, federation.MaxHolders, federation.ReadStatement), lodging.ReadParcels(r)
+	records, deposits := wire.ReadList(r, federation.MaxKeepers, federation.ReadStatement), lodging.ReadParcels(r)
 	if err := r.Done(); err != nil {
 		return nil, err
 	}

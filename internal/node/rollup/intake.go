@@ -125,7 +125,7 @@ func (p *Parent) errMayBeOpen(d *record.Declaration, towns []int) error {
 	}
 	return fmt.Errorf("%w: %s may be open by an extension, and too few of its holders (%s) say that it is not. Have them started, or wait until %s. "+
 		"If it was ordered to stay open, that can hold this up until the order's time",
-		api.ErrNotReady, town, p.idsOf(p.m.Holders(towns[0])), record.LastExtension(p.m, d.Referendum).Format(time.RFC3339))
+		api.ErrNotReady, town, p.idsOf(p.m.Recorders(towns[0])), record.LastExtension(p.m, d.Referendum).Format(time.RFC3339))
 }
 
 func (p *Parent) isUnseated(f record.Filling) bool {

@@ -160,12 +160,12 @@ func (c courier) tellHolders(n record.Notice) (all error) {
 	ctx, cancel := c.limit()
 	defer cancel()
 	m := c.client.Manifest()
-	holders, untold := m.Holders(n.Office), m.Holders(n.Office)
+	holders, untold := m.Recorders(n.Office), m.Recorders(n.Office)
 	for a := range fan.Once(ctx, len(holders), func(ctx context.Context, i int) (int, error) { return holders[i], c.tell(ctx, holders[i], n) }) {
 		if all = errors.Join(all, a.Err); a.Err == nil {
 			untold = slices.DeleteFunc(untold, func(holder int) bool { return holder == a.Value })
 		}
-		if !m.MostHolders(n.Office, untold) {
+		if !m.MostRecorders(n.Office, untold) {
 			return nil
 		}
 	}

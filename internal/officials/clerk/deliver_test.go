@@ -60,8 +60,8 @@ func TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension(t *testing.T
 	deliveries := r.deliver(t)
 	for _, d := range deliveries {
 		took := d.Office != closed
-		untold := slices.DeleteFunc(m.Holders(d.Office), func(holder int) bool { return r.knows(holder, d.Office) })
-		if (d.Err == nil) != took || d.Untold != nil || m.MostHolders(d.Office, untold) == took || r.knows(r.Office("O-0"), d.Office) != took {
+		untold := slices.DeleteFunc(m.Recorders(d.Office), func(holder int) bool { return r.knows(holder, d.Office) })
+		if (d.Err == nil) != took || d.Untold != nil || m.MostRecorders(d.Office, untold) == took || r.knows(r.Office("O-0"), d.Office) != took {
 			t.Errorf("%+v; the holders %v were not told", d, untold)
 		}
 	}
@@ -72,7 +72,7 @@ func TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension(t *testing.T
 
 func TestAnExtensionThatHoldersRefuseIsReported(t *testing.T) {
 	r := newExtensionRound(t, "O-0-0")
-	for _, holder := range r.Manifest.Holders(r.order.Office)[:2] {
+	for _, holder := range r.Manifest.Recorders(r.order.Office)[:4] {
 		r.Offices[holder].Change(func() {
 			r.Offices[holder].OnNotify = func(record.Notice) (bool, error) { return false, record.ErrCannotAmend }
 		})

@@ -12,6 +12,7 @@ import (
 	"referendum/deploy"
 	"referendum/federation"
 	"referendum/internal/base/durable"
+	"referendum/internal/officials/preflight"
 	"referendum/internal/officials/setup"
 )
 
@@ -99,6 +100,16 @@ func (inv *Inventory) checkManifest(m *federation.Manifest) (operators federatio
 		operators = append(operators, operator)
 	}
 	return operators, m.CheckOperators(operators)
+}
+
+// Warnings says which provider's loss would stop offices that run elsewhere.
+func (inv *Inventory) Warnings(m *federation.Manifest) []string {
+	return preflight.IndispensableProviders(m, func(id federation.ReplicaID) string {
+		if h := inv.byName[m.Replica(id).Host()]; h != nil {
+			return h.Provider
+		}
+		return ""
+	})
 }
 
 // folders returns those that are to be written, by their hosts' names.

@@ -34,6 +34,7 @@ const (
 type Host struct {
 	Name             string // as [federation.Replica.Host] spells it
 	Operator         string
+	Provider         string // whose failure would take this host along with others; by default its operator
 	FirstPort        int
 	Certificate, Key string // the paths, on that host, of the files for browsers; may be empty
 
@@ -49,7 +50,7 @@ type Inventory struct {
 	byName map[string]*Host
 }
 
-// Read reads a table with the columns host, operator and offices, and perhaps first_port, certificate and key.
+// Read reads a table with the columns host, operator and offices, and perhaps provider, first_port, certificate and key.
 func Read(path string) (*Inventory, error) {
 	lines, err := residents.ReadFile(path, "", "host", "operator", "offices")
 	if err != nil {
@@ -89,11 +90,12 @@ var (
 )
 
 func parseHost(line residents.Line) (*Host, error) {
-	if err := cmp.Or(line.CheckHeading("first_port"), line.CheckHeading("certificate"), line.CheckHeading("key")); err != nil {
+	if err := cmp.Or(line.CheckHeading("provider"), line.CheckHeading("first_port"), line.CheckHeading("certificate"), line.CheckHeading("key")); err != nil {
 		return nil, err
 	}
 	h := &Host{Name: foldHost(line.Cells[0]), Operator: federation.FoldOperator(line.Cells[1]), line: line.Number}
 	h.offices = strings.FieldsFunc(line.Cells[2], func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' })
+	h.Provider = cmp.Or(federation.FoldOperator(optional(line, "provider")), h.Operator)
 	h.Certificate, h.Key = optional(line, "certificate"), optional(line, "key")
 	if ip, err := netip.ParseAddr(h.Name); !hostName.MatchString(h.Name) && (err != nil || ip.Zone() != "") {
 		return nil, fmt.Errorf("%q is no host name or IP address: leave out any port, and anything before the name", line.Cells[0])

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -197,10 +198,21 @@ func (s *seating) take(h *Host, address string, number int) {
 	}
 }
 
-// place returns an office's addresses, on the emptiest of some hosts. Replica 0 leads
+// pick returns hosts for an office's replicas: of as many providers as there are, and within that the emptiest.
+func (s *seating) pick(hosts []*Host) (chosen []*Host) {
+	left, used := slices.Clone(hosts), map[string]int{}
+	for range replicasPerOffice {
+		best := slices.MinFunc(left, func(a, b *Host) int { return cmp.Or(used[a.Provider]-used[b.Provider], s.servers[a]-s.servers[b]) })
+		used[best.Provider]++
+		chosen, left = append(chosen, best), slices.DeleteFunc(left, func(h *Host) bool { return h == best })
+	}
+	return chosen
+}
+
+// place returns an office's addresses, on some of the given hosts. Replica 0 leads
 // at first, and voters try it first, so the hosts take turns at having that one.
 func (s *seating) place(hosts []*Host) (addresses []string, _ error) {
-	chosen := slices.SortedStableFunc(slices.Values(hosts), func(a, b *Host) int { return s.servers[a] - s.servers[b] })[:replicasPerOffice]
+	chosen := s.pick(hosts)
 	slices.SortStableFunc(chosen, func(a, b *Host) int { return s.leaders[a] - s.leaders[b] })
 	for number, h := range chosen {
 		port := max(h.FirstPort, s.lastPort[h])

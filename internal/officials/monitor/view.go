@@ -264,7 +264,7 @@ func (h Holdup) isEmbargoed(referendum string, now time.Time) bool {
 // holders lists those of an office's holders that its status names, and nothing else that it says.
 func (s *Snapshot) holders(office int, named []string) string {
 	var ids []string
-	for _, holder := range s.Manifest.Holders(office) {
+	for _, holder := range s.Manifest.Recorders(office) {
 		if id := s.Manifest.Offices[holder].ID; slices.Contains(named, id) {
 			ids = append(ids, id)
 		}

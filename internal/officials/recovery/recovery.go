@@ -98,7 +98,7 @@ func (c *Case) readOffice(r api.Reader, referendum int) (err error) {
 
 func (c *Case) askHolders(ctx context.Context, client *remote.Client, office, referendum int) (err error) {
 	m := client.Manifest()
-	holders := m.Holders(office)
+	holders := m.Recorders(office)
 	differs, answers := make([]atomic.Bool, len(holders)), make([]atomic.Int32, len(holders))
 	var askers sync.WaitGroup
 	for i, holder := range holders { // side by side, since machines that are off take their time to say nothing

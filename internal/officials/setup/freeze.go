@@ -27,6 +27,8 @@ type Assembly struct {
 	*federation.Manifest
 	rolls map[merkle.Hash]string // whose each is, before any were joined
 
+	// Operators says who runs each office, which no manifest holds.
+	Operators federation.Operators
 	// OnlinePercent is the share of a roll that the plan expects to vote online.
 	OnlinePercent float64
 	// WithoutOrders has the offices of the replaced manifest whose cancellations some new roll does not keep.
@@ -72,8 +74,21 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 	}
 	a.WithoutOrders = papers.Correction.goesWithout(rolls.follows())
 	p.papers = papers
-	a.Manifest, err = p.freeze(offices, rolls, organiser)
+	if a.Manifest, err = p.freeze(offices, rolls, organiser); a.Manifest != nil {
+		a.Operators = operatorsIn(a.Manifest, offices)
+	}
 	return a, err
+}
+
+func operatorsIn(m *federation.Manifest, entries []federation.DraftOffice) (operators federation.Operators) {
+	byID := map[string]string{}
+	for _, entry := range entries {
+		byID[entry.ID] = entry.Operator
+	}
+	for i := range m.Offices {
+		operators = append(operators, byID[m.Offices[i].ID])
+	}
+	return operators
 }
 
 func (p *plan) freeze(offices []federation.DraftOffice, rolls handedRolls, organiser sig.PrivateKey) (*federation.Manifest, error) {

@@ -83,7 +83,7 @@ func checkTotals(ctx context.Context, archive audit.Source, office int, referend
 func concerning(m *federation.Manifest, office int) (referenda []int) {
 	for _, other := range append(m.Witnessed(federation.ReplicaID{Office: office}), office) {
 		for served := range m.Offices {
-			if served == other || m.HoldsFor(other, served) {
+			if served == other || m.RecordsFor(other, served) {
 				referenda = append(referenda, m.Offices[served].Questions()...)
 			}
 		}

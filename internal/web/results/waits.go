@@ -120,7 +120,7 @@ func (r *Reader) noteStanding(a *Area, o *monitor.Office, referendum int, result
 	a.Stopped = o.Stopped() && o.Heard() && a.State == NotSealed && result.at.Before(hours.Closes)
 	if said != nil {
 		a.withdrawn = said.Withdrawn
-		for _, holder := range r.m.Holders(o.Index) {
+		for _, holder := range r.m.Recorders(o.Index) {
 			if listed := &r.m.Offices[holder]; slices.Contains(said.Holders, listed.ID) {
 				a.Holders = append(a.Holders, Holder{listed.ID, listed.Name})
 			}

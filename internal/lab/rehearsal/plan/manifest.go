@@ -59,7 +59,7 @@ func (p *Plan) Manifest(roots Roots, start time.Time) (*federation.Manifest, err
 
 func (p *Plan) draftOffice(office int, root Root) federation.DraftOffice {
 	row := p.Scenario.Offices[office]
-	draft := federation.DraftOffice{ID: row.ID, Name: row.Name, Exchange: Secrets(row.ID, 0).Exchange().Public}
+	draft := federation.DraftOffice{ID: row.ID, Name: row.Name, Operator: row.Operator, Exchange: Secrets(row.ID, 0).Exchange().Public}
 	if row.Parent >= 0 {
 		draft.Parent = p.Scenario.Offices[row.Parent].ID
 	}

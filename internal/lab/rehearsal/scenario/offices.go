@@ -16,8 +16,9 @@ import (
 // An Office is one row of the offices CSV.
 type Office struct {
 	ID, Name   string
-	Parent     int // -1 for the federal office
-	Electorate int // only a municipal office has one
+	Operator   string // empty if it runs its own machines
+	Parent     int    // -1 for the federal office
+	Electorate int    // only a municipal office has one
 	Municipal  bool
 	Referenda  []int // those whose district it lies in
 	depth      int
@@ -40,7 +41,7 @@ func (s *Scenario) Under(district, office int) bool {
 	return office >= 0
 }
 
-// readTable returns the named columns of each row of a CSV with a header.
+// readTable returns the named columns of each row of a CSV with a header, and then its operator, if it has that column.
 func readTable(read readFile, name string, columns ...string) ([][]string, error) {
 	text, err := read(name)
 	if err != nil {
@@ -49,7 +50,8 @@ func readTable(read readFile, name string, columns ...string) ([][]string, error
 	lines, err := tables.ReadColumns(bytes.NewReader(text), "", columns...)
 	table := make([][]string, len(lines))
 	for i, line := range lines {
-		table[i] = line.Cells
+		operator, _ := line.Under("operator")
+		table[i] = append(line.Cells[:len(columns):len(columns)], operator)
 	}
 	return table, err
 }
@@ -68,7 +70,7 @@ func (s *Scenario) readOffices(read readFile) error {
 			return fmt.Errorf("the id %q is repeated", row[0])
 		}
 		s.index[row[0]] = i
-		s.Offices = append(s.Offices, Office{ID: row[0], Name: cmp.Or(strings.TrimSpace(row[2]), row[0]), Parent: -1, Municipal: true})
+		s.Offices = append(s.Offices, Office{ID: row[0], Name: cmp.Or(strings.TrimSpace(row[2]), row[0]), Operator: federation.FoldOperator(row[4]), Parent: -1, Municipal: true})
 	}
 	if err := s.linkOffices(rows); err != nil {
 		return err

@@ -138,7 +138,7 @@ func (s *Scenario) readCounts(referendum int, read readFile) error {
 		if !office.Municipal || !slices.Contains(office.Referenda, referendum) || q.Counts[index] != nil {
 			return fmt.Errorf("%s is repeated, or is not a municipal office of the district", office.ID)
 		}
-		for _, cell := range row[1:] {
+		for _, cell := range row[1 : 1+len(q.Options.Names)] {
 			count, err := strconv.ParseUint(cell, 10, 24)
 			if err != nil {
 				return fmt.Errorf("%s: %q is not a count", office.ID, cell)

@@ -267,7 +267,7 @@ func (x *Mixer) Peer(from federation.ReplicaID, a holder.Message) {
 	case j == nil: // the batch has been mixed since
 	case from.Office == x.self.Office && a.Topic == holder.Mix:
 		x.takePassedOn(j, from, body)
-	case !x.m.HoldsFor(from.Office, x.self.Office):
+	case !slices.Contains(a.Topic.Offices(x.m, x.self.Office), from.Office):
 	case a.Topic == holder.BatchRecord:
 		x.takeRecord(j, from, body)
 	case a.Topic == holder.Mix:

@@ -34,14 +34,17 @@ func newMixing() mixing {
 // askToMix sends the deposits to one replica in each round. It turns to another holder
 // before it asks the same one again, since all of a holder's replicas may lie alike.
 func (x *Mixer) askToMix(j *job) {
-	if j.records == nil || j.hasMixer || j.transcript != nil || len(j.heard) == 0 || !x.findPlace(j) {
+	if j.records == nil || j.hasMixer || j.transcript != nil {
 		return
 	}
 	var alive []federation.ReplicaID
-	for id := range holder.Replicas(x.m, x.self.Office) {
+	for id := range holder.Replicas(x.m, x.self.Office, holder.Mix) {
 		if j.heard[id] {
 			alive = append(alive, id)
 		}
+	}
+	if len(alive) == 0 || !x.findPlace(j) {
+		return
 	}
 	chosen := slices.MinFunc(alive, func(a, b federation.ReplicaID) int {
 		return cmp.Or(cmp.Compare(j.asked[a.Office], j.asked[b.Office]), cmp.Compare(x.burden[a], x.burden[b]))

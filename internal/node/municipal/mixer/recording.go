@@ -75,7 +75,7 @@ func (x *Mixer) readDeposits(j *job, done func()) {
 // deposits go only to one that has just answered. So nothing long is sent to a holder that is away.
 func (x *Mixer) poll(j *job) {
 	clear(j.heard)
-	for id := range holder.Replicas(x.m, x.self.Office) {
+	for id := range holder.Replicas(x.m, x.self.Office, holder.BatchRecord) {
 		x.send(j, id, holder.BatchRecord, j.id[:])
 	}
 }
@@ -106,7 +106,7 @@ func (x *Mixer) addRecord(j *job, from federation.ReplicaID, signed []byte) {
 		x.Host.Log().Warn("refused a holder's record of a batch", "from", x.m.ReplicaName(from), "error", err)
 		return
 	}
-	if holders, records := j.answers.Saying(j.id[:]); x.m.MostHolders(x.self.Office, holders) {
+	if holders, records := j.answers.Saying(j.id[:]); x.m.MostRecorders(x.self.Office, holders) {
 		j.records = records
 		x.timeMix(j)
 		x.stepForward(j)
@@ -131,14 +131,14 @@ func (x *Mixer) timeMix(j *job) {
 func (x *Mixer) describeConflict(j *job) string {
 	var left []int
 	var refusing []string
-	for _, office := range x.m.Holders(x.self.Office) {
+	for _, office := range x.m.Recorders(x.self.Office) {
 		if j.answers.Contradicts(office, j.id[:]) {
 			refusing = append(refusing, x.m.Offices[office].ID)
 		} else {
 			left = append(left, office)
 		}
 	}
-	if x.m.MostHolders(x.self.Office, left) {
+	if x.m.MostRecorders(x.self.Office, left) {
 		return ""
 	}
 	return fmt.Sprintf("this office has stopped taking votes: a batch of %s that its log lacks is recorded at %s, and overlaps the next. "+
@@ -167,7 +167,11 @@ func (x *Mixer) WaitsFor(lane int) (ids []string) {
 	}
 	j := q.jobs[0]
 	recorded, _ := j.answers.Saying(j.id[:])
-	for _, office := range x.m.Holders(x.self.Office) {
+	awaited := holder.BatchRecord
+	if j.records != nil {
+		awaited = holder.Mix
+	}
+	for _, office := range awaited.Offices(x.m, x.self.Office) {
 		if j.records != nil || !slices.Contains(recorded, office) {
 			ids = append(ids, x.m.Offices[office].ID)
 		}

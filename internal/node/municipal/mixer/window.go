@@ -97,6 +97,6 @@ func (x *Mixer) isUnderWay(j *job, began time.Duration) bool {
 	if !x.Line.IsBusy() {
 		return false
 	}
-	keySets := (len(x.m.Holders(x.self.Office)) + 1) * len(x.Box.Keys().Body())
+	keySets := (len(x.m.Recorders(x.self.Office)) + 1) * len(x.Box.Keys().Body())
 	return x.Line.Excuses(began, keySets+trafficPerDeposit*max(j.bytes, j.company, firstWindow))
 }
