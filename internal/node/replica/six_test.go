@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/keeper"
 	"referendum/internal/node/replica"
 )
 
@@ -271,4 +272,29 @@ func TestOneOldDiskInEveryKeeperHidesNoRestoreOfTheOffice(t *testing.T) {
 	g.expectStall(awaitsReading, 0, 1, 2)
 	start(g.witnesses...)
 	g.expectRebuild(3 * time.Second)
+}
+
+// New machines take over while the old ones are cut off. They save an entry that two keepers never get, and fail. The old ones
+// are still sure. They then reach those two and two more, in each of which an old disk stands in for the entry's copy.
+func TestReplacedMachinesAreNotElectedPastAnEntryAtFourOfSixKeepers(t *testing.T) {
+	g, keepers := newGroupOfSix(t, 1)
+	g.Run(15 * time.Second)
+	old, shared := g.machines, slices.Concat(keepers[2], keepers[3])
+	deaf := slices.Concat(keepers[0], keepers[1], numbered(shared, 2))
+	mend := g.sever(old, g.witnesses)
+	g.machines = g.Replace(old)
+	g.sever(old, g.machines)
+	g.Drop = func(e world.Event) bool {
+		tell, isTell := keeperMessage[keeper.Tell](e)
+		return isTell && !tell.Note.IsClaim() && isFor(e, deaf)
+	}
+	g.sever(numbered(shared, 2), slices.Concat(numbered(shared, 0), numbered(shared, 1)))
+	restore := backUp(numbered(shared, 1)...)
+	g.commit("of the new")
+	cutPower(slices.Concat(g.machines, numbered(shared, 0), keepers[4], keepers[5])...)
+	g.Drop = nil
+	restore()
+	mend()
+	g.machines = old
+	g.expectStall("")
 }
