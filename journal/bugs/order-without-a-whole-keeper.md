@@ -12,12 +12,12 @@
 
 A now hears a whole keeper and a majority of the others, and all agree with its old log. That is just what it would hear after a power cut, so no rule for the start can tell the two apart. `TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole` plays this, and with the patch A is ready at entry 56 although 59 had counted.
 
-**Decision.** A stall is better than a loss, so the patch was taken out again. The stall also has a cure that risks nothing: any one of those keepers starts its missing replica, on an empty disk if need be. The leader's status now says so, and advises no order (`TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder`). [Four of six keepers](../four-of-six.md) would end the stall in larger federations.
+**Decision.** A stall is better than a loss, so the patch was taken out again. The stall also has a cure that risks nothing: any one of those keepers starts its missing replica, on an empty disk if need be. The leader's status now says so, and advises no order (`TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder`). With [six keepers](../spare-keepers.md) this state does not stall an office.
 
 ## A check by a model that had not written the change
 
 The rule for what counts is again that of 0.10.0. In simulation, the status still advises `leave-out` in three states in which the order does nothing. None of them loses an entry.
 
-- The followers of the stalled leader advise it.
-- After a restart, all replicas advise it, since there is no leader.
+- The followers of the stalled leader advised it. That is mended: every replica now asks the rule whether orders would let it go on.
+- After a restart, all replicas advised it, since there is no leader. That is mended in the same way.
 - The leader advised it if the only whole keeper office was one that is left out. That is mended. Only a keeper that is not left out ends the stall by starting its missing replica.
