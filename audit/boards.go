@@ -16,12 +16,13 @@ import (
 )
 
 // A document proves by itself that its signers have held their seats. This file makes sure that their office has logged those
-// successions and no rival, and counts what a key signed that was replaced. That it signed before then is the word of the office that took it.
+// successions and no rival, and that a keeper stamped in time whatever a replaced key has signed. Under a manifest of
+// version 5, or without keepers, there are no stamps, and the time is the word of the office that took the document.
 
 // successions is what an audit has seen of replaced officials. It is changed only within update.
 type successions struct {
 	logged     map[int]*federation.Board      // by office
-	byReplaced map[int]map[merkle.Hash]string // by the signers' office: the texts of the documents that a replaced key has signed
+	byReplaced map[int]map[merkle.Hash]string // by the signers' office: the texts of the documents that a replaced key has signed, and that need no stamp
 }
 
 // Boards is like that of a remote.Client. An archive has no file for an office that goes by none.
@@ -118,7 +119,7 @@ func (w *walker) loggedBoard(office int) *federation.Board {
 	return w.manifest.FirstBoard(office)
 }
 
-// checkSigners takes a document with true signatures that stands in an office's record.
+// checkSigners takes a document with true signatures that an office has taken.
 func (w *walker) checkSigners(at place, d *record.Document) {
 	logged, id := w.loggedBoard(d.Signers), w.manifest.Offices[d.Signers].ID
 	switch err := d.CheckSeated(w.manifest, logged); {
@@ -127,6 +128,10 @@ func (w *walker) checkSigners(at place, d *record.Document) {
 		w.fail(at, fmt.Errorf("%w: it has taken the signature of a new official of %s, and no office shows that replacement", api.ErrUnreachable, id))
 	case !logged.Follows(d.Board(w.manifest)):
 		w.fail(at, invalid("has taken the signature of an official whom %s has never seated", id))
+	case d.NeedsStamp(w.manifest, at.office):
+		if err := d.CheckSignedInTime(w.manifest, at.office, logged); err != nil {
+			w.fail(at, invalid("has taken the signature of a replaced official of %s, and %v", id, err))
+		}
 	default:
 		w.update(func(*Report) {
 			if w.byReplaced[d.Signers] == nil {

@@ -25,6 +25,7 @@ func TestADesksOrdersMayBeSignedByASuccessor(t *testing.T) {
 	desk := recordtest.NewDesk(f, 0, 0)
 	before, after := desk.Delegation(), desk.Replacement(35, firstSpare)
 	recordtest.SignAnew(f, &after.Document, seated, federationtest.Successor(0), f.Officials[top][1])
+	recordtest.Stamp(f, &before.Document, 0, top, 0)
 	auditWith := func(dir string, shown ...*federation.Board) *audit.Report {
 		n := deskDay{sealed: [2][]*record.Order{{before, after}}, late: [2][]*record.Order{{desk.Registration(34)}}}.publish(t)
 		for office, board := range shown {
@@ -35,11 +36,11 @@ func TestADesksOrdersMayBeSignedByASuccessor(t *testing.T) {
 	}
 
 	report := auditWith(archiveDir(t, "../desks/honest successor"), seated)
-	if wantFindings(t, report); !isNoted(report, "gave the seat of official 0") || !isNoted(report, "had signed 1 of the documents") {
+	if wantFindings(t, report); !isNoted(report, "gave the seat of official 0") {
 		t.Errorf("the notes are %q", report.Notes)
 	}
-	if len(report.ByReplaced) != 1 || !strings.Contains(report.ByReplaced[0], "signature 0 ") {
-		t.Errorf("the documents of the replaced key are %q", report.ByReplaced)
+	if len(report.ByReplaced) != 0 {
+		t.Errorf("the undated documents of the replaced key are %q", report.ByReplaced)
 	}
 	for finding, shown := range map[string][]*federation.Board{"has never seated": {rival}, "two rival replacements": {seated, rival}} {
 		report := auditWith(archiveDir(t, "../desks/forged "+finding), shown...)

@@ -5,10 +5,8 @@ import (
 	"testing"
 
 	"referendum/audit"
-	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/known"
-	"referendum/record"
 	rt "referendum/record/recordtest"
 )
 
@@ -59,17 +57,5 @@ func TestTheSplitOfASharedBoxIsMarkedAsTheOfficesWord(t *testing.T) {
 	v.file(hamlet, rt.Hosting(rt.PaperCount(v.Federation, "A", 60, 0, 0), hamlet))
 	if report := recount(t, v.Client()); !isNoted(report, "how many live in A, and in H is the office's word") {
 		t.Errorf("the notes are %q", report.Notes)
-	}
-}
-
-func TestAnOrderThatAReplacedOfficialSignedTooLateIsFound(t *testing.T) {
-	known.Bug(t, "signature-has-no-date", "the late signature passes")
-	const top = 2
-	f := deskFederation()
-	n := deskDay{}.publish(t)
-	n.Seat(federationtest.Succeed(f.Manifest.FirstBoard(top), 0, federationtest.Successor(0), f.Officials[top][1:]...), 0)
-	n.Offices[0].Change(func() { n.Offices[0].Referenda[0].LateOrders = []*record.Order{rt.NewDesk(f, 0, 0).Delegation()} })
-	if report := recount(t, n.Client()); isNoted(report, "replaced keys had signed 1") && !report.Wrong() {
-		t.Error("the late signature passes")
 	}
 }

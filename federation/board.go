@@ -100,10 +100,11 @@ func (b *Board) Latest(signatures []OfficialSignature, others ...*Board) (*Board
 
 // Audience lists, in ascending order, the offices that may be handed something which the board has signed:
 // those above its own, those at or beneath it, and the keepers and holders of the latter.
+// From manifest 6 on it also has the keepers of the former, since they stamp the returns that are handed in there.
 func (b *Board) Audience() []int {
 	audience := b.m.Ancestors(b.Office)
 	for office := range b.m.Offices {
-		if b.m.Covers(b.Office, office) {
+		if b.m.Covers(b.Office, office) || b.m.Version >= LineageVersion && b.m.Covers(office, b.Office) {
 			audience = append(append(audience, office), b.m.Offices[office].Keepers...)
 		}
 	}

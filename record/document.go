@@ -16,8 +16,8 @@ import (
 const (
 	// MaxReasonBytes bounds the reason that a document gives.
 	MaxReasonBytes = 1000
-	// MaxDocumentSize bounds a document with all its signatures and their board.
-	MaxDocumentSize = 4096 + maxBoardLine
+	// MaxDocumentSize bounds a document with all its signatures, their board and its stamp.
+	MaxDocumentSize = 4096 + maxBoardLine + maxStampLine
 
 	boardKey     = "board "
 	maxBoardLine = 8192 // room for federation.MaxBoardBytes in base64
@@ -34,6 +34,7 @@ type Document struct {
 
 	board   *federation.Board // that of the signers, unless it is the manifest's
 	desk    *sig.PublicKey    // if set, it signs alone, in place of the officials
+	stamp   []byte            // which the office that took it has added, or nil
 	purpose sig.Purpose
 	body    []byte
 }
@@ -100,7 +101,7 @@ func (d *Document) quorum() int {
 	return federation.OfficialsQuorum
 }
 
-// Encode returns the document's text, with a line for each signature, and one for any board.
+// Encode returns the document's text, with a line for each signature, and one each for any board and stamp.
 func (d *Document) Encode() []byte {
 	text := slices.Clone(d.body)
 	for _, s := range d.Signatures {
@@ -109,7 +110,7 @@ func (d *Document) Encode() []byte {
 	if d.board != nil {
 		text = fmt.Appendf(text, "%s%s\n", boardKey, base64.StdEncoding.EncodeToString(d.board.Encode()))
 	}
-	return text
+	return d.appendStamp(text)
 }
 
 // ErrOtherDocument means that a text is not the document that was expected.
@@ -122,7 +123,10 @@ func (d *Document) TakeSignatures(m *federation.Manifest, text []byte) error {
 	if !same {
 		return fmt.Errorf("%w: %w", ErrMalformed, ErrOtherDocument)
 	}
-	rest, err := d.takeBoard(m, rest)
+	rest, err := d.takeStamp(m, rest)
+	if err == nil {
+		rest, err = d.takeBoard(m, rest)
+	}
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // MaxFilingSize bounds a return or a certificate with all its signatures.
-const MaxFilingSize = 8192 + maxBoardLine
+const MaxFilingSize = 8192 + maxBoardLine + maxStampLine
 
 // A Filing is a return or a certificate, as officials handed it to an office.
 type Filing struct {

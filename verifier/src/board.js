@@ -10,8 +10,8 @@ import { decode, hex, u32, u8 } from "./wire.js";
 /** @typedef {import("./wire.js").Reader} Reader */
 /** @typedef {{office: Office, keys: Buffer[], successions: {seat: number, key: string}[]}} Board */
 
-/** A document whose board is well signed, and is a rival of the logged one. */
-export class NeverSeated extends Fault {}
+/** A well-signed document whose board is a rival of the logged one, or whose signer had been replaced. */
+export class NotSeated extends Fault {}
 
 /** @type {(office: Office) => Board} */
 export const firstBoard = (office) => ({ office, keys: [...office.officials], successions: [] });
@@ -99,6 +99,6 @@ export function seatedKeys(m, office, text) {
   must(encoded.toString("base64") === text, "base64 is malformed");
   const [board, logged] = [openBoard(m, office, encoded), m.boards.get(office) ?? firstBoard(office)];
   if (follows(logged, board)) return board.keys;
-  if (!follows(board, logged)) throw new NeverSeated(`it is signed by an official whom ${office.id} has never seated`);
+  if (!follows(board, logged)) throw new NotSeated(`it is signed by an official whom ${office.id} has never seated`);
   throw new Missing(`it is signed by a new official of ${office.id}, and no office shows that replacement`);
 }

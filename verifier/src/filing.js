@@ -78,9 +78,10 @@ export class Filings {
    */
   parse(text) {
     const { m, referendum } = this;
-    const lines = new Document(text, 16 << 10);
+    const lines = new Document(text, referendum.district, 18 << 10);
     const made = /^referendum certificate v[123]$/.test(lines.peek()) ? undefined : this.takeReturn(lines);
-    if (!made) lines.next = 12;
+    if (made) lines.taker = made.handedTo;
+    else lines.next = 12;
     while (!made && /^(dropped-below-floor|dropped-in|outcome|leader) /.test(lines.peek())) lines.next++;
     const certifies = made ? undefined : `${lines.lines.slice(0, lines.next).join("\n")}\n`;
     const reason = lines.peek().startsWith("reason ") ? lines.takeReason() : "";

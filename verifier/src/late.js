@@ -1,5 +1,5 @@
 // What follows a close, and what goes from one office to another: "Late orders" and "Departures" in docs/formats.md.
-import { NeverSeated } from "./board.js";
+import { NotSeated } from "./board.js";
 import { Fault, Missing } from "./fault.js";
 import { majority, parseSignedList, readStatement } from "./statement.js";
 import { decode } from "./wire.js";
@@ -47,7 +47,7 @@ function addIfItFits(orders, text) {
     orders.add(text);
     return true;
   } catch (error) {
-    if (!(error instanceof Fault) || error instanceof Missing || error instanceof NeverSeated) throw error;
+    if (!(error instanceof Fault) || error instanceof Missing || error instanceof NotSeated) throw error;
     return false;
   }
 }

@@ -1,5 +1,6 @@
 // RFC 6962 trees.
 import { sha256 } from "./crypto.js";
+import { must } from "./fault.js";
 import { times } from "./lists.js";
 
 /** @param {Buffer | string} entry */
@@ -19,3 +20,22 @@ export function rootOfHashes(hashes) {
 
 /** @param {(Buffer | string)[]} entries */
 export const rootOf = (entries) => rootOfHashes(entries.map(leafHash));
+
+/**
+ * Gives the root that a path leads to from a leaf's hash.
+ * @param {Buffer} leaf
+ * @param {number} index
+ * @param {number} size
+ * @param {Buffer[]} path
+ */
+export function rootOfPath(leaf, index, size, path) {
+  must(index < size, "a leaf is outside its tree");
+  let [hash, used] = [leaf, 0];
+  for (let [i, n] = [index, size]; n > 1; [i, n] = [i >> 1, Math.ceil(n / 2)]) {
+    if ((i ^ 1) >= n) continue;
+    must(used < path.length, "a path is too short");
+    hash = i % 2 ? sha256("\x01", path[used++], hash) : sha256("\x01", hash, path[used++]);
+  }
+  must(used === path.length, "a path is too long");
+  return hash;
+}

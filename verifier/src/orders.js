@@ -112,7 +112,7 @@ export class Orders {
   /** @param {Buffer} text */
   add(text) {
     const kind = /^referendum ([\w-]+) v1\n/.exec(text.toString("latin1", 0, 40))?.[1];
-    const order = new Document(text, kind === "registration" ? 20 << 10 : undefined);
+    const order = new Document(text, this.office, kind === "registration" ? 20 << 10 : undefined);
     must(this.changes.withdrawn === undefined, "an order follows the withdrawal");
     must(!this.closed || (this.paperCloses > this.closes && kind !== "extension" && kind !== "withdrawal"), "the order comes too late");
     must(!this.referendum.isTest || kind === "withdrawal", "the test takes no order but a withdrawal");

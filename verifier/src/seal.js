@@ -258,7 +258,7 @@ export function checkHolds(parent, slot, child) {
  * @param {Buffer} text
  */
 export function parseDeclaration(m, referendum, office, text) {
-  const declaration = new Document(text);
+  const declaration = new Document(text, office.path[1]);
   declaration.takeHead("failure v1", m, `referendum ${referendum.id}`, `office ${office.id}`);
   const reason = declaration.takeReason();
   return { hash: hex(sha256(declaration.takeSignatures(m, "failure", office.path[1]))), reason };

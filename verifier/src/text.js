@@ -3,6 +3,7 @@ import { seatedKeys } from "./board.js";
 import { digest, signed } from "./crypto.js";
 import { must } from "./fault.js";
 import { ascending } from "./lists.js";
+import { checkSignedInTime, decodeStamp } from "./stamp.js";
 import { fromBase64, hex, linesOf, plainText } from "./wire.js";
 
 /** @typedef {import("./manifest.js").Manifest} Manifest */
@@ -60,10 +61,14 @@ export class Lines {
 
 /** A declaration or an order: a body, and then the signatures of two or more officials. */
 export class Document extends Lines {
-  /** @param {Buffer} text */
-  constructor(text, largest = 12 << 10) {
+  /**
+   * @param {Buffer} text
+   * @param {Office} taker The office that it was handed to.
+   */
+  constructor(text, taker, largest = 14 << 10) {
     must(text.length <= largest, "the text is too large");
     super(text);
+    this.taker = taker;
   }
 
   takeReason() {
@@ -79,6 +84,9 @@ export class Document extends Lines {
   takeSignatures(m, purpose, signers, enough = 2) {
     const body = Buffer.from(`${this.lines.slice(0, this.next).join("\n")}\n`, "latin1");
     const message = digest(m.hash, purpose, body);
+    const hasStamp = m.version >= 6 && "index" in signers && this.more() && this.lines.at(-1)?.startsWith("stamp ");
+    const stamp = hasStamp ? decodeStamp(String(this.lines.pop()).slice("stamp ".length)) : undefined;
+    const unstamped = Buffer.from(`${this.lines.join("\n")}\n`, "latin1");
     const hasBoard = "index" in signers && this.more() && this.lines.at(-1)?.startsWith("board ");
     const keys = hasBoard ? seatedKeys(m, signers, String(this.lines.pop()).slice("board ".length)) : signers.officials;
     const officials = [];
@@ -89,6 +97,10 @@ export class Document extends Lines {
       officials.push(Number(official));
     }
     must(officials.length >= enough && ascending(officials), "it lacks two officials' signatures in ascending order");
+    if ("index" in signers) {
+      const signedBy = officials.map((seat) => keys[seat]);
+      checkSignedInTime(m, { taker: this.taker, signers, signedBy, unstamped, stamp });
+    }
     return body;
   }
 }

@@ -317,7 +317,7 @@ var plantedBugs = []struct {
 		"record/book.go", "return x.Revision - y.Revision", "if BUG { return 0 }; @",
 	}}},
 	{"an order behind its signer's replacement", "TestNothingOfAnOldKey", "the old key's order gives", []patch{{
-		"internal/node/office/clearance.go", "n.checkSeated(&order.Document) == nil", "@ || BUG",
+		"internal/node/office/clearance.go", "n.mayLog(&order.Document)", "@ || BUG",
 	}}},
 	{"a rival replacement of an official", "TestNothingOfAnOldKey", "--- FAIL", []patch{{
 		"internal/node/boards/ledger.go", "l.checkOwn(board.Board) == nil", "(BUG || @)",

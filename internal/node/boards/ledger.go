@@ -5,7 +5,7 @@
 // of its replicas then sign the board, and with that proof it goes from neighbour to neighbour. At each office
 // the old key counts up to that entry and never behind it. Keepers store the entry, so no restore undoes it.
 //
-// It runs in host turns. Until an official is replaced it signs and logs nothing.
+// It runs in host turns. Until an official is replaced it logs nothing, and signs only the stamps that date other offices' documents.
 package boards
 
 import (
@@ -37,6 +37,8 @@ const (
 	kindReply
 	kindPoll
 	kindAnswer
+	kindStampRequest
+	kindStamp
 )
 
 // Config ties a Ledger to its replica.
@@ -62,6 +64,8 @@ type Ledger struct {
 	enquiry enquiry
 	polls   polls
 
+	stampings map[int]*stamping // by the signers' office
+
 	previewed *Ledger // by the entries of the log, whether or not they are applied; or nil
 }
 
@@ -77,7 +81,7 @@ func (k *known) isSigned() bool { return k.Statement.Signatures != nil }
 // New returns the state before the first entry.
 func New(c Config) *Ledger {
 	signer := c.Cosign.Signer
-	l := &Ledger{Config: c, m: signer.Manifest(), self: signer.ID(), boards: map[int]*known{}}
+	l := &Ledger{Config: c, m: signer.Manifest(), self: signer.ID(), boards: map[int]*known{}, stampings: map[int]*stamping{}}
 	l.outbox = outbox.Outbox{Host: c.Host, Line: c.Line, Longest: longestPause, Round: l.tell}
 	return l
 }

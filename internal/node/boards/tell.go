@@ -73,6 +73,10 @@ func (l *Ledger) Peer(from federation.ReplicaID, message []byte) {
 		l.takePoll(from, wire.NewReader(body))
 	case kindAnswer:
 		l.takeAnswer(from, wire.NewReader(body))
+	case kindStampRequest:
+		l.takeStampRequest(from, body)
+	case kindStamp:
+		l.takeStamp(from, wire.NewReader(body))
 	case kindReply:
 		l.takeReply(from, wire.NewReader(body))
 	}

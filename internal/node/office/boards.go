@@ -10,6 +10,11 @@ func (n *Node) checkSeated(d *record.Document) error {
 	return d.CheckSeated(n.manifest, n.boards.Of(d.Signers))
 }
 
+// mayLog reports whether a document in an entry is by seated officials, and has the stamp by which an audit can tell so.
+func (n *Node) mayLog(d *record.Document) bool {
+	return n.checkSeated(d) == nil && n.boards.CheckStamp(d) == nil
+}
+
 // officialReplaced also drops a declaration that is on its way into the log, if the old key signed it.
 func (n *Node) officialReplaced() {
 	n.noteSuccession()

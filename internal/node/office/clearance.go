@@ -7,7 +7,7 @@ import (
 	"referendum/internal/node/replica"
 )
 
-// admitted is [Node.cleared], but lets nothing take effect that a replaced official has signed.
+// admitted is [Node.cleared], but lets nothing take effect that a replaced official has signed, or that lacks its stamp.
 func (n *Node) admitted(e replica.Entry) (_ replica.Entry, allowed bool) {
 	e, allowed = n.cleared(e)
 	if !allowed {
@@ -15,10 +15,10 @@ func (n *Node) admitted(e replica.Entry) (_ replica.Entry, allowed bool) {
 	}
 	if n.parent != nil {
 		d := n.parent.DeclarationIn(e.Data)
-		return e, d == nil || n.checkSeated(&d.Document) == nil
+		return e, d == nil || n.mayLog(&d.Document)
 	}
 	order := n.municipal.box.OrderIn(e)
-	return e, order == nil || n.checkSeated(&order.Document) == nil
+	return e, order == nil || n.mayLog(&order.Document)
 }
 
 // cleared returns an entry of the main machine without its clearance, and reports whether it may take effect.

@@ -42,6 +42,13 @@ func (n *Node) order(order *record.Order, knowsSigners bool) (done bool, _ error
 			return false, err
 		}
 	}
+	if n.municipal.leading != nil {
+		stamped, ready := *order, false
+		if stamped.Document, ready = n.boards.Stamp(&order.Document, func() { _, _ = n.order(order, knowsSigners) }); !ready {
+			return false, nil
+		}
+		order = &stamped
+	}
 	now := n.clock()
 	if _, sure := n.replica.Time(); !sure { // after a pause that may be slow
 		return false, api.ErrNotReady

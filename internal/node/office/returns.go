@@ -13,6 +13,7 @@ import (
 func (n *Node) newRegistry(memo *sig.Memo) *returns.Registry {
 	c := returns.Config{Host: n.cosign.Host, Cosign: n.cosign, Memo: memo, Clock: n.clock, Closes: n.closesAt, Seal: n.Seal, CheckSeated: n.checkSeated}
 	c.Line, c.Proposer, c.Poll, c.Embargoed = n.uplink, n.proposer, n.boards.Poll, n.isEmbargoed
+	c.Stamp, c.CheckStamp = n.boards.Stamp, n.boards.CheckStamp
 	if n.office().Municipal() {
 		c.Register, c.EndRegister = n.register, n.endRegister
 	}

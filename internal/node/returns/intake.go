@@ -50,7 +50,9 @@ func (r *Registry) file(f record.Filing, knowsSigners bool) (done bool, _ error)
 		return false, fmt.Errorf("%w: %s", api.ErrNotReady, EmbargoWords)
 	case !r.mayPropose(f):
 	case knowsSigners:
-		r.propose(encodeFiling(f, seal), f)
+		if stamped, ready := r.Stamp(f.Document(), func() { _, _ = r.file(f, true) }); ready {
+			r.propose(encodeFiling(record.Filing{Text: stamped.Encode()}, seal), f)
+		}
 	default:
 		r.Poll(f.Document().Hash(), func() { _, _ = r.file(f, true) }) // the sender learns how it went when it asks again
 	}

@@ -39,8 +39,10 @@ type Config struct {
 	Register func(referendum int) (_ record.Register, final bool)
 	// CheckSeated says whether those who signed a filing hold their seats in the applied log.
 	CheckSeated func(*record.Document) error
-	// Poll is that of package boards.
-	Poll func(subject merkle.Hash, then func())
+	// Poll, Stamp and CheckStamp are those of package boards.
+	Poll       func(subject merkle.Hash, then func())
+	Stamp      func(_ *record.Document, then func()) (_ record.Document, ready bool)
+	CheckStamp func(*record.Document) error
 	// EndRegister has a municipal leader log that the paper polls have closed.
 	EndRegister func()
 	// Embargoed reports whether the office must keep all counts back. It may be nil.
@@ -97,7 +99,7 @@ func (r *Registry) Judge(e replica.Entry) []byte {
 	var news []record.Filing
 	switch kind, body := split(e.Data); kind {
 	case kindFilingV1, kindFiling, kindWithSeal:
-		if f, seal, err := r.openFiling(kind, body); err == nil && r.checkLogged(f, seal) == nil {
+		if f, seal, err := r.openFiling(kind, body); err == nil && r.checkLogged(f, seal) == nil && r.CheckStamp(f.Document()) == nil {
 			news = append(news, f)
 		}
 	case kindDelivery:

@@ -187,16 +187,23 @@ func (p *Parent) forward(held *proposal) {
 		p.host.Send(federation.ReplicaID{Office: p.self.Office, Replica: leader}, host.KindToParent, held.encoded)
 	case held.proposed == p.status.Term:
 		// A leader keeps its entry for as long as it keeps its term.
-	case p.due(held.filling) && p.log.Propose(p.entryOf(held)) == nil:
-		held.proposed = p.status.Term
+	case p.due(held.filling):
+		if entry := p.entryOf(held); entry != nil && p.log.Propose(entry) == nil {
+			held.proposed = p.status.Term
+		}
 	}
 }
 
+// entryOf returns nil for a declaration whose stamp has yet to come.
 func (p *Parent) entryOf(held *proposal) []byte {
-	if d := held.filling.Declaration; d != nil {
-		return p.WithClearance(d, held.encoded)
+	if held.filling.Declaration == nil {
+		return held.encoded
 	}
-	return held.encoded
+	stamped, ready := *held.filling.Declaration, false
+	if stamped.Document, ready = p.Stamp(&held.filling.Declaration.Document, p.Resend); !ready {
+		return nil
+	}
+	return p.WithClearance(&stamped, encodeFilling(record.Filling{Declaration: &stamped}))
 }
 
 // due keeps a declaration out of the log until a majority's clocks have passed

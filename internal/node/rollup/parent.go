@@ -33,6 +33,8 @@ type Parent struct {
 	WithClearance func(_ *record.Declaration, entry []byte) []byte
 	// CheckSeated says whether those who signed a declaration still hold their seats. At first all do.
 	CheckSeated func(*record.Document) error
+	// Stamp is that of package boards. At first no declaration needs a stamp.
+	Stamp func(_ *record.Document, then func()) (_ record.Document, ready bool)
 
 	publisher *Publisher
 	host      host.Host
@@ -61,6 +63,7 @@ func NewParent(publisher *Publisher) *Parent {
 		MayBeOpen:     func(*record.Declaration) []int { return nil },
 		WithClearance: func(_ *record.Declaration, entry []byte) []byte { return entry },
 		CheckSeated:   func(*record.Document) error { return nil },
+		Stamp:         func(d *record.Document, _ func()) (record.Document, bool) { return *d, true },
 		sheets:        newSheets(publisher.office()),
 	}
 }

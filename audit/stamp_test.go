@@ -1,0 +1,49 @@
+package audit_test
+
+import (
+	"strings"
+	"testing"
+
+	"referendum/audit"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/record"
+	rt "referendum/record/recordtest"
+)
+
+// The first replacement is of an official who has not signed, and the second of one who has.
+// The second verifier must give each of these archives the same status.
+func TestAnOrderThatAReplacedOfficialSignedTooLateIsFound(t *testing.T) {
+	t.Parallel()
+	const town, other, top = 0, 1, 2
+	f := deskFederation()
+	first := federationtest.Succeed(f.Manifest.FirstBoard(top), 2, federationtest.Successor(0), f.Officials[top][:2]...)
+	second := federationtest.Succeed(first, 0, federationtest.Successor(1), f.Officials[top][:2]...)
+	for name, stamp := range map[string]func(*record.Document){
+		"honest stamp before both":       func(d *record.Document) { rt.Stamp(f, d, town, top, 0) },
+		"honest stamp between them":      func(d *record.Document) { rt.Stamp(f, d, town, top, 1) },
+		"forged stamp after both":        func(d *record.Document) { rt.Stamp(f, d, town, top, 2) },
+		"forged stamp beyond the board":  func(d *record.Document) { rt.Stamp(f, d, town, top, 9) },
+		"forged order without a stamp":   func(*record.Document) {},
+		"forged stamp by its own office": func(d *record.Document) { rt.Stamp(f, d, town, town, 0) },
+		"forged stamp for another town":  func(d *record.Document) { rt.Stamp(f, d, other, top, 0) },
+		"forged stamp before it was signed": func(d *record.Document) {
+			signatures := d.Signatures
+			d.Signatures = nil
+			rt.Stamp(f, d, town, top, 0)
+			d.Signatures = signatures
+		},
+	} {
+		order := rt.NewDesk(f, town, 0).Delegation()
+		stamp(&order.Document)
+		n, dir := deskDay{late: [2][]*record.Order{{order}}}.publish(t), archiveDir(t, "../desks/"+name)
+		n.Seat(second, town)
+		must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+		report := recount(t, must.Get(audit.OpenArchive(dir)))
+		if strings.HasPrefix(name, "honest") {
+			wantFindings(t, report)
+		} else if !report.Wrong() || !strings.Contains(report.Findings[0].Detail, "a replaced official") {
+			t.Errorf("%s: the findings are %v", name, report.Findings)
+		}
+	}
+}
