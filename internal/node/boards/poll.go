@@ -12,6 +12,7 @@ import (
 
 // A town without officials of its own takes the orders of its parent's, who may have been replaced without its hearing. So before each
 // such order its leader polls its keepers, of which the parent is one. A board that they show is proposed first, and the order then fails.
+// From manifest 6 on, the request for a stamp takes the place of the poll.
 
 const (
 	// signersDue is how long the signers' office is waited for, if another keeper has answered. An order must work while that office is down.

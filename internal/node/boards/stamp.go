@@ -14,6 +14,9 @@ import (
 
 // Before a leader proposes a document, it has a keeper office stamp it, as record/stamp.go explains. That needs nobody
 // whom the entry would not need. Documents of one board go in one batch at a time, so that they cannot fill a thin line.
+//
+// The request also does the work of a poll. A keeper that knows of a later replacement sends its board, and
+// if the signers' own office is a keeper, it has as long to answer as in a poll.
 
 // A stamping has the documents of one board of officials that have lately been asked for.
 type stamping struct {
@@ -34,8 +37,10 @@ type round struct {
 	batch     record.StampBatch
 	documents []*wanted
 	tree      *merkle.Tree
-	sent      time.Duration
+	due, sent time.Duration                         // the first is when the signers' office is no longer waited for
 	heard     map[int][]federation.ReplicaSignature // by keeper office
+	signed    *federation.Statement                 // by the first majority, or nil
+	whole     int                                   // the replicas of the signers' office that have signed from a whole log
 }
 
 // Stamp returns the document as this office may log it. If that takes a stamp which it does not have
@@ -61,7 +66,7 @@ func (l *Ledger) Stamp(d *record.Document, then func()) (_ record.Document, read
 	switch {
 	case s.open == nil || s.open.batch.Replacements != len(l.Of(d.Signers).Successions):
 		l.beginRound(d.Signers)
-	case now >= s.open.sent+pollAgain:
+	case s.open.signed == nil && now >= s.open.sent+pollAgain:
 		l.sendRound(s.open)
 	}
 	return record.Document{}, false
@@ -104,6 +109,10 @@ func (l *Ledger) beginRound(signers int) {
 	next.batch = record.StampBatch{
 		Taker: l.self.Office, Signers: signers, Replacements: len(l.Of(signers).Successions), Size: len(leaves), Root: next.tree.Root(),
 	}
+	if slices.Contains(l.m.Offices[l.self.Office].Keepers, signers) {
+		next.due = l.Host.Now() + signersDue
+		l.Host.After(signersDue, func() { l.endRound(next) })
+	}
 	l.sendRound(next)
 }
 
@@ -124,14 +133,15 @@ func (l *Ledger) takeStampRequest(from federation.ReplicaID, body []byte) {
 	}
 	switch k := l.boards[batch.Signers]; {
 	case len(l.latest(batch.Signers).Successions) <= batch.Replacements:
-		l.Host.Send(from, host.KindBoards, l.Cosign.Signer.Statement(record.PurposeStamp, body).Append(head(kindStamp)))
+		signed := l.Cosign.Signer.Statement(record.PurposeStamp, body).Append(head(kindStamp))
+		l.Host.Send(from, host.KindBoards, wire.AppendBool(signed, l.hasCaughtUp()))
 	case k != nil && k.isSigned():
 		l.Host.Send(from, host.KindBoards, k.message())
 	}
 }
 
 func (l *Ledger) takeStamp(from federation.ReplicaID, r *wire.Reader) {
-	one := federation.ReadStatement(r)
+	one, isWhole := federation.ReadStatement(r), r.Bool()
 	batch, err := record.ParseStampBatch(one.Body)
 	s := l.stampings[batch.Signers]
 	if err != nil || r.Done() != nil || s == nil || s.open == nil || s.open.batch != batch {
@@ -145,15 +155,27 @@ func (l *Ledger) takeStamp(from federation.ReplicaID, r *wire.Reader) {
 		return
 	}
 	open.heard[from.Office] = append(open.heard[from.Office], one.Signatures[0])
-	if one.Signatures = open.heard[from.Office]; len(one.Signatures) < l.m.Offices[from.Office].Majority() {
+	if one.Signatures = open.heard[from.Office]; open.signed == nil && len(one.Signatures) >= l.m.Offices[from.Office].Majority() {
+		open.signed = &one
+	}
+	if isWhole && from.Office == batch.Signers {
+		open.whole++
+	}
+	l.endRound(open)
+}
+
+// endRound hands out the stamps of a round that is still open, unless it must wait for more answers.
+func (l *Ledger) endRound(r *round) {
+	s, now := l.stampings[r.batch.Signers], l.Host.Now()
+	if s == nil || s.open != r || r.signed == nil || now < r.due && r.whole < l.m.Offices[r.batch.Signers].Majority() {
 		return
 	}
-	for i, w := range open.documents {
-		w.stamp = record.EncodeStamp(one, open.tree, i)
+	for i, w := range r.documents {
+		w.stamp = record.EncodeStamp(*r.signed, r.tree, i)
 	}
-	l.beginRound(batch.Signers)
-	for _, w := range open.documents {
-		if l.Host.Now() < w.asked+askLasts {
+	l.beginRound(r.batch.Signers)
+	for _, w := range r.documents {
+		if now < w.asked+askLasts {
 			w.then()
 		}
 	}

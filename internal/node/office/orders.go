@@ -18,7 +18,7 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if order.LeaveOut != nil {
 		return n.leaveOut(order)
 	}
-	return n.order(order, order.Signers == n.id.Office || n.manifest.Version < federation.LodgingVersion)
+	return n.order(order, order.Signers == n.id.Office || n.manifest.Version != federation.LodgingVersion) // a later one has stamps
 }
 
 // order proposes nothing unless this replica knows who the signers' officials now are.

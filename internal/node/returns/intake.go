@@ -17,7 +17,7 @@ var errRegisterOpen = fmt.Errorf("%w: the office has not closed its polls yet", 
 // asks every replica until a majority say so. Hence a follower has nothing to do, and a lost proposal is made again.
 func (r *Registry) File(f record.Filing) (done bool, _ error) {
 	signers := f.Document().Signers
-	return r.file(f, signers == r.self.Office || signers != r.m.OrderSigners(r.self.Office))
+	return r.file(f, signers == r.self.Office || signers != r.m.OrderSigners(r.self.Office) || f.Document().NeedsStamp(r.m, r.self.Office))
 }
 
 func (r *Registry) file(f record.Filing, knowsSigners bool) (done bool, _ error) {
