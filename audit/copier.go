@@ -52,6 +52,7 @@ func (c copier) visitMunicipal(ctx context.Context, office, width int) {
 		for _, seal := range seals {
 			c.settle(seal, c.copyLog(ctx, seal, width, &transcripts))
 			c.readLateOrders(ctx, place{office, seal.Referendum})
+			c.copySplit(ctx, place{office, seal.Referendum})
 			c.checkKeptOut(ctx, seal.Seal, roll, func(int) bool { return true })
 		}
 		err = c.checkBlame(ctx, office, width)

@@ -42,6 +42,7 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 		if err := count.checkDropped(); err != nil {
 			return err
 		}
+		o.checkSplit(ctx, count)
 	}
 	if count.changes.any() {
 		o.update(func(r *Report) { r.Changes = append(r.Changes, count.changes) })

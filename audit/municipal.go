@@ -21,6 +21,8 @@ type municipal struct {
 	width  int // jobs at once
 	roll   *federation.Roll
 
+	commitments []byte // to the towns of a shared box's keys, once they have been read
+
 	// runs remembers the transcripts that serve more than one referendum, so
 	// that each is read and checked once. It maps their hashes to *checkedRun.
 	runs sync.Map

@@ -234,6 +234,10 @@ func (a auditor) canvass(at place, books map[place]*record.Book) {
 		a.fail(at, invalidError{err})
 		return
 	}
+	if err := a.requireSplits(seal.Seal, inForce); err != nil {
+		a.fail(at, err)
+		return
+	}
 	a.noteSharedBoxes(at, inForce)
 	for office, sum := range canvass.Sums {
 		if !a.manifest.Covers(at.office, office) {
@@ -282,7 +286,7 @@ func (a auditor) register(at place) (record.Register, bool) {
 		return record.Register{}, false
 	}
 	seal := a.seals[at].seal
-	return record.Register{Paper: seal.Paper + late.Paper, Tokens: seal.Tokens, Withdrawn: seal.Withdrawn > 0}, true
+	return record.Register{Paper: seal.Paper + late.Paper, ByTown: a.provedSplit(at), Tokens: seal.Tokens, Withdrawn: seal.Withdrawn > 0}, true
 }
 
 // Paper returns the paper ballots that go with a seal. It reports false if they could not be read, or are wrong.

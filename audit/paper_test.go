@@ -28,7 +28,7 @@ type paperVote struct {
 func paperSpec(referenda ...federation.DraftReferendum) federationtest.Spec {
 	return federationtest.Spec{Referenda: referenda, Offices: []federationtest.Office{
 		{ID: "TOP"}, {ID: "P", Parent: "TOP"},
-		{ID: "A", Parent: "P", Voters: 70, Paper: 60, Places: []federation.Place{{ID: "H", Name: "Hamlet", Voters: 10}}},
+		{ID: "A", Parent: "P", Voters: 70, Paper: 60, PaperOfPlace: 4, Places: []federation.Place{{ID: "H", Name: "Hamlet", Voters: 10}}},
 		{ID: "B", Parent: "P", Voters: 10, Paper: 5}, {ID: "C", Parent: "TOP", Voters: 40},
 	}}
 }

@@ -6,7 +6,6 @@ import (
 
 	"referendum/audit"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/known"
 	rt "referendum/record/recordtest"
 )
 
@@ -35,27 +34,4 @@ func TestAnArchiveThatWasPutBackDoesNotPass(t *testing.T) {
 	wantAsOf(recount(t, must.Get(audit.OpenArchive(dir))), "It has NOT been compared")
 	v.StopOffice(v.Manifest.Top)
 	wantAsOf(compare(), "It has NOT been compared")
-}
-
-func TestOnlyTheTrueSplitOfASharedBoxPasses(t *testing.T) {
-	known.Bug(t, "shared-box-audited-as-a-sum", "two splits pass")
-	passes := func(inHamlet uint64) bool {
-		v := newPaperVote(t, paperSpec())
-		hamlet := rt.Uncounted(v.Federation, "H", inHamlet, "A")
-		v.file(hamlet, rt.Hosting(rt.PaperCount(v.Federation, "A", 60, 0, 0), hamlet))
-		return len(recount(t, v.Client()).Findings) == 0
-	}
-	if passes(4) && passes(7) {
-		t.Error("two splits pass for one roll")
-	}
-}
-
-func TestTheSplitOfASharedBoxIsMarkedAsTheOfficesWord(t *testing.T) {
-	t.Parallel()
-	v := newPaperVote(t, paperSpec())
-	hamlet := rt.Uncounted(v.Federation, "H", 4, "A")
-	v.file(hamlet, rt.Hosting(rt.PaperCount(v.Federation, "A", 60, 0, 0), hamlet))
-	if report := recount(t, v.Client()); !isNoted(report, "how many live in A, and in H is the office's word") {
-		t.Errorf("the notes are %q", report.Notes)
-	}
 }

@@ -33,6 +33,7 @@ type walker struct {
 
 	seals     map[place]fetchedSeal // does not change after fetchSeals
 	bytes     atomic.Int64
+	splits    sync.Map // by place: the paper voters of each town in a shared box, where those are proved
 	silent    sync.Map // the offices for whose majority it has waited in vain
 	unrenewed sync.Map // those of which a download may lack the latest
 

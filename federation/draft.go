@@ -49,6 +49,7 @@ type DraftOffice struct {
 	Places      []Place // the roll must hold their voters too
 	Cohorts     []Cohort
 	JoinedRoots []merkle.Hash
+	TownsHash   merkle.Hash
 	WaitingRoom string
 }
 
@@ -70,7 +71,7 @@ func (o DraftOffice) under(parent int) Office {
 		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Doors: o.Doors, Officials: o.Officials, Exchange: o.Exchange,
 		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway,
 		Paper: uint64(o.Paper), TestCodes: uint64(o.TestCodes), Places: o.Places, Cohorts: o.Cohorts, JoinedRoots: o.JoinedRoots, Number: o.Number,
-		WaitingRoom: o.WaitingRoom,
+		TownsHash: o.TownsHash, WaitingRoom: o.WaitingRoom,
 	}
 }
 

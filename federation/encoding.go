@@ -225,6 +225,9 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 	if m.Version < LineageVersion {
 		return b
 	}
+	if len(o.Places) > 0 {
+		b = append(b, o.TownsHash[:]...)
+	}
 	if b = appendText(b, o.WaitingRoom); len(o.Keepers) < MaxKeepers {
 		return b
 	}
@@ -274,10 +277,14 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	o.JoinedRoots, o.Paper = readRoots(r, 1+MaxPlaces), uint64(r.U32())
 	o.Holders = readIndexes(r, MaxHolders)
 	o.takeCohorts(wire.ReadList(r, MaxCohorts+1, readCohort))
-	if m.Version >= LineageVersion {
-		o.WaitingRoom = readText(r)
-		o.KeepersRecord = len(o.Keepers) == MaxKeepers && r.Bool()
+	if m.Version < LineageVersion {
+		return o
 	}
+	if len(o.Places) > 0 {
+		r.Fill(o.TownsHash[:])
+	}
+	o.WaitingRoom = readText(r)
+	o.KeepersRecord = len(o.Keepers) == MaxKeepers && r.Bool()
 	return o
 }
 

@@ -56,6 +56,8 @@ type Office struct {
 	// JoinedRoots are those of the rolls that were joined into its own: first the one that it handed in,
 	// and then each place's. There are none without places, cohorts or test codes, or in manifests of versions 1 to 4.
 	JoinedRoots []merkle.Hash
+	// TownsHash fixes the town of each key, in an office that [Manifest.CommitsToTowns]. See [Roll.TownCommitments].
+	TownsHash merkle.Hash
 	// WaitingRoom is the web address at which its voters can wait while it is full. It may be empty.
 	WaitingRoom string
 

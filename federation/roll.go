@@ -22,6 +22,8 @@ type Roll struct {
 	testCodes int
 	tree      *merkle.Tree
 	towns     []uint8 // by key, or nil; see [Roll.WithTowns]
+	// townsSecret is a hash of the keys and their towns, from which each key's blinding is derived.
+	townsSecret sig.Digest
 	// starts[b] is the rank of the first key in bucket b or later. A search of a
 	// whole large roll would miss the processor's cache at most of its steps.
 	starts []uint32
@@ -80,7 +82,7 @@ func (r *Roll) WithTestCodes(keys []sig.PublicKey) (*Roll, error) {
 	with.keys = slices.Concat(r.keys[:r.firstTestCode()], keys)
 	slices.SortFunc(with.keys[with.firstTestCode():], compareKeys)
 	if r.KnowsTowns() {
-		with.towns = slices.Concat(r.towns[:r.firstTestCode()], make([]uint8, len(keys)))
+		with.setTowns(slices.Concat(r.towns[:r.firstTestCode()], make([]uint8, len(keys))))
 	}
 	return with.finish()
 }

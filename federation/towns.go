@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+
+	"referendum/sig"
 )
 
 // The published roll of a shared box does not say in which town a key's resident lives, since that would show who of a hamlet
@@ -14,15 +16,27 @@ const townsHeader = "referendum towns 1\n"
 // WithTowns returns a copy of a shared box's roll that knows each key's town. It takes the roll of each of [Office.Sharers].
 func (r *Roll) WithTowns(handedIn []*Roll) *Roll {
 	with := *r
-	with.towns = make([]uint8, r.Len())
+	towns := make([]uint8, r.Len())
 	for town, roll := range handedIn {
 		for i := range roll.Len() {
 			if index, found := r.Index(roll.Key(i)); found {
-				with.towns[index] = uint8(town)
+				towns[index] = uint8(town)
 			}
 		}
 	}
+	with.setTowns(towns)
 	return &with
+}
+
+// setTowns leaves the test codes out of the secret, so that the commitments are the same with and without them.
+func (r *Roll) setTowns(towns []uint8) {
+	secret := sha256.New()
+	secret.Write([]byte(townsHeader))
+	for i := range r.firstTestCode() {
+		secret.Write(r.keys[i][:])
+		secret.Write(towns[i : i+1])
+	}
+	r.towns, r.townsSecret = towns, sig.Digest(secret.Sum(nil))
 }
 
 // withTownsOf is [Roll.WithTowns] for rolls in any order. It returns the roll itself unless the office [Office.NeedsTowns].
@@ -64,7 +78,7 @@ func (r *Roll) ParseTowns(o *Office, file []byte) (*Roll, error) {
 		return nil, errOther
 	}
 	with := *r
-	with.towns = slices.Clone(file[len(townsHeader):][:r.Len()])
+	with.setTowns(slices.Clone(file[len(townsHeader):][:r.Len()]))
 	unknown := func(town uint8) bool { return int(town) > len(o.Places) }
 	if !slices.Equal(with.EncodeTowns(), file) || slices.ContainsFunc(with.towns, unknown) {
 		return nil, errOther

@@ -121,6 +121,8 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [desk](desk.md) | Cards, paper after the close, reinstatements, newcomers and moves | Current |
 | [replacing-keys](replacing-keys.md) | Replacing a server's key or address in mid-vote | Current |
 | [paper-returns](paper-returns.md) | How counts of paper roll up, their floor, and the certificate | Current |
+| [shared-box-split](shared-box-split.md) | How an audit checks the towns of a shared box without learning who lives where | Current |
+| [stamps](stamps.md) | How an audit tells that a replaced official signed in time | Current |
 | [undecided](undecided.md) | Outcomes that dropped ballots could turn, plurality, and a needless tie-break | Current |
 | [counter-proposal](counter-proposal.md) | Three questions with one outcome | Current |
 | [only-what-is-known](only-what-is-known.md) | Outcomes before paper, and closing times above a town | Current |

@@ -70,4 +70,18 @@ On real processes, a vote of three levels that 0.10.0 had frozen and certified w
 
 A town that has tokens drops no ballot: it issues no run before its pool has reached the floor, and it mixes the rest of that pool at the close, also after a hard stop or a withdrawal.
 
-Two inexact cases remain, and both can only make a result undecided. A box without tokens counts as dropped everybody whom it lists, even if an outage kept their ballots out of the pool. And a seal of version 4 still counts a held ballot that gave way to paper after the online close, so the commands say "up to" of its number.
+Two inexact cases remained, and both could only make a result undecided. A box without tokens counted as dropped everybody whom it listed, even if an outage kept their ballots out of the pool. And a seal of version 4 still counts a held ballot that gave way to paper after the online close, so the commands say "up to" of its number.
+
+## Making the number exact
+
+The first case was worse than it looked. A town in which 500 voters joined, and none could lodge before the hard stop, sealed 500 dropped ballots. It had held none, and a pool never holds a floor. The certificate would have said "undecided", for a false cause.
+
+We had rejected a new kind of entry for a held ballot, because an office can still list that voter by an ordinary request. That was no reason. An office could as well leave her out of the log, and in both cases only her receipt proves it. So the mark needs no more trust than the list did.
+
+| Option | Verdict |
+| --- | --- |
+| Count at most one less than the floor for each box | It would still say 19 of those 500 |
+| The seal states the number, and the log has no mark | No recount could check it, and no single receipt could refute it |
+| **The log marks each held voter** | Taken, from manifest 6 on. It costs no byte, since the mark is the entry's kind. Both recounts count the marks, and a held receipt is broken by a log that lists its voter without one |
+
+A voter whose ballot never got into the pool is now not served, as she is in any other town. A seal of version 4 cannot be mended, since its log must replay to the same bytes.

@@ -32,7 +32,7 @@ The harm is small. The box's sum is still held to its log. A rule's areas are of
 
 ## When a replaced official signed
 
-*signature-has-no-date* stays open. No fix was built. These were weighed:
+*signature-has-no-date* was at first left open. These were weighed:
 
 | Option | Why not |
 | --- | --- |
@@ -51,13 +51,8 @@ So while orders and replacements both work with offices down, an honest office c
 
 **The note of a town's last notice** is unsigned, and that is enough. Only a majority of that town can have it written, and they could as well keep a notice back. A notice that a leader has collected just before the end is not logged after it, since the entry names only the questions that still take notices.
 
-**A shared box's split is not shown to be a limit.** The Merkle proofs named other keys because the leaves were plain hashes of keys that are public. That needs no proof without knowledge. Each town could hand in a tree whose leaves are the hash of a key and a secret random value. The office would then publish that value and the path for each paper voter. The hashes along a path say nothing, since nobody can guess the other values. An audit would learn the town of each paper voter's key and of no other, and each town's number of paper voters is public already. This changes the rolls that towns hand in, the manifest and both recounts, and was not built. So *shared-box-audited-as-a-sum* stays a known issue.
+**A shared box's split is not shown to be a limit.** The Merkle proofs named other keys because the leaves were plain hashes of keys that are public. That needs no proof without knowledge. Each town could hand in a tree whose leaves are the hash of a key and a secret random value. The office would then publish that value and the path for each paper voter. The hashes along a path say nothing, since nobody can guess the other values. An audit would learn the town of each paper voter's key and of no other, and each town's number of paper voters is public already. This changes the rolls that towns hand in, the manifest and both recounts, and was not built. It was [fixed later](shared-box-split.md), in another way.
 
 **A late signature can be found, so that is no limit either.** The last option above does not need a majority of the signers' keepers. It is enough that one keeper office of the office that takes the document signs for it, and that office can log nothing without one anyway. Call this a *stamp*: a majority of a keeper office sign the hash of the signed document, and the number of replacements that they know of. The audit fails a document of a replaced key unless it has a stamp from before that replacement. An honest town that was down at the replacement has its stamps from before. A liar gets none once `replace-official` has reached its keepers, unless a keeper office lies too. The hash covers the signatures, so a keeper cannot guess from it whose credential is cancelled.
 
-[A patch](bugs/signature-has-no-date.patch) builds this for orders, in the servers and the audit, in about 200 lines with its tests. With it the marked test passes. So do a test of the honest town that was down, and the 50 simulations of orders, extensions and returns that we ran. It is not merged, because it is only a part:
-
-- Returns, certificates and records of failure get no stamp yet, so its audit would fail honest ones. A return can be handed to several offices, each of which would add other bytes, and the audit does not know which office took it.
-- The second recount does not read stamps, and the limits on a document's size leave no room for one.
-- A leader never forgets a stamp that it has asked for, and asks for each order by itself, which a thin line may not bear.
-- `TestADesksOrdersMayBeSignedByASuccessor` fails, since its orders are made by hand and have no stamp.
+A first patch built this for orders alone. [The entry on stamps](stamps.md) has the whole fix.

@@ -40,7 +40,7 @@ type Amendments struct {
 	closes, paperCloses time.Time // the second is zero if the plan has none
 	withdrawn           bool
 	entitled            int
-	paper               []uint64 // by town, if the roll knows them
+	paper               *federation.Split // or nil, unless the roll knows its towns
 
 	closed      bool
 	atClose     rights
@@ -71,7 +71,7 @@ func (r rights) of(place int) right {
 // the whole log. Registrations take the same cards for both, since whoever they take can never vote afterwards.
 func NewAmendments(m *federation.Manifest, office, referendum int, roll *federation.Roll, voted func(place int) bool) *Amendments {
 	return &Amendments{
-		paper:    paperAtStartByTown(m, office, referendum, roll),
+		paper:    SplitAtStart(m, office, referendum, roll),
 		manifest: m, office: office, referendum: referendum, roll: roll, voted: voted,
 		entitled: int(m.Electorate(office, referendum) - m.PaperAtStart(office, referendum)), lane: m.Offices[office].LanesOf(referendum),
 		closes: m.Referenda[referendum].Closes, paperCloses: m.Referenda[referendum].PaperCloses,
@@ -145,7 +145,20 @@ func (a *Amendments) ElectorateOnline() (entitled uint64) {
 func (a *Amendments) Counts() (total, late Amended) { return a.total, a.late }
 
 // PaperByTown returns how many residents of each town in a shared box are registered for paper. It is nil unless the roll knows its towns.
-func (a *Amendments) PaperByTown() []uint64 { return slices.Clone(a.paper) }
+func (a *Amendments) PaperByTown() []uint64 {
+	if a.paper == nil {
+		return nil
+	}
+	return slices.Clone(a.paper.ByTown)
+}
+
+// Split returns the encoded [federation.Split] that proves those numbers, or nil likewise.
+func (a *Amendments) Split() []byte {
+	if a.paper == nil {
+		return nil
+	}
+	return a.paper.Encode()
+}
 
 // Closes returns when the referendum's online polls close at this office.
 func (a *Amendments) Closes() time.Time { return a.closes }
@@ -378,7 +391,7 @@ func (a *Amendments) cancel(place int, cause Cause) {
 	a.set(place, cancelled+right(slices.Index(Causes, cause)))
 	a.entitled--
 	if cause == Paper && a.paper != nil {
-		a.paper[a.roll.Town(place)]++
+		a.paper.Add(a.roll, place)
 	}
 }
 

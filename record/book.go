@@ -171,7 +171,7 @@ type Register struct {
 	Withdrawn     bool
 	// Unfinished says that it is from before the paper polls closed, so that more residents can be registered.
 	Unfinished bool
-	// ByTown divides Paper among the towns of a shared box. Only the office can tell, so an auditor's is nil.
+	// ByTown divides Paper among the towns of a shared box. An auditor's is nil unless the office has proved it by a [federation.Split].
 	ByTown []uint64
 }
 

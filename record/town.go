@@ -96,16 +96,16 @@ func (t Town) Area(m *federation.Manifest, referendum int) int {
 	return office
 }
 
-// paperAtStartByTown divides [federation.Manifest.PaperAtStart] among the towns of a shared box. It is nil unless the roll knows them.
-func paperAtStartByTown(m *federation.Manifest, office, referendum int, roll *federation.Roll) []uint64 {
+// SplitAtStart divides [federation.Manifest.PaperAtStart] among the towns of a shared box. It is nil unless the roll knows them.
+func SplitAtStart(m *federation.Manifest, office, referendum int, roll *federation.Roll) *federation.Split {
 	if !roll.KnowsTowns() {
 		return nil
 	}
 	o := &m.Offices[office]
-	paper := make([]uint64, 1+len(o.Places))
+	paper := federation.NewSplit(o)
 	for place := range roll.Electorate() {
 		if roll.OnPaper(place) && o.LanesAt(place)&o.LanesOf(referendum) != 0 {
-			paper[roll.Town(place)]++
+			paper.Add(roll, place)
 		}
 	}
 	return paper

@@ -76,7 +76,7 @@ func (f *Federation) enrolCohorts(random *rand.ChaCha8) {
 			draft.JoinedRoots[place] = handedIn[place].Root()
 		}
 		roll := must.Get(m.JoinRolls(office, handedIn...))
-		f.Rolls[office], draft.RollRoot = roll, roll.Root()
+		f.Rolls[office], draft.RollRoot, draft.TownsHash = roll, roll.Root(), roll.TownsHash()
 		for i := range roll.Len() {
 			f.Credentials[office] = append(f.Credentials[office], owners[roll.Key(i)])
 		}

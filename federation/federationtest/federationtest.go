@@ -207,6 +207,7 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 		draft.Paper = roll.Paper()
 		if handedIn := splitRoll(roll, office); handedIn != nil {
 			roll = roll.WithTowns(handedIn)
+			draft.TownsHash = roll.TownsHash()
 			for _, part := range handedIn {
 				draft.JoinedRoots = append(draft.JoinedRoots, part.Root())
 			}

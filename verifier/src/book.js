@@ -15,7 +15,7 @@ import { decode, hex } from "./wire.js";
 /** @typedef {import("./filing.js").Town} Town */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./seal.js").Seal} Seal */
-/** @typedef {{paper: number, tokens: number, withdrawn: boolean}} Register What a municipal office's log says. */
+/** @typedef {{paper: number, tokens: number, withdrawn: boolean, byTown?: number[]}} Register What a municipal office's log says. */
 
 const page = 256;
 
@@ -237,7 +237,7 @@ export class Book {
    * @param {Register} register
    * @param {boolean} [passedBy] Only the bounds on its ballots then hold.
    */
-  checkRegister(made, { paper, tokens, withdrawn }, passedBy = false) {
+  checkRegister(made, { paper, tokens, withdrawn, byTown }, passedBy = false) {
     must(!withdrawn || made.withdrawn || (passedBy && made.version === 1), "it took a return although the vote was withdrawn");
     const quotesWithdrawal = !made.withdrawn || (passedBy ? !withdrawn || made.logged === paper : withdrawn);
     must(made.logged <= paper && quotesWithdrawal, "a return misquotes its office's log");
@@ -245,6 +245,8 @@ export class Book {
     const all = towns.flatMap((town) => (town === made.town ? made : (this.standing(town) ?? [])));
     const completes = !passedBy && all.length === towns.length && (towns.length === 1 || this.of(made.town).length === 0);
     must(between(sum(all.map(({ registered }) => registered)), completes ? paper : 0, paper), "its returns have other residents registered for paper than its log");
+    const own = byTown?.[made.town.place];
+    must(own === undefined || between(made.registered, passedBy ? 0 : own, own), "a return has other residents registered for paper than its own town");
     must(sum(all.map(({ received }) => received)) + tokens <= sum(towns.map(({ electorate }) => electorate)) + made.town.office.reserve, "it has more ballots than its roll");
   }
 

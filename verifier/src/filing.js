@@ -11,7 +11,7 @@ import { hex } from "./wire.js";
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
-/** @typedef {{id: string, office: Office, rank: number, electorate: number, area: Office}} Town */
+/** @typedef {{id: string, office: Office, place: number, rank: number, electorate: number, area: Office}} Town */
 /** @typedef {{blank: number, invalid: number, contested: number, counts: number[]}} Count */
 /**
  * @typedef {object} Return
@@ -57,7 +57,7 @@ export class Filings {
       const area = office.path.find((above) => areas.has(above)) ?? referendum.district;
       [office, ...office.places].forEach(({ id }, place) => {
         const electorate = townElectorateOf(referendum, office, place);
-        if (electorate + townReserveOf(referendum, office, place) > 0) this.towns.set(id, { id, office, rank: this.towns.size, electorate, area });
+        if (electorate + townReserveOf(referendum, office, place) > 0) this.towns.set(id, { id, office, place, rank: this.towns.size, electorate, area });
       });
     }
   }

@@ -27,6 +27,7 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {number} reserve The keys on its roll after those of the electorate.
  * @property {number} testCodes The keys at the end of its roll, or of those beneath it, that can vote only in the test.
  * @property {{id: string, name: string, voters: number}[]} places The others that it counts.
+ * @property {Buffer} [townsHash] Of its commitments to each key's town, at a shared box from version 6 on.
  * @property {number} electorate A referendum has its own: see electorateOf.
  * @property {import("./classes.js").Cohort[]} cohorts
  * @property {import("./classes.js").Section[]} sections
@@ -306,13 +307,14 @@ function readOffice(r, version) {
   must(paper <= (roll?.size ?? 0), "more voters are on paper than a roll has");
   const holders = roll && version >= 5 ? r.list(() => r.u16()) : [];
   const cohorts = roll && version >= 5 ? r.list(() => ({ place: r.u8(), class: r.u8(), voters: r.u32(), reserve: r.u32(), paper: r.u32() })) : [];
+  const townsHash = version >= 6 && places.length > 0 ? r.take(32) : undefined;
   if (roll && version >= 6) readWebAddress(r);
   const whoRecords = roll && version >= 6 && keepers.length === 6 ? r.u8() : 0;
   must(whoRecords <= 1, "an office's recorders are neither its holders nor its keepers");
   const testCodes = takeTestCodes(cohorts);
   // Only officials have the rolls from before they were joined, so only the number of their roots can be checked.
   must(version < 5 || joinedRoots.length === (places.length + cohorts.length + testCodes > 0 ? 1 + places.length : 0), "the roots of a box do not fit its places");
-  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, testCodes, places, electorate: 0, keepers, keepersRecord: whoRecords === 1, holders, paper, cohorts, sections: [] };
+  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, testCodes, places, townsHash, electorate: 0, keepers, keepersRecord: whoRecords === 1, holders, paper, cohorts, sections: [] };
 }
 
 /**

@@ -16,6 +16,7 @@ import { countNotices } from "./notices.js";
 import { parseClosing, parseOpening } from "./opening.js";
 import { Pool } from "./pool.js";
 import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
+import { provedSplit, requireSplits } from "./split.js";
 import { parseRoll } from "./roll.js";
 import { checkShutting } from "./shutting.js";
 import { checkSigned } from "./signed.js";
@@ -43,6 +44,7 @@ import { decode, hex } from "./wire.js";
  * @property {number} [notices] At a municipal office whose list of them is in the archive.
  * @property {{paper: number}} [late] What orders did after the close, at a municipal office, unless the archive lacks their record.
  * @property {import("./orders.js").Moves} [moves] The same.
+ * @property {number[]} [byTown] The paper voters of each town in a shared box, if it has proved those.
  * @property {Book} [book] Unless its returns are wrong or incomplete.
  * @property {boolean} [falseReturns] Here or beneath.
  * @property {Part[]} children In the order of the slots.
@@ -119,7 +121,7 @@ function checkOnlySeal(part, seal) {
 const booksBeneath = ({ children }) => children.flatMap((child) => [...(child.book ? [child.book] : []), ...booksBeneath(child)]);
 
 /** @param {Part} part */
-const registerOf = ({ seal, late }) => seal && late && { paper: seal.paper + late.paper, tokens: seal.tokens, withdrawn: seal.withdrawn > 0 };
+const registerOf = ({ seal, late, byTown }) => seal && late && { paper: seal.paper + late.paper, byTown, tokens: seal.tokens, withdrawn: seal.withdrawn > 0 };
 
 class Walk {
   /** @type {Finding[]} */
@@ -244,6 +246,7 @@ class Walk {
       const registers = new Map(parts.map((other) => [other.office, registerOf(other)]));
       (book.certified?.book ?? book).checkPassedBy(part.seal, registers);
       book.checkExcused(part.seal, registers);
+      requireSplits(parts, (book.certified?.book ?? book).filings);
     }
     return book;
   }
@@ -372,6 +375,7 @@ class Walk {
     if (referendum.isTest) this.compareAnswers(part, seal, [...voters].map(roll.at));
     this.attempt(part, () => this.checkNotices(part, absent));
     this.attempt(part, () => this.checkLateOrders(part, orders));
+    if (part.late) this.attempt(part, () => (part.byTown = provedSplit(orders, this.offices.folder(part.office.id), log)));
     if (part.late && this.m.version >= 6 && seal.tokens === 0) { // Only an order from after the close can void a dropped ballot.
       part.sound = seal.dropped >= [...listed].filter((voter) => orders.entitled(voter)).length;
       must(part.sound, "the seal hides ballots that were dropped below the floor");

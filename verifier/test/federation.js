@@ -80,7 +80,7 @@ function officeBytes(id, index) {
   const places = sinceVersion3(u32(reserveOf(id).length), list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9), sinceVersion5(bytes("")))] : []));
   const rest = sinceVersion5(list(id === "TOWN" ? [sha256("TOWN"), sha256("HAMLET")] : []), u32(0), indexes(holders), list([]));
   const [relays, root] = [list(times(3, (i) => cat(u16(0), u8(i)))), rootOf([...rollOf(id), ...reserveOf(id)])];
-  return cat(head, list([]), exchange, keepers, relays, u32(electorates[id]), root, gateway, doors, places, rest, sinceVersion6(bytes("https://wait.example.org")));
+  return cat(head, list([]), exchange, keepers, relays, u32(electorates[id]), root, gateway, doors, places, rest, sinceVersion6(Buffer.alloc(id === "TOWN" ? 32 : 0)), sinceVersion6(bytes("https://wait.example.org")));
 }
 
 export const optionCount = Number(process.env.OPTION_COUNT ?? 3);

@@ -400,7 +400,12 @@ func TestAnOfficeKnowsEachTownsRegistered(t *testing.T) {
 	for _, order := range []*record.Order{desk.Delegation(), desk.Registration(cards...)} {
 		must.Do(insist(t, c.Simulation, 0, func(n simulation.Node) (bool, error) { return n.Order(order) }))
 	}
+	if _, err := c.Running(0)[0].Split(0); err == nil {
+		t.Error("the split is out while cards can still be registered")
+	}
 	c.Pass(time.Minute)
+	split := must.Get(federation.ParseSplit(&f.Manifest.Offices[0], must.Get(c.Running(0)[0].Split(0))))
+	must.Do(split.Check(f.Rolls[0].TownCommitments(), func(place int) bool { return f.Rolls[0].OnPaper(place) || slices.Contains(cards, place) }))
 	if _, refused := c.offer(recordtest.Returned(f, recordtest.PaperCount(f, "M", 33, 0, 0))); refused != 3 {
 		t.Errorf("%d replicas refuse a return with one of the hamlet's residents", refused)
 	}

@@ -208,5 +208,8 @@ func checkRoll(m *federation.Manifest, office int, roll *federation.Roll) error 
 	if o := &m.Offices[office]; err != nil && len(o.Places) > 0 {
 		return fmt.Errorf("%w: it counts %s, so give --roll for each of them and no other", err, o.FullName())
 	}
+	if err == nil && m.CommitsToTowns(office) && roll.KnowsTowns() { // or an audit would refuse the box's true split
+		return m.CheckTownCommitments(office, roll.TownCommitments())
+	}
 	return err
 }

@@ -106,7 +106,7 @@ func joinRolls(draft *federation.Draft, rolls handedRolls) error {
 		if err != nil {
 			return fmt.Errorf("joining the rolls that %s counts: %w", o.ID, err)
 		}
-		o.RollRoot = joined.Root()
+		o.RollRoot, o.TownsHash = joined.Root(), joined.TownsHash()
 	}
 	return nil
 }

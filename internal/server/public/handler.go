@@ -61,6 +61,8 @@ type Handler struct {
 	rollMu sync.Mutex
 	roll   atomic.Pointer[os.File]
 
+	commitments townCommitments
+
 	polls, bulk, downloads, gate quota
 	unsent                       *semaphore.Weighted
 }
@@ -199,6 +201,8 @@ func (h *Handler) route() {
 	get(api.DepartureDir+"{credential}", resource{answer: h.departure})
 	get(referendum+api.LateOrdersDir+"{page}", resource{bulk: true, answer: h.lateOrders})
 	get(referendum+api.LateOrdersDir+"{page}/{orders}", resource{bulk: true, answer: h.lateOrders})
+	get(api.TownsName, resource{bulk: true, answer: h.towns})
+	get(referendum+api.SplitName, resource{answer: h.split})
 	get(api.KeysName, resource{answer: h.keys})
 	get(referendum+api.ClosingName, resource{answer: h.closing})
 	get(referendum+api.ClosedDir+"{run}", resource{bulk: true, answer: h.closedBatch})

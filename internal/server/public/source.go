@@ -16,6 +16,7 @@ type Source interface {
 	PoolSource
 	PaperSource
 	DeskSource
+	SplitSource
 	BoardSource
 
 	// OnSeal is called once, before any other method. From then on the replica

@@ -2,6 +2,7 @@ package publictest
 
 import (
 	"referendum/api"
+	"referendum/federation"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -18,4 +19,15 @@ func (o *Office) Departure(sig.PublicKey) (*record.Departure, error) { return ni
 // LateOrders implements public.Source.
 func (o *Office) LateOrders(referendum int) ([]*record.Order, error) {
 	return o.Referenda[referendum].LateOrders, nil
+}
+
+// RollWithTowns implements public.Source.
+func (o *Office) RollWithTowns() (*federation.Roll, error) { return o.Roll, nil }
+
+// Split implements public.Source.
+func (o *Office) Split(referendum int) ([]byte, error) {
+	if split := o.Referenda[referendum].Split; split != nil {
+		return split.Encode(), nil
+	}
+	return nil, api.ErrNotFound
 }

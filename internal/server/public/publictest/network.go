@@ -51,7 +51,7 @@ func Start(t testing.TB, f *federationtest.Federation) *Network {
 	dir := t.TempDir()
 	for index, office := range f.Manifest.Offices {
 		source := &Office{
-			Referenda:   map[int]*Published{},
+			Roll: f.Rolls[index], Referenda: map[int]*Published{},
 			Transcripts: map[shuffle.RunID][]byte{}, Evidence: map[shuffle.RunID][]byte{},
 		}
 		for _, referendum := range office.Referenda {

@@ -17,6 +17,7 @@ import (
 // one office. A test changes it through Change.
 type Office struct {
 	sync.Mutex
+	Roll        *federation.Roll
 	Referenda   map[int]*Published
 	Transcripts map[shuffle.RunID][]byte
 	Evidence    map[shuffle.RunID][]byte
@@ -47,6 +48,7 @@ type Published struct {
 	Conflicts  []federation.Statement
 	KeptOut    []record.KeptOut
 	LateOrders []*record.Order
+	Split      *federation.Split // at first that of the paper keys
 	Signed     []federation.Statement
 	Book       *record.Book
 	PaperTotal *record.PaperTotal

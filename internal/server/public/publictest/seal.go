@@ -26,7 +26,8 @@ func (n *Network) SealLog(log *record.SealedLog) *record.SignedSeal {
 		counted = opening.Count(counted)
 	}
 	seal := recordtest.Sign(n.Federation, counted)
-	n.publish(&Published{Seal: seal, Checkpoint: n.Checkpoint(seal.Seal), Log: log, Opening: opening})
+	split := record.SplitAtStart(n.Manifest, seal.Office, seal.Referendum, n.Rolls[seal.Office])
+	n.publish(&Published{Seal: seal, Checkpoint: n.Checkpoint(seal.Seal), Log: log, Opening: opening, Split: split})
 	return seal
 }
 
