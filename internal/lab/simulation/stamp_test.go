@@ -112,3 +112,17 @@ func TestNoLeaderLogsAnOrderWithoutAFittingStamp(t *testing.T) {
 		}
 	}
 }
+
+func TestATownPollsItsKeepersUnderAManifestWithoutStamps(t *testing.T) {
+	t.Parallel()
+	const kindLogged = 2
+	spec := newSpec(1, 3, 40, []int{3, 3}, 1, hours{0, time.Hour})
+	spec.Version = federation.LodgingVersion
+	r := newReshuffle(t, spec)
+	r.Drop = func(e world.Event) bool {
+		return e.Peer.Office == leaf && bytes.HasPrefix(e.Body, []byte{boards.EntryMark, kindLogged})
+	}
+	must.Do(r.ask(r.province, succeedTo(r.board)))
+	order := recordtest.NewDesk(r.Federation, leaf, 0).Delegation()
+	r.takesOnlyAnew("an order", leaf, &order.Document, ordering(order))
+}
