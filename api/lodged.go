@@ -260,12 +260,15 @@ func (f *follower) searchTail() error {
 		case err != nil:
 			return err
 		case entry.request != nil && entry.request.Credential == credential:
-			if f.seal.Tokens == 0 {
+			if f.seal.Tokens == 0 && (entry.held || !record.MarksHeld(f.Manifest)) {
 				f.found.Fate = NotServed
 				return nil
 			}
 			// A voter who was reinstated may truly have asked again in vain.
 			fault = broken("its sealed log calls a held voter not served, although the pool reached its floor")
+			if f.seal.Tokens == 0 {
+				fault = broken("its sealed log lists a held voter without that mark, so her ballot is missing from those dropped")
+			}
 		case order == nil:
 		case order.Reinstate != nil && order.Reinstate.Credential == credential:
 			fate, f.reinstatement = Reinstated, order.Reinstate

@@ -7,10 +7,11 @@ import (
 	"referendum/record"
 )
 
-// A tailEntry is one of those that follow a sealed log's last ballot. One of its fields is set.
+// A tailEntry is one of those that follow a sealed log's last ballot. It is an order or a request.
 type tailEntry struct {
 	order   *record.Order
 	request *federation.Request
+	held    bool // it goes with a request
 }
 
 // tail yields the entries of a log's tail that lie before an index, the last first. It stops after an error.
@@ -51,7 +52,7 @@ func (r Reader) walkTail(seal *record.Seal, end int, visit func(tailEntry) bool)
 func (r Reader) openTailEntry(encoded []byte) (tailEntry, error) {
 	entry, err := record.ParseEntry(encoded)
 	if err != nil || entry.Request != nil {
-		return tailEntry{request: entry.Request}, err
+		return tailEntry{request: entry.Request, held: entry.Held}, err
 	}
 	order, err := record.OpenOrder(r.Manifest, entry.Order)
 	return tailEntry{order: order}, err

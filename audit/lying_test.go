@@ -52,8 +52,10 @@ func (f *forgery) publish(n *publictest.Network, archive files) {
 		encoded := e.Ballot.Append(nil)
 		switch _, _, pooled := record.PoolOf(e.Ballot.Run); {
 		case e.Request != nil:
-			encoded = record.RequestEntry(e.Request)
-			seal.NotServed++
+			encoded = record.RequestEntry(e.Request, e.Held)
+			if seal.NotServed++; e.Held {
+				seal.Dropped++
+			}
 		case e.Order != nil:
 			encoded = record.OrderEntry(must.Get(record.OpenOrder(n.Manifest, e.Order)))
 		case e.Batch != nil:
@@ -87,7 +89,7 @@ func (f *forgery) publish(n *publictest.Network, archive files) {
 		change(f.opening, opening)
 		seal, archive[dir+"opening"] = *opening.Count(&seal), opening.Encode()
 	}
-	seal.CountDropped(n.Manifest, 0)
+	seal.CountDropped(n.Manifest, seal.Dropped, 0)
 	change(f.seal, &seal)
 	archive[dir+"seal"] = n.Majority(town, record.PurposeSeal, seal.Text(n.Manifest)).Append(nil)
 	archive[dir+"checkpoint"] = n.Checkpoint(&seal)

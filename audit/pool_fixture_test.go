@@ -116,6 +116,12 @@ func (f *poolForgery) notServed(lodgements []lodging.Lodgement) {
 	}
 }
 
+func (f *poolForgery) held(lodgements []lodging.Lodgement) {
+	for _, g := range lodgements {
+		f.entries = append(f.entries, record.Entry{Request: new(f.Request(g.Member())), Held: true})
+	}
+}
+
 func archiveDir(t *testing.T, name string) string {
 	if *keepArchives != "" {
 		return filepath.Join(*keepArchives, name)

@@ -69,7 +69,7 @@ var soundPools = []poolCase{
 		f.dropLast(30)
 		f.entries[21].Batch.Earlier = []shuffle.RunID{f.entries[0].Batch.Run}
 	})},
-	{"a pool below its floor", "", api.Broken, func(f *poolForgery) { f.notServed(f.Lodgements(10, 19)) }},
+	{"a pool below its floor", "", api.Broken, func(f *poolForgery) { f.held(f.Lodgements(10, 19)) }},
 	{"a member left out", "", api.Broken, afterFirst(func(f *poolForgery) { f.mix(f.Lodgements(member+1, 20)) })},
 }
 
@@ -152,8 +152,13 @@ var forgedPools = []poolCase{
 		f.entries[21].Batch.Earlier = []shuffle.RunID{f.entries[0].Batch.Run}
 	})},
 	{"a dropped ballot hidden", ": the seal says that 18 ballots were dropped", api.Broken, func(f *poolForgery) {
-		f.notServed(f.Lodgements(10, 19))
+		f.held(f.Lodgements(10, 19))
 		f.seal = func(s *record.Seal) { s.Dropped-- }
+	}},
+	{"a dropped ballot made up", ": the seal says that 10 ballots were dropped below the floor, but the log marks only 9", api.Broken, func(f *poolForgery) {
+		f.held(f.Lodgements(10, 9))
+		f.notServed(f.Lodgements(19, 10))
+		f.seal = func(s *record.Seal) { s.Dropped++ }
 	}},
 	{"a lodged ballot called joint", ": the seal says 39 ballots lodged and 5 spoilt", api.Mixed, func(f *poolForgery) {
 		f.add(play(poolFederation(), town, 100, 22, 1))
@@ -207,7 +212,8 @@ func TestAHeldLodgementIsCountedListedOrCancelled(t *testing.T) {
 	honest := load(t, download(t, n.Client()))
 	for _, c := range []poolCase{
 		{name: "counted", fate: api.Mixed, forge: afterBoth(func(*poolForgery) {})},
-		{name: "listed", fate: api.NotServed, forge: func(f *poolForgery) { f.notServed(f.Lodgements(0, 19)) }},
+		{name: "listed", fate: api.NotServed, forge: func(f *poolForgery) { f.held(f.Lodgements(0, 19)) }},
+		{name: "listed without the mark", fate: api.Broken, forge: func(f *poolForgery) { f.notServed(f.Lodgements(0, 19)) }},
 		{name: "cancelled below the floor", fate: api.Cancelled, forge: func(f *poolForgery) {
 			f.cancel(7)
 			f.notServed(f.Lodgements(8, 3))

@@ -23,6 +23,7 @@ type recount struct {
 	runs        []shuffle.RunID // the batches of those tokens, by their numbers
 	served      []bool          // by place on the roll: who has had a token
 	listed      map[int]bool    // the places of those who were not served
+	held        []int           // those of them whose ballots the pool held
 	amendments  *record.Amendments
 	changes     Changes
 	moves       moves
@@ -92,6 +93,9 @@ func (c *recount) finish() error {
 	if (c.changes.Withdrawn != "" && c.seal.Electorate > 0) != (c.seal.Withdrawn > 0) { // which is a number of voters
 		return invalid("the seal and the log differ on whether the vote was withdrawn")
 	}
+	if held := uint64(len(c.held)); c.seal.Dropped > held {
+		return invalid("the seal says that %d ballots were dropped below the floor, but the log marks only %d as held", c.seal.Dropped, held)
+	}
 	c.tally.Dropped, c.tally.Voided = c.seal.Dropped, c.seal.Voided // see checkDropped
 	if got, want := c.tally, c.seal.Tally; !got.Equal(want) {
 		return invalid("the seal says %d tokens, the counts %v, %d without an answer and %d not served, but the log holds %d, %v, %d and %d",
@@ -101,17 +105,16 @@ func (c *recount) finish() error {
 }
 
 // checkDropped makes sure that the seal hides no dropped ballot. Only an order from after the close can void one, so
-// it is called once those have been applied. That the seal gives no more than the log can hold was checked with its form.
+// it is called once those have been applied. That the seal gives no more than the pool held was checked with the log.
 func (c *recount) checkDropped() error {
-	var voided uint64
-	for place := range c.listed {
-		if !c.amendments.Entitled(place) {
-			voided++
+	var dropped uint64
+	for _, place := range c.held {
+		if c.amendments.Entitled(place) {
+			dropped++
 		}
 	}
-	due := c.tally
-	if due.CountDropped(c.manifest, voided); c.seal.Dropped < due.Dropped {
-		return invalid("the seal says that %d ballots were dropped below the floor, but the log and the later orders leave %d", c.seal.Dropped, due.Dropped)
+	if c.seal.Dropped < dropped {
+		return invalid("the seal says that %d ballots were dropped below the floor, but the log and the later orders leave %d", c.seal.Dropped, dropped)
 	}
 	return nil
 }

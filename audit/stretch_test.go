@@ -17,7 +17,7 @@ func TestStretchesKeepEveryEntryInOrderAndTheErrorLast(t *testing.T) {
 		entries = append(entries, batch.Append(nil))
 	}
 	for range 300 {
-		entries = append(entries, record.RequestEntry(&federation.Request{}))
+		entries = append(entries, record.RequestEntry(&federation.Request{}, false))
 	}
 	for _, end := range []error{nil, errors.New("broken")} {
 		bundles := func(yield func([][]byte, error) bool) {

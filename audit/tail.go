@@ -50,7 +50,7 @@ func (c *recount) addTail(t *tail, orders []*record.Order) error {
 		if i < len(orders) {
 			err = c.addOrder(orders[i])
 		} else {
-			err = c.addRequest(entry.Request)
+			err = c.addRequest(entry.Request, entry.Held)
 		}
 		if err != nil {
 			return t.at(i, err)
@@ -86,7 +86,7 @@ func (c *recount) noteExtension(order *record.Order) {
 	}
 }
 
-func (c *recount) addRequest(q *federation.Request) error {
+func (c *recount) addRequest(q *federation.Request, held bool) error {
 	office := &c.manifest.Offices[c.seal.Office]
 	place, found := c.roll.Index(q.Credential)
 	switch {
@@ -98,8 +98,13 @@ func (c *recount) addRequest(q *federation.Request) error {
 		return errors.New("the request is not for this referendum")
 	case c.served[place]:
 		return errors.New("the request is of a voter who has a token")
+	case held && (c.seal.Tokens > 0 || !record.MarksHeld(c.manifest)):
+		return errors.New("the request is marked as held, which this log cannot have")
 	}
 	c.lastRequest, c.listed[place] = q.Credential, true
+	if held {
+		c.held = append(c.held, place)
+	}
 	c.tally.NotServed++
 	return nil
 }

@@ -56,7 +56,7 @@ func (v paperVote) countWithDropped(rng *rand.Rand, referendum int) string {
 	f, m := v.Federation, v.Manifest
 	box := record.NewBox(m, island, referendum)
 	for place := range 2 * rng.IntN(4) {
-		box.NotServed(rt.Request(f, island, place))
+		box.Held(rt.Request(f, island, place))
 	}
 	v.SealLog(box.Seal())
 	v.SealParent(province, referendum)
@@ -102,7 +102,7 @@ func newOlderVote(t *testing.T, rule federation.Rule, dropped int) (v paperVote)
 		first.NotServed(rt.Request(f, town, 30+place))
 	}
 	for place := range dropped {
-		last.NotServed(rt.Request(f, island, place))
+		last.Held(rt.Request(f, island, place))
 	}
 	v.SealLog(first.Seal())
 	v.SealLog(last.Seal())

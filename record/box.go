@@ -26,9 +26,8 @@ type Box struct {
 	tokens   usedTokens  // the same
 	opened   openedEnvelopes
 
-	orders    [][]byte                 // entries, as they were carried out
-	notServed map[sig.PublicKey][]byte // entries, by credential
-	voided    uint64                   // see [Box.Void]
+	orders    [][]byte                  // entries, as they were carried out
+	notServed map[sig.PublicKey]listing // by credential
 
 	// Room for later lanes. Each collection of garbage visits every object, so a
 	// large box has few.
@@ -67,7 +66,7 @@ func NewBox(m *federation.Manifest, office, referendum int) *Box {
 		},
 		runs: make(map[shuffle.RunID]*lane), choices: Choices(m, referendum),
 		sum:       elgamal.EmptySum(Choices(m, referendum)),
-		notServed: make(map[sig.PublicKey][]byte),
+		notServed: make(map[sig.PublicKey]listing),
 	}
 }
 
@@ -127,9 +126,21 @@ func (b *Box) Order(o *Order) {
 // credential is entitled, that it signed the request with this referendum among
 // its lanes, and that it has no token and will get none. The manifest must be of
 // version 3 or later.
-func (b *Box) NotServed(q federation.Request) {
-	if b.notServed[q.Credential] == nil {
-		b.notServed[q.Credential] = RequestEntry(&q)
+func (b *Box) NotServed(q federation.Request) { b.list(q, false) }
+
+// Held is [Box.NotServed] for a voter whose ballot was in the pool when that closed below its floor.
+func (b *Box) Held(q federation.Request) { b.list(q, MarksHeld(b.manifest)) }
+
+// A listing is one voter who was not served.
+type listing struct {
+	entry  []byte
+	held   bool
+	voided bool // see [Box.Void]
+}
+
+func (b *Box) list(q federation.Request, held bool) {
+	if _, listed := b.notServed[q.Credential]; !listed {
+		b.notServed[q.Credential] = listing{entry: RequestEntry(&q, held), held: held}
 		b.seal.NotServed++
 	}
 }
@@ -139,8 +150,17 @@ func (b *Box) NotServed(q federation.Request) {
 // while it runs on another goroutine.
 func (b *Box) Seal() *SealedLog {
 	log := &SealedLog{seal: b.seal, saved: b.saved, runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
-	log.seal.CountDropped(b.manifest, b.voided)
-	log.tail = slices.Concat(b.orders, slices.SortedFunc(maps.Values(b.notServed), bytes.Compare))
+	log.tail = slices.Clone(b.orders)
+	var dropped, voided uint64
+	for _, credential := range slices.SortedFunc(maps.Keys(b.notServed), func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+		l := b.notServed[credential]
+		if log.tail = append(log.tail, l.entry); l.voided {
+			voided++
+		} else if l.held {
+			dropped++
+		}
+	}
+	log.seal.CountDropped(b.manifest, dropped, voided)
 	for _, run := range log.runs {
 		l := b.runs[run]
 		log.lanes, log.starts = append(log.lanes, l), append(log.starts, log.tailStart)

@@ -4,15 +4,19 @@ import (
 	"fmt"
 
 	"referendum/federation"
+	"referendum/sig"
 )
 
 // A ballot is counted only if it can be hidden among a floor of others. A box that closes before it has
-// that many saves no ballot at all, and lists everybody who had cast one as not served. Those ballots are dropped.
+// that many saves no ballot at all, and lists everybody who had asked as not served. The ballots that its pool held are dropped.
 
 const droppedKey, voidedKey = "dropped", "voided"
 
 // countsDropped reports whether a vote's seals give the number of dropped ballots.
 func countsDropped(m *federation.Manifest) bool { return m.Version >= federation.LineageVersion }
+
+// MarksHeld reports whether a vote's sealed logs tell the voters whose ballots were held from the others who were not served.
+func MarksHeld(m *federation.Manifest) bool { return countsDropped(m) }
 
 // belowFloor returns how many voters a municipal office lists as not served, if its box never reached the floor.
 func (t Tally) belowFloor() uint64 {
@@ -22,16 +26,21 @@ func (t Tally) belowFloor() uint64 {
 	return t.NotServed
 }
 
-// CountDropped fills in Dropped and Voided at a municipal office whose other counts are final. A listed voter who was
-// registered for paper after the online close has voided her dropped ballot, and voided is the number of those.
-func (t *Tally) CountDropped(m *federation.Manifest, voided uint64) {
+// CountDropped fills in Dropped and Voided at a municipal office whose other counts are final. Of the listed voters, voided
+// have lost their online vote to an order since the close, and dropped have not, and had a ballot in the pool.
+func (t *Tally) CountDropped(m *federation.Manifest, dropped, voided uint64) {
 	if countsDropped(m) {
-		t.Dropped, t.Voided = less(t.belowFloor(), voided), min(t.belowFloor(), voided)
+		t.Dropped, t.Voided = min(t.belowFloor(), dropped), min(t.belowFloor(), voided)
 	}
 }
 
-// Void notes how many of those listed as not served have lost their online vote to an order since the close. It is called before Seal.
-func (b *Box) Void(voters uint64) { b.voided = voters }
+// Void notes which of those listed as not served have lost their online vote to an order since the close. It is called before Seal.
+func (b *Box) Void(hasLost func(credential sig.PublicKey) bool) {
+	for credential, l := range b.notServed {
+		l.voided = hasLost(credential)
+		b.notServed[credential] = l
+	}
+}
 
 // DroppedAt returns the ballots that were dropped at or beneath the office whose tally it is. A seal of
 // version 4 does not give their number, and exact is false if that does not follow from its other counts.

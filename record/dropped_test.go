@@ -27,7 +27,7 @@ func newThreeTowns(version int, rule federation.Rule) threeTowns {
 func missedFloor(m *federation.Manifest, ballots uint64) record.Tally {
 	tally := record.NewTally(m, 0)
 	tally.NotServed = ballots
-	tally.CountDropped(m, 0)
+	tally.CountDropped(m, ballots, 0)
 	return tally
 }
 

@@ -18,6 +18,7 @@ const (
 	entryOrder   = 3
 	entryRequest = 4
 	entryMixed   = 5
+	entryHeld    = 6
 )
 
 func readEntryHead(r *wire.Reader, want int) {
@@ -114,13 +115,17 @@ func readOrder(r *wire.Reader) []byte {
 	return text
 }
 
-// RequestEntry returns the entry that shows a voter who was not served.
-func RequestEntry(q *federation.Request) []byte {
-	return q.Append(append(make([]byte, 0, 2+federation.RequestSize), version, entryRequest))
+// RequestEntry returns the entry that shows a voter who was not served, and whether the pool held her ballot at the close.
+func RequestEntry(q *federation.Request, held bool) []byte {
+	kind := byte(entryRequest)
+	if held {
+		kind = entryHeld
+	}
+	return q.Append(append(make([]byte, 0, 2+federation.RequestSize), version, kind))
 }
 
-func readRequest(r *wire.Reader) federation.Request {
-	readEntryHead(r, entryRequest)
+func readRequest(r *wire.Reader, kind byte) federation.Request {
+	readEntryHead(r, int(kind))
 	return federation.ReadRequest(r)
 }
 
@@ -129,6 +134,7 @@ type Entry struct {
 	Batch   *Batch
 	Order   []byte              // for OpenOrder
 	Request *federation.Request // of a voter who was not served
+	Held    bool                // that voter's ballot was in a pool that never reached its floor; see [MarksHeld]
 	Ballot  Ballot
 }
 
@@ -136,15 +142,16 @@ type Entry struct {
 func ParseEntry(entry []byte) (Entry, error) {
 	var e Entry
 	var err error
-	switch kindOf(entry) {
+	switch kind := kindOf(entry); kind {
 	case entryBatch:
 		e.Batch, err = parse("batch", entry, readBatch)
 	case entryMixed:
 		e.Batch, err = parse("mixed batch", entry, readMixed)
 	case entryOrder:
 		e.Order, err = parse("order", entry, readOrder)
-	case entryRequest:
-		e.Request, err = parse("request", entry, func(r *wire.Reader) *federation.Request { return new(readRequest(r)) })
+	case entryRequest, entryHeld:
+		e.Held = kind == entryHeld
+		e.Request, err = parse("request", entry, func(r *wire.Reader) *federation.Request { return new(readRequest(r, kind)) })
 	default:
 		e.Ballot, err = parse("ballot", entry, ReadBallot)
 	}
@@ -159,7 +166,10 @@ func kindOf(entry []byte) byte {
 }
 
 // InTail reports whether an entry is of a kind that follows a log's last ballot.
-func InTail(entry []byte) bool { return kindOf(entry) == entryOrder || kindOf(entry) == entryRequest }
+func InTail(entry []byte) bool {
+	kind := kindOf(entry)
+	return kind == entryOrder || kind == entryRequest || kind == entryHeld
+}
 
 // CompareRuns gives the order of the batches in a sealed log. Past the term, a
 // run's id is a hash, so the order says nothing about the time of day.

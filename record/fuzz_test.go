@@ -70,7 +70,7 @@ func FuzzEntry(f *testing.F) {
 		case e.Order != nil:
 			return wire.AppendBytes([]byte{1, 3}, e.Order)
 		case e.Request != nil:
-			return record.RequestEntry(e.Request)
+			return record.RequestEntry(e.Request, e.Held)
 		}
 		return e.Ballot.Append(nil)
 	}, record.Entry{Batch: &batch}, record.Entry{Ballot: ballots[0]}, record.Entry{Order: []byte("x")}, record.Entry{Request: &federation.Request{}})

@@ -31,7 +31,7 @@ func TestOnlyARangeWithTheWholeBatchPasses(t *testing.T) {
 	bundle, _ := log.Tile(tlog.Tile{H: record.TileHeight, L: record.EntryLevel, W: 12})
 	ballotsOnly := must.Get(record.SplitEntries(bundle, 12))
 
-	for _, entries := range [][][]byte{ballotsOnly, append(slices.Clone(ballotsOnly), record.RequestEntry(&federation.Request{}))} {
+	for _, entries := range [][][]byte{ballotsOnly, append(slices.Clone(ballotsOnly), record.RequestEntry(&federation.Request{}, false))} {
 		var leaves []merkle.Hash
 		for _, entry := range entries {
 			leaves = append(leaves, merkle.LeafHash(entry))

@@ -15,7 +15,7 @@ type Tally struct {
 	// NotServed counts the eligible voters who asked in time and got no token.
 	// The sealed logs hold their signed requests.
 	NotServed uint64
-	// Dropped is the part of NotServed that cast a ballot in a box which never reached the floor, and
+	// Dropped is the part of NotServed whose ballot was held in a box which never reached the floor, and who
 	// did not vote on paper afterwards. Seals before version 5 lack it; see [Seal.DroppedAt].
 	Dropped uint64
 	// Voided is the part of NotServed whose ballot was held in such a box, and gave way to a paper ballot or a cancellation after the close.

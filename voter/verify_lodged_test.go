@@ -51,7 +51,7 @@ func (c pooledCount) seal() {
 
 func (c pooledCount) list(place int) {
 	lodgement, _ := c.pool.Lodgement(place)
-	c.box.NotServed(c.pool.Request(lodgement.Member()))
+	c.box.Held(c.pool.Request(lodgement.Member()))
 }
 
 func (c pooledCount) handOutPaper(place int) {

@@ -30,7 +30,7 @@ import { decode, hex } from "./wire.js";
  * @property {(proven?: boolean) => void} count
  */
 
-export const kinds = { batch: 1, ballot: 2, order: 3, request: 4, mixed: 5 };
+export const kinds = { batch: 1, ballot: 2, order: 3, request: 4, mixed: 5, held: 6 };
 
 /**
  * @param {Manifest} m
@@ -59,7 +59,7 @@ export function countLog(m, referendum, office, roll, entries, issueOf, pool, op
     const voter = roll.get(credential);
     return voter !== undefined && orders.entitled(voter) && !voters.has(voter) && !count.notServed.has(voter);
   };
-  return { total: { ...total, lodged: pool.lodged, spoilt: pool.mixed - pool.lodged, roll: orders.changes.roll ?? noRollChanges }, orders, runs: count.runs, absent, voters, listed: count.notServed };
+  return { total: { ...total, lodged: pool.lodged, spoilt: pool.mixed - pool.lodged, roll: orders.changes.roll ?? noRollChanges }, orders, runs: count.runs, absent, voters, held: count.held };
 }
 
 class Count {
@@ -71,6 +71,8 @@ class Count {
   runs = new Set();
   /** @type {Set<number>} */
   notServed = new Set();
+  /** @type {number[]} Those of them whose ballots were held. */
+  held = [];
   lastKind = kinds.batch;
   lastRequest = "";
 
@@ -102,7 +104,8 @@ class Count {
   add(r, entry) {
     const [version, mark] = [r.u8(), r.u8()];
     const mixed = mark === kinds.mixed && this.m.lodging;
-    const kind = mixed ? kinds.batch : mark;
+    const held = mark === kinds.held && this.m.version >= 6;
+    const kind = mixed ? kinds.batch : held ? kinds.request : mark;
     must(version === (kind === kinds.ballot && this.m.version >= 4 ? 2 : 1), "its version is not valid under this manifest");
     must(between(kind, kinds.batch, this.m.version >= 3 ? kinds.request : kinds.ballot), "its kind is unknown");
     must(kind >= this.lastKind || this.lastKind === kinds.ballot, "its kind is out of order");
@@ -111,11 +114,14 @@ class Count {
     else if (kind === kinds.batch) this.addBatch(r);
     else if (kind === kinds.ballot) this.addBallot(this.ballots.read(r, entry));
     else if (kind === kinds.order) this.orders.add(r.bytes());
-    else this.addRequest(r);
+    else this.addRequest(r, held);
   }
 
-  /** @param {Reader} r */
-  addRequest(r) {
+  /**
+   * @param {Reader} r
+   * @param {boolean} held Whether the pool held this voter's ballot at the close.
+   */
+  addRequest(r, held) {
     const request = readRequest(r);
     const credential = hex(request.credential);
     const voter = this.roll.get(credential);
@@ -127,6 +133,8 @@ class Count {
     must(signedByCredential(this.m, this.office, request), "the request's signature is false");
     this.lastRequest = credential;
     this.notServed.add(voter);
+    must(!held || this.voters.size === 0, "the request is marked as held, although the pool reached its floor");
+    if (held) this.held.push(voter);
   }
 
   /** @param {Reader} r */

@@ -362,10 +362,11 @@ class Walk {
     const opening = seal.closing ? log.parse("opening", (file) => parseOpening(this.m, referendum, seal, file)) : undefined;
     if (opening) this.checkHolders(part, opening);
     const pool = new Pool(this.m, referendum, seal, this.offices.folder(part.office.id), opening);
-    const { total, orders, runs, absent, voters, listed } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
+    const { total, orders, runs, absent, voters, held } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
     const { changes } = orders;
     // No entry shows that voters were uncounted, or that a wait was cut short.
     must(sameTotal({ ...total, dropped: seal.dropped, voided: seal.voided, uncounted: seal.uncounted, cutShort: seal.cutShort, weighed: seal.weighed, nonVoters: seal.nonVoters }, seal), "the seal's total is not that of the entries");
+    must(seal.dropped <= held.length, "the seal has more dropped ballots than the log marks as held");
     this.checkCuts(part, pool.ids);
     this.checkSigned(part, seal, runs);
     checkMarks(seal, orders, Boolean(changes.withdrawn));
@@ -377,7 +378,7 @@ class Walk {
     this.attempt(part, () => this.checkLateOrders(part, orders));
     if (part.late) this.attempt(part, () => (part.byTown = provedSplit(orders, this.offices.folder(part.office.id), log)));
     if (part.late && this.m.version >= 6 && seal.tokens === 0) { // Only an order from after the close can void a dropped ballot.
-      part.sound = seal.dropped >= [...listed].filter((voter) => orders.entitled(voter)).length;
+      part.sound = seal.dropped >= held.filter((voter) => orders.entitled(voter)).length;
       must(part.sound, "the seal hides ballots that were dropped below the floor");
     }
     if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn || changes.cards || changes.roll || changes.late) {

@@ -47,6 +47,7 @@ const forged = {
   "a member called not served": /entry 45: the request is of a voter who has a token/,
   "an envelope dropped as a repeat": /entry 21: .*its repeats are not/,
   "a copied envelope opened": /entry 21: .*its repeats are not/,
+  "a dropped ballot made up": /more dropped ballots than the log marks/,
   "a dropped ballot hidden": /the seal hides ballots that were dropped/,
   "a lodged ballot called joint": /the seal's total is not that of the entries/,
   "a cut that the log lacks": /signed a batch of lodgements which \w+ has recorded/,

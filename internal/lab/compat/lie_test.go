@@ -152,7 +152,7 @@ func (v *vote) auditForged(lie func(*forgery)) []audit.Finding {
 		case e.Batch != nil:
 			entry = e.Batch.Append(nil)
 		case e.Request != nil:
-			entry = record.RequestEntry(e.Request)
+			entry = record.RequestEntry(e.Request, e.Held)
 		case e.Order != nil:
 			entry = record.OrderEntry(must.Get(record.OpenOrder(v.m, e.Order)))
 		}

@@ -119,8 +119,9 @@ func (s *Simulation) recountOrders(at place, entries []record.Entry, tally *reco
 	}
 }
 
-// voided counts the voters whom a sealed log lists as not served, and whom an order has cancelled since.
-func (s *Simulation) voided(at place, entries []record.Entry) (voters uint64) {
+// droppedAndVoided goes through the voters whom a sealed log lists as not served. Those whom an order
+// has cancelled since are voided, and the ballots that the pool held of the others are dropped.
+func (s *Simulation) droppedAndVoided(at place, entries []record.Entry) (dropped, voided uint64) {
 	var late []*record.Order
 	for _, node := range s.Running(at.office) {
 		if orders, err := node.LateOrders(at.referendum); err == nil && len(orders) > len(late) {
@@ -137,10 +138,12 @@ func (s *Simulation) voided(at place, entries []record.Entry) (voters uint64) {
 			cancelled = cancelled && !reinstates || order.CauseFor(entry.Request.Credential) != ""
 		}
 		if cancelled {
-			voters++
+			voided++
+		} else if entry.Held {
+			dropped++
 		}
 	}
-	return voters
+	return dropped, voided
 }
 
 // cancels reports whether an entry is an order that would end a credential's right to vote.

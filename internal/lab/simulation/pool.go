@@ -113,7 +113,7 @@ func (s *Simulation) checkPool(at place, tally record.Tally, entries []record.En
 			continue
 		}
 		excused := slices.ContainsFunc(entries, func(entry record.Entry) bool {
-			listed := entry.Request != nil && entry.Request.Credential == said.Credential
+			listed := entry.Request != nil && entry.Request.Credential == said.Credential && entry.Held == record.MarksHeld(s.Manifest)
 			return listed && tally.Tokens == 0 || s.cancels(entry, said.Credential)
 		})
 		if !said.Held() || !excused {

@@ -102,7 +102,8 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 	s.checkPool(at, tally, entries)
 	said := s.promises.seals[at] // no log shows a mark
 	tally.Uncounted, tally.CutShort, tally.Weighed, tally.NonVoters = said.Uncounted, said.CutShort, said.Weighed, said.NonVoters
-	tally.CountDropped(s.Manifest, s.voided(at, entries))
+	dropped, voided := s.droppedAndVoided(at, entries)
+	tally.CountDropped(s.Manifest, dropped, voided)
 	s.checkTally(at, tally)
 	s.checkMembers(at, counted)
 	for _, v := range s.everyone() {

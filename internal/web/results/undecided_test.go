@@ -21,7 +21,7 @@ func withDropped(t *testing.T, version int, question federation.DraftReferendum,
 	spec.Version, spec.Referenda = version, []federation.DraftReferendum{question}
 	f := federationtest.New(spec)
 	n, missed := publictest.Start(t, f), record.Tally{Counts: make([]uint64, len(counts)), NotServed: dropped}
-	missed.CountDropped(f.Manifest, 0)
+	missed.CountDropped(f.Manifest, dropped, 0)
 	n.RollUp(0, func(office int) record.Filling {
 		return [...]record.Filling{rt.Sealed(f, 0, 0, counts...), rt.SealedTally(f, 0, 1, missed), {}}[office]
 	})

@@ -133,19 +133,15 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	b.amendments.lanes[lane].Close()
 	requests = append(requests, b.closeV2(lane)...)
 	for _, g := range b.pools[lane].held() {
-		b.list(g.voter, lane, b.lodgingLane(lane).Request(g.member(b.roll)))
+		b.lanes[lane].Held(b.lodgingLane(lane).Request(g.member(b.roll)))
+		b.listed[g.voter] |= federation.Lane(lane)
 	}
 	for _, q := range requests {
 		if voter := b.voterOf(&q); q.Lanes.Has(lane) && b.EntitledIn(voter).Has(lane) && !b.spent[voter].Has(lane) {
-			b.list(voter, lane, q)
+			b.lanes[lane].NotServed(q)
+			b.listed[voter] |= federation.Lane(lane)
 		}
 	}
 	cut := b.cut(lane)
 	return Event{Closed: b.lanes[lane], Cut: cut, Complete: b.complete(lane)}
-}
-
-// list counts a voter as not served in a lane.
-func (b *Box) list(voter, lane int, request federation.Request) {
-	b.lanes[lane].NotServed(request)
-	b.listed[voter] |= federation.Lane(lane)
 }

@@ -6,6 +6,7 @@ import (
 	"referendum/federation"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -100,7 +101,7 @@ func (b *Box) applyLapse(r *wire.Reader) (event Event) {
 	waiting := b.waitingForPaper()
 	b.amendments.lapsed = readLapse(r)
 	for lane := range (waiting &^ b.waitingForPaper()).All() {
-		b.lanes[lane].Void(b.voided(lane))
+		b.lanes[lane].Void(b.hasLost(lane))
 		event.Lapsed = append(event.Lapsed, b.complete(lane))
 	}
 	return event
@@ -118,14 +119,12 @@ func (b *Box) NotServed(voter int) federation.Lanes {
 	return lanes
 }
 
-// voided counts the voters whom a lane lists as not served, and who have since voted on paper or been cancelled.
-func (b *Box) voided(lane int) (voters uint64) {
-	for voter, listed := range b.listed {
-		if listed.Has(lane) && !b.amendments.lanes[lane].Entitled(voter) {
-			voters++
-		}
+// hasLost tells whether a voter whom a lane lists as not served has since voted on paper or been cancelled.
+func (b *Box) hasLost(lane int) func(sig.PublicKey) bool {
+	return func(credential sig.PublicKey) bool {
+		voter, _ := b.roll.Index(credential)
+		return !b.amendments.lanes[lane].Entitled(voter)
 	}
-	return voters
 }
 
 // waitingForPaper returns the closed lanes without a ballot that cannot be sealed yet. A seal tells the
