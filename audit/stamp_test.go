@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"referendum/audit"
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	rt "referendum/record/recordtest"
 )
@@ -34,9 +36,10 @@ func TestAnOrderThatAReplacedOfficialSignedTooLateIsFound(t *testing.T) {
 			d.Signatures = signatures
 		},
 	} {
-		order := rt.NewDesk(f, town, 0).Delegation()
+		desk := rt.NewDesk(f, town, 0)
+		order := desk.Delegation()
 		stamp(&order.Document)
-		n, dir := deskDay{late: [2][]*record.Order{{order}}}.publish(t), archiveDir(t, "../desks/"+name)
+		n, dir := deskDay{late: [2][]*record.Order{{order, desk.Registration(34)}}}.publish(t), archiveDir(t, "../desks/"+name)
 		n.Seat(second, town)
 		must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
 		report := recount(t, must.Get(audit.OpenArchive(dir)))
@@ -45,5 +48,22 @@ func TestAnOrderThatAReplacedOfficialSignedTooLateIsFound(t *testing.T) {
 		} else if !report.Wrong() || !strings.Contains(report.Findings[0].Detail, "a replaced official") {
 			t.Errorf("%s: the findings are %v", name, report.Findings)
 		}
+	}
+}
+
+func TestTheAuditListsWhatAReplacedOfficialSignedInAVoteWithoutStamps(t *testing.T) {
+	t.Parallel()
+	const town, top = 0, 1
+	spec := federationtest.Flat(40)
+	spec.Version = federation.LodgingVersion
+	f := federationtest.New(spec)
+	n, box := publictest.Start(t, f), record.NewBox(f.Manifest, town, 0)
+	box.Order(rt.NewDesk(f, town, 0).Delegation())
+	n.SealLog(box.Seal())
+	n.SealParent(top, 0)
+	n.Seat(federationtest.Succeed(f.Manifest.FirstBoard(top), 0, federationtest.Successor(0), f.Officials[top][1:]...), top)
+	report := recount(t, n.Client())
+	if wantFindings(t, report); !isNoted(report, "had signed 1 of the documents") || len(report.ByReplaced) != 1 || !strings.Contains(report.ByReplaced[0], "signature 0 ") {
+		t.Errorf("the notes are %q, and the documents of the replaced key %q", report.Notes, report.ByReplaced)
 	}
 }

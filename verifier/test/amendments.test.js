@@ -57,9 +57,16 @@ function loggedBoards() {
 }
 
 test("a new key signs the replacement of an official", (t) => {
-  const files = publish().set(`offices/${parent.id}/officials`, loggedBoards());
+  const files = publish({ stamped: 0 }).set(`offices/${parent.id}/officials`, loggedBoards());
   bothSay(written(t, files), 2);
   assert.match(bothSay(written(t, files.set("amendments", amendments([0, 1], parent))), 0), /gave the seat of official 0/);
+});
+
+test("a declaration of a replaced official needs a stamp from before the replacement", (t) => {
+  for (const stamped of [undefined, 1]) {
+    const files = publish({ stamped }).set(`offices/${parent.id}/officials`, loggedBoards()).set("amendments", amendments([0, 1], parent));
+    assert.match(bothSay(written(t, files), 2), /no keeper of MID stamped it/);
+  }
 });
 
 test("a successor signs an amendment, with the board that has seated them", (t) => {

@@ -5,7 +5,7 @@ import { digest, sha256 } from "../src/crypto.js";
 import { sum, times } from "../src/lists.js";
 import { kinds } from "../src/log.js";
 import { rootOf } from "../src/merkle.js";
-import { hex, u8 } from "../src/wire.js";
+import { hex, u16, u32, u8 } from "../src/wire.js";
 import { choiceCount, electorates, keyOf, m, manifestFile, optionCount, rollFile, signedList, signer, statement, version } from "./federation.js";
 import { bothSay, written } from "./programs.js";
 import { closer, keySet, Shuffle } from "./shuffle.js";
@@ -23,6 +23,7 @@ import { bytes, cat, list } from "./wire.js";
  * @property {Record<string, (lines: string[]) => string[]>} [slots] Changes a parent's slot lines, before it adds them up.
  * @property {number[]} [signers] Of TOWN's seal.
  * @property {number[]} [officials] Who declare ISLE failed.
+ * @property {number} [stamped] How many replacements the stamp of their declaration states, if it has one.
  * @property {(body: string) => string} [declaration]
  * @property {Buffer[]} [conflicts] At MID.
  * @property {Buffer[]} [signed] What else a replica of TOWN holds.
@@ -158,7 +159,16 @@ class Publisher {
       const signature = keyOf(`MID official ${i}`).sign(digest(m.hash, "failure", body));
       return `signature ${i} ${signature.toString("base64")}\n`;
     });
-    return { line: `failed ISLE ${hex(sha256(body))}\n`, filling: cat(u8(2), bytes(cat(body, ...signatures))) };
+    const text = cat(body, ...signatures);
+    return { line: `failed ISLE ${hex(sha256(body))}\n`, filling: cat(u8(2), bytes(cat(text, this.stampLine(text)))) };
+  }
+
+  /** @param {Buffer} text A declaration that MID has taken from its own officials. */
+  stampLine(text) {
+    if (this.story.stamped === undefined) return "";
+    const { index, keepers } = signer.office("MID");
+    const batch = cat(u8(1), u32(index), u32(index), u8(this.story.stamped), u16(1), rootOf([text]));
+    return `stamp ${cat(signer.statement(m.offices[keepers[0]], "stamp", batch), u16(0), u8(0)).toString("base64")}\n`;
   }
 
   /**

@@ -43,11 +43,12 @@ func (n *Node) order(order *record.Order, knowsSigners bool) (done bool, _ error
 		}
 	}
 	if n.municipal.leading != nil {
-		stamped, ready := *order, false
-		if stamped.Document, ready = n.boards.Stamp(&order.Document, func() { _, _ = n.order(order, knowsSigners) }); !ready {
+		stamped, ready := n.boards.Stamp(&order.Document, func() { _, _ = n.order(order, knowsSigners) })
+		if !ready {
 			return false, nil
 		}
-		order = &stamped
+		order = new(*order) // the caller's copy is shared
+		order.Document = stamped
 	}
 	now := n.clock()
 	if _, sure := n.replica.Time(); !sure { // after a pause that may be slow

@@ -199,11 +199,13 @@ func (p *Parent) entryOf(held *proposal) []byte {
 	if held.filling.Declaration == nil {
 		return held.encoded
 	}
-	stamped, ready := *held.filling.Declaration, false
-	if stamped.Document, ready = p.Stamp(&held.filling.Declaration.Document, p.Resend); !ready {
+	d := *held.filling.Declaration
+	stamped, ready := p.Stamp(&d.Document, p.Resend)
+	if !ready {
 		return nil
 	}
-	return p.WithClearance(&stamped, encodeFilling(record.Filling{Declaration: &stamped}))
+	d.Document = stamped
+	return p.WithClearance(&d, encodeFilling(record.Filling{Declaration: &d}))
 }
 
 // due keeps a declaration out of the log until a majority's clocks have passed
