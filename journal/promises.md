@@ -1100,3 +1100,7 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | The close oracle's excuse for a liar's lull, in seeds 142 and 159 only | The same excuse in any run in which a liar ends a lull that the seal lists, and says that he began in it. After a real outage, a liar who ends a listed report earns one way back | An honest voter sends the same bytes, and seed 309 demands that those behind her are served. [two-runs.md](two-runs.md#the-two-limits). `TestRandomVillageCloseWithDefaultTimes` now has no excuse but that for a liar's mark | not yet |
 | The close oracle's limits on lateness and on `cut-short` | Three who quit within a second count like lost goodbyes. One liar who is refused before the close may cause the mark | `TestAnOfficeWaitsAWhileForVotersWhoseConnectionsWereClosed` and `line/testdata/close.txt` demand just that of the same bytes | not yet |
 | The close oracle's witnesses of an outage, and its failed proxy | A liar is a witness only if he says that he began in the outage. A connection whose join the proxy has dropped is dead | The office has only his word. The harness made clients fail on the answer to a message that they had not sent | not yet |
+| `faults/all-relays-dead` | The same, without the order to leave out a keeper | With six keepers no town needs it. Its `recover` finds a town that counts by itself, so only `long-line-failover` still rehearses that | not yet |
+| The simulation's `tellWitnesses` | The same notes, in the keepers' present version | Keepers refused the old version, so two cases tested nothing | not yet |
+| `TestAnyTwoMajoritiesOfHoldersShareOne`, the clerk's two tests of extensions, and the related links of `transport` | The same, of recorders | Their federations now have six keepers, and four of those must record | not yet |
+| The `replica` model, and two of its planted bugs | The model also plays six keepers, and a start reads by the rule. The two rows quote the new lines | The formulas count the offices that are spare | not yet |

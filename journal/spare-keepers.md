@@ -32,6 +32,12 @@ Six keepers are worse at one thing: when whole offices die at random, three of s
 
 An entry goes first to a majority of each of four offices, which is eight replicas where it was six. A large entry crosses the leader's line four times before it counts, and not twice. So a town on a thin line saves large entries about half as fast.
 
+## Evidence
+
+The storms of the smaller federations ran with six keepers for 150 new seeds each: all faults, every office at once, joint losses of two kinds, a liar, and replaced machines. None of those 900 lost an entry or failed to recover. The model of `replica` finds no loss with six keepers in 2.2 million states, with up to three terms.
+
+On real processes, `two-holders-lost`, `provider-lost` and `all-relays-dead` serve every voter who stays, and reach a total with no order. In the first two, no voter waited more than 3.3 s for a receipt once admitted. `long-line-failover` kills three of seven offices, and keeps its order.
+
 ## Who may record a count
 
 A holder helps with a batch or a closing only if a majority of the town's *recorders* has logged it, so that a lying town cannot have two sums decrypted. To count without any two offices, the recorders must be all six keepers.
