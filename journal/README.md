@@ -166,3 +166,4 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [structure](structure.md) | What became of the ten changes that a review asked for | Current |
 | [ci](ci.md) | Lanes side by side, what each costs, and every failure in one run | Current |
 | [majority-reads](majority-reads.md) | Three kinds of read from an office's replicas | Current |
+| [narrow-links](narrow-links.md) | Rehearsing links that are short of packets, and keeping the leader to its share | Current |

@@ -30,7 +30,7 @@ func (t *turns) newAdmission(roll *federation.Roll, options Options, cores int) 
 		part = func() int { return 2 * line.MaxWaiting / (len(office.Replicas) + len(office.Doors)) }
 	}
 	return admission.New(admission.Config{
-		Limits: limits, Roll: roll, Now: t.Now, Part: part, Behind: t.behind, MayTrickle: t.mayTrickle,
+		Limits: limits, Roll: roll, Now: t.Now, Part: part, Share: t.share, Behind: t.behind, MayTrickle: t.mayTrickle,
 		IsSigned: func(j *protocol.Join) bool {
 			return j.Credential.Verify(new(j.Request(t.manifest)).Digest(t.manifest, t.self.Office), j.Signature)
 		},
@@ -59,7 +59,8 @@ func (t *turns) Arriving(by time.Duration) bool { return t.admission.Limits.Arri
 
 func (s *server) gateState() gate.State {
 	state := s.admission.State()
-	state.Leads, state.Closed = s.leadsLargeOffice(), s.hasNothingOpen()
+	_, _, state.Leads = s.turns.share()
+	state.Closed = s.hasNothingOpen()
 	return state
 }
 
@@ -73,11 +74,16 @@ func (s *server) hasNothingOpen() bool {
 	return last != nil && len(last.status.Referenda) > 0 && !slices.ContainsFunc(last.status.Referenda, isOpen)
 }
 
-func (s *server) leadsLargeOffice() bool {
-	t := s.turns
-	if !protocol.Breadth(&t.manifest.Offices[t.self.Office]).Large || t.follows() {
-		return false
+// share is [admission.Config.Share]. It does not wait.
+func (t *turns) share() (passOn float64, others int, leads bool) {
+	if !t.isLarge() {
+		return 0, 0, false
 	}
-	last := t.snapshot.last.Load()
-	return last != nil && last.status.Leader == t.self.Replica
+	last := t.recentReading()
+	if last == nil || t.Now()-last.at > statusStuck { // nobody has dialled since
+		return 0, 0, false
+	}
+	return last.share.PassOn, last.share.Others, last.leads
 }
+
+func (t *turns) isLarge() bool { return protocol.Breadth(&t.manifest.Offices[t.self.Office]).Large }

@@ -7,6 +7,7 @@ import (
 
 	"referendum/api"
 	"referendum/internal/base/self"
+	"referendum/internal/node/municipal/line"
 )
 
 const (
@@ -31,7 +32,13 @@ type snapshot struct {
 type reading struct {
 	status api.Status
 	at     time.Duration
+	// These two are read only at a large office.
+	leads bool
+	share line.Share
 }
+
+// A sharing node can lead a town.
+type sharing interface{ Share() (line.Share, bool) }
 
 // A quiet node can give its status without calling other servers.
 type quiet interface{ QuietStatus() api.Status }
@@ -107,9 +114,12 @@ func (t *turns) readStatus() {
 	watched := s.watched.Swap(false)
 	t.call(func(n node) {
 		if q, ok := n.(quiet); ok && !watched {
-			r = &reading{q.QuietStatus(), t.Now()}
+			r = &reading{status: q.QuietStatus(), at: t.Now()}
 		} else {
-			r = &reading{n.Status(), t.Now()}
+			r = &reading{status: n.Status(), at: t.Now()}
+		}
+		if town, ok := n.(sharing); ok && t.isLarge() {
+			r.share, r.leads = town.Share()
 		}
 	})
 	s.last.Store(r)

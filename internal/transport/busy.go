@@ -61,6 +61,12 @@ func helloNames(conn net.Conn, flags int, names ...string) (found bool) {
 // replica's or an official's. A false claim gains only a handshake.
 func IsOwn(conn net.Conn) bool { return helloNames(conn, unix.MSG_PEEK, peerPrefix, officialProtocol) }
 
+// IsWebSocket reports whether conn's ClientHello, which it leaves to be read, looks like a browser's for a WebSocket.
+// That offers HTTP/1.1 alone, where one for a request offers HTTP/2 as well, and our own programs add a name of ours.
+func IsWebSocket(conn net.Conn) bool {
+	return helloNames(conn, unix.MSG_PEEK, "\x00\x09\x08http/1.1") // with the lengths of the list and of the name
+}
+
 // TurnAway answers a ClientHello with an alert that stands for "come back after
 // RetryAfter". It reads the ClientHello, since bytes left unread would cause a reset
 // that may overtake the alert. A browser gets none, as it would not tell its page.

@@ -3,6 +3,7 @@
 //
 //  1. The gate, in its own package, has the kernel drop her dial while the wait in the lobby is long.
 //  2. The [Limits] count her connection as idle. If all are taken, the one that has been idle longest is closed.
+//     A busy leader that voters take for a follower closes some connections at once, and so passes them on.
 //  3. The lobby holds her back before any cryptography: while the processors are behind, the window is full, or joins
 //     wait for seats. It turns strangers away first, who are the sources of a flood. A trickle passes
 //     it even so, at a follower that is only busy with checks.
@@ -21,6 +22,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/server/admission/gate"
+	"referendum/internal/transport"
 	"referendum/protocol"
 )
 
@@ -34,6 +36,9 @@ type Config struct {
 	// Part returns this server's part of the leader's line and runs. It takes no more, so an
 	// office whose leader is the limit holds voters back at its doors, where that is cheap.
 	Part func() int
+	// Share reports whether the server leads an office whose voters spread over its doors. If so it also returns
+	// the part of their dials to pass on to the other doors, and the most voters that any of those has in hand.
+	Share func() (passOn float64, others int, leads bool)
 	// Behind reports whether work in progress needs the processors, and MayTrickle whether a few should pass even so.
 	Behind, MayTrickle func() bool
 	// TurnedAway is called whenever somebody is refused or kept waiting. The close makes up for that.
@@ -47,13 +52,14 @@ type Control struct {
 
 	lobby        *lobby
 	trickle      trickle
+	divider      divider
 	firstForSeat chan struct{} // holds the join that is next for the window
 }
 
 // New returns a Control without a gate.
 func New(config Config) *Control {
 	a := &Control{Config: config, firstForSeat: make(chan struct{}, 1)}
-	a.lobby = &lobby{limits: a.Limits, crowded: a.crowded, spare: a.hasRoomToSpare, now: a.Now, turnedAway: a.TurnedAway}
+	a.lobby = &lobby{limits: a.Limits, crowded: a.crowded, spare: a.hasRoomToSpare, now: a.Now, turnedAway: a.TurnedAway, passesOn: a.passesOn}
 	return a
 }
 
@@ -68,7 +74,25 @@ func (a *Control) Window() int {
 	if a.Gate == nil {
 		return a.Part()
 	}
-	return min(a.Gate.Window(), a.Part())
+	return a.windowBehind(a.Gate.Window())
+}
+
+// windowBehind returns that for the gate's own window.
+func (a *Control) windowBehind(window int) int {
+	if window >= a.Part() {
+		return a.Part()
+	}
+	// When the leader's link is full, it is the other doors whose voters stay longest, and whose gates shut
+	// first. Those voters would then all turn to the leader's own door, and fill that link for good.
+	if _, others, leads := a.Share(); leads {
+		return min(window, max(others/2, leastShare))
+	}
+	return window
+}
+
+func (a *Control) passesOn(c *Client) bool {
+	part, _, _ := a.Share()
+	return a.divider.passesOn(a.Now(), part, func() bool { return transport.IsWebSocket(c.Conn) })
 }
 
 // State tells the gate how things stand behind it, but for whether the server leads.

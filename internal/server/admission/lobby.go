@@ -32,7 +32,8 @@ type lobby struct {
 	spare      func() bool // see [Control.hasRoomToSpare]
 	now        func() time.Duration
 	turnedAway func()
-	greet      func(*Client) // it does not wait
+	passesOn   func(*Client) bool // nil if it never does
+	greet      func(*Client)      // it does not wait
 
 	line             chan *Client
 	first            atomic.Int64 // when the one who has waited longest came, or zero
@@ -88,6 +89,8 @@ func (l *lobby) enter(conn net.Conn) {
 	}
 	c.Own = transport.IsOwn(conn)
 	switch {
+	case !c.Own && l.passesOn != nil && l.passesOn(c):
+		_ = c.Close() // its voter dials the next door at once
 	case c.IsStranger() && !l.takesStrangers():
 		l.strangers.Add(1) // so that the gate drops no voter's dial for its sake
 		l.turnAway(c)
