@@ -168,7 +168,7 @@ var plantedBugs = []struct {
 		"internal/node/municipal/keyring/keyring.go", "keys.IsOwn(k.Secrets)", "(@ || BUG)",
 	}}},
 	{"one holder's record is enough", "TestHoldersGivenDifferentClosings", lieWorks, []patch{{
-		"federation/holders.go", "return 2*len(holders) > all", "@ || BUG && len(holders) > 0",
+		"federation/holders.go", "return 2*len(some) > all", "@ || BUG && len(some) > 0",
 	}}},
 	{"a holder that records a second closing", "TestHoldersOpenNoSecondClosing", lieWorks, []patch{{
 		"internal/node/holder/holder.go", "|| h.records[s] != nil", "@ && !(BUG && h.records[s].Saved > closing.Saved)",
