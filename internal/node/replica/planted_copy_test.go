@@ -19,11 +19,11 @@ func init() {
 		{"an order holds for any occasion", "order.go", "case occasion != r.Occasion():", "case false:", "TestCopyOfAnOrder"},
 		{"an order leaves later terms behind", "recovery.go", "\tr.passUnknownTerms()", "", "TestChainThatAnOrderAbandoned"},
 		{"an order outlasts its keeper's return", "consent.go", "r.endNeedlessOrders()", "", "TestOrderEndsOnceItsKeeperIsBack"},
-		{"a list excuses a keeper that may be back", "../witness/quorum.go", "case unheard == 0:", "case unheard >= 0:", "TestStartWaitsForAKeeperThatMay"},
+		{"a list excuses a keeper that may be back", "../witness/quorum.go", "case unheard == 0,", "case unheard >= 0,", "TestStartWaitsForAKeeperThatMay"},
 		{"an order excuses a keeper that it does not name", "../witness/quorum.go", "case listed&^r.Panel.majorityOffices(heard) != 0:", "case false:", "TestOrderForOneOfFour"},
 		{"a left-out office gives the second copy", "../witness/quorum.go", "(r.Panel.majorityOffices(holders) & countedOn)", "r.Panel.majorityOffices(holders)", "TestNoEntryRestsOnAKeeperOffice"},
 		{"a left-out keeper makes a majority", "../witness/quorum.go", "holders&^list.Witnesses", "holders", "TestNoEntryRestsOnAKeeperThat"},
-		{"a start skips a dark keeper", "../witness/quorum.go", "p.majorityOffices(heard)&listed != listed", "(listed &^ p.majorityOffices(heard)).Len() > 1", "TestStartWaitsForADarkKeeper"},
+		{"a start skips a dark keeper", "../witness/quorum.go", "(heard)).Len() > spare", "(heard)).Len() > spare+1", "TestStartWaitsForADarkKeeper"},
 		{"a keeper is assured before it is refilled", "assure.go", "holds.Compare(s.doubt.sent) >= 0", "true", "TestRestoredKeeperIsNotAssured"},
 		{"a public key vouches for entries", "rebuild.go", "r.log.keys.Public &&", "false &&", "TestKeeperCannotForge"},
 	}...)
