@@ -5,7 +5,7 @@ import { G, Point, pointBytes } from "../src/group.js";
 import { keyOf, scopeOf } from "../src/key.js";
 import { sum, times } from "../src/lists.js";
 import { kinds } from "../src/log.js";
-import { holdersOf, lanesOf } from "../src/manifest.js";
+import { holdersOf, lanesOf, recordersOf } from "../src/manifest.js";
 import { rootOf } from "../src/merkle.js";
 import { messageOf } from "../src/statement.js";
 import { u32, u8 } from "../src/wire.js";
@@ -67,7 +67,7 @@ export class Closer {
    * @param {Buffer} closing Its hash.
    * @param {Office[]} holders
    */
-  records(closing, holders = holdersOf(this.signer.m, this.office).slice(0, 2)) {
+  records(closing, holders = recordersOf(this.signer.m, this.office).slice(0, this.office.keepersRecord ? 4 : 2)) {
     return cat(u8(0), list(holders.map((holder) => this.signer.statement(holder, "recorded closing", closing))));
   }
 
