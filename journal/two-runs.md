@@ -16,7 +16,7 @@ Only a longer last call serves the first run of the first pair. The default was 
 
 ## The two limits
 
-Each of these is what is left of a known issue once everything that an office can see is used. The tests are in `close_limits_test.go`.
+Each of these is the part of a known issue that no office can mend. Of *outage-without-a-trace*, village 9000326 below is left besides. The tests are in `close_limits_test.go`.
 
 **An unseen outage.** *If the voters' network fails over last call, cuts off hardly anybody, and is still down about the closing time, punctual voters can be left out.* Take any evening on which nobody is connected from some moment on, and nobody comes. Now let the network fail at that moment, and let a punctual voter begin behind it. No byte differs until she is back. So an office that ever closes a calm evening has closed on her, if the outage is long enough. Only the length is ours to choose. The same holds if one voter goes missing, or two hang up, because calm evenings have such dropouts too. There we could wait, and every town with a dropout would then be marked.
 
@@ -42,6 +42,14 @@ We played 1,454 new villages, with 8 s between last call and the closing time, a
 | One liar is refused while the office is still open | Town 7000170 | The sixth pair. The oracle asked for three |
 | The oracle took a liar for a witness of an outage, although he said that he had begun before it | 8000749 | The oracle goes by what he says |
 | Only two have hung up behind a failed proxy, or two goodbyes seem to be lost in a failover | 8000382, 8000154 | They still fail. The first is the first limit. The oracle's excuses were not widened for them |
+
+After these changes we played 1,069 further villages from 9000001, and 120 towns. Three villages failed, and all three fail in the same way without the changes.
+
+| Village | What happens | What is left to do |
+| --- | --- | --- |
+| 9000326 | The packets stop, and the leader is killed 0.7 s later. The next leader misses nobody, and 24 are unserved | Probably no pulse had named them yet, which we did not trace. That is no part of the first limit, because the log has their requests. A new leader could expect the log's recent waiters |
+| 9000310 | A proxy fails, and two voters are unserved | It looks like the first limit, and was not traced |
+| 9000848 | The goodbyes of voters whose ballots are held are lost. The office takes them for cut off, and waits until its hard stop | It gets the same bytes if they were staying for the floor and their network stays down. A join could say that its voter will leave once she is held, and the two runs would then differ |
 
 **Not built: repeated goodbyes.** TCP repeats a goodbye already, but a door gives a connection up after 3 s. To say it again, a voter who has her receipt would have to keep her program running and dial anew, and the office would still have to wait for one who has switched her device off. It would make a false `cut-short` rarer, so *lost-goodbyes-pass-for-a-blackout* stays a known issue.
 
