@@ -34,7 +34,7 @@ An entry goes first to a majority of each of four offices, which is eight replic
 
 ## Evidence
 
-The storms of the smaller federations ran with six keepers for 150 new seeds each: all faults, every office at once, joint losses of two kinds, a liar, and replaced machines. None of those 900 lost an entry or failed to recover. The model of `replica` finds no loss with six keepers in 2.2 million states, with up to three terms.
+The storms of the smaller federations ran with six keepers for 400 new seeds each: all faults, every office at once, joint losses of two kinds, a liar, and replaced machines. None of those 2,400 lost an entry or failed to recover. The model of `replica` finds no loss with six keepers in 2.2 million states, with up to three terms.
 
 On real processes, `two-holders-lost`, `provider-lost` and `all-relays-dead` serve every voter who stays, and reach a total with no order. In the first two, no voter waited more than 3.3 s for a receipt once admitted. `long-line-failover` kills three of seven offices, and keeps its order.
 
