@@ -53,8 +53,8 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 var changedSinceTheLastRelease = []string{
 	// The versions themselves.
 	"Version = 5\t# federation", "LinkVersion = 2\t# transport",
-	// Only a manifest of version 6 has more in its head.
-	"# federation.encodeHead", "# federation.readHead",
+	// Only a manifest of version 6 has more in its head, and at the end of each office.
+	"# federation.encodeHead", "# federation.readHead", "# federation.appendOffice", "# federation.readOffice",
 	// A lodged receipt has two new kinds, and the old one keeps its bytes.
 	"AppendU32 AppendBool\t# record.Append", "# record.ReadLodgedReceipt",
 	// The embargo's messages pass only between servers. The last is its encoder: of equal layouts, only one is named.
