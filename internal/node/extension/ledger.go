@@ -15,9 +15,11 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/boards"
-	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
+	"referendum/internal/node/outbox"
+	"referendum/internal/node/proposer"
 	"referendum/internal/node/replica"
+	"referendum/internal/node/uplink"
 	"referendum/merkle"
 	"referendum/record"
 )
@@ -37,6 +39,7 @@ func Owns(mark byte) bool {
 // Config is what a Ledger needs.
 type Config struct {
 	Host     host.Host
+	Line     *uplink.Line
 	Manifest *federation.Manifest
 	Self     federation.ReplicaID
 	Signer   *federation.Signer
@@ -74,17 +77,17 @@ type Ledger struct {
 	disclaimed map[subject]bool      // the towns that have closed in spite of a plea
 
 	offered map[subject]time.Time // the latest that has been on its way into the log
-	backlog holder.Backlog[subject]
+	backlog proposer.Backlog[subject]
 	told    map[int]voices // by referendum: who has said that its log has the latest
-	telling bool
+	outbox  outbox.Outbox
 
 	passedOn          map[passer]merkle.Hash    // the last order of each
 	fetchAt           map[subject]time.Duration // nobody is asked before it
 	intentions        map[intentionKey]*intention
-	intentBacklog     holder.Backlog[subject]
-	appealBacklog     holder.Backlog[subject]
-	disclaimerBacklog holder.Backlog[subject]
-	endBacklog        holder.Backlog[subject]
+	intentBacklog     proposer.Backlog[subject]
+	appealBacklog     proposer.Backlog[subject]
+	disclaimerBacklog proposer.Backlog[subject]
+	endBacklog        proposer.Backlog[subject]
 	hearings          map[subject]*hearing
 	enquiries         map[subject]*enquiry
 	closedBy          map[subject]voices // the replicas that say that their town has closed in spite of its intent
@@ -102,14 +105,16 @@ type hours struct {
 
 // New returns the state before the first entry.
 func New(c Config) *Ledger {
-	backlog := holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}
-	return &Ledger{
+	backlog := proposer.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}
+	l := &Ledger{
 		Config: c, known: map[subject]hours{}, latest: map[int]record.Notice{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
 		backlog: backlog, intentBacklog: backlog, appealBacklog: backlog, endBacklog: backlog, told: map[int]voices{},
 		passedOn: map[passer]merkle.Hash{}, fetchAt: map[subject]time.Duration{}, intents: map[subject]plea{}, appeals: map[subject]plea{}, hearings: map[subject]*hearing{},
 		ended: map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{}, closedBy: map[subject]voices{},
 		disclaimed: map[subject]bool{}, disclaimerBacklog: backlog,
 	}
+	l.outbox = outbox.Outbox{Host: c.Host, Line: c.Line, Longest: longestPause, Round: l.tell}
+	return l
 }
 
 // Closes returns when the last poll, online or paper, closes at an office and all beneath it. A notice counts from
@@ -309,17 +314,22 @@ func (l *Ledger) Extended(n record.Notice) {
 	}
 	if last := l.Latest(e.Referendum); last == nil || e.Closes.After(last.Extend.Closes) {
 		l.latest[e.Referendum], l.told[e.Referendum] = n, voices{}
-		l.tell()
+		if l.ready {
+			l.outbox.Send()
+		}
 	}
 }
 
 // Changed implements replica.Machine.
 func (l *Ledger) Changed(status replica.Status) {
+	wasReady := l.ready
 	l.ready = status.Ready
 	l.intentBacklog.Changed(status)
 	l.appealBacklog.Changed(status)
 	l.backlog.Changed(status)
 	l.endBacklog.Changed(status)
 	l.disclaimerBacklog.Changed(status)
-	l.tell()
+	if l.ready && !wasReady {
+		l.outbox.Send()
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/node/outbox"
 	"referendum/record"
 	"referendum/sig"
 	"referendum/wire"
@@ -162,17 +163,9 @@ func (v voices) holders(m *federation.Manifest, town int) []int {
 
 // ask sends a message to whoever is missing in those of some offices that lack a majority, and reports whether anybody is.
 func (l *Ledger) ask(offices []int, heard voices, message []byte) (sent bool) {
-	for _, office := range offices {
-		if heard.majority(l.Manifest, office) != nil {
-			continue
-		}
-		for i := range l.Manifest.Offices[office].Replicas {
-			id := federation.ReplicaID{Office: office, Replica: i}
-			if _, said := heard[id]; !said {
-				l.send(id, message)
-				sent = true
-			}
-		}
+	missing := outbox.Missing(l.Manifest, heard, offices...)
+	for _, id := range missing {
+		l.send(id, message)
 	}
-	return sent
+	return len(missing) > 0
 }

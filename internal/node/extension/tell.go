@@ -13,6 +13,9 @@ import (
 // tellEvery paces a question that has had no answer.
 const tellEvery = 250 * time.Millisecond
 
+// longestPause is the most time between two copies of a notice.
+const longestPause = 2 * time.Second
+
 func noticeMessage(n record.Notice) []byte { return n.Append([]byte{version, topicNotice}) }
 
 func (l *Ledger) takeNotice(from federation.ReplicaID, n record.Notice) {
@@ -81,24 +84,16 @@ func (l *Ledger) audience(referendum int) (offices []int) {
 	return offices
 }
 
-// tell sends the latest notices until they are answered, or their hard stop has passed.
-func (l *Ledger) tell() {
-	if !l.ready || l.telling || len(l.latest) == 0 {
-		return
-	}
+// tell is a round of the outbox. It sends the latest notices until they are answered, or their hard stop has passed.
+func (l *Ledger) tell() (again bool) {
 	for _, referendum := range l.Manifest.Offices[l.Self.Office].Referenda {
 		n := l.latest[referendum]
 		if n.Order == nil || !l.Clock().Before(n.Order.Extend.Closes.Add(l.Manifest.Mixing.Overtime)) {
 			continue
 		}
 		if sent := l.ask(l.audience(referendum), l.told[referendum], noticeMessage(n)); sent {
-			l.telling = true
+			again = true
 		}
 	}
-	if l.telling {
-		l.Host.After(tellEvery, func() {
-			l.telling = false
-			l.tell()
-		})
-	}
+	return again
 }

@@ -17,6 +17,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/dense"
 	"referendum/internal/node/host"
+	"referendum/internal/node/proposer"
 	"referendum/internal/node/replica"
 	"referendum/record"
 	"referendum/sig"
@@ -52,14 +53,14 @@ type Holder struct {
 	follows bool // another replica leads
 
 	records  map[subject]*record.Closing // applied state; each is written once
-	backlog  Backlog[subject]
+	backlog  proposer.Backlog[subject]
 	askers   map[subject][]federation.ReplicaID       // wait for the record
 	warrants map[federation.ReplicaID]*record.Warrant // the last of each asker, for its key set
 	keySets  map[federation.ReplicaID][]byte          // likewise, from its questions about batches
 
 	histories    map[subject]*history
 	lodgers      map[int]*dense.Set[sig.PublicKey] // by office
-	batchBacklog Backlog[sig.Digest]
+	batchBacklog proposer.Backlog[sig.Digest]
 	tasks        tasks
 }
 
@@ -71,11 +72,11 @@ func New(c Config) *Holder {
 		Config: c, m: c.Signer.Manifest(), self: c.Signer.ID().Office,
 		records: map[subject]*record.Closing{}, askers: map[subject][]federation.ReplicaID{},
 		warrants: map[federation.ReplicaID]*record.Warrant{}, keySets: map[federation.ReplicaID][]byte{},
-		backlog: Backlog[subject]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
+		backlog: proposer.Backlog[subject]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
 
 		histories:    map[subject]*history{},
 		lodgers:      map[int]*dense.Set[sig.PublicKey]{},
-		batchBacklog: Backlog[sig.Digest]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
+		batchBacklog: proposer.Backlog[sig.Digest]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
 		tasks:        tasks{c.Host, map[source][]*task{}},
 	}
 }

@@ -4,9 +4,8 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/node/host"
+	"referendum/internal/node/proposer"
 	"referendum/internal/node/replica"
-	"referendum/internal/timing"
 )
 
 // amendmentsMark is the first byte of an entry with a list of amendments. The entry is its own effect.
@@ -18,18 +17,17 @@ const amendmentsMark = 45
 // had heard, one would find a signature true and another false, and their states would part. So the state machines have
 // a manifest of their own, which learns only from the log. A new key counts at an office from that entry on.
 type amendmentLog struct {
-	host    host.Host
 	heard   *federation.Manifest
 	logged  *federation.Manifest
-	propose func(entry []byte) error
+	backlog proposer.Backlog[struct{}] // has at most one entry, and only at the leader
 	applied func()
 
 	cutoffs cutoffs
 	inForce []federation.Replica // of this office, as of the last entry; nil before the first
 
-	leading, retrying bool
-	examined          uint64 // the highest index of an entry whose checks have begun
-	staleUntil        uint64 // the entries up to here may have been checked before the last amendment
+	leading    bool
+	examined   uint64 // the highest index of an entry whose checks have begun
+	staleUntil uint64 // the entries up to here may have been checked before the last amendment
 }
 
 // Judge implements replica.Machine.
@@ -49,25 +47,20 @@ func (l *amendmentLog) Apply(_ replica.Entry, effect []byte) {
 // Changed implements replica.Machine.
 func (l *amendmentLog) Changed(status replica.Status) {
 	l.leading = status.Leading
+	l.backlog.Settle(struct{}{})
+	l.backlog.Changed(status)
 	l.catchUp()
 }
 
 // catchUp has a leader propose the amendments that the log lacks.
 func (l *amendmentLog) catchUp() {
+	l.backlog.Settle(struct{}{})
 	if !l.leading || l.heard.AmendmentsDigest() == l.logged.AmendmentsDigest() {
 		return
 	}
 	lacking := slices.DeleteFunc(slices.Clone(l.heard.Amendments()), l.logged.Knows)
-	if len(lacking) == 0 {
-		return
-	}
-	err := l.propose(append([]byte{amendmentsMark}, l.heard.EncodeAmendments(lacking...)...))
-	if err != nil && !l.retrying {
-		l.retrying = true
-		l.host.After(timing.Tick, func() {
-			l.retrying = false
-			l.catchUp()
-		})
+	if len(lacking) > 0 {
+		l.backlog.Offer(struct{}{}, append([]byte{amendmentsMark}, l.heard.EncodeAmendments(lacking...)...))
 	}
 }
 

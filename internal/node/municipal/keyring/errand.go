@@ -3,57 +3,53 @@ package keyring
 import (
 	"time"
 
+	"referendum/internal/node/outbox"
 	"referendum/record"
 )
 
 const (
-	// These bound how long a question goes without an answer before it is put again.
-	askEvery, askAtLeastEvery = 250 * time.Millisecond, 2 * time.Second
+	// longestPause is the longest that a question goes without an answer before it is put again.
+	longestPause = 2 * time.Second
 	// These bound how long the followers leave an errand to the leader.
 	followersWait, longestFollowersWait = time.Second, 10 * time.Second
 )
 
-// An errand asks the holders until it has what it wants. A question that is repeated early makes work just
-// when every office has most, so its waits grow with how long the whole matter has taken so far.
+// An errand asks the holders until it has what it wants.
 type errand struct {
-	k      *Keyring
-	wanted func() bool
-	ask    func()
-	asked  int           // times, since the last step forward
-	since  time.Duration // when the matter began
-	last   time.Duration
-	stop   func()
+	outbox outbox.Outbox
+	asked  int // times, since the last step forward
 }
 
 // begin starts an errand in a matter of some age.
 func (k *Keyring) begin(age time.Duration, wanted func() bool, ask func()) *errand {
-	e := &errand{k: k, wanted: wanted, ask: ask, since: k.Host.Now() - age, last: k.Host.Now()}
+	e := new(errand)
+	e.outbox = outbox.Outbox{Host: k.Host, Line: k.Line, Longest: longestPause, Bytes: k.longestRound(), Round: func() bool {
+		if !wanted() {
+			return false
+		}
+		k.backlog.Resend()
+		ask()
+		e.asked++
+		return true
+	}}
+	k.start(e, age)
+	return e
+}
+
+// start has the leader ask at once, and a follower only once the leader has had its time.
+func (k *Keyring) start(e *errand, age time.Duration) {
 	wait := min(max(age, followersWait), longestFollowersWait)
 	if k.status.Leading {
 		wait = 0
 	}
-	e.stop = k.Host.After(wait, e.repeat)
-	return e
+	e.asked = 0
+	e.outbox.Start(age, wait)
 }
 
 // hurry asks now. An errand that has not begun is nil, and does nothing.
 func (e *errand) hurry() {
-	if e == nil || !e.wanted() {
-		return
-	}
-	e.stop()
-	e.k.backlog.Resend()
-	e.ask()
-	e.asked, e.last = e.asked+1, e.k.Host.Now()
-	e.stop = e.k.Host.After(min(max((e.last-e.since)/4, askEvery), askAtLeastEvery), e.repeat)
-}
-
-// repeat takes a follower's first question for a repeat of the leader's.
-func (e *errand) repeat() {
-	if isFirst := e.asked == 0 && e.k.status.Leading; !isFirst && e.k.Line.Excuses(e.last, e.k.longestRound()) {
-		e.stop = e.k.Host.After(askEvery, e.repeat)
-	} else {
-		e.hurry()
+	if e != nil {
+		e.outbox.Hurry()
 	}
 }
 

@@ -1,4 +1,4 @@
-package holder
+package proposer
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
+	"referendum/internal/timing"
 )
 
 // A follower passes an entry on to the same leader again only after a pause, which doubles.
@@ -15,13 +16,15 @@ const firstPause, longestPause = 200 * time.Millisecond, 2 * time.Second
 
 // A Backlog keeps checked entries on their way into the log, one for each subject,
 // until its replica has applied one on that subject. So a change of leader loses none.
+// A leader proposes each once in its term, and tries again soon if its log had no room.
 type Backlog[Subject comparable] struct {
 	Host    host.Host
 	Self    federation.ReplicaID
 	Propose func(entry []byte) error
 
-	status  replica.Status
-	waiting []proposal[Subject]
+	status   replica.Status
+	waiting  []proposal[Subject]
+	retrying bool
 }
 
 type proposal[Subject comparable] struct {
@@ -80,7 +83,14 @@ func (b *Backlog[Subject]) forward(p *proposal[Subject]) {
 			p.next, p.pause = now+p.pause, min(2*p.pause, longestPause)
 			b.Host.Send(federation.ReplicaID{Office: b.Self.Office, Replica: leader}, host.KindOffer, p.entry)
 		}
-	case p.term != b.status.Term && b.Propose(p.entry) == nil:
-		p.term = b.status.Term // a leader keeps its entry for as long as it keeps its term
+	case p.term == b.status.Term: // a leader keeps its entry for as long as it keeps its term
+	case b.Propose(p.entry) == nil:
+		p.term = b.status.Term
+	case b.status.Leading && !b.retrying:
+		b.retrying = true
+		b.Host.After(timing.Tick, func() {
+			b.retrying = false
+			b.Resend()
+		})
 	}
 }

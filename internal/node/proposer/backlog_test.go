@@ -1,4 +1,4 @@
-package holder
+package proposer
 
 import (
 	"testing"
@@ -36,4 +36,44 @@ func TestAFollowerDoesNotFloodItsLeader(t *testing.T) {
 	if b.Changed(replica.Status{Ready: true, Leader: 2, Term: 2}); h.sent != federation.MaxLanes {
 		t.Errorf("a new leader was sent %d entries", h.sent)
 	}
+}
+
+func TestABacklogProposesOnceInEachTermUntilItsSubjectIsSettled(t *testing.T) {
+	log := new(fakeLog)
+	b := Backlog[int]{Propose: log.propose}
+	b.Offer(1, []byte("a"))
+	log.expect(t)
+	b.Changed(leading(1))
+	b.Offer(1, []byte("a rival"))
+	b.Resend()
+	log.expect(t, "a")
+	b.Changed(leading(2))
+	log.expect(t, "a")
+	b.Settle(1)
+	b.Changed(leading(3))
+	log.expect(t)
+}
+
+// A timerHost keeps the timers that are set.
+type timerHost struct {
+	host.Host
+	timers []func()
+}
+
+func (h *timerHost) After(_ time.Duration, fn func()) func() {
+	h.timers = append(h.timers, fn)
+	return nil
+}
+
+func TestABacklogTriesAgainByItselfIfTheLogHadNoRoom(t *testing.T) {
+	h, log := new(timerHost), &fakeLog{refusal: replica.ErrBusy}
+	b := Backlog[int]{Host: h, Propose: log.propose}
+	b.Changed(leading(1))
+	b.Offer(1, []byte("a"))
+	b.Offer(2, []byte("b"))
+	if log.refusal = nil; len(h.timers) != 1 {
+		t.Fatalf("%d timers are set", len(h.timers))
+	}
+	h.timers[0]()
+	log.expect(t, "a", "b")
 }
