@@ -58,6 +58,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 
 | Entry | Subject | Status |
 | --- | --- | --- |
+| [outbox](outbox.md) | One way to resend between offices, and one to propose, which saved no lines | Current |
 | [witness-rule](witness-rule.md) | Nothing counts before witnesses hold it | Superseded in part: [keepers](keepers.md) gave the witnesses a copy of the log, and [forks](forks.md) made their quorums stricter |
 | [keepers](keepers.md) | The rule as a pure core, the encrypted copy of the log, and rebuilding an office from it | Current |
 | [forks](forks.md) | Strict quorums, and proofs that each follower checks | Current |
