@@ -19,6 +19,8 @@ const (
 	KindAnswer Kind = 2 // Answer
 	// KindLodgements answers KindLodge.
 	KindLodgements Kind = 3 // Lodgements
+	// KindCheck may follow an enquiry in place of a join, and is the last frame of its connection.
+	KindCheck Kind = 13 // Check
 	// KindNotice is the only frame of its connection.
 	KindNotice Kind = 14 // see NoticeFrame
 	// KindEnquiry may come before the first join.
@@ -44,6 +46,8 @@ const (
 	KindNoted Kind = 30 // a signed Noted
 	// KindBriefing answers KindEnquiry.
 	KindBriefing Kind = 31 // Briefing
+	// KindChecked ends the answer to KindCheck, after any KindReceipts and KindLodged.
+	KindChecked Kind = 33 // see CheckedFrame
 )
 
 // TooLate is the body of KindAgain for a voter whose run has gone on without it.

@@ -74,11 +74,7 @@ func readOrigin(r *wire.Reader) *SeedOrigin {
 // It returns ErrNotOwn if no honest device would have given the receipt to that voter. It reports false
 // with no error if the receipt cannot say: it has no secret, or a release before 0.11.0 may have made it.
 func (r *Receipt) IsOwn(m *federation.Manifest, office int, voter *sig.PrivateKey) (bool, error) {
-	secret := r.Secret
-	if r.Lodged != nil && r.Lodged.Secret != nil {
-		secret = &r.Lodged.Secret.Secret
-	}
-	switch {
+	switch secret := r.secret(); {
 	case r.Statement.Office != office, r.Lodged != nil && r.Lodged.Credential != voter.Public():
 		return false, ErrNotOwn
 	case secret == nil, secret.Origin == nil && m.Version < federation.LineageVersion:

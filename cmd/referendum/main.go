@@ -30,8 +30,9 @@ type commands struct {
 	RehearseMerge   rehearseMergeCmd   `cmd:"" group:"try" help:"Merge the machines' partial reports into one."`
 	RehearseChild   rehearseChildCmd   `cmd:"" hidden:""`
 
-	Vote   voteCmd   `cmd:"" group:"voters" help:"Get tokens, cast your ballots and keep the receipts."`
-	Verify verifyCmd `cmd:"" group:"voters" help:"Follow your receipts up to the total."`
+	Vote        voteCmd        `cmd:"" group:"voters" help:"Get tokens, cast your ballots and keep the receipts."`
+	CheckChoice checkChoiceCmd `cmd:"" group:"voters" help:"See on a second device what your first one has cast."`
+	Verify      verifyCmd      `cmd:"" group:"voters" help:"Follow your receipts up to the total."`
 
 	Results resultsCmd `cmd:"" group:"auditors" help:"Print the sealed totals, or serve them as pages."`
 	Audit   auditCmd   `cmd:"" group:"auditors" help:"Recount every total from public data, live or from an archive."`
@@ -97,7 +98,7 @@ const (
 )
 
 func main() {
-	if len(os.Args) > 1 && (os.Args[1] == "vote" || os.Args[1] == "verify") {
+	if len(os.Args) > 1 && (os.Args[1] == "vote" || os.Args[1] == "check-choice" || os.Args[1] == "verify") {
 		concealArguments()
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -276,6 +276,7 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 		printHeld(config.Manifest)
 		verdict = cmp.Or[error](verdict, exitError{"held: not saved until enough others have voted", exitHeld})
 	}
+	printCheckCodes(config.Manifest, results)
 	receipts := voter.EncodeReceipts(config.Manifest, results)
 	if receipts == nil {
 		return verdict

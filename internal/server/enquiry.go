@@ -37,6 +37,9 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *admission.Client) ([]
 			return nil, opening
 		case err != nil:
 			return nil, opening
+		case kind == protocol.KindCheck && enquiries > 0:
+			s.answerCheck(socket, body)
+			return nil, opening
 		case kind != protocol.KindEnquiry && enquiries > 0:
 			return frame, host.Opening{Accepted: t.Now() - roundTrip, Briefed: true}
 		case kind != protocol.KindEnquiry:
