@@ -2,9 +2,9 @@ package record
 
 import (
 	"bytes"
-	"encoding/base32"
 	"errors"
 	"slices"
+	"strings"
 
 	"referendum/federation"
 	"referendum/sig"
@@ -19,17 +19,21 @@ const (
 // ErrMistypedCheckCode means that no device can have shown a text as a check code.
 var ErrMistypedCheckCode = errors.New("the check code is mistyped")
 
-func crockford() *base32.Encoding { return base32.NewEncoding(federation.CodeAlphabet) }
-
 // Text returns the code as a voter sees it: seven groups of four symbols, of which the last
 // catches typing mistakes. A CheckCode has no String method, so it is only written out on purpose.
 func (c CheckCode) Text() string {
 	return string(bytes.Join(slices.Collect(slices.Chunk(c.symbols(), 4)), []byte("-")))
 }
 
+// symbols spells five bits each. Importing encoding/base32 would add its tables to every voter's page.
 func (c CheckCode) symbols() []byte {
 	checksum := sig.Hash(sig.Digest{}, purposeCodeChecksum, c[:])
-	return crockford().AppendEncode(nil, append(c[:], checksum[:]...))[:checkCodeSymbols+checksumSymbols]
+	bits, symbols := append(c[:], checksum[:]...), make([]byte, checkCodeSymbols+checksumSymbols)
+	for i := range symbols {
+		pair := int(bits[5*i/8])<<8 | int(bits[5*i/8+1])
+		symbols[i] = federation.CodeAlphabet[pair>>(11-5*i%8)&31]
+	}
+	return symbols
 }
 
 // ParseCheckCode reads a check code as a person typed it. It forgives what [federation.ParseCredential] does.
@@ -38,7 +42,11 @@ func ParseCheckCode(typed string) (c CheckCode, _ error) {
 	if len(symbols) != checkCodeSymbols+checksumSymbols {
 		return c, ErrMistypedCheckCode
 	}
-	if _, err := crockford().Decode(c[:], symbols[:checkCodeSymbols]); err != nil || !bytes.Equal(c.symbols(), symbols) {
+	for bit := range 8 * len(c) {
+		value := strings.IndexByte(federation.CodeAlphabet, symbols[bit/5])
+		c[bit/8] = c[bit/8]<<1 | byte(value>>(4-bit%5)&1)
+	}
+	if !bytes.Equal(c.symbols(), symbols) { // which also refuses a character that is no symbol
 		return CheckCode{}, ErrMistypedCheckCode
 	}
 	return c, nil

@@ -101,10 +101,11 @@ func (c *checkChoiceCmd) checkCodes(ctx context.Context) (codes []record.CheckCo
 // printChecked reports false if it has bad news.
 func printChecked(m *federation.Manifest, c voter.Checked, e *voter.Enquiry) bool {
 	referendum := &m.Referenda[c.Referendum]
-	subject, words, well := referendum.ID, "", false
+	subject, well := referendum.ID, false
 	if c.Verdict == voter.Shown {
 		subject = choiceWords(referendum, c.Choice)
 	}
+	var words string
 	switch {
 	case c.Verdict == voter.Unmatched:
 		words = unmatchedWords
