@@ -1,6 +1,7 @@
 # Four of six keepers
 
-**This design is built and not merged.** Its code is [four-of-six.patch](four-of-six.patch), and main still has the rule of [two-copies](two-copies.md). To go on with it, check out the commit that the patch names as its base, run `git am journal/four-of-six.patch`, and rebase. [What is left](#what-is-left) comes last.
+**This design lost to [spare keepers](spare-keepers.md), and is not merged.** Its code is [four-of-six.patch](four-of-six.patch). To try it, check out the commit that the patch names as its base, and run `git am` on the patch.
+It was built twice. The first version was one rule for every size, and made small federations worse off. [The second](#the-second-version) mends that, and is no longer one rule. The patch is the second.
 
 ## The problem
 
@@ -8,9 +9,9 @@ Release 0.10.0 bought safety with waiting. An entry counted at two of up to four
 
 The aim is that an office saves, elects, restarts and counts by itself after any two other offices are lost, or one of three operators. No receipt may be lost if the office and one keeper lose their disks together. No small federation may be worse off.
 
-## The design as built
+## The first version
 
-A *keeper* is another office that stores a copy of the log, and a *witness* is one of its replicas. The patch's `internal/node/witness/README.md` has the whole rule and its proof. In short:
+A *keeper* is another office that stores a copy of the log, and a *witness* is one of its replicas. In short:
 
 1. An office has six keepers. An entry or an election counts at a majority of the replicas of the office and of four keepers.
 2. Every process starts *unsure*, since its disk may be old. It becomes *sure* once it holds an entry of a leader that has had a quorum since it started. A restore ends a process, so a sure one has lost nothing.
@@ -52,11 +53,11 @@ Sure processes brought two holes of their own. Both are tests, in the model and 
 - **An order that swaps the last keeper for one that is back.** It passed the marked test of *returned-witness-office-is-not-counted*, and lost an entry in `TestNoEntryRestsOnAKeeperInPlaceOfTheLast`.
 - **Random runs of the model find only coarse flaws.** They find "any majority is firm" at once. In 200,000 runs each they found neither hole above, which are therefore scripted.
 
-## Numbers
+## Numbers of the first version
 
 Twelve offices of three replicas ran as real processes on one machine, whose cores were shared. Each row is one run of each rule, so the times are rough. An *order* is the officials' order to leave keepers out.
 
-| Fault | Today's rule | Four of six |
+| Fault | Two copies | Four of six |
 | --- | --- | --- |
 | One replica of every office is lost, and then one more machine | 5 towns stall for about 34 s. 5 orders, which do not help | No town stalls. No order |
 | A general power cut, after which one office stays dark | 2 more towns stall for 28 to 37 s. 3 orders | The others are back in 7 to 8.5 s. No order |
@@ -68,7 +69,7 @@ The last two rows are outside the promise, since that manifest named no operator
 
 The new scenarios `faults/two-holders-lost` and `faults/provider-lost` serve every voter and reach a total with no order and no recovery. Whether voting resumes within 5 s was not measured.
 
-| Lines of code, without comments | Today's rule | Four of six |
+| Lines of code, without comments | Two copies | Four of six |
 | --- | --- | --- |
 | `witness` | 995 | 766 |
 | `replica` | 5,088 | 5,334 |
@@ -78,69 +79,86 @@ The new scenarios `faults/two-holders-lost` and `faults/provider-lost` serve eve
 
 | | Messages between offices | Syncs |
 | --- | --- | --- |
-| Today's rule, four keepers | 12.3 | 9.2 |
+| Two copies, four keepers | 12.3 | 9.2 |
 | New rule, four keepers | 12.3 | 9.2 |
 | New rule, six keepers | 16.5 | 11.3 |
-| Four keepers, with a replica down: today's rule | 18.4 | 11.1 |
+| Four keepers, with a replica down: Two copies | 18.4 | 11.1 |
 | The same: new rule | 12.7 | 8.2 |
 
 The followers' work of checking signatures is not measured, since the benchmark's replicas share one process.
 
-## Where it is worse than 0.10.0
+## Where the first version was worse than 0.10.0
 
-The aim that no small federation be worse off is **not met**. Settle these before merging.
+- **It could fork the log with no liar.** It had dropped fences, on the belief that sure processes replace them. But machines that have been replaced are still sure. New machines save an entry at keepers B and C, and fail. The old ones are then elected by A, which never got the entry, and by B, where one old disk hides it. That happened on the replicas with three keepers and with five. The model could not find it, since it has no second set of machines.
+- With six keepers, an order could leave an entry at two. An office that is restored to before the order could then start from the other four. This was found by reading.
+- After a general power cut, a federation of four or five needed three whole keepers, and 0.10.0 needs two. A federation of two needed its keeper whole.
+- With one keeper, an unsure replica of it beside a dead peer stalled the log.
+- With four keepers, an office that lacked a replica no longer went on with two.
+- Each entry had to reach three of four keepers. A transfer on a thin line took 184 s, where the test allows 132 s.
+- An order had to reach every replica.
 
-- After a general power cut, a federation of four or five needs three whole keepers, and 0.10.0 needs two. A federation of two needs its keeper whole. The lists of single replicas used to cover those cases.
-- With one keeper, an unsure replica of it beside a dead peer stalls the log.
-- In a federation of five, an office that lacks a replica no longer goes on with two of its four keepers. The parent's casting vote is gone.
-- Each entry must reach three keepers, where two did. On the thin line of the replica's tests, a transfer takes 184 s, and the old limit was 132 s.
-- An order must reach every replica of the office.
-- If three of a town's six recorders die, its count waits for a recovery.
-- Twin replicas of a keeper that are cut off from their peers count as a restored keeper.
+With main's tests put back, 19 of the replica's failed.
 
-A liar beside an old disk no longer forks the log. It still can under an order, or while two or four keepers are being halved by a waiver. A liar's forged lists in the old format are believed until the first new entry is applied.
+## The second version
 
-## Tests on the branch
+The hope was for one generalisation that closes all of those. There is none, because the quorums of 0.10.0 leave no room. Each piece of the old rule came back in turn.
 
-**These pass,** with their default seeds: the model (10,000 runs of each of 17 cases), the tests and storms of `replica`, and the stored votes of earlier releases. All 57 planted bugs of `replica` are caught. Six of them first survived, and needed a new target or a new test. Three hundred seeds of the main storm passed on a slightly earlier version.
-
-**These fail.**
-
-| Test | Why |
+| What came back | Why |
 | --- | --- |
-| The two tests that pin layouts | Keepers' messages go from version 4 to 5, peers' from 7 to 8, and a replica's memory from 4 to 5. Entries have two new kinds, and manifest 6 has a new fingerprint. The link's version has not been raised yet |
-| `TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole` | Nothing is lost, but the office waits. See below |
-| `TestStormWhileAPoolIsMixed`, seed 21 | A call ends with `ErrOutdated` after a clock has moved, which the test does not allow. That seems not to depend on the rule |
-| `TestAVillageWaitsForAFewBehindAFailedProxy`, `TestAVillageClosesOnceItsStragglersCanBeBack` | They are marked as known bugs, and pass by accident of timing |
-| `TestStorm`, seed 400085 | One of 600 new seeds. Nothing is lost, but the office waits, for the first reason above |
+| The old table of quorums, for up to four keepers | See [below](#what-cannot-be-had-together) |
+| Single replicas that are left out, now as part of the roster | A start after a power cut, while each keeper has long lacked a replica. Six keepers need that too |
+| The parent's casting vote | Two of four keepers, while a replica is missing |
+| A light path, as every replica's waiver behind an entry | Any two of four keepers, without a wait of 3 s |
+| Fences | The fork above |
+| A keeper's head at the candidate's last change | A liar's fork during a change otherwise leaves no leader for good |
+| Followers of a small panel take the leader's word for an order | An order that reaches only the leader |
 
-**The new rule does not have [the loss under an order](bugs/order-without-a-whole-keeper.md) in that test.** Entries do count there at two keepers that each lack a replica. After the restores only two offices are firm, and three are needed. So the office waits, where today's rule stalled earlier and now starts. `TestEntriesAtKeepersThatLackAReplicaOutliveARestore` shows that it has every entry once one more disk is back. But its status advises an order meanwhile, and an order there could give up those entries. That was not tried, and the advice should ask for the missing replicas.
+Both rules were asked about every set of witnesses under every settled list, for one to four keepers of three replicas. Those are 32 million cases, each for saving, electing and starting. They differed only on two of four keepers without the parent, and the light path was then added for that.
 
-Two of 600 new seeds of the liar's storm found an office without a leader for good. A replacement had heard the keepers' notes before it copied the losing chain, and so never saw the fork. That is mended, with `TestReplacementThatCopiesTheLosingChainGivesTheOtherATurn`, which fails without the fix. Both storms of joint losses passed 480 new seeds.
+### What cannot be had together
 
-`TestSlowVotersCannotPutOffTheHardStop` failed on the branch, and has passed since a rebase, for no known reason. **The whole suites last ran before the last rebases,** which brought a new close. Since then only single tests and `go vet` have run.
+Each row has two runs whose ends look alike to the machines that answer. An office has the keepers A, B and C.
 
-Of 17 reproductions of earlier storage faults, 12 are right as they stand, and one more with a larger federation. Three cannot set themselves up under either rule. One still shows, as on main: four offices that restart beside a dark keeper wait.
+| 0.10.0 goes on here | The first version went on here | Why not both |
+| --- | --- | --- |
+| After a general power cut, the office and A are whole, and B and C each lack replica 2 | A is dead, and B and C each lack replica 0. An entry counts at their replicas 1 and 2 | After the second run, restore the office and replica 1 of B and C. Switch their replicas 2 off, and start A and their replicas 0. That is the first run, and nobody has the entry |
+| An entry counts at a majority of each keeper, all just restarted | New machines start with a sure majority of each keeper | After the second run, restore one replica of each majority. With the third replicas they look like the first run to the old machines, which then save a second log |
+| An order reaches only the leader, and entries count at A alone | A liar beside an old disk forks nothing | A liar can say that it has the order. The follower that agreed is then restored, and takes another log from B and C |
 
-**Not run:** the tests of `cmd`, of the web pages and of the verifier's JavaScript, the simulation's planted bugs, the existing scenarios, `TestTwoReleasesHoldOneVote`, and any load test. The linter has seen only `federation`, `witness`, `replica` and `keeper`.
+### The comparison
 
-**Existing tests did not stay unchanged, and nobody else has checked the changes.** The model moved to `witness`, and the tests of lists and fences went with their code. These were rewritten, and each needs a second reader:
+These are the percentages of offices with six keepers that still have a majority of their replicas, and stall. All failures come at once, before anything is left out. Each figure comes from 200,000 draws, judged by each rule's own code.
 
-- *Weaker:* "two are rewound" in `TestWitnessesThatForget`, the limit on the thin line, and `TestUnhurriedEntriesShareOneNote` (four messages).
-- *Orders:* `TestOrderLeavesOutAllKeepersButOne` (sent to all replicas), `TestOrderLetsNoWipedOfficePassForANewOne`, `TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder` (it now goes on) and `TestOfficeThatLacksAReplicaAdvisesNoOrder`.
-- *Another outcome, or another number of keepers:* `TestNothingCountsWithoutTheWitnesses`, `TestNoEntryRestsOnAKeeperThatAStartSkips`, `TestStartWaitsForAWholeKeeperOffice…`, `TestWholeOfficeNeedsOneOfTwo…`, `TestOfficeSaysAtOnceThatItCannotRead…`, `TestReplacementLeadsOnly…`, and the simulation's `TestAReplicaThatWaitsForItsPeer…`.
-- *Liars:* the forger, `TestLyingLeaderForksNothing`, `TestLyingLeaderOverlooksNoChange` and the simulation's `certifyWithStolenKeys` and `tellWitnesses`.
-- *Counts and fixtures:* founding entries, roll-up's entries, the clerk's deliveries, the transport's related links, and the manifest's holders.
+| Dead | Saving, either rule | A general power cut, either rule | Only the office restarts: spare keepers, and this rule | The keepers restart while the office saves: spare keepers, and this rule |
+| --- | --- | --- | --- | --- |
+| 10% of machines | 0.0 | 8.7 | 8.7 and **0.0** | **0.0** and 4.9 |
+| 33% of machines | 18 | 86 | 86 and **18** | **18** and 75 |
+| 10% of offices | 1.5 | 1.5 | 1.5 and 1.5 | 1.5 and 1.5 |
+| 33% of offices | 31 | 31 | 31 and 31 | 31 and 31 |
+| One replica of every office, and 10% of the rest | 8.7 | 100 | 100 and **8.7** | **8.7** and 100 |
 
-## What is left
+So each rule is better in one kind of restart, and both differences end once the dead replicas have been left out, after 2 s.
 
-1. **Have the proof read by someone else.** Start with `witness/README.md`, then `quorum.go`, `roster.go`, `waiver.go`, `certificate.go` and `mandate.go` there, and then `assure.go`, `confirm.go` and `mandate.go` in `replica`.
-2. **Decide about small federations.** Either accept the first three losses above and say so in the guarantees, or keep a stricter rule for their entries. Today's rule can start with two whole keepers only because each entry has two whole keepers or a majority of all. Lowering the count of firm offices alone would bring back the loss under an order, with no order needed.
-3. **Mend the failing tests, and run what has not been run,** with many new seeds of the storms. Only the last of the patch's commits builds.
-4. **Replace a dead keeper by a spare.** A leader can only drop a keeper and take it back. The joint change in `witness/roster.go` is the place for it. It also needs ranked spares in the manifest, links to them, room on their disks, and a way for a wiped office to find them.
-5. **Mind the release.** `mayHaveEarlierEntries` takes every manifest before 6 for one with old entries. If a release ships manifest 6 with today's rule, widen that, and give six keepers a new manifest version. Raise the link's version, and record the new layouts.
-6. **Spread replicas too.** `freeze` takes an office's operator for its provider, and knows nothing of where single replicas run.
-7. **Read the docs through.** Storage, the manifest, the guarantees and the known issues have been changed, and the table of promises has not. *liar-beside-an-old-disk* has ended. *office-and-keeper-lost-together*, *returned-witness-office-is-not-counted* and *last-keeper-needs-an-order* remain for small federations. Some messages still say "holders" for recorders.
+| Lines of code, without comments | Spare keepers | Second version |
+| --- | --- | --- |
+| `witness` | 1,016 | 877 |
+| `replica` | 5,098 | 5,400 |
+| `keeper` | 1,485 | 1,492 |
 
-The patch also mends the simulation's `liar_witness_test.go`. On main its two notes to the keepers have a message version that they refuse, so those cases test nothing.
+This rule also ends *liar-beside-an-old-disk* for six keepers without an order. For two to four keepers it does not, and a marked test in the patch shows that.
+That gain did not pay for a larger rule, new formats of every message, and a proof that had just been found wrong.
 
+### Tests of the second version
+
+The replica's fault tests pass as they are on main, apart from these. Two tests of a stall now assert that the office goes on: `TestWholeOfficeNeedsOneOfTwoWitnessOfficesAndAMajorityBoth`, and the simulation's `TestAReplicaThatWaitsForItsPeerCostsNoVote`. The liar's tests and the model were ported to the new formats, and a new office writes one entry by itself and not three.
+The whole suites of `replica` and of the simulation last ran just before the light path was added. After that, the liars' tests, `cmd` and 1,050 new seeds of the storms passed. Nobody else has read the proof, and the planted bugs were not run.
+
+| What fails | Why |
+| --- | --- |
+| The two tests that pin layouts | The messages have new versions |
+| `TestEveryReleaseStillOpens`, with one disk of a town of 0.11.0 | Not examined. That unreleased set has entries in the old format under manifest 6, which this rule refuses |
+| `TestModelNoticesAFlaw` | Random runs no longer find one of its two flaws, since small panels rely less on sure processes |
+| `TestStormAtTheDesk`, seed 21 | A voter has two lodgements, 0.3 s after the desk began to cancel and reinstate her letter. The simulation seems to learn of the reinstatement too late |
+| `TestCutsAndKillsEndInQuickElections`, one of 150 new seeds | It takes a second election, and misses its limit of 1.3 s |
+
+Of 17 reproductions of earlier storage faults, 12 are right, four could not set themselves up, and one still shows, as on main: offices that restart beside a dark keeper wait.
