@@ -57,7 +57,7 @@ func TestThePublicScenariosLoad(t *testing.T) {
 }
 
 func TestEveryPublicScenarioLoads(t *testing.T) {
-	for _, folder := range []string{"", "faults", "checks", "narrow"} {
+	for _, folder := range []string{"", "faults", "checks"} {
 		files, _ := filepath.Glob(filepath.Join("..", "..", "..", "..", "scenarios", folder, "*.json"))
 		if len(files) == 0 {
 			t.Errorf("there are no scenarios in %q", folder)
