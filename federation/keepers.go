@@ -13,6 +13,8 @@ const (
 	easyRoll, easyTotal = 2, 4
 	// copiesPerHolding is how many logs an office can merely store for the cost of being a holder of one.
 	copiesPerHolding = 4
+	// mostOwnKeepers is how many of an office's six keepers its own operator may run.
+	mostOwnKeepers = 2
 )
 
 // Capacity returns the roll that an office's machines and line are taken to be fit for. The manifest
@@ -68,6 +70,7 @@ type placement struct {
 	offices   []Office
 	operators Operators
 	hosts     [][]int  // of each office's replicas, by number
+	regions   []int    // see [regionsOf]
 	carried   []uint64 // the voters that each office has been chosen for
 	chosen    []int    // how often each has been
 }
@@ -76,7 +79,7 @@ type placement struct {
 // The result depends on the offices alone, so the same draft always freezes to the same manifest.
 func (m *Manifest) chooseKeepers(operators Operators) {
 	p := placement{
-		offices: m.Offices, operators: operators, hosts: numberHosts(m.Offices),
+		offices: m.Offices, operators: operators, hosts: numberHosts(m.Offices), regions: regionsOf(m),
 		carried: make([]uint64, len(m.Offices)), chosen: make([]int, len(m.Offices)),
 	}
 	// Small offices go by spacing alone, so their load is known beforehand. Few can carry the largest, so those come next.
@@ -106,16 +109,26 @@ func (m *Manifest) chooseKeepers(operators Operators) {
 
 // addKeepers fills an office's keepers up to [MaxKeepers], if the federation has that many other offices. The new ones
 // hold no key, so they may have any operator. An office goes on without two of six, so no operator gets three where that can be helped.
+//
+// It adds none if the office's own operator would then run three, as where there are only two operators. With one other keeper
+// left out, those three would be enough for an entry, and one disaster could take the office with every copy of its newest ballots.
 func (p *placement) addKeepers(office int) {
 	o, n := &p.offices[office], len(p.offices)
 	first := len(o.Keepers) // the parent stays last, unless it is among the first three
 	if first > MaxHolders {
 		first--
 	}
-	for step := 0; n > MaxKeepers && len(o.Keepers) < MaxKeepers; step++ {
+	all, added := slices.Clone(o.Keepers), []int(nil)
+	for step := 0; n > MaxKeepers && len(all) < MaxKeepers; step++ {
 		spaced := (office + (2*step+1)*n/(2*(MaxHolders+1))) % n // between those of [Manifest.spacedFrom]
-		keeper := p.best(office, o.Keepers, spaced, func(int) overlap { return runsNothingElse })
-		o.Keepers = slices.Insert(o.Keepers, first+step, keeper)
+		keeper := p.best(office, all, spaced, func(int) overlap { return runsNothingElse })
+		all, added = append(all, keeper), append(added, keeper)
+	}
+	if p.operators.inSameHands(office, all) > mostOwnKeepers {
+		return
+	}
+	o.Keepers = slices.Insert(o.Keepers, first, added...)
+	for _, keeper := range added {
 		p.carried[keeper] += o.ownVoters() / copiesPerHolding
 		p.chosen[keeper]++
 	}
@@ -127,7 +140,7 @@ type drawback struct {
 	shares   int     // twice the other keepers that its operator runs, and 1 more if that runs the office too
 	hosts    int     // 2 if it shares a host with the office, or else 1 if with another of its keepers
 	strain   float64 // how far it would be past what it carries easily
-	crowds   int     // 1 if it would be the third keeper under one parent, so that one region's outage could take three
+	crowds   int     // see [placement.crowding]
 	near     int     // 1 if it has the parent of the office or of another keeper
 	keeps    int     // the offices that its failure would strike already
 }
@@ -156,9 +169,7 @@ func (p *placement) best(office int, chosen []int, spaced int, overlapOf func(ke
 			continue
 		}
 		d := drawback{operator: overlapOf(other), shares: p.shares(office, chosen, other), hosts: p.sharedHosts(office, chosen, other), strain: p.strain(office, other)}
-		if len(chosen) >= MaxHolders {
-			d.crowds = oneIf(p.siblingsAmong(chosen, other) >= 2)
-		}
+		d.crowds = p.crowding(office, chosen, other)
 		if other != spaced { // the spaced ones lie far apart, and are spread evenly
 			isSibling := func(i int) bool { return p.offices[i].Parent == p.offices[other].Parent }
 			d.near = oneIf(isSibling(office) || slices.ContainsFunc(chosen, isSibling))
@@ -208,11 +219,33 @@ func (p *placement) shares(office int, chosen []int, keeper int) int {
 	return shares + 2*oneIf(isParentsToo)
 }
 
-func (p *placement) siblingsAmong(chosen []int, keeper int) (siblings int) {
+// crowding is 2 if a keeper would be the third under one parent, and 1 more if it would be the third in one region.
+// An outage there would then take three of six, which stops the office. Holders go by spacing, unless a region is at stake.
+func (p *placement) crowding(office int, chosen []int, keeper int) int {
+	if parent := p.offices[office].Parent; parent >= 0 && !slices.Contains(chosen, parent) && parent != keeper {
+		chosen = append(slices.Clip(chosen), parent)
+	}
+	siblings, neighbours := 0, 0
 	for _, other := range chosen {
 		siblings += oneIf(p.offices[other].Parent == p.offices[keeper].Parent)
+		neighbours += oneIf(p.regions != nil && p.regions[other] == p.regions[keeper])
 	}
-	return siblings
+	return 2*oneIf(len(p.offices[office].Keepers) > 0 && siblings >= 2) + oneIf(neighbours >= 2)
+}
+
+// regionsOf returns, for each office, the child of the top office that it is at or beneath. The top office is a region of its own.
+// It returns nil for a federation with under six keepers, or with too few regions to give six keepers no more than two in each.
+func regionsOf(m *Manifest) (regions []int) {
+	if len(m.Offices) <= MaxKeepers || 2*len(m.Offices[m.Top].Children) < MaxKeepers {
+		return nil
+	}
+	for region := range m.Offices {
+		for region != m.Top && m.Offices[region].Parent != m.Top {
+			region = m.Offices[region].Parent
+		}
+		regions = append(regions, region)
+	}
+	return regions
 }
 
 func (p *placement) sharedHosts(office int, chosen []int, keeper int) int {

@@ -235,7 +235,7 @@ func TestASignatureDoesNotExcuseABrokenRule(t *testing.T) {
 		"other offices, each":     func(m *federation.Manifest) { m.Offices[0].Keepers[0] = 0 },
 		"parent must be among":    func(m *federation.Manifest) { m.Offices[0].Keepers = []int{1, 3, 4} },
 		"holders must be 3":       func(m *federation.Manifest) { m.Offices[0].Holders = m.Offices[0].Holders[:1] },
-		"3 of its keepers":        func(m *federation.Manifest) { m.Offices[0].Holders[0] = 0 },
+		"3 of its keepers":        func(m *federation.Manifest) { m.Offices[0].Holders[0] = 4 },
 		"root of each roll":       func(m *federation.Manifest) { m.Offices[3].JoinedRoots = nil },
 		"time zone must":          func(m *federation.Manifest) { m.Zone.Name = "<b>" },
 		"not that of its records": func(m *federation.Manifest) { m.Offices[3].Referenda = []int{0} },

@@ -44,11 +44,15 @@ func (o Operators) allSame(offices []int) bool {
 // canRecord reports whether any two sets of four among a town's six keepers share one that is not in the town's own hands.
 // Otherwise its operator could have its two keepers record two closings, and the other four, two by two, complete both.
 func (o Operators) canRecord(town int, keepers []int) bool {
-	own := 0
-	for _, keeper := range keepers {
-		own += oneIf(o.same(town, keeper))
+	return o.inSameHands(town, keepers) <= 1
+}
+
+// inSameHands returns how many of some offices have the operator of another.
+func (o Operators) inSameHands(office int, others []int) (n int) {
+	for _, other := range others {
+		n += oneIf(o.same(office, other))
 	}
-	return own <= 1
+	return n
 }
 
 // chooseRoles gives each office its keepers, holders and relays.

@@ -113,8 +113,63 @@ func TestTownsOwnOperatorNeverRunsTwoOfItsRecorders(t *testing.T) {
 				t.Errorf("with %d operators, town %d has the recorders %v", operators, town, recorders)
 			}
 		}
+		if len(m.Offices[1].Keepers) < MaxKeepers { // as an organiser with another program could choose them
+			m.Offices[1].Keepers = append(m.Offices[1].Keepers, 3, 5, 7)
+		}
 		if m.Offices[1].KeepersRecord = true; strings.Contains(fmt.Sprint(m.operatorFaults(1, operatorsOf(offices))), "two of its recorders") == wantsSix {
 			t.Errorf("with %d operators, six recorders have the faults %v", operators, m.operatorFaults(1, operatorsOf(offices)))
+		}
+	}
+}
+
+// The towns are listed in no order of regions, so spacing alone would put three keepers of many into one.
+func TestNoThreeKeepersAreInOneRegion(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, regions := range []int{3, 4, 12} {
+		offices, regionOf := []DraftOffice{{ID: "TOP"}}, map[string]int{"TOP": -1}
+		add := func(id, parent string, region int) {
+			offices, regionOf[id] = append(offices, DraftOffice{ID: id, Parent: parent}), region
+		}
+		for province := range 4 * regions {
+			if province < regions {
+				add(fmt.Sprint("R", province), "TOP", province)
+			}
+			add(fmt.Sprint("P", province), fmt.Sprint("R", province%regions), province%regions)
+		}
+		for town := range 300 {
+			province := random.IntN(4 * regions)
+			if town < 4*regions {
+				province = town
+			}
+			add(fmt.Sprint("M", town), fmt.Sprint("P", province), province%regions)
+		}
+		for _, o := range chosenFor(t, offices).Offices {
+			in := map[int]int{}
+			for _, keeper := range o.Keepers {
+				region := regionOf[offices[keeper].ID]
+				if in[region]++; in[region] > 2 {
+					t.Fatalf("of %d regions, one has three of the keepers %v of %s", regions, o.Keepers, o.ID)
+				}
+			}
+		}
+	}
+}
+
+// Three of five keepers hold an entry. So once one was left out, an operator with three would have every copy of the newest ballots.
+func TestNoOperatorRunsAnOfficeAndThreeOfItsKeepers(t *testing.T) {
+	for name, operatorOf := range map[string]func(town int) string{
+		"two operators":             func(town int) string { return fmt.Sprint(town % 2) },
+		"one large and three small": func(town int) string { return fmt.Sprint(town * oneIf(town <= 3)) },
+	} {
+		offices := layout("LV - 0")
+		for town := 1; town < 12; town++ {
+			offices = append(offices, DraftOffice{ID: fmt.Sprint("M", town), Parent: "LV", Operator: operatorOf(town)})
+		}
+		for i, o := range chosenFor(t, offices).Offices {
+			isStranger := func(other int) bool { return offices[other].Operator != offices[i].Operator }
+			if own := slices.DeleteFunc(slices.Clone(o.Keepers), isStranger); len(own) > 2 || len(o.Keepers) < MaxHolders {
+				t.Errorf("with %s, %s has the keepers %v, of which its operator runs %v", name, o.ID, o.Keepers, own)
+			}
 		}
 	}
 }
