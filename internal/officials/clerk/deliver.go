@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -155,17 +154,18 @@ func (c courier) tell(ctx context.Context, office int, n record.Notice) error {
 	return nil
 }
 
-// tellHolders is done when those who are left could not warrant a count by themselves.
+// tellHolders is done when a majority of the town's recorders knows. Half is too few: one of those may be in the town's
+// own hands, and could warrant a count together with the other half.
 func (c courier) tellHolders(n record.Notice) (all error) {
 	ctx, cancel := c.limit()
 	defer cancel()
 	m := c.client.Manifest()
-	holders, untold := m.Recorders(n.Office), m.Recorders(n.Office)
+	holders, told := m.Recorders(n.Office), []int(nil)
 	for a := range fan.Once(ctx, len(holders), func(ctx context.Context, i int) (int, error) { return holders[i], c.tell(ctx, holders[i], n) }) {
 		if all = errors.Join(all, a.Err); a.Err == nil {
-			untold = slices.DeleteFunc(untold, func(holder int) bool { return holder == a.Value })
+			told = append(told, a.Value)
 		}
-		if !m.MostRecorders(n.Office, untold) {
+		if m.MostRecorders(n.Office, told) {
 			return nil
 		}
 	}

@@ -60,9 +60,9 @@ func TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension(t *testing.T
 	deliveries := r.deliver(t)
 	for _, d := range deliveries {
 		took := d.Office != closed
-		untold := slices.DeleteFunc(m.Recorders(d.Office), func(holder int) bool { return r.knows(holder, d.Office) })
-		if (d.Err == nil) != took || d.Untold != nil || m.MostRecorders(d.Office, untold) == took || r.knows(r.Office("O-0"), d.Office) != took {
-			t.Errorf("%+v; the holders %v were not told", d, untold)
+		told := slices.DeleteFunc(m.Recorders(d.Office), func(holder int) bool { return !r.knows(holder, d.Office) })
+		if (d.Err == nil) != took || d.Untold != nil || m.MostRecorders(d.Office, told) != took || r.knows(r.Office("O-0"), d.Office) != took {
+			t.Errorf("%+v; the recorders %v were told", d, told)
 		}
 	}
 	if len(deliveries) != 3 || !r.knows(m.Top, r.Office("O-0")) {
@@ -70,9 +70,11 @@ func TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension(t *testing.T
 	}
 }
 
-func TestAnExtensionThatHoldersRefuseIsReported(t *testing.T) {
+// Those three and one recorder in the town's own hands could record a closing at the old time.
+func TestAnExtensionThatThreeOfSixRecordersRefuseIsReported(t *testing.T) {
 	r := newExtensionRound(t, "O-0-0")
-	for _, holder := range r.Manifest.Recorders(r.order.Office)[:4] {
+	isAbove := func(office int) bool { return r.Manifest.Covers(office, r.order.Office) } // whose refusal is reported anyway
+	for _, holder := range slices.DeleteFunc(r.Manifest.Recorders(r.order.Office), isAbove)[:3] {
 		r.Offices[holder].Change(func() {
 			r.Offices[holder].OnNotify = func(record.Notice) (bool, error) { return false, record.ErrCannotAmend }
 		})
