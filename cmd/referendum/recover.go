@@ -112,7 +112,12 @@ func (c *recoverCmd) showClosing(m *federation.Manifest, closing *record.Closing
 }
 
 func showHolders(m *federation.Manifest, found *recovery.Case) {
-	fmt.Fprintf(stdout, "Holders: %s\nSilent:  %s\n", officeIDs(m, m.Holders(found.Keys.Office())), officeIDs(m, found.Silent))
+	town := found.Keys.Office()
+	fmt.Fprintf(stdout, "Holders: %s\n", officeIDs(m, m.Holders(town)))
+	if m.Offices[town].KeepersRecord {
+		fmt.Fprintf(stdout, "It needs four of its recorders: %s\n", officeIDs(m, m.Recorders(town)))
+	}
+	fmt.Fprintf(stdout, "Silent:  %s\n", officeIDs(m, found.Silent))
 }
 
 func (c *recoverCmd) decrypt(ctx context.Context, client *remote.Client, found *recovery.Case) error {

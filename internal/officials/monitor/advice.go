@@ -35,9 +35,9 @@ const (
 	lookAtRuns   = "Enough voters are in line, but their runs do not finish. Read the leader's log for the cause."
 	waitOrFail   = "Its count is added by itself once it is back or rebuilt. Only if it will never come back should two officials of the office above run " +
 		"“referendum declare-failed”, which leaves its ballots out for good."
-	awaitHolders = "It counts by itself once two of its holders are back. A holder whose machines are lost comes back with “referendum rebuild”. " +
+	awaitHolders = "It counts by itself once two of its holders are back, or four of its recorders if it has six. One whose machines are lost comes back with “referendum rebuild”. " +
 		"Only if that cannot be done, use “referendum recover”. Do not record the office as failed."
-	holdsKeys     = "Another office cannot count without it, as it holds that office's keys. Start it, even if it has sealed or is recorded as failed."
+	holdsKeys     = "Another office cannot count without it, as it holds that office's keys or records its count. Start it, even if it has sealed or is recorded as failed."
 	keepForChecks = "No total waits for it. Keep its replicas running until voters have checked their receipts and an archive is made."
 )
 
