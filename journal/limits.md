@@ -91,7 +91,7 @@ With three offices the loss could be confined to times when one of them is gone,
 **Witnesses that change places** (*returned-witness-is-not-counted*). If an office may restart on the word of replicas 1 and 2 of a witness office, a note that only 0 and 2 hold can be missed, since 2 may be on an old disk.
 So either the restart waits while 0 is dead, or the note waits when 0 comes back as 1 fails. We chose the second, which takes two faults at once in [each witness office](bugs/returned-witness.md).
 
-**Witness offices that change places** (*returned-witness-office-is-not-counted*). The same choice, for whole offices: either a restart waits for an office that has long been gone, or a note waits when that office comes back after another has gone. [Both ways out were tried](bugs/returned-witness-office.md).
+**Witness offices that change places** (*returned-witness-office-is-not-counted*). The same choice, for whole offices: either a restart waits for an office that has long been gone, or a note waits when that office comes back after another has gone. [Both ways out were tried](bugs/returned-witness-office.md). A model that had not written either argument has [checked both](spare-keepers.md#the-arguments-for-limits).
 
 **Waiting for witnesses** (*restart-waits-for-witness-office*) **and holders.** An office that wrote or restarted without witnesses could be restored unnoticed, and one that counted without holders could read its ballots alone. So it waits, which the promises allow. For the same reason nobody can count if every holder's secrets are lost.
 

@@ -1101,6 +1101,9 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | The close oracle's limits on lateness and on `cut-short` | Three who quit within a second count like lost goodbyes. One liar who is refused before the close may cause the mark | `TestAnOfficeWaitsAWhileForVotersWhoseConnectionsWereClosed` and `line/testdata/close.txt` demand just that of the same bytes | not yet |
 | The close oracle's witnesses of an outage, and its failed proxy | A liar is a witness only if he says that he began in the outage. A connection whose join the proxy has dropped is dead | The office has only his word. The harness made clients fail on the answer to a message that they had not sent | not yet |
 | `faults/all-relays-dead` | The same, without the order to leave out a keeper | With six keepers no town needs it. Its `recover` finds a town that counts by itself, so only `long-line-failover` still rehearses that | not yet |
-| The simulation's `tellWitnesses` | The same notes, in the keepers' present version | Keepers refused the old version, so two cases tested nothing | not yet |
-| `TestAnyTwoMajoritiesOfHoldersShareOne`, the clerk's two tests of extensions, and the related links of `transport` | The same, of recorders | Their federations now have six keepers, and four of those must record | not yet |
+| The simulation's `tellWitnesses` | The same notes, in the keepers' present version | Keepers refused the old version, so two cases tested nothing | a model that had not written the change |
+| `TestAnyTwoMajoritiesOfHoldersShareOne`, the clerk's two tests of extensions, and the related links of `transport` | The same, of recorders | Their federations now have six keepers, and four of those must record. The clerk's two had become weaker, and are replaced again below. So had the manifest's case "3 of its keepers", which is back as it was | a model that had not written the change |
 | The `replica` model, and two of its planted bugs | The model also plays six keepers, and a start reads by the rule. The two rows quote the new lines | The formulas count the offices that are spare | not yet |
+| The clerk's `TestAnExtensionThatHoldersRefuseIsReported` and `TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension` | `TestAnExtensionThatThreeOfSixRecordersRefuseIsReported`, and the second with a majority told | Three who refuse must be reported, where it took four. None of them may be above the town, whose refusal is reported anyway | not yet |
+| `TestTownsOwnOperatorNeverRunsTwoOfItsRecorders`, which no release had | The same test, which gives a town of two operators its further keepers by hand | `freeze` no longer gives them | not yet |
+| The four tests marked *returned-witness-is-not-counted* and *returned-witness-office-is-not-counted* | The three tests of `replica/in_turn_test.go`. After the same faults the office must stall, say why, and go on once the failed keeper is rebuilt | Both are [limits](spare-keepers.md#the-arguments-for-limits) | not yet |

@@ -56,6 +56,48 @@ Six recorders have a price. A town that loses three of them needs `recover`, eve
 - **Five keepers in a federation of six.** The formulas allow it, and the tests of the rule cover it, since a list can leave five. But the fault tests of four keepers run in such a federation, and five do not meet the aim either. It keeps four.
 - **Adding keepers by spacing alone.** In `all-relays-dead`, one town got all three offices of a province as recorders, and never counted. `freeze` now avoids a third keeper under one parent.
 
+## A check by a model that had not written the change
+
+### What was mended
+
+- **The outage of one region stopped towns elsewhere.** `freeze` kept three keepers from one parent, but not from one region. The table counts the offices that are left with too few keepers when a region or province goes dark with all beneath it, in sum over all of those. `freeze` now keeps three from one region too, counting the holders and the parent. With fewer than three regions no choice of six can, and it chooses as before (`TestNoThreeKeepersAreInOneRegion`).
+
+  | Offices that stop saving / towns that cannot count | 0.10.0's choice | Six keepers, at first | Now |
+  | --- | --- | --- | --- |
+  | `lanvale.csv`, 1,953 offices | 8 / 432 | 178 / 177 | 0 / 0 |
+  | `wide.csv`, 668 offices | 5 / 187 | 41 / 39 | 0 / 0 |
+  | `checks/shared.csv`, 20 offices | 0 / 8 | 8 / 6 | 0 / 0 |
+  | `town.csv`, 12 offices in two regions | 6 / 0 | 9 / 2 | 9 / 2 |
+
+- **With two operators, an office's own ran three of its six keepers.** Once one other keeper was left out, those three were enough for an entry, and they are usually the nearest. One failed office and one fire could so lose ballots, which 0.10.0 survives. This was found by reading, and not played. Giving the other operator four would mean that no order helps after its loss. So such an office keeps the four keepers of 0.10.0, and does without the spare ones (`TestNoOperatorRunsAnOfficeAndThreeOfItsKeepers`). With three operators the office's own still runs two, which the guarantees now say.
+- **`extend` was content once three of six recorders knew.** One of those may be the town's own, and with the other three it could record a closing at the old time. The command now wants four. Its test had passed for another reason, since one of the offices that refused was above the town.
+- **The monitor said that two holders would end the wait** of a town that needs four recorders, and `recover` called offices silent that it had not listed.
+
+### The rule
+
+The proof was read against `quorum.go`, `lists.go`, `election.go` and the replica's recovery, and no hole was found in it. Its third step is not true of a note that rests on an order, and now says so.
+
+After an order, three of six hold an entry, and a reading may meet just one of them. If that one is restored with the office, and the other two are silent, the entry is lost. A marked test now plays that, under *office-and-keeper-lost-together*. To end it, either the order or the restart without two keepers would have to go.
+
+`TestRestoreToAnyStepOfAShrinkingList` is new. Keepers leave until two are left, some by order, and some come back. The office is then restored to any step, all who had left return, some of them empty, and two that have the newest entries are late.
+
+### The recorders
+
+No town can have two sums or two mixes opened with its own operator's offices alone, or with one office that holds no key. It can with two such recorders, of which its own operator may run one. *two-offices-collude* now says so. A recorder that holds no key gets a batch's credentials and no deposit or token, and who voted is public anyway.
+
+**No rule spares a town `recover` when two holders and one other recorder are left.** Call the holders H1 to H3, and the others N1 to N3. To count without any two offices, {H3, N1, N2, N3} must be a quorum. Every other quorum must share with it a holder or two offices, so one without H3 needs two of the N. The only set of three that could be added is that of all three holders. That would save one of the twenty ways to lose three recorders, and was not built.
+
+**The argument about three operators holds** for any rule that trusts no timeout. The two other operators could ask each other first, but would have to go on when no answer comes, and that is `recover` without its officials. It is about operators, who can read secrets. Three *providers* that are trusted not to read them are enough, if each has one replica of every office.
+
+### The arguments for limits
+
+| Name | Verdict |
+| --- | --- |
+| *returned-witness-is-not-counted*, *returned-witness-office-is-not-counted* | **Both hold, and are now limits.** The writer cannot know whether the next start will follow a general power cut, in which no keeper has run on. That start must do without those whom its list leaves out, so no entry may rest on them. Assurances and spare keepers change nothing in that |
+| *restart-waits-for-witness-office* | **It stays open.** The two histories are sound for a dark keeper in a small federation. But the wait for whole offices can be ended where their majorities ran on, as [four of six](four-of-six.md) shows, at a price in small federations |
+| *last-keeper-needs-an-order* | **It stays open.** It is a limit for keepers that fail at once, and where no other office is left. In a larger federation, keepers that die one after another could be replaced, and that has not been tried |
+| *office-and-keeper-lost-together* | **It stays open.** The argument holds for a federation of two, for a silent keeper in one of three, and after an order. It does not for a keeper that answers and only lags, which an office could wait for |
+
 ## What this does not end
 
 **A liar beside an old disk** still forks a log. Making every certificate carry the keepers' reports is not enough:

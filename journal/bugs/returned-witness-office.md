@@ -1,6 +1,6 @@
 # A witness office that came back is not counted
 
-**Found by** a model that switched offices off in turn, on real processes. **Open.**
+**Found by** a model that switched offices off in turn, on real processes. It is now [a limit](../spare-keepers.md#the-arguments-for-limits).
 
 **How it shows.** Of four offices, town A lacks a replica. C is off for 8 s, so A leaves it out. Then B goes for good, and C comes back. A has two whole witness offices and saves nothing. The top office, which has C and what is left of A, stalls too. The status named only B.
 
@@ -23,4 +23,4 @@ Not built: a list that also names the missing replica, so that only a start besi
 
 **What changed.** The status now also names the witnesses who are back and do not count. The stall ends when B is back, or A's replica, even on an empty disk.
 
-**Tests.** `replica.TestWitnessOfficeThatComesBackStandsInForAnother` is expected to fail. `replica.TestEntryDoesNotCountOnAWitnessOfficeThatARestartDoesWithout` plays the second history, and fails with either attempt.
+**Tests.** `replica.TestKeeperOfficesThatFailInTurnStallUntilTheSecondIsRebuilt` has the stall and its end. `replica.TestEntryDoesNotCountOnAWitnessOfficeThatARestartDoesWithout` plays the second history, and fails with either attempt.

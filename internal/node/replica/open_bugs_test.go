@@ -51,31 +51,6 @@ func TestOrdersForBothKeepersLetEitherComeBack(t *testing.T) {
 	g.expectRebuild(3 * time.Second)
 }
 
-// The only witness office lacks a replica, which is left out. Another of that office fails before it is back.
-func TestWitnessThatComesBackMakesAMajorityOfTheOnlyOffice(t *testing.T) {
-	known.Bug(t, "returned-witness-is-not-counted", "stalled: only 2 of the office's 3 keepers")
-	g := newGroupIn(t, 1, newFederation(1, 3))
-	g.commit("a")
-	cutPower(g.minorities()...)
-	g.keepBusy(5 * time.Second)
-	cutPower(g.witnesses[1])
-	start(g.witnesses[0])
-	g.expectService(time.Minute)
-}
-
-// The office lacks a replica and leaves out one witness office, which comes back just as another goes.
-func TestWitnessOfficeThatComesBackStandsInForAnother(t *testing.T) {
-	known.Bug(t, "returned-witness-office-is-not-counted", "were left out while they were away")
-	g := newGroup(t, 1, 3)
-	g.commit("a")
-	cutPower(g.machines[2])
-	cutPower(g.witnesses[:3]...)
-	g.keepBusy(10 * time.Second)
-	cutPower(g.witnesses[3:6]...)
-	start(g.witnesses[:3]...)
-	g.expectService(time.Minute)
-}
-
 func TestFirstEntryWaitsOnlyForTheNearestKeeperOffice(t *testing.T) {
 	known.Bug(t, "slow-keeper-delays-an-entry", "waited 9ms for the commit") // TestOfficeWaitsOnlyForItsTwoNearestWitnessOffices bounds it
 	for nearest := range 3 {
@@ -99,12 +74,6 @@ func TestOfficeNoticesWhatItHasLostTogetherWithARestoredKeeper(t *testing.T) {
 	g.expectStall("keepers", 0, 1, 2)
 }
 
-// A start from an older disk would skip the keeper that is back, so its copy cannot be the second.
-func TestWitnessOfficeThatComesBackGivesTheSecondCopy(t *testing.T) {
-	known.Bug(t, "returned-witness-office-is-not-counted", "were left out while they were away")
-	newGroupWhoseKeepersFailInTurn(t).expectService(time.Minute)
-}
-
 // The keeper that an order gave up is back, and has heard nothing since the backups. So all is as after a power cut.
 func TestRestoreIsNoticedBesideAKeeperThatAnOrderGaveUp(t *testing.T) {
 	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was")
@@ -116,6 +85,21 @@ func TestRestoreIsNoticedBesideAKeeperThatWasOffSinceTheBackups(t *testing.T) {
 	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was")
 	g, stopped := stopBesideADeadKeeper(t, true)
 	start(stopped...)
+	g.expectStall(awaitsReading, 0, 1, 2)
+}
+
+// An order has let an entry count at three of six keepers. One is restored with the office, two are dark, and the other three are back.
+func TestRestoreIsNoticedBesideThreeOfSixKeepersThatAnOrderGaveUp(t *testing.T) {
+	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was")
+	g, keepers := newGroupOfSix(t, 1)
+	g.Run(15 * time.Second)
+	restore, mend := backUp(slices.Concat(g.machines, keepers[2])...), g.sever(g.machines, slices.Concat(keepers[3:]...))
+	g.propose(0, "b")
+	g.leaveOut(keepers[3][0], g.machines...)
+	g.commit("saved")
+	cutPower(slices.Concat(g.machines, keepers[0], keepers[1])...)
+	mend()
+	restore()
 	g.expectStall(awaitsReading, 0, 1, 2)
 }
 

@@ -13,7 +13,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/federation/federationtest"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/keeper"
 	"referendum/internal/node/replica"
@@ -464,16 +463,6 @@ func TestOfficeWhoseLastKeeperIsGoneAdvisesWhatWorks(t *testing.T) {
 		wipe(g.witnesses[3:]...)
 		g.expectRebuild(5 * time.Second)
 	}
-}
-
-func TestOrderLetsAKeeperThatIsBackReplaceTheLast(t *testing.T) {
-	known.Bug(t, "returned-witness-office-is-not-counted", "that is the last keeper")
-	g := newGroupWithOneKeeperLeft(t)
-	cutPower(g.witnesses[3:]...)
-	start(g.witnesses[:3]...)
-	g.Run(2 * time.Second)
-	g.leaveOut(g.witnesses[3], g.machines...)
-	g.expectService(time.Second)
 }
 
 func TestOfficeWhoseListedKeepersAreAllGoneAdvisesWhatWorks(t *testing.T) {
