@@ -48,6 +48,9 @@ type Options struct {
 	Order func(*record.Order)
 	// Progress is called as log entries are checked. Calls never overlap.
 	Progress func(done, total int64)
+
+	// amended is called with the state of each recounted log after all its orders. Calls for different offices overlap.
+	amended func(referendum int, _ *federation.Roll, _ *record.Amendments)
 }
 
 // A Batch is one checked batch of one referendum, with its counted ballots.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"referendum/api"
+	"referendum/federation"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -24,12 +25,20 @@ type Use struct {
 	Cancelled record.Cause
 	// Failed says that the office was recorded as failed, so that no online ballot of it is in the total.
 	Failed bool
-	// Complete says that the audit has shown all of the above. Otherwise what is set is true, and there may be more.
+	// NoVote says that the credential had no vote in this question, so that it shows nothing about its resident.
+	// For example, a replacement has none where the lost letter had voted already.
+	NoVote bool
+	// PaperUnknown says that its card could have been scanned after the online close without the source showing that.
+	PaperUnknown bool
+	// Complete says that the audit has passed the office's whole sealed log. Otherwise what is set is true, and there may be more.
 	Complete bool
 }
 
-// Unused reports whether it is proven that nothing was done with the credential.
-func (u Use) Unused() bool { return u.Complete && !u.Voted && !u.Asked && u.Cancelled == "" }
+// Used reports whether it is proven that something was done with the credential.
+func (u Use) Used() bool { return u.Voted || u.Asked || u.Cancelled != "" }
+
+// Unused reports whether it is proven that the credential had a vote, and that nothing was done with it.
+func (u Use) Unused() bool { return u.Complete && !u.Used() && !u.NoVote && !u.PaperUnknown }
 
 // UsesOf shows a resident what was done in her name, in each question of her office. It audits that office and
 // those above it. Every batch of a sealed log names its members, so a log that passes leaves no way to vote unseen.
@@ -59,9 +68,11 @@ func UsesOf(ctx context.Context, source Source, office int, credential sig.Publi
 		NotServed: func(_, referendum int, who sig.PublicKey) {
 			uses[referendum].Asked = uses[referendum].Asked || who == credential
 		},
-		Cancelled: func(_, referendum int, who sig.PublicKey, cause record.Cause) {
-			if who == credential {
-				uses[referendum].Cancelled = cause
+		amended: func(referendum int, roll *federation.Roll, after *record.Amendments) {
+			if place, found := roll.Index(credential); found {
+				u := &uses[referendum]
+				u.Cancelled, u.PaperUnknown = after.Cause(place), after.TakesLateOrders()
+				u.NoVote = u.Cancelled == "" && !after.Entitled(place)
 			}
 		},
 	})
@@ -75,13 +86,30 @@ func UsesOf(ctx context.Context, source Source, office int, credential sig.Publi
 		}
 		u := uses[referendum]
 		u.Referendum = referendum
+		concerns := func(f Finding) bool { return f.Referendum == "" || f.Referendum == m.Referenda[referendum].ID }
 		for _, total := range report.Seals {
-			if total.Referendum == referendum && total.Office == m.Referenda[referendum].District {
+			if total.Referendum != referendum {
+				continue
+			}
+			if total.Office == office && report.hasEveryCard(total.Seal) {
+				u.PaperUnknown = false
+			}
+			if total.Office == m.Referenda[referendum].District {
 				_, u.Failed = total.GapOver(m, office)
-				u.Complete = onRoll && len(report.Findings) == 0 && !u.Failed
+				u.Complete = onRoll && !slices.ContainsFunc(report.Findings, concerns) && !u.Failed
 			}
 		}
 		found = append(found, u)
 	}
 	return found, report, nil
+}
+
+// hasEveryCard reports whether the source shows all who were registered for paper at a town after its online close. The
+// record of those orders does not say that it has ended, so an earlier copy would pass too. The town's returns give their final number.
+func (r *Report) hasEveryCard(town *record.Seal) bool {
+	late, known := r.Late[town.Referendum][town.Office]
+	paper, _ := r.Paper(town)
+	sum := paper.Sums[town.Office]
+	returned := sum.Settled > 0 && sum.Settled == sum.Towns && sum.Registered == town.Paper+late.Paper
+	return town.Withdrawn > 0 || known && returned // a town takes no order once its vote is withdrawn
 }

@@ -8,6 +8,8 @@ import (
 
 	"referendum/audit"
 	"referendum/internal/base/must"
+	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 func TestAResidentSeesWhatWasDoneInHerName(t *testing.T) {
@@ -44,5 +46,55 @@ func TestAResidentSeesWhatWasDoneInHerName(t *testing.T) {
 	}
 	if u := usesOf(town, 5)[0]; u.Unused() || u.Complete {
 		t.Errorf("without the transcripts: %+v", u)
+	}
+}
+
+// Resident 34's card is scanned after the online close, and resident 35 stays at home.
+func TestACardThatIsScannedAfterTheCloseCannotBeHidden(t *testing.T) {
+	t.Parallel()
+	f := deskFederation()
+	a := recordtest.NewDesk(f, 0, 0)
+	honest := []*record.Order{a.Delegation(), a.Registration(34)}
+	for name, c := range map[string]struct {
+		shown           *[]*record.Order
+		returned, whole bool
+	}{
+		"the whole record":                  {&honest, true, true},
+		"no record":                         {nil, true, false},
+		"a record from before the scan":     {new(honest[:1]), true, false},
+		"an archive from before the scan":   {new(honest[:1]), false, false},
+		"an archive from before the return": {&honest, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, dir := deskDay{late: [2][]*record.Order{honest}}.publish(t), t.TempDir()
+			if c.returned {
+				n.File(recordtest.Returned(f, recordtest.Uncounted(f, "A", 1, "")))
+			}
+			for replica := range 3 {
+				showLate(n, replica, c.shown)
+			}
+			must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+			for resident, want := range map[int]bool{34: false, 35: c.whole} {
+				uses, _, err := audit.UsesOf(t.Context(), must.Get(audit.OpenArchive(dir)), 0, f.Rolls[0].Key(resident))
+				if must.Do(err); uses[0].Unused() != want {
+					t.Errorf("resident %d: got %+v, want unused to be %v", resident, uses[0], want)
+				}
+			}
+		})
+	}
+}
+
+// A replacement has no vote in a question in which the lost letter has voted. To the log it is then like any spare letter.
+func TestACodeWithoutAVoteProvesNothingAboutItsResident(t *testing.T) {
+	t.Parallel()
+	f := deskFederation()
+	n := deskDay{sealed: [2][]*record.Order{{recordtest.NewDesk(f, 0, 0).Replacement(34, firstSpare)}}}.publish(t)
+	n.File(recordtest.Returned(f, recordtest.PaperCount(f, "A", 0, 0, 0)))
+	for place, want := range map[int]bool{firstSpare: true, firstSpare + 1: false} {
+		uses, _, err := audit.UsesOf(t.Context(), n.Client(), 0, f.Rolls[0].Key(place))
+		if must.Do(err); uses[0].Unused() != want {
+			t.Errorf("place %d: got %+v, want unused to be %v", place, uses[0], want)
+		}
 	}
 }

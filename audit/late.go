@@ -137,6 +137,9 @@ func (o *municipal) checkLateOrders(ctx context.Context, c *recount) (known bool
 			o.options.Cancelled(at.office, at.referendum, o.roll.Key(place), cause)
 		}
 	}
+	if o.options.amended != nil {
+		o.options.amended(at.referendum, o.roll, c.amendments)
+	}
 	return known
 }
 

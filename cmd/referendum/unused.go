@@ -34,14 +34,18 @@ func (c *verifyCmd) checkUnused(ctx context.Context, archive *audit.Archive) (er
 	case err != nil:
 		return err
 	}
+	uses = slices.DeleteFunc(uses, func(u audit.Use) bool { return !slices.Contains(resident.Referenda(), u.Referendum) })
+	if len(uses) == 0 {
+		return errors.New("this code is only for the test. Give the code on your own letter")
+	}
 	for _, u := range uses {
 		fmt.Fprintf(stdout, "%s: %s\n", m.Referenda[u.Referendum].ID, useWords(m, u))
 	}
 	figure.FirstOf(report.Findings).Print(stdout, audit.Finding.String)
 	switch {
-	case slices.ContainsFunc(uses, func(u audit.Use) bool { return u.Voted || u.Asked || u.Cancelled != "" }):
+	case slices.ContainsFunc(uses, audit.Use.Used):
 		return exitError{"this code was used. If that was not by you or at your request, tell your office and the organiser", exitNo}
-	case slices.ContainsFunc(uses, func(u audit.Use) bool { return !u.Complete }):
+	case slices.ContainsFunc(uses, func(u audit.Use) bool { return !u.Unused() }):
 		return exitError{"not known", exitNotKnown}
 	}
 	return nil
@@ -63,6 +67,11 @@ func useWords(m *federation.Manifest, u audit.Use) string {
 		return "your office was recorded as failed, so none of its online ballots counts. This archive cannot show who voted there on paper"
 	case !u.Complete:
 		return "not known, since this archive does not show your office's whole log in the total of " + m.Offices[m.Referenda[u.Referendum].District].FullName()
+	case u.NoVote:
+		return "this code had no vote here. If you had another letter before this one, that had the vote, so check its code too"
+	case u.PaperUnknown:
+		return "nobody voted online with this code. Whether it was registered for paper is not known, " +
+			"since this archive lacks your town's return, or some of the cards that were scanned after the online close"
 	}
 	return "nobody voted with this code, online or on paper"
 }
