@@ -25,16 +25,28 @@ func ParseAddress(address string) (*url.URL, error) {
 	if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" {
 		return nil, fmt.Errorf("%q is no address of a page: it must look like https://vote.example.org/", address)
 	}
-	if !strings.HasSuffix(u.Path, "/") { // the page's links are relative, so it works only as a folder
-		u = u.JoinPath("/")
-	}
 	return u, nil
+}
+
+// opened returns where a browser ends up. Web servers send it from a folder's name to that name with
+// a slash, and only that redirect is followed.
+func opened(ctx context.Context, transport http.RoundTripper, address *url.URL) *url.URL {
+	if folder := address.JoinPath("/"); static.Redirect(ctx, transport, address.String()) == folder.String() {
+		return folder
+	}
+	return address
+}
+
+// linked returns the address of a file that the page at an address links to.
+func linked(address *url.URL, name string) string {
+	return address.ResolveReference(&url.URL{Path: name}).String()
 }
 
 // Compare fetches the page at an address, and returns an error unless it is this very page. The error names the first file
 // at fault, and wraps [static.ErrDiffers] unless that file could not be had. It finds a server that lies to everybody. One
 // that lies only to some browsers passes, and only a voter's check on a second device can find that.
 func (s *Site) Compare(ctx context.Context, transport http.RoundTripper, address *url.URL) error {
+	address = opened(ctx, transport, address)
 	amendments, err := s.servedAmendments(ctx, transport, address)
 	if err != nil {
 		return fmt.Errorf("%s: %w", amendmentsName, err)
@@ -54,7 +66,7 @@ func (s *Site) Compare(ctx context.Context, transport http.RoundTripper, address
 	group.SetLimit(compareAtOnce)
 	for i, name := range names {
 		group.Go(func() error {
-			if err := files[name].Compare(ctx, transport, address.JoinPath(name).String()); err != nil {
+			if err := files[name].Compare(ctx, transport, linked(address, name)); err != nil {
 				faults[i] = fmt.Errorf("%s: %w", name, err)
 			}
 			return faults[i]
@@ -71,7 +83,7 @@ func (s *Site) Compare(ctx context.Context, transport http.RoundTripper, address
 // servedAmendments returns those that the server gives to voters. It may have more than this page, and in another order,
 // since officials have signed each. But it may lack none: its voters would trust a key that has been replaced.
 func (s *Site) servedAmendments(ctx context.Context, transport http.RoundTripper, address *url.URL) ([]*federation.Amendment, error) {
-	data, err := static.Fetch(ctx, transport, address.JoinPath(amendmentsName).String(), "identity", federation.MaxAmendmentsFileBytes)
+	data, err := static.Fetch(ctx, transport, linked(address, amendmentsName), federation.MaxAmendmentsFileBytes)
 	if err != nil {
 		return nil, err
 	}

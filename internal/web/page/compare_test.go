@@ -1,10 +1,12 @@
 package page
 
 import (
+	"compress/gzip"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,24 +52,49 @@ func TestCompareFindsAFalsePage(t *testing.T) {
 			_, err = io.WriteString(w, strings.Repeat(" ", 1<<16))
 		}
 	}
+	// Browsers stop after the first part, and so get only half of the file.
+	inTwoParts := func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		for part := range slices.Chunk(truth(r), len(truth(r))/2+1) {
+			packer := gzip.NewWriter(w)
+			must.Get(packer.Write(part))
+			must.Do(packer.Close())
+		}
+	}
+	negotiated := func(name, value string) tamper {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if strings.Contains(r.Header.Get(name), value) {
+				other(w, r)
+			} else {
+				site.ServeHTTP(w, r)
+			}
+		}
+	}
 	const differs, unknown = "differs", "did not come"
 	for name, c := range map[string]struct {
 		file, offer string
 		tamper      tamper
 		want        string
 	}{
-		"a cache that compresses in its own way": {"/choose.js", "zstd", packed, ""},
-		"another script":                         {"/choose.js", "", other, differs},
-		"another script only for Brotli":         {"/choose.js", "br", other, differs},
-		"another script only for browsers":       {"/choose.js", "gzip, deflate, br, zstd", other, differs},
-		"another part of the manifest":           {"/parts/", "", other, differs},
-		"a script without end":                   {"/choose.js", "", endless, differs},
-		"a script that is missing":               {"/choose.js", "", status(http.StatusNotFound), differs},
-		"a redirect":                             {"/choose.js", "", status(http.StatusFound), differs},
-		"a header that leads away":               {"/", "", header("Refresh", "0; url=/elsewhere"), differs},
-		"a header that adds a style sheet":       {"/", "", header("Link", "</swap.css>; rel=stylesheet"), differs},
-		"another character set":                  {"/", "", header("Content-Type", "text/html; charset=iso-2022-jp"), differs},
-		"a server in trouble":                    {"/choose.js", "", status(http.StatusBadGateway), unknown},
+		"a cache that compresses in its own way":   {"/choose.js", "zstd", packed, ""},
+		"another script":                           {"/choose.js", "", other, differs},
+		"another script only for Brotli":           {"/choose.js", "br", other, differs},
+		"another script only for browsers":         {"/choose.js", "gzip, deflate, br, zstd", other, differs},
+		"another part of the manifest":             {"/parts/", "", other, differs},
+		"a script without end":                     {"/choose.js", "", endless, differs},
+		"a script that is missing":                 {"/choose.js", "", status(http.StatusNotFound), differs},
+		"a redirect":                               {"/choose.js", "", status(http.StatusFound), differs},
+		"a header that leads away":                 {"/", "", header("Refresh", "0; url=/elsewhere"), differs},
+		"a header that adds a style sheet":         {"/", "", header("Link", "</swap.css>; rel=stylesheet"), differs},
+		"another character set":                    {"/", "", header("Content-Type", "text/html; charset=iso-2022-jp"), differs},
+		"a character set that only browsers see":   {"/", "", header("Content-Type", "text/html; charset=iso-2022-jp; charset*=utf-8''utf-8"), differs},
+		"a style sheet that browsers ignore":       {"/style.css", "", header("Content-Type", "text/plain"), differs},
+		"a script's older type":                    {"/choose.js", "", header("Content-Type", "application/javascript"), ""},
+		"a style sheet in two parts":               {"/style.css", "gzip", inTwoParts, differs},
+		"another page for all who ask for HTML":    {"/", "", negotiated("Accept", "text/html"), differs},
+		"another page for all who name a language": {"/", "", negotiated("Accept-Language", "en"), differs},
+		"another script for every browser":         {"/choose.js", "", negotiated("User-Agent", "Mozilla"), differs},
+		"a server in trouble":                      {"/choose.js", "", status(http.StatusBadGateway), unknown},
 	} {
 		err := compareWith(t, site, func(w http.ResponseWriter, r *http.Request) {
 			isFile := r.URL.Path == c.file || c.file != "/" && strings.Contains(r.URL.Path, c.file)
@@ -79,6 +106,25 @@ func TestCompareFindsAFalsePage(t *testing.T) {
 		})
 		if (err == nil) != (c.want == "") || errors.Is(err, static.ErrDiffers) != (c.want == differs) || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %v, want %q", name, err, c.want)
+		}
+	}
+}
+
+// A letter can print the page's address without its last slash, or with the name of the index.
+func TestCompareOpensTheVeryAddressThatVotersDo(t *testing.T) {
+	t.Parallel()
+	site := must.Get(New(Config{Manifest: federationtest.New(federationtest.Flat(1, 1)).Manifest}))
+	mux := http.NewServeMux()
+	for _, folder := range []string{"/honest", "/false", "/away"} {
+		mux.Handle(folder+"/", http.StripPrefix(folder, site))
+	}
+	mux.HandleFunc("/false", func(w http.ResponseWriter, _ *http.Request) { must.Get(io.WriteString(w, "<p>Another page")) })
+	mux.Handle("/away", http.RedirectHandler("/false", http.StatusFound))
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	for path, want := range map[string]error{"/honest": nil, "/honest/index.html": nil, "/false": static.ErrDiffers, "/away": static.ErrDiffers} {
+		if err := compareAt(t, site, server.URL+path); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", path, err, want)
 		}
 	}
 }

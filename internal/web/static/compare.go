@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"mime"
 	"net/http"
 	"strings"
 
@@ -28,7 +27,7 @@ var offers = []string{"identity", "gzip", "deflate", "br", "zstd", "gzip, deflat
 func (f *File) Compare(ctx context.Context, transport http.RoundTripper, url string) error {
 	want := f.plain()
 	for _, offer := range offers {
-		got, err := Fetch(ctx, transport, url, offer, len(want))
+		got, err := fetch(ctx, transport, url, f.header.Get("Content-Type"), offer, len(want))
 		if err == nil && !bytes.Equal(got, want) {
 			err = fmt.Errorf("its content %w", ErrDiffers)
 		}
@@ -39,20 +38,52 @@ func (f *File) Compare(ctx context.Context, transport http.RoundTripper, url str
 	return nil
 }
 
-// Fetch returns the decoded content at an address, which may have up to limit bytes. It follows no redirect, and it
-// refuses an answer whose header would have a browser load something else, or read the content in another way.
-func Fetch(ctx context.Context, transport http.RoundTripper, url, offer string, limit int) ([]byte, error) {
+// Fetch returns the data at an address, which may have up to limit bytes. It follows no redirect.
+func Fetch(ctx context.Context, transport http.RoundTripper, url string, limit int) ([]byte, error) {
+	return fetch(ctx, transport, url, "", "identity", limit)
+}
+
+// Redirect returns where an address sends a browser, or "" if it sends it nowhere or does not answer.
+func Redirect(ctx context.Context, transport http.RoundTripper, url string) string {
+	response, err := askAsBrowser(ctx, transport, url, htmlType, "identity")
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	if to, err := response.Location(); err == nil && response.StatusCode/100 == 3 {
+		return to.String()
+	}
+	return ""
+}
+
+const htmlType, cssType = "text/html", "text/css"
+
+// askAsBrowser sends the header that every browser does, since ordinary web servers can choose a file by it.
+func askAsBrowser(ctx context.Context, transport http.RoundTripper, url, contentType, offer string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Accept-Encoding", offer)
-	response, err := transport.RoundTrip(request)
+	accept := "*/*"
+	if kind, _ := splitType(contentType); kind == htmlType || kind == cssType {
+		accept = kind + ",*/*;q=0.8"
+	}
+	request.Header = http.Header{
+		"Accept": {accept}, "Accept-Encoding": {offer}, "Accept-Language": {"en"},
+		"User-Agent": {"Mozilla/5.0 (X11; Linux x86_64; rv:140.0) Gecko/20100101 Firefox/140.0"},
+	}
+	return transport.RoundTrip(request)
+}
+
+// fetch returns the decoded content of a file whose true type is known. It refuses an
+// answer whose header would have a browser load something else, or read the content in another way.
+func fetch(ctx context.Context, transport http.RoundTripper, url, contentType, offer string, limit int) ([]byte, error) {
+	response, err := askAsBrowser(ctx, transport, url, contentType, offer)
 	if err != nil {
 		return nil, fmt.Errorf("it did not come: %w", err)
 	}
 	defer response.Body.Close()
-	if err := checkHeader(response); err != nil {
+	if err := checkHeader(response, contentType); err != nil {
 		return nil, err
 	}
 	// The body is read first, so that a broken connection is not taken for false content. No encoding doubles a file.
@@ -68,7 +99,7 @@ func Fetch(ctx context.Context, transport http.RoundTripper, url, offer string, 
 	return content, nil
 }
 
-func checkHeader(response *http.Response) error {
+func checkHeader(response *http.Response, contentType string) error {
 	switch status := response.StatusCode; {
 	case status >= http.StatusInternalServerError || status == http.StatusTooManyRequests:
 		return fmt.Errorf("it did not come: the status is %d", status)
@@ -81,13 +112,27 @@ func checkHeader(response *http.Response) error {
 			return fmt.Errorf("its header %w: it has %s", ErrDiffers, name)
 		}
 	}
-	for _, contentType := range response.Header.Values("Content-Type") {
-		_, parameters, err := mime.ParseMediaType(contentType)
-		if charset, named := parameters["charset"]; err != nil || named && !strings.EqualFold(charset, "utf-8") {
-			return fmt.Errorf("its header %w: its type is %.60q", ErrDiffers, contentType)
-		}
+	if served := strings.Join(response.Header.Values("Content-Type"), ", "); !isReadAlike(contentType, served) {
+		return fmt.Errorf("its header %w: its type is %.60q", ErrDiffers, served)
 	}
 	return nil
+}
+
+// isReadAlike reports whether a browser reads a file under the served type as it does under the true one. Only text depends
+// on that. Scripts go by several names, and one under a wrong name does not run. But a page is shown even without its style sheet.
+func isReadAlike(own, served string) bool {
+	ownKind, _ := splitType(own)
+	if !strings.HasPrefix(ownKind, "text/") {
+		return true
+	}
+	kind, parameters := splitType(served)
+	return (parameters == "" || parameters == "charset=utf-8") && (kind == ownKind || ownKind != htmlType && ownKind != cssType)
+}
+
+// splitType does not use package mime, which understands parameters that browsers ignore.
+func splitType(contentType string) (kind, parameters string) {
+	kind, parameters, _ = strings.Cut(strings.ToLower(contentType), ";")
+	return strings.TrimSpace(kind), strings.TrimSpace(parameters)
 }
 
 // decode returns up to limit bytes of the content.
@@ -96,7 +141,11 @@ func decode(encoded []byte, encoding string, limit int) (_ []byte, err error) {
 	switch strings.ToLower(encoding) {
 	case "", "identity":
 	case "gzip":
-		r, err = gzip.NewReader(r)
+		var packed *gzip.Reader
+		if packed, err = gzip.NewReader(r); err == nil {
+			packed.Multistream(false) // browsers read only the first part
+			r = packed
+		}
 	case "deflate":
 		r, err = zlib.NewReader(r)
 	case "br":
