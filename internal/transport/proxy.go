@@ -12,12 +12,13 @@ import (
 	"net/http"
 	"net/url"
 
+	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/net/proxy"
 )
 
 // ProxyFor returns the proxy that HTTPS_PROXY and NO_PROXY choose for an address, or nil if it is to be dialled directly.
 func ProxyFor(address string) (*url.URL, error) {
-	return http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
+	return httpproxy.FromEnvironment().ProxyFunc()(&url.URL{Scheme: "https", Host: address})
 }
 
 // usual returns the dialer of every command: it finds names by itself, and goes through the proxy that the environment names.
@@ -36,11 +37,16 @@ func (dial DialFunc) through(choose func(address string) (*url.URL, error)) Dial
 		}
 		conn, err := dial.tunnel(ctx, via, address)
 		if err != nil {
-			return nil, fmt.Errorf("reaching %s through the proxy %s, which HTTPS_PROXY names: %w", address, via.Redacted(), err)
+			return nil, proxyError{fmt.Errorf("reaching %s through the proxy %s, which HTTPS_PROXY names: %w", address, via.Redacted(), err)}
 		}
 		return conn, nil
 	}
 }
+
+// A proxyError says that a proxy gave no tunnel. That shows nothing about the server behind it.
+type proxyError struct{ error }
+
+func (e proxyError) Unwrap() error { return e.error }
 
 // Dial implements [proxy.Dialer], which has no context. Package proxy calls DialContext instead.
 func (dial DialFunc) Dial(network, address string) (net.Conn, error) {

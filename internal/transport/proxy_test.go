@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"strings"
+	"syscall"
 	"testing"
 
 	"referendum/federation"
@@ -114,5 +115,15 @@ func TestEveryConnectionNamesItsHost(t *testing.T) {
 		if name := <-names; name != host {
 			t.Errorf("%s names %q, want %q", who, name, host)
 		}
+	}
+}
+
+// An office whose proxy is down has lost its own links, and must make up that time.
+func TestAProxyThatIsDownIsNoPeerThatHangsUp(t *testing.T) {
+	refuse := DialFunc(func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
+	via := &url.URL{Scheme: "http", Host: "proxy.invalid"}
+	_, err := refuse.through(func(string) (*url.URL, error) { return via, nil })(t.Context(), "tcp", "north.invalid:7100")
+	if err == nil || HungUp(err) {
+		t.Errorf("the peer is taken to have hung up: %v", err)
 	}
 }

@@ -18,7 +18,8 @@ import (
 // the first that answers, but a voter's network may reach only one of the others.
 type AddressCheck struct {
 	LookUp func(ctx context.Context, host string) ([]netip.Addr, error)
-	Dial   transport.DialFunc
+	// Dial is by default direct. A proxy is chosen or not by a server's name, and only its numeric addresses are dialled here.
+	Dial transport.DialFunc
 }
 
 // A call is how one address answered.
@@ -30,6 +31,9 @@ type call struct {
 // Run checks the servers that the voters of some offices reach. The warnings name the
 // IPv6 addresses to which this machine has no route. Voters' devices fall back from those to IPv4.
 func (a AddressCheck) Run(ctx context.Context, m *federation.Manifest, offices []int) (problems []Problem, warnings []string) {
+	if a.Dial == nil {
+		a.Dial = new(net.Dialer).DialContext
+	}
 	calls := inParallel(reachedByVoters(m, offices), func(id federation.ReplicaID) []call { return a.callEach(ctx, m.Replica(id)) })
 	c := &check{m: m}
 	for _, id := range slices.SortedFunc(maps.Keys(calls), compareIDs) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"strings"
 	"syscall"
@@ -47,5 +49,21 @@ func TestAServerMustAnswerAtEachOfItsAddresses(t *testing.T) {
 		if got := fmt.Sprint(AddressCheck{lookUp, dial}.Run(t.Context(), m, []int{0})); !strings.Contains(got, want) {
 			t.Errorf("%s: got %s, want %s", addresses, got, want)
 		}
+	}
+}
+
+// NO_PROXY lists names, and the check dials their numeric addresses.
+func TestAServerThatIsExemptFromTheProxyIsCalledDirectly(t *testing.T) {
+	proxy := httptest.NewServer(http.NotFoundHandler())
+	defer proxy.Close()
+	t.Setenv("HTTPS_PROXY", proxy.URL)
+	t.Setenv("NO_PROXY", "north.example")
+	m, _ := serveSites(t, func(string) site { return site{host: "127.0.0.1"} })
+	server := &m.Offices[0].Replicas[1]
+	server.Address = strings.Replace(server.Address, "127.0.0.1", "north.example", 1)
+	// Linux takes this address for loopback, and the rules of proxies do not.
+	lookUp := func(context.Context, string) ([]netip.Addr, error) { return []netip.Addr{netip.IPv4Unspecified()}, nil }
+	if problems, _ := (AddressCheck{LookUp: lookUp}).Run(t.Context(), m, []int{0}); len(problems) > 0 {
+		t.Error(problems)
 	}
 }
