@@ -9,7 +9,8 @@
 //   - News leaves at once, so that no timer stands between the close and a total.
 //   - A repeat follows after a quarter of the time that the matter has waited so far, but no sooner
 //     than [ShortestPause]. For example, what has had no answer for 8 s is next sent 2 s later.
-//   - No repeat is sent while the office's line is full, for as long as [uplink.Line.Excuses] allows.
+//   - No repeat is sent while the office's line is full, for as long as [uplink.Line.Excuses] allows. That
+//     is 20 s for a small round, counted anew whenever the office has finished mixing another batch.
 //   - Once a round finds nothing owed, no timer runs.
 //
 // It runs in host turns.

@@ -10,6 +10,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/internal/node/uplink"
+	"referendum/internal/timing"
 )
 
 const ms = time.Millisecond
@@ -108,6 +109,25 @@ func TestAPeerThatPretendsToBeSlowCannotStopTheRepeats(t *testing.T) {
 	m.outbox.Send()
 	m.runOnAFullLine(45 * time.Second)
 	m.expect(t, 0, 20*time.Second, 40*time.Second)
+}
+
+func TestALongRoundGetsTheTimeThatTheSlowestLineNeedsForIt(t *testing.T) {
+	m := newMatter()
+	m.outbox.Bytes = 10 * timing.SlowestLine
+	m.outbox.Send()
+	m.runOnAFullLine(45 * time.Second)
+	m.expect(t, 0, 30*time.Second)
+}
+
+func TestNoPlannedRoundOutlivesAStartOrTheLastRound(t *testing.T) {
+	m := newMatter()
+	m.outbox.Send()
+	m.outbox.Start(0, time.Second)
+	m.Run(1100 * ms)
+	m.acknowledged = true
+	m.outbox.Hurry()
+	m.Run(time.Minute)
+	m.expect(t, 0, time.Second, 1100*ms)
 }
 
 func TestAMatterThatIsTakenUpLateStartsWithLongPauses(t *testing.T) {

@@ -71,9 +71,11 @@ func TestABacklogTriesAgainByItselfIfTheLogHadNoRoom(t *testing.T) {
 	b.Changed(leading(1))
 	b.Offer(1, []byte("a"))
 	b.Offer(2, []byte("b"))
-	if log.refusal = nil; len(h.timers) != 1 {
-		t.Fatalf("%d timers are set", len(h.timers))
+	for try, refusal := range []error{replica.ErrBusy, nil} {
+		if log.refusal = refusal; len(h.timers) != try+1 {
+			t.Fatalf("%d timers have been set before try %d", len(h.timers), try+1)
+		}
+		h.timers[try]()
 	}
-	h.timers[0]()
 	log.expect(t, "a", "b")
 }

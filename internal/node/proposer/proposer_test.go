@@ -52,7 +52,9 @@ func TestAnEntryIsProposedAgainOnlyOnceItIsAppliedOrMayBeLost(t *testing.T) {
 			p.Changed(leading(1))
 			must.Do(p.Once([]byte("a")))
 			log.expect(t, "a")
-			c.happen(p)
+			if c.happen(p); c.again != nil && len(p.entries) > 0 {
+				t.Error("the entry is kept in memory")
+			}
 			must.Do(errors.Join(p.Once([]byte("a")), p.Once([]byte("a"))))
 			log.expect(t, c.again...)
 		})
