@@ -20,6 +20,9 @@ var ErrCannotAmend = errors.New("the order cannot be carried out")
 // ErrNotAsked is ErrCannotAmend where the order may well fit another referendum.
 var ErrNotAsked = cannotAmend("the letter has no vote on what is open")
 
+// IssuedWords end each refusal of a spare letter that somebody has been given. A refusal crosses the network as text, and `admit` goes by this one.
+const IssuedWords = "has been issued already"
+
 // Amendments are what orders have changed in one referendum at one municipal office: who on its
 // roll may vote, and until when. Offices and auditors both keep them, so both follow the same rules.
 //
@@ -270,7 +273,7 @@ func (a *Amendments) checkSpare(what string, credential sig.PublicKey) error {
 	case !found || !a.isSpare(place):
 		return cannotAmend("the %s is not of the roll's reserve", what)
 	case a.rights.of(place) != asFrozen:
-		return cannotAmend("the %s has been issued already", what)
+		return cannotAmend("the %s %s", what, IssuedWords)
 	}
 	return nil
 }

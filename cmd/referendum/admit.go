@@ -84,7 +84,7 @@ func (c *admitCmd) Run(ctx context.Context) error {
 		return err
 	}
 	order.Dispatch.Sender = row.Sender()
-	if done, err := d.give(ctx, &c.signing, order); errors.Is(err, api.ErrRefused) && strings.Contains(err.Error(), "has been issued already") {
+	if done, err := d.give(ctx, &c.signing, order); errors.Is(err, api.ErrRefused) && strings.Contains(err.Error(), record.IssuedWords) {
 		return c.repeatWithoutSender(ctx, d, order, row)
 	} else if !done {
 		return err

@@ -123,7 +123,7 @@ func (b *Box) lanesFor(order *record.Order) (federation.Lanes, error) {
 	case order.Extend != nil:
 		return b.lanesToExtend(order)
 	case b.issuesAgain(order):
-		return 0, refuse("that letter of the reserve has been issued already")
+		return 0, refuse("that letter of the reserve " + record.IssuedWords)
 	case order.Admit != nil && b.amendments.arrived[order.Admit.Formerly()]:
 		return 0, refuse("the resident has been admitted already")
 	case order.Reinstate != nil && b.omitsWithdrawn(order.Reinstate):
