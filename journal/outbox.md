@@ -60,3 +60,12 @@ Without tests, comments and imports, `internal/node` went from 22,576 to 22,564 
 ## The wrong guess
 
 A review expected this change to delete about 600 lines. It saved no lines. The timer of each loop was only 10 to 20 lines, and the rest of those files is the protocol: whom to believe, what an answer means, and whom to pass by. The two new packages take as many lines as the copies did. What is gained is that the rules are stated and tested once, and hold for every sender.
+
+
+## The check
+
+A model that had not written the change read each sender for a statement that is never sent again, and each user of the proposer for an entry that is never proposed again. It found neither. The replica applies every entry of a leader's term, with or without effect, so a refused return or board is no longer under way either.
+
+It planted 26 faults in the two packages, and their tests missed six. Those were a long round that got no more time on a full line, two timers that were not cancelled, two entries that stayed in memory, and a backlog that tried again only once. The tests now find all 26.
+
+A full line can hold back a repeat for longer than 20 s, since that time starts anew with each batch that the town has mixed. It ends when the mixing does, which is before the town's seal, so it costs only time. A notice of an extension, a board or a withdrawal waits that long only if its first copy was lost.

@@ -1047,7 +1047,7 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `audit.TestOnlyTheTrueSplitOfASharedBoxPasses`, which was marked, and `TestTheSplitOfASharedBoxIsMarkedAsTheOfficesWord` | `TestTheAuditOfPaperPassesOnlyTheTrueSplitOfASharedBox` and `TestTheSplitOfASharedBoxIsTheOfficesWordUnderAnOlderManifest` | The first also demands that the true split passes. The note is now only for manifest 5. The fixture's hamlet now has the four paper voters that its returns always claimed | not yet |
 | The fixtures that list held voters, in `audit/pool_test.go`, `audit/undecided_test.go` and `voter/verify_lodged_test.go` | The same, with the mark for a held ballot | Only marked voters count as dropped. The old fixture is now the case "listed without the mark", which must break a receipt | not yet |
 | `audit.TestADesksOrdersMayBeSignedByASuccessor` | The same, with a stamp on the old key's order. Likewise the second recount's test of a new key that signs a replacement, and `TestReplaceAnOfficial`, which no longer wants the note | Under manifest 6 such an order is dated, so the audit no longer lists it as the office's word. `TestAnOrderThatAReplacedOfficialSignedTooLateIsFound` now demands that it fails without the stamp | not yet |
-| `TestTheReadmeHasOneLineForEachBug` | `TestTheReadmeHasOneLineForEachLossOrWrongAnswer` | The README now lists only the bugs that lose data or answer wrongly, and links to the rest. Every bug must still have its row, its marked test and its place in the guarantees | not yet |
+| `TestTheReadmeHasOneLineForEachBug` | `TestTheReadmeHasOneLineForEachLossOrWrongAnswer` | The README now lists only the bugs that lose data or answer wrongly, and links to the rest. Every bug must still have its row, its marked test and its place in the guarantees | a model that had not written the change |
 | `remote.TestAQuickLiarHidesNoMajoritysNo` | The case "a quick liar" of `majority.TestEachReadGivesAValueOrAbsentOrUnknown` | The function moved. The same answers now go to all three kinds of read. `remote.TestOneReplicaCannotSayThatNothingIsThere` demands that the error is "not sealed" | a model that had not written the change |
 | `TestRecovery` | The same test, which now waits until LV has recorded NORTH's seal before it audits | `recover` ends when the town has sealed. On busy cores the audit could come before the parent had the seal, and rightly said that it was incomplete. No assertion changed | a model that had not written the change |
 | `TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor` | The same test, against the layouts of 0.10.0 in place of 0.9.0's | 0.10.0 is now the last release. The stored votes of all releases are still opened by other tests | a model that had not written the change |
