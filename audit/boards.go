@@ -18,11 +18,14 @@ import (
 // A document proves by itself that its signers have held their seats. This file makes sure that their office has logged those
 // successions and no rival, and that a keeper stamped in time whatever a replaced key has signed. Under a manifest of
 // version 5, or without keepers, there are no stamps, and the time is the word of the office that took the document.
+//
+// What passes is still listed for the officials to read. A thief may have used the key before it was
+// replaced, and a keeper that has not heard of the replacement stamps a late signature too.
 
 // successions is what an audit has seen of replaced officials. It is changed only within update.
 type successions struct {
 	logged     map[int]*federation.Board      // by office
-	byReplaced map[int]map[merkle.Hash]string // by the signers' office: the texts of the documents that a replaced key has signed, and that need no stamp
+	byReplaced map[int]map[merkle.Hash]string // by the signers' office: the texts of the documents that a replaced key has signed
 }
 
 // Boards is like that of a remote.Client. An archive has no file for an office that goes by none.
@@ -128,11 +131,11 @@ func (w *walker) checkSigners(at place, d *record.Document) {
 		w.fail(at, fmt.Errorf("%w: it has taken the signature of a new official of %s, and no office shows that replacement", api.ErrUnreachable, id))
 	case !logged.Follows(d.Board(w.manifest)):
 		w.fail(at, invalid("has taken the signature of an official whom %s has never seated", id))
-	case d.NeedsStamp(w.manifest, at.office):
-		if err := d.CheckSignedInTime(w.manifest, at.office, logged); err != nil {
-			w.fail(at, invalid("has taken the signature of a replaced official of %s, and %v", id, err))
-		}
 	default:
+		if err := d.CheckSignedInTime(w.manifest, at.office, logged); err != nil && d.NeedsStamp(w.manifest, at.office) {
+			w.fail(at, invalid("has taken the signature of a replaced official of %s, and %v", id, err))
+			return
+		}
 		w.update(func(*Report) {
 			if w.byReplaced[d.Signers] == nil {
 				w.byReplaced[d.Signers] = map[merkle.Hash]string{}
@@ -152,7 +155,7 @@ func (w *walker) reportSuccessions() {
 		}
 		if signed := len(w.byReplaced[office]); signed > 0 {
 			r.Notes = append(r.Notes, fmt.Sprintf("office %s: replaced keys had signed %d of the documents that count. That they did so before they were replaced "+
-				"is the word of the offices that took those, so have the officials read them: the JSON has their texts", id, signed))
+				"is the word of the offices that took those, or of a keeper that stamped them, so have the officials read them: the JSON has their texts", id, signed))
 			r.ByReplaced = append(r.ByReplaced, slices.Sorted(maps.Values(w.byReplaced[office]))...)
 		}
 	}

@@ -36,11 +36,11 @@ func TestADesksOrdersMayBeSignedByASuccessor(t *testing.T) {
 	}
 
 	report := auditWith(archiveDir(t, "../desks/honest successor"), seated)
-	if wantFindings(t, report); !isNoted(report, "gave the seat of official 0") {
+	if wantFindings(t, report); !isNoted(report, "gave the seat of official 0") || !isNoted(report, "had signed 1 of the documents") {
 		t.Errorf("the notes are %q", report.Notes)
 	}
-	if len(report.ByReplaced) != 0 {
-		t.Errorf("the undated documents of the replaced key are %q", report.ByReplaced)
+	if len(report.ByReplaced) != 1 || !strings.Contains(report.ByReplaced[0], "signature 0 ") {
+		t.Errorf("the documents of the replaced key are %q", report.ByReplaced)
 	}
 	for finding, shown := range map[string][]*federation.Board{"has never seated": {rival}, "two rival replacements": {seated, rival}} {
 		report := auditWith(archiveDir(t, "../desks/forged "+finding), shown...)

@@ -21,7 +21,7 @@ type Report struct {
 	// Notes tell of what is in order but worth knowing, such as an office
 	// recorded as failed.
 	Notes []string
-	// ByReplaced has the texts of the documents that count although a key that signed them has been replaced, if the vote has no stamps to date them.
+	// ByReplaced has the texts of the documents that count although a key that signed them has been replaced.
 	ByReplaced []string
 	// AsOf says how far an archive's returns and certificates go. It is empty if the offices themselves were read.
 	AsOf []AsOf

@@ -44,7 +44,10 @@ func TestAnOrderThatAReplacedOfficialSignedTooLateIsFound(t *testing.T) {
 		must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
 		report := recount(t, must.Get(audit.OpenArchive(dir)))
 		if strings.HasPrefix(name, "honest") {
-			wantFindings(t, report)
+			// The keeper may not have heard of the replacement, and a thief may have signed before it.
+			if wantFindings(t, report); !isNoted(report, "had signed 1 of the documents") || len(report.ByReplaced) != 1 {
+				t.Errorf("%s: the notes are %q, and the documents of the replaced key %q", name, report.Notes, report.ByReplaced)
+			}
 		} else if !report.Wrong() || !strings.Contains(report.Findings[0].Detail, "a replaced official") {
 			t.Errorf("%s: the findings are %v", name, report.Findings)
 		}

@@ -27,3 +27,15 @@ A town that goes by its parent's officials already polled its keepers before eac
 The liar may ask any of its keeper offices, so one that has not heard of the replacement, or has lost its disks and not yet heard again, stamps a late signature. That is the case in which an honest town takes one too (*replaced-official-has-help*). A vote under manifest 5 has no stamps.
 
 **Tests.** `audit.TestAnOrderThatAReplacedOfficialSignedTooLateIsFound`, whose eight archives the second recount judges too, and the three simulations in `stamp_test.go`.
+
+## A check by a model that had not written the change
+
+**An order waited half a minute for a leader whose line was down.** We gave the same order under manifests 5 and 6 in 400 simulated federations of two to nine offices. Each had up to four faults: dead offices and replicas, restarts, and cuts in one or both directions. In about 50 the order came much later under manifest 6, and in 8 not within 30 s. In each that we read, the town's leader could reach no majority of a keeper. Such a leader gives way 3 s after it has proposed an entry. But the order now waited for its stamp, so nothing was proposed, and an idle leader calls its keepers only every 30 s. An extension given in the last half minute could have come too late. The poll of manifest 5 had the same fault.
+
+A leader that has had no answer for a second now proposes an entry without effect. All 400 orders then come at most 1.6 s later than under manifest 5, or come under neither. We did not have followers ask for stamps too, since the entry needs a leader that reaches the keepers anyway. The test is `TestAnOrderUnseatsALeaderThatReachesNoKeeper`.
+
+**The audit had stopped listing what a replaced key signed.** A stamp shows that a signature is older than the replacement, and not that its owner made it. A thief uses a key before it is replaced, so officials still need that list. And a late signature with the stamp of one keeper that had not heard passed without a word, where 0.10.0 listed it. The list and its note are back under manifest 6.
+
+**What is left is a limit, but not for the reason given above.** The liar's case is wider than the honest town's. An honest town takes a late signature only if none of its keepers that answer has heard. A liar needs just one that has not, and may choose among six. We considered demanding the stamps of as many keepers as an entry needs. But an honest office can be down to any one keeper, by silence or by order, and no archive shows which keepers it had. If that one has not heard, the honest office publishes the same bytes as the liar. So a recount that fails the liar fails that office too. It can only list the document, which it now does.
+
+**Read and found sound.** An order to leave out a keeper is not logged and needs no stamp. `recover` logs no document. Every entry needs the majority of some keeper office, and keepers stamp in any state, so a stamp needs nobody else. Stamps are judged by the amendments in the log, so replicas agree on them. Nothing compares two offices' copies of one order byte for byte.

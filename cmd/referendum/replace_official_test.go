@@ -80,7 +80,7 @@ func TestReplaceAnOfficial(t *testing.T) {
 	v.expectFailure(certify+" --key president.key", "has been replaced at LV")
 	v.run(certify + " --key acting.key")
 	v.expect(v.run("referendum monitor"), "have replaced an official: LV, NORTH, ISLE")
-	v.expect(v.run("referendum archive archive\nreferendum audit archive"), "office ISLE: replacement 1", "office NORTH: replacement 1", "have certified", "PASSED")
+	v.expect(v.run("referendum archive archive\nreferendum audit archive"), "office ISLE: replacement 1", "office NORTH: replaced keys had signed 1", "have certified", "PASSED")
 	for _, from := range []string{"", " --archive archive"} {
 		v.expect(v.run("referendum results"+from), "replaced an official during the vote: Office NORTH, Office ISLE, Office LV")
 	}
