@@ -3,11 +3,16 @@ package audit
 import (
 	"cmp"
 	"context"
+	"fmt"
 
+	"referendum/api"
 	"referendum/elgamal"
 	"referendum/lodging"
 	"referendum/record"
 )
+
+var errNoOrdersForVoided = fmt.Errorf(
+	"%w: its seal takes voters off those dropped or not served, and it shows no record of the orders after the close that would allow that", api.ErrUnreachable)
 
 // checkLog recounts one sealed log. Its stretches are checked side by side and counted
 // in order. It stops at the first fault.
@@ -38,10 +43,13 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	o.noteBatchList(opening, count.batchIDs)
 	o.checkCuts(ctx, seal.Seal, count.batchIDs)
 	o.checkKeptOut(ctx, seal.Seal, o.roll, count.absent)
-	if o.checkLateOrders(ctx, count) {
-		if err := count.checkDropped(); err != nil {
-			return err
-		}
+	knowsOrders := o.checkLateOrders(ctx, count)
+	switch err := count.checkDropped(); {
+	case err != nil && knowsOrders:
+		return err
+	case err != nil:
+		o.fail(place{o.office, seal.Referendum}, errNoOrdersForVoided)
+	case knowsOrders:
 		o.checkSplit(ctx, count)
 	}
 	if count.changes.any() {

@@ -104,17 +104,26 @@ func (c *recount) finish() error {
 	return nil
 }
 
-// checkDropped makes sure that the seal hides no dropped ballot. Only an order from after the close can void one, so
-// it is called once those have been applied. That the seal gives no more than the pool held was checked with the log.
+// checkDropped makes sure that the seal hides no dropped ballot, and nobody who was not served. Only an order from after the close
+// can take a listed voter off those counts, so it is called once those have been applied. That the seal
+// gives no more dropped ballots than the pool held was checked with the log.
 func (c *recount) checkDropped() error {
-	var dropped uint64
+	var dropped, voided uint64
 	for _, place := range c.held {
 		if c.amendments.Entitled(place) {
 			dropped++
 		}
 	}
-	if c.seal.Dropped < dropped {
+	for place := range c.listed {
+		if !c.amendments.Entitled(place) {
+			voided++
+		}
+	}
+	switch {
+	case c.seal.Dropped < dropped:
 		return invalid("the seal says that %d ballots were dropped below the floor, but the log and the later orders leave %d", c.seal.Dropped, dropped)
+	case c.seal.Voided > voided:
+		return invalid("the seal says that %d voters are no longer unserved, but the later orders are for %d", c.seal.Voided, voided)
 	}
 	return nil
 }

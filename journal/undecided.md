@@ -85,3 +85,12 @@ We had rejected a new kind of entry for a held ballot, because an office can sti
 | **The log marks each held voter** | Taken, from manifest 6 on. It costs no byte, since the mark is the entry's kind. Both recounts count the marks, and a held receipt is broken by a log that lists its voter without one |
 
 A voter whose ballot never got into the pool is now not served, as she is in any other town. A seal of version 4 cannot be mended, since its log must replay to the same bytes.
+
+### A check of the exact number, by a model that had not written it
+
+We found no honest slip that makes `dropped` too small. A lying office had two ways to shrink a number, and both recounts passed them.
+
+- **`voided` had lost its bound.** While `dropped` counted every listed voter, its lower bound also limited `voided`. Since the change, an office could call any unmarked voter voided, which takes her off those who were not served, and so hides that they could have changed the outcome. A recount now allows no more than the late orders account for.
+- **An office could hide its late orders.** The check of `dropped` was then skipped with a note. So a seal could say that none of its held ballots was dropped, and no receipt refuted that, since the log had every mark. A recount is now incomplete if a seal takes anybody off, and the orders that would allow it are not shown. This hole is older than the mark.
+
+The test is `TestTheAuditOfPaperTakesNoVoterOffASealWithoutALateOrder`.

@@ -18,7 +18,7 @@ type Tally struct {
 	// Dropped is the part of NotServed whose ballot was held in a box which never reached the floor, and who
 	// did not vote on paper afterwards. Seals before version 5 lack it; see [Seal.DroppedAt].
 	Dropped uint64
-	// Voided is the part of NotServed whose ballot was held in such a box, and gave way to a paper ballot or a cancellation after the close.
+	// Voided is the part of NotServed at such a box who were registered for paper or cancelled after the close. Any ballot that it held of theirs gave way.
 	Voided uint64
 	// Paper counts the residents whose credential was cancelled for a vote on paper.
 	// No total has their ballots.

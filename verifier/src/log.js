@@ -59,7 +59,7 @@ export function countLog(m, referendum, office, roll, entries, issueOf, pool, op
     const voter = roll.get(credential);
     return voter !== undefined && orders.entitled(voter) && !voters.has(voter) && !count.notServed.has(voter);
   };
-  return { total: { ...total, lodged: pool.lodged, spoilt: pool.mixed - pool.lodged, roll: orders.changes.roll ?? noRollChanges }, orders, runs: count.runs, absent, voters, held: count.held };
+  return { total: { ...total, lodged: pool.lodged, spoilt: pool.mixed - pool.lodged, roll: orders.changes.roll ?? noRollChanges }, orders, runs: count.runs, absent, voters, held: count.held, listed: count.notServed };
 }
 
 class Count {

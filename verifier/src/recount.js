@@ -362,7 +362,7 @@ class Walk {
     const opening = seal.closing ? log.parse("opening", (file) => parseOpening(this.m, referendum, seal, file)) : undefined;
     if (opening) this.checkHolders(part, opening);
     const pool = new Pool(this.m, referendum, seal, this.offices.folder(part.office.id), opening);
-    const { total, orders, runs, absent, voters, held } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
+    const { total, orders, runs, absent, voters, held, listed } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, pool, opening);
     const { changes } = orders;
     // No entry shows that voters were uncounted, or that a wait was cut short.
     must(sameTotal({ ...total, dropped: seal.dropped, voided: seal.voided, uncounted: seal.uncounted, cutShort: seal.cutShort, weighed: seal.weighed, nonVoters: seal.nonVoters }, seal), "the seal's total is not that of the entries");
@@ -377,12 +377,28 @@ class Walk {
     this.attempt(part, () => this.checkNotices(part, absent));
     this.attempt(part, () => this.checkLateOrders(part, orders));
     if (part.late) this.attempt(part, () => (part.byTown = provedSplit(orders, this.offices.folder(part.office.id), log)));
-    if (part.late && this.m.version >= 6 && seal.tokens === 0) { // Only an order from after the close can void a dropped ballot.
-      part.sound = seal.dropped >= held.filter((voter) => orders.entitled(voter)).length;
-      must(part.sound, "the seal hides ballots that were dropped below the floor");
-    }
+    this.checkDropped(part, seal, held.filter((voter) => orders.entitled(voter)).length, [...listed].filter((voter) => !orders.entitled(voter)).length);
     if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn || changes.cards || changes.roll || changes.late) {
       this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });
+    }
+  }
+
+  /**
+   * Only an order from after the close can take a listed voter off those dropped or not served.
+   * @param {Part} part
+   * @param {Seal} seal
+   * @param {number} dropped What the log and the known late orders give.
+   * @param {number} voided The same.
+   */
+  checkDropped(part, seal, dropped, voided) {
+    if (part.late) {
+      part.sound = seal.dropped >= dropped && seal.voided <= voided;
+      must(seal.dropped >= dropped, "the seal hides ballots that were dropped below the floor");
+      must(seal.voided <= voided, "the seal hides voters who were not served");
+    } else if (seal.dropped < dropped || seal.voided > voided) {
+      this.attempt(part, () => {
+        throw new Missing("its seal takes voters off those dropped or not served, and it shows no record of the orders after the close that would allow that");
+      });
     }
   }
 

@@ -194,7 +194,7 @@ type Count struct {
 	Missing uint64   `json:"missing"` // the electorate of the gaps
 	// These four are nil in a vote whose seals do not count them.
 	NoAnswer  *uint64 `json:"no_answer"`  // voters who skipped this question; no part of Ballots
-	NotServed *uint64 `json:"not_served"` // voters who asked in time and got no token, less those whose held ballot was voided since
+	NotServed *uint64 `json:"not_served"` // voters who asked in time and got no token, less those of a box below its floor who took paper or were cancelled since
 	Uncounted *uint64 `json:"uncounted"`  // the other non-voters of offices that could not count their line
 	Paper     *uint64 `json:"paper"`      // residents whose ballots are on paper
 	// These three are nil in a vote without lodging. The first two add up to Ballots and NoAnswer.
