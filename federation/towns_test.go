@@ -7,6 +7,8 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
+	"referendum/sig"
 )
 
 func FuzzTowns(f *testing.F) {
@@ -26,4 +28,23 @@ func FuzzTowns(f *testing.F) {
 			t.Errorf("%x gives %v", given, err)
 		}
 	})
+}
+
+// Whoever has the manifest and the published roll tries each set of three keys as the hamlet's.
+func TestNobodyFindsTheKeysOfATinyHamlet(t *testing.T) {
+	known.Bug(t, "tiny-hamlet-is-guessed", "the manifest confirms a guess")
+	spec := federationtest.Flat(30, 40)
+	spec.Offices[0].Places = []federation.Place{{ID: "H", Name: "Hamlet", Voters: 3}}
+	vote := federationtest.New(spec)
+	o, published := &vote.Manifest.Offices[0], must.Get(federation.ParseRoll(vote.Rolls[0].Encode()))
+	for a := range published.Len() {
+		for b := range a {
+			for c := range b {
+				guess := must.Get(federation.NewRoll([]sig.PublicKey{published.Key(a), published.Key(b), published.Key(c)}))
+				if guess.Root() == o.JoinedRoots[1] || published.WithTowns([]*federation.Roll{published, guess}).TownsHash() == o.TownsHash {
+					t.Fatalf("the manifest confirms a guess: the keys %d, %d and %d", c, b, a)
+				}
+			}
+		}
+	}
 }

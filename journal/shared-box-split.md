@@ -33,3 +33,20 @@ An office could show no split, to be checked only as a sum. So the audit is inco
 The manifest has 32 more bytes for each shared box. An archive has 32 more for each key of such a box, and about 50 for each of its questions. `freeze`, `init` and each replica that is asked make one multiplication for each key, once. No voter waits for any of it.
 
 **Tests.** `audit/shared_box_test.go`, whose archives the second recount judges too, `federation/split_test.go`, and `TestPaper` on real processes.
+
+## A check by a model that had not written the change
+
+We found no way to prove a false split. The counts are too small to wrap around, and the office and both recounts take the same keys as paper voters. A withdrawn vote in the simulator showed its split as soon as its seal. An office that shows no late orders does escape the check, as it escapes that of its whole register, and two notes then say so.
+
+**A tiny hamlet's keys can be guessed** (*tiny-hamlet-is-guessed*). The guess must cover its residents and its reserve, which has five keys by default. These are the candidates if the host town has five spare keys, or ten in the last row:
+
+| Residents of the hamlet | Of the whole box | Candidates |
+| --- | --- | --- |
+| 3 | 100 | 4·10⁷ |
+| 5 | 100 | 2·10¹⁰ |
+| 10 | 100 | 4·10¹⁵ |
+| 3 | 1,000 | 5·10¹¹ |
+
+A salt in `JoinedRoots` alone would not help. In a box of two towns, a guess of the hamlet gives the town of every key, and so the blinding, which the commitments confirm. The marked test finds the keys by either way.
+
+A fix exists, and was not built. It needs a secret that the public does not have, and everything in a handed-in roll is published or can be guessed. So `roll import` must draw a salt into the roll's label, and the replicas' file of towns and their backups must carry a hash of those salts. The hard part is that the roots also keep a roll from serving two manifests. Each holder's record notes the roots that a manifest shows. It would no longer know a roll that is salted in one manifest and stands by itself in the next, or was used under manifest 5. That guard prevents second votes, so we did not change it in haste.

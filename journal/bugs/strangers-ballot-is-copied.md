@@ -53,4 +53,12 @@ A way that costs an honest run nothing must tie a ballot to something that its v
 
 ## The case for a limit
 
-The harm needs a lying leader and a voter, who gives up her own choice for one that neither knows. The copy is the only use of that ballot, since its maker votes again with a new token. Each voter still has one ballot, and the total is the sum of the log. What they gain is one more ballot with a stranger's choice, which shows that choice only as far as the total does. Both attempts that stopped it let one liar cost honest voters their votes, unless every run pays for more. Nobody has checked this section yet, so the bug stays a known issue.
+The harm needs a lying leader and a voter, who gives up her own choice for one that neither knows. The copy is the only use of that ballot, since its maker votes again with a new token. Each voter still has one ballot, and the total is the sum of the log. What they gain is one more ballot with a stranger's choice, which shows that choice only as far as the total does. Both attempts that stopped it let one liar cost honest voters their votes, unless every run pays for more.
+
+## The check of that case
+
+A model that had not written the case applied the second patch to the commit that added it. The marked test passed, and the medians and p99 with a claim were those of the table. It agrees with the account of the harm.
+
+It does not agree that this is a limit. The second attempt has not failed: it stops the copy, and each thing that it lacks has a remedy that is named above. The relay's mix key is said to work too. So fixes exist, and the case is that they cost more than the harm. That is a reason to leave the bug open, so it stays a known issue.
+
+It tried one more way on paper. A voter who votes again could put a revocation of her old token in her new envelope, which costs no round trip. But that ties her new token to the failed run, and the leader knows the members of both runs. It would bring back the leak that a fresh token for each run prevents.
