@@ -49,7 +49,9 @@ func TestRestoreToAnyStepOfAShrinkingList(t *testing.T) {
 		}
 
 		g.Run(3 * time.Second) // for the machine that was killed last
+		before := len(g.committed)
 		g.keepBusy(200 * time.Millisecond)
+		wentOn := len(g.committed) > before // or else those who are away may have the only copies, and must keep them
 		cutPower(g.machines...)
 		g.Rand.Shuffle(len(listed), func(i, j int) { listed[i], listed[j] = listed[j], listed[i] })
 		mend := g.sever(g.machines, slices.Concat(listed[:2]...))
@@ -58,7 +60,7 @@ func TestRestoreToAnyStepOfAShrinkingList(t *testing.T) {
 		}
 		var emptied [][]*world.Machine
 		for _, keeper := range away {
-			if g.Chance(0.2) {
+			if g.Chance(0.2) && wentOn {
 				wipe(keeper...)
 				emptied = append(emptied, keeper)
 			}
