@@ -12,7 +12,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | --- | --- | --- |
 | [one-round](one-round.md) | One answer from each voter, and one log entry for a run | Current |
 | [outside-checks](outside-checks.md) | Where the proof that nobody voted, the check of a served page and the use of a proxy fell short | Current |
-| [check-code](check-code.md) | The check on a second device, and why it is no join | Current |
+| [check-code](check-code.md) | The check on a second device, why it is no join, and forgetting the choice | Current |
 | [own-receipts](own-receipts.md) | Seeds that tie a ballot to its voter, and three attacks on the check of receipts | Current |
 | [lodging](lodging.md) | Two mixes for lodged ballots, and their place in the public record | Current |
 | [encryption](encryption.md) | Encrypted ballots, their proof and their cost | Current |

@@ -1,8 +1,10 @@
-# The check on a second device
+# The check on a second device, and forgetting the choice
 
 ## The problem
 
-A hacked device can cast "yes" and show "no". Up to 0.10.0 only a file of receipts could reveal that, and the cheating device made the file. [Seeds that are bound to their voter](own-receipts.md) allow a better check: with the letter and a short check code, a second device can make every ballot that the first could honestly have cast, and look for it among what the office has signed.
+A hacked device can cast "yes" and show "no". Up to 0.10.0 only a file of receipts could reveal that, and the cheating device made the file. To serve that check, the wallet and the receipts also showed the choice for good, to whoever later got the letter.
+
+[Seeds that are bound to their voter](own-receipts.md) allow a better check. With the letter and a short check code, a second device can make every ballot that the first could honestly have cast, and look for it among what the office has signed. Nothing stored then needs the choice.
 
 ## How the second device gets the office's word
 
@@ -12,13 +14,49 @@ A hacked device can cast "yes" and show "no". Up to 0.10.0 only a file of receip
 | The same join with a flag. This was the plan, and was not built | It reuses the line's way of sending receipts | The door dates each join, gives it a ticket and reports it when it is lost. The line notes it in about ten places. Each would need an exception, as would each that is added later |
 | **A frame of its own after the enquiry** | Any replica answers from its own log. Neither the door nor the line hears of it, so no exception is needed. It needs no leader | Added doors cannot answer, so checks go to the replicas |
 
-A ballot that is found carries a majority's signatures, so one replica is enough to show it. "Not voted" and the alarm rest on unsigned words. They take a majority, and the device asks every replica first, so that one which is behind or lies raises no alarm.
+## My first version let an office find a voter's ballot
+
+It asked one replica, looked for the ballot, and asked the next replica only if it had missed. That was cheap, and one lying replica could raise no alarm. But a lying majority can sign for half of a run, and see whether the device asks again. Each check would then have told it which half has her ballot, and an honest answer to the second request would have hidden that from her.
+
+Now the device always asks a majority, and goes on only by what the replicas say in the open. It uses the check code after it has hung up. `TestACheckDoesTheSameWhicheverBallotIsItsVoters` plays that office, and fails if a device asks again after a miss. An office that forges such an answer still learns something if the voter complains, but then she has seen an alarm.
+
+One connection would do if a majority signed a fresh statement of which runs the credential was in. That is a new kind of statement, and was not built.
+
+## When the wallet forgets
+
+| Option | Why not, or why |
+| --- | --- |
+| When the voter leaves, as first planned | Most people close the tab, and a closed tab finishes no write |
+| When the answer arrives | In a household it may arrive while its voter is away, and she would never see her check code |
+| **When the answer is in view** | The screen keeps the choice and the code in memory until she leaves. A reload loses the code, and the screen says that it is shown only once |
+
+A held ballot keeps no bytes for resending. An office asks for it again only after it has denied holding it, and the voter then chooses anew. A vote under manifest 5 forgets nothing, since its receipts are its only check.
+
+A receipt without a seed cannot show whose ballot it is, and an honest one looks like a stranger's evidence. So `verify` now answers only whether a ballot is counted, and points to `check-choice`. It exits with 0 for the page's locked file, as scripts for 0.10.0 expect. It still exits with 3 if a code is given for a plain file that cannot show ownership, since the code can then be meant for nothing else.
+
+## Cost
+
+All was measured on four cores of a busy machine, for three questions.
+
+| What | Result | Aim |
+| --- | --- | --- |
+| CPU of all replicas for a check, against a shuffled vote (`BenchmarkCheckAtTheServers`, three runs) | 1.30 of 2.77 ms, 1.03 of 2.12, and 0.87 of 2.04: 43% to 49% | Half |
+| The same for a voter who has left a question open | Not measured. Her device asks three replicas in place of two, so it misses the aim | Half |
+| Lodged ballots in Chromium, slowed six times (`BenchmarkSecondDevice`). No phone was timed | The choices come after 0.7 to 1.5 s. An alarm on all three tries 96 ballots, and takes 4.6 to 7.4 s, which misses the aim | 3 s |
+| The page in parts before Cast | 848,210 bytes | 850,000 |
+
+Showing the code and forgetting first took the page to 851,348 bytes, although the screens for checking and their texts were already loaded on demand. Listing the texts' keys once, in place of once for each language, saved 1.4 kB. The page's default client has the checker in it, and grew by about 1%.
+
+Taking the choice out of a lodged receipt means making its ballot again. The page does that after it has shown the answer, or at a download, so that no voter waits for it.
+
+## The storms
+
+`TestNoStormGivesASecondDeviceAFalseAlarm` passes seeds 1 to 60. It is a test of its own, so that the other storms keep their schedules. At first seed 42 reported a held ballot as missing. The simulated device had left out the briefing, from which the real one learns that officials have cancelled the code. The simulated device calls the replicas directly, so the real one's dialling is tested only on real replicas. The rehearsals' voters do not check.
 
 ## What is left
 
-- **The voting page has no check.** It does not show the check code, so only a vote from the command or the Go package can be checked in this way. Plans and letters name no second address, and the manifest's `SecondPage` is unused.
-- **Nothing forgets the choice.** The first device's wallet and receipts still have seeds, choices and the check code. They must keep them until the page has the check, because they are its voters' only way to check on a second device. The second device's receipts have none of them.
-- The simulator's voters do not check, and the unlinkability tests do not cover a check. One test on real replicas shows that a check sends only two frames, which follow from the credential alone.
-- A check's cost has not been measured, at the servers or on a phone.
-- A lodged ballot whose token an accomplice has used first passes the check. Only `verify` finds that, after the close.
+- A lodged ballot whose token an accomplice has used first passes the check. Only the check of the count finds that, after the close.
 - A voter who gives the code of only one of her two visits gets the alarm for the other's questions. Its words tell her to add that code.
+- A false page can claim that it showed the code on an earlier visit. The honest page tells her to report it if she never saw one, but the false one need not.
+- A browser may keep an overwritten wallet in its files for a while, encrypted under the letter's code.
+- Nobody who did not write the design has attacked it yet.

@@ -28,7 +28,7 @@ Each visit draws a **check code** of 120 bits. A seed is a hash of the voter's s
 
 ## What is left
 
-A file of receipts must be checked on a device that its voter trusts. A cheating device can withhold the file, or give her only evidence without a secret. The check then says that the ballot may be anybody's, and she has to notice that. The wallet and the receipts are laid out so that they can forget the choice (`Receipt.WithoutChoice`), but nothing erases them yet, and only the `vote` command shows the [check code](check-code.md).
+A file of receipts must be checked on a device that its voter trusts. A cheating device can withhold the file, or give her only evidence without a secret. The check then says that the ballot may be anybody's, and she has to notice that. The wallet and the receipts are laid out so that they can forget the choice (`Receipt.WithoutChoice`), and [the check code](check-code.md) has since taken over from them as the check on a second device.
 
 ## What a second model found
 

@@ -22,13 +22,20 @@ var ErrMistypedCheckCode = errors.New("the check code is mistyped")
 // Text returns the code as a voter sees it: seven groups of four symbols, of which the last
 // catches typing mistakes. A CheckCode has no String method, so it is only written out on purpose.
 func (c CheckCode) Text() string {
-	return string(bytes.Join(slices.Collect(slices.Chunk(c.symbols(), 4)), []byte("-")))
+	var text []byte
+	for i, symbol := range c.symbols() {
+		if i > 0 && i%4 == 0 {
+			text = append(text, '-')
+		}
+		text = append(text, symbol)
+	}
+	return string(text)
 }
 
 // symbols spells five bits each. Importing encoding/base32 would add its tables to every voter's page.
 func (c CheckCode) symbols() []byte {
 	checksum := sig.Hash(sig.Digest{}, purposeCodeChecksum, c[:])
-	bits, symbols := append(c[:], checksum[:]...), make([]byte, checkCodeSymbols+checksumSymbols)
+	bits, symbols := slices.Concat(c[:], checksum[:]), make([]byte, checkCodeSymbols+checksumSymbols)
 	for i := range symbols {
 		pair := int(bits[5*i/8])<<8 | int(bits[5*i/8+1])
 		symbols[i] = federation.CodeAlphabet[pair>>(11-5*i%8)&31]
@@ -52,12 +59,34 @@ func ParseCheckCode(typed string) (c CheckCode, _ error) {
 	return c, nil
 }
 
+// ParseCheckCodes reads the check codes of one or more visits, which stand one after another.
+func ParseCheckCodes(typed string) (codes []CheckCode, _ error) {
+	const mostCodes = federation.MaxLanes // each ballot has one
+	symbols := []byte(federation.ReadSymbols(typed))
+	for one := range slices.Chunk(symbols, checkCodeSymbols+checksumSymbols) {
+		code, err := ParseCheckCode(string(one))
+		if err != nil || len(codes) == mostCodes {
+			return nil, ErrMistypedCheckCode
+		}
+		codes = append(codes, code)
+	}
+	if codes == nil {
+		return nil, ErrMistypedCheckCode
+	}
+	return codes, nil
+}
+
 // CheckCode returns the code with which a second device finds the receipt's ballot, if the receipt has it.
 func (r *Receipt) CheckCode() (CheckCode, bool) {
 	if secret := r.secret(); secret != nil && secret.Origin != nil {
 		return secret.Origin.Code, true
 	}
 	return CheckCode{}, false
+}
+
+// ShowsChoice reports whether the receipt has a secret or a plain ballot, from which [Receipt.Choice] reads the choice.
+func (r *Receipt) ShowsChoice() bool {
+	return r.secret() != nil || r.Lodged == nil && r.Cast.Encrypted == ""
 }
 
 // secret returns that of a run's receipt or of a lodged one, or nil.

@@ -139,6 +139,12 @@ func (r *LodgedReceipt) Ballot(m *federation.Manifest) (elgamal.Ballot, error) {
 	return r.Secret.open(m, r.Statement.Office, r.Standing)
 }
 
+// KeptBallot returns the ballot that the receipt has in place of its secret, or nil.
+func (r *LodgedReceipt) KeptBallot() elgamal.Ballot { return r.ballot }
+
+// TakeBallot gives the receipt the [LodgedReceipt.KeptBallot] of an earlier one for the same lodgement.
+func (r *LodgedReceipt) TakeBallot(earlier *LodgedReceipt) { r.ballot = earlier.ballot }
+
 // Receipt returns it in the type that serves both ways of voting.
 func (r *LodgedReceipt) Receipt() *Receipt {
 	return &Receipt{Lodged: r, Cast: Cast{Ballot: Ballot{Referendum: r.Referendum}}, Statement: r.Statement}

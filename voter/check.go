@@ -1,13 +1,17 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
+	"referendum/protocol"
 	"referendum/record"
 )
 
@@ -34,17 +38,19 @@ const (
 type Checked struct {
 	Referendum int
 	Verdict    Verdict
-	// Choice and Receipt are set if the ballot is Shown. The receipt leads to that very ballot in
-	// the total, and does not show the choice. It may say only that the ballot is held.
+	// Choice and Receipt are set if the ballot is Shown. The receipt is the one that an honest first device
+	// has had, so it shows the choice; see [ReceiptsToKeep]. It may say only that the ballot is held.
 	Choice  int
 	Receipt *record.Receipt
+	// Fate is VoteWithdrawn, Withdrawn or BelowFloor if the office says that no ballot of the credential counts, and else Pending.
+	Fate Standing
 }
 
 // CheckCodes returns the codes with which a second device finds the saved and held ballots among some results.
-// There is usually one. Ballots of different visits have different codes.
+// There is usually one. Ballots of different visits have different codes, and one that is forgotten has none.
 func CheckCodes(m *federation.Manifest, results []Result) (codes []record.CheckCode) {
 	for _, r := range results {
-		if m.Version < federation.LineageVersion || r.State != Saved && r.State != Held {
+		if !hasCheckCodes(m) || r.State != Saved && r.State != Held {
 			continue
 		}
 		if code, found := r.Receipt.CheckCode(); found && !slices.Contains(codes, code) {
@@ -57,43 +63,110 @@ func CheckCodes(m *federation.Manifest, results []Result) (codes []record.CheckC
 // Check shows what another device has cast with the config's credential, in each of its referenda. It needs
 // that device's check codes, and no wallet. It works before and after the close, and changes nothing at the office.
 //
-// A ballot that is found has a majority's signatures, so one replica can show it. Any other verdict takes the
-// word of a majority, so that a replica which is behind or lies raises no alarm. Without that, Check fails.
-// It does not say whether officials have withdrawn the vote or the code; [Enquire] does.
+// It needs a majority of the office's replicas, so that one which is behind or lies raises no alarm.
 func Check(ctx context.Context, config Config, transport Transport, codes ...record.CheckCode) ([]Checked, error) {
-	if config.Manifest.Version < federation.LineageVersion {
+	if !hasCheckCodes(config.Manifest) {
 		return nil, ErrNoCheckCodes
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*enquiryLimit+config.keyTime())
-	defer cancel()
-	q, unasked := enquirer{Config: &config, transport: transport}, rand.Perm(len(config.office().Replicas))
-	dossiers, awaited := make(chan dossier, len(unasked)), 0
-	tally := checkTally{Config: &config, codes: codes, shown: map[int]Checked{}}
-	failure := errors.New("the office's replicas do not agree")
-	for {
-		if len(unasked) > 0 {
-			replica := federation.ReplicaID{Office: config.Office, Replica: unasked[0]}
-			go func() { dossiers <- q.fetchDossier(ctx, replica) }()
-			unasked, awaited = unasked[1:], awaited+1
+	checker := NewChecker(config)
+	badNews, err := enquirer{Config: &config, transport: transport}.gather(ctx, checker)
+	var enquiry Enquiry
+	if err == nil && badNews { // nobody has signed that, so a majority is asked about it
+		enquiry, err = Enquire(ctx, config, transport)
+	}
+	if err != nil {
+		return nil, err
+	}
+	checked := checker.Verdicts(codes...)
+	for i := range checked {
+		checked[i].Fate = enquiry.fate(checked[i].Referendum)
+	}
+	return checked, nil
+}
+
+// gather asks a majority of the replicas, and one more whenever those do not suffice or are late. It
+// reports whether any has said that a ballot does not count. It has hung up on all when it returns.
+func (q enquirer) gather(ctx context.Context, checker *Checker) (badNews bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*enquiryLimit+q.keyTime())
+	unasked, awaited := rand.Perm(len(q.office().Replicas)), 0
+	answers := make(chan checkAnswer, len(unasked))
+	defer func() {
+		for cancel(); awaited > 0; awaited-- {
+			<-answers
 		}
-		overdue := false
-		select {
-		case d := <-dossiers:
-			if awaited--; d.err != nil {
-				failure = d.err
-			} else {
-				tally.add(&d)
-			}
-		case <-time.After(enquiryAlone):
-			overdue = true
-		}
-		// Even after a majority has answered, the last replica gets a moment: it may have the ballot.
-		checked, settled := tally.verdicts()
-		switch allAsked := len(unasked) == 0; {
-		case len(tally.shown) == len(config.Referenda()), settled && allAsked && (awaited == 0 || overdue):
-			return checked, nil
-		case allAsked && awaited == 0:
-			return nil, failure
+	}()
+	ask := func(n int) {
+		for ; n > 0 && len(unasked) > 0; n, unasked, awaited = n-1, unasked[1:], awaited+1 {
+			replica := federation.ReplicaID{Office: q.Office, Replica: unasked[0]}
+			go func() { answers <- q.askToCheck(ctx, replica) }()
 		}
 	}
+	failure := fmt.Errorf("%w: the office's replicas do not agree", api.ErrUnreachable)
+	for ask(q.office().Majority()); awaited > 0 && !checker.complete(); {
+		select {
+		case a := <-answers:
+			if awaited--; a.err == nil {
+				a.err, badNews = checker.Take(a.keys, a.frames), badNews || a.badNews
+			}
+			if failure = cmp.Or(a.err, failure); a.err != nil || awaited == 0 && !checker.complete() {
+				ask(1)
+			}
+		case <-time.After(enquiryAlone):
+			// Even after a majority has said that she has not voted, the last replica has had this moment to say otherwise.
+			if len(unasked) == 0 && checker.Settled() {
+				return badNews, nil
+			}
+			ask(1)
+		}
+	}
+	if !checker.Settled() {
+		return false, failure
+	}
+	return badNews, nil
+}
+
+// fate returns why no ballot of the credential counts in a referendum, or Pending.
+func (e *Enquiry) fate(referendum int) Standing {
+	switch {
+	case slices.Contains(e.Withdrawn, referendum):
+		return VoteWithdrawn
+	case slices.Contains(e.Cancelled, referendum):
+		return Withdrawn
+	case slices.Contains(e.Held, referendum) && e.Hours[referendum] == AfterClose:
+		return BelowFloor
+	}
+	return Pending
+}
+
+// A checkAnswer is what one replica has sent, unverified.
+type checkAnswer struct {
+	keys    []byte
+	frames  [][]byte
+	badNews bool // its briefing says that a ballot does not count
+	err     error
+}
+
+func (q enquirer) askToCheck(ctx context.Context, replica federation.ReplicaID) checkAnswer {
+	conn, err := q.transport.Dial(ctx, replica, protocol.Enquiry{Credential: q.Key.Public(), WantsKeys: true}.Frame())
+	if err != nil {
+		return checkAnswer{err: fmt.Errorf("%w: %w", api.ErrUnreachable, err)}
+	}
+	defer conn.Close()
+	briefing, err := q.awaitBriefing(ctx, conn)
+	if err != nil {
+		return checkAnswer{err: err}
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })() // which only makes Receive return
+	e := q.enquiryOf(&briefing, time.Now())
+	a := checkAnswer{keys: briefing.Keys, badNews: slices.ContainsFunc(q.Referenda(), func(r int) bool { return e.fate(r) != Pending })}
+	for err = conn.Send(protocol.NewCheck(q.Manifest, &q.Key).Frame()); err == nil; {
+		var frame []byte
+		frame, err = receive(q.Manifest, conn)
+		a.frames = append(a.frames, frame)
+		// An honest replica sends one frame for each lane at most, before the last.
+		if kind, _ := protocol.Split(frame); err == nil && (kind == protocol.KindChecked || len(a.frames) > len(q.office().Referenda)) {
+			return a
+		}
+	}
+	return checkAnswer{err: fmt.Errorf("%w: %w", api.ErrUnreachable, err)}
 }

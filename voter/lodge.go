@@ -140,7 +140,7 @@ func (s *Session) wrap(referendum int) lodging.Lodgement {
 // been withdrawn is never sent again: its reinstatement lists it, so the office could drop it unseen.
 func (s *Session) lodgingSeed(referendum, number int) (elgamal.Secret, *record.SeedOrigin) {
 	for _, g := range s.wallet.Lodgements {
-		if g.Referendum == referendum && g.Secret.Choice == number && g.Doubt == Undoubted {
+		if g.Referendum == referendum && g.Secret != nil && g.Secret.Choice == number && g.Doubt == Undoubted {
 			return g.Secret.Seed, g.Secret.Origin
 		}
 	}
@@ -159,11 +159,11 @@ func (s *Session) takeLodged(body []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := receipt.Check(c.Manifest.InForce(), c.Memo); err != nil {
+	if err := c.checkLodged(receipt); err != nil {
 		return err
 	}
-	if receipt.Statement.Office != c.Office || receipt.Credential != c.Key.Public() || receipt.Lane != c.Keys.Lane(receipt.Referendum).ID() {
-		return errors.New("a receipt meant for somebody else")
+	if receipt.Lane != c.Keys.Lane(receipt.Referendum).ID() {
+		return errNotMeant
 	}
 	if s.wanted()&c.office().LanesOf(receipt.Referendum) == 0 {
 		return nil
@@ -179,6 +179,19 @@ func (s *Session) takeLodged(body []byte) error {
 	return nil
 }
 
+var errNotMeant = errors.New("a receipt meant for somebody else")
+
+// checkLodged verifies that a majority of the voter's office has signed a receipt for the voter's credential.
+func (c *Config) checkLodged(receipt *record.LodgedReceipt) error {
+	if err := receipt.Check(c.Manifest.InForce(), c.Memo); err != nil {
+		return err
+	}
+	if receipt.Statement.Office != c.Office || receipt.Credential != c.Key.Public() {
+		return errNotMeant
+	}
+	return nil
+}
+
 // keepOwn takes the receipt of one of the wallet's lodgements.
 func (s *Session) keepOwn(receipt *record.LodgedReceipt, g Lodgement) {
 	lane, stage := s.config.office().LanesOf(g.Referendum), Lodged
@@ -188,7 +201,9 @@ func (s *Session) keepOwn(receipt *record.LodgedReceipt, g Lodgement) {
 		}
 		s.pooled, stage = s.pooled|lane, Pooled
 	}
-	receipt.Secret = g.Secret
+	if receipt.Secret = g.Secret; g.Secret == nil {
+		receipt.TakeBallot(g.Receipt)
+	}
 	s.wallet.stand(receipt)
 	s.settleChoices()
 	s.served, s.changed = true, true

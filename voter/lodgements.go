@@ -20,7 +20,7 @@ const maxLodgements = federation.MaxLanes * (elgamal.MaxChoices + 1)
 type Lodgement struct {
 	Referendum int
 	Stub       lodging.Stub
-	Secret     *record.LodgedSecret // gives the same bytes again
+	Secret     *record.LodgedSecret // gives the same bytes again. Once it is forgotten, the receipt has the ballot
 	// Receipt is set once a majority has signed that this one stands. It may say only that it is held.
 	Receipt *record.LodgedReceipt
 	// Refused is set once two replicas have signed that a held one will never count.
@@ -50,14 +50,29 @@ func (g *Lodgement) final() bool { return g.Receipt != nil && (!g.Receipt.Held()
 
 // ballot returns as much of the ballot as needs no encryption.
 func (g *Lodgement) ballot() *record.Ballot {
+	if g.Secret == nil {
+		return &record.Ballot{Referendum: g.Referendum, Token: g.Receipt.KeptBallot().Token()}
+	}
 	return &record.Ballot{Referendum: g.Referendum, Token: g.Secret.Token()}
 }
 
+// choice returns the option's position, NoAnswer or Forgotten.
+func (g *Lodgement) choice(m *federation.Manifest) int {
+	if g.Secret == nil {
+		return Forgotten
+	}
+	return choiceOf(m, g.Referendum, g.Secret.Choice)
+}
+
 func appendLodgement(b []byte, g Lodgement) []byte {
-	b = wire.AppendBool(append(wire.AppendU32(b, g.Referendum), g.Stub[:]...), true) // it has its secret
-	b = record.AppendOrigin(g.Secret.Append(b), g.Secret.Origin)
+	b = wire.AppendBool(append(wire.AppendU32(b, g.Referendum), g.Stub[:]...), g.Secret != nil)
+	if g.Secret != nil {
+		b = record.AppendOrigin(g.Secret.Append(b), g.Secret.Origin)
+	}
 	if b = wire.AppendBool(b, g.Receipt != nil); g.Receipt != nil {
-		b = wire.AppendU8(wire.AppendU8(g.Receipt.Evidence().Append(b), int(g.Refused)), int(g.Doubt))
+		receipt := *g.Receipt
+		receipt.Secret = nil // which is written above
+		b = wire.AppendU8(wire.AppendU8(receipt.Append(b), int(g.Refused)), int(g.Doubt))
 	}
 	return b
 }
@@ -65,10 +80,10 @@ func appendLodgement(b []byte, g Lodgement) []byte {
 func readLodgement(r *wire.Reader, version int) (g Lodgement) {
 	g.Referendum = r.U32()
 	r.Fill(g.Stub[:])
-	if version >= walletWithOrigins && !r.Bool() {
-		r.Fail("a lodgement without its secret needs a later release")
-	}
-	if g.Secret = record.ReadLodgedSecret(r); version >= walletWithOrigins {
+	if version < walletWithOrigins {
+		g.Secret = record.ReadLodgedSecret(r)
+	} else if r.Bool() {
+		g.Secret = record.ReadLodgedSecret(r)
 		g.Secret.Origin = record.ReadOrigin(r)
 	}
 	if r.Bool() {
@@ -78,6 +93,9 @@ func readLodgement(r *wire.Reader, version int) (g Lodgement) {
 				r.Fail("a lodgement has the unknown state %d", g.Doubt)
 			}
 		}
+	}
+	if g.Secret == nil && (g.Receipt == nil || g.Receipt.KeptBallot() == nil) {
+		r.Fail("a lodgement has neither its secret nor its ballot")
 	}
 	return g
 }
@@ -105,7 +123,7 @@ func (w *Wallet) noteSent(g Lodgement) bool {
 	return true
 }
 
-// stand keeps a receipt, which has its secret. The first entry in the office's log
+// stand keeps a receipt, which has its secret or its ballot. The first entry in the office's log
 // wins, so nothing else that the voter has sent in that referendum can count.
 func (w *Wallet) stand(receipt *record.LodgedReceipt) {
 	if g := w.lodgement(receipt.Referendum); g != nil && g.final() && receipt.Held() {

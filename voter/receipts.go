@@ -40,7 +40,7 @@ var (
 
 // EncodeReceipts returns a file with the receipts among results, or nothing if
 // there are none. It is PEM text, so that it survives being mailed or printed. It shows
-// the choices, so that another device can check them.
+// whatever choices the results have, so a file that is stored should come from [ReceiptsToKeep].
 func EncodeReceipts(m *federation.Manifest, results []Result) []byte {
 	var receipts []*record.Receipt
 	for _, result := range results {

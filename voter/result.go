@@ -58,7 +58,7 @@ func (s State) String() string {
 // A Result is what became of the voter's ballot in one referendum.
 type Result struct {
 	Referendum int
-	// Choice is the option on the ballot, or NoAnswer. While a ballot may count it
+	// Choice is the option on the ballot, NoAnswer or Forgotten. While a ballot may count it
 	// cannot be changed, so this can differ from the choice last asked for.
 	Choice int
 	State  State

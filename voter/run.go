@@ -49,7 +49,7 @@ func (s *Session) preparation() *Preparation {
 		s.config.Preparation = NewPreparation(s.config)
 	}
 	p := s.config.Preparation
-	p.Choose(s.choices)
+	p.Choose(s.choices.remembered())
 	maps.Copy(p.choices, s.config.Choices) // a new run is needed only if the wallet's came to nothing
 	return p
 }

@@ -41,7 +41,11 @@ func (s *seeds) next(c *Config, w way) (elgamal.Secret, *record.SeedOrigin) {
 // hasUsed reports whether a seed is that of a ballot in the wallet. A new one is only if
 // the device's source of randomness has repeated itself since an earlier visit.
 func (w *Wallet) hasUsed(seed elgamal.Secret) bool {
-	isOf := func(t Token) bool { return t.Secret != nil && t.Secret.Seed == seed }
-	return slices.ContainsFunc(w.Tokens, isOf) || slices.ContainsFunc(w.Others, isOf) ||
-		slices.ContainsFunc(w.Lodgements, func(g Lodgement) bool { return g.Secret.Seed == seed })
+	// A ballot whose seed is forgotten still has its token, which takes longer to compare.
+	isOf := func(t Token) bool {
+		return t.Secret != nil && t.Secret.Seed == seed || t.Choice == Forgotten && t.Token == seed.Token()
+	}
+	return slices.ContainsFunc(w.Tokens, isOf) || slices.ContainsFunc(w.Others, isOf) || slices.ContainsFunc(w.Lodgements, func(g Lodgement) bool {
+		return g.Secret != nil && g.Secret.Seed == seed || g.Secret == nil && g.ballot().Token == seed.Token()
+	})
 }

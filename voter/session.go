@@ -120,7 +120,7 @@ func (s *Session) settleChoices() {
 	for _, g := range s.wallet.Lodgements {
 		choice, chosen := s.config.Choices[g.Referendum]
 		if !chosen || g.Doubt != Denied {
-			choice = choiceOf(s.config.Manifest, g.Referendum, g.Secret.Choice)
+			choice = g.choice(s.config.Manifest)
 		}
 		s.choices[g.Referendum] = choice
 	}

@@ -59,7 +59,7 @@ type Wallet struct {
 }
 
 // A Token is the voter's own copy of a ballot. One from a wallet of version 5 or
-// earlier has no secret, and its ballot is plain.
+// earlier has no secret, and its ballot is plain. Any other without a secret has the choice [Forgotten].
 type Token struct {
 	record.Ballot
 	Secret   *record.Secret
@@ -85,7 +85,7 @@ func appendToken(b []byte, t Token) []byte {
 	if b = wire.AppendBool(t.Append(b), t.Secret != nil); t.Secret != nil {
 		b = record.AppendOrigin(t.Secret.Append(b), t.Secret.Origin)
 	}
-	b = wire.AppendU8(wire.AppendBool(wire.AppendU8(wire.AppendU16(b, t.Position), t.Choice-NoAnswer), t.Issued), int(t.Refused))
+	b = wire.AppendU8(wire.AppendBool(wire.AppendU8(wire.AppendU16(b, t.Position), max(t.Choice, NoAnswer)-NoAnswer), t.Issued), int(t.Refused))
 	if t.Receipt == nil {
 		return wire.AppendBytes(b, nil)
 	}
@@ -145,6 +145,9 @@ func readToken(r *wire.Reader, version int, m *federation.Manifest) (t Token) {
 		}
 	}
 	t.Position, t.Choice, t.Issued, t.Refused = r.U16(), r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
+	if t.Secret == nil && t.Encrypted != "" && version >= walletWithOrigins && t.Issued {
+		t.Choice = Forgotten
+	}
 	t.readReceipt(r)
 	return t
 }
@@ -194,7 +197,7 @@ func (c *Config) OpenWallet(saved []byte) (*Wallet, error) {
 		}
 	}
 	for _, g := range w.Lodgements {
-		if !c.office().Holds(g.Referendum) || g.Secret.Choice > record.NoAnswer(c.Manifest, g.Referendum) {
+		if !c.office().Holds(g.Referendum) || g.Secret != nil && g.Secret.Choice > record.NoAnswer(c.Manifest, g.Referendum) {
 			return nil, fmt.Errorf("%w: a lodgement does not fit the manifest", ErrWallet)
 		}
 	}
@@ -213,7 +216,10 @@ func (c *Config) KeepReceipts(store Store, receipts []*record.Receipt) error {
 		return err
 	}
 	for _, receipt := range receipts {
-		number, err := receipt.Choice(c.Manifest)
+		choice, err := choiceIn(c.Manifest, receipt)
+		if err == nil && choice == Forgotten && receipt.Lodged != nil && receipt.Lodged.KeptBallot() == nil {
+			err = record.ErrNoSecret
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrReceipt, err)
 		}
@@ -221,7 +227,6 @@ func (c *Config) KeepReceipts(store Store, receipts []*record.Receipt) error {
 			w.stand(receipt.Lodged)
 			continue
 		}
-		choice := choiceOf(c.Manifest, receipt.Cast.Referendum, number)
 		w.settle(Token{Ballot: receipt.Cast.Ballot, Secret: receipt.Secret, Choice: choice, Issued: true, Receipt: receipt})
 	}
 	w.Amendments = amendmentsFor(c.Manifest, c.Office)

@@ -80,7 +80,7 @@ func TestAmendmentsGuide(t *testing.T) {
 	a.openCheckpoint()
 	a.stop("", syscall.SIGKILL)
 	a.expect(a.run("referendum verify proofs/rail.proof"+bareManifest), "counted in the total of Lanvale")
-	a.expect(a.run("referendum vote --wallet my.wallet --receipts again.receipts --code "+a.code+bareManifest), "rail=yes: saved")
+	a.expect(a.run("referendum vote --wallet my.wallet --receipts again.receipts --code "+a.code+bareManifest), "rail: saved")
 	a.expect(a.run("referendum audit archive"), total, "PASSED")
 	if _, err := os.Stat("../../verifier/node_modules"); err == nil {
 		a.expect(a.run("node "+must.Get(filepath.Abs("../../verifier/recount.js"))+" archive"), total)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"referendum/federation"
@@ -15,10 +14,10 @@ import (
 )
 
 type checkChoiceCmd struct {
-	Manifest  string   `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
-	Code      string   `placeholder:"CODE" help:"The code on your letter. Without it, the code is read from standard input, where other users cannot see it."`
-	CheckCode []string `placeholder:"CODE" help:"The check code that your first device showed. If it showed several, put commas between them. Without it, they are read from the next line of standard input."`
-	Receipts  string   `placeholder:"FILE" help:"Also write receipts of the ballots that are found, for the verify command. They do not show your choices."`
+	Manifest  string `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	Code      string `placeholder:"CODE" help:"The code on your letter. Without it, the code is read from standard input, where other users cannot see it."`
+	CheckCode string `placeholder:"CODE" help:"The check code that your first device showed. If you voted on several visits, give all their codes, with commas between them. Without it, they are read from the next line of standard input."`
+	Receipts  string `placeholder:"FILE" help:"Also write receipts of the ballots that are found, for the verify command. They do not show your choices."`
 }
 
 func (*checkChoiceCmd) Help() string {
@@ -46,14 +45,9 @@ func (c *checkChoiceCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	transport := native.Transport{Manifest: m}
-	found, err := voter.Check(ctx, config, transport, codes...)
+	found, err := voter.Check(ctx, config, native.Transport{Manifest: m}, codes...)
 	if errors.Is(err, voter.ErrNoCheckCodes) {
 		return fmt.Errorf("%w: give your receipts to the verify command", err)
-	}
-	var enquiry voter.Enquiry
-	if err == nil {
-		enquiry, err = voter.Enquire(ctx, config, transport)
 	}
 	if err != nil {
 		return exitError{fmt.Sprintf("not known: %v. That is no alarm, so try again later", err), exitNotKnown}
@@ -61,7 +55,7 @@ func (c *checkChoiceCmd) Run(ctx context.Context) error {
 	var verdict error
 	var results []voter.Result
 	for _, checked := range found {
-		if !printChecked(m, checked, &enquiry) {
+		if !printChecked(m, checked) {
 			verdict = exitError{"not all is well: see above", exitNo}
 		}
 		if checked.Verdict == voter.Shown {
@@ -73,33 +67,27 @@ func (c *checkChoiceCmd) Run(ctx context.Context) error {
 	}
 	fmt.Fprintln(stdout, "If a choice above is not the one that you made, your first device has changed it: tell your office.")
 	if c.Receipts != "" {
-		if err := native.WriteReceipts(m, c.Receipts, voter.EncodeReceipts(m, results)); err != nil {
+		if err := native.WriteReceipts(m, c.Receipts, voter.ReceiptsToKeep(m, results)); err != nil {
 			return err
 		}
 	}
 	return verdict
 }
 
-func (c *checkChoiceCmd) checkCodes(ctx context.Context) (codes []record.CheckCode, _ error) {
-	if len(c.CheckCode) == 0 {
-		line, err := ask(ctx, "The check code from your first device: ")
-		if err != nil {
+func (c *checkChoiceCmd) checkCodes(ctx context.Context) (codes []record.CheckCode, err error) {
+	if c.CheckCode == "" {
+		if c.CheckCode, err = ask(ctx, "The check code from your first device: "); err != nil {
 			return nil, err
 		}
-		c.CheckCode = strings.Split(line, ",")
 	}
-	for _, typed := range c.CheckCode {
-		code, err := record.ParseCheckCode(typed)
-		if err != nil {
-			return nil, fmt.Errorf("%w: compare each character with your first device. If they are the same, tell your office", err)
-		}
-		codes = append(codes, code)
+	if codes, err = record.ParseCheckCodes(c.CheckCode); err != nil {
+		return nil, fmt.Errorf("%w: compare each character with your first device. If they are the same, tell your office", err)
 	}
 	return codes, nil
 }
 
 // printChecked reports false if it has bad news.
-func printChecked(m *federation.Manifest, c voter.Checked, e *voter.Enquiry) bool {
+func printChecked(m *federation.Manifest, c voter.Checked) bool {
 	referendum := &m.Referenda[c.Referendum]
 	subject, well := referendum.ID, false
 	if c.Verdict == voter.Shown {
@@ -109,13 +97,13 @@ func printChecked(m *federation.Manifest, c voter.Checked, e *voter.Enquiry) boo
 	switch {
 	case c.Verdict == voter.Unmatched:
 		words = unmatchedWords
-	case slices.Contains(e.Withdrawn, c.Referendum):
+	case c.Fate == voter.VoteWithdrawn:
 		words = "not counted: officials have withdrawn the vote"
-	case slices.Contains(e.Cancelled, c.Referendum):
+	case c.Fate == voter.Withdrawn:
 		words = "not counted\n  " + cancelledWords
 	case c.Verdict == voter.NotVoted:
 		words, well = notVotedWords, true
-	case c.Receipt.Held() && slices.Contains(e.Held, c.Referendum) && e.Hours[c.Referendum] == voter.AfterClose:
+	case c.Fate == voter.BelowFloor:
 		words = "not counted: it was still held at the close, because too few others had voted"
 	default:
 		words, well = receiptWords(c.Receipt), true
@@ -132,6 +120,6 @@ func printCheckCodes(m *federation.Manifest, results []voter.Result) {
 	}
 	if texts != nil {
 		fmt.Fprintf(stdout, "Your check code is %s\n"+
-			"  With it and your letter, \"referendum check-choice\" on another device shows what this one has cast. Keep it as private as your choices.\n", strings.Join(texts, ","))
+			"  With it and your letter, \"referendum check-choice\" on another device shows what this one has cast. It is shown only now, and is as private as your choices.\n", strings.Join(texts, ","))
 	}
 }

@@ -21,6 +21,11 @@ import (
 	"referendum/voter/native"
 )
 
+// checkCodeIn returns the check code that the vote command has printed.
+func checkCodeIn(said string) string {
+	return regexp.MustCompile(`Your check code is (\S+)`).FindStringSubmatch(said)[1]
+}
+
 func TestASecondDeviceShowsWhatTheFirstHasCast(t *testing.T) {
 	const yes, no = 0, 1
 	f := livetest.StartLodging(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
@@ -34,8 +39,7 @@ func TestASecondDeviceShowsWhatTheFirstHasCast(t *testing.T) {
 		}
 	}
 	lodge := func(status int, who federation.Credential, wallet string, choices ...string) (code string) {
-		said := printedBy(t, func() { vote(status, who, wallet, append(choices, "--lodge")...) })
-		return regexp.MustCompile(`Your check code is (\S+)`).FindStringSubmatch(said)[1]
+		return checkCodeIn(printedBy(t, func() { vote(status, who, wallet, append(choices, "--lodge")...) }))
 	}
 	codeOf := func(r *record.Receipt) string {
 		code, _ := r.CheckCode()
@@ -47,11 +51,14 @@ func TestASecondDeviceShowsWhatTheFirstHasCast(t *testing.T) {
 	check(0, ann, annsCode, "rail=no: lodged, and held\npark (no answer): lodged, and held\n")
 	f.Bustle()
 	check(0, ann, annsCode, "rail=no: lodged, and saved\n")
+	if said := printedBy(t, func() { vote(0, ann, "ann") }); !strings.HasPrefix(said, "rail: saved") || strings.Contains(said, "check code") {
+		t.Errorf("a later visit should fetch the receipts, and show no choice or code:\n%s", said)
+	}
 
 	// Bob votes on two visits, and each has a code.
 	bob := f.Resident()
 	first := lodge(0, bob, "bob", "rail=yes")
-	both := lodge(0, bob, "bob", "park=no")
+	both := first + "," + lodge(0, bob, "bob", "park=no")
 	check(0, bob, both, "rail=yes: lodged, and saved\npark=no: lodged, and saved\n")
 	check(exitNo, bob, first, "park: ALARM")
 
@@ -85,6 +92,7 @@ func TestASecondDeviceShowsWhatTheFirstHasCast(t *testing.T) {
 		}
 		exits(0, "verify", file)
 	}
+	exits(0, "verify", filepath.Join(dir, "ann.receipts"))
 	client := remote.NewClient(f.Manifest, remote.ClientConfig{})
 	defer client.Close()
 	if park := must.Get(client.WaitSeal(t.Context(), livetest.Home, 1)); park.NotServed != 0 {
@@ -138,10 +146,10 @@ func testWhatAReplicaSeesAndCanDo(t *testing.T, m *federation.Manifest, b ballot
 	config := must.Get(voter.NewConfig(m, b.who))
 	code, _ := b.receipt.CheckCode()
 	enquiry, check := protocol.Enquiry{Credential: config.Key.Public(), WantsKeys: true}.Frame(), protocol.NewCheck(m, &config.Key)
-	for honest := range m.Offices[config.Office].Replicas {
-		p := &tap{Transport: native.Transport{Manifest: m}, denies: func(replica int) bool { return replica != honest }}
+	for liar := range m.Offices[config.Office].Replicas {
+		p := &tap{Transport: native.Transport{Manifest: m}, denies: func(replica int) bool { return replica == liar }}
 		if found := must.Get(voter.Check(t.Context(), config, p, code)); found[0].Verdict != voter.Shown {
-			t.Errorf("replica %d has the ballot, and the others have hidden it: %+v", honest, found[0])
+			t.Errorf("replica %d has hidden the ballot: %+v", liar, found[0])
 		}
 		p.mu.Lock()
 		for _, frame := range p.sent {

@@ -24,7 +24,7 @@ func TestLodgeAndVerify(t *testing.T) {
 	}
 	ann, bob, cyd := f.Resident(), f.Resident(), f.Resident()
 
-	vote(exitHeld, ann, "ann", "rail=yes")
+	annsCode := checkCodeIn(printedBy(t, func() { vote(exitHeld, ann, "ann", "rail=yes") }))
 	if _, err := os.Stat(in("ann.choices")); !errors.Is(err, os.ErrNotExist) || !isHeld("ann.receipts") {
 		t.Errorf("her choices outlive their answer, or her file does not say that it is held: %v", err)
 	}
@@ -33,7 +33,7 @@ func TestLodgeAndVerify(t *testing.T) {
 	vote(exitNo, ann, "her other device", "rail=no")
 	exits(exitNotKnown, "verify", in("ann.receipts"))
 	vote(exitHeld, bob, "bob", "rail=no")
-	vote(exitHeld, cyd, "cyd", "--lodge", "rail=no", "park=yes")
+	cydsCode := checkCodeIn(printedBy(t, func() { vote(exitHeld, cyd, "cyd", "--lodge", "rail=no", "park=yes") }))
 
 	stayed := make(chan struct{})
 	go func() {
@@ -53,15 +53,18 @@ func TestLodgeAndVerify(t *testing.T) {
 	awaitTotals(t, f.Manifest)
 	exits(0, "verify", in("proofs/rail.proof"))
 	exits(0, "verify", in("evidence"))
-	exits(exitFailure, "verify", "--evidence", in("bob.receipts"), in("bob.receipts")) // which would lose his choice
+	exits(exitFailure, "verify", "--evidence", in("bob.receipts"), in("bob.receipts")) // which would lose his ballot
 	if vote(0, ann, "ann"); isHeld("ann.receipts") {
 		t.Error("after the close she gets no receipt")
 	}
-	if receipts := must.Get(voter.OpenReceipts(f.Manifest, must.Get(os.ReadFile(in("ann.receipts"))))); must.Get(receipts[0].Choice(f.Manifest)) != 0 {
-		t.Error("her held ballot was changed")
+	if said := printedBy(t, func() { exits(0, "check-choice", "--code", ann.Code(), "--check-code", annsCode) }); !strings.HasPrefix(said, "rail=yes: lodged, and saved") {
+		t.Errorf("her held ballot was changed:\n%s", said)
 	}
 	vote(exitNo, cyd, "cyd")
 	exits(exitNo, "verify", in("cyd.receipts"))
+	if said := printedBy(t, func() { exits(exitNo, "check-choice", "--code", cyd.Code(), "--check-code", cydsCode) }); !strings.Contains(said, "park=yes: not counted") {
+		t.Errorf("of a ballot that has missed its floor, the check says:\n%s", said)
+	}
 
 	exits(0, "archive", in("archive"))
 	exits(0, "verify", "--archive", in("archive"), in("bob.receipts"))

@@ -30,20 +30,22 @@ type verifyCmd struct {
 	Archive  string        `type:"existingdir" placeholder:"DIR" help:"Check against this archive, offline, and not against the offices."`
 	Wait     time.Duration `help:"Keep asking for this long if there is no total yet, and then ask the offices above yours directly."`
 	Proofs   string        `placeholder:"DIR" help:"Also write each ballot's proof into this directory."`
-	Code     string        `placeholder:"CODE" help:"The code on your letter, which proves that the ballots are your own, and unlocks a file from the voting page. Without it, you are asked for the code; a locked file reads it from standard input."`
+	Code     string        `placeholder:"CODE" help:"The code on your letter. It unlocks a file from the voting page, and is read from standard input if such a file needs it. If the receipts show their choices, it also proves that the ballots are your own."`
 	Evidence string        `placeholder:"FILE" help:"Also write the receipts without their lock and their choices, to show them to others."`
+
+	locked bool // the file needed the code, so giving it has asked for nothing more
 }
 
 func (*verifyCmd) Help() string {
 	return `Follows each ballot from its office's sealed log up to the total. Your office is asked for your whole batch, so it cannot tell which ballot is yours.
 
-Only your code shows that a ballot is your own. Without it the receipts may be anybody's.
+Receipts show that a ballot is counted, but not whose it is or what it says. The check-choice command shows that.
 
 Once the servers have gone on to another vote, give the archive of this one.
 
 If you did not vote, give only --archive. It then shows whether anybody voted in your name, and exits with 0 if nobody did, and with 2 if your code was used.
 
-Exits with 0 if every ballot is counted, 2 if one is not, and 3 if that is not known yet, or if the file cannot show that the ballots are those of the code.`
+Exits with 0 if every ballot is counted, 2 if one is not, and 3 if that is not known yet, or if you give --code for a file that is not locked, and it cannot show that the ballots are those of the code.`
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
@@ -81,13 +83,13 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	return cmp.Or(c.follow(ctx, m, archive, receipts, own), c.unproven(m, own))
 }
 
-// unproven fails if the voter has given her code, and a ballot has not been shown to be her own. A cheating device
-// could otherwise pass the check with a stranger's proof or evidence. Honest receipts of older votes show no more than those.
+// unproven fails if the voter has given her code in order to learn that the ballots are her own, and one has not been shown
+// to be. A receipt that has forgotten its choice cannot show that, and nor can an honest one of an older vote.
 func (c *verifyCmd) unproven(m *federation.Manifest, own []bool) error {
-	if strings.TrimSpace(c.Code) == "" || m.Version < federation.LineageVersion || !slices.Contains(own, false) {
+	if strings.TrimSpace(c.Code) == "" || c.locked || m.Version < federation.LineageVersion || !slices.Contains(own, false) {
 		return nil
 	}
-	return exitError{"not known: this file cannot show that the ballots are your own. If your device gave it to you as your receipts, tell your office", exitNotKnown}
+	return exitError{"not known: this file cannot show that the ballots are your own. The check-choice command can, with your check code", exitNotKnown}
 }
 
 // openReceipts also says of each receipt whether it proves that its ballot is the voter's own.
@@ -95,7 +97,7 @@ func (c *verifyCmd) openReceipts(ctx context.Context, m *federation.Manifest, fi
 	var config voter.Config
 	switch receipts, err = voter.OpenReceipts(m, file); {
 	case errors.Is(err, voter.ErrLocked):
-		if c.Code == "" {
+		if c.locked = true; c.Code == "" {
 			if c.Code, err = ask(ctx, codePrompt); err != nil {
 				return nil, nil, err
 			}
@@ -108,7 +110,7 @@ func (c *verifyCmd) openReceipts(ctx context.Context, m *federation.Manifest, fi
 		}
 	case err == nil:
 		// A script that checks a plain file may use its standard input for something else, so only a person is asked.
-		if c.Code == "" && term.IsTerminal(int(os.Stdin.Fd())) {
+		if c.Code == "" && slices.ContainsFunc(receipts, (*record.Receipt).ShowsChoice) && term.IsTerminal(int(os.Stdin.Fd())) {
 			c.Code, err = ask(ctx, "The code on your letter, or nothing if these receipts are not yours: ")
 		}
 		if strings.TrimSpace(c.Code) == "" {
@@ -263,6 +265,8 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, own bool
 		fmt.Fprintln(stdout, "  this ballot is your own: it was made for your code, and fits no other")
 	} else if _, err := receipt.Choice(m); err == nil {
 		fmt.Fprintln(stdout, "  This does not show that your vote counts. That takes your code, as --code, and a receipt from release 0.11.0 or later.")
+	} else if m.Version >= federation.LineageVersion {
+		fmt.Fprintln(stdout, "  Only \"referendum check-choice\" on a second device shows whose ballot this is, and what it says.")
 	}
 	return nil
 }

@@ -99,7 +99,23 @@ func (c *voteCmd) Run(ctx context.Context) error {
 	case errors.Is(err, voter.ErrNotKept), err != nil && ctx.Err() == nil:
 		fmt.Fprintln(os.Stderr, "Stopped:", err)
 	}
-	return c.conclude(config, results, !errors.Is(err, voter.ErrNotKept))
+	kept := !errors.Is(err, voter.ErrNotKept)
+	verdict := c.conclude(config, results, kept)
+	if kept {
+		forget(config, store, results)
+	}
+	return verdict
+}
+
+// forget erases the choices and the check code from the wallet, now that they are printed. A failure changes no ballot's state.
+func forget(config voter.Config, store voter.Store, results []voter.Result) {
+	var referenda []int
+	for _, result := range results {
+		referenda = append(referenda, result.Referendum)
+	}
+	if err := config.Forget(store, referenda...); err != nil {
+		fmt.Fprintf(os.Stderr, "The wallet still shows your choices, so run the command again to erase them: %v\n", err)
+	}
 }
 
 // voteAndAsk votes, and then asks whether the vote is withdrawn, unless the office has just taken every ballot.
@@ -277,7 +293,7 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 		verdict = cmp.Or[error](verdict, exitError{"held: not saved until enough others have voted", exitHeld})
 	}
 	printCheckCodes(config.Manifest, results)
-	receipts := voter.EncodeReceipts(config.Manifest, results)
+	receipts := voter.ReceiptsToKeep(config.Manifest, results)
 	if receipts == nil {
 		return verdict
 	}
@@ -287,8 +303,11 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 	case err != nil:
 		return fmt.Errorf("the receipts could not be kept anywhere, so run the command again to fetch them: %w", err)
 	}
-	fmt.Fprintf(stdout, "Your receipts show how you voted, so keep them private. After the close, check them with your code and:\n"+
-		"  referendum verify --manifest %q %q\n", c.Manifest, c.Receipts)
+	advice := "Your receipts do not show how you voted. Keep them private all the same. After the close, check them with:"
+	if config.Manifest.Version < federation.LineageVersion {
+		advice = "Your receipts show how you voted, so keep them private. After the close, check them with your code and:"
+	}
+	fmt.Fprintf(stdout, "%s\n  referendum verify --manifest %q %q\n", advice, c.Manifest, c.Receipts)
 	return verdict
 }
 

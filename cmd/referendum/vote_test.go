@@ -95,13 +95,16 @@ func TestVoteAndVerify(t *testing.T) {
 	if err := begin(t.Context(), ann, new(fullDisk), nil); !errors.Is(err, errFullDisk) {
 		t.Errorf("a full disk gave %v", err)
 	}
-	vote(0, ann, "ann") // so none of that cost her the token, and her choice was kept
+	annsCode := checkCodeIn(printedBy(t, func() { vote(0, ann, "ann") })) // so none of that cost her the token, and her choice was kept
 	if _, err := os.Stat(in("ann.choices")); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("her choices outlive their answer: %v", err)
 	}
-	if receipts := must.Get(voter.OpenReceipts(f.Manifest, must.Get(os.ReadFile(in("ann.receipts"))))); len(receipts) != 2 ||
-		must.Get(receipts[0].Choice(f.Manifest)) != 0 || must.Get(receipts[1].Choice(f.Manifest)) != record.NoAnswer(f.Manifest, 1) {
+	if receipts := must.Get(voter.OpenReceipts(f.Manifest, must.Get(os.ReadFile(in("ann.receipts"))))); len(receipts) != 2 {
 		t.Errorf("her receipts are %+v", receipts)
+	}
+	said := printedBy(t, func() { exits(0, "check-choice", "--code", ann.Code(), "--check-code", annsCode) })
+	if !strings.HasPrefix(said, "rail=yes: ") || !strings.Contains(said, "\npark (no answer): ") {
+		t.Errorf("her ballots are:\n%s", said)
 	}
 	vote(exitNo, ann, "her other device", "rail=no")
 	vote(exitFailure, bob, "ann", "rail=no")
@@ -133,6 +136,7 @@ func TestVoteAndVerify(t *testing.T) {
 	vote(0, bob, "bob")
 	vote(0, bob, "bob", "park=no") // which he had only left out
 
+	withChoice := f.LodgeAs(f.Resident(), 1, nil)
 	stopNeighbours()
 	f.CloseVote()
 	exits(0, "verify", "--wait", "2m", "--proofs", in("proofs"), in("bob.receipts"))
@@ -145,9 +149,9 @@ func TestVoteAndVerify(t *testing.T) {
 	exits(exitFailure, "verify", "--code", bob.Code(), "--evidence", in("ann"), in("download")) // which would replace her wallet
 	exits(0, "verify", "--code", bob.Code(), "--evidence", in("evidence"), in("download"))
 	exits(0, "verify", in("evidence"))
-	for _, file := range []string{"ann.receipts", "bob.receipts"} { // the one would be gone, and the other show no choice
-		exits(exitFailure, "verify", "--evidence", in(file), in("bob.receipts"))
-	}
+	must.Do(os.WriteFile(in("with choice"), voter.EncodeReceipts(f.Manifest, []voter.Result{{Receipt: withChoice}}), 0o600))
+	exits(exitFailure, "verify", "--evidence", in("ann.receipts"), in("bob.receipts")) // which would be gone
+	exits(exitFailure, "verify", "--evidence", in("with choice"), in("with choice"))   // which would show no choice
 	hers := must.Get(voter.NewConfig(f.Manifest, ann))
 	must.Do(os.WriteFile(in("both"), slices.Concat(must.Get(os.ReadFile(in("download"))), hers.LockReceipts(must.Get(os.ReadFile(in("ann.receipts"))))), 0o600))
 	exits(exitFailure, "verify", "--code", bob.Code(), in("both"))

@@ -19,6 +19,9 @@ import (
 
 // choiceWords takes every choice that is no option for "no answer".
 func choiceWords(r *federation.Referendum, choice int) string {
+	if choice == voter.Forgotten {
+		return r.ID
+	}
 	if choice < 0 || choice >= len(r.Options) {
 		return r.ID + " (no answer)"
 	}
@@ -49,7 +52,9 @@ func printResult(config voter.Config, result voter.Result) {
 	if result.State == voter.Saved && result.Receipt.Lodged != nil {
 		fmt.Fprint(stdout, " (lodged)")
 	}
-	if asked, chosen := config.Choices[result.Referendum]; chosen && asked != result.Choice {
+	if asked, chosen := config.Choices[result.Referendum]; chosen && result.Choice == voter.Forgotten {
+		fmt.Fprint(stdout, " (this is your earlier ballot, whose choice is no longer kept: a ballot cannot be changed)")
+	} else if chosen && asked != result.Choice {
 		fmt.Fprint(stdout, " (this is your earlier choice: a ballot cannot be changed)")
 	}
 	if result.Err != nil {

@@ -86,7 +86,8 @@ func replaces(r, old *record.Receipt, outdated bool) bool {
 		return r.Cast.Ballot == old.Cast.Ballot && (r.Secret != nil || old.Secret == nil)
 	}
 	recast := old.Held() && (outdated || !r.Held()) && r.Lodged.Credential == old.Lodged.Credential && r.Lodged.Lane == old.Lodged.Lane
-	return (r.Lodged.Stub == old.Lodged.Stub || recast) && (r.Lodged.Secret != nil || old.Lodged.Secret == nil) && (!r.Held() || old.Held())
+	showsAll := r.Lodged.Secret != nil || old.Lodged.Secret == nil && (r.Lodged.KeptBallot() != nil || old.Lodged.KeptBallot() == nil)
+	return (r.Lodged.Stub == old.Lodged.Stub || recast) && showsAll && (!r.Held() || old.Held())
 }
 
 // WriteProof leaves a proof of the same ballot in place if that shows more, and then reports true.

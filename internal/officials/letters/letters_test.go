@@ -74,6 +74,19 @@ func TestALetterHasAllThatAVoterNeeds(t *testing.T) {
 	}
 }
 
+func TestALetterSaysWhereToCheckTheVote(t *testing.T) {
+	const page = "https://vote.example.org/"
+	dir, roll := draw(t)
+	for planned, want := range map[string]string{"": page, "https://check.example.net/": "https://check.example.net/"} {
+		m, out := federationtest.New(federationtest.Flat(2)).Manifest, filepath.Join(t.TempDir(), "letters")
+		m.SecondPage = planned
+		must.Get(must.Get(NewMailing(m, 0, "M0", page, "", time.Time.UTC)).Print(t.Context(), Template, Codes{dir, roll, address}, out))
+		if text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html")))); !strings.Contains(text, "at this address only: <strong>"+want+"<") {
+			t.Errorf("the letter does not send its reader to %s:\n%s", want, text)
+		}
+	}
+}
+
 func TestNoLetterIsPrintedFromCodesThatWereSpoilt(t *testing.T) {
 	dir, roll := draw(t)
 	path := filepath.Join(dir, residents.LettersName)

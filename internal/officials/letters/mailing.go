@@ -1,6 +1,7 @@
 package letters
 
 import (
+	"cmp"
 	"embed"
 	"fmt"
 	"html/template"
@@ -26,6 +27,7 @@ var Template string
 type Mailing struct {
 	Federation, Office string // names
 	Fingerprint, Page  string
+	SecondPage         string     // where to check a vote on another device; empty if the vote has no check codes
 	Language           string     // the tag of what Say gives
 	Referenda          []Question // those that are put to the readers of one file
 	Letters            []*Letter  // those of one file
@@ -83,6 +85,10 @@ func NewMailing(m *federation.Manifest, office int, id, page, language string, l
 	mailing := Mailing{
 		Federation: m.Name, Office: o.Name, Fingerprint: m.Fingerprint(), Page: address.String(), Language: words.Speaks,
 		manifest: m, office: office, words: words,
+	}
+	if m.Version >= federation.LineageVersion {
+		// Every copy of the page can check. The voting page itself still catches a hacked device, but not a false server.
+		mailing.SecondPage = cmp.Or(m.SecondPage, mailing.Page)
 	}
 	for _, place := range o.Places {
 		if federation.FoldID(place.ID) == id {

@@ -107,6 +107,7 @@ func TestAFreezeGuessesNobodysClass(t *testing.T) {
 		{`classes = ["citizen"]`, `classes = ["citzen"]`, `no [[class]] of the plan has the id "citzen"`},
 		{`"foreign"`, `"alien"`, "the roll of M0 has the class FOREIGN"},
 		{"paper_floor = 7", "paper_floor = 0", "1 or more"},
+		{"paper_floor = 7", `second_page = "check.example.org"`, "the address of the second page"},
 		// The difference between the two totals would be how the foreign residents voted.
 		{"Shall a well be dug?", "Shall the railway be built?", "read the same"},
 	} {

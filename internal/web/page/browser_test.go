@@ -133,6 +133,7 @@ func TestBrowser(t *testing.T) {
 		{"interruptions and obstacles", town, (*polling).hinder},
 		{"alone in a village", village, (*polling).voteAlone},
 		{"cheating devices", village, (*polling).catchCheats},
+		{"a second device", village, (*polling).checkOnASecondDevice},
 		{"a floor and cancelled codes", village, (*polling).warnAndCancel},
 		{"a withdrawn vote", village, (*polling).withdrawTheVote},
 		{"a test letter", livetest.StartTest, (*polling).tryATestLetter},

@@ -61,19 +61,39 @@ func (c Config) client() string {
 // settings are all that the page needs to ask for a code. The client is
 // far larger, and comes while the voter types.
 type settings struct {
-	Name   string                 `json:"name"`
-	Vote   string                 `json:"vote"` // the manifest's hash
-	Bridge bool                   `json:"bridge"`
-	Client string                 `json:"client"`
-	Folder string                 `json:"folder"` // of the manifest and its parts
-	Sizes  map[string]int         `json:"sizes"`  // of each client with what it needs to start, uncompressed
-	Texts  map[string]texts.Texts `json:"texts"`
+	Name   string              `json:"name"`
+	Vote   string              `json:"vote"` // the manifest's hash
+	Bridge bool                `json:"bridge"`
+	Client string              `json:"client"`
+	Folder string              `json:"folder"` // of the manifest and its parts
+	Sizes  map[string]int      `json:"sizes"`  // of each client with what it needs to start, uncompressed
+	Keys   []string            `json:"keys"`   // of the texts, which would weigh 1.4 kB more if each language repeated them
+	Texts  map[string][]string `json:"texts"`  // by language, in the order of the keys
+}
+
+// settingsModule gives each language's texts their keys back.
+const settingsModule = `const settings = %s;
+for (const [tag, texts] of Object.entries(settings.texts)) settings.texts[tag] = Object.fromEntries(texts.map((text, i) => [settings.keys[i], text]));
+export default settings;
+`
+
+// inOrder lists the keys, and each language's texts. A language has either all of them or none.
+func inOrder(languages map[string]texts.Texts) (keys []string, lists map[string][]string) {
+	keys, lists = slices.Sorted(maps.Keys(languages[texts.Original])), map[string][]string{}
+	for language, words := range languages {
+		lists[language] = []string{}
+		for _, key := range keys[:len(words)] {
+			lists[language] = append(lists[language], words[key])
+		}
+	}
+	return keys, lists
 }
 
 var contentTypes = map[string]string{
 	".html":   "text/html; charset=utf-8",
 	".css":    "text/css; charset=utf-8",
 	".js":     "text/javascript; charset=utf-8",
+	".json":   "application/json",
 	".svg":    "image/svg+xml",
 	".client": "application/octet-stream",
 	"":        "application/octet-stream",
@@ -153,12 +173,37 @@ func readProgram(config Config, client fs.FS) (map[string][]byte, error) {
 			sizes[name] += static.FromBrotli(nil, content).Size()
 		}
 	}
+	if files[checkTexts], err = json.Marshal(cutCheckTexts(languages)); err != nil {
+		return nil, err
+	}
+	keys, lists := inOrder(languages)
 	s, err := json.Marshal(settings{
 		Name: config.Manifest.Name, Vote: fmt.Sprintf("%x", config.Manifest.Hash), Bridge: config.Bridge,
-		Client: config.client(), Folder: folderOf(config.Manifest), Sizes: sizes, Texts: languages,
+		Client: config.client(), Folder: folderOf(config.Manifest), Sizes: sizes, Keys: keys, Texts: lists,
 	})
-	files["settings.js"] = fmt.Appendf(nil, "export default %s;\n", s)
+	files["settings.js"] = fmt.Appendf(nil, settingsModule, s)
 	return files, err
+}
+
+// The screens for checking are fetched only by a voter who checks, so that nobody else waits for them.
+const checkScreens, checkTexts = "check.js", "check.json"
+
+// checkProblems are those that only a check can have.
+var checkProblems = []string{"problem.checkCode", "problem.noCheckCodes", "problem.unchecked", "problem.locked", "problem.otherCode", "problem.notOwn"}
+
+// cutCheckTexts takes the texts that only those screens use out of each language, and returns them.
+func cutCheckTexts(languages map[string]texts.Texts) map[string]texts.Texts {
+	cut := map[string]texts.Texts{}
+	for language, words := range languages {
+		cut[language] = texts.Texts{}
+		for key, text := range words {
+			if screen, _, _ := strings.Cut(key, "."); slices.Contains([]string{"check", "file", "second"}, screen) || slices.Contains(checkProblems, key) {
+				cut[language][key] = text
+				delete(words, key)
+			}
+		}
+	}
+	return cut
 }
 
 // versionOf names a program by its content. So caches may keep its files for good, and never mix two programs.

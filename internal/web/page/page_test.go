@@ -48,7 +48,8 @@ func (s *Site) beforeCast(office string) []string {
 		paths[1] = "/" + part
 	}
 	for path := range s.files {
-		if strings.HasPrefix(path, "program/") && (!strings.HasSuffix(path, ".client") || strings.Contains(s.index, path)) {
+		onDemand := strings.HasSuffix(path, ".client") || strings.HasSuffix(path, "/"+checkScreens) || strings.HasSuffix(path, "/"+checkTexts)
+		if strings.HasPrefix(path, "program/") && (!onDemand || strings.Contains(s.index, path)) {
 			paths = append(paths, "/"+path)
 		}
 	}

@@ -119,10 +119,14 @@ func (s *polling) stumble(t *testing.T, at stumble) {
 	}
 	second.says("Your vote is saved")
 	overruled := strings.Contains(second.text(), "not the ones that you cast in this tab")
+	last := strings.Contains(second.text(), "Your choice: no")
+	if strings.Contains(second.text(), "those that were shown then") { // the first tab has shown them, and the wallet has forgotten them
+		last = !dead && strings.Contains(first.text(), "Your choice: no")
+		overruled = !last
+	}
 	second.reload()
 	second.signIn(code)
 	second.says("Download receipts")
-	last := strings.Contains(second.text(), "Your choice: no")
 	if last == overruled || !last && (withdrawn || !answered) {
 		t.Errorf("an answer had left: %t, Stop said that nothing was cast: %t, and the voter was told that the first choice counts: %t\n%s",
 			answered, withdrawn, overruled, second.text())

@@ -72,10 +72,12 @@ func (s *polling) castTwice(t *testing.T) {
 	early.signIn(code)
 	early.voteNo()
 	s.saved(early, "Your vote is saved")
+	early.says("Your choice: no")
+	early.awaitForgetting()
 	early.close()
 	late.click("#cast")
-	late.says("not the ones that you cast in this tab")
-	late.says("Your choice: no")
+	late.says("The choices that count are those that were shown then")
+	late.hides("Your choice:")
 	late.photograph("overruled")
 }
 

@@ -15,7 +15,7 @@ interface Client {
   leave(): void;
   /** Asks the office again about the code that is signed in. */
   enquire(code: string): Promise<Visit>;
-  /** Stores the choices until they have their answer. This and the next four need a shelf that only this tab can write on. */
+  /** Stores the choices until they have their answer. This and the next five need a shelf that only this tab can write on. */
   keep(code: string, shelf: Shelf, choices: Choice[]): Promise<void>;
   /** Deletes the stored choices, unless their ballots have left. Reports whether any was still waiting. */
   withdraw(code: string, shelf: Shelf): Promise<boolean>;
@@ -25,11 +25,25 @@ interface Client {
   collect(code: string, shelf: Shelf): Promise<boolean>;
   /** Puts the receipts of a Visit that is unkept into the wallet. */
   restore(code: string, shelf: Shelf, receipts: string): Promise<void>;
+  /** Erases the choices and the check code of the answered ballots in some referenda. */
+  forget(code: string, shelf: Shelf, referenda: number[]): Promise<void>;
+  /** Returns the receipts of a Visit without their choices, for a download. */
+  toKeep(code: string, receipts: string): Promise<string>;
   wording(referendum: number, languages: string[]): Wording;
 }
 
 interface WholeClient extends Client {
   verify(receipts: string, code: string): Promise<Check[]>;
+  /** Finds out what another device has cast with a code, given that device's check codes as typed. */
+  checkChoices(code: string, checkCodes: string): Promise<Second>;
+}
+
+/** What a second device has found. */
+interface Second {
+  office: string;
+  /** As in Visit. They are never stored. */
+  receipts: string;
+  found: { referendum: number; state: "saved" | "held" | "notVoted" | "alarm" | "withdrawn" | "voteWithdrawn" | "belowFloor"; choice?: number }[];
 }
 
 /** Keeps bytes by name. Calls take effect in order, and a put is on the disk once its promise is fulfilled. */
@@ -56,8 +70,10 @@ interface Visit {
   binding: boolean;
   /** The wallet could not be stored at the end of this vote. */
   unkept: boolean;
-  /** A file of receipts that is locked with the code, or "". */
+  /** A file of receipts that is locked with the code, or "". It shows the choices that are not forgotten. */
   receipts: string;
+  /** Those of the saved and held ballots that are not forgotten. */
+  checkCodes: string[];
   /** How far the office's clock is ahead of this device's. */
   skew: number;
   /** How many voters a question needs at the office for any of their ballots to be saved. */
@@ -83,7 +99,8 @@ interface Question {
   barred: "" | "voteWithdrawn" | "cancelled";
   /** The office says that too few have voted on it so far for a ballot to be saved. */
   belowFloor: boolean;
-  result?: { choice: number; state: "saved" | "held" | "notSaved" | "notKnown"; lodged: boolean; problem?: Problem };
+  /** It has no choice once the wallet has forgotten that. */
+  result?: { choice?: number; state: "saved" | "held" | "notSaved" | "notKnown"; lodged: boolean; problem?: Problem };
 }
 
 /** The choice is an option's index, or -1 for no answer. */

@@ -95,14 +95,15 @@ func (s *polling) shareBrowser(t *testing.T, code string) {
 	} {
 		t.Log(name)
 		p.signIn(code)
-		p.says("Your choice: no")
+		p.says("Saved, with a receipt")
+		p.hides("Your choice")
 		leave()
 		p.at("code")
-		p.hides("Your choice", code)
+		p.hides("Saved, with a receipt", code)
 		p.run(`history.pushState("review", ""); history.pushState(null, ""); addEventListener("popstate", () => window.popped = true, {once: true}); window.popped = false; history.back()`)
 		p.until("window.popped")
 		p.at("code")
-		p.hides("Your choice", code)
+		p.hides("Saved, with a receipt", code)
 	}
 }
 
@@ -216,8 +217,9 @@ func (s *polling) askAfterClose(t *testing.T, voted, tooLate string) {
 	p.says("Your vote is saved")
 	p.click("#check")
 	p.at("checked")
-	p.until(`document.body.innerText.split("Counted in the total").length == 3`)
-	p.until(`/quarry.*No answer.*Recorded apart/s.test(document.querySelectorAll("#screen section")[1].innerText)`)
+	p.until(`document.body.innerText.split("Counted in the total").length == 4`)
+	p.says("unless you gave no answer")
+	p.hides("Your choice")
 	p.says(fmt.Sprintf("Counted apart as “No answer”: %d", s.noes))
 	p.click("#leave")
 	p.signIn(s.Resident().Code())
@@ -249,5 +251,6 @@ func (s *polling) checkFile(t *testing.T, code, downloads string) {
 	p.run(`code.value = ""`)
 	p.signIn(code)
 	p.says("Counted in the total")
-	p.says("Your choice: no")
+	p.says("may be anybody’s")
+	p.hides("Your choice")
 }

@@ -102,12 +102,14 @@ func (s *polling) closeDatabase(t *testing.T) {
 	p.click("#again")
 	p.until(`!document.querySelector("#again")`)
 	p.says("Your vote is saved")
+	p.says("Your choice: no")
+	p.says("No answer")
 	p.keepsNothing()
 	p.onEachLoad(outOfReach)
 	p.reload()
 	p.signIn(code)
-	p.says("Your choice: no")
-	p.says("No answer")
+	p.says("Saved, with a receipt")
+	p.hides("Your choice")
 }
 
 // waitForCompany has two voters of one household wait on one device, and a third give up.

@@ -52,6 +52,8 @@ func main() {
 		"vote":     promised(c.vote),
 		"collect":  promised(c.collect),
 		"restore":  promised(c.restore),
+		"forget":   promised(c.forget),
+		"toKeep":   promised(c.toKeep),
 		"wording":  immediate(c.wording),
 	}
 	maps.Copy(methods, c.moreMethods())

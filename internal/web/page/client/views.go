@@ -21,6 +21,14 @@ import (
 // skipped is the page's choice for voter.NoAnswer, which is less. It is the index of no option.
 const skipped = -1
 
+// shownChoice returns a choice as the page numbers it, or nil if it is forgotten.
+func shownChoice(choice int) *int {
+	if choice == voter.Forgotten {
+		return nil
+	}
+	return new(max(choice, skipped))
+}
+
 type wordingView struct {
 	Language   string   `json:"language"`
 	Paragraphs []string `json:"paragraphs"`
@@ -37,6 +45,7 @@ type visitView struct {
 	Binding    bool           `json:"binding"`
 	Unkept     bool           `json:"unkept"`
 	Receipts   string         `json:"receipts"`
+	CheckCodes []string       `json:"checkCodes"`
 	TestAnswer string         `json:"testAnswer"`
 	Floor      int            `json:"floor"`
 	Skew       int64          `json:"skew"`
@@ -58,7 +67,7 @@ type questionView struct {
 }
 
 type resultView struct {
-	Choice  int      `json:"choice"`
+	Choice  *int     `json:"choice,omitempty"`
 	State   string   `json:"state"`
 	Lodged  bool     `json:"lodged"`
 	Problem *problem `json:"problem,omitempty"`
@@ -158,7 +167,10 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 	view := visitView{
 		Wallet: v.wallet.name, Office: office.FullName(), Questions: []questionView{}, Chosen: len(v.config.Choices) > 0, Binding: v.sent.binding(),
 		Floor: m.Mixing.Floor, Skew: enquiry.Skew.Milliseconds(), NotOnRoll: enquiry.NotOnRoll, Unheard: problemOf(unheard),
-		TestAnswer: v.config.TestAnswer(),
+		TestAnswer: v.config.TestAnswer(), CheckCodes: []string{},
+	}
+	for _, code := range voter.CheckCodes(m, results) {
+		view.CheckCodes = append(view.CheckCodes, code.Text())
 	}
 	if receipts := voter.EncodeReceipts(m, results); receipts != nil {
 		view.Receipts = string(v.config.LockReceipts(receipts))
@@ -189,12 +201,12 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 			result.Err = voter.ErrNotRecast
 		}
 		lodged := result.Receipt != nil && result.Receipt.Lodged != nil
-		answers[result.Referendum] = &resultView{max(result.Choice, skipped), stateNames[result.State], lodged, refusalOf(result)}
+		answers[result.Referendum] = &resultView{shownChoice(result.Choice), stateNames[result.State], lodged, refusalOf(result)}
 	}
 	for _, i := range own {
 		if answer, refusal := answers[i], v.refusals[i]; refusal != nil && (answer == nil || answer.State == "notSaved" && answer.Problem == nil) &&
 			!slices.Contains(taken, i) && (hours(i) == "late" || hours(i) == "closed") {
-			answers[i] = &resultView{Choice: skipped, State: "notSaved", Problem: refusal}
+			answers[i] = &resultView{Choice: new(skipped), State: "notSaved", Problem: refusal}
 		}
 		opens, closes := m.Referenda[i].Opens, enquiry.Closes[i]
 		view.Questions = append(view.Questions, questionView{

@@ -13,6 +13,7 @@ import (
 
 	"referendum/internal/base/plainjson"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/voter"
 )
 
@@ -135,19 +136,51 @@ func (c *client) collect(args []js.Value) (any, error) {
 
 // restore also takes the locked receipts of a vote that could not keep them, and puts them in the wallet.
 func (c *client) restore(args []js.Value) (any, error) {
-	v, err := c.visitOf(args[0].String())
-	if err != nil {
-		return nil, err
-	}
-	file, err := v.config.UnlockReceipts([]byte(args[2].String()))
-	if err != nil {
-		return nil, err
-	}
-	receipts, err := voter.OpenReceipts(v.config.Manifest, file)
+	v, receipts, err := c.unlock(args[0], args[2])
 	if err != nil {
 		return nil, err
 	}
 	return nil, v.config.KeepReceipts(v.wallet.on(args[1]), receipts)
+}
+
+// toKeep takes a code and its locked receipts, and no Shelf. It returns them without their choices. That takes
+// as long as making the lodged ballots again, so it is left until a voter downloads them.
+func (c *client) toKeep(args []js.Value) (any, error) {
+	v, receipts, err := c.unlock(args[0], args[1])
+	if err != nil {
+		return nil, err
+	}
+	results := make([]voter.Result, len(receipts))
+	for i := range receipts {
+		results[i].Receipt = receipts[i]
+	}
+	return string(v.config.LockReceipts(voter.ReceiptsToKeep(v.config.Manifest, results))), nil
+}
+
+func (c *client) unlock(code, locked js.Value) (*visit, []*record.Receipt, error) {
+	v, err := c.visitOf(code.String())
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := v.config.UnlockReceipts([]byte(locked.String()))
+	if err != nil {
+		return nil, nil, err
+	}
+	receipts, err := voter.OpenReceipts(v.config.Manifest, file)
+	return v, receipts, err
+}
+
+// forget also takes the referenda whose answers the voter has seen, and erases their choices and check code from the wallet.
+func (c *client) forget(args []js.Value) (any, error) {
+	v, err := c.visitOf(args[0].String())
+	if err != nil {
+		return nil, err
+	}
+	referenda := make([]int, args[2].Length())
+	for i := range referenda {
+		referenda[i] = args[2].Index(i).Int()
+	}
+	return nil, v.config.Forget(v.wallet.on(args[1]), referenda...)
 }
 
 // conclude drops the choices, and keeps the refusals for a voter who is no longer at the screen.

@@ -16,7 +16,9 @@ import (
 
 // The whole client reads the whole manifest, of any version, and can also check a count.
 
-func (c *client) moreMethods() map[string]any { return map[string]any{"verify": promised(c.verify)} }
+func (c *client) moreMethods() map[string]any {
+	return map[string]any{"verify": promised(c.verify), "checkChoices": promised(c.checkChoices)}
+}
 
 func (c *client) readManifest() error {
 	file, err := c.download("")
@@ -64,7 +66,9 @@ func (c *client) verify(args []js.Value) (any, error) {
 	}
 	var checks []checkView
 	for i, found := range voter.VerifyAll(context.Background(), m, receipts, c.network, nil, 0) {
-		if errors.Is(found.Err, voter.ErrReceipt) {
+		if errors.Is(found.Err, voter.ErrReceipt) && locked && !receipts[i].ShowsChoice() {
+			found.Err = voter.ErrDisplaced // the lock rules out damage, so the device has kept a ballot that does not count
+		} else if errors.Is(found.Err, voter.ErrReceipt) {
 			return nil, found.Err
 		}
 		check := checkViewOf(m, receipts[i], found.Verification, found.Err)

@@ -9,17 +9,17 @@
 //   booth                       the voter at the screen, and when they are forgotten
 //   flow                        which screen a voter's action leads to
 //   receipts                    the buttons that two screens share
-//   code, choose, wait, outcome, check, cards   what is drawn
+//   code, choose, wait, outcome, cards   what is drawn
+//   check                       the screens for checking, which are loaded only when a voter asks for one
 
 import { openBooth } from "./booth.js";
 import { drawCards } from "./cards.js";
 import { tend, watchCastings } from "./casting.js";
-import { drawChecked, drawFile } from "./check.js";
 import { detourFromReview, drawChoose, drawReview } from "./choose.js";
-import { loadClient } from "./client.js";
+import { checkScreens, loadClient } from "./client.js";
 import { drawCode } from "./code.js";
 import { attempt, element, part, redraw, show } from "./dom.js";
-import { watchHeld, watchHours } from "./flow.js";
+import { forgetSeen, watchHeld, watchHours } from "./flow.js";
 import { openLedger } from "./ledger.js";
 import { drawDone } from "./outcome.js";
 import settings from "./settings.js";
@@ -33,14 +33,26 @@ import { drawWait, updateWait } from "./wait.js";
  * @type {import("./booth.js").Screens}
  */
 const screens = {
-  code: { draw: drawCode, final: false }, //       to choose, wait or done, by how the vote stands; or to file
+  code: { draw: drawCode, final: false }, //       to choose, wait or done, by how the vote stands; or to file or second
   choose: { draw: drawChoose, final: false }, //   to review
   review: { draw: drawReview, final: false, detour: detourFromReview }, // to wait
   wait: { draw: drawWait, final: true }, //        to done; or, after Stop, as from code
   done: { draw: drawDone, final: true }, //        to checked; or as from code
-  file: { draw: drawFile, final: false }, //       to checked
-  checked: { draw: drawChecked, final: true },
+  file: forChecking("drawFile", false), //         to checked
+  second: forChecking("drawSecond", false), //     to found
+  found: forChecking("drawFound", true), //        to checked
+  checked: forChecking("drawChecked", true),
 };
+
+/**
+ * After a reload, Forward may lead to such a screen before it is loaded.
+ * @param {keyof typeof import("./check.js")} name
+ * @param {boolean} final
+ * @returns {import("./booth.js").Screen}
+ */
+function forChecking(name, final) {
+  return { draw: () => /** @type {NonNullable<typeof checkScreens>} */ (checkScreens)[name](), final, detour: () => checkScreens ? undefined : ["code", ""] };
+}
 
 let fingerprint = "";
 
@@ -62,6 +74,7 @@ if (isSecureContext) {
   openBooth(screens, drawCards);
   setInterval(watchHeld, 1000);
   setInterval(watchHours, 1000);
+  setInterval(forgetSeen, 1000);
   watchCastings(updateWait);
   watchCastings(drawCards);
   void attempt(() => loadClient((checked) => {

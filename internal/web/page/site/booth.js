@@ -12,7 +12,7 @@ import { text } from "./language.js";
 import { waiting } from "./ledger.js";
 import { recall, remember } from "./storage.js";
 
-/** @typedef {"code" | "choose" | "review" | "wait" | "done" | "file" | "checked"} State */
+/** @typedef {"code" | "choose" | "review" | "wait" | "done" | "file" | "second" | "found" | "checked"} State */
 /** @typedef {Record<State, Screen>} Screens */
 
 /**
@@ -30,6 +30,9 @@ import { recall, remember } from "./storage.js";
  * @property {"storing" | "failed"} [cast] how the last press of Cast stands, until it has led to a casting
  * @property {import("./casting.js").Casting} [casting] once they are cast
  * @property {number} [askAt] when the office may next be asked whether the screen is still true
+ * @property {Visit} [forgotten] the last whose answers the wallet has forgotten, or is about to
+ * @property {string} [checkCode] as typed on a second device
+ * @property {Second} [found] what that has shown
  * @property {{ receipts: string, checks: Check[] }} [checked]
  * @property {Set<string>} steps the states that Back and Forward lead to
  */
@@ -126,7 +129,16 @@ function leave(notice = "") {
 
 /** @param {Visit} visit */
 export function admit(visit) {
-  if (booth.visit?.wallet !== visit.wallet) booth.picks.clear();
+  const earlier = booth.visit;
+  if (earlier?.wallet !== visit.wallet) {
+    booth.picks.clear();
+  } else { // the wallet forgets an answer as soon as it is shown, and the screen only when its voter leaves
+    visit.checkCodes = [...new Set([...earlier.checkCodes, ...visit.checkCodes])];
+    for (const [i, { result }] of visit.questions.entries()) {
+      const seen = earlier.questions[i].result;
+      if (result && ["saved", "held"].includes(seen?.state ?? "")) result.choice ??= seen?.choice;
+    }
+  }
   booth.visit = visit;
   onChange();
 }

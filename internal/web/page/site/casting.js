@@ -103,6 +103,16 @@ export async function collect(wallet, code) {
 }
 
 /**
+ * Erases the choices and the check code of some answered ballots from a wallet. It takes the turn from nobody either.
+ * @param {string} wallet
+ * @param {string} code
+ * @param {number[]} referenda
+ */
+export async function forget(wallet, code, referenda) {
+  await inTurn(wallet, { signal: AbortSignal.timeout(freshMs) }, async (shelf) => (await client()).forget(code, shelf, referenda));
+}
+
+/**
  * Changes a stored vote, once no try in any tab can send its ballots. Each then starts anew.
  * @template T
  * @param {string} wallet

@@ -1,14 +1,55 @@
-// Follows receipts up to the total.
+// The screens for checking: what another device has cast, and whether receipts lead to the total.
 
 import { booth, leaveButton } from "./booth.js";
 import { codeField } from "./code.js";
 import { actions, button, element, form, paragraph } from "./dom.js";
-import { check } from "./flow.js";
+import { check, checkChoices } from "./flow.js";
 import { text } from "./language.js";
 import { questionCard, wordingOf } from "./texts.js";
 
 const maxReceiptsSize = 16 << 20;
 const notCounted = ["uncounted", "withdrawn", "reinstated", "voteWithdrawn", "belowFloor", "broken", "displaced"];
+
+/** @returns {import("./dom.js").Drawing} */
+export function drawSecond() {
+  const field = element("textarea", {
+    id: "check-code", rows: "2", dir: "ltr", required: "", spellcheck: "false", autocapitalize: "characters", autocorrect: "off", autocomplete: "off",
+    "aria-describedby": "check-code-hint problem",
+  });
+  field.value = booth.checkCode ?? "";
+  field.addEventListener("input", () => (booth.checkCode = field.value));
+  return [text("second.title"),
+    paragraph(text("second.intro")),
+    form(checkChoices,
+      ...codeField(text("second.codeHint"), true),
+      element("label", { for: "check-code" }, text("second.label")),
+      element("p", { id: "check-code-hint", class: "quiet" }, text("second.hint")),
+      field,
+      actions(element("button", { id: "compare" }, text("file.submit")), leaveButton()))];
+}
+
+/** @returns {import("./dom.js").Drawing} */
+export function drawFound() {
+  const { office, receipts, found } = /** @type {Second} */ (booth.found);
+  const alarm = found.some(({ state }) => state === "alarm");
+  const shown = found.some(({ choice }) => choice !== undefined);
+  return [text(alarm ? "second.alarmTitle" : shown ? "second.foundTitle" : "second.noneTitle"),
+    alarm && paragraph(text("second.alarmHelp", { office }), "card notice bad"),
+    shown && paragraph(text("second.compare", { office }), "card notice"),
+    ...found.map(({ referendum, state, choice }) => questionCard(referendum, choice, verdictOf(state, office))),
+    actions(leaveButton(), receipts !== "" && button("check", text("done.check"), () => check(receipts)))];
+}
+
+/**
+ * Nothing here is called good, since only the voter knows whether a choice is hers.
+ * @param {Second["found"][number]["state"]} state
+ * @param {string} office
+ */
+function verdictOf(state, office) {
+  const keys = { withdrawn: "problem.cancelled", voteWithdrawn: "check.voteWithdrawn", belowFloor: "check.belowFloor", held: "question.held" };
+  const key = /** @type {Record<string, string>} */ (keys)[state] ?? `second.${state}`;
+  return paragraph(text(key, { office }), state === "saved" ? "" : state === "held" ? "held" : "bad");
+}
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawFile() {

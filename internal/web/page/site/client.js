@@ -56,6 +56,24 @@ export async function wholeClient() {
   return await loadingWhole;
 }
 
+/** @type {typeof import("./check.js") | undefined} */
+export let checkScreens;
+let failures = 0;
+
+/** Waits for the screens for checking, and for their texts. */
+export async function loadCheckScreens() {
+  if (checkScreens) return;
+  try {
+    // A browser remembers a module that it failed to load, so each try has another address.
+    const [module, words] = await Promise.all([import(failures ? `./check.js?${failures}` : "./check.js"), fetch(new URL("check.json", import.meta.url).href)]);
+    for (const [tag, texts] of Object.entries(await words.json())) Object.assign(settings.texts[tag], texts);
+    checkScreens = module;
+  } catch (error) {
+    failures++;
+    throw { key: "download", detail: String(error) };
+  }
+}
+
 /** @param {string} name */
 async function start(name) {
   const bar = element("progress", { id: "loaded", max: `${settings.sizes[name]}`, value: "0" });

@@ -1,8 +1,8 @@
 // The first screen. It says nothing of the hours, which only a voter's office knows.
 
-import { booth, go } from "./booth.js";
+import { booth } from "./booth.js";
 import { actions, button, element, form, paragraph } from "./dom.js";
-import { signIn } from "./flow.js";
+import { openCheck, signIn } from "./flow.js";
 import { text } from "./language.js";
 
 /** @returns {import("./dom.js").Drawing} */
@@ -11,7 +11,8 @@ export function drawCode() {
     paragraph(text("code.intro")),
     form(() => signIn(),
       ...codeField(text("code.hint"), true),
-      actions(element("button", { id: "sign-in" }, text("code.submit")), button("from-file", text("code.file"), () => go("file"))))];
+      actions(element("button", { id: "sign-in" }, text("code.submit")),
+        button("second", text("code.second"), () => openCheck("second")), button("from-file", text("code.file"), () => openCheck("file"))))];
 }
 
 /**
@@ -27,7 +28,7 @@ export function codeField(hint, required) {
   field.value = booth.code;
   field.addEventListener("input", () => {
     booth.code = field.value;
-    booth.steps = new Set(["file"]); // Forward must not lead to another code's choices
+    booth.steps = new Set(["file", "second"]); // Forward must not lead to another code's choices
   });
   field.addEventListener("beforeinput", (event) => {
     if (event.inputType !== "insertLineBreak") return;

@@ -1,8 +1,8 @@
 // What a voter's actions lead to. The screens call these, and never each other.
 
 import { admit, booth, go, visitInBooth } from "./booth.js";
-import { carryOn, cast, collect, dismiss, restore, withdraw } from "./casting.js";
-import { client, wholeClient } from "./client.js";
+import { carryOn, cast, collect, dismiss, forget, restore, withdraw } from "./casting.js";
+import { client, loadCheckScreens, wholeClient } from "./client.js";
 import { redraw, shown } from "./dom.js";
 
 /** The problems after which another try can succeed. */
@@ -74,6 +74,7 @@ export async function signIn(wish = "look", wanted = lastPress()) {
   const answered = visit.questions.some(({ result, used, held }) => result || used || held);
   const offered = wish === "choose" ? answerable(visit).length > 0 : !answered && mayBegin(visit);
   go(offered ? "choose" : "done", wish === "stopped" || wish === "tooLate" ? afterStop(visit, wish) : "");
+  void forgetSeen();
 }
 
 /**
@@ -131,9 +132,11 @@ async function wait(asked, notice = "", voter = booth) {
     if (voter !== booth) return;
     admit(ended);
     const results = asked.map(([referendum]) => ended.questions.find((q) => q.referendum === referendum)?.result);
-    const overruled = results.some((result, i) => result?.state === "saved" && result.choice !== asked[i][1]);
-    go("done", overruled ? "done.overruled" : outcome === "stopped" || results.includes(undefined) ? "done.stoppedElsewhere" : "");
+    const other = results.find((result, i) => result?.state === "saved" && result.choice !== asked[i][1]);
+    const overruled = other && (other.choice === undefined ? "done.earlier" : "done.overruled"); // a choice that is forgotten may be the same
+    go("done", overruled ?? (outcome === "stopped" || results.includes(undefined) ? "done.stoppedElsewhere" : ""));
     dismiss(visit.wallet);
+    void forgetSeen();
   };
   go("wait", notice);
 }
@@ -146,6 +149,18 @@ export async function stop() {
   if (voter !== booth || !wanted()) return;
   if (withdrawn === undefined) go("wait", "wait.notStopped");
   else await signIn(withdrawn ? "stopped" : "tooLate", wanted);
+}
+
+/**
+ * Has the wallet forget the answers that are in view. To wait until the voter leaves would be too late, since a tab
+ * that is closed writes nothing. An answer that came while nobody looked stays until its voter has seen its check code.
+ */
+export async function forgetSeen() {
+  const [voter, { visit, code }] = [booth, booth];
+  if (!visit || voter.forgotten === visit || visit.unkept || !visit.receipts || shown() !== "done" || document.hidden) return;
+  voter.forgotten = visit;
+  const seen = visit.questions.filter(({ result }) => result && result.state !== "notKnown").map(({ referendum }) => referendum);
+  await forget(visit.wallet, code, seen).catch(() => (voter.forgotten = undefined)); // which has it tried again
 }
 
 /** How long the office is left in peace after it was asked whether a screen is still true. */
@@ -193,13 +208,30 @@ export async function watchHours() {
   else if (answerable(visit).length < offered) go("choose", "choose.closed");
 }
 
+/** @param {"file" | "second"} screen */
+export async function openCheck(screen) {
+  const [voter, wanted] = [booth, lastPress()];
+  await loadCheckScreens();
+  if (voter === booth && wanted()) go(screen);
+}
+
+/** Finds out what another device has cast with the booth's code. */
+export async function checkChoices() {
+  const [voter, wanted] = [booth, lastPress()];
+  const found = await (await wholeClient()).checkChoices(voter.code, voter.checkCode ?? "");
+  if (voter !== booth || !wanted()) return;
+  booth.found = found;
+  go("found");
+}
+
 /**
  * Follows receipts up to the total.
  * @param {string} receipts
  */
 export async function check(receipts) {
   const [voter, wanted] = [booth, unmoved()]; // it overtakes no Stop, since it changes nothing
-  const checks = await (await wholeClient()).verify(receipts, voter.code);
+  const [whole] = await Promise.all([wholeClient(), loadCheckScreens()]);
+  const checks = await whole.verify(receipts, voter.code);
   if (voter !== booth || !wanted()) return;
   booth.checked = { receipts, checks };
   go("checked");

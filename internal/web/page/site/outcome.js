@@ -48,6 +48,7 @@ export function drawDone() {
     states.includes("heldElsewhere") && paragraph(text("done.heldElsewhereHelp", { office }), "card notice"),
     held.length > 0 && heldHelp(visit, held, !remains && !states.includes("notKnown") && !states.includes("withdrawn")),
     ...questions.map((question, i) => cardOf(question, states[i])),
+    (saved || states.includes("held")) && checkCodeCard(visit),
     questions.some(({ result }) => result?.lodged && ["saved", "held"].includes(result.state)) && paragraph(text("done.lodged"), "quiet"),
     receipts !== "" && (visit.unkept ? paragraph(text("done.unkept"), "card notice") : paragraph(text(saved ? "done.keep" : "done.keepHeld"), "quiet")),
     actions(
@@ -55,6 +56,20 @@ export function drawDone() {
       (["notKnown", "withdrawn"].includes(title) || states.includes("early") || visit.unkept || unconfirmed) && button("again", text("again"), () => signIn()),
       leaveButton(),
       ...receiptButtons(visit))];
+}
+
+/**
+ * It is shown unasked, since a page that cheats could behave whenever its voter asked for the code.
+ * It links to no checker, because a false page would link to a false one.
+ * @param {Visit} visit
+ */
+function checkCodeCard({ checkCodes, questions }) {
+  const forgotten = questions.some(({ result }) => result && result.choice === undefined);
+  return (checkCodes.length > 0 || forgotten) && element("section", { class: "card" },
+    checkCodes.length > 0 && element("h2", {}, text("done.checkCode")),
+    ...checkCodes.map((code) => element("p", { class: "check-code", dir: "ltr" }, code)),
+    checkCodes.length > 0 && paragraph(text("done.checkCodeHelp")),
+    forgotten && paragraph(text("done.forgotten"), "quiet"));
 }
 
 /** @param {string} state */
