@@ -36,6 +36,8 @@ type Node interface {
 	public.Source
 	Status() api.Status
 	Replica() replica.Status
+	Brief(credential sig.PublicKey) (annex.Ballots, error)
+	Check(credential sig.PublicKey, reply func(frames [][]byte))
 }
 
 // Config describes a simulation. Only Federation must be given.

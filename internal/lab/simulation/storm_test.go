@@ -139,6 +139,11 @@ func overtakeSeal(s *simulation.Simulation, office int) {
 // storm runs one seed. The seed picks the federation, the crowd, the faults and
 // when they end.
 func storm(t *testing.T, seed uint64) *simulation.Simulation {
+	return stormWith(t, seed, func(*simulation.Simulation) {})
+}
+
+// stormWith lets a test add to the storm of a seed before it begins.
+func stormWith(t *testing.T, seed uint64, add func(*simulation.Simulation)) *simulation.Simulation {
 	const second = time.Second
 	pick := rand.New(rand.NewPCG(seed, 1)).IntN
 	closes := []time.Duration{16 * second, 24 * second, 40 * second}[pick(3)]
@@ -158,6 +163,7 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 			})
 		}
 	}
+	add(s)
 	storm := s.StartStorm(world.Pick(s.World, []time.Duration{second / 10, second / 3, second}))
 	if seed%2 == 0 {
 		storm.Worsen()

@@ -1,0 +1,35 @@
+package simulation_test
+
+import (
+	"fmt"
+	"testing"
+
+	"referendum/internal/lab/simulation"
+)
+
+// One honest voter in three checks at once, while the faults go on, and again after the seals.
+// The storm's own promises show that this costs no vote, and lists nobody as a voter who waited.
+func TestNoStormGivesASecondDeviceAFalseAlarm(t *testing.T) {
+	t.Parallel()
+	for seed := seeds.From; seed <= seeds.To; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var checkers []*simulation.Voter
+			ended := 0
+			s := stormWith(t, seed, func(s *simulation.Simulation) {
+				for i, v := range s.Voters {
+					if i%3 == 0 && v.Offence == 0 {
+						checkers = append(checkers, v)
+						s.CheckOnSecondDevice(v, func() { ended++ })
+					}
+				}
+			})
+			for _, v := range checkers {
+				s.CheckOnSecondDevice(v, func() { ended++ })
+			}
+			if err := s.Await("the checks", patience, func() bool { return ended == 2*len(checkers) }); err != nil || ended == 0 {
+				t.Fatalf("%d checks have ended: %v", ended, err)
+			}
+		})
+	}
+}
