@@ -1052,9 +1052,6 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `TestVerifyCallsNoBallotOnesOwnThatIsNot`: a locked file of a stranger's evidence gave status 3 | It gives 0, and must still say that the ballot may be anybody's. **This is weaker.** `TestASecondDeviceShowsWhatTheFirstHasCast` has the cheat raise an alarm in its place | An honest page's download is now just such a file, and the code only unlocks it | not yet |
 | `internal/web/page`: `shareBrowser`, `askAfterClose`, `checkFile`, `reachFloor`, `checkCount`, `castTwice`, the full disk in `waiting_test.go`, and `stumble` read the choice on a later visit, or from a downloaded file | Those visits must show no choice. Where the test depends on the choice, it reads it from the screen that first gave the answer. `checkOnASecondDevice` has the demand that "no answer" is recorded apart | The same | not yet |
 | `TestAllThatAVoterFetchesBeforeCastIsSmall` counted every script | It leaves out `check.js` and `check.json`, with the same limits. `checkOnASecondDevice` fails if a voter who does not check fetches either | They are loaded on demand | not yet |
-| `audit.TestOnlyTheTrueSplitOfASharedBoxPasses`, which was marked, and `TestTheSplitOfASharedBoxIsMarkedAsTheOfficesWord` | `TestTheAuditOfPaperPassesOnlyTheTrueSplitOfASharedBox` and `TestTheSplitOfASharedBoxIsTheOfficesWordUnderAnOlderManifest` | The first also demands that the true split passes. The note is now only for manifest 5. The fixture's hamlet now has the four paper voters that its returns always claimed | not yet |
-| The fixtures that list held voters, in `audit/pool_test.go`, `audit/undecided_test.go` and `voter/verify_lodged_test.go` | The same, with the mark for a held ballot | Only marked voters count as dropped. The old fixture is now the case "listed without the mark", which must break a receipt | not yet |
-| `audit.TestADesksOrdersMayBeSignedByASuccessor` | The same, with a stamp on the old key's order. Likewise the second recount's test of a new key that signs a replacement, and `TestReplaceAnOfficial`, which no longer wants the note | Under manifest 6 such an order is dated, so the audit no longer lists it as the office's word. `TestAnOrderThatAReplacedOfficialSignedTooLateIsFound` now demands that it fails without the stamp | not yet |
 | `TestTheReadmeHasOneLineForEachBug` | `TestTheReadmeHasOneLineForEachLossOrWrongAnswer` | The README now lists only the bugs that lose data or answer wrongly, and links to the rest. Every bug must still have its row, its marked test and its place in the guarantees | a model that had not written the change |
 | `remote.TestAQuickLiarHidesNoMajoritysNo` | The case "a quick liar" of `majority.TestEachReadGivesAValueOrAbsentOrUnknown` | The function moved. The same answers now go to all three kinds of read. `remote.TestOneReplicaCannotSayThatNothingIsThere` demands that the error is "not sealed" | a model that had not written the change |
 | `TestRecovery` | The same test, which now waits until LV has recorded NORTH's seal before it audits | `recover` ends when the town has sealed. On busy cores the audit could come before the parent had the seal, and rightly said that it was incomplete. No assertion changed | a model that had not written the change |
