@@ -126,3 +126,21 @@ func TestATownPollsItsKeepersUnderAManifestWithoutStamps(t *testing.T) {
 	order := recordtest.NewDesk(r.Federation, leaf, 0).Delegation()
 	r.takesOnlyAnew("an order", leaf, &order.Document, ordering(order))
 }
+
+// An idle leader calls its keepers only every 30 s. An order must not wait until that call shows that its line is down.
+func TestAnOrderUnseatsALeaderThatReachesNoKeeper(t *testing.T) {
+	t.Parallel()
+	for _, version := range []int{federation.LodgingVersion, federation.LineageVersion} {
+		spec := newSpec(1, 3, 40, []int{3, 3}, 1, hours{0, time.Hour})
+		spec.Version = version
+		r := newReshuffle(t, spec)
+		leader, began := r.Leader(leaf), r.Now()
+		for _, id := range r.Manifest.Witnesses(leaf) {
+			r.Cut(leader, r.Offices[id.Office][id.Replica])
+		}
+		err := r.ask(leaf, ordering(recordtest.NewDesk(r.Federation, leaf, 0).Delegation()))
+		if took := r.Now() - began; err != nil || took > 6*time.Second {
+			t.Errorf("under manifest %d the order gives %v after %v", version, err, took)
+		}
+	}
+}

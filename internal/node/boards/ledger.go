@@ -5,7 +5,7 @@
 // of its replicas then sign the board, and with that proof it goes from neighbour to neighbour. At each office
 // the old key counts up to that entry and never behind it. Keepers store the entry, so no restore undoes it.
 //
-// It runs in host turns. Until an official is replaced it logs nothing, and signs only the stamps that date other offices' documents.
+// It runs in host turns. Until an official is replaced it logs nothing that has an effect, and signs only the stamps that date other offices' documents.
 package boards
 
 import (
@@ -39,6 +39,7 @@ const (
 	kindAnswer
 	kindStampRequest
 	kindStamp
+	kindProbe
 )
 
 // Config ties a Ledger to its replica.

@@ -60,7 +60,14 @@ func (l *Ledger) Poll(subject merkle.Hash, then func()) {
 		l.beginPoll()
 	} else if !all.open.answered && now >= all.open.sent+pollAgain {
 		l.sendPoll()
+		l.probe()
 	}
+}
+
+// probe proposes an entry without effect, when the keepers have not answered. The fault may be in the leader's own line. An entry that
+// cannot be committed makes such a leader give way within seconds, whereas an idle one notices only at its next call to the keepers.
+func (l *Ledger) probe() {
+	_ = l.Proposer.Once(head(kindProbe)) // the sender asks again
 }
 
 func (l *Ledger) beginPoll() {

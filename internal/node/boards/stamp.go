@@ -68,6 +68,7 @@ func (l *Ledger) Stamp(d *record.Document, then func()) (_ record.Document, read
 		l.beginRound(d.Signers)
 	case s.open.signed == nil && now >= s.open.sent+pollAgain:
 		l.sendRound(s.open)
+		l.probe()
 	}
 	return record.Document{}, false
 }
