@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { openArchive } from "../src/archive.js";
 import { digest } from "../src/crypto.js";
-import { lanesOf } from "../src/manifest.js";
+import { lanesOf, recordersOf } from "../src/manifest.js";
 import { rootOf } from "../src/merkle.js";
 import { parseSeal } from "../src/seal.js";
 import { readStatement } from "../src/statement.js";
@@ -79,3 +79,10 @@ for (const [name, log, lie, finding] of /** @type {[string, Buffer[], import("./
     assert.match(referendum("audit", dir).stdout, named);
   });
 }
+
+test("both programs refuse a closing that three of six keepers have recorded", (t) => {
+  const recorders = recordersOf(m, town);
+  assert.equal(recorders.length, 6);
+  const { dir } = forged(t, entries, { records: (closing) => closer.records(closing, recorders.slice(0, 3)) });
+  assert.match(bothSay(dir, 2), /no majority of the holders/);
+});
