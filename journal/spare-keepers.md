@@ -32,6 +32,8 @@ Six keepers are worse at one thing: when whole offices die at random, three of s
 
 An entry goes first to a majority of each of four offices, which is eight replicas where it was six. A large entry crosses the leader's line four times before it counts, and not twice. So a town on a thin line saves large entries about half as fast.
 
+`overload-at-close` ran three times in turn on 9de171df and on e94abc19, which has six keepers among other changes. All six runs served every voter. The servers took 1.94, 2.03 and 1.36 ms of CPU for a voter before, and 2.61, 2.05 and 1.57 ms after. Only the last pair had a quiet host, and it differs by 16%. In one run each of a city at 200 voters a second, the leader's link carried 38.6 packets for a voter before, and 50.8 after. Neither cost has been traced to the keepers alone.
+
 ## Evidence
 
 The storms of the smaller federations ran with six keepers for 400 new seeds each: all faults, every office at once, joint losses of two kinds, a liar, and replaced machines. None of those 2,400 lost an entry or failed to recover. The model of `replica` finds no loss with six keepers in 2.2 million states, with up to three terms.
