@@ -82,6 +82,19 @@ The proof was read against `quorum.go`, `lists.go`, `election.go` and the replic
 After an order, three of six hold an entry, and a reading may meet just one of them. If that one is restored with the office, and the other two are silent, the entry is lost. A marked test now plays that, under *office-and-keeper-lost-together*. To end it, either the order or the restart without two keepers would have to go.
 
 `TestRestoreToAnyStepOfAShrinkingList` is new. Keepers leave until two are left, some by order, and some come back. The office is then restored to any step, all who had left return, some of them empty, and two that have the newest entries are late.
+Its first form lost entries in one of 2,000 new seeds. There it had emptied both keepers that held the only copies, and given both up by order, which no promise covers. It now empties only keepers that the office has gone on without, and the same 2,000 pass. The six other storms with six keepers passed 1,250 new seeds each.
+
+### On real processes
+
+Seven offices lost no receipt, and passed the audit, in three trials. In the first, four keepers left in turn, and the town was restored with one of them while the last two were cut off. It waited for those. In the second it was restored with one keeper, while two others were dark. In the third it lost three recorders, with two holders alive, and `recover` gave its count.
+
+The table has one run of each fault, on four shared cores. The times are those of the worst town, from the fault to the first receipt of a voter who came after it. They include the wait for a batch, of up to 3 s. No run needed an order or `recover`.
+
+| Lost for good | Killed | Silent |
+| --- | --- | --- |
+| Two of a town's holders | 1.2 s | 1.8 s |
+| One of four operators, with four of twelve offices | 3.0 s | 3.3 s |
+| The leader of every office, as when each has one replica at each of three providers | not run | 1.8 s. The longest wait of a voter was 5.2 s, and the total took 8.7 s |
 
 ### The recorders
 
