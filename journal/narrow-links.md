@@ -14,7 +14,7 @@ Where packets limit an office, it serves about half of its capacity in a surge, 
 | A namespace for each replica, behind a router | Not built. It needs addresses, routes and a clean-up |
 | **One namespace for the whole rehearsal, with a limit for each replica on its loopback** | A replica's link is its port, and the address from which it dials. The namespace ends with the rehearsal, and a user other than root can make one |
 
-The scenarios are `scenarios/narrow-*.json`. Each replica of a city has 8,000 packets a second. At 220 voters a second the leader's link carried 36 packets for each, the close included, and dropped 3%. We call the capacity 240, which the office has reached for 15 s at a time.
+The scenarios are `scenarios/narrow-*.json`. Each replica of a city has 8,000 packets a second. At 220 voters a second the leader's link carried 36 packets for each, the close included, and dropped 3%. That was at 1716f3a3, before offices had six keepers. We call the capacity 240, which the office has reached for 15 s at a time.
 All runs below shared four cores of a busy machine with their voters, and each figure is of one run.
 
 **A wrong guess.** The report at first left out of the total every office that "could not count". That phrase is about the voters who were kept out, and such an office's ballots do count.
@@ -62,6 +62,6 @@ Both together, with the limit. Rates are voters served a second while there was 
 
 In `surge-3`, 1,518 voters met the hard stop before, and 152 now. "Now" is the build that stopped passing on before last call.
 
-**That does not cure the jam.** With 220 voters a second after a failover, the p99 was 17 s before, and 9 and 20 s in two runs now. Once the gate drops dials they come again, and the herd turns to whichever follower's gate is open. Voters must wait where they cost the office nothing.
+**That does not cure the jam.** With 220 voters a second after a failover, the p99 was 17 s before, and 9 and 20 s in two runs now. Once the gate drops dials they come again, and the herd turns to whichever follower's gate is open. Voters must [wait where they cost the office nothing](waiting-room.md).
 
 With added doors the leader's share should be less than half of a follower's, so there the correction is only partial.
