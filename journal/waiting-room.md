@@ -64,7 +64,7 @@ Simulated voters read the board from a cache in their own process, which costs t
 
 **So the sheet serves 73 to 80% of capacity with nothing set by hand, and the usher does better.** We wanted 80%, and a p99 under 5 s after a failover, which only the usher gives. We built the sheet because it needs no key and no server for each waiting voter. If the items below do not close that gap, an usher that sets its own seats is the thing to build.
 
-**With the board dead for 10 s, the office collapsed in both runs.** In the first it served 38 a second, with 21 dials for each, and 6,713 of 12,832 voters met the hard stop. That run shared its cores with other work. In the second, of the final build, hardly anybody was served once the board had died, and we stopped it after four minutes without a total.
+**With the board dead for 10 s, the office collapsed in both runs.** In the first it served 38 a second, with 21 dials for each, and 6,713 of 12,832 voters met the hard stop. That run shared its cores with other work, and the rehearsal declared it void for that. In the second, of the final build, hardly anybody was served once the board had died, and we stopped it after four minutes without a total.
 We have not found the cause. Our guess is that voters who go on at the last pace fill the link, the leader's posts then get through no more, and after 20 s everybody dials an office that has no gate.
 
 ## What failed on the way
